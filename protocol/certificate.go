@@ -1,0 +1,40 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrInvalidCertificate means that a root lacks valid signatures from a majority of the pinned signers.
+var ErrInvalidCertificate = errors.New("invalid root certificate")
+
+// Root is the resolved output root of one epoch.
+type Root struct {
+	Epoch         Uint64 `json:"epoch"`
+	Root          Hash   `json:"root"`
+	ClaimID       Hash   `json:"claimId"`
+	L2BlockNumber Uint64 `json:"l2BlockNumber"`
+	// Signatures is the certificate: replicas' signatures over Domain.HashRoot.
+	Signatures []Signature `json:"signatures,omitempty"`
+}
+
+// Majority returns the smallest majority of memberCount members.
+func Majority(memberCount int) int { return memberCount/2 + 1 }
+
+// VerifyCertificate checks offline that a majority of signers signed the root. Other signatures are ignored.
+func (d *Domain) VerifyCertificate(root Root, signers []Address) error {
+	digest, required := d.HashRoot(root), Majority(len(signers))
+	verified := make([]Address, 0, required)
+	for _, signature := range root.Signatures {
+		signer, err := signature.RecoverSigner(digest)
+		if err == nil && slices.Contains(signers, signer) && !slices.Contains(verified, signer) {
+			verified = append(verified, signer)
+		}
+		if len(verified) == required {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: epoch %d has %d valid signatures, expected %d of %d signers",
+		ErrInvalidCertificate, root.Epoch, len(verified), required, len(signers))
+}

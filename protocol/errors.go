@@ -1,0 +1,69 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Reason is a stable error code. JSON-RPC carries it in error.data.reason.
+type Reason string
+
+// Final rejections: the request changed nothing.
+const (
+	ReasonMalformed        Reason = "malformed"
+	ReasonUnauthorized     Reason = "unauthorized"
+	ReasonInvalidReceipt   Reason = "invalid_receipt"
+	ReasonSealOutOfOrder   Reason = "seal_out_of_order"
+	ReasonDepositConflict  Reason = "deposit_conflict"
+	ReasonEliminated       Reason = "eliminated"
+	ReasonInsufficientBond Reason = "insufficient_bond"
+	ReasonInvalidParent    Reason = "invalid_parent"
+	ReasonEpochResolved    Reason = "epoch_resolved"
+	ReasonEpochNotSealed   Reason = "epoch_not_sealed"
+	ReasonClaimFaulty      Reason = "claim_faulty"
+	ReasonAlreadyProposed  Reason = "already_proposed"
+	ReasonProposalLimit    Reason = "proposal_limit"
+	ReasonNoFault          Reason = "no_fault"
+	ReasonClaimNotPending  Reason = "claim_not_pending"
+	ReasonAlreadyProven    Reason = "already_proven"
+	ReasonProposalsPending Reason = "proposals_pending"
+	ReasonNoBalance        Reason = "no_balance"
+	ReasonStaleVersion     Reason = "stale_version"
+	// ReasonCursorExpired means that the events at a stream cursor are no longer retained.
+	ReasonCursorExpired Reason = "cursor_expired"
+)
+
+// Transient failures: retry the same request on any replica.
+const (
+	ReasonOverloaded Reason = "overloaded"
+	ReasonNoQuorum   Reason = "no_quorum"
+	ReasonRecovering Reason = "recovering"
+	// ReasonOutcomeUnknown means that the submission may have been saved.
+	ReasonOutcomeUnknown Reason = "outcome_unknown"
+)
+
+// IsRetryable reports whether the same request can succeed later or on another replica.
+func (r Reason) IsRetryable() bool {
+	return r == ReasonOverloaded || r == ReasonNoQuorum || r == ReasonRecovering || r == ReasonOutcomeUnknown
+}
+
+// Error is a refused request: a stable code and a message that names the cause.
+type Error struct {
+	Reason  Reason
+	Message string
+}
+
+// Errorf returns an *Error with a formatted message.
+func Errorf(reason Reason, format string, args ...any) error {
+	return &Error{Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return string(e.Reason) + ": " + e.Message }
+
+// GetReason returns the code of the *Error that err wraps, or "" if there is none.
+func GetReason(err error) Reason {
+	if protocolError, ok := errors.AsType[*Error](err); ok {
+		return protocolError.Reason
+	}
+	return ""
+}

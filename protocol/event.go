@@ -1,0 +1,42 @@
+package protocol
+
+// EventKind names a state change.
+type EventKind string
+
+// The event kinds, each with the Event fields that it sets.
+const (
+	// EventSealed sets Epoch and InputsRoot.
+	EventSealed EventKind = "sealed"
+	// EventDeposited sets Account and Amount.
+	EventDeposited EventKind = "deposited"
+	// EventProposed sets Account, Epoch, ClaimID, Parent, Root and DeadlineMs, for the first and each further backer.
+	EventProposed EventKind = "proposed"
+	// EventProven sets Epoch and ClaimID.
+	EventProven EventKind = "proven"
+	// EventEliminated sets Account, Amount, Epoch and ClaimID. The account no longer backs any claim.
+	EventEliminated EventKind = "eliminated"
+	// EventRemoved sets Status (faulty, cancelled or orphaned) and at most MaxTargets ClaimIDs.
+	EventRemoved EventKind = "removed"
+	// EventResolved sets Epoch, ClaimID, Root and DeadlineMs.
+	EventResolved EventKind = "resolved"
+	// EventPaid sets PayoutNumber, Account (the recipient) and Amount.
+	EventPaid EventKind = "paid"
+)
+
+// Event is one state change. Events are numbered from 1 without gaps, identically on every replica.
+type Event struct {
+	Number       Uint64      `json:"number"`
+	Kind         EventKind   `json:"kind"`
+	TimeMs       Uint64      `json:"timeMs"`
+	Epoch        Uint64      `json:"epoch,omitzero"`
+	InputsRoot   Hash        `json:"inputsRoot,omitzero"`
+	Account      Address     `json:"account,omitzero"`
+	Amount       Amount      `json:"amount,omitzero"`
+	ClaimID      Hash        `json:"claimId,omitzero"`
+	Parent       Hash        `json:"parent,omitzero"`
+	Root         Hash        `json:"root,omitzero"`
+	DeadlineMs   Uint64      `json:"deadlineMs,omitzero"`
+	Status       ClaimStatus `json:"status,omitzero"`
+	ClaimIDs     []Hash      `json:"claimIds,omitzero"`
+	PayoutNumber Uint64      `json:"payoutNumber,omitzero"`
+}
