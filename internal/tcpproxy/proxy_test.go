@@ -1,0 +1,80 @@
+package tcpproxy
+
+import (
+	"crypto/rand"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
+)
+
+func serveEcho(t *testing.T, listener net.Listener) {
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			defer connection.Close()
+			_, _ = io.Copy(connection, connection)
+		}
+	}()
+}
+
+// dialInMemory returns a proxy to an echo server and a connection through it, both usable under synctest.
+func dialInMemory(t *testing.T) (*Proxy, net.Conn) {
+	proxyListener, echoListener := bufconn.Listen(chunkSize), bufconn.Listen(chunkSize)
+	serveEcho(t, echoListener)
+	proxy := start(proxyListener, echoListener.DialContext)
+	t.Cleanup(func() { require.NoError(t, proxy.Close()) })
+	connection, err := proxyListener.Dial()
+	require.NoError(t, err)
+	return proxy, connection
+}
+
+func measureRoundTrip(t *testing.T, connection net.Conn, size int) time.Duration {
+	startTime := time.Now()
+	sent, received := make([]byte, size), make([]byte, size)
+	_, _ = rand.Read(sent)
+	go func() { _, _ = connection.Write(sent) }()
+	_, err := io.ReadFull(connection, received)
+	require.NoError(t, err)
+	require.Equal(t, sent, received)
+	return time.Since(startTime)
+}
+
+func TestDelayAppliesOncePerDirectionAtAnySize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		proxy, connection := dialInMemory(t)
+		require.Zero(t, measureRoundTrip(t, connection, 10))
+		proxy.SetDelay(40 * time.Millisecond)
+		require.Equal(t, 80*time.Millisecond, measureRoundTrip(t, connection, 20*chunkSize))
+	})
+}
+
+func TestBlockedLinkHoldsData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		proxy, connection := dialInMemory(t)
+		proxy.SetBlocked(true)
+		time.AfterFunc(time.Minute, func() { proxy.SetBlocked(false) })
+		require.Equal(t, time.Minute, measureRoundTrip(t, connection, 10))
+	})
+}
+
+func TestCloseEndsTCPConnections(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	serveEcho(t, listener)
+	proxy, err := Listen("127.0.0.1:0", listener.Addr().String())
+	require.NoError(t, err)
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", proxy.Address())
+	require.NoError(t, err)
+	defer connection.Close()
+	measureRoundTrip(t, connection, 20*chunkSize)
+
+	proxy.SetBlocked(true)
+	require.NoError(t, proxy.Close())
+	_, err = connection.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+}
