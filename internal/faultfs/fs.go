@@ -1,0 +1,154 @@
+// Package faultfs is a file system on real files that simulates power loss and full, slow or stalled disks.
+//
+// Every operation reaches the real files at once, so a killed process keeps its unsynced writes, as it does in the
+// page cache. A journal directory records what is not yet synced, also across restarts, and DropUnsynced reverts it.
+// No real fsync is issued. Only arbiter-bench and tests import this package.
+package faultfs
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Conditions describes the simulated disk. The zero value is a healthy disk without latency.
+type Conditions struct {
+	// Full fails every write and file creation with ENOSPC.
+	Full bool `json:"full"`
+	// Stalled blocks every sync until the conditions change.
+	Stalled bool `json:"stalled"`
+	// SyncLatency is the time before a sync takes effect.
+	SyncLatency time.Duration `json:"syncLatency"`
+}
+
+// FS implements vfs.FS for the files under one root directory.
+type FS struct {
+	vfs.FS
+	journal journal
+
+	// mutex orders changes to directories and guards the fields below.
+	mutex             sync.Mutex
+	conditions        Conditions
+	conditionsChanged *sync.Cond
+	// inodeLocks keeps a write from overlapping a sync of the same file.
+	inodeLocks map[uint64]*sync.Mutex
+}
+
+// Open returns the file system for root, which it creates if needed. journalDirectory must be outside root, on the
+// same device. If it does not exist, the present content of root counts as synced.
+func Open(root, journalDirectory string) (*FS, error) {
+	f := &FS{FS: vfs.Default, journal: journal(journalDirectory), inodeLocks: map[uint64]*sync.Mutex{}}
+	f.conditionsChanged = sync.NewCond(&f.mutex)
+	if err := os.MkdirAll(root, directoryMode); err != nil {
+		return nil, err
+	}
+	return f, f.journal.initialize(root)
+}
+
+// SetConditions replaces the conditions.
+func (f *FS) SetConditions(conditions Conditions) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.conditions = conditions
+	f.conditionsChanged.Broadcast()
+}
+
+func (f *FS) checkSpace(operation, name string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.conditions.Full {
+		return &fs.PathError{Op: operation, Path: name, Err: syscall.ENOSPC}
+	}
+	return nil
+}
+
+func (f *FS) waitForDisk() {
+	f.mutex.Lock()
+	for f.conditions.Stalled {
+		f.conditionsChanged.Wait()
+	}
+	latency := f.conditions.SyncLatency
+	f.mutex.Unlock()
+	time.Sleep(latency)
+}
+
+// Create implements vfs.FS.
+func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.checkSpace("create", name); err != nil {
+		return nil, err
+	}
+	if err := f.journal.retainFile(name); err != nil {
+		return nil, err
+	}
+	return f.wrapFile(f.FS.Create(name, category))
+}
+
+// Open implements vfs.FS. A read-only handle can sync its file, as on Linux.
+func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.wrapFile(f.FS.Open(name, options...))
+}
+
+// OpenReadWrite implements vfs.FS.
+func (f *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
+}
+
+// OpenDir implements vfs.FS.
+func (f *FS) OpenDir(name string) (vfs.File, error) {
+	root, err := os.OpenRoot(name)
+	if err != nil {
+		return nil, err
+	}
+	inner, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &directory{File: inner, fs: f, root: root}, nil
+}
+
+// ReuseForWrite implements vfs.FS.
+func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.Rename(oldName, newName); err != nil {
+		return nil, err
+	}
+	return f.OpenReadWrite(newName, category)
+}
+
+// Rename implements vfs.FS.
+func (f *FS) Rename(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err := f.journal.retainFile(newName); err != nil {
+		return err
+	}
+	return f.FS.Rename(oldName, newName)
+}
+
+// Remove implements vfs.FS.
+func (f *FS) Remove(name string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if entries, _ := os.ReadDir(name); len(entries) > 0 {
+		return &fs.PathError{Op: "remove", Path: name, Err: syscall.ENOTEMPTY}
+	}
+	return os.Rename(name, f.journal.newTrashPath())
+}
+
+// RemoveAll implements vfs.FS.
+func (f *FS) RemoveAll(name string) error {
+	entries, _ := os.ReadDir(name)
+	for _, entry := range entries {
+		if err := f.RemoveAll(f.PathJoin(name, entry.Name())); err != nil {
+			return err
+		}
+	}
+	return ignoreNotExist(f.Remove(name))
+}
+
+// Unwrap implements vfs.FS.
+func (f *FS) Unwrap() vfs.FS { return f.FS }
