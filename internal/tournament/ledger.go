@@ -1,0 +1,88 @@
+package tournament
+
+import "arbiter/protocol"
+
+func (m *Machine) findDepositResult(depositID protocol.Hash) *protocol.Result {
+	return readRecord(m.store, tableDepositID.makeHashKey(depositID), visitResult)
+}
+
+func (m *Machine) checkDeposit(deposit *protocol.Deposit) error {
+	if _, overflow := m.header.deposited.Add(deposit.Amount); overflow {
+		return protocol.Errorf(protocol.ReasonMalformed, "deposit amount %s overflows the deposited total of %s",
+			deposit.Amount, m.header.deposited)
+	}
+	if first := m.findDepositResult(deposit.DepositID); first != nil {
+		return protocol.Errorf(protocol.ReasonDepositConflict, "deposit ID %s was used by submission %s, which has other content",
+			deposit.DepositID, first.ID)
+	}
+	return nil
+}
+
+// addAmount adds to a balance or total. Each is at most the deposited total, which checkDeposit keeps from overflowing.
+func addAmount(total *protocol.Amount, amount protocol.Amount) { *total, _ = total.Add(amount) }
+
+func (m *Machine) applyDeposit(deposit *protocol.Deposit, result *protocol.Result) {
+	a := m.findAccount(deposit.Account)
+	if a.number == 0 {
+		m.header.accountCount++
+		a.number = m.header.accountCount
+		m.store.Set(tableAccountIndex.makeKey(a.number), a.address[:])
+	}
+	m.markDirty(a)
+	a.baseVersion++
+	addAmount(&a.balance, deposit.Amount)
+	addAmount(&m.header.deposited, deposit.Amount)
+	addAmount(&m.header.held, deposit.Amount)
+
+	result.Amount = deposit.Amount
+	writeRecord(m, tableDepositID.makeHashKey(deposit.DepositID), visitResult, new(*result))
+	m.deposits.appendItem(protocol.DepositRecord{Deposit: *deposit, Sequence: result.Sequence})
+	m.emitEvent(protocol.Event{Kind: protocol.EventDeposited, Account: a.address, Amount: deposit.Amount})
+	if a.isEliminated {
+		m.appendPayout(protocol.PayoutRefund, a, a.address, deposit.Amount)
+	}
+}
+
+func checkNotEliminated(a *account) error {
+	if a.isEliminated {
+		return protocol.Errorf(protocol.ReasonEliminated, "account %s is eliminated", a.address)
+	}
+	return nil
+}
+
+func (m *Machine) checkWithdrawal(sender protocol.Address, withdraw *protocol.Withdraw) error {
+	a := m.findAccount(sender)
+	if err := checkNotEliminated(a); err != nil {
+		return err
+	}
+	switch {
+	case a.proposals.count > 0:
+		return protocol.Errorf(protocol.ReasonProposalsPending, "account %s has %d pending proposals", sender, a.proposals.count)
+	case a.balance.IsZero():
+		return protocol.Errorf(protocol.ReasonNoBalance, "account %s has no balance", sender)
+	case withdraw.Version != m.getVersion(a):
+		return protocol.Errorf(protocol.ReasonStaleVersion, "withdrawal is for version %d, but account %s is at version %d",
+			withdraw.Version, sender, m.getVersion(a))
+	}
+	return nil
+}
+
+func (m *Machine) withdrawBalance(a *account) protocol.Amount {
+	amount := a.balance
+	a.baseVersion++
+	m.appendPayout(protocol.PayoutWithdrawal, a, a.address, amount)
+	return amount
+}
+
+// appendPayout is the only way in which funds leave an account. An amount of zero makes no payout.
+func (m *Machine) appendPayout(kind protocol.PayoutKind, source *account, recipient protocol.Address, amount protocol.Amount) {
+	if amount.IsZero() {
+		return
+	}
+	m.markDirty(source)
+	source.balance = source.balance.Sub(amount)
+	m.header.held = m.header.held.Sub(amount)
+	addAmount(&m.header.paid, amount)
+	m.payouts.appendItem(protocol.Payout{Kind: kind, Source: source.address, Recipient: recipient, Amount: amount, Sequence: m.getSequence()})
+	m.emitEvent(protocol.Event{Kind: protocol.EventPaid, PayoutNumber: m.payouts.count, Account: recipient, Amount: amount})
+}

@@ -1,0 +1,44 @@
+package tournament
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/RaduBerinde/btreemap"
+)
+
+// MemoryStore is a Store in memory. Reads may run concurrently with each other, but not with a write.
+type MemoryStore struct {
+	tree *btreemap.BTreeMap[[]byte, []byte]
+}
+
+// NewMemoryStore returns an empty store.
+func NewMemoryStore() *MemoryStore {
+	const degree = 16
+	return &MemoryStore{tree: btreemap.New[[]byte, []byte](degree, bytes.Compare)}
+}
+
+// Get implements Reader.
+func (s *MemoryStore) Get(key []byte) []byte {
+	_, value, _ := s.tree.Get(key)
+	return value
+}
+
+// Scan implements Reader.
+func (s *MemoryStore) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	if upper == nil {
+		return s.tree.Ascend(btreemap.GE(lower), btreemap.Max[[]byte]())
+	}
+	return s.tree.Ascend(btreemap.GE(lower), btreemap.LT(upper))
+}
+
+// Set implements Store.
+func (s *MemoryStore) Set(key, value []byte) {
+	s.tree.ReplaceOrInsert(bytes.Clone(key), append([]byte{}, value...))
+}
+
+// SetBody implements Store.
+func (s *MemoryStore) SetBody(key, encoded []byte) { s.Set(key, encoded) }
+
+// Delete implements Store.
+func (s *MemoryStore) Delete(key []byte) { s.tree.Delete(key) }

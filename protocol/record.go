@@ -1,0 +1,13 @@
+package protocol
+
+// BridgeRecord is what a bridge and its custodian have taken from the arbiter. A restore makes the restored state
+// agree with it. Each list is in order and has no gaps.
+type BridgeRecord struct {
+	GenesisHash Hash `json:"genesisHash"`
+	// Roots are the accepted roots, with their certificates.
+	Roots []Root `json:"roots"`
+	// Deposits include every deposit whose Sequence is at most that of the last payout.
+	Deposits []DepositRecord `json:"deposits"`
+	// Payouts are the executed payouts.
+	Payouts []Payout `json:"payouts"`
+}
