@@ -1,0 +1,196 @@
+// Package storage keeps a replica's data directory: the Raft log, the replicated state, and the evidence that
+// both are the ones which the replica last wrote.
+package storage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"arbiter/protocol"
+)
+
+// FormatVersion covers the manifest, the log, the layout of the state and snapshots.
+const FormatVersion = 1
+
+const manifestName = "manifest"
+
+// The causes for which a data directory cannot be trusted.
+var (
+	ErrEmpty   = errors.New("the data directory is empty")
+	ErrDamaged = errors.New("damaged data")
+	ErrCopied  = errors.New("the data directory is a copy of the one that this replica last wrote")
+)
+
+// Manifest is the root of a data directory. Replacing it is the atomic step of every change to the layout.
+type Manifest struct {
+	Version     int           `json:"version"`
+	GenesisHash protocol.Hash `json:"genesisHash"`
+	Name        string        `json:"name"`
+	// Generation is the subdirectory with the current log and state.
+	Generation string `json:"generation"`
+	// Marker is zero until the first start, so that a new directory can be copied to its host.
+	Marker marker `json:"marker"`
+	// Suspicion is why the generation must not be used again, or "".
+	Suspicion string `json:"suspicion"`
+	Boot      Boot   `json:"boot"`
+	// Peers holds the latest progress that each other replica has shown to this one.
+	Peers map[string]Progress `json:"peers"`
+}
+
+// Boot identifies one start of a replica. (RecoveryIndex, Count) increases with every start.
+type Boot struct {
+	// RecoveryIndex is the log index at which the replica last recovered from its peers.
+	RecoveryIndex uint64 `json:"recoveryIndex"`
+	Count         uint64 `json:"count"`
+	// Nonce distinguishes two starts from the same disk image.
+	Nonce uint64 `json:"nonce"`
+}
+
+// Progress is a term, and a log index in that term, that a replica had on disk during one boot.
+type Progress struct {
+	Boot  Boot   `json:"boot"`
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// Directory is a locked data directory. It is safe for concurrent use.
+type Directory struct {
+	fs    vfs.FS
+	space *spaceWaiter
+	path  string
+	lock  io.Closer
+
+	mutex    sync.Mutex
+	manifest Manifest
+	// loadErr is why the manifest that was found cannot be trusted. Install clears it.
+	loadErr error
+}
+
+// OpenDirectory creates and locks a data directory. Untrusted content is not an error here: see Verify.
+func OpenDirectory(fs vfs.FS, path string) (*Directory, error) {
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
+	lock, err := fs.Lock(filepath.Join(path, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("lock the data directory %s, which another process may be using: %w", path, err)
+	}
+	space := &spaceWaiter{fs: fs, probePath: filepath.Join(path, "space-probe")}
+	d := &Directory{fs: vfs.OnDiskFull(fs, space.wait), space: space, path: path, lock: lock}
+	d.loadErr = d.loadManifest()
+	if d.loadErr != nil && !IsUntrusted(d.loadErr) {
+		return nil, errors.Join(d.loadErr, d.Close())
+	}
+	return d, nil
+}
+
+// IsUntrusted reports whether err means that the directory's content has to be replaced.
+func IsUntrusted(err error) bool {
+	return errors.Is(err, ErrEmpty) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrCopied)
+}
+
+func (d *Directory) loadManifest() error {
+	payload, err := readRecordFile(d.fs, filepath.Join(d.path, manifestName))
+	if errors.Is(err, os.ErrNotExist) {
+		return ErrEmpty
+	}
+	if err != nil {
+		return err
+	}
+	if err := decodeVersioned(payload, &d.manifest); err != nil {
+		return fmt.Errorf("data directory %s: %w", d.path, err)
+	}
+	return d.manifest.Marker.verify(d.path)
+}
+
+// decodeVersioned decodes a JSON object whose version field is FormatVersion.
+func decodeVersioned(payload []byte, target any) error {
+	var header struct {
+		Version int `json:"version"`
+	}
+	if err := json.Unmarshal(payload, &header); err != nil {
+		return err
+	}
+	if header.Version != FormatVersion {
+		return fmt.Errorf("format version is %d, but this release reads version %d", header.Version, FormatVersion)
+	}
+	return json.Unmarshal(payload, target)
+}
+
+// Verify returns why the directory's content cannot be trusted, or nil.
+func (d *Directory) Verify() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.loadErr == nil && d.manifest.Suspicion != "" {
+		return errors.New(d.manifest.Suspicion)
+	}
+	return d.loadErr
+}
+
+// Manifest returns the current manifest, which is zero if none could be read. Its Peers map is read-only.
+func (d *Directory) Manifest() Manifest {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.manifest
+}
+
+// Update durably changes the manifest. Every earlier copy of the directory is then recognizable as a copy.
+func (d *Directory) Update(change func(*Manifest)) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	manifest := d.manifest
+	change(&manifest)
+	var err error
+	if manifest.Marker, err = createMarker(d.fs, d.path); err != nil {
+		return err
+	}
+	if err := d.saveManifest(manifest); err != nil {
+		return err
+	}
+	return d.removeOthers(markerPrefix, manifest.Marker.Name)
+}
+
+func (d *Directory) saveManifest(manifest Manifest) error {
+	manifest.Version = FormatVersion
+	payload, err := json.Marshal(manifest)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(d.path, manifestName)
+	if err := writeSyncedFile(d.fs, path+".new", appendRecord(nil, payload)); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(path+".new", path); err != nil {
+		return err
+	}
+	d.manifest, d.loadErr = manifest, nil
+	return syncDirectory(d.fs, d.path)
+}
+
+// removeOthers deletes the entries that start with prefix, except current.
+func (d *Directory) removeOthers(prefix, current string) error {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) && name != current {
+			err = errors.Join(err, d.fs.RemoveAll(filepath.Join(d.path, name)))
+		}
+	}
+	return err
+}
+
+// IsFull reports whether writes are waiting for free space.
+func (d *Directory) IsFull() bool { return d.space.isWaiting.Load() }
+
+// StopWaiting makes writes to a full disk fail instead of waiting, so that the process can exit.
+func (d *Directory) StopWaiting() { d.space.isStopped.Store(true) }
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }

@@ -1,0 +1,84 @@
+package storage
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// HardState returns the state last passed to Stage, or found on disk. Only the appending goroutine may call it.
+func (l *Log) HardState() HardState { return l.hardState }
+
+// Stage buffers a hard state and entries for the next Sync. A commit index alone causes no write.
+func (l *Log) Stage(state HardState, entries []*raftpb.Entry) {
+	// A torn write keeps a prefix, so the term precedes the entries and the commit index follows them.
+	if state.Term != l.hardState.Term || state.Vote != l.hardState.Vote {
+		l.buffer = newHardStateRecord(HardState{state.Term, state.Vote, l.hardState.Commit}).appendTo(l.buffer)
+	}
+	l.hardState = state
+	for _, entry := range entries {
+		start := uint64(len(l.buffer))
+		l.buffer = newEntryRecord(entry).appendTo(l.buffer)
+		written := extent{l.activeNumber, l.activeSize + start, uint64(len(l.buffer)) - start}
+		l.staged = append(l.staged, location{written, entry.GetTerm(), entry})
+	}
+	if len(entries) > 0 {
+		l.buffer = newHardStateRecord(state).appendTo(l.buffer)
+	}
+}
+
+// Sync makes everything staged durable, and then readable. After an error the log must be reopened.
+func (l *Log) Sync() error {
+	if len(l.buffer) == 0 {
+		return nil
+	}
+	if _, err := l.active.Write(l.buffer); err != nil {
+		return err
+	}
+	if err := l.active.SyncData(); err != nil {
+		return err
+	}
+	l.activeSize += uint64(len(l.buffer))
+	if err := l.updateBounds(func(b *logBounds) { b.syncedSegment, b.syncedSize = l.activeNumber, l.activeSize }); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	for _, added := range l.staged {
+		l.addLocation(added.cached.GetIndex(), added)
+	}
+	l.mutex.Unlock()
+	l.buffer, l.staged = l.buffer[:0], nil
+	if l.activeSize >= segmentSize {
+		return l.startSegment()
+	}
+	return nil
+}
+
+func (l *Log) startSegment() error {
+	file, err := l.fs.Create(l.getSegmentPath(l.activeNumber+1), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	previous := l.active
+	l.buffer = logRecord{kind: kindSegmentStart, fields: [3]uint64{l.activeSize}}.appendTo(l.buffer)
+	l.buffer = newHardStateRecord(l.hardState).appendTo(l.buffer)
+	l.active, l.activeNumber, l.activeSize = file, l.activeNumber+1, 0
+	if previous != nil {
+		if err := previous.Close(); err != nil {
+			return err
+		}
+	}
+	if err := syncDirectory(l.fs, l.path); err != nil {
+		return err
+	}
+	return l.Sync()
+}
+
+// updateBounds writes the bounds without syncing them. They survive the process, and reach the disk with the next
+// maintenance pass.
+func (l *Log) updateBounds(change func(*logBounds)) error {
+	l.boundsMutex.Lock()
+	defer l.boundsMutex.Unlock()
+	change(&l.bounds)
+	_, err := l.boundsFile.WriteAt(l.bounds.encode(), 0)
+	return err
+}

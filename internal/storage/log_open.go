@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// createLog writes an empty log that continues after position.
+func createLog(fs vfs.FS, path string, position Position, state HardState) error {
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	l := &Log{fs: fs, path: path, hardState: state}
+	l.bounds = logBounds{firstSegment: 1, baseIndex: position.Index, baseTerm: position.Term}
+	return errors.Join(l.startAppending(), l.close())
+}
+
+// openLog replays the segments. It tolerates a torn tail only after the size that is known to have been synced.
+func openLog(fs vfs.FS, path string) (*Log, error) {
+	l := &Log{fs: fs, path: path}
+	payload, err := readRecordFile(fs, filepath.Join(path, boundsName))
+	if err != nil {
+		return nil, err
+	}
+	if err := l.bounds.decode(payload); err != nil {
+		return nil, err
+	}
+	l.baseIndex, l.baseTerm = l.bounds.baseIndex, l.bounds.baseTerm
+	for number := l.bounds.firstSegment; ; number++ {
+		validSize, err := l.replaySegment(number)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", l.getSegmentPath(number), err)
+		}
+		if validSize == 0 {
+			break
+		}
+		l.activeNumber, l.activeSize = number, validSize
+	}
+	if b := l.bounds; l.activeNumber < b.syncedSegment || (l.activeNumber == b.syncedSegment && l.activeSize < b.syncedSize) {
+		return nil, fmt.Errorf("%w: the log ends at byte %d of segment %d, but was synced to byte %d of segment %d",
+			ErrDamaged, l.activeSize, l.activeNumber, b.syncedSize, b.syncedSegment)
+	}
+	return l, nil
+}
+
+// replaySegment returns the size of the segment's valid prefix, which is 0 if there is no such segment.
+func (l *Log) replaySegment(number uint64) (uint64, error) {
+	file, err := l.fs.Open(l.getSegmentPath(number))
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	reader := bufio.NewReaderSize(file, 1<<16)
+	for offset := uint64(0); ; {
+		payload, err := readRecord(reader)
+		if errors.Is(err, ErrDamaged) {
+			return offset, nil
+		}
+		if err != nil {
+			return 0, err
+		}
+		source := extent{number, offset, uint64(recordHeaderSize + len(payload))}
+		if err := l.replayRecord(payload, source); err != nil {
+			return 0, err
+		}
+		offset += source.size
+	}
+}
+
+func (l *Log) replayRecord(payload []byte, source extent) error {
+	record, err := decodeLogRecord(payload)
+	if err != nil {
+		return err
+	}
+	switch fields := record.fields; record.kind {
+	case kindSegmentStart:
+		if source.segment > l.bounds.firstSegment && fields[0] != l.activeSize {
+			return fmt.Errorf("%w: the previous segment has %d valid bytes, expected %d", ErrDamaged, l.activeSize, fields[0])
+		}
+	case kindHardState:
+		l.hardState = HardState{fields[0], fields[1], fields[2]}
+	case kindEntry:
+		// The first segment can start with entries that were compacted, or that a later entry replaces.
+		if index := fields[0]; index > l.baseIndex && index <= l.getLastIndex()+1 {
+			l.addLocation(index, location{extent: source, term: fields[1]})
+		}
+	default:
+		return fmt.Errorf("%w: unknown log record kind %d", ErrDamaged, record.kind)
+	}
+	return nil
+}
+
+// startAppending makes the replayed log durable and starts a new segment after it.
+func (l *Log) startAppending() (err error) {
+	if err := l.rewriteUnsyncedTail(); err != nil {
+		return err
+	}
+	if l.boundsFile, err = l.fs.OpenReadWrite(filepath.Join(l.path, boundsName), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	if err := l.startSegment(); err != nil {
+		return err
+	}
+	return l.boundsFile.SyncData()
+}
+
+// rewriteUnsyncedTail writes the valid records after the synced size again. After a failed fsync the kernel still
+// serves them from clean pages, which another fsync alone would not write.
+func (l *Log) rewriteUnsyncedTail() error {
+	tail := extent{l.activeNumber, 0, l.activeSize}
+	if l.activeNumber == l.bounds.syncedSegment {
+		tail.offset, tail.size = l.bounds.syncedSize, l.activeSize-l.bounds.syncedSize
+	}
+	if tail.size == 0 {
+		return nil
+	}
+	data, err := l.readExtent(tail)
+	if err != nil {
+		return err
+	}
+	file, err := l.fs.OpenReadWrite(l.getSegmentPath(tail.segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, int64(tail.offset))
+	return errors.Join(err, file.SyncData(), file.Close())
+}

@@ -1,0 +1,116 @@
+package storage
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func reopenLog(t require.TestingT, fs vfs.FS) *Log {
+	log, err := openLog(fs, "/log")
+	require.NoError(t, err)
+	require.NoError(t, log.startAppending())
+	return log
+}
+
+func newMemoryLog(t require.TestingT) (*vfs.MemFS, *Log) {
+	fs := vfs.NewCrashableMem()
+	require.NoError(t, createLog(fs, "/log", Position{}, HardState{Term: 1}))
+	require.NoError(t, syncDirectory(fs, "/"))
+	return fs, reopenLog(t, fs)
+}
+
+func TestLogKeepsSyncedEntriesThroughPowerLoss(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fs, log := newMemoryLog(t)
+		expected, state := []*raftpb.Entry{nil}, HardState{Term: 1}
+		for range 60 {
+			switch random.IntN(5) {
+			case 0:
+				state.Commit = uint64(len(expected) - 1)
+				require.NoError(t, log.compact(state.Commit, 1+random.IntN(3)))
+				segments, err := log.listCompactedSegments()
+				require.NoError(t, err)
+				for _, segment := range segments {
+					require.NoError(t, fs.Remove(log.getSegmentPath(segment)))
+				}
+			case 1:
+				torn := newEntryRecord(newEntry(uint64(len(expected)), state.Term, make([]byte, 9000))).appendTo(nil)
+				_, err := log.active.Write(torn[:random.IntN(len(torn))])
+				require.NoError(t, err)
+				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+				log = reopenLog(t, fs)
+			case 2: // A new leader replaces uncommitted entries.
+				state.Term, state.Vote = state.Term+1, random.Uint64()
+				expected = expected[:int(state.Commit)+1+random.IntN(len(expected)-int(state.Commit))]
+				fallthrough
+			default:
+				first := len(expected)
+				for range 1 + random.IntN(3) {
+					data := bytes.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(5000))
+					expected = append(expected, newEntry(uint64(len(expected)), state.Term, data))
+				}
+				log.Stage(state, expected[first:])
+				require.NoError(t, log.Sync())
+			}
+			require.Equal(t, []uint64{state.Term, state.Vote}, []uint64{log.hardState.Term, log.hardState.Vote}, "seed %d", seed)
+			require.EqualValues(t, len(expected)-1, log.getLastIndex(), "seed %d", seed)
+			entries, err := log.Entries(log.baseIndex+1, uint64(len(expected)), math.MaxUint64)
+			require.NoError(t, err, "seed %d", seed)
+			for offset, entry := range entries {
+				require.Equal(t, newEntryRecord(expected[int(log.baseIndex)+1+offset]), newEntryRecord(entry), "seed %d", seed)
+			}
+		}
+	}
+}
+
+func TestLogReportsEveryAlteredByteAsDamage(t *testing.T) {
+	fs, log := newMemoryLog(t)
+	for index := range uint64(2) {
+		log = reopenLog(t, fs)
+		log.Stage(HardState{Term: 2, Vote: 7}, []*raftpb.Entry{newEntry(index+1, 2, []byte("acknowledged"))})
+		require.NoError(t, log.Sync())
+	}
+	names, err := fs.List("/log")
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := fs.OpenReadWrite("/log/"+name, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		info, err := file.Stat()
+		require.NoError(t, err)
+		for offset := range info.Size() {
+			flipBit(t, file, offset)
+			_, err := openLog(fs, "/log")
+			require.ErrorIs(t, err, ErrDamaged, "byte %d of %s", offset, name)
+			flipBit(t, file, offset)
+		}
+	}
+	require.NoError(t, fs.Remove(log.getSegmentPath(log.activeNumber)))
+	_, err = openLog(fs, "/log")
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
+func flipBit(t *testing.T, file vfs.File, offset int64) {
+	var value [1]byte
+	_, err := file.ReadAt(value[:], offset)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{value[0] ^ 0x80}, offset)
+	require.NoError(t, err)
+}
+
+func FuzzReplayRecord(f *testing.F) {
+	f.Add(newEntryRecord(newEntry(1, 1, []byte("data"))).appendTo(nil)[recordHeaderSize:])
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		log := new(Log)
+		if err := log.replayRecord(payload, extent{}); err != nil {
+			require.ErrorIs(t, err, ErrDamaged)
+		}
+		require.LessOrEqual(t, log.getLastIndex(), uint64(1))
+	})
+}

@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// The state is flushed after this many bytes or this time, which bounds the log replay at a restart.
+	flushSize     = 256 << 10
+	flushInterval = 30 * time.Second
+	// compactionDeleteCount deletions cause a full compaction once writes have subsided.
+	compactionDeleteCount = 50_000
+)
+
+// Retention is how much of the applied log is kept, so that a lagging follower needs no snapshot.
+type Retention struct {
+	// Interval is the time between maintenance passes.
+	Interval time.Duration
+	// An entry is kept for PassCount passes, and while it is one of the last EntryCount.
+	PassCount, EntryCount int
+}
+
+// DefaultRetention covers a restart of a follower under load, and half an hour without load.
+var DefaultRetention = Retention{Interval: time.Second, PassCount: 10, EntryCount: 20_000}
+
+type maintainer struct {
+	*Store
+	retention    Retention
+	flushedAt    time.Time
+	flushedIndex uint64
+	// flushedIndexes holds flushedIndex as of each recent pass, oldest first.
+	flushedIndexes []uint64
+	// sweptSegment is the last segment that reclaimSegments examined.
+	sweptSegment uint64
+	// scrubKey is where scrub continues, once scrubAt has passed.
+	scrubKey []byte
+	scrubAt  time.Time
+}
+
+// Maintain flushes the state, compacts the log, reclaims disk space and verifies checksums.
+// It returns when ctx ends or the store fails.
+func (s *Store) Maintain(ctx context.Context, retention Retention) error {
+	m := maintainer{Store: s, retention: retention}
+	ticker := time.NewTicker(retention.Interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.health.Done():
+		case <-ticker.C:
+		}
+		if err := s.guard(func() { m.runPass(ctx) }); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *maintainer) runPass(ctx context.Context) {
+	m.stateMutex.Lock()
+	index, isBusy := m.state.position.Index, m.state.writtenSize >= flushSize
+	isFlushDue := isBusy || index-m.flushedIndex >= uint64(m.retention.EntryCount) || time.Since(m.flushedAt) >= flushInterval
+	isCompactionDue := !isBusy && m.state.deleteCount >= compactionDeleteCount
+	if isFlushDue {
+		m.state.writtenSize = 0
+	}
+	if isCompactionDue {
+		m.state.deleteCount = 0
+	}
+	m.stateMutex.Unlock()
+
+	if isFlushDue {
+		Abort(m.db.Flush())
+		m.flushedAt, m.flushedIndex = time.Now(), index
+	}
+	m.compactLog()
+	m.reclaimSegments()
+	m.scrub()
+	if isCompactionDue {
+		Abort(m.db.Compact(ctx, []byte{0}, []byte{0xff}, false))
+	}
+}
+
+func (m *maintainer) compactLog() {
+	m.readersMutex.Lock()
+	if m.exportCount > 0 {
+		// The receiver of a snapshot needs the entries after it.
+		m.flushedIndexes = nil
+	}
+	m.readersMutex.Unlock()
+	if m.flushedIndexes = append(m.flushedIndexes, m.flushedIndex); len(m.flushedIndexes) > m.retention.PassCount {
+		Abort(m.Log.compact(m.flushedIndexes[0], m.retention.EntryCount))
+		m.flushedIndexes = m.flushedIndexes[1:]
+	}
+}
+
+const (
+	scrubSizePerPass = 4 << 20
+	scrubInterval    = time.Hour
+)
+
+// scrub reads the next part of the state, so that damage is found while the other replicas are still intact.
+func (m *maintainer) scrub() {
+	if time.Now().Before(m.scrubAt) {
+		return
+	}
+	size := 0
+	for key, value := range (&reader{m.db, m.Log}).Scan(m.scrubKey, nil) {
+		if size >= scrubSizePerPass {
+			m.scrubKey = append(m.scrubKey[:0], key...)
+			return
+		}
+		size += len(key) + len(value)
+	}
+	m.scrubKey, m.scrubAt = nil, time.Now().Add(scrubInterval)
+}

@@ -1,0 +1,140 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"arbiter/internal/tournament"
+)
+
+const (
+	logDirectoryName   = "log"
+	stateDirectoryName = "state"
+)
+
+var errClosed = errors.New("the store is closed")
+
+// Store is the open log and state of a data directory. Its first failure is permanent: every later operation
+// returns it, and so does Maintain.
+type Store struct {
+	Log *Log
+	db  *pebble.DB
+	// health is cancelled with the first failure.
+	health context.Context
+	fail   context.CancelCauseFunc
+
+	stateMutex sync.RWMutex
+	state      State
+
+	readersMutex sync.Mutex
+	// readers counts the calls of Read and Export since the last waitForReaders.
+	readers *sync.WaitGroup
+	// exportCount is the number of running exports.
+	exportCount int
+}
+
+// OpenStore opens the current generation.
+func (d *Directory) OpenStore() (*Store, error) {
+	path := filepath.Join(d.path, d.Manifest().Generation)
+	log, err := openLog(d.fs, filepath.Join(path, logDirectoryName))
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{Log: log, readers: new(sync.WaitGroup)}
+	s.health, s.fail = context.WithCancelCause(context.Background())
+	options := newPebbleOptions(d.fs, s.fail)
+	options.ErrorIfNotExists = true
+	if s.db, err = pebble.Open(filepath.Join(path, stateDirectoryName), options); err != nil {
+		return nil, err
+	}
+	s.state.reader = reader{s.db, log}
+	if err := Catch(s.resume); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) resume() {
+	position := s.state.getPosition()
+	if term, err := s.Log.Term(position.Index); err != nil || term != position.Term {
+		Abort(fmt.Errorf("%w: the log lacks the applied entry %d of term %d", ErrDamaged, position.Index, position.Term))
+	}
+	s.state.position = position
+	s.Log.hardState.Commit = max(s.Log.hardState.Commit, position.Index)
+	Abort(s.Log.startAppending())
+}
+
+// guard runs an operation unless the store has failed, and records the operation's failure.
+func (s *Store) guard(operation func()) error {
+	if s.health.Err() != nil {
+		return context.Cause(s.health)
+	}
+	err := Catch(operation)
+	if err != nil {
+		s.fail(err)
+	}
+	return err
+}
+
+// Update runs write under the exclusive lock, and saves its writes atomically with the position.
+func (s *Store) Update(write func(*State)) error {
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return s.guard(func() {
+		batch := s.db.NewIndexedBatch()
+		defer batch.Close()
+		s.state.batch, s.state.source = batch, batch
+		defer func() { s.state.batch, s.state.source = nil, s.db }()
+		write(&s.state)
+		setPosition(batch, s.state.position)
+		Abort(batch.Commit(pebble.NoSync))
+	})
+}
+
+// View runs read under the shared lock, so that no Update runs meanwhile.
+func (s *Store) View(read func(*State)) error {
+	s.stateMutex.RLock()
+	defer s.stateMutex.RUnlock()
+	return s.guard(func() { read(&s.state) })
+}
+
+// Read runs read on a consistent view of the state without blocking Update.
+func (s *Store) Read(read func(tournament.Reader)) error {
+	return s.readSnapshot(func(r *reader) { read(r) })
+}
+
+func (s *Store) readSnapshot(read func(*reader)) error {
+	s.readersMutex.Lock()
+	readers := s.readers
+	readers.Add(1)
+	s.readersMutex.Unlock()
+	defer readers.Done()
+	return s.guard(func() {
+		snapshot := s.db.NewSnapshot()
+		defer snapshot.Close()
+		read(&reader{snapshot, s.Log})
+	})
+}
+
+// waitForReaders returns once every snapshot that exists now has been released.
+func (s *Store) waitForReaders() {
+	s.readersMutex.Lock()
+	readers := s.readers
+	s.readers = new(sync.WaitGroup)
+	s.readersMutex.Unlock()
+	readers.Wait()
+}
+
+// Close waits for running operations. Maintain and the appending goroutine must have returned.
+func (s *Store) Close() error {
+	s.fail(errClosed)
+	s.waitForReaders()
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	return errors.Join(s.db.Close(), s.Log.close())
+}

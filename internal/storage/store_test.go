@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+func TestDeadBodiesFreeTheirSegmentsAndLiveOnesSurvive(t *testing.T) {
+	f := newFixture(t)
+	const bodyCount, bodiesPerSegment = 34, 16
+	for number := range byte(bodyCount) {
+		data := bytes.Repeat([]byte{number}, segmentSize/bodiesPerSegment)
+		f.commit(data, func(state *State) { state.SetBody([]byte{number}, data[3:]) })
+	}
+	// The first full segment keeps one live body, and the second keeps all.
+	f.commit(nil, func(state *State) {
+		for number := range byte(bodiesPerSegment - 1) {
+			state.Delete([]byte{number})
+		}
+	})
+	expected, segments := f.readPairs(), f.findFiles("*/log/*.segment")
+	require.Len(t, expected, bodyCount-bodiesPerSegment+1)
+	m := maintainer{Store: f.store, retention: Retention{EntryCount: 1}}
+	require.NoError(t, Catch(func() { m.runPass(t.Context()) }))
+	require.Equal(t, segments[len(segments)-2:], f.findFiles("*/log/*.segment"))
+	f.closeStore()
+	f.openStore()
+	require.True(t, maps.Equal(expected, f.readPairs()))
+}
+
+func TestStateHashDependsOnWritesAndNotOnLayout(t *testing.T) {
+	first, second, data := newFixture(t), newFixture(t), []byte("a signed proposal")
+	second.closeStore()
+	second.openStore() // Its body goes to another segment.
+	setBody := func(state *State) { state.SetBody([]byte("key"), data[2:]) }
+	require.Equal(t, first.commit(data, setBody), second.commit(data, setBody))
+	require.NotEqual(t,
+		first.commit(nil, func(state *State) { state.Set([]byte("ab"), []byte("c")) }),
+		second.commit(nil, func(state *State) { state.Set([]byte("a"), []byte("bc")) }))
+}
+
+func TestWritesAndPositionAreSavedAtomically(t *testing.T) {
+	f := newFixture(t)
+	flushed := f.commit(nil, func(state *State) { state.Set([]byte("flushed"), nil) })
+	require.NoError(t, f.store.db.Flush())
+	f.commit(nil, func(state *State) { state.Set([]byte("unflushed"), nil) })
+	f.closeStore()
+	f.openStore()
+	require.Equal(t, flushed, f.store.state.Position())
+	require.Equal(t, map[string]string{"flushed": ""}, f.readPairs())
+	require.Equal(t, flushed.Index+1, f.store.Log.HardState().Commit, "the log replays the rest")
+}
+
+func TestDamagedFileFailsTheStore(t *testing.T) {
+	for _, pattern := range []string{"*/log/*.segment", "*/state/*.sst"} {
+		f, data := newFixture(t), make([]byte, 1000)
+		f.commit(data, func(state *State) {
+			state.SetBody([]byte("body"), data)
+			state.Set([]byte("inline"), data)
+		})
+		require.NoError(t, f.store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		paths := f.findFiles(pattern)
+		file, err := vfs.Default.OpenReadWrite(paths[len(paths)-1], vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		flipBit(t, file, 500)
+		require.NoError(t, file.Close())
+		require.ErrorIs(t, f.store.Read(func(reader tournament.Reader) { reader.Get([]byte("body")) }), ErrDamaged, pattern)
+		require.ErrorIs(t, f.store.Maintain(t.Context(), DefaultRetention), ErrDamaged, pattern)
+	}
+}
+
+func TestInstallReplacesTheStateOnlyWithACompleteSnapshot(t *testing.T) {
+	source, target := newFixture(t), newFixture(t)
+	var position Position
+	for number := range 20 {
+		data := fmt.Appendf(nil, "body %d", number)
+		position = source.commit(data, func(state *State) { state.SetBody(data, data) })
+	}
+	var exported bytes.Buffer
+	require.NoError(t, source.store.Export(&exported, protocol.Hash{1}))
+	install := func(data []byte) error {
+		target.closeStore()
+		defer target.openStore()
+		snapshot, err := ReadSnapshot(bytes.NewReader(data))
+		require.NoError(t, err)
+		return target.directory.Install(snapshot, HardState{Term: 1}, func(*Manifest) {})
+	}
+	require.ErrorIs(t, install(exported.Bytes()[:exported.Len()-recordHeaderSize]), ErrDamaged)
+	require.Empty(t, target.readPairs())
+	require.NoError(t, install(exported.Bytes()))
+	require.Equal(t, source.readPairs(), target.readPairs())
+	require.Equal(t, position, target.store.state.Position())
+	require.Len(t, target.findFiles(generationPrefix+"*"), 1)
+}
+
+func FuzzReadSnapshot(f *testing.F) {
+	f.Add([]byte(`{"version":1}`), []byte("\x03keyvalue"))
+	f.Fuzz(func(t *testing.T, header, pair []byte) {
+		snapshot, err := ReadSnapshot(bytes.NewReader(appendRecord(appendRecord(appendRecord([]byte(snapshotMagic), header), pair))))
+		if err != nil {
+			return
+		}
+		if err := Catch(func() {
+			for key, value := range snapshot.Pairs {
+				require.True(t, bytes.HasSuffix(pair, append(key, value...)))
+			}
+		}); err != nil {
+			require.ErrorIs(t, err, ErrDamaged)
+		}
+	})
+}
