@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"arbiter/protocol"
+)
+
+const verifiedRootCapacity = 1024
+
+// rootCache maps the exact encoding of a verified root, including its certificate, to the decoded value.
+type rootCache = lru.Cache[string, protocol.Root]
+
+func newRootCache() *rootCache { return lru.NewCache[string, protocol.Root](verifiedRootCapacity) }
+
+// GetRoot returns the verified root of an epoch, or nil if the epoch has not resolved.
+func (c *Client) GetRoot(ctx context.Context, epoch protocol.Uint64) (*protocol.Root, error) {
+	var result *protocol.Root
+	seenEpoch := c.getSeenEpoch()
+	err := c.callMethod(ctx, func(data []byte) error {
+		if string(data) != "null" {
+			roots, err := c.decodeRoots([]json.RawMessage{data}, epoch)
+			if err == nil {
+				result = &roots[0]
+			}
+			return err
+		}
+		if epoch <= seenEpoch {
+			return fmt.Errorf("%w: epoch %d is unresolved, but epoch %d was resolved", ErrInvalidResponse, epoch, seenEpoch)
+		}
+		return nil
+	}, "arbiter_getRoot", epoch)
+	return result, err
+}
+
+// GetLatestRoot returns the verified root of the last resolved epoch. The read is linearizable.
+func (c *Client) GetLatestRoot(ctx context.Context) (protocol.Root, error) {
+	return c.getLatestRoot(ctx, c.getSeenEpoch(), "latest")
+}
+
+// GetRecentRoot is GetLatestRoot without the round trip to a majority. The root can be slightly stale,
+// but is never older than one that this client has returned.
+func (c *Client) GetRecentRoot(ctx context.Context) (protocol.Root, error) {
+	seenEpoch := c.getSeenEpoch()
+	return c.getLatestRoot(ctx, seenEpoch, "latest", seenEpoch)
+}
+
+func (c *Client) getLatestRoot(ctx context.Context, seenEpoch protocol.Uint64, params ...any) (protocol.Root, error) {
+	var result protocol.Root
+	err := c.callMethod(ctx, func(data []byte) error {
+		root, err := c.decodeRoot(data)
+		if err == nil && root.Epoch < seenEpoch {
+			return fmt.Errorf("%w: latest epoch is %d, but epoch %d was resolved", ErrInvalidResponse, root.Epoch, seenEpoch)
+		}
+		result = root
+		return err
+	}, "arbiter_getRoot", params...)
+	return result, err
+}
+
+// GetRoots returns consecutive verified roots, starting with epoch from.
+func (c *Client) GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error) {
+	var result protocol.Page[protocol.Root]
+	err := c.callMethod(ctx, func(data []byte) (err error) {
+		var page protocol.Page[json.RawMessage]
+		if err = decodeResult(data, &page); err == nil {
+			result.Next = page.Next
+			result.Items, err = c.decodeRoots(page.Items, from)
+		}
+		return err
+	}, "arbiter_getRoots", from, encodeLimit(limit))
+	return result, err
+}
+
+func (c *Client) decodeRoots(items []json.RawMessage, from protocol.Uint64) ([]protocol.Root, error) {
+	roots := make([]protocol.Root, len(items))
+	for index, data := range items {
+		root, err := c.decodeRoot(data)
+		if err != nil {
+			return nil, err
+		}
+		if expected := from + protocol.Uint64(index); root.Epoch != expected {
+			return nil, fmt.Errorf("%w: root has epoch %d, expected %d", ErrInvalidResponse, root.Epoch, expected)
+		}
+		roots[index] = root
+	}
+	return roots, nil
+}
+
+// decodeRoot decodes and verifies a root, unless the same bytes have been verified before.
+func (c *Client) decodeRoot(data []byte) (protocol.Root, error) {
+	key := string(data)
+	root, isCached := c.verifiedRoots.Get(key)
+	if !isCached {
+		var decoded protocol.Root
+		if err := decodeResult(data, &decoded); err != nil {
+			return protocol.Root{}, err
+		}
+		if err := c.verifyCertificate(decoded); err != nil {
+			return protocol.Root{}, err
+		}
+		root = decoded
+		c.verifiedRoots.Add(key, root)
+	}
+	c.recordSeenEpoch(root.Epoch)
+	root.Signatures = slices.Clone(root.Signatures)
+	return root, nil
+}
+
+func (d *deployment) verifyCertificate(root protocol.Root) error {
+	if d.options.SkipCertificateVerification {
+		return nil
+	}
+	signers := d.options.Signers
+	if len(signers) == 0 {
+		signers = *d.reportedSigners.Load()
+	}
+	return d.domain.Load().VerifyCertificate(root, signers)
+}
+
+func (c *Client) getSeenEpoch() protocol.Uint64 { return protocol.Uint64(c.seenEpoch.Load()) }
+
+func (c *Client) recordSeenEpoch(epoch protocol.Uint64) {
+	for seen := c.getSeenEpoch(); seen < epoch && !c.isSingleAttempt; seen = c.getSeenEpoch() {
+		c.seenEpoch.CompareAndSwap(uint64(seen), uint64(epoch))
+	}
+}

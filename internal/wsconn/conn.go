@@ -1,0 +1,125 @@
+// Package wsconn adds a non-blocking send queue with coalesced writes to a WebSocket connection.
+package wsconn
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/gorilla/websocket"
+)
+
+const readBufferSize = 4 << 10
+
+var frameBuffers sync.Pool
+
+// Message is one outgoing WebSocket message.
+type Message struct {
+	Data     []byte
+	IsBinary bool
+	// Encode, if set, produces the data on the writing goroutine, so that the sender does not pay for it.
+	Encode func() []byte
+	// Done, if set, runs once the message has been written or discarded. It must not block.
+	Done func()
+}
+
+// Conn is a WebSocket connection. One goroutine reads from it, and any goroutine may call Send or Close.
+type Conn struct {
+	*websocket.Conn
+	corked       *corkedConn
+	writeTimeout time.Duration
+
+	mutex sync.Mutex
+	queue []Message
+	// isWriting is set while a goroutine drains the queue. An idle connection has no such goroutine.
+	isWriting bool
+}
+
+// Dial connects to a ws or wss URL. A write that blocks for writeTimeout closes the connection.
+func Dial(ctx context.Context, url string, tlsConfig *tls.Config, writeTimeout time.Duration) (*Conn, error) {
+	corked := new(corkedConn)
+	dialer := websocket.Dialer{
+		TLSClientConfig: tlsConfig, ReadBufferSize: readBufferSize, WriteBufferPool: &frameBuffers,
+		NetDialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+			corked.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
+			return corked, err
+		},
+	}
+	socket, response, err := dialer.DialContext(ctx, url, nil) //nolint:bodyclose // The library has already read the body.
+	if err != nil && response != nil {
+		return nil, fmt.Errorf("%w: HTTP status %s", err, response.Status)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{Conn: socket, corked: corked, writeTimeout: writeTimeout}, nil
+}
+
+// Upgrade accepts a connection from any origin. On failure it has already sent an HTTP error.
+func Upgrade(writer http.ResponseWriter, request *http.Request, writeTimeout time.Duration) (*Conn, error) {
+	corked := new(corkedConn)
+	upgrader := websocket.Upgrader{WriteBufferPool: &frameBuffers, CheckOrigin: func(*http.Request) bool { return true }}
+	socket, err := upgrader.Upgrade(corkingHijacker{writer, corked}, request, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{Conn: socket, corked: corked, writeTimeout: writeTimeout}, nil
+}
+
+// Send queues a message and never blocks. The caller bounds the number of queued messages.
+func (c *Conn) Send(message Message) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queue = append(c.queue, message)
+	if !c.isWriting {
+		c.isWriting = true
+		go c.drainQueue()
+	}
+}
+
+func (c *Conn) drainQueue() {
+	var batch []Message
+	for {
+		runtime.Gosched() // Runnable senders join this batch, which saves a system call for each of them.
+		c.mutex.Lock()
+		batch, c.queue = c.queue, batch[:0]
+		c.isWriting = len(batch) > 0
+		c.mutex.Unlock()
+		if len(batch) == 0 {
+			return
+		}
+		if c.writeBatch(batch) != nil {
+			_ = c.Close() // The reading goroutine reports the failure.
+		}
+		for _, message := range batch {
+			if message.Done != nil {
+				message.Done()
+			}
+		}
+		clear(batch)
+	}
+}
+
+func (c *Conn) writeBatch(batch []Message) error {
+	err := c.SetWriteDeadline(time.Now().Add(c.writeTimeout))
+	c.corked.cork()
+	for index := 0; index < len(batch) && err == nil; index++ {
+		message, messageType := batch[index], websocket.TextMessage
+		if message.IsBinary {
+			messageType = websocket.BinaryMessage
+		}
+		if message.Encode != nil {
+			message.Data = message.Encode()
+		}
+		err = c.WriteMessage(messageType, message.Data)
+	}
+	if flushErr := c.corked.uncork(); flushErr != nil {
+		return flushErr
+	}
+	return err
+}
