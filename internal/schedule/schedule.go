@@ -1,0 +1,139 @@
+// Package schedule decides what a prover compares, computes and submits. It is pure and deterministic: the caller
+// reports events and completed work, calls Plan, and performs the returned actions.
+package schedule
+
+import (
+	"time"
+
+	"arbiter/internal/agent"
+	"arbiter/internal/mirror"
+	"arbiter/protocol"
+)
+
+// Options are the fixed parameters of a Schedule.
+type Options struct {
+	Genesis *protocol.Genesis
+	// Prover is the bonded identity that backs the correct claims.
+	Prover protocol.Address
+	// ProvesEveryEpoch gives idle slots to validity proofs of undisputed epochs too.
+	ProvesEveryEpoch bool
+	// Receipts are verified receipts of an earlier run, all with the prover's beneficiary.
+	Receipts []protocol.Receipt
+}
+
+// Capacity describes the reachable executors.
+type Capacity struct {
+	SlotCount int
+	// ProofTime is P, the time to compute one proof on a free slot.
+	ProofTime time.Duration
+}
+
+// Actions is work for the caller. It reports the end of each query, started job and proof exactly once.
+type Actions struct {
+	Queries       []*Query
+	CancelledJobs []*Job
+	StartedJobs   []*Job
+	Proofs        []*Proof
+}
+
+// Schedule is the state of one prover. One goroutine owns it.
+type Schedule struct {
+	options  Options
+	tree     *mirror.Tree
+	chain    agent.Chain
+	summary  protocol.Summary
+	capacity Capacity
+
+	// disputes holds the consecutive epochs after tree.ResolvedEpoch in which the tree shows the prover's proposal.
+	// A wrong claim in one of them can't be orphaned, so it ends only when all its backers are eliminated.
+	disputes []*dispute
+	// Each queue holds at least the disputes that have its kind of work.
+	queryQueue, faultQueue, validityQueue, completeQueue disputeQueue
+
+	attackers      map[protocol.Address]*attacker
+	storedReceipts map[protocol.Uint64][]protocol.Receipt
+	// runningJobs is in order of start.
+	runningJobs []*Job
+	queryCount  int
+	// targets holds one conviction for each attacker that has a receipt against it and is in no proof in flight.
+	targets []target
+	actions Actions
+}
+
+// New returns a schedule that takes ownership of tree.
+func New(options Options, tree *mirror.Tree) *Schedule {
+	s := &Schedule{
+		options: options, tree: tree,
+		attackers: map[protocol.Address]*attacker{}, storedReceipts: map[protocol.Uint64][]protocol.Receipt{},
+	}
+	for _, receipt := range options.Receipts {
+		if receipt.Epoch > tree.ResolvedEpoch {
+			s.storedReceipts[receipt.Epoch] = append(s.storedReceipts[receipt.Epoch], receipt)
+		}
+	}
+	s.options.Receipts = nil
+	return s
+}
+
+// SetChain reports the epochs that the prover can judge.
+func (s *Schedule) SetChain(chain agent.Chain) { s.chain = chain }
+
+// SetCapacity reports a change of the executors.
+func (s *Schedule) SetCapacity(capacity Capacity) { s.capacity = capacity }
+
+// ApplyEvents applies the next events. The summary is the arbiter's latest, and may be ahead of them.
+func (s *Schedule) ApplyEvents(events []protocol.Event, summary protocol.Summary) {
+	for index := range events {
+		event := &events[index]
+		s.tree.ApplyEvent(event)
+		switch event.Kind {
+		case protocol.EventProposed:
+			if d := s.findDispute(event.Epoch); d != nil && event.Parent == d.claim.Parent {
+				s.addProposal(d, proposal{backer: event.Account, claimID: event.ClaimID}, event.TimeMs)
+			}
+		case protocol.EventEliminated:
+			s.removeAttacker(event.Account)
+		case protocol.EventResolved:
+			s.closeDispute(event.Epoch)
+		default:
+		}
+	}
+	s.summary = summary
+	s.tree.AdvanceTime(summary)
+}
+
+// Plan returns the actions that the inputs since the last call require.
+func (s *Schedule) Plan() Actions {
+	s.openDisputes()
+	s.planQueries()
+	s.planJobs()
+	s.planProofs()
+	actions := s.actions
+	s.actions = Actions{}
+	return actions
+}
+
+// Status is a summary of the schedule for metrics and readiness.
+type Status struct {
+	ResolvedEpoch protocol.Uint64
+	// LagMs is the arbiter time by which the applied events are behind the latest summary.
+	LagMs protocol.Uint64
+	// AttackerCount counts the identities known to back a wrong child of a correct claim.
+	AttackerCount   int
+	RunningJobCount int
+	IsEscalated     bool
+	// IsHoldingProofs is set while a finished proof can't be submitted safely.
+	IsHoldingProofs bool
+}
+
+// GetStatus returns the status after the last Plan.
+func (s *Schedule) GetStatus() Status {
+	return Status{
+		ResolvedEpoch:   s.tree.ResolvedEpoch,
+		LagMs:           s.summary.NowMs - min(s.summary.NowMs, s.tree.NowMs),
+		AttackerCount:   len(s.attackers),
+		RunningJobCount: len(s.runningJobs),
+		IsEscalated:     len(s.disputes) > 0 && s.disputes[0].isEscalated(),
+		IsHoldingProofs: len(s.targets) > 0 || len(s.completeQueue) > 0,
+	}
+}

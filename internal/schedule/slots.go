@@ -1,0 +1,90 @@
+package schedule
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"arbiter/protocol"
+)
+
+// planJobs gives slots to, in this order: faults in the oldest epoch, its escalation, faults in later epochs from the
+// lowest, and optional validity proofs from the lowest epoch.
+func (s *Schedule) planJobs() {
+	if len(s.disputes) == 0 {
+		return
+	}
+	// From the first late identity on, no job of a later epoch starts. It could otherwise occupy a slot for most of a
+	// proving time after the second one has entered, which breaks the bound of ceil(S / C) + 3 proving times.
+	oldest := s.disputes[0]
+	isOldestLate := len(oldest.lateBackers) > 0
+	for {
+		d := s.faultQueue.findFirst(func(d *dispute) bool { return d.uncoveredCount > 0 })
+		if d == nil || (isOldestLate && d != oldest) || !s.acquireFaultSlot() {
+			break
+		}
+		s.startJob(s.chooseFaultSegment(d), JobFault)
+	}
+	for s.countFreeSlots() > oldest.countReservedSlots() {
+		d := oldest
+		if !oldest.isEscalated() {
+			d = s.validityQueue.findFirst((*dispute).hasUnstartedSegment)
+		}
+		if d == nil || !d.hasUnstartedSegment() {
+			break
+		}
+		s.startJob(d.getSegment(d.nextSegment), JobValidity)
+	}
+}
+
+func (s *Schedule) countFreeSlots() int { return s.capacity.SlotCount - len(s.runningJobs) }
+
+// acquireFaultSlot reports whether a slot is free, after cancelling the newest optional validity job if none was.
+// Waiting for that job would add up to one proving time to the bound of W + N x P.
+func (s *Schedule) acquireFaultSlot() bool {
+	if s.countFreeSlots() == 0 && s.options.ProvesEveryEpoch {
+		for _, job := range slices.Backward(s.runningJobs) {
+			if len(job.segment.targets) == 0 && !job.segment.dispute.isEscalated() {
+				s.cancelJob(job)
+				break
+			}
+		}
+	}
+	return s.countFreeSlots() > 0
+}
+
+// chooseFaultSegment returns the segment that convicts the most uncovered attackers. Ties go to the first segment
+// after an offset that depends on the prover's address, so that independent provers rarely compute the same receipt.
+func (s *Schedule) chooseFaultSegment(d *dispute) *segment {
+	offset := protocol.Uint64(binary.BigEndian.Uint32(s.options.Prover[:]))
+	getRank := func(g *segment) protocol.Uint64 {
+		return (g.index + offset) % protocol.Uint64(len(d.claim.Checkpoints))
+	}
+	var best *segment
+	for _, g := range d.segments {
+		if best == nil || g.uncoveredCount > best.uncoveredCount ||
+			(g.uncoveredCount == best.uncoveredCount && getRank(g) < getRank(best)) {
+			best = g
+		}
+	}
+	return best
+}
+
+// reservation keeps one slot from validity work between the end of a job and the comparison of every claim that
+// entered before its proof took effect. An identity that enters in that interval would otherwise find all slots
+// just refilled, and cost two proving times.
+type reservation struct {
+	// attacker is convicted by the job's receipt. It is nil once its elimination has been observed.
+	attacker *attacker
+	// addedCount is dispute.addedCount at that moment, or at the end of the job if that came later.
+	addedCount int
+}
+
+func (d *dispute) countReservedSlots() int {
+	if a := d.reservation.attacker; a != nil && a.isEliminated {
+		d.reservation = reservation{addedCount: d.addedCount}
+	}
+	if d.reservation.attacker != nil || d.comparedCount < d.reservation.addedCount {
+		return 1
+	}
+	return 0
+}
