@@ -64,9 +64,12 @@ func (a Archive) GetEvents(from protocol.Uint64, limit int) (protocol.Page[proto
 		}
 	}, limit)
 	page.Next = next
-	if from > 0 && len(page.Items) > 0 && page.Items[0].Number != from {
+	if from == 0 || (len(page.Items) > 0 && page.Items[0].Number == from) {
+		return page, nil
+	}
+	if trimmed := a.readHeader().events.trimmed; from <= trimmed {
 		return protocol.Page[protocol.Event]{}, protocol.Errorf(protocol.ReasonCursorExpired,
-			"event %d is no longer retained; the oldest is %d", from, page.Items[0].Number)
+			"event %d is no longer retained; the oldest retained event is %d", from, trimmed+1)
 	}
 	return page, nil
 }

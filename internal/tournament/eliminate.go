@@ -1,6 +1,7 @@
 package tournament
 
 import (
+	"cmp"
 	"slices"
 
 	"arbiter/internal/codec"
@@ -11,13 +12,11 @@ type eliminationRecord struct {
 	protocol.Elimination
 	// backer is zero if the account created the claim.
 	backer backerRecord
-	// parentRoot is the root before segment 0. It outlives the parent's record.
-	parentRoot protocol.Hash
 }
 
 func (r *eliminationRecord) visitFields(c *codec.Codec) {
 	visitNumbers(c, &r.Number, &r.Epoch, &r.TimeMs, &r.Sequence)
-	visitBytes(c, r.Account[:], r.ClaimID[:], r.Beneficiary[:], r.parentRoot[:])
+	visitBytes(c, r.Account[:], r.ClaimID[:], r.Beneficiary[:])
 	visitAmount(c, &r.Forfeited)
 	r.backer.visitFields(c)
 }
@@ -37,6 +36,8 @@ func (m *Machine) convictClaims(convicted []*claim, beneficiary protocol.Address
 	result.ConvictedCount = protocol.Uint64(len(convicted))
 	m.removeClaims(convicted, protocol.StatusFaulty)
 	cancelled := slices.DeleteFunc(unbacked, func(c *claim) bool { return !c.isPending() || c.isProven })
+	// The order of an account's proposals changes with a restart, so it must not reach the store.
+	slices.SortFunc(cancelled, func(a, b *claim) int { return cmp.Compare(a.sequence, b.sequence) })
 	m.removeClaims(cancelled, protocol.StatusCancelled)
 	m.removeClaims(findDescendants(slices.Concat(convicted, cancelled)), protocol.StatusOrphaned)
 }
@@ -44,9 +45,7 @@ func (m *Machine) convictClaims(convicted []*claim, beneficiary protocol.Address
 // citeEvidence returns the record for the elimination of one backer of a convicted claim, and retains the claim.
 func (m *Machine) citeEvidence(c *claim, backerIndex int, beneficiary protocol.Address) eliminationRecord {
 	c.isEvidence = true
-	record := eliminationRecord{
-		Elimination: protocol.Elimination{Epoch: c.epoch, ClaimID: c.id, Beneficiary: beneficiary}, parentRoot: c.parent.root,
-	}
+	record := eliminationRecord{Elimination: protocol.Elimination{Epoch: c.epoch, ClaimID: c.id, Beneficiary: beneficiary}}
 	if backerIndex > 0 {
 		record.backer = *readRecord(m.store, makeBackerKey(c, backerIndex), (*backerRecord).visitFields)
 	}

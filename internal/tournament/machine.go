@@ -92,14 +92,20 @@ func (m *Machine) applyCommand(command *Command) Outcome {
 	if err != nil {
 		return m.rejectCommand(command, err)
 	}
+	result := m.acceptCommand(command)
+	m.resolveReadyClaims()
+	return Outcome{Result: result}
+}
+
+// acceptCommand executes a command that passed checkRules and saves its result.
+func (m *Machine) acceptCommand(command *Command) protocol.Result {
 	result := protocol.Result{
 		ID: command.ID, Kind: command.Kind(), Sender: command.Sender, Sequence: m.getSequence(), TimeMs: m.nowMs,
 	}
 	m.executeCommand(command, &result)
 	m.results.appendItem(result)
 	m.store.Set(tableResultID.makeHashKey(command.ID), encodeNumber(result.Sequence))
-	m.resolveReadyClaims()
-	return Outcome{Result: result}
+	return result
 }
 
 // Check returns the rejection or the retry that Apply would return for the command at the current time.

@@ -86,16 +86,19 @@ func (m *Machine) applyValidityProof(proof *protocol.ProveValidity, result *prot
 	proven.isProven = true
 	m.savePendingClaim(proven)
 	m.emitEvent(protocol.Event{Kind: protocol.EventProven, Epoch: proven.epoch, ClaimID: proven.id})
+	result.Epoch, result.ClaimID = proven.epoch, proven.id
+	m.convictClaims(findOtherChildren(proven.parent, proven), proof.Receipts[0].Beneficiary, result)
+	m.saveProof(&protocol.Submission{ProveValidity: proof}, result)
+}
 
-	siblings := make([]*claim, 0, proven.parent.children.count)
-	for c := range filterPending(proven.parent.children.entries) {
-		if c != proven {
-			siblings = append(siblings, c)
+func findOtherChildren(parent, excluded *claim) []*claim {
+	others := make([]*claim, 0, parent.children.count)
+	for c := range filterPending(parent.children.entries) {
+		if c != excluded {
+			others = append(others, c)
 		}
 	}
-	result.Epoch, result.ClaimID = proven.epoch, proven.id
-	m.convictClaims(siblings, proof.Receipts[0].Beneficiary, result)
-	m.saveProof(&protocol.Submission{ProveValidity: proof}, result)
+	return others
 }
 
 // saveProof keeps the receipts of a proof that eliminated an identity.
