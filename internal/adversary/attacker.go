@@ -1,0 +1,88 @@
+package adversary
+
+import (
+	"arbiter/internal/agent"
+	"arbiter/protocol"
+)
+
+// Proposal is a signed wrong proposal. It holds a seed instead of its checkpoints, so its size does not depend on S.
+type Proposal struct {
+	ClaimID protocol.Hash
+
+	parent protocol.Hash
+	// correctPrefix holds the checkpoints before the fault. It shares memory with the correct claim.
+	correctPrefix []protocol.Hash
+	seed          Seed
+	signature     protocol.Signature
+}
+
+// GetFaultSegment returns the index of the first wrong checkpoint.
+func (p *Proposal) GetFaultSegment() int { return len(p.correctPrefix) }
+
+// Attacker is one identity and the proposals that it sends, parents first.
+type Attacker struct {
+	Identity  *protocol.Signer
+	Proposals []Proposal
+
+	domain *protocol.Domain
+}
+
+// BuildSubmission returns the complete submission of one of the attacker's proposals.
+func (a *Attacker) BuildSubmission(proposal *Proposal) *protocol.Submission {
+	checkpoints := make([]protocol.Hash, a.domain.SegmentCount())
+	proposal.seed.FillHashes(checkpoints[copy(checkpoints, proposal.correctPrefix):])
+	return &protocol.Submission{
+		Sender: a.Identity.Address(), Signature: proposal.signature,
+		Propose: &protocol.Propose{Parent: proposal.parent, Checkpoints: checkpoints},
+	}
+}
+
+func (a *Attacker) addProposal(seed Seed, parent protocol.Hash, correctPrefix []protocol.Hash) protocol.Hash {
+	proposal := Proposal{parent: parent, correctPrefix: correctPrefix, seed: seed.Derive(len(a.Proposals))}
+	signed := MustSign(a.domain, a.Identity, *a.BuildSubmission(&proposal))
+	proposal.ClaimID, proposal.signature = signed.ClaimID, signed.Signature
+	a.Proposals = append(a.Proposals, proposal)
+	return proposal.ClaimID
+}
+
+// Plan describes the wrong siblings of one correct claim.
+type Plan struct {
+	Seed    Seed
+	Correct *agent.Claim
+	// RootCounts holds the number of wrong roots of each identity, at least 1.
+	RootCounts []int
+	// BranchLength is the number of later epochs through which each identity extends one of its wrong roots.
+	BranchLength int
+	// ChooseSegment returns the fault of an identity that has one root. If it is nil, and for an identity with
+	// several roots, faults are random.
+	ChooseSegment func(identityIndex int) int
+}
+
+// SignAttackers generates the identities and signs all their proposals, on all cores.
+func (p Plan) SignAttackers(domain *protocol.Domain) []*Attacker {
+	return GenerateInParallel(len(p.RootCounts), func(index int) *Attacker {
+		seed := p.Seed.Derive("attacker", p.Correct.Epoch, index)
+		attacker, random := &Attacker{Identity: seed.NewIdentity(), domain: domain}, seed.NewRandom()
+		var tip protocol.Hash
+		for range p.RootCounts[index] {
+			segment := random.IntN(domain.SegmentCount())
+			if p.ChooseSegment != nil && p.RootCounts[index] == 1 {
+				segment = p.ChooseSegment(index)
+			}
+			tip = attacker.addProposal(seed, p.Correct.Parent, p.Correct.Checkpoints[:segment])
+		}
+		for range p.BranchLength {
+			tip = attacker.addProposal(seed, tip, nil)
+		}
+		return attacker
+	})
+}
+
+// ListIdentities returns the identity of each attacker.
+func ListIdentities(attackers []*Attacker) []*protocol.Signer {
+	identities := make([]*protocol.Signer, len(attackers))
+	for index, attacker := range attackers {
+		identities[index] = attacker.Identity
+	}
+	return identities
+}

@@ -1,0 +1,86 @@
+package adversary
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"arbiter/internal/agent"
+	"arbiter/protocol"
+)
+
+// ReceiptSigner signs true receipts of one epoch with an executor's key, at no proof cost.
+// It represents an attacker that has computed its proofs in advance, or copied them.
+type ReceiptSigner struct {
+	Domain     *protocol.Domain
+	Executor   *protocol.Signer
+	Correct    *agent.Claim
+	InputsRoot protocol.Hash
+}
+
+// SignReceipt returns the receipt of one segment.
+func (s *ReceiptSigner) SignReceipt(segment int, beneficiary protocol.Address) protocol.Receipt {
+	receipt := protocol.Receipt{
+		Epoch: s.Correct.Epoch, Segment: protocol.Uint64(segment), InputsRoot: s.InputsRoot,
+		PreRoot: s.Correct.GetPreRoot(protocol.Uint64(segment)), PostRoot: s.Correct.Checkpoints[segment], Beneficiary: beneficiary,
+	}
+	receipt.Signature = s.Executor.SignDigest(s.Domain.HashReceipt(&receipt))
+	return receipt
+}
+
+// SignFaultProof returns a proof that convicts a proposal and rewards the sender.
+func (s *ReceiptSigner) SignFaultProof(sender *protocol.Signer, proposal *Proposal) *protocol.Submission {
+	proof := &protocol.ProveFault{
+		Receipt: s.SignReceipt(proposal.GetFaultSegment(), sender.Address()), Targets: []protocol.Hash{proposal.ClaimID},
+	}
+	return MustSign(s.Domain, sender, protocol.Submission{ProveFault: proof}).Submission
+}
+
+// SerialAttack keeps a tournament open with one identity at a time.
+type SerialAttack struct {
+	// Attackers are bonded. Attacker i uses Connections[i % len(Connections)].
+	Attackers   []*Attacker
+	Connections []Arbiter
+	// Interval is the time between two entries: slightly less than the prover needs for one proof.
+	Interval time.Duration
+	// SelfElimination, if set, makes each attacker prove its own fault once the next one has entered,
+	// which is just before the prover's proof against it ends.
+	SelfElimination *ReceiptSigner
+}
+
+// Run returns once all attackers have entered, the epoch has resolved or ctx has ended.
+func (a SerialAttack) Run(ctx context.Context) {
+	scheduling, stopScheduling := context.WithCancel(ctx)
+	defer stopScheduling()
+	var entries sync.WaitGroup
+	defer entries.Wait()
+	for index := range a.Attackers {
+		if index > 0 && !Sleep(scheduling, a.Interval) {
+			return
+		}
+		entries.Go(func() {
+			if a.enterTournament(ctx, index) == protocol.ReasonEpochResolved {
+				stopScheduling()
+			}
+		})
+	}
+}
+
+func (a SerialAttack) enterTournament(ctx context.Context, index int) protocol.Reason {
+	reason := sendProposals(ctx, a.Connections[index%len(a.Connections)], a.Attackers[index])
+	if a.SelfElimination != nil && index > 0 && reason == "" {
+		previous := a.Attackers[index-1]
+		proof := a.SelfElimination.SignFaultProof(previous.Identity, &previous.Proposals[0])
+		a.Connections[(index-1)%len(a.Connections)].SubmitAll(ctx, []*protocol.Submission{proof})
+	}
+	return reason
+}
+
+// Sleep waits for a duration, and returns false if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
