@@ -38,7 +38,7 @@ func (m *Machine) checkProposal(command *Command) error {
 	if err := m.checkClaim(command.ClaimID, parent, proposer); err != nil {
 		return err
 	}
-	if proposer.epochCounts[epoch] > 0 && proposer.countExtraProposals() >= m.domain.MaxExtraProposals {
+	if isExtra, remainingCount := m.GetProposalQuota(proposer.address, epoch); isExtra && remainingCount == 0 {
 		return protocol.Errorf(protocol.ReasonProposalLimit,
 			"account %s has a pending proposal in epoch %d and has reached maxExtraProposals (%d)",
 			proposer.address, epoch, m.domain.MaxExtraProposals)

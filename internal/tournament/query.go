@@ -145,8 +145,20 @@ func (m *Machine) GetAccounts(from protocol.Uint64, limit int) protocol.Page[pro
 	}, limit)
 }
 
-// IsExtraProposal reports whether sender already has a pending proposal in the epoch after parentID.
-func (m *Machine) IsExtraProposal(sender protocol.Address, parentID protocol.Hash) bool {
-	a, parent := m.accounts[sender], m.findParent(parentID)
-	return a != nil && parent != nil && a.epochCounts[parent.epoch+1] > 0
+// GetChildEpoch returns the epoch of a claim's children, or 0 unless the claim is pending or the last resolved one.
+func (m *Machine) GetChildEpoch(parentID protocol.Hash) protocol.Uint64 {
+	if parent := m.findParent(parentID); parent != nil {
+		return parent.epoch + 1
+	}
+	return 0
+}
+
+// GetProposalQuota reports whether sender's next proposal in epoch would count against maxExtraProposals, and how
+// many such proposals sender has left.
+func (m *Machine) GetProposalQuota(sender protocol.Address, epoch protocol.Uint64) (isExtra bool, remainingExtraCount protocol.Uint64) {
+	a := m.accounts[sender]
+	if a == nil {
+		return false, m.domain.MaxExtraProposals
+	}
+	return a.epochCounts[epoch] > 0, m.domain.MaxExtraProposals - a.countExtraProposals()
 }

@@ -138,9 +138,7 @@ func TestPagesOfALargeTreeAreBoundedAndComplete(t *testing.T) {
 func TestGetDivergencesFindsFirstDifferingSegment(t *testing.T) {
 	h := newBondedHarness(t, "alice")
 	correct, early, late := h.makeCorrect(h.genesis), h.makeWrong(h.genesis, 0, "x"), h.makeWrong(h.genesis, 2, "x")
-	require.False(t, h.IsExtraProposal(toAddress("alice"), h.genesis.id))
 	h.requireAccepted(h.makeProposal("alice", correct), h.makeProposal("alice", early), h.makeProposal("alice", late))
-	require.True(t, h.IsExtraProposal(toAddress("alice"), h.genesis.id))
 
 	require.Equal(t, []protocol.Divergence{
 		{ClaimID: early.id, Segment: new(protocol.Uint64(0))}, {ClaimID: late.id, Segment: new(protocol.Uint64(2))},
@@ -161,6 +159,7 @@ func TestQueriesByParent(t *testing.T) {
 	}}
 	require.Equal(t, expected, h.GetClaims(&parent.id, 0, 0).Items)
 	require.Equal(t, &protocol.Tournament{Parent: parent.id, Epoch: 2, ClaimCount: 1, Claims: expected}, h.GetTournament(parent.id))
+	require.Equal(t, []protocol.Uint64{2, 0}, []protocol.Uint64{h.GetChildEpoch(parent.id), h.GetChildEpoch(unknown)})
 	require.Empty(t, h.GetClaims(&unknown, 0, 0).Items)
 	require.Empty(t, h.GetBackers(unknown, 0, 0).Items)
 	require.Nil(t, h.GetTournament(unknown))
