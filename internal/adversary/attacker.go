@@ -30,7 +30,7 @@ type Attacker struct {
 // BuildSubmission returns the complete submission of one of the attacker's proposals.
 func (a *Attacker) BuildSubmission(proposal *Proposal) *protocol.Submission {
 	checkpoints := make([]protocol.Hash, a.domain.SegmentCount())
-	proposal.seed.FillHashes(checkpoints[copy(checkpoints, proposal.correctPrefix):])
+	proposal.seed.fillHashes(checkpoints[copy(checkpoints, proposal.correctPrefix):])
 	return &protocol.Submission{
 		Sender: a.Identity.Address(), Signature: proposal.signature,
 		Propose: &protocol.Propose{Parent: proposal.parent, Checkpoints: checkpoints},

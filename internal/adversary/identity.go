@@ -39,9 +39,15 @@ func (s Seed) Derive(labels ...any) Seed { return sha256.Sum256(fmt.Appendln(s[:
 // NewRandom returns a generator that depends only on the seed.
 func (s Seed) NewRandom() *rand.Rand { return rand.New(rand.NewChaCha8(s)) }
 
-// FillHashes overwrites hashes with incompressible values that depend only on the seed.
-func (s Seed) FillHashes(hashes []protocol.Hash) {
+func (s Seed) fillHashes(hashes []protocol.Hash) {
 	_, _ = rand.NewChaCha8(s).Read(protocol.HashesToBytes(hashes)) // ChaCha8.Read never fails.
+}
+
+// NewHashes returns count incompressible hashes.
+func (s Seed) NewHashes(count int) []protocol.Hash {
+	hashes := make([]protocol.Hash, count)
+	s.fillHashes(hashes)
+	return hashes
 }
 
 // NewIdentity returns the signer whose private key is the seed. Such a key is not secret.
