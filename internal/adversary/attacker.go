@@ -53,8 +53,7 @@ type Plan struct {
 	RootCounts []int
 	// BranchLength is the number of later epochs through which each identity extends one of its wrong roots.
 	BranchLength int
-	// ChooseSegment returns the fault of an identity that has one root. If it is nil, and for an identity with
-	// several roots, faults are random.
+	// ChooseSegment returns the first wrong segment of an identity's roots. If it is nil, each fault is random.
 	ChooseSegment func(identityIndex int) int
 }
 
@@ -66,7 +65,7 @@ func (p Plan) SignAttackers(domain *protocol.Domain) []*Attacker {
 		var tip protocol.Hash
 		for range p.RootCounts[index] {
 			segment := random.IntN(domain.SegmentCount())
-			if p.ChooseSegment != nil && p.RootCounts[index] == 1 {
+			if p.ChooseSegment != nil {
 				segment = p.ChooseSegment(index)
 			}
 			tip = attacker.addProposal(seed, p.Correct.Parent, p.Correct.Checkpoints[:segment])

@@ -45,7 +45,9 @@ type socket struct {
 	domain *protocol.Domain
 	// identity, if set, authenticates each connection.
 	identity *protocol.Signer
-	counters *counters
+	// maxAnswerCount, if positive, is the number of answers after which a connection is replaced.
+	maxAnswerCount int
+	counters       *counters
 
 	// conn is nil between two connections.
 	conn        atomic.Pointer[wsconn.Conn]
@@ -76,7 +78,8 @@ func (s *socket) serveConnection(ctx context.Context) {
 	}
 	s.conn.Store(conn)
 	defer s.conn.Store(nil)
-	for buffer := make([]byte, answerPrefixSize); ; {
+	buffer := make([]byte, answerPrefixSize)
+	for count := 0; s.maxAnswerCount == 0 || count < s.maxAnswerCount; count++ {
 		_, answer, err := conn.NextReader()
 		if err != nil {
 			return

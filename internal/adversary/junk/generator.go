@@ -17,6 +17,9 @@ import (
 const (
 	anonymousConnectionCount = 256
 	httpConnectionCount      = 64
+	// One anonymous socket in newcomerStride reconnects after newcomerAnswerCount answers, before admission demotes it.
+	newcomerStride      = 5
+	newcomerAnswerCount = 15
 	// Of 100 bursts, bondedPercent come from bonded identities and httpPercent use HTTP while it has a free connection.
 	bondedPercent = 15
 	httpPercent   = 5
@@ -105,6 +108,9 @@ func (g *Generator) chooseURL(connectionIndex int) string {
 
 func (g *Generator) startSocket(ctx context.Context, index int, domain *protocol.Domain, identity *protocol.Signer) *socket {
 	s := &socket{url: g.chooseURL(index), domain: domain, identity: identity, counters: &g.counters}
+	if identity == nil && index%newcomerStride == 0 {
+		s.maxAnswerCount = newcomerAnswerCount
+	}
 	g.workers.Go(func() { repeatConnection(ctx, s.serveConnection) })
 	return s
 }
