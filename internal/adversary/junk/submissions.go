@@ -31,10 +31,7 @@ type builder struct {
 }
 
 func newBuilder(target Target, seed adversary.Seed) *builder {
-	b := &builder{Target: target, domain: target.Receipts.Domain}
-	b.receipts = adversary.GenerateInParallel(b.domain.SegmentCount(), func(segment int) protocol.Receipt {
-		return target.Receipts.SignReceipt(segment, target.Prover)
-	})
+	b := &builder{Target: target, domain: target.Receipts.Domain, receipts: target.Receipts.SignAllReceipts(target.Prover)}
 	unconvicted := []protocol.Hash{target.Receipts.Correct.ID}
 	for _, attacker := range target.Attackers {
 		for index := range attacker.Proposals {
