@@ -1,0 +1,44 @@
+// Package dashboard serves the embedded web page that shows a cluster's roots, disputes, ledger and replicas.
+// The page reads only the public JSON-RPC API of the replica that served it.
+package dashboard
+
+import (
+	"embed"
+	"io/fs"
+	"net/http"
+	"path"
+)
+
+//go:embed static
+var files embed.FS
+
+// contentSecurityPolicy permits no inline code and no other origin. Trusted Types with no policy make the browser
+// refuse every assignment of a string as markup.
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
+	"require-trusted-types-for 'script'; trusted-types 'none'"
+
+// NewHandler returns the handler of "/" and "/assets/".
+func NewHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
+		serveFile(writer, request, "static/index.html")
+	})
+	mux.HandleFunc("GET /assets/{name}", func(writer http.ResponseWriter, request *http.Request) {
+		serveFile(writer, request, path.Join("static/assets", request.PathValue("name")))
+	})
+	return mux
+}
+
+func serveFile(writer http.ResponseWriter, request *http.Request, name string) {
+	if info, err := fs.Stat(files, name); err != nil || info.IsDir() {
+		http.NotFound(writer, request)
+		return
+	}
+	header := writer.Header()
+	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("Cache-Control", "no-cache")
+	http.ServeFileFS(writer, request, files, name)
+}

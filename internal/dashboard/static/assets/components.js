@@ -1,0 +1,60 @@
+// Elements that several panels share.
+
+import { createElement } from "./dom.js";
+import { abbreviateHash } from "./format.js";
+/** @import { Content } from "./dom.js" */
+
+/** @param {string} className @param {...Content} children */
+export function createParagraph(className, ...children) {
+  return createElement("p", { class: className }, ...children);
+}
+
+/** @param {string} state selects the color @param {string} label */
+export function createBadge(state, label) {
+  return createElement("span", { class: "badge", "data-state": state }, label);
+}
+
+/** @param {string} state selects the color @param {Content} content */
+export function createHighlight(state, content) {
+  return createElement("span", { class: "highlight", "data-state": state }, content);
+}
+
+/** @param {string} text */
+export function createCode(text) {
+  return createElement("code", {}, text);
+}
+
+/** @param {Api.Hex} hash */
+export function createShortHash(hash) {
+  return createElement("code", { title: hash }, abbreviateHash(hash));
+}
+
+/** @param {string} route a view of views.js with its arguments @param {Content} content */
+export function createLink(route, content) {
+  return createElement("a", { href: `#${route}` }, content);
+}
+
+/** @param {string} state selects the color @param {number} fraction from 0 to 1 */
+export function createBar(state, fraction) {
+  const fill = createElement("div");
+  fill.style.width = `${(100 * fraction).toFixed(1)}%`;
+  return createElement("div", { class: "bar", "data-state": state }, fill);
+}
+
+/** @param {Record<string, Content>} fields values by label */
+export function createFields(fields) {
+  const entries = Object.entries(fields).flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]);
+  return createElement("dl", { class: "fields" }, ...entries);
+}
+
+/** @param {string[]} headings @param {Content[][]} rows @param {string} emptyText */
+export function createTable(headings, rows, emptyText) {
+  if (rows.length === 0) return createParagraph("placeholder", emptyText);
+  const body = createElement("tbody", {}, ...rows.map((row) => createRow("td", row)));
+  return createElement("table", {}, createElement("thead", {}, createRow("th", headings)), body);
+}
+
+/** @param {string} cellTag @param {Content[]} cells */
+function createRow(cellTag, cells) {
+  return createElement("tr", {}, ...cells.map((cell) => createElement(cellTag, {}, cell)));
+}

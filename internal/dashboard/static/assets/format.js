@@ -1,0 +1,39 @@
+// Conversion of API values to display text.
+
+const integerFormat = new Intl.NumberFormat("en-US");
+const weiPerGwei = 10n ** 9n;
+const weiPerEther = 10n ** 18n;
+
+/** @param {Api.Hex | number | bigint} value */
+export function formatInteger(value) {
+  return integerFormat.format(BigInt(value));
+}
+
+/** @param {Api.Hex | number} count @param {string} noun */
+export function formatCount(count, noun) {
+  return `${formatInteger(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
+}
+
+/** Formats wei exactly. @param {Api.Hex} value */
+export function formatAmount(value) {
+  const wei = BigInt(value);
+  if (wei > 0n && wei < weiPerGwei) return `${formatInteger(wei)} wei`;
+  const fraction = String(wei % weiPerEther).padStart(18, "0").replace(/0+$/, "");
+  return `${formatInteger(wei / weiPerEther)}${fraction && "."}${fraction} ETH`;
+}
+
+/** @param {number} milliseconds */
+export function formatDuration(milliseconds) {
+  if (milliseconds < 9950) return `${(milliseconds / 1000).toFixed(1)}s`;
+  const seconds = Math.round(milliseconds / 1000);
+  const minutes = Math.floor(seconds / 60);
+  const hours = Math.floor(minutes / 60);
+  if (hours >= 24) return `${Math.floor(hours / 24)}d ${hours % 24}h`;
+  if (hours > 0) return `${hours}h ${minutes % 60}m`;
+  return minutes > 0 ? `${minutes}m ${seconds % 60}s` : `${seconds}s`;
+}
+
+/** @param {Api.Hex} hash */
+export function abbreviateHash(hash) {
+  return `${hash.slice(0, 8)}…${hash.slice(-4)}`;
+}

@@ -1,0 +1,87 @@
+// The totals, the ledger, and the tables of roots and eliminations.
+
+import { createBadge, createBar, createFields, createHighlight, createLink, createShortHash, createTable } from "./components.js";
+import { createElement, setContent } from "./dom.js";
+import { formatAmount, formatCount, formatDuration, formatInteger } from "./format.js";
+/** @import { Content } from "./dom.js" */
+/** @import { Snapshot } from "./snapshot.js" */
+
+/** @param {Api.Genesis} genesis */
+export function renderDeployment({ chainId, windowMs, bond, blocksPerEpoch }) {
+  const parameters = [
+    `Chain ${BigInt(chainId)}`,
+    `${formatCount(blocksPerEpoch, "block")} per epoch`,
+    `${formatDuration(Number(windowMs))} challenge window`,
+    `${formatAmount(bond)} bond`,
+  ];
+  setContent("deployment", parameters.join(" · "));
+}
+
+/** @param {Snapshot} snapshot @param {number} nowMs arbiter time */
+export function renderTotals({ summary, backlog, roots }, nowMs) {
+  const unresolvedCount = Number(summary.sealedEpoch) - Number(summary.resolvedEpoch);
+  setContent(
+    "totals",
+    createTotal("Resolved epoch", formatInteger(summary.resolvedEpoch), `Final through block ${formatInteger(roots[0]?.l2BlockNumber ?? 0)}`),
+    createTotal("Next resolution", ...describeNextResolution(backlog.find((epoch) => epoch.state !== "resolved"), nowMs)),
+    createTotal("Pending claims", formatInteger(summary.pendingClaimCount), `In ${formatCount(unresolvedCount, "unresolved epoch")}`),
+    createTotal("Eliminated proposers", formatInteger(summary.ledger.eliminatedCount), "Each forfeits its whole bond"),
+  );
+}
+
+/** @param {Api.Epoch | undefined} epoch @param {number} nowMs @returns {[Content, string]} */
+function describeNextResolution(epoch, nowMs) {
+  if (!epoch) return ["Idle", "Every sealed epoch has resolved"];
+  const name = `Epoch ${formatInteger(epoch.epoch)}`;
+  if (epoch.state === "disputed") return [createHighlight("disputed", "Disputed"), `${name} has ${formatCount(epoch.claimCount, "conflicting claim")}`];
+  if (epoch.claims.length === 0) return [createHighlight("warning", "Waiting"), `${name} has no proposal`];
+  return [formatDuration(Math.max(0, Number(epoch.claims[0].deadlineMs) - nowMs)), `${name}, unless disputed`];
+}
+
+/** @param {string} label @param {Content} value @param {string} caption */
+function createTotal(label, value, caption) {
+  return createElement(
+    "div",
+    { class: "card" },
+    createElement("dt", { class: "muted" }, label),
+    createElement("dd", { class: "value" }, value),
+    createElement("dd", { class: "muted" }, caption),
+  );
+}
+
+/** @param {Api.Summary} summary */
+export function renderLedger({ ledger, payoutCount }) {
+  const isBalanced = BigInt(ledger.deposited) === BigInt(ledger.held) + BigInt(ledger.paid);
+  setContent("ledger-state", isBalanced ? createBadge("ok", "Balanced") : createBadge("error", "Imbalance"));
+  setContent(
+    "ledger",
+    createBar("pending", Number(ledger.held) / Math.max(1, Number(ledger.deposited))),
+    createFields({
+      Held: createHighlight("pending", formatAmount(ledger.held)),
+      [`Paid (${formatCount(payoutCount, "payout")})`]: formatAmount(ledger.paid),
+      Deposited: formatAmount(ledger.deposited),
+    }),
+  );
+}
+
+/** @param {Api.Root[]} roots */
+export function createRootTable(roots) {
+  const rows = roots.map((root) => [
+    formatInteger(root.epoch),
+    formatInteger(root.l2BlockNumber),
+    createShortHash(root.root),
+    createLink(`root/${Number(root.epoch)}`, formatCount(root.signatures?.length ?? 0, "signature")),
+  ]);
+  return createTable(["Epoch", "Block", "Output root", "Certificate"], rows, "No epoch has resolved yet.");
+}
+
+/** @param {Api.Elimination[]} eliminations */
+export function createEliminationTable(eliminations) {
+  const rows = eliminations.map((elimination) => [
+    createShortHash(elimination.account),
+    formatInteger(elimination.epoch),
+    formatAmount(elimination.forfeited),
+    createLink(`evidence/${Number(elimination.number)}`, `No. ${formatInteger(elimination.number)}`),
+  ]);
+  return createTable(["Proposer", "Epoch", "Forfeited", "Evidence"], rows, "No proposer has been eliminated.");
+}

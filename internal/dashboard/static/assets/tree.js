@@ -1,0 +1,95 @@
+// The claim tree, and the overview of unresolved epochs below it.
+
+import { createBar, createHighlight, createParagraph, createShortHash } from "./components.js";
+import { createElement, getElement, setContent } from "./dom.js";
+import { formatCount, formatDuration, formatInteger } from "./format.js";
+import { computeEdgePath, computeLayout } from "./layout.js";
+/** @import { Box, TreeNode } from "./layout.js" */
+/** @import { Snapshot } from "./snapshot.js" */
+
+/** @typedef {{ nowMs: number, windowMs: number }} Clock Arbiter time and the challenge window. */
+
+/** The tree's height only grows, so that the panels below do not move each time a dispute ends. */
+let reservedHeight = 0;
+
+/** @param {Api.Epoch[]} epochs @param {Clock} clock */
+export function renderTree(epochs, clock) {
+  const { columns, height } = computeLayout(epochs, getElement("tree").clientWidth);
+  const nodes = columns.flatMap((column) => column.nodes);
+  const tree = createElement(
+    "div",
+    { class: "tree" },
+    createElement("svg", { "aria-hidden": "true" }, ...nodes.flatMap(createEdges)),
+    ...columns.map(({ epoch, labelBox }) => setBox(createEpochLabel(epoch), labelBox)),
+    ...nodes.map((node) => setBox(createNode(node, clock), node.box)),
+  );
+  reservedHeight = Math.max(reservedHeight, height);
+  tree.style.height = `${reservedHeight}px`;
+  setContent("tree", tree);
+}
+
+/** Draws one cell per unresolved epoch, if they do not all fit in the tree. @param {Snapshot} snapshot */
+export function renderBacklog({ backlog, summary, firstEpoch, columnCount }) {
+  if (backlog.length < columnCount) return setContent("backlog");
+  const cells = backlog.map(({ epoch, state, claimCount }) =>
+    createElement("button", {
+      title: `Epoch ${formatInteger(epoch)}: ${state}, ${formatCount(claimCount, "claim")}`,
+      tabindex: "-1",
+      "data-state": state,
+      "data-epoch": epoch,
+      "aria-current": String(Number(epoch) >= firstEpoch && Number(epoch) < firstEpoch + columnCount),
+    }),
+  );
+  const unresolvedCount = Number(summary.sealedEpoch) - Number(summary.resolvedEpoch);
+  const prefix = unresolvedCount > backlog.length ? `The oldest ${backlog.length} of ` : "";
+  const caption = `${prefix}${formatCount(unresolvedCount, "unresolved epoch")}. Select one to display it.`;
+  setContent("backlog", createParagraph("muted", caption), createElement("div", { class: "cells" }, ...cells));
+}
+
+/** @param {HTMLElement | SVGElement} element @param {Box} box */
+function setBox(element, box) {
+  for (const [property, pixels] of Object.entries(box)) element.style.setProperty(property, `${pixels}px`);
+  return element;
+}
+
+/** @param {Api.Epoch} epoch */
+function createEpochLabel({ epoch, state }) {
+  const name = createElement("strong", {}, Number(epoch) === 0 ? "Genesis" : `Epoch ${formatInteger(epoch)}`);
+  return createParagraph("epoch-label", name, createHighlight(state, state));
+}
+
+/** @param {TreeNode} node */
+function createEdges({ parent, box, kind, epoch }) {
+  return parent ? [createElement("path", { d: computeEdgePath(parent.box, box), class: kind, "data-state": epoch.state })] : [];
+}
+
+/** @param {TreeNode} node @param {Clock} clock */
+function createNode({ kind, epoch, claim }, clock) {
+  if (claim) return createClaimNode(claim, claim.proven ? "proven" : epoch.state, clock);
+  if (kind === "empty") return createElement("div", { class: "node omitted" }, createParagraph("muted", "No proposal yet"));
+  const attributes = { class: `node ${kind}`, "data-state": epoch.state };
+  if (epoch.root) {
+    const caption = createParagraph("muted", `Block ${formatInteger(epoch.l2BlockNumber)}`);
+    return createElement("a", { ...attributes, href: `#root/${Number(epoch.epoch)}` }, createShortHash(epoch.root), caption);
+  }
+  return createElement(
+    "a",
+    { ...attributes, href: `#children/${epoch.claims[0].parent}` },
+    createElement("strong", {}, `+${formatInteger(Number(epoch.claimCount) - epoch.claims.length)} more`),
+    createParagraph("muted", `of ${formatCount(epoch.claimCount, "claim")}`),
+  );
+}
+
+/** @param {Api.Claim} claim @param {string} state @param {Clock} clock */
+function createClaimNode(claim, state, { nowMs, windowMs }) {
+  const timeLeftMs = claim.proven ? 0 : Math.min(windowMs, Math.max(0, Number(claim.deadlineMs) - nowMs));
+  const endedLabel = claim.proven ? "proven" : "waiting";
+  const countdown = createElement("strong", { class: "highlight countdown" }, timeLeftMs > 0 ? formatDuration(timeLeftMs) : endedLabel);
+  return createElement(
+    "a",
+    { class: "node claim", "data-state": state, href: `#claim/${claim.id}` },
+    createShortHash(claim.root),
+    createParagraph("muted", formatCount(claim.backerCount, "backer"), countdown),
+    createBar(state, 1 - timeLeftMs / windowMs),
+  );
+}
