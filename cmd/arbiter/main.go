@@ -1,0 +1,34 @@
+// Command arbiter runs the services of a deployment, and is their command-line client.
+package main
+
+import (
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/cliutil"
+)
+
+func main() { cliutil.Main(newRootCommand()) }
+
+func newRootCommand() *cli.Command {
+	root := &cli.Command{Name: "arbiter", Usage: "settle each rollup epoch to its one correct state root"}
+	addCommands(root, "Set-up", []*cli.Command{
+		// Commands that write or run a deployment.
+	})
+	addCommands(root, "Services", []*cli.Command{
+		// Long-running processes, from cliutil.NewServiceCommand.
+	})
+	addCommands(root, "Client", []*cli.Command{
+		// Users of the public API.
+	})
+	addCommands(root, "Operation", []*cli.Command{
+		// Maintenance of a running cluster.
+	})
+	return root
+}
+
+func addCommands(root *cli.Command, category string, commands []*cli.Command) {
+	for _, command := range commands {
+		command.Category = category
+	}
+	root.Commands = append(root.Commands, commands...)
+}

@@ -1,0 +1,47 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+)
+
+// CheckRequired returns an error that names the field if value is the zero value.
+func CheckRequired[T comparable](field string, value T) error {
+	var zero T
+	if value == zero {
+		return fmt.Errorf("%s is required", field)
+	}
+	return nil
+}
+
+// CheckRange returns an error that names the field unless minimum <= value <= maximum.
+func CheckRange[T cmp.Ordered](field string, value, minimum, maximum T) error {
+	if minimum <= value && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", field, value, minimum, maximum)
+}
+
+// CheckAddress returns an error that names the field unless address has the form host:port.
+func CheckAddress(field, address string) error {
+	_, port, splitError := net.SplitHostPort(address)
+	if _, portError := strconv.ParseUint(port, 10, 16); splitError != nil || portError != nil {
+		return fmt.Errorf(`%s is %q, expected host:port, such as "127.0.0.1:8545"`, field, address)
+	}
+	return nil
+}
+
+// CheckURLs returns an error that names the field unless urls holds one or more HTTP or WebSocket URLs.
+func CheckURLs(field string, urls ...string) error {
+	for _, text := range urls {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "https", "ws", "wss"}, parsed.Scheme) {
+			return fmt.Errorf(`%s has %q, expected a URL such as "http://127.0.0.1:8545"`, field, text)
+		}
+	}
+	return CheckRequired(field, len(urls))
+}

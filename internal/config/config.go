@@ -1,0 +1,105 @@
+// Package config reads and writes the TOML files of a deployment: one per service, and the genesis.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"arbiter/internal/atomicfile"
+)
+
+// Validator is a configuration that checks its own values. An error names the invalid field.
+type Validator interface{ Validate() error }
+
+// Load decodes the TOML file at path over the defaults in target, which is a pointer to a struct. It rejects unknown
+// keys, resolves every Path against the file's directory and validates the result.
+func Load(path string, target Validator) error {
+	text, err := ReadText(path)
+	if err != nil {
+		return err
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); err != nil {
+		return describeDecodeError(path, err)
+	}
+	resolvePaths(reflect.ValueOf(target), filepath.Dir(path))
+	if err := target.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Save writes value as TOML after a comment that holds the one-line title. Each field's comment tag precedes its key.
+func Save(path, title string, value any) error {
+	var encoded bytes.Buffer
+	if err := toml.NewEncoder(&encoded).Encode(value); err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	text, previous := "# "+title+"\n\n", "\n"
+	for line := range strings.Lines(encoded.String()) {
+		if line[0] == '#' && !strings.ContainsAny(previous[:1], "#[\n") {
+			text += "\n"
+		}
+		text, previous = text+line, line
+	}
+	return atomicfile.Write(path, []byte(text), 0o644)
+}
+
+// ReadText returns the content of a text file as UTF-8, without a byte order mark.
+func ReadText(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
+
+func describeDecodeError(path string, err error) error {
+	if strictError, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		unknown := strictError.Errors[0]
+		line, _ := unknown.Position()
+		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Key(), "."))
+	}
+	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := decodeError.Position()
+		if key := decodeError.Key(); len(key) > 0 {
+			return fmt.Errorf("%s:%d: %s: %w", path, line, strings.Join(key, "."), err)
+		}
+		return fmt.Errorf("%s:%d: %w", path, line, err)
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+func resolvePaths(value reflect.Value, directory string) {
+	switch value = reflect.Indirect(value); {
+	case value.Kind() == reflect.Struct:
+		for _, field := range value.Fields() {
+			resolvePaths(field, directory)
+		}
+	case value.Kind() == reflect.Slice:
+		for _, element := range value.Seq2() {
+			resolvePaths(element, directory)
+		}
+	case value.CanSet() && value.Type() == reflect.TypeFor[Path]():
+		if path := value.String(); path != "" && !filepath.IsAbs(path) {
+			value.SetString(filepath.Join(directory, path))
+		}
+	}
+}
+
+// ReadSecret is like ReadText, but rejects a file that every user of the host may access.
+func ReadSecret(path string) ([]byte, error) {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode().Perm()&0o006 != 0 {
+		return nil, fmt.Errorf("%s has mode %04o, which gives all users access: set mode 0600 or 0640", path, info.Mode().Perm())
+	}
+	return ReadText(path)
+}

@@ -1,0 +1,81 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"arbiter/protocol"
+)
+
+// Genesis is the file form of protocol.Genesis: decimal numbers, and amounts and durations with units.
+type Genesis struct {
+	ChainID            uint64             `toml:"chain_id" comment:"Chain ID of the rollup."`
+	GenesisRoot        protocol.Hash      `toml:"genesis_root" comment:"Output root of L2 block 0."`
+	BlocksPerEpoch     uint64             `toml:"blocks_per_epoch" comment:"L2 blocks that one resolved root covers."`
+	BlocksPerSegment   uint64             `toml:"blocks_per_segment" comment:"L2 blocks that one proof covers. It divides blocks_per_epoch."`
+	Window             Duration           `toml:"window" comment:"Challenge window of each claim."`
+	Bond               Amount             `toml:"bond" comment:"Balance that an identity needs in order to propose."`
+	ProverSharePercent uint64             `toml:"prover_share_percent" comment:"Part of a forfeited balance that the prover receives. The treasury receives the rest."`
+	MaxExtraProposals  uint64             `toml:"max_extra_proposals" comment:"Pending proposals that an identity may have beyond its first in each epoch."`
+	Sequencer          protocol.Address   `toml:"sequencer" comment:"Address that seals epochs."`
+	Custodian          protocol.Address   `toml:"custodian" comment:"Address that reports deposits and executes payouts."`
+	Treasury           protocol.Address   `toml:"treasury" comment:"Recipient of the rest of each forfeited balance."`
+	Executors          []protocol.Address `toml:"executors" comment:"Addresses whose receipts count as proofs."`
+}
+
+// LoadGenesis reads a genesis file and returns its signature domain.
+func LoadGenesis(path Path) (*protocol.Domain, error) {
+	var genesis Genesis
+	if err := Load(string(path), &genesis); err != nil {
+		return nil, fmt.Errorf("load genesis: %w", err)
+	}
+	return protocol.NewDomain(genesis.ToProtocol())
+}
+
+// SaveGenesis writes a genesis file.
+func SaveGenesis(path string, genesis protocol.Genesis) error {
+	title := fmt.Sprintf("Genesis %s. Changing any value creates a different deployment.", genesis.Hash())
+	return Save(path, title, Genesis{
+		ChainID:            uint64(genesis.ChainID),
+		GenesisRoot:        genesis.GenesisRoot,
+		BlocksPerEpoch:     uint64(genesis.BlocksPerEpoch),
+		BlocksPerSegment:   uint64(genesis.BlocksPerSegment),
+		Window:             Duration(genesis.Window()),
+		Bond:               Amount(genesis.Bond),
+		ProverSharePercent: uint64(genesis.ProverSharePercent),
+		MaxExtraProposals:  uint64(genesis.MaxExtraProposals),
+		Sequencer:          genesis.Sequencer,
+		Custodian:          genesis.Custodian,
+		Treasury:           genesis.Treasury,
+		Executors:          genesis.Executors,
+	})
+}
+
+// ToProtocol returns the wire form.
+func (g *Genesis) ToProtocol() protocol.Genesis {
+	return protocol.Genesis{
+		ChainID:            protocol.Uint64(g.ChainID),
+		GenesisRoot:        g.GenesisRoot,
+		BlocksPerEpoch:     protocol.Uint64(g.BlocksPerEpoch),
+		BlocksPerSegment:   protocol.Uint64(g.BlocksPerSegment),
+		WindowMs:           protocol.Uint64(time.Duration(g.Window).Milliseconds()),
+		Bond:               protocol.Amount(g.Bond),
+		ProverSharePercent: protocol.Uint64(g.ProverSharePercent),
+		MaxExtraProposals:  protocol.Uint64(g.MaxExtraProposals),
+		Sequencer:          g.Sequencer,
+		Custodian:          g.Custodian,
+		Treasury:           g.Treasury,
+		Executors:          g.Executors,
+	}
+}
+
+// Validate returns an error that names the first invalid field.
+func (g *Genesis) Validate() error {
+	genesis := g.ToProtocol()
+	return cmp.Or(
+		CheckRequired("genesis_root", g.GenesisRoot),
+		CheckRange("window", g.Window, Duration(time.Millisecond), Duration(protocol.MaxWindow)),
+		genesis.Validate(),
+	)
+}
