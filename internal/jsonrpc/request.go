@@ -1,13 +1,162 @@
 // Package jsonrpc encodes and decodes the JSON-RPC 2.0 messages of the public API, and its binary submit message.
+// It only locates the members of a message, so that each value is decoded once. See journal/rpc-server.md.
 package jsonrpc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"strconv"
+	"strings"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
 
 	"arbiter/protocol"
 )
+
+const (
+	// MaxBatchLength is the largest number of requests in a batch.
+	MaxBatchLength = 1000
+	// MaxNestingDepth is the deepest nesting of arrays and objects in a message.
+	MaxNestingDepth = 16
+	maxIDLength     = 256
+	maxParamCount   = 4
+	binaryIDSize    = 8
+)
+
+// NullID is the ID of a reply to a request whose own ID cannot be read.
+const NullID = "null"
+
+// Request is one call. Its strings share memory with the message.
+type Request struct {
+	// ID is JSON, or "" for a notification.
+	ID     string
+	Method string
+	// Params holds the JSON of each positional parameter.
+	Params []string
+}
+
+func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+func viewBytes(text string) []byte  { return unsafe.Slice(unsafe.StringData(text), len(text)) }
+
+// SplitMessage validates a message and returns its requests, which share memory with data.
+func SplitMessage(data []byte) (requests []string, isBatch bool, err error) {
+	if exceedsNestingDepth(data) {
+		return nil, false, NewMalformedError(CodeInvalidRequest, "JSON is nested deeper than %d levels", MaxNestingDepth)
+	}
+	if !gjson.ValidBytes(data) {
+		return nil, false, NewMalformedError(CodeParseError, "message of %d bytes is not valid JSON", len(data))
+	}
+	message := gjson.Parse(viewString(data))
+	if !message.IsArray() {
+		return []string{message.Raw}, false, nil
+	}
+	if requests = splitArray(message, MaxBatchLength+1); len(requests) == 0 || len(requests) > MaxBatchLength {
+		return nil, false, NewMalformedError(CodeInvalidRequest, "a batch must have 1 to %d requests", MaxBatchLength)
+	}
+	return requests, true, nil
+}
+
+// exceedsNestingDepth runs before validation, whose recursion would otherwise grow the stack with the message.
+func exceedsNestingDepth(data []byte) bool {
+	if bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) <= MaxNestingDepth {
+		return false
+	}
+	depth, isInString := 0, false
+	for index := 0; index < len(data) && depth <= MaxNestingDepth; index++ {
+		switch character := data[index]; {
+		case character == '"':
+			isInString = !isInString
+		case character == '\\':
+			index++
+		case isInString:
+		case character == '[' || character == '{':
+			depth++
+		case character == ']' || character == '}':
+			depth--
+		}
+	}
+	return depth > MaxNestingDepth
+}
+
+func splitArray(array gjson.Result, limit int) (elements []string) {
+	array.ForEach(func(_, element gjson.Result) bool {
+		elements = append(elements, element.Raw)
+		return len(elements) < limit
+	})
+	return elements
+}
+
+// ParseRequest parses one result of SplitMessage. With an error it returns the ID for the reply.
+func ParseRequest(text string) (Request, error) {
+	var version, id, method, params gjson.Result
+	gjson.Parse(text).ForEach(func(key, value gjson.Result) bool {
+		switch key.Str {
+		case "jsonrpc":
+			version = value
+		case "id":
+			id = value
+		case "method":
+			method = value
+		case "params":
+			params = value
+		}
+		return true
+	})
+	request := Request{ID: formatID(id), Method: method.Str}
+	switch {
+	case version.Str != "2.0" || method.Type != gjson.String:
+		return request, NewMalformedError(CodeInvalidRequest, `a request must be an object with "jsonrpc": "2.0" and a string "method"`)
+	case id.Exists() && id.Raw != request.ID:
+		return request, NewMalformedError(CodeInvalidRequest, "id must be a number or a string of at most %d bytes", maxIDLength)
+	}
+	if request.ID = id.Raw; params.IsArray() {
+		request.Params = splitArray(params, maxParamCount+1)
+	} else if params.Type != gjson.Null {
+		return request, NewMalformedError(CodeInvalidParams, "params must be an array")
+	}
+	return request, nil
+}
+
+func formatID(id gjson.Result) string {
+	if id.Type != gjson.Number && id.Type != gjson.String || len(id.Raw) > maxIDLength || !gjson.Valid(id.Raw) {
+		return NullID
+	}
+	return id.Raw
+}
+
+// FindID returns the ID for a reply that refuses a whole message without validating it.
+func FindID(data []byte, isBinary bool) string {
+	switch {
+	case isBinary && len(data) >= binaryIDSize:
+		return strconv.FormatUint(binary.BigEndian.Uint64(data), 10)
+	case !isBinary && bytes.HasPrefix(data, []byte("{")):
+		return strings.Clone(formatID(gjson.Get(viewString(data), "id")))
+	}
+	return NullID
+}
+
+// DecodeParams decodes the parameters into targets. Those after the first requiredCount may be missing or null.
+func (r Request) DecodeParams(requiredCount int, targets ...any) error {
+	if len(r.Params) < requiredCount || len(r.Params) > len(targets) {
+		return protocol.Errorf(protocol.ReasonMalformed, "%s takes %d required and %d optional parameters",
+			r.Method, requiredCount, len(targets)-requiredCount)
+	}
+	for index, param := range r.Params {
+		if param == "null" && index < requiredCount {
+			return protocol.Errorf(protocol.ReasonMalformed, "parameter %d of %s must not be null", index+1, r.Method)
+		}
+		if param == "null" {
+			continue
+		}
+		if err := unmarshalStrict(viewBytes(param), targets[index]); err != nil {
+			return protocol.Errorf(protocol.ReasonMalformed, "parameter %d of %s: %.300v", index+1, r.Method, err)
+		}
+	}
+	return nil
+}
 
 // EncodeRequest returns a request with positional parameters.
 func EncodeRequest(id uint64, method string, params ...any) ([]byte, error) {
@@ -21,5 +170,17 @@ func EncodeBinarySubmit(id uint64, submission *protocol.Submission) ([]byte, err
 	return submission.AppendBinary(binary.BigEndian.AppendUint64(make([]byte, 0, sizeWithoutLists), id))
 }
 
+// GetBinarySubmission returns the encoded submission of a binary message.
+func GetBinarySubmission(data []byte) []byte { return data[min(len(data), binaryIDSize):] }
+
 // Unmarshal decodes a result.
 func Unmarshal(data []byte, value any) error { return json.Unmarshal(data, value) }
+
+func unmarshalStrict(data []byte, value any) error {
+	if !bytes.HasPrefix(data, []byte("{")) {
+		return json.Unmarshal(data, value)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(value)
+}

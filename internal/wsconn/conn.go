@@ -22,17 +22,18 @@ var frameBuffers sync.Pool
 type Message struct {
 	Data     []byte
 	IsBinary bool
-	// Encode, if set, produces the data on the writing goroutine, so that the sender does not pay for it.
-	Encode func() []byte
+	// Encode, if set, appends the data to a reused buffer on the writing goroutine, so the sender does not pay for it.
+	Encode func(buffer []byte) []byte
 	// Done, if set, runs once the message has been written or discarded. It must not block.
 	Done func()
 }
 
-// Conn is a WebSocket connection. One goroutine reads from it, and any goroutine may call Send or Close.
+// Conn is a WebSocket connection. One goroutine reads from it, and any goroutine may call Send, WriteMessages or Close.
 type Conn struct {
 	*websocket.Conn
 	corked       *corkedConn
 	writeTimeout time.Duration
+	writeMutex sync.Mutex
 
 	mutex sync.Mutex
 	queue []Message
@@ -93,28 +94,40 @@ func (c *Conn) drainQueue() {
 		if len(batch) == 0 {
 			return
 		}
-		if c.writeBatch(batch) != nil {
-			_ = c.Close() // The reading goroutine reports the failure.
-		}
-		for _, message := range batch {
-			if message.Done != nil {
-				message.Done()
-			}
-		}
+		c.WriteMessages(batch)
 		clear(batch)
 	}
 }
 
+// WriteMessages writes messages on the calling goroutine, ahead of any that are still queued.
+func (c *Conn) WriteMessages(messages []Message) {
+	if c.writeBatch(messages) != nil {
+		_ = c.Close() // The reading goroutine reports the failure.
+	}
+	for _, message := range messages {
+		if message.Done != nil {
+			message.Done()
+		}
+	}
+}
+
+// Close closes the underlying connection. It does not wait for a blocked write.
+func (c *Conn) Close() error { return c.corked.Close() }
+
 func (c *Conn) writeBatch(batch []Message) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	err := c.SetWriteDeadline(time.Now().Add(c.writeTimeout))
 	c.corked.cork()
+	var buffer []byte
 	for index := 0; index < len(batch) && err == nil; index++ {
 		message, messageType := batch[index], websocket.TextMessage
 		if message.IsBinary {
 			messageType = websocket.BinaryMessage
 		}
 		if message.Encode != nil {
-			message.Data = message.Encode()
+			buffer = message.Encode(buffer[:0])
+			message.Data = buffer
 		}
 		err = c.WriteMessage(messageType, message.Data)
 	}

@@ -1,0 +1,149 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"arbiter/protocol"
+)
+
+const (
+	// A connection is not read while it has this many queued jobs or holds this many bytes.
+	maxQueuedJobs      = 32
+	sessionWindowBytes = 8 << 20
+	// maxSuspectBacklog is the queued work of classSuspect beyond which its new requests are refused.
+	maxSuspectBacklog = 250 * time.Millisecond
+)
+
+var errOverloaded = protocol.Errorf(protocol.ReasonOverloaded,
+	"over %d recent requests of this connection had no effect, and the queue for such connections is full", toleratedStrikes)
+
+// Session is the admission state of one connection. It is safe for concurrent use.
+// Once it is closed, its queued jobs and their callbacks are discarded.
+type Session struct {
+	controller *Controller
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	closeOnce  sync.Once
+	disconnect func()
+
+	// flow is guarded by scheduler.mutex.
+	flow           *flow
+	queuedJobCount atomic.Int32
+	// capacityFreed wakes WaitForCapacity.
+	capacityFreed chan struct{}
+	order         reorderBuffer
+
+	challenge       protocol.Hash
+	identity        atomic.Pointer[protocol.Address]
+	bondCheckedAtNs atomic.Int64
+
+	memoryMutex sync.Mutex
+	heldBytes   int
+	// progressAt is when the session opened, began to hold memory, or last released some.
+	progressAt time.Time
+}
+
+// OpenSession admits a connection, and evicts others if there are too many. Closing the session calls disconnect.
+func (c *Controller) OpenSession(disconnect func()) *Session {
+	s := &Session{
+		controller: c, disconnect: disconnect, flow: &flow{class: classNewcomer}, capacityFreed: make(chan struct{}, 1),
+		challenge: generateChallenge(), progressAt: time.Now(),
+	}
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	c.sessions.addSession(s)
+	return s
+}
+
+// Context returns a context that ends when the session closes.
+func (s *Session) Context() context.Context { return s.lifetime }
+
+func (s *Session) isClosed() bool { return s.lifetime.Err() != nil }
+
+// Close disconnects the session and frees its resources.
+func (s *Session) Close() {
+	s.closeOnce.Do(func() {
+		s.cancel()
+		s.controller.scheduler.removeSession(s)
+		s.controller.sessions.removeSession(s)
+		s.disconnect()
+	})
+}
+
+// Schedule queues a job, which must not block. Jobs of one session start in order and can run concurrently.
+func (s *Session) Schedule(cost Cost, run func()) {
+	s.controller.scheduler.enqueueJob(job{session: s, cost: cost, run: run})
+}
+
+// Charge adds the cost of finished work. Many costly queries demote a client that has no priority.
+func (s *Session) Charge(cost Cost) {
+	s.controller.scheduler.chargeSession(s, cost)
+	if cost >= MaxJobCost && s.getClass() != classSuspect {
+		s.controller.scheduler.updateFlow(s, func(f *flow) {
+			if !f.isBonded && !f.hasProved {
+				f.addStrike(time.Now(), false)
+			}
+		})
+	}
+}
+
+// RecordJunk notes a request that was rejected or repeated. Many of them demote the client.
+func (s *Session) RecordJunk() {
+	s.controller.scheduler.updateFlow(s, func(f *flow) { f.addStrike(time.Now(), true) })
+}
+
+// HasPriority reports whether the client is the sequencer, the custodian, or a prover or bonded identity in good standing.
+func (s *Session) HasPriority() bool { return s.getClass().hasPriority() }
+
+func (s *Session) getClass() class {
+	s.controller.scheduler.mutex.Lock()
+	defer s.controller.scheduler.mutex.Unlock()
+	return s.flow.selectClass(time.Now())
+}
+
+// WaitForCapacity returns nil once the next request may be read, so a well-behaved client is slowed and never refused.
+// For a sender of junk it returns an overloaded error instead of waiting for its jobs. One goroutine calls it at a time.
+func (s *Session) WaitForCapacity() error {
+	for !s.isClosed() {
+		isQueueFull := s.queuedJobCount.Load() >= maxQueuedJobs || s.queuedJobCount.Load() > 0 && s.IsMemoryScarce()
+		if heldBytes, _ := s.getMemoryUse(); heldBytes < sessionWindowBytes {
+			if s.shouldRefuse(isQueueFull) {
+				s.controller.metrics.refusals.Inc()
+				return errOverloaded
+			}
+			if !isQueueFull {
+				return nil
+			}
+		}
+		select {
+		case <-s.capacityFreed:
+		case <-s.lifetime.Done():
+		}
+	}
+	return s.lifetime.Err()
+}
+
+func (s *Session) shouldRefuse(isQueueFull bool) bool {
+	scheduler := s.controller.scheduler
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	suspects := &scheduler.queues[classSuspect]
+	isCongested := isQueueFull && len(suspects.flows) > 1 || suspects.queuedCost > maxSuspectBacklog
+	return isCongested && s.flow.selectClass(time.Now()) == classSuspect
+}
+
+// noteDequeued wakes the reader when the queue is half empty, so that it reads many requests per wake-up.
+func (s *Session) noteDequeued() {
+	if count := s.queuedJobCount.Add(-1); count == maxQueuedJobs/2 || count == 0 {
+		s.wakeReader()
+	}
+}
+
+func (s *Session) wakeReader() {
+	select {
+	case s.capacityFreed <- struct{}{}:
+	default:
+	}
+}
