@@ -52,7 +52,7 @@ type feedHead struct {
 // feedLane bounds the CPU time of loads and notifications.
 type feedLane struct {
 	// Each semaphore admits one load, so readers of the same new items share it, and wait for no reader of old ones.
-	recentLoad, historicalLoad *semaphore.Weighted
+	recentLoad, historicalLoad     *semaphore.Weighted
 	historicalLoads, notifications *pacer
 }
 

@@ -33,7 +33,7 @@ type Conn struct {
 	*websocket.Conn
 	corked       *corkedConn
 	writeTimeout time.Duration
-	writeMutex sync.Mutex
+	writeMutex   sync.Mutex
 
 	mutex sync.Mutex
 	queue []Message
