@@ -68,7 +68,7 @@ func (s *socket) receiveMessage() error {
 
 func sendResponse(e *exchange) {
 	if slices.ContainsFunc(e.replies, func(reply jsonrpc.Reply) bool { return reply.ID != "" }) {
-		e.socket.conn.Send(wsconn.Message{Encode: e.appendResponse, Done: e.finishWrite})
+		e.socket.conn.Send(wsconn.Message{Append: e.appendResponse, Done: e.finishWrite})
 	} else {
 		e.finishWrite()
 	}

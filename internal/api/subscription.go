@@ -168,7 +168,7 @@ func (s *subscription) sendNotifications(byteCount int, replies ...jsonrpc.Reply
 	defer s.socket.session.ReleaseMemory(byteCount + callOverheadBytes)
 	messages := make([]wsconn.Message, len(replies))
 	for index := range replies {
-		messages[index].Encode = func(buffer []byte) []byte {
+		messages[index].Append = func(buffer []byte) []byte {
 			return jsonrpc.AppendNotification(buffer, s.notificationMethod, replies[index])
 		}
 	}

@@ -22,8 +22,10 @@ var frameBuffers sync.Pool
 type Message struct {
 	Data     []byte
 	IsBinary bool
-	// Encode, if set, appends the data to a reused buffer on the writing goroutine, so the sender does not pay for it.
-	Encode func(buffer []byte) []byte
+	// Append, if set, appends the data to a reused buffer on the writing goroutine, so the sender does not pay for it.
+	Append func(buffer []byte) []byte
+	// Encode is Append without the buffer.
+	Encode func() []byte
 	// Done, if set, runs once the message has been written or discarded. It must not block.
 	Done func()
 }
@@ -126,7 +128,10 @@ func (c *Conn) writeBatch(batch []Message) error {
 			messageType = websocket.BinaryMessage
 		}
 		if message.Encode != nil {
-			buffer = message.Encode(buffer[:0])
+			message.Data = message.Encode()
+		}
+		if message.Append != nil {
+			buffer = message.Append(buffer[:0])
 			message.Data = buffer
 		}
 		err = c.WriteMessage(messageType, message.Data)
