@@ -15,9 +15,6 @@ const (
 	// maxBytesPerKind bounds the distinct messages of one kind. The rest of its share repeats them.
 	maxBytesPerKind = 2 << 20
 	oversizedBytes  = 16 << 20
-	// A batch of permittedBatchLength is processed in full. One of oversizedBatchLength is refused.
-	permittedBatchLength = 100
-	oversizedBatchLength = 2000
 )
 
 // buildFunc creates message number index of one kind. The seed differs for every message.
@@ -41,9 +38,9 @@ var anonymousKinds = []kind{
 	{200, encodeSubmissions((*builder).buildPaddedProof)},
 	{300, encodeSubmissions((*builder).buildBadValidityProof)},
 	{200, (*builder).buildTruncatedMessage},
-	{190, (*builder).buildForgedAuthentication},
+	{194, (*builder).buildForgedAuthentication},
 	{100, (*builder).buildExpensiveQuery},
-	{8, (*builder).buildBatch},
+	{4, (*builder).buildBatch},
 	{2, (*builder).buildHugeBody},
 }
 
@@ -120,11 +117,11 @@ func (b *builder) buildExpensiveQuery(_ *protocol.Signer, _ adversary.Seed, inde
 	return encodeRequest("arbiter_getDivergences", b.Receipts.Correct.ID, b.paddedTargets)
 }
 
+// batchLengths are beyond, at and within the limit of the API.
+var batchLengths = []int{2000, 1000, 100}
+
 func (b *builder) buildBatch(sender *protocol.Signer, seed adversary.Seed, index int) wsconn.Message {
-	length := permittedBatchLength
-	if index == 0 {
-		length = oversizedBatchLength
-	}
+	length := batchLengths[min(index, len(batchLengths)-1)]
 	requests := slices.Repeat([][]byte{encodeRequest("arbiter_submit", b.buildForgedProof(sender, seed)).Data}, length)
 	return wsconn.Message{Data: fmt.Appendf(nil, "[%s]", bytes.Join(requests, []byte(",")))}
 }
