@@ -26,9 +26,6 @@ type workspace struct {
 // withWorkspace returns an action that runs in a workspace prepared from --arbiter and --work-dir.
 func withWorkspace(action func(context.Context, *cli.Command, workspace) error) cli.ActionFunc {
 	return func(ctx context.Context, command *cli.Command) (err error) {
-		if command.Args().Present() {
-			return fmt.Errorf("unexpected argument %q", command.Args().First())
-		}
 		logger, parent := slog.New(slog.NewTextHandler(command.Root().ErrWriter, nil)), command.String("work-dir")
 		root, err := createDirectory(parent)
 		if err != nil {
