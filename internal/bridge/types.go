@@ -1,0 +1,62 @@
+package bridge
+
+import "arbiter/protocol"
+
+// The reasons for which the bridge refuses a withdrawal. JSON-RPC carries them in error.data.reason.
+const (
+	// ReasonEpochUnresolved means that the bridge has no certified root for the epoch. Retry later.
+	ReasonEpochUnresolved protocol.Reason = "epoch_unresolved"
+	// ReasonInvalidProof means that the epoch's root does not commit to the withdrawal.
+	ReasonInvalidProof protocol.Reason = "invalid_proof"
+	// ReasonHoldActive means that the proof is valid and the root's hold has not ended. Retry later.
+	ReasonHoldActive protocol.Reason = "hold_active"
+	// ReasonAlreadyReleased means that the withdrawal has been paid.
+	ReasonAlreadyReleased protocol.Reason = "already_released"
+	// ReasonHalted means that the arbiter has contradicted the bridge's record.
+	ReasonHalted protocol.Reason = "bridge_halted"
+)
+
+// Totals summarizes the bridge's record.
+type Totals struct {
+	// Epoch is the last accepted epoch. The bridge has every root from epoch 1 to it.
+	Epoch        protocol.Uint64 `json:"epoch"`
+	DepositCount protocol.Uint64 `json:"depositCount"`
+	PayoutCount  protocol.Uint64 `json:"payoutCount"`
+	ReleaseCount protocol.Uint64 `json:"releaseCount"`
+	// Deposited and Paid are the sums of the bond deposits and payouts. Paid never exceeds Deposited.
+	Deposited protocol.Amount `json:"deposited"`
+	Paid      protocol.Amount `json:"paid"`
+	// HaltCause describes the contradiction that halted the bridge. It is empty otherwise.
+	HaltCause string `json:"haltCause,omitzero"`
+}
+
+// CheckNotHalted returns an error with ReasonHalted if the bridge has halted.
+func (t Totals) CheckNotHalted() error {
+	if t.HaltCause != "" {
+		return protocol.Errorf(ReasonHalted, "%s", t.HaltCause)
+	}
+	return nil
+}
+
+// Status is the result of bridge_getStatus.
+type Status struct {
+	GenesisHash protocol.Hash      `json:"genesisHash"`
+	Signers     []protocol.Address `json:"signers"`
+	HoldMs      protocol.Uint64    `json:"holdMs"`
+	Totals
+}
+
+// HeldRoot is an accepted root and the remainder of its hold.
+type HeldRoot struct {
+	protocol.Root
+	HoldLeftMs protocol.Uint64 `json:"holdLeftMs"`
+}
+
+// Release records the payment of a withdrawal. Releases are numbered from 1.
+type Release struct {
+	Number         protocol.Uint64  `json:"number"`
+	WithdrawalHash protocol.Hash    `json:"withdrawalHash"`
+	Epoch          protocol.Uint64  `json:"epoch"`
+	Target         protocol.Address `json:"target"`
+	Value          protocol.Amount  `json:"value"`
+}
