@@ -21,6 +21,11 @@ type File struct {
 	PasswordFile config.Path `toml:"password_file" comment:"File whose first line is the keystore's password."`
 }
 
+// NewFile returns the reference to a keystore NAME.json whose password is in NAME.password.
+func NewFile(keystorePath string) File {
+	return File{config.Path(keystorePath), config.Path(strings.TrimSuffix(keystorePath, ".json") + ".password")}
+}
+
 // Validate returns an error that names the missing field of the TOML table.
 func (f File) Validate(table string) error {
 	return cmp.Or(
