@@ -65,8 +65,8 @@ func (s *socket) sendMessage(message wsconn.Message) {
 	}
 	s.queuedCount.Add(1)
 	data := message.Data
-	// Encode runs just before the write, and not for a message that a closed connection discards.
-	message.Encode = func() []byte { s.counters.sentCount.Add(1); return data }
+	// Append runs just before the write, and not for a message that a closed connection discards.
+	message.Append = func(buffer []byte) []byte { s.counters.sentCount.Add(1); return append(buffer, data...) }
 	message.Done = func() { s.queuedCount.Add(-1) }
 	conn.Send(message)
 }
