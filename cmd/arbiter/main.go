@@ -16,6 +16,7 @@ func newRootCommand() *cli.Command {
 	})
 	addCommands(root, "Services", []*cli.Command{
 		// Long-running processes, from cliutil.NewServiceCommand.
+		newBridgeCommand(),
 	})
 	addCommands(root, "Client", []*cli.Command{
 		// Users of the public API.

@@ -4,12 +4,11 @@ package bridge
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
@@ -21,8 +20,8 @@ import (
 
 // Run follows the arbiter and serves the bridge's API until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
-	return withFollower(settings, func(f *follower) error {
-		handler, err := newHandler(&rpcService{settings: settings, store: f.store, logger: runtime.Logger})
+	return withFollower(settings, func(f *follower, genesisHash protocol.Hash) error {
+		handler, err := newHandler(&rpcService{settings: settings, genesisHash: genesisHash, store: f.store, logger: runtime.Logger})
 		if err != nil {
 			return err
 		}
@@ -43,10 +42,10 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 // Resume clears the halt of a stopped bridge. It fails with ErrContradiction unless the arbiter agrees with the
 // whole record.
 func Resume(ctx context.Context, settings Config) error {
-	return withFollower(settings, func(f *follower) error { return f.clearHalt(ctx) })
+	return withFollower(settings, func(f *follower, _ protocol.Hash) error { return f.clearHalt(ctx) })
 }
 
-func withFollower(settings Config, action func(*follower) error) error {
+func withFollower(settings Config, action func(f *follower, genesisHash protocol.Hash) error) error {
 	// Without pinned signers the client would trust the replicas' own list.
 	if err := settings.Validate(); err != nil {
 		return err
@@ -60,11 +59,9 @@ func withFollower(settings Config, action func(*follower) error) error {
 		return err
 	}
 	defer arbiter.Close()
-	s, err := openStore(vfs.Default, string(settings.DataDir), domain.GenesisHash)
-	if err != nil {
-		return fmt.Errorf("data_dir: %w", err)
-	}
-	return errors.Join(action(newFollower(arbiter, s)), s.Close())
+	return withStore(string(settings.DataDir), domain.GenesisHash, &pebble.Options{}, func(s *store) error {
+		return action(newFollower(arbiter, s), domain.GenesisHash)
+	})
 }
 
 func registerMetrics(registerer prometheus.Registerer, s *store) {

@@ -18,9 +18,10 @@ const (
 
 // rpcService holds the methods of the bridge_ namespace.
 type rpcService struct {
-	settings Config
-	store    *store
-	logger   *slog.Logger
+	settings    Config
+	genesisHash protocol.Hash
+	store       *store
+	logger      *slog.Logger
 }
 
 func newHandler(methods *rpcService) (http.Handler, error) {
@@ -33,7 +34,7 @@ func newHandler(methods *rpcService) (http.Handler, error) {
 // GetStatus implements bridge_getStatus.
 func (r *rpcService) GetStatus() Status {
 	return Status{
-		GenesisHash: r.store.identity.GenesisHash,
+		GenesisHash: r.genesisHash,
 		Signers:     r.settings.Signers,
 		HoldMs:      roundUpToMilliseconds(time.Duration(r.settings.Hold)),
 		Totals:      r.store.getTotals(),

@@ -16,7 +16,6 @@ import (
 type table byte
 
 const (
-	tableIdentity table = 'i' // one identity
 	tableTotals   table = 't' // one Totals
 	tableRoots    table = 'r' // epoch: acceptedRoot
 	tableDeposits table = 'd' // number: protocol.DepositRecord
