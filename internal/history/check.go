@@ -1,0 +1,90 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"arbiter/protocol"
+)
+
+// checker holds the indexed history and the model that replays it.
+type checker struct {
+	header          Header
+	domain          *protocol.Domain
+	model           *model
+	report          Report
+	violationCounts map[Promise]int
+
+	periods    map[PeriodKind][]Period
+	references map[protocol.Uint64][]protocol.Hash
+	writes     map[protocol.Hash]*write
+	// acknowledged holds the acknowledged writes in the order of their first acknowledgement.
+	acknowledged []*write
+	// operations holds the calls that the replay has yet to linearize.
+	operations []operation
+	lists
+	// sessions holds the number of the last delivery of each session.
+	sessions    map[string]protocol.Uint64
+	certified   map[string]bool
+	lastSummary *protocol.Summary
+}
+
+func newChecker(header Header, domain *protocol.Domain) *checker {
+	return &checker{
+		header: header, domain: domain, model: newModel(domain), lists: newLists(),
+		report: Report{Violations: []Violation{}, FaultsInjected: map[string]int{}}, violationCounts: map[Promise]int{},
+		periods: map[PeriodKind][]Period{}, references: map[protocol.Uint64][]protocol.Hash{},
+		writes: map[protocol.Hash]*write{}, sessions: map[string]protocol.Uint64{}, certified: map[string]bool{},
+	}
+}
+
+// Check tests a history against every promise. It returns an error only if the header's genesis is invalid.
+func Check(history *History) (Report, error) {
+	domain, err := protocol.NewDomain(history.Header.Genesis)
+	if err != nil {
+		return Report{}, err
+	}
+	c := newChecker(history.Header, domain)
+	c.indexRecords(history.Records)
+	c.checkDurability()
+	c.checkMinorityRefusal()
+	c.checkResumption()
+	if c.checkCompleteness() && c.replaySubmissions() {
+		c.checkRoots()
+		c.checkLedgerLists()
+		c.checkEvents()
+		c.checkDelayBound()
+	}
+	c.checkWindows()
+	c.report.AcknowledgedWrites = len(c.acknowledged)
+	c.report.ResolvedEpochs = int(c.model.getResolvedEpoch())
+	c.report.Eliminations = len(c.model.eliminations)
+	return c.report, nil
+}
+
+func (c *checker) indexRecords(records []Record) {
+	var calls []*Call
+	for _, record := range records {
+		switch {
+		case record.Call != nil:
+			calls = append(calls, record.Call)
+		case record.Delivery != nil:
+			c.indexDelivery(record.Delivery)
+		case record.Period != nil:
+			c.periods[record.Period.Kind] = append(c.periods[record.Period.Kind], *record.Period)
+		case record.Reference != nil:
+			c.references[record.Reference.Epoch] = record.Reference.Checkpoints
+		case record.Failure != "":
+			c.reportViolation(PromiseRecovery, "%s", record.Failure)
+		}
+	}
+	for _, period := range c.periods[PeriodFault] {
+		c.report.FaultsInjected[period.Fault]++
+	}
+	slices.SortStableFunc(calls, func(a, b *Call) int { return cmp.Compare(a.End, b.End) })
+	for _, call := range calls {
+		if err := c.indexCall(call); err != nil {
+			c.reportViolation(PromiseCompleteHistory, "cannot decode %s: %v", call, err)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/protocol"
+)
+
+func TestCheckReportsEachViolation(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected Promise
+		change   func(*fixture)
+	}{
+		"acknowledged write is replaced": {PromiseDurability, func(f *fixture) {
+			lost := f.sign(f.honest, protocol.Submission{Seal: &protocol.Seal{Epoch: 2}})
+			f.addCall(protocol.Result{ID: lost.ID, Sequence: 3}, methodSubmit, lost.Submission)
+		}},
+		"write during an outage":       {PromiseMinorityRefusal, func(f *fixture) { f.addPeriod(PeriodOutage, 0, callDuration) }},
+		"write on an isolated replica": {PromiseMinorityRefusal, func(f *fixture) { f.addPeriod(PeriodIsolated, 0, callDuration) }},
+		"refused write takes effect": {PromiseRefusalIsFinal, func(f *fixture) {
+			call := f.findCall(methodSubmit)
+			call.Result, call.Reason = nil, protocol.ReasonNoQuorum
+		}},
+		"retry gets another result": {PromiseEqualRetries, func(f *fixture) {
+			f.addCall(f.results[1], methodSubmit).Params = f.findCall(methodSubmit).Params
+		}},
+		"wrong sender is accepted": {PromiseRules, func(f *fixture) {
+			f.addCall(f.results[0], methodSubmit, f.sign(f.attacker, protocol.Submission{Seal: &protocol.Seal{Epoch: 2}}).Submission)
+		}},
+		"withdrawal is wrongly refused": {PromiseWithdrawal, func(f *fixture) {
+			call := f.addCall(nil, methodSubmit, f.sign(f.honest, protocol.Submission{Withdraw: new(protocol.Withdraw)}).Submission)
+			call.Result, call.Reason = nil, protocol.ReasonProposalsPending
+		}},
+		"root is reversed": {PromiseOneRoot, func(f *fixture) { f.addCall(f.certifyRoot(protocol.Root{Epoch: 1}), methodGetRoot, "latest") }},
+		"root is delivered before it resolves": {PromiseOneRoot, func(f *fixture) {
+			f.now = time.Second
+			f.addDelivery(nil, 1)
+		}},
+		"root differs from the rollup's": {PromiseCorrectRoot, func(f *fixture) {
+			f.Records = append(f.Records, Record{Reference: &Reference{Epoch: 1, Checkpoints: []protocol.Hash{{}}}})
+		}},
+		"certificate has another signer": {PromiseCertificate, func(f *fixture) { f.Header.Signers = []protocol.Address{f.attacker.Address()} }},
+		"window runs during an outage":   {PromiseWindow, func(f *fixture) { f.addPeriod(PeriodOutage, time.Second, 2100*time.Millisecond) }},
+		"root resolves before its deadline": {PromiseWindow, func(f *fixture) {
+			editItems(f, "arbiter_getEvents", func(events []protocol.Event) []protocol.Event {
+				events[len(events)-2].TimeMs = events[len(events)-2].DeadlineMs - 1
+				return events
+			})
+		}},
+		"ledger is not balanced": {PromiseConservation, func(f *fixture) { f.addCall(protocol.Ledger{Paid: protocol.NewAmount(1)}, "arbiter_getLedger") }},
+		"reward is paid twice": {PromisePayouts, func(f *fixture) {
+			editItems(f, "arbiter_getPayouts", func(payouts []protocol.Payout) []protocol.Payout {
+				payouts[1] = payouts[0]
+				payouts[1].Number++
+				return payouts
+			})
+		}},
+		"payout list has a gap": {PromisePayouts, func(f *fixture) {
+			editItems(f, "arbiter_getPayouts", func(payouts []protocol.Payout) []protocol.Payout { return payouts[1:] })
+		}},
+		"honest account is eliminated": {PromiseHonestBond, func(f *fixture) { f.Header.HonestAccounts = []protocol.Address{f.attacker.Address()} }},
+		"latest root is stale":         {PromiseLinearizability, func(f *fixture) { f.addCall(f.getRoot(0), methodGetRoot, "latest") }},
+		"resolved root is null":        {PromiseLinearizability, func(f *fixture) { f.addCall(nil, methodGetRoot, protocol.Uint64(1)) }},
+		"submission is not found":      {PromiseLinearizability, func(f *fixture) { f.addCall(nil, "arbiter_getSubmission", f.results[0].ID) }},
+		"payout list is stale":         {PromiseLinearizability, func(f *fixture) { f.addCall(protocol.Page[protocol.Payout]{}, "arbiter_getPayouts") }},
+		"account is stale": {PromiseLinearizability, func(f *fixture) {
+			f.addCall(protocol.Account{Address: f.attacker.Address()}, "arbiter_getAccount", f.attacker.Address())
+		}},
+		"faulty claim is pending": {PromiseLinearizability, func(f *fixture) {
+			f.addCall(protocol.Claim{Status: protocol.StatusPending}, "arbiter_getClaim", f.model.removedIDs[0])
+		}},
+		"read shows a write that was not sent yet": {PromiseLinearizability, func(f *fixture) {
+			f.now = 0
+			f.addCall(f.model.describeLedger(), "arbiter_getLedger")
+		}},
+		"reads go backward during a write": {PromiseLinearizability, func(f *fixture) { addReadsDuringFirstDeposit(f, 10, 0) }},
+		"replica ignores the seen epoch":   {PromiseMonotonicReads, func(f *fixture) { f.addCall(f.getRoot(0), methodGetRoot, "latest", protocol.Uint64(1)) }},
+		"client reads backward": {PromiseMonotonicReads, func(f *fixture) {
+			f.addDelivery(nil, 1)
+			f.addDelivery(nil, 0)
+		}},
+		"stream skips an epoch": {PromiseStreams, func(f *fixture) { f.addDelivery(new(protocol.Uint64), 1) }},
+		"stream repeats an epoch": {PromiseStreams, func(f *fixture) {
+			f.addDelivery(new(protocol.Uint64), 0)
+			f.addDelivery(new(protocol.Uint64), 0)
+		}},
+		"event is wrong": {PromiseStreams, func(f *fixture) {
+			editItems(f, "arbiter_getEvents", func(events []protocol.Event) []protocol.Event {
+				events[0].Account = protocol.Address{}
+				return events
+			})
+		}},
+		"epoch resolves late": {PromiseDelayBound, func(f *fixture) { f.Header.ProofTime = time.Millisecond }},
+		"state hashes differ": {PromiseStateHash, func(f *fixture) {
+			f.addCall(protocol.Status{AppliedIndex: 7, StateHash: hashName("a")}, "arbiter_getStatus")
+			f.addCall(protocol.Status{AppliedIndex: 7, StateHash: hashName("b")}, "arbiter_getStatus")
+		}},
+		"majority resumes late":     {PromiseResumption, func(f *fixture) { addOutageAndSilence(f, ResumeLimit+1) }},
+		"process exits":             {PromiseRecovery, func(f *fixture) { f.Records = append(f.Records, Record{Failure: "replica exited"}) }},
+		"final summary is not read": {PromiseCompleteHistory, func(f *fixture) { f.findCall("arbiter_getSummary").Result = nil }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			test.change(f)
+			require.Contains(t, f.listViolatedPromises(), test.expected)
+		})
+	}
+}
+
+func TestCheckAcceptsCorrectHistories(t *testing.T) {
+	for name, change := range map[string]func(*fixture){
+		"unchanged":                       func(*fixture) {},
+		"retry":                           func(f *fixture) { f.addCall(f.results[0], methodSubmit).Params = f.findCall(methodSubmit).Params },
+		"reads go forward during a write": func(f *fixture) { addReadsDuringFirstDeposit(f, 0, 10) },
+		"local read is stale":             func(f *fixture) { f.addCall(f.getRoot(0), methodGetRoot, "latest", protocol.Uint64(0)) },
+		"majority resumes at the limit":   func(f *fixture) { addOutageAndSilence(f, ResumeLimit) },
+		"response is lost":                func(f *fixture) { f.findCall(methodSubmit).Result = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			change(f)
+			require.Empty(t, f.listViolatedPromises())
+		})
+	}
+}
+
+func addReadsDuringFirstDeposit(f *fixture, totals ...uint64) {
+	for index, total := range totals {
+		call := f.addCall(protocol.Ledger{Deposited: protocol.NewAmount(total), Held: protocol.NewAmount(total)}, "arbiter_getLedger")
+		call.Start, call.End = time.Duration(2*index+1), time.Duration(2*index+2)
+	}
+}
+
+func addOutageAndSilence(f *fixture, silence time.Duration) {
+	loadEnd := f.findCall(methodGetRoot).Start
+	f.addPeriod(PeriodDegraded, loadEnd, time.Minute)
+	f.addPeriod(PeriodLoad, loadEnd, time.Minute+silence)
+}

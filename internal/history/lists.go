@@ -1,0 +1,128 @@
+package history
+
+import (
+	"encoding/json"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"arbiter/protocol"
+)
+
+// observedList collects what all clients have seen of one numbered list, whose items never change.
+type observedList[T any] struct {
+	itemName string
+	promise  Promise
+	items    map[protocol.Uint64]observation[T]
+}
+
+type observation[T any] struct {
+	// value and source are from the latest observation.
+	value     T
+	source    string
+	firstSeen time.Duration
+}
+
+type lists struct {
+	roots        observedList[protocol.Root]
+	events       observedList[protocol.Event]
+	results      observedList[protocol.Result]
+	deposits     observedList[protocol.DepositRecord]
+	payouts      observedList[protocol.Payout]
+	eliminations observedList[protocol.Elimination]
+	stateHashes  observedList[protocol.Hash]
+}
+
+func newObservedList[T any](itemName string, promise Promise) observedList[T] {
+	return observedList[T]{itemName, promise, map[protocol.Uint64]observation[T]{}}
+}
+
+func newLists() lists {
+	return lists{
+		roots:        newObservedList[protocol.Root]("the root of epoch", PromiseOneRoot),
+		events:       newObservedList[protocol.Event]("event", PromiseStreams),
+		results:      newObservedList[protocol.Result]("submission", PromiseDurability),
+		deposits:     newObservedList[protocol.DepositRecord]("deposit", PromiseConservation),
+		payouts:      newObservedList[protocol.Payout]("payout", PromisePayouts),
+		eliminations: newObservedList[protocol.Elimination]("elimination", PromisePayouts),
+		stateHashes:  newObservedList[protocol.Hash]("the state hash at index", PromiseStateHash),
+	}
+}
+
+// observeItem reports an item that differs from an earlier observation of the same number.
+func (l observedList[T]) observeItem(c *checker, number protocol.Uint64, value T, source string, seen time.Duration) {
+	if earlier, ok := l.items[number]; ok {
+		seen = min(seen, earlier.firstSeen)
+		if !reflect.DeepEqual(value, earlier.value) {
+			c.reportViolation(l.promise, "%s %d is %s from %s, but %s from %s",
+				l.itemName, number, formatJSON(value), source, formatJSON(earlier.value), earlier.source)
+		}
+	}
+	l.items[number] = observation[T]{value, source, seen}
+}
+
+func (l observedList[T]) listValues() []T {
+	values := make([]T, 0, len(l.items))
+	for _, number := range slices.Sorted(maps.Keys(l.items)) {
+		values = append(values, l.items[number].value)
+	}
+	return values
+}
+
+// checkNumbers requires that exactly the numbers from first to last were observed.
+func (l observedList[T]) checkNumbers(c *checker, first, last protocol.Uint64) bool {
+	for number := first; number <= last; number++ {
+		if _, ok := l.items[number]; !ok {
+			c.reportViolation(l.promise, "%s %d is missing from a list that ends at %d", l.itemName, number, last)
+			return false
+		}
+	}
+	for number, item := range l.items {
+		if number < first || number > last {
+			c.reportViolation(l.promise, "%s %d came from %s at %s, but the final list ends at %d", l.itemName, number, item.source, item.firstSeen, last)
+			return false
+		}
+	}
+	return true
+}
+
+func (c *checker) checkCompleteness() bool {
+	last := c.lastSummary
+	if last == nil || len(c.acknowledged) == 0 || last.ResolvedEpoch == 0 || len(c.periods[PeriodLoad]) == 0 {
+		c.reportViolation(PromiseCompleteHistory, "expected a load period, an acknowledged write, and a summary with a resolved epoch")
+		return false
+	}
+	return !slices.Contains([]bool{
+		c.roots.checkNumbers(c, 0, last.ResolvedEpoch),
+		c.events.checkNumbers(c, 1, last.EventCount),
+		c.results.checkNumbers(c, 1, last.SubmissionCount),
+		c.deposits.checkNumbers(c, 1, last.DepositCount),
+		c.payouts.checkNumbers(c, 1, last.PayoutCount),
+		c.eliminations.checkNumbers(c, 1, last.Ledger.EliminatedCount),
+	}, false)
+}
+
+// compareMultisets reports each item that occurs a different number of times in actual and in expected.
+func compareMultisets[T any](c *checker, promise Promise, actual, expected []T) {
+	counts := map[string][2]int{}
+	for side, items := range [][]T{actual, expected} {
+		for _, item := range items {
+			key := formatJSON(item)
+			count := counts[key]
+			count[side]++
+			counts[key] = count
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		if count := counts[key]; count[0] != count[1] {
+			c.reportViolation(promise, "%T %s occurs %d times, expected %d", *new(T), key, count[0], count[1])
+		}
+	}
+}
+
+// formatJSON formats a wire type, whose encoding cannot fail.
+func formatJSON(value any) string {
+	encoded, _ := json.Marshal(value)
+	return string(encoded)
+}

@@ -1,0 +1,112 @@
+package history
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+	"time"
+
+	"arbiter/protocol"
+)
+
+// never is later than every time in a history.
+const never = time.Duration(math.MaxInt64)
+
+// write is one correctly signed submission, with what all its attempts have shown.
+type write struct {
+	protocol.Identified
+	// firstSent is the start of the first attempt. earliestEffect is the start of the first that was not refused.
+	firstSent, earliestEffect time.Duration
+	// acknowledgement is the first successful attempt, and result is its result.
+	acknowledgement *Call
+	result          protocol.Result
+	isReplayed      bool
+}
+
+// verifySubmission makes the checks that need no state.
+func (c *checker) verifySubmission(call *Call) (protocol.Identified, error) {
+	submission := new(protocol.Submission)
+	if err := call.decodeParams(submission); err != nil {
+		return protocol.Identified{}, err
+	}
+	identified, err := c.domain.Identify(submission)
+	if err != nil {
+		return identified, err
+	}
+	for _, receipt := range listReceipts(submission) {
+		if err := c.domain.VerifyReceipt(&receipt); err != nil {
+			return identified, err
+		}
+	}
+	return identified, c.domain.VerifySender(identified)
+}
+
+func (c *checker) indexSubmit(call *Call) error {
+	identified, err := c.verifySubmission(call)
+	if err != nil {
+		if call.Result != nil {
+			c.reportViolation(PromiseRules, "%s accepted an invalid submission: %v", call, err)
+		}
+		return nil
+	}
+	w := c.writes[identified.ID]
+	if w == nil {
+		w = &write{Identified: identified, firstSent: never, earliestEffect: never}
+		c.writes[w.ID] = w
+	}
+	w.firstSent = min(w.firstSent, call.Start)
+	if call.Reason == "" || call.Reason == protocol.ReasonOutcomeUnknown {
+		w.earliestEffect = min(w.earliestEffect, call.Start)
+	}
+	if call.Result != nil {
+		return c.indexAcknowledgement(call, w)
+	}
+	if call.Reason != "" && !call.Reason.IsRetryable() {
+		c.addOperation(call, getRulePromise(w), func() bool { return !w.isReplayed && c.model.findRejection(w.Identified) == call.Reason })
+	}
+	return nil
+}
+
+func getRulePromise(w *write) Promise {
+	if w.Withdraw != nil {
+		return PromiseWithdrawal
+	}
+	return PromiseRules
+}
+
+func (c *checker) indexAcknowledgement(call *Call, w *write) error {
+	var result protocol.Result
+	if err := json.Unmarshal(call.Result, &result); err != nil {
+		return err
+	}
+	if w.acknowledgement == nil {
+		w.acknowledgement, w.result = call, result
+		c.acknowledged = append(c.acknowledged, w)
+	} else if result != w.result {
+		c.reportViolation(PromiseEqualRetries, "%s differs from the earlier %s", call, w.acknowledgement)
+	}
+	c.addOperation(call, PromiseLinearizability, func() bool { return w.isReplayed })
+	return nil
+}
+
+// checkDurability requires every acknowledged result in the final list of submissions.
+func (c *checker) checkDurability() {
+	for _, w := range c.acknowledged {
+		if listed := c.results.items[w.result.Sequence].value; listed != w.result {
+			c.reportViolation(PromiseDurability, "%s was lost: that sequence finally holds %s", w.acknowledgement, formatJSON(listed))
+		}
+	}
+}
+
+// checkMinorityRefusal reports writes that were both sent and acknowledged while the replica had no majority.
+func (c *checker) checkMinorityRefusal() {
+	for _, period := range slices.Concat(c.periods[PeriodOutage], c.periods[PeriodIsolated]) {
+		for _, w := range c.acknowledged {
+			hasNoMajority := period.Kind == PeriodOutage || slices.Contains(period.Targets, w.acknowledgement.Replica)
+			if hasNoMajority && period.Start <= w.earliestEffect && w.acknowledgement.End <= period.End {
+				c.reportViolation(PromiseMinorityRefusal, "%s succeeded, but the replica had no majority from %s to %s",
+					w.acknowledgement, period.Start, period.End)
+			}
+		}
+	}
+}
