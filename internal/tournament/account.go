@@ -55,12 +55,19 @@ func (m *Machine) releaseProposal(a *account, c *claim) {
 	}
 }
 
-// releaseAllProposals removes the account from its pending claims. It returns those that have no backer left.
-func (m *Machine) releaseAllProposals(a *account) (unbacked []*claim) {
+// keyedClaim lets a sort by sequence run without a cache miss per comparison.
+type keyedClaim struct {
+	sequence protocol.Uint64
+	claim    *claim
+}
+
+// releaseAllProposals removes the account from its pending claims.
+// It appends those that are left with neither a backer nor a validity proof to unbacked.
+func (m *Machine) releaseAllProposals(a *account, unbacked []keyedClaim) []keyedClaim {
 	m.markDirty(a)
 	for c := range filterPending(a.proposals.entries) {
-		if c.backerCount--; c.backerCount == 0 {
-			unbacked = append(unbacked, c)
+		if c.backerCount--; c.backerCount == 0 && !c.isProven {
+			unbacked = append(unbacked, keyedClaim{c.sequence, c})
 		}
 	}
 	a.baseVersion += versionsPerProposal * protocol.Uint64(a.proposals.count)

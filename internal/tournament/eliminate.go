@@ -23,23 +23,25 @@ func (r *eliminationRecord) visitFields(c *codec.Codec) {
 
 // convictClaims eliminates the backers of distinct pending claims, and removes every claim that this ends.
 func (m *Machine) convictClaims(convicted []*claim, beneficiary protocol.Address, result *protocol.Result) {
-	var unbacked []*claim
+	var unbacked []keyedClaim
 	for _, c := range convicted {
 		for index, backer := range c.backers {
 			if !backer.isEliminated {
-				unbacked = append(unbacked, m.releaseAllProposals(backer)...)
+				unbacked = m.releaseAllProposals(backer, unbacked)
 				m.eliminateAccount(backer, m.citeEvidence(c, index, beneficiary))
 				result.EliminatedCount++
 			}
 		}
 	}
 	result.ConvictedCount = protocol.Uint64(len(convicted))
-	m.removeClaims(convicted, protocol.StatusFaulty)
-	cancelled := slices.DeleteFunc(unbacked, func(c *claim) bool { return !c.isPending() || c.isProven })
 	// The order of an account's proposals changes with a restart, so it must not reach the store.
-	slices.SortFunc(cancelled, func(a, b *claim) int { return cmp.Compare(a.sequence, b.sequence) })
-	m.removeClaims(cancelled, protocol.StatusCancelled)
-	m.removeClaims(findDescendants(slices.Concat(convicted, cancelled)), protocol.StatusOrphaned)
+	slices.SortFunc(unbacked, func(a, b keyedClaim) int { return cmp.Compare(a.sequence, b.sequence) })
+	cancelled := make([]*claim, len(unbacked))
+	for index := range unbacked {
+		cancelled[index] = unbacked[index].claim
+	}
+	orphans := append(m.removeClaims(convicted, protocol.StatusFaulty), m.removeClaims(cancelled, protocol.StatusCancelled)...)
+	m.orphanSubtrees(orphans)
 }
 
 // citeEvidence returns the record for the elimination of one backer of a convicted claim, and retains the claim.
@@ -66,24 +68,27 @@ func (m *Machine) eliminateAccount(a *account, record eliminationRecord) {
 	m.appendPayout(protocol.PayoutTreasury, a, m.domain.Treasury, a.balance)
 }
 
-// findDescendants returns the pending descendants of removed claims in breadth-first order. It appends to removed.
-func findDescendants(removed []*claim) []*claim {
-	queue := removed
-	for index := 0; index < len(queue); index++ {
-		queue = slices.AppendSeq(queue, filterPending(queue[index].children.entries))
+// orphanSubtrees removes claims with all their descendants, one level of the tree at a time.
+func (m *Machine) orphanSubtrees(claims []*claim) {
+	for len(claims) > 0 {
+		claims = m.removeClaims(claims, protocol.StatusOrphaned)
 	}
-	return queue[len(removed):]
 }
 
-func (m *Machine) removeClaims(claims []*claim, status protocol.ClaimStatus) {
-	var ids []protocol.Hash
+// removeClaims ends those of the claims that are still pending, and returns their children.
+// It visits each claim once, because cache misses dominate a large removal.
+func (m *Machine) removeClaims(claims []*claim, status protocol.ClaimStatus) (children []*claim) {
+	ids := make([]protocol.Hash, 0, min(len(claims), protocol.MaxTargets))
 	for batch := range slices.Chunk(claims, protocol.MaxTargets) {
 		ids = ids[:0]
-		for _, c := range batch {
+		for c := range filterPending(batch) {
 			m.header.maxRemovalEpoch = max(m.header.maxRemovalEpoch, c.epoch)
 			m.endClaim(c, status)
-			ids = append(ids, c.id)
+			ids, children = append(ids, c.id), append(children, c.children.entries...)
 		}
-		m.emitEvent(protocol.Event{Kind: protocol.EventRemoved, Status: status, ClaimIDs: ids})
+		if len(ids) > 0 {
+			m.emitEvent(protocol.Event{Kind: protocol.EventRemoved, Status: status, ClaimIDs: ids})
+		}
 	}
+	return children
 }

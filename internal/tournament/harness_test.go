@@ -27,7 +27,12 @@ func toAddress(name string) protocol.Address { return common.BytesToAddress([]by
 
 func toName(address protocol.Address) string { return strings.TrimLeft(string(address[:]), "\x00") }
 
-func toHash(name string) protocol.Hash { return sha256.Sum256([]byte(name)) }
+func toHash(name string) protocol.Hash {
+	if len(name) <= hashSize {
+		return common.BytesToHash([]byte(name))
+	}
+	return sha256.Sum256([]byte(name))
+}
 
 func toInputsRoot(epoch protocol.Uint64) protocol.Hash { return toHash(fmt.Sprint("inputs", epoch)) }
 

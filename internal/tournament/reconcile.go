@@ -2,7 +2,6 @@ package tournament
 
 import (
 	"fmt"
-	"slices"
 
 	"arbiter/protocol"
 )
@@ -60,9 +59,7 @@ func (m *Machine) replayRoot(root protocol.Root) error {
 		m.header.sealedEpoch, m.epochs = root.Epoch, []openEpoch{{}}
 	}
 	winner := m.findPending(root.ClaimID)
-	losers := findOtherChildren(m.resolved, winner)
-	m.removeClaims(losers, protocol.StatusOrphaned)
-	m.removeClaims(findDescendants(losers), protocol.StatusOrphaned)
+	m.orphanSubtrees(findOtherChildren(m.resolved, winner))
 	if winner != nil {
 		m.endClaim(winner, protocol.StatusResolved)
 	} else {
@@ -116,7 +113,7 @@ func (m *Machine) replayPayout(payout *protocol.Payout) {
 	source := m.findAccount(payout.Source)
 	if source.proposals.count > 0 {
 		// These proposals have ended, but the record doesn't say how, or which other claims ended with them.
-		m.removeClaims(slices.Collect(filterPending(m.pending.entries)), protocol.StatusOrphaned)
+		m.orphanSubtrees(m.resolved.children.entries)
 	}
 	m.results.count = payout.Sequence - 1
 	switch payout.Kind {
