@@ -1,6 +1,9 @@
 package tournament
 
 import (
+	"cmp"
+	"slices"
+
 	"arbiter/internal/codec"
 	"arbiter/protocol"
 )
@@ -55,21 +58,18 @@ func (m *Machine) releaseProposal(a *account, c *claim) {
 	}
 }
 
-// keyedClaim lets a sort by sequence run without a cache miss per comparison.
-type keyedClaim struct {
-	sequence protocol.Uint64
-	claim    *claim
-}
-
 // releaseAllProposals removes the account from its pending claims.
-// It appends those that are left with neither a backer nor a validity proof to unbacked.
-func (m *Machine) releaseAllProposals(a *account, unbacked []keyedClaim) []keyedClaim {
+// It returns those that are left with neither a backer nor a validity proof.
+func (m *Machine) releaseAllProposals(a *account) []*claim {
 	m.markDirty(a)
+	unbacked := a.proposals.entries[:0]
 	for c := range filterPending(a.proposals.entries) {
 		if c.backerCount--; c.backerCount == 0 && !c.isProven {
-			unbacked = append(unbacked, keyedClaim{c.sequence, c})
+			unbacked = append(unbacked, c)
 		}
 	}
+	// The order of an account's proposals changes with a restart, so it must not reach the store.
+	slices.SortFunc(unbacked, func(x, y *claim) int { return cmp.Compare(x.sequence, y.sequence) })
 	a.baseVersion += versionsPerProposal * protocol.Uint64(a.proposals.count)
 	a.proposals, a.epochCounts = claimSet{}, nil
 	return unbacked

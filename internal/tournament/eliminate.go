@@ -1,7 +1,6 @@
 package tournament
 
 import (
-	"cmp"
 	"slices"
 
 	"arbiter/internal/codec"
@@ -23,24 +22,21 @@ func (r *eliminationRecord) visitFields(c *codec.Codec) {
 
 // convictClaims eliminates the backers of distinct pending claims, and removes every claim that this ends.
 func (m *Machine) convictClaims(convicted []*claim, beneficiary protocol.Address, result *protocol.Result) {
-	var unbacked []keyedClaim
+	var unbacked [][]*claim
 	for _, c := range convicted {
 		for index, backer := range c.backers {
 			if !backer.isEliminated {
-				unbacked = m.releaseAllProposals(backer, unbacked)
+				unbacked = append(unbacked, m.releaseAllProposals(backer))
 				m.eliminateAccount(backer, m.citeEvidence(c, index, beneficiary))
 				result.EliminatedCount++
 			}
 		}
 	}
 	result.ConvictedCount = protocol.Uint64(len(convicted))
-	// The order of an account's proposals changes with a restart, so it must not reach the store.
-	slices.SortFunc(unbacked, func(a, b keyedClaim) int { return cmp.Compare(a.sequence, b.sequence) })
-	cancelled := make([]*claim, len(unbacked))
-	for index := range unbacked {
-		cancelled[index] = unbacked[index].claim
+	orphans := m.removeClaims(convicted, protocol.StatusFaulty)
+	for _, claims := range unbacked {
+		orphans = append(orphans, m.removeClaims(claims, protocol.StatusCancelled)...)
 	}
-	orphans := append(m.removeClaims(convicted, protocol.StatusFaulty), m.removeClaims(cancelled, protocol.StatusCancelled)...)
 	m.orphanSubtrees(orphans)
 }
 
