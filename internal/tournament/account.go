@@ -1,9 +1,6 @@
 package tournament
 
 import (
-	"cmp"
-	"slices"
-
 	"arbiter/internal/codec"
 	"arbiter/protocol"
 )
@@ -68,8 +65,6 @@ func (m *Machine) releaseAllProposals(a *account) []*claim {
 			unbacked = append(unbacked, c)
 		}
 	}
-	// The order of an account's proposals changes with a restart, so it must not reach the store.
-	slices.SortFunc(unbacked, func(x, y *claim) int { return cmp.Compare(x.sequence, y.sequence) })
 	a.baseVersion += versionsPerProposal * protocol.Uint64(a.proposals.count)
 	a.proposals, a.epochCounts = claimSet{}, nil
 	return unbacked

@@ -1,6 +1,7 @@
 package tournament
 
 import (
+	"cmp"
 	"slices"
 
 	"arbiter/internal/codec"
@@ -34,10 +35,26 @@ func (m *Machine) convictClaims(convicted []*claim, beneficiary protocol.Address
 	}
 	result.ConvictedCount = protocol.Uint64(len(convicted))
 	orphans := m.removeClaims(convicted, protocol.StatusFaulty)
-	for _, claims := range unbacked {
-		orphans = append(orphans, m.removeClaims(claims, protocol.StatusCancelled)...)
+	// The order of an account's proposals changes with a restart, so it must not reach the store.
+	cancelled := slices.Concat(unbacked...)
+	sortBySequence(cancelled)
+	m.orphanSubtrees(append(orphans, m.removeClaims(cancelled, protocol.StatusCancelled)...))
+}
+
+// sortBySequence sorts copies of the keys, which avoids a cache miss per comparison.
+func sortBySequence(claims []*claim) {
+	type keyedClaim struct {
+		sequence protocol.Uint64
+		claim    *claim
 	}
-	m.orphanSubtrees(orphans)
+	keyed := make([]keyedClaim, len(claims))
+	for index, c := range claims {
+		keyed[index] = keyedClaim{c.sequence, c}
+	}
+	slices.SortFunc(keyed, func(a, b keyedClaim) int { return cmp.Compare(a.sequence, b.sequence) })
+	for index := range keyed {
+		claims[index] = keyed[index].claim
+	}
 }
 
 // citeEvidence returns the record for the elimination of one backer of a convicted claim, and retains the claim.
