@@ -48,14 +48,10 @@ func (m *Machine) checkProposal(command *Command) error {
 
 // rejectParent explains why a claim can have no pending children.
 func (m *Machine) rejectParent(id protocol.Hash) error {
-	switch record := m.findClaimRecord(id); {
-	case record == nil:
-		return protocol.Errorf(protocol.ReasonInvalidParent, "parent %s is unknown", id)
-	case record.status == protocol.StatusResolved:
+	if record := m.findClaimRecord(id); record != nil && record.status == protocol.StatusResolved {
 		return protocol.Errorf(protocol.ReasonEpochResolved, "epoch %d has already resolved", record.epoch+1)
-	default:
-		return protocol.Errorf(protocol.ReasonInvalidParent, "parent %s is %s, expected pending or resolved", id, record.status)
 	}
+	return protocol.Errorf(protocol.ReasonInvalidParent, "parent %s is neither pending nor resolved", id)
 }
 
 func (m *Machine) checkClaim(id protocol.Hash, parent *claim, proposer *account) error {
