@@ -1,0 +1,26 @@
+package replica
+
+import "time"
+
+// maxTimeLead is how far arbiter time can run past its last committed value, and so the most that an outage takes
+// from a challenge window.
+const maxTimeLead = time.Second
+
+// clock is a leader's arbiter time.
+type clock struct {
+	now time.Duration
+	// limit is the cap that has held since the uptime readAt.
+	limit, readAt time.Duration
+}
+
+func newClock(uptime, committed time.Duration) clock {
+	return clock{now: committed, limit: committed + maxTimeLead, readAt: uptime}
+}
+
+// advance adds the elapsed time up to the cap that held meanwhile, so that a late commit makes up no lost time.
+func (c *clock) advance(uptime, committed time.Duration) {
+	c.now = min(c.now+uptime-c.readAt, c.limit)
+	c.limit, c.readAt = committed+maxTimeLead, uptime
+}
+
+func fromMilliseconds[T ~uint64](ms T) time.Duration { return time.Duration(ms) * time.Millisecond }
