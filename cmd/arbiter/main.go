@@ -5,6 +5,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/cliutil"
+	"arbiter/internal/node"
 )
 
 func main() { cliutil.Main(newRootCommand()) }
@@ -15,6 +16,7 @@ func newRootCommand() *cli.Command {
 		// Commands that write or run a deployment.
 	})
 	addCommands(root, "Services", []*cli.Command{
+		cliutil.NewServiceCommand("node", "run a replica and its public API", node.DefaultConfig, node.Run),
 		// Long-running processes, from cliutil.NewServiceCommand.
 		newBridgeCommand(),
 	})
@@ -22,6 +24,7 @@ func newRootCommand() *cli.Command {
 		// Users of the public API.
 	})
 	addCommands(root, "Operation", []*cli.Command{
+		newMemberCommand(),
 		// Maintenance of a running cluster.
 	})
 	return root

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"arbiter/internal/api"
+	"arbiter/internal/config"
+	"arbiter/internal/keys"
+	"arbiter/internal/pki"
+	"arbiter/internal/replica"
+	"arbiter/internal/service"
+)
+
+// Config is the configuration file of `arbiter node`.
+type Config struct {
+	Name            string          `toml:"name" comment:"Name of this replica in the membership and in its certificate."`
+	Genesis         config.Path     `toml:"genesis" comment:"Genesis file of the deployment."`
+	DataDir         config.Path     `toml:"data_dir" comment:"Raft log and state. A replica with an empty directory catches up from its peers."`
+	RPCListen       string          `toml:"rpc_listen" comment:"host:port of the public API and the dashboard."`
+	MaxConnections  int             `toml:"max_connections" comment:"Connections that the public API keeps open."`
+	PeerListen      string          `toml:"peer_listen" comment:"host:port for other replicas and for operators, with mutual TLS."`
+	ElectionTimeout config.Duration `toml:"election_timeout" comment:"Silence after which a leader is replaced. Keep it above six round trips, and equal on all replicas."`
+	service.Settings
+	Key    keys.File         `toml:"key" comment:"Key that signs root certificates."`
+	TLS    pki.Files         `toml:"tls" comment:"Replica certificate for peer_listen."`
+	RPCTLS PublicTLS         `toml:"rpc_tls" comment:"Set both files to serve the public API over TLS."`
+	Peers  map[string]string `toml:"peers" comment:"host:port at which this replica dials each other one. An entry overrides the membership's address."`
+}
+
+// PublicTLS refers to the certificate of the public API.
+type PublicTLS struct {
+	Cert config.Path `toml:"cert" comment:"PEM certificate chain."`
+	Key  config.Path `toml:"key" comment:"PEM private key."`
+}
+
+// DefaultConfig returns the values of omitted keys.
+func DefaultConfig() Config {
+	return Config{
+		RPCListen:       "127.0.0.1:8545",
+		PeerListen:      "127.0.0.1:7545",
+		MaxConnections:  api.DefaultMaxConnections,
+		ElectionTimeout: config.Duration(replica.DefaultElectionTimeout),
+	}
+}
+
+// Validate returns an error that names each invalid field.
+func (c *Config) Validate() error {
+	failures := []error{
+		config.CheckRequired("name", c.Name),
+		config.CheckRequired("genesis", c.Genesis),
+		config.CheckRequired("data_dir", c.DataDir),
+		config.CheckAddress("rpc_listen", c.RPCListen),
+		config.CheckAddress("peer_listen", c.PeerListen),
+		config.CheckRange("max_connections", c.MaxConnections, 64, 1<<20),
+		config.CheckRange("election_timeout", c.ElectionTimeout, config.Duration(100*time.Millisecond), config.Duration(3*time.Second)),
+		c.Key.Validate("key"),
+		c.TLS.Validate("tls"),
+	}
+	if c.RPCTLS != (PublicTLS{}) {
+		failures = append(failures, config.CheckRequired("rpc_tls.cert", c.RPCTLS.Cert), config.CheckRequired("rpc_tls.key", c.RPCTLS.Key))
+	}
+	for name, address := range c.Peers {
+		failures = append(failures, config.CheckAddress("peers."+name, address))
+	}
+	return errors.Join(failures...)
+}

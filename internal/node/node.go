@@ -1,0 +1,100 @@
+// Package node assembles `arbiter node` from a replica, the public API and the dashboard.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/api"
+	"arbiter/internal/config"
+	"arbiter/internal/dashboard"
+	"arbiter/internal/pki"
+	"arbiter/internal/replica"
+	"arbiter/internal/service"
+	"arbiter/internal/storage"
+)
+
+// Environment is the node's disk and wall clock. Only the validity check of TLS certificates reads the wall clock.
+type Environment struct {
+	FS        vfs.FS
+	WallClock func() time.Time
+}
+
+// Run runs a node until ctx ends.
+func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
+	return RunWith(ctx, c, runtime, Environment{FS: vfs.Default, WallClock: time.Now})
+}
+
+// RunWith is Run in another environment.
+func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environment Environment) error {
+	options, err := c.loadReplicaOptions(runtime, environment)
+	if err != nil {
+		return err
+	}
+	apiOptions := api.Options{
+		Dashboard: dashboard.NewHandler(), MaxConnections: c.MaxConnections, Logger: runtime.Logger, Registerer: runtime.Registry,
+	}
+	if c.RPCTLS != (PublicTLS{}) {
+		pair, err := tls.LoadX509KeyPair(string(c.RPCTLS.Cert), string(c.RPCTLS.Key))
+		if err != nil {
+			return fmt.Errorf("rpc_tls: %w", err)
+		}
+		apiOptions.TLS = &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}
+	}
+	peerListener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.PeerListen)
+	if err != nil {
+		return fmt.Errorf("peer_listen: %w", err)
+	}
+	defer peerListener.Close()
+	rpcListener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.RPCListen)
+	if err != nil {
+		return fmt.Errorf("rpc_listen: %w", err)
+	}
+	defer rpcListener.Close()
+	member, err := replica.New(options)
+	if err != nil {
+		return err
+	}
+	apiOptions.Replica = member
+	member.RegisterMetrics(runtime.Registry)
+	runtime.SetReadiness(member.Ready)
+	runtime.Logger.Info("listening", "name", c.Name, "rpc", rpcListener.Addr(), "peer", peerListener.Addr())
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return member.Run(ctx, peerListener) })
+	group.Go(func() error { return api.Serve(ctx, rpcListener, apiOptions) })
+	return group.Wait()
+}
+
+func (c *Config) loadReplicaOptions(runtime *service.Runtime, environment Environment) (replica.Options, error) {
+	domain, err := config.LoadGenesis(c.Genesis)
+	if err != nil {
+		return replica.Options{}, err
+	}
+	signer, err := c.Key.Load()
+	if err != nil {
+		return replica.Options{}, err
+	}
+	identity, err := c.TLS.Load(pki.RoleReplica)
+	if err != nil {
+		return replica.Options{}, err
+	}
+	if identity.Name != c.Name {
+		return replica.Options{}, fmt.Errorf("tls.cert belongs to %q, but name is %q", identity.Name, c.Name)
+	}
+	serverTLS := identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator)
+	serverTLS.Time = environment.WallClock
+	return replica.Options{
+		Name: c.Name, Domain: domain, DataDir: string(c.DataDir), FS: environment.FS, Signer: signer, Peers: c.Peers,
+		ServerTLS:       serverTLS,
+		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
+		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: storage.DefaultRetention,
+		Logger: runtime.Logger, Version: service.GetVersion(),
+	}, nil
+}
