@@ -13,7 +13,7 @@ func main() { cliutil.Main(newRootCommand()) }
 func newRootCommand() *cli.Command {
 	root := &cli.Command{Name: "arbiter", Usage: "settle each rollup epoch to its one correct state root"}
 	addCommands(root, "Set-up", []*cli.Command{
-		// Commands that write or run a deployment.
+		newKeysCommand(),
 	})
 	addCommands(root, "Services", []*cli.Command{
 		cliutil.NewServiceCommand("node", "run a replica and its public API", node.DefaultConfig, node.Run),
@@ -21,7 +21,13 @@ func newRootCommand() *cli.Command {
 		newBridgeCommand(),
 	})
 	addCommands(root, "Client", []*cli.Command{
-		// Users of the public API.
+		newStatusCommand(),
+		newRootsCommand(),
+		newClaimsCommand(),
+		newAccountCommand(),
+		newLedgerCommand(),
+		newDepositCommand(),
+		newWithdrawCommand(),
 	})
 	addCommands(root, "Operation", []*cli.Command{
 		newMemberCommand(),

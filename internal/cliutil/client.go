@@ -13,6 +13,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/config"
+	"arbiter/protocol"
 )
 
 // connectTimeout bounds the wait for a first answer, so that a wrong URL fails sooner than --timeout.
@@ -46,6 +47,10 @@ func LoadNetwork(command *cli.Command) (network config.Network, err error) {
 
 // Connect returns a client for the flags of NewClientFlags, once one of its replicas has answered.
 func Connect(ctx context.Context, command *cli.Command) (*client.Client, error) {
+	return connectAs(ctx, command, nil)
+}
+
+func connectAs(ctx context.Context, command *cli.Command, identity *protocol.Signer) (*client.Client, error) {
 	network, err := LoadNetwork(command)
 	if err != nil {
 		return nil, err
@@ -53,7 +58,9 @@ func Connect(ctx context.Context, command *cli.Command) (*client.Client, error) 
 	if len(network.ArbiterURLs) == 0 {
 		return nil, newUsageError(command, errors.New("--network or --rpc-url is required"))
 	}
-	arbiter, err := client.New(client.Options{Endpoints: network.ArbiterURLs, GenesisHash: network.GenesisHash, Signers: network.Signers})
+	arbiter, err := client.New(client.Options{
+		Endpoints: network.ArbiterURLs, GenesisHash: network.GenesisHash, Signers: network.Signers, Identity: identity,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -67,15 +74,35 @@ func Connect(ctx context.Context, command *cli.Command) (*client.Client, error) 
 // WithClient returns an action that calls action with a connected client and a context that ends after --timeout.
 func WithClient(action func(context.Context, *cli.Command, *client.Client) error) cli.ActionFunc {
 	return func(ctx context.Context, command *cli.Command) error {
-		ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
-		defer cancel()
-		arbiter, err := Connect(ctx, command)
+		return useClient(ctx, command, nil, func(ctx context.Context, arbiter *client.Client) error {
+			return action(ctx, command, arbiter)
+		})
+	}
+}
+
+// WithSigner is like WithClient for a command that also has NewKeyFlags. The key authenticates the connection, and the
+// timeout starts after the password prompt.
+func WithSigner(action func(context.Context, *cli.Command, *client.Client, *protocol.Signer) error) cli.ActionFunc {
+	return func(ctx context.Context, command *cli.Command) error {
+		signer, err := LoadSigner(command)
 		if err != nil {
 			return err
 		}
-		defer arbiter.Close()
-		return action(ctx, command, arbiter)
+		return useClient(ctx, command, signer, func(ctx context.Context, arbiter *client.Client) error {
+			return action(ctx, command, arbiter, signer)
+		})
 	}
+}
+
+func useClient(ctx context.Context, command *cli.Command, identity *protocol.Signer, use func(context.Context, *client.Client) error) error {
+	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
+	defer cancel()
+	arbiter, err := connectAs(ctx, command, identity)
+	if err != nil {
+		return err
+	}
+	defer arbiter.Close()
+	return use(ctx, arbiter)
 }
 
 // probeEndpoints makes one concurrent attempt per endpoint, and returns nil at the first success.

@@ -8,6 +8,7 @@ import (
 	"github.com/urfave/cli/v3"
 	"golang.org/x/term"
 
+	"arbiter/internal/config"
 	"arbiter/internal/keys"
 	"arbiter/protocol"
 )
@@ -21,6 +22,15 @@ func NewKeyFlags(ownFlags ...cli.Flag) []cli.Flag {
 			DefaultText: "NAME.password beside NAME.json if it exists, otherwise a prompt",
 		},
 	)
+}
+
+// GetKeyFile returns the files that the flags of NewKeyFlags name.
+func GetKeyFile(command *cli.Command) keys.File {
+	file := keys.NewFile(command.String("keystore"))
+	if command.IsSet("password-file") {
+		file.PasswordFile = config.Path(command.String("password-file"))
+	}
+	return file
 }
 
 // LoadSigner decrypts the key that the flags of NewKeyFlags name.
@@ -37,13 +47,10 @@ func LoadSigner(command *cli.Command) (*protocol.Signer, error) {
 
 // ReadPassword returns the password of --keystore, and whether the user typed it.
 func ReadPassword(command *cli.Command) (password string, prompted bool, err error) {
-	path := command.String("password-file")
-	if path == "" {
-		path = string(keys.NewFile(command.String("keystore")).PasswordFile)
-		if _, err := os.Stat(path); err != nil {
-			password, err := PromptPassword("Password: ")
-			return password, true, err
-		}
+	path := string(GetKeyFile(command).PasswordFile)
+	if _, err := os.Stat(path); err != nil && !command.IsSet("password-file") {
+		password, err := PromptPassword("Password: ")
+		return password, true, err
 	}
 	password, err = keys.ReadPassword(path)
 	return password, false, err

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/google/uuid"
 
 	"arbiter/internal/atomicfile"
@@ -88,6 +89,20 @@ func ReadPassword(path string) (string, error) {
 		return "", fmt.Errorf("password file %s: the first line is empty, expected the password", path)
 	}
 	return password, nil
+}
+
+// ReadPrivateKey reads a file that holds an unencrypted key as 64 hex digits, with or without the prefix 0x.
+func ReadPrivateKey(path string) (*protocol.Signer, error) {
+	text, err := config.ReadText(path)
+	if err != nil {
+		return nil, fmt.Errorf("read private key: %w", err)
+	}
+	key, err := crypto.HexToECDSA(strings.TrimPrefix(strings.TrimSpace(string(text)), "0x"))
+	if err != nil {
+		// The cause is omitted, because it can quote a part of the key.
+		return nil, fmt.Errorf("%s does not hold a secp256k1 private key as 64 hex digits", path)
+	}
+	return protocol.NewSigner(key), nil
 }
 
 func createKeystore(path string, signer *protocol.Signer, password string, scryptN int) error {

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/client"
+	"arbiter/internal/cliutil"
+	"arbiter/protocol"
+)
+
+func newClaimsCommand() *cli.Command {
+	var parent protocol.Hash
+	return &cli.Command{
+		Name:      "claims",
+		Usage:     "list the pending claims, or show one claim",
+		ArgsUsage: "[CLAIM_ID]",
+		Flags: cliutil.NewClientFlags(
+			cliutil.NewTextFlag("parent", "list only the children of this `CLAIM_ID`", &parent), newLimitFlag(), newCursorFlag(),
+		),
+		Action: cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
+			summary, err := arbiter.GetSummary(ctx)
+			if err != nil {
+				return err
+			}
+			if command.Args().Present() {
+				return showClaim(ctx, command, arbiter, summary.NowMs)
+			}
+			getPage := arbiter.GetClaims
+			if command.IsSet("parent") {
+				getPage = func(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Claim], error) {
+					return arbiter.GetChildClaims(ctx, parent, cursor, limit)
+				}
+			}
+			return listPage(ctx, command, getPage, []any{"EPOCH", "CLAIM", "ROOT", "BACKERS", "WINDOW LEFT"}, func(claim protocol.Claim) []any {
+				return []any{claim.Epoch, claim.ID, "0x" + claim.Root.TerminalString(), claim.BackerCount, getTimeLeft(claim.DeadlineMs, summary.NowMs)}
+			})
+		}),
+	}
+}
+
+func showClaim(ctx context.Context, command *cli.Command, arbiter *client.Client, nowMs protocol.Uint64) error {
+	var id protocol.Hash
+	if err := cliutil.ParseArgument(command, &id); err != nil {
+		return err
+	}
+	claim, err := arbiter.GetClaim(ctx, id)
+	if err != nil {
+		return err
+	}
+	if claim == nil {
+		return fmt.Errorf("claim %s is unknown", id)
+	}
+	return cliutil.Print(command, claim, func(table *cliutil.Table) {
+		table.AddRow("epoch", claim.Epoch)
+		table.AddRow("status", claim.Status)
+		table.AddRow("proven", claim.Proven)
+		table.AddRow("root", claim.Root)
+		table.AddRow("parent", claim.Parent)
+		if claim.Status == protocol.StatusPending {
+			table.AddRow("window left", getTimeLeft(claim.DeadlineMs, nowMs))
+			table.AddRow("backers", claim.BackerCount)
+		}
+		for _, backer := range claim.Backers {
+			table.AddRow("", backer)
+		}
+	})
+}
+
+func getTimeLeft(deadlineMs, nowMs protocol.Uint64) time.Duration {
+	return time.Duration(max(deadlineMs, nowMs)-nowMs) * time.Millisecond
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/client"
+	"arbiter/internal/cliutil"
+	"arbiter/internal/config"
+	"arbiter/protocol"
+)
+
+func newDepositCommand() *cli.Command {
+	var deposit protocol.Deposit
+	return &cli.Command{
+		Name:  "deposit",
+		Usage: "credit funds to an account, with the custodian's key",
+		Flags: cliutil.NewClientFlags(cliutil.NewKeyFlags(
+			cliutil.NewRequiredTextFlag("account", "`ADDRESS` to credit", &deposit.Account),
+			cliutil.NewRequiredTextFlag("amount", "`AMOUNT` with a unit, such as 1.5ETH", (*config.Amount)(&deposit.Amount)),
+			cliutil.NewTextFlag("deposit-id", "unique 32-byte `ID`, such as the L1 transaction hash (default: random)", &deposit.DepositID),
+		)...),
+		Action: cliutil.WithSigner(func(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+			if !command.IsSet("deposit-id") {
+				rand.Read(deposit.DepositID[:])
+			}
+			result, err := arbiter.SignAndSubmit(ctx, signer, &protocol.Submission{Deposit: &deposit})
+			if protocol.GetReason(err) == protocol.ReasonOutcomeUnknown {
+				return fmt.Errorf("%w; to retry without a second credit, add --deposit-id %s", err, deposit.DepositID)
+			} else if err != nil {
+				return err
+			}
+			return cliutil.Print(command, result, func(table *cliutil.Table) {
+				table.AddRow("deposited", result.Amount)
+				table.AddRow("account", deposit.Account)
+				table.AddRow("deposit ID", deposit.DepositID)
+			})
+		}),
+	}
+}
+
+func newWithdrawCommand() *cli.Command {
+	return &cli.Command{
+		Name:  "withdraw",
+		Usage: "pay out the whole balance of an account that has no pending proposal",
+		Flags: cliutil.NewClientFlags(cliutil.NewKeyFlags()...),
+		Action: cliutil.WithSigner(func(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+			account, err := arbiter.GetAccount(ctx, signer.Address())
+			if err != nil {
+				return err
+			}
+			result, err := arbiter.SignAndSubmit(ctx, signer, &protocol.Submission{Withdraw: &protocol.Withdraw{Version: account.Version}})
+			if err != nil {
+				return err
+			}
+			return cliutil.Print(command, result, func(table *cliutil.Table) {
+				table.AddRow("withdrawn", result.Amount)
+				table.AddRow("recipient", result.Sender)
+			})
+		}),
+	}
+}

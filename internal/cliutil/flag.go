@@ -1,0 +1,42 @@
+package cliutil
+
+import (
+	"encoding"
+	"fmt"
+	"reflect"
+	"strings"
+
+	"github.com/urfave/cli/v3"
+)
+
+// NewTextFlag returns a flag that decodes into target, such as an address or a config.Amount.
+// The initial value of target is the default.
+func NewTextFlag(name, usage string, target encoding.TextUnmarshaler) *cli.GenericFlag {
+	return &cli.GenericFlag{Name: name, Usage: usage, Value: textValue{target}, HideDefault: reflect.ValueOf(target).Elem().IsZero()}
+}
+
+// NewRequiredTextFlag is like NewTextFlag for a flag without a default.
+func NewRequiredTextFlag(name, usage string, target encoding.TextUnmarshaler) *cli.GenericFlag {
+	flag := NewTextFlag(name, usage, target)
+	flag.Required = true
+	return flag
+}
+
+// ParseArgument decodes the command's only positional argument into target.
+func ParseArgument(command *cli.Command, target encoding.TextUnmarshaler) error {
+	if command.NArg() != 1 {
+		return newUsageError(command, fmt.Errorf("got %d arguments, expected 1", command.NArg()))
+	}
+	if err := (textValue{target}).Set(command.Args().First()); err != nil {
+		return newUsageError(command, fmt.Errorf("invalid argument %q: %w", command.Args().First(), err))
+	}
+	return nil
+}
+
+type textValue struct{ target encoding.TextUnmarshaler }
+
+func (v textValue) Set(text string) error {
+	return v.target.UnmarshalText([]byte(strings.TrimSpace(text)))
+}
+func (v textValue) String() string { return fmt.Sprint(v.target) }
+func (v textValue) Get() any       { return v.target }
