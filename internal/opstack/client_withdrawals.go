@@ -1,0 +1,96 @@
+package opstack
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"arbiter/protocol"
+)
+
+// IncludedWithdrawal is the result of rollup_getWithdrawal.
+type IncludedWithdrawal struct {
+	Withdrawal      Withdrawal      `json:"withdrawal"`
+	BlockNumber     protocol.Uint64 `json:"blockNumber"`
+	TransactionHash protocol.Hash   `json:"transactionHash"`
+}
+
+// AccountProof is the result of eth_getProof (EIP-1186).
+type AccountProof struct {
+	Address      protocol.Address `json:"address"`
+	AccountProof []hexutil.Bytes  `json:"accountProof"`
+	Balance      protocol.Amount  `json:"balance"`
+	CodeHash     protocol.Hash    `json:"codeHash"`
+	Nonce        protocol.Uint64  `json:"nonce"`
+	StorageHash  protocol.Hash    `json:"storageHash"`
+	StorageProof []StorageProof   `json:"storageProof"`
+}
+
+// StorageProof is the proof of one slot in an AccountProof.
+type StorageProof struct {
+	Key   protocol.Hash   `json:"key"`
+	Value *hexutil.Big    `json:"value"`
+	Proof []hexutil.Bytes `json:"proof"`
+}
+
+// SignWithdrawal returns a transaction without fees that withdraws value to target. nonce is the signer's account nonce.
+func SignWithdrawal(signer *protocol.Signer, chainID, nonce protocol.Uint64, target protocol.Address, value protocol.Amount) *types.Transaction {
+	withdrawal := Withdrawal{Target: target, Value: value, GasLimit: hexutil.U256{DefaultGasLimit}}
+	return types.MustSignNewTx(signer.PrivateKey(), types.NewLondonSigner(new(big.Int).SetUint64(uint64(chainID))), &types.DynamicFeeTx{
+		Nonce: uint64(nonce), Gas: DefaultGasLimit, To: &MessagePasser, Value: withdrawal.getValue(), Data: withdrawal.EncodeCall(),
+	})
+}
+
+// StartWithdrawal withdraws value from the signer's account on the reference rollup to target.
+// It returns once the withdrawal is in a durable block.
+func (c *Client) StartWithdrawal(ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount) (*IncludedWithdrawal, error) {
+	var nonce protocol.Uint64
+	if err := c.callMethod(ctx, &nonce, "eth_getTransactionCount", signer.Address(), "pending"); err != nil {
+		return nil, err
+	}
+	transaction := SignWithdrawal(signer, c.genesis.ChainID, nonce, target, value)
+	encoded, err := transaction.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.rpc.CallContext(ctx, nil, "eth_sendRawTransaction", hexutil.Bytes(encoded)); err != nil {
+		return nil, fmt.Errorf("send transaction %s: %w", transaction.Hash(), err)
+	}
+	included, err := c.GetWithdrawal(ctx, transaction.Hash())
+	if err == nil && included == nil {
+		err = ErrLagging
+	}
+	if err != nil {
+		return nil, fmt.Errorf("transaction %s was accepted, but reading its withdrawal failed: %w", transaction.Hash(), err)
+	}
+	return included, nil
+}
+
+// GetWithdrawal finds a withdrawal on the reference rollup by its hash or by its transaction's hash.
+// It returns nil if there is none.
+func (c *Client) GetWithdrawal(ctx context.Context, hash protocol.Hash) (included *IncludedWithdrawal, err error) {
+	err = c.callMethod(ctx, &included, "rollup_getWithdrawal", hash)
+	return included, err
+}
+
+// BuildProof returns the proof of a withdrawal against the output root of block. It does not verify the proof.
+func (c *Client) BuildProof(ctx context.Context, withdrawalHash protocol.Hash, block protocol.Uint64) (Proof, error) {
+	var account AccountProof
+	if err := c.callMethod(ctx, &account, "eth_getProof", MessagePasser, []protocol.Hash{GetStorageSlot(withdrawalHash)}, block); err != nil {
+		return Proof{}, err
+	}
+	var header *struct{ Hash, StateRoot protocol.Hash }
+	if err := c.callMethod(ctx, &header, "eth_getBlockByNumber", block, false); err != nil {
+		return Proof{}, err
+	}
+	if header == nil || len(account.StorageProof) != 1 {
+		return Proof{}, fmt.Errorf("%w: no header or storage proof for block %d", ErrUnknown, block)
+	}
+	return Proof{
+		OutputRootProof: OutputRootProof{StateRoot: header.StateRoot, MessagePasserStorageRoot: account.StorageHash, LatestBlockhash: header.Hash},
+		WithdrawalProof: account.StorageProof[0].Proof,
+	}, nil
+}
