@@ -92,6 +92,6 @@ func (t *Tree) replayEvents(ctx context.Context, source Source) error {
 			t.ApplyEvent(&page.Items[index])
 		}
 	}
-	t.AdvanceTime(end)
+	t.AdvanceTime(end.NowMs, end.EventCount)
 	return nil
 }

@@ -35,9 +35,9 @@ type Tree struct {
 	// EventCount is the number of the last applied event.
 	EventCount protocol.Uint64
 	// NowMs is an arbiter time before which no event is missing.
-	NowMs           protocol.Uint64
-	ResolvedEpoch   protocol.Uint64
-	ResolvedClaimID protocol.Hash
+	NowMs         protocol.Uint64
+	SealedEpoch   protocol.Uint64
+	ResolvedEpoch protocol.Uint64
 
 	seals       map[protocol.Uint64]protocol.Hash
 	claims      map[protocol.Hash]*Claim
@@ -49,12 +49,12 @@ type Tree struct {
 // NewTree returns a tree without seals or claims at the position of a summary.
 func NewTree(summary protocol.Summary) *Tree {
 	return &Tree{
-		EventCount: summary.EventCount, NowMs: summary.NowMs,
-		ResolvedEpoch: summary.ResolvedEpoch, ResolvedClaimID: summary.ResolvedClaimID,
-		seals:       map[protocol.Uint64]protocol.Hash{},
-		claims:      map[protocol.Hash]*Claim{},
-		tournaments: map[protocol.Hash]*tournament{},
-		eliminated:  map[protocol.Address]bool{},
+		EventCount: summary.EventCount, NowMs: summary.NowMs, SealedEpoch: summary.SealedEpoch,
+		ResolvedEpoch: summary.ResolvedEpoch,
+		seals:         map[protocol.Uint64]protocol.Hash{},
+		claims:        map[protocol.Hash]*Claim{},
+		tournaments:   map[protocol.Hash]*tournament{},
+		eliminated:    map[protocol.Address]bool{},
 	}
 }
 
@@ -63,7 +63,7 @@ func (t *Tree) ApplyEvent(event *protocol.Event) {
 	t.EventCount, t.NowMs = event.Number, max(t.NowMs, event.TimeMs)
 	switch event.Kind {
 	case protocol.EventSealed:
-		t.seals[event.Epoch] = event.InputsRoot
+		t.SealedEpoch, t.seals[event.Epoch] = event.Epoch, event.InputsRoot
 	case protocol.EventProposed:
 		claim := t.addClaim(event.ClaimID, event.Parent, event.DeadlineMs)
 		claim.Backers = append(claim.Backers, event.Account)
@@ -78,17 +78,17 @@ func (t *Tree) ApplyEvent(event *protocol.Event) {
 			t.removeClaim(id)
 		}
 	case protocol.EventResolved:
-		t.ResolvedEpoch, t.ResolvedClaimID = event.Epoch, event.ClaimID
+		t.ResolvedEpoch = event.Epoch
 		delete(t.seals, event.Epoch)
 		t.removeClaim(event.ClaimID)
 	case protocol.EventDeposited, protocol.EventPaid:
 	}
 }
 
-// AdvanceTime moves NowMs to the time of a summary, if the tree has all of that summary's events.
-func (t *Tree) AdvanceTime(summary protocol.Summary) {
-	if t.EventCount >= summary.EventCount {
-		t.NowMs = max(t.NowMs, summary.NowMs)
+// AdvanceTime moves NowMs to a time at which the arbiter had eventCount events, if the tree has them all.
+func (t *Tree) AdvanceTime(nowMs, eventCount protocol.Uint64) {
+	if t.EventCount >= eventCount {
+		t.NowMs = max(t.NowMs, nowMs)
 	}
 }
 

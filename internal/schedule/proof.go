@@ -43,7 +43,7 @@ func (s *Schedule) planProofs() {
 		return
 	}
 	guard := s.computeGuard()
-	if guard.backedEpoch != s.chain.LastEpoch || !guard.Permits(s.summary) {
+	if guard.backedEpoch != s.chain.LastEpoch || !guard.Permits(protocol.Summary{SealedEpoch: s.tree.SealedEpoch, NowMs: s.nowMs}) {
 		return
 	}
 	for _, d := range s.completeQueue {

@@ -20,9 +20,11 @@ type prover struct {
 	receipts []protocol.Receipt
 	chain    agent.Chain
 	// safeEpoch is the last epoch that the prover's rollup node has.
-	safeEpoch              protocol.Uint64
-	eventCount             protocol.Uint64
-	isStreaming, isStopped bool
+	safeEpoch               protocol.Uint64
+	backedEpoch, eventCount protocol.Uint64
+	isStreaming, isStopped  bool
+	// scheduleTime is the real time spent in the schedule.
+	scheduleTime time.Duration
 }
 
 func (s *simulation) startProver() *prover { return s.restartProver(s.BondIdentity(), nil) }
@@ -58,7 +60,7 @@ func (p *prover) sendUpdate() {
 	p.sendInput(func() {
 		p.isStreaming = false
 		p.proposeClaims(min(summary.SealedEpoch, p.safeEpoch))
-		p.schedule.ApplyEvents(page.Items, summary)
+		p.schedule.ApplyUpdate(protocol.Update[protocol.Event]{Items: page.Items, Head: summary.EventCount, NowMs: summary.NowMs})
 	})
 }
 
@@ -68,8 +70,10 @@ func (p *prover) sendInput(input func()) {
 		if p.isStopped {
 			return
 		}
+		start := time.Now()
 		input()
 		actions := p.schedule.Plan()
+		p.scheduleTime += time.Since(start)
 		for _, query := range actions.Queries {
 			p.runQuery(query)
 		}
@@ -83,15 +87,14 @@ func (p *prover) sendInput(input func()) {
 }
 
 func (p *prover) proposeClaims(lastEpoch protocol.Uint64) {
-	previousEpoch := p.chain.LastEpoch
 	for p.chain.LastEpoch < lastEpoch {
 		p.chain.AppendEpoch(p.sim.chain.FindClaim(p.chain.LastEpoch + 1).Checkpoints)
 	}
 	p.schedule.SetChain(p.chain)
-	claims := p.chain.GetClaimsAfter(previousEpoch)
 	p.sim.sendMessage(func() {
-		for _, claim := range claims {
+		for _, claim := range p.chain.GetClaimsAfter(p.backedEpoch) {
 			p.sim.Propose(p.address, claim.Parent, claim.Checkpoints)
+			p.backedEpoch = claim.Epoch
 		}
 	})
 }

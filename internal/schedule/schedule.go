@@ -41,8 +41,9 @@ type Schedule struct {
 	options  Options
 	tree     *mirror.Tree
 	chain    agent.Chain
-	summary  protocol.Summary
 	capacity Capacity
+	// nowMs is the latest known arbiter time. It is ahead of tree.NowMs while events are missing.
+	nowMs protocol.Uint64
 
 	// disputes holds the consecutive epochs after tree.ResolvedEpoch in which the tree shows the prover's proposal.
 	// A wrong claim in one of them can't be orphaned, so it ends only when all its backers are eliminated.
@@ -81,10 +82,10 @@ func (s *Schedule) SetChain(chain agent.Chain) { s.chain = chain }
 // SetCapacity reports a change of the executors.
 func (s *Schedule) SetCapacity(capacity Capacity) { s.capacity = capacity }
 
-// ApplyEvents applies the next events. The summary is the arbiter's latest, and may be ahead of them.
-func (s *Schedule) ApplyEvents(events []protocol.Event, summary protocol.Summary) {
-	for index := range events {
-		event := &events[index]
+// ApplyUpdate applies the next update of the event stream.
+func (s *Schedule) ApplyUpdate(update protocol.Update[protocol.Event]) {
+	for index := range update.Items {
+		event := &update.Items[index]
 		s.tree.ApplyEvent(event)
 		switch event.Kind {
 		case protocol.EventProposed:
@@ -98,8 +99,8 @@ func (s *Schedule) ApplyEvents(events []protocol.Event, summary protocol.Summary
 		default:
 		}
 	}
-	s.summary = summary
-	s.tree.AdvanceTime(summary)
+	s.nowMs = update.NowMs
+	s.tree.AdvanceTime(update.NowMs, update.Head)
 }
 
 // Plan returns the actions that the inputs since the last call require.
@@ -116,7 +117,7 @@ func (s *Schedule) Plan() Actions {
 // Status is a summary of the schedule for metrics and readiness.
 type Status struct {
 	ResolvedEpoch protocol.Uint64
-	// LagMs is the arbiter time by which the applied events are behind the latest summary.
+	// LagMs is the arbiter time by which the applied events are behind the arbiter.
 	LagMs protocol.Uint64
 	// AttackerCount counts the identities known to back a wrong child of a correct claim.
 	AttackerCount   int
@@ -130,7 +131,7 @@ type Status struct {
 func (s *Schedule) GetStatus() Status {
 	return Status{
 		ResolvedEpoch:   s.tree.ResolvedEpoch,
-		LagMs:           s.summary.NowMs - min(s.summary.NowMs, s.tree.NowMs),
+		LagMs:           s.nowMs - min(s.nowMs, s.tree.NowMs),
 		AttackerCount:   len(s.attackers),
 		RunningJobCount: len(s.runningJobs),
 		IsEscalated:     len(s.disputes) > 0 && s.disputes[0].isEscalated(),
