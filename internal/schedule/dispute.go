@@ -16,8 +16,9 @@ const escalationThreshold = 2
 type dispute struct {
 	claim *agent.Claim
 	// pending is the arbiter's record of claim.
-	pending    *mirror.Claim
-	isResolved bool
+	pending *mirror.Claim
+	// isClosed is set once the epoch has resolved or the tree has been replaced.
+	isClosed bool
 
 	// uncompared holds the wrong proposals whose first wrong segment is unknown and in no query.
 	uncompared []proposal
@@ -124,7 +125,7 @@ func (s *Schedule) closeDispute(epoch protocol.Uint64) {
 	if d == nil {
 		return
 	}
-	d.isResolved = true
+	d.isClosed = true
 	s.disputes[0], s.disputes = nil, s.disputes[1:]
 	for _, job := range slices.Clone(s.runningJobs) {
 		if job.Epoch == epoch {
@@ -146,7 +147,7 @@ func (q *disputeQueue) addDispute(d *dispute) {
 // findFirst returns the lowest unresolved dispute that has work, or nil. It drops the disputes before that one.
 func (q *disputeQueue) findFirst(hasWork func(*dispute) bool) *dispute {
 	for ; len(*q) > 0; (*q)[0], *q = nil, (*q)[1:] {
-		if d := (*q)[0]; !d.isResolved && hasWork(d) {
+		if d := (*q)[0]; !d.isClosed && hasWork(d) {
 			return d
 		}
 	}

@@ -47,7 +47,7 @@ func (s *Schedule) planProofs() {
 		return
 	}
 	for _, d := range s.completeQueue {
-		if !d.isResolved && !d.pending.IsProven {
+		if !d.isClosed && !d.pending.IsProven {
 			s.actions.Proofs = append(s.actions.Proofs, buildValidityProof(d, guard))
 		}
 	}
@@ -64,7 +64,7 @@ func groupTargets(targets []target) [][]target {
 	var groups [][]target
 	indexes := map[*segment]int{}
 	for _, t := range targets {
-		if t.attacker.isEliminated || t.segment.dispute.isResolved || t.segment.dispute.hasAllReceipts() {
+		if t.attacker.isEliminated || t.segment.dispute.isClosed || t.segment.dispute.hasAllReceipts() {
 			continue
 		}
 		if _, exists := indexes[t.segment]; !exists {

@@ -54,6 +54,10 @@ func (p *prover) streamEvents() {
 func (p *prover) sendUpdate() {
 	summary := p.sim.Machine.Summary()
 	page, err := p.sim.Archive.GetEvents(p.eventCount+1, 0)
+	if protocol.GetReason(err) == protocol.ReasonCursorExpired || p.sim.drawFailure() && p.sim.drawFailure() {
+		p.reloadTree()
+		return
+	}
 	require.NoError(p.sim.tb, err)
 	p.eventCount += protocol.Uint64(len(page.Items))
 	p.isStreaming = true
@@ -62,6 +66,13 @@ func (p *prover) sendUpdate() {
 		p.proposeClaims(min(summary.SealedEpoch, p.safeEpoch))
 		p.schedule.ApplyUpdate(protocol.Update[protocol.Event]{Items: page.Items, Head: summary.EventCount, NowMs: summary.NowMs})
 	})
+}
+
+func (p *prover) reloadTree() {
+	tree, err := mirror.Load(p.sim.tb.Context(), p.sim.Arbiter)
+	require.NoError(p.sim.tb, err)
+	p.eventCount = tree.EventCount
+	p.schedule.ReplaceTree(tree)
 }
 
 // sendInput delivers an input to the schedule after a latency, and performs the actions that follow.

@@ -83,7 +83,7 @@ func (s *Schedule) FinishQuery(query *Query, divergences []protocol.Divergence) 
 	d.comparedCount += len(query.proposals)
 	for index, p := range query.proposals {
 		switch {
-		case d.isResolved || !s.needsConviction(p.backer):
+		case d.isClosed || !s.needsConviction(p.backer):
 		case index < len(divergences) && divergences[index].Segment != nil &&
 			*divergences[index].Segment < protocol.Uint64(len(d.claim.Checkpoints)):
 			s.addTarget(d.getSegment(*divergences[index].Segment), p)

@@ -76,6 +76,29 @@ func New(options Options, tree *mirror.Tree) *Schedule {
 	return s
 }
 
+// ReplaceTree continues from a newer tree after a gap in the events. Receipts and running jobs are kept: a flood
+// that outruns the event stream would otherwise restart every job.
+func (s *Schedule) ReplaceTree(tree *mirror.Tree) {
+	for _, d := range s.disputes {
+		d.isClosed = true
+		for _, g := range d.segments {
+			if g.receipt != nil && d.claim.Epoch > tree.ResolvedEpoch {
+				s.storedReceipts[d.claim.Epoch] = append(s.storedReceipts[d.claim.Epoch], *g.receipt)
+			}
+		}
+	}
+	s.tree, s.disputes, s.attackers = tree, nil, map[protocol.Address]*attacker{}
+	s.openDisputes()
+	for _, job := range slices.Clone(s.runningJobs) {
+		if d := s.findDispute(job.Epoch); d != nil {
+			job.segment = d.getSegment(job.Segment)
+			job.segment.job = job
+		} else {
+			s.cancelJob(job)
+		}
+	}
+}
+
 // SetChain reports the epochs that the prover can judge.
 func (s *Schedule) SetChain(chain agent.Chain) { s.chain = chain }
 

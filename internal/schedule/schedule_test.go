@@ -191,6 +191,19 @@ func TestRestartReusesStoredReceipts(t *testing.T) {
 	}
 }
 
+func TestReloadKeepsJobsAndReceipts(t *testing.T) {
+	s, p := startSimulation(t, parameters{}, 1)
+	for range 2 {
+		s.postSpreadFaults(8, 1)
+		for range 3 {
+			s.advanceTime(jobMs * 2 / 5)
+			s.advanceTime(maxLatencyMs + 1) // no update is in flight
+			p.reloadTree()
+		}
+	}
+	s.requireSettlement(0, 8)
+}
+
 func TestValidityProofsResolveBeforeTheDeadline(t *testing.T) {
 	s, _ := startSimulation(t, parameters{provesEveryEpoch: true, segmentCount: 16, windowMs: 100 * jobMs}, 3)
 	s.postSpreadFaults(3, 1)

@@ -45,6 +45,7 @@ type simulation struct {
 	// chain holds the correct claims of all sealed epochs.
 	chain           agent.Chain
 	sealTimesMs     []uint64
+	excessDelaysMs  []int
 	provers         []*prover
 	attackers       []protocol.Address
 	wrongClaimCount int
@@ -83,6 +84,7 @@ func (s *simulation) advanceTime(durationMs uint64) {
 		if deadlineMs, exists := s.Machine.NextDeadlineMs(); (exists && deadlineMs <= s.NowMs) || s.NowMs%heartbeatMs == 0 {
 			s.Machine.Apply(s.NowMs, nil)
 		}
+		s.checkResolvedRoots()
 		for _, p := range s.provers {
 			p.streamEvents()
 		}
@@ -103,25 +105,21 @@ func (s *simulation) sealEpochs(count int) {
 
 func (s *simulation) getResolvedEpoch() int { return int(s.Machine.Summary().ResolvedEpoch) }
 
-// settleEpochs runs until every epoch has resolved, checks the roots, and returns each epoch's excess delay.
-func (s *simulation) settleEpochs() (excessDelaysMs []int) {
+func (s *simulation) checkResolvedRoots() {
+	for _, claim := range s.chain.Claims[len(s.excessDelaysMs):s.getResolvedEpoch()] {
+		require.Equal(s.tb, claim.ID, s.Archive.GetRoot(claim.Epoch).ClaimID, "epoch %d with %+v", claim.Epoch, s.parameters)
+		s.excessDelaysMs = append(s.excessDelaysMs, int(s.NowMs)-int(s.sealTimesMs[claim.Epoch-1]+s.windowMs))
+	}
+}
+
+// settleEpochs runs until every epoch has resolved, and returns each epoch's excess delay.
+func (s *simulation) settleEpochs() []int {
 	s.tb.Helper()
-	for s.getResolvedEpoch() < len(s.chain.Claims) {
+	for len(s.excessDelaysMs) < len(s.chain.Claims) {
 		require.Less(s.tb, s.NowMs, uint64(5000*jobMs), "epoch %d is unresolved with %+v", s.getResolvedEpoch()+1, s.parameters)
 		s.advanceTime(heartbeatMs)
 	}
-	for cursor := new(protocol.Uint64); cursor != nil; {
-		page, err := s.Archive.GetEvents(*cursor, 0)
-		require.NoError(s.tb, err)
-		for _, event := range page.Items {
-			if event.Kind == protocol.EventResolved {
-				require.Equal(s.tb, s.chain.FindClaim(event.Epoch).ID, event.ClaimID, "epoch %d with %+v", event.Epoch, s.parameters)
-				excessDelaysMs = append(excessDelaysMs, int(event.TimeMs)-int(s.sealTimesMs[event.Epoch-1]+s.windowMs))
-			}
-		}
-		cursor = page.Next
-	}
-	return excessDelaysMs
+	return s.excessDelaysMs
 }
 
 // requireSettlement settles all epochs and checks the bounds on the delay and on the number of fault proofs.
