@@ -1,0 +1,228 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+# Each alert is absent while its series are healthy, and fires after they change.
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_wrong_claim_time_left_seconds', values: +Infx9 90x20}
+    alert_rule_test:
+      - {alertname: ArbiterUnopposedWrongClaim, eval_time: 4m}
+      - alertname: ArbiterUnopposedWrongClaim
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A wrong claim has no correct sibling and reaches its deadline in 1m 30s."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="wrong_root_resolved"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterWrongRootResolved, eval_time: 4m}
+      - alertname: ArbiterWrongRootResolved
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, alert: wrong_root_resolved}
+            exp_annotations: {summary: "A resolved claim differs from the monitor's rollup node."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="epoch_stalled"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterEpochStalled, eval_time: 4m}
+      - alertname: ArbiterEpochStalled
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, alert: epoch_stalled}
+            exp_annotations: {summary: "The oldest epoch is unresolved for longer than the window plus max_excess_delay."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="ledger_imbalance"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterLedgerImbalance, eval_time: 4m}
+      - alertname: ArbiterLedgerImbalance
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, alert: ledger_imbalance}
+            exp_annotations: {summary: "The ledger's totals, deposits and payouts are inconsistent."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="replicas_disagree"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterReplicasDisagree, eval_time: 4m}
+      - alertname: ArbiterReplicasDisagree
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, alert: replicas_disagree}
+            exp_annotations: {summary: "Two replicas reported different state for one log index or epoch."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'up{job="arbiter-executor",instance="a"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {alertname: ArbiterServiceDown, eval_time: 4m}
+      - alertname: ArbiterServiceDown
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: arbiter-executor, instance: a}
+            exp_annotations: {summary: "arbiter-executor on a does not answer."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_ready{job="arbiter-rollup",instance="a"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {alertname: ArbiterServiceNotReady, eval_time: 4m}
+      - alertname: ArbiterServiceNotReady
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: arbiter-rollup, instance: a}
+            exp_annotations: {summary: "arbiter-rollup on a is not ready. Its /readyz gives the cause."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_ready{job="arbiter-prover",instance="a"}', values: 1x9 0x20}
+      - {series: 'arbiter_ready{job="arbiter-prover",instance="b"}', values: 0x9 0x20}
+    alert_rule_test:
+      - {alertname: ArbiterNoReadyProver, eval_time: 4m}
+      - alertname: ArbiterNoReadyProver
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No prover is ready, so a wrong root can resolve."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_ready{job="arbiter-monitor"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {alertname: ArbiterNoReadyMonitor, eval_time: 4m}
+      - alertname: ArbiterNoReadyMonitor
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No monitor is ready, so the settlement alerts are not current."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_replica_ready{replica="a"}', values: 1x9 1x20}
+      - {series: 'arbiter_monitor_replica_ready{replica="b"}', values: 1x9 0x20}
+      - {series: 'arbiter_monitor_replica_ready{replica="c"}', values: 0x9 0x20}
+    alert_rule_test:
+      - {alertname: ArbiterQuorumLost, eval_time: 4m}
+      - alertname: ArbiterQuorumLost
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No majority of the replicas answers the monitor."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_replica_divergences_total{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterReplicaDiverged, eval_time: 4m}
+      - alertname: ArbiterReplicaDiverged
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The state of replica a differed from that of a majority."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_replica_recoveries_total{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterReplicaRecovered, eval_time: 4m}
+      - alertname: ArbiterReplicaRecovered
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Replica a replaced its data directory from its peers."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_replica_leader_changes_total{instance="a"}', values: 1x9 6x20}
+    alert_rule_test:
+      - {alertname: ArbiterFrequentElections, eval_time: 4m}
+      - alertname: ArbiterFrequentElections
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Replica a has seen more than 3 leaders in 10 minutes."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_admission_overloaded_total{instance="a"}', values: 0x9 0+100x20}
+    alert_rule_test:
+      - {alertname: ArbiterOverloaded, eval_time: 4m}
+      - alertname: ArbiterOverloaded
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Replica a keeps refusing requests as overloaded."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_prover_unusable_executors{instance="a"}', values: 0x9 2x20}
+    alert_rule_test:
+      - {alertname: ArbiterExecutorUnusable, eval_time: 4m}
+      - alertname: ArbiterExecutorUnusable
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Prover a cannot use 2 of its executors."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_prover_failures_total{instance="a",action="job"}', values: 0x9 0+5x20}
+    alert_rule_test:
+      - {alertname: ArbiterProverFailures, eval_time: 4m}
+      - alertname: ArbiterProverFailures
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, action: job}
+            exp_annotations: {summary: "Action job keeps failing on prover a."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_prover_held_proofs{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterProofsHeld, eval_time: 4m}
+      - alertname: ArbiterProofsHeld
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Prover a holds proofs until its rollup node catches up."}
+
+  - interval: 30s
+    input_series:
+      - {series: arbiter_replica_sealed_epoch, values: 1x119 2x400}
+    alert_rule_test:
+      - {alertname: ArbiterSealingStopped, eval_time: 2h30m}
+      - alertname: ArbiterSealingStopped
+        eval_time: 3h10m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The sequencer has sealed no epoch for 2 hours."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_bridge_halted{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterBridgeHalted, eval_time: 4m}
+      - alertname: ArbiterBridgeHalted
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The arbiter contradicts the record of bridge a."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_bridge_accepted_epoch{instance="a"}', values: 4x9 4x20}
+      - {series: 'arbiter_replica_resolved_epoch', values: 4x9 5x20}
+    alert_rule_test:
+      - {alertname: ArbiterBridgeBehind, eval_time: 4m}
+      - alertname: ArbiterBridgeBehind
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Bridge a lacks a root that resolved over a minute ago."}

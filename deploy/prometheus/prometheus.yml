@@ -1,0 +1,30 @@
+# Example configuration. The alert rules rely on these job names.
+# Each target is the metrics_listen address of one process.
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: arbiter-node
+    static_configs:
+      - targets: ["node1.example:9090", "node2.example:9090", "node3.example:9090"]
+  - job_name: arbiter-prover
+    static_configs:
+      - targets: ["prover1.example:9090", "prover2.example:9090"]
+  - job_name: arbiter-proposer
+    static_configs:
+      - targets: ["proposer1.example:9090"]
+  - job_name: arbiter-executor
+    static_configs:
+      - targets: ["executor1.example:9090", "executor2.example:9090"]
+  - job_name: arbiter-monitor
+    static_configs:
+      - targets: ["monitor1.example:9090"]
+  - job_name: arbiter-rollup
+    static_configs:
+      - targets: ["rollup1.example:9090"]
+  - job_name: arbiter-bridge
+    static_configs:
+      - targets: ["bridge1.example:9090"]
