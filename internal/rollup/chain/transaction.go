@@ -1,0 +1,108 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// MaxTransactionSize limits the encoding of a signed transaction, in bytes.
+const MaxTransactionSize = 4096
+
+// ErrInvalidTransaction means that a block cannot include a signed transaction.
+var ErrInvalidTransaction = errors.New("invalid transaction")
+
+// withdrawalCountSlot is the message passer's slot for msgNonce.
+var withdrawalCountSlot = protocol.Hash{31: 1}
+
+// Message is a signed transaction that has passed the checks that need no state.
+type Message struct {
+	Transaction *types.Transaction `json:"transaction"`
+	Sender      protocol.Address   `json:"sender"`
+	// Withdrawal is nil for a payment. State.ApplyMessage sets its Nonce.
+	Withdrawal *opstack.Withdrawal `json:"withdrawal"`
+}
+
+// NewMessage accepts a payment, or a call to the message passer that starts a withdrawal. It ignores gas and fees.
+func NewMessage(transaction *types.Transaction, chainID protocol.Uint64) (*Message, error) {
+	message := &Message{Transaction: transaction}
+	err := checkTransaction(transaction)
+	if err == nil {
+		message.Sender, err = types.Sender(types.NewLondonSigner(new(big.Int).SetUint64(uint64(chainID))), transaction)
+	}
+	if err == nil && *transaction.To() == opstack.MessagePasser {
+		message.Withdrawal = new(opstack.Withdrawal)
+		*message.Withdrawal, err = opstack.DecodeCall(message.Sender, protocol.AmountFromBytes(message.getValue().Bytes32()), transaction.Data())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidTransaction, err)
+	}
+	return message, nil
+}
+
+func checkTransaction(transaction *types.Transaction) error {
+	recipient, value := transaction.To(), transaction.Value()
+	switch {
+	case transaction.Size() > MaxTransactionSize:
+		return fmt.Errorf("size is %d bytes, limit %d", transaction.Size(), MaxTransactionSize)
+	case !transaction.Protected():
+		return errors.New("the signature does not cover a chain ID")
+	case recipient == nil || *recipient == LedgerAddress:
+		return fmt.Errorf("to is %v, expected a user or the message passer", recipient)
+	case *recipient != opstack.MessagePasser && len(transaction.Data()) > 0:
+		return fmt.Errorf("only the message passer %s accepts call data", opstack.MessagePasser)
+	case value.Sign() <= 0 || value.BitLen() > 256:
+		// There are no fees, so a value of 0 would let unfunded keys grow the state.
+		return fmt.Errorf("value is %s, expected a positive uint256", value)
+	}
+	return nil
+}
+
+func (m *Message) getValue() *uint256.Int { return uint256.MustFromBig(m.Transaction.Value()) }
+
+func (m *Message) debitSender(account *types.StateAccount) error {
+	if nonce := m.Transaction.Nonce(); nonce != account.Nonce {
+		return fmt.Errorf("%w: nonce is %d, expected %d for sender %s", ErrInvalidTransaction, nonce, account.Nonce, m.Sender)
+	}
+	value := m.getValue()
+	if account.Balance.Lt(value) {
+		return fmt.Errorf("%w: insufficient funds: value is %s wei, sender %s has %s wei", ErrInvalidTransaction, value, m.Sender, account.Balance)
+	}
+	account.Nonce++
+	account.Balance.Sub(account.Balance, value)
+	return nil
+}
+
+// applyMessage returns the root of the accounts after the message.
+func (s *nodeStore) applyMessage(root protocol.Hash, message *Message) (protocol.Hash, error) {
+	if err := s.updateAccount(&root, message.Sender, message.debitSender); err != nil {
+		return protocol.Hash{}, err
+	}
+	err := s.updateAccount(&root, *message.Transaction.To(), func(account *types.StateAccount) error {
+		account.Balance.Add(account.Balance, message.getValue()) // NewGenesisState bounds the total supply.
+		if message.Withdrawal == nil {
+			return nil
+		}
+		return s.recordWithdrawal(&account.Root, message.Withdrawal)
+	})
+	return root, err
+}
+
+// recordWithdrawal assigns the next nonce to withdrawal and writes the slots that L2ToL1MessagePasser writes.
+func (s *nodeStore) recordWithdrawal(storageRoot *protocol.Hash, withdrawal *opstack.Withdrawal) error {
+	var count uint64
+	if err := s.getValue(*storageRoot, withdrawalCountSlot[:], &count); err != nil {
+		return err
+	}
+	withdrawal.Nonce = opstack.EncodeNonce(count)
+	if err := s.setValue(storageRoot, opstack.GetStorageSlot(withdrawal.Hash()).Bytes(), true); err != nil {
+		return err
+	}
+	return s.setValue(storageRoot, withdrawalCountSlot[:], count+1)
+}

@@ -1,0 +1,134 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"arbiter/protocol"
+)
+
+// MaxWitnessSize limits an encoded witness, in bytes.
+const MaxWitnessSize = 1 << 30
+
+// ErrInputsMismatch means that block bodies are not those that a seal commits to.
+var ErrInputsMismatch = errors.New("transaction data does not match the seal")
+
+// Witness is all that the re-execution of one segment needs. None of it is trusted.
+type Witness struct {
+	// Parent is the block before the segment.
+	Parent Block
+	// Nodes are the trie nodes of Parent's state that the segment reads.
+	Nodes  [][]byte
+	Bodies []Body
+	// SegmentHashes are the leaves of the epoch's inputs tree.
+	SegmentHashes []protocol.Hash
+	// Ledger is the ledger at Parent. It follows the RLP list of the other fields, so that neither side copies it.
+	Ledger Ledger `rlp:"-"`
+}
+
+// FormatWitnessPath returns the HTTP path at which a rollup node serves a witness. The path versions the encoding.
+func FormatWitnessPath(epoch, segment protocol.Uint64) string {
+	return fmt.Sprintf("/v1/witnesses/%d/%d", epoch, segment)
+}
+
+// EncodePrefix returns the part of the encoding that precedes Ledger.
+func (w *Witness) EncodePrefix() ([]byte, error) { return rlp.EncodeToBytes(w) }
+
+// DecodeWitness returns a witness whose Ledger shares memory with data.
+func DecodeWitness(data []byte) (*Witness, error) {
+	_, ledger, err := rlp.SplitList(data)
+	witness := &Witness{Ledger: ledger}
+	if err == nil {
+		err = rlp.DecodeBytes(data[:len(data)-len(ledger)], witness)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("malformed witness: %w", err)
+	}
+	return witness, nil
+}
+
+// CollectNodes sets Nodes by executing the signed transactions of Bodies on Parent.
+func (w *Witness) CollectNodes(load NodeLoader, chainID protocol.Uint64) error {
+	nodes := newNodeStore(nil)
+	nodes.load = func(hash protocol.Hash) ([]byte, error) {
+		node, err := load(hash)
+		nodes.added[hash], w.Nodes = node, append(w.Nodes, node)
+		return node, err
+	}
+	// Neither the ledger's content nor block boundaries affect which nodes are read.
+	state, err := newState(nodes, &w.Parent, NewLedger(1))
+	for index := 0; err == nil && index < len(w.Bodies); index++ {
+		err = state.applyTransactions(w.Bodies[index], chainID)
+	}
+	return err
+}
+
+// Execute checks the witness against seal and preRoot, and returns the output root after the segment.
+// It consumes Ledger. The seal's epoch is at least 1, and segment is less than the genesis's segment count.
+func (w *Witness) Execute(
+	ctx context.Context, genesis *protocol.Genesis, seal protocol.Seal, segment protocol.Uint64, preRoot protocol.Hash,
+) (protocol.Hash, error) {
+	if err := w.checkInputs(genesis, seal, segment); err != nil {
+		return protocol.Hash{}, err
+	}
+	state, err := w.openState(genesis.SegmentEndBlock(seal.Epoch, segment)-genesis.BlocksPerSegment, preRoot)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	for _, body := range w.Bodies {
+		if err := errors.Join(ctx.Err(), state.applyTransactions(body, genesis.ChainID)); err != nil {
+			return protocol.Hash{}, err
+		}
+		if _, err := state.FinishBlock(body.Transfers); err != nil {
+			return protocol.Hash{}, err
+		}
+	}
+	return state.head.ComputeOutputRoot(), nil
+}
+
+func (w *Witness) checkInputs(genesis *protocol.Genesis, seal protocol.Seal, segment protocol.Uint64) error {
+	if len(w.Bodies) != int(genesis.BlocksPerSegment) || len(w.SegmentHashes) != genesis.SegmentCount() {
+		return fmt.Errorf("%w: %d blocks and %d segment hashes, expected %d and %d",
+			ErrInputsMismatch, len(w.Bodies), len(w.SegmentHashes), genesis.BlocksPerSegment, genesis.SegmentCount())
+	}
+	if actual := ComputeInputsRoot(w.SegmentHashes); actual != seal.InputsRoot {
+		return fmt.Errorf("%w: inputs root is %s, expected %s", ErrInputsMismatch, actual, seal.InputsRoot)
+	}
+	bodyHashes := make([]protocol.Hash, len(w.Bodies))
+	for index, body := range w.Bodies {
+		bodyHashes[index] = body.Hash()
+	}
+	if actual := HashSegment(genesis.SegmentEndBlock(seal.Epoch, segment), bodyHashes); actual != w.SegmentHashes[segment] {
+		return fmt.Errorf("%w: segment %d has hash %s, expected %s", ErrInputsMismatch, segment, actual, w.SegmentHashes[segment])
+	}
+	return nil
+}
+
+func (w *Witness) openState(parentNumber protocol.Uint64, preRoot protocol.Hash) (*State, error) {
+	if actual := w.Parent.ComputeOutputRoot(); actual != preRoot || w.Parent.Number != parentNumber {
+		return nil, fmt.Errorf("%w: the pre-state is block %d with output root %s, expected block %d with %s",
+			ErrStateMismatch, w.Parent.Number, actual, parentNumber, preRoot)
+	}
+	nodes := newNodeStore(nil)
+	for _, node := range w.Nodes {
+		nodes.added[crypto.Keccak256Hash(node)] = node
+	}
+	return OpenState(func(hash protocol.Hash) ([]byte, error) { return nodes.Node(protocol.Hash{}, nil, hash) }, &w.Parent, w.Ledger)
+}
+
+func (s *State) applyTransactions(body Body, chainID protocol.Uint64) error {
+	for _, transaction := range body.Transactions {
+		message, err := NewMessage(transaction, chainID)
+		if err == nil {
+			err = s.ApplyMessage(message)
+		}
+		if err != nil {
+			return fmt.Errorf("transaction %s: %w", transaction.Hash(), err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package rollup
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"arbiter/internal/config"
+	"arbiter/internal/keys"
+	"arbiter/internal/rollup/chain"
+	"arbiter/internal/service"
+	"arbiter/protocol"
+)
+
+const (
+	maxTransfersPerBlock = 1 << 20
+	maxEpochInterval     = config.Duration(30 * 24 * time.Hour)
+	// maxBulkWitnessSize limits the ledger and the transfers of a witness. The rest is for signed transactions.
+	maxBulkWitnessSize = chain.MaxWitnessSize / 2
+)
+
+// Config is the configuration file of a rollup node.
+type Config struct {
+	service.Settings
+	Genesis        config.Path      `toml:"genesis" comment:"Genesis file of the deployment."`
+	DataDir        config.Path      `toml:"data_dir" comment:"Directory of the chain. It is the only copy of users' transactions."`
+	RPCListen      string           `toml:"rpc_listen" comment:"host:port that serves JSON-RPC and the executors' witnesses over HTTP."`
+	EpochInterval  config.Duration  `toml:"epoch_interval" comment:"Time in which the node produces the blocks of one epoch. 0s is as fast as possible."`
+	EpochLimit     uint64           `toml:"epoch_limit" comment:"Last epoch to produce. 0 is no limit."`
+	RetainedEpochs uint64           `toml:"retained_epochs" comment:"Latest epochs whose segments stay provable. Production pauses while this many are unresolved. Without [sequencer], all are retained."`
+	Chain          ChainConfig      `toml:"chain" comment:"Content of the chain. It cannot change after the first start."`
+	Sequencer      *SequencerConfig `toml:"sequencer,omitempty" comment:"Sealing of epochs. Without this table the node sends no seals, and epoch_limit is required."`
+}
+
+// ChainConfig determines block 0 and the generated traffic.
+type ChainConfig struct {
+	Seed              uint64             `toml:"seed" comment:"Seed of the generated transfers."`
+	Accounts          int                `toml:"accounts" comment:"Ledger accounts, among which the generated transfers move funds."`
+	TransfersPerBlock int                `toml:"transfers_per_block" comment:"Generated transfers in each block."`
+	FundedUsers       []protocol.Address `toml:"funded_users" comment:"Addresses that hold user_balance at block 0 and can sign payments and withdrawals."`
+	UserBalance       config.Amount      `toml:"user_balance" comment:"Balance of each funded user at block 0."`
+}
+
+// SequencerConfig is how the node seals epochs.
+type SequencerConfig struct {
+	Endpoints []string  `toml:"endpoints" comment:"RPC URLs of the replicas."`
+	Key       keys.File `toml:"key" comment:"Key of the genesis's sequencer."`
+}
+
+// DefaultConfig returns the values of omitted keys, which describe a small chain.
+func DefaultConfig() Config {
+	return Config{
+		RPCListen: "127.0.0.1:9545", EpochInterval: config.Duration(time.Hour), RetainedEpochs: 256,
+		Chain: ChainConfig{Accounts: 256, TransfersPerBlock: 4, UserBalance: config.Amount(protocol.NewAmount(10e18))},
+	}
+}
+
+// Validate returns an error that names each invalid field.
+func (c *Config) Validate() error {
+	err := errors.Join(
+		config.CheckRequired("genesis", c.Genesis),
+		config.CheckRequired("data_dir", c.DataDir),
+		config.CheckAddress("rpc_listen", c.RPCListen),
+		config.CheckRange("epoch_interval", c.EpochInterval, 0, maxEpochInterval),
+		config.CheckRange("epoch_limit", c.EpochLimit, 0, math.MaxUint32),
+		config.CheckRange("retained_epochs", c.RetainedEpochs, 1, math.MaxUint32),
+		c.Chain.Validate(),
+	)
+	if c.Sequencer != nil {
+		return errors.Join(err, config.CheckURLs("sequencer.endpoints", c.Sequencer.Endpoints...), c.Sequencer.Key.Validate("sequencer.key"))
+	}
+	if c.EpochLimit == 0 {
+		return errors.Join(err, errors.New("epoch_limit is required without [sequencer], because nothing else bounds disk use"))
+	}
+	return err
+}
+
+// Validate returns an error that names each invalid field.
+func (c *ChainConfig) Validate() error {
+	return errors.Join(
+		config.CheckRange("chain.accounts", c.Accounts, 1, chain.MaxAccounts),
+		config.CheckRange("chain.transfers_per_block", c.TransfersPerBlock, 0, maxTransfersPerBlock),
+	)
+}
+
+// ComputeGenesisRoot returns the output root of block 0. Seed and TransfersPerBlock do not affect it.
+func (c *ChainConfig) ComputeGenesisRoot() (protocol.Hash, error) {
+	if err := c.Validate(); err != nil {
+		return protocol.Hash{}, err
+	}
+	state, err := c.newGenesisState(nil)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	return state.GetHead().ComputeOutputRoot(), nil
+}
+
+func (c *ChainConfig) newGenesisState(load chain.NodeLoader) (*chain.State, error) {
+	return chain.NewGenesisState(load, c.Accounts, c.FundedUsers, protocol.Amount(c.UserBalance))
+}
+
+// getBulkWitnessSize returns the size of the ledger and of one segment's transfers, in bytes.
+func (c *ChainConfig) getBulkWitnessSize(genesis *protocol.Genesis) int64 {
+	return int64(c.Accounts)*chain.AccountSize + int64(genesis.BlocksPerSegment)*int64(c.TransfersPerBlock)*chain.TransferSize
+}

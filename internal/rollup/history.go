@@ -1,0 +1,66 @@
+package rollup
+
+import (
+	"context"
+	"fmt"
+
+	"arbiter/internal/rollup/chain"
+	"arbiter/protocol"
+)
+
+// ledgerChunkSize is the size of the values into which a ledger snapshot is split.
+const ledgerChunkSize = 256 << 10
+
+// rebuildLedger returns the ledger after block. It replays transfers, without hashing, on the preceding snapshot.
+func (s *store) rebuildLedger(ctx context.Context, block protocol.Uint64) (chain.Ledger, error) {
+	epoch := s.genesis.EpochOfBlock(block + 1)
+	ledger := make(chain.Ledger, s.config.Accounts*chain.AccountSize)
+	for offset := 0; offset < len(ledger); offset += ledgerChunkSize {
+		err := s.readValue(makeEpochKey(epoch, kindLedger, protocol.Uint64(offset)), func(chunk []byte) error {
+			copy(ledger[offset:], chunk)
+			return nil
+		})
+		if err != nil {
+			return nil, fmt.Errorf("ledger snapshot of epoch %d: %w", epoch, err)
+		}
+	}
+	var transfers chain.Transfers
+	for number := s.genesis.EpochEndBlock(epoch-1) + 1; number <= block && ctx.Err() == nil; number++ {
+		transfers = s.config.generateTransfers(transfers, number)
+		ledger.Apply(transfers)
+	}
+	return ledger, ctx.Err()
+}
+
+// buildWitness returns the witness of a segment of a completed, retained epoch.
+func (s *store) buildWitness(ctx context.Context, epoch, segment protocol.Uint64) (*chain.Witness, error) {
+	segmentHashes, err := s.readEpochValue(epoch, makeEpochKey(epoch, kindSegmentHashes, 0))
+	if err != nil {
+		return nil, err
+	}
+	parent, err := s.getBlock(s.genesis.SegmentEndBlock(epoch, segment) - s.genesis.BlocksPerSegment)
+	if err != nil {
+		return nil, err
+	}
+	witness := &chain.Witness{
+		Parent: *parent, SegmentHashes: protocol.BytesToHashes(segmentHashes), Bodies: make([]chain.Body, s.genesis.BlocksPerSegment),
+	}
+	if witness.Ledger, err = s.rebuildLedger(ctx, parent.Number); err != nil {
+		return nil, err
+	}
+	for index := range s.genesis.BlocksPerSegment {
+		if witness.Bodies[index], err = s.rebuildBody(parent.Number + 1 + index); err != nil {
+			return nil, err
+		}
+	}
+	return witness, witness.CollectNodes(s.getNode, s.genesis.ChainID)
+}
+
+func (s *store) rebuildBody(block protocol.Uint64) (chain.Body, error) {
+	body := chain.Body{Transfers: s.config.generateTransfers(nil, block)}
+	inclusions, err := s.getInclusions(block)
+	for _, included := range inclusions {
+		body.Transactions = append(body.Transactions, included.Transaction)
+	}
+	return body, err
+}

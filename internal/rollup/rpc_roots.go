@@ -1,0 +1,66 @@
+package rollup
+
+import (
+	"arbiter/internal/opstack"
+	"arbiter/internal/rollup/chain"
+	"arbiter/protocol"
+)
+
+// Limits on one response of rollup_getEpochs.
+const (
+	maxCheckpointsPerResponse = 1 << 14
+	maxEpochsPerResponse      = 1024
+)
+
+// optimismAPI is the part of op-node's optimism namespace that gives output roots.
+type optimismAPI struct{ store *store }
+
+// SyncStatus reports the head as safe and finalized, because no served block ever changes. The L1 fields are zero.
+func (a *optimismAPI) SyncStatus() *opstack.SyncStatus {
+	head := newBlockRef(a.store.head.Load())
+	return &opstack.SyncStatus{UnsafeL2: head, SafeL2: head, FinalizedL2: head, PendingSafeL2: head}
+}
+
+// OutputAtBlock returns a block's output root and its preimage.
+func (a *optimismAPI) OutputAtBlock(number protocol.Uint64) (*opstack.Output, error) {
+	block, err := a.store.getBlock(number)
+	if err != nil {
+		return nil, err
+	}
+	return &opstack.Output{
+		OutputRoot: block.ComputeOutputRoot(), BlockRef: newBlockRef(block),
+		WithdrawalStorageRoot: block.WithdrawalsRoot, StateRoot: block.StateRoot, SyncStatus: a.SyncStatus(),
+	}, nil
+}
+
+func newBlockRef(block *chain.Block) (ref opstack.L2BlockRef) {
+	ref.Hash, ref.ParentHash = block.Hash, block.ParentHash
+	ref.Number, ref.SequenceNumber, ref.Timestamp = uint64(block.Number), uint64(block.Number), block.NewHeader().Time
+	return ref
+}
+
+// rollupAPI is the rollup namespace: the methods that the OP Stack does not have.
+type rollupAPI struct{ store *store }
+
+// GetEpochs returns up to count consecutive completed epochs from firstEpoch.
+func (a *rollupAPI) GetEpochs(firstEpoch, count protocol.Uint64) ([]opstack.Epoch, error) {
+	count = min(count, maxEpochsPerResponse, protocol.Uint64(maxCheckpointsPerResponse/a.store.genesis.SegmentCount()))
+	epochs := []opstack.Epoch{}
+	for number := firstEpoch; number-firstEpoch < count && number <= a.store.getCompletedEpoch(); number++ {
+		epoch, err := a.store.getEpoch(number)
+		if err != nil {
+			return nil, err
+		}
+		epochs = append(epochs, epoch)
+	}
+	return epochs, nil
+}
+
+// GetWithdrawal finds a withdrawal by its hash or by its transaction's hash. It returns nil if there is none.
+func (a *rollupAPI) GetWithdrawal(hash protocol.Hash) (*opstack.IncludedWithdrawal, error) {
+	found, err := a.store.findInclusion(hash)
+	if found == nil || found.Withdrawal == nil {
+		return nil, err
+	}
+	return &opstack.IncludedWithdrawal{Withdrawal: *found.Withdrawal, BlockNumber: found.BlockNumber, TransactionHash: found.Transaction.Hash()}, nil
+}

@@ -1,0 +1,107 @@
+package rollup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"arbiter/internal/opstack"
+	"arbiter/internal/rollup/chain"
+	"arbiter/protocol"
+)
+
+const maxProofSlots = 256
+
+// ethAPI is the part of the eth namespace that a wallet needs in order to start and prove a withdrawal.
+type ethAPI struct {
+	store    *store
+	producer *producer
+}
+
+type jsonObject = map[string]any
+
+// extendObject returns the JSON object of value with the fields added.
+func extendObject(value any, fields jsonObject) (jsonObject, error) {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	object := jsonObject{}
+	err = json.Unmarshal(encoded, &object)
+	maps.Copy(object, fields)
+	return object, err
+}
+
+// ChainId returns the chain ID that transactions sign.
+func (a *ethAPI) ChainId() protocol.Uint64 { return a.store.genesis.ChainID } //nolint:revive,staticcheck // The name is that of the RPC method.
+
+// BlockNumber returns the number of the head.
+func (a *ethAPI) BlockNumber() protocol.Uint64 { return a.store.head.Load().Number }
+
+// GetBlockByNumber returns a block with its signed transactions, or nil if it is not produced or not retained.
+func (a *ethAPI) GetBlockByNumber(number rpc.BlockNumber, hasFullTransactions bool) (jsonObject, error) {
+	block, err := a.resolveBlock(number)
+	if errors.Is(err, errNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	inclusions, err := a.store.getInclusions(block.Number)
+	if err != nil {
+		return nil, err
+	}
+	transactions := make([]any, len(inclusions))
+	for index, included := range inclusions {
+		if !hasFullTransactions {
+			transactions[index] = included.Transaction.Hash()
+		} else if transactions[index], err = included.formatTransaction(); err != nil {
+			return nil, err
+		}
+	}
+	return extendObject(block.NewHeader(), jsonObject{"transactions": transactions, "uncles": []any{}, "withdrawals": []any{}})
+}
+
+// GetProof returns an account and some of its storage slots with their Merkle proofs.
+func (a *ethAPI) GetProof(address protocol.Address, slots []protocol.Hash, number rpc.BlockNumber) (*opstack.AccountProof, error) {
+	if len(slots) > maxProofSlots {
+		return nil, fmt.Errorf("storageKeys has %d entries, limit %d", len(slots), maxProofSlots)
+	}
+	if address == chain.LedgerAddress && len(slots) > 0 {
+		return nil, fmt.Errorf("the ledger account %s has no storage trie", address)
+	}
+	block, err := a.resolveBlock(number)
+	if err != nil {
+		return nil, err
+	}
+	return chain.ProveAccount(a.store.getNode, block, address, slots)
+}
+
+// GetBalance returns an account's balance.
+func (a *ethAPI) GetBalance(address protocol.Address, number rpc.BlockNumber) (protocol.Amount, error) {
+	account, err := a.GetProof(address, nil, number)
+	if err != nil {
+		return protocol.Amount{}, err
+	}
+	return account.Balance, nil
+}
+
+// GetTransactionCount returns an account's nonce.
+func (a *ethAPI) GetTransactionCount(address protocol.Address, number rpc.BlockNumber) (protocol.Uint64, error) {
+	account, err := a.GetProof(address, nil, number)
+	if err != nil {
+		return 0, err
+	}
+	return account.Nonce, nil
+}
+
+// resolveBlock treats every tag but "earliest" as the head.
+func (a *ethAPI) resolveBlock(number rpc.BlockNumber) (*chain.Block, error) {
+	if number < 0 && number != rpc.EarliestBlockNumber {
+		return a.store.head.Load(), nil
+	}
+	return a.store.getBlock(protocol.Uint64(max(number, 0)))
+}

@@ -1,0 +1,192 @@
+package rollup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"arbiter/internal/rollup/chain"
+	"arbiter/protocol"
+)
+
+// ErrChainMismatch means that the configuration, the genesis, the data directory and the arbiter's seals
+// do not all describe one chain.
+var ErrChainMismatch = errors.New("chain mismatch")
+
+// writer executes blocks and appends them to a store, in batches that are atomic.
+type writer struct {
+	store *store
+	state *chain.State
+	// retainedEpochs is the number of completed epochs that stay provable. 0 retains all.
+	retainedEpochs protocol.Uint64
+	prunedEpoch    protocol.Uint64
+
+	batch *pebble.Batch
+	// batchErr holds the errors of the writes to batch. commitBatch returns it.
+	batchErr  error
+	transfers chain.Transfers
+	// bodyHashes covers the unfinished segment. segmentHashes and checkpoints cover the unfinished epoch.
+	bodyHashes, segmentHashes, checkpoints []protocol.Hash
+}
+
+// openWriter writes block 0 to an empty store, or rebuilds and checks the state at the store's head.
+func openWriter(ctx context.Context, store *store, retainedEpochs protocol.Uint64) (*writer, error) {
+	if size := store.config.getBulkWitnessSize(store.genesis); size > maxBulkWitnessSize {
+		return nil, fmt.Errorf("chain.accounts and chain.transfers_per_block give %d bytes per segment, limit %d", size, maxBulkWitnessSize)
+	}
+	w := &writer{store: store, retainedEpochs: retainedEpochs, batch: store.db.NewBatch()}
+	head, err := store.readBlock([]byte{prefixHead})
+	if errors.Is(err, errNotFound) {
+		return w, w.writeGenesis()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return w, w.resumeChain(ctx, head)
+}
+
+// formatChainConfig returns the text that pins a store to its configuration.
+func formatChainConfig(c *ChainConfig) []byte {
+	return fmt.Appendf(nil, "seed=%d accounts=%d transfers_per_block=%d funded_users=%v user_balance=%s",
+		c.Seed, c.Accounts, c.TransfersPerBlock, c.FundedUsers, protocol.Hash(protocol.Amount(c.UserBalance).Bytes()).Big())
+}
+
+func (w *writer) writeGenesis() (err error) {
+	if w.state, err = w.store.config.newGenesisState(w.store.getNode); err != nil {
+		return err
+	}
+	block := w.state.GetHead()
+	if root := block.ComputeOutputRoot(); root != w.store.genesis.GenesisRoot {
+		return fmt.Errorf("%w: [chain] gives genesis root %s, the genesis file has %s", ErrChainMismatch, root, w.store.genesis.GenesisRoot)
+	}
+	w.putValue([]byte{prefixConfig}, formatChainConfig(w.store.config))
+	w.putEncoded(w.store.makeBlockKey(0), rlp.EncodeToBytes, block)
+	w.putLedger(1)
+	return w.commitBatch()
+}
+
+func (w *writer) resumeChain(ctx context.Context, head *chain.Block) error {
+	stored, err := w.store.readBytes([]byte{prefixConfig})
+	if err != nil {
+		return err
+	}
+	if configured := formatChainConfig(w.store.config); !bytes.Equal(stored, configured) {
+		return fmt.Errorf("%w: [chain] has %s, data_dir was created with %s", ErrChainMismatch, configured, stored)
+	}
+	w.store.head.Store(head)
+	ledger, err := w.store.rebuildLedger(ctx, head.Number)
+	if err != nil {
+		return err
+	}
+	if w.state, err = chain.OpenState(w.store.getNode, head, ledger); err != nil {
+		return err
+	}
+	for number := w.store.genesis.EpochEndBlock(w.store.getCompletedEpoch()) + 1; number <= head.Number; number++ {
+		block, err := w.store.getBlock(number)
+		if err != nil {
+			return err
+		}
+		w.accumulateHashes(block)
+	}
+	return nil
+}
+
+// appendBlock finishes the block that holds messages, which the caller has applied to w.state.
+func (w *writer) appendBlock(messages []*chain.Message) (*chain.Block, error) {
+	w.transfers = w.store.config.generateTransfers(w.transfers, w.state.GetHead().Number+1)
+	block, err := w.state.FinishBlock(w.transfers)
+	if err != nil {
+		return nil, err
+	}
+	w.putEncoded(w.store.makeBlockKey(block.Number), rlp.EncodeToBytes, block)
+	if len(messages) > 0 {
+		w.putMessages(block, messages)
+	}
+	w.accumulateHashes(block)
+	if block.Number%w.store.genesis.BlocksPerEpoch == 0 {
+		w.finishEpoch(w.store.genesis.EpochOfBlock(block.Number))
+	}
+	return block, nil
+}
+
+// commitBatch makes the appended blocks durable, and then visible.
+func (w *writer) commitBatch() error {
+	for hash, node := range w.state.TakeNodes() {
+		w.putValue(makeHashKey(prefixNode, hash), node)
+	}
+	head := w.state.GetHead()
+	w.putEncoded([]byte{prefixHead}, rlp.EncodeToBytes, head)
+	if w.batchErr == nil {
+		w.batchErr = errors.Join(w.batch.Commit(pebble.Sync), w.batch.Close())
+	}
+	if w.batchErr != nil {
+		return fmt.Errorf("write block %d: %w", head.Number, w.batchErr)
+	}
+	w.batch = w.store.db.NewBatch()
+	w.store.head.Store(head)
+	return nil
+}
+
+func (w *writer) accumulateHashes(block *chain.Block) {
+	w.bodyHashes = append(w.bodyHashes, block.BodyHash)
+	if block.Number%w.store.genesis.BlocksPerSegment == 0 {
+		w.segmentHashes = append(w.segmentHashes, chain.HashSegment(block.Number, w.bodyHashes))
+		w.checkpoints = append(w.checkpoints, block.ComputeOutputRoot())
+		w.bodyHashes = w.bodyHashes[:0]
+	}
+}
+
+func (w *writer) finishEpoch(epoch protocol.Uint64) {
+	w.putValue(makeKey(prefixInputsRoot, epoch), chain.ComputeInputsRoot(w.segmentHashes).Bytes())
+	w.putValue(makeEpochKey(epoch, kindCheckpoints, 0), protocol.HashesToBytes(w.checkpoints))
+	w.putValue(makeEpochKey(epoch, kindSegmentHashes, 0), protocol.HashesToBytes(w.segmentHashes))
+	w.segmentHashes, w.checkpoints = w.segmentHashes[:0], w.checkpoints[:0]
+	w.putLedger(epoch + 1)
+	if w.retainedEpochs > 0 && epoch > w.retainedEpochs {
+		w.pruneEpochs(epoch - w.retainedEpochs)
+	}
+}
+
+// pruneEpochs deletes the data under prefixEpoch up to lastEpoch. Overlapping range deletions slow Pebble's reads,
+// so only the first call covers earlier epochs, which remain if retained_epochs was reduced.
+func (w *writer) pruneEpochs(lastEpoch protocol.Uint64) {
+	err := w.batch.DeleteRange(makeKey(prefixEpoch, w.prunedEpoch+1), makeKey(prefixEpoch, lastEpoch+1), nil)
+	w.prunedEpoch, w.batchErr = lastEpoch, errors.Join(w.batchErr, err)
+}
+
+func (w *writer) putLedger(epoch protocol.Uint64) {
+	ledger := w.state.GetLedger()
+	for offset := 0; offset < len(ledger); offset += ledgerChunkSize {
+		w.putValue(makeEpochKey(epoch, kindLedger, protocol.Uint64(offset)), ledger[offset:min(offset+ledgerChunkSize, len(ledger))])
+	}
+}
+
+func (w *writer) putMessages(block *chain.Block, messages []*chain.Message) {
+	var inclusions []inclusion
+	var logCount uint
+	for index, message := range messages {
+		included := inclusion{Message: *message, BlockNumber: block.Number, BlockHash: block.Hash, Index: uint(index), LogIndex: logCount}
+		inclusions = append(inclusions, included)
+		w.putEncoded(makeHashKey(prefixTransaction, message.Transaction.Hash()), json.Marshal, included)
+		if message.Withdrawal != nil {
+			w.putEncoded(makeHashKey(prefixTransaction, message.Withdrawal.Hash()), json.Marshal, included)
+			logCount++
+		}
+	}
+	w.putEncoded(makeKey(prefixMessages, block.Number), json.Marshal, inclusions)
+}
+
+func (w *writer) putEncoded(key []byte, encode func(any) ([]byte, error), value any) {
+	encoded, err := encode(value)
+	w.batchErr = errors.Join(w.batchErr, err)
+	w.putValue(key, encoded)
+}
+
+func (w *writer) putValue(key, value []byte) {
+	w.batchErr = errors.Join(w.batchErr, w.batch.Set(key, value, nil))
+}
