@@ -5,7 +5,9 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/cliutil"
+	"arbiter/internal/executor"
 	"arbiter/internal/node"
+	"arbiter/internal/rollup"
 )
 
 func main() { cliutil.Main(newRootCommand()) }
@@ -17,6 +19,8 @@ func newRootCommand() *cli.Command {
 	})
 	addCommands(root, "Services", []*cli.Command{
 		cliutil.NewServiceCommand("node", "run a replica and its public API", node.DefaultConfig, node.Run),
+		cliutil.NewServiceCommand("rollup", "run the reference rollup and seal its epochs", rollup.DefaultConfig, rollup.Run),
+		cliutil.NewServiceCommand("executor", "re-execute segments and sign receipts for provers", executor.DefaultConfig, executor.Run),
 		// Long-running processes, from cliutil.NewServiceCommand.
 		newBridgeCommand(),
 	})
