@@ -6,7 +6,10 @@ import (
 
 	"arbiter/internal/cliutil"
 	"arbiter/internal/executor"
+	"arbiter/internal/monitor"
 	"arbiter/internal/node"
+	"arbiter/internal/proposer"
+	"arbiter/internal/prover"
 	"arbiter/internal/rollup"
 )
 
@@ -21,6 +24,9 @@ func newRootCommand() *cli.Command {
 		cliutil.NewServiceCommand("node", "run a replica and its public API", node.DefaultConfig, node.Run),
 		cliutil.NewServiceCommand("rollup", "run the reference rollup and seal its epochs", rollup.DefaultConfig, rollup.Run),
 		cliutil.NewServiceCommand("executor", "re-execute segments and sign receipts for provers", executor.DefaultConfig, executor.Run),
+		cliutil.NewServiceCommand("proposer", "back the correct claim of every sealed epoch", proposer.DefaultConfig, proposer.Run),
+		cliutil.NewServiceCommand("prover", "back the correct claims and prove the wrong ones faulty", prover.DefaultConfig, prover.Run),
+		cliutil.NewServiceCommand("monitor", "check the arbiter against a rollup node and raise alerts", monitor.DefaultConfig, monitor.Run),
 		// Long-running processes, from cliutil.NewServiceCommand.
 		newBridgeCommand(),
 	})

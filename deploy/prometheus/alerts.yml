@@ -3,7 +3,7 @@ groups:
   - name: arbiter-settlement
     rules:
       - alert: ArbiterUnopposedWrongClaim
-        expr: arbiter_monitor_wrong_claim_time_left_seconds < +Inf
+        expr: arbiter_monitor_wrong_claim_time_left_seconds >= 0
         for: 10s
         labels: {severity: critical}
         annotations:

@@ -5,7 +5,7 @@ evaluation_interval: 10s
 tests:
   - interval: 30s
     input_series:
-      - {series: 'arbiter_monitor_wrong_claim_time_left_seconds', values: +Infx9 90x20}
+      - {series: 'arbiter_monitor_wrong_claim_time_left_seconds', values: _x10 90x20}
     alert_rule_test:
       - {alertname: ArbiterUnopposedWrongClaim, eval_time: 4m}
       - alertname: ArbiterUnopposedWrongClaim

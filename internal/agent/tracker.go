@@ -96,7 +96,7 @@ func (t *Tracker) ObserveSummary(summary protocol.Summary) {
 }
 
 // Run reads the rollup whenever the chain is behind the seals, until ctx ends.
-func (t *Tracker) Run(ctx context.Context) {
+func (t *Tracker) Run(ctx context.Context) error {
 	var backoff Backoff
 	for ctx.Err() == nil {
 		view, changed := t.Watch()
@@ -109,6 +109,7 @@ func (t *Tracker) Run(ctx context.Context) {
 			backoff.Reset()
 		}
 	}
+	return nil
 }
 
 func (t *Tracker) extendChain(ctx context.Context, start View) error {

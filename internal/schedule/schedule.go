@@ -140,25 +140,27 @@ func (s *Schedule) Plan() Actions {
 
 // Status is a summary of the schedule for metrics and readiness.
 type Status struct {
-	ResolvedEpoch protocol.Uint64
 	// LagMs is the arbiter time by which the applied events are behind the arbiter.
 	LagMs protocol.Uint64
 	// AttackerCount counts the identities known to back a wrong child of a correct claim.
 	AttackerCount   int
 	RunningJobCount int
-	IsEscalated     bool
-	// IsHoldingProofs is set while a finished proof can't be submitted safely.
-	IsHoldingProofs bool
+	// LateIdentityCount counts the late entries to the oldest epoch, up to the number that escalates it.
+	LateIdentityCount int
+	// HeldProofCount counts the convictions and validity proofs that can't be submitted safely yet.
+	HeldProofCount int
 }
 
 // GetStatus returns the status after the last Plan.
 func (s *Schedule) GetStatus() Status {
-	return Status{
-		ResolvedEpoch:   s.tree.ResolvedEpoch,
+	status := Status{
 		LagMs:           s.nowMs - min(s.nowMs, s.tree.NowMs),
 		AttackerCount:   len(s.attackers),
 		RunningJobCount: len(s.runningJobs),
-		IsEscalated:     len(s.disputes) > 0 && s.disputes[0].isEscalated(),
-		IsHoldingProofs: len(s.targets) > 0 || len(s.completeQueue) > 0,
+		HeldProofCount:  len(s.targets) + len(s.completeQueue),
 	}
+	if len(s.disputes) > 0 {
+		status.LateIdentityCount = len(s.disputes[0].lateBackers)
+	}
+	return status
 }

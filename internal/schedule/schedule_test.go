@@ -144,7 +144,7 @@ func TestProofIsHeldWhileItCouldReleaseAnUnjudgedClaim(t *testing.T) {
 	s.proposeWrongClaim(s.addAttacker(), 1, 0)
 	s.advanceTime(10 * jobMs)
 	require.Zero(t, s.getResolvedEpoch())
-	require.True(t, p.schedule.GetStatus().IsHoldingProofs)
+	require.Equal(t, 1, p.schedule.GetStatus().HeldProofCount)
 
 	p.safeEpoch = math.MaxUint64
 	s.settleEpochs()

@@ -1,0 +1,81 @@
+package prover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/agent"
+	"arbiter/internal/executor"
+)
+
+const healthCheckInterval = 250 * time.Millisecond
+
+// ErrUnknownExecutor means that the arbiter would reject every receipt of an executor.
+var ErrUnknownExecutor = errors.New("the executor is not in the genesis")
+
+// run checks each executor until ctx ends.
+func (p *pool) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, m := range p.members {
+		group.Go(func() error { return p.watchMember(ctx, m) })
+	}
+	return group.Wait()
+}
+
+// watchMember fails with ErrUnknownExecutor only while the prover starts. Later it just avoids that executor,
+// because a prover that exits stops blocking wrong claims.
+func (p *pool) watchMember(ctx context.Context, m *member) error {
+	for isFirstCheck := true; ; isFirstCheck = false {
+		info, err := p.checkMember(ctx, m)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if wasUsable := p.recordHealth(m, info, err); errors.Is(err, ErrUnknownExecutor) && (isFirstCheck || !wasUsable) {
+			return fmt.Errorf("executor %s: %w", m.address, err)
+		}
+		agent.Receive(ctx, time.After(healthCheckInterval))
+	}
+}
+
+func (p *pool) checkMember(ctx context.Context, m *member) (executor.Info, error) {
+	info, err := m.client.GetInfo(ctx)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("health check: %w", err)
+	case !slices.Contains(p.domain.Executors, info.Address):
+		err = fmt.Errorf("%w: its receipt key has address %s, expected one of %v", ErrUnknownExecutor, info.Address, p.domain.Executors)
+	case info.GenesisHash != p.domain.GenesisHash:
+		err = fmt.Errorf("%w: it signs for genesis %s, expected %s", ErrUnknownExecutor, info.GenesisHash, p.domain.GenesisHash)
+	}
+	return info, err
+}
+
+// recordHealth returns whether any executor has ever passed.
+func (p *pool) recordHealth(m *member, info executor.Info, err error) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err == nil {
+		m.info, p.wasUsable = info, true
+	}
+	p.setError(m, err)
+	return p.wasUsable
+}
+
+// setError requires the mutex.
+func (p *pool) setError(m *member, err error) {
+	if err == nil && m.err != nil {
+		p.logger.Info("executor is usable", "executor", m.address, "slots", m.info.Slots)
+	} else if err != nil && (m.err == nil || errors.Is(m.err, errNotChecked)) {
+		p.logger.Warn("executor is unusable", "executor", m.address, "error", err)
+	}
+	m.err = err
+	select {
+	case p.capacityChanged <- struct{}{}:
+	default:
+	}
+}
