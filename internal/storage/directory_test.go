@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func copyTree(t *testing.T, source, target string) {
+func copyTree(t testing.TB, source, target string) {
 	output, err := exec.CommandContext(t.Context(), "cp", "-a", source+"/.", target).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
@@ -28,7 +28,7 @@ func TestDirectoryRecognizesUntrustedContent(t *testing.T) {
 		}, nil},
 		"wiped":       {func(f *fixture, _ string) { require.NoError(f, os.RemoveAll(f.path)) }, ErrEmpty},
 		"copied":      {func(f *fixture, backup string) { f.path = backup }, ErrCopied},
-		"overwritten": {func(f *fixture, backup string) { copyTree(f.T, backup, f.path) }, ErrCopied},
+		"overwritten": {func(f *fixture, backup string) { copyTree(f, backup, f.path) }, ErrCopied},
 		"truncated":   {func(f *fixture, _ string) { require.NoError(f, os.Truncate(filepath.Join(f.path, manifestName), 40)) }, ErrDamaged},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -13,14 +13,14 @@ import (
 
 // fixture is a data directory with an open store.
 type fixture struct {
-	*testing.T
+	testing.TB
 	path      string
 	directory *Directory
 	store     *Store
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, path: filepath.Join(t.TempDir(), "data")}
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{TB: t, path: filepath.Join(t.TempDir(), "data")}
 	f.openDirectory()
 	empty := Snapshot{Position: Position{Index: 1, Term: 1}, Cluster: []byte("members"), Pairs: func(func([]byte, []byte) bool) {}}
 	require.NoError(t, f.directory.Initialize("a", empty))
