@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"arbiter/internal/pki"
+	"arbiter/internal/transport"
 	"arbiter/protocol"
 )
 
@@ -27,9 +25,6 @@ var (
 	ErrRefused = errors.New("executor refused the job")
 )
 
-// keepaliveInterval is the least that gRPC permits a client. The pings replace a connection whose peer lost power.
-const keepaliveInterval = 10 * time.Second
-
 // Client calls one executor. It reconnects by itself, does not retry calls, and is safe for concurrent use.
 type Client struct {
 	address    string
@@ -39,14 +34,7 @@ type Client struct {
 // NewClient returns a client for the executor at address (host:port), which need not be running yet.
 // identity has the prover role.
 func NewClient(address string, identity *pki.Identity) (*Client, error) {
-	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(identity.NewClientConfig(pki.RoleExecutor, ""))),
-		grpc.WithDefaultCallOptions(grpc.ForceCodec(jsonCodec{})),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: heartbeatTimeout, PermitWithoutStream: true}),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: heartbeatInterval},
-			MinConnectTimeout: 3 * heartbeatTimeout,
-		}))
+	connection, err := transport.Dial(address, identity.NewClientConfig(pki.RoleExecutor, ""))
 	if err != nil {
 		return nil, fmt.Errorf("executor address %q: %w", address, err)
 	}
@@ -58,25 +46,24 @@ func (c *Client) Close() error { return c.connection.Close() }
 
 // GetInfo describes the executor. It needs no free slot.
 func (c *Client) GetInfo(ctx context.Context) (Info, error) {
-	return callMethod[Info](ctx, c, infoMethod, struct{}{})
+	return callMethod(ctx, c, infoMethod, struct{}{})
 }
 
 // Prove waits for a free slot and returns the job's signed receipt. Cancelling ctx stops the job and frees the slot.
 func (c *Client) Prove(ctx context.Context, job Job) (protocol.Receipt, error) {
-	return callMethod[protocol.Receipt](ctx, c, proveMethod, job)
+	return callMethod(ctx, c, proveMethod, job)
 }
 
-func callMethod[T any](ctx context.Context, client *Client, method string, request any) (result T, err error) {
+func callMethod[Request, Result any](
+	ctx context.Context, client *Client, method transport.Method[Request, response[Result]], request Request,
+) (result Result, err error) {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(heartbeatTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := client.connection.NewStream(callContext, &callDescription, "/"+serviceName+"/"+method)
-	if err == nil {
-		err = stream.SendMsg(request)
-	}
+	stream, err := method.Open(callContext, client.connection, request)
 	for err == nil {
-		var message response[T]
+		var message response[Result]
 		if err = stream.RecvMsg(&message); err == nil && message.Result != nil {
 			return *message.Result, nil
 		}

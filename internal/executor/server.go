@@ -8,21 +8,14 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
-
 	"arbiter/internal/config"
 	"arbiter/internal/pki"
 	"arbiter/internal/service"
+	"arbiter/internal/transport"
 )
 
-const (
-	maxRequestSize        = 4096
-	maxCallsPerConnection = 2 * maxSlots
-	// spareThreadCount is the part of GOMAXPROCS that jobs never occupy, so that no call waits for a preemption.
-	spareThreadCount = 2
-)
+// spareThreadCount is the part of GOMAXPROCS that jobs never occupy, so that no call waits for a preemption.
+const spareThreadCount = 2
 
 // Run runs an executor until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
@@ -52,40 +45,18 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	goruntime.GOMAXPROCS(max(goruntime.GOMAXPROCS(0), settings.Slots+spareThreadCount))
 	pool := newPool(&settings, domain, signer, runtime)
 	defer pool.source.client.CloseIdleConnections()
-	server := newServer(identity, pool)
-	defer context.AfterFunc(ctx, server.Stop)()
+	server := transport.NewServer()
+	handleWithHeartbeats(server, infoMethod, func(context.Context, struct{}) (*Info, error) { return &pool.info, nil })
+	handleWithHeartbeats(server, proveMethod, pool.runJob)
 	runtime.Logger.Info("executor is serving", "address", listener.Addr(), "slots", settings.Slots, "proof_cost", settings.ProofCost)
-	if err := server.Serve(listener); ctx.Err() == nil {
-		return err
-	}
-	return nil
+	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleProver))
 }
 
-func newServer(identity *pki.Identity, pool *pool) *grpc.Server {
-	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(identity.NewServerConfig(pki.RoleProver))),
-		grpc.ForceServerCodec(jsonCodec{}),
-		grpc.MaxRecvMsgSize(maxRequestSize),
-		grpc.MaxConcurrentStreams(maxCallsPerConnection),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
-		// These pings free the slots of a prover whose host lost power.
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
-		grpc.WaitForHandlers(true),
-	)
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Streams: []grpc.StreamDesc{
-		describeMethod(infoMethod, func(context.Context, struct{}) (*Info, error) { return &pool.info, nil }),
-		describeMethod(proveMethod, pool.runJob),
-	}}, nil)
-	return server
-}
-
-// describeMethod returns a method that sends heartbeats while handle runs.
-func describeMethod[Request, Result any](name string, handle func(context.Context, Request) (*Result, error)) grpc.StreamDesc {
-	return grpc.StreamDesc{StreamName: name, ServerStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
-		var request Request
-		if err := stream.RecvMsg(&request); err != nil {
-			return err
-		}
+// handleWithHeartbeats registers a method that sends heartbeats while handle runs.
+func handleWithHeartbeats[Request, Result any](
+	server *transport.Server, method transport.Method[Request, response[Result]], handle func(context.Context, Request) (*Result, error),
+) {
+	method.HandleStream(server, func(request Request, stream transport.Stream) error {
 		var result *Result
 		done := make(chan error)
 		go func() {
@@ -104,5 +75,5 @@ func describeMethod[Request, Result any](name string, handle func(context.Contex
 				return stream.SendMsg(response[Result]{Result: result})
 			}
 		}
-	}}
+	})
 }

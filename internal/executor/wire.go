@@ -2,18 +2,14 @@
 package executor
 
 import (
-	"encoding/json"
 	"time"
 
-	"google.golang.org/grpc"
-
+	"arbiter/internal/pki"
+	"arbiter/internal/transport"
 	"arbiter/protocol"
 )
 
 const (
-	serviceName = "arbiter.executor.v1.Executor"
-	infoMethod  = "GetInfo"
-	proveMethod = "Prove"
 	// heartbeatInterval is the time between the messages of a call that has no result yet.
 	heartbeatInterval = 200 * time.Millisecond
 	// heartbeatTimeout is the time without a message after which the client abandons a call.
@@ -46,11 +42,7 @@ type response[T any] struct {
 	Result *T `json:"result,omitempty"`
 }
 
-var callDescription = grpc.StreamDesc{ServerStreams: true}
-
-// jsonCodec encodes the gRPC messages, which are under 1 KB.
-type jsonCodec struct{}
-
-func (jsonCodec) Name() string                             { return "json" }
-func (jsonCodec) Marshal(message any) ([]byte, error)      { return json.Marshal(message) }
-func (jsonCodec) Unmarshal(data []byte, message any) error { return json.Unmarshal(data, message) }
+var (
+	infoMethod  = transport.Method[struct{}, response[Info]]{Name: "/arbiter.executor.v1/GetInfo", Role: pki.RoleProver}
+	proveMethod = transport.Method[Job, response[protocol.Receipt]]{Name: "/arbiter.executor.v1/Prove", Role: pki.RoleProver}
+)
