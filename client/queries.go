@@ -71,7 +71,7 @@ func (c *Client) GetCheckpoints(ctx context.Context, claimID protocol.Hash) ([]p
 
 // GetDivergences compares at most protocol.MaxTargets claims with the reference claim.
 func (c *Client) GetDivergences(ctx context.Context, reference protocol.Hash, claimIDs []protocol.Hash) ([]protocol.Divergence, error) {
-	return query[[]protocol.Divergence](ctx, c, "arbiter_getDivergences", reference, claimIDs)
+	return query[[]protocol.Divergence](ctx, c, "arbiter_getDivergences", reference, append([]protocol.Hash{}, claimIDs...))
 }
 
 // GetTournament summarizes the pending children of a claim, or returns nil if it has none.

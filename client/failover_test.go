@@ -1,0 +1,123 @@
+package client_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/client"
+	"arbiter/internal/api"
+	"arbiter/internal/arbitertest"
+	"arbiter/internal/tcpproxy"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+// runWithEachFailure gives the test a connected client, and a function that makes the endpoint in use fail.
+func runWithEachFailure(t *testing.T, test func(t *testing.T, chain *arbitertest.Chain, c *client.Client, injectFailure func())) {
+	for name, inject := range map[string]func(*tcpproxy.Proxy, *arbitertest.Endpoint){
+		"closed":      func(proxy *tcpproxy.Proxy, _ *arbitertest.Endpoint) { _ = proxy.Close() },
+		"silent":      func(proxy *tcpproxy.Proxy, _ *arbitertest.Endpoint) { proxy.SetBlocked(true) },
+		"partitioned": func(_ *tcpproxy.Proxy, endpoint *arbitertest.Endpoint) { endpoint.IsPartitioned.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := arbitertest.StartChain(t)
+			endpoint := chain.AddEndpoint(t)
+			proxy, err := tcpproxy.Listen("127.0.0.1:0", strings.TrimPrefix(endpoint.URL, "http://"))
+			require.NoError(t, err)
+			defer proxy.Close()
+			c := arbitertest.OpenClient(t, client.Options{Endpoints: []string{"http://" + proxy.Address(), chain.URL}, Identity: chain.Prover})
+			require.NoError(t, c.Connect(t.Context()))
+			test(t, chain, c, func() { inject(proxy, endpoint) })
+		})
+	}
+}
+
+func TestCallsFailOver(t *testing.T) {
+	runWithEachFailure(t, func(t *testing.T, chain *arbitertest.Chain, c *client.Client, injectFailure func()) {
+		injectFailure()
+		outcomes := c.SubmitAll(t.Context(), []*protocol.Submission{chain.SignSeal(1), chain.SignSeal(9), chain.SignSeal(2), {}})
+		for index, expected := range []protocol.Reason{"", protocol.ReasonSealOutOfOrder, "", protocol.ReasonMalformed} {
+			require.Equal(t, expected, protocol.GetReason(outcomes[index].Err))
+		}
+		require.EqualValues(t, 2, requireValue(c.GetSummary(t.Context())).SealedEpoch)
+	})
+}
+
+func TestRootStreamResumesWithoutGap(t *testing.T) {
+	runWithEachFailure(t, func(t *testing.T, chain *arbitertest.Chain, c *client.Client, injectFailure func()) {
+		chain.ResolveEpochs(t, 2)
+		var epochs []protocol.Uint64
+		for root, err := range c.StreamRoots(t.Context(), 1) {
+			require.NoError(t, err)
+			if epochs = append(epochs, root.Epoch); root.Epoch == 2 {
+				injectFailure()
+				chain.ResolveEpochs(t, 2)
+			} else if root.Epoch == 4 {
+				break
+			}
+		}
+		require.Equal(t, []protocol.Uint64{1, 2, 3, 4}, epochs)
+	})
+}
+
+func TestEventStreamYieldsHeartbeatsUntilClose(t *testing.T) {
+	chain := arbitertest.StartChain(t)
+	var itemCounts []int
+	for update, err := range chain.Client.StreamEvents(t.Context(), 0) {
+		if err != nil {
+			require.ErrorIs(t, err, client.ErrClosed)
+		} else if itemCounts = append(itemCounts, len(update.Items)); len(itemCounts) == 2 {
+			require.EqualValues(t, 1, update.Head)
+			chain.Client.Close()
+		}
+	}
+	require.Equal(t, []int{1, 0}, itemCounts)
+}
+
+// interceptingReplica commits each command, and lets the test replace its outcome.
+type interceptingReplica struct {
+	api.Replica
+	replaceOutcome func() tournament.Outcome
+}
+
+func (r interceptingReplica) Submit(command tournament.Command, done func(tournament.Outcome)) {
+	r.Replica.Submit(command, func(tournament.Outcome) { done(r.replaceOutcome()) })
+}
+
+func reportUnknownOutcome() tournament.Outcome {
+	return tournament.Outcome{Err: protocol.Errorf(protocol.ReasonOutcomeUnknown, "acknowledgement lost")}
+}
+
+func TestLostAcknowledgementTakesEffectOnce(t *testing.T) {
+	chain, account := arbitertest.StartChain(t), protocol.Address{7}
+	lossy := arbitertest.ServeAPI(t, api.Options{Replica: interceptingReplica{chain.Replica, reportUnknownOutcome}})
+	c := arbitertest.OpenClient(t, client.Options{Endpoints: []string{lossy, chain.URL}})
+	require.Equal(t, chain.Domain.Bond, requireValue(c.Submit(t.Context(), chain.SignBond(account))).Amount)
+	require.Equal(t, chain.Domain.Bond, requireValue(c.GetAccount(t.Context(), account)).Balance)
+}
+
+func TestErrorTellsWhetherSubmissionMayBeSaved(t *testing.T) {
+	chain := arbitertest.StartChain(t)
+	lossy := arbitertest.ServeAPI(t, api.Options{Replica: interceptingReplica{chain.Replica, reportUnknownOutcome}})
+	silent, err := tcpproxy.Listen("127.0.0.1:0", strings.TrimPrefix(chain.URL, "http://"))
+	require.NoError(t, err)
+	defer silent.Close()
+	silent.SetBlocked(true)
+	c := arbitertest.OpenClient(t, client.Options{Endpoints: []string{lossy, "http://" + silent.Address()}, FailoverTimeout: time.Minute})
+	require.NoError(t, c.Connect(t.Context()))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	_, err = c.Submit(ctx, chain.SignSeal(1))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Equal(t, protocol.ReasonOutcomeUnknown, protocol.GetReason(err))
+	require.NotErrorIs(t, err, client.ErrUnreachable)
+
+	_, err = c.SingleAttempt(0).Submit(ctx, chain.SignSeal(2))
+	require.ErrorIs(t, err, client.ErrUnreachable)
+	require.Empty(t, protocol.GetReason(err))
+}
