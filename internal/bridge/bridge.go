@@ -20,8 +20,8 @@ import (
 
 // Run follows the arbiter and serves the bridge's API until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
-	return withFollower(settings, func(f *follower, genesisHash protocol.Hash) error {
-		handler, err := newHandler(&rpcService{settings: settings, genesisHash: genesisHash, store: f.store, logger: runtime.Logger})
+	return withFollower(settings, func(f *follower, genesis protocol.Genesis) error {
+		handler, err := newHandler(&rpcService{settings: settings, genesis: genesis, store: f.store, logger: runtime.Logger})
 		if err != nil {
 			return err
 		}
@@ -42,10 +42,10 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 // Resume clears the halt of a stopped bridge. It fails with ErrContradiction unless the arbiter agrees with the
 // whole record.
 func Resume(ctx context.Context, settings Config) error {
-	return withFollower(settings, func(f *follower, _ protocol.Hash) error { return f.clearHalt(ctx) })
+	return withFollower(settings, func(f *follower, _ protocol.Genesis) error { return f.clearHalt(ctx) })
 }
 
-func withFollower(settings Config, action func(f *follower, genesisHash protocol.Hash) error) error {
+func withFollower(settings Config, action func(f *follower, genesis protocol.Genesis) error) error {
 	// Without pinned signers the client would trust the replicas' own list.
 	if err := settings.Validate(); err != nil {
 		return err
@@ -60,7 +60,7 @@ func withFollower(settings Config, action func(f *follower, genesisHash protocol
 	}
 	defer arbiter.Close()
 	return withStore(string(settings.DataDir), domain.GenesisHash, &pebble.Options{}, func(s *store) error {
-		return action(newFollower(arbiter, s), domain.GenesisHash)
+		return action(newFollower(arbiter, s), domain.Genesis)
 	})
 }
 

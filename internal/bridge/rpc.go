@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"arbiter/internal/jsonrpc"
 	"arbiter/protocol"
 )
 
@@ -18,10 +19,10 @@ const (
 
 // rpcService holds the methods of the bridge_ namespace.
 type rpcService struct {
-	settings    Config
-	genesisHash protocol.Hash
-	store       *store
-	logger      *slog.Logger
+	settings Config
+	genesis  protocol.Genesis
+	store    *store
+	logger   *slog.Logger
 }
 
 func newHandler(methods *rpcService) (http.Handler, error) {
@@ -34,10 +35,10 @@ func newHandler(methods *rpcService) (http.Handler, error) {
 // GetStatus implements bridge_getStatus.
 func (r *rpcService) GetStatus() Status {
 	return Status{
-		GenesisHash: r.genesisHash,
-		Signers:     r.settings.Signers,
-		HoldMs:      roundUpToMilliseconds(time.Duration(r.settings.Hold)),
-		Totals:      r.store.getTotals(),
+		Genesis: r.genesis,
+		Signers: r.settings.Signers,
+		HoldMs:  roundUpToMilliseconds(time.Duration(r.settings.Hold)),
+		Totals:  r.store.getTotals(),
 	}
 }
 
@@ -63,6 +64,23 @@ func (r *rpcService) GetBalance(address protocol.Address) (protocol.Amount, erro
 	}
 	return *balance, nil
 }
+
+// ClaimWithdrawal implements bridge_claimWithdrawal.
+func (r *rpcService) ClaimWithdrawal(claim WithdrawalClaim) (*Release, error) {
+	release, err := r.store.releaseWithdrawal(claim, time.Duration(r.settings.Hold))
+	if err != nil {
+		return nil, rpcError{jsonrpc.ConvertError(err)}
+	}
+	r.logger.Info("released a withdrawal", "hash", release.WithdrawalHash, "target", release.Target, "value", release.Value.String())
+	return &release, nil
+}
+
+// rpcError makes go-ethereum's server encode an error as the arbiter's API does.
+type rpcError struct{ cause *jsonrpc.Error }
+
+func (e rpcError) Error() string  { return e.cause.Message }
+func (e rpcError) ErrorCode() int { return e.cause.Code }
+func (e rpcError) ErrorData() any { return e.cause.Data }
 
 func roundUpToMilliseconds(duration time.Duration) protocol.Uint64 {
 	return protocol.Uint64((duration + time.Millisecond - 1).Milliseconds())

@@ -40,9 +40,9 @@ func (t Totals) CheckNotHalted() error {
 
 // Status is the result of bridge_getStatus.
 type Status struct {
-	GenesisHash protocol.Hash      `json:"genesisHash"`
-	Signers     []protocol.Address `json:"signers"`
-	HoldMs      protocol.Uint64    `json:"holdMs"`
+	Genesis protocol.Genesis   `json:"genesis"`
+	Signers []protocol.Address `json:"signers"`
+	HoldMs  protocol.Uint64    `json:"holdMs"`
 	Totals
 }
 

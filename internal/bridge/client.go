@@ -1,0 +1,61 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"arbiter/protocol"
+)
+
+// Client calls a bridge's API. It does not retry. protocol.GetReason returns the reason for a refusal.
+type Client struct{ rpc *rpc.Client }
+
+// NewClient returns a client for the bridge at an HTTP URL. The bridge need not be running yet.
+func NewClient(url string) (*Client, error) {
+	connection, err := rpc.DialHTTP(url)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{connection}, nil
+}
+
+// GetStatus returns the bridge's configuration and totals.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return callMethod[Status](ctx, c, "bridge_getStatus")
+}
+
+// GetRoot returns the root of an epoch, or nil if the bridge has not accepted it.
+func (c *Client) GetRoot(ctx context.Context, epoch protocol.Uint64) (*HeldRoot, error) {
+	return callMethod[*HeldRoot](ctx, c, "bridge_getRoot", epoch)
+}
+
+// GetRelease returns the release of a withdrawal, or nil if there is none.
+func (c *Client) GetRelease(ctx context.Context, withdrawalHash protocol.Hash) (*Release, error) {
+	return callMethod[*Release](ctx, c, "bridge_getRelease", withdrawalHash)
+}
+
+// GetBalance returns the sum of the withdrawals and payouts that an address has received.
+func (c *Client) GetBalance(ctx context.Context, address protocol.Address) (protocol.Amount, error) {
+	return callMethod[protocol.Amount](ctx, c, "bridge_getBalance", address)
+}
+
+// ClaimWithdrawal releases a withdrawal. After an error without a reason, the same call is safe to repeat.
+func (c *Client) ClaimWithdrawal(ctx context.Context, claim WithdrawalClaim) (Release, error) {
+	return callMethod[Release](ctx, c, "bridge_claimWithdrawal", claim)
+}
+
+func callMethod[T any](ctx context.Context, c *Client, method string, params ...any) (result T, err error) {
+	if err = c.rpc.CallContext(ctx, &result, method, params...); err == nil {
+		return result, nil
+	}
+	if dataError, ok := errors.AsType[rpc.DataError](err); ok {
+		data, _ := dataError.ErrorData().(map[string]any)
+		if reason, ok := data["reason"].(string); ok {
+			return result, protocol.Errorf(protocol.Reason(reason), "%v", err)
+		}
+	}
+	return result, fmt.Errorf("%s: %w", method, err)
+}

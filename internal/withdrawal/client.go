@@ -1,0 +1,172 @@
+// Package withdrawal is the user's side of a rollup withdrawal: it combines the answers of the rollup node, the arbiter
+// and the bridge into one status, and submits the proof.
+package withdrawal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"arbiter/client"
+	"arbiter/internal/bridge"
+	"arbiter/internal/config"
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// outageTimeout is how long the arbiter or the bridge may take to answer before the status is StateOutage.
+const outageTimeout = 2 * time.Second
+
+// ErrNotFound means that the rollup node has no withdrawal with the given hash.
+var ErrNotFound = errors.New("the rollup node has no withdrawal with this withdrawal hash or transaction hash")
+
+// Client starts, tracks and claims withdrawals.
+type Client struct {
+	genesis protocol.Genesis
+	arbiter *client.Client
+	bridge  *bridge.Client
+	rollup  *opstack.Client
+}
+
+// Connect returns a client for a deployment. Either its bridge or its arbiter must answer.
+func Connect(ctx context.Context, network config.Network) (_ *Client, err error) {
+	c := &Client{}
+	if c.bridge, err = bridge.NewClient(network.BridgeURL); err != nil {
+		return nil, err
+	}
+	if c.arbiter, err = client.New(client.Options{Endpoints: network.ArbiterURLs, GenesisHash: network.GenesisHash}); err != nil {
+		return nil, err
+	}
+	if c.genesis, err = c.fetchGenesis(ctx, network.GenesisHash); err == nil {
+		c.rollup, err = opstack.NewClient(network.RollupURL, &c.genesis)
+	}
+	if err != nil {
+		c.arbiter.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close releases the connections.
+func (c *Client) Close() {
+	c.arbiter.Close()
+	c.rollup.Close()
+}
+
+func (c *Client) fetchGenesis(ctx context.Context, expectedHash protocol.Hash) (protocol.Genesis, error) {
+	status, bridgeError := callWithOutageTimeout(ctx, c.bridge.GetStatus)
+	if bridgeError != nil {
+		settings, err := callWithOutageTimeout(ctx, c.arbiter.GetConfig)
+		if err != nil {
+			err = fmt.Errorf("neither the bridge nor the arbiter answers:\n%w\n%w", bridgeError, err)
+		}
+		return settings.Genesis, err
+	}
+	if hash := status.Genesis.Hash(); expectedHash != (protocol.Hash{}) && hash != expectedHash {
+		return status.Genesis, fmt.Errorf("%w: the bridge has %s, expected %s", client.ErrGenesisMismatch, hash, expectedHash)
+	}
+	return status.Genesis, nil
+}
+
+// Start withdraws value from the signer's rollup account to target.
+func (c *Client) Start(ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount) (Status, error) {
+	included, err := c.rollup.StartWithdrawal(ctx, signer, target, value)
+	if err != nil {
+		return Status{}, err
+	}
+	return c.describeWithdrawal(ctx, included), nil
+}
+
+// GetStatus describes the withdrawal with a withdrawal hash or transaction hash.
+func (c *Client) GetStatus(ctx context.Context, hash protocol.Hash) (Status, error) {
+	included, err := c.findWithdrawal(ctx, hash)
+	if err != nil {
+		return Status{}, err
+	}
+	return c.describeWithdrawal(ctx, included), nil
+}
+
+// Claim proves a withdrawal to the bridge against the root of its own epoch, whose hold ends first.
+func (c *Client) Claim(ctx context.Context, hash protocol.Hash) (bridge.Release, error) {
+	included, err := c.findWithdrawal(ctx, hash)
+	if err != nil {
+		return bridge.Release{}, err
+	}
+	status := c.describeWithdrawal(ctx, included)
+	root, err := c.bridge.GetRoot(ctx, status.Epoch)
+	switch {
+	case err != nil:
+		return bridge.Release{}, err
+	case status.State == StateHalted:
+		return bridge.Release{}, protocol.Errorf(bridge.ReasonHalted, "%s", status.Detail)
+	case root == nil:
+		return bridge.Release{}, protocol.Errorf(bridge.ReasonEpochUnresolved, "%s", status.Detail)
+	}
+	proof, err := c.rollup.BuildProof(ctx, status.Hash, root.L2BlockNumber)
+	if err != nil {
+		return bridge.Release{}, err
+	}
+	return c.bridge.ClaimWithdrawal(ctx, bridge.WithdrawalClaim{Epoch: status.Epoch, Withdrawal: included.Withdrawal, Proof: proof})
+}
+
+func (c *Client) findWithdrawal(ctx context.Context, hash protocol.Hash) (*opstack.IncludedWithdrawal, error) {
+	included, err := c.rollup.GetWithdrawal(ctx, hash)
+	if err == nil && included == nil {
+		err = fmt.Errorf("%w: %s", ErrNotFound, hash)
+	}
+	return included, err
+}
+
+func (c *Client) describeWithdrawal(ctx context.Context, included *opstack.IncludedWithdrawal) Status {
+	hash, epoch := included.Withdrawal.Hash(), c.genesis.EpochOfBlock(included.BlockNumber)
+	return Status{
+		Hash: hash, Target: included.Withdrawal.Target, Value: included.Withdrawal.Value,
+		BlockNumber: included.BlockNumber, Epoch: epoch, Progress: c.getProgress(ctx, hash, epoch),
+	}
+}
+
+// getProgress asks the arbiter only if the bridge lacks the root, so an arbiter outage holds no final withdrawal.
+func (c *Client) getProgress(ctx context.Context, hash protocol.Hash, epoch protocol.Uint64) Progress {
+	view, err := c.readBridge(ctx, hash, epoch)
+	switch {
+	case err != nil:
+		return newProgress(StateOutage, nil, "the bridge does not answer: %v", err)
+	case view.release != nil:
+		return newProgress(StateReleased, new(protocol.Uint64), "the bridge paid it as release %d", view.release.Number)
+	case view.status.HaltCause != "":
+		return newProgress(StateHalted, nil, "the bridge has halted: %s", view.status.HaltCause)
+	case view.root != nil:
+		return describeHold(view.root)
+	}
+	description, err := callWithOutageTimeout(ctx, func(ctx context.Context) (protocol.Epoch, error) { return c.arbiter.GetEpoch(ctx, epoch) })
+	if err != nil {
+		return newProgress(StateOutage, nil, "no replica with a quorum answers, and challenge windows pause without one: %v", err)
+	}
+	return describeEpoch(description, view.status.HoldMs)
+}
+
+type bridgeView struct {
+	status  bridge.Status
+	release *bridge.Release
+	root    *bridge.HeldRoot
+}
+
+func (c *Client) readBridge(ctx context.Context, hash protocol.Hash, epoch protocol.Uint64) (bridgeView, error) {
+	return callWithOutageTimeout(ctx, func(ctx context.Context) (view bridgeView, err error) {
+		if view.status, err = c.bridge.GetStatus(ctx); err != nil {
+			return view, err
+		}
+		if view.release, err = c.bridge.GetRelease(ctx, hash); err != nil {
+			return view, err
+		}
+		view.root, err = c.bridge.GetRoot(ctx, epoch)
+		return view, err
+	})
+}
+
+func callWithOutageTimeout[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	defer cancel()
+	return call(ctx)
+}
