@@ -38,6 +38,7 @@ func newRootCommand() *cli.Command {
 		newLedgerCommand(),
 		newDepositCommand(),
 		newWithdrawCommand(),
+		newWithdrawalCommand(),
 	})
 	addCommands(root, "Operation", []*cli.Command{
 		newMemberCommand(),

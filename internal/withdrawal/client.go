@@ -3,6 +3,7 @@
 package withdrawal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,11 @@ import (
 	"arbiter/protocol"
 )
 
-// outageTimeout is how long the arbiter or the bridge may take to answer before the status is StateOutage.
-const outageTimeout = 2 * time.Second
+const (
+	// outageTimeout is how long the arbiter or the bridge may take to answer before the status is StateOutage.
+	outageTimeout = 2 * time.Second
+	pollInterval  = 250 * time.Millisecond
+)
 
 // ErrNotFound means that the rollup node has no withdrawal with the given hash.
 var ErrNotFound = errors.New("the rollup node has no withdrawal with this withdrawal hash or transaction hash")
@@ -87,6 +91,28 @@ func (c *Client) GetStatus(ctx context.Context, hash protocol.Hash) (Status, err
 	return c.describeWithdrawal(ctx, included), nil
 }
 
+// WaitUntilClaimable returns once the withdrawal is claimable or released. It passes each new state to report.
+func (c *Client) WaitUntilClaimable(ctx context.Context, hash protocol.Hash, report func(Progress)) error {
+	included, err := c.findWithdrawal(ctx, hash)
+	if err != nil {
+		return err
+	}
+	var previous Progress
+	for {
+		progress := c.describeWithdrawal(ctx, included).Progress
+		switch {
+		case progress.State == StateClaimable || progress.State == StateReleased:
+			return nil
+		case ctx.Err() != nil:
+			return fmt.Errorf("the withdrawal is not claimable: %s: %w", cmp.Or(previous.Detail, progress.Detail), ctx.Err())
+		case progress.State != previous.State:
+			report(progress)
+		}
+		previous = progress
+		time.Sleep(pollInterval)
+	}
+}
+
 // Claim proves a withdrawal to the bridge against the root of its own epoch, whose hold ends first.
 func (c *Client) Claim(ctx context.Context, hash protocol.Hash) (bridge.Release, error) {
 	included, err := c.findWithdrawal(ctx, hash)
@@ -143,7 +169,7 @@ func (c *Client) getProgress(ctx context.Context, hash protocol.Hash, epoch prot
 	if err != nil {
 		return newProgress(StateOutage, nil, "no replica with a quorum answers, and challenge windows pause without one: %v", err)
 	}
-	return describeEpoch(description, view.status.HoldMs)
+	return describeEpoch(description, c.genesis.WindowMs, view.status.HoldMs)
 }
 
 type bridgeView struct {

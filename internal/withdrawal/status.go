@@ -2,6 +2,7 @@ package withdrawal
 
 import (
 	"fmt"
+	"time"
 
 	"arbiter/internal/bridge"
 	"arbiter/protocol"
@@ -51,7 +52,8 @@ func newProgress(state State, timeLeftMs *protocol.Uint64, format string, args .
 }
 
 // describeEpoch returns the progress of a withdrawal whose root the bridge does not have.
-func describeEpoch(epoch protocol.Epoch, holdMs protocol.Uint64) Progress {
+func describeEpoch(epoch protocol.Epoch, windowMs, holdMs protocol.Uint64) Progress {
+	delay := time.Duration(windowMs+holdMs) * time.Millisecond
 	switch state := epoch.State; {
 	case state == protocol.EpochResolved:
 		return newProgress(StateResolved, nil, "epoch %d has resolved, and the bridge has yet to accept its root", epoch.Epoch)
@@ -62,9 +64,10 @@ func describeEpoch(epoch protocol.Epoch, holdMs protocol.Uint64) Progress {
 	case state == protocol.EpochBlocked:
 		return newProgress(StateDisputed, nil, "epoch %d waits for a dispute in an earlier epoch", epoch.Epoch)
 	case state == protocol.EpochSealed:
-		return newProgress(StateUnproposed, nil, "epoch %d is sealed; its challenge window starts with the first proposal", epoch.Epoch)
+		return newProgress(StateUnproposed, nil, "epoch %d has no proposal; the window and the hold then take %s", epoch.Epoch, delay)
 	default:
-		return newProgress(StateUnsealed, nil, "epoch %d will be sealed after L2 block %d", epoch.Epoch, epoch.L2BlockNumber)
+		return newProgress(StateUnsealed, nil, "epoch %d is sealed after L2 block %d; the window and the hold then take %s",
+			epoch.Epoch, epoch.L2BlockNumber, delay)
 	}
 }
 

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/cliutil"
+	"arbiter/internal/config"
+	"arbiter/internal/withdrawal"
+	"arbiter/protocol"
+)
+
+func newWithdrawalCommand() *cli.Command {
+	return &cli.Command{
+		Name:  "withdrawal",
+		Usage: "move funds from the rollup through the bridge",
+		Commands: []*cli.Command{
+			newWithdrawalStartCommand(),
+			{
+				Name: "status", Usage: "show what a withdrawal is waiting for, and for how long", ArgsUsage: "HASH",
+				Flags: newWithdrawalFlags(), Action: withWithdrawalHash(showWithdrawal),
+			},
+			{
+				Name: "claim", Usage: "prove a withdrawal to the bridge, which pays its target", ArgsUsage: "HASH",
+				Flags:  newWithdrawalFlags(&cli.BoolFlag{Name: "wait", Usage: "wait until it is claimable, without a time limit unless --timeout is given"}),
+				Action: withWithdrawalHash(claimWithdrawal),
+			},
+		},
+	}
+}
+
+func newWithdrawalStartCommand() *cli.Command {
+	var amount config.Amount
+	var target protocol.Address
+	return &cli.Command{
+		Name:  "start",
+		Usage: "send a withdrawal transaction to the rollup",
+		Flags: newWithdrawalFlags(cliutil.NewKeyFlags(
+			&cli.TextFlag{Name: "amount", Usage: "`AMOUNT` with a unit, such as 0.5ETH", Required: true, Value: &amount},
+			&cli.TextFlag{Name: "target", Usage: "`ADDRESS` that the bridge pays", DefaultText: "the sender", Value: &target},
+		)...),
+		Action: withWithdrawalClient(func(ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client) error {
+			signer, err := cliutil.LoadSigner(command)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
+			defer cancel()
+			status, err := withdrawals.Start(ctx, signer, cmp.Or(target, signer.Address()), protocol.Amount(amount))
+			if err != nil {
+				return err
+			}
+			return printWithdrawal(command, status)
+		}),
+	}
+}
+
+func newWithdrawalFlags(ownFlags ...cli.Flag) []cli.Flag {
+	return append(cliutil.NewClientFlags(ownFlags...),
+		&cli.StringFlag{Name: "rollup-url", Usage: "`URL` of the rollup node; overrides --network"},
+		&cli.StringFlag{Name: "bridge-url", Usage: "`URL` of the bridge; overrides --network"},
+	)
+}
+
+func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal.Client) error) cli.ActionFunc {
+	return func(ctx context.Context, command *cli.Command) error {
+		network, err := cliutil.LoadNetwork(command)
+		network.RollupURL = cmp.Or(command.String("rollup-url"), network.RollupURL)
+		network.BridgeURL = cmp.Or(command.String("bridge-url"), network.BridgeURL)
+		if err == nil && (len(network.ArbiterURLs) == 0 || network.RollupURL == "" || network.BridgeURL == "") {
+			err = errors.New("give --network, or all of --rpc-url, --rollup-url and --bridge-url")
+		}
+		if err := cmp.Or(err, config.CheckURLs("--rollup-url", network.RollupURL), config.CheckURLs("--bridge-url", network.BridgeURL)); err != nil {
+			return err
+		}
+		withdrawals, err := withdrawal.Connect(ctx, network)
+		if err != nil {
+			return err
+		}
+		defer withdrawals.Close()
+		return action(ctx, command, withdrawals)
+	}
+}
+
+func withWithdrawalHash(action func(context.Context, *cli.Command, *withdrawal.Client, protocol.Hash) error) cli.ActionFunc {
+	return func(ctx context.Context, command *cli.Command) error {
+		var hash protocol.Hash
+		if err := hash.UnmarshalText([]byte(command.Args().First())); err != nil || command.NArg() != 1 {
+			return fmt.Errorf("the arguments are %q, expected one withdrawal or transaction HASH: 0x and 64 hex digits", command.Args().Slice())
+		}
+		if command.IsSet("timeout") || !command.Bool("wait") {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, command.Duration("timeout"))
+			defer cancel()
+		}
+		return withWithdrawalClient(func(ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client) error {
+			return action(ctx, command, withdrawals, hash)
+		})(ctx, command)
+	}
+}
+
+func showWithdrawal(ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client, hash protocol.Hash) error {
+	status, err := withdrawals.GetStatus(ctx, hash)
+	if err != nil {
+		return err
+	}
+	return printWithdrawal(command, status)
+}
+
+func claimWithdrawal(ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client, hash protocol.Hash) error {
+	if command.Bool("wait") {
+		err := withdrawals.WaitUntilClaimable(ctx, hash, func(progress withdrawal.Progress) {
+			fmt.Fprintf(command.Root().ErrWriter, "%s, time left: %s\n", progress.State, formatWithdrawalTimeLeft(progress))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	release, err := withdrawals.Claim(ctx, hash)
+	if err != nil {
+		return err
+	}
+	return cliutil.Print(command, release, func(table *cliutil.Table) {
+		table.AddRow(fmt.Sprintf("Released %s to %s.", release.Value, release.Target))
+	})
+}
+
+func printWithdrawal(command *cli.Command, status withdrawal.Status) error {
+	return cliutil.Print(command, status, func(table *cliutil.Table) {
+		table.AddRow("withdrawal", status.Hash)
+		table.AddRow("value", status.Value)
+		table.AddRow("target", status.Target)
+		table.AddRow("L2 block", status.BlockNumber)
+		table.AddRow("state", fmt.Sprintf("%s: %s", status.State, status.Detail))
+		table.AddRow("time left", formatWithdrawalTimeLeft(status.Progress))
+	})
+}
+
+func formatWithdrawalTimeLeft(progress withdrawal.Progress) string {
+	if progress.TimeLeftMs == nil {
+		return "unknown"
+	}
+	return (time.Duration(*progress.TimeLeftMs) * time.Millisecond).String()
+}
