@@ -18,6 +18,8 @@ func main() { cliutil.Main(newRootCommand()) }
 func newRootCommand() *cli.Command {
 	root := &cli.Command{Name: "arbiter", Usage: "settle each rollup epoch to its one correct state root"}
 	addCommands(root, "Set-up", []*cli.Command{
+		newDevnetCommand(),
+		newInitCommand(),
 		newKeysCommand(),
 	})
 	addCommands(root, "Services", []*cli.Command{

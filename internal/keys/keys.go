@@ -18,8 +18,8 @@ import (
 
 // File refers to an encrypted key and its password.
 type File struct {
-	Keystore     config.Path `toml:"keystore" comment:"Encrypted Ethereum keystore file."`
-	PasswordFile config.Path `toml:"password_file" comment:"File whose first line is the keystore's password."`
+	Keystore     config.Path `toml:"keystore" json:"keystore" comment:"Encrypted Ethereum keystore file."`
+	PasswordFile config.Path `toml:"password_file" json:"passwordFile" comment:"File whose first line is the keystore's password."`
 }
 
 // NewFile returns the reference to a keystore NAME.json whose password is in NAME.password.

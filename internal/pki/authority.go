@@ -24,8 +24,6 @@ import (
 
 const (
 	validityYears = 10
-	// clockTolerance is how far the clock of a verifier may be behind that of the issuer.
-	clockTolerance = 24 * time.Hour
 
 	authorityCertName = "ca.crt"
 	authorityKeyName  = "ca.key"
@@ -93,7 +91,8 @@ func generatePair(template *x509.Certificate, issuer *tls.Certificate) (tls.Cert
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-clockTolerance), time.Now().AddDate(validityYears, 0, 0)
+	// Validity starts in 1970, so that a wall clock that jumps back does not disconnect a replica.
+	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().AddDate(validityYears, 0, 0)
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("issue certificate for %q: %w", template.Subject.CommonName, err)

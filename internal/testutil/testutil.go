@@ -1,0 +1,66 @@
+// Package testutil gives tests the arbiter binary and devnets that run it.
+package testutil
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/deployment"
+	"arbiter/internal/devnet"
+)
+
+// binaryDirectory is empty until buildBinary has run.
+var binaryDirectory string
+
+var buildBinary = sync.OnceValues(func() (path string, err error) {
+	if binaryDirectory, err = os.MkdirTemp("", "arbiter-test-"); err != nil {
+		return "", err
+	}
+	path = filepath.Join(binaryDirectory, "arbiter")
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	if output, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "arbiter/cmd/arbiter").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the arbiter binary: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// RunTests is the TestMain of a package that uses this one. It deletes the binary after the tests.
+func RunTests(m *testing.M) {
+	m.Run()
+	os.RemoveAll(binaryDirectory)
+}
+
+// GetBinary builds the arbiter binary once per test process, with the race detector if the test has it.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}
+
+// OpenDevnet returns a devnet with no process started. At the end of the test, every running process must stop cleanly,
+// which a process with a data race does not. A failed test prints the end of each log.
+func OpenDevnet(t testing.TB, options deployment.Options) *devnet.Devnet {
+	t.Helper()
+	network, err := devnet.Open(GetBinary(t), t.TempDir(), options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		for _, process := range network.Processes {
+			if t.Failed() && process.GetPID() != 0 {
+				t.Logf("log of %s:\n%s", process.Name, process.ReadLogTail())
+			}
+		}
+		assert.NoError(t, network.Close())
+	})
+	return network
+}
