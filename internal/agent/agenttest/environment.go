@@ -1,0 +1,107 @@
+// Package agenttest runs agents inside a test process, against a real replica and a model rollup node.
+package agenttest
+
+import (
+	"context"
+	"log/slog"
+	"net/http/httptest"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/agent"
+	"arbiter/internal/arbitertest"
+	"arbiter/internal/config"
+	"arbiter/internal/opstack"
+	"arbiter/internal/service"
+	"arbiter/protocol"
+)
+
+const maxEpoch = 1000
+
+// Environment is everything that an agent connects to.
+type Environment struct {
+	*arbitertest.Deployment
+	*arbitertest.Server
+	Config agent.Config
+	// Claims holds the correct claim of each epoch from 0.
+	Claims []arbitertest.Claim
+	// SafeEpoch is the last epoch that the rollup node serves. Initially it serves all of Claims.
+	SafeEpoch atomic.Uint64
+
+	t *testing.T
+}
+
+// NewEnvironment starts a replica and a rollup node, which stop when the test ends.
+func NewEnvironment(t *testing.T, window time.Duration) *Environment {
+	deployment := arbitertest.NewDeployment(t, func(genesis *protocol.Genesis) {
+		genesis.WindowMs, genesis.GenesisRoot = protocol.Uint64(window.Milliseconds()), opstack.OutputRootProof{}.Hash()
+	})
+	e := &Environment{Deployment: deployment, Server: arbitertest.Start(t, deployment.Domain), t: t}
+	e.Claims = append(e.Claims, e.GetGenesisClaim())
+	for epoch := range maxEpoch {
+		e.Claims = append(e.Claims, e.ComputeChild(e.Claims[epoch]))
+	}
+	e.SafeEpoch.Store(maxEpoch)
+
+	handler := rpc.NewServer()
+	require.NoError(t, handler.RegisterName("optimism", rollupAPI{e}))
+	require.NoError(t, handler.RegisterName("rollup", rollupAPI{e}))
+	rollup := httptest.NewServer(handler)
+	t.Cleanup(rollup.Close)
+	genesisPath := filepath.Join(t.TempDir(), "genesis.toml")
+	require.NoError(t, config.SaveGenesis(genesisPath, e.Domain.Genesis))
+	e.Config = agent.Config{Genesis: config.Path(genesisPath), ArbiterURLs: []string{e.URL}, RollupURL: rollup.URL}
+	return e
+}
+
+type rollupAPI struct{ environment *Environment }
+
+// OutputAtBlock serves the genesis output, whose preimage is zero.
+func (rollupAPI) OutputAtBlock(protocol.Uint64) opstack.Output {
+	return opstack.Output{OutputRoot: opstack.OutputRootProof{}.Hash(), SyncStatus: new(opstack.SyncStatus)}
+}
+
+// GetEpochs serves the checkpoints of the safe epochs.
+func (r rollupAPI) GetEpochs(firstEpoch, count protocol.Uint64) (epochs []opstack.Epoch) {
+	for epoch := firstEpoch; epoch < firstEpoch+count && uint64(epoch) <= r.environment.SafeEpoch.Load(); epoch++ {
+		checkpoints := protocol.HashesToBytes(r.environment.Claims[epoch].Checkpoints)
+		epochs = append(epochs, opstack.Epoch{Seal: protocol.Seal{Epoch: epoch}, Checkpoints: checkpoints})
+	}
+	return epochs
+}
+
+// RequireAccepted sends the submissions one after another.
+func (e *Environment) RequireAccepted(submissions ...*protocol.Submission) {
+	e.t.Helper()
+	for _, submission := range submissions {
+		_, err := e.Client.Submit(e.t.Context(), submission)
+		require.NoError(e.t, err)
+	}
+}
+
+// BondIdentity returns a new identity with one bond.
+func (e *Environment) BondIdentity() *protocol.Signer {
+	signer := protocol.GenerateSigner()
+	e.RequireAccepted(e.SignBond(signer.Address()))
+	return signer
+}
+
+// StartService calls run until the test ends.
+func (e *Environment) StartService(run func(context.Context, *service.Runtime) error) *service.Runtime {
+	runtime, exited := service.NewRuntime(slog.New(slog.NewTextHandler(e.t.Output(), nil))), make(chan error)
+	go func() { exited <- run(e.t.Context(), runtime) }()
+	e.t.Cleanup(func() { assert.ErrorIs(e.t, <-exited, context.Canceled) })
+	return runtime
+}
+
+// WaitUntil fails the test unless the condition becomes true.
+func (e *Environment) WaitUntil(condition func() bool) {
+	e.t.Helper()
+	require.Eventually(e.t, condition, 30*time.Second, 5*time.Millisecond)
+}
