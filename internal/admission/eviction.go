@@ -107,8 +107,8 @@ func scoreIdleTime(s *Session) float64 {
 func (s *Session) getEvictionWeight() float64 {
 	s.controller.scheduler.mutex.Lock()
 	defer s.controller.scheduler.mutex.Unlock()
-	switch current := s.flow.selectClass(time.Now()); {
-	case current.hasPriority() && s.flow.sessionCount <= maxProtectedSessions:
+	switch current := s.client.selectClass(time.Now()); {
+	case current.hasPriority() && s.client.sessionCount <= maxProtectedSessions:
 		return 1e-6
 	case current == classSuspect:
 		return 1e3

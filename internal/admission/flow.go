@@ -1,61 +1,23 @@
 package admission
 
-import "time"
-
-// class is a share of the replica's capacity. A class without work leaves its share to the others.
-type class int32
+// workKind selects one of a client's two flows, so that its submissions never pay for its queries.
+type workKind int
 
 const (
-	// classReserved holds the sequencer and the custodian.
-	classReserved class = iota
-	// classProver holds the clients that have delivered a proof that took effect.
-	classProver
-	classBonded
-	// classNewcomer holds the clients that have proved nothing and have sent little junk.
-	classNewcomer
-	// classBulk holds the senders of extra proposals or of many costly queries, and bonded senders of junk.
-	classBulk
-	// classSuspect holds the other senders of junk.
-	classSuspect
-	classCount
+	queryWork workKind = iota
+	submissionWork
 )
 
-var classParameters = [classCount]struct {
-	name   string
-	weight Cost
-	// logWindowCount is the number of log windows that may be in flight when a job of the class starts.
-	logWindowCount int
-}{
-	classReserved: {"reserved", 4, 4},
-	classProver:   {"prover", 8, 4},
-	classBonded:   {"bonded", 8, 3},
-	classNewcomer: {"newcomer", 4, 2},
-	classBulk:     {"bulk", 2, 1},
-	classSuspect:  {"suspect", 1, 1},
+// job is a piece of work that does not block.
+type job struct {
+	session *Session
+	cost    Cost
+	run     func()
 }
 
-func (c class) hasPriority() bool { return c < classNewcomer }
-
-// A flow is demoted while it has more than toleratedStrikes. Honest agents get a few by losing races and by retrying.
-const (
-	toleratedStrikes = 16
-	maxStrikes       = 32
-	strikeLifetime   = time.Second
-)
-
-// flow is the unit of fairness: all connections of one authenticated identity, or one anonymous connection.
-// scheduler.mutex guards its fields.
+// flow is a FIFO queue of jobs that gets a fair share of its class.
 type flow struct {
 	jobs []job
-	// sessionCount counts the sessions of an identity.
-	sessionCount int
-
-	isReserved, hasProved, isBonded bool
-	// strikesExpireAt is when the last strike expires. Strikes expire one after another.
-	strikesExpireAt time.Time
-	// isLastStrikeJunk is false if the last strike was for valid bulk work.
-	isLastStrikeJunk bool
-
 	// class is the queue that holds the flow while it has jobs, and heapIndex its position there.
 	class     class
 	heapIndex int
@@ -63,35 +25,11 @@ type flow struct {
 	startTags [classCount]Cost
 }
 
-func (f *flow) selectClass(now time.Time) class {
-	isDemoted := f.strikesExpireAt.Sub(now) > toleratedStrikes*strikeLifetime
-	switch {
-	case f.isReserved:
-		return classReserved
-	case isDemoted && f.isLastStrikeJunk && !f.isBonded:
-		return classSuspect
-	case isDemoted:
-		return classBulk
-	case f.hasProved:
-		return classProver
-	case f.isBonded:
-		return classBonded
+func (f *flow) sumCosts() (total Cost) {
+	for index := range f.jobs {
+		total += f.jobs[index].cost
 	}
-	return classNewcomer
-}
-
-func (f *flow) addStrike(now time.Time, isJunk bool) {
-	remaining := max(0, f.strikesExpireAt.Sub(now))
-	f.strikesExpireAt, f.isLastStrikeJunk = now.Add(min(remaining+strikeLifetime, maxStrikes*strikeLifetime)), isJunk
-}
-
-// creditEffect rewards a submission that took effect and was not an extra proposal.
-func (f *flow) creditEffect(isProof bool) {
-	if isProof {
-		f.hasProved, f.strikesExpireAt = true, time.Time{}
-	} else {
-		f.strikesExpireAt = f.strikesExpireAt.Add(-strikeLifetime)
-	}
+	return total
 }
 
 func (f *flow) getFinishTag() Cost { return f.startTags[f.class] + f.jobs[0].cost }

@@ -31,7 +31,7 @@ func (s *Session) Authenticate(identity protocol.Address, signature protocol.Sig
 		s.RecordJunk()
 		return protocol.Errorf(protocol.ReasonUnauthorized, "this connection is already authenticated")
 	}
-	scheduler.updateFlow(s, func(f *flow) { f.isReserved = identity == domain.Sequencer || identity == domain.Custodian })
+	scheduler.updateClient(s, func(sender *client) { sender.isReserved = identity == domain.Sequencer || identity == domain.Custodian })
 	s.refreshBond()
 	return nil
 }
@@ -47,9 +47,9 @@ func (s *Session) refreshBond() {
 	}
 	var account protocol.Account
 	if s.controller.replica.View(func(machine *tournament.Machine) { account = machine.GetAccount(*identity) }) == nil {
-		s.controller.scheduler.updateFlow(s, func(f *flow) {
-			f.isBonded = account.Balance.Cmp(s.controller.domain.Bond) >= 0
-			f.hasProved = f.hasProved && !account.Eliminated
+		s.controller.scheduler.updateClient(s, func(sender *client) {
+			sender.isBonded = account.Balance.Cmp(s.controller.domain.Bond) >= 0
+			sender.hasProved = sender.hasProved && !account.Eliminated
 		})
 	}
 }

@@ -46,12 +46,12 @@ func (c *candidate) verifyReceipts(receipts []protocol.Receipt) {
 			controller.verifiedReceipts.Add(receipts[0], struct{}{})
 		}
 	}
-	controller.scheduler.chargeSession(c.session, cost)
+	controller.scheduler.chargeSession(c.session, submissionWork, cost)
 	switch {
 	case err != nil:
 		c.finish(tournament.Outcome{Err: err})
 	case len(receipts) > 0:
-		c.session.Schedule(CostRequest, func() { c.verifyReceipts(receipts) })
+		c.schedule(CostRequest, func() { c.verifyReceipts(receipts) })
 	default:
 		c.checkState()
 	}
@@ -69,9 +69,9 @@ func (c *candidate) checkTargets(targets []protocol.Hash) {
 	if rejection == nil {
 		return
 	}
-	c.session.controller.scheduler.chargeSession(c.session, Cost(chunkLength)*targetCost)
+	c.session.controller.scheduler.chargeSession(c.session, submissionWork, Cost(chunkLength)*targetCost)
 	if protocol.GetReason(rejection) == protocol.ReasonNoFault && chunkLength < len(targets) {
-		c.session.Schedule(CostRequest, func() { c.checkTargets(targets[chunkLength:]) })
+		c.schedule(CostRequest, func() { c.checkTargets(targets[chunkLength:]) })
 	} else {
 		c.confirmRejection(rejection, c.checkState)
 	}

@@ -13,25 +13,19 @@ const (
 	// priorityWorkerCount workers serve only the priority classes, so that those never wait for another's long job.
 	priorityWorkerCount = 1
 	// burstCredit is the work by which a flow that has been idle may overtake the busy flows of its class.
-	burstCredit = 100 * time.Millisecond
+	burstCredit = 20 * time.Millisecond
 	// logWindowBytes bounds the commands in flight. The log is FIFO, so this is what a priority command waits for.
 	logWindowBytes = 4 << 20
 	// minCommandBytes is the least that a command counts against the window, since applying it takes time too.
 	minCommandBytes = 4 << 10
 )
 
-// job is a piece of work that does not block.
-type job struct {
-	session *Session
-	cost    Cost
-	run     func()
-}
-
 // classQueue shares the capacity of one class among its flows by weighted fair queueing.
 type classQueue struct {
 	flows flowHeap
-	// virtualTime is the service that a flow would have had if it had always been busy.
-	virtualTime Cost
+	// entryTag is the start tag of a flow that has been idle. During a backlog it advances at half the rate of the busy
+	// flows' tags, until it trails them by burstCredit. maxTag is the highest tag of any flow.
+	entryTag, maxTag Cost
 	// weightedService is the class's service divided by its weight. The class with the least goes next.
 	weightedService Cost
 	queuedCost      Cost
@@ -45,7 +39,7 @@ type scheduler struct {
 	mutex      sync.Mutex
 	hasWork    sync.Cond
 	queues     [classCount]classQueue
-	identities map[protocol.Address]*flow
+	identities map[protocol.Address]*client
 	// weightedService is that of the class served last. An idle class restarts from it, and so saves no credit.
 	weightedService Cost
 	runningCount    int
@@ -54,24 +48,21 @@ type scheduler struct {
 }
 
 func newScheduler(sharedWorkerCount int) *scheduler {
-	s := &scheduler{sharedWorkerCount: sharedWorkerCount, identities: map[protocol.Address]*flow{}}
+	s := &scheduler{sharedWorkerCount: sharedWorkerCount, identities: map[protocol.Address]*client{}}
 	s.hasWork.L = &s.mutex
-	for index := range s.queues {
-		s.queues[index].virtualTime = burstCredit
-	}
 	return s
 }
 
-func (s *scheduler) enqueueJob(next job) {
+func (s *scheduler) enqueueJob(kind workKind, next job) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if next.session.isClosed() {
 		return
 	}
-	f := next.session.flow
+	f := &next.session.client.flows[kind]
 	next.session.queuedJobCount.Add(1)
 	if f.jobs = append(f.jobs, next); len(f.jobs) == 1 {
-		s.insertFlow(f)
+		s.insertFlow(f, next.session.client.selectClass(time.Now()))
 	} else {
 		s.queues[f.class].queuedCost += next.cost
 	}
@@ -80,82 +71,31 @@ func (s *scheduler) enqueueJob(next job) {
 	}
 }
 
-// insertFlow adds a flow that has jobs to the queue of its current class.
-func (s *scheduler) insertFlow(f *flow) {
-	f.class = f.selectClass(time.Now())
-	queue := &s.queues[f.class]
+// insertFlow adds a flow that has jobs to the queue of a class. The end of a backlog clears all debts and credits.
+func (s *scheduler) insertFlow(f *flow, target class) {
+	queue := &s.queues[target]
 	if len(queue.flows) == 0 {
-		queue.weightedService = max(queue.weightedService, s.weightedService)
+		queue.weightedService, queue.entryTag = max(queue.weightedService, s.weightedService), max(queue.entryTag, queue.maxTag)
 	}
-	f.startTags[f.class] = max(f.startTags[f.class], queue.virtualTime-burstCredit)
-	queue.queuedCost += sumCosts(f.jobs)
+	f.class, f.startTags[target] = target, max(f.startTags[target], queue.entryTag)
+	queue.queuedCost += f.sumCosts()
 	heap.Push(&queue.flows, f)
 }
 
 func (s *scheduler) removeFlow(f *flow) {
-	s.queues[f.class].queuedCost -= sumCosts(f.jobs)
+	s.queues[f.class].queuedCost -= f.sumCosts()
 	heap.Remove(&s.queues[f.class].flows, f.heapIndex)
 }
 
-func sumCosts(jobs []job) (total Cost) {
-	for index := range jobs {
-		total += jobs[index].cost
-	}
-	return total
-}
-
-// updateFlow applies a change that can move the session's flow to another class.
-func (s *scheduler) updateFlow(session *Session, change func(*flow)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	f := session.flow
-	if change(f); len(f.jobs) > 0 && f.selectClass(time.Now()) != f.class {
-		s.removeFlow(f)
-		s.insertFlow(f)
-		s.hasWork.Signal()
-	}
-}
-
-// joinIdentity moves a session to the flow of its identity. A new identity inherits the session's record.
-func (s *scheduler) joinIdentity(session *Session, identity protocol.Address) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if session.isClosed() || !session.identity.CompareAndSwap(nil, &identity) {
-		return false
-	}
-	if s.identities[identity] == nil {
-		s.identities[identity] = session.flow
-	}
-	session.flow = s.identities[identity]
-	session.flow.sessionCount++
-	return true
-}
-
-// removeSession discards the jobs of a closed session.
-func (s *scheduler) removeSession(session *Session) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	f := session.flow
-	if identity := session.identity.Load(); identity != nil {
-		if f.sessionCount--; f.sessionCount == 0 {
-			delete(s.identities, *identity)
-		}
-	}
-	if len(f.jobs) == 0 {
-		return
-	}
-	s.removeFlow(f)
-	if f.jobs = slices.DeleteFunc(f.jobs, func(queued job) bool { return queued.session == session }); len(f.jobs) > 0 {
-		s.insertFlow(f)
-		s.hasWork.Signal()
-	}
-}
-
 // chargeSession adds a cost that was unknown when its job was scheduled.
-func (s *scheduler) chargeSession(session *Session, cost Cost) {
+func (s *scheduler) chargeSession(session *Session, kind workKind, cost Cost) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	f := session.flow
+	f := &session.client.flows[kind]
+	if len(f.jobs) == 0 {
+		f.class = session.client.selectClass(time.Now())
+		f.startTags[f.class] = max(f.startTags[f.class], s.queues[f.class].entryTag)
+	}
 	if s.chargeFlow(f, cost); len(f.jobs) > 0 {
 		heap.Fix(&s.queues[f.class].flows, f.heapIndex)
 	}
@@ -165,8 +105,9 @@ func (s *scheduler) chargeFlow(f *flow, cost Cost) {
 	queue := &s.queues[f.class]
 	queue.totalCost += cost
 	queue.weightedService += cost / classParameters[f.class].weight
-	queue.virtualTime += cost / Cost(max(1, len(queue.flows)))
-	f.startTags[f.class] = min(f.startTags[f.class]+cost, queue.virtualTime+burstCredit)
+	f.startTags[f.class] += cost
+	queue.maxTag = max(queue.maxTag, f.startTags[f.class])
+	queue.entryTag += cost / Cost(max(1, 2*len(queue.flows)-1))
 }
 
 func (s *scheduler) addInFlightBytes(delta int) {
@@ -204,6 +145,7 @@ func (s *scheduler) dequeueJob(queue *classQueue) job {
 	s.weightedService = max(s.weightedService, queue.weightedService)
 	queue.weightedService = s.weightedService
 	queue.queuedCost -= next.cost
+	queue.entryTag = max(queue.entryTag, f.startTags[f.class]-burstCredit)
 	s.chargeFlow(f, next.cost)
 	if len(f.jobs) == 1 {
 		heap.Pop(&queue.flows)

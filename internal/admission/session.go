@@ -29,8 +29,8 @@ type Session struct {
 	closeOnce  sync.Once
 	disconnect func()
 
-	// flow is guarded by scheduler.mutex.
-	flow           *flow
+	// client is guarded by scheduler.mutex.
+	client         *client
 	queuedJobCount atomic.Int32
 	// capacityFreed wakes WaitForCapacity.
 	capacityFreed chan struct{}
@@ -49,7 +49,7 @@ type Session struct {
 // OpenSession admits a connection, and evicts others if there are too many. Closing the session calls disconnect.
 func (c *Controller) OpenSession(disconnect func()) *Session {
 	s := &Session{
-		controller: c, disconnect: disconnect, flow: &flow{class: classNewcomer}, capacityFreed: make(chan struct{}, 1),
+		controller: c, disconnect: disconnect, client: new(client), capacityFreed: make(chan struct{}, 1),
 		challenge: generateChallenge(), progressAt: time.Now(),
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
@@ -74,16 +74,16 @@ func (s *Session) Close() {
 
 // Schedule queues a job, which must not block. Jobs of one session start in order and can run concurrently.
 func (s *Session) Schedule(cost Cost, run func()) {
-	s.controller.scheduler.enqueueJob(job{session: s, cost: cost, run: run})
+	s.controller.scheduler.enqueueJob(queryWork, job{session: s, cost: cost, run: run})
 }
 
 // Charge adds the cost of finished work. Many costly queries demote a client that has no priority.
 func (s *Session) Charge(cost Cost) {
-	s.controller.scheduler.chargeSession(s, cost)
+	s.controller.scheduler.chargeSession(s, queryWork, cost)
 	if cost >= MaxJobCost && s.getClass() != classSuspect {
-		s.controller.scheduler.updateFlow(s, func(f *flow) {
-			if !f.isBonded && !f.hasProved {
-				f.addStrike(time.Now(), false)
+		s.controller.scheduler.updateClient(s, func(sender *client) {
+			if !sender.isBonded && !sender.hasProved {
+				sender.addStrike(time.Now(), false)
 			}
 		})
 	}
@@ -91,7 +91,7 @@ func (s *Session) Charge(cost Cost) {
 
 // RecordJunk notes a request that was rejected or repeated. Many of them demote the client.
 func (s *Session) RecordJunk() {
-	s.controller.scheduler.updateFlow(s, func(f *flow) { f.addStrike(time.Now(), true) })
+	s.controller.scheduler.updateClient(s, func(sender *client) { sender.addStrike(time.Now(), true) })
 }
 
 // HasPriority reports whether the client is the sequencer, the custodian, or a prover or bonded identity in good standing.
@@ -100,7 +100,7 @@ func (s *Session) HasPriority() bool { return s.getClass().hasPriority() }
 func (s *Session) getClass() class {
 	s.controller.scheduler.mutex.Lock()
 	defer s.controller.scheduler.mutex.Unlock()
-	return s.flow.selectClass(time.Now())
+	return s.client.selectClass(time.Now())
 }
 
 // WaitForCapacity returns nil once the next request may be read, so a well-behaved client is slowed and never refused.
@@ -131,7 +131,7 @@ func (s *Session) shouldRefuse(isQueueFull bool) bool {
 	defer scheduler.mutex.Unlock()
 	suspects := &scheduler.queues[classSuspect]
 	isCongested := isQueueFull && len(suspects.flows) > 1 || suspects.queuedCost > maxSuspectBacklog
-	return isCongested && s.flow.selectClass(time.Now()) == classSuspect
+	return isCongested && s.client.selectClass(time.Now()) == classSuspect
 }
 
 // noteDequeued wakes the reader when the queue is half empty, so that it reads many requests per wake-up.

@@ -31,9 +31,13 @@ func (s *Session) Submit(submission *protocol.Submission, encoded []byte, done f
 		return
 	}
 	position := s.order.takeTicket()
-	s.Schedule(CostRequest+CostSignature+Cost(len(c.Encoded))*CostRawByte, func() {
+	c.schedule(CostRequest+CostSignature+Cost(len(c.Encoded))*CostRawByte, func() {
 		s.order.runInOrder(position, c.verifySender())
 	})
+}
+
+func (c *candidate) schedule(cost Cost, run func()) {
+	c.session.controller.scheduler.enqueueJob(submissionWork, job{session: c.session, cost: cost, run: run})
 }
 
 // verifySender returns the candidate's next step.
@@ -47,7 +51,7 @@ func (c *candidate) verifySender() (step func()) {
 	case err != nil:
 		return func() { c.finish(tournament.Outcome{Err: err}) }
 	case c.isProof():
-		return func() { c.session.Schedule(CostRequest, c.verifyProof) }
+		return func() { c.schedule(CostRequest, c.verifyProof) }
 	}
 	return c.checkState
 }
@@ -111,20 +115,20 @@ func (c *candidate) confirmRejection(rejection error, check func()) {
 
 func (c *candidate) scheduleInOrder(step func()) {
 	position := c.session.order.takeTicket()
-	c.session.Schedule(CostRequest, func() { c.session.order.runInOrder(position, step) })
+	c.schedule(CostRequest, func() { c.session.order.runInOrder(position, step) })
 }
 
 func (c *candidate) replicate(admitted *inFlightCommand) {
 	controller, windowBytes := c.session.controller, max(len(c.Encoded), minCommandBytes)
 	if admitted.isExtra {
-		controller.scheduler.updateFlow(c.session, func(f *flow) { f.addStrike(time.Now(), false) })
+		controller.scheduler.updateClient(c.session, func(sender *client) { sender.addStrike(time.Now(), false) })
 	}
 	controller.scheduler.addInFlightBytes(windowBytes)
 	controller.replica.Submit(c.Command, func(outcome tournament.Outcome) {
 		controller.inFlight.removeCommand(admitted)
 		controller.scheduler.addInFlightBytes(-windowBytes)
 		if outcome.Err == nil && !outcome.IsRetry && !admitted.isExtra {
-			controller.scheduler.updateFlow(c.session, func(f *flow) { f.creditEffect(c.isProof()) })
+			controller.scheduler.updateClient(c.session, func(sender *client) { sender.creditEffect(c.isProof()) })
 		}
 		c.finish(outcome)
 	})

@@ -77,4 +77,3 @@ func (s rawSocket) exchangeText(message string) gjson.Result {
 	require.NoError(s.t, s.WriteMessage(websocket.TextMessage, []byte(message)))
 	return s.readJSON()
 }
-

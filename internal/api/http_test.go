@@ -117,7 +117,9 @@ func TestBatchResultsAreBounded(t *testing.T) {
 func TestRoutes(t *testing.T) {
 	chain := arbitertest.StartChain(t)
 	chain.ResolveEpochs(t, 10)
-	dashboard := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { _, _ = io.WriteString(writer, request.URL.Path) })
+	dashboard := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.WriteString(writer, request.URL.Path)
+	})
 	url := arbitertest.ServeAPI(t, api.Options{Replica: chain.Replica, Dashboard: dashboard})
 	for path, expected := range map[string]struct {
 		status             int
