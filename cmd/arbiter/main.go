@@ -9,7 +9,6 @@ import (
 	"arbiter/internal/monitor"
 	"arbiter/internal/node"
 	"arbiter/internal/proposer"
-	"arbiter/internal/prover"
 	"arbiter/internal/rollup"
 )
 
@@ -27,7 +26,7 @@ func newRootCommand() *cli.Command {
 		cliutil.NewServiceCommand("rollup", "run the reference rollup and seal its epochs", rollup.DefaultConfig, rollup.Run),
 		cliutil.NewServiceCommand("executor", "re-execute segments and sign receipts for provers", executor.DefaultConfig, executor.Run),
 		cliutil.NewServiceCommand("proposer", "back the correct claim of every sealed epoch", proposer.DefaultConfig, proposer.Run),
-		cliutil.NewServiceCommand("prover", "back the correct claims and prove the wrong ones faulty", prover.DefaultConfig, prover.Run),
+		newProverCommand(),
 		cliutil.NewServiceCommand("monitor", "check the arbiter against a rollup node and raise alerts", monitor.DefaultConfig, monitor.Run),
 		// Long-running processes, from cliutil.NewServiceCommand.
 		newBridgeCommand(),

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"context"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/cliutil"
+	"arbiter/internal/prover"
+	"arbiter/internal/service"
+)
+
+func newProverCommand() *cli.Command {
+	var command *cli.Command
+	run := func(ctx context.Context, config prover.Config, runtime *service.Runtime) error {
+		if command.IsSet("validity") {
+			config.Validity = command.Bool("validity")
+		}
+		return prover.Run(ctx, config, runtime)
+	}
+	command = cliutil.NewServiceCommand("prover", "back the correct claims and prove the wrong ones faulty", prover.DefaultConfig, run)
+	command.Flags = append(command.Flags, &cli.BoolFlag{Name: "validity", Usage: "prove every epoch, so that it resolves before its window ends"})
+	return command
+}
