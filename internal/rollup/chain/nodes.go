@@ -32,6 +32,10 @@ func (s *nodeStore) NodeReader(protocol.Hash) (database.NodeReader, error) { ret
 
 // Node implements database.NodeReader.
 func (s *nodeStore) Node(_ protocol.Hash, _ []byte, hash protocol.Hash) ([]byte, error) {
+	return s.getNode(hash)
+}
+
+func (s *nodeStore) getNode(hash protocol.Hash) ([]byte, error) {
 	if node, ok := s.added[hash]; ok {
 		return node, nil
 	}

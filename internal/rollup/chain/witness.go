@@ -117,7 +117,7 @@ func (w *Witness) openState(parentNumber protocol.Uint64, preRoot protocol.Hash)
 	for _, node := range w.Nodes {
 		nodes.added[crypto.Keccak256Hash(node)] = node
 	}
-	return OpenState(func(hash protocol.Hash) ([]byte, error) { return nodes.Node(protocol.Hash{}, nil, hash) }, &w.Parent, w.Ledger)
+	return OpenState(nodes.getNode, &w.Parent, w.Ledger)
 }
 
 func (s *State) applyTransactions(body Body, chainID protocol.Uint64) error {

@@ -1,0 +1,94 @@
+package executor
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/pki"
+	"arbiter/internal/rollup/rolluptest"
+	"arbiter/internal/transport"
+	"arbiter/protocol"
+)
+
+func (f *fixture) waitForBusySlots(t *testing.T, expected float64) {
+	require.Eventually(t, func() bool {
+		families, _ := f.runtime.Registry.Gather()
+		for _, family := range families {
+			if family.GetName() == "arbiter_executor_busy_slots" {
+				return family.GetMetric()[0].GetGauge().GetValue() == expected
+			}
+		}
+		return false
+	}, rolluptest.Timeout, rolluptest.PollInterval)
+}
+
+// startLongJob returns once a job that would run for a day occupies the only slot.
+func (f *fixture) startLongJob(ctx context.Context, t *testing.T) <-chan error {
+	f.config.ProofCost = maxProofCost
+	f.startExecutor(t)
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.client.Prove(ctx, f.newJob(0))
+		result <- err
+	}()
+	f.waitForBusySlots(t, 1)
+	return result
+}
+
+func TestHeartbeatsSustainJobUntilCancellation(t *testing.T) {
+	f := newFixture(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	result := f.startLongJob(ctx, t)
+	_, err := f.client.GetInfo(t.Context())
+	require.NoError(t, err)
+	time.AfterFunc(heartbeatTimeout+2*heartbeatInterval, cancel)
+	require.ErrorIs(t, <-result, context.Canceled)
+	f.waitForBusySlots(t, 0)
+}
+
+func TestClientSurvivesExecutorRestart(t *testing.T) {
+	f := newFixture(t)
+	result := f.startLongJob(t.Context(), t)
+	f.stop()
+	require.ErrorIs(t, <-result, ErrUnavailable)
+	f.config.ProofCost = 0
+	receipt, err := f.startExecutor(t).client.Prove(t.Context(), f.newJob(0))
+	require.NoError(t, err)
+	require.Equal(t, f.roots[1], receipt.PostRoot)
+}
+
+func TestExecutorWithoutHeartbeatsIsUnavailable(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	identity, err := issueCertificate(t, authority, pki.RoleExecutor).Load(pki.RoleExecutor)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := transport.NewServer()
+	proveMethod.HandleStream(server, func(_ Job, stream transport.Stream) error {
+		err := stream.SendMsg(response[protocol.Receipt]{})
+		<-stream.Context().Done()
+		return err
+	})
+	go func() { _ = server.Serve(t.Context(), listener, identity.NewServerConfig(pki.RoleProver)) }()
+	_, err = openClient(t, listener.Addr().String(), authority, pki.RoleProver).Prove(t.Context(), Job{})
+	require.ErrorIs(t, err, ErrUnavailable)
+}
+
+func TestCostCountsOnlyCPUTime(t *testing.T) {
+	const cost = 50 * time.Millisecond
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	start := readThreadCPUTime()
+	_, err := runWithCost(t.Context(), cost, func() error {
+		time.Sleep(cost) // Blocked time must not count toward the cost.
+		return nil
+	})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, readThreadCPUTime()-start, cost)
+}

@@ -1,0 +1,3 @@
+package rollup
+
+var RunNode = runNode

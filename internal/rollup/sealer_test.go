@@ -1,0 +1,107 @@
+package rollup_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/arbitertest"
+	"arbiter/internal/config"
+	"arbiter/internal/opstack"
+	"arbiter/internal/rollup"
+	"arbiter/internal/rollup/chain"
+	"arbiter/internal/rollup/rolluptest"
+	"arbiter/protocol"
+)
+
+// attachArbiter starts a replica and configures node to seal there.
+func attachArbiter(t *testing.T, node *rolluptest.Node) *arbitertest.Server {
+	server := arbitertest.Start(t, node.Domain)
+	node.Config.Sequencer = &rollup.SequencerConfig{Endpoints: []string{server.URL}, Key: rolluptest.SaveKey(t, node.Sequencer)}
+	return server
+}
+
+func waitForSeal(t *testing.T, server *arbitertest.Server, epoch protocol.Uint64) {
+	require.Eventually(t, func() bool {
+		summary, _ := server.Replica.Watch()
+		return summary.SealedEpoch == epoch
+	}, rolluptest.Timeout, rolluptest.PollInterval)
+}
+
+func submitSigned(t *testing.T, server *arbitertest.Server, signer *protocol.Signer, submission protocol.Submission) {
+	_, err := server.Client.SignAndSubmit(t.Context(), signer, &submission)
+	require.NoError(t, err)
+}
+
+func TestSealerSendsBacklogAndResumes(t *testing.T) {
+	node := rolluptest.NewNode(t)
+	node.Config.EpochLimit = 100
+	server := attachArbiter(t, node)
+	stop := node.Start(t)
+	waitForSeal(t, server, 100)
+	stop()
+	node.Config.EpochLimit = 103
+	node.Start(t)
+	waitForSeal(t, server, 103)
+	seals, err := node.Client.GetSeals(t.Context(), 1, 103)
+	require.NoError(t, err)
+	for _, seal := range seals {
+		epoch, err := server.Client.GetEpoch(t.Context(), seal.Epoch)
+		require.NoError(t, err)
+		require.Equal(t, &seal.InputsRoot, epoch.InputsRoot)
+	}
+}
+
+func TestOnlyResolvedEpochsArePruned(t *testing.T) {
+	const retainedEpochs = 20
+	node := newPacedNode(t)
+	node.Config.RetainedEpochs = retainedEpochs
+	server := attachArbiter(t, node)
+	node.Start(t)
+	node.WaitForEpoch(t, 1)
+	included := startWithdrawal(t, node)
+	waitForSeal(t, server, retainedEpochs)
+	_, err := node.Client.StartWithdrawal(t.Context(), node.User, target, protocol.NewAmount(1))
+	require.Error(t, err, "production is paused")
+	requireProvable(t, node, 1)
+
+	submitSigned(t, server, node.User, protocol.Submission{Deposit: &protocol.Deposit{Account: node.User.Address(), Amount: node.Domain.Bond}})
+	parent, resolvedEpoch := node.Domain.GenesisHash, node.Domain.EpochOfBlock(included.BlockNumber)
+	for epoch := range resolvedEpoch {
+		_, roots := node.GetEpoch(t, epoch+1)
+		submitSigned(t, server, node.User, protocol.Submission{Propose: &protocol.Propose{Parent: parent, Checkpoints: roots[1:]}})
+		parent = protocol.ComputeClaimID(parent, roots[1:])
+	}
+	waitForSeal(t, server, resolvedEpoch+retainedEpochs)
+	status, _ := node.GetPath(t, chain.FormatWitnessPath(resolvedEpoch, 0))
+	require.Equal(t, http.StatusNotFound, status)
+	_, err = node.Client.GetCheckpoints(t.Context(), resolvedEpoch, 1)
+	require.ErrorIs(t, err, opstack.ErrUnknown)
+	requireProvable(t, node, resolvedEpoch+1)
+	require.NoError(t, verifyAtEpoch(t, node, included.Withdrawal, resolvedEpoch))
+}
+
+func TestSealerStopsOnAnotherChain(t *testing.T) {
+	node := rolluptest.NewNode(t)
+	server := attachArbiter(t, node)
+	requireMismatch := func(settings rollup.Config) {
+		require.ErrorIs(t, rollup.Run(t.Context(), settings, rolluptest.NewRuntime()), rollup.ErrChainMismatch)
+	}
+	sealing := node.Config
+	node.Config.Sequencer = nil
+	stop := node.Start(t)
+	node.WaitForEpoch(t, 3)
+	stop()
+
+	wrongKey := sealing
+	wrongKey.Sequencer = &rollup.SequencerConfig{Endpoints: []string{server.URL}, Key: rolluptest.SaveKey(t, node.User)}
+	requireMismatch(wrongKey)
+
+	submitSigned(t, server, node.Sequencer, protocol.Submission{Seal: &protocol.Seal{Epoch: 1, InputsRoot: protocol.Hash{1}}})
+	requireMismatch(sealing)
+
+	wiped := sealing
+	wiped.DataDir = config.Path(t.TempDir())
+	requireMismatch(wiped)
+}
