@@ -1,0 +1,50 @@
+# Keeping a replica with a bad disk out of every vote
+
+## Problem
+
+etcd's Raft library trusts its storage. A wiped voter that returns under its ID votes for any candidate, and a write that
+it had acknowledged is lost. If the leader is still up, the library panics instead, because the leader never lowers a
+follower's match index.
+
+## How a suspect replica returns
+
+These were compared by reasoning; only the last was built.
+
+| option | why not |
+|---|---|
+| remove it and add it under a new ID | two configuration changes per recovery, with a two-voter cluster between them |
+| run Raft, but drop its votes until it has caught up | its acknowledgements still count toward commits, and the leader's match index is still wrong |
+| copy a snapshot from any peer | the peer can be the one that lacks the write |
+| **run no Raft node; a peer commits a new entry, then sends its state** | chosen |
+
+The new entry commits only with a majority that excludes the suspect. Its index is above anything that the suspect ever
+acknowledged to that leader, so the match index is true again. Any candidate for which the suspect had voted lacks the
+entry, and cannot get a majority any more. The library is unchanged.
+
+An intact follower that merely lags uses the same download without the commit. With it, a leader and one lagging follower
+could never resume, because the commit would wait for that follower.
+
+## Recognizing a copy
+
+| identity | misses |
+|---|---|
+| inode of a file | `cp -a` over the old files keeps inodes, and ext4 reuses numbers after `rm -r` |
+| inode and birth time | the same overwrite |
+| inode and change time of one marker | `rsync` skips the marker, which never changes |
+| **the same, with a new marker every 500 ms** | block-level snapshots, which the peers' records cover |
+
+The price is that `chown` and `chmod` also set the change time. A false suspicion costs one download; a missed one can
+lose a root.
+
+## Torn tail or damage
+
+A bad last record is normal after a power loss, and must not make a replica suspect: all replicas can have one at once.
+The same bytes after an acknowledgement are a lost write. Checksums cannot tell the two apart, and a marker inside the log
+is lost together with a truncated tail. So after each fsync, and before the acknowledgement, the log writes its synced
+size to a separate file. That write is not synced, so it adds no disk wait; it survives SIGKILL, and reaches the disk within
+a second. Damage to that last second of the log during a power loss is left to the peers' records.
+
+## A full disk
+
+Pebble treats a failed manifest write as fatal. Waiting for space inside the file system layer turns a full disk into a
+stalled one, so one watchdog handles both, and the replica needs no restart and no download afterwards.
