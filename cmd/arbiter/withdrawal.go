@@ -41,8 +41,8 @@ func newWithdrawalStartCommand() *cli.Command {
 		Name:  "start",
 		Usage: "send a withdrawal transaction to the rollup",
 		Flags: newWithdrawalFlags(cliutil.NewKeyFlags(
-			&cli.TextFlag{Name: "amount", Usage: "`AMOUNT` with a unit, such as 0.5ETH", Required: true, Value: &amount},
-			&cli.TextFlag{Name: "target", Usage: "`ADDRESS` that the bridge pays", DefaultText: "the sender", Value: &target},
+			cliutil.NewRequiredTextFlag("amount", "`AMOUNT` with a unit, such as 0.5ETH", &amount),
+			cliutil.NewTextFlag("target", "`ADDRESS` that the bridge pays (default: the sender)", &target),
 		)...),
 		Action: withWithdrawalClient(func(ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client) error {
 			signer, err := cliutil.LoadSigner(command)
@@ -90,8 +90,8 @@ func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal
 func withWithdrawalHash(action func(context.Context, *cli.Command, *withdrawal.Client, protocol.Hash) error) cli.ActionFunc {
 	return func(ctx context.Context, command *cli.Command) error {
 		var hash protocol.Hash
-		if err := hash.UnmarshalText([]byte(command.Args().First())); err != nil || command.NArg() != 1 {
-			return fmt.Errorf("the arguments are %q, expected one withdrawal or transaction HASH: 0x and 64 hex digits", command.Args().Slice())
+		if err := cliutil.ParseArgument(command, &hash); err != nil {
+			return err
 		}
 		if command.IsSet("timeout") || !command.Bool("wait") {
 			var cancel context.CancelFunc

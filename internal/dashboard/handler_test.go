@@ -1,0 +1,30 @@
+package dashboard
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func getResponse(t *testing.T, path string) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	NewHandler().ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+	return recorder
+}
+
+func TestFilesHaveContentTypeAndSecurityPolicy(t *testing.T) {
+	for path, contentType := range map[string]string{"/": "text/html", "/assets/main.js": "javascript", "/assets/icon.svg": "image/svg+xml"} {
+		response := getResponse(t, path)
+		require.Equal(t, http.StatusOK, response.Code, path)
+		require.Contains(t, response.Header().Get("Content-Type"), contentType)
+		require.Contains(t, response.Header().Get("Content-Security-Policy"), "default-src 'none'")
+	}
+}
+
+func TestUnknownPathsAndDirectoriesAreNotFound(t *testing.T) {
+	for _, path := range []string{"/unknown", "/assets/", "/assets/unknown.js", "/assets/%2e%2e"} {
+		require.Equal(t, http.StatusNotFound, getResponse(t, path).Code, path)
+	}
+}
