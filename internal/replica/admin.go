@@ -2,13 +2,11 @@ package replica
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"arbiter/internal/transport"
 	"arbiter/protocol"
@@ -45,14 +43,6 @@ func (r *Replica) getMembership() Membership {
 		membership.Addresses[member.Name] = member.Address
 	}
 	return membership
-}
-
-func encodeMemberChange(kind raftpb.ConfChangeType, change memberChange) ([]byte, error) {
-	encoded, err := json.Marshal(change)
-	if err != nil {
-		return nil, err
-	}
-	return proto.Marshal(&raftpb.ConfChange{Type: &kind, NodeId: new(getMemberID(change.Member.Name)), Context: encoded})
 }
 
 func (s *session) commitMemberChange(ctx context.Context, kind raftpb.ConfChangeType, member Member) error {

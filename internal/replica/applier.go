@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"arbiter/internal/storage"
 	"arbiter/internal/tournament"
@@ -67,11 +66,10 @@ func (s *session) applyEntries(entries []*raftpb.Entry) error {
 }
 
 func (b *applyBatch) applyEntry(committed *raftpb.Entry) {
-	switch data := committed.GetData(); {
-	case committed.GetType() == raftpb.EntryConfChange:
-		b.applyMemberChange(data)
-	case len(data) > 0: // Raft starts each term with an empty entry.
-		b.applyCommands(data)
+	if hasCommands(committed) {
+		b.applyCommands(committed.GetData())
+	} else if committed.GetType() == raftpb.EntryConfChange {
+		b.applyMemberChange(committed.GetData())
 	}
 }
 
@@ -88,9 +86,8 @@ func (b *applyBatch) applyCommands(data []byte) {
 }
 
 func (b *applyBatch) applyMemberChange(data []byte) {
-	confChange, change := new(raftpb.ConfChange), memberChange{}
-	storage.Abort(proto.Unmarshal(data, confChange))
-	storage.Abort(json.Unmarshal(confChange.GetContext(), &change))
+	confChange, change, err := decodeMemberChange(data)
+	storage.Abort(err)
 	changed, err := b.members.applyChange(confChange.GetType(), change.Member)
 	if b.results = append(b.results, entryResult{id: change.ID, err: err}); err != nil {
 		return

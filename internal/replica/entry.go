@@ -2,6 +2,10 @@ package replica
 
 import (
 	"encoding/binary"
+	"encoding/json"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"arbiter/internal/codec"
 	"arbiter/internal/tournament"
@@ -74,4 +78,25 @@ func decodeEntry(data []byte) (decoded entry, err error) {
 		}
 	}
 	return decoded, decoder.Finish()
+}
+
+// hasCommands is false for a configuration change, and for the empty entry with which Raft starts a term.
+func hasCommands(e *raftpb.Entry) bool {
+	return e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0
+}
+
+func encodeMemberChange(kind raftpb.ConfChangeType, change memberChange) ([]byte, error) {
+	encoded, err := json.Marshal(change)
+	if err != nil {
+		return nil, err
+	}
+	return proto.Marshal(&raftpb.ConfChange{Type: &kind, NodeId: new(getMemberID(change.Member.Name)), Context: encoded})
+}
+
+func decodeMemberChange(data []byte) (confChange *raftpb.ConfChange, change memberChange, err error) {
+	confChange = new(raftpb.ConfChange)
+	if err = proto.Unmarshal(data, confChange); err == nil {
+		err = json.Unmarshal(confChange.GetContext(), &change)
+	}
+	return confChange, change, err
 }

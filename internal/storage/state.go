@@ -3,6 +3,7 @@ package storage
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,11 +28,12 @@ type State struct {
 	// writtenSize and deleteCount grow until maintenance flushes and compacts Pebble.
 	writtenSize, deleteCount int
 
-	// entryData is the data of the entry that is being applied, and entryExtent its place in the log.
+	// entryData is the data of the entry that is being applied, and entryExtent its extent in the log.
 	entryData   []byte
 	entryExtent extent
-	// writes is the input of the entry's state hash.
-	writes []byte
+	// hasher computes the entry's state hash, and hashInput is the reused buffer for one write.
+	hasher    hash.Hash
+	hashInput []byte
 	// bodyKeys lists the keys that refer to entryData.
 	bodyKeys codec.Codec
 }
@@ -41,15 +43,16 @@ func (s *State) ApplyEntry(index uint64, data []byte, apply func()) Position {
 	found, err := s.log.locate(index)
 	Abort(err)
 	s.entryData, s.entryExtent = data, found.extent
-	s.writes = append(s.writes[:0], s.position.StateHash[:]...)
+	s.hasher = sha256.New()
+	s.hasher.Write(s.position.StateHash[:])
 	s.bodyKeys = codec.NewEncoder(s.bodyKeys.Encoded()[:0])
 	apply()
 	if keys := s.bodyKeys.Encoded(); len(keys) > 0 {
 		Abort(s.batch.Set(newBodiesKey(found.segment, index), keys, nil))
 	}
 	s.entryData = nil
-	s.writtenSize += len(data) + len(s.writes)
-	s.position = Position{Index: index, Term: found.term, StateHash: sha256.Sum256(s.writes)}
+	s.writtenSize += len(data)
+	s.position = Position{Index: index, Term: found.term, StateHash: protocol.Hash(s.hasher.Sum(nil))}
 	return s.position
 }
 
@@ -58,9 +61,10 @@ func newBodiesKey(segment, index uint64) []byte {
 }
 
 func (s *State) hashWrite(operation byte, key, value []byte) {
-	s.writes = append(s.writes, operation)
-	s.writes = append(binary.AppendUvarint(s.writes, uint64(len(key))), key...)
-	s.writes = append(binary.AppendUvarint(s.writes, uint64(len(value))), value...)
+	input := append(binary.AppendUvarint(append(s.hashInput[:0], operation), uint64(len(key))), key...)
+	s.hashInput = append(binary.AppendUvarint(input, uint64(len(value))), value...)
+	s.hasher.Write(s.hashInput)
+	s.writtenSize += len(s.hashInput)
 }
 
 // Set implements tournament.Store.
