@@ -74,7 +74,7 @@ func (c *Client) GetDivergences(ctx context.Context, reference protocol.Hash, cl
 	return query[[]protocol.Divergence](ctx, c, "arbiter_getDivergences", reference, append([]protocol.Hash{}, claimIDs...))
 }
 
-// GetTournament summarizes the pending children of a claim, or returns nil if it has none.
+// GetTournament summarizes the pending children of a claim, or returns nil if the claim cannot have any.
 func (c *Client) GetTournament(ctx context.Context, parent protocol.Hash) (*protocol.Tournament, error) {
 	return query[*protocol.Tournament](ctx, c, "arbiter_getTournament", parent)
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// callOverheadBytes is the memory that a call holds besides its message and its result.
 	callOverheadBytes = 512
-	readChunkBytes    = 16 << 10
+	minBufferBytes    = 128
 )
 
 var errMessageTooLarge = jsonrpc.NewMalformedError(jsonrpc.CodeInvalidRequest, "message is larger than %d bytes", MaxMessageBytes)
@@ -28,6 +28,8 @@ type exchange struct {
 	// deliver runs once all replies are set, and must not block. The transport then calls releaseMemory.
 	deliver func(*exchange)
 
+	// messageBytes is the expected size of the message until it has been read, and then its size.
+	messageBytes  int
 	receivedAt    time.Time
 	isBatch       bool
 	replies       []jsonrpc.Reply
@@ -53,7 +55,7 @@ func (e *exchange) appendResponse(buffer []byte) []byte {
 // It returns an error, and delivers nothing, if the message cannot be read.
 func (e *exchange) receiveMessage(reader io.Reader, isBinary bool, refusal error) error {
 	data, err := e.readMessage(reader)
-	e.receivedAt = time.Now()
+	e.messageBytes, e.receivedAt = len(data), time.Now()
 	if errors.Is(err, errMessageTooLarge) {
 		refusal = err
 	} else if err != nil {
@@ -79,7 +81,7 @@ func (e *exchange) receiveMessage(reader io.Reader, isBinary bool, refusal error
 func (e *exchange) readMessage(reader io.Reader) (data []byte, err error) {
 	for err == nil && len(data) <= MaxMessageBytes {
 		if len(data) == cap(data) {
-			data = slices.Grow(data, min(max(len(data), min(4*len(data), readChunkBytes), 448), MaxMessageBytes+1-len(data)))
+			data = slices.Grow(data, min(max(2*len(data), e.messageBytes+1, minBufferBytes), MaxMessageBytes+1-len(data)))
 			e.reserveMemory(cap(data) - len(data))
 		}
 		var readCount int

@@ -88,6 +88,7 @@ func (s *server) newHTTPExchange(request *http.Request) (_ *exchange, delivered 
 func (s *server) serveRPC(writer http.ResponseWriter, request *http.Request) {
 	e, delivered := s.newHTTPExchange(request)
 	defer e.releaseMemory()
+	e.messageBytes = int(min(request.ContentLength, maxHeaderBytes))
 	if request.ContentLength > MaxMessageBytes {
 		e.refuseMessage(jsonrpc.NullID, errMessageTooLarge)
 	} else if e.receiveMessage(request.Body, false, e.session.WaitForCapacity()) != nil {

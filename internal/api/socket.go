@@ -20,11 +20,16 @@ import (
 // pingInterval is the interval of WebSocket pings. They also keep a quiet subscription open through proxies.
 const pingInterval = idleTimeout / 4
 
+// maxExpectedBytes covers the largest binary proposal.
+const maxExpectedBytes = 256 << 10
+
 // socket is one WebSocket connection.
 type socket struct {
 	server  *server
 	session *admission.Session
 	conn    *wsconn.Conn
+	// lastMessageBytes predicts the size of the next message, which the WebSocket library does not expose.
+	lastMessageBytes int
 
 	mutex              sync.Mutex
 	lastSubscriptionID uint64
@@ -62,8 +67,10 @@ func (s *socket) receiveMessage() error {
 	if err != nil {
 		return err
 	}
-	e := &exchange{server: s.server, session: s.session, socket: s, deliver: sendResponse}
-	return e.receiveMessage(reader, messageType == websocket.BinaryMessage, refusal)
+	e := &exchange{server: s.server, session: s.session, socket: s, deliver: sendResponse, messageBytes: s.lastMessageBytes}
+	err = e.receiveMessage(reader, messageType == websocket.BinaryMessage, refusal)
+	s.lastMessageBytes = min(e.messageBytes, maxExpectedBytes)
+	return err
 }
 
 func sendResponse(e *exchange) {
