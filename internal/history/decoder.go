@@ -87,7 +87,8 @@ func (d *decoder) decodeResponse(messageType int, data []byte) {
 
 func (d *decoder) recordNotification(params json.RawMessage) {
 	var notification struct{ Subscription, Result json.RawMessage }
-	if json.Unmarshal(params, &notification) != nil || d.subscriptions[string(notification.Subscription)] == nil {
+	// A notification without a result reports the error that ends its subscription.
+	if json.Unmarshal(params, &notification) != nil || notification.Result == nil || d.subscriptions[string(notification.Subscription)] == nil {
 		return
 	}
 	call := d.subscriptions[string(notification.Subscription)]
