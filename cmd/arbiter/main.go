@@ -43,6 +43,9 @@ func newRootCommand() *cli.Command {
 	})
 	addCommands(root, "Operation", []*cli.Command{
 		newMemberCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newAuditCommand(),
 		// Maintenance of a running cluster.
 	})
 	return root

@@ -1,0 +1,141 @@
+// Package audit checks the root chain, the evidence for every elimination and every payout through the public API.
+// It shares no code with the state machine, and the cluster may be under load meanwhile.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/protocol"
+)
+
+// concurrency is the number of epochs or eliminations that are fetched and checked at once.
+const concurrency = 16
+
+// Source is the part of client.Client that an audit reads. It should not verify certificates itself, so that an
+// invalid one becomes a finding.
+type Source interface {
+	GetSummary(ctx context.Context) (protocol.Summary, error)
+	GetAccounts(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Account], error)
+	GetRoots(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
+	GetDeposits(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
+	GetPayouts(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
+	GetEliminations(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Elimination], error)
+	GetEvidence(ctx context.Context, number protocol.Uint64) (*protocol.Evidence, error)
+	GetEpoch(ctx context.Context, epoch protocol.Uint64) (protocol.Epoch, error)
+	GetClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error)
+	GetCheckpoints(ctx context.Context, claimID protocol.Hash) ([]protocol.Hash, error)
+}
+
+// Subject is the kind of record that a finding concerns.
+type Subject string
+
+// The subjects.
+const (
+	SubjectRoot        Subject = "root"
+	SubjectDeposit     Subject = "deposit"
+	SubjectPayout      Subject = "payout"
+	SubjectElimination Subject = "elimination"
+	SubjectAccount     Subject = "account"
+	SubjectLedger      Subject = "ledger"
+)
+
+// Finding describes one record that failed a check or could not be checked.
+type Finding struct {
+	Subject Subject `json:"subject"`
+	// Number is the epoch or the list number, or 0 for an account and for the ledger.
+	Number uint64 `json:"number"`
+	Detail string `json:"detail"`
+}
+
+// Report is the result of an audit.
+type Report struct {
+	// Summary is the state up to which the audit checked.
+	Summary    protocol.Summary `json:"summary"`
+	Violations []Finding        `json:"violations"`
+	// Unverified lists the records for which the arbiter lacks data that a check needs.
+	Unverified []Finding `json:"unverified"`
+}
+
+type auditor struct {
+	source  Source
+	domain  *protocol.Domain
+	signers []protocol.Address
+	// verifiedReceipts is a set, since many eliminations can share one proof.
+	verifiedReceipts sync.Map
+
+	findingsMutex sync.Mutex
+	Report
+}
+
+// Run audits the deployment of domain. signers are the addresses whose majority certifies a root.
+// An error means that the audit is incomplete. It says nothing about violations.
+func Run(ctx context.Context, source Source, domain *protocol.Domain, signers []protocol.Address) (Report, error) {
+	summary, err := source.GetSummary(ctx)
+	if err != nil {
+		return Report{}, fmt.Errorf("read the summary: %w", err)
+	}
+	a := &auditor{source: source, domain: domain, signers: signers, Report: Report{summary, []Finding{}, []Finding{}}}
+	lists, err := readLists(ctx, source)
+	if err != nil {
+		return Report{}, fmt.Errorf("read the ledger: %w", err)
+	}
+	a.checkLedger(lists)
+	if err := checkConcurrently(ctx, takeFirst(lists.eliminations, summary.Ledger.EliminatedCount), a.checkElimination); err != nil {
+		return Report{}, fmt.Errorf("read the evidence: %w", err)
+	}
+	if err := a.checkRoots(ctx); err != nil {
+		return Report{}, fmt.Errorf("read the roots: %w", err)
+	}
+	slices.SortStableFunc(a.Violations, compareFindings)
+	slices.SortStableFunc(a.Unverified, compareFindings)
+	return a.Report, nil
+}
+
+func compareFindings(a, b Finding) int {
+	return cmp.Or(cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.Number, b.Number))
+}
+
+func (a *auditor) addFinding(findings *[]Finding, subject Subject, number protocol.Uint64, detail string) {
+	a.findingsMutex.Lock()
+	defer a.findingsMutex.Unlock()
+	*findings = append(*findings, Finding{subject, uint64(number), detail})
+}
+
+func (a *auditor) addViolationf(subject Subject, number protocol.Uint64, format string, args ...any) {
+	a.addFinding(&a.Violations, subject, number, fmt.Sprintf(format, args...))
+}
+
+func takeFirst[T any](items []T, count protocol.Uint64) []T {
+	return items[:min(count, protocol.Uint64(len(items)))]
+}
+
+// checkNumbering reports a list that is not numbered 1, 2, ... or has fewer than count items.
+func checkNumbering[T any](a *auditor, subject Subject, items []T, count protocol.Uint64, getNumber func(T) protocol.Uint64) {
+	if length := protocol.Uint64(len(items)); length < count {
+		a.addViolationf(subject, length+1, "the list has %d items, but the summary counts %d", length, count)
+	}
+	for index, item := range items {
+		if expected := protocol.Uint64(index + 1); getNumber(item) != expected {
+			a.addViolationf(subject, expected, "the list has number %d at this index", getNumber(item))
+			return
+		}
+	}
+}
+
+func checkConcurrently[T any](ctx context.Context, items []T, check func(context.Context, T) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, item := range items {
+		if groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error { return check(groupContext, item) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
