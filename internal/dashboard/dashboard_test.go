@@ -56,7 +56,7 @@ func TestDisputeFromProposalToResolution(t *testing.T) {
 	p.checkBlock("34000", `^Not proposed yet`)
 	p.checkBlock("18446744073709551615", `^Not sealed yet`)
 	p.checkBlock("18446744073709551616", `not a block number`)
-	p.checkBlock("30001", `^In 59m \d+s .* epoch 31`)
+	p.checkBlock("30001", `^In 59m .* epoch 31`)
 	p.saveScreenshot("dispute")
 
 	chain.Submit(t, chain.SignFaultProof(chain.Prover, correct[1], faulty.ID))
@@ -157,8 +157,8 @@ func TestAmountsAndDurationsAreFormatted(t *testing.T) {
 		`formatAmount("0x3e8")`:              "1,000 wei",
 		`formatAmount(10n ** 21n + 1n)`:      "1,000.000000000000000001 ETH",
 		`formatDuration(1240)`:               "1.2s",
-		`formatDuration(59_999)`:             "1m 0s",
-		`formatDuration(7 * 24 * 3_600_000)`: "7d 0h",
+		`formatDuration(59_999)`:             "1m",
+		`formatDuration(7 * 24 * 3_600_000)`: "7d",
 	} {
 		require.Equal(t, expected, evaluateScript[string](p, `import("/assets/format.js").then((format) => format.%s)`, call))
 	}

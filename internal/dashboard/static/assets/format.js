@@ -28,9 +28,11 @@ export function formatDuration(milliseconds) {
   const seconds = Math.round(milliseconds / 1000);
   const minutes = Math.floor(seconds / 60);
   const hours = Math.floor(minutes / 60);
-  if (hours >= 24) return `${Math.floor(hours / 24)}d ${hours % 24}h`;
-  if (hours > 0) return `${hours}h ${minutes % 60}m`;
-  return minutes > 0 ? `${minutes}m ${seconds % 60}s` : `${seconds}s`;
+  let text = `${seconds}s`;
+  if (hours >= 24) text = `${Math.floor(hours / 24)}d ${hours % 24}h`;
+  else if (hours > 0) text = `${hours}h ${minutes % 60}m`;
+  else if (minutes > 0) text = `${minutes}m ${seconds % 60}s`;
+  return text.replace(/ 0.$/, "");
 }
 
 /** @param {Api.Hex} hash */

@@ -79,6 +79,7 @@ async function loadChildren(parent, cursor = "0") {
   return [
     createTable(["Claim", "Epoch", "Output root", "Backers"], rows, "The parent has no pending children."),
     next ? createParagraph("note", createLink(`children/${parent}/${Number(next)}`, "Next page")) : "",
+    createParagraph("note", "These are the children of ", createLink(`claim/${parent}`, createShortHash(parent)), ". The epoch can have claims with other parents."),
   ];
 }
 
