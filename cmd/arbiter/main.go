@@ -38,6 +38,7 @@ func newRootCommand() *cli.Command {
 		newAccountCommand(),
 		newLedgerCommand(),
 		newDepositCommand(),
+		newProposeCommand(),
 		newWithdrawCommand(),
 		newWithdrawalCommand(),
 	})

@@ -13,6 +13,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/config"
+	"arbiter/internal/pki"
 	"arbiter/protocol"
 )
 
@@ -58,8 +59,12 @@ func connectAs(ctx context.Context, command *cli.Command, identity *protocol.Sig
 	if len(network.ArbiterURLs) == 0 {
 		return nil, newUsageError(command, errors.New("--network or --rpc-url is required"))
 	}
+	tlsConfig, err := pki.LoadPublicClientConfig(network.ArbiterCA)
+	if err != nil {
+		return nil, err
+	}
 	arbiter, err := client.New(client.Options{
-		Endpoints: network.ArbiterURLs, GenesisHash: network.GenesisHash, Signers: network.Signers, Identity: identity,
+		Endpoints: network.ArbiterURLs, GenesisHash: network.GenesisHash, Signers: network.Signers, Identity: identity, TLS: tlsConfig,
 	})
 	if err != nil {
 		return nil, err

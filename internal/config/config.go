@@ -5,14 +5,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"arbiter/internal/atomicfile"
 )
@@ -53,16 +50,6 @@ func Save(path, title string, value any) error {
 	return atomicfile.Write(path, []byte(text), 0o644)
 }
 
-// ReadText returns the content of a text file as UTF-8, without a byte order mark.
-func ReadText(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	return text, err
-}
-
 func describeDecodeError(path string, err error) error {
 	if strictError, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		unknown := strictError.Errors[0]
@@ -94,12 +81,4 @@ func resolvePaths(value reflect.Value, directory string) {
 			value.SetString(filepath.Join(directory, path))
 		}
 	}
-}
-
-// ReadSecret is like ReadText, but rejects a file that every user of the host may access.
-func ReadSecret(path string) ([]byte, error) {
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode().Perm()&0o006 != 0 {
-		return nil, fmt.Errorf("%s has mode %04o, which gives all users access: set mode 0600 or 0640", path, info.Mode().Perm())
-	}
-	return ReadText(path)
 }

@@ -14,6 +14,7 @@ type Network struct {
 	GenesisHash protocol.Hash      `toml:"genesis_hash" comment:"Identifies the deployment. A replica of another deployment is rejected."`
 	Signers     []protocol.Address `toml:"signers" comment:"The replicas' signing addresses. A root needs signatures from a majority of them."`
 	ArbiterURLs []string           `toml:"arbiter_urls" comment:"Public API of each replica."`
+	ArbiterCA   Path               `toml:"arbiter_ca" comment:"CA certificate for https in arbiter_urls. An empty value selects the system's root certificates."`
 	RollupURL   string             `toml:"rollup_url" comment:"JSON-RPC API of the rollup node."`
 	BridgeURL   string             `toml:"bridge_url" comment:"JSON-RPC API of the bridge."`
 }

@@ -55,14 +55,11 @@ func (f Files) Load(role Role) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	authority, err := config.ReadText(string(f.CA))
+	roots, err := loadRoots(f.CA)
 	if err != nil {
-		return nil, fmt.Errorf("load CA certificate: %w", err)
+		return nil, err
 	}
-	identity := &Identity{Name: GetName(pair.Leaf), pair: pair, roots: x509.NewCertPool()}
-	if !identity.roots.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("load CA certificate: %s holds no PEM certificate", f.CA)
-	}
+	identity := &Identity{Name: GetName(pair.Leaf), pair: pair, roots: roots}
 	if err := identity.verifyCertificate(pair.Leaf, "", role); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Cert, err)
 	}

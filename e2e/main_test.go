@@ -1,0 +1,10 @@
+// Package e2e tests the arbiter binary, with every service in its own process.
+package e2e
+
+import (
+	"testing"
+
+	"arbiter/internal/testutil"
+)
+
+func TestMain(m *testing.M) { testutil.RunTests(m) }

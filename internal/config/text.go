@@ -1,0 +1,47 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"unicode"
+
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"arbiter/protocol"
+)
+
+// ReadText returns the content of a text file as UTF-8, without a byte order mark.
+func ReadText(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(textunicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
+
+// ReadSecret is like ReadText, but rejects a file that every user of the host may access.
+func ReadSecret(path string) ([]byte, error) {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode().Perm()&0o006 != 0 {
+		return nil, fmt.Errorf("%s has mode %04o, which gives all users access: set mode 0600 or 0640", path, info.Mode().Perm())
+	}
+	return ReadText(path)
+}
+
+// ReadHashes reads a list of 32-byte hex values that whitespace or commas separate. A JSON array is such a list.
+func ReadHashes(path string) ([]protocol.Hash, error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	fields := strings.FieldsFunc(string(text), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`[]",`, r) })
+	hashes := make([]protocol.Hash, len(fields))
+	for index, field := range fields {
+		if err := hashes[index].UnmarshalText([]byte(field)); err != nil {
+			return nil, fmt.Errorf("%s: value %d is %.80q, expected 0x and 64 hex digits", path, index+1, field)
+		}
+	}
+	return hashes, nil
+}
