@@ -19,7 +19,7 @@ func newRootCommand() *cli.Command {
 				DefaultText: "a temporary directory that is deleted", TakesFile: true,
 			},
 		},
-		Commands: []*cli.Command{newChaosCommand(), newCheckCommand(), newHostCommand()},
+		Commands: []*cli.Command{newChaosCommand(), newCheckCommand(), newRollupCommand(), newHostCommand()},
 	}
 }
 
