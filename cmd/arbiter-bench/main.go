@@ -19,7 +19,9 @@ func newRootCommand() *cli.Command {
 				DefaultText: "a temporary directory that is deleted", TakesFile: true,
 			},
 		},
-		Commands: []*cli.Command{newChaosCommand(), newCheckCommand(), newRollupCommand(), newHostCommand()},
+		Commands: []*cli.Command{
+			newRunCommand(), newAgeCommand(), newCompareCommand(), newChaosCommand(), newCheckCommand(), newRollupCommand(), newHostCommand(),
+		},
 	}
 }
 

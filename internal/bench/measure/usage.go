@@ -10,32 +10,10 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-
-	"github.com/prometheus/procfs"
 )
 
 // statBlockSize is the unit of syscall.Stat_t.Blocks.
 const statBlockSize = 512
-
-// Usage is what a process has consumed since it started, according to the kernel.
-type Usage struct {
-	CPUSeconds             float64
-	RSSBytes, PeakRSSBytes uint64
-}
-
-// ReadUsage returns the usage of a running process. It needs Linux's /proc.
-func ReadUsage(pid int) (Usage, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return Usage{}, fmt.Errorf("read the resource usage of process %d: %w", pid, err)
-	}
-	stat, err := process.Stat()
-	if err != nil {
-		return Usage{}, err
-	}
-	status, err := process.NewStatus()
-	return Usage{CPUSeconds: stat.CPUTime(), RSSBytes: status.VmRSS, PeakRSSBytes: status.VmHWM}, err
-}
 
 // ReadDiskBytes returns the space allocated to the files under directory. It skips files that disappear meanwhile.
 func ReadDiskBytes(directory string) (total int64) {

@@ -1,0 +1,28 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/bench"
+	"arbiter/internal/bench/cluster"
+)
+
+func newAgeCommand() *cli.Command {
+	var options cluster.Options
+	return &cli.Command{
+		Name:  "age",
+		Usage: "measure a replica's restart, rejoin and memory after many resolved epochs",
+		Flags: append(newClusterFlags(&options), &cli.IntFlag{Name: "epochs", Value: 88_000, Usage: "epochs to resolve"}),
+		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) error {
+			options.Binary, options.Directory, options.Logger = space.binary, space.directory, space.logger
+			report, err := bench.MeasureAge(ctx, options, command.Int("epochs"))
+			if err != nil {
+				return err
+			}
+			return errors.Join(writeReport(command, report), failOnViolations(len(report.Violations)))
+		}),
+	}
+}

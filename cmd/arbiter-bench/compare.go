@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/compare"
+)
+
+func newCompareCommand() *cli.Command {
+	var options compare.Options
+	return &cli.Command{
+		Name:  "compare",
+		Usage: "measure writes, reads and failover of arbiter and of etcd",
+		Flags: []cli.Flag{
+			&cli.StringFlag{Name: "etcd", Value: "etcd", TakesFile: true, Usage: "`PATH` of the etcd server"},
+			&cli.Uint64Flag{Name: "seed", Value: 1, Destination: &options.Seed, Usage: "seed of the payloads"},
+			&cli.IntFlag{Name: "clients", Value: 256, Destination: &options.Clients, Usage: "concurrent requests"},
+			&cli.IntFlag{Name: "connections", Value: 12, Destination: &options.Connections, Usage: "connections that the clients share"},
+			&cli.IntFlag{Name: "writes", Value: 100_000, Destination: &options.Writes, Usage: "writes of 60 checkpoints; the other phases scale with it"},
+			&cli.DurationFlag{Name: "read-duration", Value: 3 * time.Second, Destination: &options.ReadDuration, Usage: "length of the read phase"},
+			&cli.IntFlag{Name: "failover-trials", Value: 3, Destination: &options.FailoverTrials, Usage: "trials per system and kind of failure"},
+		},
+		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) (err error) {
+			options.ArbiterBinary, options.Directory, options.Logger = space.binary, space.directory, space.logger
+			if options.EtcdBinary, err = findProgram("etcd", command.String("etcd")); err != nil {
+				return err
+			}
+			report, err := compare.Run(ctx, options)
+			if err != nil {
+				return err
+			}
+			return errors.Join(writeReport(command, report), failOnViolations(len(report.Violations)))
+		}),
+	}
+}

@@ -1,0 +1,52 @@
+package bench
+
+// Report is the result of a run. docs/benchmarks.md defines each field.
+type Report struct {
+	Violations              []string `json:"violations"`
+	ResolvedEpochs          int      `json:"resolvedEpochs"`
+	MaxExcessDelayMs        float64  `json:"maxExcessDelayMs"`
+	MaxHonestAckMs          float64  `json:"maxHonestAckMs"`
+	FaultProofsStarted      int      `json:"faultProofsStarted"`
+	ValiditySegmentsStarted int      `json:"validitySegmentsStarted"`
+	ProposalsAccepted       int      `json:"proposalsAccepted"`
+	EliminatedIdentities    int      `json:"eliminatedIdentities"`
+	JunkSentPerMinute       int      `json:"junkSentPerMinute"`
+	JunkCommitted           int      `json:"junkCommitted"`
+	ReplicaCPUSeconds       float64  `json:"replicaCpuSeconds"`
+	ReplicaPeakRSSBytes     uint64   `json:"replicaPeakRssBytes"`
+
+	WindowMs      float64 `json:"windowMs"`
+	ProofCostMs   float64 `json:"proofCostMs"`
+	ExecutorSlots int     `json:"executorSlots"`
+
+	Elections               int     `json:"elections"`
+	LogRejections           int     `json:"logRejections"`
+	FirstEpochExcessDelayMs float64 `json:"firstEpochExcessDelayMs"`
+	MaxAgentAckMs           float64 `json:"maxAgentAckMs"`
+	MaxHonestReadMs         float64 `json:"maxHonestReadMs,omitzero"`
+	MaxHonestConnectMs      float64 `json:"maxHonestConnectMs,omitzero"`
+	UnbondedProofAckMs      float64 `json:"unbondedProofAckMs,omitzero"`
+
+	AttackProposalsAccepted int     `json:"attackProposalsAccepted"`
+	AttackProposalsRejected int     `json:"attackProposalsRejected"`
+	AttackProposalsLate     int     `json:"attackProposalsLate"`
+	FloodLeadMs             float64 `json:"floodLeadMs,omitzero"`
+	FloodMs                 float64 `json:"floodMs,omitzero"`
+	ProofToLastRootMs       float64 `json:"proofToLastRootMs,omitzero"`
+
+	ProverCPUSeconds   float64 `json:"proverCpuSeconds"`
+	ProverPeakRSSBytes uint64  `json:"proverPeakRssBytes"`
+	ProverColdStartMs  float64 `json:"proverColdStartMs,omitzero"`
+	ProverFirstJobMs   float64 `json:"proverFirstJobMs,omitzero"`
+
+	JunkAnsweredPerMinute int            `json:"junkAnsweredPerMinute,omitzero"`
+	JunkAnswers           map[string]int `json:"junkAnswers,omitzero"`
+
+	ReadsPerSecond       int     `json:"readsPerSecond,omitzero"`
+	ReadP99Ms            float64 `json:"readP99Ms,omitzero"`
+	MaxSubscriberDelayMs float64 `json:"maxSubscriberDelayMs,omitzero"`
+
+	InitialDiskBytes int64 `json:"initialDiskBytes"`
+	PeakDiskBytes    int64 `json:"peakDiskBytes"`
+	FinalDiskBytes   int64 `json:"finalDiskBytes"`
+}

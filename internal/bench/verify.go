@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"context"
+	"errors"
+
+	"arbiter/client"
+	"arbiter/protocol"
+)
+
+// verifyFinalState compares the cluster's public lists with what the run sent and was told.
+func (r *runner) verifyFinalState(ctx context.Context) {
+	r.Logger.Info("verifying the final state")
+	if err := r.cluster.CheckProcesses(); err != nil {
+		r.violations.Addf("%v", err)
+	}
+	timeout := preparationTimeout
+	if r.report.ResolvedEpochs < r.epochCount {
+		timeout = timeoutSlack // The cluster may be down.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := errors.Join(r.verifyReplicas(ctx), r.verifySubmissions(ctx), r.verifyLedger(ctx)); err != nil {
+		r.violations.Addf("the final state cannot be read: %v", err)
+	}
+	if r.report.JunkCommitted > 0 {
+		r.violations.Addf("%d junk submissions reached the log", r.report.JunkCommitted)
+	}
+}
+
+// verifyReplicas counts elections, and the log entries that the state machine rejected.
+func (r *runner) verifyReplicas(ctx context.Context) error {
+	statuses, err := r.cluster.GetStatuses(ctx)
+	for _, status := range statuses {
+		r.report.Elections = max(r.report.Elections, int(status.Term)-int(r.cluster.InitialTerm))
+		r.report.LogRejections = max(r.report.LogRejections, int(status.LogRejectionCount))
+	}
+	// A submission that was valid at admission can lose a race in the log. Each such loss is a rejection that its
+	// sender saw, or a proof of the prover that another sender's proof preceded.
+	explainedCount := 0
+	for sender, count := range r.recorder.rejectionCounts {
+		explainedCount += count
+		if r.attackers[sender] > 0 {
+			r.report.AttackProposalsRejected += count
+		}
+	}
+	if r.SelfEliminate || r.UnbondedProof || r.report.ValiditySegmentsStarted > 0 {
+		explainedCount += r.report.FaultProofsStarted
+	}
+	if r.JunkPerMinute > 0 {
+		r.report.JunkCommitted += max(0, r.report.LogRejections-explainedCount)
+	}
+	return err
+}
+
+func (r *runner) isAgent(address protocol.Address) bool {
+	return address == r.cluster.Prover.Signer || address == r.cluster.Proposer.Signer
+}
+
+// verifySubmissions checks that every acknowledged submission is listed, that nothing else took effect, and that
+// exactly the identities with an accepted wrong proposal are eliminated.
+func (r *runner) verifySubmissions(ctx context.Context) error {
+	unlisted, wrongBackers := r.recorder.acknowledged, map[protocol.Address]bool{}
+	for result, err := range client.IterateItems(ctx, r.custodian.GetSubmissions, 0) {
+		if err != nil {
+			return err
+		}
+		if unlisted[result.ID] == result.Sequence {
+			delete(unlisted, result.ID)
+		}
+		if !r.recorder.senders[result.Sender] && !r.isAgent(result.Sender) {
+			r.report.JunkCommitted++
+		}
+		if result.Kind == protocol.KindPropose {
+			r.countProposal(result, wrongBackers)
+		}
+	}
+	for id, sequence := range unlisted {
+		r.violations.Addf("lost write: submission %s was acknowledged with sequence %d, but is not listed there", id, sequence)
+	}
+	return r.verifyEliminations(ctx, wrongBackers)
+}
+
+func (r *runner) countProposal(result protocol.Result, wrongBackers map[protocol.Address]bool) {
+	epoch, isAttacker := r.attackers[result.Sender]
+	if isAttacker || r.isAgent(result.Sender) {
+		r.report.ProposalsAccepted++
+	}
+	if isAttacker {
+		wrongBackers[result.Sender] = true
+		r.report.AttackProposalsAccepted++
+		if result.TimeMs >= r.deadlines[epoch] {
+			r.report.AttackProposalsLate++
+		}
+	}
+}
+
+func (r *runner) verifyEliminations(ctx context.Context, wrongBackers map[protocol.Address]bool) error {
+	for elimination, err := range client.IterateItems(ctx, r.custodian.GetEliminations, 0) {
+		if err != nil {
+			return err
+		}
+		if r.report.EliminatedIdentities++; !wrongBackers[elimination.Account] {
+			r.violations.Addf("identity %s was eliminated without a wrong proposal, or twice", elimination.Account)
+		}
+		delete(wrongBackers, elimination.Account)
+	}
+	if len(wrongBackers) > 0 && r.report.ResolvedEpochs == r.epochCount {
+		r.violations.Addf("%d identities backed a wrong root and were not eliminated", len(wrongBackers))
+	}
+	return nil
+}
+
+func (r *runner) verifyLedger(ctx context.Context) error {
+	ledger, ledgerErr := r.custodian.GetLedger(ctx)
+	deposited, depositErr := sumAmounts(ctx, r.custodian.GetDeposits, func(deposit protocol.DepositRecord) protocol.Amount { return deposit.Amount })
+	held, accountErr := sumAmounts(ctx, r.custodian.GetAccounts, func(account protocol.Account) protocol.Amount { return account.Balance })
+	paid, payoutErr := sumAmounts(ctx, r.custodian.GetPayouts, func(payout protocol.Payout) protocol.Amount { return payout.Amount })
+	if err := errors.Join(ledgerErr, depositErr, accountErr, payoutErr); err != nil {
+		return err
+	}
+	computed := protocol.Ledger{Deposited: deposited, Held: held, Paid: paid, EliminatedCount: protocol.Uint64(r.report.EliminatedIdentities)}
+	if total, _ := held.Add(paid); total != deposited || computed != ledger {
+		r.violations.Addf("ledger imbalance: the totals are %+v, and the lists add up to %+v", ledger, computed)
+	}
+	return nil
+}
+
+func sumAmounts[T any](ctx context.Context, getPage client.PageFunc[T], getAmount func(T) protocol.Amount) (sum protocol.Amount, err error) {
+	for item, err := range client.IterateItems(ctx, getPage, 0) {
+		if err != nil {
+			return sum, err
+		}
+		sum, _ = sum.Add(getAmount(item))
+	}
+	return sum, nil
+}

@@ -1,0 +1,173 @@
+#!/usr/bin/env bash
+# Runs the performance targets and prints each beside its measured value.
+#
+#   scripts/targets.sh [PATTERN]
+#
+# PATTERN is a regular expression over the row names. Without it, every row runs except those named long-*.
+# SLOTS (default: half the cores, at most 8), SEED, ETCD (default: etcd on PATH) and ARBITER (default: built here)
+# configure the runs. REPORTS names a directory that keeps each row's full report.
+# The exit status is 1 if a row fails or reports a violation. A missed target is only marked.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+pattern=${1:-}
+core_count=$(getconf _NPROCESSORS_ONLN)
+slots=${SLOTS:-$((core_count > 16 ? 8 : (core_count + 1) / 2))}
+temporary_directory=$(mktemp -d)
+trap 'rm -rf "$temporary_directory"' EXIT
+reports=${REPORTS:-$temporary_directory}
+mkdir -p "$reports"
+go build -o "$temporary_directory/" ./cmd/arbiter ./cmd/arbiter-bench
+export ARBITER_SEED=${SEED:-$RANDOM} ARBITER_EXECUTOR_SLOTS=$slots
+exit_status=0
+row=
+
+# run_row NAME ARGUMENT... runs arbiter-bench if NAME is selected.
+run_row() {
+	row=
+	if [[ -z $pattern && $1 == long-* ]] || ! [[ $1 =~ $pattern ]]; then return; fi
+	echo "$1: arbiter-bench ${*:2}"
+	if "$temporary_directory/arbiter-bench" --arbiter "${ARBITER:-$temporary_directory/arbiter}" "${@:2}" \
+		>"$reports/$1.txt" 2>"$temporary_directory/stderr"; then
+		row=$1
+	else
+		echo "  FAILED: $(tail -n 1 "$temporary_directory/stderr") $(head -n 1 "$reports/$1.txt")"
+		exit_status=1
+	fi
+}
+
+# read_field ROW FIELD prints a field of a finished row, or 0.
+read_field() {
+	awk -v field="$2" '$1 == field { value = $2 } END { print value == "" ? 0 : value }' "$reports/$1.txt" 2>/dev/null || echo 0
+}
+
+# check_field FIELD [OPERATOR EXPRESSION] prints a field of the last row, and its target if it has one.
+check_field() {
+	if [[ -z $row ]]; then return; fi
+	awk -v field="$1" -v operator="${2:-}" "\$1 == field { value = \$2 } END {
+		printf \"  %-40s %12s\", field, value == \"\" ? \"absent\" : value
+		if (operator != \"\") printf \"  %s %-12.10g %s\", operator, ${3:-0}, (value != \"\" && value + 0 ${2:-==} ${3:-0}) ? \"ok\" : \"MISSED\"
+		print \"\"
+	}" "$reports/$row.txt"
+}
+
+divide_up() { echo $((($1 + $2 - 1) / $2)); }
+
+echo "$core_count cores, $slots executor slots, seed $ARBITER_SEED"
+flood=(--identities 50 --roots-per-identity 400)
+combined=("${flood[@]}" --depth 200 --junk-per-minute 100000)
+
+check_flood() {
+	check_field attackProposalsRejected == 0
+	check_field attackProposalsLate == 0
+	check_field floodMs
+	check_field faultProofsStarted '<=' "2 * $slots"
+	check_field maxExcessDelayMs '<=' "2 * $(read_field "$row" proofCostMs) + $1"
+	check_field replicaPeakRssBytes '<=' "$2"
+}
+
+run_row idle run
+check_field maxExcessDelayMs '<=' 50
+
+run_row flood run "${flood[@]}"
+check_flood 250 512e6
+
+for identities in 50 5000; do
+	run_row "spread-$identities" run --identities $identities --proof-cost 500ms
+	proof_count=$((identities < 60 ? identities : 60))
+	check_field faultProofsStarted '<=' $proof_count
+	check_field maxExcessDelayMs '<=' "1.1 * $(divide_up $proof_count "$slots") * 500 + 250"
+done
+
+serial_proof_count=$(($(divide_up 60 "$slots") + 3))
+serial_limit="1.1 * $((serial_proof_count < 50 ? serial_proof_count : 50)) * 500 + 250"
+run_row serial run --identities 50 --entry serial --proof-cost 500ms
+check_field maxExcessDelayMs '<=' "$serial_limit"
+run_row serial-decoys run --identities 50 --entry serial --proof-cost 500ms --depth 4 --decoys $((3 * slots))
+check_field firstEpochExcessDelayMs '<=' "$serial_limit"
+check_field maxExcessDelayMs '<=' "$serial_limit"
+run_row serial-self-elimination run --identities 50 --entry serial --proof-cost 500ms --self-eliminate
+check_field maxExcessDelayMs '<=' "$serial_limit"
+
+run_row backlog run --identities 60 --no-proposer --window 1s --proof-cost 200ms --executor-slots 1
+check_field resolvedEpochs == 1
+
+depth=(--identities 50 --no-probe --proof-cost 10s)
+run_row depth-200 run "${depth[@]}" --depth 200
+check_field proofToLastRootMs '<=' 100
+check_field replicaCpuSeconds
+check_field proverCpuSeconds
+run_row depth-2000 run "${depth[@]}" --depth 2000
+check_field attackProposalsRejected == 0
+check_field replicaCpuSeconds '<=' "12 * $(read_field depth-200 replicaCpuSeconds)"
+check_field proverCpuSeconds '<=' "12 * $(read_field depth-200 proverCpuSeconds)"
+
+run_row removal run --identities 50 --roots-per-identity 4000 --cooldown 20s
+check_field attackProposalsAccepted == 200000
+check_field maxHonestAckMs '<=' 250
+check_field maxHonestReadMs '<=' 250
+check_field elections == 0
+check_field peakDiskBytes
+check_field finalDiskBytes
+
+for rate_and_limit in 100000:100 1000000:250 10000000:1000; do
+	rate=${rate_and_limit%:*}
+	run_row "junk-$rate" run --junk-per-minute "$rate" --identities 8 --unbonded-proof --window 5s
+	check_field junkSentPerMinute
+	check_field junkAnsweredPerMinute
+	check_field maxHonestAckMs '<=' "${rate_and_limit#*:}"
+	check_field unbondedProofAckMs
+	check_field junkCommitted == 0
+	check_field replicaPeakRssBytes
+done
+run_row junk-late-prover run --junk-per-minute 10000000 --identities 8 --entry early --no-proposer --window 5s
+check_field maxHonestAckMs '<=' 1000
+check_field proverColdStartMs
+
+run_row combined run "${combined[@]}" --kill-leader
+check_flood 1250 512e6
+run_row combined-5-replicas run "${combined[@]}" --kill-leader --replicas 5
+check_flood 1250 512e6
+
+run_row readers run "${combined[@]}" --kill-leader --reads-per-second 5000
+check_field readsPerSecond
+check_field readP99Ms '<=' 10
+run_row subscribers run --subscribers 10000 --rounds 3
+check_field maxSubscriberDelayMs '<=' 1000
+
+run_row cold-start run "${flood[@]}" --entry early
+check_field proverColdStartMs
+check_field proverFirstJobMs
+
+run_row age age
+check_field old.restartMs '<=' 2000
+check_field old.rejoinMs '<=' 30000
+for field in {young,old}.{running,restarted}RssBytes; do check_field "$field"; done
+
+for slot_count in 1 2 4 8 16 24; do
+	if ((slot_count > core_count - 2)); then break; fi
+	run_row "slots-$slot_count" run --identities 48 --proof-cost 500ms --executor-slots $slot_count
+	one_slot_ms="$(read_field slots-1 maxExcessDelayMs) + $(read_field slots-1 floodLeadMs)"
+	check_field maxExcessDelayMs '<=' "1.1 * ($one_slot_ms) / $slot_count - $(read_field "$row" floodLeadMs)"
+done
+
+run_row etcd compare --etcd "${ETCD:-etcd}"
+for field in writesPerSecond largeWritesPerSecond readsPerSecond; do
+	check_field "arbiter.$field" '>=' "2 * $(read_field etcd "etcd.$field")"
+done
+check_field arbiter.largeWriteDiskPercent
+check_field arbiter.writeP99Ms '<=' "$(read_field etcd etcd.writeP99Ms)"
+check_field arbiter.failoverMs '<=' "$(read_field etcd etcd.failoverMs) / 2"
+for field in etcdWithArbiterTimeouts.failoverMs {arbiter,etcd,etcdWithArbiterTimeouts}.pausedFailoverMs; do check_field "$field"; done
+
+run_row long-full-cost run "${combined[@]}" --kill-leader --proof-cost 20s
+check_flood 1250 512e6
+run_row long-3600-segments run "${flood[@]}" --segments 3600
+check_flood 250 1e9
+for round_trip in 0ms 80ms; do
+	run_row "long-sustained-$round_trip" run "${combined[@]}" --replica-rtt $round_trip --window 15s --rounds 40
+	check_field elections == 0
+	check_field replicaPeakRssBytes
+done
+
+exit $exit_status
