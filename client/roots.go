@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/protocol"
 )
@@ -77,17 +79,22 @@ func (c *Client) GetRoots(ctx context.Context, from protocol.Uint64, limit int) 
 	return result, err
 }
 
+// decodeRoots decodes consecutive roots in parallel: one proof can release hundreds, each with several signatures.
 func (c *Client) decodeRoots(items []json.RawMessage, from protocol.Uint64) ([]protocol.Root, error) {
 	roots := make([]protocol.Root, len(items))
+	var verifiers errgroup.Group
+	verifiers.SetLimit(runtime.GOMAXPROCS(0))
 	for index, data := range items {
-		root, err := c.decodeRoot(data)
-		if err != nil {
-			return nil, err
-		}
-		if expected := from + protocol.Uint64(index); root.Epoch != expected {
-			return nil, fmt.Errorf("%w: root has epoch %d, expected %d", ErrInvalidResponse, root.Epoch, expected)
-		}
-		roots[index] = root
+		verifiers.Go(func() (err error) {
+			roots[index], err = c.decodeRoot(data)
+			if expected := from + protocol.Uint64(index); err == nil && roots[index].Epoch != expected {
+				return fmt.Errorf("%w: root has epoch %d, expected %d", ErrInvalidResponse, roots[index].Epoch, expected)
+			}
+			return err
+		})
+	}
+	if err := verifiers.Wait(); err != nil {
+		return nil, err
 	}
 	return roots, nil
 }

@@ -51,9 +51,10 @@ func (e *exchange) appendResponse(buffer []byte) []byte {
 	return jsonrpc.AppendReplies(buffer, e.replies, e.isBatch)
 }
 
-// receiveMessage reads a message and starts its calls, or answers it with refusal if that is set.
+// receiveMessage reads a message once the session has capacity, and starts its calls or refuses it.
 // It returns an error, and delivers nothing, if the message cannot be read.
-func (e *exchange) receiveMessage(reader io.Reader, isBinary bool, refusal error) error {
+func (e *exchange) receiveMessage(reader io.Reader, isBinary bool) error {
+	refusal := e.session.WaitForCapacity()
 	data, err := e.readMessage(reader)
 	e.messageBytes, e.receivedAt = len(data), time.Now()
 	if errors.Is(err, errMessageTooLarge) {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,9 +18,10 @@ import (
 
 const (
 	// feedCacheLength is the number of newest items that a feed keeps encoded.
-	feedCacheLength = 8192
-	maxLoadCount    = 256
-	goroutineBytes  = 4 << 10
+	feedCacheLength       = 8192
+	maxLoadCount          = 256
+	prefetchRetryInterval = 100 * time.Millisecond
+	goroutineBytes        = 4 << 10
 )
 
 // feed is an append-only list of numbered items. It encodes each recent item once for all readers.
@@ -125,6 +127,29 @@ func (s *server) publishHeads(ctx context.Context) {
 	}
 }
 
+// prefetchItems loads each new item before anybody asks. A replica can then serve its recent roots without a majority.
+func (f *feed) prefetchItems(ctx context.Context) {
+	for cursor := f.firstNumber; ctx.Err() == nil; {
+		head := f.head.Load()
+		if cursor == f.firstNumber || cursor+feedCacheLength <= head.number {
+			cursor = max(cursor, head.number-min(head.number, maxLoadCount-1))
+		}
+		var retry <-chan time.Time
+		if cursor <= head.number {
+			items, err := f.loadItems(ctx, &f.commonLane, cursor, int(min(head.number-cursor+1, maxLoadCount)))
+			if cursor += protocol.Uint64(len(items)); err == nil {
+				continue
+			}
+			retry = time.After(prefetchRetryInterval)
+		}
+		select {
+		case <-head.advanced:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (f *feed) selectLane(session *admission.Session) *feedLane {
 	if session.HasPriority() {
 		return &f.priorityLane
@@ -146,14 +171,14 @@ func (f *feed) getCachedItems(from protocol.Uint64, count int) (items []json.Raw
 }
 
 // loadItems returns a non-empty prefix of a range that ends at or before the head. It can block.
-func (f *feed) loadItems(session *admission.Session, from protocol.Uint64, count int) ([]json.RawMessage, error) {
+func (f *feed) loadItems(ctx context.Context, lane *feedLane, from protocol.Uint64, count int) ([]json.RawMessage, error) {
 	summary, _ := f.replica.Watch()
-	lane, isRecent := f.selectLane(session), f.getHead(summary)-from < feedCacheLength
+	isRecent := f.getHead(summary)-from < feedCacheLength
 	turn := lane.historicalLoad
 	if isRecent {
 		turn = lane.recentLoad
 	}
-	if err := turn.Acquire(session.Context(), 1); err != nil {
+	if err := turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer turn.Release(1)
@@ -164,7 +189,7 @@ func (f *feed) loadItems(session *admission.Session, from protocol.Uint64, count
 	// Without this check, each waiting reader in turn would wait for a majority that is not there.
 	err := f.replica.Ready()
 	if err == nil && !isRecent {
-		err = lane.historicalLoads.waitForBudget(session.Context(), admission.Cost(count)*f.itemCost)
+		err = lane.historicalLoads.waitForBudget(ctx, admission.Cost(count)*f.itemCost)
 	}
 	if err != nil {
 		return nil, err

@@ -91,7 +91,7 @@ func (s *server) serveRPC(writer http.ResponseWriter, request *http.Request) {
 	e.messageBytes = int(min(request.ContentLength, maxHeaderBytes))
 	if request.ContentLength > MaxMessageBytes {
 		e.refuseMessage(jsonrpc.NullID, errMessageTooLarge)
-	} else if e.receiveMessage(request.Body, false, e.session.WaitForCapacity()) != nil {
+	} else if e.receiveMessage(request.Body, false) != nil {
 		e.session.Close()
 		return
 	}

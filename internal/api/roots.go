@@ -79,7 +79,7 @@ func (s *server) loadRoots(c *call, from protocol.Uint64, count int, resume func
 	}
 	go func() { // Certification waits for other replicas.
 		c.reserveMemory(goroutineBytes)
-		if roots, err := s.roots.loadItems(c.session, from, count); err != nil {
+		if roots, err := s.roots.loadItems(c.session.Context(), s.roots.selectLane(c.session), from, count); err != nil {
 			c.finish(nil, err)
 		} else {
 			resume(roots)

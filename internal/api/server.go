@@ -91,6 +91,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer background.Wait()
 	defer cancel()
 	background.Go(func() { s.publishHeads(ctx) })
+	background.Go(func() { s.roots.prefetchItems(ctx) })
 	background.Go(func() {
 		s.admission.Run(ctx)
 		_ = httpServer.Close() // Serve reports a failure of the listener.

@@ -59,7 +59,6 @@ func (s *socket) serveMessages() {
 }
 
 func (s *socket) receiveMessage() error {
-	refusal := s.session.WaitForCapacity()
 	if err := s.conn.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
 		return err
 	}
@@ -68,7 +67,7 @@ func (s *socket) receiveMessage() error {
 		return err
 	}
 	e := &exchange{server: s.server, session: s.session, socket: s, deliver: sendResponse, messageBytes: s.lastMessageBytes}
-	err = e.receiveMessage(reader, messageType == websocket.BinaryMessage, refusal)
+	err = e.receiveMessage(reader, messageType == websocket.BinaryMessage)
 	s.lastMessageBytes = min(e.messageBytes, maxExpectedBytes)
 	return err
 }

@@ -147,7 +147,7 @@ func (s *subscription) takeItems(head protocol.Uint64) (items []json.RawMessage,
 	}
 	session, count := s.socket.session, int(min(head-s.cursor+1, maxLoadCount))
 	if items = s.feed.getCachedItems(s.cursor, count); len(items) == 0 {
-		if items, err = s.feed.loadItems(session, s.cursor, count); err != nil {
+		if items, err = s.feed.loadItems(session.Context(), s.feed.selectLane(session), s.cursor, count); err != nil {
 			return nil, 0, err
 		}
 	}

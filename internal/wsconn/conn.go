@@ -24,8 +24,6 @@ type Message struct {
 	IsBinary bool
 	// Append, if set, appends the data to a reused buffer on the writing goroutine, so the sender does not pay for it.
 	Append func(buffer []byte) []byte
-	// Encode is Append without the buffer.
-	Encode func() []byte
 	// Done, if set, runs once the message has been written or discarded. It must not block.
 	Done func()
 }
@@ -126,9 +124,6 @@ func (c *Conn) writeBatch(batch []Message) error {
 		message, messageType := batch[index], websocket.TextMessage
 		if message.IsBinary {
 			messageType = websocket.BinaryMessage
-		}
-		if message.Encode != nil {
-			message.Data = message.Encode()
 		}
 		if message.Append != nil {
 			buffer = message.Append(buffer[:0])
