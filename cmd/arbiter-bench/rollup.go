@@ -23,6 +23,7 @@ func newRollupCommand() *cli.Command {
 			&cli.Uint64Flag{Name: "blocks", Usage: "`COUNT` of blocks; more than one epoch is rounded up to whole epochs", Value: 600},
 			&cli.Uint64Flag{Name: "blocks-per-epoch", Usage: "maximum `COUNT` of blocks per epoch", Value: genesis.BlocksPerEpoch, Destination: &genesis.BlocksPerEpoch},
 			&cli.Uint64Flag{Name: "blocks-per-segment", Usage: "maximum `COUNT` of blocks per proof", Value: genesis.BlocksPerSegment, Destination: &genesis.BlocksPerSegment},
+			&cli.Uint64Flag{Name: "blocks-per-snapshot", Usage: "`COUNT` of blocks between ledger snapshots", Value: chain.BlocksPerSnapshot, Destination: &chain.BlocksPerSnapshot},
 			&cli.Uint64Flag{Name: "seed", Usage: "`SEED` of the traffic", Destination: &chain.Seed},
 			&cli.IntFlag{Name: "executor-slots", Usage: "`COUNT` of concurrent proofs", Value: 2, Destination: &options.Executor.Slots},
 			cliutil.NewTextFlag("proof-cost", "minimum CPU time of one proof, as a `DURATION`", &options.Executor.ProofCost),

@@ -66,6 +66,7 @@ func (d *demo) run(ctx context.Context) error {
 	d.printBanner(summary)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.followEvents(ctx, summary) })
+	group.Go(func() error { return d.followRollup(ctx) })
 	for _, process := range d.Processes {
 		group.Go(func() error { return d.watchProcess(ctx, process) })
 	}

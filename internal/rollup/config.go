@@ -32,11 +32,12 @@ type Config struct {
 	Sequencer      *SequencerConfig `toml:"sequencer,omitempty" comment:"Sealing of epochs. Without this table the node sends no seals, and epoch_limit is required."`
 }
 
-// ChainConfig determines block 0 and the generated traffic.
+// ChainConfig determines block 0, the generated traffic and the blocks that have a ledger snapshot.
 type ChainConfig struct {
 	Seed              uint64             `toml:"seed" comment:"Seed of the generated transfers."`
 	Accounts          int                `toml:"accounts" comment:"Ledger accounts, among which the generated transfers move funds."`
 	TransfersPerBlock int                `toml:"transfers_per_block" comment:"Generated transfers in each block."`
+	BlocksPerSnapshot uint64             `toml:"blocks_per_snapshot" comment:"Most blocks between two stored copies of the ledger. Fewer give executors their data sooner and use more disk space."`
 	FundedUsers       []protocol.Address `toml:"funded_users" comment:"Addresses that hold user_balance at block 0 and can sign payments and withdrawals."`
 	UserBalance       config.Amount      `toml:"user_balance" comment:"Balance of each funded user at block 0."`
 }
@@ -51,7 +52,7 @@ type SequencerConfig struct {
 func DefaultConfig() Config {
 	return Config{
 		RPCListen: "127.0.0.1:9545", EpochInterval: config.Duration(time.Hour), RetainedEpochs: 256,
-		Chain: ChainConfig{Accounts: 256, TransfersPerBlock: 4, UserBalance: config.Amount(protocol.NewAmount(10e18))},
+		Chain: ChainConfig{Accounts: 256, TransfersPerBlock: 4, BlocksPerSnapshot: 900, UserBalance: config.Amount(protocol.NewAmount(10e18))},
 	}
 }
 
@@ -80,10 +81,11 @@ func (c *ChainConfig) Validate() error {
 	return errors.Join(
 		config.CheckRange("chain.accounts", c.Accounts, 1, chain.MaxAccounts),
 		config.CheckRange("chain.transfers_per_block", c.TransfersPerBlock, 0, maxTransfersPerBlock),
+		config.CheckRange("chain.blocks_per_snapshot", c.BlocksPerSnapshot, 1, protocol.MaxBlocksPerEpoch),
 	)
 }
 
-// ComputeGenesisRoot returns the output root of block 0. Seed and TransfersPerBlock do not affect it.
+// ComputeGenesisRoot returns the output root of block 0. Only Accounts, FundedUsers and UserBalance affect it.
 func (c *ChainConfig) ComputeGenesisRoot() (protocol.Hash, error) {
 	if err := c.Validate(); err != nil {
 		return protocol.Hash{}, err

@@ -11,21 +11,27 @@ import (
 // ledgerChunkSize is the size of the values into which a ledger snapshot is split.
 const ledgerChunkSize = 256 << 10
 
+// findSnapshotBlock returns the last block, up to block, after which the ledger is stored.
+// Each epoch starts with a snapshot, so it stays provable when earlier epochs are pruned.
+func (s *store) findSnapshotBlock(block protocol.Uint64) protocol.Uint64 {
+	return block - block%s.genesis.BlocksPerEpoch%protocol.Uint64(s.config.BlocksPerSnapshot)
+}
+
 // rebuildLedger returns the ledger after block. It replays transfers, without hashing, on the preceding snapshot.
 func (s *store) rebuildLedger(ctx context.Context, block protocol.Uint64) (chain.Ledger, error) {
-	epoch := s.genesis.EpochOfBlock(block + 1)
+	snapshotBlock := s.findSnapshotBlock(block)
 	ledger := make(chain.Ledger, s.config.Accounts*chain.AccountSize)
 	for offset := 0; offset < len(ledger); offset += ledgerChunkSize {
-		err := s.readValue(makeEpochKey(epoch, kindLedger, protocol.Uint64(offset)), func(chunk []byte) error {
+		err := s.readValue(s.makeLedgerKey(snapshotBlock, offset), func(chunk []byte) error {
 			copy(ledger[offset:], chunk)
 			return nil
 		})
 		if err != nil {
-			return nil, fmt.Errorf("ledger snapshot of epoch %d: %w", epoch, err)
+			return nil, fmt.Errorf("ledger snapshot of block %d: %w", snapshotBlock, err)
 		}
 	}
 	var transfers chain.Transfers
-	for number := s.genesis.EpochEndBlock(epoch-1) + 1; number <= block && ctx.Err() == nil; number++ {
+	for number := snapshotBlock + 1; number <= block && ctx.Err() == nil; number++ {
 		transfers = s.config.generateTransfers(transfers, number)
 		ledger.Apply(transfers)
 	}

@@ -17,6 +17,8 @@ const (
 	// requestTimeout bounds the reading of a request, and the computing and writing of its response.
 	requestTimeout       = time.Minute
 	maxBatchResponseSize = 64 << 20
+	// witnessMemory admits four full-size witnesses at once. Encoding buffers and garbage multiply it by about 4.
+	witnessMemory = 384 << 20
 )
 
 func newHandler(producer *producer) (http.Handler, error) {
@@ -24,7 +26,7 @@ func newHandler(producer *producer) (http.Handler, error) {
 	server.SetBatchLimits(protocol.MaxSegmentCount, maxBatchResponseSize)
 	mux := http.NewServeMux()
 	mux.Handle("/{$}", server)
-	mux.Handle("GET /v1/witnesses/{epoch}/{segment}", &witnessHandler{store: store, memory: semaphore.NewWeighted(maxBulkWitnessSize)})
+	mux.Handle("GET /v1/witnesses/{epoch}/{segment}", &witnessHandler{store: store, memory: semaphore.NewWeighted(witnessMemory)})
 	return mux, errors.Join(
 		server.RegisterName("eth", &ethAPI{store: store, producer: producer}),
 		server.RegisterName("optimism", &optimismAPI{store: store}),
@@ -55,7 +57,7 @@ func (h *witnessHandler) ServeHTTP(response http.ResponseWriter, request *http.R
 
 // writeWitness returns an error only if it has written nothing.
 func (h *witnessHandler) writeWitness(response http.ResponseWriter, request *http.Request, epoch, segment protocol.Uint64) error {
-	size := h.store.config.getBulkWitnessSize(h.store.genesis)
+	size := min(h.store.config.getBulkWitnessSize(h.store.genesis), witnessMemory)
 	if err := h.memory.Acquire(request.Context(), size); err != nil {
 		return err
 	}

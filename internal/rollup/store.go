@@ -35,7 +35,7 @@ const (
 )
 
 const (
-	kindLedger        = iota // byte offset: a chunk of the ledger before the epoch's first block
+	kindLedger        = iota // block number and byte offset: a chunk of the ledger before that block
 	kindBlock                // block number: a block other than the last
 	kindCheckpoints          // the output root after each segment
 	kindSegmentHashes        // the leaves of the inputs tree
@@ -105,6 +105,11 @@ func (s *store) makeBlockKey(number protocol.Uint64) []byte {
 		return makeKey(prefixLastBlock, epoch)
 	}
 	return makeEpochKey(epoch, kindBlock, number)
+}
+
+// makeLedgerKey returns the key of a chunk of the ledger after block.
+func (s *store) makeLedgerKey(block protocol.Uint64, offset int) []byte {
+	return binary.BigEndian.AppendUint32(makeEpochKey(s.genesis.EpochOfBlock(block+1), kindLedger, block+1), uint32(offset))
 }
 
 // readValue passes the value at key to decode, which must not retain it.

@@ -52,8 +52,8 @@ func openWriter(ctx context.Context, store *store, retainedEpochs protocol.Uint6
 
 // formatChainConfig returns the text that pins a store to its configuration.
 func formatChainConfig(c *ChainConfig) []byte {
-	return fmt.Appendf(nil, "seed=%d accounts=%d transfers_per_block=%d funded_users=%v user_balance=%s",
-		c.Seed, c.Accounts, c.TransfersPerBlock, c.FundedUsers, protocol.Hash(protocol.Amount(c.UserBalance).Bytes()).Big())
+	return fmt.Appendf(nil, "seed=%d accounts=%d transfers_per_block=%d blocks_per_snapshot=%d funded_users=%v user_balance=%s",
+		c.Seed, c.Accounts, c.TransfersPerBlock, c.BlocksPerSnapshot, c.FundedUsers, protocol.Hash(protocol.Amount(c.UserBalance).Bytes()).Big())
 }
 
 func (w *writer) writeGenesis() (err error) {
@@ -66,7 +66,7 @@ func (w *writer) writeGenesis() (err error) {
 	}
 	w.putValue([]byte{prefixConfig}, formatChainConfig(w.store.config))
 	w.putEncoded(w.store.makeBlockKey(0), rlp.EncodeToBytes, block)
-	w.putLedger(1)
+	w.putLedger(0)
 	return w.commitBatch()
 }
 
@@ -108,6 +108,9 @@ func (w *writer) appendBlock(messages []*chain.Message) (*chain.Block, error) {
 		w.putMessages(block, messages)
 	}
 	w.accumulateHashes(block)
+	if w.store.findSnapshotBlock(block.Number) == block.Number {
+		w.putLedger(block.Number)
+	}
 	if block.Number%w.store.genesis.BlocksPerEpoch == 0 {
 		w.finishEpoch(w.store.genesis.EpochOfBlock(block.Number))
 	}
@@ -146,7 +149,6 @@ func (w *writer) finishEpoch(epoch protocol.Uint64) {
 	w.putValue(makeEpochKey(epoch, kindCheckpoints, 0), protocol.HashesToBytes(w.checkpoints))
 	w.putValue(makeEpochKey(epoch, kindSegmentHashes, 0), protocol.HashesToBytes(w.segmentHashes))
 	w.segmentHashes, w.checkpoints = w.segmentHashes[:0], w.checkpoints[:0]
-	w.putLedger(epoch + 1)
 	if w.retainedEpochs > 0 && epoch > w.retainedEpochs {
 		w.pruneEpochs(epoch - w.retainedEpochs)
 	}
@@ -159,10 +161,10 @@ func (w *writer) pruneEpochs(lastEpoch protocol.Uint64) {
 	w.prunedEpoch, w.batchErr = lastEpoch, errors.Join(w.batchErr, err)
 }
 
-func (w *writer) putLedger(epoch protocol.Uint64) {
+func (w *writer) putLedger(block protocol.Uint64) {
 	ledger := w.state.GetLedger()
 	for offset := 0; offset < len(ledger); offset += ledgerChunkSize {
-		w.putValue(makeEpochKey(epoch, kindLedger, protocol.Uint64(offset)), ledger[offset:min(offset+ledgerChunkSize, len(ledger))])
+		w.putValue(w.store.makeLedgerKey(block, offset), ledger[offset:min(offset+ledgerChunkSize, len(ledger))])
 	}
 }
 

@@ -34,7 +34,7 @@ type Report struct {
 	DiskBytes    int64  `json:"diskBytes"`
 	// RestartMs is the time from SIGKILL to readiness.
 	RestartMs float64 `json:"restartMs"`
-	// LastSegment is one proof of the last segment of the first epoch. No segment needs a longer replay.
+	// LastSegment is one proof of the last segment of the first epoch. By default, none needs a longer replay in a full epoch.
 	LastSegment ProofReport `json:"lastSegment"`
 	// AllSlots is one proof per executor slot, all at once, of segments spread over the chain.
 	AllSlots             ProofReport `json:"allSlots"`

@@ -52,7 +52,7 @@ func NewNode(t testing.TB, changes ...func(*protocol.Genesis)) *Node {
 	}
 	n.Config.Genesis, n.Config.DataDir = config.Path(filepath.Join(t.TempDir(), "genesis.toml")), config.Path(t.TempDir())
 	n.Config.RPCListen, n.Config.EpochInterval, n.Config.EpochLimit = FindFreeAddress(t), 0, 3
-	n.Config.Chain.FundedUsers = []protocol.Address{n.User.Address()}
+	n.Config.Chain.FundedUsers, n.Config.Chain.BlocksPerSnapshot = []protocol.Address{n.User.Address()}, 5
 	root, err := n.Config.Chain.ComputeGenesisRoot()
 	require.NoError(t, err)
 	genesis := protocol.Genesis{
