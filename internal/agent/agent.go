@@ -13,6 +13,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/config"
 	"arbiter/internal/opstack"
+	"arbiter/internal/pki"
 	"arbiter/internal/service"
 	"arbiter/protocol"
 )
@@ -46,7 +47,11 @@ func Connect(ctx context.Context, c Config, identity *protocol.Signer, runtime *
 	if a.Rollup, err = opstack.NewClient(c.RollupURL, &domain.Genesis); err != nil {
 		return nil, fmt.Errorf("rollup_url: %w", err)
 	}
-	if a.Arbiter, err = client.New(client.Options{Endpoints: c.ArbiterURLs, GenesisHash: domain.GenesisHash, Identity: identity}); err != nil {
+	options := client.Options{Endpoints: c.ArbiterURLs, GenesisHash: domain.GenesisHash, Identity: identity}
+	if options.TLS, err = pki.LoadPublicClientConfig(c.ArbiterCA); err != nil {
+		return nil, fmt.Errorf("arbiter_ca: %w", err)
+	}
+	if a.Arbiter, err = client.New(options); err != nil {
 		return nil, fmt.Errorf("arbiter_urls: %w", err)
 	}
 	summary, err := a.waitForSummary(ctx)

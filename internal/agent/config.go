@@ -13,6 +13,7 @@ import (
 type Config struct {
 	Genesis     config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
 	ArbiterURLs []string    `toml:"arbiter_urls" comment:"RPC URL of every replica, nearest first."`
+	ArbiterCA   config.Path `toml:"arbiter_ca" comment:"CA certificate for https in arbiter_urls. An empty value selects the system's root certificates."`
 	RollupURL   string      `toml:"rollup_url" comment:"RPC URL of a rollup node that you trust. It decides which roots are correct."`
 	service.Settings
 }

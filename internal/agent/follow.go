@@ -25,9 +25,10 @@ func (a *Agent) followEvents(ctx context.Context, summary protocol.Summary) {
 			return
 		}
 		for _, event := range update.Items {
-			if event.Kind == protocol.EventSealed {
+			switch event.Kind {
+			case protocol.EventSealed:
 				summary.SealedEpoch = event.Epoch
-			} else if event.Kind == protocol.EventResolved {
+			case protocol.EventResolved:
 				summary.ResolvedEpoch, summary.ResolvedClaimID, summary.ResolvedRoot = event.Epoch, event.ClaimID, event.Root
 			}
 		}
