@@ -24,7 +24,8 @@ type workload struct {
 func (w *workload) makeChange() {
 	w.NowMs++
 	summary := w.Machine.Summary()
-	claims := append(w.Machine.GetClaims(nil, 0, 0).Items, *w.Machine.GetClaim(summary.ResolvedClaimID))
+	claims := w.Machine.GetClaims(nil, 0, 0).Items
+	claims = append(claims, *w.Machine.GetClaim(summary.ResolvedClaimID))
 	claim := claims[w.random.IntN(1+w.random.IntN(len(claims)))]
 	switch move := w.random.IntN(200); {
 	case move < 4:

@@ -54,7 +54,7 @@ func (p *prover) streamEvents() {
 func (p *prover) sendUpdate() {
 	summary := p.sim.Machine.Summary()
 	page, err := p.sim.Archive.GetEvents(p.eventCount+1, 0)
-	if protocol.GetReason(err) == protocol.ReasonCursorExpired || p.sim.drawFailure() && p.sim.drawFailure() {
+	if protocol.GetReason(err) == protocol.ReasonCursorExpired || p.sim.drawFailure() {
 		p.reloadTree()
 		return
 	}

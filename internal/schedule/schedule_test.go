@@ -106,6 +106,14 @@ func TestSerialEntry(t *testing.T) {
 	}
 }
 
+func TestNoSlotIsIdleWhileLaterEpochsWait(t *testing.T) {
+	s, _ := startSimulation(t, parameters{slotCount: 4}, 2)
+	s.startSerialAttack(serialAttack{identityCount: 50, entryDelayMs: jobMs - 50})
+	s.advanceTime(s.windowMs)
+	s.postSpreadFaults(12, 2)
+	s.requireSettlement(s.countRounds(s.segmentCount+12)+1, len(s.attackers))
+}
+
 func TestEscalationNeedsTwoLateIdentities(t *testing.T) {
 	for identityCount, isEscalated := range map[int]bool{2: false, 3: true} {
 		s, _ := startSimulation(t, parameters{}, 1)

@@ -65,6 +65,7 @@ func newSimulation(tb testing.TB, p parameters) *simulation {
 	return s
 }
 
+// runAfter runs action after a positive delay.
 func (s *simulation) runAfter(delayMs uint64, action func()) {
 	s.timers[s.NowMs+delayMs] = append(s.timers[s.NowMs+delayMs], action)
 }
@@ -76,8 +77,8 @@ func (s *simulation) drawFailure() bool { return s.random.IntN(100) < s.failureP
 
 func (s *simulation) advanceTime(durationMs uint64) {
 	for range durationMs {
-		for index := 0; index < len(s.timers[s.NowMs]); index++ {
-			s.timers[s.NowMs][index]()
+		for _, action := range s.timers[s.NowMs] {
+			action()
 		}
 		delete(s.timers, s.NowMs)
 		s.NowMs++

@@ -13,26 +13,34 @@ func (s *Schedule) planJobs() {
 	if len(s.disputes) == 0 {
 		return
 	}
-	// From the first late identity on, no job of a later epoch starts. It could otherwise occupy a slot for most of a
-	// proving time after the second one has entered, which breaks the bound of ceil(S / C) + 3 proving times.
 	oldest := s.disputes[0]
-	isOldestLate := len(oldest.lateBackers) > 0
-	for {
-		d := s.faultQueue.findFirst(func(d *dispute) bool { return d.uncoveredCount > 0 })
-		if d == nil || (isOldestLate && d != oldest) || !s.acquireFaultSlot() {
-			break
-		}
-		s.startJob(s.chooseFaultSegment(d), JobFault)
-	}
+	hasDeferredFaults := s.startFaultJobs(oldest)
 	for s.countFreeSlots() > oldest.countReservedSlots() {
 		d := oldest
-		if !oldest.isEscalated() {
+		// The slots that deferred faults leave idle shorten an escalation, should one follow.
+		if !oldest.isEscalated() && !hasDeferredFaults {
 			d = s.validityQueue.findFirst((*dispute).hasUnstartedSegment)
 		}
 		if d == nil || !d.hasUnstartedSegment() {
-			break
+			return
 		}
 		s.startJob(d.getSegment(d.nextSegment), JobValidity)
+	}
+}
+
+// startFaultJobs reports whether it deferred the faults of later epochs, as it does from the oldest epoch's first
+// late identity on. Their jobs could otherwise hold slots for most of a proving time after the second one has
+// entered, which breaks the bound of ceil(S / C) + 3 proving times.
+func (s *Schedule) startFaultJobs(oldest *dispute) bool {
+	for {
+		d := s.faultQueue.findFirst(func(d *dispute) bool { return d.uncoveredCount > 0 })
+		if d != nil && d != oldest && len(oldest.lateBackers) > 0 {
+			return true
+		}
+		if d == nil || !s.acquireFaultSlot() {
+			return false
+		}
+		s.startJob(s.chooseFaultSegment(d), JobFault)
 	}
 }
 
