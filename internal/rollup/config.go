@@ -44,8 +44,9 @@ type ChainConfig struct {
 
 // SequencerConfig is how the node seals epochs.
 type SequencerConfig struct {
-	Endpoints []string  `toml:"endpoints" comment:"RPC URLs of the replicas."`
-	Key       keys.File `toml:"key" comment:"Key of the genesis's sequencer."`
+	Endpoints []string    `toml:"endpoints" comment:"RPC URLs of the replicas."`
+	CA        config.Path `toml:"ca" comment:"Certificate authority of https endpoints. An empty value selects the system's."`
+	Key       keys.File   `toml:"key" comment:"Key of the genesis's sequencer."`
 }
 
 // DefaultConfig returns the values of omitted keys, which describe a small chain.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"arbiter/client"
+	"arbiter/internal/pki"
 	"arbiter/internal/service"
 	"arbiter/protocol"
 )
@@ -43,7 +44,11 @@ func newSealer(config *Config, domain *protocol.Domain, producer *producer) (*se
 	if signer.Address() != domain.Sequencer {
 		return nil, fmt.Errorf("%w: sequencer.key has address %s, the genesis's sequencer is %s", ErrChainMismatch, signer, domain.Sequencer)
 	}
-	arbiter, err := client.New(client.Options{Endpoints: config.Sequencer.Endpoints, GenesisHash: domain.GenesisHash, Identity: signer})
+	tlsConfig, err := pki.LoadPublicClientConfig(config.Sequencer.CA)
+	if err != nil {
+		return nil, err
+	}
+	arbiter, err := client.New(client.Options{Endpoints: config.Sequencer.Endpoints, GenesisHash: domain.GenesisHash, Identity: signer, TLS: tlsConfig})
 	if err != nil {
 		return nil, err
 	}
@@ -113,8 +118,16 @@ func (s *sealer) checkSeal(ctx context.Context, epoch protocol.Uint64) error {
 			ErrChainMismatch, epoch, s.store.getCompletedEpoch(), err)
 	}
 	sealed, err := s.arbiter.GetEpoch(ctx, epoch)
-	if err == nil && (sealed.InputsRoot == nil || *sealed.InputsRoot != seal.InputsRoot) {
-		return fmt.Errorf("%w: epoch %d is sealed with inputs root %v, data_dir has %s", ErrChainMismatch, epoch, sealed.InputsRoot, seal.InputsRoot)
+	if err != nil {
+		return err
+	}
+	// A restored arbiter can have an epoch's root without its seal.
+	if sealed.InputsRoot != nil && *sealed.InputsRoot != seal.InputsRoot {
+		return fmt.Errorf("%w: epoch %d is sealed with inputs root %s, data_dir has %s", ErrChainMismatch, epoch, sealed.InputsRoot, seal.InputsRoot)
+	}
+	block, err := s.store.getBlock(s.domain.EpochEndBlock(epoch))
+	if err == nil && sealed.InputsRoot == nil && sealed.Root != nil && *sealed.Root != block.ComputeOutputRoot() {
+		return fmt.Errorf("%w: epoch %d resolved to %s, data_dir has %s", ErrChainMismatch, epoch, sealed.Root, block.ComputeOutputRoot())
 	}
 	return err
 }
