@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"arbiter/protocol"
 )
@@ -24,9 +25,11 @@ type checker struct {
 	operations []operation
 	lists
 	// sessions holds the number of the last delivery of each session.
-	sessions    map[string]protocol.Uint64
-	certified   map[string]bool
-	lastSummary *protocol.Summary
+	sessions  map[string]protocol.Uint64
+	certified map[string]bool
+	// lastSummary is the final state, from a call that started at lastSummaryStart.
+	lastSummary      protocol.Summary
+	lastSummaryStart time.Duration
 }
 
 func newChecker(header Header, domain *protocol.Domain) *checker {

@@ -18,6 +18,11 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			lost := f.sign(f.honest, protocol.Submission{Seal: &protocol.Seal{Epoch: 2}})
 			f.addCall(protocol.Result{ID: lost.ID, Sequence: 3}, methodSubmit, lost.Submission)
 		}},
+		"acknowledged write is lost": {PromiseDurability, func(f *fixture) {
+			summary := f.findCall("arbiter_getSummary").Result
+			f.submitDeposit(f.honest)
+			f.addCall(summary, "arbiter_getSummary")
+		}},
 		"write during an outage":       {PromiseMinorityRefusal, func(f *fixture) { f.addPeriod(PeriodOutage, 0, callDuration) }},
 		"write on an isolated replica": {PromiseMinorityRefusal, func(f *fixture) { f.addPeriod(PeriodIsolated, 0, callDuration) }},
 		"refused write takes effect": {PromiseRefusalIsFinal, func(f *fixture) {

@@ -111,7 +111,7 @@ func (d *decoder) recordDeliveries(subscribe *Call, payload json.RawMessage) err
 		return err
 	}
 	for _, item := range update.Items {
-		session := fmt.Sprintf("the subscription of %s to %s at %s", d.client, d.replica, subscribe.Start)
+		session := fmt.Sprintf("subscription %s of %s to %s at %s", subscribe.Result, d.client, d.replica, subscribe.Start)
 		delivery := &Delivery{Session: session, Time: d.recorder.Now(), Cursor: cursor}
 		target := any(&delivery.Event)
 		if topic == protocol.TopicRoots {

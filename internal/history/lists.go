@@ -74,13 +74,13 @@ func (l observedList[T]) listValues() []T {
 func (l observedList[T]) checkNumbers(c *checker, first, last protocol.Uint64) bool {
 	for number := first; number <= last; number++ {
 		if _, ok := l.items[number]; !ok {
-			c.reportViolation(l.promise, "%s %d is missing from a list that ends at %d", l.itemName, number, last)
+			c.reportViolation(PromiseCompleteHistory, "no client read %s %d of a list that ends at %d", l.itemName, number, last)
 			return false
 		}
 	}
 	for number, item := range l.items {
 		if number < first || number > last {
-			c.reportViolation(l.promise, "%s %d came from %s at %s, but the final list ends at %d", l.itemName, number, item.source, item.firstSeen, last)
+			c.reportViolation(PromiseCompleteHistory, "%s %d was seen at %s, but the last summary ends at %d", l.itemName, number, item.firstSeen, last)
 			return false
 		}
 	}
@@ -89,7 +89,7 @@ func (l observedList[T]) checkNumbers(c *checker, first, last protocol.Uint64) b
 
 func (c *checker) checkCompleteness() bool {
 	last := c.lastSummary
-	if last == nil || len(c.acknowledged) == 0 || last.ResolvedEpoch == 0 || len(c.periods[PeriodLoad]) == 0 {
+	if len(c.acknowledged) == 0 || last.ResolvedEpoch == 0 || len(c.periods[PeriodLoad]) == 0 {
 		c.reportViolation(PromiseCompleteHistory, "expected a load period, an acknowledged write, and a summary with a resolved epoch")
 		return false
 	}

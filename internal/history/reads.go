@@ -142,7 +142,7 @@ func (c *checker) indexLedger(call *Call, ledger protocol.Ledger) error {
 
 func (c *checker) indexSummary(call *Call, summary protocol.Summary) error {
 	c.checkConservation(call, summary.Ledger)
-	c.lastSummary = &summary
+	c.lastSummary, c.lastSummaryStart = summary, call.Start
 	c.addRead(call, func() bool {
 		expected := c.model.describeSummary()
 		expected.NowMs, expected.EventCount = max(summary.NowMs, c.model.nowMs), summary.EventCount

@@ -82,6 +82,7 @@ func (c *checker) indexAcknowledgement(call *Call, w *write) error {
 	if w.acknowledgement == nil {
 		w.acknowledgement, w.result = call, result
 		c.acknowledged = append(c.acknowledged, w)
+		c.results.observeItem(c, result.Sequence, result, call.Replica, call.End)
 	} else if result != w.result {
 		c.reportViolation(PromiseEqualRetries, "%s differs from the earlier %s", call, w.acknowledgement)
 	}
@@ -89,11 +90,12 @@ func (c *checker) indexAcknowledgement(call *Call, w *write) error {
 	return nil
 }
 
-// checkDurability requires every acknowledged result in the final list of submissions.
+// checkDurability reports acknowledged writes beyond the end of the final list of submissions. A write whose sequence
+// another one has taken is reported when that one is observed.
 func (c *checker) checkDurability() {
 	for _, w := range c.acknowledged {
-		if listed := c.results.items[w.result.Sequence].value; listed != w.result {
-			c.reportViolation(PromiseDurability, "%s was lost: that sequence finally holds %s", w.acknowledgement, formatJSON(listed))
+		if w.acknowledgement.End < c.lastSummaryStart && w.result.Sequence > c.lastSummary.SubmissionCount {
+			c.reportViolation(PromiseDurability, "%s was lost: the last summary has %d submissions", w.acknowledgement, c.lastSummary.SubmissionCount)
 		}
 	}
 }
