@@ -22,12 +22,6 @@ type target struct {
 
 func (s *Schedule) addTarget(g *segment, p proposal) {
 	a := s.attackers[p.backer]
-	if variant == "per-identity" {
-		if a != nil {
-			return
-		}
-		g = g.dispute.createPrivateSegment(g.index)
-	}
 	if a == nil {
 		a = &attacker{segments: map[*segment]bool{}}
 		s.attackers[p.backer] = a

@@ -86,9 +86,6 @@ func (s *Schedule) FinishJob(job *Job, receipt *protocol.Receipt) {
 
 func (s *Schedule) setReceipt(g *segment, receipt *protocol.Receipt) {
 	g.receipt = receipt
-	if variant != "" {
-		return
-	}
 	if g.dispute.receiptCount++; g.dispute.hasAllReceipts() {
 		s.completeQueue.addDispute(g.dispute)
 	}

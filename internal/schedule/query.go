@@ -31,7 +31,7 @@ func (s *Schedule) addProposal(d *dispute, p proposal, timeMs protocol.Uint64) {
 	if p.claimID == d.claim.ID {
 		return
 	}
-	if variant == "" && timeMs >= d.pending.DeadlineMs && !d.isEscalated() && !slices.Contains(d.lateBackers, p.backer) {
+	if timeMs >= d.pending.DeadlineMs && !d.isEscalated() && !slices.Contains(d.lateBackers, p.backer) {
 		d.lateBackers = append(d.lateBackers, p.backer)
 	}
 	s.queueComparison(d, p)
