@@ -3,6 +3,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -24,7 +25,8 @@ func Load(path string, target Validator) error {
 	if err != nil {
 		return err
 	}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target); err != nil {
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	if err := cmp.Or(checkQuoting(text, target), err); err != nil {
 		return describeDecodeError(path, err)
 	}
 	resolvePaths(reflect.ValueOf(target), filepath.Dir(path))
@@ -48,6 +50,31 @@ func Save(path, title string, value any) error {
 		text, previous = text+line, line
 	}
 	return atomicfile.Write(path, []byte(text), 0o644)
+}
+
+// checkQuoting rejects a bare value where target has text. The decoder would read `window = 5` as 5 nanoseconds.
+func checkQuoting(text []byte, target any) error {
+	var actual, expected map[string]any
+	encoded, err := toml.Marshal(target)
+	if err := cmp.Or(toml.Unmarshal(text, &actual), err, toml.Unmarshal(encoded, &expected)); err != nil {
+		return err
+	}
+	return compareQuoting(nil, actual, expected)
+}
+
+func compareQuoting(key []string, actual, expected any) (err error) {
+	switch expected := expected.(type) {
+	case string:
+		if _, isString := actual.(string); !isString {
+			return fmt.Errorf("%s is %v, expected a quoted string, with a unit for a duration or an amount", strings.Join(key, "."), actual)
+		}
+	case map[string]any:
+		table, _ := actual.(map[string]any)
+		for name, value := range table {
+			err = errors.Join(err, compareQuoting(append(key, name), value, expected[strings.ToLower(name)]))
+		}
+	}
+	return err
 }
 
 func describeDecodeError(path string, err error) error {

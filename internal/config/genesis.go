@@ -2,11 +2,16 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"regexp"
+	"strings"
 	"time"
 
 	"arbiter/protocol"
 )
+
+var upperCaseLetter = regexp.MustCompile(`[A-Z]`)
 
 // Genesis is the file form of protocol.Genesis: decimal numbers, and amounts and durations with units.
 type Genesis struct {
@@ -73,9 +78,14 @@ func (g *Genesis) ToProtocol() protocol.Genesis {
 // Validate returns an error that names the first invalid field.
 func (g *Genesis) Validate() error {
 	genesis := g.ToProtocol()
+	err := genesis.Validate()
+	if err != nil {
+		// The protocol names fields as JSON does.
+		err = errors.New(upperCaseLetter.ReplaceAllStringFunc(err.Error(), func(letter string) string { return "_" + strings.ToLower(letter) }))
+	}
 	return cmp.Or(
 		CheckRequired("genesis_root", g.GenesisRoot),
 		CheckRange("window", g.Window, Duration(time.Millisecond), Duration(protocol.MaxWindow)),
-		genesis.Validate(),
+		err,
 	)
 }

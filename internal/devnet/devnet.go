@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -159,13 +158,7 @@ func (d *Devnet) Close() (err error) {
 }
 
 func (d *Devnet) appendProcess(instance *deployment.Instance) *Process {
-	process := &Process{
-		Instance: instance,
-		Command:  []string{d.binary, string(instance.Service), "--config", instance.GetConfigPath()},
-		LogPath:  filepath.Join(instance.Directory, "output.log"),
-		exited:   make(chan struct{}),
-	}
-	close(process.exited)
+	process := NewProcess(instance, d.binary, string(instance.Service), "--config", instance.GetConfigPath())
 	d.Processes = append(d.Processes, process)
 	return process
 }

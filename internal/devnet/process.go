@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"syscall"
@@ -40,6 +41,14 @@ type Process struct {
 type Usage struct {
 	CPUTime      time.Duration
 	PeakRSSBytes uint64
+}
+
+// NewProcess returns a stopped process that runs command and logs to the instance's directory.
+// The command need not be a service of arbiter.
+func NewProcess(instance *deployment.Instance, command ...string) *Process {
+	process := &Process{Instance: instance, Command: command, LogPath: filepath.Join(instance.Directory, "output.log"), exited: make(chan struct{})}
+	close(process.exited)
+	return process
 }
 
 // Start starts the process, and does not wait for readiness. On Linux the process is killed if its parent dies.

@@ -4,7 +4,9 @@ package keys
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
@@ -51,7 +53,10 @@ func (f File) Create(signer *protocol.Signer) error {
 	if err := atomicfile.Create(string(f.PasswordFile), []byte(password+"\n"), 0o600); err != nil {
 		return err
 	}
-	return createKeystore(string(f.Keystore), signer, password, keystore.LightScryptN)
+	if err := createKeystore(string(f.Keystore), signer, password, keystore.LightScryptN); err != nil {
+		return errors.Join(err, os.Remove(string(f.PasswordFile)))
+	}
+	return nil
 }
 
 // Encrypt creates a keystore file for a password that a user chose, with the standard scrypt cost.

@@ -1,0 +1,72 @@
+package keys
+
+import (
+	"bytes"
+	"encoding/hex"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/protocol"
+)
+
+func createFile(t *testing.T) (File, *protocol.Signer) {
+	file, signer := NewFile(filepath.Join(t.TempDir(), "key.json")), protocol.GenerateSigner()
+	require.NoError(t, file.Create(signer))
+	return file, signer
+}
+
+func TestCreateNeverOverwritesAKey(t *testing.T) {
+	file, signer := createFile(t)
+	other := File{Keystore: file.Keystore, PasswordFile: file.PasswordFile + "2"}
+	assert.ErrorIs(t, file.Create(protocol.GenerateSigner()), fs.ErrExist)
+	assert.ErrorIs(t, other.Create(protocol.GenerateSigner()), fs.ErrExist)
+	assert.NoFileExists(t, string(other.PasswordFile))
+	loaded, err := file.Load()
+	require.NoError(t, err)
+	assert.Equal(t, signer.Address(), loaded.Address())
+}
+
+func TestLoadReadsTheFirstLineOfAPrivatePasswordFile(t *testing.T) {
+	file := NewFile(filepath.Join(t.TempDir(), "key.json"))
+	require.NoError(t, createKeystore(string(file.Keystore), protocol.GenerateSigner(), " pass wörd ", 2))
+	for content, isValid := range map[string]bool{
+		" pass wörd ": true, "\ufeff pass wörd \r\nnote\r\n": true, "pass wörd\n": false, "\n pass wörd ": false,
+	} {
+		require.NoError(t, os.WriteFile(string(file.PasswordFile), []byte(content), 0o600))
+		_, err := file.Load()
+		assert.Equal(t, isValid, err == nil, "%q: %v", content, err)
+	}
+
+	file, _ = createFile(t)
+	require.NoError(t, os.Chmod(string(file.PasswordFile), 0o644))
+	_, err := file.Load()
+	assert.Error(t, err)
+}
+
+func TestLoadRejectsAnIncompleteKeystore(t *testing.T) {
+	for _, field := range []string{`"salt"`, `"dklen"`, `"iv"`, `"mac"`, `"crypto"`} {
+		file, _ := createFile(t)
+		content, err := os.ReadFile(string(file.Keystore))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(string(file.Keystore), bytes.Replace(content, []byte(field), []byte(`"other"`), 1), 0o600))
+		_, err = file.Load()
+		assert.Error(t, err, field)
+	}
+}
+
+func TestReadPrivateKeyAcceptsPrefixAndWhitespace(t *testing.T) {
+	signer, path := protocol.GenerateSigner(), filepath.Join(t.TempDir(), "key.hex")
+	digits := hex.EncodeToString(crypto.FromECDSA(signer.PrivateKey()))
+	for _, content := range []string{digits, " 0x" + digits + "\r\n"} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		loaded, err := ReadPrivateKey(path)
+		require.NoError(t, err)
+		assert.Equal(t, signer.Address(), loaded.Address())
+	}
+}
