@@ -2,6 +2,7 @@ package executor
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"arbiter/internal/config"
@@ -34,7 +35,12 @@ func DefaultConfig() Config {
 
 // Validate returns an error that names each invalid field.
 func (c *Config) Validate() error {
+	var schemeErr error
+	if strings.HasPrefix(strings.ToLower(c.RollupURL), "ws") {
+		schemeErr = errors.New("rollup_url is a WebSocket URL, expected http or https")
+	}
 	return errors.Join(
+		schemeErr,
 		config.CheckRequired("genesis", c.Genesis),
 		config.CheckAddress("listen", c.Listen),
 		config.CheckURLs("rollup_url", c.RollupURL),

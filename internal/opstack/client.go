@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -50,6 +51,9 @@ func (c *Client) GetSafeEpoch(ctx context.Context) (protocol.Uint64, error) {
 
 // GetEpochRoot returns the output root of an epoch's last block. Epoch 0 gives the genesis root.
 func (c *Client) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	if epoch > math.MaxUint64/c.genesis.BlocksPerEpoch {
+		return protocol.Hash{}, newUnsafeEpochError(epoch)
+	}
 	roots, err := c.getOutputRoots(ctx, []protocol.Uint64{c.genesis.EpochEndBlock(epoch)})
 	if err != nil {
 		return protocol.Hash{}, err

@@ -73,7 +73,7 @@ func TestUnproducedDataIsUnknown(t *testing.T) {
 	epochs, err := node.Client.GetCheckpoints(t.Context(), 2, 100)
 	require.NoError(t, err)
 	require.Len(t, epochs, 2)
-	for _, epoch := range []protocol.Uint64{4, math.MaxUint64} {
+	for _, epoch := range []protocol.Uint64{4, 1 << 62, math.MaxUint64} {
 		_, err = node.Client.GetCheckpoints(t.Context(), epoch, 2)
 		require.ErrorIs(t, err, opstack.ErrLagging)
 		_, err = node.Client.GetEpochRoot(t.Context(), epoch)

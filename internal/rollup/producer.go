@@ -51,6 +51,10 @@ func newProducer(writer *writer, epochInterval time.Duration) *producer {
 
 // includeMessage returns nil once a durable block holds message. If ctx ends first, a block may still include it.
 func (p *producer) includeMessage(ctx context.Context, message *chain.Message) error {
+	// This check keeps replays and unfunded senders out of the queue.
+	if err := message.CheckSender(p.writer.store.getNode, p.writer.store.head.Load()); err != nil {
+		return err
+	}
 	result := make(chan error, 1)
 	select {
 	case p.requests <- &request{message: message, result: result}:

@@ -3,7 +3,6 @@ package rollup
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -43,15 +42,6 @@ const (
 
 // errNotFound means that the store does not hold the requested data.
 var errNotFound = errors.New("not produced yet or no longer retained")
-
-// inclusion is a signed transaction in a block.
-type inclusion struct {
-	chain.Message
-	BlockNumber protocol.Uint64 `json:"blockNumber"`
-	BlockHash   protocol.Hash   `json:"blockHash"`
-	Index       uint            `json:"index"`
-	LogIndex    uint            `json:"logIndex"`
-}
 
 // store is the durable chain. One goroutine writes, and any may read.
 type store struct {
@@ -142,14 +132,6 @@ func (s *store) readBlock(key []byte) (*chain.Block, error) {
 	return block, s.readValue(key, func(value []byte) error { return rlp.DecodeBytes(value, block) })
 }
 
-// readJSON leaves target unchanged if key is absent.
-func (s *store) readJSON(key []byte, target any) error {
-	if err := s.readValue(key, func(value []byte) error { return json.Unmarshal(value, target) }); !errors.Is(err, errNotFound) {
-		return err
-	}
-	return nil
-}
-
 func (s *store) getNode(hash protocol.Hash) ([]byte, error) {
 	return s.readBytes(makeHashKey(prefixNode, hash))
 }
@@ -193,19 +175,4 @@ func (s *store) getEpoch(epoch protocol.Uint64) (result opstack.Epoch, err error
 		result.Checkpoints, err = s.readEpochValue(epoch, makeEpochKey(epoch, kindCheckpoints, 0))
 	}
 	return result, err
-}
-
-// getInclusions returns the signed transactions of a block that is not after the head.
-func (s *store) getInclusions(block protocol.Uint64) (inclusions []*inclusion, err error) {
-	err = s.readJSON(makeKey(prefixMessages, block), &inclusions)
-	return inclusions, err
-}
-
-// findInclusion looks up a transaction hash or a withdrawal hash. It returns nil if there is none.
-func (s *store) findInclusion(hash protocol.Hash) (found *inclusion, err error) {
-	err = s.readJSON(makeHashKey(prefixTransaction, hash), &found)
-	if err != nil || found == nil || found.BlockNumber > s.head.Load().Number {
-		return nil, err
-	}
-	return found, nil
 }

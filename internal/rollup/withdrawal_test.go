@@ -2,7 +2,10 @@ package rollup_test
 
 import (
 	"context"
+	"math/big"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,6 +92,40 @@ func TestRepeatedTransactionTakesEffectOnce(t *testing.T) {
 	require.Equal(t, receipt.BlockHash, header.Hash())
 	block := callMethod[struct{ Transactions types.Transactions }](t, connection, "eth_getBlockByNumber", (*hexutil.Big)(receipt.BlockNumber), true)
 	require.Equal(t, transaction.Hash(), block.Transactions[0].Hash())
+}
+
+func TestUnusualTransactionsStayProvable(t *testing.T) {
+	node := newPacedNode(t)
+	node.Start(t)
+	connection, signer, value := dialNode(t, node), types.NewLondonSigner(big.NewInt(int64(node.Domain.ChainID))), big.NewInt(1)
+	for _, content := range []types.TxData{
+		&types.LegacyTx{Nonce: 0, To: &opstack.MessagePasser, Value: value},
+		&types.AccessListTx{Nonce: 1, To: &target, Value: value, AccessList: types.AccessList{{}}},
+		&types.DynamicFeeTx{Nonce: 2, To: &target, Value: value, GasFeeCap: new(big.Int).Lsh(value, 300)},
+	} {
+		transaction := types.MustSignNewTx(node.User.PrivateKey(), signer, content)
+		require.NoError(t, sendTransaction(t, connection, transaction))
+		receipt := callMethod[types.Receipt](t, connection, "eth_getTransactionReceipt", transaction.Hash())
+		requireProvable(t, node, node.Domain.EpochOfBlock(protocol.Uint64(receipt.BlockNumber.Uint64())))
+	}
+}
+
+func TestOneOfConcurrentTransactionsWithEqualNoncesIsIncluded(t *testing.T) {
+	node := newPacedNode(t)
+	node.Start(t)
+	connection := dialNode(t, node)
+	var includedCount atomic.Int64
+	var group sync.WaitGroup
+	for index := range byte(8) {
+		group.Go(func() {
+			transaction := opstack.SignWithdrawal(node.User, node.Domain.ChainID, 0, protocol.Address{index}, protocol.NewAmount(1))
+			if sendTransaction(t, connection, transaction) == nil {
+				includedCount.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	require.EqualValues(t, 1, includedCount.Load())
 }
 
 // Each round drops the unsynced writes of a running node, which loses more than SIGKILL does.

@@ -3,7 +3,6 @@ package rollup
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -166,21 +165,6 @@ func (w *writer) putLedger(block protocol.Uint64) {
 	for offset := 0; offset < len(ledger); offset += ledgerChunkSize {
 		w.putValue(w.store.makeLedgerKey(block, offset), ledger[offset:min(offset+ledgerChunkSize, len(ledger))])
 	}
-}
-
-func (w *writer) putMessages(block *chain.Block, messages []*chain.Message) {
-	var inclusions []inclusion
-	var logCount uint
-	for index, message := range messages {
-		included := inclusion{Message: *message, BlockNumber: block.Number, BlockHash: block.Hash, Index: uint(index), LogIndex: logCount}
-		inclusions = append(inclusions, included)
-		w.putEncoded(makeHashKey(prefixTransaction, message.Transaction.Hash()), json.Marshal, included)
-		if message.Withdrawal != nil {
-			w.putEncoded(makeHashKey(prefixTransaction, message.Withdrawal.Hash()), json.Marshal, included)
-			logCount++
-		}
-	}
-	w.putEncoded(makeKey(prefixMessages, block.Number), json.Marshal, inclusions)
 }
 
 func (w *writer) putEncoded(key []byte, encode func(any) ([]byte, error), value any) {

@@ -23,7 +23,7 @@ var withdrawalCountSlot = protocol.Hash{31: 1}
 
 // Message is a signed transaction that has passed the checks that need no state.
 type Message struct {
-	Transaction *types.Transaction `json:"transaction"`
+	Transaction *types.Transaction `json:"-"`
 	Sender      protocol.Address   `json:"sender"`
 	// Withdrawal is nil for a payment. State.ApplyMessage sets its Nonce.
 	Withdrawal *opstack.Withdrawal `json:"withdrawal"`
@@ -62,6 +62,15 @@ func checkTransaction(transaction *types.Transaction) error {
 		return fmt.Errorf("value is %s, expected a positive uint256", value)
 	}
 	return nil
+}
+
+// CheckSender returns an ErrInvalidTransaction unless the sender's nonce and balance at block permit the message.
+func (m *Message) CheckSender(load NodeLoader, block *Block) error {
+	account, err := newNodeStore(load).getAccount(block.AccountsRoot, m.Sender)
+	if err != nil {
+		return err
+	}
+	return m.debitSender(account)
 }
 
 func (m *Message) getValue() *uint256.Int { return uint256.MustFromBig(m.Transaction.Value()) }
