@@ -13,9 +13,10 @@ const (
 	classBonded
 	// classNewcomer holds the clients that have proved nothing and have sent little junk.
 	classNewcomer
-	// classBulk holds the senders of extra proposals or of many costly queries, and bonded senders of junk.
+	// classBulk holds the senders of extra proposals or of many costly queries.
 	classBulk
-	// classSuspect holds the other senders of junk.
+	// classSpam holds the bonded senders of junk, and classSuspect the others.
+	classSpam
 	classSuspect
 	classCount
 )
@@ -31,10 +32,12 @@ var classParameters = [classCount]struct {
 	classBonded:   {"bonded", 8, 3},
 	classNewcomer: {"newcomer", 4, 2},
 	classBulk:     {"bulk", 2, 1},
+	classSpam:     {"spam", 1, 1},
 	classSuspect:  {"suspect", 1, 1},
 }
 
 func (c class) hasPriority() bool { return c < classNewcomer }
+func (c class) isJunk() bool      { return c >= classSpam }
 
 // A client is demoted while it has more than toleratedStrikes. Honest agents get a few by losing races and by retrying.
 const (
@@ -64,7 +67,9 @@ func (c *client) selectClass(now time.Time) class {
 	switch {
 	case c.isReserved:
 		return classReserved
-	case isDemoted && c.isLastStrikeJunk && !c.isBonded:
+	case isDemoted && c.isLastStrikeJunk && c.isBonded:
+		return classSpam
+	case isDemoted && c.isLastStrikeJunk:
 		return classSuspect
 	case isDemoted:
 		return classBulk

@@ -12,6 +12,8 @@ import (
 const (
 	// priorityWorkerCount workers serve only the priority classes, so that those never wait for another's long job.
 	priorityWorkerCount = 1
+	// Known junk gets one worker, and one more per workersPerJunkWorker, since idle cores may be another process's.
+	workersPerJunkWorker = 16
 	// burstCredit is the work by which a flow that has been idle may overtake the busy flows of its class.
 	burstCredit = 20 * time.Millisecond
 	// logWindowBytes bounds the commands in flight. The log is FIFO, so this is what a priority command waits for.
@@ -124,8 +126,8 @@ func (s *scheduler) canStart(candidate class) bool {
 	switch {
 	case len(queue.flows) == 0 || s.inFlightBytes >= classParameters[candidate].logWindowCount*logWindowBytes:
 		return false
-	case candidate == classSuspect && queue.runningCount > 0:
-		return false // Known junk gets one core at most: idle cores may be another process's.
+	case candidate.isJunk() && s.queues[classSpam].runningCount+s.queues[classSuspect].runningCount > s.sharedWorkerCount/workersPerJunkWorker:
+		return false
 	}
 	return candidate.hasPriority() || s.runningCount < s.sharedWorkerCount
 }

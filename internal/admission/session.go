@@ -13,8 +13,8 @@ const (
 	// A connection is not read while it has this many queued jobs or holds this many bytes.
 	maxQueuedJobs      = 32
 	sessionWindowBytes = 8 << 20
-	// maxSuspectBacklog is the queued work of classSuspect beyond which its new requests are refused.
-	maxSuspectBacklog = 250 * time.Millisecond
+	// maxJunkBacklog is the queued work of a junk class beyond which its new requests are refused.
+	maxJunkBacklog = 25 * time.Millisecond
 )
 
 var errOverloaded = protocol.Errorf(protocol.ReasonOverloaded,
@@ -80,9 +80,9 @@ func (s *Session) Schedule(cost Cost, run func()) {
 // Charge adds the cost of finished work. Many costly queries demote a client that has no priority.
 func (s *Session) Charge(cost Cost) {
 	s.controller.scheduler.chargeSession(s, queryWork, cost)
-	if cost >= MaxJobCost && s.getClass() != classSuspect {
+	if cost >= MaxJobCost {
 		s.controller.scheduler.updateClient(s, func(sender *client) {
-			if !sender.isBonded && !sender.hasProved {
+			if !sender.isBonded && !sender.hasProved && !sender.selectClass(time.Now()).isJunk() {
 				sender.addStrike(time.Now(), false)
 			}
 		})
@@ -107,13 +107,12 @@ func (s *Session) getClass() class {
 // For a sender of junk it returns an overloaded error instead of waiting for its jobs. One goroutine calls it at a time.
 func (s *Session) WaitForCapacity() error {
 	for !s.isClosed() {
-		isQueueFull := s.queuedJobCount.Load() >= maxQueuedJobs || s.queuedJobCount.Load() > 0 && s.IsMemoryScarce()
 		if heldBytes, _ := s.getMemoryUse(); heldBytes < sessionWindowBytes {
-			if s.shouldRefuse(isQueueFull) {
+			if s.shouldRefuse() {
 				s.controller.metrics.refusals.Inc()
 				return errOverloaded
 			}
-			if !isQueueFull {
+			if count := s.queuedJobCount.Load(); count == 0 || count < maxQueuedJobs && !s.IsMemoryScarce() {
 				return nil
 			}
 		}
@@ -125,13 +124,14 @@ func (s *Session) WaitForCapacity() error {
 	return s.lifetime.Err()
 }
 
-func (s *Session) shouldRefuse(isQueueFull bool) bool {
+// shouldRefuse spares a bonded client that has nothing queued, so that a demoted honest agent still gets its turn.
+func (s *Session) shouldRefuse() bool {
 	scheduler := s.controller.scheduler
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
-	suspects := &scheduler.queues[classSuspect]
-	isCongested := isQueueFull && len(suspects.flows) > 1 || suspects.queuedCost > maxSuspectBacklog
-	return isCongested && s.client.selectClass(time.Now()) == classSuspect
+	current := s.client.selectClass(time.Now())
+	return current.isJunk() && scheduler.queues[current].queuedCost > maxJunkBacklog &&
+		(current == classSuspect || s.queuedJobCount.Load() > 0)
 }
 
 // noteDequeued wakes the reader when the queue is half empty, so that it reads many requests per wake-up.

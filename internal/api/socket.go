@@ -28,8 +28,8 @@ type socket struct {
 	server  *server
 	session *admission.Session
 	conn    *wsconn.Conn
-	// lastMessageBytes predicts the size of the next message, which the WebSocket library does not expose.
-	lastMessageBytes int
+	// recentMessageBytes predicts the size of the next message, which the WebSocket library does not expose.
+	recentMessageBytes [2]int
 
 	mutex              sync.Mutex
 	lastSubscriptionID uint64
@@ -66,9 +66,10 @@ func (s *socket) receiveMessage() error {
 	if err != nil {
 		return err
 	}
-	e := &exchange{server: s.server, session: s.session, socket: s, deliver: sendResponse, messageBytes: s.lastMessageBytes}
+	e := &exchange{server: s.server, session: s.session, socket: s, deliver: sendResponse}
+	e.messageBytes = min(s.recentMessageBytes[0], s.recentMessageBytes[1], maxExpectedBytes)
 	err = e.receiveMessage(reader, messageType == websocket.BinaryMessage)
-	s.lastMessageBytes = min(e.messageBytes, maxExpectedBytes)
+	s.recentMessageBytes = [2]int{s.recentMessageBytes[1], e.messageBytes}
 	return err
 }
 
