@@ -52,16 +52,16 @@ func getReason(response gjson.Result) protocol.Reason {
 
 type rawSocket struct {
 	*websocket.Conn
-	t *testing.T
+	t testing.TB
 }
 
 func toSocketURL(url string) string { return "ws" + strings.TrimPrefix(url, "http") }
 
-func dialSocket(t *testing.T, url string) rawSocket {
+func dialSocket(t testing.TB, url string) rawSocket {
 	conn, response, err := new(websocket.Dialer).DialContext(t.Context(), toSocketURL(url), nil)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	require.NoError(t, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
 	t.Cleanup(func() { _ = conn.Close() })
 	return rawSocket{conn, t}
 }
