@@ -11,7 +11,7 @@ import (
 	"arbiter/protocol"
 )
 
-// Config is the content of bridge.toml.
+// Config is the configuration file of a bridge.
 type Config struct {
 	Genesis     config.Path        `toml:"genesis" comment:"Genesis file of the deployment."`
 	DataDir     config.Path        `toml:"data_dir" comment:"Directory of the accepted roots, payouts and released withdrawals. It cannot be recomputed: back it up."`

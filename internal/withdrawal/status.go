@@ -66,7 +66,7 @@ func describeEpoch(epoch protocol.Epoch, windowMs, holdMs protocol.Uint64) Progr
 	case state == protocol.EpochSealed:
 		return newProgress(StateUnproposed, nil, "epoch %d has no proposal; the window and the hold then take %s", epoch.Epoch, delay)
 	default:
-		return newProgress(StateUnsealed, nil, "epoch %d is sealed after L2 block %d; the window and the hold then take %s",
+		return newProgress(StateUnsealed, nil, "epoch %d will be sealed after L2 block %d; the window and the hold then take %s",
 			epoch.Epoch, epoch.L2BlockNumber, delay)
 	}
 }
