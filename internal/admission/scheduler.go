@@ -103,6 +103,17 @@ func (s *scheduler) chargeSession(session *Session, kind workKind, cost Cost) {
 	}
 }
 
+// refundSubmission takes back a charge, but moves the flow no further than to where an idle one enters.
+func (s *scheduler) refundSubmission(session *Session, cost Cost) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	f := &session.client.flows[submissionWork]
+	queue := &s.queues[f.class]
+	if f.startTags[f.class] -= min(cost, max(0, f.startTags[f.class]-queue.entryTag)); len(f.jobs) > 0 {
+		heap.Fix(&queue.flows, f.heapIndex)
+	}
+}
+
 func (s *scheduler) chargeFlow(f *flow, cost Cost) {
 	queue := &s.queues[f.class]
 	queue.totalCost += cost

@@ -73,3 +73,21 @@ func TestStreamOfNewConnectionsDoesNotStarveAnOlderOne(t *testing.T) {
 	}
 	require.Zero(t, honest.queuedJobCount.Load())
 }
+
+func TestRefundedChainStaysAheadOfBusyFlowsButNotOfIdleOnes(t *testing.T) {
+	s := newScheduler(1)
+	for range 1000 {
+		addBusySession(t, s, new(client), 8, CostSignature)
+	}
+	measureService(s, 4*1000)
+	honest := addBusySession(t, s, new(client), 0, 0)
+	for range 200 {
+		s.enqueueJob(submissionWork, job{session: honest, cost: CostSignature})
+	}
+	for range 100 {
+		require.NotZero(t, measureService(s, 1)[honest])
+		s.refundSubmission(honest, CostSignature)
+	}
+	idle := addBusySession(t, s, new(client), 1, CostRequest)
+	require.NotZero(t, measureService(s, 1)[idle])
+}

@@ -31,9 +31,11 @@ func (s *Session) Submit(submission *protocol.Submission, encoded []byte, done f
 		return
 	}
 	position := s.order.takeTicket()
-	c.schedule(CostRequest+CostSignature+Cost(len(c.Encoded))*CostRawByte, func() {
-		s.order.runInOrder(position, c.verifySender())
-	})
+	c.schedule(c.estimateCost(), func() { s.order.runInOrder(position, c.verifySender()) })
+}
+
+func (c *candidate) estimateCost() Cost {
+	return CostRequest + CostSignature + Cost(len(c.Encoded))*CostRawByte
 }
 
 func (c *candidate) schedule(cost Cost, run func()) {
@@ -122,6 +124,8 @@ func (c *candidate) replicate(admitted *inFlightCommand) {
 	controller, windowBytes := c.session.controller, max(len(c.Encoded), minCommandBytes)
 	if admitted.isExtra {
 		controller.scheduler.updateClient(c.session, func(sender *client) { sender.addStrike(time.Now(), false) })
+	} else { // This keeps a chain of first proposals ahead of all junk and extra proposals of the same class.
+		controller.scheduler.refundSubmission(c.session, c.estimateCost())
 	}
 	controller.scheduler.addInFlightBytes(windowBytes)
 	controller.replica.Submit(c.Command, func(outcome tournament.Outcome) {
