@@ -35,7 +35,9 @@ type dispute struct {
 
 	// lateBackers holds the first identities that backed a wrong claim after the correct claim's deadline.
 	lateBackers []protocol.Address
-	reservation reservation
+	// initialCount is addedCount at the start of the escalation.
+	initialCount int
+	reservation  reservation
 }
 
 // segment is the work for one receipt, and the attackers whose claims first go wrong there.

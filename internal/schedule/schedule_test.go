@@ -114,6 +114,18 @@ func TestNoSlotIsIdleWhileLaterEpochsWait(t *testing.T) {
 	s.requireSettlement(s.countRounds(s.segmentCount+12)+1, len(s.attackers))
 }
 
+func TestEscalationDoesNotDelayKnownFaults(t *testing.T) {
+	s, p := startSimulation(t, parameters{}, 1)
+	s.advanceTime(heartbeatMs)
+	p.isStopped = true
+	s.proposeWrongClaim(s.addAttacker(), 1, 50)
+	s.advanceTime(s.windowMs)
+	s.proposeWrongClaim(s.addAttacker(), 1, 51)
+	s.proposeWrongClaim(s.addAttacker(), 1, 52)
+	s.restartProver(p.address, nil)
+	require.LessOrEqual(t, s.settleEpochs()[0], heartbeatMs+provingMs)
+}
+
 func TestEscalationNeedsTwoLateIdentities(t *testing.T) {
 	for identityCount, isEscalated := range map[int]bool{2: false, 3: true} {
 		s, _ := startSimulation(t, parameters{}, 1)

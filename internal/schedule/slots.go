@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -15,6 +16,9 @@ func (s *Schedule) planJobs() {
 	}
 	oldest := s.disputes[0]
 	hasDeferredFaults := s.startFaultJobs(oldest)
+	if oldest.isEscalated() && !oldest.hasComparedInitialClaims() {
+		return
+	}
 	for s.countFreeSlots() > oldest.countReservedSlots() {
 		d := oldest
 		// The slots that deferred faults leave idle shorten an escalation, should one follow.
@@ -75,6 +79,13 @@ func (s *Schedule) chooseFaultSegment(d *dispute) *segment {
 		}
 	}
 	return best
+}
+
+// hasComparedInitialClaims reports whether the claims known at its first call have been compared. An escalation waits
+// for that, so that their faults get slots before arbitrary segments do.
+func (d *dispute) hasComparedInitialClaims() bool {
+	d.initialCount = cmp.Or(d.initialCount, d.addedCount)
+	return d.comparedCount >= d.initialCount
 }
 
 // reservation keeps one slot from validity work between the end of a job and the comparison of every claim that
