@@ -111,7 +111,7 @@ func TestNoSlotIsIdleWhileLaterEpochsWait(t *testing.T) {
 	s.startSerialAttack(serialAttack{identityCount: 50, entryDelayMs: jobMs - 50})
 	s.advanceTime(s.windowMs)
 	s.postSpreadFaults(12, 2)
-	s.requireSettlement(s.countRounds(s.segmentCount+12)+1, len(s.attackers))
+	s.requireSettlement(s.countRounds(s.segmentCount+12)+1, 50+12)
 }
 
 func TestEscalationDoesNotDelayKnownFaults(t *testing.T) {
