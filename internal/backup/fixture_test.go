@@ -9,21 +9,20 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/arbitertest"
 	"arbiter/internal/audit"
 	"arbiter/internal/backup"
+	"arbiter/internal/backup/backuptest"
 	"arbiter/internal/config"
 	"arbiter/internal/replica"
-	"arbiter/internal/storage"
 	"arbiter/protocol"
 )
 
 var fixtureName = flag.String("fixture", "", "`name` under testdata at which TestWriteFixture keeps its output")
 
-// The files of a fixture. The data directory is that of a killed replica, with entries that only its log has.
+// The files of a fixture. The data directory has flushed state, and later entries that only its log has.
 const (
 	genesisFile   = "genesis.toml"
 	dataDirectory = "data"
@@ -109,7 +108,7 @@ func TestWriteFixture(t *testing.T) {
 	t.Parallel()
 	d, dataDir := arbitertest.NewDeployment(t), t.TempDir()
 	f := &fixture{path: t.TempDir(), domain: d.Domain}
-	members := []replica.Member{{Name: replicaName, Address: "127.0.0.1:7545", Signer: replicaSigner.Address()}}
+	members := []replica.Member{{Name: replicaName, Address: "127.0.0.1:7545", Signer: backuptest.ReplicaSigner.Address()}}
 	require.NoError(t, replica.Bootstrap(dataDir, replica.Seed{Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: members}))
 	h := f.writeHistory(t, d, dataDir)
 	_, err := backup.Save(t.Context(), h.admin, f.getPath(currentBackup))
@@ -139,12 +138,7 @@ func TestReleasedFixtures(t *testing.T) {
 func checkFixture(t *testing.T, path string) {
 	t.Run("open", func(t *testing.T) {
 		f := copyFixture(t, path)
-		// A new marker makes the copy count as the directory that the replica last wrote.
-		directory, err := storage.OpenDirectory(vfs.Default, f.getPath(dataDirectory))
-		require.NoError(t, err)
-		require.NoError(t, directory.Update(func(*storage.Manifest) {}))
-		require.NoError(t, directory.Close())
-
+		backuptest.AdoptDirectory(t, f.getPath(dataDirectory))
 		h := startHost(t, f.domain, f.getPath(dataDirectory))
 		require.Equal(t, readJSON[answers](t, f.getPath(answersFile)), h.readAnswers(t))
 		f.checkContinuation(t, h)
@@ -173,7 +167,7 @@ func (f *fixture) restoreAndStart(t *testing.T, options backup.RestoreOptions) *
 }
 
 func (f *fixture) runAudit(t *testing.T, h *host) audit.Report {
-	report, err := audit.Run(t.Context(), h, f.domain, []protocol.Address{replicaSigner.Address()})
+	report, err := audit.Run(t.Context(), h, f.domain, []protocol.Address{backuptest.ReplicaSigner.Address()})
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
 	return report

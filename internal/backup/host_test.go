@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
 	"arbiter/internal/api"
 	"arbiter/internal/arbitertest"
+	"arbiter/internal/backup/backuptest"
 	"arbiter/internal/pki"
 	"arbiter/internal/replica"
 	"arbiter/internal/storage"
@@ -23,9 +23,6 @@ import (
 )
 
 const replicaName = "node-1"
-
-// replicaSigner is fixed because the fixtures' membership records name it.
-var replicaSigner = protocol.NewSigner(crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("fixture replica"))))
 
 // host is a running one-member cluster.
 type host struct {
@@ -49,7 +46,7 @@ func startHost(t *testing.T, domain *protocol.Domain, dataDir string) *host {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	member, err := replica.New(replica.Options{
-		Name: replicaName, Domain: domain, DataDir: dataDir, FS: vfs.Default, Signer: replicaSigner,
+		Name: replicaName, Domain: domain, DataDir: dataDir, FS: vfs.Default, Signer: backuptest.ReplicaSigner,
 		ServerTLS:       identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator),
 		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
 		ElectionTimeout: replica.DefaultElectionTimeout, Retention: storage.DefaultRetention, Logger: slog.New(slog.DiscardHandler),
