@@ -30,6 +30,9 @@ The first replay skipped a payout whose sequence it had already reached. The pro
 payouts at a random point, failed in its 18th run: one proof eliminates many identities under one sequence. Payouts are
 now skipped by number.
 
+The first run with real processes stopped the rollup node: an epoch taken from the record is resolved but has no seal,
+which the node took for another chain. It now compares the root in that case.
+
 ## A surviving data directory
 
 I first assumed that exporting its Pebble state would do. Pebble runs without its own write-ahead log, so that state can

@@ -29,6 +29,9 @@ func (m *Machine) Reconcile(record *protocol.BridgeRecord, numberOffset protocol
 	if err := m.replayLedger(record.Deposits, record.Payouts); err != nil {
 		return err
 	}
+	if m.results.count > numberOffset {
+		return fmt.Errorf("the bridge record has sequence %d, expected at most %d", m.results.count, numberOffset)
+	}
 	for c := range filterPending(m.pending.entries) {
 		c.deadlineMs = m.nowMs + m.domain.WindowMs
 		m.savePendingClaim(c)

@@ -1,6 +1,8 @@
 package tournament
 
 import (
+	"encoding/json"
+	"math"
 	"slices"
 	"testing"
 
@@ -69,7 +71,7 @@ func TestReconcileAgreesWithAnyBridgeRecordAfterAnyBackup(t *testing.T) {
 }
 
 // newLostHistory returns a backup, and a harness that went on to resolve 2 epochs, eliminate mallory and pay alice.
-func newLostHistory(t *testing.T) (*harness, Reader) {
+func newLostHistory(t testingT) (*harness, Reader) {
 	h := newHarness(t, newTestDomain(t, 3, 0))
 	first, wrong := h.makeCorrect(h.genesis), h.makeWrong(h.genesis, 0, "x")
 	h.requireAccepted(h.makeSeal(1), h.makeDeposit("alice", testBond), h.makeDeposit("mallory", testBond), h.makeProposal("mallory", wrong))
@@ -113,6 +115,7 @@ func TestReconcileRefusesInconsistentRecord(t *testing.T) {
 		"changed old deposit":    func(r *protocol.BridgeRecord) { r.Deposits[0].Amount = protocol.NewAmount(1) },
 		"repeated deposit ID":    func(r *protocol.BridgeRecord) { r.Deposits[2].DepositID = r.Deposits[0].DepositID },
 		"missing deposits":       func(r *protocol.BridgeRecord) { r.Deposits = r.Deposits[:2] },
+		"largest sequence":       func(r *protocol.BridgeRecord) { r.Payouts[3].Sequence = math.MaxUint64 },
 		"missing payout":         func(r *protocol.BridgeRecord) { r.Payouts = r.Payouts[1:] },
 		"payout without funds":   func(r *protocol.BridgeRecord) { r.Payouts[3].Source = toAddress("nobody") },
 	} {
@@ -124,4 +127,22 @@ func TestReconcileRefusesInconsistentRecord(t *testing.T) {
 			require.Error(t, err)
 		})
 	}
+}
+
+// restoreBackup checks the invariants of every state that Reconcile accepts.
+func FuzzReconcile(f *testing.F) {
+	h, _ := newLostHistory(f)
+	seed, err := json.Marshal(h.readBridgeRecord())
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var record protocol.BridgeRecord
+		if json.Unmarshal(data, &record) != nil {
+			return
+		}
+		h, backup := newLostHistory(t)
+		if restored, err := h.restoreBackup(backup, &record); err == nil {
+			require.True(t, slices.Equal(record.Payouts, readAll(restored.GetPayouts)[:len(record.Payouts)]))
+		}
+	})
 }
