@@ -47,6 +47,8 @@ I had estimated 30 to 60 ms for the large proof, from instruction counts. It was
 I expected the last row to win, since it removes the n log n. It lost: in global sequence order the removal walks memory
 in allocation order, and the collector deletes adjacent keys. The single sort stayed.
 
+With that code, the proof's entry for the four attacks above took 118-151, 12-22, 6-8 and 43-63 ms.
+
 A fault proof reads each target's whole body. With the benchmark changed to 3,600 checkpoints and 1,024 targets, the
 largest possible list, its entry took 69 and 91 ms in two runs.
 
