@@ -78,6 +78,29 @@ func TestDisputeFromProposalToResolution(t *testing.T) {
 	p.waitForText("#details-body", `Certificate 6 6,000 .* 1 signature$`)
 }
 
+// timingScript reports the median time of a refresh's queries, and of drawing the tree from nothing.
+const timingScript = `(async () => {
+	const [{ loadSnapshot }, { renderTree, renderBacklog }] = await Promise.all([import("/assets/snapshot.js"), import("/assets/tree.js")]);
+	const measureMedian = async (action) => {
+		const durations = [];
+		while (durations.length < 9) {
+			const start = performance.now();
+			await action();
+			durations.push(performance.now() - start);
+		}
+		return durations.sort((first, second) => first - second)[4].toFixed(1) + " ms";
+	};
+	let snapshot;
+	const queries = await measureMedian(async () => (snapshot = await loadSnapshot({ firstEpoch: null, columnCount: 6 })));
+	const drawing = await measureMedian(() => {
+		for (const id of ["tree", "backlog"]) document.getElementById(id).replaceChildren();
+		renderTree(snapshot.columns, { nowMs: 0, windowMs: 1 });
+		renderBacklog(snapshot);
+		return document.body.offsetHeight;
+	});
+	return "queries " + queries + ", drawing " + drawing + ", elements " + document.querySelectorAll("*").length;
+})()`
+
 func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {
 	chain := arbitertest.StartChain(t)
 	correct := proposeEpochs(t, chain, 200)
@@ -91,6 +114,7 @@ func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {
 	require.Equal(t, 200, p.countElements("#backlog button"))
 	require.Less(t, p.countElements("*"), 500)
 	require.Less(t, evaluateScript[int](p, `Math.max(...performance.getEntriesByType("resource").map((entry) => entry.decodedBodySize))`), 100<<10)
+	t.Log(evaluateScript[string](p, "%s", timingScript))
 	p.checkBlock((2 * chain.Domain.BlocksPerEpoch).String(), `^After an earlier dispute`)
 	p.setColorScheme("dark")
 	p.saveScreenshot("flood")
