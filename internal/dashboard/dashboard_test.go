@@ -143,11 +143,14 @@ func TestLossAndReturnOfQuorum(t *testing.T) {
 	endpoint := chain.AddEndpoint(t)
 	p := openPage(t, endpoint)
 	p.waitForText("#connection", `Live`)
+	p.checkBlock("1", `^Final`)
 
 	endpoint.IsPartitioned.Store(true)
 	p.waitForText("#alert", `^No quorum`)
 	chain.ResolveEpochs(t, 1)
 	p.waitForText(".stale #totals", `Resolved epoch 2 `)
+	p.waitForText("#finality", `^Final`)
+	p.checkBlock("1000000", `^Unknown`)
 	p.saveScreenshot("no-quorum")
 
 	endpoint.IsPartitioned.Store(false)

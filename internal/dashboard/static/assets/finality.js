@@ -12,15 +12,17 @@ import { callMethod, catchRpcError } from "./rpc.js";
 /**
  * @param {string} text a decimal or hex block number, as typed
  * @param {number} nowMs arbiter time
+ * @param {Finality} previous is kept if it says that the same block is final, which no outage changes
  * @returns {Promise<Finality>}
  */
-export async function loadFinality(text, nowMs) {
+export async function loadFinality(text, nowMs, previous) {
   if (text.trim() === "") return undefined;
   const digits = text.trim().replace(/[,_]/g, "");
   if (!/^(\d+|0x[\da-f]+)$/i.test(digits) || BigInt(digits) >= 2n ** 64n) {
     return new Error(`"${text}" is not a block number. Enter an integer from 0 to 2^64 - 1.`);
   }
   const block = BigInt(digits);
+  if (!(previous instanceof Error) && previous?.block === block && previous.epoch.state === "resolved") return previous;
   return callMethod("getRootForBlock", block).then((epoch) => ({ block, epoch, finalAtMs: nowMs + Number(epoch.timeLeftMs) }), catchRpcError);
 }
 
@@ -29,7 +31,9 @@ export function renderFinality(finality, { nowMs, windowMs }) {
   if (!finality) {
     return setContent("finality", createParagraph("muted", "A block is final once the root of its epoch has resolved. A bridge can then release the block's withdrawals."));
   }
-  if (finality instanceof Error) return setContent("finality", createParagraph("", createHighlight("error", finality.message)));
+  if (finality instanceof Error) {
+    return setContent("finality", createParagraph("value", createHighlight("error", "Unknown")), createParagraph("muted", finality.message));
+  }
   const { block, epoch, finalAtMs } = finality;
   const [answer, explanation] = describeEpoch(epoch, Math.max(0, finalAtMs - nowMs), windowMs);
   setContent(

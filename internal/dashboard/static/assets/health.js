@@ -9,7 +9,7 @@ import { formatInteger } from "./format.js";
 const failureDescriptions = {
   no_quorum: [
     "No quorum",
-    "This replica cannot reach a majority. If no majority exists, challenge windows are paused and nothing resolves. Resolved roots remain final.",
+    "Unless other replicas form a majority, challenge windows are paused. Resolved roots remain final.",
   ],
   recovering: ["Recovering", "This replica serves no data until it has caught up. Open the dashboard of another replica."],
   overloaded: ["Overloaded", "This replica refuses some reads to keep capacity for proposals and proofs."],
@@ -38,7 +38,7 @@ export function renderReplicas(status) {
   const rows = (status?.members ?? []).map((member) => [
     member.name,
     member.name === status?.leader ? "Leader" : member.voter ? "Voter" : "Learner",
-    formatInteger(member.appliedIndex),
+    member.reachable ? formatInteger(member.appliedIndex) : "–",
     createHealthBadge(member),
   ]);
   setContent("replicas", createTable(["Name", "Role", "Applied", "Health"], rows, "The membership is unknown."));

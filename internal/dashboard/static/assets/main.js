@@ -48,7 +48,7 @@ async function refreshPage() {
     state.failure = catchRpcError(error);
     if (state.failure.reason === "unreachable") state.status = undefined;
   }
-  state.finality = await loadFinality(state.blockText, readClock().nowMs);
+  state.finality = await loadFinality(state.blockText, readClock().nowMs, state.finality);
   renderPage();
 }
 
