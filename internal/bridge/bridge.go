@@ -14,6 +14,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/config"
+	"arbiter/internal/pki"
 	"arbiter/internal/service"
 	"arbiter/protocol"
 )
@@ -54,7 +55,13 @@ func withFollower(settings Config, action func(f *follower, genesis protocol.Gen
 	if err != nil {
 		return err
 	}
-	arbiter, err := client.New(client.Options{Endpoints: settings.ArbiterURLs, GenesisHash: domain.GenesisHash, Signers: settings.Signers})
+	tlsConfig, err := pki.LoadPublicClientConfig(settings.ArbiterCA)
+	if err != nil {
+		return fmt.Errorf("arbiter_ca: %w", err)
+	}
+	arbiter, err := client.New(client.Options{
+		Endpoints: settings.ArbiterURLs, GenesisHash: domain.GenesisHash, Signers: settings.Signers, TLS: tlsConfig,
+	})
 	if err != nil {
 		return err
 	}

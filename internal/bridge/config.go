@@ -16,6 +16,7 @@ type Config struct {
 	Genesis     config.Path        `toml:"genesis" comment:"Genesis file of the deployment."`
 	DataDir     config.Path        `toml:"data_dir" comment:"Directory of the accepted roots, payouts and released withdrawals. It cannot be recomputed: back it up."`
 	ArbiterURLs []string           `toml:"arbiter_urls" comment:"Public API of each replica. Payouts carry no certificate, so use https outside a trusted network."`
+	ArbiterCA   config.Path        `toml:"arbiter_ca" comment:"CA certificate of https URLs in arbiter_urls. An empty value selects the system's roots."`
 	Signers     []protocol.Address `toml:"signers" comment:"Certificate address of each voting replica. A root needs the signatures of a majority."`
 	RPCListen   string             `toml:"rpc_listen" comment:"host:port of the bridge's JSON-RPC API."`
 	Hold        config.Duration    `toml:"hold" comment:"Time between accepting a root and releasing withdrawals against it."`

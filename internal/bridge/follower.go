@@ -15,7 +15,8 @@ import (
 const (
 	pollInterval   = 200 * time.Millisecond
 	requestTimeout = 3 * time.Second
-	pageSize       = 250
+	// pageSize keeps a page of deposits or payouts below the size for which a replica demotes an unbonded client.
+	pageSize = 100
 	// completeCheckInterval is the longest time between two comparisons of the whole record with the arbiter.
 	completeCheckInterval = 10 * time.Minute
 	haltLogInterval       = time.Minute

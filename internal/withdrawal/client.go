@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/bridge"
 	"arbiter/internal/config"
 	"arbiter/internal/opstack"
+	"arbiter/internal/pki"
 	"arbiter/protocol"
 )
 
@@ -39,7 +40,11 @@ func Connect(ctx context.Context, network config.Network) (_ *Client, err error)
 	if c.bridge, err = bridge.NewClient(network.BridgeURL); err != nil {
 		return nil, err
 	}
-	if c.arbiter, err = client.New(client.Options{Endpoints: network.ArbiterURLs, GenesisHash: network.GenesisHash}); err != nil {
+	options := client.Options{Endpoints: network.ArbiterURLs, GenesisHash: network.GenesisHash}
+	if options.TLS, err = pki.LoadPublicClientConfig(network.ArbiterCA); err != nil {
+		return nil, fmt.Errorf("arbiter_ca: %w", err)
+	}
+	if c.arbiter, err = client.New(options); err != nil {
 		return nil, err
 	}
 	if c.genesis, err = c.fetchGenesis(ctx, network.GenesisHash); err == nil {
