@@ -59,6 +59,8 @@ func newDeploymentOptions(options Options) deployment.Options {
 	result.Genesis.BlocksPerEpoch, result.Genesis.BlocksPerSegment = 32, 4
 	result.Rollup.EpochInterval, result.Rollup.Chain.Seed = config.Duration(epochInterval), options.Seed
 	result.Executor.ProofCost = config.Duration(proofCost)
+	// Validity proofs resolve each epoch before its window ends, so only a few seeds use them.
+	result.Prover.Validity = options.Seed%5 == 0
 	return result
 }
 

@@ -22,6 +22,7 @@ var schedules = [][]fault{
 		{"partial_partition", (*injector).partitionOnePair},
 		{"quorum_loss", (*injector).loseQuorum},
 		{"power_loss", (*injector).losePower},
+		{"overlapping_faults", (*injector).overlapFaults},
 		{"wiped_disk", (*injector).wipeMinority},
 		{"old_disk", (*injector).restoreMinority},
 		{"damaged_disk", (*injector).damageMinority},

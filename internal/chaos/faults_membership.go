@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"arbiter/protocol"
 )
@@ -16,14 +17,16 @@ func (i *injector) replaceMember() {
 		_, err := i.admin.Remove(ctx, target.Name)
 		return err
 	})
+	i.interruptWithPowerLoss(pollInterval)
 	i.holdFault()
-	i.stopReplica(target)
+	i.killReplica(target)
 	i.wipeDisk(target)
 	i.waitUntil(func(ctx context.Context) error {
 		_, err := i.admin.Add(ctx, target.GetMember())
 		return err
 	})
 	i.startReplica(target)
+	i.interruptWithPowerLoss(400 * time.Millisecond)
 	for _, observer := range i.replicas {
 		i.waitUntil(func(ctx context.Context) error { return observer.checkVoter(ctx, target.Name) })
 	}
