@@ -25,22 +25,16 @@ func TestClientCommandsSettleAnEpochWithoutAgents(t *testing.T) {
 	first := runClientCommand[protocol.Result](h, deposit...)
 	assert.Equal(t, first, runClientCommand[protocol.Result](h, deposit...), "a repeated deposit ID credits once")
 
-	follower := newArbiterCommand(t, "roots", "--follow", "--from", "1", "--json")
-	follower.Env = append(os.Environ(), "ARBITER_NETWORK="+h.Directory)
-	stream, err := follower.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, follower.Start())
+	readRoot := followRoots(t, h.Directory)
+	assert.Equal(t, h.Domain.GenesisRoot, readRoot().Root)
 
 	h.waitForEvent(protocol.EventSealed, 1)
 	runFailingArbiter(t, "roots", "1", "--network", h.Directory)
 	proposal := runClientCommand[protocol.Result](h, "propose", "--keystore", string(proposer.GetKey().Keystore))
 	h.requireSettled(1)
 
-	var root protocol.Root
-	require.NoError(t, json.NewDecoder(stream).Decode(&root))
+	root := readRoot()
 	assert.Equal(t, proposal.ClaimID, root.ClaimID)
-	require.NoError(t, follower.Process.Signal(os.Interrupt))
-	assert.NoError(t, follower.Wait())
 
 	for _, arguments := range [][]string{
 		{"roots"}, {"roots", "1"}, {"roots", "latest"}, {"roots", "--block", "7"}, {"claims", root.ClaimID.Hex()}, {"status"},
@@ -56,5 +50,22 @@ func TestClientCommandNamesUnreachableReplicas(t *testing.T) {
 	message := runFailingArbiter(t, "ledger", "--network", h.Directory, "--timeout", "1h")
 	for _, url := range h.GetNetwork().ArbiterURLs {
 		assert.Contains(t, message, url)
+	}
+}
+
+// followRoots runs arbiter roots --follow until the end of the test, and returns a function that reads its next line.
+func followRoots(t *testing.T, networkPath string) func() protocol.Root {
+	follower := newArbiterCommand(t, "roots", "--follow", "--json")
+	follower.Env, follower.Stderr = append(os.Environ(), "ARBITER_NETWORK="+networkPath), os.Stderr
+	follower.Cancel = func() error { return follower.Process.Signal(os.Interrupt) }
+	stream, err := follower.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, follower.Start())
+	// After Cancel, Wait returns the context's error only for exit status 0.
+	t.Cleanup(func() { assert.ErrorIs(t, follower.Wait(), context.Canceled) })
+	decoder := json.NewDecoder(stream)
+	return func() (root protocol.Root) {
+		require.NoError(t, decoder.Decode(&root))
+		return root
 	}
 }

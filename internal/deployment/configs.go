@@ -84,6 +84,9 @@ func (d *Deployment) writeConfig(instance *Instance, templates Templates) error 
 func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Config {
 	c.Name, c.Genesis, c.DataDir, c.Key, c.TLS = instance.Name, genesisName, dataName, relativeKey, relativeTLS
 	c.RPCListen, c.PeerListen = getListenAddress(instance.RPCAddress), getListenAddress(instance.PeerAddress)
+	if instance.hasPublicTLS() {
+		c.RPCTLS = node.PublicTLS{Cert: publicCertName, Key: publicKeyName}
+	}
 	c.Peers = map[string]string{}
 	for _, peer := range d.GetInstances(Node) {
 		if peer != instance {
@@ -95,7 +98,7 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 
 func (d *Deployment) configureRollup(instance *Instance, c *rollup.Config) *rollup.Config {
 	c.Genesis, c.DataDir, c.RPCListen = genesisName, dataName, getListenAddress(instance.RPCAddress)
-	c.Sequencer = &rollup.SequencerConfig{Endpoints: d.getArbiterURLs(instance), Key: relativeKey}
+	c.Sequencer = &rollup.SequencerConfig{Endpoints: d.getArbiterURLs(instance), CA: d.getArbiterCA(), Key: relativeKey}
 	return c
 }
 
@@ -106,7 +109,8 @@ func (d *Deployment) configureExecutor(instance *Instance, c *executor.Config) *
 }
 
 func (d *Deployment) configureAgent(instance *Instance, c *agent.Config) {
-	c.Genesis, c.ArbiterURLs, c.RollupURL = genesisName, d.getArbiterURLs(instance), d.GetNetwork().RollupURL
+	c.Genesis, c.RollupURL = genesisName, d.GetNetwork().RollupURL
+	c.ArbiterURLs, c.ArbiterCA = d.getArbiterURLs(instance), d.getArbiterCA()
 }
 
 func (d *Deployment) configureProposer(instance *Instance, c *proposer.Config) *proposer.Config {
@@ -124,7 +128,7 @@ func (d *Deployment) configureProver(instance *Instance, c *prover.Config) *prov
 
 func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *bridge.Config {
 	c.Genesis, c.DataDir, c.RPCListen = genesisName, dataName, getListenAddress(instance.RPCAddress)
-	c.ArbiterURLs, c.Signers = d.getArbiterURLs(instance), d.GetNetwork().Signers
+	c.ArbiterURLs, c.ArbiterCA, c.Signers = d.getArbiterURLs(instance), d.getArbiterCA(), d.GetNetwork().Signers
 	return c
 }
 
@@ -133,6 +137,14 @@ func (d *Deployment) getArbiterURLs(caller *Instance) []string {
 	urls := d.GetNetwork().ArbiterURLs
 	nearest := max(0, slices.IndexFunc(d.GetInstances(Node), func(instance *Instance) bool { return instance.Host == caller.Host }))
 	return slices.Concat(urls[nearest:], urls[:nearest])
+}
+
+// getArbiterCA returns the relative path of the CA certificate, or "" if no replica serves https.
+func (d *Deployment) getArbiterCA() config.Path {
+	if slices.ContainsFunc(d.Instances, (*Instance).hasPublicTLS) {
+		return relativeTLS.CA
+	}
+	return ""
 }
 
 // getListenAddress binds an IP address exactly. For a DNS name it binds all interfaces, because a host often resolves

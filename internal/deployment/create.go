@@ -87,7 +87,7 @@ func (d *Deployment) generateCredentials(options *Options) error {
 		return err
 	}
 	_, err = authority.Issue(filepath.Dir(string(d.GetOperatorTLS().Key)), "operator", pki.RoleOperator)
-	if err := errors.Join(err, authority.Save(d.getAuthorityDirectory())); err != nil {
+	if err := errors.Join(err, authority.Save(d.getAuthorityDirectory()), authority.SaveCertificate(string(pki.GetFiles(d.Directory).CA))); err != nil {
 		return err
 	}
 	var group errgroup.Group

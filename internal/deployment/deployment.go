@@ -97,12 +97,13 @@ func (d *Deployment) GetOperatorTLS() pki.Files {
 	return pki.GetFiles(filepath.Join(d.Directory, adminName, "operator"))
 }
 
-// GetNetwork returns the deployment as a client sees it.
+// GetNetwork returns the deployment as a client sees it. ArbiterCA is relative to Directory.
 func (d *Deployment) GetNetwork() config.Network {
 	return config.Network{
 		GenesisHash: d.Domain.GenesisHash,
 		Signers:     mapInstances(d, Node, getSigner),
 		ArbiterURLs: mapInstances(d, Node, (*Instance).GetRPCURL),
+		ArbiterCA:   d.getArbiterCA(),
 		RollupURL:   cmp.Or(mapInstances(d, Rollup, (*Instance).GetRPCURL)...),
 		BridgeURL:   cmp.Or(mapInstances(d, Bridge, (*Instance).GetRPCURL)...),
 	}

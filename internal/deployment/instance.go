@@ -29,10 +29,12 @@ var Services = []Service{Node, Rollup, Executor, Proposer, Prover, Monitor, Brid
 
 // The names of the files in an instance's directory.
 const (
-	configName   = "config.toml"
-	genesisName  = "genesis.toml"
-	keystoreName = "key.json"
-	dataName     = "data"
+	configName     = "config.toml"
+	genesisName    = "genesis.toml"
+	keystoreName   = "key.json"
+	publicCertName = "rpc.crt"
+	publicKeyName  = "rpc.key"
+	dataName       = "data"
 )
 
 // Instance is one process of a deployment. Its directory holds everything that the process reads and writes.
@@ -65,7 +67,14 @@ func (i *Instance) GetKey() keys.File { return keys.NewFile(filepath.Join(i.Dire
 func (i *Instance) GetTLS() pki.Files { return pki.GetFiles(i.Directory) }
 
 // GetRPCURL returns the URL of RPCAddress.
-func (i *Instance) GetRPCURL() string { return "http://" + i.RPCAddress }
+func (i *Instance) GetRPCURL() string {
+	if i.hasPublicTLS() {
+		return "https://" + i.RPCAddress
+	}
+	return "http://" + i.RPCAddress
+}
+
+func (i *Instance) hasPublicTLS() bool { return i.Service == Node && i.Host != Loopback }
 
 // GetMetricsURL returns the URL of the Prometheus metrics.
 func (i *Instance) GetMetricsURL() string { return "http://" + i.MetricsAddress + "/metrics" }

@@ -1,9 +1,11 @@
 package deployment
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 
 	"arbiter/internal/keys"
@@ -61,11 +63,16 @@ func (i *Instance) generateCredentials(authority *pki.Authority) (err error) {
 		return err
 	}
 	required := serviceResources[i.Service]
-	if required.key {
-		err = generateKey(i.GetKey(), &i.Signer)
-	}
-	if err == nil && required.role != "" {
+	if required.role != "" {
 		_, err = authority.Issue(i.Directory, i.Name, required.role)
+	} else {
+		err = authority.SaveCertificate(string(i.GetTLS().CA))
+	}
+	if required.key {
+		err = errors.Join(err, generateKey(i.GetKey(), &i.Signer))
+	}
+	if i.hasPublicTLS() {
+		err = errors.Join(err, authority.IssuePublic(i.Host, filepath.Join(i.Directory, publicCertName), filepath.Join(i.Directory, publicKeyName)))
 	}
 	return err
 }

@@ -55,12 +55,17 @@ func OpenDevnet(t testing.TB, options deployment.Options) *devnet.Devnet {
 	network, err := devnet.Open(GetBinary(t), t.TempDir(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		for _, process := range network.Processes {
-			if t.Failed() && process.GetPID() != 0 {
-				t.Logf("log of %s:\n%s", process.Name, process.ReadLogTail())
-			}
-		}
+		LogOutputOnFailure(t, network.Processes...)
 		assert.NoError(t, network.Close())
 	})
 	return network
+}
+
+// LogOutputOnFailure prints the end of each started process's log if the test has failed.
+func LogOutputOnFailure(t testing.TB, processes ...*devnet.Process) {
+	for _, process := range processes {
+		if t.Failed() && process.GetPID() != 0 {
+			t.Logf("log of %s:\n%s", process.Name, process.ReadLogTail())
+		}
+	}
 }
