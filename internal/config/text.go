@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"unicode"
@@ -22,10 +23,11 @@ func ReadText(path string) ([]byte, error) {
 	return text, err
 }
 
-// ReadSecret is like ReadText, but rejects a file that every user of the host may access.
+// ReadSecret is like ReadText, but warns about a file that every user of the host may access.
+// That is not an error, because container runtimes mount secrets with such a mode.
 func ReadSecret(path string) ([]byte, error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode().Perm()&0o006 != 0 {
-		return nil, fmt.Errorf("%s has mode %04o, which gives all users access: set mode 0600 or 0640", path, info.Mode().Perm())
+		slog.Warn("all users can access a secret file; set mode 0600", "path", path, "mode", info.Mode())
 	}
 	return ReadText(path)
 }

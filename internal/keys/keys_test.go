@@ -32,7 +32,7 @@ func TestCreateNeverOverwritesAKey(t *testing.T) {
 	assert.Equal(t, signer.Address(), loaded.Address())
 }
 
-func TestLoadReadsTheFirstLineOfAPrivatePasswordFile(t *testing.T) {
+func TestLoadReadsTheFirstLineOfThePasswordFile(t *testing.T) {
 	file := NewFile(filepath.Join(t.TempDir(), "key.json"))
 	require.NoError(t, createKeystore(string(file.Keystore), protocol.GenerateSigner(), " pass wörd ", 2))
 	for content, isValid := range map[string]bool{
@@ -42,11 +42,6 @@ func TestLoadReadsTheFirstLineOfAPrivatePasswordFile(t *testing.T) {
 		_, err := file.Load()
 		assert.Equal(t, isValid, err == nil, "%q: %v", content, err)
 	}
-
-	file, _ = createFile(t)
-	require.NoError(t, os.Chmod(string(file.PasswordFile), 0o644))
-	_, err := file.Load()
-	assert.Error(t, err)
 }
 
 func TestLoadRejectsAnIncompleteKeystore(t *testing.T) {

@@ -58,6 +58,7 @@ func (r *Runtime) CheckReadiness() error {
 // The cancellation of ctx is not an error.
 func Run(ctx context.Context, name string, settings Settings, run func(context.Context, *Runtime) error) error {
 	runtime := NewRuntime(NewLogger(os.Stderr, settings).With("service", name))
+	slog.SetDefault(runtime.Logger) // Libraries such as net/http then log with the same format and rate limit.
 	runtime.registerProcessMetrics(name)
 	group, groupContext := errgroup.WithContext(ctx)
 	metricsContext, stopMetrics := context.WithCancel(context.WithoutCancel(ctx))
