@@ -16,7 +16,7 @@ func newInitCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "init",
 		Usage: "write the genesis, keys, certificates and configuration of a new deployment",
-		Description: "Each process gets one self-contained directory under DIR/hosts/HOST. Copy each host's directories to that host.\n" +
+		Description: "Each process gets one self-contained directory under DIR/hosts/HOST. Move each host's directories to that host.\n" +
 			"DIR/admin holds the secrets that no service needs: keep it off the hosts. No file is overwritten.",
 		Flags: append([]cli.Flag{
 			&cli.StringFlag{Name: "dir", Usage: "output `DIR`", Required: true, TakesFile: true},

@@ -32,7 +32,7 @@ func writeFile(t *testing.T, content string) string {
 }
 
 func TestLoadAppliesUnitsDefaultsAndRelativePaths(t *testing.T) {
-	path := writeFile(t, "\ufeffname = 'a'\r\ntimeout = '1m30s'\r\nbond = '1.5 gwei'\r\n[table]\r\nfiles = ['key', '/etc/key', '']")
+	path := writeFile(t, "\ufeffname = 'a'\r\ntimeout = '1m30s'\r\nbond = '1.5\u00a0gwei'\r\n[table]\r\nfiles = ['key', '/etc/key', '']")
 	loaded := sampleConfig{Count: 7}
 	require.NoError(t, Load(path, &loaded))
 	assert.Equal(t, Duration(90*time.Second), loaded.Timeout)
@@ -95,8 +95,10 @@ func TestReadHashesAcceptsLinesAndJSON(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, []protocol.Hash{first, second}, hashes)
 	}
-	_, err := ReadHashes(writeFile(t, first.Hex()[:64]))
-	assert.Error(t, err)
+	for _, content := range []string{first.Hex()[:64], ""} {
+		_, err := ReadHashes(writeFile(t, content))
+		assert.Error(t, err, content)
+	}
 }
 
 func FuzzLoad(f *testing.F) {

@@ -39,6 +39,9 @@ func ReadHashes(path string) ([]protocol.Hash, error) {
 		return nil, err
 	}
 	fields := strings.FieldsFunc(string(text), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`[]",`, r) })
+	if len(fields) == 0 {
+		return nil, fmt.Errorf("%s holds no values", path)
+	}
 	hashes := make([]protocol.Hash, len(fields))
 	for index, field := range fields {
 		if err := hashes[index].UnmarshalText([]byte(field)); err != nil {

@@ -39,7 +39,7 @@ func (a Amount) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (a *Amount) UnmarshalText(text []byte) error {
-	value, err := protocol.ParseAmount(string(text))
+	value, err := protocol.ParseAmount(strings.Join(strings.Fields(string(text)), " "))
 	*a = Amount(value)
 	return err
 }

@@ -77,6 +77,9 @@ func Decrypt(path, password string) (signer *protocol.Signer, err error) {
 		}
 	}()
 	key, err := keystore.DecryptKey(encrypted, password)
+	if trimmed := strings.TrimSpace(password); errors.Is(err, keystore.ErrDecrypt) && trimmed != password {
+		key, err = keystore.DecryptKey(encrypted, trimmed) // Pasting a password often adds whitespace.
+	}
 	if err != nil {
 		return nil, fmt.Errorf("decrypt keystore %s: %w", path, err)
 	}

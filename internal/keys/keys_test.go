@@ -34,9 +34,9 @@ func TestCreateNeverOverwritesAKey(t *testing.T) {
 
 func TestLoadReadsTheFirstLineOfThePasswordFile(t *testing.T) {
 	file := NewFile(filepath.Join(t.TempDir(), "key.json"))
-	require.NoError(t, createKeystore(string(file.Keystore), protocol.GenerateSigner(), " pass wörd ", 2))
+	require.NoError(t, createKeystore(string(file.Keystore), protocol.GenerateSigner(), "pass wörd", 2))
 	for content, isValid := range map[string]bool{
-		" pass wörd ": true, "\ufeff pass wörd \r\nnote\r\n": true, "pass wörd\n": false, "\n pass wörd ": false,
+		"pass wörd": true, "\ufeffpass wörd\r\nnote\r\n": true, "pass wörd  \n": true, "passwörd": false, "\npass wörd": false,
 	} {
 		require.NoError(t, os.WriteFile(string(file.PasswordFile), []byte(content), 0o600))
 		_, err := file.Load()
