@@ -47,7 +47,6 @@ func TestOperationsGuide(t *testing.T) {
 	// Replace node-1, whose host is lost.
 	processes[0].Kill()
 	admin := []string{"--peer", processes[1].PeerAddress, "--tls-dir", filepath.Join(directory, "admin", "operator")}
-	runArbiter(t, append([]string{"member", "remove", "--name", "node-1"}, admin...)...)
 	runArbiter(t, "init", "--dir", directory, "--add-node", "127.0.0.5")
 	extended, err := deployment.Load(directory)
 	require.NoError(t, err)
@@ -57,6 +56,7 @@ func TestOperationsGuide(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return !strings.Contains(runArbiter(t, append([]string{"member", "list"}, admin...)...), "learner")
 	}, hangTimeout, 100*time.Millisecond)
+	runArbiter(t, append([]string{"member", "remove", "--name", "node-1"}, admin...)...)
 
 	// The new replica's vote and signature now complete a majority.
 	require.NoError(t, processes[1].Stop())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"time"
 
 	"arbiter/internal/config"
 	"arbiter/internal/deployment"
@@ -16,6 +17,9 @@ const (
 	portsPerBlock  = 100
 	blockCount     = 227
 )
+
+// portReleaseTimeout is the time that the children of a killed devnet get to exit.
+const portReleaseTimeout = time.Second
 
 // reserveAnyBlock locks a random free block and returns its first port.
 func reserveAnyBlock() (lock net.Listener, lockPort int, err error) {
@@ -54,10 +58,12 @@ func (d *Devnet) reserveOwnBlock() (err error) {
 	if err := d.checkPorts(); err != nil {
 		return err
 	}
-	if d.portLock, err = reserveBlock(d.BasePort - 1); err != nil {
-		return fmt.Errorf("resume %s: it is already running, or another process has one of its ports: %w", d.Directory, err)
+	for start := time.Now(); time.Since(start) < portReleaseTimeout; time.Sleep(pollInterval) {
+		if d.portLock, err = reserveBlock(d.BasePort - 1); err == nil {
+			return nil
+		}
 	}
-	return nil
+	return fmt.Errorf("resume %s: it is already running, or another process has one of its ports: %w", d.Directory, err)
 }
 
 // checkPorts returns an error unless every instance listens on loopback, within one block.
