@@ -54,7 +54,11 @@ func (d *Deployment) appendInstance(service Service, host string) *Instance {
 	if serviceResources[service].peerListener {
 		instance.PeerAddress = net.JoinHostPort(host, getNextPort())
 	}
-	instance.MetricsAddress = net.JoinHostPort(Loopback, getNextPort())
+	metricsHost := Loopback
+	if net.ParseIP(host).IsLoopback() {
+		metricsHost = host // Hosts such as 127.0.0.2 share a machine, and reuse its port numbers.
+	}
+	instance.MetricsAddress = net.JoinHostPort(metricsHost, getNextPort())
 	return instance
 }
 
