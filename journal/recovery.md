@@ -48,3 +48,10 @@ a second. Damage to that last second of the log during a power loss is left to t
 
 Pebble treats a failed manifest write as fatal. Waiting for space inside the file system layer turns a full disk into a
 stalled one, so one watchdog handles both, and the replica needs no restart and no download afterwards.
+
+## Damage that is found too late
+
+The first version checked only the log at start, on the argument that a vote depends on nothing else. That is safe, but a
+fault run (seed 103) showed what it costs. A replica with a flipped bit in a table started, became the leader, and approved the
+removal of another member. Its background check found the bit 1.8 s later, which left one intact voter of two, and the
+cluster waited for good. The tables are now checked before the replica joins, up to 256 MiB.

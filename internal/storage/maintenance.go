@@ -94,24 +94,3 @@ func (m *maintainer) compactLog() {
 		m.flushedIndexes = m.flushedIndexes[1:]
 	}
 }
-
-const (
-	scrubSizePerPass = 4 << 20
-	scrubInterval    = time.Hour
-)
-
-// scrub reads the next part of the state, so that damage is found while the other replicas are still intact.
-func (m *maintainer) scrub() {
-	if time.Now().Before(m.scrubAt) {
-		return
-	}
-	size := 0
-	for key, value := range (&reader{m.db, m.Log}).Scan(m.scrubKey, nil) {
-		if size >= scrubSizePerPass {
-			m.scrubKey = append(m.scrubKey[:0], key...)
-			return
-		}
-		size += len(key) + len(value)
-	}
-	m.scrubKey, m.scrubAt = nil, time.Now().Add(scrubInterval)
-}

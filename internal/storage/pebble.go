@@ -46,6 +46,7 @@ func newPebbleOptions(fs vfs.FS, onDamage func(error)) *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The data is mostly hashes and signatures.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
 	return options
 }
 

@@ -49,8 +49,12 @@ func (d *Directory) OpenStore() (*Store, error) {
 	s.health, s.fail = context.WithCancelCause(context.Background())
 	options := newPebbleOptions(d.fs, s.fail)
 	options.ErrorIfNotExists = true
-	if s.db, err = pebble.Open(filepath.Join(path, stateDirectoryName), options); err != nil {
+	statePath := filepath.Join(path, stateDirectoryName)
+	if s.db, err = pebble.Open(statePath, options); err != nil {
 		return nil, err
+	}
+	if err := verifyTables(s.db, options, statePath); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	s.state.reader = reader{s.db, log}
 	if err := Catch(s.resume); err != nil {

@@ -1,0 +1,70 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// startupVerifySize bounds the time that verifyTables adds to a restart.
+	startupVerifySize = 256 << 20
+	scrubSizePerPass = 4 << 20
+	scrubInterval    = time.Hour
+)
+
+// scrub reads the next part of the state, so that damage is found while the other replicas are still intact.
+func (m *maintainer) scrub() {
+	if time.Now().Before(m.scrubAt) {
+		return
+	}
+	size := 0
+	for key, value := range (&reader{m.db, m.Log}).Scan(m.scrubKey, nil) {
+		if size >= scrubSizePerPass {
+			m.scrubKey = append(m.scrubKey[:0], key...)
+			return
+		}
+		size += len(key) + len(value)
+	}
+	m.scrubKey, m.scrubAt = nil, time.Now().Add(scrubInterval)
+}
+
+// verifyTables checks the newest tables before a replica votes, so that a damaged one does not pass for intact.
+func verifyTables(db *pebble.DB, options *pebble.Options, directory string) error {
+	levels, err := db.SSTables()
+	size := uint64(0)
+	for _, table := range slices.Concat(levels...) {
+		if size += table.Size; size > startupVerifySize {
+			break
+		}
+		// A compaction can have replaced the table.
+		path := filepath.Join(directory, table.BackingSSTNum.String()+".sst")
+		if err := verifyTable(options, path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return err
+}
+
+func verifyTable(options *pebble.Options, path string) error {
+	file, err := options.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
