@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -20,10 +21,13 @@ import (
 	"arbiter/internal/storage"
 )
 
-// Environment is the node's disk and wall clock. Only the validity check of TLS certificates reads the wall clock.
+// Environment is what a fault run replaces.
 type Environment struct {
-	FS        vfs.FS
+	FS vfs.FS
+	// WallClock is read only by the validity check of TLS certificates.
 	WallClock func() time.Time
+	// Retention defaults to storage.DefaultRetention.
+	Retention storage.Retention
 }
 
 // Run runs a node until ctx ends.
@@ -94,7 +98,7 @@ func (c *Config) loadReplicaOptions(runtime *service.Runtime, environment Enviro
 		Name: c.Name, Domain: domain, DataDir: string(c.DataDir), FS: environment.FS, Signer: signer, Peers: c.Peers,
 		ServerTLS:       serverTLS,
 		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
-		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: storage.DefaultRetention,
+		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: cmp.Or(environment.Retention, storage.DefaultRetention),
 		Logger: runtime.Logger, Version: service.GetVersion(),
 	}, nil
 }

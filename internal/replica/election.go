@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -30,6 +31,9 @@ func (l *loop) observeStatus() (isLeaderNew bool) {
 		l.countLeaderChange()
 		return isTermNew || l.status.Lead != previous.Lead
 	}
+	if !isTermNew && previous.Lead == l.id {
+		l.announceResignation()
+	}
 	if isTermNew && previous.GetTerm() != 0 {
 		// A vote is under way, and takes two fsyncs.
 		l.postponeCampaign(l.options.ElectionTimeout / 4)
@@ -43,6 +47,13 @@ func (l *loop) observeStatus() (isLeaderNew bool) {
 	}
 	l.wakeAfter(l.campaignAt - l.now)
 	return false
+}
+
+// announceResignation saves the followers of a leader that can send but not receive a timeout of their own.
+func (l *loop) announceResignation() {
+	for _, id := range l.applied.Load().cluster.voterIDs {
+		l.peers.send(l.session, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: &l.id, To: &id})
+	}
 }
 
 func (l *loop) countLeaderChange() {

@@ -102,6 +102,9 @@ func (l *loop) step(message *raftpb.Message) {
 	case kind == raftpb.MsgProp:
 		l.leadership.waiting = append(l.leadership.waiting, message)
 		return
+	case kind == raftpb.MsgForgetLeader:
+		l.handleDisconnect(message.GetFrom())
+		return
 	case kind == raftpb.MsgHeartbeat && message.GetCommit() > l.highestIndex:
 		storage.Abort(fmt.Errorf("%w: the leader holds its acknowledgement of entry %d", errRolledBack, message.GetCommit()))
 	}

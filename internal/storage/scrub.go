@@ -16,8 +16,8 @@ import (
 const (
 	// startupVerifySize bounds the time that verifyTables adds to a restart.
 	startupVerifySize = 256 << 20
-	scrubSizePerPass = 4 << 20
-	scrubInterval    = time.Hour
+	scrubSizePerPass  = 4 << 20
+	scrubInterval     = time.Hour
 )
 
 // scrub reads the next part of the state, so that damage is found while the other replicas are still intact.
