@@ -43,7 +43,7 @@ func TestLoadAppliesUnitsDefaultsAndRelativePaths(t *testing.T) {
 
 func TestLoadNamesTheInvalidField(t *testing.T) {
 	for content, field := range map[string]string{
-		"nmae = 'a'":           "nmae",
+		"label = 'a'":          "label",
 		"[table]\nfile = 'a'":  "table.file",
 		"name = ''":            "name",
 		"timeout = 5":          "timeout",

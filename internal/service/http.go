@@ -22,6 +22,7 @@ func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server) 
 	server.IdleTimeout = cmp.Or(server.IdleTimeout, idleTimeout)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
+	defer listener.Close() // Shutdown misses a listener that Serve has not yet registered.
 	defer server.Close()
 	select {
 	case err := <-served:
@@ -31,7 +32,6 @@ func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server) 
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	_ = server.Shutdown(shutdownContext) // The deferred Close ends the requests that outlast the timeout.
-	<-served
 	return nil
 }
 
