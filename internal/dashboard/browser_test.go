@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -96,7 +95,7 @@ func (p *page) waitForText(selector, pattern string) {
 	require.EventuallyWithT(p.t, func(collect *assert.CollectT) {
 		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](script))
 		require.NoError(collect, err)
-		require.Regexp(collect, regexp.MustCompile(pattern), text, selector)
+		require.Regexp(collect, pattern, text, selector)
 	}, waitTimeout, 10*time.Millisecond)
 }
 
