@@ -20,7 +20,7 @@ import (
 func TestCreateWritesRelocatableInstances(t *testing.T) {
 	t.Parallel()
 	options := DefaultOptions()
-	options.Hosts = []string{"a.example", "::1", Loopback}
+	options.Hosts = []string{"a.example", "2001:db8::1", Loopback}
 	options.Genesis.Treasury = protocol.Address{9}
 	original, moved := filepath.Join(t.TempDir(), "original"), filepath.Join(t.TempDir(), "moved")
 	_, err := Create(original, options)
@@ -31,9 +31,9 @@ func TestCreateWritesRelocatableInstances(t *testing.T) {
 
 	var network config.Network
 	require.NoError(t, config.Load(filepath.Join(moved, config.NetworkFileName), &network))
-	assert.Equal(t, []string{"https://a.example:7400", "https://[::1]:7400", "http://127.0.0.1:7400"}, network.ArbiterURLs)
+	assert.Equal(t, []string{"https://a.example:7400", "https://[2001:db8::1]:7400", "http://127.0.0.1:7400"}, network.ArbiterURLs)
 	assert.FileExists(t, string(network.ArbiterCA))
-	for index, expectedListen := range []string{":7400", "[::1]:7400", "127.0.0.1:7400"} {
+	for index, expectedListen := range []string{":7400", "[2001:db8::1]:7400", "127.0.0.1:7400"} {
 		loaded := loadNode(t, d, d.GetInstances(Node)[index])
 		assert.Equal(t, expectedListen, loaded.RPCListen)
 		assert.Equal(t, "127.0.0.1:7402", loaded.MetricsListen)
