@@ -89,7 +89,8 @@ func TestQueuedJobsGetVerifiableReceipts(t *testing.T) {
 	require.NoError(t, group.Wait())
 	for segment, receipt := range receipts {
 		require.NoError(t, f.node.Domain.VerifyReceipt(&receipt))
-		require.Equal(t, f.newJob(protocol.Uint64(segment)), Job{receipt.Epoch, receipt.Segment, receipt.InputsRoot, receipt.PreRoot, receipt.Beneficiary})
+		actual := Job{receipt.Epoch, receipt.Segment, receipt.InputsRoot, receipt.PreRoot, receipt.Beneficiary}
+		require.Equal(t, f.newJob(protocol.Uint64(segment)), actual)
 		require.Equal(t, f.roots[segment+1], receipt.PostRoot)
 	}
 }
