@@ -92,7 +92,11 @@ check_field maxExcessDelayMs '<=' "$serial_limit"
 run_row backlog run --identities 60 --no-proposer --window 1s --proof-cost 200ms --executor-slots 1
 check_field resolvedEpochs == 1
 
-depth=(--identities 50 --no-probe --proof-cost 10s)
+# Equal durations give all three depths the same idle CPU time, which depth-1 shows.
+depth=(--identities "$slots" --no-probe --window 6s --proof-cost 4s)
+run_row depth-1 run "${depth[@]}"
+check_field replicaCpuSeconds
+check_field proverCpuSeconds
 run_row depth-200 run "${depth[@]}" --depth 200
 check_field proofToLastRootMs '<=' 100
 check_field replicaCpuSeconds
@@ -129,8 +133,10 @@ check_flood 1250 512e6
 run_row combined-5-replicas run "${combined[@]}" --kill-leader --replicas 5
 check_flood 1250 512e6
 
-run_row readers run "${combined[@]}" --kill-leader --reads-per-second 5000
+run_row readers run "${combined[@]}" --reads-per-second 5000
 check_field readsPerSecond
+check_field readP99Ms '<=' 10
+run_row readers-failover run "${combined[@]}" --reads-per-second 5000 --kill-leader
 check_field readP99Ms '<=' 10
 run_row subscribers run --subscribers 10000 --rounds 3
 check_field maxSubscriberDelayMs '<=' 1000
