@@ -70,7 +70,7 @@ func startInstance(t *testing.T, instance *deployment.Instance) *devnet.Process 
 	process := devnet.NewProcess(instance, testutil.GetBinary(t), string(instance.Service), "--config", instance.GetConfigPath())
 	require.NoError(t, process.Start())
 	t.Cleanup(func() {
-		testutil.LogOutputOnFailure(t, process)
+		testutil.CheckLogs(t, process)
 		assert.NoError(t, process.Stop())
 	})
 	return process
@@ -78,6 +78,9 @@ func startInstance(t *testing.T, instance *deployment.Instance) *devnet.Process 
 
 // waitForNextRoot reads the latest root and its successor from arbiter roots --follow, which verifies them.
 func waitForNextRoot(t *testing.T, networkPath string) {
-	readRoot := followRoots(t, networkPath)
-	require.Equal(t, readRoot().Epoch+1, readRoot().Epoch)
+	// The subtest ends the command, whose pinned signers become outdated later.
+	t.Run("next root", func(t *testing.T) {
+		readRoot := followRoots(t, networkPath)
+		require.Equal(t, readRoot().Epoch+1, readRoot().Epoch)
+	})
 }

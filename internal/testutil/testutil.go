@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -48,23 +49,26 @@ func GetBinary(t testing.TB) string {
 	return path
 }
 
-// OpenDevnet returns a devnet with no process started. At the end of the test, every running process must stop cleanly,
-// which a process with a data race does not. A failed test prints the end of each log.
+// OpenDevnet returns a devnet with no process started. At the end of the test, it calls CheckLogs, and every running
+// process must stop cleanly.
 func OpenDevnet(t testing.TB, options deployment.Options) *devnet.Devnet {
 	t.Helper()
 	network, err := devnet.Open(GetBinary(t), t.TempDir(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		LogOutputOnFailure(t, network.Processes...)
+		CheckLogs(t, network.Processes...)
 		assert.NoError(t, network.Close())
 	})
 	return network
 }
 
-// LogOutputOnFailure prints the end of each started process's log if the test has failed.
-func LogOutputOnFailure(t testing.TB, processes ...*devnet.Process) {
+// CheckLogs fails the test if a process has reported a data race. If the test has failed, it prints the end of each log.
+func CheckLogs(t testing.TB, processes ...*devnet.Process) {
 	for _, process := range processes {
-		if t.Failed() && process.GetPID() != 0 {
+		log, err := os.ReadFile(process.LogPath)
+		if _, report, found := strings.Cut(string(log), "WARNING: DATA RACE"); found {
+			t.Errorf("data race in %s:%.6000s", process.Name, report)
+		} else if err == nil && t.Failed() {
 			t.Logf("log of %s:\n%s", process.Name, process.ReadLogTail())
 		}
 	}
