@@ -1,0 +1,98 @@
+# The prover's schedule
+
+S is the number of segments, C of executor slots, N of attacker identities. P is one proving time, W the window.
+
+## Problem
+
+An attack's delay is the proving time that it forces. The prover must keep it below N x P, and below
+(ceil(S / C) + 3) x P for the oldest epoch, while it follows up to 200,000 claims. The attacker chooses its timing, so
+the bounds have to hold for entries placed within milliseconds of the prover's own actions. Real processes can't test
+that reliably. So the schedule is a pure package, simulated against the real state machine in 1 ms steps, with 2 s jobs
+and 1 to 4 ms per message.
+
+## What to prove
+
+Three schedules ran on real processes. Commit 468c9c5 has the first two as a link-time variable.
+
+1. One proof per identity. Kailua's validator queues one proof per distinct wrong proposal, and allows an identity one
+   proposal per height.
+2. One receipt per segment, shared by every claim that first goes wrong there.
+3. The same, plus a validity proof once two identities have entered after the deadline. This is the one kept.
+
+`arbiter-bench run --segments 24 --executor-slots 4 --seed 1`, three replicas. Each cell is one run, as jobs started and
+excess delay. The 8 cores had a load average of 11 to 28 from other work, which stretches P.
+
+| Attack | Per identity | Shared | Shared, with escalation |
+|---|---|---|---|
+| 50 identities x 40 roots, P = 500 ms | 50, 7,494 ms | 4, 556 ms | 4, 559 ms |
+| 12 x 1 root, P = 200 ms | 12, 689 ms | 12, 644 ms | 12, 750 ms |
+| 120 x 1 root, P = 200 ms | 120, 8,057 ms | 24, 1,650 ms | 24, 1,706 ms |
+| 40 entering one after another, P = 200 ms | 40, 7,748 ms | 24, 4,695 ms | 24, 2,378 ms |
+
+Sharing gains 5x to 13x when identities outnumber or overlap in segments, and nothing otherwise. Escalation gains a
+further 2x against serial entry only. The last cell exceeds its target of 2,230 ms, at a load average of 28.
+
+## Where the starting rules broke their bounds
+
+The starting rules were: lowest epoch first, escalate at the second late identity, give the escalation every free slot,
+and cancel a job only when its epoch resolves. Each row below is a simulation with that one correction absent.
+
+| Counterexample | Delay | Bound | Correction |
+|---|---|---|---|
+| Decoys in later epochs refill the slots just before the deadline and before each late entry. Four rounds are lost, not three. S = 60, C = 8 | 24,026 ms | 22,544 ms (11 P) | later epochs' faults wait from the first late identity on |
+| During an escalation, each identity enters between the end of a job and its proof. The freed slot has just gone to a validity segment, so the identity costs 2 P. N = 5 | 16,043 ms | 10,256 ms (N x P) | one slot stays free until the proof has taken effect and the claims before it are compared |
+| A prover starts behind two late identities, and fills all slots with validity segments before it knows their faults. N = 3 | 4,113 ms | 2,148 ms (one round) | an escalation waits for the comparison of the claims known at its start |
+| With `--validity`, a wrong claim arrives at the deadline just after every slot was refilled. N = 1 | 3,816 ms | 2,064 ms (N x P) | a fault preempts the newest optional validity job |
+
+Failed attempts:
+
+- The first reservation applied only if the finished job still had a live target. An attacker that eliminates itself as
+  the next one enters defeated it: 22,044 ms against 20,496 ms, with C = 1 and N = 10.
+- The slots of deferred faults first stayed idle. Giving them to the oldest epoch's segments took a serial attack with
+  12 decoys from 40,010 to 38,063 ms (C = 4).
+- The simulation missed the third counterexample. A real run showed it: 50 identities eliminated, 0 fault jobs started.
+
+`--validity` is off by default because it costs S proofs for every epoch. It gains finality after ceil(S / C) x P.
+
+## Following a flood
+
+The schedule keeps one claim per identity and segment, and a count of uncovered identities that changes only when an
+identity's coverage does. Time in the schedule and the mirror (`go test ./internal/schedule -bench .`, one run each):
+
+| Attack | 1x | 10x |
+|---|---|---|
+| 20,000 claims of 50 identities | 29 ms | 186 ms |
+| 500 identities with 40 claims each | 34 ms | 254 ms |
+| 50 branches, 200 epochs deep | 19 ms | 119 ms |
+
+The 10x attacks outrun the event history, which holds about 100,000 events. The prover then loads the tree again, and
+that load is not in these times. I had assumed that an expired cursor was rare enough to restart the whole schedule.
+That would let any large flood cancel every running job, so `ReplaceTree` keeps jobs and receipts.
+
+A real prover spends about 0.75 CPU-seconds on 20,000 claims, so the schedule is a small part. In a profile of a cold
+start, JSON decoding was 96% of loading the tree. encoding/json took 9.1 us per event, go-json-experiment 4.6 us.
+
+## Two hazards of retries
+
+- A proof that is still being retried after a pause or partition can arrive before the proposal for an epoch sealed
+  meanwhile, and release a lone wrong claim there. Each proof therefore carries a guard that is checked against a
+  linearizable summary, which costs one round trip, and its retries end after half a window (1 to 10 s).
+- A retry can reorder a pipelined chain of proposals. A child is then accepted on an attacker's copy of its parent, and
+  orphaned with it, although every proposal was acknowledged. Comparing sequence numbers misses an `already_proposed`
+  answer, which has none. Instead the proposer compares its account's pending count with its own once a second.
+
+## Results
+
+Commit b234cde, three replicas, S = 60, C = 4, seed 2, one run each, 8 cores at a load average of 2 to 6.
+
+| Attack | Fault + validity jobs | Excess delay | Target |
+|---|---|---|---|
+| none | 0 | 10 ms | 50 ms |
+| 50 x 400 roots, P = 1,120 ms; 1,608 landed after the deadline | 4 + 1 | 653 ms | 2,490 ms |
+| 5,000 x 1 root, P = 500 ms | 60 + 0 | 7,540 ms | 8,500 ms |
+| 50 serial, P = 500 ms | 17 + 43 | 8,737 ms | 10,150 ms |
+| the same, 12 decoys in 3 later epochs | 29 + 43 | 9,792 ms (oldest epoch 8,748) | 10,150 ms |
+| the same, eliminating themselves | 17 + 43 | 8,628 ms | 10,150 ms |
+
+Behind 20,000 claims, a new prover's proposal was committed after 63 ms and its first job started after 395 ms.
+200 epochs sealed at once took three batches of proposals and had 53 ms of excess delay (151 ms at a load average of 29).
