@@ -55,3 +55,10 @@ The first version checked only the log at start, on the argument that a vote dep
 fault run (seed 103) showed what it costs. A replica with a flipped bit in a table started, became the leader, and approved the
 removal of another member. Its background check found the bit 1.8 s later, which left one intact voter of two, and the
 cluster waited for good. The tables are now checked before the replica joins, up to 256 MiB.
+
+## A follower that never caught up
+
+A lagging follower picked its donor by the index in the last ping. The leader offers its newest state, so under load no ping was
+recent enough, and each retry drew a newer offer. The unit test passed because it stopped writing first, and the fault runs passed
+because 30 s never compacted a log of 20,000 entries. Seeds 121, 125 and 127 failed once the runs used a short retention. The
+follower now waits for the next ping with the same offer.

@@ -79,9 +79,9 @@ func (l *loop) handleDisconnect(peerID uint64) {
 	}
 	_ = l.node.ForgetLeader() // It cannot fail.
 	survivors := slices.DeleteFunc(slices.Clone(l.applied.Load().cluster.voterIDs), func(id uint64) bool { return id == peerID })
-	rank := time.Duration(slices.Index(survivors, l.id))
+	rank := slices.Index(survivors, l.id)
 	// The first delay lets the other followers notice the disconnection too.
-	l.campaignAt = l.now + campaignStagger/5 + rank*(campaignStagger+2*l.peers.getRoundTrip())
+	l.campaignAt = l.now + campaignStagger/5 + time.Duration(rank)*(campaignStagger+2*l.peers.getRoundTrip())
 }
 
 // transferToBestVoter starts a transfer to the ready voter with the longest log, unless one is running.

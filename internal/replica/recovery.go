@@ -101,13 +101,20 @@ func (r *Replica) recoverFromMajority(ctx context.Context, suspicion error) erro
 // catchUp installs a snapshot on an intact replica. It keeps its vote, so it needs no majority without itself.
 func (r *Replica) catchUp(ctx context.Context, lagging *laggingError) error {
 	r.reportOutage(lagging)
-	return r.downloadSnapshot(ctx, snapshotRequest{MinIndex: lagging.snapshotIndex}, func(snapshot storage.Snapshot) error {
+	install := func(snapshot storage.Snapshot) error {
 		state := lagging.hardState
 		if state.Term < snapshot.Position.Term {
 			state = r.newHardState(snapshot)
 		}
 		return r.directory.Install(snapshot, state, func(*storage.Manifest) {})
-	})
+	}
+	// Under load the offer is newer than every peer's last report, and so would be the offer to a new session.
+	for deadline := time.Now().Add(10 * pingInterval); ; {
+		err := r.downloadSnapshot(ctx, snapshotRequest{MinIndex: lagging.snapshotIndex}, install)
+		if !errors.Is(err, errNoDonor) || time.Now().After(deadline) || !sleep(ctx, reconnectInterval) {
+			return err
+		}
+	}
 }
 
 // newHardState spends the vote of the snapshot's term, whose leader has been elected already.

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -88,6 +90,28 @@ func TestLaggingReplicaTakesASnapshotWithoutAThirdReplica(t *testing.T) {
 	require.EqualValues(t, depositCount, c.readSummary().DepositCount)
 	require.NotEqual(t, generation, c.directory.Manifest().Generation)
 	require.Zero(t, c.recoveryCount.Load())
+}
+
+func TestLaggingReplicaCatchesUpUnderLoad(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	leader, others := cluster.findLeader()
+	lagging := others[0]
+	lagging.stop()
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stopLoad()
+	load.Go(func() {
+		for ctx.Err() == nil {
+			leader.submit(cluster.newDeposit())
+		}
+	})
+	require.Eventually(t, func() bool {
+		firstIndex, _ := leader.session.Load().store.Log.FirstIndex()
+		return firstIndex > 30
+	}, testTimeout, pollInterval)
+	lagging.start()
+	require.NotZero(t, lagging.readSummary().DepositCount)
 }
 
 func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
