@@ -71,14 +71,14 @@ func (m *maintainer) runPass(ctx context.Context) {
 	m.stateMutex.Unlock()
 
 	if isFlushDue {
-		Abort(m.db.Flush())
+		Abort(m.db.waitForCommits().Flush())
 		m.flushedAt, m.flushedIndex = time.Now(), index
 	}
 	m.compactLog()
 	m.reclaimSegments()
 	m.scrub()
 	if isCompactionDue {
-		Abort(m.db.Compact(ctx, []byte{0}, []byte{0xff}, false))
+		Abort(m.db.waitForCommits().Compact(ctx, []byte{0}, []byte{0xff}, false))
 	}
 }
 

@@ -40,8 +40,8 @@ func Catch(operation func()) (err error) {
 
 // reader implements tournament.Reader. Its methods must run under Catch.
 type reader struct {
-	source pebble.Reader
-	log    *Log
+	getSource func() pebble.Reader
+	log       *Log
 }
 
 func toStateKey(key []byte) []byte {
@@ -73,7 +73,7 @@ func (r *reader) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 }
 
 func (r *reader) getStored(key []byte) []byte {
-	value, closer, err := r.source.Get(key)
+	value, closer, err := r.getSource().Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}
@@ -84,7 +84,7 @@ func (r *reader) getStored(key []byte) []byte {
 
 func (r *reader) scanStored(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		iterator, err := r.getSource().NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		Abort(err)
 		defer iterator.Close()
 		for isValid := iterator.First(); isValid; isValid = iterator.Next() {

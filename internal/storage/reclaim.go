@@ -36,7 +36,7 @@ func (m *maintainer) reclaimSegments() {
 	if len(evacuated) == 0 {
 		return
 	}
-	Abort(m.db.Flush())
+	Abort(m.db.waitForCommits().Flush())
 	m.waitForReaders()
 	for _, segment := range evacuated {
 		Abort(m.Log.fs.Remove(m.Log.getSegmentPath(segment)))
@@ -45,7 +45,7 @@ func (m *maintainer) reclaimSegments() {
 
 // listLiveKeys returns the keys that refer to a segment, unless they refer to minLiveSize bytes or more.
 func (m *maintainer) listLiveKeys(segment uint64) (keys [][]byte, isSparse bool) {
-	current, liveSize := reader{m.db, m.Log}, uint64(0)
+	current, liveSize := reader{m.db.getReader, m.Log}, uint64(0)
 	for _, list := range current.scanStored(newBodiesKey(segment, 0), newBodiesKey(segment+1, 0)) {
 		for decoder := codec.NewDecoder(list); decoder.HasRemaining(); {
 			var key []byte

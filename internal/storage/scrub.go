@@ -26,7 +26,7 @@ func (m *maintainer) scrub() {
 		return
 	}
 	size := 0
-	for key, value := range (&reader{m.db, m.Log}).Scan(m.scrubKey, nil) {
+	for key, value := range (&reader{m.db.getReader, m.Log}).Scan(m.scrubKey, nil) {
 		if size >= scrubSizePerPass {
 			m.scrubKey = append(m.scrubKey[:0], key...)
 			return

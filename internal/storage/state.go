@@ -3,6 +3,7 @@ package storage
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"hash"
 	"unsafe"
 
@@ -23,6 +24,7 @@ type Position struct {
 // State implements tournament.Store. It can be written inside Store.Update, and read inside Update and Store.View.
 type State struct {
 	reader
+	db       *database
 	batch    *pebble.Batch
 	position Position
 	// writtenSize and deleteCount grow until maintenance flushes and compacts Pebble.
@@ -36,6 +38,20 @@ type State struct {
 	hashInput []byte
 	// bodyKeys lists the keys that refer to entryData.
 	bodyKeys codec.Codec
+}
+
+// getReader includes the writes of a running Update. Their batch is indexed only once it is read, which a flood of
+// proposals never does.
+func (s *State) getReader() pebble.Reader {
+	db := s.db.waitForCommits()
+	if s.batch == nil || s.batch.Empty() {
+		return db
+	}
+	if unindexed := s.batch; !unindexed.Indexed() {
+		s.batch = db.NewIndexedBatch()
+		Abort(errors.Join(s.batch.Apply(unindexed, nil), unindexed.Close()))
+	}
+	return s.batch
 }
 
 // ApplyEntry calls apply, which makes the writes of one committed entry, and advances the position.

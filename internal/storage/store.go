@@ -23,7 +23,7 @@ var errClosed = errors.New("the store is closed")
 // returns it, and so does Maintain.
 type Store struct {
 	Log *Log
-	db  *pebble.DB
+	db  *database
 	// health is cancelled with the first failure.
 	health context.Context
 	fail   context.CancelCauseFunc
@@ -50,13 +50,13 @@ func (d *Directory) OpenStore() (*Store, error) {
 	options := newPebbleOptions(d.fs, s.fail)
 	options.ErrorIfNotExists = true
 	statePath := filepath.Join(path, stateDirectoryName)
-	if s.db, err = pebble.Open(statePath, options); err != nil {
+	if s.db, err = openDatabase(statePath, options, s.fail); err != nil {
 		return nil, err
 	}
-	if err := verifyTables(s.db, options, statePath); err != nil {
+	if err := verifyTables(s.db.pebble, options, statePath); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.state.reader = reader{s.db, log}
+	s.state.db, s.state.reader = s.db, reader{s.state.getReader, log}
 	if err := Catch(s.resume); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -90,13 +90,11 @@ func (s *Store) Update(write func(*State)) error {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	return s.guard(func() {
-		batch := s.db.NewIndexedBatch()
-		defer batch.Close()
-		s.state.batch, s.state.source = batch, batch
-		defer func() { s.state.batch, s.state.source = nil, s.db }()
+		s.state.batch = s.db.pebble.NewBatch()
 		write(&s.state)
-		setPosition(batch, s.state.position)
-		Abort(batch.Commit(pebble.NoSync))
+		setPosition(s.state.batch, s.state.position)
+		s.db.queueCommit(s.state.batch)
+		s.state.batch = nil
 	})
 }
 
@@ -119,9 +117,9 @@ func (s *Store) readSnapshot(read func(*reader)) error {
 	s.readersMutex.Unlock()
 	defer readers.Done()
 	return s.guard(func() {
-		snapshot := s.db.NewSnapshot()
+		snapshot := s.db.waitForCommits().NewSnapshot()
 		defer snapshot.Close()
-		read(&reader{snapshot, s.Log})
+		read(&reader{func() pebble.Reader { return snapshot }, s.Log})
 	})
 }
 
@@ -140,5 +138,5 @@ func (s *Store) Close() error {
 	s.waitForReaders()
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	return errors.Join(s.db.Close(), s.Log.close())
+	return errors.Join(s.db.waitForCommits().Close(), s.Log.close())
 }

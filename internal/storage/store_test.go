@@ -50,7 +50,7 @@ func TestStateHashDependsOnWritesAndNotOnLayout(t *testing.T) {
 func TestWritesAndPositionAreSavedAtomically(t *testing.T) {
 	f := newFixture(t)
 	flushed := f.commit(nil, func(state *State) { state.Set([]byte("flushed"), nil) })
-	require.NoError(t, f.store.db.Flush())
+	require.NoError(t, f.store.db.waitForCommits().Flush())
 	f.commit(nil, func(state *State) { state.Set([]byte("unflushed"), nil) })
 	f.closeStore()
 	f.openStore()
@@ -66,7 +66,7 @@ func TestDamagedFileFailsTheStore(t *testing.T) {
 			state.SetBody([]byte("body"), data)
 			state.Set([]byte("inline"), data)
 		})
-		require.NoError(t, f.store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		require.NoError(t, f.store.db.waitForCommits().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 		paths := f.findFiles(pattern)
 		file, err := vfs.Default.OpenReadWrite(paths[len(paths)-1], vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
