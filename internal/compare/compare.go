@@ -66,9 +66,9 @@ type Figures struct {
 // Failovers are the medians of the trials, and each trial's figure.
 type Failovers struct {
 	FailoverMs             float64   `json:"failoverMs"`
-	FailoverTrialsMs       []float64 `json:"failoverTrialsMs"`
+	FailoverTrialsMs       []float64 `json:"failoverTrialsMs,omitzero"`
 	PausedFailoverMs       float64   `json:"pausedFailoverMs"`
-	PausedFailoverTrialsMs []float64 `json:"pausedFailoverTrialsMs"`
+	PausedFailoverTrialsMs []float64 `json:"pausedFailoverTrialsMs,omitzero"`
 }
 
 type comparison struct {
