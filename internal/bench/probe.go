@@ -22,19 +22,10 @@ const (
 
 // probeReads times linearizable reads of a bonded client, on one replica after another.
 func (r *runner) probeReads(ctx context.Context) {
-	identity := r.seed.Derive("reader").NewIdentity()
-	err := r.bondHonestly(ctx, identity)
-	readers := make([]recordedClient, r.Replicas)
-	for index := range readers {
-		readers[index] = r.connectClient(index, identity)
-	}
-	for count := 0; err == nil && adversary.Sleep(ctx, readProbeInterval); count++ {
+	for count := 0; len(r.probeReaders) > 0 && adversary.Sleep(ctx, readProbeInterval); count++ {
 		start := time.Now()
-		err = r.readLatestRoot(ctx, readers[count%len(readers)].Client)
+		r.checkRead(ctx, r.readLatestRoot(ctx, r.probeReaders[count%len(r.probeReaders)]))
 		r.honestReads.RecordSince(start)
-	}
-	if ctx.Err() == nil {
-		r.violations.Addf("the honest reader failed: %v", err)
 	}
 }
 

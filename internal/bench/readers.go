@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,20 @@ const (
 	readPacerInterval     = 500 * time.Microsecond
 	epochZipfExponent     = 1.2
 )
+
+func (r *runner) connectReaders(ctx context.Context) (err error) {
+	if !r.NoProbe {
+		identity := r.seed.Derive("reader").NewIdentity()
+		if err := adversary.BondIdentities(ctx, r.custodian, r.cluster.Custodian, identity); err != nil {
+			return err
+		}
+		r.probeReaders, err = r.cluster.ConnectIdentities(ctx, slices.Repeat([]*protocol.Signer{identity}, r.Replicas))
+	}
+	if err == nil && r.ReadsPerSecond > 0 {
+		r.loadReaders, err = r.cluster.ConnectIdentities(ctx, make([]*protocol.Signer, readerConnectionCount))
+	}
+	return err
+}
 
 // verifyRoot compares a root, whose certificate the client has verified, with the rollup's own.
 func (r *runner) verifyRoot(root *protocol.Root) error {
@@ -60,10 +75,8 @@ func (r *runner) readEpochRoot(ctx context.Context, reader *client.Client, epoch
 // sendReads sends anonymous reads open-loop: half for the latest root, half for epochs near the oldest unresolved one.
 // A latency starts at the read's scheduled time, so a stall of the generator or the cluster is never omitted.
 func (r *runner) sendReads(ctx context.Context) {
-	readers := make([]*client.Client, readerConnectionCount)
-	for index := range readers {
-		readers[index] = r.cluster.NewClient(index, nil)
-		_ = readers[index].Connect(ctx) // The reads report a failure.
+	if len(r.loadReaders) == 0 {
+		return
 	}
 	ages := rand.NewZipf(r.seed.Derive("reads").NewRandom(), epochZipfExponent, 1, uint64(r.epochCount))
 	var reads sync.WaitGroup
@@ -71,12 +84,16 @@ func (r *runner) sendReads(ctx context.Context) {
 	start, interval := time.Now(), time.Second/time.Duration(r.ReadsPerSecond)
 	for count, due := 0, start; adversary.Sleep(ctx, readPacerInterval); {
 		for now := time.Now(); due.Before(now); count, due = count+1, due.Add(interval) {
-			reader, isLatest, scheduledTime := readers[count/2%len(readers)], count%2 == 0, due
+			reader, scheduledTime := r.loadReaders[count/2%len(r.loadReaders)], due
 			newestEpoch := r.deliveries.getResolvedEpoch() + 1
 			epoch := newestEpoch - min(newestEpoch, protocol.Uint64(ages.Uint64()))
+			sendRead := func() error { return r.readEpochRoot(ctx, reader, epoch) }
+			if count%2 == 0 {
+				sendRead = func() error { return r.readLatestRoot(ctx, reader) }
+			}
 			reads.Go(func() {
 				defer r.loadReads.RecordSince(scheduledTime)
-				if r.sendRead(ctx, reader, isLatest, epoch) {
+				if r.checkRead(ctx, sendRead()) {
 					answeredCount.Add(1)
 				}
 			})
@@ -86,13 +103,7 @@ func (r *runner) sendReads(ctx context.Context) {
 	reads.Wait()
 }
 
-func (r *runner) sendRead(ctx context.Context, reader *client.Client, isLatest bool, epoch protocol.Uint64) (isCorrect bool) {
-	var err error
-	if isLatest {
-		err = r.readLatestRoot(ctx, reader)
-	} else {
-		err = r.readEpochRoot(ctx, reader, epoch)
-	}
+func (r *runner) checkRead(ctx context.Context, err error) (isCorrect bool) {
 	if err != nil && ctx.Err() == nil {
 		r.violations.Addf("a reader failed: %v", err)
 	}

@@ -47,6 +47,8 @@ func (r *round) runRound(ctx context.Context) error {
 	resolution, cancel := context.WithTimeout(ctx, r.getResolutionTimeout())
 	defer cancel()
 	sealTime, activities := time.Now(), cluster.NewBackground(resolution)
+	activities.Go(r.probeReads)
+	activities.Go(r.sendReads)
 	r.startActivity(activities, "seal and attack", func(ctx context.Context) error {
 		if err := r.submitHonestly(ctx, r.sequencer, seals...); err != nil {
 			return err

@@ -3,6 +3,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -28,6 +29,8 @@ type runner struct {
 	recorder *recorder
 	// The custodian's connection also carries the queries that steer the run, because junk cannot starve it.
 	custodian, sequencer recordedClient
+	// probeReaders are bonded, and loadReaders anonymous. Either can be empty.
+	probeReaders, loadReaders cluster.Connections
 	// attackers maps each dishonest identity to the first epoch of its round.
 	attackers map[protocol.Address]protocol.Uint64
 	// deadlines maps the first epoch of each round to the deadline of its correct claim.
@@ -67,6 +70,7 @@ func Run(ctx context.Context, scenario Scenario) (*Report, error) {
 	if err := r.measureRounds(ctx); err != nil {
 		return nil, err
 	}
+	r.Logger.Info("verifying the final state")
 	r.verifyFinalState(ctx)
 	r.report.Violations = r.violations.ListMessages()
 	return &r.report, ctx.Err()
@@ -77,6 +81,7 @@ func (r *runner) connectClient(firstReplica int, identity *protocol.Signer) reco
 }
 
 func (r *runner) startHonestParties(ctx context.Context) (err error) {
+	r.recorder.senders[r.cluster.Custodian.Address()] = true // The devnet deposits the agents' bonds.
 	r.custodian, r.sequencer = r.connectClient(0, r.cluster.Custodian), r.connectClient(0, r.cluster.Sequencer)
 	if r.chain, r.seals, err = r.cluster.StartRollup(ctx, r.Seed, r.epochCount); err != nil {
 		return err
@@ -91,7 +96,7 @@ func (r *runner) startHonestParties(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return r.sequencer.Connect(ctx)
+	return errors.Join(r.sequencer.Connect(ctx), r.connectReaders(ctx))
 }
 
 func (r *runner) measureRounds(ctx context.Context) error {
@@ -101,17 +106,12 @@ func (r *runner) measureRounds(ctx context.Context) error {
 		return err
 	}
 	background.Go(r.measureResources)
-	if !r.NoProbe {
-		background.Go(r.probeReads)
-	}
-	if r.ReadsPerSecond > 0 {
-		background.Go(r.sendReads)
-	}
 	err := r.runRounds(ctx)
 	r.stopJunk()
 	if err != nil {
 		return err
 	}
+	background.Go(r.probeReads)
 	adversary.Sleep(ctx, r.Cooldown)
 	background.Stop()
 	r.fillReport(ctx)

@@ -10,7 +10,6 @@ import (
 
 // verifyFinalState compares the cluster's public lists with what the run sent and was told.
 func (r *runner) verifyFinalState(ctx context.Context) {
-	r.Logger.Info("verifying the final state")
 	if err := r.cluster.CheckProcesses(); err != nil {
 		r.violations.Addf("%v", err)
 	}
@@ -116,8 +115,12 @@ func (r *runner) verifyLedger(ctx context.Context) error {
 	deposited, depositErr := sumAmounts(ctx, r.custodian.GetDeposits, func(deposit protocol.DepositRecord) protocol.Amount { return deposit.Amount })
 	held, accountErr := sumAmounts(ctx, r.custodian.GetAccounts, func(account protocol.Account) protocol.Amount { return account.Balance })
 	paid, payoutErr := sumAmounts(ctx, r.custodian.GetPayouts, func(payout protocol.Payout) protocol.Amount { return payout.Amount })
-	if err := errors.Join(ledgerErr, depositErr, accountErr, payoutErr); err != nil {
+	finalLedger, finalErr := r.custodian.GetLedger(ctx)
+	if err := errors.Join(ledgerErr, depositErr, accountErr, payoutErr, finalErr); err != nil {
 		return err
+	}
+	if finalLedger != ledger {
+		return r.verifyLedger(ctx) // A probe's cancelled deposit took effect between the reads.
 	}
 	computed := protocol.Ledger{Deposited: deposited, Held: held, Paid: paid, EliminatedCount: protocol.Uint64(r.report.EliminatedIdentities)}
 	if total, _ := held.Add(paid); total != deposited || computed != ledger {
