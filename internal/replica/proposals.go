@@ -17,7 +17,7 @@ const (
 	// An entry is closed at this size or command count, which bounds the time that applying it blocks readers.
 	maxBatchSize  = 1 << 20
 	maxBatchCount = 256
-	// batchInterval is the least time between two entries of one replica while the earlier one is in flight.
+	// batchInterval is the least time between two entries of a replica that has several in flight.
 	batchInterval   = time.Millisecond
 	maxPendingSize  = 256 << 20
 	proposalTimeout = 5 * time.Second
@@ -101,7 +101,7 @@ func (p *proposals) add(entryType raftpb.EntryType, data []byte, complete func([
 func (p *proposals) closeBatches(now time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.commands) > 0 && len(p.inFlight) > 0 {
+	if len(p.commands) > 0 && len(p.inFlight) > 1 {
 		if delay := p.inFlight[len(p.inFlight)-1].createdAt + batchInterval - now; delay > 0 {
 			return delay
 		}
