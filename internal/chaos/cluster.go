@@ -23,6 +23,7 @@ import (
 	"arbiter/internal/prover"
 	"arbiter/internal/replica"
 	"arbiter/internal/rollup"
+	"arbiter/internal/storage"
 	"arbiter/internal/tcpproxy"
 )
 
@@ -34,6 +35,9 @@ const (
 	proofTime       = 250 * time.Millisecond
 	anyLoopbackPort = deployment.Loopback + ":0"
 )
+
+// shortRetention compacts the log continuously, so that a replica that was down for half a second needs a snapshot.
+var shortRetention = storage.Retention{Interval: 100 * time.Millisecond, PassCount: 1, EntryCount: 10}
 
 // cluster is a devnet in which every link between replicas is a proxy, and every client's traffic is recorded.
 type cluster struct {
@@ -75,9 +79,13 @@ func openCluster(options Options) (*cluster, error) {
 		proposers: network.GetProcesses(deployment.Proposer), provers: network.GetProcesses(deployment.Prover),
 		executors: network.GetProcesses(deployment.Executor),
 	}
+	conditions := hostConditions{Disk: healthyDisk}
+	if options.Seed%3 != 0 {
+		conditions.Retention = shortRetention
+	}
 	for _, process := range network.GetProcesses(deployment.Node) {
 		process.Command = append(slices.Clone(options.HostCommand), "--config", process.GetConfigPath())
-		err = errors.Join(err, c.addHost(process))
+		err = errors.Join(err, c.addHost(process, conditions))
 	}
 	if err == nil {
 		err = errors.Join(c.redirectAgents(), c.createClients())
@@ -88,7 +96,7 @@ func openCluster(options Options) (*cluster, error) {
 	return c, nil
 }
 
-func (c *cluster) addHost(process *devnet.Process) error {
+func (c *cluster) addHost(process *devnet.Process, initial hostConditions) error {
 	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", anyLoopbackPort)
 	if err != nil {
 		return err
@@ -111,7 +119,7 @@ func (c *cluster) addHost(process *devnet.Process) error {
 	}
 	return errors.Join(
 		deployment.EditConfig(h.Instance, func(config *node.Config) { config.Peers = peers }),
-		h.updateConditions(func(conditions *hostConditions) { conditions.Disk = healthyDisk }),
+		h.updateConditions(func(conditions *hostConditions) { *conditions = initial }),
 	)
 }
 

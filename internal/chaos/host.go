@@ -17,6 +17,7 @@ import (
 	"arbiter/internal/faultfs"
 	"arbiter/internal/node"
 	"arbiter/internal/service"
+	"arbiter/internal/storage"
 	"arbiter/internal/tcpproxy"
 )
 
@@ -24,6 +25,8 @@ import (
 type hostConditions struct {
 	Disk        faultfs.Conditions `json:"disk"`
 	ClockOffset time.Duration      `json:"clockOffset"`
+	// Retention is read at the start of the process. Zero selects the default.
+	Retention storage.Retention `json:"retention"`
 }
 
 // host is the injector's handle on one process that calls RunHost.
@@ -78,29 +81,29 @@ func RunHost(ctx context.Context, config node.Config, runtime *service.Runtime) 
 		return err
 	}
 	var clockOffset atomic.Int64
-	applyConditions := func() error {
-		var conditions hostConditions
+	applyConditions := func() (conditions hostConditions, err error) {
 		encoded, err := os.ReadFile(getConditionsPath(instanceDirectory))
 		if err == nil {
 			err = json.Unmarshal(encoded, &conditions)
 		}
 		disk.SetConditions(conditions.Disk)
 		clockOffset.Store(int64(conditions.ClockOffset))
-		return err
+		return conditions, err
 	}
-	if err := applyConditions(); err != nil {
+	initial, err := applyConditions()
+	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		for err == nil && adversary.Sleep(ctx, pollInterval) {
-			err = applyConditions()
+			_, err = applyConditions()
 		}
 		return err
 	})
 	group.Go(func() error {
 		readClock := func() time.Time { return time.Now().Round(0).Add(time.Duration(clockOffset.Load())) }
-		return node.RunWith(ctx, config, runtime, node.Environment{FS: disk, WallClock: readClock})
+		return node.RunWith(ctx, config, runtime, node.Environment{FS: disk, WallClock: readClock, Retention: initial.Retention})
 	})
 	return group.Wait()
 }
