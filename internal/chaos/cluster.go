@@ -30,14 +30,15 @@ import (
 const (
 	window        = 3 * time.Second
 	epochInterval = time.Second
+	retentionTime = 2 * time.Second
 	proofCost     = 20 * time.Millisecond
 	// proofTime is P in the delay bound. It includes fetching the segment and committing the proof.
 	proofTime       = 250 * time.Millisecond
 	anyLoopbackPort = deployment.Loopback + ":0"
 )
 
-// shortRetention compacts the log continuously, so that a replica that was down for half a second needs a snapshot.
-var shortRetention = storage.Retention{Interval: 100 * time.Millisecond, PassCount: 1, EntryCount: 10}
+// shortRetention compacts the log continuously. The log must still outlast the installation of a snapshot.
+var shortRetention = storage.Retention{Interval: retentionTime / 20, PassCount: 20, EntryCount: 10}
 
 // cluster is a devnet in which every link between replicas is a proxy, and every client's traffic is recorded.
 type cluster struct {

@@ -17,6 +17,7 @@ var schedules = [][]fault{
 		{"kill", (*injector).killMinority},
 		{"terminate", (*injector).terminateMinority},
 		{"pause", (*injector).pauseMinority},
+		{"long_downtime", (*injector).outlastRetention},
 		{"partition", (*injector).partitionMinority},
 		{"one_way_partition", (*injector).partitionOneWay},
 		{"partial_partition", (*injector).partitionOnePair},

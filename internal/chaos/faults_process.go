@@ -55,6 +55,17 @@ func (i *injector) pauseMinority() {
 	i.failMinority((*injector).pauseReplica, (*injector).resumeReplica)
 }
 
+// outlastRetention keeps a minority down until, with shortRetention, it needs a snapshot.
+func (i *injector) outlastRetention() {
+	targets, _ := i.chooseMinority()
+	i.applyToEach(targets, (*injector).killReplica)
+	i.waitForProgress()
+	i.sleepBetween(retentionTime+500*time.Millisecond, retentionTime+time.Second)
+	i.applyToEach(targets, (*injector).startReplica)
+	i.interruptWithPowerLoss(400 * time.Millisecond)
+	i.waitForRecovery()
+}
+
 // loseQuorum kills, pauses or isolates each replica of a majority, for longer than the challenge window.
 func (i *injector) loseQuorum() {
 	method := choose(i.random, []struct{ inject, heal func(*injector, *host) }{
