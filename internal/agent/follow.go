@@ -7,6 +7,7 @@ import (
 	"arbiter/protocol"
 )
 
+// followSummaries reports each seal and resolution to the tracker, until ctx ends.
 func (a *Agent) followSummaries(ctx context.Context) error {
 	for {
 		summary, err := a.Arbiter.GetSummary(ctx)
