@@ -96,3 +96,14 @@ Commit b234cde, three replicas, S = 60, C = 4, seed 2, one run each, 8 cores at 
 
 Behind 20,000 claims, a new prover's proposal was committed after 63 ms and its first job started after 395 ms.
 200 epochs sealed at once took three batches of proposals and had 53 ms of excess delay (151 ms at a load average of 29).
+
+Further single runs, at a load average of 10 to 26. The last two are of commit 6674b91.
+
+| Attack | Result |
+|---|---|
+| 60 identities, no proposer, C = 1, W = 1 s | the correct root resolved after a backlog of 13 windows |
+| 50 branches, 200 and 2,000 deep, S = 4, P = 10 s | prover 0.44 and 2.9 CPU-seconds, replicas 5.2 and 31.8, idle time included. The last root arrived 45 and 258 ms after the proof |
+| cold start behind 200,000 claims | proposal after 31 ms, first job after 1,773 ms, 4 jobs, 175 MB |
+| 50 x 400 roots, 200 deep, 100,000 junk a minute, leader killed, P = 2,545 ms | 4 jobs, 1,931 ms against a target of 6,340 ms; 789 claims landed after the deadline |
+
+In the 2,000-deep run, one acknowledgement to an agent took 1,557 ms. I did not find the cause.

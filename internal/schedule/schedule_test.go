@@ -28,6 +28,7 @@ func TestUndisputedEpochsNeedNoJob(t *testing.T) {
 }
 
 func TestFloodBeforeDeadlineCostsTwoRounds(t *testing.T) {
+	t.Parallel()
 	for _, p := range []parameters{{slotCount: 1}, {slotCount: 8}} {
 		s, _ := startSimulation(t, p, 1)
 		s.advanceTime(s.windowMs)
@@ -81,6 +82,7 @@ func TestJobOrderIsLowestEpochThenMostUncoveredIdentities(t *testing.T) {
 }
 
 func TestSerialEntry(t *testing.T) {
+	t.Parallel()
 	attacks := map[string]serialAttack{
 		"before the job ends":              {entryDelayMs: jobMs - 50},
 		"between the job and its proof":    {entryDelayMs: jobMs + 2},
@@ -246,6 +248,7 @@ func getRandomParameters(seed uint64) parameters {
 }
 
 func TestRandomAttacksStayWithinBounds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*seedCount) {
 		s, _ := startSimulation(t, getRandomParameters(seed), 2)
 		s.runRandomAttack(1+s.random.IntN(30), 60)
@@ -256,6 +259,7 @@ func TestRandomAttacksStayWithinBounds(t *testing.T) {
 }
 
 func TestTwoProversSettleDespiteFailures(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*seedCount) / 3 {
 		p := getRandomParameters(seed)
 		p.failurePercent = 20
