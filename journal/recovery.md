@@ -60,5 +60,6 @@ cluster waited for good. The tables are now checked before the replica joins, up
 
 A lagging follower picked its donor by the index in the last ping. The leader offers its newest state, so under load no ping was
 recent enough, and each retry drew a newer offer. The unit test passed because it stopped writing first, and the fault runs passed
-because 30 s never compacted a log of 20,000 entries. Seeds 121, 125 and 127 failed once the runs used a short retention. The
-follower now waits for the next ping with the same offer.
+because 30 s never compacted a log of 20,000 entries. Seeds 121, 125 and 127 failed once the runs used a short retention. Waiting for the
+next ping fixed those seeds but left a second loop: only the donor pauses its compaction, so the leader could compact past a
+long download from another follower. A lagging follower now downloads from the leader that made the offer.

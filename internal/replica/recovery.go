@@ -13,8 +13,8 @@ const recoveryRetryInterval = 100 * time.Millisecond
 
 // laggingError ends the session of an intact follower that needs entries which the leader has compacted.
 type laggingError struct {
-	snapshotIndex uint64
-	hardState     storage.HardState
+	leaderID, snapshotIndex uint64
+	hardState               storage.HardState
 }
 
 func (e *laggingError) Error() string {
@@ -84,7 +84,7 @@ func (r *Replica) runOnce(ctx context.Context) error {
 // the donor commits first has a majority without it. The snapshot therefore includes everything that it ever
 // acknowledged and that can still commit, and no election in which it voted can be won any more.
 func (r *Replica) recoverFromMajority(ctx context.Context, suspicion error) error {
-	err := r.downloadSnapshot(ctx, snapshotRequest{NeedsCommit: true}, func(snapshot storage.Snapshot) error {
+	err := r.downloadFromMajority(ctx, func(snapshot storage.Snapshot) error {
 		r.reportOutage(fmt.Errorf("%w; downloading the state from a peer", suspicion))
 		return r.directory.Install(snapshot, r.newHardState(snapshot), func(manifest *storage.Manifest) {
 			manifest.Name, manifest.Boot.RecoveryIndex = r.options.Name, snapshot.Position.Index
@@ -99,8 +99,13 @@ func (r *Replica) recoverFromMajority(ctx context.Context, suspicion error) erro
 }
 
 // catchUp installs a snapshot on an intact replica. It keeps its vote, so it needs no majority without itself.
+// The donor is the leader, which then keeps the entries after the snapshot for as long as the download takes.
 func (r *Replica) catchUp(ctx context.Context, lagging *laggingError) error {
 	r.reportOutage(lagging)
+	leader := r.peers.find(lagging.leaderID)
+	if leader == nil {
+		return errNoDonor
+	}
 	install := func(snapshot storage.Snapshot) error {
 		state := lagging.hardState
 		if state.Term < snapshot.Position.Term {
@@ -108,13 +113,7 @@ func (r *Replica) catchUp(ctx context.Context, lagging *laggingError) error {
 		}
 		return r.directory.Install(snapshot, state, func(*storage.Manifest) {})
 	}
-	// Under load the offer is newer than every peer's last report, and so would be the offer to a new session.
-	for deadline := time.Now().Add(10 * pingInterval); ; {
-		err := r.downloadSnapshot(ctx, snapshotRequest{MinIndex: lagging.snapshotIndex}, install)
-		if !errors.Is(err, errNoDonor) || time.Now().After(deadline) || !sleep(ctx, reconnectInterval) {
-			return err
-		}
-	}
+	return leader.download(ctx, snapshotRequest{MinIndex: lagging.snapshotIndex}, install)
 }
 
 // newHardState spends the vote of the snapshot's term, whose leader has been elected already.

@@ -121,7 +121,7 @@ func (s *session) writeLog(messages []*raftpb.Message) error {
 	log := s.store.Log
 	for _, message := range messages {
 		if snapshot := message.GetSnapshot(); snapshot != nil {
-			return &laggingError{snapshotIndex: snapshot.GetMetadata().GetIndex(), hardState: log.HardState()}
+			return &laggingError{leaderID: s.leaderID.Load(), snapshotIndex: snapshot.GetMetadata().GetIndex(), hardState: log.HardState()}
 		}
 		state := log.HardState()
 		if message.GetTerm() != 0 {

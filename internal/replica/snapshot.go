@@ -58,15 +58,14 @@ func (r *Replica) sendSnapshot(request snapshotRequest, stream transport.Stream)
 	}
 }
 
-// downloadSnapshot passes the snapshot of the first peer that can serve the request to install.
-func (r *Replica) downloadSnapshot(ctx context.Context, request snapshotRequest, install func(storage.Snapshot) error) error {
+// downloadFromMajority passes install the snapshot of the first ready peer that can commit an entry.
+func (r *Replica) downloadFromMajority(ctx context.Context, install func(storage.Snapshot) error) error {
 	err := errNoDonor
 	for _, donor := range r.peers.list() {
-		last := donor.report.Load()
-		if last == nil || last.Index < request.MinIndex || (request.NeedsCommit && !last.IsReady) {
+		if !r.peers.isReady(donor.id) {
 			continue
 		}
-		if err = donor.download(ctx, request, install); err == nil {
+		if err = donor.download(ctx, snapshotRequest{NeedsCommit: true}, install); err == nil {
 			return nil
 		}
 		err = fmt.Errorf("%s: %w", donor.name, err)

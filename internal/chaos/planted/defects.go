@@ -33,7 +33,8 @@ var defects = []defect{
 	}},
 	{"wiped-replica-votes", "wiped_after_acknowledging", history.PromiseDurability, []substitution{
 		// The wiped replica copies any peer, however far behind, and then votes.
-		{"internal/replica/recovery.go", "snapshotRequest{NeedsCommit: true}", "snapshotRequest{MinIndex: 1}"},
+		{"internal/replica/snapshot.go", "snapshotRequest{NeedsCommit: true}", "snapshotRequest{MinIndex: 1}"},
+		{"internal/replica/snapshot.go", "!r.peers.isReady(donor.id)", "donor.report.Load() == nil"},
 		ignoreRollbacks,
 	}},
 }
