@@ -106,7 +106,7 @@ func (s *Scenario) deriveDurations(floodTime time.Duration) {
 	// In the real run, the flood shares the replicas with the agents and the junk.
 	floodTime += floodTime / 2
 	if s.JunkPerMinute > 0 {
-		floodTime += floodTime / 2
+		floodTime *= 2
 	}
 	s.FloodLead = cmp.Or(s.FloodLead, (floodTime + 2*s.getSubmitLatency()).Round(time.Millisecond))
 	if s.UnbondedProof {
