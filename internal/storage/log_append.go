@@ -16,6 +16,10 @@ func (l *Log) Stage(state HardState, entries []*raftpb.Entry) {
 	}
 	l.hardState = state
 	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChange {
+			// Raft requires the holder of a configuration change to know that the previous one has committed.
+			l.buffer = newHardStateRecord(HardState{state.Term, state.Vote, min(state.Commit, entry.GetIndex()-1)}).appendTo(l.buffer)
+		}
 		start := uint64(len(l.buffer))
 		l.buffer = newEntryRecord(entry).appendTo(l.buffer)
 		written := extent{l.activeNumber, l.activeSize + start, uint64(len(l.buffer)) - start}

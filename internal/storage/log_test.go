@@ -114,3 +114,20 @@ func FuzzReplayRecord(f *testing.F) {
 		require.LessOrEqual(t, log.getLastIndex(), uint64(1))
 	})
 }
+
+// A replica with two configuration changes after its commit index could form a majority disjoint from the current one.
+func TestCommitIndexPrecedesAConfigurationChange(t *testing.T) {
+	f := newFixture(t)
+	first, second := newEntry(2, 1, nil), newEntry(3, 1, nil)
+	first.Type, second.Type = raftpb.EntryConfChange.Enum(), raftpb.EntryConfChange.Enum()
+	log := f.store.Log
+	log.Stage(HardState{Term: 1, Commit: 1}, []*raftpb.Entry{first})
+	require.NoError(t, log.Sync())
+	log.Stage(HardState{Term: 1, Commit: 3}, []*raftpb.Entry{second})
+	_, err := log.active.Write(log.buffer[:len(log.buffer)-1])
+	require.NoError(t, err)
+	f.closeStore()
+	f.openStore()
+	require.EqualValues(t, 3, f.store.Log.getLastIndex())
+	require.EqualValues(t, 2, f.store.Log.HardState().Commit)
+}
