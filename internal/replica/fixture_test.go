@@ -57,7 +57,7 @@ func newTestCluster(t *testing.T, size int) *testCluster {
 	address := c.operator.Address()
 	var err error
 	c.domain, err = protocol.NewDomain(protocol.Genesis{
-		ChainID: 1, BlocksPerEpoch: 2, BlocksPerSegment: 1, WindowMs: 300, Bond: protocol.NewAmount(1),
+		ChainID: 1, BlocksPerEpoch: 2, BlocksPerSegment: 1, WindowMs: 300, MaxExtraProposals: 1, Bond: protocol.NewAmount(1),
 		Sequencer: address, Custodian: address, Treasury: address, Executors: []protocol.Address{address},
 	})
 	require.NoError(t, err)
@@ -127,14 +127,19 @@ func (n *testNode) start() {
 	}
 }
 
-func (n *testNode) submit(submission protocol.Submission) tournament.Outcome {
+func (n *testNode) newCommand(submission protocol.Submission) (tournament.Command, error) {
 	identified, err := n.cluster.domain.Sign(&submission, n.cluster.operator)
+	encoded, _ := submission.AppendBinary(nil)
+	return tournament.Command{Identified: identified, Encoded: encoded}, err
+}
+
+func (n *testNode) submit(submission protocol.Submission) tournament.Outcome {
+	command, err := n.newCommand(submission)
 	if err != nil {
 		return tournament.Outcome{Err: err}
 	}
-	encoded, _ := submission.AppendBinary(nil)
 	result := make(chan tournament.Outcome, 1)
-	n.Submit(tournament.Command{Identified: identified, Encoded: encoded}, func(outcome tournament.Outcome) { result <- outcome })
+	n.Submit(command, func(outcome tournament.Outcome) { result <- outcome })
 	return <-result
 }
 

@@ -48,6 +48,9 @@ func (l *loop) lead() {
 		}
 		state.waiting[0], state.waiting = nil, state.waiting[1:]
 	}
+	if l.hashes.isDisputed.Load() {
+		return // No majority serves clients, so no challenge window may run.
+	}
 	if due, isNeeded := getTimeEntryDue(applied, state.stamped); isNeeded && state.clock.now >= due {
 		l.appendEntry(&raftpb.Entry{Data: new(entry).encode()})
 	} else if isNeeded && state.clock.limit >= due {

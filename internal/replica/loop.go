@@ -95,6 +95,14 @@ func (l *loop) wakeAfter(delay time.Duration) {
 
 func (l *loop) isLeader() bool { return l.status.RaftState == raft.StateLeader }
 
+// hasAppliedCurrentTerm reports whether every entry of an earlier term has been applied and its proposal completed.
+// It uses Raft's applied index, because the applier publishes its state before it completes the proposals.
+func (l *loop) hasAppliedCurrentTerm() bool {
+	status := l.node.BasicStatus()
+	term, err := l.store.Log.Term(status.Applied)
+	return err == nil && term == status.GetTerm()
+}
+
 func (l *loop) step(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case l.isMuted && !raft.IsLocalMsg(kind):
@@ -104,6 +112,9 @@ func (l *loop) step(message *raftpb.Message) {
 		return
 	case kind == raftpb.MsgForgetLeader:
 		l.handleDisconnect(message.GetFrom())
+		return
+	case kind == raftpb.MsgReadIndex && len(l.applied.Load().cluster.voterIDs) == 1 && !l.hasAppliedCurrentTerm():
+		// Raft lets a sole voter answer with a commit index that can still be the outdated one from its disk.
 		return
 	case kind == raftpb.MsgHeartbeat && message.GetCommit() > l.highestIndex:
 		storage.Abort(fmt.Errorf("%w: the leader holds its acknowledgement of entry %d", errRolledBack, message.GetCommit()))
@@ -132,13 +143,13 @@ func (l *loop) tick() {
 func (l *loop) sendRequests(isLeaderNew bool) {
 	request, delay := l.barriers.takeRequest(l.now, isLeaderNew)
 	if l.wakeAfter(delay); request != nil {
-		l.node.ReadIndex(request)
+		l.step(&raftpb.Message{Type: raftpb.MsgReadIndex.Enum(), Entries: []*raftpb.Entry{{Data: request}}})
 	}
 	l.wakeAfter(l.proposals.closeBatches(l.now))
-	term := l.status.GetTerm()
-	if l.status.Lead == raft.None || l.applied.Load().Term != term {
+	if l.status.Lead == raft.None || !l.hasAppliedCurrentTerm() {
 		return
 	}
+	term := l.status.GetTerm()
 	for _, proposed := range l.proposals.takeUnsent(term) {
 		l.sendAll([]*raftpb.Message{{
 			Type: raftpb.MsgProp.Enum(), From: &l.id, To: new(l.status.Lead), Term: &term, Entries: []*raftpb.Entry{proposed},

@@ -161,7 +161,12 @@ func (r *Replica) receiveMessages(hello greeting, stream transport.Stream) error
 		if s.ctx.Err() != nil || !r.progress.observe(name, hello.Start.Boot, message) {
 			return errSessionEnded
 		}
-		s.receive(message)
+		if message.GetType() == raftpb.MsgVoteResp {
+			// The peers' votes alone can be a majority, and a leader must have its own term on disk.
+			s.receiveAfterSync(message)
+		} else {
+			s.receive(message)
+		}
 	}
 }
 

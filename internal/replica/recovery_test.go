@@ -126,6 +126,50 @@ func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
 	require.Zero(t, others[0].divergenceCount.Load()+others[1].divergenceCount.Load())
 }
 
+func TestWindowStopsWhileTheStateIsDisputed(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	cluster.nodes[2].stop()
+	n := cluster.nodes[0]
+	n.commit(cluster.newDeposit())
+	n.commit(protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
+	for root := range byte(2) { // Siblings stay pending, so time advances.
+		n.commit(protocol.Submission{Propose: &protocol.Propose{Parent: n.Domain().GenesisHash, Checkpoints: []protocol.Hash{{1}, {root}}}})
+	}
+	s := n.session.Load()
+	require.NoError(t, s.store.Update(func(state *storage.State) {
+		state.ApplyEntry(state.Position().Index, nil, func() {})
+	}))
+	require.Eventually(t, func() bool {
+		return errors.Is(n.Ready(), errDisputed) && errors.Is(cluster.nodes[1].Ready(), errDisputed)
+	}, testTimeout, pollInterval)
+	startMs := s.applied.Load().summary.NowMs
+	require.Never(t, func() bool {
+		return fromMilliseconds(s.applied.Load().summary.NowMs-startMs) > maxTimeLead
+	}, 2*maxTimeLead, pollInterval)
+}
+
+// The survivor's records of the old cluster would make every member of the new one look rolled back.
+func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	survivor, restored := cluster.nodes[0], cluster.nodes[1:]
+	members := survivor.published.Load().cluster.Members
+	require.Eventually(t, func() bool { return len(survivor.directory.Manifest().Peers) == 2 }, testTimeout, pollInterval)
+	for _, n := range cluster.nodes {
+		n.stop()
+	}
+	for _, n := range restored {
+		n.wipeData("")
+		require.NoError(t, Bootstrap(n.settings.DataDir, Seed{Domain: cluster.domain, ClusterID: protocol.Hash{2}, Name: n.member.Name, Members: members}))
+		n.start()
+	}
+	survivor.restoreData(survivor.copyData())
+	survivor.start()
+	for _, n := range cluster.nodes {
+		n.commit(cluster.newDeposit())
+	}
+	require.Zero(t, restored[0].recoveryCount.Load()+restored[1].recoveryCount.Load())
+}
+
 func TestFailingDiskMovesLeadership(t *testing.T) {
 	t.Parallel()
 	for name, conditions := range map[string]faultfs.Conditions{"full": {Full: true}, "stalled": {Stalled: true}} {

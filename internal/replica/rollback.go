@@ -102,6 +102,12 @@ func (r *progressRecords) raise(name string, shown storage.Progress) bool {
 	return recorded.Boot == shown.Boot
 }
 
+func (r *progressRecords) clear() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	clear(r.byName)
+}
+
 func (r *progressRecords) clone() map[string]storage.Progress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

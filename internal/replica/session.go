@@ -101,13 +101,19 @@ func (s *session) loadState(state *storage.State) {
 
 // recordBoot durably counts this start before any peer can learn of it.
 func (s *session) recordBoot() error {
+	clusterID := s.applied.Load().cluster.ID
 	err := s.directory.Update(func(manifest *storage.Manifest) {
+		if manifest.ClusterID != clusterID {
+			// The members of a restored cluster keep their names, but count boots and terms from the start.
+			manifest.ClusterID, manifest.Peers = clusterID, nil
+			s.progress.clear()
+		}
 		manifest.Boot.Count, manifest.Boot.Nonce = manifest.Boot.Count+1, rand.Uint64()|1
 	})
 	boot := s.directory.Manifest().Boot
 	lastIndex, _ := s.store.Log.LastIndex()
 	s.greeting = greeting{
-		ClusterID: s.applied.Load().cluster.ID,
+		ClusterID: clusterID,
 		Start:     storage.Progress{Boot: boot, Term: s.store.Log.HardState().Term, Index: lastIndex},
 	}
 	s.proposals.wakeLoop, s.proposals.lastID.Origin = s.inbox.wake, boot.Nonce
@@ -149,3 +155,8 @@ func (s *session) sendAll(messages []*raftpb.Message) {
 }
 
 func (s *session) receive(message *raftpb.Message) { s.inbox.push(func(l *loop) { l.step(message) }) }
+
+// receiveAfterSync is receive once the writes that Raft has requested so far are durable.
+func (s *session) receiveAfterSync(message *raftpb.Message) {
+	s.inbox.push(func(*loop) { s.appends.push(&raftpb.Message{Responses: []*raftpb.Message{message}}) })
+}

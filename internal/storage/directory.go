@@ -41,8 +41,9 @@ type Manifest struct {
 	// Suspicion is why the generation must not be used again, or "".
 	Suspicion string `json:"suspicion"`
 	Boot      Boot   `json:"boot"`
-	// Peers holds the latest progress that each other replica has shown to this one.
-	Peers map[string]Progress `json:"peers"`
+	// Peers holds the latest progress that each other replica of the cluster ClusterID has shown to this one.
+	ClusterID protocol.Hash       `json:"clusterId"`
+	Peers     map[string]Progress `json:"peers"`
 }
 
 // Boot identifies one start of a replica. (RecoveryIndex, Count) increases with every start.
