@@ -107,3 +107,9 @@ Further single runs, at a load average of 10 to 26. The last two are of commit 6
 | 50 x 400 roots, 200 deep, 100,000 junk a minute, leader killed, P = 2,545 ms | 4 jobs, 1,931 ms against a target of 6,340 ms; 789 claims landed after the deadline |
 
 In the 2,000-deep run, one acknowledgement to an agent took 1,557 ms. I did not find the cause.
+
+## A crash that the simulation could not show
+
+The simulation plans after every input, and the real loop after a batch of them. If one batch held an epoch's resolution and then
+the end of its job, the plan cancelled a job that the prover had already forgotten, which calls a nil function. Reporting a job's
+end now withdraws its pending cancellation (`TestJobThatEndsBeforeThePlanIsNotCancelled`).

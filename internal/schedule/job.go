@@ -54,14 +54,15 @@ func (s *Schedule) cancelJob(job *Job) {
 }
 
 // FinishJob reports a job's verified receipt, or nil after a failure, which makes the segment eligible again.
-// The report of a cancelled job is ignored.
+// The report of a cancelled job only withdraws a cancellation that Plan has not returned yet.
 func (s *Schedule) FinishJob(job *Job, receipt *protocol.Receipt) {
-	g := job.segment
+	g, isSameJob := job.segment, func(other *Job) bool { return other == job }
 	if g.job != job {
+		s.actions.CancelledJobs = slices.DeleteFunc(s.actions.CancelledJobs, isSameJob)
 		return
 	}
 	g.job = nil
-	s.runningJobs = slices.DeleteFunc(s.runningJobs, func(running *Job) bool { return running == job })
+	s.runningJobs = slices.DeleteFunc(s.runningJobs, isSameJob)
 	if receipt == nil {
 		g.dispute.nextSegment = min(g.dispute.nextSegment, g.index)
 		if s.options.ProvesEveryEpoch {

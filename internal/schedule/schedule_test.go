@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/schedule"
+	"arbiter/protocol"
 )
 
 var seedCount = flag.Int("seeds", 100, "number of random attacks to simulate")
@@ -281,4 +282,16 @@ func TestScheduleIsDeterministic(t *testing.T) {
 	jobs := recordJobs()
 	require.NotEmpty(t, jobs)
 	require.Equal(t, jobs, recordJobs())
+}
+
+// The prover reports several inputs per Plan, and forgets a job once it has reported its end.
+func TestJobThatEndsBeforeThePlanIsNotCancelled(t *testing.T) {
+	s, p := startSimulation(t, parameters{}, 1)
+	var job *schedule.Job
+	s.onJobStart = func(started *schedule.Job) { job = started }
+	s.proposeWrongClaim(s.addAttacker(), 1, 7)
+	s.advanceTime(heartbeatMs)
+	p.schedule.ApplyUpdate(protocol.Update[protocol.Event]{Items: []protocol.Event{{Kind: protocol.EventResolved, Epoch: 1}}})
+	p.schedule.FinishJob(job, nil)
+	require.Empty(t, p.schedule.Plan().CancelledJobs)
 }
