@@ -12,7 +12,9 @@ const maxQueuedCommits = 8
 // database is a Pebble database that commits batches in the background, in order. Inserting into the memtable is
 // half the cost of a proposal, and no acknowledgement depends on it: the Raft log has made the entry durable.
 type database struct {
-	pebble *pebble.DB
+	pebble  *pebble.DB
+	options *pebble.Options
+	path    string
 	// fail receives the error of a commit.
 	fail  func(error)
 	slots chan struct{}
@@ -22,7 +24,7 @@ type database struct {
 
 func openDatabase(path string, options *pebble.Options, fail func(error)) (*database, error) {
 	db, err := pebble.Open(path, options)
-	return &database{pebble: db, fail: fail, slots: make(chan struct{}, maxQueuedCommits)}, err
+	return &database{pebble: db, options: options, path: path, fail: fail, slots: make(chan struct{}, maxQueuedCommits)}, err
 }
 
 // queueCommit takes ownership of batch. Calls never overlap.

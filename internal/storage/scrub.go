@@ -33,20 +33,23 @@ func (m *maintainer) scrub() {
 		}
 		size += len(key) + len(value)
 	}
+	if !m.scrubAt.IsZero() { // OpenStore has verified the tables for the first cycle.
+		Abort(m.db.verifyTables())
+	}
 	m.scrubKey, m.scrubAt = nil, time.Now().Add(scrubInterval)
 }
 
-// verifyTables checks the newest tables before a replica votes, so that a damaged one does not pass for intact.
-func verifyTables(db *pebble.DB, options *pebble.Options, directory string) error {
-	levels, err := db.SSTables()
+// verifyTables checks the newest tables on disk. A scan can find their blocks in the cache instead.
+func (d *database) verifyTables() error {
+	levels, err := d.pebble.SSTables()
 	size := uint64(0)
 	for _, table := range slices.Concat(levels...) {
 		if size += table.Size; size > startupVerifySize {
 			break
 		}
 		// A compaction can have replaced the table.
-		path := filepath.Join(directory, table.BackingSSTNum.String()+".sst")
-		if err := verifyTable(options, path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		path := filepath.Join(d.path, table.BackingSSTNum.String()+".sst")
+		if err := verifyTable(d.options, path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}

@@ -49,11 +49,10 @@ func (d *Directory) OpenStore() (*Store, error) {
 	s.health, s.fail = context.WithCancelCause(context.Background())
 	options := newPebbleOptions(d.fs, s.fail)
 	options.ErrorIfNotExists = true
-	statePath := filepath.Join(path, stateDirectoryName)
-	if s.db, err = openDatabase(statePath, options, s.fail); err != nil {
+	if s.db, err = openDatabase(filepath.Join(path, stateDirectoryName), options, s.fail); err != nil {
 		return nil, err
 	}
-	if err := verifyTables(s.db.pebble, options, statePath); err != nil {
+	if err := s.db.verifyTables(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.state.db, s.state.reader = s.db, reader{s.state.getReader, log}

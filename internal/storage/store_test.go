@@ -80,6 +80,21 @@ func TestDamagedFileFailsTheStore(t *testing.T) {
 	}
 }
 
+func TestScrubFindsDamageInACachedBlock(t *testing.T) {
+	f := newFixture(t)
+	f.commit(nil, func(state *State) { state.Set([]byte("key"), make([]byte, 1000)) })
+	require.NoError(t, f.store.db.waitForCommits().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	m := maintainer{Store: f.store}
+	require.NoError(t, Catch(m.scrub))
+	paths := f.findFiles("*/state/*.sst")
+	file, err := vfs.Default.OpenReadWrite(paths[len(paths)-1], vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	flipBit(t, file, 500)
+	require.NoError(t, file.Close())
+	m.scrubAt = m.scrubAt.Add(-scrubInterval)
+	require.ErrorIs(t, Catch(m.scrub), ErrDamaged)
+}
+
 func TestInstallReplacesTheStateOnlyWithACompleteSnapshot(t *testing.T) {
 	source, target := newFixture(t), newFixture(t)
 	var position Position
