@@ -63,3 +63,17 @@ recent enough, and each retry drew a newer offer. The unit test passed because i
 because 30 s never compacted a log of 20,000 entries. Seeds 121, 125 and 127 failed once the runs used a short retention. Waiting for the
 next ping fixed those seeds but left a second loop: only the donor pauses its compaction, so the leader could compact past a
 long download from another follower. A lagging follower now downloads from the leader that made the offer.
+
+## Defects found by reading the code
+
+The fault runs had found none of these. Each now has a test that failed before its fix.
+
+| defect | wrong assumption | fix |
+|---|---|---|
+| a restarted one-member cluster read 0 deposits after acknowledging 1 | ReadIndex waits for the term's first commit. The library skips that for a sole voter, and the last commit index is not on disk | drop such requests until an entry of the term is applied |
+| a candidate with a stalled disk became the leader | a leader's term is durable. With asynchronous writes, the peers' votes alone elect it. After a crash it could lead that term again, or be reported as rolled back | received votes pass through the log writer's queue. Holding the requests instead would put the two fsyncs in series |
+| 3 submissions entered the log 5 times across a change of leader | once the new term is published, earlier proposals are complete. The applier completes them after it publishes. A copy of a rejected one could have taken effect | send again only once Raft's own applied index reaches the term |
+| windows ran while two replicas disputed the state and the third was down | a majority that commits also serves clients | no time entries during a dispute |
+| a suspect survivor recovered from a restored cluster, which then stopped for good | records of peers stay valid after a recovery. The new members reuse the names with lower boot counts, so the survivor made both suspect at once | the records belong to a cluster ID |
+| a torn write kept a configuration change without the commit index of the previous one | the commit index is only a hint. Two unapplied changes allow disjoint majorities | write it before each change |
+| the hourly check passed on a damaged table | a scan reads the disk. A state under 64 MiB stays in the block cache | each cycle also verifies the table files |

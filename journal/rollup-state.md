@@ -48,3 +48,9 @@ with viem. That data is not in this repository; `TestVerifyWithdrawalOfExternalC
 Signed transactions were first stored in go-ethereum's JSON form. RLP admits a fee cap above 256 bits, and the JSON decoder
 doesn't. One such transaction would have been included and then unreadable, leaving its segment without a witness, so no
 fault in that segment could have been proved. The store now keeps the binary encoding (`TestUnusualTransactionsStayProvable`).
+
+## A fuzz failure without an input
+
+One run of `FuzzDecodeCall` failed at its time limit and saved no input. Go 1.26.8 does the same with an empty fuzz target: 6 of
+300 runs with `-fuzztime 150ms` failed with `context deadline exceeded` on a busy machine. Its coordinator suppresses that error by
+comparing it with a child context's, which may not be cancelled yet. A count sets no deadline, and `-fuzztime 300000x` passed.
