@@ -46,6 +46,8 @@ The padded lists, about 2% of the messages, were the most costly kind in an 8-co
 - The first depth rows used 50 identities with one root each and 10 s proofs. That is seven rounds of proving, so they
   timed out and would have measured mostly idle time. They now take one round. Idle time still matters: replica CPU is
   2.71, 3.50 and 10.81 s at depths 1, 200 and 2,000, so the ratio is 3.1 as measured and 10.3 net of depth 1.
+- With replicas 80 ms apart, a run reported one junk submission in the log. The tool cancelled requests at the end of
+  a round, so it never saw the rejection of an honest proposal that had raced the resolution. It now waits for them.
 
 ## Fairness to etcd
 

@@ -10,6 +10,9 @@ import (
 	"arbiter/protocol"
 )
 
+// outcomeTimeout is how long a submission may still get its answer after its context has ended.
+const outcomeTimeout = 5 * time.Second
+
 // recorder holds the outcome of every submission of the run other than junk and the agents' own.
 type recorder struct {
 	mutex sync.Mutex
@@ -81,8 +84,12 @@ type recordedClient struct {
 }
 
 func (c recordedClient) SubmitAll(ctx context.Context, submissions []*protocol.Submission) []client.Outcome {
+	// The end of a round must not hide a rejection, or its log entry would count as junk.
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(outcomeTimeout, cancel) })()
 	sentAt := time.Now()
-	outcomes := c.Client.SubmitAll(ctx, submissions)
+	outcomes := c.Client.SubmitAll(extended, submissions)
 	c.recorder.recordOutcomes(sentAt, submissions, outcomes)
 	return outcomes
 }
