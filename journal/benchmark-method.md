@@ -3,7 +3,7 @@
 A load generator can flatter its target in several ways: a flood that lands early hides proving time inside the window,
 a closed loop slows down when the server does, and two honest requests miss a stall. These are the choices that avoid
 that, and what they then showed. Figures are single runs on a 32-core AMD EPYC VM with 8 executor slots, at commits
-3a03bf5 and 454d291, unless another machine is named.
+3a03bf5, 454d291 and f470864, unless another machine is named.
 
 ## When a late flood starts
 
@@ -15,7 +15,7 @@ excess delay. So `run` first sends a sample to a scratch cluster.
 |---|---|
 | 1.5, without junk | 20,000 roots took 494 ms of a 698 ms lead; 200,000 took 4,423 of 5,813; 2.3 GB took 10,412 of 16,091 |
 | 2.25, with junk | two runs landed in full; two had 1 and 1,095 of 29,950 proposals after the deadline |
-| 3, with junk | chosen |
+| 3, with junk | chosen: 15 of 15 rounds landed in full |
 
 The prover starts on the first roots of a flood, so about one lead of its proving time lies inside the window. That
 is why the flood's excess delay, 310 ms, is below its proof cost of 873 ms. The report gives `floodLeadMs`, `floodMs`
@@ -36,6 +36,33 @@ minute were answered, three quarters with `overloaded`. The kinds were chosen by
 
 The padded lists, about 2% of the messages, were the most costly kind in an 8-core profile of the combined attack:
 1.32 of the 1.85 CPU-seconds spent under the state machine's read lock, which blocks the apply loop.
+
+## What delays readers
+
+5,000 reads a second, with 50 x 400 roots and branches 200 deep as the flood, and 100,000 junk messages a minute:
+
+| load | admission's log window | read p99, ms | worst honest ack, ms | flood, ms |
+|---|---|---|---|---|
+| junk | 4 MiB | 4 | 4 | |
+| flood | 4 MiB | 48 | 84 | 834 |
+| flood | 512 KiB | 47 | 44 | 865 |
+| both | 4 MiB | 184 | 220 | 1,650 |
+| both | 512 KiB | 47 | 99 | 1,076 |
+
+Junk alone costs readers nothing; it hurts together with a flood. The smaller window removes that interaction, but
+lowered 115 KB writes from 3,325 to 2,594 a second. The cause of the remaining 47 ms was not found.
+
+## Raising each attack
+
+No run had a wrong root, a lost write or an election. Latency and memory give way first.
+
+| attack | worst honest ack, ms | replica memory, MB | what broke |
+|---|---|---|---|
+| 200,000 roots | 118 | 475 | nothing |
+| 1,000,000 roots | 1,079 | 1,356 | both the 250 ms and the 512 MB limit; memory grows by about 1.1 KB per pending claim |
+| 50,000 identities | 2,503 | 443 | honest latency. The probable cause is that a first proposal of any bonded identity has priority |
+| 20,000 pending epochs, 8 branches | 1,057 | 477 | honest latency, which here includes the whole batch of 20,000 seals |
+| 37 million junk messages a minute | 108 | 346 | nothing; 40 million were requested |
 
 ## Wrong guesses
 
