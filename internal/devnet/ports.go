@@ -15,7 +15,8 @@ import (
 const (
 	firstBlockPort = 10000
 	portsPerBlock  = 100
-	blockCount     = 227
+	// blockCount keeps the ports below 16384, where the ephemeral range starts on some hosts.
+	blockCount = 63
 )
 
 // portReleaseTimeout is the time that the children of a killed devnet get to exit.
