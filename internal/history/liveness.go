@@ -23,7 +23,9 @@ func (c *checker) checkResumption() {
 	for _, stall := range c.listStalls() {
 		for _, part := range subtractPeriods(stall, degraded) {
 			duration := measureOverlap(c.periods[PeriodLoad], part.Start, part.End)
-			c.report.MaxResumeMs = max(c.report.MaxResumeMs, duration.Milliseconds())
+			if duration.Milliseconds() > c.report.MaxResumeMs {
+				c.report.MaxResumeMs, c.report.MaxResumeStartMs = duration.Milliseconds(), part.Start.Milliseconds()
+			}
 			if duration > ResumeLimit {
 				c.reportViolation(PromiseResumption, "an intact majority acknowledged no new submission for %s from %s, limit %s",
 					duration, part.Start, ResumeLimit)

@@ -54,6 +54,8 @@ type Report struct {
 	Deliveries      int `json:"deliveries"`
 	// MaxResumeMs is the longest time for which an intact majority acknowledged no new submission.
 	MaxResumeMs int64 `json:"maxResumeMs"`
+	// MaxResumeStartMs is when that time began, counted from the start of the run.
+	MaxResumeStartMs int64 `json:"maxResumeStartMs"`
 }
 
 func (c *checker) reportViolation(promise Promise, format string, args ...any) {

@@ -1,0 +1,60 @@
+# Fault testing
+
+The problem: show that the promises hold while processes, links and disks fail, with a checker that cannot share a bug with the
+state machine. `internal/history` was written from the specification and the wire types, before its author had read
+`internal/tournament`. Its model passed the 60 protocol vectors on the first run.
+
+## Design choices
+
+These were decided by reasoning. Only the chosen option was built.
+
+| question | rejected | chosen |
+|---|---|---|
+| Where to record | In the test's own clients. The agents' and the sequencer's submissions would be missing, so nothing could be replayed | A proxy before each replica. Its call intervals are also narrower than the clients', which makes the check stricter |
+| Linearizability | A search over all orders, as Porcupine does | Results carry a sequence, which fixes the order of states. One greedy pass assigns each response the earliest state that explains it. A 21 MB history with 8,788 responses is checked in 1.4 CPU-seconds |
+| Power loss | Buffering writes in the process until a sync. SIGKILL would then drop them too, which a real kernel does not | Real writes and an undo journal that outlives the process. A power loss also drops what an earlier process left unsynced |
+| Planted defects | Build tags, which keep the defects in the tree | `go build -overlay`. All five were caught by the first seed, at two different commits |
+
+## What the runs found
+
+No run of the unmodified code broke a safety promise. Four defects cost availability.
+
+| defect | evidence | fix |
+|---|---|---|
+| A leader that could send but not receive held its followers for two timeouts in a row | Seed 101, `one_way_partition,delay` for 90 s: 26 stalls over 1.2 s, two of them over 2 s (2.03 and 2.05 s). Also seed 111 | The leader tells its followers when it resigns. Afterwards at most 1.35 s |
+| A replica with a flipped bit in a table started, became leader and approved a member's removal. The background scan found the damage 4 s after the flip, which left one intact voter of two | Seed 103, `damaged_disk,power_loss,membership_change,kill` for 90 s: the cluster stayed down | Tables are verified at start |
+| Under load, a follower that needed a snapshot never found a donor: the offered index was always newer than the last ping | Seeds 121, 125 and 127: not ready after 20 s | The choice of donor no longer depends on the pinged index |
+| Only the donor paused its log compaction, and it could be a follower | Read from the code while diagnosing seeds 131, 133 and 134 | A lagging follower downloads from the leader |
+
+Mixed runs were poor at finding these. Thirteen of the first 15 seeds passed with all four defects present. Repeating a few
+fault kinds for 90 s exposed the first two at once. The third was unreachable until runs used a short log retention.
+
+The other two of those 15 seeds failed. Seed 1 hit the recorder bug below. Seed 6 resumed after 2.33 s, on 8 cores that other
+jobs kept at a load average of 30 or more. Its three restarted processes took 0.3 to 0.7 s to listen, against 0.03 s
+otherwise. We attribute that to CPU starvation, and changed neither the limit nor the product for it.
+
+## Changes to the test after a failure
+
+1. The recorder treated the error notification that ends a subscription as undecodable. It now skips it. No check changed.
+2. The short retention went from 0.1 s to 2 s. Installing a snapshot and reconnecting took 0.3 to 0.9 s, so with 0.1 s a follower
+   needed a new snapshot each time (seeds 131, 133, 134). The product's value is 10 s. This is a weaker condition, and the limit
+   remains: retention must outlast an installation. `long_downtime` was added so that snapshots are still forced.
+3. The devnet's ports moved below 16384. The 32-core VM takes ephemeral ports from 16384 up, and 9 of 47 runs (from seed 1001) died
+   with "address already in use". The other 38 passed. That series was abandoned, and the next used new seeds.
+
+## 100 seeds
+
+Commit f470864 with change 3, on one 32-core AMD EPYC VM: `JOBS=10 scripts/chaos-seeds 2001 100 results`. The load average was 80 to 90.
+The VM's real clock was stepped 3 hours forward and back during the first ten seeds.
+
+| measure | result |
+|---|---|
+| violations | 0 in 50 runs with 3 replicas and 50 with 5 |
+| faults | 3,780, with all 28 kinds in every run |
+| acknowledged writes, resolved epochs, eliminations | 200,371; 3,545; 7,524 |
+| linearized responses, stream deliveries | 838,643; 1,740,907 |
+| slowest resumption of each run | median 0.98 s, 90th percentile 1.20 s; the worst three 1.53, 1.61 and 1.98 s |
+
+The 1.98 s (seed 2005) is unexplained, because the script then deleted the logs of a seed that passed. The same seed gave
+1.12 s on the 8-core machine. Reports now say when the slowest resumption began, and every fault log is kept.
+Seed 1, which CI runs, passed when restricted to two cores (0.67 s).
