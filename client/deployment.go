@@ -33,7 +33,9 @@ type deployment struct {
 
 func newDeployment(options Options) *deployment {
 	lifetime, cancel := context.WithCancelCause(context.Background())
-	return &deployment{options: options, lifetime: lifetime, cancel: cancel, verifiedRoots: newRootCache()}
+	d := &deployment{options: options, lifetime: lifetime, cancel: cancel, verifiedRoots: newRootCache()}
+	d.reportedSigners.Store(new([]protocol.Address))
+	return d
 }
 
 // dialReplica returns an authenticated connection to a replica of this deployment.
@@ -76,7 +78,9 @@ func (d *deployment) loadConfig(conn *wsconn.Conn) error {
 	if domain.GenesisHash != expected {
 		return fmt.Errorf("%w: replica has %s, expected %s", ErrGenesisMismatch, domain.GenesisHash, expected)
 	}
-	d.reportedSigners.Store(&config.Signers)
+	if len(config.Signers) > 0 { // A replica with an empty data directory knows none.
+		d.reportedSigners.Store(&config.Signers)
+	}
 	return nil
 }
 

@@ -43,6 +43,8 @@ func (c *Client) retry(ctx context.Context, attempt func(*endpoint) error) error
 			}
 		case !isTransient(err):
 			return err
+		default: // This endpoint may yet answer, however often the others are invalid.
+			invalidAnswerCount = 0
 		}
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			c.failoverCount.CompareAndSwap(failoverCount, failoverCount+1)
