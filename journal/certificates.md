@@ -18,5 +18,7 @@ Compared by counting steps; only the last was built.
 Nothing is stored, so nothing can be lost or grow with age. The request names the whole root and a peer signs only an equal
 one, so a diverged replica cannot get a certificate.
 
-The answer goes out with the first majority, and later signatures are added to the cache. A client that still pins the old
-signer set needs that: after {A, B, C} becomes {A, B, D}, the majority {A, D} does not verify for it.
+The answer goes out with the first majority. The first version went on asking for the other signatures, so that a client
+which still pinned {A, B, C} could verify after D had replaced C. That never worked, because the API caches a root as first
+encoded, and it is not needed: while all four are voters, every majority verifies against both sets. So a bridge changes its
+signers between the addition and the removal, and the extra requests were deleted.

@@ -19,10 +19,8 @@ const (
 	certificateCacheSize = 8192
 	// certifyTimeout bounds the wait for a majority of signatures.
 	certifyTimeout = time.Second
-	// A missing signature is requested again after signatureRetryInterval while the root lacks a majority, and
-	// after signatureRefreshInterval once it has one.
-	signatureRetryInterval   = 300 * time.Millisecond
-	signatureRefreshInterval = time.Second
+	// signatureRetryInterval is the time between requests for a root that lacks a majority.
+	signatureRetryInterval = 300 * time.Millisecond
 )
 
 var (
@@ -117,11 +115,10 @@ func (c *certificates) fill(roots []protocol.Root, entries []*certificate) (chan
 			}
 		}
 		roots[index].Signatures = signatures
-		interval := signatureRefreshInterval
-		if len(signatures) < protocol.Majority(len(members.signers)) {
-			changed, interval = c.changed, signatureRetryInterval
+		if len(signatures) >= protocol.Majority(len(members.signers)) {
+			continue
 		}
-		if len(signatures) < len(members.signers) && time.Since(entry.requestedAt) >= interval {
+		if changed = c.changed; time.Since(entry.requestedAt) >= signatureRetryInterval {
 			entry.requestedAt = time.Now()
 			missingKeys, missing = append(missingKeys, toRootKey(roots[index])), append(missing, entry)
 		}
