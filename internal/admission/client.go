@@ -50,7 +50,7 @@ const (
 // scheduler.mutex guards its fields.
 type client struct {
 	// flows is indexed by workKind.
-	flows [2]flow
+	flows [workKindCount]flow
 	// sessionCount counts the sessions of an identity. isRetained is set while a timer keeps the client without any.
 	sessionCount int
 	isRetained   bool
@@ -60,6 +60,11 @@ type client struct {
 	strikesExpireAt time.Time
 	// isLastStrikeJunk is false if the last strike was for valid bulk work.
 	isLastStrikeJunk bool
+}
+
+func (c *client) getFlow(kind workKind) *flow {
+	c.flows[kind].kind = kind
+	return &c.flows[kind]
 }
 
 func (c *client) selectClass(now time.Time) class {

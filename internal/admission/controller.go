@@ -25,6 +25,7 @@ type Replica interface {
 	Submit(command tournament.Command, done func(tournament.Outcome))
 	Barrier(ctx context.Context) error
 	View(query func(*tournament.Machine)) error
+	Read(query func(tournament.Archive)) error
 }
 
 // Options configures a Controller. Every field but Registerer is required.

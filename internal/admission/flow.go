@@ -6,6 +6,7 @@ type workKind int
 const (
 	queryWork workKind = iota
 	submissionWork
+	workKindCount
 )
 
 // job is a piece of work that does not block.
@@ -17,6 +18,7 @@ type job struct {
 
 // flow is a FIFO queue of jobs that gets a fair share of its class.
 type flow struct {
+	kind workKind
 	jobs []job
 	// class is the queue that holds the flow while it has jobs, and heapIndex its position there.
 	class     class

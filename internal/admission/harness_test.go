@@ -22,6 +22,7 @@ type steppedReplica struct {
 	domain       *protocol.Domain
 	machineMutex sync.RWMutex
 	machine      *tournament.Machine
+	store        *tournament.MemoryStore
 	// lagging holds commands that a majority has committed and that the next barrier applies.
 	lagging []tournament.Command
 
@@ -54,6 +55,10 @@ func (r *steppedReplica) View(query func(*tournament.Machine)) error {
 	return nil
 }
 
+func (r *steppedReplica) Read(query func(tournament.Archive)) error {
+	return r.View(func(*tournament.Machine) { query(tournament.NewArchive(r.domain, r.store)) })
+}
+
 type harness struct {
 	*arbitertest.Deployment
 	t          *testing.T
@@ -67,7 +72,8 @@ func runHarness(t *testing.T, test func(*testing.T, *harness), changes ...func(*
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{Deployment: arbitertest.NewDeployment(t, changes...), t: t}
 		h.genesis, h.correct = h.GetGenesisClaim(), h.ComputeChild(h.GetGenesisClaim())
-		h.replica = &steppedReplica{domain: h.Domain, machine: tournament.Open(h.Domain, tournament.NewMemoryStore())}
+		store := tournament.NewMemoryStore()
+		h.replica = &steppedReplica{domain: h.Domain, machine: tournament.Open(h.Domain, store), store: store}
 		h.controller = admission.New(admission.Options{Replica: h.replica, MaxSessions: maxSessions, Logger: slog.New(slog.DiscardHandler)})
 		go h.controller.Run(t.Context())
 		h.applySubmissions(h.SignSeal(1))

@@ -20,7 +20,7 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "arbiter_api_buffered_bytes", Help: "Memory held by requests and responses."},
 		func() float64 { return float64(c.sessions.heldBytes.Load()) })
 	for index, parameters := range classParameters {
-		registerQueueMetrics(factory, c.scheduler, &c.scheduler.queues[index], prometheus.Labels{"class": parameters.name})
+		registerQueueMetrics(factory, c.scheduler, class(index), prometheus.Labels{"class": parameters.name})
 	}
 	submissions := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "arbiter_admission_submissions_total", Help: "Submissions by outcome: accepted, retry, or the reason of the error.",
@@ -36,20 +36,18 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 	}
 }
 
-func registerQueueMetrics(factory promauto.Factory, s *scheduler, queue *classQueue, labels prometheus.Labels) {
-	readSeconds := func(cost *Cost) func() float64 {
-		return func() float64 {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			return cost.Seconds()
-		}
+func registerQueueMetrics(factory promauto.Factory, s *scheduler, measured class, labels prometheus.Labels) {
+	readCounters := func() queueCounters {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.sumQueues(measured)
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "arbiter_admission_queued_seconds", Help: "Estimated CPU time of the queued client work.", ConstLabels: labels,
-	}, readSeconds(&queue.queuedCost))
+	}, func() float64 { return readCounters().queuedCost.Seconds() })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "arbiter_admission_work_seconds_total", Help: "Estimated CPU time of the finished client work.", ConstLabels: labels,
-	}, readSeconds(&queue.totalCost))
+	}, func() float64 { return readCounters().totalCost.Seconds() })
 }
 
 func (m *metrics) countOutcome(outcome tournament.Outcome) {

@@ -61,10 +61,13 @@ func (c *candidate) verifyReceipts(receipts []protocol.Receipt) {
 func (c *candidate) checkTargets(targets []protocol.Hash) {
 	targetCost := EstimateClaimRead(c.session.controller.domain.SegmentCount())
 	chunkLength := min(len(targets), max(1, int(maxViewCost/targetCost)))
-	chunk := c.Command
-	chunk.Submission = &protocol.Submission{
-		Sender: c.Sender, ProveFault: &protocol.ProveFault{Receipt: c.ProveFault.Receipt, Targets: targets[:chunkLength]},
+	suspects, err := c.filterTargets(targets[:chunkLength])
+	if err != nil {
+		c.finish(tournament.Outcome{Err: err})
+		return
 	}
+	chunk := c.Command
+	chunk.Submission = &protocol.Submission{Sender: c.Sender, ProveFault: &protocol.ProveFault{Receipt: c.ProveFault.Receipt, Targets: suspects}}
 	rejection := c.tryAdmit(chunk)
 	if rejection == nil {
 		return
@@ -75,4 +78,18 @@ func (c *candidate) checkTargets(targets []protocol.Hash) {
 	} else {
 		c.confirmRejection(rejection, c.checkState)
 	}
+}
+
+// filterTargets drops the targets that the receipt contradicts under no parent. It reads their checkpoints outside a
+// view, so a padded list does not delay the state machine.
+func (c *candidate) filterTargets(targets []protocol.Hash) (suspects []protocol.Hash, err error) {
+	receipt := &c.ProveFault.Receipt
+	err = c.session.controller.replica.Read(func(archive tournament.Archive) {
+		for _, id := range targets {
+			if receipt.Contradicts(receipt.PreRoot, archive.GetCheckpoints(id)) {
+				suspects = append(suspects, id)
+			}
+		}
+	})
+	return suspects, err
 }

@@ -22,7 +22,7 @@ const (
 	minCommandBytes = 4 << 10
 )
 
-// classQueue shares the capacity of one class among its flows by weighted fair queueing.
+// classQueue shares the capacity of one class and kind of work among its flows by weighted fair queueing.
 type classQueue struct {
 	flows flowHeap
 	// entryTag is the start tag of a flow that has been idle. During a backlog it advances at half the rate of the busy
@@ -30,17 +30,22 @@ type classQueue struct {
 	entryTag, maxTag Cost
 	// weightedService is the class's service divided by its weight. The class with the least goes next.
 	weightedService Cost
-	queuedCost      Cost
-	totalCost       Cost
-	runningCount    int
+	queueCounters
+}
+
+type queueCounters struct {
+	queuedCost   Cost
+	totalCost    Cost
+	runningCount int
 }
 
 type scheduler struct {
 	sharedWorkerCount int
 
-	mutex      sync.Mutex
-	hasWork    sync.Cond
-	queues     [classCount]classQueue
+	mutex   sync.Mutex
+	hasWork sync.Cond
+	// queues is indexed by workKind, so that queries never wait for room in the log.
+	queues     [workKindCount][classCount]classQueue
 	identities map[protocol.Address]*client
 	// weightedService is that of the class served last. An idle class restarts from it, and so saves no credit.
 	weightedService Cost
@@ -61,21 +66,21 @@ func (s *scheduler) enqueueJob(kind workKind, next job) {
 	if next.session.isClosed() {
 		return
 	}
-	f := &next.session.client.flows[kind]
+	f := next.session.client.getFlow(kind)
 	next.session.queuedJobCount.Add(1)
 	if f.jobs = append(f.jobs, next); len(f.jobs) == 1 {
 		s.insertFlow(f, next.session.client.selectClass(time.Now()))
 	} else {
-		s.queues[f.class].queuedCost += next.cost
+		s.queues[f.kind][f.class].queuedCost += next.cost
 	}
-	if s.canStart(f.class) {
+	if s.canStart(kind, f.class) {
 		s.hasWork.Signal()
 	}
 }
 
 // insertFlow adds a flow that has jobs to the queue of a class. The end of a backlog clears all debts and credits.
 func (s *scheduler) insertFlow(f *flow, target class) {
-	queue := &s.queues[target]
+	queue := &s.queues[f.kind][target]
 	if len(queue.flows) == 0 {
 		queue.weightedService, queue.entryTag = max(queue.weightedService, s.weightedService), max(queue.entryTag, queue.maxTag)
 	}
@@ -85,21 +90,21 @@ func (s *scheduler) insertFlow(f *flow, target class) {
 }
 
 func (s *scheduler) removeFlow(f *flow) {
-	s.queues[f.class].queuedCost -= f.sumCosts()
-	heap.Remove(&s.queues[f.class].flows, f.heapIndex)
+	s.queues[f.kind][f.class].queuedCost -= f.sumCosts()
+	heap.Remove(&s.queues[f.kind][f.class].flows, f.heapIndex)
 }
 
 // chargeSession adds a cost that was unknown when its job was scheduled.
 func (s *scheduler) chargeSession(session *Session, kind workKind, cost Cost) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	f := &session.client.flows[kind]
+	f := session.client.getFlow(kind)
 	if len(f.jobs) == 0 {
 		f.class = session.client.selectClass(time.Now())
-		f.startTags[f.class] = max(f.startTags[f.class], s.queues[f.class].entryTag)
+		f.startTags[f.class] = max(f.startTags[f.class], s.queues[f.kind][f.class].entryTag)
 	}
 	if s.chargeFlow(f, cost); len(f.jobs) > 0 {
-		heap.Fix(&s.queues[f.class].flows, f.heapIndex)
+		heap.Fix(&s.queues[f.kind][f.class].flows, f.heapIndex)
 	}
 }
 
@@ -107,15 +112,15 @@ func (s *scheduler) chargeSession(session *Session, kind workKind, cost Cost) {
 func (s *scheduler) refundSubmission(session *Session, cost Cost) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	f := &session.client.flows[submissionWork]
-	queue := &s.queues[f.class]
+	f := session.client.getFlow(submissionWork)
+	queue := &s.queues[f.kind][f.class]
 	if f.startTags[f.class] -= min(cost, max(0, f.startTags[f.class]-queue.entryTag)); len(f.jobs) > 0 {
 		heap.Fix(&queue.flows, f.heapIndex)
 	}
 }
 
 func (s *scheduler) chargeFlow(f *flow, cost Cost) {
-	queue := &s.queues[f.class]
+	queue := &s.queues[f.kind][f.class]
 	queue.totalCost += cost
 	queue.weightedService += cost / classParameters[f.class].weight
 	f.startTags[f.class] += cost
@@ -132,21 +137,34 @@ func (s *scheduler) addInFlightBytes(delta int) {
 	s.inFlightBytes += delta
 }
 
-func (s *scheduler) canStart(candidate class) bool {
-	queue := &s.queues[candidate]
+func (s *scheduler) canStart(kind workKind, candidate class) bool {
 	switch {
-	case len(queue.flows) == 0 || s.inFlightBytes >= classParameters[candidate].logWindowCount*logWindowBytes:
+	case len(s.queues[kind][candidate].flows) == 0:
 		return false
-	case candidate.isJunk() && s.queues[classSpam].runningCount+s.queues[classSuspect].runningCount > s.sharedWorkerCount/workersPerJunkWorker:
+	case kind == submissionWork && s.inFlightBytes >= classParameters[candidate].logWindowCount*logWindowBytes:
+		return false
+	case candidate.isJunk() && s.sumQueues(classSpam).runningCount+s.sumQueues(classSuspect).runningCount > s.sharedWorkerCount/workersPerJunkWorker:
 		return false
 	}
 	return candidate.hasPriority() || s.runningCount < s.sharedWorkerCount
 }
 
+// sumQueues returns the counters of a class over both kinds of work.
+func (s *scheduler) sumQueues(summed class) (sum queueCounters) {
+	for kind := range workKindCount {
+		queue := &s.queues[kind][summed]
+		sum = queueCounters{sum.queuedCost + queue.queuedCost, sum.totalCost + queue.totalCost, sum.runningCount + queue.runningCount}
+	}
+	return sum
+}
+
 func (s *scheduler) selectQueue() (selected *classQueue) {
-	for candidate := range classCount {
-		if queue := &s.queues[candidate]; s.canStart(candidate) && (selected == nil || queue.weightedService < selected.weightedService) {
-			selected = queue
+	for kind := range workKindCount {
+		for candidate := range classCount {
+			queue := &s.queues[kind][candidate]
+			if s.canStart(kind, candidate) && (selected == nil || queue.weightedService < selected.weightedService) {
+				selected = queue
+			}
 		}
 	}
 	return selected

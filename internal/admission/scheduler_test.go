@@ -91,3 +91,12 @@ func TestRefundedChainStaysAheadOfBusyFlowsButNotOfIdleOnes(t *testing.T) {
 	idle := addBusySession(t, s, new(client), 1, CostRequest)
 	require.NotZero(t, measureService(s, 1)[idle])
 }
+
+func TestQueriesDoNotWaitForRoomInTheLog(t *testing.T) {
+	s := newScheduler(1)
+	session := addBusySession(t, s, new(client), 1, CostRequest)
+	s.enqueueJob(submissionWork, job{session: session, cost: CostSignature})
+	s.addInFlightBytes(4 * logWindowBytes)
+	require.Equal(t, CostRequest, s.dequeueJob(s.selectQueue()).cost)
+	require.Nil(t, s.selectQueue())
+}

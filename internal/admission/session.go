@@ -130,7 +130,7 @@ func (s *Session) shouldRefuse() bool {
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
 	current := s.client.selectClass(time.Now())
-	return current.isJunk() && scheduler.queues[current].queuedCost > maxJunkBacklog &&
+	return current.isJunk() && scheduler.sumQueues(current).queuedCost > maxJunkBacklog &&
 		(current == classSuspect || s.queuedJobCount.Load() > 0)
 }
 

@@ -17,7 +17,6 @@ import (
 
 	"arbiter/internal/admission"
 	"arbiter/internal/jsonrpc"
-	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
@@ -40,7 +39,6 @@ const (
 // Replica is the part of *replica.Replica that the API uses.
 type Replica interface {
 	admission.Replica
-	Read(query func(tournament.Archive)) error
 	Watch() (protocol.Summary, <-chan struct{})
 	Certify(ctx context.Context, roots []protocol.Root) error
 	Signers() []protocol.Address

@@ -33,8 +33,8 @@ func (m *Machine) checkFaultProof(proof *protocol.ProveFault) error {
 	for range m.findContradictedTargets(proof) {
 		return nil
 	}
-	return protocol.Errorf(protocol.ReasonNoFault, "none of the %d targets is a pending claim that contradicts the receipt for epoch %d segment %d",
-		len(proof.Targets), proof.Receipt.Epoch, proof.Receipt.Segment)
+	return protocol.Errorf(protocol.ReasonNoFault, "no target is a pending claim that contradicts the receipt for epoch %d segment %d",
+		proof.Receipt.Epoch, proof.Receipt.Segment)
 }
 
 // findContradictedTargets yields each target that the proof convicts, once.
