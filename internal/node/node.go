@@ -37,6 +37,7 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 
 // RunWith is Run in another environment.
 func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environment Environment) error {
+	limitProcessors()
 	options, err := c.loadReplicaOptions(runtime, environment)
 	if err != nil {
 		return err
