@@ -18,8 +18,8 @@ const (
 	burstCredit = 20 * time.Millisecond
 	// logWindowBytes bounds the commands in flight. The log is FIFO, so this is what a priority command waits for.
 	logWindowBytes = 4 << 20
-	// minCommandBytes is the least that a command counts against the window, since applying it takes time too.
-	minCommandBytes = 4 << 10
+	// minCommandBytes is the least that a command counts against the window, since readers wait until it is applied.
+	minCommandBytes = 32 << 10
 )
 
 // classQueue shares the capacity of one class and kind of work among its flows by weighted fair queueing.

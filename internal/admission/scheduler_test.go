@@ -10,7 +10,7 @@ import (
 func addBusySession(t *testing.T, s *scheduler, c *client, jobCount int, cost Cost) *Session {
 	session := &Session{lifetime: t.Context(), client: c}
 	for range jobCount {
-		s.enqueueJob(queryWork, job{session: session, cost: cost})
+		s.enqueueJob(submissionWork, job{session: session, cost: cost})
 	}
 	return session
 }
@@ -94,8 +94,8 @@ func TestRefundedChainStaysAheadOfBusyFlowsButNotOfIdleOnes(t *testing.T) {
 
 func TestQueriesDoNotWaitForRoomInTheLog(t *testing.T) {
 	s := newScheduler(1)
-	session := addBusySession(t, s, new(client), 1, CostRequest)
-	s.enqueueJob(submissionWork, job{session: session, cost: CostSignature})
+	session := addBusySession(t, s, new(client), 1, CostSignature)
+	s.enqueueJob(queryWork, job{session: session, cost: CostRequest})
 	s.addInFlightBytes(4 * logWindowBytes)
 	require.Equal(t, CostRequest, s.dequeueJob(s.selectQueue()).cost)
 	require.Nil(t, s.selectQueue())
