@@ -2,7 +2,6 @@ package config
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 	"strings"
 	"unicode"
@@ -21,15 +20,6 @@ func ReadText(path string) ([]byte, error) {
 	}
 	text, _, err := transform.Bytes(textunicode.BOMOverride(transform.Nop), data)
 	return text, err
-}
-
-// ReadSecret is like ReadText, but warns about a file that every user of the host may access.
-// That is not an error, because container runtimes mount secrets with such a mode.
-func ReadSecret(path string) ([]byte, error) {
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode().Perm()&0o006 != 0 {
-		slog.Warn("all users can access a secret file; set mode 0600", "path", path, "mode", info.Mode())
-	}
-	return ReadText(path)
 }
 
 // ReadHashes reads a list of 32-byte hex values that whitespace or commas separate. A JSON array is such a list.

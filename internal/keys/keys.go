@@ -101,7 +101,7 @@ func ReadPassword(path string) (string, error) {
 
 // ReadPrivateKey reads a file that holds an unencrypted key as 64 hex digits, with or without the prefix 0x.
 func ReadPrivateKey(path string) (*protocol.Signer, error) {
-	text, err := config.ReadText(path)
+	text, err := config.ReadSecret(path)
 	if err != nil {
 		return nil, fmt.Errorf("read private key: %w", err)
 	}

@@ -46,7 +46,7 @@ func NewAuthority() (*Authority, error) {
 
 // LoadAuthority reads the authority that Save wrote to directory.
 func LoadAuthority(directory string) (*Authority, error) {
-	pair, err := loadPair(filepath.Join(directory, authorityCertName), filepath.Join(directory, authorityKeyName))
+	pair, err := LoadKeyPair(filepath.Join(directory, authorityCertName), filepath.Join(directory, authorityKeyName))
 	return &Authority{pair}, err
 }
 
@@ -116,7 +116,8 @@ func saveCertificate(pair tls.Certificate, path string) error {
 	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw}), 0o644)
 }
 
-func loadPair(certPath, keyPath string) (tls.Certificate, error) {
+// LoadKeyPair reads a PEM certificate and its private key. It refuses a key file that every user can access.
+func LoadKeyPair(certPath, keyPath string) (tls.Certificate, error) {
 	certificate, certError := config.ReadText(certPath)
 	key, keyError := config.ReadSecret(keyPath)
 	if err := errors.Join(certError, keyError); err != nil {

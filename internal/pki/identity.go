@@ -51,7 +51,7 @@ func (f Files) Validate(table string) error {
 
 // Load reads the files, and checks that the certificate is unexpired, is from the authority and has the role.
 func (f Files) Load(role Role) (*Identity, error) {
-	pair, err := loadPair(string(f.Cert), string(f.Key))
+	pair, err := LoadKeyPair(string(f.Cert), string(f.Key))
 	if err != nil {
 		return nil, err
 	}

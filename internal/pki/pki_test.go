@@ -74,7 +74,7 @@ func TestPublicCertificateIsVerifiedByAddressAndHasNoRole(t *testing.T) {
 	require.NoError(t, err)
 	for host, isValid := range map[string]bool{"127.0.0.1": true, "node.example": false} {
 		require.NoError(t, authority.IssuePublic(host, string(files.Cert), string(files.Key)))
-		pair, err := loadPair(string(files.Cert), string(files.Key))
+		pair, err := LoadKeyPair(string(files.Cert), string(files.Key))
 		require.NoError(t, err)
 		assert.Equal(t, isValid, runHandshake(t, &tls.Config{Certificates: []tls.Certificate{pair}}, client) == nil, host)
 		_, err = files.Load(RoleReplica)
