@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -44,7 +45,7 @@ func newClaimsCommand() *cli.Command {
 
 func showClaim(ctx context.Context, command *cli.Command, arbiter *client.Client, nowMs protocol.Uint64) error {
 	var id protocol.Hash
-	if err := cliutil.ParseArgument(command, &id); err != nil {
+	if err := cmp.Or(cliutil.ParseArgument(command, &id), cliutil.RejectFlags(command, "CLAIM_ID", "parent", "cursor")); err != nil {
 		return err
 	}
 	claim, err := arbiter.GetClaim(ctx, id)

@@ -63,6 +63,9 @@ func getFirstEpoch(ctx context.Context, command *cli.Command, arbiter *client.Cl
 }
 
 func showRoot(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
+	if err := cliutil.RejectFlags(command, "EPOCH", "block", "follow", "from"); err != nil {
+		return err
+	}
 	root, err := getRoot(ctx, command, arbiter)
 	if err != nil {
 		return err
@@ -77,7 +80,7 @@ func showRoot(ctx context.Context, command *cli.Command, arbiter *client.Client)
 }
 
 func getRoot(ctx context.Context, command *cli.Command, arbiter *client.Client) (*protocol.Root, error) {
-	if command.Args().First() == "latest" {
+	if command.NArg() == 1 && command.Args().First() == "latest" {
 		root, err := arbiter.GetLatestRoot(ctx)
 		return &root, err
 	}
@@ -93,7 +96,13 @@ func getRoot(ctx context.Context, command *cli.Command, arbiter *client.Client) 
 }
 
 func showEpochOfBlock(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
+	if err := cliutil.RejectFlags(command, "--block", "follow", "from"); err != nil {
+		return err
+	}
 	epoch, err := arbiter.GetRootForBlock(ctx, protocol.Uint64(command.Uint64("block")))
+	if err == nil && epoch.Root != nil {
+		err = checkCertified(ctx, arbiter, epoch)
+	}
 	if err != nil {
 		return err
 	}
@@ -109,6 +118,15 @@ func showEpochOfBlock(ctx context.Context, command *cli.Command, arbiter *client
 			table.AddRow("time left", time.Duration(*epoch.TimeLeftMs)*time.Millisecond)
 		}
 	})
+}
+
+// checkCertified compares epoch.Root, which has no signatures, with the epoch's certified root.
+func checkCertified(ctx context.Context, arbiter *client.Client, epoch protocol.Epoch) error {
+	certified, err := arbiter.GetRoot(ctx, epoch.Epoch)
+	if err == nil && (certified == nil || certified.Root != *epoch.Root) {
+		return fmt.Errorf("%w: root %s of epoch %d has no certificate", client.ErrInvalidResponse, epoch.Root, epoch.Epoch)
+	}
+	return err
 }
 
 func followRoots(ctx context.Context, command *cli.Command) error {

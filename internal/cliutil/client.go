@@ -107,7 +107,10 @@ func useClient(ctx context.Context, command *cli.Command, identity *protocol.Sig
 		return err
 	}
 	defer arbiter.Close()
-	return use(ctx, arbiter)
+	if err = use(ctx, arbiter); err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("no result within --timeout %s: %w", command.Duration("timeout"), err)
+	}
+	return err
 }
 
 // probeEndpoints makes one concurrent attempt per endpoint, and returns nil at the first success.

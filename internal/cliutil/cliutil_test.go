@@ -20,8 +20,11 @@ func runSample(t *testing.T, arguments ...string) (string, error) {
 	)
 	err := Run(t.Context(), &cli.Command{Name: "sample", Writer: &output, Commands: []*cli.Command{{
 		Name:  "show",
-		Flags: []cli.Flag{NewRequiredTextFlag("max-amount", "", &amount), &cli.StringFlag{Name: "label"}, NewJSONFlag()},
+		Flags: []cli.Flag{NewRequiredTextFlag("max-amount", "", &amount), &cli.StringFlag{Name: "label"}, &cli.BoolFlag{Name: "excluded"}, NewJSONFlag()},
 		Action: func(_ context.Context, command *cli.Command) error {
+			if err := RejectFlags(command, "show", "excluded"); err != nil {
+				return err
+			}
 			return Print(command, protocol.Amount(amount), func(table *Table) {
 				table.AddRow(protocol.Uint64(16), amount, command.String("label"))
 			})
@@ -45,6 +48,7 @@ func TestFlagsReadTheEnvironmentUnlessGiven(t *testing.T) {
 func TestUsageErrorsPrintNothingToStandardOutput(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"shwo"}, {"show"}, {"show", "--max-amount", "1"}, {"show", "--max-amount", "1wei", "extra"}, {"show", "--unknown"}, {"help", "shwo"},
+		{"show", "--max-amount", "1wei", "--excluded"},
 	} {
 		output, err := runSample(t, arguments...)
 		assert.Error(t, err, "%q", arguments)

@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/urfave/cli/v3"
@@ -29,6 +30,14 @@ func ParseArgument(command *cli.Command, target encoding.TextUnmarshaler) error 
 	}
 	if err := (textValue{target}).Set(command.Args().First()); err != nil {
 		return newUsageError(command, fmt.Errorf("invalid argument %q: %w", command.Args().First(), err))
+	}
+	return nil
+}
+
+// RejectFlags returns a usage error if one of the named flags is set. selector is the argument or flag that excludes them.
+func RejectFlags(command *cli.Command, selector string, names ...string) error {
+	if index := slices.IndexFunc(names, command.IsSet); index >= 0 {
+		return newUsageError(command, fmt.Errorf("--%s cannot be used with %s", names[index], selector))
 	}
 	return nil
 }
