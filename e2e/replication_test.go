@@ -83,13 +83,23 @@ func TestKillingAllReplicasKeepsEveryAcknowledgedSubmission(t *testing.T) {
 		}
 		stopWriters()
 		require.NoError(t, h.Start(h.ctx, deployment.Node))
-		for index := range h.GetProcesses(deployment.Node) {
-			stored, err := client.CollectItems(h.ctx, h.Client.SingleAttempt(index).GetSubmissions, 1)
-			require.NoError(t, err)
-			for _, result := range acknowledged {
-				require.LessOrEqual(t, int(result.Sequence), len(stored), "replica %d lost a submission", index)
-				require.Equal(t, result, stored[result.Sequence-1])
-			}
+		h.requireStoredOnEachReplica(t, acknowledged)
+	}
+}
+
+// requireStoredOnEachReplica makes one attempt per replica. It uses a new client, because h.Client can still be waiting
+// for a dial that a replica's exit left unanswered, and calls share a dial.
+func (h *harness) requireStoredOnEachReplica(t *testing.T, expected []protocol.Result) {
+	urls := h.GetNetwork().ArbiterURLs
+	reader, err := client.New(client.Options{Endpoints: urls, GenesisHash: h.Domain.GenesisHash, Identity: h.Custodian})
+	require.NoError(t, err)
+	defer reader.Close()
+	for index := range urls {
+		stored, err := client.CollectItems(h.ctx, reader.SingleAttempt(index).GetSubmissions, 1)
+		require.NoError(t, err)
+		for _, result := range expected {
+			require.LessOrEqual(t, int(result.Sequence), len(stored), "replica %d lost a submission", index)
+			require.Equal(t, result, stored[result.Sequence-1])
 		}
 	}
 }
