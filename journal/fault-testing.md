@@ -42,6 +42,21 @@ otherwise. We attribute that to CPU starvation, and changed neither the limit no
 3. The devnet's ports moved below 16384. The 32-core VM takes ephemeral ports from 16384 up, and 9 of 47 runs (from seed 1001) died
    with "address already in use". The other 38 passed. That series was abandoned, and the next used new seeds.
 
+## Independent check of those changes
+
+A model that wrote none of the tests compared each change with the code before it.
+
+| change | as strict? | correction |
+|---|---|---|
+| 1 | No. It skipped every notification without a result, also one without an error | Only an error is skipped |
+| 2 | No. Nothing verified that `long_downtime` caused a snapshot | With short retention, the downtime doubles until a target installs one, or the run fails. Seeds 7001 and 7002 needed no doubling in 17 injections. A retention shorter than an installation is still untested |
+| 3 | Yes. No limit, workload or check depends on a port | |
+| Commit d408f3a, not listed above | No. Acknowledgements counted as items of the list of submissions, so a history that never read the list passed `durability` | `complete_history` requires every submission in a page of the list |
+
+One end-to-end test changed too. `TestKillingAllReplicasKeepsEveryAcknowledgedSubmission` once failed with a dial timeout
+on a replica that was ready. The probable cause, from the logs: a writer dialed just as the replica was killed, got no answer, and the
+check joined that dial after the restart. The check now uses its own client, still with one attempt per replica.
+
 ## 100 seeds
 
 Commit f470864 with change 3, on one 32-core AMD EPYC VM: `JOBS=10 scripts/chaos-seeds 2001 100 results`. The load average was 80 to 90.

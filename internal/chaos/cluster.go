@@ -43,6 +43,8 @@ var shortRetention = storage.Retention{Interval: retentionTime / 20, PassCount: 
 // cluster is a devnet in which every link between replicas is a proxy, and every client's traffic is recorded.
 type cluster struct {
 	*devnet.Devnet
+	hasShortRetention bool
+
 	logger   *slog.Logger
 	recorder *history.Recorder
 
@@ -81,7 +83,7 @@ func openCluster(options Options) (*cluster, error) {
 		executors: network.GetProcesses(deployment.Executor),
 	}
 	conditions := hostConditions{Disk: healthyDisk}
-	if options.Seed%3 != 0 {
+	if c.hasShortRetention = options.Seed%3 != 0; c.hasShortRetention {
 		conditions.Retention = shortRetention
 	}
 	for _, process := range network.GetProcesses(deployment.Node) {

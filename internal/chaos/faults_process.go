@@ -2,6 +2,9 @@ package chaos
 
 import (
 	"context"
+	"io/fs"
+	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -55,15 +58,33 @@ func (i *injector) pauseMinority() {
 	i.failMinority((*injector).pauseReplica, (*injector).resumeReplica)
 }
 
-// outlastRetention keeps a minority down until, with shortRetention, it needs a snapshot.
+// outlastRetention keeps a minority down for longer than retentionTime. With shortRetention a target must then install
+// a snapshot. Slow maintenance passes extend the retention, so the downtime doubles until one does.
 func (i *injector) outlastRetention() {
 	targets, _ := i.chooseMinority()
-	i.applyToEach(targets, (*injector).killReplica)
-	i.waitForProgress()
-	i.sleepBetween(retentionTime+500*time.Millisecond, retentionTime+time.Second)
-	i.applyToEach(targets, (*injector).startReplica)
-	i.interruptWithPowerLoss(400 * time.Millisecond)
-	i.waitForRecovery()
+	initial := listGenerations(targets)
+	for downtime := retentionTime; downtime < recoveryTimeout && i.ctx.Err() == nil; downtime *= 2 {
+		i.applyToEach(targets, (*injector).killReplica)
+		i.waitForProgress()
+		i.sleepBetween(downtime+500*time.Millisecond, downtime+time.Second)
+		i.applyToEach(targets, (*injector).startReplica)
+		i.interruptWithPowerLoss(400 * time.Millisecond)
+		i.waitForRecovery()
+		if !i.hasShortRetention || !slices.Equal(listGenerations(targets), initial) {
+			return
+		}
+		i.logger.Info("no target needed a snapshot", "at", i.recorder.Now(), "downtime", downtime)
+	}
+	i.abort(errNoSnapshot)
+}
+
+// listGenerations returns the names of the targets' generation directories. Installing a snapshot creates a new one.
+func listGenerations(targets []*host) (generations []string) {
+	for _, target := range targets {
+		names, _ := fs.Glob(os.DirFS(target.GetDataDirectory()), "generation-*") // Only an invalid pattern is an error.
+		generations = append(generations, names...)
+	}
+	return generations
 }
 
 // loseQuorum kills, pauses or isolates each replica of a majority, for longer than the challenge window.

@@ -18,7 +18,10 @@ const (
 	recoveryTimeout = 20 * time.Second
 )
 
-var errNoProgress = errors.New("no new submission was acknowledged")
+var (
+	errNoProgress = errors.New("no new submission was acknowledged")
+	errNoSnapshot = errors.New("no replica needed a snapshot after a downtime far beyond the log's retention")
+)
 
 // injector injects one fault at a time. A failed step ends the whole run, after which every wait returns at once,
 // so a fault is written as a plain sequence of steps.

@@ -103,9 +103,10 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.addCall(protocol.Status{AppliedIndex: 7, StateHash: hashName("a")}, "arbiter_getStatus")
 			f.addCall(protocol.Status{AppliedIndex: 7, StateHash: hashName("b")}, "arbiter_getStatus")
 		}},
-		"majority resumes late":     {PromiseResumption, func(f *fixture) { addOutageAndSilence(f, ResumeLimit+1) }},
-		"process exits":             {PromiseRecovery, func(f *fixture) { f.Records = append(f.Records, Record{Failure: "replica exited"}) }},
-		"final summary is not read": {PromiseCompleteHistory, func(f *fixture) { f.findCall("arbiter_getSummary").Result = nil }},
+		"majority resumes late":      {PromiseResumption, func(f *fixture) { addOutageAndSilence(f, ResumeLimit+1) }},
+		"process exits":              {PromiseRecovery, func(f *fixture) { f.Records = append(f.Records, Record{Failure: "replica exited"}) }},
+		"submissions are not listed": {PromiseCompleteHistory, func(f *fixture) { f.findCall("arbiter_getSubmissions").Result = nil }},
+		"final summary is not read":  {PromiseCompleteHistory, func(f *fixture) { f.findCall("arbiter_getSummary").Result = nil }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

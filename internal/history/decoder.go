@@ -86,10 +86,12 @@ func (d *decoder) decodeResponse(messageType int, data []byte) {
 }
 
 func (d *decoder) recordNotification(params json.RawMessage) {
-	var notification struct{ Subscription, Result json.RawMessage }
-	// A notification without a result reports the error that ends its subscription.
-	if json.Unmarshal(params, &notification) != nil || notification.Result == nil || d.subscriptions[string(notification.Subscription)] == nil {
+	var notification struct{ Subscription, Result, Error json.RawMessage }
+	if json.Unmarshal(params, &notification) != nil || d.subscriptions[string(notification.Subscription)] == nil {
 		return
+	}
+	if notification.Result == nil && notification.Error != nil {
+		return // The error ends the subscription.
 	}
 	call := d.subscriptions[string(notification.Subscription)]
 	if err := d.recordDeliveries(call, notification.Result); err != nil {

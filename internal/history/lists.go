@@ -15,6 +15,8 @@ type observedList[T any] struct {
 	itemName string
 	promise  Promise
 	items    map[protocol.Uint64]observation[T]
+	// paged holds the numbers that were in a page of the list, as opposed to another kind of response.
+	paged map[protocol.Uint64]bool
 }
 
 type observation[T any] struct {
@@ -35,7 +37,7 @@ type lists struct {
 }
 
 func newObservedList[T any](itemName string, promise Promise) observedList[T] {
-	return observedList[T]{itemName, promise, map[protocol.Uint64]observation[T]{}}
+	return observedList[T]{itemName, promise, map[protocol.Uint64]observation[T]{}, map[protocol.Uint64]bool{}}
 }
 
 func newLists() lists {
@@ -92,6 +94,10 @@ func (c *checker) checkCompleteness() bool {
 	if len(c.acknowledged) == 0 || last.ResolvedEpoch == 0 || len(c.periods[PeriodLoad]) == 0 {
 		c.reportViolation(PromiseCompleteHistory, "expected a load period, an acknowledged write, and a summary with a resolved epoch")
 		return false
+	}
+	// Acknowledgements alone can fill c.results, but do not show that the cluster kept the submissions.
+	if pagedCount := protocol.Uint64(len(c.results.paged)); pagedCount < last.SubmissionCount {
+		c.reportViolation(PromiseCompleteHistory, "pages of the list of submissions held %d items, expected %d", pagedCount, last.SubmissionCount)
 	}
 	return !slices.Contains([]bool{
 		c.roots.checkNumbers(c, 0, last.ResolvedEpoch),

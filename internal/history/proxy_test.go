@@ -59,6 +59,15 @@ func TestDecoderRecordsEachStreamedItem(t *testing.T) {
 	require.NotEqual(t, root.Session, event.Session)
 }
 
+func TestDecoderReportsANotificationWithoutResultOrError(t *testing.T) {
+	d := newDecoder(NewRecorder(), "replica", "client")
+	d.decodeRequest(websocket.TextMessage, []byte(`{"id":1,"method":"arbiter_subscribe","params":["roots"]}`))
+	d.decodeResponse(websocket.TextMessage, []byte(`[{"id":1,"result":"a"},{"params":{"subscription":"a"}}]`))
+
+	require.Len(t, d.recorder.records, 2)
+	require.NotEmpty(t, d.recorder.records[1].Failure)
+}
+
 func FuzzDecoder(f *testing.F) {
 	f.Add([]byte(`{"id":1,"method":"arbiter_subscribe","params":[]}`), []byte(`[{"id":1,"result":1},{"params":{"subscription":1,"result":2}}]`))
 	f.Fuzz(func(t *testing.T, request, response []byte) {

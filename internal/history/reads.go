@@ -204,6 +204,7 @@ func (l observedList[T]) indexPage(c *checker, call *Call, getNumber func(T) pro
 			c.reportViolation(l.promise, "%s has %s %d, expected %d", call, l.itemName, getNumber(item), next)
 		}
 		l.observeItem(c, getNumber(item), item, call.Replica, call.End)
+		l.paged[getNumber(item)] = true
 		next++
 	}
 	if page.Next == nil && getModelLength != nil {
