@@ -47,9 +47,9 @@ func (r *round) signDecoys() []*adversary.Attacker {
 func (r *round) prepareAttack(ctx context.Context) (err error) {
 	r.flood, r.decoys = r.planFlood(r.claims[0]).SignAttackers(r.cluster.Domain), r.signDecoys()
 	if r.UnbondedProof {
-		r.proofVictims = adversary.Plan{Seed: r.seed.Derive("victim"), Correct: r.claims[0], RootCounts: []int{1}}.SignAttackers(r.cluster.Domain)
+		r.proofTargets = adversary.Plan{Seed: r.seed.Derive("victim"), Correct: r.claims[0], RootCounts: []int{1}}.SignAttackers(r.cluster.Domain)
 	}
-	identities := adversary.ListIdentities(slices.Concat(r.flood, r.decoys, r.proofVictims))
+	identities := adversary.ListIdentities(slices.Concat(r.flood, r.decoys, r.proofTargets))
 	for _, identity := range identities {
 		r.attackers[identity.Address()] = r.claims[0].Epoch
 	}

@@ -21,8 +21,8 @@ type round struct {
 	claims []*agent.Claim
 
 	flood, decoys []*adversary.Attacker
-	// proofVictims is empty, or holds the identity that the unbonded sender convicts.
-	proofVictims []*adversary.Attacker
+	// proofTargets is empty, or holds the identity that the unbonded sender convicts.
+	proofTargets []*adversary.Attacker
 	connections  cluster.Connections
 }
 

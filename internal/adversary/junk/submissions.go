@@ -52,9 +52,9 @@ func (b *builder) signAs(sender *protocol.Signer, submission protocol.Submission
 }
 
 // forgeSender returns a submission whose signature is well-formed, so that only a key recovery exposes it.
-func (b *builder) forgeSender(victim protocol.Address, sender *protocol.Signer, submission protocol.Submission) *protocol.Submission {
+func (b *builder) forgeSender(claimedSender protocol.Address, sender *protocol.Signer, submission protocol.Submission) *protocol.Submission {
 	forged := b.signAs(sender, submission)
-	forged.Sender = victim
+	forged.Sender = claimedSender
 	return forged
 }
 
