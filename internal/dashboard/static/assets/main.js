@@ -48,8 +48,10 @@ async function refreshPage() {
     state.failure = catchRpcError(error);
     if (state.failure.reason === "unreachable") state.status = undefined;
   }
-  state.finality = await loadFinality(state.blockText, readClock().nowMs, state.finality);
+  // Render before the next await, during which the countdown timer would draw the new snapshot under the old alert.
   renderPage();
+  state.finality = await loadFinality(state.blockText, readClock().nowMs, state.finality);
+  renderFinality(state.finality, readClock());
 }
 
 async function loadState() {
