@@ -4,8 +4,10 @@ package jsonrpc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -152,10 +154,18 @@ func (r Request) DecodeParams(requiredCount int, targets ...any) error {
 			continue
 		}
 		if err := unmarshalStrict(viewBytes(param), targets[index]); err != nil {
-			return protocol.Errorf(protocol.ReasonMalformed, "parameter %d of %s: %.300v", index+1, r.Method, err)
+			return protocol.Errorf(protocol.ReasonMalformed, "parameter %d of %s: %.300v", index+1, r.Method, describeDecodeError(err))
 		}
 	}
 	return nil
+}
+
+// describeDecodeError explains the most common mistake in the API's terms instead of Go's.
+func describeDecodeError(err error) string {
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && (mismatch.Value == "number" || mismatch.Value == "non-string") {
+		return cmp.Or(mismatch.Field, "the value") + ` has the wrong JSON type: write quantities as hex strings, such as "0x1a"`
+	}
+	return err.Error()
 }
 
 // EncodeRequest returns a request with positional parameters.

@@ -46,7 +46,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 		Dashboard: dashboard.NewHandler(), MaxConnections: c.MaxConnections, Logger: runtime.Logger, Registerer: runtime.Registry,
 	}
 	if c.RPCTLS != (PublicTLS{}) {
-		pair, err := tls.LoadX509KeyPair(string(c.RPCTLS.Cert), string(c.RPCTLS.Key))
+		pair, err := pki.LoadKeyPair(string(c.RPCTLS.Cert), string(c.RPCTLS.Key))
 		if err != nil {
 			return fmt.Errorf("rpc_tls: %w", err)
 		}
