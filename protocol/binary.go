@@ -34,6 +34,11 @@ func DecodeSubmission(data []byte) (*Submission, error) {
 	return submission, nil
 }
 
+// IsEncodedProof reports whether data is the binary encoding of a fault proof or a validity proof.
+func IsEncodedProof(data []byte) bool {
+	return len(data) > 0 && int(data[0]) < len(kinds) && (kinds[data[0]] == KindProveFault || kinds[data[0]] == KindProveValidity)
+}
+
 func (s *Submission) visitFields(c *codec.Codec, kind Kind) {
 	c.Fixed(s.Sender[:])
 	c.Fixed(s.Signature[:])

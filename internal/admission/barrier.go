@@ -7,7 +7,7 @@ import (
 
 // barrierQueue runs callbacks after read barriers, in the order of their arrival, without a goroutine for each.
 type barrierQueue struct {
-	replica Replica
+	waitForBarrier func(context.Context) error
 
 	mutex sync.Mutex
 	// waiting holds the callbacks whose barrier has not been requested yet.
@@ -18,12 +18,16 @@ type barrierQueue struct {
 
 // AfterBarrier calls resume once the local state includes every write that was acknowledged before this call, or
 // with a retryable error. resume must not block, and schedules any work that costs more than a reply.
-func (s *Session) AfterBarrier(resume func(error)) {
-	queue := &s.controller.barriers
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if queue.waiting = append(queue.waiting, resume); len(queue.waiting) == 1 {
-		go queue.serveBatch()
+func (s *Session) AfterBarrier(resume func(error)) { s.controller.barriers.addCallback(resume) }
+
+// AfterRootBarrier is AfterBarrier for a callback that reads only resolved roots.
+func (s *Session) AfterRootBarrier(resume func(error)) { s.controller.rootBarriers.addCallback(resume) }
+
+func (q *barrierQueue) addCallback(resume func(error)) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.waiting = append(q.waiting, resume); len(q.waiting) == 1 {
+		go q.serveBatch()
 	}
 }
 
@@ -35,7 +39,7 @@ func (q *barrierQueue) serveBatch() {
 	q.waiting, q.lastBatchDone = nil, done
 	q.mutex.Unlock()
 
-	err := q.replica.Barrier(context.Background()) // The replica bounds the wait.
+	err := q.waitForBarrier(context.Background()) // The replica bounds the wait.
 	if previousDone != nil {
 		<-previousDone
 	}

@@ -24,6 +24,7 @@ type Replica interface {
 	Domain() *protocol.Domain
 	Submit(command tournament.Command, done func(tournament.Outcome))
 	Barrier(ctx context.Context) error
+	RootBarrier(ctx context.Context) error
 	View(query func(*tournament.Machine)) error
 	Read(query func(tournament.Archive)) error
 }
@@ -38,11 +39,12 @@ type Options struct {
 
 // Controller admits the work of all sessions of one replica.
 type Controller struct {
-	replica  Replica
-	domain   *protocol.Domain
-	logger   *slog.Logger
-	metrics  *metrics
-	barriers barrierQueue
+	replica Replica
+	domain  *protocol.Domain
+	logger  *slog.Logger
+	metrics *metrics
+
+	barriers, rootBarriers barrierQueue
 
 	scheduler *scheduler
 	sessions  *sessionSet
@@ -56,7 +58,8 @@ func New(options Options) *Controller {
 	domain := options.Replica.Domain()
 	c := &Controller{
 		replica: options.Replica, domain: domain, logger: options.Logger,
-		barriers:         barrierQueue{replica: options.Replica},
+		barriers:         barrierQueue{waitForBarrier: options.Replica.Barrier},
+		rootBarriers:     barrierQueue{waitForBarrier: options.Replica.RootBarrier},
 		scheduler:        newScheduler(countWorkers(runtime.GOMAXPROCS(0))),
 		inFlight:         newInFlightSet(),
 		verifiedReceipts: lru.NewCache[protocol.Receipt, struct{}](receiptCacheCapacity),
@@ -66,13 +69,13 @@ func New(options Options) *Controller {
 	return c
 }
 
-// countWorkers leaves a quarter of the processors, and at least one, to Raft, the state machine and network I/O.
-func countWorkers(processorCount int) int { return max(1, processorCount-max(1, processorCount/4)) }
+// countWorkers leaves half of the processors to Raft, the state machine, network I/O and the garbage collector.
+func countWorkers(processorCount int) int { return max(1, processorCount/2) }
 
 // Run executes jobs until ctx ends, and then closes all sessions.
 func (c *Controller) Run(ctx context.Context) {
 	var workers sync.WaitGroup
-	for range c.scheduler.sharedWorkerCount + priorityWorkerCount {
+	for range c.scheduler.sharedWorkerCount + priorityWorkerCount + queryWorkerCount {
 		workers.Go(func() { c.scheduler.serveJobs(c.runJob) })
 	}
 	<-ctx.Done()

@@ -48,6 +48,8 @@ func (r *steppedReplica) Barrier(context.Context) error {
 	return r.barrierErr
 }
 
+func (r *steppedReplica) RootBarrier(ctx context.Context) error { return r.Barrier(ctx) }
+
 func (r *steppedReplica) View(query func(*tournament.Machine)) error {
 	r.machineMutex.RLock()
 	defer r.machineMutex.RUnlock()

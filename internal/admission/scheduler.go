@@ -12,6 +12,8 @@ import (
 const (
 	// priorityWorkerCount workers serve only the priority classes, so that those never wait for another's long job.
 	priorityWorkerCount = 1
+	// queryWorkerCount workers take no submissions, because those block while the state machine applies an entry.
+	queryWorkerCount = 2
 	// Known junk gets one worker, and one more per workersPerJunkWorker, since idle cores may be another process's.
 	workersPerJunkWorker = 16
 	// burstCredit is the work by which a flow that has been idle may overtake the busy flows of its class.
@@ -49,7 +51,7 @@ type scheduler struct {
 	identities map[protocol.Address]*client
 	// weightedService is that of the class served last. An idle class restarts from it, and so saves no credit.
 	weightedService Cost
-	runningCount    int
+	runningCounts   [workKindCount]int
 	inFlightBytes   int
 	isStopped       bool
 }
@@ -146,7 +148,12 @@ func (s *scheduler) canStart(kind workKind, candidate class) bool {
 	case candidate.isJunk() && s.sumQueues(classSpam).runningCount+s.sumQueues(classSuspect).runningCount > s.sharedWorkerCount/workersPerJunkWorker:
 		return false
 	}
-	return candidate.hasPriority() || s.runningCount < s.sharedWorkerCount
+	workerCount := s.sharedWorkerCount
+	if candidate.hasPriority() {
+		workerCount += priorityWorkerCount
+	}
+	extraQueryCount := s.runningCounts[queryWork] - queryWorkerCount
+	return kind == queryWork && extraQueryCount < 0 || s.runningCounts[submissionWork]+max(0, extraQueryCount) < workerCount
 }
 
 // sumQueues returns the counters of a class over both kinds of work.
@@ -199,16 +206,17 @@ func (s *scheduler) serveJobs(execute func(job)) {
 			s.hasWork.Wait()
 			continue
 		}
+		kind := queue.flows[0].kind
 		next := s.dequeueJob(queue)
 		queue.runningCount++
-		if s.runningCount++; s.selectQueue() != nil {
+		if s.runningCounts[kind]++; s.selectQueue() != nil {
 			s.hasWork.Signal()
 		}
 		s.mutex.Unlock()
 		execute(next)
 		s.mutex.Lock()
 		queue.runningCount--
-		s.runningCount--
+		s.runningCounts[kind]--
 	}
 }
 

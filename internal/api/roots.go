@@ -59,7 +59,7 @@ func (s *server) findRoot(c *call, selector epochSelector, seenEpoch *protocol.U
 	if isLocal {
 		answer(s.checkCaughtUp())
 	} else {
-		c.session.AfterBarrier(answer)
+		c.session.AfterRootBarrier(answer)
 	}
 }
 

@@ -82,3 +82,6 @@ func (e *Endpoint) Barrier(ctx context.Context) error {
 	}
 	return e.Replica.Barrier(ctx)
 }
+
+// RootBarrier fails like Barrier.
+func (e *Endpoint) RootBarrier(ctx context.Context) error { return e.Barrier(ctx) }

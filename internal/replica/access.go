@@ -16,6 +16,7 @@ type appliedState struct {
 	// nextDeadlineMs is when time alone resolves an epoch, if hasDeadline is set.
 	nextDeadlineMs          uint64
 	hasDeadline, hasGarbage bool
+	earliestResolutionMs    uint64
 }
 
 type publication struct {
@@ -57,12 +58,17 @@ func (r *Replica) Submit(command tournament.Command, done func(tournament.Outcom
 
 // Barrier returns once the local state includes every write that was acknowledged before the call.
 // Concurrent calls share one round trip to a majority.
-func (r *Replica) Barrier(ctx context.Context) error {
+func (r *Replica) Barrier(ctx context.Context) error { return r.waitForBarrier(ctx, scopeState) }
+
+// RootBarrier is Barrier for the resolved roots alone. It does not wait for entries that cannot resolve an epoch.
+func (r *Replica) RootBarrier(ctx context.Context) error { return r.waitForBarrier(ctx, scopeRoots) }
+
+func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {
 	s, err := r.getReadySession()
 	if err != nil {
 		return err
 	}
-	return s.barriers.wait(ctx)
+	return s.barriers.wait(ctx, scope)
 }
 
 // View runs a short query on the machine. No entry is applied meanwhile.

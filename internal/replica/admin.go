@@ -29,7 +29,7 @@ func newAdminHandler[T any](r *Replica, operate func(*session, context.Context, 
 		if err != nil {
 			return Membership{}, err
 		}
-		if err := s.barriers.wait(ctx); err != nil {
+		if err := s.barriers.wait(ctx, scopeState); err != nil {
 			return Membership{}, err
 		}
 		err = operate(s, ctx, request)

@@ -105,11 +105,12 @@ func (b *applyBatch) applyMemberChange(data []byte) {
 func (s *session) describeState(position storage.Position, members *cluster) *appliedState {
 	state := &appliedState{Position: position, summary: s.machine.Summary(), cluster: members, hasGarbage: s.machine.HasGarbage()}
 	state.nextDeadlineMs, state.hasDeadline = s.machine.NextDeadlineMs()
+	state.earliestResolutionMs = s.machine.EarliestResolutionMs()
 	return state
 }
 
 func (s *session) setApplied(state *appliedState) {
+	s.publish(state) // The loop releases readers of roots on the strength of s.applied.
 	s.applied.Store(state)
-	s.publish(state)
-	s.barriers.setAppliedIndex(state.Index)
+	s.barriers.advance(scopeState, state.Index)
 }

@@ -20,14 +20,36 @@ const (
 	maxApplyLag = 3 * time.Second
 )
 
+// barrierScope is the part of the state that a reader needs to be current. Each scope includes those before it.
+type barrierScope int
+
+const (
+	scopeRoots barrierScope = iota
+	scopeState
+	scopeCount
+)
+
 // barrier is one ReadIndex request, shared by all readers that arrived before it was sent.
 type barrier struct {
 	sequence uint64
 	sentAt   time.Duration
 	// index is the commit index that a majority confirmed after sentAt, or 0.
 	index uint64
-	done  chan struct{}
-	err   error
+	done  [scopeCount]chan struct{}
+	errs  [scopeCount]error
+	// nextScope is the first scope that has not been released.
+	nextScope barrierScope
+}
+
+func newBarrier() *barrier {
+	return &barrier{done: [scopeCount]chan struct{}{make(chan struct{}), make(chan struct{})}}
+}
+
+func (b *barrier) release(scope barrierScope, err error) {
+	for ; b.nextScope <= scope; b.nextScope++ {
+		b.errs[b.nextScope] = err
+		close(b.done[b.nextScope])
+	}
 }
 
 // barriers batches linearizable reads. It uses no lease: every barrier is confirmed by a majority.
@@ -42,10 +64,11 @@ type barriers struct {
 	lastID     requestID
 	lastSentAt time.Duration
 	// next collects the readers for the next request. sent is ordered by sequence.
-	next         *barrier
-	sent         []*barrier
-	appliedIndex uint64
-	isClosed     bool
+	next *barrier
+	sent []*barrier
+	// currentIndexes holds the log index up to which each scope of the published state is current.
+	currentIndexes [scopeCount]uint64
+	isClosed       bool
 }
 
 func (b *barriers) hasCompleted() bool { return b.completedAt.Load() != 0 }
@@ -61,21 +84,21 @@ func (b *barriers) checkRecent(now time.Duration) error {
 	return nil
 }
 
-func (b *barriers) wait(ctx context.Context) error {
+func (b *barriers) wait(ctx context.Context, scope barrierScope) error {
 	b.mutex.Lock()
 	if b.isClosed {
 		b.mutex.Unlock()
 		return errSessionEnded
 	}
 	if b.next == nil {
-		b.next = &barrier{done: make(chan struct{})}
+		b.next = newBarrier()
 		b.wakeLoop()
 	}
 	joined := b.next
 	b.mutex.Unlock()
 	select {
-	case <-joined.done:
-		return joined.err
+	case <-joined.done[scope]:
+		return joined.errs[scope]
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -94,7 +117,7 @@ func (b *barriers) takeRequest(now time.Duration, isForced bool) ([]byte, time.D
 		return nil, delay
 	}
 	if b.next == nil {
-		b.next = &barrier{done: make(chan struct{})}
+		b.next = newBarrier()
 	}
 	b.lastID.Sequence++
 	b.next.sequence, b.next.sentAt, b.lastSentAt = b.lastID.Sequence, now, now
@@ -120,23 +143,27 @@ func (b *barriers) confirm(answer raft.ReadState) {
 	b.releaseApplied()
 }
 
-func (b *barriers) setAppliedIndex(index uint64) {
+func (b *barriers) advance(scope barrierScope, index uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.appliedIndex = index
+	b.currentIndexes[scope] = index
 	b.releaseApplied()
 }
 
 func (b *barriers) releaseApplied() {
-	for len(b.sent) > 0 && b.sent[0].index != 0 && b.sent[0].index <= b.appliedIndex {
+	for len(b.sent) > 0 && b.sent[0].index != 0 && b.sent[0].index <= b.currentIndexes[scopeState] {
 		b.completedAt.Store(int64(b.sent[0].sentAt))
 		b.releaseOldest(nil)
+	}
+	for _, pending := range b.sent {
+		if pending.index != 0 && pending.index <= b.currentIndexes[scopeRoots] {
+			pending.release(scopeRoots, nil)
+		}
 	}
 }
 
 func (b *barriers) releaseOldest(err error) {
-	b.sent[0].err = err
-	close(b.sent[0].done)
+	b.sent[0].release(scopeState, err)
 	b.sent = b.sent[1:]
 }
 

@@ -26,7 +26,8 @@ type loop struct {
 	// highestIndex bounds the log indexes that this replica has held since it booted.
 	highestIndex uint64
 	// isMuted makes a follower with a stalled disk look like one that is down.
-	isMuted bool
+	isMuted   bool
+	lookahead lookahead
 
 	// campaignAt is when a replica that knows no leader starts its next pre-vote.
 	campaignAt time.Duration
@@ -174,6 +175,9 @@ func (l *loop) dispatchReady() {
 			l.appends.push(message)
 		case raft.LocalApplyThread:
 			l.commits.push(message)
+			if l.lookahead.addEntries(message.GetEntries()); !l.lookahead.canResolve(l.applied.Load()) {
+				l.barriers.advance(scopeRoots, l.lookahead.index)
+			}
 		default:
 			l.peers.send(l.session, message)
 		}

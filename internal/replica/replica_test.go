@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -47,6 +48,32 @@ func TestMinorityRefusesWritesAndReads(t *testing.T) {
 	require.ErrorIs(t, leader.submit(cluster.newDeposit()).Err, errNoQuorum)
 	others[0].start()
 	require.Zero(t, leader.readSummary().DepositCount)
+}
+
+func TestRootBarrierSkipsOnlyEntriesThatCannotResolveAnEpoch(t *testing.T) {
+	t.Parallel()
+	for name, isProof := range map[string]bool{"proof": true, "deadline": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t, 3)
+			leader, others := cluster.findLeader()
+			follower := others[0]
+			leader.commit(cluster.newDeposit())
+			follower.readSummary()
+			require.NoError(t, follower.View(func(*tournament.Machine) { // The follower applies nothing meanwhile.
+				if result := leader.commit(cluster.newDeposit()); uint64(result.TimeMs) < follower.published.Load().earliestResolutionMs {
+					require.NoError(t, follower.RootBarrier(t.Context()))
+				}
+				if isProof {
+					leader.submit(protocol.Submission{ProveFault: new(protocol.ProveFault)})
+				} else {
+					leader.settleEpoch()
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				defer cancel()
+				require.Error(t, follower.RootBarrier(ctx))
+			}))
+		})
+	}
 }
 
 func TestClockLosesTimePastItsCap(t *testing.T) {

@@ -11,6 +11,14 @@ func (m *Machine) NextDeadlineMs() (uint64, bool) {
 	return 0, false
 }
 
+// EarliestResolutionMs returns an arbiter time before which only a proof can resolve the next epoch.
+func (m *Machine) EarliestResolutionMs() uint64 {
+	if deadlineMs, ok := m.NextDeadlineMs(); ok {
+		return deadlineMs
+	}
+	return uint64(m.nowMs + m.domain.WindowMs)
+}
+
 func (m *Machine) resolveReadyClaims() {
 	for {
 		c := m.resolved.children.getOnlyClaim()

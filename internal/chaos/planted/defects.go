@@ -21,7 +21,7 @@ var defects = []defect{
 		ignoreRollbacks,
 	}},
 	{"stale-read", "partition", history.PromiseLinearizability, []substitution{
-		{"internal/replica/access.go", "func (r *Replica) Barrier(ctx context.Context) error {", "$0 return r.Ready();"},
+		{"internal/replica/access.go", "func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {", "$0 return r.Ready();"},
 	}},
 	{"double-payout", "kill", history.PromisePayouts, []substitution{
 		// The second reward takes the treasury's share, so the ledger stays balanced.
