@@ -1,8 +1,8 @@
 package storage
 
 import (
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
-	"time"
 )
 
 // HardState returns the state last passed to Stage, or found on disk. Only the appending goroutine may call it.
@@ -35,9 +35,6 @@ func (l *Log) Sync() error {
 	if len(l.buffer) == 0 {
 		return nil
 	}
-	if len(l.buffer) > 4000 {
-		defer T("s", time.Now())
-	}
 	if _, err := l.active.Write(l.buffer); err != nil {
 		return err
 	}
@@ -61,7 +58,7 @@ func (l *Log) Sync() error {
 }
 
 func (l *Log) startSegment() error {
-	file, err := l.create(l.getSegmentPath(l.activeNumber + 1))
+	file, err := l.fs.Create(l.getSegmentPath(l.activeNumber+1), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

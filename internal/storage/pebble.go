@@ -35,7 +35,7 @@ func newPebbleOptions(fs vfs.FS, onDamage func(error)) *pebble.Options {
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   64 << 20,
-		MemTableSize:                uint64(X("X_MEM", 16)) << 20,
+		MemTableSize:                16 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		Logger:                      pebbleLogger{pebble.DefaultLogger},
