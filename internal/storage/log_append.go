@@ -35,15 +35,8 @@ func (l *Log) Sync() error {
 	if len(l.buffer) == 0 {
 		return nil
 	}
-	for offset := 0; offset < len(l.buffer); offset += xchunk {
-		if offset > 0 {
-			if _, err := l.active.SyncTo(int64(l.activeSize) + int64(offset)); err != nil {
-				return err
-			}
-		}
-		if _, err := l.active.Write(l.buffer[offset:min(offset+xchunk, len(l.buffer))]); err != nil {
-			return err
-		}
+	if _, err := l.active.Write(l.buffer); err != nil {
+		return err
 	}
 	if err := l.active.SyncData(); err != nil {
 		return err
