@@ -28,6 +28,7 @@ func (l *loop) observeStatus() (isLeaderNew bool) {
 	l.term.Store(l.status.GetTerm())
 	l.leaderID.Store(l.status.Lead)
 	if l.status.Lead != raft.None {
+		l.leaderKnownAt = l.now
 		l.countLeaderChange()
 		return isTermNew || l.status.Lead != previous.Lead
 	}
@@ -47,6 +48,19 @@ func (l *loop) observeStatus() (isLeaderNew bool) {
 	}
 	l.wakeAfter(l.campaignAt - l.now)
 	return false
+}
+
+// outranksPreVote reports whether request crossed this replica's own pre-vote, and has an equal log and a higher ID.
+// Granting both would split the vote. The precedence expires, because this replica may be unable to reach a majority.
+func (l *loop) outranksPreVote(request *raftpb.Message) bool {
+	status := l.node.BasicStatus()
+	if status.RaftState != raft.StatePreCandidate || request.GetTerm() != status.GetTerm()+1 ||
+		request.GetFrom() < l.id || l.now-l.leaderKnownAt > l.options.ElectionTimeout {
+		return false
+	}
+	lastIndex, _ := l.store.Log.LastIndex()
+	lastTerm, err := l.store.Log.Term(lastIndex)
+	return err == nil && request.GetIndex() == lastIndex && request.GetLogTerm() == lastTerm
 }
 
 // announceResignation saves the followers of a leader that can send but not receive a timeout of their own.

@@ -31,6 +31,8 @@ type loop struct {
 
 	// campaignAt is when a replica that knows no leader starts its next pre-vote.
 	campaignAt time.Duration
+	// leaderKnownAt is the last time at which this replica knew a leader.
+	leaderKnownAt time.Duration
 	// lastLedTerm is the last term whose leader was known.
 	lastLedTerm uint64
 	leadership  leadership
@@ -113,6 +115,9 @@ func (l *loop) step(message *raftpb.Message) {
 		return
 	case kind == raftpb.MsgForgetLeader:
 		l.handleDisconnect(message.GetFrom())
+		return
+	case kind == raftpb.MsgPreVote && l.outranksPreVote(message):
+		l.campaignAt = l.now // The sender may have ignored the last pre-vote while it still had a leader.
 		return
 	case kind == raftpb.MsgReadIndex && len(l.applied.Load().cluster.voterIDs) == 1 && !l.hasAppliedCurrentTerm():
 		// Raft lets a sole voter answer with a commit index that can still be the outdated one from its disk.
