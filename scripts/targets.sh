@@ -170,10 +170,11 @@ run_row long-full-cost run "${combined[@]}" --kill-leader --proof-cost 20s
 check_flood 1250 512e6
 run_row long-3600-segments run "${flood[@]}" --segments 3600
 check_flood 250 1e9
-for round_trip in 0ms 80ms; do
-	run_row "long-sustained-$round_trip" run "${combined[@]}" --replica-rtt $round_trip --window 15s --rounds 40
-	check_field elections == 0
-	check_field replicaPeakRssBytes
-done
+run_row long-sustained-0ms run "${combined[@]}" --window 15s --rounds 40
+check_field elections == 0
+check_field replicaPeakRssBytes
+run_row long-sustained-80ms run "${combined[@]}" --replica-rtt 80ms --window 25s --flood-lead 20s --proof-cost 24s --rounds 21
+check_field elections == 0
+check_field replicaPeakRssBytes
 
 exit $exit_status
