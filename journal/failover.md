@@ -24,3 +24,12 @@ there was no election, on loopback or 80 ms apart. Heartbeats have their own con
 
 A leader that could send but not receive took 1.2-2.05 s to replace (fault seed 101). It needed one to two timeouts to resign, and its
 followers then needed as many to notice. It now tells them when it resigns.
+
+Two survivors needed four elections and 2.01 s (fault seed 9049). When pre-votes with equal logs cross, Raft grants both, and each replica
+then votes for itself. The retry has about 140 ms of jitter, which is little against links of up to 40 ms each way that the round-trip
+estimate has not yet followed. Now the pre-candidate with the lower ID ignores the other's pre-vote and repeats its own. That precedence
+ends one election timeout after it last knew a leader, so a replica that cannot reach a majority cannot block the others.
+
+To reproduce it, an overlay blocked one replica's outgoing links and delayed all links by 35 ms from 150 ms later. Of 38 changes of leader,
+4 had a split vote before the fix and 0 after it. The slowest resumptions were 1.37 and 1.31 s: three splits in a row did not recur.
+No other option was tried.

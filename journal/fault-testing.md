@@ -73,3 +73,38 @@ The VM's real clock was stepped 3 hours forward and back during the first ten se
 The 1.98 s (seed 2005) is unexplained, because the script then deleted the logs of a seed that passed. The same seed gave
 1.12 s on the 8-core machine. Reports now say when the slowest resumption began, and every fault log is kept.
 Seed 1, which CI runs, passed when restricted to two cores (0.67 s).
+
+## Repeat on the final code
+
+A model that wrote neither the product nor the checker repeated the series with new seeds, on the same kind of VM with `JOBS=10`.
+Sampled load averages were 60 to 170. One seed failed. The same model then changed the election and ran 100 further seeds.
+No limit, workload or check changed.
+
+| measure | efeb70e, seeds 9001-9100 | 3cc868c, seeds 9101-9200 |
+|---|---|---|
+| violations | 1: `resumption`, seed 9049 | 0 |
+| faults, with all 28 kinds in every run | 3,749 | 3,795 |
+| acknowledged writes, resolved epochs, eliminations | 201,335; 3,618; 8,005 | 199,792; 3,614; 7,550 |
+| linearized responses, stream deliveries | 828,219; 1,752,640 | 828,888; 1,730,628 |
+| slowest resumption of each run: median, 90th percentile | 1.01 s, 1.30 s | 1.01 s, 1.20 s |
+| the worst three | 1.53, 1.64 and 2.01 s | 1.31, 1.47 and 1.52 s |
+| planted defects caught by the first seed | 5 of 5 | 5 of 5 |
+
+Seed 9049 had three replicas and resumed after 2.011 s. A one-way partition hit the leader of term 2, and link delays began 0.17 s
+later. The next leader was elected 1.77 s after the partition, in term 6, so three elections had failed. The probable cause is split
+votes: the logs don't record votes. [failover.md](failover.md) has the reproduction and the fix. With one failure in the 200 earlier
+seeds, 100 clean seeds alone would not show that the fix works.
+
+### Root reads that skip unapplied entries
+
+A review of commit f6d5a86 found no stale read. But ordinary fault runs hardly test that path, because their applier keeps up.
+We removed each condition of `canResolve` with a build overlay, and then also delayed two of the three appliers by 100 ms per batch.
+
+| build | unit test | seed 1, all faults | seed 1, slow appliers, `clock_jump` for 60 s |
+|---|---|---|---|
+| unchanged | passes | not run | no violation in 24,652 responses |
+| ignores proofs | fails | not caught | `linearizability`, `monotonic_reads` |
+| ignores deadlines | fails | not caught | `linearizability`, `monotonic_reads` |
+
+With slow appliers, the unchanged logic also passed 46 kills, partitions, power losses and leadership transfers (seed 3).
+A property test now covers `EarliestResolutionMs`. A slow applier is not yet a fault kind.
