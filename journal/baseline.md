@@ -1,13 +1,13 @@
 # The baseline
 
-Commit **3a03bf5** is the baseline: the first with both a passing `arbiter devnet --epochs 3` and `arbiter-bench run`. The
-devnet itself first passed at fb3ef2f, in 15.6 s. The baseline already had admission, the segment log and the binary submit path,
+Commit **574aa30** is the baseline: the first with both a passing `arbiter devnet --epochs 3` and `arbiter-bench run`. The
+devnet itself first passed at 69c45d1, in 15.6 s. The baseline already had admission, the segment log and the binary submit path,
 because those were designed from the targets; their own alternatives are measured in their entries.
 
-Baseline and f6d5a86 were run alternately, three times each, on a 32-core AMD EPYC VM. Its host was busy: the VM's CPUs waited
+Baseline and fd7d374 were run alternately, three times each, on a 32-core AMD EPYC VM. Its host was busy: the VM's CPUs waited
 5 to 28 s in each run, and both columns are below what a quiet host gives.
 
-| measure | baseline | f6d5a86 |
+| measure | baseline | fd7d374 |
 |---|---|---|
 | 2 KB writes a second | 30,504; 27,176; 28,028 | 35,754; 29,937; 36,840 |
 | etcd in the same runs | 14,668; 14,430; 17,905 | 17,738; 17,249; 17,745 |

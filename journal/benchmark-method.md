@@ -3,7 +3,7 @@
 A load generator can flatter its target in several ways: a flood that lands early hides proving time inside the window,
 a closed loop slows down when the server does, and two honest requests miss a stall. These are the choices that avoid
 that, and what they then showed. Figures are single runs on a 32-core AMD EPYC VM with 8 executor slots, at commits
-3a03bf5, 454d291 and f470864, unless another machine is named.
+574aa30, 60d05e9 and 4b0a31e, unless another machine is named.
 
 ## When a late flood starts
 

@@ -11,7 +11,7 @@ certificates and one configuration per process. With separate set-up code, the o
 nothing. A caller edits the real configuration files or a process's command, and starts the services that it needs.
 That replaced the planned hook per role, so no process has a setting that only tests can reach.
 
-The first devnet run passed at commit fb3ef2f: three epochs in 15.6 s with a built binary. The epoch interval and the
+The first devnet run passed at commit 69c45d1: three epochs in 15.6 s with a built binary. The epoch interval and the
 window account for 14 s of that. The figures below are single runs on 8 cores that other work kept busy.
 
 | Step | Time |

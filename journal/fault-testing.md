@@ -51,7 +51,7 @@ A model that wrote none of the tests compared each change with the code before i
 | 1 | No. It skipped every notification without a result, also one without an error | Only an error is skipped |
 | 2 | No. Nothing verified that `long_downtime` caused a snapshot | With short retention, the downtime doubles until a target installs one, or the run fails. Seeds 7001 and 7002 needed no doubling in 17 injections. A retention shorter than an installation is still untested |
 | 3 | Yes. No limit, workload or check depends on a port | |
-| Commit d408f3a, not listed above | No. Acknowledgements counted as items of the list of submissions, so a history that never read the list passed `durability` | `complete_history` requires every submission in a page of the list |
+| Commit 458e5d1, not listed above | No. Acknowledgements counted as items of the list of submissions, so a history that never read the list passed `durability` | `complete_history` requires every submission in a page of the list |
 
 One end-to-end test changed too. `TestKillingAllReplicasKeepsEveryAcknowledgedSubmission` once failed with a dial timeout
 on a replica that was ready. The probable cause, from the logs: a writer dialed just as the replica was killed, got no answer, and the
@@ -59,7 +59,7 @@ check joined that dial after the restart. The check now uses its own client, sti
 
 ## 100 seeds
 
-Commit f470864 with change 3, on one 32-core AMD EPYC VM: `JOBS=10 scripts/chaos-seeds 2001 100 results`. The load average was 80 to 90.
+Commit 4b0a31e with change 3, on one 32-core AMD EPYC VM: `JOBS=10 scripts/chaos-seeds 2001 100 results`. The load average was 80 to 90.
 The VM's real clock was stepped 3 hours forward and back during the first ten seeds.
 
 | measure | result |
@@ -80,7 +80,7 @@ A model that wrote neither the product nor the checker repeated the series with 
 Sampled load averages were 60 to 170. One seed failed. The same model then changed the election and ran 100 further seeds.
 No limit, workload or check changed.
 
-| measure | efeb70e, seeds 9001-9100 | 3cc868c, seeds 9101-9200 |
+| measure | 1a80402, seeds 9001-9100 | e76e2d5, seeds 9101-9200 |
 |---|---|---|
 | violations | 1: `resumption`, seed 9049 | 0 |
 | faults, with all 28 kinds in every run | 3,749 | 3,795 |
@@ -97,7 +97,7 @@ seeds, 100 clean seeds alone would not show that the fix works.
 
 ### Root reads that skip unapplied entries
 
-A review of commit f6d5a86 found no stale read. But ordinary fault runs hardly test that path, because their applier keeps up.
+A review of commit fd7d374 found no stale read. But ordinary fault runs hardly test that path, because their applier keeps up.
 We removed each condition of `canResolve` with a build overlay, and then also delayed two of the three appliers by 100 ms per batch.
 
 | build | unit test | seed 1, all faults | seed 1, slow appliers, `clock_jump` for 60 s |

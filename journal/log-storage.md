@@ -9,7 +9,7 @@ to a table of the state, and again in every compaction. The floor is one write p
 
 ## Options
 
-`BenchmarkLayout` in commit 3262626 has all four. It syncs one entry (32 small or 8 large proposals) and saves each proposal
+`BenchmarkLayout` in commit 05ab028 has all four. It syncs one entry (32 small or 8 large proposals) and saves each proposal
 under a random key, on one goroutine. Ranges are over six runs on a 32-core AMD EPYC VM, whose disk syncs 4 KiB in
 0.19-0.30 ms and 4 MiB blocks at 1.1-1.2 GB/s (0.39 GB/s in the first run).
 

@@ -12,7 +12,7 @@ and 1 to 4 ms per message.
 
 ## What to prove
 
-Three schedules ran on real processes. Commit 468c9c5 has the first two as a link-time variable.
+Three schedules ran on real processes. Commit 615cca9 has the first two as a link-time variable.
 
 1. One proof per identity. Kailua's validator queues one proof per distinct wrong proposal, and allows an identity one
    proposal per height.
@@ -83,7 +83,7 @@ start, JSON decoding was 96% of loading the tree. encoding/json took 9.1 us per 
 
 ## Results
 
-Commit b234cde, three replicas, S = 60, C = 4, seed 2, one run each, 8 cores at a load average of 2 to 6.
+Commit fc7b64b, three replicas, S = 60, C = 4, seed 2, one run each, 8 cores at a load average of 2 to 6.
 
 | Attack | Fault + validity jobs | Excess delay | Target |
 |---|---|---|---|
@@ -97,7 +97,7 @@ Commit b234cde, three replicas, S = 60, C = 4, seed 2, one run each, 8 cores at 
 Behind 20,000 claims, a new prover's proposal was committed after 63 ms and its first job started after 395 ms.
 200 epochs sealed at once took three batches of proposals and had 53 ms of excess delay (151 ms at a load average of 29).
 
-Further single runs, at a load average of 10 to 26. The last two are of commit 6674b91.
+Further single runs, at a load average of 10 to 26. The last two are of commit 62937ec.
 
 | Attack | Result |
 |---|---|

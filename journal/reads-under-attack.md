@@ -11,11 +11,11 @@ On 32 cores, without the leader kill. Each row adds to those above it.
 
 | change | p99, ms |
 |---|---|
-| queries no longer wait for room in the log, and proof targets are read outside the state machine's lock (a058a99) | 109 |
-| an eighth as many small commands in flight; the byte limit stays, for large ones (b376581) | 34 |
-| ten processors (3d8ec06) | 25, 23, 26, 29 |
+| queries no longer wait for room in the log, and proof targets are read outside the state machine's lock (6b9a2b7) | 109 |
+| an eighth as many small commands in flight; the byte limit stays, for large ones (68d6f4c) | 34 |
+| ten processors (5c62490) | 25, 23, 26, 29 |
 | a read of the latest root skips committed entries that cannot resolve an epoch | 21, 17, 17 |
-| two workers take only queries, and half of the processors take submissions instead of three quarters (f6d5a86) | 11, 10, 13 |
+| two workers take only queries, and half of the processors take submissions instead of three quarters (fd7d374) | 11, 10, 13 |
 
 The guess after the third row was the proof that removes 30,000 claims in one entry. A timeline of the slow reads refuted it: about 3% of
 them fell there, and the rest during the flood, behind entries that held only proposals.

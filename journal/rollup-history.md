@@ -11,7 +11,7 @@ against the pre-root.
 
 `arbiter-bench rollup --blocks 3600 --executor-slots 24`, with the two commits alternating:
 
-| | One snapshot per epoch, 6 witnesses at once (a3fb036) | One per 900 blocks, 4 at once (601c5d5) |
+| | One snapshot per epoch, 6 witnesses at once (8b25980) | One per 900 blocks, 4 at once (07d838b) |
 |---|---|---|
 | Last segment: the node's CPU time | 4.6-5.6 s | 1.3-1.5 s |
 | Last segment: the executor's CPU time | 1.2-1.4 s | 1.1-1.4 s |

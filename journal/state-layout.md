@@ -42,7 +42,7 @@ I had estimated 30 to 60 ms for the large proof, from instruction counts. It was
 | First version: four passes over the claims, and a sort through pointers | 215-280 ms | 4.9-5.7 ms |
 | Two passes, and a sort of copied keys | 161-275 ms | 4.8-5.8 ms |
 | Also: the store hashes its write buffer every 64 KiB instead of growing it to 10 MB | 92-133 ms | 3.6-5.1 ms |
-| Instead of one sort, one per account, which finds its input sorted (1eb9d22) | 115-168 ms | 5.9-8.7 ms |
+| Instead of one sort, one per account, which finds its input sorted (8a03a50) | 115-168 ms | 5.9-8.7 ms |
 
 I expected the last row to win, since it removes the n log n. It lost: in global sequence order the removal walks memory
 in allocation order, and the collector deletes adjacent keys. The single sort stayed.

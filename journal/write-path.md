@@ -34,16 +34,16 @@ Each change alone, three runs on 32 cores, in thousands a second. The three grou
 | no 1 ms batch interval | 32.2, 33.1, 35.1, with 12% more CPU | no |
 | an interval of 0.3 ms | 33.9, 33.4, 34.8 | no |
 | the interval applies only from the third entry in flight | 34.1, 34.4, 36.1, with 5% less CPU | yes |
-| zero-filled segments (163f844): the fsync falls to 0.7 ms | 34.2, 34.6, 36.2 | no: it doubles the bytes written |
+| zero-filled segments (137d0e7): the fsync falls to 0.7 ms | 34.2, 34.6, 36.2 | no: it doubles the bytes written |
 | `fallocate` (the same commit) | 34.1, 33.6, 35.6 | no: within the noise |
 | 4 MiB memtables | 32.6, 31.5, 34.0 | no |
 | GOGC=400 | 35.2, 33.7, 29.1 | no |
 | none | 32.3, 31.8, 33.6 | |
-| Pebble commits in the background, and batches indexed only when read (097552d) | 35.1, 36.6, 35.4 | yes |
+| Pebble commits in the background, and batches indexed only when read (d3fb176) | 35.1, 36.6, 35.4 | yes |
 | none | 36.4, 34.3, 36.4 | |
 | a 128 MiB heap ballast | 37.1, 36.3, 36.7 | no |
 | entries of at most 32 KiB | 34.8, 35.3, 35.0 | no |
-| GOMAXPROCS=10 in the replicas (3d8ec06) | 40.8, 40.3, 41.3 | yes |
+| GOMAXPROCS=10 in the replicas (5c62490) | 40.8, 40.3, 41.3 | yes |
 
 The first guess was the fsync, and a third less of it gave 5%. The largest gain was the least expected. It is not from fewer
 admission workers: in single runs, 8 workers on 32 processors gave 33.7 against 33.5, and 24 workers on 10 gave 40.2. The probable
@@ -59,7 +59,7 @@ Nothing helped. Writes a second, three runs:
 | change | runs |
 |---|---|
 | none | 3,491; 3,381; 3,317 |
-| start write-back every 512 KiB (840da62) | 2,494; 3,202; 2,949 |
+| start write-back every 512 KiB (923869a) | 2,494; 3,202; 2,949 |
 | entries of 256 KiB | 3,709; 3,608; 3,342 |
 | one proposal per entry | 3,367; 3,444; 3,235 |
 | three times the log window | 3,855; 3,443; 2,890 |
