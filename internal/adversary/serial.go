@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 
@@ -27,7 +28,7 @@ func (a SerialAttack) Run(ctx context.Context) {
 	var entries sync.WaitGroup
 	defer entries.Wait()
 	for index := range a.Attackers {
-		if index > 0 && !Sleep(scheduling, a.Interval) {
+		if index > 0 && !service.Sleep(scheduling, a.Interval) {
 			return
 		}
 		entries.Go(func() {
@@ -46,13 +47,4 @@ func (a SerialAttack) enterTournament(ctx context.Context, index int) protocol.R
 		a.Connections[(index-1)%len(a.Connections)].SubmitAll(ctx, []*protocol.Submission{proof})
 	}
 	return reason
-}
-
-// Sleep waits for a duration, and returns false if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"arbiter/internal/agent"
+	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 
@@ -37,7 +38,7 @@ type SybilOptions struct {
 // failure. Its submissions depend only on the seed and the epoch, so a restarted attack repeats none of their effects.
 func RunSybil(ctx context.Context, options SybilOptions) {
 	attack := sybilAttack{SybilOptions: options}
-	for Sleep(ctx, sybilPollInterval) {
+	for service.Sleep(ctx, sybilPollInterval) {
 		if err := attack.attackNewEpochs(ctx); err != nil && ctx.Err() == nil && options.Logger != nil {
 			options.Logger.Warn("Sybil attack failed and will be retried", "error", err)
 		}

@@ -10,6 +10,7 @@ import (
 	"arbiter/internal/bench/cluster"
 	"arbiter/internal/bench/measure"
 	"arbiter/internal/deployment"
+	"arbiter/internal/service"
 )
 
 // killLead is the time between the SIGKILL of the leader and the first deadline.
@@ -83,7 +84,7 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 	}
 	scheduleBeforeDeadline := func(lead time.Duration, activity func(context.Context)) {
 		activities.Go(func(ctx context.Context) {
-			if adversary.Sleep(ctx, time.Until(deadline)-lead) {
+			if service.Sleep(ctx, time.Until(deadline)-lead) {
 				activity(ctx)
 			}
 		})
@@ -139,10 +140,10 @@ func (r *round) enterSerially(ctx context.Context) {
 
 func (r *round) killLeader(ctx context.Context, killTime time.Time) {
 	// The look-up comes first, so that its duration does not move the kill past the deadline.
-	adversary.Sleep(ctx, time.Until(killTime)-r.FloodLead-100*time.Millisecond)
+	service.Sleep(ctx, time.Until(killTime)-r.FloodLead-100*time.Millisecond)
 	leader, err := r.cluster.FindLeader(ctx)
 	if err == nil {
-		adversary.Sleep(ctx, time.Until(killTime))
+		service.Sleep(ctx, time.Until(killTime))
 		r.cluster.KillProcess(leader)
 	}
 	if err == nil && r.Replicas < 3 {

@@ -7,6 +7,7 @@ import (
 	"arbiter/internal/adversary"
 	"arbiter/internal/adversary/junk"
 	"arbiter/internal/bench/cluster"
+	"arbiter/internal/service"
 )
 
 const (
@@ -34,7 +35,7 @@ func (r *round) updateJunk(ctx context.Context) error {
 		return err
 	}
 	r.junk = junk.Start(ctx, junk.Options{URLs: r.cluster.URLs, PerMinute: r.JunkPerMinute, Seed: seed, Spammers: spammers}, target)
-	adversary.Sleep(ctx, junkWarmUp)
+	service.Sleep(ctx, junkWarmUp)
 	return nil
 }
 

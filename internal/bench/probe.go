@@ -11,6 +11,7 @@ import (
 	"arbiter/internal/bench/cluster"
 	"arbiter/internal/bench/measure"
 	"arbiter/internal/deployment"
+	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 
@@ -22,7 +23,7 @@ const (
 
 // probeReads times linearizable reads of a bonded client, on one replica after another.
 func (r *runner) probeReads(ctx context.Context) {
-	for count := 0; len(r.probeReaders) > 0 && adversary.Sleep(ctx, readProbeInterval); count++ {
+	for count := 0; len(r.probeReaders) > 0 && service.Sleep(ctx, readProbeInterval); count++ {
 		start := time.Now()
 		r.checkRead(ctx, r.readLatestRoot(ctx, r.probeReaders[count%len(r.probeReaders)]))
 		r.honestReads.RecordSince(start)
@@ -39,7 +40,7 @@ func (r *round) probeWrites(ctx context.Context) error {
 	if _, err := r.waitForClaim(ctx, r.getLastClaim().ID); err != nil {
 		return err
 	}
-	for count := 0; adversary.Sleep(ctx, writeProbeInterval); count++ {
+	for count := 0; service.Sleep(ctx, writeProbeInterval); count++ {
 		identity := r.seed.Derive("probe", r.claims[0].Epoch, count).NewIdentity()
 		err := r.bondHonestly(ctx, identity)
 		if err == nil && !r.NoProposer {

@@ -11,6 +11,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/adversary"
+	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 
@@ -82,7 +83,7 @@ func (r *runner) sendReads(ctx context.Context) {
 	var reads sync.WaitGroup
 	var answeredCount atomic.Int64
 	start, interval := time.Now(), time.Second/time.Duration(r.ReadsPerSecond)
-	for count, due := 0, start; adversary.Sleep(ctx, readPacerInterval); {
+	for count, due := 0, start; service.Sleep(ctx, readPacerInterval); {
 		for now := time.Now(); due.Before(now); count, due = count+1, due.Add(interval) {
 			reader, scheduledTime := r.loadReaders[count/2%len(r.loadReaders)], due
 			newestEpoch := r.deliveries.getResolvedEpoch() + 1

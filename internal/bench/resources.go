@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"arbiter/internal/adversary"
 	"arbiter/internal/bench/cluster"
+	"arbiter/internal/service"
 )
 
 const diskSampleInterval = 250 * time.Millisecond
@@ -16,7 +16,7 @@ func (r *runner) measureResources(ctx context.Context) {
 	initialReplicas, initialProver := cluster.CombineUsage(r.cluster.Replicas), r.cluster.Prover.GetUsage()
 	report.InitialDiskBytes = r.cluster.ReadDiskBytes()
 	for isRunning := true; isRunning; {
-		isRunning = adversary.Sleep(ctx, diskSampleInterval)
+		isRunning = service.Sleep(ctx, diskSampleInterval)
 		report.FinalDiskBytes = r.cluster.ReadDiskBytes()
 		report.PeakDiskBytes = max(report.PeakDiskBytes, report.FinalDiskBytes)
 	}

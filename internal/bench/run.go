@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/bench/cluster"
 	"arbiter/internal/bench/measure"
 	"arbiter/internal/deployment"
+	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 
@@ -112,7 +113,7 @@ func (r *runner) measureRounds(ctx context.Context) error {
 		return err
 	}
 	background.Go(r.probeReads)
-	adversary.Sleep(ctx, r.Cooldown)
+	service.Sleep(ctx, r.Cooldown)
 	background.Stop()
 	r.fillReport(ctx)
 	return nil

@@ -84,7 +84,7 @@ func (f *follower) run(ctx context.Context, logger *slog.Logger) error {
 			return errors.Join(contradiction, err)
 		}
 	}
-	for isRunning := true; isRunning; isRunning = waitFor(ctx, haltLogInterval) {
+	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, haltLogInterval) {
 		logger.Error("the bridge has halted and pays nothing until 'arbiter bridge resume' succeeds", "cause", f.store.getTotals().HaltCause)
 	}
 	return nil
@@ -93,7 +93,7 @@ func (f *follower) run(ctx context.Context, logger *slog.Logger) error {
 // pollArbiter returns the first contradiction, or nil once ctx ends.
 func (f *follower) pollArbiter(ctx context.Context, logger *slog.Logger) error {
 	var lastCompleteCheck time.Time
-	for isRunning := true; isRunning; isRunning = waitFor(ctx, pollInterval) {
+	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, pollInterval) {
 		isComplete := time.Since(lastCompleteCheck) >= completeCheckInterval
 		err := f.synchronizeRecord(ctx, logger, isComplete)
 		f.lastError.Store(&err)
@@ -158,14 +158,4 @@ func (f *follower) clearHalt(ctx context.Context) error {
 		return err
 	}
 	return f.store.setHaltCause("")
-}
-
-// waitFor reports whether duration passed before ctx ended.
-func waitFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/client"
-	"arbiter/internal/adversary"
 	"arbiter/internal/devnet"
 	"arbiter/internal/faultfs"
 	"arbiter/internal/node"
@@ -96,7 +95,7 @@ func RunHost(ctx context.Context, config node.Config, runtime *service.Runtime) 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		for err == nil && adversary.Sleep(ctx, pollInterval) {
+		for err == nil && service.Sleep(ctx, pollInterval) {
 			_, err = applyConditions()
 		}
 		return err

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"arbiter/internal/adversary"
 	"arbiter/internal/history"
+	"arbiter/internal/service"
 )
 
 const (
@@ -66,7 +66,7 @@ func (i *injector) chooseDuration(minimum, maximum time.Duration) time.Duration 
 }
 
 func (i *injector) sleepBetween(minimum, maximum time.Duration) {
-	adversary.Sleep(i.ctx, i.chooseDuration(minimum, maximum))
+	service.Sleep(i.ctx, i.chooseDuration(minimum, maximum))
 }
 
 func (i *injector) beginPeriod(kind history.PeriodKind, targets ...*host) (end func()) {
@@ -78,7 +78,7 @@ func (i *injector) waitUntil(check func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
 	defer cancel()
 	for err := check(ctx); err != nil; err = check(ctx) {
-		if !adversary.Sleep(ctx, pollInterval) {
+		if !service.Sleep(ctx, pollInterval) {
 			i.abortOnError(fmt.Errorf("timeout after %s: %w", recoveryTimeout, err))
 			return
 		}

@@ -10,6 +10,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/adversary"
+	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 
@@ -30,7 +31,7 @@ func (o *operation) submit(ctx context.Context, sender *protocol.Signer, submiss
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 			defer cancel()
 			if copyKind == 0 {
-				adversary.Sleep(ctx, epochInterval)
+				service.Sleep(ctx, epochInterval)
 			}
 			_, _ = other.Submit(ctx, signed)
 		})
@@ -75,7 +76,7 @@ func (o *operation) backCorrectClaim(ctx context.Context) {
 // and, once the next epoch is sealed, a child of each, which a second new identity backs under the wrong parent.
 func (o *operation) attackWithBranch(ctx context.Context) {
 	correct, identities := o.latestCorrect.Load(), o.newSeed().NewIdentities(2)
-	if correct == nil || adversary.BondIdentities(ctx, o.target.client, o.Custodian, identities...) != nil || !adversary.Sleep(ctx, epochInterval) {
+	if correct == nil || adversary.BondIdentities(ctx, o.target.client, o.Custodian, identities...) != nil || !service.Sleep(ctx, epochInterval) {
 		return
 	}
 	wrong := &protocol.Propose{Parent: correct.Parent, Checkpoints: slices.Clone(correct.Checkpoints)}
@@ -92,7 +93,7 @@ func (o *operation) attackWithBranch(ctx context.Context) {
 	o.target.client.SubmitAll(ctx, submissions)
 	for range 2 {
 		_ = withdrawBalance(ctx, o.chooseClient(), choose(o.random, identities))
-		adversary.Sleep(ctx, proofTime)
+		service.Sleep(ctx, proofTime)
 	}
 }
 

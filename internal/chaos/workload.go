@@ -10,6 +10,7 @@ import (
 
 	"arbiter/internal/adversary"
 	"arbiter/internal/history"
+	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 
@@ -84,7 +85,7 @@ func (c *cluster) startWorkload(ctx context.Context, seed uint64) (stop func()) 
 
 // repeatOperation lets started operations finish after ctx ends, so that none commits during the final reads.
 func (w *workload) repeatOperation(ctx context.Context, seed adversary.Seed, interval time.Duration, run func(*operation, context.Context)) {
-	for count := 0; adversary.Sleep(ctx, interval); count++ {
+	for count := 0; service.Sleep(ctx, interval); count++ {
 		w.clients.Go(func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
 			defer cancel()
@@ -109,7 +110,7 @@ func (w *workload) getLastEvent(kind protocol.EventKind) protocol.Event {
 
 func (w *workload) trackCorrectChain(ctx context.Context) {
 	parent, epoch := w.Domain.GenesisHash, protocol.Uint64(1)
-	for adversary.Sleep(ctx, pollInterval) {
+	for service.Sleep(ctx, pollInterval) {
 		if epoch > w.getLastEvent(protocol.EventSealed).Epoch {
 			continue
 		}
@@ -151,7 +152,7 @@ func (w *workload) followEvents(ctx context.Context) error {
 }
 
 func (w *workload) pollRecentRoot(ctx context.Context) error {
-	for adversary.Sleep(ctx, 2*pollInterval) {
+	for service.Sleep(ctx, 2*pollInterval) {
 		root, err := w.Client.GetRecentRoot(ctx)
 		if err != nil {
 			return err

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"arbiter/internal/adversary"
+	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 
@@ -14,7 +14,7 @@ const rollupProgressInterval = 5 * time.Second
 // followRollup reports the block production of each epoch that takes longer than rollupProgressInterval, until ctx ends.
 func (d *demo) followRollup(ctx context.Context) error {
 	var previous protocol.Uint64
-	for adversary.Sleep(ctx, rollupProgressInterval) {
+	for service.Sleep(ctx, rollupProgressInterval) {
 		status, err := d.rollup.GetSyncStatus(ctx)
 		if err != nil {
 			continue // watchProcess reports a stopped node.

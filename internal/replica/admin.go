@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/service"
 	"arbiter/internal/transport"
 	"arbiter/protocol"
 )
@@ -103,7 +104,7 @@ func (s *session) waitForLeader(ctx context.Context, isAcceptable func(leaderID 
 	ctx, cancel := context.WithTimeout(ctx, 2*s.options.ElectionTimeout)
 	defer cancel()
 	for !isAcceptable(s.leaderID.Load()) || s.applied.Load().Term != s.term.Load() {
-		if !sleep(ctx, transferPollInterval) {
+		if !service.Sleep(ctx, transferPollInterval) {
 			return false
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/faultfs"
+	"arbiter/internal/service"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -49,7 +50,7 @@ func TestAppliedEntryIsNotSentToTheNextLeader(t *testing.T) {
 	const entryCount = 3
 	for index := range uint64(entryCount) {
 		// The delay stands for a preemption of the applier.
-		sender.Submit(command, func(tournament.Outcome) { sleep(t.Context(), 100*time.Millisecond) })
+		sender.Submit(command, func(tournament.Outcome) { service.Sleep(t.Context(), 100*time.Millisecond) })
 		require.Eventually(t, func() bool { return leader.logRejectionCount.Load() > index }, testTimeout, pollInterval)
 	}
 	cluster.waitUntil(func() error { return successor.session.Load().transferLeadership(t.Context(), successor.member.Name) })

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"arbiter/internal/pki"
+	"arbiter/internal/service"
 	"arbiter/internal/transport"
 )
 
@@ -84,7 +85,7 @@ func (p *peer) connect(ctx context.Context) error {
 }
 
 func (p *peer) runLane(ctx context.Context, connection *grpc.ClientConn, messages lane) {
-	for isRunning := true; isRunning; isRunning = sleep(ctx, reconnectInterval) {
+	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, reconnectInterval) {
 		if s := p.replica.session.Load(); s != nil {
 			err := p.streamMessages(ctx, s, connection, messages)
 			p.replica.options.Logger.Debug("peer stream ended", "peer", p.name, "error", err)

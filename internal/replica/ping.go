@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"arbiter/internal/pki"
+	"arbiter/internal/service"
 	"arbiter/internal/storage"
 	"arbiter/internal/transport"
 	"arbiter/protocol"
@@ -55,7 +56,7 @@ func (r *Replica) answerPing(ctx context.Context, caller report) (report, error)
 
 func (p *peer) pingUntilTimeout(ctx context.Context, connection *grpc.ClientConn) {
 	timeout := 3 * p.replica.options.ElectionTimeout
-	for isRunning := true; isRunning; isRunning = sleep(ctx, pingInterval) {
+	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, pingInterval) {
 		own, s := p.replica.newReport()
 		start := time.Now()
 		callContext, cancel := context.WithTimeout(ctx, timeout)

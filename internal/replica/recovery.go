@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"arbiter/internal/service"
 	"arbiter/internal/storage"
 )
 
@@ -33,7 +34,7 @@ func (r *Replica) supervise(ctx context.Context) error {
 		}
 		if err != nil && ctx.Err() == nil {
 			r.reportOutage(err)
-			sleep(ctx, recoveryRetryInterval)
+			service.Sleep(ctx, recoveryRetryInterval)
 		}
 	}
 	return nil

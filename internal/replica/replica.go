@@ -118,13 +118,3 @@ func (r *Replica) newServer() *transport.Server {
 	r.registerAdmin(server)
 	return server
 }
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/service"
 	"arbiter/internal/storage"
 	"arbiter/protocol"
 )
@@ -135,7 +136,7 @@ func (s *session) greetPeers() error {
 // saveProgress updates the manifest whenever this replica or a peer has advanced.
 func (s *session) saveProgress() error {
 	var saved storage.Progress
-	for sleep(s.ctx, progressSaveInterval) {
+	for service.Sleep(s.ctx, progressSaveInterval) {
 		lastIndex, _ := s.store.Log.LastIndex()
 		own, peers := storage.Progress{Term: s.term.Load(), Index: lastIndex}, s.progress.clone()
 		if own == saved && maps.Equal(peers, s.directory.Manifest().Peers) {

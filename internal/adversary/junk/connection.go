@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"arbiter/internal/adversary"
+	"arbiter/internal/service"
 	"arbiter/internal/wsconn"
 	"arbiter/protocol"
 )
@@ -23,7 +23,7 @@ const (
 
 // repeatConnection calls serve until ctx ends, each time with a context that ends after a random age.
 func repeatConnection(ctx context.Context, serve func(context.Context)) {
-	for isRunning := true; isRunning; isRunning = adversary.Sleep(ctx, reconnectDelay) {
+	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, reconnectDelay) {
 		connectionContext, cancel := context.WithTimeout(ctx, rand.N(maxConnectionAge))
 		serve(connectionContext)
 		cancel()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"arbiter/internal/adversary"
+	"arbiter/internal/service"
 	"arbiter/internal/wsconn"
 	"arbiter/protocol"
 )
@@ -119,7 +120,7 @@ func (g *Generator) paceMessages(ctx context.Context) {
 	random := g.options.Seed.NewRandom()
 	popularity := rand.NewZipf(random, zipfExponent, 4, anonymousConnectionCount-1)
 	burstLength := 1 + g.options.PerMinute/60/maxBurstsPerSecond
-	for count := 0; adversary.Sleep(ctx, pacerInterval); {
+	for count := 0; service.Sleep(ctx, pacerInterval); {
 		dueCount := int(time.Since(g.startTime).Minutes() * float64(g.options.PerMinute))
 		for ; count < dueCount && ctx.Err() == nil; count += burstLength {
 			g.sendBurst(random, int(popularity.Uint64()), burstLength)

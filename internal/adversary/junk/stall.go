@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"arbiter/internal/adversary"
+	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 
@@ -32,7 +32,7 @@ func sendSlowly(prefix, filler string) func(ctx context.Context, url string) {
 			return
 		}
 		defer conn.Close()
-		for _, err = io.WriteString(conn, prefix); err == nil && adversary.Sleep(ctx, slowWriteInterval); {
+		for _, err = io.WriteString(conn, prefix); err == nil && service.Sleep(ctx, slowWriteInterval); {
 			_, err = io.WriteString(conn, filler)
 		}
 	}

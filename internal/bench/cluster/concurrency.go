@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"arbiter/internal/adversary"
+	"arbiter/internal/service"
 )
 
 const pollInterval = 5 * time.Millisecond
@@ -16,7 +16,7 @@ func WaitUntil(ctx context.Context, condition func() (bool, error)) error {
 		if isMet, err := condition(); isMet || err != nil {
 			return err
 		}
-		if !adversary.Sleep(ctx, pollInterval) {
+		if !service.Sleep(ctx, pollInterval) {
 			return ctx.Err()
 		}
 	}
