@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/client"
-	"arbiter/internal/api"
-	"arbiter/internal/arbitertest"
+	"arbiter/internal/node/api"
+	"arbiter/internal/node/nodetest"
 	"arbiter/protocol"
 )
 
@@ -34,7 +34,7 @@ func requireValue[T any](value T, err error) T {
 
 func TestQueriesFollowDispute(t *testing.T) {
 	const claimCount = 1100
-	chain, attacker, ctx := arbitertest.StartChain(t), protocol.GenerateSigner(), t.Context()
+	chain, attacker, ctx := nodetest.StartChain(t), protocol.GenerateSigner(), t.Context()
 	c, correct := chain.NewClient(t, attacker), chain.ComputeChild(chain.Head)
 	chain.Submit(t, chain.SignSeal(1), chain.SignBond(attacker.Address()))
 	chain.Submit(t, chain.SignProposal(chain.Prover, correct, 0))
@@ -82,7 +82,7 @@ func TestQueriesFollowDispute(t *testing.T) {
 }
 
 func TestRootsArePagedInOrder(t *testing.T) {
-	chain, ctx := arbitertest.StartChain(t), t.Context()
+	chain, ctx := nodetest.StartChain(t), t.Context()
 	chain.ResolveEpochs(t, 300)
 	roots := requireValue(client.CollectItems(ctx, chain.Client.GetRoots, 0))
 	require.Len(t, roots, 301)
@@ -105,23 +105,23 @@ func (r tamperingReplica) Certify(ctx context.Context, roots []protocol.Root) er
 }
 
 func TestCertificatesAreVerified(t *testing.T) {
-	chain, ctx := arbitertest.StartChain(t), t.Context()
-	tampering := arbitertest.ServeAPI(t, api.Options{Replica: tamperingReplica{chain.Replica}})
-	c := arbitertest.OpenClient(t, client.Options{Endpoints: []string{tampering, chain.URL}})
+	chain, ctx := nodetest.StartChain(t), t.Context()
+	tampering := nodetest.ServeAPI(t, api.Options{Replica: tamperingReplica{chain.Replica}})
+	c := nodetest.OpenClient(t, client.Options{Endpoints: []string{tampering, chain.URL}})
 	require.Equal(t, chain.Domain.GenesisRoot, requireValue(c.GetLatestRoot(ctx)).Root)
 	_, err := c.SingleAttempt(0).GetRoot(ctx, 0)
 	require.ErrorIs(t, err, protocol.ErrInvalidCertificate)
 
-	wronglyPinned := arbitertest.OpenClient(t, client.Options{Endpoints: []string{chain.URL}, Signers: []protocol.Address{{1}}})
+	wronglyPinned := nodetest.OpenClient(t, client.Options{Endpoints: []string{chain.URL}, Signers: []protocol.Address{{1}}})
 	for _, err := range wronglyPinned.StreamRoots(ctx, 0) {
 		require.ErrorIs(t, err, protocol.ErrInvalidCertificate)
 	}
-	unverified := arbitertest.OpenClient(t, client.Options{Endpoints: []string{tampering}, SkipCertificateVerification: true})
+	unverified := nodetest.OpenClient(t, client.Options{Endpoints: []string{tampering}, SkipCertificateVerification: true})
 	require.NotEqual(t, chain.Domain.GenesisRoot, requireValue(unverified.GetLatestRoot(ctx)).Root)
 }
 
 func TestPinnedGenesisRejectsOtherDeployment(t *testing.T) {
-	c := arbitertest.OpenClient(t, client.Options{Endpoints: []string{arbitertest.StartChain(t).URL}, GenesisHash: protocol.Hash{1}})
+	c := nodetest.OpenClient(t, client.Options{Endpoints: []string{nodetest.StartChain(t).URL}, GenesisHash: protocol.Hash{1}})
 	_, err := c.GetDomain(t.Context())
 	require.ErrorIs(t, err, client.ErrGenesisMismatch)
 }
@@ -141,10 +141,10 @@ func (r *regressingReplica) Watch() (protocol.Summary, <-chan struct{}) {
 }
 
 func TestReadsNeverGoBackward(t *testing.T) {
-	chain, ctx := arbitertest.StartChain(t), t.Context()
+	chain, ctx := nodetest.StartChain(t), t.Context()
 	chain.ResolveEpochs(t, 2)
 	regressing := &regressingReplica{Replica: chain.Replica}
-	c := arbitertest.OpenClient(t, client.Options{Endpoints: []string{arbitertest.ServeAPI(t, api.Options{Replica: regressing}), chain.URL}})
+	c := nodetest.OpenClient(t, client.Options{Endpoints: []string{nodetest.ServeAPI(t, api.Options{Replica: regressing}), chain.URL}})
 	require.EqualValues(t, 2, requireValue(c.GetLatestRoot(ctx)).Epoch)
 	regressing.isStale.Store(true)
 	require.EqualValues(t, 0, requireValue(c.SingleAttempt(0).GetLatestRoot(ctx)).Epoch, "a single attempt hides nothing")

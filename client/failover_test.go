@@ -9,27 +9,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
-	"arbiter/internal/api"
-	"arbiter/internal/arbitertest"
-	"arbiter/internal/tcpproxy"
+	"arbiter/internal/harness/tcpproxy"
+	"arbiter/internal/node/api"
+	"arbiter/internal/node/nodetest"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
 // runWithEachFailure gives the test a connected client, and a function that makes the endpoint in use fail.
-func runWithEachFailure(t *testing.T, test func(t *testing.T, chain *arbitertest.Chain, c *client.Client, injectFailure func())) {
-	for name, inject := range map[string]func(*tcpproxy.Proxy, *arbitertest.Endpoint){
-		"closed":      func(proxy *tcpproxy.Proxy, _ *arbitertest.Endpoint) { _ = proxy.Close() },
-		"silent":      func(proxy *tcpproxy.Proxy, _ *arbitertest.Endpoint) { proxy.SetBlocked(true) },
-		"partitioned": func(_ *tcpproxy.Proxy, endpoint *arbitertest.Endpoint) { endpoint.IsPartitioned.Store(true) },
+func runWithEachFailure(t *testing.T, test func(t *testing.T, chain *nodetest.Chain, c *client.Client, injectFailure func())) {
+	for name, inject := range map[string]func(*tcpproxy.Proxy, *nodetest.Endpoint){
+		"closed":      func(proxy *tcpproxy.Proxy, _ *nodetest.Endpoint) { _ = proxy.Close() },
+		"silent":      func(proxy *tcpproxy.Proxy, _ *nodetest.Endpoint) { proxy.SetBlocked(true) },
+		"partitioned": func(_ *tcpproxy.Proxy, endpoint *nodetest.Endpoint) { endpoint.IsPartitioned.Store(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			chain := arbitertest.StartChain(t)
+			chain := nodetest.StartChain(t)
 			endpoint := chain.AddEndpoint(t)
 			proxy, err := tcpproxy.Listen("127.0.0.1:0", strings.TrimPrefix(endpoint.URL, "http://"))
 			require.NoError(t, err)
 			defer proxy.Close()
-			c := arbitertest.OpenClient(t, client.Options{Endpoints: []string{"http://" + proxy.Address(), chain.URL}, Identity: chain.Prover})
+			c := nodetest.OpenClient(t, client.Options{Endpoints: []string{"http://" + proxy.Address(), chain.URL}, Identity: chain.Prover})
 			require.NoError(t, c.Connect(t.Context()))
 			test(t, chain, c, func() { inject(proxy, endpoint) })
 		})
@@ -37,7 +37,7 @@ func runWithEachFailure(t *testing.T, test func(t *testing.T, chain *arbitertest
 }
 
 func TestCallsFailOver(t *testing.T) {
-	runWithEachFailure(t, func(t *testing.T, chain *arbitertest.Chain, c *client.Client, injectFailure func()) {
+	runWithEachFailure(t, func(t *testing.T, chain *nodetest.Chain, c *client.Client, injectFailure func()) {
 		injectFailure()
 		outcomes := c.SubmitAll(t.Context(), []*protocol.Submission{chain.SignSeal(1), chain.SignSeal(9), chain.SignSeal(2), {}})
 		for index, expected := range []protocol.Reason{"", protocol.ReasonSealOutOfOrder, "", protocol.ReasonMalformed} {
@@ -48,7 +48,7 @@ func TestCallsFailOver(t *testing.T) {
 }
 
 func TestRootStreamResumesWithoutGap(t *testing.T) {
-	runWithEachFailure(t, func(t *testing.T, chain *arbitertest.Chain, c *client.Client, injectFailure func()) {
+	runWithEachFailure(t, func(t *testing.T, chain *nodetest.Chain, c *client.Client, injectFailure func()) {
 		chain.ResolveEpochs(t, 2)
 		var epochs []protocol.Uint64
 		for root, err := range c.StreamRoots(t.Context(), 1) {
@@ -65,7 +65,7 @@ func TestRootStreamResumesWithoutGap(t *testing.T) {
 }
 
 func TestEventStreamYieldsHeartbeatsUntilClose(t *testing.T) {
-	chain := arbitertest.StartChain(t)
+	chain := nodetest.StartChain(t)
 	var itemCounts []int
 	for update, err := range chain.Client.StreamEvents(t.Context(), 0) {
 		if err != nil {
@@ -93,21 +93,21 @@ func reportUnknownOutcome() tournament.Outcome {
 }
 
 func TestLostAcknowledgementTakesEffectOnce(t *testing.T) {
-	chain, account := arbitertest.StartChain(t), protocol.Address{7}
-	lossy := arbitertest.ServeAPI(t, api.Options{Replica: interceptingReplica{chain.Replica, reportUnknownOutcome}})
-	c := arbitertest.OpenClient(t, client.Options{Endpoints: []string{lossy, chain.URL}})
+	chain, account := nodetest.StartChain(t), protocol.Address{7}
+	lossy := nodetest.ServeAPI(t, api.Options{Replica: interceptingReplica{chain.Replica, reportUnknownOutcome}})
+	c := nodetest.OpenClient(t, client.Options{Endpoints: []string{lossy, chain.URL}})
 	require.Equal(t, chain.Domain.Bond, requireValue(c.Submit(t.Context(), chain.SignBond(account))).Amount)
 	require.Equal(t, chain.Domain.Bond, requireValue(c.GetAccount(t.Context(), account)).Balance)
 }
 
 func TestErrorTellsWhetherSubmissionMayBeSaved(t *testing.T) {
-	chain := arbitertest.StartChain(t)
-	lossy := arbitertest.ServeAPI(t, api.Options{Replica: interceptingReplica{chain.Replica, reportUnknownOutcome}})
+	chain := nodetest.StartChain(t)
+	lossy := nodetest.ServeAPI(t, api.Options{Replica: interceptingReplica{chain.Replica, reportUnknownOutcome}})
 	silent, err := tcpproxy.Listen("127.0.0.1:0", strings.TrimPrefix(chain.URL, "http://"))
 	require.NoError(t, err)
 	defer silent.Close()
 	silent.SetBlocked(true)
-	c := arbitertest.OpenClient(t, client.Options{Endpoints: []string{lossy, "http://" + silent.Address()}, FailoverTimeout: time.Minute})
+	c := nodetest.OpenClient(t, client.Options{Endpoints: []string{lossy, "http://" + silent.Address()}, FailoverTimeout: time.Minute})
 	require.NoError(t, c.Connect(t.Context()))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"arbiter/internal/jsonrpc"
-	"arbiter/internal/wsconn"
+	"arbiter/internal/wire/jsonrpc"
+	"arbiter/internal/wire/wsconn"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"arbiter/internal/jsonrpc"
-	"arbiter/internal/wsconn"
+	"arbiter/internal/wire/jsonrpc"
+	"arbiter/internal/wire/wsconn"
 	"arbiter/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"arbiter/internal/jsonrpc"
-	"arbiter/internal/wsconn"
+	"arbiter/internal/wire/jsonrpc"
+	"arbiter/internal/wire/wsconn"
 	"arbiter/protocol"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/config"
-	"arbiter/internal/deployment"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 

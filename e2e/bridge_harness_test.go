@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/bridge"
-	"arbiter/internal/deployment"
-	"arbiter/internal/devnet"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
 	"arbiter/protocol"
 )
 

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/bridge"
-	"arbiter/internal/deployment"
-	"arbiter/internal/pki"
-	"arbiter/internal/replica"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
 

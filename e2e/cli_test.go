@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/deployment"
+	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )
 

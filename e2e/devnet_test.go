@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/devnet"
+	"arbiter/internal/ops/devnet"
 )
 
 var resolvedLine = regexp.MustCompile(`(?m)^epoch \d+ resolved`)

@@ -11,14 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/adversary"
 	"arbiter/internal/agent"
-	"arbiter/internal/config"
-	"arbiter/internal/deployment"
-	"arbiter/internal/devnet"
+	"arbiter/internal/harness/adversary"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/config"
 	"arbiter/internal/rollup"
-	"arbiter/internal/testutil"
 	"arbiter/protocol"
 )
 
@@ -49,7 +49,7 @@ func startDispute(t *testing.T, changes ...func(*deployment.Options)) *dispute {
 	for _, change := range changes {
 		change(&options)
 	}
-	d := &dispute{Devnet: testutil.OpenDevnet(t, options), t: t}
+	d := &dispute{Devnet: devnettest.OpenDevnet(t, options), t: t}
 	var cancel context.CancelFunc
 	d.ctx, cancel = context.WithTimeout(t.Context(), 2*disputeTimeout)
 	t.Cleanup(cancel)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/bridge"
-	"arbiter/internal/deployment"
+	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )
 

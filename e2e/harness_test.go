@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/config"
-	"arbiter/internal/deployment"
-	"arbiter/internal/devnet"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/opstack"
-	"arbiter/internal/testutil"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 
@@ -43,7 +43,7 @@ func newQuickOptions() deployment.Options {
 func startHarness(t *testing.T, options deployment.Options, services ...deployment.Service) *harness {
 	t.Helper()
 	t.Parallel()
-	h := &harness{Devnet: testutil.OpenDevnet(t, options), t: t, ctx: newHangContext(t)}
+	h := &harness{Devnet: devnettest.OpenDevnet(t, options), t: t, ctx: newHangContext(t)}
 	var err error
 	h.rollup, err = opstack.NewClient(h.GetNetwork().RollupURL, &h.Domain.Genesis)
 	require.NoError(t, err)
@@ -53,7 +53,7 @@ func startHarness(t *testing.T, options deployment.Options, services ...deployme
 }
 
 func newHangContext(t *testing.T) context.Context {
-	testutil.GetBinary(t) // The build does not count against the timeout.
+	devnettest.GetBinary(t) // The build does not count against the timeout.
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	t.Cleanup(cancel)
 	return ctx
@@ -98,7 +98,7 @@ func (h *harness) requireSettled(lastEpoch protocol.Uint64) {
 }
 
 func newArbiterCommand(t *testing.T, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(newHangContext(t), testutil.GetBinary(t), arguments...)
+	command := exec.CommandContext(newHangContext(t), devnettest.GetBinary(t), arguments...)
 	command.Dir, command.SysProcAttr = t.TempDir(), devnet.NewChildAttributes()
 	return command
 }

@@ -4,7 +4,7 @@ package e2e
 import (
 	"testing"
 
-	"arbiter/internal/testutil"
+	"arbiter/internal/ops/devnet/devnettest"
 )
 
-func TestMain(m *testing.M) { testutil.RunTests(m) }
+func TestMain(m *testing.M) { devnettest.RunTests(m) }

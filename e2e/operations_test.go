@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/config"
-	"arbiter/internal/deployment"
-	"arbiter/internal/devnet"
-	"arbiter/internal/testutil"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/ops/devnet/devnettest"
+	"arbiter/internal/platform/config"
 )
 
 // TestOperationsGuide follows docs/operations.md, with a loopback address for each host.
@@ -67,10 +67,10 @@ func TestOperationsGuide(t *testing.T) {
 }
 
 func startInstance(t *testing.T, instance *deployment.Instance) *devnet.Process {
-	process := devnet.NewProcess(instance, testutil.GetBinary(t), string(instance.Service), "--config", instance.GetConfigPath())
+	process := devnet.NewProcess(instance, devnettest.GetBinary(t), string(instance.Service), "--config", instance.GetConfigPath())
 	require.NoError(t, process.Start())
 	t.Cleanup(func() {
-		testutil.CheckLogs(t, process)
+		devnettest.CheckLogs(t, process)
 		assert.NoError(t, process.Stop())
 	})
 	return process

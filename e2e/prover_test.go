@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
-	"arbiter/internal/config"
-	"arbiter/internal/deployment"
+	"arbiter/internal/agent/prover"
 	"arbiter/internal/executor"
-	"arbiter/internal/prover"
-	"arbiter/internal/tcpproxy"
+	"arbiter/internal/harness/tcpproxy"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
-	"arbiter/internal/deployment"
+	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )
 

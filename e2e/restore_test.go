@@ -9,16 +9,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/audit"
-	"arbiter/internal/backup"
-	"arbiter/internal/backup/backuptest"
 	"arbiter/internal/bridge"
-	"arbiter/internal/config"
-	"arbiter/internal/deployment"
-	"arbiter/internal/devnet"
-	"arbiter/internal/keys"
 	"arbiter/internal/node"
-	"arbiter/internal/testutil"
+	"arbiter/internal/ops/audit"
+	"arbiter/internal/ops/backup"
+	"arbiter/internal/ops/backup/backuptest"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/ops/devnet/devnettest"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
 	"arbiter/protocol"
 )
 
@@ -147,13 +147,13 @@ func TestAuditFailsForRootsThatThePinnedSignersDidNotSign(t *testing.T) {
 
 func TestNodeOpensReleasedDataDirectories(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob("../internal/backup/testdata/v*")
+	paths, err := filepath.Glob("../internal/ops/backup/testdata/v*")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		options, fixturePath := newQuickOptions(), t.TempDir()
 		options.Counts[deployment.Node] = 1
-		process := testutil.OpenDevnet(t, options).GetProcesses(deployment.Node)[0]
+		process := devnettest.OpenDevnet(t, options).GetProcesses(deployment.Node)[0]
 		require.NoError(t, os.CopyFS(fixturePath, os.DirFS(path)))
 		dataDir, key := filepath.Join(fixturePath, "data"), keys.NewFile(filepath.Join(fixturePath, "key.json"))
 		backuptest.AdoptDirectory(t, dataDir)

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/bridge"
-	"arbiter/internal/config"
-	"arbiter/internal/deployment"
-	"arbiter/internal/withdrawal"
+	"arbiter/internal/bridge/withdrawal"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 

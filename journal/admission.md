@@ -40,7 +40,7 @@ The same table lets a proposal follow its parent into the log, so 200 epochs nee
 
 ## Measurement
 
-`go test ./internal/api -run '^$' -bench BondedAttackers -benchtime 1x` starts junk from 5,000 bonded, authenticated
+`go test ./internal/node/api -run '^$' -bench BondedAttackers -benchtime 1x` starts junk from 5,000 bonded, authenticated
 connections to a one-member cluster, and times an honest agent 200 ms later. In one run on 8 shared cores, with the
 attackers in the same process, one proposal took 11 ms and a chain of 200 took 31 ms.
 

@@ -18,7 +18,7 @@ had 490 elements, and a reload showed the tree after 551-740 ms. The lists are r
 changed.
 
 With 20,000 claims and a single chain of 200 epochs, at load average 12, the queries took 22-25 ms and drawing 9 ms:
-`go test ./internal/dashboard -run LargeTree -count 3 -v`.
+`go test ./internal/node/dashboard -run LargeTree -count 3 -v`.
 
 The price is that an attacker who proposes first can push the correct claim into the "+N more" node. That node lists
 the children of one parent, because the API has no query for the claims of an epoch. A subscription to events was not

@@ -7,7 +7,7 @@ certificates and one configuration per process. With separate set-up code, the o
 
 ## Decision
 
-`internal/deployment` writes the files, and `internal/devnet` runs the release binary on them. Opening a devnet starts
+`internal/ops/deployment` writes the files, and `internal/ops/devnet` runs the release binary on them. Opening a devnet starts
 nothing. A caller edits the real configuration files or a process's command, and starts the services that it needs.
 That replaced the planned hook per role, so no process has a setting that only tests can reach.
 

@@ -1,7 +1,7 @@
 # Fault testing
 
 The problem: show that the promises hold while processes, links and disks fail, with a checker that cannot share a bug with the
-state machine. `internal/history` was written from the specification and the wire types, before its author had read
+state machine. `internal/harness/history` was written from the specification and the wire types, before its author had read
 `internal/tournament`. Its model passed the 60 protocol vectors on the first run.
 
 ## Design choices

@@ -57,7 +57,7 @@ Failed attempts:
 ## Following a flood
 
 The schedule keeps one claim per identity and segment, and a count of uncovered identities that changes only when an
-identity's coverage does. Time in the schedule and the mirror (`go test ./internal/schedule -bench .`, one run each):
+identity's coverage does. Time in the schedule and the mirror (`go test ./internal/agent/prover/schedule -bench .`, one run each):
 
 | Attack | 1x | 10x |
 |---|---|---|

@@ -8,7 +8,7 @@ Everything else in the request path should be small beside it.
 
 ## Options
 
-`go test ./internal/api -run '^$' -bench Dispatch -benchtime 100000x -count 3` drives both servers with the same Go
+`go test ./internal/node/api -run '^$' -bench Dispatch -benchtime 100000x -count 3` drives both servers with the same Go
 client: 256 callers on one WebSocket, reading one certified root. The figures are CPU time of client and server
 together, on 8 shared AMD EPYC cores that were busy with other work.
 
@@ -19,7 +19,7 @@ together, on 8 shared AMD EPYC cores that were busy with other work.
 
 The own dispatch was chosen. The factor of 2.7 matters less than the structure: go-ethereum's server decodes a request
 before a method can see it and starts a goroutine for it, so neither can be charged to a connection or postponed. The
-price is `internal/jsonrpc`, which locates members with gjson and leaves values to `encoding/json`. Fuzzing compares its
+price is `internal/wire/jsonrpc`, which locates members with gjson and leaves values to `encoding/json`. Fuzzing compares its
 validation with `encoding/json`, and a test runs go-ethereum's client against the server.
 
 With the same method, one run each: a linearizable read cost 32 us, and a binary proposal of 60 checkpoints 159 us on a

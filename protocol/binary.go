@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"arbiter/internal/codec"
+	"arbiter/internal/wire/codec"
 )
 
 const receiptSize = 2*8 + 3*len(Hash{}) + len(Address{}) + len(Signature{})

@@ -6,8 +6,8 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/bench"
-	"arbiter/internal/bench/cluster"
+	"arbiter/internal/harness/bench"
+	"arbiter/internal/harness/bench/cluster"
 )
 
 func newAgeCommand() *cli.Command {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/chaos"
-	"arbiter/internal/cliutil"
+	"arbiter/internal/harness/chaos"
 	"arbiter/internal/node"
+	"arbiter/internal/platform/cliutil"
 )
 
 const hostCommandName = "chaos-host"

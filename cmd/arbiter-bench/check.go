@@ -7,7 +7,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/history"
+	"arbiter/internal/harness/history"
 )
 
 func newCheckCommand() *cli.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/compare"
+	"arbiter/internal/harness/bench/compare"
 )
 
 func newCompareCommand() *cli.Command {

@@ -4,7 +4,7 @@ package main
 import (
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/cliutil"
+	"arbiter/internal/platform/cliutil"
 )
 
 func newRootCommand() *cli.Command {

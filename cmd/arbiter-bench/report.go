@@ -7,7 +7,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/cliutil"
+	"arbiter/internal/platform/cliutil"
 )
 
 // writeReport prints a struct on stdout: as one JSON object with --json, and otherwise as one line per JSON field.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/cliutil"
-	"arbiter/internal/devnet"
-	"arbiter/internal/rollup/rollupbench"
+	"arbiter/internal/harness/bench/rollupbench"
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/platform/cliutil"
 )
 
 func newRollupCommand() *cli.Command {

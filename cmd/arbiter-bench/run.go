@@ -8,8 +8,8 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/bench"
-	"arbiter/internal/bench/cluster"
+	"arbiter/internal/harness/bench"
+	"arbiter/internal/harness/bench/cluster"
 )
 
 const derivedDefault = "derived from the attack"

@@ -9,8 +9,8 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/client"
-	"arbiter/internal/audit"
-	"arbiter/internal/cliutil"
+	"arbiter/internal/ops/audit"
+	"arbiter/internal/platform/cliutil"
 )
 
 func newAuditCommand() *cli.Command {

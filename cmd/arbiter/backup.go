@@ -6,8 +6,8 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/backup"
-	"arbiter/internal/cliutil"
+	"arbiter/internal/ops/backup"
+	"arbiter/internal/platform/cliutil"
 )
 
 func newBackupCommand() *cli.Command {

@@ -7,8 +7,8 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/bridge"
-	"arbiter/internal/cliutil"
-	"arbiter/internal/config"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
 )
 
 func newBridgeCommand() *cli.Command {

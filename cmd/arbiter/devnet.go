@@ -8,7 +8,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/devnet"
+	"arbiter/internal/ops/devnet"
 )
 
 func newDevnetCommand() *cli.Command {

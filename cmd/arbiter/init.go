@@ -6,8 +6,8 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/cliutil"
-	"arbiter/internal/deployment"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/cliutil"
 	"arbiter/protocol"
 )
 

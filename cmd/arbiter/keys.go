@@ -6,8 +6,8 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/cliutil"
-	"arbiter/internal/keys"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/keys"
 	"arbiter/protocol"
 )
 

@@ -4,11 +4,11 @@ package main
 import (
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/cliutil"
+	"arbiter/internal/agent/monitor"
+	"arbiter/internal/agent/proposer"
 	"arbiter/internal/executor"
-	"arbiter/internal/monitor"
 	"arbiter/internal/node"
-	"arbiter/internal/proposer"
+	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/rollup"
 )
 

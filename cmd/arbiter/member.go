@@ -6,9 +6,9 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/cliutil"
-	"arbiter/internal/pki"
-	"arbiter/internal/replica"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/pki"
 )
 
 type memberOperation func(context.Context, *cli.Command, replica.Admin) (replica.Membership, error)

@@ -10,9 +10,9 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/client"
-	"arbiter/internal/cliutil"
-	"arbiter/internal/config"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 

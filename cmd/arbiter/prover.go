@@ -5,9 +5,9 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/cliutil"
-	"arbiter/internal/prover"
-	"arbiter/internal/service"
+	"arbiter/internal/agent/prover"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/service"
 )
 
 func newProverCommand() *cli.Command {

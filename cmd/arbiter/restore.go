@@ -9,10 +9,10 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/backup"
-	"arbiter/internal/cliutil"
-	"arbiter/internal/config"
-	"arbiter/internal/replica"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/backup"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 

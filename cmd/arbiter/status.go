@@ -10,7 +10,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/client"
-	"arbiter/internal/cliutil"
+	"arbiter/internal/platform/cliutil"
 	"arbiter/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/urfave/cli/v3"
 
-	"arbiter/internal/cliutil"
-	"arbiter/internal/config"
-	"arbiter/internal/withdrawal"
+	"arbiter/internal/bridge/withdrawal"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 

@@ -5,8 +5,8 @@ package agent
 import (
 	"errors"
 
-	"arbiter/internal/config"
-	"arbiter/internal/service"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/service"
 )
 
 // Config is embedded in the Config of every agent.

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/client"
-	"arbiter/internal/config"
-	"arbiter/internal/pki"
-	"arbiter/internal/service"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"arbiter/internal/config"
-	"arbiter/internal/service"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 

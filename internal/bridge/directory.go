@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"arbiter/internal/datadir"
+	"arbiter/internal/platform/datadir"
 	"arbiter/protocol"
 )
 

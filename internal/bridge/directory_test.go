@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/datadir"
+	"arbiter/internal/platform/datadir"
 	"arbiter/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"arbiter/internal/service"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"arbiter/internal/jsonrpc"
+	"arbiter/internal/wire/jsonrpc"
 	"arbiter/protocol"
 )
 

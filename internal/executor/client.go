@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"arbiter/internal/pki"
-	"arbiter/internal/transport"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
 )
 

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"time"
 
-	"arbiter/internal/config"
-	"arbiter/internal/keys"
-	"arbiter/internal/pki"
-	"arbiter/internal/service"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 )
 
 const (

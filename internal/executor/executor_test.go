@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"arbiter/internal/pki"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/rolluptest"
-	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/pki"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/transport"
 	"arbiter/internal/rollup/rolluptest"
-	"arbiter/internal/transport"
 	"arbiter/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"arbiter/internal/service"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 

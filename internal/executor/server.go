@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"arbiter/internal/config"
-	"arbiter/internal/pki"
-	"arbiter/internal/service"
-	"arbiter/internal/transport"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/transport"
 )
 
 // spareThreadCount is the part of GOMAXPROCS that jobs never occupy, so that no call waits for a preemption.

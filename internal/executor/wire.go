@@ -4,8 +4,8 @@ package executor
 import (
 	"time"
 
-	"arbiter/internal/pki"
-	"arbiter/internal/transport"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
 )
 

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"time"
 
-	"arbiter/internal/api"
-	"arbiter/internal/config"
-	"arbiter/internal/keys"
-	"arbiter/internal/pki"
-	"arbiter/internal/replica"
-	"arbiter/internal/service"
+	"arbiter/internal/node/api"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 )
 
 // Config is the configuration file of `arbiter node`.

@@ -12,13 +12,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"arbiter/internal/api"
-	"arbiter/internal/config"
-	"arbiter/internal/dashboard"
-	"arbiter/internal/pki"
-	"arbiter/internal/replica"
-	"arbiter/internal/service"
-	"arbiter/internal/storage"
+	"arbiter/internal/node/api"
+	"arbiter/internal/node/dashboard"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 )
 
 // Environment is what a fault run replaces.

@@ -5,10 +5,10 @@ import (
 	"math"
 	"time"
 
-	"arbiter/internal/config"
-	"arbiter/internal/keys"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
-	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 

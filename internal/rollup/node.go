@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"arbiter/internal/config"
-	"arbiter/internal/datadir"
-	"arbiter/internal/service"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 

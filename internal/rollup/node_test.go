@@ -9,9 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/config"
-	"arbiter/internal/datadir"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/datadir"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"

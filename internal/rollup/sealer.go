@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"arbiter/client"
-	"arbiter/internal/pki"
-	"arbiter/internal/service"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 

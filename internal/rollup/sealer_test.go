@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/arbitertest"
-	"arbiter/internal/config"
+	"arbiter/internal/node/nodetest"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/config"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/rolluptest"
@@ -16,20 +16,20 @@ import (
 )
 
 // attachArbiter starts a replica and configures node to seal there.
-func attachArbiter(t *testing.T, node *rolluptest.Node) *arbitertest.Server {
-	server := arbitertest.Start(t, node.Domain)
+func attachArbiter(t *testing.T, node *rolluptest.Node) *nodetest.Server {
+	server := nodetest.Start(t, node.Domain)
 	node.Config.Sequencer = &rollup.SequencerConfig{Endpoints: []string{server.URL}, Key: rolluptest.SaveKey(t, node.Sequencer)}
 	return server
 }
 
-func waitForSeal(t *testing.T, server *arbitertest.Server, epoch protocol.Uint64) {
+func waitForSeal(t *testing.T, server *nodetest.Server, epoch protocol.Uint64) {
 	require.Eventually(t, func() bool {
 		summary, _ := server.Replica.Watch()
 		return summary.SealedEpoch == epoch
 	}, rolluptest.Timeout, rolluptest.PollInterval)
 }
 
-func submitSigned(t *testing.T, server *arbitertest.Server, signer *protocol.Signer, submission protocol.Submission) {
+func submitSigned(t *testing.T, server *nodetest.Server, signer *protocol.Signer, submission protocol.Submission) {
 	_, err := server.Client.SignAndSubmit(t.Context(), signer, &submission)
 	require.NoError(t, err)
 }

@@ -15,11 +15,11 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/config"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/rolluptest"
-	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 

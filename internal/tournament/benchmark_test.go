@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/storage"
+	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
 )
 

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"arbiter/internal/codec"
+	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
 

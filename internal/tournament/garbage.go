@@ -3,7 +3,7 @@ package tournament
 import (
 	"time"
 
-	"arbiter/internal/codec"
+	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
 

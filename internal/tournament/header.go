@@ -3,7 +3,7 @@ package tournament
 import (
 	"fmt"
 
-	"arbiter/internal/codec"
+	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
 

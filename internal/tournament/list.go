@@ -3,7 +3,7 @@ package tournament
 import (
 	"iter"
 
-	"arbiter/internal/codec"
+	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
 

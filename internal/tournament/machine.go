@@ -1,7 +1,7 @@
 package tournament
 
 import (
-	"arbiter/internal/codec"
+	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
 

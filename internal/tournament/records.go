@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"arbiter/internal/codec"
+	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
 

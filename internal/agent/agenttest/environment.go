@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent"
-	"arbiter/internal/arbitertest"
-	"arbiter/internal/config"
+	"arbiter/internal/node/nodetest"
 	"arbiter/internal/opstack"
-	"arbiter/internal/service"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -26,11 +26,11 @@ const maxEpoch = 1000
 
 // Environment is everything that an agent connects to.
 type Environment struct {
-	*arbitertest.Deployment
-	*arbitertest.Server
+	*nodetest.Deployment
+	*nodetest.Server
 	Config agent.Config
 	// Claims holds the correct claim of each epoch from 0.
-	Claims []arbitertest.Claim
+	Claims []nodetest.Claim
 	// SafeEpoch is the last epoch that the rollup node serves. Initially it serves all of Claims.
 	SafeEpoch atomic.Uint64
 
@@ -39,10 +39,10 @@ type Environment struct {
 
 // NewEnvironment starts a replica and a rollup node, which stop when the test ends.
 func NewEnvironment(t *testing.T, window time.Duration) *Environment {
-	deployment := arbitertest.NewDeployment(t, func(genesis *protocol.Genesis) {
+	deployment := nodetest.NewDeployment(t, func(genesis *protocol.Genesis) {
 		genesis.WindowMs, genesis.GenesisRoot = protocol.Uint64(window.Milliseconds()), opstack.OutputRootProof{}.Hash()
 	})
-	e := &Environment{Deployment: deployment, Server: arbitertest.Start(t, deployment.Domain), t: t}
+	e := &Environment{Deployment: deployment, Server: nodetest.Start(t, deployment.Domain), t: t}
 	e.Claims = append(e.Claims, e.GetGenesisClaim())
 	for epoch := range maxEpoch {
 		e.Claims = append(e.Claims, e.ComputeChild(e.Claims[epoch]))

@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/config"
-	"arbiter/internal/keys"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/chain"
-	"arbiter/internal/service"
 	"arbiter/protocol"
 )
 

@@ -1,0 +1,98 @@
+package proposer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/agent/agenttest"
+	"arbiter/internal/opstack"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+func writeConfig(t *testing.T, e *agenttest.Environment, signer *protocol.Signer) Config {
+	path := config.Path(filepath.Join(t.TempDir(), "key"))
+	key := keys.File{Keystore: path + ".json", PasswordFile: path + ".password"}
+	require.NoError(t, key.Create(signer))
+	return Config{Config: e.Config, Key: key}
+}
+
+func startProposer(t *testing.T, e *agenttest.Environment, signer *protocol.Signer) *service.Runtime {
+	settings := writeConfig(t, e, signer)
+	return e.StartService(func(ctx context.Context, runtime *service.Runtime) error { return Run(ctx, settings, runtime) })
+}
+
+func countProposals(t *testing.T, e *agenttest.Environment, signer *protocol.Signer) int {
+	account, err := e.Client.GetAccount(t.Context(), signer.Address())
+	require.NoError(t, err)
+	return int(account.PendingProposals)
+}
+
+func TestProposerBacksEverySealedEpochItself(t *testing.T) {
+	e := agenttest.NewEnvironment(t, time.Hour)
+	const epochCount = maxClaimsPerBatch + 10
+	for epoch := range protocol.Uint64(epochCount) {
+		e.RequireAccepted(e.SignSeal(epoch + 1))
+	}
+	signer := e.BondIdentity()
+	// One proposal of an earlier run, and another identity's copy of a correct claim.
+	e.RequireAccepted(e.SignProposal(signer, e.Claims[1], 0), e.SignProposal(e.BondIdentity(), e.Claims[2], 0))
+	runtime := startProposer(t, e, signer)
+	e.WaitUntil(func() bool { return runtime.CheckReadiness() == nil })
+	require.Equal(t, epochCount, countProposals(t, e, signer))
+	last, err := e.Client.GetClaim(t.Context(), e.Claims[epochCount].ID)
+	require.NoError(t, err)
+	require.Equal(t, []protocol.Address{signer.Address()}, last.Backers)
+}
+
+func TestProposerIsNotReadyWhileTheRollupLags(t *testing.T) {
+	e := agenttest.NewEnvironment(t, time.Hour)
+	e.SafeEpoch.Store(1)
+	e.RequireAccepted(e.SignSeal(1), e.SignSeal(2))
+	signer := e.BondIdentity()
+	runtime := startProposer(t, e, signer)
+	e.WaitUntil(func() bool {
+		return errors.Is(runtime.CheckReadiness(), opstack.ErrLagging) && countProposals(t, e, signer) == 1
+	})
+
+	e.SafeEpoch.Store(2)
+	e.WaitUntil(func() bool { return runtime.CheckReadiness() == nil })
+	require.Equal(t, 2, countProposals(t, e, signer))
+}
+
+func TestAuditRestoresLostProposals(t *testing.T) {
+	e := agenttest.NewEnvironment(t, time.Hour)
+	signer := e.BondIdentity()
+	e.RequireAccepted(e.SignSeal(1), e.SignSeal(2), e.SignProposal(signer, e.Claims[1], 0))
+	settings := writeConfig(t, e, signer)
+	e.StartService(func(ctx context.Context, runtime *service.Runtime) error {
+		p, err := Connect(ctx, settings, runtime)
+		if err != nil {
+			return err
+		}
+		defer p.Arbiter.Close()
+		p.backedEpoch.Store(2)
+		return p.Run(ctx, p.CheckReadiness, p.ProposeClaims, p.AuditProposals)
+	})
+	e.WaitUntil(func() bool { return countProposals(t, e, signer) == 2 })
+}
+
+func TestProposerRefusesToStartWithoutABond(t *testing.T) {
+	e := agenttest.NewEnvironment(t, time.Hour)
+	eliminated, wrong := e.BondIdentity(), e.GenerateFaultyChild(e.Claims[0])
+	e.RequireAccepted(e.SignSeal(1), e.SignProposal(eliminated, wrong, 0), e.SignFaultProof(eliminated, e.Claims[1], wrong.ID))
+	for expected, signer := range map[protocol.Reason]*protocol.Signer{
+		protocol.ReasonInsufficientBond: protocol.GenerateSigner(), protocol.ReasonEliminated: eliminated,
+	} {
+		err := Run(t.Context(), writeConfig(t, e, signer), service.NewRuntime(slog.New(slog.DiscardHandler)))
+		require.Equal(t, expected, protocol.GetReason(err))
+	}
+}

@@ -1,0 +1,107 @@
+package prover
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"arbiter/internal/platform/datadir"
+	"arbiter/protocol"
+)
+
+const (
+	formatVersion = 1
+	// receiptFileFormat is the name of an epoch's file, which holds one JSON receipt per line.
+	receiptFileFormat = "receipts-%d.jsonl"
+)
+
+// receiptStore keeps the receipts of unresolved epochs. A receipt's signature is its checksum, and a lost one is
+// computed again, so nothing is synced. It is safe for concurrent use.
+type receiptStore struct {
+	io.Closer
+	directory string
+
+	mutex  sync.Mutex
+	epochs map[protocol.Uint64]bool
+}
+
+// openReceiptStore locks the directory, and returns its intact receipts that name the beneficiary.
+func openReceiptStore(directory string, domain *protocol.Domain, beneficiary protocol.Address) (*receiptStore, []protocol.Receipt, error) {
+	lock, err := datadir.Open(directory, datadir.Pin{Service: "prover", FormatVersion: formatVersion, GenesisHash: domain.GenesisHash})
+	if err != nil {
+		return nil, nil, err
+	}
+	store := &receiptStore{Closer: lock, directory: directory, epochs: map[protocol.Uint64]bool{}}
+	receipts, err := store.loadReceipts(domain, beneficiary)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("read the stored receipts: %w", err), lock.Close())
+	}
+	return store, receipts, nil
+}
+
+func (s *receiptStore) loadReceipts(domain *protocol.Domain, beneficiary protocol.Address) (receipts []protocol.Receipt, err error) {
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		var epoch protocol.Uint64
+		if _, err := fmt.Sscanf(entry.Name(), receiptFileFormat, &epoch); err != nil {
+			continue
+		}
+		data, err := os.ReadFile(filepath.Join(s.directory, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		s.epochs[epoch] = true
+		receipts = append(receipts, decodeReceipts(data, domain, beneficiary)...)
+	}
+	return receipts, err
+}
+
+// decodeReceipts skips each line that is not a valid receipt for the beneficiary.
+func decodeReceipts(data []byte, domain *protocol.Domain, beneficiary protocol.Address) (receipts []protocol.Receipt) {
+	for line := range bytes.Lines(data) {
+		var receipt protocol.Receipt
+		if json.Unmarshal(line, &receipt) == nil && receipt.Beneficiary == beneficiary && domain.VerifyReceipt(&receipt) == nil {
+			receipts = append(receipts, receipt)
+		}
+	}
+	return receipts
+}
+
+func (s *receiptStore) getPath(epoch protocol.Uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf(receiptFileFormat, epoch))
+}
+
+func (s *receiptStore) saveReceipt(receipt *protocol.Receipt) error {
+	line, err := json.Marshal(receipt)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file, err := os.OpenFile(s.getPath(receipt.Epoch), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	s.epochs[receipt.Epoch] = true
+	// The leading line break separates the receipt from a torn write before it.
+	_, err = fmt.Fprintf(file, "\n%s", line)
+	return errors.Join(err, file.Close())
+}
+
+// deleteReceipts deletes the receipts of all epochs up to resolvedEpoch.
+func (s *receiptStore) deleteReceipts(resolvedEpoch protocol.Uint64) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for epoch := range s.epochs {
+		if epoch <= resolvedEpoch {
+			delete(s.epochs, epoch)
+			err = errors.Join(err, os.RemoveAll(s.getPath(epoch)))
+		}
+	}
+	return err
+}

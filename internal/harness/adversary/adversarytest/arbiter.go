@@ -1,0 +1,107 @@
+// Package adversarytest runs adversaries against the state machine alone, so that tests can use a simulated clock.
+package adversarytest
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/client"
+	"arbiter/internal/agent"
+	"arbiter/internal/harness/adversary"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+// SegmentCount is the number of checkpoints per claim.
+const SegmentCount = 8
+
+// Arbiter implements adversary.Arbiter.
+type Arbiter struct {
+	Domain *protocol.Domain
+	// Operator is the sequencer, the custodian, the executor and the honest proposer.
+	Operator *protocol.Signer
+	// Chain holds the correct claims, all sealed and proposed. Each inputs root is zero.
+	Chain   agent.Chain
+	Machine *tournament.Machine
+
+	mutex     sync.Mutex
+	startTime time.Time
+}
+
+// NewArbiter returns an arbiter with epochCount pending epochs and a window of one minute.
+func NewArbiter(t *testing.T, epochCount int) *Arbiter {
+	t.Helper()
+	operator := protocol.GenerateSigner()
+	address := operator.Address()
+	domain, err := protocol.NewDomain(protocol.Genesis{
+		ChainID: 1, BlocksPerEpoch: SegmentCount, BlocksPerSegment: 1, WindowMs: 60_000, Bond: protocol.NewAmount(100),
+		MaxExtraProposals: 1000, Sequencer: address, Custodian: address, Treasury: address, Executors: []protocol.Address{address},
+	})
+	require.NoError(t, err)
+	a := &Arbiter{Domain: domain, Operator: operator, Machine: tournament.Open(domain, tournament.NewMemoryStore()), startTime: time.Now()}
+	a.Chain = agent.NewChain(a.Machine.Summary())
+	require.NoError(t, adversary.BondIdentities(t.Context(), a, operator, operator))
+	for range epochCount {
+		propose := &protocol.Propose{Parent: a.Chain.LastID, Checkpoints: adversary.Seed(a.Chain.LastID).NewHashes(SegmentCount)}
+		a.Chain.AppendEpoch(propose.Checkpoints)
+		for _, submission := range []protocol.Submission{{Seal: &protocol.Seal{Epoch: a.Chain.LastEpoch}}, {Propose: propose}} {
+			require.NoError(t, a.Submit(adversary.MustSign(domain, operator, submission).Submission).Err)
+		}
+	}
+	return a
+}
+
+// NewReceiptSigner returns a signer for the receipts of epoch 1.
+func (a *Arbiter) NewReceiptSigner() *adversary.ReceiptSigner {
+	return &adversary.ReceiptSigner{Domain: a.Domain, Executor: a.Operator, Correct: a.Chain.Claims[0]}
+}
+
+// GetDomain implements adversary.Arbiter.
+func (a *Arbiter) GetDomain(context.Context) (*protocol.Domain, error) { return a.Domain, nil }
+
+// GetSummary implements adversary.Arbiter.
+func (a *Arbiter) GetSummary(context.Context) (protocol.Summary, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.Machine.Summary(), nil
+}
+
+// SubmitAll implements adversary.Arbiter.
+func (a *Arbiter) SubmitAll(_ context.Context, submissions []*protocol.Submission) (outcomes []client.Outcome) {
+	for _, submission := range submissions {
+		outcomes = append(outcomes, a.Submit(submission))
+	}
+	return outcomes
+}
+
+// Submit verifies all signatures and applies the submission.
+func (a *Arbiter) Submit(submission *protocol.Submission) client.Outcome {
+	command, err := a.verifySubmission(submission)
+	if err != nil {
+		return client.Outcome{Err: err}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	outcome := a.Machine.Apply(uint64(time.Since(a.startTime).Milliseconds()), []tournament.Command{command})[0]
+	return client.Outcome{Result: outcome.Result, Err: outcome.Err}
+}
+
+func (a *Arbiter) verifySubmission(submission *protocol.Submission) (command tournament.Command, err error) {
+	if command.Identified, err = a.Domain.Identify(submission); err != nil {
+		return command, err
+	}
+	if command.Encoded, err = submission.AppendBinary(nil); err == nil {
+		err = a.Domain.VerifySender(command.Identified)
+	}
+	if err == nil && submission.ProveFault != nil {
+		err = a.Domain.VerifyReceipt(&submission.ProveFault.Receipt)
+	}
+	for index := 0; err == nil && submission.ProveValidity != nil && index < SegmentCount; index++ {
+		err = a.Domain.VerifyReceipt(&submission.ProveValidity.Receipts[index])
+	}
+	return command, err
+}

@@ -1,0 +1,155 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"arbiter/internal/agent"
+	"arbiter/internal/harness/adversary"
+	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/service"
+)
+
+// killLead is the time between the SIGKILL of the leader and the first deadline.
+const killLead = 10 * time.Millisecond
+
+// planFlood describes the wrong siblings of a correct claim, and their branches.
+func (s *Scenario) planFlood(correct *agent.Claim) adversary.Plan {
+	plan := adversary.Plan{
+		Seed: adversary.NewSeed(s.Seed), Correct: correct, BranchLength: s.Depth - 1,
+		RootCounts: slices.Repeat([]int{s.RootsPerIdentity}, s.Identities),
+	}
+	switch {
+	case s.RootsPerIdentity > 1:
+	case s.Entry == EntrySerial:
+		// An escalating prover starts at segment 0, so faults at the other end stay unproven longest.
+		plan.ChooseSegment = func(index int) int { return s.Segments - 1 - index%s.Segments }
+	default:
+		plan.ChooseSegment = func(index int) int { return index * s.Segments / min(s.Identities, s.Segments) % s.Segments }
+	}
+	return plan
+}
+
+// signDecoys spreads one wrong root per decoy over the later epochs and their segments, so that each needs its own proof.
+func (r *round) signDecoys() []*adversary.Attacker {
+	later := r.claims[1:]
+	return adversary.GenerateInParallel(r.Decoys, func(index int) *adversary.Attacker {
+		return adversary.Plan{
+			Seed: r.seed.Derive("decoy", index), Correct: later[index%len(later)], RootCounts: []int{1},
+			ChooseSegment: func(int) int { return index / len(later) % r.Segments },
+		}.SignAttackers(r.cluster.Domain)[0]
+	})
+}
+
+// prepareAttack signs, bonds and connects everything before the seal, so that none of it is timed.
+func (r *round) prepareAttack(ctx context.Context) (err error) {
+	r.flood, r.decoys = r.planFlood(r.claims[0]).SignAttackers(r.cluster.Domain), r.signDecoys()
+	if r.UnbondedProof {
+		r.proofTargets = adversary.Plan{Seed: r.seed.Derive("victim"), Correct: r.claims[0], RootCounts: []int{1}}.SignAttackers(r.cluster.Domain)
+	}
+	identities := adversary.ListIdentities(slices.Concat(r.flood, r.decoys, r.proofTargets))
+	for _, identity := range identities {
+		r.attackers[identity.Address()] = r.claims[0].Epoch
+	}
+	preparation, cancel := context.WithTimeout(ctx, preparationTimeout)
+	defer cancel()
+	if err := adversary.BondIdentities(preparation, r.custodian, r.cluster.Custodian, identities...); err != nil {
+		return err
+	}
+	if r.connections, err = r.cluster.ConnectIdentities(preparation, identities); err != nil {
+		return err
+	}
+	return r.updateJunk(ctx)
+}
+
+func (r *round) getRecordedConnections() []adversary.Arbiter {
+	return r.recorder.wrapConnections(r.connections)
+}
+
+// launchAttack starts everything that follows the seal.
+func (r *round) launchAttack(ctx context.Context, activities *cluster.Background) error {
+	if !r.NoProbe {
+		r.startActivity(activities, "the honest probe", r.probeWrites)
+	}
+	if r.Entry == EntryEarly {
+		r.sendFlood(ctx)
+		r.startActivity(activities, "the prover's start", r.startProverLate)
+	}
+	deadline, err := r.findDeadline(ctx)
+	if err != nil {
+		return err
+	}
+	scheduleBeforeDeadline := func(lead time.Duration, activity func(context.Context)) {
+		activities.Go(func(ctx context.Context) {
+			if service.Sleep(ctx, time.Until(deadline)-lead) {
+				activity(ctx)
+			}
+		})
+	}
+	if r.Entry == EntryLast && r.Identities > 0 {
+		r.report.FloodLeadMs = measure.ToMilliseconds(min(r.FloodLead, time.Until(deadline)))
+		scheduleBeforeDeadline(r.FloodLead, r.sendFlood)
+	}
+	if r.Entry == EntrySerial {
+		scheduleBeforeDeadline(2*r.getSubmitLatency(), r.enterSerially)
+	}
+	if r.Decoys > 0 {
+		// The decoys occupy every slot just before the first attacker enters.
+		scheduleBeforeDeadline(r.FloodLead+2*r.getSubmitLatency(), func(ctx context.Context) {
+			adversary.SendFlood(ctx, r.getRecordedConnections(), r.decoys)
+		})
+	}
+	if r.KillLeader {
+		activities.Go(func(ctx context.Context) { r.killLeader(ctx, deadline.Add(-killLead)) })
+	}
+	if r.UnbondedProof {
+		return r.sendUnbondedProof(ctx)
+	}
+	return nil
+}
+
+// findDeadline returns the local time of the first correct claim's deadline.
+func (r *round) findDeadline(ctx context.Context) (time.Time, error) {
+	claim, err := r.waitForClaim(ctx, r.claims[0].ID)
+	if err != nil {
+		return time.Time{}, err
+	}
+	r.deadlines[claim.Epoch] = claim.DeadlineMs
+	// Arbiter time can stand still while nothing is pending, so the conversion needs a newer write than the seal.
+	err = r.bondHonestly(ctx, r.seed.Derive("clock", claim.Epoch).NewIdentity())
+	return r.recorder.estimateLocalTime(claim.DeadlineMs), err
+}
+
+func (r *round) sendFlood(ctx context.Context) {
+	start := time.Now()
+	adversary.SendFlood(ctx, r.getRecordedConnections(), r.flood)
+	r.report.FloodMs = max(r.report.FloodMs, measure.ToMilliseconds(time.Since(start)))
+}
+
+func (r *round) enterSerially(ctx context.Context) {
+	attack, overlap := adversary.SerialAttack{Attackers: r.flood, Connections: r.getRecordedConnections()}, r.getSubmitLatency()/2
+	if r.SelfEliminate {
+		attack.SelfElimination, overlap = r.newReceiptSigner(), r.getSubmitLatency()
+	}
+	attack.Interval = max(r.ProofCost/2, r.ProofCost-overlap)
+	attack.Run(ctx)
+}
+
+func (r *round) killLeader(ctx context.Context, killTime time.Time) {
+	// The look-up comes first, so that its duration does not move the kill past the deadline.
+	service.Sleep(ctx, time.Until(killTime)-r.FloodLead-100*time.Millisecond)
+	leader, err := r.cluster.FindLeader(ctx)
+	if err == nil {
+		service.Sleep(ctx, time.Until(killTime))
+		r.cluster.KillProcess(leader)
+	}
+	if err == nil && r.Replicas < 3 {
+		err = r.cluster.StartServices(context.WithoutCancel(ctx), deployment.Node) // The others are no majority.
+	}
+	if err != nil {
+		r.violations.Addf("the leader was not killed: %v", err)
+	}
+}

@@ -1,0 +1,125 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"time"
+
+	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+// Entry is the time at which attackers post their roots.
+type Entry string
+
+// The entry modes.
+const (
+	// EntryEarly posts everything before the prover starts.
+	EntryEarly Entry = "early"
+	// EntryLast posts everything as late as still lands before the correct claim's deadline.
+	EntryLast Entry = "last"
+	// EntrySerial enters one identity after another, each just before the previous one is eliminated.
+	EntrySerial Entry = "serial"
+)
+
+const (
+	maxCount     = 1_000_000
+	maxDuration  = 24 * time.Hour
+	minWindow    = 2 * time.Second
+	minProofCost = 200 * time.Millisecond
+	// catchUpPerCheckpoint is the default window's allowance for the agents to read and propose one checkpoint.
+	catchUpPerCheckpoint = 25 * time.Microsecond
+	// unbondedProofCost keeps the prover from winning the race against the unbonded sender.
+	unbondedProofCost = 2 * time.Second
+	timeoutSlack      = 30 * time.Second
+)
+
+// Scenario describes one run. docs/benchmarks.md explains each field under the name of its flag.
+// A zero Window, ProofCost or FloodLead is derived from the size of the attack.
+type Scenario struct {
+	cluster.Options
+	Seed          uint64
+	Depth, Rounds int
+
+	Identities, RootsPerIdentity int
+	Entry                        Entry
+	FloodLead                    time.Duration
+	Decoys                       int
+	SelfEliminate                bool
+	JunkPerMinute                int
+	KillLeader                   bool
+
+	NoProposer, NoProbe, UnbondedProof bool
+	ReadsPerSecond, Subscribers        int
+	Cooldown                           time.Duration
+}
+
+// Validate returns an error that names each invalid flag.
+func (s *Scenario) Validate() error {
+	problems := []error{
+		config.CheckRange("--segments", s.Segments, 1, protocol.MaxSegmentCount),
+		config.CheckRange("--executor-slots", s.ExecutorSlots, 1, maxCount),
+		config.CheckRange("--depth", s.Depth, 1, maxCount),
+		config.CheckRange("--rounds", s.Rounds, 1, maxCount),
+		config.CheckRange("--identities", s.Identities, 0, maxCount),
+		config.CheckRange("--roots-per-identity", s.RootsPerIdentity, 1, maxCount),
+		config.CheckRange("--decoys", s.Decoys, 0, maxCount),
+		config.CheckRange("--junk-per-minute", s.JunkPerMinute, 0, math.MaxInt32),
+		config.CheckRange("--reads-per-second", s.ReadsPerSecond, 0, maxCount),
+		config.CheckRange("--subscribers", s.Subscribers, 0, maxCount),
+		config.CheckRange("--window", s.Window, 0, maxDuration),
+		config.CheckRange("--proof-cost", s.ProofCost, 0, maxDuration),
+		config.CheckRange("--flood-lead", s.FloodLead, 0, maxDuration),
+		config.CheckRange("--replica-rtt", s.ReplicaRoundTrip, 0, maxDuration),
+		config.CheckRange("--cooldown", s.Cooldown, 0, maxDuration),
+	}
+	if s.Entry != EntryEarly && s.Entry != EntryLast && s.Entry != EntrySerial {
+		problems = append(problems, fmt.Errorf("--entry is %q, expected early, last or serial", s.Entry))
+	}
+	if s.Decoys > 0 && s.Depth < 2 {
+		problems = append(problems, errors.New("--decoys attacks later epochs, so it requires a --depth of at least 2"))
+	}
+	if s.SelfEliminate && s.Entry != EntrySerial {
+		problems = append(problems, errors.New("--self-eliminate requires --entry serial"))
+	}
+	if s.Rounds > 1 && (s.Entry == EntryEarly || s.KillLeader) {
+		problems = append(problems, errors.New("--entry early and --kill-leader happen once, so they require --rounds 1"))
+	}
+	return errors.Join(problems...)
+}
+
+// getSubmitLatency is the allowance for one submission to be committed.
+func (s *Scenario) getSubmitLatency() time.Duration {
+	latency := 20*time.Millisecond + 2*s.ReplicaRoundTrip
+	if s.JunkPerMinute > 0 {
+		latency += 30 * time.Millisecond
+	}
+	return latency
+}
+
+// deriveDurations sets the zero durations, given the time that the flood takes on an otherwise idle cluster.
+func (s *Scenario) deriveDurations(floodTime time.Duration) {
+	// In the real run, the flood shares the replicas with the agents and the junk.
+	floodTime += floodTime / 2
+	if s.JunkPerMinute > 0 {
+		floodTime *= 2
+	}
+	s.FloodLead = cmp.Or(s.FloodLead, (floodTime + 2*s.getSubmitLatency()).Round(time.Millisecond))
+	if s.UnbondedProof {
+		s.ProofCost = cmp.Or(s.ProofCost, max(unbondedProofCost, s.FloodLead))
+	}
+	s.ProofCost = cmp.Or(s.ProofCost, max(minProofCost, s.FloodLead+s.FloodLead/4))
+	catchUp := catchUpPerCheckpoint * time.Duration(s.Depth*s.Segments)
+	s.Window = cmp.Or(s.Window, (minWindow + s.FloodLead + catchUp).Round(time.Second))
+}
+
+// getResolutionTimeout is the time after its seal at which an epoch counts as unresolved: far beyond every bound.
+func (s *Scenario) getResolutionTimeout() time.Duration {
+	proofCount := min(s.Identities, s.Segments) + s.Segments + s.Decoys + 1
+	provingTime := s.ProofCost * time.Duration(3+proofCount/min(s.ExecutorSlots, runtime.NumCPU()))
+	return s.Window + 4*(s.FloodLead+provingTime) + timeoutSlack
+}

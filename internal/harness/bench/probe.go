@@ -1,0 +1,105 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/harness/adversary"
+	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+// The agents send only a few requests. The probes sample what one would have experienced at any other moment.
+const (
+	readProbeInterval  = 10 * time.Millisecond
+	writeProbeInterval = 50 * time.Millisecond
+)
+
+// probeReads times linearizable reads of a bonded client, on one replica after another.
+func (r *runner) probeReads(ctx context.Context) {
+	for count := 0; len(r.probeReaders) > 0 && service.Sleep(ctx, readProbeInterval); count++ {
+		start := time.Now()
+		r.checkRead(ctx, r.readLatestRoot(ctx, r.probeReaders[count%len(r.probeReaders)]))
+		r.honestReads.RecordSince(start)
+	}
+}
+
+func (r *runner) bondHonestly(ctx context.Context, identity *protocol.Signer) error {
+	return r.submitHonestly(ctx, r.custodian, adversary.SignBond(r.cluster.Domain, r.cluster.Custodian, identity.Address()))
+}
+
+// probeWrites bonds one honest identity after another. Each backs the round's last correct claim, but only after an
+// agent has proposed it, so that the probe never starts a window.
+func (r *round) probeWrites(ctx context.Context) error {
+	if _, err := r.waitForClaim(ctx, r.getLastClaim().ID); err != nil {
+		return err
+	}
+	for count := 0; service.Sleep(ctx, writeProbeInterval); count++ {
+		identity := r.seed.Derive("probe", r.claims[0].Epoch, count).NewIdentity()
+		err := r.bondHonestly(ctx, identity)
+		if err == nil && !r.NoProposer {
+			err = r.backCorrectClaim(ctx, count, identity)
+		}
+		if protocol.GetReason(err) == protocol.ReasonEpochResolved {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *round) backCorrectClaim(ctx context.Context, replicaIndex int, identity *protocol.Signer) error {
+	proposer, start := r.connectClient(replicaIndex, identity), time.Now()
+	defer proposer.Close()
+	err := proposer.Connect(ctx)
+	r.honestConnects.RecordSince(start)
+	if err != nil {
+		return err
+	}
+	return r.submitHonestly(ctx, proposer, r.cluster.SignProposal(identity, r.getLastClaim()))
+}
+
+// sendUnbondedProof times a valid proof from a new key on a new connection, including the handshake.
+func (r *round) sendUnbondedProof(ctx context.Context) error {
+	proof := r.newReceiptSigner().SignFaultProof(r.seed.Derive("unbonded").NewIdentity(), &r.proofTargets[0].Proposals[0])
+	adversary.SendFlood(ctx, r.getRecordedConnections(), r.proofTargets)
+	sender, start := r.connectClient(0, nil), time.Now()
+	defer sender.Close()
+	err := r.submitHonestly(ctx, sender, proof)
+	r.report.UnbondedProofAckMs = max(r.report.UnbondedProofAckMs, measure.ToMilliseconds(time.Since(start)))
+	if err != nil {
+		return fmt.Errorf("the unbonded sender's valid proof: %w", err)
+	}
+	return nil
+}
+
+// startProverLate times the prover from the start of its process to its first proposal, and to its first job.
+func (r *round) startProverLate(ctx context.Context) error {
+	start := time.Now()
+	group, ctx := errgroup.WithContext(ctx)
+	timeCondition := func(elapsedMs *float64, condition func() (bool, error)) {
+		group.Go(func() error {
+			defer func() { *elapsedMs = measure.ToMilliseconds(time.Since(start)) }()
+			return cluster.WaitUntil(ctx, condition)
+		})
+	}
+	timeCondition(&r.report.ProverColdStartMs, func() (bool, error) {
+		account, err := r.custodian.GetAccount(ctx, r.cluster.Prover.Signer)
+		return account.PendingProposals > 0, err
+	})
+	if r.Identities > 0 {
+		timeCondition(&r.report.ProverFirstJobMs, func() (bool, error) {
+			metrics, _ := r.cluster.ReadAgentMetrics(ctx) // It fails until the prover listens.
+			return metrics.FaultProofCount > 0, nil
+		})
+	}
+	group.Go(func() error { return r.cluster.StartServices(ctx, deployment.Prover) })
+	return group.Wait()
+}

@@ -1,0 +1,27 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/platform/service"
+)
+
+const diskSampleInterval = 250 * time.Millisecond
+
+// measureResources reports what the replicas and the prover consume until ctx ends.
+func (r *runner) measureResources(ctx context.Context) {
+	report := &r.report
+	initialReplicas, initialProver := cluster.CombineUsage(r.cluster.Replicas), r.cluster.Prover.GetUsage()
+	report.InitialDiskBytes = r.cluster.ReadDiskBytes()
+	for isRunning := true; isRunning; {
+		isRunning = service.Sleep(ctx, diskSampleInterval)
+		report.FinalDiskBytes = r.cluster.ReadDiskBytes()
+		report.PeakDiskBytes = max(report.PeakDiskBytes, report.FinalDiskBytes)
+	}
+	replicas, prover := cluster.CombineUsage(r.cluster.Replicas), r.cluster.Prover.GetUsage()
+	report.ReplicaCPUSeconds = float64((replicas.CPUTime - initialReplicas.CPUTime).Milliseconds()) / 1000
+	report.ProverCPUSeconds = float64((prover.CPUTime - initialProver.CPUTime).Milliseconds()) / 1000
+	report.ReplicaPeakRSSBytes, report.ProverPeakRSSBytes = replicas.PeakRSSBytes, prover.PeakRSSBytes
+}

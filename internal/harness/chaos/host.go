@@ -1,0 +1,108 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/client"
+	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/harness/tcpproxy"
+	"arbiter/internal/node"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/platform/service"
+)
+
+// hostConditions is the content of the file through which the injector controls a host, also across restarts.
+type hostConditions struct {
+	Disk        faultfs.Conditions `json:"disk"`
+	ClockOffset time.Duration      `json:"clockOffset"`
+	// Retention is read at the start of the process. Zero selects the default.
+	Retention storage.Retention `json:"retention"`
+}
+
+// host is the injector's handle on one process that calls RunHost.
+type host struct {
+	*devnet.Process
+	// url is that of the replica's recording proxy, and client makes single attempts on it.
+	url    string
+	client *client.Client
+	// links maps each peer's name to the proxy through which this replica dials it.
+	links map[string]*tcpproxy.Proxy
+
+	mutex      sync.Mutex
+	conditions hostConditions
+}
+
+func getConditionsPath(instanceDirectory string) string {
+	return filepath.Join(instanceDirectory, "conditions.json")
+}
+
+func getJournalDirectory(instanceDirectory string) string {
+	return filepath.Join(instanceDirectory, "unsynced")
+}
+
+func listNames(hosts []*host) (names []string) {
+	for _, h := range hosts {
+		names = append(names, h.Name)
+	}
+	return names
+}
+
+// updateConditions replaces the file without an fsync, whose delay would shift the faults.
+func (h *host) updateConditions(update func(*hostConditions)) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	update(&h.conditions)
+	encoded, err := json.Marshal(h.conditions)
+	if err != nil {
+		return err
+	}
+	path := getConditionsPath(h.Directory)
+	if err := os.WriteFile(path+".new", encoded, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// RunHost runs a replica on a simulated disk and wall clock, which follow a file beside its data directory.
+func RunHost(ctx context.Context, config node.Config, runtime *service.Runtime) error {
+	instanceDirectory := filepath.Dir(string(config.DataDir))
+	disk, err := faultfs.Open(string(config.DataDir), getJournalDirectory(instanceDirectory))
+	if err != nil {
+		return err
+	}
+	var clockOffset atomic.Int64
+	applyConditions := func() (conditions hostConditions, err error) {
+		encoded, err := os.ReadFile(getConditionsPath(instanceDirectory))
+		if err == nil {
+			err = json.Unmarshal(encoded, &conditions)
+		}
+		disk.SetConditions(conditions.Disk)
+		clockOffset.Store(int64(conditions.ClockOffset))
+		return conditions, err
+	}
+	initial, err := applyConditions()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		for err == nil && service.Sleep(ctx, pollInterval) {
+			_, err = applyConditions()
+		}
+		return err
+	})
+	group.Go(func() error {
+		readClock := func() time.Time { return time.Now().Round(0).Add(time.Duration(clockOffset.Load())) }
+		return node.RunWith(ctx, config, runtime, node.Environment{FS: disk, WallClock: readClock, Retention: initial.Retention})
+	})
+	return group.Wait()
+}

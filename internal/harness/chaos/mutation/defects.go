@@ -1,0 +1,42 @@
+package main
+
+import "arbiter/internal/harness/history"
+
+// defect is a bug, the fault that exposes it, and the promise that the checker must report.
+type defect struct {
+	name          string
+	faultKind     string
+	expected      history.Promise
+	substitutions []substitution
+}
+
+// substitution replaces the only occurrence of old in the file at path. In replacement, $0 stands for old.
+type substitution struct{ path, old, replacement string }
+
+var defects = []defect{
+	{"acknowledge-before-fsync", "power_loss", history.PromiseDurability, []substitution{
+		// Each batch is synced only when the next one is written. The peers do not report the lost batch.
+		{"internal/node/storage/log_append.go", "l.active.SyncData()", "error(nil)"},
+		{"internal/node/storage/log_append.go", "if _, err := l.active.Write(", "_ = l.active.SyncData(); $0"},
+		ignoreRollbacks,
+	}},
+	{"stale-read", "partition", history.PromiseLinearizability, []substitution{
+		{"internal/node/replica/access.go", "func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {", "$0 return r.Ready();"},
+	}},
+	{"double-payout", "kill", history.PromisePayouts, []substitution{
+		// The second reward takes the treasury's share, so the ledger stays balanced.
+		{"internal/tournament/eliminate.go", "m.appendPayout(protocol.PayoutTreasury,", "m.appendPayout(protocol.PayoutReward, a, record.Beneficiary, a.balance); $0"},
+	}},
+	{"window-runs-during-outage", "quorum_loss", history.PromiseWindow, []substitution{
+		{"internal/node/replica/clock.go", "func (c *clock) advance(uptime, committed time.Duration) {",
+			"$0 c.now = time.Duration(time.Now().UnixNano()); c.limit = c.now + maxTimeLead; return;"},
+	}},
+	{"wiped-replica-votes", "wiped_after_acknowledging", history.PromiseDurability, []substitution{
+		// The wiped replica copies any peer, however far behind, and then votes.
+		{"internal/node/replica/snapshot.go", "snapshotRequest{NeedsCommit: true}", "snapshotRequest{MinIndex: 1}"},
+		{"internal/node/replica/snapshot.go", "!r.peers.isReady(donor.id)", "donor.report.Load() == nil"},
+		ignoreRollbacks,
+	}},
+}
+
+var ignoreRollbacks = substitution{"internal/node/replica/rollback.go", "func findRollback(start, recorded storage.Progress) string {", `$0 return "";`}

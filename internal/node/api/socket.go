@@ -1,0 +1,146 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"arbiter/internal/node/admission"
+	"arbiter/internal/wire/jsonrpc"
+	"arbiter/internal/wire/wsconn"
+	"arbiter/protocol"
+)
+
+// pingInterval is the interval of WebSocket pings. They also keep a quiet subscription open through proxies.
+const pingInterval = idleTimeout / 4
+
+// maxExpectedBytes covers the largest binary proposal.
+const maxExpectedBytes = 256 << 10
+
+// socket is one WebSocket connection.
+type socket struct {
+	server  *server
+	session *admission.Session
+	conn    *wsconn.Conn
+	// recentMessageBytes predicts the size of the next message, which the WebSocket library does not expose.
+	recentMessageBytes [2]int
+
+	mutex              sync.Mutex
+	lastSubscriptionID uint64
+	subscriptions      map[string]context.CancelFunc
+}
+
+func (s *server) upgradeConnection(writer http.ResponseWriter, request *http.Request) {
+	conn, err := wsconn.Upgrade(writer, request, transferTimeout)
+	if err != nil {
+		return // Upgrade has answered.
+	}
+	// A new goroutine lets the request and the handler's grown stack be freed.
+	go (&socket{server: s, session: getSession(request), conn: conn}).serveMessages()
+}
+
+func (s *socket) serveMessages() {
+	defer s.session.Close()
+	s.conn.SetReadLimit(2 * MaxMessageBytes) // Up to this size the client gets an error reply and keeps its connection.
+	s.conn.SetPingHandler(func(payload string) error {
+		err := s.conn.WriteControl(websocket.PongMessage, []byte(payload), time.Now().Add(transferTimeout))
+		return errors.Join(err, s.acceptControlFrame(payload))
+	})
+	s.conn.SetPongHandler(s.acceptControlFrame)
+	s.schedulePing()
+	for s.receiveMessage() == nil { //nolint:revive // The condition does the work.
+	}
+}
+
+func (s *socket) receiveMessage() error {
+	if err := s.conn.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+		return err
+	}
+	messageType, reader, err := s.conn.NextReader()
+	if err != nil {
+		return err
+	}
+	e := &exchange{server: s.server, session: s.session, socket: s, deliver: sendResponse}
+	e.messageBytes = min(s.recentMessageBytes[0], s.recentMessageBytes[1], maxExpectedBytes)
+	err = e.receiveMessage(reader, messageType == websocket.BinaryMessage)
+	s.recentMessageBytes = [2]int{s.recentMessageBytes[1], e.messageBytes}
+	return err
+}
+
+func sendResponse(e *exchange) {
+	if slices.ContainsFunc(e.replies, func(reply jsonrpc.Reply) bool { return reply.ID != "" }) {
+		e.socket.conn.Send(wsconn.Message{Append: e.appendResponse, Done: e.finishWrite})
+	} else {
+		e.finishWrite()
+	}
+}
+
+// finishWrite starts the exchange's subscriptions, whose first notification must follow the response.
+func (e *exchange) finishWrite() {
+	e.releaseMemory()
+	for _, run := range e.subscriptions {
+		go run()
+	}
+}
+
+func (s *socket) schedulePing() {
+	ctx, cancel := context.WithTimeout(s.session.Context(), pingInterval)
+	context.AfterFunc(ctx, func() {
+		cancel()
+		if s.session.Context().Err() == nil && s.conn.WriteControl(websocket.PingMessage, nil, time.Now().Add(transferTimeout)) == nil {
+			s.schedulePing()
+		}
+	})
+}
+
+// acceptControlFrame extends the idle timeout of a connection that has a subscription or priority.
+func (s *socket) acceptControlFrame(string) error {
+	s.mutex.Lock()
+	hasSubscription := len(s.subscriptions) > 0
+	s.mutex.Unlock()
+	if hasSubscription || s.session.HasPriority() {
+		_ = s.conn.SetReadDeadline(time.Now().Add(idleTimeout)) // The read reports a closed connection.
+	}
+	return s.server.discards.waitForBudget(s.session.Context(), admission.CostRequest)
+}
+
+func (s *socket) addSubscription(e *exchange, added *subscription) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.subscriptions) >= MaxSubscriptions {
+		return protocol.Errorf(protocol.ReasonOverloaded, "this connection has %d subscriptions, which is the limit", MaxSubscriptions)
+	}
+	if s.subscriptions == nil {
+		s.subscriptions = map[string]context.CancelFunc{}
+	}
+	s.lastSubscriptionID++
+	added.id = fmt.Sprintf(`"%#x"`, s.lastSubscriptionID)
+	ctx, cancel := context.WithCancel(s.session.Context())
+	s.subscriptions[added.id] = cancel
+	e.subscriptions = append(e.subscriptions, func() { added.run(ctx) })
+	return nil
+}
+
+func (s *socket) removeSubscription(id string) (wasOpen bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	cancel, wasOpen := s.subscriptions[id]
+	if wasOpen {
+		cancel()
+		delete(s.subscriptions, id)
+	}
+	return wasOpen
+}
+
+// closeWithError sends the error's reason in a close frame.
+func (s *socket) closeWithError(err error) {
+	frame := websocket.FormatCloseMessage(websocket.CloseTryAgainLater, string(protocol.GetReason(err)))
+	_ = s.conn.WriteControl(websocket.CloseMessage, frame, time.Now().Add(transferTimeout)) // The connection closes anyway.
+	s.session.Close()
+}

@@ -1,0 +1,120 @@
+package dashboard_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/api"
+	"arbiter/internal/node/dashboard"
+	"arbiter/internal/node/nodetest"
+)
+
+const waitTimeout = 30 * time.Second
+
+// page is the dashboard of one replica in headless Chromium.
+type page struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// openPage fails the test on any uncaught exception or violation of the content security policy.
+func openPage(t *testing.T, replica api.Replica) *page {
+	url := nodetest.ServeAPI(t, api.Options{Replica: replica, Dashboard: dashboard.NewHandler()})
+	allocator, cancelAllocator := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU, chromedp.Flag("disable-component-update", true))...)
+	ctx, cancel := chromedp.NewContext(allocator)
+	messages := chromedp.Console(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for message, err := range messages {
+			if err == nil && message.Source != "network" {
+				t.Errorf("browser console: %s", message)
+			}
+		}
+	})
+	t.Cleanup(func() {
+		cancel()
+		cancelAllocator()
+		group.Wait()
+	})
+	p := &page{t: t, ctx: ctx}
+	p.runActions(chromedp.EmulateViewport(1280, 800), chromedp.Navigate(url))
+	return p
+}
+
+func findBrowser(t *testing.T) string {
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	require.Empty(t, os.Getenv("CI"), "chromium is not on PATH")
+	t.Skip("chromium is not on PATH")
+	return ""
+}
+
+func (p *page) runActions(actions ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	ctx, cancel := context.WithTimeout(p.ctx, waitTimeout)
+	defer cancel()
+	require.NoError(p.t, chromedp.Do(ctx, actions...))
+}
+
+func evaluateScript[T any](p *page, format string, args ...any) T {
+	p.t.Helper()
+	result, err := chromedp.Run(p.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, args...), chromedp.EvalAwaitPromise))
+	require.NoError(p.t, err)
+	return result
+}
+
+func (p *page) clickElement(selector string) {
+	p.t.Helper()
+	evaluateScript[bool](p, "document.querySelector(%q).click(), true", selector)
+}
+
+func (p *page) countElements(selector string) int {
+	p.t.Helper()
+	return evaluateScript[int](p, "document.querySelectorAll(%q).length", selector)
+}
+
+// waitForText waits until the rendered text of selector's element, with its white space collapsed, matches pattern.
+func (p *page) waitForText(selector, pattern string) {
+	p.t.Helper()
+	script := fmt.Sprintf(`document.querySelector(%q)?.innerText.replace(/\s+/g, " ") ?? ""`, selector)
+	require.EventuallyWithT(p.t, func(collect *assert.CollectT) {
+		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](script))
+		require.NoError(collect, err)
+		require.Regexp(collect, pattern, text, selector)
+	}, waitTimeout, 10*time.Millisecond)
+}
+
+func (p *page) checkBlock(text, expectedPattern string) {
+	p.t.Helper()
+	evaluateScript[string](p, `document.querySelector("#block").value = %q`, text)
+	p.clickElement("#finality-form button")
+	p.waitForText("#finality", expectedPattern)
+}
+
+func (p *page) setColorScheme(scheme string) {
+	features := []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}
+	_, err := chromedp.Call(p.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: features})
+	require.NoError(p.t, err)
+}
+
+// saveScreenshot writes to the test's artifact directory, which go test -artifacts keeps.
+func (p *page) saveScreenshot(name string) {
+	image, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.WriteFile(filepath.Join(p.t.ArtifactDir(), name+".png"), image, 0o600))
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+func (c *testCluster) newAdmin(role pki.Role) Admin {
+	admin := Admin{TLS: c.issueIdentity("caller", role).NewClientConfig(pki.RoleReplica, "")}
+	for _, n := range c.nodes {
+		admin.Addresses = append(admin.Addresses, n.member.Address)
+	}
+	return admin
+}
+
+func TestReplacingTheLeaderKeepsStateAndCertifiesOldRoots(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	admin := cluster.newAdmin(pki.RoleOperator)
+	leader, _ := cluster.findLeader()
+	leader.settleEpoch()
+	added := cluster.addNode()
+	membership, err := admin.Add(t.Context(), added.member)
+	require.NoError(t, err)
+	require.False(t, membership.Members[3].Voter)
+	added.start()
+	require.Eventually(t, func() bool { return len(added.Signers()) == 4 }, testTimeout, pollInterval)
+	membership, err = admin.Remove(t.Context(), leader.member.Name)
+	require.NoError(t, err)
+	require.Len(t, membership.Members, 3)
+	require.NoError(t, cluster.domain.VerifyCertificate(added.readCertifiedRoots()[1], added.Signers()))
+	require.NotContains(t, added.Signers(), leader.member.Signer)
+	require.Eventually(t, func() bool { return leader.Ready() != nil }, testTimeout, pollInterval)
+}
+
+func TestTransfersUnderLoadApplyEachCommandOnce(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	admin := cluster.newAdmin(pki.RoleOperator)
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	var acknowledgedCount, unknownCount atomic.Uint64
+	for _, n := range cluster.nodes {
+		group.Go(func() {
+			for ctx.Err() == nil {
+				outcome := n.submit(cluster.newDeposit())
+				if assert.False(t, outcome.IsRetry); outcome.Err == nil {
+					acknowledgedCount.Add(1)
+				} else if protocol.GetReason(outcome.Err) == protocol.ReasonOutcomeUnknown {
+					unknownCount.Add(1)
+				}
+			}
+		})
+	}
+	for round := range 9 {
+		cluster.waitUntil(func() error {
+			_, err := admin.TransferLeadership(ctx, cluster.nodes[round%3].member.Name)
+			return err
+		})
+	}
+	stopLoad()
+	group.Wait()
+	depositCount := uint64(cluster.nodes[0].readSummary().DepositCount)
+	require.GreaterOrEqual(t, depositCount, acknowledgedCount.Load())
+	require.LessOrEqual(t, depositCount, acknowledgedCount.Load()+unknownCount.Load())
+}
+
+func TestAdminRefusesOtherRolesAndUnsafeChanges(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	_, err := cluster.newAdmin(pki.RoleReplica).List(t.Context())
+	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(err))
+
+	admin := cluster.newAdmin(pki.RoleOperator)
+	_, err = admin.Remove(t.Context(), "unknown")
+	require.Equal(t, protocol.ReasonMalformed, protocol.GetReason(err))
+	_, err = admin.Add(t.Context(), Member{Name: "twin", Address: "127.0.0.1:0", Signer: cluster.nodes[0].member.Signer})
+	require.Equal(t, protocol.ReasonMalformed, protocol.GetReason(err))
+
+	cluster.nodes[2].stop()
+	admin.Addresses = admin.Addresses[:1]
+	require.Eventually(t, func() bool { return !cluster.nodes[0].Status().Members[2].Ready }, testTimeout, pollInterval)
+	_, err = admin.Remove(t.Context(), cluster.nodes[1].member.Name)
+	require.Equal(t, protocol.ReasonNoQuorum, protocol.GetReason(err))
+	require.Len(t, cluster.nodes[0].Signers(), 3)
+}
+
+func TestBackupIncludesAcknowledgedWrites(t *testing.T) {
+	cluster := newTestCluster(t, 1)
+	cluster.nodes[0].commit(cluster.newDeposit())
+	acknowledgedIndex := uint64(cluster.nodes[0].Status().AppliedIndex)
+	var snapshot storage.Snapshot
+	require.NoError(t, cluster.newAdmin(pki.RoleOperator).Backup(t.Context(), func(input io.Reader) (err error) {
+		snapshot, err = storage.ReadSnapshot(input)
+		return err
+	}))
+	require.Greater(t, snapshot.Position.Index, acknowledgedIndex)
+}

@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+const (
+	testTimeout  = 30 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m, goleak.IgnoreCurrent()) }
+
+// testCluster runs replicas in this process, on real sockets and files.
+type testCluster struct {
+	*testing.T
+	domain *protocol.Domain
+	// operator is the sequencer, the custodian and the treasury.
+	operator  *protocol.Signer
+	authority *pki.Authority
+	nodes     []*testNode
+}
+
+type testNode struct {
+	*Replica
+	cluster  *testCluster
+	member   Member
+	settings Options
+	disk     *faultfs.FS
+	// socket keeps the port while the replica is stopped.
+	socket *os.File
+	stop   func()
+}
+
+func newTestCluster(t *testing.T, size int) *testCluster {
+	t.Parallel()
+	c := &testCluster{T: t, operator: protocol.GenerateSigner()}
+	address := c.operator.Address()
+	var err error
+	c.domain, err = protocol.NewDomain(protocol.Genesis{
+		ChainID: 1, BlocksPerEpoch: 2, BlocksPerSegment: 1, WindowMs: 300, MaxExtraProposals: 1, Bond: protocol.NewAmount(1),
+		Sequencer: address, Custodian: address, Treasury: address, Executors: []protocol.Address{address},
+	})
+	require.NoError(t, err)
+	c.authority, err = pki.NewAuthority()
+	require.NoError(t, err)
+	var members []Member
+	for range size {
+		members = append(members, c.addNode().member)
+	}
+	for _, n := range c.nodes {
+		require.NoError(t, Bootstrap(n.settings.DataDir, Seed{Domain: c.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, Members: members}))
+		n.start()
+	}
+	c.waitUntilReady(c.nodes...)
+	return c
+}
+
+func (c *testCluster) addNode() *testNode {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(c, err)
+	defer listener.Close()
+	name, signer := fmt.Sprint("replica-", len(c.nodes)), protocol.GenerateSigner()
+	n := &testNode{cluster: c, member: Member{Name: name, Address: listener.Addr().String(), Signer: signer.Address()}, stop: func() {}}
+	n.socket, err = listener.File()
+	require.NoError(c, err)
+	identity := c.issueIdentity(name, pki.RoleReplica)
+	n.settings = Options{
+		Name: name, Domain: c.domain, DataDir: filepath.Join(c.TempDir(), "data"), Signer: signer,
+		ServerTLS: identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator), ElectionTimeout: DefaultElectionTimeout,
+		ClientTLS: func(peer string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, peer) },
+		Retention: storage.Retention{Interval: 50 * time.Millisecond, PassCount: 10, EntryCount: 10},
+		Logger:    slog.New(slog.NewTextHandler(c.Output(), nil)).With("replica", name),
+	}
+	c.nodes = append(c.nodes, n)
+	c.Cleanup(func() {
+		n.stop()
+		require.NoError(c, n.socket.Close())
+	})
+	return n
+}
+
+func (c *testCluster) issueIdentity(name string, role pki.Role) *pki.Identity {
+	files, err := c.authority.Issue(c.TempDir(), name, role)
+	require.NoError(c, err)
+	identity, err := files.Load(role)
+	require.NoError(c, err)
+	return identity
+}
+
+func (n *testNode) start() {
+	c := n.cluster
+	listener, err := net.FileListener(n.socket)
+	require.NoError(c, err)
+	n.disk, err = faultfs.Open(n.settings.DataDir, filepath.Join(c.TempDir(), "journal"))
+	require.NoError(c, err)
+	n.settings.FS = n.disk
+	n.Replica, err = New(n.settings)
+	require.NoError(c, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- n.Run(ctx, listener) }()
+	n.stop = func() {
+		n.stop = func() {}
+		n.disk.SetConditions(faultfs.Conditions{})
+		cancel()
+		require.NoError(c, <-result)
+	}
+}
+
+func (n *testNode) newCommand(submission protocol.Submission) (tournament.Command, error) {
+	identified, err := n.cluster.domain.Sign(&submission, n.cluster.operator)
+	encoded, _ := submission.AppendBinary(nil)
+	return tournament.Command{Identified: identified, Encoded: encoded}, err
+}
+
+func (n *testNode) submit(submission protocol.Submission) tournament.Outcome {
+	command, err := n.newCommand(submission)
+	if err != nil {
+		return tournament.Outcome{Err: err}
+	}
+	result := make(chan tournament.Outcome, 1)
+	n.Submit(command, func(outcome tournament.Outcome) { result <- outcome })
+	return <-result
+}
+
+// commit retries as a client does.
+func (n *testNode) commit(submission protocol.Submission) (result protocol.Result) {
+	n.cluster.waitUntil(func() error {
+		outcome := n.submit(submission)
+		result = outcome.Result
+		return outcome.Err
+	})
+	return result
+}
+
+func (c *testCluster) newDeposit() protocol.Submission {
+	deposit := &protocol.Deposit{Account: c.operator.Address(), Amount: protocol.NewAmount(1)}
+	_, _ = rand.Read(deposit.DepositID[:])
+	return protocol.Submission{Deposit: deposit}
+}
+
+// readSummary is a linearizable read.
+func (n *testNode) readSummary() protocol.Summary {
+	n.cluster.waitUntil(func() error { return n.Barrier(n.cluster.Context()) })
+	summary, _ := n.Watch()
+	return summary
+}
+
+func (c *testCluster) waitUntil(check func() error) {
+	c.Helper()
+	require.EventuallyWithT(c, func(collect *assert.CollectT) { assert.NoError(collect, check()) }, testTimeout, pollInterval)
+}
+
+func (c *testCluster) waitUntilReady(nodes ...*testNode) {
+	c.Helper()
+	for _, n := range nodes {
+		c.waitUntil(n.Ready)
+	}
+}
+
+// findLeader waits for a ready leader, and returns it and the other nodes.
+func (c *testCluster) findLeader() (leader *testNode, others []*testNode) {
+	require.Eventually(c, func() bool {
+		leader, others = nil, nil
+		for _, n := range c.nodes {
+			if status := n.Status(); status.Ready && status.Leader == status.Name {
+				leader = n
+			} else {
+				others = append(others, n)
+			}
+		}
+		return len(others) == len(c.nodes)-1
+	}, testTimeout, pollInterval)
+	return leader, others
+}

@@ -1,0 +1,224 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/node/storage"
+	"arbiter/protocol"
+)
+
+func (n *testNode) copyData() string {
+	path := filepath.Join(n.cluster.TempDir(), "copy")
+	require.NoError(n.cluster, os.CopyFS(path, os.DirFS(n.settings.DataDir)))
+	return path
+}
+
+func (n *testNode) wipeData(string) { require.NoError(n.cluster, os.RemoveAll(n.settings.DataDir)) }
+
+func (n *testNode) restoreData(copyPath string) {
+	n.wipeData("")
+	require.NoError(n.cluster, os.Rename(copyPath, n.settings.DataDir))
+}
+
+// restoreImage simulates the rollback of a block device, after which the marker matches the manifest.
+func (n *testNode) restoreImage(copyPath string) {
+	n.restoreData(copyPath)
+	directory, err := storage.OpenDirectory(vfs.Default, n.settings.DataDir)
+	require.NoError(n.cluster, err)
+	require.NoError(n.cluster, errors.Join(directory.Update(func(*storage.Manifest) {}), directory.Close()))
+}
+
+func (n *testNode) truncateLog(string) {
+	segments, err := filepath.Glob(filepath.Join(n.settings.DataDir, "*/log/*.segment"))
+	require.NoError(n.cluster, err)
+	require.NoError(n.cluster, os.Truncate(segments[len(segments)-1], 80))
+}
+
+// A and B acknowledge a write, B loses it and A is down. With plain Raft, B and C would elect a leader without it.
+func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	for name, loseData := range map[string]func(*testNode, string){
+		"wiped": (*testNode).wipeData, "copied": (*testNode).restoreData,
+		"disk image": (*testNode).restoreImage, "truncated": (*testNode).truncateLog,
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t, 3)
+			a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+			b.stop()
+			copyPath := b.copyData()
+			b.start()
+			require.Eventually(t, func() bool { return c.directory.Manifest().Peers[b.member.Name].Boot.Count >= 2 }, testTimeout, pollInterval)
+			c.stop()
+			a.commit(cluster.newDeposit())
+			a.stop()
+			b.stop()
+			loseData(b, copyPath)
+			c.start()
+			b.start()
+			require.Never(t, func() bool { return b.Ready() == nil || c.Ready() == nil }, 2*time.Second, pollInterval)
+			require.Equal(t, protocol.ReasonRecovering, protocol.GetReason(b.submit(cluster.newDeposit()).Err))
+			a.start()
+			for _, n := range cluster.nodes {
+				require.EqualValues(t, 1, n.readSummary().DepositCount)
+			}
+			require.EqualValues(t, 1, b.recoveryCount.Load())
+		})
+	}
+}
+
+func TestLaggingReplicaTakesASnapshotWithoutAThirdReplica(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+	c.stop()
+	generation, depositCount := c.directory.Manifest().Generation, 0
+	for firstIndex := uint64(0); firstIndex < 30; firstIndex, _ = a.session.Load().store.Log.FirstIndex() {
+		a.commit(cluster.newDeposit())
+		depositCount++
+	}
+	b.stop()
+	c.start()
+	require.EqualValues(t, depositCount, c.readSummary().DepositCount)
+	require.NotEqual(t, generation, c.directory.Manifest().Generation)
+	require.Zero(t, c.recoveryCount.Load())
+}
+
+func TestLaggingReplicaCatchesUpUnderLoad(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	leader, others := cluster.findLeader()
+	lagging := others[0]
+	lagging.stop()
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stopLoad()
+	load.Go(func() {
+		for ctx.Err() == nil {
+			leader.submit(cluster.newDeposit())
+		}
+	})
+	require.Eventually(t, func() bool {
+		firstIndex, _ := leader.session.Load().store.Log.FirstIndex()
+		return firstIndex > 30
+	}, testTimeout, pollInterval)
+	lagging.start()
+	require.NotZero(t, lagging.readSummary().DepositCount)
+}
+
+func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	diverged, others := cluster.findLeader()
+	s := diverged.session.Load()
+	require.NoError(t, s.store.Update(func(*storage.State) { s.machine.Apply(1<<30, nil) }))
+	others[0].commit(cluster.newDeposit())
+	require.Eventually(t, func() bool { return diverged.recoveryCount.Load() == 1 }, testTimeout, pollInterval)
+	require.Equal(t, others[0].readSummary(), diverged.readSummary())
+	require.EqualValues(t, 1, diverged.divergenceCount.Load())
+	require.Zero(t, others[0].divergenceCount.Load()+others[1].divergenceCount.Load())
+}
+
+func TestWindowStopsWhileTheStateIsDisputed(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	cluster.nodes[2].stop()
+	n := cluster.nodes[0]
+	n.commit(cluster.newDeposit())
+	n.commit(protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
+	for root := range byte(2) { // Siblings stay pending, so time advances.
+		n.commit(protocol.Submission{Propose: &protocol.Propose{Parent: n.Domain().GenesisHash, Checkpoints: []protocol.Hash{{1}, {root}}}})
+	}
+	s := n.session.Load()
+	require.NoError(t, s.store.Update(func(state *storage.State) {
+		state.ApplyEntry(state.Position().Index, nil, func() {})
+	}))
+	require.Eventually(t, func() bool {
+		return errors.Is(n.Ready(), errDisputed) && errors.Is(cluster.nodes[1].Ready(), errDisputed)
+	}, testTimeout, pollInterval)
+	startMs := s.applied.Load().summary.NowMs
+	require.Never(t, func() bool {
+		return fromMilliseconds(s.applied.Load().summary.NowMs-startMs) > maxTimeLead
+	}, 2*maxTimeLead, pollInterval)
+}
+
+// The survivor's records of the old cluster would make every member of the new one look rolled back.
+func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	survivor, restored := cluster.nodes[0], cluster.nodes[1:]
+	members := survivor.published.Load().cluster.Members
+	require.Eventually(t, func() bool { return len(survivor.directory.Manifest().Peers) == 2 }, testTimeout, pollInterval)
+	for _, n := range cluster.nodes {
+		n.stop()
+	}
+	for _, n := range restored {
+		n.wipeData("")
+		require.NoError(t, Bootstrap(n.settings.DataDir, Seed{Domain: cluster.domain, ClusterID: protocol.Hash{2}, Name: n.member.Name, Members: members}))
+		n.start()
+	}
+	survivor.restoreData(survivor.copyData())
+	survivor.start()
+	for _, n := range cluster.nodes {
+		n.commit(cluster.newDeposit())
+	}
+	require.Zero(t, restored[0].recoveryCount.Load()+restored[1].recoveryCount.Load())
+}
+
+func TestFailingDiskMovesLeadership(t *testing.T) {
+	t.Parallel()
+	for name, conditions := range map[string]faultfs.Conditions{"full": {Full: true}, "stalled": {Stalled: true}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t, 3)
+			failing, others := cluster.findLeader()
+			failing.disk.SetConditions(conditions)
+			others[0].commit(cluster.newDeposit())
+			require.Eventually(t, func() bool { return failing.Ready() != nil }, testTimeout, pollInterval)
+			leader, _ := cluster.findLeader()
+			require.NotSame(t, failing, leader)
+			leader.commit(cluster.newDeposit())
+			failing.disk.SetConditions(faultfs.Conditions{})
+			require.EqualValues(t, 2, failing.readSummary().DepositCount)
+			require.Zero(t, failing.recoveryCount.Load())
+		})
+	}
+}
+
+func TestDataDirectoryIsPinnedToItsNameAndGenesis(t *testing.T) {
+	n := newTestCluster(t, 1).nodes[0]
+	n.stop()
+	renamed, moved := n.settings, n.settings
+	renamed.Name, moved.Domain = "other", &protocol.Domain{}
+	for _, options := range []Options{renamed, moved} {
+		_, err := New(options)
+		require.Error(t, err)
+	}
+	n.start()
+}
+
+func TestFindRollback(t *testing.T) {
+	newProgress := func(recoveryIndex, count, nonce, term, index uint64) storage.Progress {
+		return storage.Progress{Boot: storage.Boot{RecoveryIndex: recoveryIndex, Count: count, Nonce: nonce}, Term: term, Index: index}
+	}
+	recorded := newProgress(10, 4, 1, 7, 100)
+	for name, test := range map[string]struct {
+		start        storage.Progress
+		isRolledBack bool
+	}{
+		"same boot":                 {newProgress(10, 4, 1, 2, 20), false},
+		"next boot":                 {newProgress(10, 5, 2, 7, 100), false},
+		"truncated by a new leader": {newProgress(10, 5, 2, 8, 90), false},
+		"recovered since":           {newProgress(11, 1, 2, 7, 11), false},
+		"repeated boot":             {newProgress(10, 4, 2, 7, 100), true},
+		"lost entry":                {newProgress(10, 5, 2, 7, 99), true},
+		"lost vote":                 {newProgress(10, 5, 2, 6, 100), true},
+		"before its recovery":       {newProgress(0, 9, 2, 7, 100), true},
+	} {
+		require.Equal(t, test.isRolledBack, findRollback(test.start, recorded) != "", name)
+	}
+}

@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"arbiter/internal/wire/codec"
+)
+
+const (
+	// A compacted segment stays while the state refers to this many of its bytes, so the log takes at most four
+	// times the size of the live bodies.
+	minLiveSize = segmentSize / 4
+	// maxKeptPerPass bounds the work that a pass spends on segments that stay.
+	maxKeptPerPass = 1
+)
+
+// reclaimSegments deletes compacted segments that are mostly dead, after copying their live bodies into Pebble.
+func (m *maintainer) reclaimSegments() {
+	segments, err := m.Log.listCompactedSegments()
+	Abort(err)
+	start, _ := slices.BinarySearch(segments, m.sweptSegment+1)
+	var evacuated []uint64
+	for examinedCount, segment := range slices.Concat(segments[start:], segments[:start]) {
+		if examinedCount-len(evacuated) == maxKeptPerPass {
+			break
+		}
+		m.sweptSegment = segment
+		if keys, isSparse := m.listLiveKeys(segment); isSparse {
+			Abort(m.Update(func(state *State) { state.evacuate(segment, keys) }))
+			evacuated = append(evacuated, segment)
+		}
+	}
+	if len(evacuated) == 0 {
+		return
+	}
+	Abort(m.db.waitForCommits().Flush())
+	m.waitForReaders()
+	for _, segment := range evacuated {
+		Abort(m.Log.fs.Remove(m.Log.getSegmentPath(segment)))
+	}
+}
+
+// listLiveKeys returns the keys that refer to a segment, unless they refer to minLiveSize bytes or more.
+func (m *maintainer) listLiveKeys(segment uint64) (keys [][]byte, isSparse bool) {
+	current, liveSize := reader{m.db.getReader, m.Log}, uint64(0)
+	for _, list := range current.scanStored(newBodiesKey(segment, 0), newBodiesKey(segment+1, 0)) {
+		for decoder := codec.NewDecoder(list); decoder.HasRemaining(); {
+			var key []byte
+			decoder.Elements(&key, 1)
+			if size := current.getReferencedSize(key, segment); size > 0 {
+				keys, liveSize = append(keys, bytes.Clone(key)), liveSize+size
+			}
+		}
+		if liveSize >= minLiveSize {
+			return nil, false
+		}
+	}
+	return keys, true
+}
+
+// getReferencedSize returns the size of key's body if that is in the segment, and otherwise 0.
+func (r *reader) getReferencedSize(key []byte, segment uint64) uint64 {
+	if stored := r.getStored(toStateKey(key)); stored != nil && stored[0] == tagReference {
+		if source, _ := decodeReference(stored); source.segment == segment {
+			return source.size
+		}
+	}
+	return 0
+}
+
+// evacuate replaces references to a segment by the bodies. The logical state and its hash do not change.
+func (s *State) evacuate(segment uint64, keys [][]byte) {
+	for _, key := range keys {
+		if s.getReferencedSize(key, segment) > 0 {
+			setTagged(s.batch, key, tagInline, s.Get(key))
+		}
+	}
+	Abort(s.batch.DeleteRange(newBodiesKey(segment, 0), newBodiesKey(segment+1, 0), pebble.NoSync))
+}

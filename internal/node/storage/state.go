@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"arbiter/internal/wire/codec"
+	"arbiter/protocol"
+)
+
+// Position identifies the state after one log entry.
+type Position struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+	// StateHash chains the writes of all entries up to Index.
+	StateHash protocol.Hash `json:"stateHash"`
+}
+
+// State implements tournament.Store. It can be written inside Store.Update, and read inside Update and Store.View.
+type State struct {
+	reader
+	db       *database
+	batch    *pebble.Batch
+	position Position
+	// writtenSize and deleteCount grow until maintenance flushes and compacts Pebble.
+	writtenSize, deleteCount int
+
+	// entryData is the data of the entry that is being applied, and entryExtent its extent in the log.
+	entryData   []byte
+	entryExtent extent
+	// hasher computes the entry's state hash, and hashInput is the reused buffer for one write.
+	hasher    hash.Hash
+	hashInput []byte
+	// bodyKeys lists the keys that refer to entryData.
+	bodyKeys codec.Codec
+}
+
+// getReader includes the writes of a running Update. Their batch is indexed only once it is read, which a flood of
+// proposals never does.
+func (s *State) getReader() pebble.Reader {
+	db := s.db.waitForCommits()
+	if s.batch == nil || s.batch.Empty() {
+		return db
+	}
+	if unindexed := s.batch; !unindexed.Indexed() {
+		s.batch = db.NewIndexedBatch()
+		Abort(errors.Join(s.batch.Apply(unindexed, nil), unindexed.Close()))
+	}
+	return s.batch
+}
+
+// ApplyEntry calls apply, which makes the writes of one committed entry, and advances the position.
+func (s *State) ApplyEntry(index uint64, data []byte, apply func()) Position {
+	found, err := s.log.locate(index)
+	Abort(err)
+	s.entryData, s.entryExtent = data, found.extent
+	s.hasher = sha256.New()
+	s.hasher.Write(s.position.StateHash[:])
+	s.bodyKeys = codec.NewEncoder(s.bodyKeys.Encoded()[:0])
+	apply()
+	if keys := s.bodyKeys.Encoded(); len(keys) > 0 {
+		Abort(s.batch.Set(newBodiesKey(found.segment, index), keys, nil))
+	}
+	s.entryData = nil
+	s.writtenSize += len(data)
+	s.position = Position{Index: index, Term: found.term, StateHash: protocol.Hash(s.hasher.Sum(nil))}
+	return s.position
+}
+
+func newBodiesKey(segment, index uint64) []byte {
+	return append([]byte{prefixBodies}, encodeIntegers(segment, index)...)
+}
+
+func (s *State) hashWrite(operation byte, key, value []byte) {
+	input := append(binary.AppendUvarint(append(s.hashInput[:0], operation), uint64(len(key))), key...)
+	s.hashInput = append(binary.AppendUvarint(input, uint64(len(value))), value...)
+	s.hasher.Write(s.hashInput)
+	s.writtenSize += len(s.hashInput)
+}
+
+// Set implements tournament.Store.
+func (s *State) Set(key, value []byte) {
+	s.hashWrite('s', key, value)
+	setTagged(s.batch, key, tagInline, value)
+}
+
+// SetBody implements tournament.Store. It saves a reference if encoded is part of the entry's data.
+func (s *State) SetBody(key, encoded []byte) {
+	offset := uint64(uintptr(unsafe.Pointer(unsafe.SliceData(encoded))) - uintptr(unsafe.Pointer(unsafe.SliceData(s.entryData))))
+	if offset >= uint64(len(s.entryData)) {
+		s.Set(key, encoded)
+		return
+	}
+	offset += s.entryExtent.offset + entryDataOffset
+	reference := encodeIntegers(s.entryExtent.segment, offset, uint64(len(encoded)), uint64(computeChecksum(encoded)))
+	// The segment and the offset differ between replicas.
+	s.hashWrite('b', key, reference[2*8:])
+	setTagged(s.batch, key, tagReference, reference)
+	s.bodyKeys.Elements(&key, 1)
+}
+
+// Delete implements tournament.Store.
+func (s *State) Delete(key []byte) {
+	s.hashWrite('d', key, nil)
+	s.deleteCount++
+	Abort(s.batch.Delete(toStateKey(key), nil))
+}
+
+// Cluster returns the replica's own replicated record.
+func (s *State) Cluster() []byte { return s.getStored(clusterKey) }
+
+// SetCluster replaces the replica's own replicated record.
+func (s *State) SetCluster(record []byte) {
+	s.hashWrite('c', nil, record)
+	Abort(s.batch.Set(clusterKey, record, nil))
+}
+
+// Position returns the last applied entry.
+func (s *State) Position() Position { return s.position }
+
+func setTagged(batch *pebble.Batch, key []byte, tag byte, value []byte) {
+	operation := batch.SetDeferred(1+len(key), 1+len(value))
+	operation.Key[0], operation.Value[0] = prefixState, tag
+	copy(operation.Key[1:], key)
+	copy(operation.Value[1:], value)
+	Abort(operation.Finish())
+}
+
+func setPosition(batch *pebble.Batch, position Position) {
+	Abort(batch.Set(positionKey, append(position.StateHash[:], encodeIntegers(position.Index, position.Term)...), nil))
+}

@@ -1,0 +1,121 @@
+package backup_test
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/client"
+	"arbiter/internal/node/api"
+	"arbiter/internal/node/nodetest"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/ops/backup/backuptest"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+const replicaName = "node-1"
+
+// host is a running one-member cluster.
+type host struct {
+	*client.Client
+	admin replica.Admin
+	stop  func()
+}
+
+func issueIdentity(t *testing.T, authority *pki.Authority, name string, role pki.Role) *pki.Identity {
+	files, err := authority.Issue(t.TempDir(), name, role)
+	require.NoError(t, err)
+	identity, err := files.Load(role)
+	require.NoError(t, err)
+	return identity
+}
+
+func startHost(t *testing.T, domain *protocol.Domain, dataDir string) *host {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	identity, operator := issueIdentity(t, authority, replicaName, pki.RoleReplica), issueIdentity(t, authority, "operator", pki.RoleOperator)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	member, err := replica.New(replica.Options{
+		Name: replicaName, Domain: domain, DataDir: dataDir, FS: vfs.Default, Signer: backuptest.ReplicaSigner,
+		ServerTLS:       identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator),
+		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
+		ElectionTimeout: replica.DefaultElectionTimeout, Retention: storage.DefaultRetention, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- member.Run(ctx, listener) }()
+	stop := sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-result)
+	})
+	t.Cleanup(stop)
+	require.Eventually(t, func() bool { return member.Ready() == nil }, time.Minute, 2*time.Millisecond, "the replica is not ready")
+	return &host{
+		Client: nodetest.OpenClient(t, client.Options{Endpoints: []string{nodetest.ServeAPI(t, api.Options{Replica: member})}}),
+		admin:  replica.Admin{Addresses: []string{listener.Addr().String()}, TLS: operator.NewClientConfig(pki.RoleReplica, "")},
+		stop:   stop,
+	}
+}
+
+func (h *host) submitAll(t *testing.T, submissions ...*protocol.Submission) {
+	for _, submission := range submissions {
+		_, err := h.Submit(t.Context(), submission)
+		require.NoError(t, err)
+	}
+}
+
+// answers is everything that the public API says about the replicated state.
+type answers struct {
+	Record   protocol.BridgeRecord
+	Evidence []*protocol.Evidence
+	Results  []protocol.Result
+	Claims   []protocol.Claim
+	Accounts []protocol.Account
+	Events   []protocol.Event
+}
+
+func collectItems[T any](t *testing.T, getPage client.PageFunc[T]) []T {
+	items, err := client.CollectItems(t.Context(), getPage, 0)
+	require.NoError(t, err)
+	return items
+}
+
+func (h *host) readAnswers(t *testing.T) answers {
+	roots := collectItems(t, h.GetRoots)
+	a := answers{
+		Record: protocol.BridgeRecord{
+			GenesisHash: roots[0].ClaimID, Roots: roots[1:], Deposits: collectItems(t, h.GetDeposits), Payouts: collectItems(t, h.GetPayouts),
+		},
+		Results: collectItems(t, h.GetSubmissions), Claims: collectItems(t, h.GetClaims),
+		Accounts: collectItems(t, h.GetAccounts), Events: collectItems(t, h.GetEvents),
+	}
+	for _, elimination := range collectItems(t, h.GetEliminations) {
+		evidence, err := h.GetEvidence(t.Context(), elimination.Number)
+		require.NoError(t, err)
+		a.Evidence = append(a.Evidence, evidence)
+	}
+	return a
+}
+
+// clearRestoredFields clears what every restore changes.
+func (a answers) clearRestoredFields() answers {
+	for index := range a.Claims {
+		a.Claims[index].DeadlineMs = 0
+	}
+	for index := range a.Accounts {
+		a.Accounts[index].Version = 0
+	}
+	a.Events = nil
+	return a
+}

@@ -1,0 +1,141 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"arbiter/internal/bridge"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+// RestoreOptions are the inputs of Restore.
+type RestoreOptions struct {
+	Domain *protocol.Domain
+	// SourcePath is a backup file, or the data directory of a stopped replica.
+	SourcePath string
+	// CommittedOnly skips the last second of a data directory's log, which a majority may have replaced. It is off
+	// because that second usually holds acknowledged submissions. Turn it on if the replica was a leader that lost
+	// contact while the others went on. See journal/restore.md.
+	CommittedOnly bool
+	// Record is what the bridge and the custodian have acted on.
+	Record protocol.BridgeRecord
+	// Signers is a further set whose majority may have certified a root of Record. The old and the new members always count.
+	Signers []protocol.Address
+	// Members are the new cluster's replicas. If it is empty, the source's voters are used.
+	Members []replica.Member
+	// OutputPath must not exist. It becomes a directory with one data directory per member.
+	OutputPath string
+}
+
+// RestoreReport describes a restored cluster.
+type RestoreReport struct {
+	ClusterID protocol.Hash    `json:"clusterId"`
+	Members   []replica.Member `json:"members"`
+	// Source and Restored are the state before and after its reconciliation with the bridge's record.
+	Source   protocol.Summary `json:"source"`
+	Restored protocol.Summary `json:"restored"`
+}
+
+// Restore writes the data directories of a new cluster whose state agrees with the bridge's record.
+// It holds the state in memory, and leaves no output after an error.
+func Restore(options RestoreOptions) (RestoreReport, error) {
+	if _, err := os.Lstat(options.OutputPath); err == nil {
+		return RestoreReport{}, fmt.Errorf("output directory %s: %w", options.OutputPath, fs.ErrExist)
+	}
+	old, err := loadSource(&options)
+	if err != nil {
+		return RestoreReport{}, fmt.Errorf("load the source %s: %w", options.SourcePath, err)
+	}
+	oldVoters := slices.DeleteFunc(old.members, func(member replica.Member) bool { return member.IsLearner })
+	if len(options.Members) == 0 {
+		options.Members = oldVoters
+	}
+	machine := tournament.Open(options.Domain, old.state)
+	report := RestoreReport{Members: options.Members, Source: machine.Summary()}
+	if err := verifyRootsAfter(report.Source.ResolvedEpoch, &options, oldVoters); err != nil {
+		return RestoreReport{}, err
+	}
+	// No cluster sustains one event per microsecond, so this also exceeds the numbers that follow an earlier restore.
+	if err := machine.Reconcile(&options.Record, protocol.Uint64(time.Now().UnixMicro())); err != nil {
+		return RestoreReport{}, fmt.Errorf("%w: %w", ErrConflict, err)
+	}
+	report.Restored = machine.Summary()
+	rand.Read(report.ClusterID[:])
+	seed := replica.Seed{Domain: options.Domain, ClusterID: report.ClusterID, Members: options.Members, State: old.state}
+	return report, writeDirectories(filepath.Clean(options.OutputPath), seed)
+}
+
+// ErrConflict means that the source and the bridge's record are not parts of one history.
+var ErrConflict = errors.New("the source conflicts with the bridge's record")
+
+// verifyRootsAfter checks the certificates of the roots that the restore takes from the record.
+func verifyRootsAfter(epoch protocol.Uint64, options *RestoreOptions, oldVoters []replica.Member) error {
+	signerSets := [][]protocol.Address{listSigners(oldVoters), listSigners(options.Members), options.Signers}
+	for _, root := range options.Record.Roots {
+		isCertifiedBy := func(signers []protocol.Address) bool { return options.Domain.VerifyCertificate(root, signers) == nil }
+		if root.Epoch > epoch && !slices.ContainsFunc(signerSets, isCertifiedBy) {
+			return fmt.Errorf("%w: epoch %d of the bridge's record is signed by no majority of the old members, the new members or the given signers",
+				protocol.ErrInvalidCertificate, root.Epoch)
+		}
+	}
+	return nil
+}
+
+func listSigners(members []replica.Member) []protocol.Address {
+	signers := make([]protocol.Address, len(members))
+	for index, member := range members {
+		signers[index] = member.Signer
+	}
+	return signers
+}
+
+func writeDirectories(outputPath string, seed replica.Seed) error {
+	staging, err := os.MkdirTemp(filepath.Dir(outputPath), ".restore-")
+	if err != nil {
+		return fmt.Errorf("create the output directory %s: %w", outputPath, err)
+	}
+	defer os.RemoveAll(staging)
+	for _, member := range seed.Members {
+		seed.Name = member.Name
+		if err := replica.Bootstrap(filepath.Join(staging, member.Name), seed); err != nil {
+			return fmt.Errorf("write the data directory of %q: %w", member.Name, err)
+		}
+	}
+	if err := os.Rename(staging, outputPath); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(outputPath))
+}
+
+// LoadRecord reads the data directory of a stopped reference bridge, or a protocol.BridgeRecord from a JSON file.
+func LoadRecord(path string, genesisHash protocol.Hash) (record protocol.BridgeRecord, err error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return bridge.ReadRecord(path, genesisHash)
+	}
+	text, err := config.ReadText(path)
+	if err != nil {
+		return record, err
+	}
+	// A misspelled list would otherwise count as empty.
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&record); err != nil {
+		return record, fmt.Errorf("decode the bridge record %s: %w", path, err)
+	}
+	if decoder.More() {
+		return record, fmt.Errorf("the bridge record %s has data after its JSON object", path)
+	}
+	return record, nil
+}

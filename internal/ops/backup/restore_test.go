@@ -1,0 +1,154 @@
+package backup_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/nodetest"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/ops/backup"
+	"arbiter/protocol"
+)
+
+const firstFixture = "testdata/v1"
+
+func (f *fixture) newStaleOptions(t *testing.T) backup.RestoreOptions {
+	options := f.newOptions(staleBackup)
+	writeJSON(t, f.getPath("record.json"), readJSON[answers](t, f.getPath(answersFile)).Record)
+	var err error
+	options.Record, err = backup.LoadRecord(f.getPath("record.json"), f.domain.GenesisHash)
+	require.NoError(t, err)
+	return options
+}
+
+func TestStaleBackupCatchesUpWithRecord(t *testing.T) {
+	t.Parallel()
+	f := copyFixture(t, firstFixture)
+	options := f.newStaleOptions(t)
+	h := f.restoreAndStart(t, options)
+	require.Equal(t, options.Record, h.readAnswers(t).Record)
+	require.Len(t, f.runAudit(t, h).Unverified, 4, "expected 3 eliminations and the root of epoch 2")
+}
+
+func TestEachRestoreIsANewClusterWithTheGivenMembers(t *testing.T) {
+	f := copyFixture(t, firstFixture)
+	options := f.newStaleOptions(t)
+	first, err := backup.Restore(options)
+	require.NoError(t, err)
+
+	laterSigner := protocol.GenerateSigner()
+	options.Record.Roots[1].Signatures[0] = laterSigner.SignDigest(f.domain.HashRoot(options.Record.Roots[1]))
+	options.OutputPath, options.Signers = f.getPath("second"), []protocol.Address{laterSigner.Address()}
+	options.Members = []replica.Member{{Name: "a", Address: "a:1", Signer: protocol.Address{1}}, {Name: "b", Address: "b:1", Signer: protocol.Address{2}}}
+	second, err := backup.Restore(options)
+	require.NoError(t, err)
+	require.NotEqual(t, first.ClusterID, second.ClusterID)
+	require.DirExists(t, f.getPath("second/a"))
+	require.DirExists(t, f.getPath("second/b"))
+}
+
+func TestCommittedOnlySkipsTheLastSecondOfTheLog(t *testing.T) {
+	f := copyFixture(t, firstFixture)
+	options := f.newStaleOptions(t)
+	options.SourcePath, options.CommittedOnly = f.getPath(dataDirectory), true
+	report, err := backup.Restore(options)
+	require.NoError(t, err)
+	require.Less(t, report.Source.PayoutCount, report.Restored.PayoutCount)
+	require.EqualValues(t, len(options.Record.Payouts), report.Restored.PayoutCount)
+}
+
+func editFile(t *testing.T, path string, edit func([]byte) []byte) {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, edit(data), 0o600))
+}
+
+func flipMiddleBit(data []byte) []byte {
+	data[len(data)/2] ^= 1
+	return data
+}
+
+func openDirectory(t *testing.T, f *fixture, options *backup.RestoreOptions) *storage.Directory {
+	options.SourcePath = f.getPath(dataDirectory)
+	directory, err := storage.OpenDirectory(vfs.Default, options.SourcePath)
+	require.NoError(t, err)
+	return directory
+}
+
+func TestRestoreRefusesBadInputAndWritesNothing(t *testing.T) {
+	type options = backup.RestoreOptions
+	for _, test := range []struct {
+		name string
+		// expected is nil for an error without a sentinel.
+		expected error
+		change   func(*fixture, *options)
+	}{
+		{"existing output", fs.ErrExist, func(f *fixture, o *options) { o.OutputPath = f.getPath(dataDirectory) }},
+		{"missing source", fs.ErrNotExist, func(f *fixture, o *options) { o.SourcePath = f.getPath("missing") }},
+		{"other file", storage.ErrDamaged, func(f *fixture, o *options) { o.SourcePath = f.getPath(genesisFile) }},
+		{"empty directory", storage.ErrEmpty, func(_ *fixture, o *options) { o.SourcePath = t.TempDir() }},
+		{"flipped bit", storage.ErrDamaged, func(_ *fixture, o *options) { editFile(t, o.SourcePath, flipMiddleBit) }},
+		{"truncated", storage.ErrDamaged, func(_ *fixture, o *options) {
+			editFile(t, o.SourcePath, func(data []byte) []byte { return data[:len(data)-1] })
+		}},
+		{"diverged replica", nil, func(f *fixture, o *options) {
+			directory := openDirectory(t, f, o)
+			require.NoError(t, directory.Update(func(manifest *storage.Manifest) { manifest.Suspicion = "diverged" }))
+			require.NoError(t, directory.Close())
+		}},
+		{"running replica", nil, func(f *fixture, o *options) {
+			directory := openDirectory(t, f, o)
+			t.Cleanup(func() { require.NoError(t, directory.Close()) })
+		}},
+		{"other genesis", nil, func(_ *fixture, o *options) {
+			o.Domain = nodetest.NewDeployment(t).Domain
+			o.Record = protocol.BridgeRecord{GenesisHash: o.Domain.GenesisHash}
+		}},
+		{"forged root", protocol.ErrInvalidCertificate, func(_ *fixture, o *options) { o.Record.Roots[1].Root[0]++ }},
+		{"other history", backup.ErrConflict, func(_ *fixture, o *options) { o.Record.Payouts[0].Amount = protocol.NewAmount(1) }},
+		{"path as member name", nil, func(_ *fixture, o *options) {
+			o.Members = []replica.Member{{Name: "../escaped", Address: "a:1", Signer: protocol.Address{1}}}
+		}},
+	} {
+		f := copyFixture(t, firstFixture)
+		changed := f.newStaleOptions(t)
+		test.change(f, &changed)
+		before, _ := filepath.Glob(f.getPath("*"))
+		_, err := backup.Restore(changed)
+		if require.Error(t, err, test.name); test.expected != nil {
+			require.ErrorIs(t, err, test.expected, test.name)
+		}
+		after, _ := filepath.Glob(f.getPath("*"))
+		require.Equal(t, before, after, test.name)
+	}
+}
+
+func TestLoadRecordRefusesPartlyUnderstoodInput(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record.json")
+	for _, text := range []string{``, `{"payout": []}`, `{} {"payouts": []}`, `{"roots": [`} {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		_, err := backup.LoadRecord(path, protocol.Hash{})
+		require.Error(t, err, text)
+	}
+	_, err := backup.LoadRecord(t.TempDir(), protocol.Hash{})
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestFailedBackupKeepsThePreviousFile(t *testing.T) {
+	t.Parallel()
+	f := copyFixture(t, firstFixture)
+	h := f.restoreAndStart(t, f.newOptions(currentBackup))
+	h.stop()
+	_, err := backup.Save(t.Context(), h.admin, f.getPath(currentBackup))
+	require.Error(t, err)
+	expected, _ := os.ReadFile(filepath.Join(firstFixture, currentBackup))
+	actual, err := os.ReadFile(f.getPath(currentBackup))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

@@ -1,0 +1,149 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/replica"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+const (
+	replayBatchSize = 16 << 20
+	// maxUncommittedMs is how far a leader may advance arbiter time past the last committed entry.
+	maxUncommittedMs = 1000
+)
+
+// source is a copy of the old cluster's state in memory.
+type source struct {
+	domain  *protocol.Domain
+	state   *tournament.MemoryStore
+	members []replica.Member
+}
+
+func loadSource(options *RestoreOptions) (*source, error) {
+	s := &source{domain: options.Domain, state: tournament.NewMemoryStore()}
+	info, err := os.Stat(options.SourcePath)
+	if err != nil {
+		return nil, err
+	}
+	if info.IsDir() {
+		return s, s.loadDirectory(options.SourcePath, options.CommittedOnly)
+	}
+	return s, s.loadFile(options.SourcePath)
+}
+
+func (s *source) checkState(genesisHash protocol.Hash) error {
+	if genesisHash != s.domain.GenesisHash {
+		return fmt.Errorf("its genesis is %s, expected %s", genesisHash, s.domain.GenesisHash)
+	}
+	return tournament.NewArchive(s.domain, s.state).CheckFormat()
+}
+
+func (s *source) loadFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	snapshot, err := readSnapshot(file, s.state.Set)
+	if err != nil {
+		return err
+	}
+	if s.members, err = replica.DecodeMembers(snapshot.Cluster, nil); err != nil {
+		return err
+	}
+	return s.checkState(snapshot.GenesisHash)
+}
+
+func (s *source) loadDirectory(path string, committedOnly bool) error {
+	directory, err := storage.OpenDirectory(vfs.Default, path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	manifest := directory.Manifest()
+	if manifest.Suspicion != "" {
+		return fmt.Errorf("its replica has rejected it: %s", manifest.Suspicion)
+	}
+	// A copy is as good a source as a backup of its age.
+	if err := directory.Verify(); err != nil && !errors.Is(err, storage.ErrCopied) {
+		return err
+	}
+	store, err := directory.OpenStore()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return store.View(func(state *storage.State) {
+		for key, value := range state.Scan(nil, nil) {
+			s.state.Set(key, value)
+		}
+		storage.Abort(s.checkState(manifest.GenesisHash))
+		s.replayLog(scanEntries(store.Log, state.Position().Index+1), state.Cluster(), committedOnly)
+	})
+}
+
+// replayLog applies the entries after the flushed state. It must run under storage.Catch.
+func (s *source) replayLog(entries iter.Seq[decodedEntry], clusterRecord []byte, committedOnly bool) {
+	endMs := uint64(math.MaxUint64)
+	if committedOnly {
+		endMs = findCommittedTime(entries)
+	}
+	machine := tournament.Open(s.domain, s.state)
+	var memberChanges []*raftpb.Entry
+	for entry := range entries {
+		if entry.nowMs >= endMs {
+			break
+		}
+		if entry.GetType() == raftpb.EntryConfChange {
+			memberChanges = append(memberChanges, entry.Entry)
+		}
+		machine.Apply(entry.nowMs, entry.commands)
+	}
+	var err error
+	s.members, err = replica.DecodeMembers(clusterRecord, memberChanges)
+	storage.Abort(err)
+}
+
+// findCommittedTime returns an arbiter time before which every entry was committed. A replica doesn't save its
+// commit index, but the time of the last entry bounds it.
+func findCommittedTime(entries iter.Seq[decodedEntry]) uint64 {
+	lastMs := uint64(maxUncommittedMs)
+	for entry := range entries {
+		lastMs = max(lastMs, entry.nowMs)
+	}
+	return lastMs - maxUncommittedMs
+}
+
+type decodedEntry struct {
+	*raftpb.Entry
+	nowMs    uint64
+	commands []tournament.Command
+}
+
+func scanEntries(log *storage.Log, firstIndex uint64) iter.Seq[decodedEntry] {
+	return func(yield func(decodedEntry) bool) {
+		lastIndex, err := log.LastIndex()
+		storage.Abort(err)
+		for index := firstIndex; index <= lastIndex; {
+			entries, err := log.Entries(index, lastIndex+1, replayBatchSize)
+			storage.Abort(err)
+			for _, entry := range entries {
+				nowMs, commands, err := replica.DecodeCommands(entry)
+				if storage.Abort(err); !yield(decodedEntry{entry, nowMs, commands}) {
+					return
+				}
+			}
+			index += uint64(len(entries))
+		}
+	}
+}

@@ -1,0 +1,141 @@
+// Package deployment generates everything that a new cluster needs: the genesis, a certificate authority, and for each
+// process one self-contained directory with its configuration, keys and certificates.
+package deployment
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+// Loopback is the default host. Its instances are directly in the deployment's directory.
+const Loopback = "127.0.0.1"
+
+const (
+	formatVersion = 1
+	manifestName  = "deployment.json"
+	// adminName is the directory of the secrets that no service needs.
+	adminName = "admin"
+)
+
+// The names of the keys in the admin directory.
+const (
+	CustodianKey = "custodian"
+	TreasuryKey  = "treasury"
+	RewardKey    = "reward"
+	// UserKey has funds on the reference rollup.
+	UserKey = "user"
+)
+
+// ErrNotFound means that a directory holds no deployment.
+var ErrNotFound = errors.New("no deployment")
+
+// Deployment is the manifest of a generated directory.
+type Deployment struct {
+	FormatVersion int `json:"formatVersion"`
+	// Directory is absolute.
+	Directory string           `json:"-"`
+	Domain    *protocol.Domain `json:"-"`
+	// BasePort is the first of the consecutive ports on each host.
+	BasePort int `json:"basePort"`
+	// RewardAddress receives the provers' rewards.
+	RewardAddress protocol.Address `json:"rewardAddress"`
+	Instances     []*Instance      `json:"instances"`
+}
+
+// Load reads a directory that Create wrote. The error wraps ErrNotFound if the directory has no manifest.
+func Load(directory string) (*Deployment, error) {
+	path := filepath.Join(directory, manifestName)
+	manifest, err := config.ReadText(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrNotFound, err)
+	} else if err != nil {
+		return nil, err
+	}
+	var d Deployment
+	if err := json.Unmarshal(manifest, &d); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", path, err)
+	}
+	if d.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s has formatVersion %d, expected %d", path, d.FormatVersion, formatVersion)
+	}
+	if slices.Contains(d.Instances, nil) {
+		return nil, fmt.Errorf("%s has a null instance", path)
+	}
+	if err := d.setDirectory(directory); err != nil {
+		return nil, err
+	}
+	d.Domain, err = config.LoadGenesis(config.Path(d.GetGenesisPath()))
+	return &d, err
+}
+
+// GetInstances returns the instances of a service, in the order of their numbers.
+func (d *Deployment) GetInstances(service Service) []*Instance {
+	return mapInstances(d, service, func(instance *Instance) *Instance { return instance })
+}
+
+// GetGenesisPath returns the path of the genesis file. Each instance has a copy.
+func (d *Deployment) GetGenesisPath() string { return filepath.Join(d.Directory, genesisName) }
+
+// GetAdminKey returns a keystore such as CustodianKey. It exists unless Options gave the address.
+func (d *Deployment) GetAdminKey(name string) keys.File {
+	return keys.NewFile(filepath.Join(d.Directory, adminName, name+".json"))
+}
+
+// GetOperatorTLS returns the TLS files for the replicas' admin API.
+func (d *Deployment) GetOperatorTLS() pki.Files {
+	return pki.GetFiles(filepath.Join(d.Directory, adminName, "operator"))
+}
+
+// GetNetwork returns the deployment as a client sees it. ArbiterCA is relative to Directory.
+func (d *Deployment) GetNetwork() config.Network {
+	return config.Network{
+		GenesisHash: d.Domain.GenesisHash,
+		Signers:     mapInstances(d, Node, getSigner),
+		ArbiterURLs: mapInstances(d, Node, (*Instance).GetRPCURL),
+		ArbiterCA:   d.getArbiterCA(),
+		RollupURL:   cmp.Or(mapInstances(d, Rollup, (*Instance).GetRPCURL)...),
+		BridgeURL:   cmp.Or(mapInstances(d, Bridge, (*Instance).GetRPCURL)...),
+	}
+}
+
+func (d *Deployment) getAuthorityDirectory() string {
+	return filepath.Join(d.Directory, adminName, "ca")
+}
+
+func (d *Deployment) setDirectory(directory string) (err error) {
+	d.Directory, err = filepath.Abs(directory)
+	for _, instance := range d.Instances {
+		instance.setDirectory(d.Directory)
+	}
+	return err
+}
+
+func (d *Deployment) saveManifest() error {
+	manifest, err := json.MarshalIndent(d, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(d.Directory, manifestName), append(manifest, '\n'), 0o644)
+}
+
+func mapInstances[T any](d *Deployment, service Service, getValue func(*Instance) T) (values []T) {
+	for _, instance := range d.Instances {
+		if instance.Service == service {
+			values = append(values, getValue(instance))
+		}
+	}
+	return values
+}
+
+func getSigner(instance *Instance) protocol.Address { return instance.Signer }

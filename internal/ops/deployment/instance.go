@@ -1,0 +1,108 @@
+package deployment
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+// Service is the arbiter subcommand that an instance runs.
+type Service string
+
+// The services.
+const (
+	Node     Service = "node"
+	Rollup   Service = "rollup"
+	Executor Service = "executor"
+	Proposer Service = "proposer"
+	Prover   Service = "prover"
+	Monitor  Service = "monitor"
+	Bridge   Service = "bridge"
+)
+
+// Services lists every service after those that it calls.
+var Services = []Service{Node, Rollup, Executor, Proposer, Prover, Monitor, Bridge}
+
+// The names of the files in an instance's directory.
+const (
+	configName     = "config.toml"
+	genesisName    = "genesis.toml"
+	keystoreName   = "key.json"
+	publicCertName = "rpc.crt"
+	publicKeyName  = "rpc.key"
+	dataName       = "data"
+)
+
+// Instance is one process of a deployment. Its directory holds everything that the process reads and writes.
+type Instance struct {
+	Service Service `json:"service"`
+	// Name is the service and a number from 1, such as "node-2".
+	Name string `json:"name"`
+	Host string `json:"host"`
+	// Directory is absolute.
+	Directory string `json:"-"`
+	// Signer is the address of the instance's key, or zero if it has none.
+	Signer protocol.Address `json:"signer,omitzero"`
+	// Each address is host:port, or empty if the service has no such listener.
+	// RPCAddress serves JSON-RPC, and PeerAddress serves gRPC with mutual TLS.
+	RPCAddress     string `json:"rpcAddress,omitzero"`
+	PeerAddress    string `json:"peerAddress,omitzero"`
+	MetricsAddress string `json:"metricsAddress"`
+}
+
+// GetConfigPath returns the path of the TOML file.
+func (i *Instance) GetConfigPath() string { return filepath.Join(i.Directory, configName) }
+
+// GetDataDirectory returns the data directory, which holds neither keys nor configuration.
+func (i *Instance) GetDataDirectory() string { return filepath.Join(i.Directory, dataName) }
+
+// GetKey returns the instance's keystore.
+func (i *Instance) GetKey() keys.File { return keys.NewFile(filepath.Join(i.Directory, keystoreName)) }
+
+// GetTLS returns the TLS files of a node, an executor or a prover.
+func (i *Instance) GetTLS() pki.Files { return pki.GetFiles(i.Directory) }
+
+// GetRPCURL returns the URL of RPCAddress.
+func (i *Instance) GetRPCURL() string {
+	if i.hasPublicTLS() {
+		return "https://" + i.RPCAddress
+	}
+	return "http://" + i.RPCAddress
+}
+
+func (i *Instance) hasPublicTLS() bool { return i.Service == Node && i.Host != Loopback }
+
+// GetMetricsURL returns the URL of the Prometheus metrics.
+func (i *Instance) GetMetricsURL() string { return "http://" + i.MetricsAddress + "/metrics" }
+
+// EditConfig loads the TOML file of a stopped instance, calls edit and saves the result. Config is the service's type.
+func EditConfig[Config any, Pointer interface {
+	*Config
+	config.Validator
+}](instance *Instance, edit func(*Config)) error {
+	var value Config
+	if err := config.Load(instance.GetConfigPath(), Pointer(&value)); err != nil {
+		return err
+	}
+	edit(&value)
+	return instance.saveConfig(Pointer(&value))
+}
+
+func (i *Instance) saveConfig(value config.Validator) error {
+	if err := value.Validate(); err != nil {
+		return fmt.Errorf("configuration of %s: %w", i.Name, err)
+	}
+	title := fmt.Sprintf("Run with: arbiter %s --config FILE. A relative path starts at this file's directory.", i.Service)
+	return config.Save(i.GetConfigPath(), title, value)
+}
+
+func (i *Instance) setDirectory(deploymentDirectory string) {
+	i.Directory = filepath.Join(deploymentDirectory, i.Name)
+	if i.Host != Loopback {
+		i.Directory = filepath.Join(deploymentDirectory, "hosts", i.Host, i.Name)
+	}
+}

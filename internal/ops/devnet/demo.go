@@ -1,0 +1,133 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/exec"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/harness/adversary"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// startTimeout allows for a full-size rollup, which builds its state before it is ready.
+const startTimeout = 5 * time.Minute
+
+var errEpochsResolved = errors.New("the requested epochs have resolved")
+
+// DemoOptions configures RunDemo.
+type DemoOptions struct {
+	// EpochCount is the number of epochs to resolve in this run. 0 is no limit.
+	EpochCount uint64
+	// Sybil attacks every epoch with wrong roots that Seed determines.
+	Sybil  bool
+	Seed   uint64
+	Output io.Writer
+}
+
+type demo struct {
+	*Devnet
+	DemoOptions
+	printer *log.Logger
+	rollup  *opstack.Client
+}
+
+// RunDemo is `arbiter devnet`. It starts every process and prints each elimination and each resolved epoch, until ctx
+// ends or EpochCount is reached. It fails if a root differs from the rollup's own or the ledger does not balance.
+func (d *Devnet) RunDemo(ctx context.Context, options DemoOptions) error {
+	rollup, err := opstack.NewClient(d.GetNetwork().RollupURL, &d.Domain.Genesis)
+	if err != nil {
+		return err
+	}
+	defer rollup.Close()
+	switch err := (&demo{d, options, log.New(options.Output, "", 0), rollup}).run(ctx); {
+	case errors.Is(err, errEpochsResolved), ctx.Err() != nil && options.EpochCount == 0:
+		return nil
+	case ctx.Err() != nil:
+		return fmt.Errorf("stopped before %d epochs resolved: %w", options.EpochCount, context.Cause(ctx))
+	default:
+		return err
+	}
+}
+
+func (d *demo) run(ctx context.Context) error {
+	summary, err := d.startProcesses(ctx)
+	if err != nil {
+		return err
+	}
+	d.printBanner(summary)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.followEvents(ctx, summary) })
+	group.Go(func() error { return d.followRollup(ctx) })
+	for _, process := range d.Processes {
+		group.Go(func() error { return d.watchProcess(ctx, process) })
+	}
+	if d.Sybil {
+		group.Go(func() error {
+			d.runAttack(ctx)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// startProcesses returns the state from before the start of the agents.
+func (d *demo) startProcesses(ctx context.Context) (summary protocol.Summary, err error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	// The descriptor of an earlier run would signal readiness too soon.
+	if err := os.RemoveAll(d.GetDescriptorPath()); err != nil {
+		return summary, err
+	}
+	if err := d.Start(ctx, deployment.Node); err != nil {
+		return summary, err
+	}
+	if summary, err = d.Client.GetSummary(ctx); err != nil {
+		return summary, err
+	}
+	if err := d.Start(ctx, deployment.Services...); err != nil {
+		return summary, err
+	}
+	return summary, d.WriteDescriptor()
+}
+
+// watchProcess reports the exit of a process. A run with an EpochCount fails if an unreplicated process crashes,
+// because it might otherwise never end.
+func (d *demo) watchProcess(ctx context.Context, process *Process) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-process.Exited():
+	}
+	exitError, failed := errors.AsType[*exec.ExitError](process.GetExitError())
+	switch {
+	case !failed || !exitError.Exited():
+		d.printer.Printf("%s has stopped; %s has the command that restarts it", process.Name, DescriptorName)
+	case d.EpochCount > 0 && process.Service != deployment.Node:
+		return process.DescribeExit()
+	default:
+		d.printer.Print(process.DescribeExit())
+	}
+	return nil
+}
+
+func (d *demo) runAttack(ctx context.Context) {
+	adversary.RunSybil(ctx, adversary.SybilOptions{
+		Arbiter: d.Client, Custodian: d.Custodian, Seed: d.Seed,
+		GetCheckpoints: func(ctx context.Context, epoch protocol.Uint64) ([]protocol.Hash, error) {
+			epochs, err := d.rollup.GetCheckpoints(ctx, epoch, 1)
+			if err != nil {
+				return nil, err
+			}
+			return epochs[0], nil
+		},
+	})
+}

@@ -1,0 +1,84 @@
+package devnet
+
+import (
+	"encoding/json"
+	"path/filepath"
+
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
+	"arbiter/protocol"
+)
+
+// DescriptorName is the file that `arbiter devnet` writes once every process is ready.
+const DescriptorName = "devnet.json"
+
+// Descriptor describes a running devnet to scripts. Its paths are absolute.
+type Descriptor struct {
+	RollupRPCURL   string             `json:"rollupRpcUrl"`
+	BridgeRPCURL   string             `json:"bridgeRpcUrl"`
+	BlocksPerEpoch uint64             `json:"blocksPerEpoch"`
+	Genesis        string             `json:"genesis"`
+	Network        string             `json:"network"`
+	Signers        []protocol.Address `json:"signers"`
+	Custodian      keys.File          `json:"custodian"`
+	// User has funds on the rollup.
+	User     keys.File           `json:"user"`
+	Replicas []ProcessDescriptor `json:"replicas"`
+	// Services holds every process that is not a replica.
+	Services []ProcessDescriptor `json:"services"`
+}
+
+// ProcessDescriptor describes one process. Running Command again restarts it.
+type ProcessDescriptor struct {
+	Name        string   `json:"name"`
+	RPCURL      string   `json:"rpcUrl,omitzero"`
+	PeerAddress string   `json:"peerAddress,omitzero"`
+	MetricsURL  string   `json:"metricsUrl"`
+	PID         int      `json:"pid"`
+	DataDir     string   `json:"dataDir"`
+	LogFile     string   `json:"logFile"`
+	Command     []string `json:"command"`
+}
+
+// GetDescriptorPath returns the path that WriteDescriptor writes.
+func (d *Devnet) GetDescriptorPath() string { return filepath.Join(d.Directory, DescriptorName) }
+
+// WriteDescriptor writes the Descriptor of the current processes.
+func (d *Devnet) WriteDescriptor() error {
+	network := d.GetNetwork()
+	descriptor := Descriptor{
+		RollupRPCURL:   network.RollupURL,
+		BridgeRPCURL:   network.BridgeURL,
+		BlocksPerEpoch: uint64(d.Domain.BlocksPerEpoch),
+		Genesis:        d.GetGenesisPath(),
+		Network:        filepath.Join(d.Directory, config.NetworkFileName),
+		Signers:        network.Signers,
+		Custodian:      d.GetAdminKey(deployment.CustodianKey),
+		User:           d.GetAdminKey(deployment.UserKey),
+	}
+	for _, process := range d.Processes {
+		list := &descriptor.Services
+		if process.Service == deployment.Node {
+			list = &descriptor.Replicas
+		}
+		*list = append(*list, process.getDescriptor())
+	}
+	encoded, err := json.MarshalIndent(descriptor, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(d.GetDescriptorPath(), append(encoded, '\n'), 0o644)
+}
+
+func (p *Process) getDescriptor() ProcessDescriptor {
+	descriptor := ProcessDescriptor{
+		Name: p.Name, PeerAddress: p.PeerAddress, MetricsURL: p.GetMetricsURL(), PID: p.GetPID(),
+		DataDir: p.GetDataDirectory(), LogFile: p.LogPath, Command: p.Command,
+	}
+	if p.RPCAddress != "" {
+		descriptor.RPCURL = p.GetRPCURL()
+	}
+	return descriptor
+}

@@ -1,0 +1,75 @@
+// Package devnettest gives tests the arbiter binary and devnets that run it.
+package devnettest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
+)
+
+// binaryDirectory is empty until buildBinary has run.
+var binaryDirectory string
+
+var buildBinary = sync.OnceValues(func() (path string, err error) {
+	if binaryDirectory, err = os.MkdirTemp("", "arbiter-test-"); err != nil {
+		return "", err
+	}
+	path = filepath.Join(binaryDirectory, "arbiter")
+	info, _ := debug.ReadBuildInfo()
+	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	if output, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "arbiter/cmd/arbiter").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the arbiter binary: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// RunTests is the TestMain of a package that uses this one. It deletes the binary after the tests.
+func RunTests(m *testing.M) {
+	m.Run()
+	os.RemoveAll(binaryDirectory)
+}
+
+// GetBinary builds the arbiter binary once per test process, with the race detector if the test has it.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}
+
+// OpenDevnet returns a devnet with no process started. At the end of the test, it calls CheckLogs, and every running
+// process must stop cleanly.
+func OpenDevnet(t testing.TB, options deployment.Options) *devnet.Devnet {
+	t.Helper()
+	network, err := devnet.Open(GetBinary(t), t.TempDir(), options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		CheckLogs(t, network.Processes...)
+		assert.NoError(t, network.Close())
+	})
+	return network
+}
+
+// CheckLogs fails the test if a process has reported a data race. If the test has failed, it prints the end of each log.
+func CheckLogs(t testing.TB, processes ...*devnet.Process) {
+	for _, process := range processes {
+		log, err := os.ReadFile(process.LogPath)
+		if _, report, found := strings.Cut(string(log), "WARNING: DATA RACE"); found {
+			t.Errorf("data race in %s:%.6000s", process.Name, report)
+		} else if err == nil && t.Failed() {
+			t.Logf("log of %s:\n%s", process.Name, process.ReadLogTail())
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package cliutil
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/client"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+// connectTimeout bounds the wait for a first answer, so that a wrong URL fails sooner than --timeout.
+const connectTimeout = 3 * time.Second
+
+// NewClientFlags returns --network, --rpc-url, --timeout and --json after the command's own flags.
+func NewClientFlags(ownFlags ...cli.Flag) []cli.Flag {
+	return append(ownFlags,
+		&cli.StringFlag{Name: "network", Usage: "`PATH` of network.toml, or of the devnet or init directory that holds it", TakesFile: true},
+		&cli.StringSliceFlag{Name: "rpc-url", Usage: "`URL` of a replica; overrides the URLs of --network"},
+		&cli.DurationFlag{Name: "timeout", Usage: "time limit for the command, retries included", Value: 10 * time.Second},
+		NewJSONFlag(),
+	)
+}
+
+// LoadNetwork returns the deployment that --network and --rpc-url describe.
+func LoadNetwork(command *cli.Command) (network config.Network, err error) {
+	if path := command.String("network"); path != "" {
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			path = filepath.Join(path, config.NetworkFileName)
+		}
+		if err := config.Load(path, &network); err != nil {
+			return network, fmt.Errorf("--network: %w", err)
+		}
+	}
+	if urls := command.StringSlice("rpc-url"); len(urls) > 0 {
+		network.ArbiterURLs, err = urls, config.CheckURLs("--rpc-url", urls...)
+	}
+	return network, err
+}
+
+// Connect returns a client for the flags of NewClientFlags, once one of its replicas has answered.
+func Connect(ctx context.Context, command *cli.Command) (*client.Client, error) {
+	return connectAs(ctx, command, nil)
+}
+
+func connectAs(ctx context.Context, command *cli.Command, identity *protocol.Signer) (*client.Client, error) {
+	network, err := LoadNetwork(command)
+	if err != nil {
+		return nil, err
+	}
+	if len(network.ArbiterURLs) == 0 {
+		return nil, newUsageError(command, errors.New("--network or --rpc-url is required"))
+	}
+	tlsConfig, err := pki.LoadPublicClientConfig(network.ArbiterCA)
+	if err != nil {
+		return nil, err
+	}
+	arbiter, err := client.New(client.Options{
+		Endpoints: network.ArbiterURLs, GenesisHash: network.GenesisHash, Signers: network.Signers, Identity: identity, TLS: tlsConfig,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := probeEndpoints(ctx, arbiter, len(network.ArbiterURLs)); err != nil {
+		arbiter.Close()
+		return nil, fmt.Errorf("no usable replica at %s:\n%w", strings.Join(network.ArbiterURLs, ", "), err)
+	}
+	return arbiter, nil
+}
+
+// WithClient returns an action that calls action with a connected client and a context that ends after --timeout.
+func WithClient(action func(context.Context, *cli.Command, *client.Client) error) cli.ActionFunc {
+	return func(ctx context.Context, command *cli.Command) error {
+		return useClient(ctx, command, nil, func(ctx context.Context, arbiter *client.Client) error {
+			return action(ctx, command, arbiter)
+		})
+	}
+}
+
+// WithSigner is like WithClient for a command that also has NewKeyFlags. The key authenticates the connection, and the
+// timeout starts after the password prompt.
+func WithSigner(action func(context.Context, *cli.Command, *client.Client, *protocol.Signer) error) cli.ActionFunc {
+	return func(ctx context.Context, command *cli.Command) error {
+		signer, err := LoadSigner(command)
+		if err != nil {
+			return err
+		}
+		return useClient(ctx, command, signer, func(ctx context.Context, arbiter *client.Client) error {
+			return action(ctx, command, arbiter, signer)
+		})
+	}
+}
+
+func useClient(ctx context.Context, command *cli.Command, identity *protocol.Signer, use func(context.Context, *client.Client) error) error {
+	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
+	defer cancel()
+	arbiter, err := connectAs(ctx, command, identity)
+	if err != nil {
+		return err
+	}
+	defer arbiter.Close()
+	if err = use(ctx, arbiter); err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("no result within --timeout %s: %w", command.Duration("timeout"), err)
+	}
+	return err
+}
+
+// probeEndpoints makes one concurrent attempt per endpoint, and returns nil at the first success.
+func probeEndpoints(ctx context.Context, arbiter *client.Client, endpointCount int) (joined error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	results := make(chan error, endpointCount)
+	for index := range endpointCount {
+		go func() { results <- arbiter.SingleAttempt(index).Connect(ctx) }()
+	}
+	for range endpointCount {
+		err := <-results
+		if err == nil {
+			return nil
+		}
+		joined = errors.Join(joined, err)
+	}
+	return joined
+}

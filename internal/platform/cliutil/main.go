@@ -1,0 +1,75 @@
+// Package cliutil holds the conventions that all commands share: environment variables, common flags and output.
+package cliutil
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"reflect"
+	"strings"
+	"syscall"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/platform/service"
+)
+
+// Main runs root with the process's arguments. On an error it prints the error and exits with status 1.
+// The first SIGINT or SIGTERM cancels the command's context, and the second terminates the process.
+func Main(root *cli.Command) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := Run(ctx, root, os.Args); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name, err)
+		os.Exit(1)
+	}
+}
+
+// Run runs root with --version and shell completion, and lets every flag read the variable ARBITER_<FLAG>.
+// A command without ArgsUsage rejects positional arguments that it does not declare.
+func Run(ctx context.Context, root *cli.Command, arguments []string) error {
+	root.Version = service.GetVersion()
+	root.EnableShellCompletion = true
+	root.ConfigureShellCompletionCommand = func(completion *cli.Command) { completion.Hidden = false }
+	root.ExitErrHandler = func(context.Context, *cli.Command, error) {}
+	applyConventions(root)
+	return root.Run(ctx, arguments)
+}
+
+func applyConventions(command *cli.Command) {
+	command.OnUsageError = func(_ context.Context, failed *cli.Command, err error, _ bool) error {
+		return newUsageError(failed, err)
+	}
+	for _, flag := range command.Flags {
+		// cli.Flag has no setter for its sources, but every flag type is an instance of cli.FlagBase.
+		sources := reflect.ValueOf(flag).Elem().FieldByName("Sources")
+		sources.Set(reflect.ValueOf(cli.EnvVars("ARBITER_" + strings.ToUpper(strings.ReplaceAll(flag.Names()[0], "-", "_")))))
+	}
+	for _, subcommand := range command.Commands {
+		applyConventions(subcommand)
+	}
+	action := command.Action
+	command.Action = func(ctx context.Context, command *cli.Command) error {
+		switch extra := command.Args().First(); {
+		case action == nil && extra == "":
+			return showHelp(command)
+		case action == nil:
+			return newUsageError(command, fmt.Errorf("unknown command %q; the most similar is %q", extra, cli.SuggestCommand(command.Commands, extra)))
+		case extra != "" && command.ArgsUsage == "":
+			return newUsageError(command, fmt.Errorf("unexpected argument %q", extra))
+		}
+		return action(ctx, command)
+	}
+}
+
+func showHelp(command *cli.Command) error {
+	if command.Root() == command {
+		return cli.ShowRootCommandHelp(command)
+	}
+	return cli.ShowSubcommandHelp(command)
+}
+
+func newUsageError(command *cli.Command, err error) error {
+	return fmt.Errorf("%w (see %s --help)", err, command.FullName())
+}

@@ -1,0 +1,111 @@
+// Package config reads and writes the TOML files of a deployment: one per service, and the genesis.
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"reflect"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"arbiter/internal/platform/atomicfile"
+)
+
+// Validator is a configuration that checks its own values. An error names the invalid field.
+type Validator interface{ Validate() error }
+
+// Load decodes the TOML file at path over the defaults in target, which is a pointer to a struct. It rejects unknown
+// keys, resolves every Path against the file's directory and validates the result.
+func Load(path string, target Validator) error {
+	text, err := ReadText(path)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	if err := cmp.Or(checkQuoting(text, target), err); err != nil {
+		return describeDecodeError(path, err)
+	}
+	resolvePaths(reflect.ValueOf(target), filepath.Dir(path))
+	if err := target.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Save writes value as TOML after a comment that holds the one-line title. Each field's comment tag precedes its key.
+func Save(path, title string, value any) error {
+	var encoded bytes.Buffer
+	if err := toml.NewEncoder(&encoded).Encode(value); err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	text, previous := "# "+title+"\n\n", "\n"
+	for line := range strings.Lines(encoded.String()) {
+		if line[0] == '#' && !strings.ContainsAny(previous[:1], "#[\n") {
+			text += "\n"
+		}
+		text, previous = text+line, line
+	}
+	return atomicfile.Write(path, []byte(text), 0o644)
+}
+
+// checkQuoting rejects a bare value where target has text. The decoder would read `window = 5` as 5 nanoseconds.
+func checkQuoting(text []byte, target any) error {
+	var actual, expected map[string]any
+	encoded, err := toml.Marshal(target)
+	if err := cmp.Or(toml.Unmarshal(text, &actual), err, toml.Unmarshal(encoded, &expected)); err != nil {
+		return err
+	}
+	return compareQuoting(nil, actual, expected)
+}
+
+func compareQuoting(key []string, actual, expected any) (err error) {
+	switch expected := expected.(type) {
+	case string:
+		if _, isString := actual.(string); !isString {
+			return fmt.Errorf("%s is %v, expected a quoted string, with a unit for a duration or an amount", strings.Join(key, "."), actual)
+		}
+	case map[string]any:
+		table, _ := actual.(map[string]any)
+		for name, value := range table {
+			err = errors.Join(err, compareQuoting(append(key, name), value, expected[strings.ToLower(name)]))
+		}
+	}
+	return err
+}
+
+func describeDecodeError(path string, err error) error {
+	if strictError, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		unknown := strictError.Errors[0]
+		line, _ := unknown.Position()
+		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Key(), "."))
+	}
+	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := decodeError.Position()
+		if key := decodeError.Key(); len(key) > 0 {
+			return fmt.Errorf("%s:%d: %s: %w", path, line, strings.Join(key, "."), err)
+		}
+		return fmt.Errorf("%s:%d: %w", path, line, err)
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+func resolvePaths(value reflect.Value, directory string) {
+	switch value = reflect.Indirect(value); {
+	case value.Kind() == reflect.Struct:
+		for _, field := range value.Fields() {
+			resolvePaths(field, directory)
+		}
+	case value.Kind() == reflect.Slice:
+		for _, element := range value.Seq2() {
+			resolvePaths(element, directory)
+		}
+	case value.CanSet() && value.Type() == reflect.TypeFor[Path]():
+		if path := value.String(); path != "" && !filepath.IsAbs(path) {
+			value.SetString(filepath.Join(directory, path))
+		}
+	}
+}

@@ -1,0 +1,86 @@
+// Package datadir locks a service's data directory and pins it to one service, format version and genesis.
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"arbiter/internal/platform/atomicfile"
+	"arbiter/protocol"
+)
+
+const (
+	lockName = "arbiter.lock"
+	pinName  = "arbiter.json"
+)
+
+var (
+	// ErrLocked means that another process has the directory open.
+	ErrLocked = errors.New("locked by another process")
+	// ErrMismatch means that the directory was created with a different Pin.
+	ErrMismatch = errors.New("incompatible content")
+)
+
+// Pin identifies the content of a data directory.
+type Pin struct {
+	Service       string        `json:"service"`
+	FormatVersion int           `json:"formatVersion"`
+	GenesisHash   protocol.Hash `json:"genesisHash"`
+}
+
+// Open creates the directory if necessary, locks it and checks its pin. Closing the result releases the lock.
+func Open(path string, pin Pin) (io.Closer, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock := flock.New(filepath.Join(path, lockName))
+	locked, err := lock.TryLock()
+	if locked {
+		err = checkPin(path, pin)
+	} else if err == nil {
+		err = ErrLocked
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
+	}
+	return lock, nil
+}
+
+func checkPin(directory string, expected Pin) error {
+	data, err := os.ReadFile(filepath.Join(directory, pinName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return writePin(directory, expected)
+	} else if err != nil {
+		return err
+	}
+	var stored Pin
+	switch err := json.Unmarshal(data, &stored); {
+	case err != nil:
+		return fmt.Errorf("decode %s: %w", pinName, err)
+	case stored.Service != expected.Service:
+		return fmt.Errorf("%w: service is %q, expected %q", ErrMismatch, stored.Service, expected.Service)
+	case stored.FormatVersion != expected.FormatVersion:
+		return fmt.Errorf("%w: format version is %d, expected %d", ErrMismatch, stored.FormatVersion, expected.FormatVersion)
+	case stored.GenesisHash != expected.GenesisHash:
+		return fmt.Errorf("%w: genesis is %s, expected %s", ErrMismatch, stored.GenesisHash, expected.GenesisHash)
+	}
+	return nil
+}
+
+func writePin(directory string, pin Pin) error {
+	data, err := json.Marshal(pin)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Write(filepath.Join(directory, pinName), data, 0o600); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(directory)))
+}

@@ -1,0 +1,118 @@
+package pki
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+
+	"arbiter/internal/platform/config"
+)
+
+// Role is what the holder of a certificate is authorized to do.
+type Role string
+
+// The certificate roles.
+const (
+	RoleReplica  Role = "replica"
+	RoleOperator Role = "operator"
+	RoleExecutor Role = "executor"
+	RoleProver   Role = "prover"
+)
+
+// ErrWrongRole means that a valid certificate has a role other than the required ones.
+var ErrWrongRole = errors.New("wrong certificate role")
+
+// Files refers to one holder's TLS files.
+type Files struct {
+	CA   config.Path `toml:"ca" comment:"Certificate of the deployment's certificate authority."`
+	Cert config.Path `toml:"cert" comment:"Certificate that this process presents."`
+	Key  config.Path `toml:"key" comment:"Private key of the certificate."`
+}
+
+// Identity is a loaded certificate and the authority that it trusts.
+type Identity struct {
+	// Name is the holder's name.
+	Name  string
+	pair  tls.Certificate
+	roots *x509.CertPool
+}
+
+// Validate returns an error that names the missing field of the TOML table.
+func (f Files) Validate(table string) error {
+	return cmp.Or(
+		config.CheckRequired(table+".ca", f.CA),
+		config.CheckRequired(table+".cert", f.Cert),
+		config.CheckRequired(table+".key", f.Key),
+	)
+}
+
+// Load reads the files, and checks that the certificate is unexpired, is from the authority and has the role.
+func (f Files) Load(role Role) (*Identity, error) {
+	pair, err := LoadKeyPair(string(f.Cert), string(f.Key))
+	if err != nil {
+		return nil, err
+	}
+	roots, err := loadRoots(f.CA)
+	if err != nil {
+		return nil, err
+	}
+	identity := &Identity{Name: GetName(pair.Leaf), pair: pair, roots: roots}
+	if err := identity.verifyCertificate(pair.Leaf, "", role); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.Cert, err)
+	}
+	return identity, nil
+}
+
+// NewServerConfig returns a configuration that accepts only clients with one of the roles.
+func (i *Identity) NewServerConfig(clientRoles ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{i.pair},
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ClientCAs:    i.roots,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return checkRole(state.PeerCertificates[0], clientRoles...)
+		},
+	}
+}
+
+// NewClientConfig returns a configuration that accepts only a server with the role and the name.
+// An empty serverName accepts every holder of the role.
+func (i *Identity) NewClientConfig(serverRole Role, serverName string) *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		Certificates:       []tls.Certificate{i.pair},
+		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection verifies the chain, by role and name instead of by address.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return i.verifyCertificate(state.PeerCertificates[0], serverName, serverRole)
+		},
+	}
+}
+
+// GetName returns the name of a certificate's holder.
+func GetName(certificate *x509.Certificate) string { return certificate.Subject.CommonName }
+
+// GetRole returns the role of a certificate's holder, or "" if it has none.
+func GetRole(certificate *x509.Certificate) Role {
+	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
+		return Role(units[0])
+	}
+	return ""
+}
+
+func (i *Identity) verifyCertificate(certificate *x509.Certificate, name string, role Role) error {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: i.roots, DNSName: name}); err != nil {
+		return err
+	}
+	return checkRole(certificate, role)
+}
+
+func checkRole(certificate *x509.Certificate, roles ...Role) error {
+	if role := GetRole(certificate); !slices.Contains(roles, role) {
+		return fmt.Errorf("%w: %q has role %q, expected %q", ErrWrongRole, GetName(certificate), role, roles)
+	}
+	return nil
+}

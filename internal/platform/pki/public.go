@@ -1,0 +1,56 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"net"
+
+	"arbiter/internal/platform/config"
+)
+
+// IssuePublic writes a server certificate for a public API at host, which standard TLS clients verify by address.
+// It has no role, so it grants no access to a mutual TLS link.
+func (a *Authority) IssuePublic(host, certPath, keyPath string) error {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: host},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = []net.IP{ip}
+	} else {
+		template.DNSNames = []string{host}
+	}
+	pair, err := generatePair(template, &a.pair)
+	if err != nil {
+		return err
+	}
+	return savePair(pair, certPath, keyPath)
+}
+
+// SaveCertificate writes the authority's certificate without its key.
+func (a *Authority) SaveCertificate(path string) error { return saveCertificate(a.pair, path) }
+
+// LoadPublicClientConfig returns a client configuration that trusts only the certificates in the PEM file at caPath.
+// For an empty caPath it trusts the system's root certificates.
+func LoadPublicClientConfig(caPath config.Path) (*tls.Config, error) {
+	if caPath == "" {
+		return &tls.Config{}, nil
+	}
+	roots, err := loadRoots(caPath)
+	return &tls.Config{RootCAs: roots}, err
+}
+
+func loadRoots(path config.Path) (*x509.CertPool, error) {
+	certificates, err := config.ReadText(string(path))
+	if err != nil {
+		return nil, fmt.Errorf("load CA certificate: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("load CA certificate: %s holds no PEM certificate", path)
+	}
+	return roots, nil
+}
