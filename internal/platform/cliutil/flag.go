@@ -8,6 +8,9 @@ import (
 	"strings"
 
 	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
 )
 
 // NewTextFlag returns a flag that decodes into target, such as an address or a config.Amount.
@@ -45,7 +48,13 @@ func RejectFlags(command *cli.Command, selector string, names ...string) error {
 type textValue struct{ target encoding.TextUnmarshaler }
 
 func (v textValue) Set(text string) error {
+	if address, ok := v.target.(*protocol.Address); ok {
+		parsed, err := config.ParseAddress(text)
+		*address = parsed
+		return err
+	}
 	return v.target.UnmarshalText([]byte(strings.TrimSpace(text)))
 }
+
 func (v textValue) String() string { return fmt.Sprint(v.target) }
 func (v textValue) Get() any       { return v.target }

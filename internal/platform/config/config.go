@@ -26,7 +26,7 @@ func Load(path string, target Validator) error {
 		return err
 	}
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
-	if err := cmp.Or(checkQuoting(text, target), err); err != nil {
+	if err := cmp.Or(checkSpelling(text, target), err); err != nil {
 		return describeDecodeError(path, err)
 	}
 	resolvePaths(reflect.ValueOf(target), filepath.Dir(path))
@@ -47,19 +47,21 @@ func Save(path, title string, value any) error {
 		if line[0] == '#' && !strings.ContainsAny(previous[:1], "#[\n") {
 			text += "\n"
 		}
-		text, previous = text+line, line
+		text += line
+		previous = line
 	}
 	return atomicfile.Write(path, []byte(text), 0o644)
 }
 
-// checkQuoting rejects a bare value where target has text. The decoder would read `window = 5` as 5 nanoseconds.
-func checkQuoting(text []byte, target any) error {
+// checkSpelling rejects what the decoder would misread silently: an address with a wrong checksum, and a bare value
+// where target has text, such as `window = 5` for 5 nanoseconds.
+func checkSpelling(text []byte, target any) error {
 	var actual, expected map[string]any
 	encoded, err := toml.Marshal(target)
 	if err := cmp.Or(toml.Unmarshal(text, &actual), err, toml.Unmarshal(encoded, &expected)); err != nil {
 		return err
 	}
-	return compareQuoting(nil, actual, expected)
+	return errors.Join(compareQuoting(nil, actual, expected), checkAddressChecksums("", actual))
 }
 
 func compareQuoting(key []string, actual, expected any) (err error) {

@@ -1,7 +1,10 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -11,7 +14,11 @@ import (
 // Path is a file system path. In a configuration file, a relative path starts at that file's directory.
 type Path string
 
-// Duration is a time.Duration that is written with a unit, such as "250ms" or "1h30m".
+const hoursPerDay = 24
+
+var daysPattern = regexp.MustCompile(`^([0-9.]+)d(.*)$`)
+
+// Duration is a time.Duration that is written with a unit, such as "250ms", "1h30m" or "7d".
 type Duration time.Duration
 
 func (d Duration) String() string { return time.Duration(d).String() }
@@ -21,12 +28,28 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
-	value, err := time.ParseDuration(strings.TrimSpace(string(text)))
-	if err != nil || value < 0 {
-		return fmt.Errorf(`duration %q: expected a non-negative number and a unit (ms, s, m or h), such as "1h30m"`, text)
+	value, isValid := parseDuration(strings.TrimSpace(string(text)))
+	if !isValid {
+		const expected = `a non-negative number and a unit (ms, s, m, h or d), such as "1h30m"`
+		return fmt.Errorf("duration %q: expected %s", text, expected)
 	}
 	*d = Duration(value)
 	return nil
+}
+
+// parseDuration extends time.ParseDuration by a leading count of 24-hour days. It refuses a negative duration.
+func parseDuration(text string) (value time.Duration, isValid bool) {
+	dayCount := "0"
+	if match := daysPattern.FindStringSubmatch(text); match != nil {
+		dayCount = match[1]
+		text = cmp.Or(match[2], "0s")
+	}
+	hourPerDay, daysError := time.ParseDuration(dayCount + "h")
+	rest, err := time.ParseDuration(text)
+	if daysError != nil || err != nil || rest < 0 || hourPerDay > (math.MaxInt64-rest)/hoursPerDay {
+		return 0, false
+	}
+	return hourPerDay*hoursPerDay + rest, true
 }
 
 // Amount is a protocol.Amount that is written with a unit, such as "1.5 ETH".
