@@ -1,19 +1,16 @@
 package deployment
 
 import (
-	"crypto/rand"
 	"net"
 	"path/filepath"
 	"slices"
 
-	"arbiter/internal/agent"
 	"arbiter/internal/agent/monitor"
 	"arbiter/internal/agent/proposer"
 	"arbiter/internal/agent/prover"
 	"arbiter/internal/bridge"
 	"arbiter/internal/executor"
 	"arbiter/internal/node"
-	"arbiter/internal/node/replica"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
@@ -69,8 +66,7 @@ func (d *Deployment) writeConfig(instance *Instance, templates Templates) error 
 	case Prover:
 		value = d.configureProver(instance, &templates.Prover)
 	case Monitor:
-		d.configureAgent(instance, &templates.Monitor.Config)
-		value = &templates.Monitor
+		value = d.configureMonitor(instance, &templates.Monitor)
 	case Bridge:
 		value = d.configureBridge(instance, &templates.Bridge)
 	}
@@ -79,64 +75,6 @@ func (d *Deployment) writeConfig(instance *Instance, templates Templates) error 
 		return err
 	}
 	return config.SaveGenesis(filepath.Join(instance.Directory, genesisName), d.Domain.Genesis)
-}
-
-func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Config {
-	c.Name, c.Genesis, c.DataDir, c.Key, c.TLS = instance.Name, genesisName, dataName, relativeKey, relativeTLS
-	c.RPCListen, c.PeerListen = getListenAddress(instance.RPCAddress), getListenAddress(instance.PeerAddress)
-	if instance.hasPublicTLS() {
-		c.RPCTLS = node.PublicTLS{Cert: publicCertName, Key: publicKeyName}
-	}
-	c.Peers = map[string]string{}
-	for _, peer := range d.GetInstances(Node) {
-		if peer != instance {
-			c.Peers[peer.Name] = peer.PeerAddress
-		}
-	}
-	return c
-}
-
-func (d *Deployment) configureRollup(instance *Instance, c *rollup.Config) *rollup.Config {
-	c.Genesis, c.DataDir, c.RPCListen = genesisName, dataName, getListenAddress(instance.RPCAddress)
-	c.Sequencer = &rollup.SequencerConfig{Endpoints: d.getArbiterURLs(instance), CA: d.getArbiterCA(), Key: relativeKey}
-	return c
-}
-
-func (d *Deployment) configureExecutor(instance *Instance, c *executor.Config) *executor.Config {
-	c.Genesis, c.Key, c.TLS = genesisName, relativeKey, relativeTLS
-	c.Listen, c.RollupURL = getListenAddress(instance.PeerAddress), d.GetNetwork().RollupURL
-	return c
-}
-
-func (d *Deployment) configureAgent(instance *Instance, c *agent.Config) {
-	c.Genesis, c.RollupURL = genesisName, d.GetNetwork().RollupURL
-	c.ArbiterURLs, c.ArbiterCA = d.getArbiterURLs(instance), d.getArbiterCA()
-}
-
-func (d *Deployment) configureProposer(instance *Instance, c *proposer.Config) *proposer.Config {
-	d.configureAgent(instance, &c.Config)
-	c.Key = relativeKey
-	return c
-}
-
-func (d *Deployment) configureProver(instance *Instance, c *prover.Config) *prover.Config {
-	d.configureProposer(instance, &c.Config)
-	c.DataDir, c.TLS, c.RewardAddress = dataName, relativeTLS, d.RewardAddress
-	c.Executors = mapInstances(d, Executor, func(executor *Instance) string { return executor.PeerAddress })
-	return c
-}
-
-func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *bridge.Config {
-	c.Genesis, c.DataDir, c.RPCListen = genesisName, dataName, getListenAddress(instance.RPCAddress)
-	c.ArbiterURLs, c.ArbiterCA, c.Signers = d.getArbiterURLs(instance), d.getArbiterCA(), d.GetNetwork().Signers
-	return c
-}
-
-// getArbiterURLs returns the replicas' URLs, starting with a replica on the caller's host if there is one.
-func (d *Deployment) getArbiterURLs(caller *Instance) []string {
-	urls := d.GetNetwork().ArbiterURLs
-	nearest := max(0, slices.IndexFunc(d.GetInstances(Node), func(instance *Instance) bool { return instance.Host == caller.Host }))
-	return slices.Concat(urls[nearest:], urls[:nearest])
 }
 
 // getArbiterCA returns the relative path of the CA certificate, or "" if no replica serves https.
@@ -157,20 +95,28 @@ func getListenAddress(address string) string {
 	return address
 }
 
-func (d *Deployment) bootstrapReplicas() error {
-	seed := replica.Seed{Domain: d.Domain}
-	rand.Read(seed.ClusterID[:])
-	seed.Members = mapInstances(d, Node, (*Instance).GetMember)
-	for _, instance := range d.GetInstances(Node) {
-		seed.Name = instance.Name
-		if err := replica.Bootstrap(instance.GetDataDirectory(), seed); err != nil {
-			return err
-		}
+// getArbiterURLs returns the replicas' URLs, starting with a replica on the caller's host if there is one.
+func (d *Deployment) getArbiterURLs(caller *Instance) []string { return d.getURLs(Node, caller) }
+
+// getURLs returns the JSON-RPC URLs of a service, in the order of getNearestInstances.
+func (d *Deployment) getURLs(service Service, caller *Instance) []string {
+	var urls []string
+	for _, instance := range d.getNearestInstances(service, caller) {
+		urls = append(urls, instance.GetRPCURL())
 	}
-	return nil
+	return urls
 }
 
-// GetMember returns a node's entry in the cluster's membership.
-func (i *Instance) GetMember() replica.Member {
-	return replica.Member{Name: i.Name, Address: i.PeerAddress, Signer: i.Signer}
+// getNearestInstances returns the instances of a service, starting with the one on the caller's host. Callers that have
+// none start with different instances, which spreads their load.
+func (d *Deployment) getNearestInstances(service Service, caller *Instance) []*Instance {
+	instances := d.GetInstances(service)
+	if len(instances) == 0 {
+		return nil
+	}
+	first := slices.IndexFunc(instances, func(instance *Instance) bool { return instance.Host == caller.Host })
+	if first < 0 {
+		first = max(0, slices.Index(d.Instances, caller)) % len(instances)
+	}
+	return slices.Concat(instances[first:], instances[:first])
 }

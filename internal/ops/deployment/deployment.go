@@ -3,7 +3,6 @@
 package deployment
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 
 	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
@@ -99,14 +99,27 @@ func (d *Deployment) GetOperatorTLS() pki.Files {
 
 // GetNetwork returns the deployment as a client sees it. ArbiterCA is relative to Directory.
 func (d *Deployment) GetNetwork() config.Network {
-	return config.Network{
+	network := config.Network{
 		GenesisHash: d.Domain.GenesisHash,
 		Signers:     mapInstances(d, Node, getSigner),
 		ArbiterURLs: mapInstances(d, Node, (*Instance).GetRPCURL),
 		ArbiterCA:   d.getArbiterCA(),
-		RollupURL:   cmp.Or(mapInstances(d, Rollup, (*Instance).GetRPCURL)...),
-		BridgeURL:   cmp.Or(mapInstances(d, Bridge, (*Instance).GetRPCURL)...),
 	}
+	network.RollupURL, network.RollupURLs = cutFirst(mapInstances(d, Rollup, (*Instance).GetRPCURL))
+	network.BridgeURL, network.BridgeURLs = cutFirst(mapInstances(d, Bridge, (*Instance).GetRPCURL))
+	return network
+}
+
+// GetEndpoints locates the replicas for a client on this machine.
+func (d *Deployment) GetEndpoints() connect.Endpoints {
+	return connect.Endpoints{ArbiterURLs: d.GetNetwork().ArbiterURLs, ArbiterCA: pki.GetFiles(d.Directory).CA}
+}
+
+func cutFirst(urls []string) (first string, others []string) {
+	if len(urls) == 0 {
+		return "", nil
+	}
+	return urls[0], urls[1:]
 }
 
 func (d *Deployment) getAuthorityDirectory() string {

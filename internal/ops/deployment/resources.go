@@ -26,8 +26,8 @@ var serviceResources = map[Service]resources{
 	Executor: {key: true, peerListener: true, role: pki.RoleExecutor},
 	Proposer: {key: true},
 	Prover:   {key: true, role: pki.RoleProver},
-	Monitor:  {},
-	Bridge:   {rpcListener: true},
+	Monitor:  {key: true},
+	Bridge:   {key: true, rpcListener: true},
 }
 
 // CountPorts returns the number of consecutive ports, from BasePort, that the instances on host use.

@@ -36,6 +36,7 @@ type Devnet struct {
 }
 
 // Open resumes the deployment in directory, or creates one from options if there is none. Its processes run binary.
+// Every host must be a loopback address. Hosts such as 127.0.0.2 give the layout and the TLS of a real deployment.
 func Open(binary, directory string, options deployment.Options) (*Devnet, error) {
 	d := &Devnet{binary: binary}
 	if err := d.openDeployment(directory, options); err != nil {
@@ -46,7 +47,7 @@ func Open(binary, directory string, options deployment.Options) (*Devnet, error)
 	}
 	var err error
 	if d.Custodian, err = d.GetAdminKey(deployment.CustodianKey).Load(); err == nil {
-		d.Client, err = client.New(client.Options{Endpoints: d.GetNetwork().ArbiterURLs, GenesisHash: d.Domain.GenesisHash, Identity: d.Custodian})
+		d.Client, err = d.GetEndpoints().NewClient(client.Options{GenesisHash: d.Domain.GenesisHash, Identity: d.Custodian})
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.portLock.Close())
@@ -65,7 +66,7 @@ func (d *Devnet) openDeployment(directory string, options deployment.Options) (e
 	if d.portLock, lockPort, err = reserveAnyBlock(); err != nil {
 		return err
 	}
-	options.Hosts, options.BasePort = []string{deployment.Loopback}, lockPort+1
+	options.BasePort = lockPort + 1
 	if d.Deployment, err = deployment.Create(directory, options); err == nil {
 		err = d.checkPorts()
 	}
@@ -120,7 +121,7 @@ func (d *Devnet) DepositBond(ctx context.Context, account protocol.Address) erro
 
 // FindLeader waits until a ready replica reports itself as the leader, and returns its process.
 func (d *Devnet) FindLeader(ctx context.Context) (*Process, error) {
-	arbiter, err := client.New(client.Options{Endpoints: d.GetNetwork().ArbiterURLs})
+	arbiter, err := d.GetEndpoints().NewClient(client.Options{})
 	if err != nil {
 		return nil, err
 	}

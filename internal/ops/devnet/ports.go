@@ -6,7 +6,6 @@ import (
 	"net"
 	"time"
 
-	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/config"
 )
 
@@ -70,9 +69,12 @@ func (d *Devnet) reserveOwnBlock() (err error) {
 // checkPorts returns an error unless every instance listens on loopback, within one block.
 func (d *Devnet) checkPorts() error {
 	for _, instance := range d.Instances {
-		if instance.Host != deployment.Loopback {
+		if !net.ParseIP(instance.Host).IsLoopback() {
 			return fmt.Errorf("%s is not a devnet: %s is on host %s", d.Directory, instance.Name, instance.Host)
 		}
+		if err := config.CheckRange("port count", d.CountPorts(instance.Host), 1, portsPerBlock-1); err != nil {
+			return err
+		}
 	}
-	return config.CheckRange("port count", d.CountPorts(deployment.Loopback), 1, portsPerBlock-1)
+	return nil
 }

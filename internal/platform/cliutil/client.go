@@ -13,12 +13,9 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/platform/config"
-	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
-
-// connectTimeout bounds the wait for a first answer, so that a wrong URL fails sooner than --timeout.
-const connectTimeout = 3 * time.Second
 
 // NewClientFlags returns --network, --rpc-url, --timeout and --json after the command's own flags.
 func NewClientFlags(ownFlags ...cli.Flag) []cli.Flag {
@@ -59,17 +56,11 @@ func connectAs(ctx context.Context, command *cli.Command, identity *protocol.Sig
 	if len(network.ArbiterURLs) == 0 {
 		return nil, newUsageError(command, errors.New("--network or --rpc-url is required"))
 	}
-	tlsConfig, err := pki.LoadPublicClientConfig(network.ArbiterCA)
+	arbiter, err := connect.NewNetworkClient(network, identity)
 	if err != nil {
 		return nil, err
 	}
-	arbiter, err := client.New(client.Options{
-		Endpoints: network.ArbiterURLs, GenesisHash: network.GenesisHash, Signers: network.Signers, Identity: identity, TLS: tlsConfig,
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := probeEndpoints(ctx, arbiter, len(network.ArbiterURLs)); err != nil {
+	if err := probeEndpoints(ctx, arbiter, len(network.ArbiterURLs), command.Duration("timeout")); err != nil {
 		arbiter.Close()
 		return nil, fmt.Errorf("no usable replica at %s:\n%w", strings.Join(network.ArbiterURLs, ", "), err)
 	}
@@ -114,8 +105,9 @@ func useClient(ctx context.Context, command *cli.Command, identity *protocol.Sig
 }
 
 // probeEndpoints makes one concurrent attempt per endpoint, and returns nil at the first success.
-func probeEndpoints(ctx context.Context, arbiter *client.Client, endpointCount int) (joined error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+func probeEndpoints(ctx context.Context, arbiter *client.Client, endpointCount int, timeout time.Duration) error {
+	var joined error
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	results := make(chan error, endpointCount)
 	for index := range endpointCount {

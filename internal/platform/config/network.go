@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"slices"
 
 	"arbiter/protocol"
 )
@@ -16,7 +17,26 @@ type Network struct {
 	ArbiterURLs []string           `toml:"arbiter_urls" comment:"Public API of each replica."`
 	ArbiterCA   Path               `toml:"arbiter_ca" comment:"CA certificate for https in arbiter_urls. An empty value selects the system's root certificates."`
 	RollupURL   string             `toml:"rollup_url" comment:"JSON-RPC API of the rollup node."`
+	RollupURLs  []string           `toml:"rollup_urls,omitempty" comment:"Further rollup nodes, for failover."`
 	BridgeURL   string             `toml:"bridge_url" comment:"JSON-RPC API of the bridge."`
+	BridgeURLs  []string           `toml:"bridge_urls,omitempty" comment:"Further bridges, for failover."`
+}
+
+// GetRollupURLs returns the URL of each rollup node.
+func (n Network) GetRollupURLs() []string { return JoinURLs(n.RollupURL, n.RollupURLs) }
+
+// GetBridgeURLs returns the URL of each bridge.
+func (n Network) GetBridgeURLs() []string { return JoinURLs(n.BridgeURL, n.BridgeURLs) }
+
+// JoinURLs returns first, unless it is empty, and then each other URL once.
+func JoinURLs(first string, others []string) []string {
+	var urls []string
+	for _, url := range append([]string{first}, others...) {
+		if url != "" && !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	return urls
 }
 
 // Validate returns an error that names the first invalid field.
