@@ -1,5 +1,5 @@
 // Package dashboard serves the embedded web page that shows a cluster's roots, disputes, ledger and replicas.
-// The page reads only the public JSON-RPC API of the replica that served it.
+// The page calls only the replica that served it, which relays its lookups in the bridge and the rollup.
 package dashboard
 
 import (
@@ -18,9 +18,26 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 	"require-trusted-types-for 'script'; trusted-types 'none'"
 
-// NewHandler returns the handler of "/" and "/assets/".
-func NewHandler() http.Handler {
+// NewHandler returns the handler of an empty Config.
+func NewHandler() http.Handler { return New(Config{}) }
+
+// New returns the handler of "/", "/assets/" and "/lookup/".
+func New(settings Config) http.Handler {
+	bridges := newUpstream(settings.BridgeURLs)
+	rollupNodes := newUpstream(settings.RollupURLs)
 	mux := http.NewServeMux()
+	mux.Handle("GET /lookup/bridge", bridges.newHandler("bridge_getStatus"))
+	mux.Handle("GET /lookup/hold/{argument}", bridges.newHandler("bridge_getRoot"))
+	mux.Handle("GET /lookup/release/{argument}", bridges.newHandler("bridge_getRelease"))
+	mux.Handle("GET /lookup/withdrawal/{argument}", rollupNodes.newHandler("rollup_getWithdrawal"))
+	mux.Handle("GET /lookup/receipt/{argument}", rollupNodes.newHandler("eth_getTransactionReceipt"))
+	mux.HandleFunc("GET /lookup/services", func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, map[string]any{
+			"replicaUrls": settings.ReplicaURLs,
+			"hasBridge":   len(settings.BridgeURLs) > 0,
+			"hasRollup":   len(settings.RollupURLs) > 0,
+		})
+	})
 	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
 		serveFile(writer, request, "static/index.html")
 	})

@@ -1,0 +1,94 @@
+package dashboard
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"regexp"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// maxLookups bounds the concurrent requests that visitors can cause to one service.
+	maxLookups    = 8
+	lookupTimeout = 4 * time.Second
+)
+
+// argumentPattern matches a hex quantity or a hash.
+var argumentPattern = regexp.MustCompile(`^0x[0-9a-fA-F]{1,64}$`)
+
+// upstream is the nodes of a service that browsers can't call, because it has another origin and no TLS.
+// Its URLs may hold credentials, so they and its errors never reach a visitor.
+type upstream struct {
+	urls  []string
+	slots *semaphore.Weighted
+	// failureCount modulo len(urls) is the index of the node in use.
+	failureCount atomic.Uint64
+}
+
+func newUpstream(urls []string) *upstream {
+	return &upstream{urls: urls, slots: semaphore.NewWeighted(maxLookups)}
+}
+
+// newHandler returns a handler that relays the result of one read-only method, with the path value "argument" if any.
+func (u *upstream) newHandler(method string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var arguments []any
+		if argument := request.PathValue("argument"); argument != "" {
+			if !argumentPattern.MatchString(argument) {
+				http.Error(writer, "the argument is not a hex quantity or hash", http.StatusBadRequest)
+				return
+			}
+			arguments = append(arguments, argument)
+		}
+		if !u.slots.TryAcquire(1) {
+			http.Error(writer, "too many concurrent lookups", http.StatusTooManyRequests)
+			return
+		}
+		result, err := u.callMethod(request.Context(), method, arguments)
+		u.slots.Release(1)
+		if err != nil {
+			http.Error(writer, "no node answers "+method, http.StatusBadGateway)
+			return
+		}
+		writeJSON(writer, result)
+	}
+}
+
+func (u *upstream) callMethod(ctx context.Context, method string, arguments []any) (json.RawMessage, error) {
+	for range u.urls {
+		failureCount := u.failureCount.Load()
+		result, err := callNode(ctx, u.urls[failureCount%uint64(len(u.urls))], method, arguments)
+		if err == nil || ctx.Err() != nil {
+			return result, err
+		}
+		u.failureCount.CompareAndSwap(failureCount, failureCount+1)
+	}
+	return nil, errors.New("no node answers")
+}
+
+func callNode(ctx context.Context, url, method string, arguments []any) (json.RawMessage, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	connection, err := rpc.DialContext(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	var result json.RawMessage
+	err = connection.CallContext(ctx, &result, method, arguments...)
+	return result, err
+}
+
+func writeJSON(writer http.ResponseWriter, value any) {
+	header := writer.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(writer).Encode(value) // It fails only if the visitor has disconnected.
+}
