@@ -1,0 +1,63 @@
+package protocol
+
+import "slices"
+
+var (
+	signersType = hashText("Signers(uint64 version,address[] signers)")
+	payoutsType = hashText("Payouts(uint64 l1ChainId,address vault,uint64 payoutCount,bytes32 payoutHash," +
+		"uint64 depositCount,bytes32 depositHash)")
+
+	// payoutKinds is indexed by the code that the bond vault uses.
+	payoutKinds = []PayoutKind{PayoutWithdrawal, PayoutRefund, PayoutReward, PayoutTreasury}
+)
+
+// SignerChange is an entry of the permanent history of the voters' certificate addresses.
+type SignerChange struct {
+	// Version is 0 for the initial set, and rises with each entry.
+	Version Uint64    `json:"version"`
+	Signers []Address `json:"signers"`
+	// Signatures are those of a majority of the previous set, over Domain.HashSigners.
+	Signatures []Signature `json:"signatures,omitempty"`
+}
+
+// PayoutCertificate authorizes the bond vault to credit all payouts up to PayoutCount. The vault accepts it only if
+// its own first DepositCount deposits, which fund those payouts, have the hash DepositHash.
+type PayoutCertificate struct {
+	L1ChainID    Uint64  `json:"l1ChainId"`
+	Vault        Address `json:"vault"`
+	PayoutCount  Uint64  `json:"payoutCount"`
+	PayoutHash   Hash    `json:"payoutHash"`
+	DepositCount Uint64  `json:"depositCount"`
+	DepositHash  Hash    `json:"depositHash"`
+	// Signatures are those of a majority of the voters, over Domain.HashPayouts.
+	Signatures []Signature `json:"signatures,omitempty"`
+}
+
+// HashSigners returns the digest with which the outgoing voters approve a new signer set.
+func (d *Domain) HashSigners(version Uint64, signers []Address) Hash {
+	words := make([]Hash, len(signers))
+	for index, signer := range signers {
+		words[index] = encodeAddress(signer)
+	}
+	return d.computeDigest(hashWords(signersType, encodeUint(version), hashWords(words...)))
+}
+
+// HashPayouts returns the digest that a replica signs once its state has the certificate's payouts and deposits.
+func (d *Domain) HashPayouts(c PayoutCertificate) Hash {
+	return d.computeDigest(hashWords(payoutsType, encodeUint(c.L1ChainID), encodeAddress(c.Vault),
+		encodeUint(c.PayoutCount), c.PayoutHash, encodeUint(c.DepositCount), c.DepositHash))
+}
+
+// ChainDeposit extends the hash chain of the vault's deposits. The hash of no deposits is zero.
+func ChainDeposit(previous Hash, account Address, amount Amount) Hash {
+	return hashWords(previous, encodeAddress(account), amount.Bytes())
+}
+
+// ChainPayout extends the hash chain of the payouts. The hash of no payouts is zero.
+func ChainPayout(previous Hash, payout Payout) Hash {
+	return hashWords(previous, encodeUint(Uint64(payout.Kind.Code())), encodeAddress(payout.Source),
+		encodeAddress(payout.Recipient), payout.Amount.Bytes())
+}
+
+// Code returns the number that identifies the kind in the bond vault.
+func (k PayoutKind) Code() uint8 { return uint8(slices.Index(payoutKinds, k)) }
