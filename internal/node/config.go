@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"arbiter/internal/node/api"
+	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
@@ -26,6 +27,8 @@ type Config struct {
 	TLS    pki.Files         `toml:"tls" comment:"Replica certificate for peer_listen."`
 	RPCTLS PublicTLS         `toml:"rpc_tls" comment:"Set both files to serve the public API over TLS."`
 	Peers  map[string]string `toml:"peers" comment:"host:port at which this replica dials each other one. An entry overrides the membership's address."`
+
+	Dashboard dashboard.Config `toml:"dashboard"`
 }
 
 // PublicTLS refers to the certificate of the public API.
@@ -56,6 +59,7 @@ func (c *Config) Validate() error {
 		config.CheckRange("election_timeout", c.ElectionTimeout, config.Duration(100*time.Millisecond), config.Duration(3*time.Second)),
 		c.Key.Validate("key"),
 		c.TLS.Validate("tls"),
+		c.Dashboard.Validate(),
 	}
 	if c.RPCTLS != (PublicTLS{}) {
 		failures = append(failures, config.CheckRequired("rpc_tls.cert", c.RPCTLS.Cert), config.CheckRequired("rpc_tls.key", c.RPCTLS.Key))

@@ -43,7 +43,8 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 		return err
 	}
 	apiOptions := api.Options{
-		Dashboard: dashboard.NewHandler(), MaxConnections: c.MaxConnections, Logger: runtime.Logger, Registerer: runtime.Registry,
+		Dashboard: dashboard.New(c.Dashboard), MaxConnections: c.MaxConnections,
+		Logger: runtime.Logger, Registerer: runtime.Registry,
 	}
 	if c.RPCTLS != (PublicTLS{}) {
 		pair, err := pki.LoadKeyPair(string(c.RPCTLS.Cert), string(c.RPCTLS.Key))
@@ -68,7 +69,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	}
 	apiOptions.Replica = member
 	member.RegisterMetrics(runtime.Registry)
-	runtime.SetReadiness(member.Ready)
+	runtime.SetReadiness(member.CheckReady)
 	runtime.Logger.Info("listening", "name", c.Name, "rpc", rpcListener.Addr(), "peer", peerListener.Addr())
 
 	group, ctx := errgroup.WithContext(ctx)

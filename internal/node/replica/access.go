@@ -21,13 +21,14 @@ type appliedState struct {
 
 type publication struct {
 	*appliedState
-	replaced chan struct{}
+	generation uint64
+	replaced   chan struct{}
 }
 
 // publish wakes the watchers. Calls never overlap.
 func (r *Replica) publish(state *appliedState) {
 	if previous := r.published.Load(); state.Index >= previous.Index {
-		r.published.Store(&publication{state, make(chan struct{})})
+		r.published.Store(&publication{state, previous.generation, make(chan struct{})})
 		close(previous.replaced)
 	}
 }
@@ -41,8 +42,19 @@ func (r *Replica) Watch() (protocol.Summary, <-chan struct{}) {
 	return current.summary, current.replaced
 }
 
-// Signers returns the certificate addresses of the voters. The result is read-only.
-func (r *Replica) Signers() []protocol.Address { return r.published.Load().cluster.signers }
+// GetStateGeneration returns a number that rises whenever the state is discarded. Whatever was read under an earlier
+// number must not be served again.
+func (r *Replica) GetStateGeneration() uint64 { return r.published.Load().generation }
+
+// discardState starts a new state generation, and wakes the watchers.
+func (r *Replica) discardState() {
+	previous := r.published.Load()
+	r.published.Store(&publication{previous.appliedState, previous.generation + 1, make(chan struct{})})
+	close(previous.replaced)
+}
+
+// GetSigners returns the certificate addresses of the voters. The result is read-only.
+func (r *Replica) GetSigners() []protocol.Address { return r.published.Load().cluster.signers }
 
 // Submit replicates a command. Commands are proposed in the order of the calls. done runs once, after the command
 // has been committed and applied or with a retryable error, and must not block.
@@ -56,12 +68,16 @@ func (r *Replica) Submit(command tournament.Command, done func(tournament.Outcom
 	}
 }
 
-// Barrier returns once the local state includes every write that was acknowledged before the call.
+// WaitForReadIndex returns once the local state includes every write that was acknowledged before the call.
 // Concurrent calls share one round trip to a majority.
-func (r *Replica) Barrier(ctx context.Context) error { return r.waitForBarrier(ctx, scopeState) }
+func (r *Replica) WaitForReadIndex(ctx context.Context) error {
+	return r.waitForBarrier(ctx, scopeState)
+}
 
-// RootBarrier is Barrier for the resolved roots alone. It does not wait for entries that cannot resolve an epoch.
-func (r *Replica) RootBarrier(ctx context.Context) error { return r.waitForBarrier(ctx, scopeRoots) }
+// WaitForRootIndex is WaitForReadIndex for the resolved roots alone. It does not wait for entries that cannot resolve an epoch.
+func (r *Replica) WaitForRootIndex(ctx context.Context) error {
+	return r.waitForBarrier(ctx, scopeRoots)
+}
 
 func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {
 	s, err := r.getReadySession()
@@ -71,8 +87,8 @@ func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error 
 	return s.barriers.wait(ctx, scope)
 }
 
-// View runs a short query on the machine. No entry is applied meanwhile.
-func (r *Replica) View(query func(*tournament.Machine)) error {
+// ViewMachine runs a short query on the machine. No entry is applied meanwhile.
+func (r *Replica) ViewMachine(query func(*tournament.Machine)) error {
 	s, err := r.getServingSession()
 	if err != nil {
 		return err
@@ -80,8 +96,8 @@ func (r *Replica) View(query func(*tournament.Machine)) error {
 	return toRecovering(s.store.View(func(*storage.State) { query(s.machine) }))
 }
 
-// Read runs a query on a consistent view of the stored history, without delaying any entry.
-func (r *Replica) Read(query func(tournament.Archive)) error {
+// ReadArchive runs a query on a consistent view of the stored history, without delaying any entry.
+func (r *Replica) ReadArchive(query func(tournament.Archive)) error {
 	s, err := r.getServingSession()
 	if err != nil {
 		return err

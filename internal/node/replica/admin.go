@@ -39,7 +39,7 @@ func newAdminHandler[T any](r *Replica, operate func(*session, context.Context, 
 }
 
 func (r *Replica) getMembership() Membership {
-	membership := Membership{Status: r.Status(), Addresses: map[string]string{}}
+	membership := Membership{Status: r.GetStatus(), Addresses: map[string]string{}}
 	for _, member := range r.published.Load().cluster.Members {
 		membership.Addresses[member.Name] = member.Address
 	}

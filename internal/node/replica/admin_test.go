@@ -33,13 +33,13 @@ func TestReplacingTheLeaderKeepsStateAndCertifiesOldRoots(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, membership.Members[3].Voter)
 	added.start()
-	require.Eventually(t, func() bool { return len(added.Signers()) == 4 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return len(added.GetSigners()) == 4 }, testTimeout, pollInterval)
 	membership, err = admin.Remove(t.Context(), leader.member.Name)
 	require.NoError(t, err)
 	require.Len(t, membership.Members, 3)
-	require.NoError(t, cluster.domain.VerifyCertificate(added.readCertifiedRoots()[1], added.Signers()))
-	require.NotContains(t, added.Signers(), leader.member.Signer)
-	require.Eventually(t, func() bool { return leader.Ready() != nil }, testTimeout, pollInterval)
+	require.NoError(t, cluster.domain.VerifyCertificate(added.readCertifiedRoots()[1], added.GetSigners()))
+	require.NotContains(t, added.GetSigners(), leader.member.Signer)
+	require.Eventually(t, func() bool { return leader.CheckReady() != nil }, testTimeout, pollInterval)
 }
 
 func TestTransfersUnderLoadApplyEachCommandOnce(t *testing.T) {
@@ -86,16 +86,16 @@ func TestAdminRefusesOtherRolesAndUnsafeChanges(t *testing.T) {
 
 	cluster.nodes[2].stop()
 	admin.Addresses = admin.Addresses[:1]
-	require.Eventually(t, func() bool { return !cluster.nodes[0].Status().Members[2].Ready }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !cluster.nodes[0].GetStatus().Members[2].Ready }, testTimeout, pollInterval)
 	_, err = admin.Remove(t.Context(), cluster.nodes[1].member.Name)
 	require.Equal(t, protocol.ReasonNoQuorum, protocol.GetReason(err))
-	require.Len(t, cluster.nodes[0].Signers(), 3)
+	require.Len(t, cluster.nodes[0].GetSigners(), 3)
 }
 
 func TestBackupIncludesAcknowledgedWrites(t *testing.T) {
 	cluster := newTestCluster(t, 1)
 	cluster.nodes[0].commit(cluster.newDeposit())
-	acknowledgedIndex := uint64(cluster.nodes[0].Status().AppliedIndex)
+	acknowledgedIndex := uint64(cluster.nodes[0].GetStatus().AppliedIndex)
 	var snapshot storage.Snapshot
 	require.NoError(t, cluster.newAdmin(pki.RoleOperator).Backup(t.Context(), func(input io.Reader) (err error) {
 		snapshot, err = storage.ReadSnapshot(input)

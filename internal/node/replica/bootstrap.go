@@ -12,8 +12,8 @@ import (
 	"arbiter/protocol"
 )
 
-// Seed is the first state of a new cluster. The seeds of its members differ only in Name.
-type Seed struct {
+// BootstrapOptions is the first state of a new cluster. The seeds of its members differ only in Name.
+type BootstrapOptions struct {
 	Domain *protocol.Domain
 	// ClusterID is random, and never used for a second cluster.
 	ClusterID protocol.Hash
@@ -24,7 +24,7 @@ type Seed struct {
 }
 
 // Bootstrap creates the data directory of one founding member. Nothing else creates a cluster.
-func Bootstrap(dataDir string, seed Seed) error {
+func Bootstrap(dataDir string, seed BootstrapOptions) error {
 	founders, err := newCluster(seed.ClusterID, seed.Members)
 	if err != nil {
 		return err

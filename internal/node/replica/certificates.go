@@ -168,7 +168,7 @@ func (c *certificates) signResolved(ctx context.Context, keys []rootKey) ([]prot
 		}
 	}
 	roots := make([]protocol.Root, len(keys))
-	if err := c.replica.Read(func(archive tournament.Archive) {
+	if err := c.replica.ReadArchive(func(archive tournament.Archive) {
 		for index, key := range keys {
 			roots[index] = *archive.GetRoot(key.Epoch)
 		}

@@ -68,7 +68,7 @@ func newTestCluster(t *testing.T, size int) *testCluster {
 		members = append(members, c.addNode().member)
 	}
 	for _, n := range c.nodes {
-		require.NoError(t, Bootstrap(n.settings.DataDir, Seed{Domain: c.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, Members: members}))
+		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{Domain: c.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, Members: members}))
 		n.start()
 	}
 	c.waitUntilReady(c.nodes...)
@@ -161,7 +161,7 @@ func (c *testCluster) newDeposit() protocol.Submission {
 
 // readSummary is a linearizable read.
 func (n *testNode) readSummary() protocol.Summary {
-	n.cluster.waitUntil(func() error { return n.Barrier(n.cluster.Context()) })
+	n.cluster.waitUntil(func() error { return n.WaitForReadIndex(n.cluster.Context()) })
 	summary, _ := n.Watch()
 	return summary
 }
@@ -174,7 +174,7 @@ func (c *testCluster) waitUntil(check func() error) {
 func (c *testCluster) waitUntilReady(nodes ...*testNode) {
 	c.Helper()
 	for _, n := range nodes {
-		c.waitUntil(n.Ready)
+		c.waitUntil(n.CheckReady)
 	}
 }
 
@@ -183,7 +183,7 @@ func (c *testCluster) findLeader() (leader *testNode, others []*testNode) {
 	require.Eventually(c, func() bool {
 		leader, others = nil, nil
 		for _, n := range c.nodes {
-			if status := n.Status(); status.Ready && status.Leader == status.Name {
+			if status := n.GetStatus(); status.Ready && status.Leader == status.Name {
 				leader = n
 			} else {
 				others = append(others, n)

@@ -20,8 +20,8 @@ var (
 	errNoQuorum     = protocol.Errorf(protocol.ReasonNoQuorum, "the replica cannot reach a leader that has a majority")
 )
 
-// Ready returns nil if the replica accepts writes and linearizable reads, and otherwise a retryable error.
-func (r *Replica) Ready() error {
+// CheckReady returns nil if the replica accepts writes and linearizable reads, and otherwise a retryable error.
+func (r *Replica) CheckReady() error {
 	_, err := r.getReadySession()
 	return err
 }
@@ -75,15 +75,15 @@ func (s *session) checkDisk(now time.Duration) error {
 	return nil
 }
 
-// Status returns the replica's own view of the cluster, in any state.
-func (r *Replica) Status() protocol.Status {
+// GetStatus returns the replica's own view of the cluster, in any state.
+func (r *Replica) GetStatus() protocol.Status {
 	state := r.published.Load()
 	status := protocol.Status{
 		Name: r.options.Name, Version: r.options.Version, Ready: true, Members: []protocol.Member{},
 		AppliedIndex: protocol.Uint64(state.Index), StateHash: state.StateHash,
 		LogRejectionCount: protocol.Uint64(r.logRejectionCount.Load()),
 	}
-	if err := r.Ready(); err != nil {
+	if err := r.CheckReady(); err != nil {
 		status.Ready, status.Detail = false, err.Error()
 	}
 	if s := r.session.Load(); s != nil {

@@ -35,7 +35,7 @@ func (r *Replica) newReport() (report, *session) {
 		return report{}, nil
 	}
 	applied := s.applied.Load()
-	own := report{Position: applied.Position, ClusterID: applied.cluster.ID, Boot: s.greeting.Start.Boot, IsReady: r.Ready() == nil}
+	own := report{Position: applied.Position, ClusterID: applied.cluster.ID, Boot: s.greeting.Start.Boot, IsReady: r.CheckReady() == nil}
 	if self := applied.cluster.find(s.id); self != nil {
 		own.Address = self.Address
 	}

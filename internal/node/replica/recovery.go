@@ -68,6 +68,7 @@ func (r *Replica) runOnce(ctx context.Context) error {
 	}
 	if errors.Is(cause, errDiverged) || errors.Is(cause, errRolledBack) || storage.IsUntrusted(cause) {
 		r.suspicion = cause
+		r.discardState()
 	}
 	if err := store.Close(); err != nil {
 		return errors.Join(cause, err)

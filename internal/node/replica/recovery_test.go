@@ -65,7 +65,7 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 			loseData(b, copyPath)
 			c.start()
 			b.start()
-			require.Never(t, func() bool { return b.Ready() == nil || c.Ready() == nil }, 2*time.Second, pollInterval)
+			require.Never(t, func() bool { return b.CheckReady() == nil || c.CheckReady() == nil }, 2*time.Second, pollInterval)
 			require.Equal(t, protocol.ReasonRecovering, protocol.GetReason(b.submit(cluster.newDeposit()).Err))
 			a.start()
 			for _, n := range cluster.nodes {
@@ -140,7 +140,7 @@ func TestWindowStopsWhileTheStateIsDisputed(t *testing.T) {
 		state.ApplyEntry(state.Position().Index, nil, func() {})
 	}))
 	require.Eventually(t, func() bool {
-		return errors.Is(n.Ready(), errDisputed) && errors.Is(cluster.nodes[1].Ready(), errDisputed)
+		return errors.Is(n.CheckReady(), errDisputed) && errors.Is(cluster.nodes[1].CheckReady(), errDisputed)
 	}, testTimeout, pollInterval)
 	startMs := s.applied.Load().summary.NowMs
 	require.Never(t, func() bool {
@@ -159,7 +159,7 @@ func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
 	}
 	for _, n := range restored {
 		n.wipeData("")
-		require.NoError(t, Bootstrap(n.settings.DataDir, Seed{Domain: cluster.domain, ClusterID: protocol.Hash{2}, Name: n.member.Name, Members: members}))
+		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{Domain: cluster.domain, ClusterID: protocol.Hash{2}, Name: n.member.Name, Members: members}))
 		n.start()
 	}
 	survivor.restoreData(survivor.copyData())
@@ -178,7 +178,7 @@ func TestFailingDiskMovesLeadership(t *testing.T) {
 			failing, others := cluster.findLeader()
 			failing.disk.SetConditions(conditions)
 			others[0].commit(cluster.newDeposit())
-			require.Eventually(t, func() bool { return failing.Ready() != nil }, testTimeout, pollInterval)
+			require.Eventually(t, func() bool { return failing.CheckReady() != nil }, testTimeout, pollInterval)
 			leader, _ := cluster.findLeader()
 			require.NotSame(t, failing, leader)
 			leader.commit(cluster.newDeposit())

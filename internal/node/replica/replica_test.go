@@ -21,7 +21,7 @@ func (n *testNode) settleEpoch() {
 
 func (n *testNode) readCertifiedRoots() (roots []protocol.Root) {
 	n.readSummary()
-	require.NoError(n.cluster, n.Read(func(archive tournament.Archive) { roots = archive.GetRoots(0, 0).Items }))
+	require.NoError(n.cluster, n.ReadArchive(func(archive tournament.Archive) { roots = archive.GetRoots(0, 0).Items }))
 	n.cluster.waitUntil(func() error { return n.Certify(n.cluster.Context(), roots) })
 	return roots
 }
@@ -32,7 +32,7 @@ func TestTimeAloneResolvesARootThatEveryReplicaCertifies(t *testing.T) {
 	for _, n := range cluster.nodes {
 		root := n.readCertifiedRoots()[1]
 		require.Equal(t, protocol.Hash{2}, root.Root)
-		require.NoError(t, cluster.domain.VerifyCertificate(root, n.Signers()))
+		require.NoError(t, cluster.domain.VerifyCertificate(root, n.GetSigners()))
 	}
 	for _, unresolved := range []protocol.Root{{Epoch: 1, Root: protocol.Hash{3}}, {Epoch: 2}} {
 		require.ErrorIs(t, cluster.nodes[0].Certify(t.Context(), []protocol.Root{unresolved}), errUncertified)
@@ -44,7 +44,7 @@ func TestMinorityRefusesWritesAndReads(t *testing.T) {
 	leader, others := cluster.findLeader()
 	others[0].stop()
 	others[1].stop()
-	require.ErrorIs(t, leader.Barrier(t.Context()), errNoQuorum)
+	require.ErrorIs(t, leader.WaitForReadIndex(t.Context()), errNoQuorum)
 	require.ErrorIs(t, leader.submit(cluster.newDeposit()).Err, errNoQuorum)
 	others[0].start()
 	require.Zero(t, leader.readSummary().DepositCount)
@@ -59,9 +59,9 @@ func TestRootBarrierSkipsOnlyEntriesThatCannotResolveAnEpoch(t *testing.T) {
 			follower := others[0]
 			leader.commit(cluster.newDeposit())
 			follower.readSummary()
-			require.NoError(t, follower.View(func(*tournament.Machine) { // The follower applies nothing meanwhile.
+			require.NoError(t, follower.ViewMachine(func(*tournament.Machine) { // The follower applies nothing meanwhile.
 				if result := leader.commit(cluster.newDeposit()); uint64(result.TimeMs) < follower.published.Load().earliestResolutionMs {
-					require.NoError(t, follower.RootBarrier(t.Context()))
+					require.NoError(t, follower.WaitForRootIndex(t.Context()))
 				}
 				if isProof {
 					leader.submit(protocol.Submission{ProveFault: new(protocol.ProveFault)})
@@ -70,7 +70,7 @@ func TestRootBarrierSkipsOnlyEntriesThatCannotResolveAnEpoch(t *testing.T) {
 				}
 				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 				defer cancel()
-				require.Error(t, follower.RootBarrier(ctx))
+				require.Error(t, follower.WaitForRootIndex(ctx))
 			}))
 		})
 	}

@@ -104,6 +104,9 @@ func (s *State) SetBody(key, encoded []byte) {
 	s.bodyKeys.Elements(&key, 1)
 }
 
+// SetBodyAt is Set for a value that starts at offset in the entry's data. An offset of 0 means that it is not there.
+func (s *State) SetBodyAt(key, encoded []byte, _ int) { s.SetBody(key, encoded) }
+
 // Delete implements tournament.Store.
 func (s *State) Delete(key []byte) {
 	s.hashWrite('d', key, nil)

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 
 	"arbiter/internal/node"
+	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/replica"
 )
 
@@ -12,6 +13,10 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 	c.RPCListen, c.PeerListen = getListenAddress(instance.RPCAddress), getListenAddress(instance.PeerAddress)
 	if instance.hasPublicTLS() {
 		c.RPCTLS = node.PublicTLS{Cert: publicCertName, Key: publicKeyName}
+	}
+	network := d.GetNetwork()
+	c.Dashboard = dashboard.Config{
+		ReplicaURLs: network.ArbiterURLs, BridgeURLs: network.GetBridgeURLs(), RollupURLs: network.GetRollupURLs(),
 	}
 	c.Peers = map[string]string{}
 	for _, peer := range d.GetInstances(Node) {
@@ -23,12 +28,12 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 }
 
 func (d *Deployment) bootstrapReplicas() error {
-	seed := replica.Seed{Domain: d.Domain}
-	rand.Read(seed.ClusterID[:])
-	seed.Members = mapInstances(d, Node, (*Instance).GetMember)
+	options := replica.BootstrapOptions{Domain: d.Domain}
+	rand.Read(options.ClusterID[:])
+	options.Members = mapInstances(d, Node, (*Instance).GetMember)
 	for _, instance := range d.GetInstances(Node) {
-		seed.Name = instance.Name
-		if err := replica.Bootstrap(instance.GetDataDirectory(), seed); err != nil {
+		options.Name = instance.Name
+		if err := replica.Bootstrap(instance.GetDataDirectory(), options); err != nil {
 			return err
 		}
 	}

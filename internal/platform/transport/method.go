@@ -1,21 +1,17 @@
-// Package transport carries typed calls and streams between services, over gRPC with mutual TLS.
 package transport
 
 import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"arbiter/internal/platform/pki"
-	"arbiter/protocol"
 )
 
-// Method describes a stream that starts with one Request. A call is a stream with one Response.
+// Method describes a stream without a protobuf schema, which starts with one Request in JSON.
+// A call is a stream with one Response.
 type Method[Request, Response any] struct {
 	// Name has the form /service/method.
 	Name string
@@ -32,7 +28,8 @@ type Stream interface {
 
 // Open starts the stream, which ends with ctx.
 func (m Method[Request, Response]) Open(ctx context.Context, connection *grpc.ClientConn, request Request) (Stream, error) {
-	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, m.Name)
+	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	stream, err := connection.NewStream(ctx, description, m.Name, grpc.ForceCodecV2(codec{}))
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +37,7 @@ func (m Method[Request, Response]) Open(ctx context.Context, connection *grpc.Cl
 	if err := stream.SendMsg(request); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	return clientStream{stream}, nil
+	return stream, nil
 }
 
 // Call sends the request and returns the response.
@@ -57,13 +54,14 @@ func (m Method[Request, Response]) Call(ctx context.Context, connection *grpc.Cl
 
 // HandleStream registers the method. All methods are registered before the server starts.
 func (m Method[Request, Response]) HandleStream(server *Server, handle func(Request, Stream) error) {
-	server.routes[m.Name] = route{role: m.Role, handle: func(stream Stream) error {
+	server.roles[m.Name] = m.Role
+	server.jsonHandlers[m.Name] = func(stream Stream) error {
 		var request Request
 		if err := stream.RecvMsg(&request); err != nil {
 			return err
 		}
-		return encodeError(handle(request, stream))
-	}}
+		return handle(request, stream)
+	}
 }
 
 // HandleCall is HandleStream for a method with one response.
@@ -75,23 +73,4 @@ func (m Method[Request, Response]) HandleCall(server *Server, handle func(contex
 		}
 		return stream.SendMsg(response)
 	})
-}
-
-func encodeError(err error) error {
-	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
-		return status.Error(codes.FailedPrecondition, refusal.Error())
-	}
-	return err
-}
-
-// clientStream restores the handler's *protocol.Error.
-type clientStream struct{ grpc.ClientStream }
-
-func (s clientStream) RecvMsg(message any) error {
-	err := s.ClientStream.RecvMsg(message)
-	if failure := status.Convert(err); failure.Code() == codes.FailedPrecondition {
-		reason, text, _ := strings.Cut(failure.Message(), ": ")
-		return &protocol.Error{Reason: protocol.Reason(reason), Message: text}
-	}
-	return err
 }

@@ -1,3 +1,4 @@
+// Package transport carries calls and streams between services, over gRPC with mutual TLS.
 package transport
 
 import (
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
@@ -27,32 +27,67 @@ const (
 	bufferSize = 256 << 10
 
 	keepaliveInterval = 10 * time.Second
-	connectTimeout    = time.Second
 )
 
-// Server dispatches streams to the registered methods.
-type Server struct{ routes map[string]route }
-
-type route struct {
-	role   pki.Role
-	handle func(Stream) error
+// Server authorizes calls and dispatches them. It is configured completely before Serve is called.
+type Server struct {
+	// roles holds the role that each method requires, by full method name.
+	roles            map[string]pki.Role
+	services         map[*grpc.ServiceDesc]any
+	jsonHandlers     map[string]func(Stream) error
+	checkCertificate func(*x509.Certificate) error
 }
 
 // NewServer returns a server without methods.
-func NewServer() *Server { return &Server{routes: map[string]route{}} }
+func NewServer() *Server {
+	return &Server{
+		roles:            map[string]pki.Role{},
+		services:         map[*grpc.ServiceDesc]any{},
+		jsonHandlers:     map[string]func(Stream) error{},
+		checkCertificate: func(*x509.Certificate) error { return nil },
+	}
+}
+
+// SetCertificateCheck installs a check of the caller's certificate. It runs for each call, and for each message of a
+// stream, so that a revocation also ends the use of an established connection.
+func (s *Server) SetCertificateCheck(check func(*x509.Certificate) error) { s.checkCertificate = check }
+
+// ForRole returns a registrar for generated services whose callers must have the role.
+func (s *Server) ForRole(role pki.Role) grpc.ServiceRegistrar { return registrar{s, role} }
+
+type registrar struct {
+	server *Server
+	role   pki.Role
+}
+
+func (r registrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	r.server.services[service] = implementation
+	prefix := "/" + service.ServiceName + "/"
+	for _, method := range service.Methods {
+		r.server.roles[prefix+method.MethodName] = r.role
+	}
+	for _, stream := range service.Streams {
+		r.server.roles[prefix+stream.StreamName] = r.role
+	}
+}
 
 // Serve accepts connections until ctx ends. tlsConfig must verify client certificates.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	server := grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(tlsConfig)),
 		grpc.ForceServerCodecV2(codec{}),
-		grpc.UnknownServiceHandler(s.dispatch),
+		grpc.UnaryInterceptor(s.interceptCall),
+		grpc.StreamInterceptor(s.interceptStream),
+		grpc.UnknownServiceHandler(s.dispatchJSON),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
 		grpc.ReadBufferSize(bufferSize), grpc.WriteBufferSize(bufferSize),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
+	for service, implementation := range s.services {
+		server.RegisterService(service, implementation)
+	}
 	defer context.AfterFunc(ctx, server.Stop)()
 	if err := server.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
@@ -60,16 +95,61 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	return nil
 }
 
-func (s *Server) dispatch(_ any, stream grpc.ServerStream) error {
-	name, _ := grpc.MethodFromServerStream(stream)
-	found, ok := s.routes[name]
+func (s *Server) authorizeCaller(caller *x509.Certificate, method string) error {
+	expected, ok := s.roles[method]
 	if !ok {
-		return status.Errorf(codes.Unimplemented, "unknown method %q", name)
+		return status.Errorf(codes.Unimplemented, "unknown method %q", method)
 	}
-	if role := pki.GetRole(GetCaller(stream.Context())); role != found.role {
-		return encodeError(protocol.Errorf(protocol.ReasonUnauthorized, "the certificate has role %q, expected %q", role, found.role))
+	if role := pki.GetRole(caller); role != expected {
+		return protocol.Errorf(protocol.ReasonUnauthorized, "the certificate has role %q, expected %q", role, expected)
 	}
-	return found.handle(stream)
+	return s.checkCertificate(caller)
+}
+
+func (s *Server) interceptCall(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
+) (any, error) {
+	if err := s.authorizeCaller(GetCaller(ctx), info.FullMethod); err != nil {
+		return nil, encodeError(err)
+	}
+	response, err := handle(ctx, request)
+	return response, encodeError(err)
+}
+
+func (s *Server) interceptStream(
+	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
+) error {
+	caller := GetCaller(stream.Context())
+	if err := s.authorizeCaller(caller, info.FullMethod); err != nil {
+		return encodeError(err)
+	}
+	return encodeError(handle(service, checkedStream{stream, caller, s.checkCertificate}))
+}
+
+func (s *Server) dispatchJSON(_ any, stream grpc.ServerStream) error {
+	name, _ := grpc.MethodFromServerStream(stream)
+	return s.jsonHandlers[name](stream)
+}
+
+// checkedStream checks the caller's certificate again for each message.
+type checkedStream struct {
+	grpc.ServerStream
+	caller           *x509.Certificate
+	checkCertificate func(*x509.Certificate) error
+}
+
+func (s checkedStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	return s.checkCertificate(s.caller)
+}
+
+func (s checkedStream) SendMsg(message any) error {
+	if err := s.checkCertificate(s.caller); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(message)
 }
 
 // GetCaller returns the verified certificate of the client that a handler is serving.
@@ -77,20 +157,4 @@ func GetCaller(ctx context.Context) *x509.Certificate {
 	caller, _ := peer.FromContext(ctx)
 	info, _ := caller.AuthInfo.(credentials.TLSInfo)
 	return info.State.PeerCertificates[0]
-}
-
-// Dial returns a connection that is established on first use, and again soon after each failure.
-func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessageSize)),
-		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
-		grpc.WithReadBufferSize(bufferSize), grpc.WithWriteBufferSize(bufferSize),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 150 * time.Millisecond},
-			MinConnectTimeout: connectTimeout,
-		}),
-	)
 }
