@@ -1,11 +1,42 @@
 package protocol
 
+import "encoding/json"
+
 // Config is what a client needs to sign submissions and verify roots.
 type Config struct {
 	Genesis     Genesis `json:"genesis"`
 	GenesisHash Hash    `json:"genesisHash"`
 	// Signers are the certificate addresses of the voting replicas.
 	Signers []Address `json:"signers"`
+	Rules
+}
+
+// Rules is the replicated configuration. Holders share the slices and must not modify them.
+type Rules struct {
+	RuleVersion Uint64 `json:"ruleVersion"`
+	// ConfigVersion changes whenever another field does.
+	ConfigVersion Uint64 `json:"configVersion"`
+	// Parameters are the values in force.
+	Parameters Parameters `json:"parameters"`
+	// GovernanceCount is the number of the last accepted governance action.
+	GovernanceCount Uint64 `json:"governanceCount"`
+	// PendingChanges are in the order in which they take effect.
+	PendingChanges []GovernanceRecord `json:"pendingChanges"`
+	// RevokedKeys can never have a role again.
+	RevokedKeys []Address `json:"revokedKeys"`
+	// RevokedCertificates are the serial numbers of revoked TLS certificates, as big-endian words.
+	RevokedCertificates []Hash `json:"revokedCertificates"`
+}
+
+// UnmarshalJSON implements json.Unmarshaler. It derives Rules from the genesis if the reply has none, as that of a
+// replica that knows only rule version 1.
+func (c *Config) UnmarshalJSON(data []byte) error {
+	type plainConfig Config
+	err := json.Unmarshal(data, (*plainConfig)(c))
+	if err == nil && c.RuleVersion == 0 {
+		c.Rules = c.Genesis.GetInitialRules()
+	}
+	return err
 }
 
 // Member is one replica of the cluster, as the answering replica last observed it.
@@ -17,6 +48,10 @@ type Member struct {
 	Reachable    bool   `json:"reachable"`
 	Ready        bool   `json:"ready"`
 	AppliedIndex Uint64 `json:"appliedIndex"`
+	// NonVoting is set for a replica that serves clients and never becomes a voter.
+	NonVoting bool `json:"nonVoting,omitzero"`
+	// MaxRuleVersion is the highest rule version that the replica's release supports, or 0 if that is unknown.
+	MaxRuleVersion Uint64 `json:"maxRuleVersion,omitzero"`
 }
 
 // Status is the local view of one replica. A replica reports it even while it serves nothing else.
@@ -35,4 +70,5 @@ type Status struct {
 	// LogRejectionCount counts the committed submissions that the state machine rejected since the process started.
 	LogRejectionCount Uint64   `json:"logRejectionCount"`
 	Members           []Member `json:"members"`
+	RuleVersion       Uint64   `json:"ruleVersion,omitzero"`
 }

@@ -42,34 +42,23 @@ func (d *Domain) HashChallenge(sender Address, challenge Hash) Hash {
 	return d.computeDigest(hashWords(challengeType, encodeAddress(sender), challenge))
 }
 
-// CheckShape returns a malformed error unless the submission has one body of a permitted size.
-func (d *Domain) CheckShape(s *Submission) error {
-	switch {
-	case s.Kind() == "":
-		return Errorf(ReasonMalformed, "a submission must have exactly one of %v", kinds)
-	case s.Propose != nil && len(s.Propose.Checkpoints) != d.SegmentCount():
-		return Errorf(ReasonMalformed, "checkpoints has %d entries, expected %d", len(s.Propose.Checkpoints), d.SegmentCount())
-	case s.ProveFault != nil && len(s.ProveFault.Targets) > MaxTargets:
-		return Errorf(ReasonMalformed, "targets has %d entries, limit %d", len(s.ProveFault.Targets), MaxTargets)
-	case s.ProveValidity != nil && len(s.ProveValidity.Receipts) != d.SegmentCount():
-		return Errorf(ReasonMalformed, "receipts has %d entries, expected %d", len(s.ProveValidity.Receipts), d.SegmentCount())
-	case s.Deposit != nil && s.Deposit.Amount.IsZero():
-		return Errorf(ReasonMalformed, "deposit amount must be positive")
-	}
-	return nil
-}
-
 // Identify checks the submission's shape and computes its hashes. It checks no signature.
 func (d *Domain) Identify(submission *Submission) (Identified, error) {
 	if err := d.CheckShape(submission); err != nil {
 		return Identified{}, err
 	}
+	return d.ComputeHashes(submission), nil
+}
+
+// ComputeHashes is Identify for a trusted submission, whose shape it does not check. Exactly one body must be set.
+func (d *Domain) ComputeHashes(submission *Submission) Identified {
 	identified := Identified{Submission: submission}
 	if propose := submission.Propose; propose != nil {
 		identified.ClaimID = ComputeClaimID(propose.Parent, propose.Checkpoints)
 	}
-	identified.ID = d.computeDigest(identified.hashStruct())
-	return identified, nil
+	content := kinds[submission.findTag()].ensureBody(submission)
+	identified.ID = d.computeDigest(content.hashStruct(encodeAddress(submission.Sender), identified.ClaimID))
+	return identified
 }
 
 // Sign sets the submission's sender and signature.
@@ -90,6 +79,12 @@ func (d *Domain) VerifySender(s Identified) error {
 	if s.Deposit != nil && s.Sender != d.Custodian {
 		return Errorf(ReasonUnauthorized, "sender %s is not the custodian %s", s.Sender, d.Custodian)
 	}
+	return d.VerifySignature(s)
+}
+
+// VerifySignature returns an unauthorized error unless the sender signed the submission. Roles depend on state:
+// see Parameters.CheckSender.
+func (d *Domain) VerifySignature(s Identified) error {
 	if signer, err := s.Signature.RecoverSigner(s.ID); err != nil || signer != s.Sender {
 		return Errorf(ReasonUnauthorized, "signature is not by sender %s for genesis %s", s.Sender, d.GenesisHash)
 	}
@@ -99,13 +94,63 @@ func (d *Domain) VerifySender(s Identified) error {
 // VerifyReceipt returns an invalid_receipt error unless the segment index is in range and a genesis executor
 // signed the receipt. The comparison with the epoch's seal depends on state and is not made here.
 func (d *Domain) VerifyReceipt(receipt *Receipt) error {
-	if receipt.Segment >= Uint64(d.SegmentCount()) {
-		return Errorf(ReasonInvalidReceipt, "receipt segment is %d, expected less than %d", receipt.Segment, d.SegmentCount())
-	}
-	signer, err := receipt.Signature.RecoverSigner(d.HashReceipt(receipt))
-	if err != nil || !slices.Contains(d.Executors, signer) {
+	signer, err := d.RecoverReceiptSigner(receipt)
+	if err == nil && !slices.Contains(d.Executors, signer) {
 		return Errorf(ReasonInvalidReceipt, "receipt for epoch %d segment %d is not signed by a genesis executor",
 			receipt.Epoch, receipt.Segment)
 	}
-	return nil
+	return err
+}
+
+// RecoverReceiptSigner returns the address that signed a receipt, or an invalid_receipt error if the segment index or
+// the signature is invalid. The caller compares the address with Parameters.Executors.
+func (d *Domain) RecoverReceiptSigner(receipt *Receipt) (Address, error) {
+	if receipt.Segment >= Uint64(d.SegmentCount()) {
+		return Address{}, Errorf(ReasonInvalidReceipt, "receipt segment is %d, expected less than %d",
+			receipt.Segment, d.SegmentCount())
+	}
+	signer, err := receipt.Signature.RecoverSigner(d.HashReceipt(receipt))
+	if err != nil {
+		return Address{}, Errorf(ReasonInvalidReceipt, "receipt for epoch %d segment %d: %v",
+			receipt.Epoch, receipt.Segment, err)
+	}
+	return signer, nil
+}
+
+// RecoverCosigners returns the distinct signers of a proof's receipts or of a governance action, and nil for the other
+// kinds. It costs one signature recovery per receipt or governor.
+func (d *Domain) RecoverCosigners(s *Submission) ([]Address, error) {
+	switch {
+	case s.ProveFault != nil:
+		return d.recoverReceiptSigners([]Receipt{s.ProveFault.Receipt})
+	case s.ProveValidity != nil:
+		return d.recoverReceiptSigners(s.ProveValidity.Receipts)
+	case s.Governance != nil:
+		return d.RecoverGovernanceSigners(s.Governance)
+	}
+	return nil, nil
+}
+
+func (d *Domain) recoverReceiptSigners(receipts []Receipt) (signers []Address, err error) {
+	for index := range receipts {
+		signer, err := d.RecoverReceiptSigner(&receipts[index])
+		if err != nil {
+			return nil, err
+		}
+		signers = AppendMissing(signers, signer)
+	}
+	return signers, nil
+}
+
+// RecoverGovernanceSigners returns the distinct addresses that signed an action, or an unauthorized error.
+func (d *Domain) RecoverGovernanceSigners(action *Governance) (signers []Address, err error) {
+	digest := d.HashGovernance(action)
+	for index, signature := range action.Signatures {
+		signer, err := signature.RecoverSigner(digest)
+		if err != nil {
+			return nil, Errorf(ReasonUnauthorized, "signature %d of governance action %d: %v", index, action.Number, err)
+		}
+		signers = AppendMissing(signers, signer)
+	}
+	return signers, nil
 }

@@ -29,6 +29,20 @@ const (
 	ReasonProposalsPending Reason = "proposals_pending"
 	ReasonNoBalance        Reason = "no_balance"
 	ReasonStaleVersion     Reason = "stale_version"
+	// ReasonEntryClosed means that the tournament has an endorsed claim at or past its deadline.
+	ReasonEntryClosed Reason = "entry_closed"
+	// ReasonRuleVersion means that the rule version in force does not have the submission's kind.
+	ReasonRuleVersion Reason = "unsupported_rule_version"
+	// ReasonOutOfOrder means that a governance action or a vault deposit does not have the next number.
+	ReasonOutOfOrder       Reason = "out_of_order"
+	ReasonChangeNotPending Reason = "change_not_pending"
+	ReasonKeyRevoked       Reason = "key_revoked"
+	ReasonTooFewGovernors  Reason = "too_few_governors"
+	ReasonAlreadyReleased  Reason = "already_released"
+	ReasonEpochUnresolved  Reason = "epoch_unresolved"
+	ReasonRecordIncomplete Reason = "record_incomplete"
+	ReasonRootDenied       Reason = "root_denied"
+	ReasonBridgePaused     Reason = "bridge_paused"
 	// ReasonCursorExpired means that the events at a stream cursor are no longer retained.
 	ReasonCursorExpired Reason = "cursor_expired"
 )

@@ -10,6 +10,7 @@ const (
 	// EventDeposited sets Account and Amount.
 	EventDeposited EventKind = "deposited"
 	// EventProposed sets Account, Epoch, ClaimID, Parent, Root and DeadlineMs, for the first and each further backer.
+	// From rule version 2 it also sets FallbackDeadlineMs and Endorsed, as the claim has them after the proposal.
 	EventProposed EventKind = "proposed"
 	// EventProven sets Epoch and ClaimID.
 	EventProven EventKind = "proven"
@@ -21,6 +22,12 @@ const (
 	EventResolved EventKind = "resolved"
 	// EventPaid sets PayoutNumber, Account (the recipient) and Amount.
 	EventPaid EventKind = "paid"
+	// EventEndorsementChanged sets Endorsed and at most MaxTargets ClaimIDs. A vanguard was appointed or revoked.
+	EventEndorsementChanged EventKind = "endorsementChanged"
+	// EventConfigChanged sets ConfigVersion, RuleVersion and FromSequence. The Rules have changed.
+	EventConfigChanged EventKind = "configChanged"
+	// EventBridgeControlled sets Account (the sender). Summary.Bridge has changed.
+	EventBridgeControlled EventKind = "bridgeControlled"
 )
 
 // Event is one state change. Events are numbered from 1 without gaps, identically on every replica.
@@ -39,4 +46,11 @@ type Event struct {
 	Status       ClaimStatus `json:"status,omitzero"`
 	ClaimIDs     []Hash      `json:"claimIds,omitzero"`
 	PayoutNumber Uint64      `json:"payoutNumber,omitzero"`
+
+	FallbackDeadlineMs Uint64 `json:"fallbackDeadlineMs,omitzero"`
+	Endorsed           bool   `json:"endorsed,omitzero"`
+	ConfigVersion      Uint64 `json:"configVersion,omitzero"`
+	RuleVersion        Uint64 `json:"ruleVersion,omitzero"`
+	// FromSequence is the sequence of the first submission that follows the change.
+	FromSequence Uint64 `json:"fromSequence,omitzero"`
 }

@@ -10,4 +10,11 @@ type BridgeRecord struct {
 	Deposits []DepositRecord `json:"deposits"`
 	// Payouts are the executed payouts.
 	Payouts []Payout `json:"payouts"`
+
+	// The remaining fields exist from rule version 2. Each holds the latest value that the bridge has read.
+	RuleVersion         Uint64             `json:"ruleVersion,omitzero"`
+	Governance          []GovernanceRecord `json:"governance,omitempty"`
+	RevokedCertificates []Hash             `json:"revokedCertificates,omitempty"`
+	Releases            []ReleaseRecord    `json:"releases,omitempty"`
+	Bridge              BridgeState        `json:"bridge,omitzero"`
 }

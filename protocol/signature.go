@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/ecdsa"
 	"fmt"
+	"math/big"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -36,6 +37,20 @@ func (s Signature) RecoverSigner(digest Hash) (Address, error) {
 		return Address{}, fmt.Errorf("invalid signature: %w", err)
 	}
 	return Address(crypto.Keccak256(publicKey[1:])[12:]), nil
+}
+
+// Normalize returns the equivalent signature that Ethereum libraries accept: s in the lower half of the group order,
+// and v 27 or 28. The receiver must be a signature that RecoverSigner accepts.
+func (s Signature) Normalize() Signature {
+	recoveryID := s[crypto.RecoveryIDOffset] % recoveryOffset
+	scalar := s[len(Hash{}):crypto.RecoveryIDOffset]
+	value := new(big.Int).SetBytes(scalar)
+	if negated := new(big.Int).Sub(crypto.S256().Params().N, value); negated.Cmp(value) < 0 {
+		negated.FillBytes(scalar)
+		recoveryID ^= 1
+	}
+	s[crypto.RecoveryIDOffset] = recoveryOffset + recoveryID
+	return s
 }
 
 // Signer holds a secp256k1 private key. Formatting it prints only the address.

@@ -29,6 +29,10 @@ type Result struct {
 	EliminatedCount Uint64 `json:"eliminatedCount,omitzero"`
 	// Amount is set for a deposit and a withdrawal.
 	Amount Amount `json:"amount,omitzero"`
+	// Number is the number of a release or a governance action, or BridgeState.Version after a bridge control.
+	Number Uint64 `json:"number,omitzero"`
+	// EffectiveMs is set for a governance action.
+	EffectiveMs Uint64 `json:"effectiveMs,omitzero"`
 }
 
 // ClaimStatus is the state of a claim.
@@ -55,9 +59,19 @@ type Claim struct {
 	Status     ClaimStatus `json:"status"`
 	Proven     bool        `json:"proven"`
 	DeadlineMs Uint64      `json:"deadlineMs"`
+	// Endorsed is set once a vanguard backs the claim.
+	Endorsed bool `json:"endorsed"`
+	// FallbackDeadlineMs applies instead of DeadlineMs while the claim is neither endorsed nor proven. The two are
+	// equal for a claim that was created without vanguards. A replica that knows only rule version 1 reports 0.
+	FallbackDeadlineMs Uint64 `json:"fallbackDeadlineMs"`
 	// BackerCount and Backers are set while the claim is pending.
 	BackerCount Uint64    `json:"backerCount"`
 	Backers     []Address `json:"backers"`
+}
+
+// NeedsEndorsement reports whether the claim can't resolve at DeadlineMs without an endorsement or a validity proof.
+func (c *Claim) NeedsEndorsement() bool {
+	return c.Status == StatusPending && !c.Endorsed && !c.Proven && c.FallbackDeadlineMs > c.DeadlineMs
 }
 
 // Tournament summarizes the pending children of one claim.
@@ -101,6 +115,9 @@ type Epoch struct {
 	Root *Hash `json:"root"`
 	// TimeLeftMs is the arbiter time until the epoch resolves if nobody disputes it. It is set in state pending.
 	TimeLeftMs *Uint64 `json:"timeLeftMs"`
+	// AwaitsEndorsement is set in state pending if the claim of this epoch or of an earlier one needs an endorsement.
+	// TimeLeftMs then counts to a fallback deadline.
+	AwaitsEndorsement bool `json:"awaitsEndorsement"`
 	// ClaimCount counts the pending claims, and Claims holds the oldest, at most MaxListedClaims.
 	ClaimCount Uint64  `json:"claimCount"`
 	Claims     []Claim `json:"claims"`
@@ -120,4 +137,24 @@ type Summary struct {
 	DepositCount    Uint64 `json:"depositCount"`
 	PayoutCount     Uint64 `json:"payoutCount"`
 	Ledger          Ledger `json:"ledger"`
+
+	// RuleVersion is 0 in the reply of a replica that knows only rule version 1.
+	RuleVersion Uint64 `json:"ruleVersion"`
+	// ConfigVersion changes whenever Rules do.
+	ConfigVersion      Uint64 `json:"configVersion"`
+	GovernanceCount    Uint64 `json:"governanceCount"`
+	PendingChangeCount Uint64 `json:"pendingChangeCount"`
+	// FrozenUntilMs is the arbiter time before which nothing resolves, after a revocation as compromised.
+	FrozenUntilMs Uint64      `json:"frozenUntilMs"`
+	ReleaseCount  Uint64      `json:"releaseCount"`
+	Bridge        BridgeState `json:"bridge"`
+	// The heads of the hash chains over the whole lists are zero under rule version 1.
+	DepositHash Hash `json:"depositHash,omitzero"`
+	PayoutHash  Hash `json:"payoutHash,omitzero"`
+	ReleaseHash Hash `json:"releaseHash,omitzero"`
+}
+
+// IsWaitingForTime reports whether a window or a notice period is running, so that the leader must advance time.
+func (s *Summary) IsWaitingForTime() bool {
+	return s.PendingClaimCount > 0 || s.PendingChangeCount > 0 || s.NowMs < s.FrozenUntilMs
 }

@@ -8,19 +8,6 @@ import (
 // MaxTargets is the largest number of claim IDs in one ProveFault.
 const MaxTargets = 1024
 
-// Kind names the body of a submission.
-type Kind string
-
-// The submission kinds. Each equals the JSON name of its body.
-const (
-	KindSeal          Kind = "seal"
-	KindDeposit       Kind = "deposit"
-	KindPropose       Kind = "propose"
-	KindProveFault    Kind = "proveFault"
-	KindProveValidity Kind = "proveValidity"
-	KindWithdraw      Kind = "withdraw"
-)
-
 // Submission is a signed request to change the arbiter's state. Exactly one body is set.
 type Submission struct {
 	Sender        Address        `json:"sender"`
@@ -31,6 +18,10 @@ type Submission struct {
 	ProveFault    *ProveFault    `json:"proveFault,omitempty"`
 	ProveValidity *ProveValidity `json:"proveValidity,omitempty"`
 	Withdraw      *Withdraw      `json:"withdraw,omitempty"`
+	Governance    *Governance    `json:"governance,omitempty"`
+	Release       *Release       `json:"release,omitempty"`
+	BridgeControl *BridgeControl `json:"bridgeControl,omitempty"`
+	Internal      *Internal      `json:"-"`
 }
 
 // Seal is the sequencer's commitment to the transaction data of one epoch.
@@ -88,27 +79,9 @@ type Identified struct {
 	ID Hash
 	// ClaimID is the proposed claim of a Propose, and zero for other kinds.
 	ClaimID Hash
+	// Cosigners caches the result of Domain.RecoverCosigners. If it is nil, the state machine computes it.
+	Cosigners []Address
 }
-
-// Kind returns the kind of the body, or "" unless exactly one body is set.
-func (s *Submission) Kind() Kind {
-	present := [len(kinds)]bool{
-		s.Seal != nil, s.Deposit != nil, s.Propose != nil, s.ProveFault != nil, s.ProveValidity != nil, s.Withdraw != nil,
-	}
-	var kind Kind
-	for index, isPresent := range present {
-		if isPresent && kind != "" {
-			return ""
-		}
-		if isPresent {
-			kind = kinds[index]
-		}
-	}
-	return kind
-}
-
-// kinds is indexed by the tag of the binary encoding.
-var kinds = [...]Kind{KindSeal, KindDeposit, KindPropose, KindProveFault, KindProveValidity, KindWithdraw}
 
 // ComputeClaimID returns SHA-256(parent || checkpoints).
 func ComputeClaimID(parent Hash, checkpoints []Hash) (id Hash) {

@@ -13,13 +13,17 @@ const (
 	DomainVersion = "1"
 )
 
-const receiptDefinition = "Receipt(uint64 epoch,uint64 segment,bytes32 inputsRoot,bytes32 preRoot,bytes32 postRoot,address beneficiary)"
+const receiptDefinition = "Receipt(uint64 epoch,uint64 segment,bytes32 inputsRoot,bytes32 preRoot," +
+	"bytes32 postRoot,address beneficiary)"
 
 var (
 	domainType  = hashText("EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)")
 	genesisType = hashText("Genesis(uint64 chainId,bytes32 genesisRoot,uint64 blocksPerEpoch,uint64 blocksPerSegment," +
 		"uint64 windowMs,uint256 bond,uint64 proverSharePercent,uint64 maxExtraProposals," +
 		"address sequencer,address custodian,address treasury,address[] executors)")
+	genesisV2Type = hashText("Genesis(uint64 ruleVersion,uint64 chainId,uint64 anchorBlock,bytes32 genesisRoot," +
+		"uint64 blocksPerEpoch,uint64 blocksPerSegment,uint64 proverSharePercent,uint64 noticePeriodMs," +
+		"uint64 minWindowMs,uint64 l1ChainId,address vault,Parameters parameters)" + parametersDefinition)
 	sealType          = hashText("Seal(address sender,uint64 epoch,bytes32 inputsRoot)")
 	depositType       = hashText("Deposit(address sender,bytes32 depositId,address account,uint256 amount)")
 	proposeType       = hashText("Propose(address sender,bytes32 claimId,uint64 nonce)")
@@ -42,29 +46,50 @@ func encodeUint(value Uint64) (word Hash) {
 	return word
 }
 
+func encodeBool(value bool) Hash {
+	if value {
+		return encodeUint(1)
+	}
+	return Hash{}
+}
+
+func hashAddresses(addresses []Address) Hash {
+	words := make([]Hash, len(addresses))
+	for index, address := range addresses {
+		words[index] = encodeAddress(address)
+	}
+	return hashWords(words...)
+}
+
 func (r *Receipt) hashStruct() Hash {
 	return hashWords(receiptType, encodeUint(r.Epoch), encodeUint(r.Segment), r.InputsRoot, r.PreRoot, r.PostRoot,
 		encodeAddress(r.Beneficiary))
 }
 
-func (s *Identified) hashStruct() Hash {
-	sender := encodeAddress(s.Sender)
-	switch {
-	case s.Seal != nil:
-		return hashWords(sealType, sender, encodeUint(s.Seal.Epoch), s.Seal.InputsRoot)
-	case s.Deposit != nil:
-		return hashWords(depositType, sender, s.Deposit.DepositID, encodeAddress(s.Deposit.Account), s.Deposit.Amount.Bytes())
-	case s.Propose != nil:
-		return hashWords(proposeType, sender, s.ClaimID, encodeUint(s.Propose.Nonce))
-	case s.ProveFault != nil:
-		return hashWords(proveFaultType, sender, s.ProveFault.Receipt.hashStruct(), hashWords(s.ProveFault.Targets...))
-	case s.ProveValidity != nil:
-		receipts := make([]Hash, len(s.ProveValidity.Receipts))
-		for index := range receipts {
-			receipts[index] = s.ProveValidity.Receipts[index].hashStruct()
-		}
-		return hashWords(proveValidityType, sender, s.ProveValidity.ClaimID, hashWords(receipts...))
-	default:
-		return hashWords(withdrawType, sender, encodeUint(s.Withdraw.Version))
+func (s *Seal) hashStruct(sender, _ Hash) Hash {
+	return hashWords(sealType, sender, encodeUint(s.Epoch), s.InputsRoot)
+}
+
+func (d *Deposit) hashStruct(sender, _ Hash) Hash {
+	return hashWords(depositType, sender, d.DepositID, encodeAddress(d.Account), d.Amount.Bytes())
+}
+
+func (p *Propose) hashStruct(sender, claimID Hash) Hash {
+	return hashWords(proposeType, sender, claimID, encodeUint(p.Nonce))
+}
+
+func (p *ProveFault) hashStruct(sender, _ Hash) Hash {
+	return hashWords(proveFaultType, sender, p.Receipt.hashStruct(), hashWords(p.Targets...))
+}
+
+func (p *ProveValidity) hashStruct(sender, _ Hash) Hash {
+	receipts := make([]Hash, len(p.Receipts))
+	for index := range receipts {
+		receipts[index] = p.Receipts[index].hashStruct()
 	}
+	return hashWords(proveValidityType, sender, p.ClaimID, hashWords(receipts...))
+}
+
+func (w *Withdraw) hashStruct(sender, _ Hash) Hash {
+	return hashWords(withdrawType, sender, encodeUint(w.Version))
 }

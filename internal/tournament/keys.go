@@ -30,6 +30,15 @@ const (
 	tableSeal         table = 's' // epoch: inputs root
 	tableTombstone    table = 't' // claim ID: claimRecord of a removed claim, until its epoch resolves
 	tableExpiry       table = 'x' // epoch and claim sequence: claim ID of a tombstone
+
+	// The remaining tables are empty under rule version 1.
+	tableGovernance   table = 'G' // action number: protocol.GovernanceRecord
+	tableDepositChain table = 'I' // list of chainLink, in a deployment with a vault
+	tablePayoutChain  table = 'O' // list of chainLink, in a deployment with a vault
+	tableRules        table = 'R' // nothing: protocol.Rules, once they differ from the initial ones
+	tableRelease      table = 'w' // list of protocol.ReleaseRecord
+	tableReleaseHash  table = 'W' // withdrawal hash: release number
+	tableEvidenceBody table = 'B' // claim ID and creator: the former tableBody value of evidence that was proposed again
 )
 
 const (

@@ -153,8 +153,10 @@ func (m *Machine) checkRules(command *Command) error {
 		return m.checkFaultProof(command.ProveFault)
 	case command.ProveValidity != nil:
 		return m.checkValidityProof(command.ProveValidity)
-	default:
+	case command.Withdraw != nil:
 		return m.checkWithdrawal(command.Sender, command.Withdraw)
+	default:
+		return protocol.Errorf(protocol.ReasonRuleVersion, "rule version 1 has no submissions of kind %s", command.Kind())
 	}
 }
 

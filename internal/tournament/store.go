@@ -34,6 +34,13 @@ type Command struct {
 	Encoded []byte
 }
 
+// NewInternalCommand returns the log command for an internal change.
+func NewInternalCommand(domain *protocol.Domain, internal protocol.Internal) Command {
+	submission := &protocol.Submission{Internal: &internal}
+	encoded, _ := submission.AppendBinary(nil) // fails only without a body
+	return Command{Identified: domain.ComputeHashes(submission), Encoded: encoded}
+}
+
 // Outcome is the result of a command, or its rejection.
 type Outcome struct {
 	Result protocol.Result

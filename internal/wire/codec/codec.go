@@ -3,6 +3,7 @@
 package codec
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -10,9 +11,10 @@ import (
 
 // Codec appends the visited fields to a buffer, or fills them from one.
 type Codec struct {
-	buffer      []byte
-	isDecoding  bool
-	isTruncated bool
+	buffer     []byte
+	isDecoding bool
+	// err is the first decoding error. Once it is set, buffer is empty.
+	err error
 }
 
 // NewEncoder returns a Codec that appends to buffer.
@@ -32,8 +34,8 @@ func (c *Codec) HasRemaining() bool { return len(c.buffer) > 0 }
 
 // Finish returns an error unless a decoder consumed exactly its input.
 func (c *Codec) Finish() error {
-	if c.isTruncated {
-		return io.ErrUnexpectedEOF
+	if c.err != nil {
+		return c.err
 	}
 	if c.HasRemaining() {
 		return fmt.Errorf("%d trailing bytes", len(c.buffer))
@@ -41,9 +43,14 @@ func (c *Codec) Finish() error {
 	return nil
 }
 
+func (c *Codec) stopDecoding(err error) {
+	c.buffer = nil
+	c.err = cmp.Or(c.err, err)
+}
+
 func (c *Codec) consume(size int) []byte {
 	if size > len(c.buffer) {
-		c.buffer, c.isTruncated = nil, true
+		c.stopDecoding(io.ErrUnexpectedEOF)
 		return nil
 	}
 	consumed := c.buffer[:size:size]
@@ -64,7 +71,8 @@ func (c *Codec) Fixed(field []byte) {
 func Uint64[T ~uint64](c *Codec, field *T) {
 	var word [8]byte
 	binary.BigEndian.PutUint64(word[:], uint64(*field))
-	if c.Fixed(word[:]); c.isDecoding {
+	c.Fixed(word[:])
+	if c.isDecoding {
 		*field = T(binary.BigEndian.Uint64(word[:]))
 	}
 }
@@ -76,7 +84,7 @@ func (c *Codec) visitCount(count, elementSize int) int {
 	c.Fixed(word[:])
 	visited := binary.BigEndian.Uint32(word[:])
 	if c.isDecoding && uint64(visited) > uint64(len(c.buffer)/elementSize) {
-		c.buffer, c.isTruncated = nil, true
+		c.stopDecoding(io.ErrUnexpectedEOF)
 		return 0
 	}
 	return int(visited)
@@ -99,4 +107,41 @@ func Length[T any](c *Codec, field *[]T, elementSize int) {
 	if count := c.visitCount(len(*field), elementSize); c.isDecoding {
 		*field = make([]T, count)
 	}
+}
+
+// Bool visits one byte that is 0 or 1.
+func (c *Codec) Bool(field *bool) {
+	var value [1]byte
+	if *field {
+		value[0] = 1
+	}
+	c.Fixed(value[:])
+	if value[0] > 1 {
+		c.stopDecoding(fmt.Errorf("boolean is %d, expected 0 or 1", value[0]))
+	}
+	if c.isDecoding {
+		*field = value[0] == 1
+	}
+}
+
+// String visits a length followed by that many bytes.
+func String[T ~string](c *Codec, field *T) {
+	data := []byte(*field)
+	c.Elements(&data, 1)
+	if c.isDecoding {
+		*field = T(data)
+	}
+}
+
+// Optional visits whether a pointer is set, and then its value. A decoder allocates the value.
+func Optional[T any](c *Codec, field **T, visit func(*T, *Codec)) {
+	isSet := *field != nil
+	c.Bool(&isSet)
+	if !isSet {
+		return
+	}
+	if c.isDecoding {
+		*field = new(T)
+	}
+	visit(*field, c)
 }
