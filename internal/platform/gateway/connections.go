@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A write fails if the client does not accept writeChunkSize bytes within writeStallTimeout.
+	writeChunkSize    = 64 << 10
+	writeStallTimeout = 30 * time.Second
+)
+
+// connectionTable enforces the limits on public connections and on their memory.
+type connectionTable struct {
+	maxCount  int
+	maxMemory int
+
+	// mutex guards the following fields, and the accounting fields of every connection.
+	mutex sync.Mutex
+	// public holds the open connections whose last request, if any, had no priority.
+	public map[*connection]struct{}
+	// memory is the sum of heldBytes over public.
+	memory int
+}
+
+type connection struct {
+	net.Conn
+	table *connectionTable
+
+	isClosed  bool
+	heldBytes int
+	// activeTime is the start of the last request, or else the time of acceptance.
+	activeTime time.Time
+}
+
+type trackingListener struct {
+	net.Listener
+	table *connectionTable
+}
+
+func newConnectionTable(maxCount, maxMemory int) *connectionTable {
+	return &connectionTable{maxCount: maxCount, maxMemory: maxMemory, public: map[*connection]struct{}{}}
+}
+
+func (l *trackingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	accepted := &connection{Conn: socket, table: l.table}
+	l.table.startRequest(accepted, false)
+	return accepted, nil
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	total := 0
+	for chunk := range slices.Chunk(data, writeChunkSize) {
+		if err := c.SetWriteDeadline(time.Now().Add(writeStallTimeout)); err != nil {
+			return total, err
+		}
+		count, err := c.Conn.Write(chunk)
+		total += count
+		if err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// CloseWrite lets net/http deliver an error response before it closes a connection with an unread request body.
+func (c *connection) CloseWrite() error {
+	if socket, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return socket.CloseWrite()
+	}
+	return nil
+}
+
+func (c *connection) Close() error {
+	c.table.mutex.Lock()
+	c.isClosed = true
+	c.table.removeConnection(c)
+	c.table.mutex.Unlock()
+	return c.Conn.Close()
+}
+
+// addMemory records that the connection holds size more bytes, or fewer if size is negative. It may close c.
+func (c *connection) addMemory(size int) {
+	t := c.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, isPublic := t.public[c]; !isPublic {
+		return
+	}
+	c.heldBytes += size
+	t.memory += size
+	for t.memory > t.maxMemory {
+		t.evictConnection(func(other *connection) int { return other.heldBytes })
+	}
+}
+
+func (t *connectionTable) startRequest(c *connection, hasPriority bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removeConnection(c)
+	if hasPriority || c.isClosed {
+		return
+	}
+	if len(t.public) >= t.maxCount {
+		t.evictConnection(func(*connection) int { return 1 })
+	}
+	c.activeTime = time.Now()
+	t.public[c] = struct{}{}
+}
+
+// evictConnection closes the public connection with the highest product of weight and time since activeTime.
+func (t *connectionTable) evictConnection(getWeight func(*connection) int) {
+	var selected *connection
+	highestScore := -1.0
+	now := time.Now()
+	for candidate := range t.public {
+		score := float64(getWeight(candidate)) * float64(now.Sub(candidate.activeTime)+1)
+		if score > highestScore {
+			selected = candidate
+			highestScore = score
+		}
+	}
+	selected.isClosed = true
+	t.removeConnection(selected)
+	_ = selected.Conn.Close()
+}
+
+func (t *connectionTable) removeConnection(c *connection) {
+	delete(t.public, c)
+	t.memory -= c.heldBytes
+	c.heldBytes = 0
+}

@@ -1,0 +1,134 @@
+// Package gateway serves JSON-RPC and HTTP routes to anonymous clients with bounded memory and CPU time.
+//
+// Public requests share three limited resources:
+//   - Connections. A connection beyond the limit replaces the one that has been inactive longest.
+//   - Memory for request and response bodies. Beyond the limit, the connection with the highest product of bytes and
+//     holding time is closed.
+//   - CPU slots. Each call of a batch waits for a slot of its own, and the methods take turns.
+//
+// A request whose path starts with the priority prefix has separate slots, and its connection is never evicted.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/subtle"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"time"
+
+	"arbiter/internal/platform/service"
+)
+
+const (
+	priorityPrefix = "/priority/"
+	maxHeaderSize  = 8 << 10
+	// publicDownloadTimeout ends a public download, so that a slow reader releases the only public download slot.
+	// The client continues with a Range request.
+	publicDownloadTimeout = time.Minute
+	priorityDownloadCount = 4
+)
+
+// Options configures a Server. A zero field selects its default.
+type Options struct {
+	// PriorityToken is the secret in the URLs that FormatPriorityURL returns. By default no request has priority.
+	PriorityToken string
+	// MaxConnections limits the public connections. The default is 2,048.
+	MaxConnections int
+	// MaxMemory limits the bytes of all public requests and responses. The default is 64 MiB.
+	MaxMemory int
+	// MaxRequestSize limits a request body, in bytes. The default is 1 MiB.
+	MaxRequestSize int
+	// MaxBatchSize limits the calls of a batch. The default is 1,000.
+	MaxBatchSize int
+	// Slots limits the public calls that run at once. The default is a quarter of GOMAXPROCS, and at least 1.
+	Slots int
+}
+
+// Server is an HTTP server. All routes are registered before Serve is called.
+type Server struct {
+	options     Options
+	mux         *http.ServeMux
+	connections *connectionTable
+	public      *lane
+	priority    *lane
+}
+
+// New returns a server without routes.
+func New(options Options) *Server {
+	processorCount := runtime.GOMAXPROCS(0)
+	options.MaxConnections = cmp.Or(options.MaxConnections, 2048)
+	options.MaxMemory = cmp.Or(options.MaxMemory, 64<<20)
+	options.MaxRequestSize = cmp.Or(options.MaxRequestSize, 1<<20)
+	options.MaxBatchSize = cmp.Or(options.MaxBatchSize, 1000)
+	options.Slots = cmp.Or(options.Slots, max(1, processorCount/4))
+	return &Server{
+		options:     options,
+		mux:         http.NewServeMux(),
+		connections: newConnectionTable(options.MaxConnections, options.MaxMemory),
+		public:      newLane(options.Slots, 1),
+		priority:    newLane(processorCount, priorityDownloadCount),
+	}
+}
+
+// FormatPriorityURL returns the URL under which the server at baseURL serves every route with priority.
+func FormatPriorityURL(baseURL, token string) string {
+	return strings.TrimSuffix(baseURL, "/") + priorityPrefix + token
+}
+
+// Handle registers a route whose response is at most a few MiB. handler runs in a CPU slot and writes to a buffer.
+func (s *Server) Handle(pattern string, handler http.Handler) {
+	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		current := getExchange(request.Context())
+		response := current.runHandler(pattern, handler, request, writer.Header())
+		writer.WriteHeader(response.status)
+		current.writeBuffered(writer, response.body.Bytes())
+	})
+}
+
+// HandleDownload registers a route with a large response. Few such handlers run at once, and they write to the socket.
+func (s *Server) HandleDownload(pattern string, handler http.Handler) {
+	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		current := getExchange(request.Context())
+		if current.lane.downloads.Acquire(request.Context(), 1) != nil {
+			panic(http.ErrAbortHandler)
+		}
+		defer current.lane.downloads.Release(1)
+		if current.lane == s.public {
+			timer := time.AfterFunc(publicDownloadTimeout, func() { _ = current.connection.Close() })
+			defer timer.Stop()
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// Serve accepts plain HTTP connections until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	return service.ServeHTTP(ctx, &trackingListener{Listener: listener, table: s.connections}, &http.Server{
+		Handler:        http.HandlerFunc(s.serveRequest),
+		MaxHeaderBytes: maxHeaderSize,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
+			return context.WithValue(ctx, exchangeKey{}, &exchange{connection: accepted.(*connection)})
+		},
+	})
+}
+
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	current := getExchange(request.Context())
+	current.lane = s.public
+	if suffix, hasPrefix := strings.CutPrefix(request.URL.Path, priorityPrefix); hasPrefix {
+		token, path, _ := strings.Cut(suffix, "/")
+		if token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(s.options.PriorityToken)) != 1 {
+			http.Error(writer, "the URL's priority token differs from priority_token", http.StatusForbidden)
+			return
+		}
+		request.URL.Path = "/" + path
+		request.URL.RawPath = ""
+		current.lane = s.priority
+	}
+	s.connections.startRequest(current.connection, current.lane == s.priority)
+	s.mux.ServeHTTP(writer, request)
+}
