@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -192,4 +193,43 @@ func (c *testCluster) findLeader() (leader *testNode, others []*testNode) {
 		return len(others) == len(c.nodes)-1
 	}, testTimeout, pollInterval)
 	return leader, others
+}
+
+// crash stops a node without a transfer of its leadership.
+func (n *testNode) crash() {
+	n.peers.close()
+	n.stop()
+}
+
+// startDispute leaves two sibling claims pending, so that arbiter time advances without a resolution.
+func (n *testNode) startDispute() {
+	n.commit(n.cluster.newDeposit())
+	n.commit(protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
+	for root := range byte(2) {
+		propose := &protocol.Propose{Parent: n.Domain().GenesisHash, Checkpoints: []protocol.Hash{{1}, {root}}}
+		n.commit(protocol.Submission{Propose: propose})
+	}
+}
+
+// startLoad submits deposits until the returned function is called.
+func (n *testNode) startLoad() (stop func()) {
+	ctx, cancel := context.WithCancel(n.cluster.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for ctx.Err() == nil {
+			n.submit(n.cluster.newDeposit())
+			time.Sleep(time.Millisecond)
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (n *testNode) waitForCompaction() {
+	require.Eventually(n.cluster, func() bool {
+		firstIndex, _ := n.session.Load().store.Log.FirstIndex()
+		return firstIndex > 30
+	}, testTimeout, pollInterval)
 }

@@ -11,22 +11,31 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"arbiter/internal/node/storage/record"
+	"arbiter/internal/platform/datadir"
 	"arbiter/protocol"
 )
 
-// FormatVersion covers the manifest, the log, the layout of the state and snapshots.
-const FormatVersion = 1
+const (
+	// FormatVersion covers the manifest, the log, the layout of the state and snapshots.
+	FormatVersion = 1
+	// ruleVersionFormat is the version of a manifest whose RuleVersion is above 1. Releases that ignore that field
+	// refuse such a directory, but can still open one that is at rule version 1.
+	ruleVersionFormat = 2
 
-const manifestName = "manifest"
+	manifestName = "manifest"
+)
 
 // The causes for which a data directory cannot be trusted.
 var (
 	ErrEmpty   = errors.New("the data directory is empty")
-	ErrDamaged = errors.New("damaged data")
-	ErrCopied  = errors.New("the data directory is a copy of the one that this replica last wrote")
+	ErrDamaged = record.ErrDamaged
+	ErrCopied  = datadir.ErrCopied
 )
 
 // Manifest is the root of a data directory. Replacing it is the atomic step of every change to the layout.
@@ -37,13 +46,18 @@ type Manifest struct {
 	// Generation is the subdirectory with the current log and state.
 	Generation string `json:"generation"`
 	// Marker is zero until the first start, so that a new directory can be copied to its host.
-	Marker marker `json:"marker"`
+	Marker datadir.Marker `json:"marker"`
 	// Suspicion is why the generation must not be used again, or "".
 	Suspicion string `json:"suspicion"`
 	Boot      Boot   `json:"boot"`
 	// Peers holds the latest progress that each other replica of the cluster ClusterID has shown to this one.
 	ClusterID protocol.Hash       `json:"clusterId"`
 	Peers     map[string]Progress `json:"peers"`
+	// RuleVersion is the highest rule version that the replica is known to have applied.
+	RuleVersion uint64 `json:"ruleVersion,omitzero"`
+	// RecoveredAt and DivergedAt are the wall-clock times of the last recovery and divergence, for monitoring.
+	RecoveredAt time.Time `json:"recoveredAt,omitzero"`
+	DivergedAt  time.Time `json:"divergedAt,omitzero"`
 }
 
 // Boot identifies one start of a replica. (RecoveryIndex, Count) increases with every start.
@@ -69,8 +83,13 @@ type Directory struct {
 	path  string
 	lock  io.Closer
 
-	mutex    sync.Mutex
-	manifest Manifest
+	// hasFailedFlush is set from a background failure of a store until a flush has succeeded again.
+	hasFailedFlush atomic.Bool
+
+	// updateMutex is held during writes of the manifest. It precedes mutex, which is never held during I/O.
+	updateMutex sync.Mutex
+	mutex       sync.Mutex
+	manifest    Manifest
 	// loadErr is why the manifest that was found cannot be trusted. Install clears it.
 	loadErr error
 }
@@ -99,29 +118,29 @@ func IsUntrusted(err error) bool {
 }
 
 func (d *Directory) loadManifest() error {
-	payload, err := readRecordFile(d.fs, filepath.Join(d.path, manifestName))
+	payload, err := record.ReadFile(d.fs, filepath.Join(d.path, manifestName))
 	if errors.Is(err, os.ErrNotExist) {
 		return ErrEmpty
 	}
 	if err != nil {
 		return err
 	}
-	if err := decodeVersioned(payload, &d.manifest); err != nil {
+	if err := decodeVersioned(payload, ruleVersionFormat, &d.manifest); err != nil {
 		return fmt.Errorf("data directory %s: %w", d.path, err)
 	}
-	return d.manifest.Marker.verify(d.path)
+	return d.manifest.Marker.Verify(d.path, filepath.Join(d.path, d.manifest.Generation))
 }
 
-// decodeVersioned decodes a JSON object whose version field is FormatVersion.
-func decodeVersioned(payload []byte, target any) error {
+// decodeVersioned decodes a JSON object whose version field is from 1 to maxVersion.
+func decodeVersioned(payload []byte, maxVersion int, target any) error {
 	var header struct {
 		Version int `json:"version"`
 	}
 	if err := json.Unmarshal(payload, &header); err != nil {
 		return err
 	}
-	if header.Version != FormatVersion {
-		return fmt.Errorf("format version is %d, but this release reads version %d", header.Version, FormatVersion)
+	if header.Version < 1 || header.Version > maxVersion {
+		return fmt.Errorf("format version is %d, but this release reads up to version %d", header.Version, maxVersion)
 	}
 	return json.Unmarshal(payload, target)
 }
@@ -145,35 +164,42 @@ func (d *Directory) Manifest() Manifest {
 
 // Update durably changes the manifest. Every earlier copy of the directory is then recognizable as a copy.
 func (d *Directory) Update(change func(*Manifest)) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	manifest := d.manifest
+	d.updateMutex.Lock()
+	defer d.updateMutex.Unlock()
+	manifest := d.Manifest()
 	change(&manifest)
-	var err error
-	if manifest.Marker, err = createMarker(d.fs, d.path); err != nil {
+	marker, err := datadir.CreateMarker(d.fs, d.path, filepath.Join(d.path, manifest.Generation))
+	if err != nil {
 		return err
 	}
+	manifest.Marker = marker
 	if err := d.saveManifest(manifest); err != nil {
 		return err
 	}
-	return d.removeOthers(markerPrefix, manifest.Marker.Name)
+	return d.removeOthers(datadir.MarkerPrefix, manifest.Marker.Name)
 }
 
 func (d *Directory) saveManifest(manifest Manifest) error {
 	manifest.Version = FormatVersion
+	if manifest.RuleVersion > 1 {
+		manifest.Version = ruleVersionFormat
+	}
 	payload, err := json.Marshal(manifest)
 	if err != nil {
 		return err
 	}
 	path := filepath.Join(d.path, manifestName)
-	if err := writeSyncedFile(d.fs, path+".new", appendRecord(nil, payload)); err != nil {
+	if err := datadir.WriteSyncedFile(d.fs, path+".new", record.Append(nil, payload)); err != nil {
 		return err
 	}
 	if err := d.fs.Rename(path+".new", path); err != nil {
 		return err
 	}
-	d.manifest, d.loadErr = manifest, nil
-	return syncDirectory(d.fs, d.path)
+	d.mutex.Lock()
+	d.manifest = manifest
+	d.loadErr = nil
+	d.mutex.Unlock()
+	return datadir.SyncDirectory(d.fs, d.path)
 }
 
 // removeOthers deletes the entries that start with prefix, except current.
@@ -188,7 +214,7 @@ func (d *Directory) removeOthers(prefix, current string) error {
 }
 
 // IsFull reports whether writes are waiting for free space.
-func (d *Directory) IsFull() bool { return d.space.isWaiting.Load() }
+func (d *Directory) IsFull() bool { return d.space.waiterCount.Load() > 0 }
 
 // StopWaiting makes writes to a full disk fail instead of waiting, so that the process can exit.
 func (d *Directory) StopWaiting() { d.space.isStopped.Store(true) }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/storage/raftlog"
 	"arbiter/internal/tournament"
 )
 
@@ -57,8 +58,10 @@ func (f *fixture) close() {
 
 // commit appends an entry and applies it with write.
 func (f *fixture) commit(data []byte, write func(*State)) (position Position) {
-	index := f.store.Log.getLastIndex() + 1
-	f.store.Log.Stage(HardState{Term: 1, Commit: index}, []*raftpb.Entry{newEntry(index, 1, data)})
+	index, _ := f.store.Log.LastIndex()
+	index++
+	entry := &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data}
+	f.store.Log.Stage(raftlog.HardState{Term: 1, Commit: index}, []*raftpb.Entry{entry})
 	require.NoError(f, f.store.Log.Sync())
 	require.NoError(f, f.store.Update(func(state *State) { position = state.ApplyEntry(index, data, func() { write(state) }) }))
 	return position
@@ -79,8 +82,4 @@ func (f *fixture) findFiles(pattern string) []string {
 	require.NoError(f, err)
 	require.NotEmpty(f, paths)
 	return paths
-}
-
-func newEntry(index, term uint64, data []byte) *raftpb.Entry {
-	return &raftpb.Entry{Index: &index, Term: &term, Data: data}
 }

@@ -1,10 +1,14 @@
 package storage
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
+
+	"arbiter/internal/node/storage/raftlog"
+	"arbiter/internal/platform/datadir"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -23,24 +27,26 @@ func (d *Directory) Initialize(name string, snapshot Snapshot) error {
 	if len(names) > 1 { // The lock file is always there.
 		return fmt.Errorf("data directory %s is not empty", d.path)
 	}
-	generation, err := d.writeGeneration(snapshot, HardState{Term: snapshot.Position.Term})
+	generation, err := d.writeGeneration(snapshot, raftlog.HardState{Term: snapshot.Position.Term})
 	if err != nil {
 		return err
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.updateMutex.Lock()
+	defer d.updateMutex.Unlock()
 	return d.saveManifest(Manifest{GenesisHash: snapshot.GenesisHash, Name: name, Generation: generation})
 }
 
 // Install atomically replaces the state with a snapshot, empties the log and applies change to the manifest.
 // The previous content stays until the new one is durable. No Store may be open.
-func (d *Directory) Install(snapshot Snapshot, state HardState, change func(*Manifest)) error {
+func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change func(*Manifest)) error {
 	generation, err := d.writeGeneration(snapshot, state)
 	if err != nil {
 		return err
 	}
 	if err := d.Update(func(manifest *Manifest) {
-		manifest.GenesisHash, manifest.Generation, manifest.Suspicion = snapshot.GenesisHash, generation, ""
+		manifest.GenesisHash = snapshot.GenesisHash
+		manifest.Generation = generation
+		manifest.Suspicion = ""
 		change(manifest)
 	}); err != nil {
 		return err
@@ -48,28 +54,42 @@ func (d *Directory) Install(snapshot Snapshot, state HardState, change func(*Man
 	return d.removeOthers(generationPrefix, generation)
 }
 
-func (d *Directory) writeGeneration(snapshot Snapshot, state HardState) (string, error) {
+func (d *Directory) writeGeneration(snapshot Snapshot, state raftlog.HardState) (string, error) {
 	name := generationPrefix + rand.Text()
 	path := filepath.Join(d.path, name)
 	state.Commit = snapshot.Position.Index
-	if err := Catch(func() {
-		if current := d.Manifest().Generation; current != "" {
-			// A crash can have left a partial generation.
-			Abort(d.removeOthers(generationPrefix, current))
-		}
-		Abort(createLog(d.fs, filepath.Join(path, logDirectoryName), snapshot.Position, state))
-		Abort(d.writeState(filepath.Join(path, stateDirectoryName), snapshot))
-		for _, parent := range []string{path, d.path, filepath.Dir(d.path)} {
-			Abort(syncDirectory(d.fs, parent))
-		}
-	}); err != nil {
+	if err := d.fillGeneration(path, snapshot, state); err != nil {
 		return "", errors.Join(err, d.fs.RemoveAll(path))
 	}
 	return name, nil
 }
 
+func (d *Directory) fillGeneration(path string, snapshot Snapshot, state raftlog.HardState) error {
+	if current := d.Manifest().Generation; current != "" {
+		// A crash can have left a partial generation.
+		if err := d.removeOthers(generationPrefix, current); err != nil {
+			return err
+		}
+	}
+	logPath := filepath.Join(path, logDirectoryName)
+	if err := raftlog.Create(d.fs, logPath, snapshot.Position.Index, snapshot.Position.Term, state); err != nil {
+		return err
+	}
+	if err := d.writeState(filepath.Join(path, stateDirectoryName), snapshot); err != nil {
+		return err
+	}
+	for _, parent := range []string{path, d.path, filepath.Dir(d.path)} {
+		if err := datadir.SyncDirectory(d.fs, parent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (d *Directory) writeState(path string, snapshot Snapshot) error {
-	db, err := pebble.Open(path, newPebbleOptions(d.fs, func(error) {}))
+	failureContext, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	db, err := pebble.Open(path, newPebbleOptions(d.fs, fail))
 	if err != nil {
 		return err
 	}
@@ -77,7 +97,9 @@ func (d *Directory) writeState(path string, snapshot Snapshot) error {
 		batch := db.NewBatch()
 		defer batch.Close()
 		for key, value := range snapshot.Pairs {
-			if setTagged(batch, key, tagInline, value); batch.Len() >= installBatchSize {
+			setTagged(batch, key, tagInline, value)
+			if batch.Len() >= installBatchSize {
+				Abort(context.Cause(failureContext))
 				Abort(batch.Commit(pebble.NoSync))
 				batch.Reset()
 			}
@@ -85,7 +107,7 @@ func (d *Directory) writeState(path string, snapshot Snapshot) error {
 		setPosition(batch, snapshot.Position)
 		Abort(batch.Set(clusterKey, snapshot.Cluster, nil))
 		Abort(batch.Commit(pebble.NoSync))
-		Abort(db.Flush())
+		Abort(flushDatabase(failureContext, db))
 	})
 	return errors.Join(err, db.Close())
 }

@@ -11,6 +11,8 @@ const (
 	flushInterval = 30 * time.Second
 	// compactionDeleteCount deletions cause a full compaction once writes have subsided.
 	compactionDeleteCount = 50_000
+	// maxRetainedSegments bounds the log that is kept for a peer which never catches up, to 4 GiB.
+	maxRetainedSegments = 256
 )
 
 // Retention is how much of the applied log is kept, so that a lagging follower needs no snapshot.
@@ -44,14 +46,17 @@ func (s *Store) Maintain(ctx context.Context, retention Retention) error {
 	m := maintainer{Store: s, retention: retention}
 	ticker := time.NewTicker(retention.Interval)
 	defer ticker.Stop()
+	passContext, cancelPass := context.WithCancelCause(ctx)
+	defer cancelPass(nil)
+	defer context.AfterFunc(s.failureContext, func() { cancelPass(context.Cause(s.failureContext)) })()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-s.health.Done():
+		case <-s.failureContext.Done():
 		case <-ticker.C:
 		}
-		if err := s.guard(func() { m.runPass(ctx) }); err != nil {
+		if err := s.guard(func() { m.runPass(passContext) }); err != nil {
 			return err
 		}
 	}
@@ -59,8 +64,10 @@ func (s *Store) Maintain(ctx context.Context, retention Retention) error {
 
 func (m *maintainer) runPass(ctx context.Context) {
 	m.stateMutex.Lock()
-	index, isBusy := m.state.position.Index, m.state.writtenSize >= flushSize
-	isFlushDue := isBusy || index-m.flushedIndex >= uint64(m.retention.EntryCount) || time.Since(m.flushedAt) >= flushInterval
+	index := m.state.position.Index
+	isBusy := m.state.writtenSize >= flushSize
+	isFlushDue := isBusy || index-m.flushedIndex >= uint64(m.retention.EntryCount) ||
+		time.Since(m.flushedAt) >= flushInterval
 	isCompactionDue := !isBusy && m.state.deleteCount >= compactionDeleteCount
 	if isFlushDue {
 		m.state.writtenSize = 0
@@ -71,16 +78,19 @@ func (m *maintainer) runPass(ctx context.Context) {
 	m.stateMutex.Unlock()
 
 	if isFlushDue {
-		Abort(m.db.waitForCommits().Flush())
+		Abort(flushDatabase(ctx, m.db.waitForCommits()))
 		m.flushedAt, m.flushedIndex = time.Now(), index
 	}
 	m.compactLog()
-	m.reclaimSegments()
+	m.reclaimSegments(ctx)
 	m.scrub()
 	if isCompactionDue {
 		Abort(m.db.waitForCommits().Compact(ctx, []byte{0}, []byte{0xff}, false))
 	}
 }
+
+// RetainEntriesAfter keeps the entries after index from compaction, until the next call. 0 retains none.
+func (s *Store) RetainEntriesAfter(index uint64) { s.retainedIndex.Store(index) }
 
 func (m *maintainer) compactLog() {
 	m.readersMutex.Lock()
@@ -89,8 +99,14 @@ func (m *maintainer) compactLog() {
 		m.flushedIndexes = nil
 	}
 	m.readersMutex.Unlock()
-	if m.flushedIndexes = append(m.flushedIndexes, m.flushedIndex); len(m.flushedIndexes) > m.retention.PassCount {
-		Abort(m.Log.compact(m.flushedIndexes[0], m.retention.EntryCount))
+	index := m.flushedIndex
+	retainedIndex := m.retainedIndex.Load()
+	if retainedIndex != 0 && m.Log.CountSegmentsAfter(retainedIndex) <= maxRetainedSegments {
+		index = min(index, retainedIndex)
+	}
+	m.flushedIndexes = append(m.flushedIndexes, index)
+	if len(m.flushedIndexes) > m.retention.PassCount {
+		Abort(m.Log.Compact(min(index, m.flushedIndexes[0]), m.retention.EntryCount))
 		m.flushedIndexes = m.flushedIndexes[1:]
 	}
 }

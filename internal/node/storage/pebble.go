@@ -1,7 +1,12 @@
 package storage
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"time"
+
+	"arbiter/internal/platform/pebblelog"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -28,8 +33,14 @@ const (
 	tagReference
 )
 
+// backgroundRetryDelay keeps Pebble's retries from using a whole core until the database is closed.
+const backgroundRetryDelay = 5 * time.Millisecond
+
+var errBackgroundFailure = errors.New("a flush or compaction of the state failed")
+
 // newPebbleOptions configures Pebble without its own write-ahead log: the Raft log replays what was not flushed.
-func newPebbleOptions(fs vfs.FS, onDamage func(error)) *pebble.Options {
+// fail receives damage, and the error of a flush or a compaction, which Pebble would otherwise retry without end.
+func newPebbleOptions(fs vfs.FS, fail func(error)) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          fs,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -38,10 +49,16 @@ func newPebbleOptions(fs vfs.FS, onDamage func(error)) *pebble.Options {
 		MemTableSize:                16 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
-		Logger:                      pebbleLogger{pebble.DefaultLogger},
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			onDamage(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
-		}},
+		Logger:                      pebblelog.Logger{},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+			},
+			BackgroundError: func(err error) {
+				fail(fmt.Errorf("%w: %w", errBackgroundFailure, err))
+				time.Sleep(backgroundRetryDelay)
+			},
+		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The data is mostly hashes and signatures.
@@ -50,7 +67,17 @@ func newPebbleOptions(fs vfs.FS, onDamage func(error)) *pebble.Options {
 	return options
 }
 
-// pebbleLogger drops Pebble's informational messages.
-type pebbleLogger struct{ pebble.Logger }
-
-func (pebbleLogger) Infof(string, ...any) {}
+// flushDatabase makes the committed batches durable. Pebble never reports a failed flush to its caller, so ctx must
+// end with the database's first failure.
+func flushDatabase(ctx context.Context, db *pebble.DB) error {
+	flushed, err := db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -7,6 +7,9 @@ import (
 	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"arbiter/internal/node/storage/raftlog"
+	"arbiter/internal/node/storage/record"
 )
 
 // failure is the panic value with which a failed operation unwinds to Catch.
@@ -41,7 +44,7 @@ func Catch(operation func()) (err error) {
 // reader implements tournament.Reader. Its methods must run under Catch.
 type reader struct {
 	getSource func() pebble.Reader
-	log       *Log
+	log       *raftlog.Log
 }
 
 func toStateKey(key []byte) []byte {
@@ -103,22 +106,22 @@ func (r *reader) resolveValue(stored []byte) []byte {
 		return stored[1:]
 	}
 	source, checksum := decodeReference(stored)
-	body, err := r.log.readExtent(source)
+	body, err := r.log.ReadExtent(source)
 	Abort(err)
-	if uint64(computeChecksum(body)) != checksum {
-		Abort(fmt.Errorf("%w: checksum mismatch at byte %d of segment %d", ErrDamaged, source.offset, source.segment))
+	if uint64(record.ComputeChecksum(body)) != checksum {
+		Abort(fmt.Errorf("%w: checksum mismatch at byte %d of segment %d", ErrDamaged, source.Offset, source.Segment))
 	}
 	return body
 }
 
-func decodeReference(stored []byte) (source extent, checksum uint64) {
-	Abort(decodeIntegers(stored[1:], &source.segment, &source.offset, &source.size, &checksum))
+func decodeReference(stored []byte) (source raftlog.Extent, checksum uint64) {
+	Abort(record.DecodeIntegers(stored[1:], &source.Segment, &source.Offset, &source.Size, &checksum))
 	return source, checksum
 }
 
 func (r *reader) getPosition() (position Position) {
 	stored := r.getStored(positionKey)
 	hashSize := copy(position.StateHash[:], stored)
-	Abort(decodeIntegers(stored[hashSize:], &position.Index, &position.Term))
+	Abort(record.DecodeIntegers(stored[hashSize:], &position.Index, &position.Term))
 	return position
 }

@@ -44,7 +44,8 @@ func (d *database) verifyTables() error {
 	levels, err := d.pebble.SSTables()
 	size := uint64(0)
 	for _, table := range slices.Concat(levels...) {
-		if size += table.Size; size > startupVerifySize {
+		size += table.Size
+		if size > startupVerifySize {
 			break
 		}
 		// A compaction can have replaced the table.

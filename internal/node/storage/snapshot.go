@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 
+	"arbiter/internal/node/storage/record"
 	"arbiter/protocol"
 )
 
@@ -35,7 +36,10 @@ func (s *Store) Export(output io.Writer, genesisHash protocol.Hash) error {
 	defer s.countExport(-1)
 	var writeErr error
 	if err := s.readSnapshot(func(r *reader) {
-		writeErr = writeSnapshot(output, Snapshot{FormatVersion, genesisHash, r.getPosition(), r.getStored(clusterKey), r.Scan(nil, nil)})
+		writeErr = writeSnapshot(output, Snapshot{
+			Version: FormatVersion, GenesisHash: genesisHash, Position: r.getPosition(),
+			Cluster: r.getStored(clusterKey), Pairs: r.Scan(nil, nil),
+		})
 	}); err != nil {
 		return err
 	}
@@ -53,9 +57,9 @@ func writeSnapshot(output io.Writer, snapshot Snapshot) error {
 	if err != nil {
 		return err
 	}
-	buffer := appendRecord([]byte(snapshotMagic), header)
+	buffer := record.Append([]byte(snapshotMagic), header)
 	for key, value := range snapshot.Pairs {
-		buffer = appendRecord(buffer, binary.AppendUvarint(nil, uint64(len(key))), key, value)
+		buffer = record.Append(buffer, binary.AppendUvarint(nil, uint64(len(key))), key, value)
 		if len(buffer) >= snapshotBufferSize {
 			if _, err := output.Write(buffer); err != nil {
 				return err
@@ -63,7 +67,7 @@ func writeSnapshot(output io.Writer, snapshot Snapshot) error {
 			buffer = buffer[:0]
 		}
 	}
-	_, err = output.Write(appendRecord(buffer))
+	_, err = output.Write(record.Append(buffer))
 	return err
 }
 
@@ -72,23 +76,23 @@ func ReadSnapshot(input io.Reader) (snapshot Snapshot, err error) {
 	buffered := bufio.NewReaderSize(input, snapshotBufferSize)
 	magic := make([]byte, len(snapshotMagic))
 	if _, err := io.ReadFull(buffered, magic); err != nil {
-		return Snapshot{}, classifyReadError(err)
+		return Snapshot{}, record.ClassifyReadError(err)
 	}
 	if string(magic) != snapshotMagic {
 		return Snapshot{}, fmt.Errorf("%w: not an arbiter snapshot", ErrDamaged)
 	}
-	header, err := readRecord(buffered)
+	header, err := record.Read(buffered)
 	if err != nil {
 		return Snapshot{}, err
 	}
 	snapshot.Pairs = func(yield func(key, value []byte) bool) { readPairs(buffered, yield) }
-	err = decodeVersioned(header, &snapshot)
+	err = decodeVersioned(header, FormatVersion, &snapshot)
 	return snapshot, err
 }
 
 func readPairs(input io.Reader, yield func(key, value []byte) bool) {
 	for {
-		payload, err := readRecord(input)
+		payload, err := record.Read(input)
 		Abort(err)
 		if len(payload) == 0 {
 			return

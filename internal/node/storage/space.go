@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"arbiter/internal/platform/datadir"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -17,17 +19,17 @@ const (
 // spaceWaiter turns a full disk into a stalled one: writes wait for space instead of failing, which Pebble would
 // treat as fatal.
 type spaceWaiter struct {
-	fs        vfs.FS
-	probePath string
-	isWaiting atomic.Bool
-	isStopped atomic.Bool
+	fs          vfs.FS
+	probePath   string
+	waiterCount atomic.Int64
+	isStopped   atomic.Bool
 }
 
 func (w *spaceWaiter) wait() {
-	w.isWaiting.Store(true)
-	defer w.isWaiting.Store(false)
+	w.waiterCount.Add(1)
+	defer w.waiterCount.Add(-1)
 	for !w.isStopped.Load() {
-		err := writeSyncedFile(w.fs, w.probePath, make([]byte, spaceProbeSize))
+		err := datadir.WriteSyncedFile(w.fs, w.probePath, make([]byte, spaceProbeSize))
 		if !errors.Is(errors.Join(err, w.fs.RemoveAll(w.probePath)), syscall.ENOSPC) {
 			return
 		}

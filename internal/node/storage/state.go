@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"arbiter/internal/node/storage/raftlog"
+	"arbiter/internal/node/storage/record"
 	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
@@ -30,9 +32,9 @@ type State struct {
 	// writtenSize and deleteCount grow until maintenance flushes and compacts Pebble.
 	writtenSize, deleteCount int
 
-	// entryData is the data of the entry that is being applied, and entryExtent its extent in the log.
-	entryData   []byte
-	entryExtent extent
+	// entryData is the extent of the data of the entry that is being applied.
+	entryData  raftlog.Extent
+	entryBytes []byte
 	// hasher computes the entry's state hash, and hashInput is the reused buffer for one write.
 	hasher    hash.Hash
 	hashInput []byte
@@ -56,24 +58,25 @@ func (s *State) getReader() pebble.Reader {
 
 // ApplyEntry calls apply, which makes the writes of one committed entry, and advances the position.
 func (s *State) ApplyEntry(index uint64, data []byte, apply func()) Position {
-	found, err := s.log.locate(index)
+	entryData, term, err := s.log.LocateData(index)
 	Abort(err)
-	s.entryData, s.entryExtent = data, found.extent
+	s.entryData = entryData
+	s.entryBytes = data
 	s.hasher = sha256.New()
 	s.hasher.Write(s.position.StateHash[:])
 	s.bodyKeys = codec.NewEncoder(s.bodyKeys.Encoded()[:0])
 	apply()
 	if keys := s.bodyKeys.Encoded(); len(keys) > 0 {
-		Abort(s.batch.Set(newBodiesKey(found.segment, index), keys, nil))
+		Abort(s.batch.Set(newBodiesKey(entryData.Segment, index), keys, nil))
 	}
-	s.entryData = nil
+	s.entryBytes = nil
 	s.writtenSize += len(data)
-	s.position = Position{Index: index, Term: found.term, StateHash: protocol.Hash(s.hasher.Sum(nil))}
+	s.position = Position{Index: index, Term: term, StateHash: protocol.Hash(s.hasher.Sum(nil))}
 	return s.position
 }
 
 func newBodiesKey(segment, index uint64) []byte {
-	return append([]byte{prefixBodies}, encodeIntegers(segment, index)...)
+	return append([]byte{prefixBodies}, record.EncodeIntegers(segment, index)...)
 }
 
 func (s *State) hashWrite(operation byte, key, value []byte) {
@@ -91,21 +94,27 @@ func (s *State) Set(key, value []byte) {
 
 // SetBody implements tournament.Store. It saves a reference if encoded is part of the entry's data.
 func (s *State) SetBody(key, encoded []byte) {
-	offset := uint64(uintptr(unsafe.Pointer(unsafe.SliceData(encoded))) - uintptr(unsafe.Pointer(unsafe.SliceData(s.entryData))))
-	if offset >= uint64(len(s.entryData)) {
+	offset := uint64(uintptr(unsafe.Pointer(unsafe.SliceData(encoded))) - uintptr(unsafe.Pointer(unsafe.SliceData(s.entryBytes))))
+	if offset >= uint64(len(s.entryBytes)) {
+		offset = 0
+	}
+	s.SetBodyAt(key, encoded, int(offset))
+}
+
+// SetBodyAt is Set for a value that starts at offset in the entry's data. An offset of 0 means that it is not there.
+func (s *State) SetBodyAt(key, encoded []byte, offset int) {
+	if offset == 0 {
 		s.Set(key, encoded)
 		return
 	}
-	offset += s.entryExtent.offset + entryDataOffset
-	reference := encodeIntegers(s.entryExtent.segment, offset, uint64(len(encoded)), uint64(computeChecksum(encoded)))
+	start := s.entryData.Offset + uint64(offset)
+	checksum := uint64(record.ComputeChecksum(encoded))
+	reference := record.EncodeIntegers(s.entryData.Segment, start, uint64(len(encoded)), checksum)
 	// The segment and the offset differ between replicas.
 	s.hashWrite('b', key, reference[2*8:])
 	setTagged(s.batch, key, tagReference, reference)
 	s.bodyKeys.Elements(&key, 1)
 }
-
-// SetBodyAt is Set for a value that starts at offset in the entry's data. An offset of 0 means that it is not there.
-func (s *State) SetBodyAt(key, encoded []byte, _ int) { s.SetBody(key, encoded) }
 
 // Delete implements tournament.Store.
 func (s *State) Delete(key []byte) {
@@ -135,5 +144,5 @@ func setTagged(batch *pebble.Batch, key []byte, tag byte, value []byte) {
 }
 
 func setPosition(batch *pebble.Batch, position Position) {
-	Abort(batch.Set(positionKey, append(position.StateHash[:], encodeIntegers(position.Index, position.Term)...), nil))
+	Abort(batch.Set(positionKey, append(position.StateHash[:], record.EncodeIntegers(position.Index, position.Term)...), nil))
 }

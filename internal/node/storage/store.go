@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"arbiter/internal/node/storage/raftlog"
 	"arbiter/internal/tournament"
 )
 
@@ -20,13 +22,17 @@ const (
 var errClosed = errors.New("the store is closed")
 
 // Store is the open log and state of a data directory. Its first failure is permanent: every later operation
-// returns it, and so does Maintain.
+// returns it, and so does Maintain. No goroutine holds both mutexes, and either can precede the log's.
 type Store struct {
-	Log *Log
+	Log *raftlog.Log
 	db  *database
-	// health is cancelled with the first failure.
-	health context.Context
-	fail   context.CancelCauseFunc
+	// failureContext is cancelled with the first failure.
+	failureContext context.Context
+	fail           context.CancelCauseFunc
+
+	directory *Directory
+	// retainedIndex is the argument of RetainEntriesAfter.
+	retainedIndex atomic.Uint64
 
 	stateMutex sync.RWMutex
 	state      State
@@ -41,21 +47,23 @@ type Store struct {
 // OpenStore opens the current generation.
 func (d *Directory) OpenStore() (*Store, error) {
 	path := filepath.Join(d.path, d.Manifest().Generation)
-	log, err := openLog(d.fs, filepath.Join(path, logDirectoryName))
+	log, err := raftlog.Open(d.fs, filepath.Join(path, logDirectoryName))
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Log: log, readers: new(sync.WaitGroup)}
-	s.health, s.fail = context.WithCancelCause(context.Background())
+	s := &Store{Log: log, directory: d, readers: new(sync.WaitGroup)}
+	s.failureContext, s.fail = context.WithCancelCause(context.Background())
 	options := newPebbleOptions(d.fs, s.fail)
 	options.ErrorIfNotExists = true
-	if s.db, err = openDatabase(filepath.Join(path, stateDirectoryName), options, s.fail); err != nil {
+	s.db, err = openDatabase(filepath.Join(path, stateDirectoryName), options, s.fail)
+	if err != nil {
 		return nil, err
 	}
 	if err := s.db.verifyTables(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.state.db, s.state.reader = s.db, reader{s.state.getReader, log}
+	s.state.db = s.db
+	s.state.reader = reader{s.state.getReader, log}
 	if err := Catch(s.resume); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -68,14 +76,21 @@ func (s *Store) resume() {
 		Abort(fmt.Errorf("%w: the log lacks the applied entry %d of term %d", ErrDamaged, position.Index, position.Term))
 	}
 	s.state.position = position
-	s.Log.hardState.Commit = max(s.Log.hardState.Commit, position.Index)
-	Abort(s.Log.startAppending())
+	if s.directory.hasFailedFlush.Load() {
+		// Without this test the replica would be ready again until its next flush.
+		batch := s.db.pebble.NewBatch()
+		setPosition(batch, position)
+		s.db.queueCommit(batch)
+		Abort(flushDatabase(s.failureContext, s.db.waitForCommits()))
+		s.directory.hasFailedFlush.Store(false)
+	}
+	Abort(s.Log.Resume(position.Index))
 }
 
 // guard runs an operation unless the store has failed, and records the operation's failure.
 func (s *Store) guard(operation func()) error {
-	if s.health.Err() != nil {
-		return context.Cause(s.health)
+	if s.failureContext.Err() != nil {
+		return context.Cause(s.failureContext)
 	}
 	err := Catch(operation)
 	if err != nil {
@@ -134,8 +149,11 @@ func (s *Store) waitForReaders() {
 // Close waits for running operations. Maintain and the appending goroutine must have returned.
 func (s *Store) Close() error {
 	s.fail(errClosed)
+	if errors.Is(context.Cause(s.failureContext), errBackgroundFailure) {
+		s.directory.hasFailedFlush.Store(true)
+	}
 	s.waitForReaders()
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	return errors.Join(s.db.waitForCommits().Close(), s.Log.close())
+	return errors.Join(s.db.waitForCommits().Close(), s.Log.Close())
 }

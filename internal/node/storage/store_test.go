@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/node/storage/raftlog"
+	"arbiter/internal/node/storage/record"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -17,8 +19,8 @@ func TestDeadBodiesFreeTheirSegmentsAndLiveOnesSurvive(t *testing.T) {
 	f := newFixture(t)
 	const bodyCount, bodiesPerSegment = 34, 16
 	for number := range byte(bodyCount) {
-		data := bytes.Repeat([]byte{number}, segmentSize/bodiesPerSegment)
-		f.commit(data, func(state *State) { state.SetBody([]byte{number}, data[3:]) })
+		data := bytes.Repeat([]byte{number}, raftlog.SegmentSize/bodiesPerSegment)
+		f.commit(data, func(state *State) { state.SetBodyAt([]byte{number}, data[3:], 3) })
 	}
 	// The first full segment keeps one live body, and the second keeps all.
 	f.commit(nil, func(state *State) {
@@ -40,7 +42,7 @@ func TestStateHashDependsOnWritesAndNotOnLayout(t *testing.T) {
 	first, second, data := newFixture(t), newFixture(t), []byte("a signed proposal")
 	second.closeStore()
 	second.openStore() // Its body goes to another segment.
-	setBody := func(state *State) { state.SetBody([]byte("key"), data[2:]) }
+	setBody := func(state *State) { state.SetBodyAt([]byte("key"), data[2:], 2) }
 	require.Equal(t, first.commit(data, setBody), second.commit(data, setBody))
 	require.NotEqual(t,
 		first.commit(nil, func(state *State) { state.Set([]byte("ab"), []byte("c")) }),
@@ -63,7 +65,7 @@ func TestDamagedFileFailsTheStore(t *testing.T) {
 	for _, pattern := range []string{"*/log/*.segment", "*/state/*.sst"} {
 		f, data := newFixture(t), make([]byte, 1000)
 		f.commit(data, func(state *State) {
-			state.SetBody([]byte("body"), data)
+			state.SetBodyAt([]byte("body"), data[1:], 1)
 			state.Set([]byte("inline"), data)
 		})
 		require.NoError(t, f.store.db.waitForCommits().Compact(t.Context(), []byte{0}, []byte{0xff}, false))
@@ -109,9 +111,9 @@ func TestInstallReplacesTheStateOnlyWithACompleteSnapshot(t *testing.T) {
 		defer target.openStore()
 		snapshot, err := ReadSnapshot(bytes.NewReader(data))
 		require.NoError(t, err)
-		return target.directory.Install(snapshot, HardState{Term: 1}, func(*Manifest) {})
+		return target.directory.Install(snapshot, raftlog.HardState{Term: 1}, func(*Manifest) {})
 	}
-	require.ErrorIs(t, install(exported.Bytes()[:exported.Len()-recordHeaderSize]), ErrDamaged)
+	require.ErrorIs(t, install(exported.Bytes()[:exported.Len()-record.HeaderSize]), ErrDamaged)
 	require.Empty(t, target.readPairs())
 	require.NoError(t, install(exported.Bytes()))
 	require.Equal(t, source.readPairs(), target.readPairs())
@@ -122,7 +124,7 @@ func TestInstallReplacesTheStateOnlyWithACompleteSnapshot(t *testing.T) {
 func FuzzReadSnapshot(f *testing.F) {
 	f.Add([]byte(`{"version":1}`), []byte("\x03keyvalue"))
 	f.Fuzz(func(t *testing.T, header, pair []byte) {
-		snapshot, err := ReadSnapshot(bytes.NewReader(appendRecord(appendRecord(appendRecord([]byte(snapshotMagic), header), pair))))
+		snapshot, err := ReadSnapshot(bytes.NewReader(record.Append(record.Append(record.Append([]byte(snapshotMagic), header), pair))))
 		if err != nil {
 			return
 		}

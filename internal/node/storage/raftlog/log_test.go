@@ -1,4 +1,4 @@
-package storage
+package raftlog
 
 import (
 	"bytes"
@@ -9,10 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/storage/record"
+	"arbiter/internal/platform/datadir"
 )
 
 func reopenLog(t require.TestingT, fs vfs.FS) *Log {
-	log, err := openLog(fs, "/log")
+	log, err := Open(fs, "/log")
 	require.NoError(t, err)
 	require.NoError(t, log.startAppending())
 	return log
@@ -20,8 +23,8 @@ func reopenLog(t require.TestingT, fs vfs.FS) *Log {
 
 func newMemoryLog(t require.TestingT) (*vfs.MemFS, *Log) {
 	fs := vfs.NewCrashableMem()
-	require.NoError(t, createLog(fs, "/log", Position{}, HardState{Term: 1}))
-	require.NoError(t, syncDirectory(fs, "/"))
+	require.NoError(t, Create(fs, "/log", 0, 0, HardState{Term: 1}))
+	require.NoError(t, datadir.SyncDirectory(fs, "/"))
 	return fs, reopenLog(t, fs)
 }
 
@@ -34,8 +37,8 @@ func TestLogKeepsSyncedEntriesThroughPowerLoss(t *testing.T) {
 			switch random.IntN(5) {
 			case 0:
 				state.Commit = uint64(len(expected) - 1)
-				require.NoError(t, log.compact(state.Commit, 1+random.IntN(3)))
-				segments, err := log.listCompactedSegments()
+				require.NoError(t, log.Compact(state.Commit, 1+random.IntN(3)))
+				segments, err := log.ListCompactedSegments()
 				require.NoError(t, err)
 				for _, segment := range segments {
 					require.NoError(t, fs.Remove(log.getSegmentPath(segment)))
@@ -86,14 +89,14 @@ func TestLogReportsEveryAlteredByteAsDamage(t *testing.T) {
 		require.NoError(t, err)
 		for offset := range info.Size() {
 			flipBit(t, file, offset)
-			_, err := openLog(fs, "/log")
-			require.ErrorIs(t, err, ErrDamaged, "byte %d of %s", offset, name)
+			_, err := Open(fs, "/log")
+			require.ErrorIs(t, err, record.ErrDamaged, "byte %d of %s", offset, name)
 			flipBit(t, file, offset)
 		}
 	}
 	require.NoError(t, fs.Remove(log.getSegmentPath(log.activeNumber)))
-	_, err = openLog(fs, "/log")
-	require.ErrorIs(t, err, ErrDamaged)
+	_, err = Open(fs, "/log")
+	require.ErrorIs(t, err, record.ErrDamaged)
 }
 
 func flipBit(t *testing.T, file vfs.File, offset int64) {
@@ -105,11 +108,11 @@ func flipBit(t *testing.T, file vfs.File, offset int64) {
 }
 
 func FuzzReplayRecord(f *testing.F) {
-	f.Add(newEntryRecord(newEntry(1, 1, []byte("data"))).appendTo(nil)[recordHeaderSize:])
+	f.Add(newEntryRecord(newEntry(1, 1, []byte("data"))).appendTo(nil)[record.HeaderSize:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		log := new(Log)
-		if err := log.replayRecord(payload, extent{}); err != nil {
-			require.ErrorIs(t, err, ErrDamaged)
+		if err := log.replayRecord(payload, Extent{}); err != nil {
+			require.ErrorIs(t, err, record.ErrDamaged)
 		}
 		require.LessOrEqual(t, log.getLastIndex(), uint64(1))
 	})
@@ -117,17 +120,20 @@ func FuzzReplayRecord(f *testing.F) {
 
 // A replica with two configuration changes after its commit index could form a majority disjoint from the current one.
 func TestCommitIndexPrecedesAConfigurationChange(t *testing.T) {
-	f := newFixture(t)
+	fs, log := newMemoryLog(t)
+	log.Stage(HardState{Term: 1}, []*raftpb.Entry{newEntry(1, 1, nil)})
 	first, second := newEntry(2, 1, nil), newEntry(3, 1, nil)
 	first.Type, second.Type = raftpb.EntryConfChange.Enum(), raftpb.EntryConfChange.Enum()
-	log := f.store.Log
 	log.Stage(HardState{Term: 1, Commit: 1}, []*raftpb.Entry{first})
 	require.NoError(t, log.Sync())
 	log.Stage(HardState{Term: 1, Commit: 3}, []*raftpb.Entry{second})
 	_, err := log.active.Write(log.buffer[:len(log.buffer)-1])
 	require.NoError(t, err)
-	f.closeStore()
-	f.openStore()
-	require.EqualValues(t, 3, f.store.Log.getLastIndex())
-	require.EqualValues(t, 2, f.store.Log.HardState().Commit)
+	log = reopenLog(t, fs)
+	require.EqualValues(t, 3, log.getLastIndex())
+	require.EqualValues(t, 2, log.HardState().Commit)
+}
+
+func newEntry(index, term uint64, data []byte) *raftpb.Entry {
+	return &raftpb.Entry{Index: &index, Term: &term, Data: data}
 }

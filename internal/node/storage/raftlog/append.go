@@ -1,8 +1,10 @@
-package storage
+package raftlog
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/platform/datadir"
 )
 
 // HardState returns the state last passed to Stage, or found on disk. Only the appending goroutine may call it.
@@ -18,11 +20,12 @@ func (l *Log) Stage(state HardState, entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		if entry.GetType() == raftpb.EntryConfChange {
 			// Raft requires the holder of a configuration change to know that the previous one has committed.
-			l.buffer = newHardStateRecord(HardState{state.Term, state.Vote, min(state.Commit, entry.GetIndex()-1)}).appendTo(l.buffer)
+			previous := HardState{state.Term, state.Vote, min(state.Commit, entry.GetIndex()-1)}
+			l.buffer = newHardStateRecord(previous).appendTo(l.buffer)
 		}
 		start := uint64(len(l.buffer))
 		l.buffer = newEntryRecord(entry).appendTo(l.buffer)
-		written := extent{l.activeNumber, l.activeSize + start, uint64(len(l.buffer)) - start}
+		written := Extent{l.activeNumber, l.activeSize + start, uint64(len(l.buffer)) - start}
 		l.staged = append(l.staged, location{written, entry.GetTerm(), entry})
 	}
 	if len(entries) > 0 {
@@ -51,7 +54,7 @@ func (l *Log) Sync() error {
 	}
 	l.mutex.Unlock()
 	l.buffer, l.staged = l.buffer[:0], nil
-	if l.activeSize >= segmentSize {
+	if l.activeSize >= SegmentSize {
 		return l.startSegment()
 	}
 	return nil
@@ -65,13 +68,15 @@ func (l *Log) startSegment() error {
 	previous := l.active
 	l.buffer = logRecord{kind: kindSegmentStart, fields: [3]uint64{l.activeSize}}.appendTo(l.buffer)
 	l.buffer = newHardStateRecord(l.hardState).appendTo(l.buffer)
-	l.active, l.activeNumber, l.activeSize = file, l.activeNumber+1, 0
+	l.active = file
+	l.activeNumber++
+	l.activeSize = 0
 	if previous != nil {
 		if err := previous.Close(); err != nil {
 			return err
 		}
 	}
-	if err := syncDirectory(l.fs, l.path); err != nil {
+	if err := datadir.SyncDirectory(l.fs, l.path); err != nil {
 		return err
 	}
 	return l.Sync()

@@ -1,4 +1,4 @@
-package storage
+package raftlog
 
 import (
 	"bufio"
@@ -8,22 +8,24 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"arbiter/internal/node/storage/record"
 )
 
-// createLog writes an empty log that continues after position.
-func createLog(fs vfs.FS, path string, position Position, state HardState) error {
+// Create writes an empty log that continues after the entry with baseIndex and baseTerm.
+func Create(fs vfs.FS, path string, baseIndex, baseTerm uint64, state HardState) error {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
 	l := &Log{fs: fs, path: path, hardState: state}
-	l.bounds = logBounds{firstSegment: 1, baseIndex: position.Index, baseTerm: position.Term}
-	return errors.Join(l.startAppending(), l.close())
+	l.bounds = logBounds{firstSegment: 1, baseIndex: baseIndex, baseTerm: baseTerm}
+	return errors.Join(l.startAppending(), l.Close())
 }
 
-// openLog replays the segments. It tolerates a torn tail only after the size that is known to have been synced.
-func openLog(fs vfs.FS, path string) (*Log, error) {
+// Open replays the segments. It tolerates a torn tail only after the size that is known to have been synced.
+func Open(fs vfs.FS, path string) (*Log, error) {
 	l := &Log{fs: fs, path: path}
-	payload, err := readRecordFile(fs, filepath.Join(path, boundsName))
+	payload, err := record.ReadFile(fs, filepath.Join(path, boundsName))
 	if err != nil {
 		return nil, err
 	}
@@ -41,9 +43,10 @@ func openLog(fs vfs.FS, path string) (*Log, error) {
 		}
 		l.activeNumber, l.activeSize = number, validSize
 	}
-	if b := l.bounds; l.activeNumber < b.syncedSegment || (l.activeNumber == b.syncedSegment && l.activeSize < b.syncedSize) {
+	b := l.bounds
+	if l.activeNumber < b.syncedSegment || (l.activeNumber == b.syncedSegment && l.activeSize < b.syncedSize) {
 		return nil, fmt.Errorf("%w: the log ends at byte %d of segment %d, but was synced to byte %d of segment %d",
-			ErrDamaged, l.activeSize, l.activeNumber, b.syncedSize, b.syncedSegment)
+			record.ErrDamaged, l.activeSize, l.activeNumber, b.syncedSize, b.syncedSegment)
 	}
 	return l, nil
 }
@@ -60,42 +63,48 @@ func (l *Log) replaySegment(number uint64) (uint64, error) {
 	defer file.Close()
 	reader := bufio.NewReaderSize(file, 1<<16)
 	for offset := uint64(0); ; {
-		payload, err := readRecord(reader)
-		if errors.Is(err, ErrDamaged) {
+		payload, err := record.Read(reader)
+		if errors.Is(err, record.ErrDamaged) {
 			return offset, nil
 		}
 		if err != nil {
 			return 0, err
 		}
-		source := extent{number, offset, uint64(recordHeaderSize + len(payload))}
+		source := Extent{number, offset, uint64(record.HeaderSize + len(payload))}
 		if err := l.replayRecord(payload, source); err != nil {
 			return 0, err
 		}
-		offset += source.size
+		offset += source.Size
 	}
 }
 
-func (l *Log) replayRecord(payload []byte, source extent) error {
-	record, err := decodeLogRecord(payload)
+func (l *Log) replayRecord(payload []byte, source Extent) error {
+	decoded, err := decodeLogRecord(payload)
 	if err != nil {
 		return err
 	}
-	switch fields := record.fields; record.kind {
+	switch fields := decoded.fields; decoded.kind {
 	case kindSegmentStart:
-		if source.segment > l.bounds.firstSegment && fields[0] != l.activeSize {
-			return fmt.Errorf("%w: the previous segment has %d valid bytes, expected %d", ErrDamaged, l.activeSize, fields[0])
+		if source.Segment > l.bounds.firstSegment && fields[0] != l.activeSize {
+			return fmt.Errorf("%w: the previous segment has %d valid bytes, expected %d", record.ErrDamaged, l.activeSize, fields[0])
 		}
 	case kindHardState:
 		l.hardState = HardState{fields[0], fields[1], fields[2]}
 	case kindEntry:
 		// The first segment can start with entries that were compacted, or that a later entry replaces.
 		if index := fields[0]; index > l.baseIndex && index <= l.getLastIndex()+1 {
-			l.addLocation(index, location{extent: source, term: fields[1]})
+			l.addLocation(index, location{Extent: source, term: fields[1]})
 		}
 	default:
-		return fmt.Errorf("%w: unknown log record kind %d", ErrDamaged, record.kind)
+		return fmt.Errorf("%w: unknown log record kind %d", record.ErrDamaged, decoded.kind)
 	}
 	return nil
+}
+
+// Resume prepares an opened log for appends. The entries up to appliedIndex are known to be committed.
+func (l *Log) Resume(appliedIndex uint64) error {
+	l.hardState.Commit = max(l.hardState.Commit, appliedIndex)
+	return l.startAppending()
 }
 
 // startAppending makes the replayed log durable and starts a new segment after it.
@@ -103,7 +112,8 @@ func (l *Log) startAppending() (err error) {
 	if err := l.rewriteUnsyncedTail(); err != nil {
 		return err
 	}
-	if l.boundsFile, err = l.fs.OpenReadWrite(filepath.Join(l.path, boundsName), vfs.WriteCategoryUnspecified); err != nil {
+	l.boundsFile, err = l.fs.OpenReadWrite(filepath.Join(l.path, boundsName), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
 	if err := l.startSegment(); err != nil {
@@ -115,21 +125,21 @@ func (l *Log) startAppending() (err error) {
 // rewriteUnsyncedTail writes the valid records after the synced size again. After a failed fsync the kernel still
 // serves them from clean pages, which another fsync alone would not write.
 func (l *Log) rewriteUnsyncedTail() error {
-	tail := extent{l.activeNumber, 0, l.activeSize}
+	tail := Extent{l.activeNumber, 0, l.activeSize}
 	if l.activeNumber == l.bounds.syncedSegment {
-		tail.offset, tail.size = l.bounds.syncedSize, l.activeSize-l.bounds.syncedSize
+		tail.Offset, tail.Size = l.bounds.syncedSize, l.activeSize-l.bounds.syncedSize
 	}
-	if tail.size == 0 {
+	if tail.Size == 0 {
 		return nil
 	}
-	data, err := l.readExtent(tail)
+	data, err := l.ReadExtent(tail)
 	if err != nil {
 		return err
 	}
-	file, err := l.fs.OpenReadWrite(l.getSegmentPath(tail.segment), vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(l.getSegmentPath(tail.Segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(data, int64(tail.offset))
+	_, err = file.WriteAt(data, int64(tail.Offset))
 	return errors.Join(err, file.SyncData(), file.Close())
 }

@@ -1,4 +1,5 @@
-package storage
+// Package raftlog stores the Raft log and hard state in append-only, checksummed segment files.
+package raftlog
 
 import (
 	"bytes"
@@ -6,22 +7,25 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/storage/record"
 )
 
 const (
-	segmentSize       = 16 << 20
+	// SegmentSize is the size at which the next segment is started.
+	SegmentSize       = 16 << 20
 	segmentNameFormat = "%012d.segment"
 	boundsName        = "bounds"
 	entryCacheSize    = 32 << 20
 )
 
-// Log is the Raft log, in append-only segment files. One goroutine appends; any may read.
+// Log is an open log. One goroutine appends, one compacts, and any may read. Only durable entries are readable.
+// No goroutine holds both mutexes.
 type Log struct {
 	fs   vfs.FS
 	path string
@@ -49,11 +53,11 @@ type Log struct {
 	cachedSize  uint64
 }
 
-// extent is a byte range of a segment.
-type extent struct{ segment, offset, size uint64 }
+// Extent is a byte range of a segment.
+type Extent struct{ Segment, Offset, Size uint64 }
 
 type location struct {
-	extent
+	Extent
 	term   uint64
 	cached *raftpb.Entry
 }
@@ -89,6 +93,23 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	return found.term, err
 }
 
+// LocateData returns the extent of an entry's data, and the entry's term.
+func (l *Log) LocateData(index uint64) (data Extent, term uint64, err error) {
+	found, err := l.locate(index)
+	return Extent{found.Segment, found.Offset + entryDataOffset, found.Size - entryDataOffset}, found.term, err
+}
+
+// CountSegmentsAfter returns the number of segments with entries after index, or 0 if the next entry is not stored.
+func (l *Log) CountSegmentsAfter(index uint64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	next, err := l.locateLocked(index + 1)
+	if err != nil {
+		return 0
+	}
+	return l.locations[len(l.locations)-1].Segment - next.Segment + 1
+}
+
 func (l *Log) locate(index uint64) (location, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -113,7 +134,8 @@ func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		if size += found.size; size > maxSize && index > low {
+		size += found.Size
+		if size > maxSize && index > low {
 			break
 		}
 		entry, err := l.loadEntry(found)
@@ -129,30 +151,31 @@ func (l *Log) loadEntry(found location) (*raftpb.Entry, error) {
 	if found.cached != nil {
 		return found.cached, nil
 	}
-	data, err := l.readExtent(found.extent)
+	data, err := l.ReadExtent(found.Extent)
 	if err != nil {
 		return nil, err
 	}
-	payload, err := readRecord(bytes.NewReader(data))
+	payload, err := record.Read(bytes.NewReader(data))
 	if err != nil {
 		return nil, err
 	}
-	record, err := decodeLogRecord(payload)
-	return record.toEntry(), err
+	decoded, err := decodeLogRecord(payload)
+	return decoded.toEntry(), err
 }
 
-func (l *Log) readExtent(source extent) ([]byte, error) {
-	file, err := l.fs.Open(l.getSegmentPath(source.segment))
+// ReadExtent returns a byte range, which can be in a compacted segment.
+func (l *Log) ReadExtent(source Extent) ([]byte, error) {
+	file, err := l.fs.Open(l.getSegmentPath(source.Segment))
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		return nil, fmt.Errorf("%w: %w", record.ErrDamaged, err)
 	}
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data := make([]byte, source.size)
-	_, err = file.ReadAt(data, int64(source.offset))
-	return data, classifyReadError(err)
+	data := make([]byte, source.Size)
+	_, err = file.ReadAt(data, int64(source.Offset))
+	return data, record.ClassifyReadError(err)
 }
 
 // addLocation makes added the last entry of the log, at index.
@@ -165,7 +188,7 @@ func (l *Log) addLocation(index uint64, added location) {
 	l.locations = append(l.locations, added)
 	if added.cached != nil {
 		l.cachedCount++
-		l.cachedSize += added.size
+		l.cachedSize += added.Size
 	}
 	for l.cachedSize > entryCacheSize {
 		l.evict(len(l.locations) - l.cachedCount)
@@ -176,51 +199,12 @@ func (l *Log) evict(position int) {
 	if evicted := &l.locations[position]; evicted.cached != nil {
 		evicted.cached = nil
 		l.cachedCount--
-		l.cachedSize -= evicted.size
+		l.cachedSize -= evicted.Size
 	}
 }
 
-// compact discards the entries up to index, but keeps the last retainedCount entries as far as they fit one segment.
-func (l *Log) compact(index uint64, retainedCount int) error {
-	l.mutex.Lock()
-	count := len(l.locations) - 1
-	for size := uint64(0); count > 0 && len(l.locations)-count < retainedCount && size < segmentSize; count-- {
-		size += l.locations[count].size
-	}
-	if count = min(count, int(max(index, l.baseIndex)-l.baseIndex)); count <= 0 {
-		l.mutex.Unlock()
-		return nil
-	}
-	for position := range count {
-		l.evict(position)
-	}
-	baseIndex, baseTerm, firstSegment := l.baseIndex+uint64(count), l.locations[count-1].term, l.locations[count].segment
-	l.baseIndex, l.baseTerm, l.locations = baseIndex, baseTerm, slices.Clone(l.locations[count:])
-	l.mutex.Unlock()
-	return l.updateBounds(func(b *logBounds) { b.firstSegment, b.baseIndex, b.baseTerm = firstSegment, baseIndex, baseTerm })
-}
-
-// listCompactedSegments makes the bounds durable, and returns the segments before them in ascending order.
-func (l *Log) listCompactedSegments() ([]uint64, error) {
-	l.boundsMutex.Lock()
-	firstSegment := l.bounds.firstSegment
-	l.boundsMutex.Unlock()
-	if err := l.boundsFile.SyncData(); err != nil {
-		return nil, err
-	}
-	names, err := l.fs.List(l.path)
-	var numbers []uint64
-	for _, name := range names {
-		var number uint64
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err == nil && number < firstSegment {
-			numbers = append(numbers, number)
-		}
-	}
-	slices.Sort(numbers)
-	return numbers, err
-}
-
-func (l *Log) close() (err error) {
+// Close closes the files.
+func (l *Log) Close() (err error) {
 	for _, file := range []vfs.File{l.active, l.boundsFile} {
 		if file != nil {
 			err = errors.Join(err, file.Close())

@@ -1,11 +1,9 @@
-package storage
+package raftlog
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/wire/codec"
+	"arbiter/internal/node/storage/record"
 )
 
 // HardState is the Raft state that survives a restart.
@@ -28,7 +26,7 @@ const (
 
 	logHeaderSize = 4 * 8
 	// entryDataOffset is the distance from the start of an entry's record to its data.
-	entryDataOffset = recordHeaderSize + logHeaderSize
+	entryDataOffset = record.HeaderSize + logHeaderSize
 )
 
 func newHardStateRecord(state HardState) logRecord {
@@ -44,13 +42,13 @@ func (r logRecord) toEntry() *raftpb.Entry {
 }
 
 func (r logRecord) appendTo(buffer []byte) []byte {
-	return appendRecord(buffer, encodeIntegers(r.kind, r.fields[0], r.fields[1], r.fields[2]), r.data)
+	return record.Append(buffer, record.EncodeIntegers(r.kind, r.fields[0], r.fields[1], r.fields[2]), r.data)
 }
 
 func decodeLogRecord(payload []byte) (r logRecord, err error) {
 	headerSize := min(len(payload), logHeaderSize)
 	r.data = payload[headerSize:]
-	err = decodeIntegers(payload[:headerSize], &r.kind, &r.fields[0], &r.fields[1], &r.fields[2])
+	err = record.DecodeIntegers(payload[:headerSize], &r.kind, &r.fields[0], &r.fields[1], &r.fields[2])
 	return r, err
 }
 
@@ -63,28 +61,9 @@ type logBounds struct {
 }
 
 func (b *logBounds) encode() []byte {
-	return appendRecord(nil, encodeIntegers(b.firstSegment, b.baseIndex, b.baseTerm, b.syncedSegment, b.syncedSize))
+	return record.Append(nil, record.EncodeIntegers(b.firstSegment, b.baseIndex, b.baseTerm, b.syncedSegment, b.syncedSize))
 }
 
 func (b *logBounds) decode(payload []byte) error {
-	return decodeIntegers(payload, &b.firstSegment, &b.baseIndex, &b.baseTerm, &b.syncedSegment, &b.syncedSize)
-}
-
-func encodeIntegers(values ...uint64) []byte {
-	encoder := codec.NewEncoder(make([]byte, 0, 8*len(values)))
-	for index := range values {
-		codec.Uint64(&encoder, &values[index])
-	}
-	return encoder.Encoded()
-}
-
-func decodeIntegers(data []byte, targets ...*uint64) error {
-	decoder := codec.NewDecoder(data)
-	for _, target := range targets {
-		codec.Uint64(&decoder, target)
-	}
-	if err := decoder.Finish(); err != nil {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return nil
+	return record.DecodeIntegers(payload, &b.firstSegment, &b.baseIndex, &b.baseTerm, &b.syncedSegment, &b.syncedSize)
 }

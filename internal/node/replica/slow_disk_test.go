@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/harness/faultfs"
+)
+
+func TestElectionFinishesWithASlowVoter(t *testing.T) {
+	t.Parallel()
+	for _, latency := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) {
+			cluster := newTestCluster(t, 3)
+			leader, others := cluster.findLeader()
+			term := leader.GetStatus().Term
+			others[0].disk.SetConditions(faultfs.Conditions{SyncLatency: latency})
+			leader.crash()
+			others[1].commit(cluster.newDeposit())
+			require.LessOrEqual(t, others[1].GetStatus().Term, term+5)
+		})
+	}
+}
+
+func TestSlowLeaderHandsOver(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	slow, others := cluster.findLeader()
+	others[0].startDispute()
+	slow.disk.SetConditions(faultfs.Conditions{SyncLatency: 700 * time.Millisecond})
+	require.Eventually(t, func() bool {
+		leader := others[0].GetStatus().Leader
+		return leader != "" && leader != slow.member.Name
+	}, testTimeout, pollInterval)
+}
+
+func TestClusterCommitsWhileEveryDiskExceedsTheStallTimeout(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	for _, n := range cluster.nodes {
+		n.disk.SetConditions(faultfs.Conditions{SyncLatency: stallTimeout + 700*time.Millisecond})
+	}
+	cluster.nodes[0].commit(cluster.newDeposit())
+}
+
+// Opening the downloaded state takes several times as long as the leader retains its log.
+func TestSlowFollowerDownloadsOneSnapshot(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	leader, others := cluster.findLeader()
+	slow := others[0]
+	slow.stop()
+	defer leader.startLoad()()
+	leader.waitForCompaction()
+	generations := map[string]bool{slow.directory.Manifest().Generation: true}
+	slow.start()
+	slow.disk.SetConditions(faultfs.Conditions{SyncLatency: 100 * time.Millisecond})
+	cluster.waitUntil(func() error {
+		generations[slow.directory.Manifest().Generation] = true
+		return slow.CheckReady()
+	})
+	require.Len(t, generations, 2)
+}

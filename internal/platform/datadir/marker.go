@@ -1,0 +1,90 @@
+package datadir
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// MarkerPrefix starts the name of every marker file.
+const MarkerPrefix = "marker-"
+
+// ErrCopied means that a directory is not the one in which its marker was created.
+var ErrCopied = errors.New("the data directory is a copy of the one that this process last wrote")
+
+// Marker is the identity of an empty file. No tool can set a birth time, so a copy has another identity even if it
+// reuses the inode number, while chown, chmod and new hard links leave the identity as it is. The owner replaces the
+// marker as its data advances, so that an older copy written over the directory has to create the file again.
+type Marker struct {
+	Name  string `json:"name"`
+	Inode uint64 `json:"inode"`
+	// ChangeTimeNs takes the place of the birth time on a file system that records none.
+	ChangeTimeNs int64 `json:"changeTimeNs"`
+	// BirthTimeNs is 0 in the markers of the first release.
+	BirthTimeNs int64 `json:"birthTimeNs,omitzero"`
+	// ContentBirthTimeNs belongs to the subdirectory with the data. It reveals a copy that consists of hard links.
+	ContentBirthTimeNs int64 `json:"contentBirthTimeNs,omitzero"`
+}
+
+// fileIdentity has a birthTimeNs of 0 if the file system records none.
+type fileIdentity struct {
+	inode        uint64
+	changeTimeNs int64
+	birthTimeNs  int64
+}
+
+// CreateMarker durably creates a marker file in directory, whose subdirectory contentPath holds the data.
+func CreateMarker(fs vfs.FS, directory, contentPath string) (Marker, error) {
+	name := MarkerPrefix + rand.Text()
+	if err := WriteSyncedFile(fs, filepath.Join(directory, name), nil); err != nil {
+		return Marker{}, err
+	}
+	if err := SyncDirectory(fs, directory); err != nil {
+		return Marker{}, err
+	}
+	return readMarker(directory, contentPath, name)
+}
+
+func readMarker(directory, contentPath, name string) (Marker, error) {
+	file, err := readIdentity(filepath.Join(directory, name))
+	if err != nil {
+		return Marker{}, err
+	}
+	// Missing content is damage, which the owner finds when it opens the content.
+	content, err := readIdentity(contentPath)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return Marker{}, err
+	}
+	return Marker{
+		Name: name, Inode: file.inode, ChangeTimeNs: file.changeTimeNs,
+		BirthTimeNs: file.birthTimeNs, ContentBirthTimeNs: content.birthTimeNs,
+	}, nil
+}
+
+// Verify returns ErrCopied unless the directory holds the very file that m describes. The zero Marker always passes.
+func (m Marker) Verify(directory, contentPath string) error {
+	if m == (Marker{}) {
+		return nil
+	}
+	found, err := readMarker(directory, contentPath, m.Name)
+	if errors.Is(err, os.ErrNotExist) || (err == nil && !m.matches(found)) {
+		return ErrCopied
+	}
+	return err
+}
+
+func (m Marker) matches(found Marker) bool {
+	switch {
+	case found.Inode != m.Inode:
+		return false
+	case found.BirthTimeNs == 0:
+		return found.ChangeTimeNs == m.ChangeTimeNs
+	case m.BirthTimeNs == 0:
+		// The recorded change time is that of the file's creation, and every copy is born after it.
+		return max(found.BirthTimeNs, found.ContentBirthTimeNs) <= m.ChangeTimeNs || found.ChangeTimeNs == m.ChangeTimeNs
+	}
+	return found.BirthTimeNs == m.BirthTimeNs && found.ContentBirthTimeNs == m.ContentBirthTimeNs
+}
