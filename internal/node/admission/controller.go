@@ -23,10 +23,10 @@ import (
 type Replica interface {
 	Domain() *protocol.Domain
 	Submit(command tournament.Command, done func(tournament.Outcome))
-	Barrier(ctx context.Context) error
-	RootBarrier(ctx context.Context) error
-	View(query func(*tournament.Machine)) error
-	Read(query func(tournament.Archive)) error
+	WaitForReadIndex(ctx context.Context) error
+	WaitForRootIndex(ctx context.Context) error
+	ViewMachine(query func(*tournament.Machine)) error
+	ReadArchive(query func(tournament.Archive)) error
 }
 
 // Options configures a Controller. Every field but Registerer is required.
@@ -58,8 +58,8 @@ func New(options Options) *Controller {
 	domain := options.Replica.Domain()
 	c := &Controller{
 		replica: options.Replica, domain: domain, logger: options.Logger,
-		barriers:         barrierQueue{waitForBarrier: options.Replica.Barrier},
-		rootBarriers:     barrierQueue{waitForBarrier: options.Replica.RootBarrier},
+		barriers:         barrierQueue{waitForBarrier: options.Replica.WaitForReadIndex},
+		rootBarriers:     barrierQueue{waitForBarrier: options.Replica.WaitForRootIndex},
 		scheduler:        newScheduler(countWorkers(runtime.GOMAXPROCS(0))),
 		inFlight:         newInFlightSet(),
 		verifiedReceipts: lru.NewCache[protocol.Receipt, struct{}](receiptCacheCapacity),

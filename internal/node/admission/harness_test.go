@@ -40,7 +40,7 @@ func (r *steppedReplica) Submit(command tournament.Command, done func(tournament
 	r.commands, r.callbacks = append(r.commands, command), append(r.callbacks, done)
 }
 
-func (r *steppedReplica) Barrier(context.Context) error {
+func (r *steppedReplica) WaitForReadIndex(context.Context) error {
 	r.machineMutex.Lock()
 	defer r.machineMutex.Unlock()
 	r.machine.Apply(0, r.lagging)
@@ -48,17 +48,17 @@ func (r *steppedReplica) Barrier(context.Context) error {
 	return r.barrierErr
 }
 
-func (r *steppedReplica) RootBarrier(ctx context.Context) error { return r.Barrier(ctx) }
+func (r *steppedReplica) WaitForRootIndex(ctx context.Context) error { return r.WaitForReadIndex(ctx) }
 
-func (r *steppedReplica) View(query func(*tournament.Machine)) error {
+func (r *steppedReplica) ViewMachine(query func(*tournament.Machine)) error {
 	r.machineMutex.RLock()
 	defer r.machineMutex.RUnlock()
 	query(r.machine)
 	return nil
 }
 
-func (r *steppedReplica) Read(query func(tournament.Archive)) error {
-	return r.View(func(*tournament.Machine) { query(tournament.NewArchive(r.domain, r.store)) })
+func (r *steppedReplica) ReadArchive(query func(tournament.Archive)) error {
+	return r.ViewMachine(func(*tournament.Machine) { query(tournament.NewArchive(r.domain, r.store)) })
 }
 
 type harness struct {

@@ -46,7 +46,7 @@ func (s *Session) refreshBond() {
 		return
 	}
 	var account protocol.Account
-	if s.controller.replica.View(func(machine *tournament.Machine) { account = machine.GetAccount(*identity) }) == nil {
+	if s.controller.replica.ViewMachine(func(machine *tournament.Machine) { account = machine.GetAccount(*identity) }) == nil {
 		s.controller.scheduler.updateClient(s, func(sender *client) {
 			sender.isBonded = account.Balance.Cmp(s.controller.domain.Bond) >= 0
 			sender.hasProved = sender.hasProved && !account.Eliminated

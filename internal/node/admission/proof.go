@@ -19,7 +19,7 @@ func (c *candidate) verifyProof() {
 		return
 	}
 	var outcome tournament.Outcome
-	switch err := c.session.controller.replica.View(func(machine *tournament.Machine) { outcome = machine.Check(c.Command) }); {
+	switch err := c.session.controller.replica.ViewMachine(func(machine *tournament.Machine) { outcome = machine.Check(c.Command) }); {
 	case err != nil:
 		c.finish(tournament.Outcome{Err: err})
 	case outcome.IsRetry:
@@ -84,7 +84,7 @@ func (c *candidate) checkTargets(targets []protocol.Hash) {
 // view, so a padded list does not delay the state machine.
 func (c *candidate) filterTargets(targets []protocol.Hash) (suspects []protocol.Hash, err error) {
 	receipt := &c.ProveFault.Receipt
-	err = c.session.controller.replica.Read(func(archive tournament.Archive) {
+	err = c.session.controller.replica.ReadArchive(func(archive tournament.Archive) {
 		for _, id := range targets {
 			if receipt.Contradicts(receipt.PreRoot, archive.GetCheckpoints(id)) {
 				suspects = append(suspects, id)

@@ -76,7 +76,7 @@ func (c *candidate) tryAdmit(command tournament.Command) (rejection error) {
 	var admitted *inFlightCommand
 	var isDeferred bool
 	// No entry is applied during the view, so each earlier command is either in the state or still in flight.
-	err := controller.replica.View(func(machine *tournament.Machine) {
+	err := controller.replica.ViewMachine(func(machine *tournament.Machine) {
 		if outcome = machine.Check(command); !outcome.IsRetry {
 			admitted, isDeferred = controller.inFlight.admitCandidate(machine, c, outcome.Err)
 		}

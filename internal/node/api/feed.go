@@ -77,7 +77,7 @@ func newRootFeed(replica Replica) *feed {
 	f.getHead = func(summary protocol.Summary) protocol.Uint64 { return summary.ResolvedEpoch }
 	f.readItems = func(from protocol.Uint64, count int) ([]json.RawMessage, error) {
 		var roots []protocol.Root
-		if err := replica.Read(func(archive tournament.Archive) { roots = archive.GetRoots(from, count).Items }); err != nil {
+		if err := replica.ReadArchive(func(archive tournament.Archive) { roots = archive.GetRoots(from, count).Items }); err != nil {
 			return nil, err
 		}
 		if err := replica.Certify(context.Background(), roots); err != nil { // The replica bounds the wait.
@@ -94,7 +94,7 @@ func newEventFeed(replica Replica) *feed {
 	f.getHead = func(summary protocol.Summary) protocol.Uint64 { return summary.EventCount }
 	f.readItems = func(from protocol.Uint64, count int) (_ []json.RawMessage, pageErr error) {
 		var page protocol.Page[protocol.Event]
-		readErr := replica.Read(func(archive tournament.Archive) { page, pageErr = archive.GetEvents(from, count) })
+		readErr := replica.ReadArchive(func(archive tournament.Archive) { page, pageErr = archive.GetEvents(from, count) })
 		if err := cmp.Or(readErr, pageErr); err != nil {
 			return nil, err
 		}
@@ -159,7 +159,7 @@ func (f *feed) selectLane(session *admission.Session) *feedLane {
 
 // getCachedItems returns the longest cached prefix of the range.
 func (f *feed) getCachedItems(from protocol.Uint64, count int) (items []json.RawMessage) {
-	signers := f.replica.Signers()
+	signers := f.replica.GetSigners()
 	for number := from; len(items) < count; number++ {
 		item := f.cache[number%feedCacheLength].Load()
 		if item == nil || item.number != number || !slices.Equal(item.signers, signers) {
@@ -187,7 +187,7 @@ func (f *feed) loadItems(ctx context.Context, lane *feedLane, from protocol.Uint
 		return items, nil
 	}
 	// Without this check, each waiting reader in turn would wait for a majority that is not there.
-	err := f.replica.Ready()
+	err := f.replica.CheckReady()
 	if err == nil && !isRecent {
 		err = lane.historicalLoads.waitForBudget(ctx, admission.Cost(count)*f.itemCost)
 	}
@@ -199,7 +199,7 @@ func (f *feed) loadItems(ctx context.Context, lane *feedLane, from protocol.Uint
 }
 
 func (f *feed) fillCache(from protocol.Uint64, count int) ([]json.RawMessage, error) {
-	signers := f.replica.Signers()
+	signers := f.replica.GetSigners()
 	items, err := f.readItems(from, count)
 	if err != nil {
 		return nil, err

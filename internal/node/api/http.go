@@ -22,7 +22,7 @@ func (s *server) newRouter(dashboard http.Handler) http.Handler {
 	router.HandleFunc("POST /{$}", s.serveRPC)
 	router.HandleFunc("GET /v1/roots/{epoch}", s.serveRoot)
 	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, nil) })
-	router.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, s.replica.Ready()) })
+	router.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, s.replica.CheckReady()) })
 	router.HandleFunc("OPTIONS /", servePreflight)
 	if dashboard == nil {
 		dashboard = http.NotFoundHandler()
@@ -121,7 +121,7 @@ func (s *server) serveRoot(writer http.ResponseWriter, request *http.Request) {
 	defer e.releaseMemory()
 	e.allocateReplies(1)
 	e.session.Schedule(admission.CostRequest, func() {
-		s.findRoot(e.newCall(0, jsonrpc.NullID), epochSelector{epoch: protocol.Uint64(epoch), isLatest: !isNumber}, nil)
+		s.findRoot(e.newCall(0, jsonrpc.NullID), EpochSelector{epoch: protocol.Uint64(epoch), isLatest: !isNumber}, nil)
 	})
 	if !waitForSignal(request, delivered) {
 		return
@@ -133,7 +133,7 @@ func (s *server) serveRoot(writer http.ResponseWriter, request *http.Request) {
 		writeJSON(writer, http.StatusNotFound, []byte("null"))
 	default:
 		if isNumber { // The root is final, but its signers change when replicas are replaced.
-			writer.Header().Set("Cache-Control", "public, max-age=86400, immutable")
+			writer.Header().Set("Cache-Control", "public, max-age=10")
 		}
 		writeJSON(writer, http.StatusOK, root)
 	}

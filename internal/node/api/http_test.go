@@ -125,8 +125,8 @@ func TestRoutes(t *testing.T) {
 		status             int
 		cacheControl, body string
 	}{
-		"/v1/roots/10":     {http.StatusOK, "immutable", `"epoch":"0xa"`},
-		"/v1/roots/0xa":    {http.StatusOK, "immutable", `"epoch":"0xa"`},
+		"/v1/roots/10":     {http.StatusOK, "max-age=10", `"epoch":"0xa"`},
+		"/v1/roots/0xa":    {http.StatusOK, "max-age=10", `"epoch":"0xa"`},
 		"/v1/roots/latest": {http.StatusOK, "no-store", `"epoch":"0xa"`},
 		"/v1/roots/11":     {http.StatusNotFound, "no-store", "null"},
 		"/v1/roots/-1":     {http.StatusBadRequest, "no-store", `"reason":"malformed"`},

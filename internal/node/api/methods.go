@@ -22,7 +22,7 @@ type method struct {
 func (s *server) listMethods() map[string]method {
 	type machine = tournament.Machine
 	type archive = tournament.Archive
-	view, read := s.replica.View, s.replica.Read
+	view, read := s.replica.ViewMachine, s.replica.ReadArchive
 	methods := map[string]method{}
 	for name, handle := range map[string]handler{
 		submitMethodName:          s.submitJSON,
@@ -33,7 +33,7 @@ func (s *server) listMethods() map[string]method {
 		"arbiter_getSummary":      handleSummary(func(summary protocol.Summary) any { return summary }),
 		"arbiter_getConfig":       handleLocally(s.getConfig),
 		"arbiter_getStatus":       handleLocally(func(*call) (any, error) { return s.replica.Status(), nil }),
-		"arbiter_ping":            handleLocally(func(*call) (any, error) { return true, s.replica.Ready() }),
+		"arbiter_ping":            handleLocally(func(*call) (any, error) { return true, s.replica.CheckReady() }),
 		"arbiter_getEpoch":        handleLookup(view, (*machine).GetEpoch),
 		"arbiter_getEpochs":       handleMachinePage((*machine).GetEpochs),
 		"arbiter_getClaim":        handleLookup(view, (*machine).GetClaim),
@@ -61,6 +61,9 @@ func (s *server) listMethods() map[string]method {
 		"eth_unsubscribe": requireSocket(cancelSubscription),
 	} {
 		methods[name] = method{handle, s.metrics.durations.WithLabelValues(name)}
+	}
+	for _, registered := range registeredMethods {
+		methods[registered.Name] = method{registered.start, s.metrics.durations.WithLabelValues(registered.Name)}
 	}
 	return methods
 }

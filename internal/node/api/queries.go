@@ -23,7 +23,7 @@ func handleLocally(query func(*call) (any, error)) handler {
 }
 
 func (s *server) getConfig(*call) (any, error) {
-	signers := append([]protocol.Address{}, s.replica.Signers()...)
+	signers := append([]protocol.Address{}, s.replica.GetSigners()...)
 	return protocol.Config{Genesis: s.domain.Genesis, GenesisHash: s.domain.GenesisHash, Signers: signers}, nil
 }
 
@@ -36,7 +36,7 @@ func handleSummary(selectResult func(protocol.Summary) any) handler {
 	}
 }
 
-// handleLookup handles a method with one parameter. access is Replica.View or Replica.Read.
+// handleLookup handles a method with one parameter. access is Replica.ViewMachine or Replica.ReadArchive.
 func handleLookup[Source, Key, Result any](access func(func(Source)) error, lookUp func(Source, Key) Result) handler {
 	return func(c *call) error {
 		var key Key
@@ -71,7 +71,7 @@ func (s *server) getEvents(c *call) error { return answerFromArchive(c, tourname
 func answerFromArchive[T any](c *call, getPage func(tournament.Archive, protocol.Uint64, int) (protocol.Page[T], error)) error {
 	var params pageParams
 	return c.answerLinearizably(func() (page any, pageErr error) {
-		err := c.server.replica.Read(func(archive tournament.Archive) { page, pageErr = getPage(archive, params.cursor, params.getLimit()) })
+		err := c.server.replica.ReadArchive(func(archive tournament.Archive) { page, pageErr = getPage(archive, params.cursor, params.getLimit()) })
 		return page, cmp.Or(err, pageErr)
 	}, 0, &params.cursor, &params.limit)
 }
@@ -85,7 +85,7 @@ func newPageQuery[T any](c *call, params *pageParams, getPage machinePageFunc[T]
 		for remaining := params.getLimit(); remaining > 0 && page.Next != nil; remaining -= viewPageSize {
 			var part protocol.Page[T]
 			limit := min(remaining, viewPageSize)
-			if err := c.server.replica.View(func(machine *tournament.Machine) { part = getPage(machine, *page.Next, limit) }); err != nil {
+			if err := c.server.replica.ViewMachine(func(machine *tournament.Machine) { part = getPage(machine, *page.Next, limit) }); err != nil {
 				return nil, err
 			}
 			page.Items, page.Next = append(page.Items, part.Items...), part.Next
@@ -141,7 +141,7 @@ func (s *server) compareClaims(c *call, reference protocol.Hash, claimIDs []prot
 	claimCost := admission.EstimateClaimRead(s.domain.SegmentCount())
 	chunkLength := min(len(claimIDs), 1+int(admission.MaxJobCost/claimCost))
 	var chunk []protocol.Divergence
-	err := s.replica.Read(func(archive tournament.Archive) { chunk = archive.GetDivergences(reference, claimIDs[:chunkLength]) })
+	err := s.replica.ReadArchive(func(archive tournament.Archive) { chunk = archive.GetDivergences(reference, claimIDs[:chunkLength]) })
 	c.session.Charge(admission.Cost(1+chunkLength) * claimCost)
 	switch divergences = append(divergences, chunk...); {
 	case err != nil || chunk == nil:

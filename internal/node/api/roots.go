@@ -8,13 +8,13 @@ import (
 	"arbiter/protocol"
 )
 
-// epochSelector is an epoch or "latest".
-type epochSelector struct {
+// EpochSelector is an epoch or "latest".
+type EpochSelector struct {
 	epoch    protocol.Uint64
 	isLatest bool
 }
 
-func (e *epochSelector) UnmarshalText(text []byte) error {
+func (e *EpochSelector) UnmarshalText(text []byte) error {
 	if e.isLatest = string(text) == "latest"; e.isLatest {
 		return nil
 	}
@@ -30,7 +30,7 @@ func (s *server) getResolvedEpoch() protocol.Uint64 {
 }
 
 func (s *server) getRoot(c *call) error {
-	var selector epochSelector
+	var selector EpochSelector
 	var seenEpoch *protocol.Uint64
 	if err := c.DecodeParams(1, &selector, &seenEpoch); err != nil {
 		return err
@@ -40,7 +40,7 @@ func (s *server) getRoot(c *call) error {
 }
 
 // findRoot answers locally if the root has resolved here, or if the client accepts any root from seenEpoch on.
-func (s *server) findRoot(c *call, selector epochSelector, seenEpoch *protocol.Uint64) {
+func (s *server) findRoot(c *call, selector EpochSelector, seenEpoch *protocol.Uint64) {
 	answer := func(err error) {
 		resolvedEpoch := s.getResolvedEpoch()
 		if selector.isLatest {
@@ -54,7 +54,7 @@ func (s *server) findRoot(c *call, selector epochSelector, seenEpoch *protocol.U
 	}
 	isLocal := selector.epoch <= s.getResolvedEpoch()
 	if selector.isLatest {
-		isLocal = seenEpoch != nil && *seenEpoch <= s.getResolvedEpoch() && s.replica.Ready() == nil
+		isLocal = seenEpoch != nil && *seenEpoch <= s.getResolvedEpoch() && s.replica.CheckReady() == nil
 	}
 	if isLocal {
 		answer(s.checkCaughtUp())
@@ -65,7 +65,7 @@ func (s *server) findRoot(c *call, selector epochSelector, seenEpoch *protocol.U
 
 // checkCaughtUp lets a replica that has only lost its majority go on serving resolved roots, which never change.
 func (s *server) checkCaughtUp() error {
-	if err := s.replica.Ready(); protocol.GetReason(err) == protocol.ReasonRecovering {
+	if err := s.replica.CheckReady(); protocol.GetReason(err) == protocol.ReasonRecovering {
 		return err
 	}
 	return nil

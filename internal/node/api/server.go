@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"arbiter/internal/node/admission"
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/protocol"
@@ -23,6 +21,7 @@ import (
 // The limits that clients can observe.
 const (
 	DefaultMaxConnections = 16384
+	DefaultBandwidthMbps  = 200
 	MaxMessageBytes       = 5 << 20
 	MaxBatchLength        = jsonrpc.MaxBatchLength
 	// MaxBatchResultBytes is the size of results after which the remaining queries of a batch are refused.
@@ -41,24 +40,13 @@ type Replica interface {
 	admission.Replica
 	Watch() (protocol.Summary, <-chan struct{})
 	Certify(ctx context.Context, roots []protocol.Root) error
-	Signers() []protocol.Address
-	Ready() error
+	GetSigners() []protocol.Address
+	CheckReady() error
 	Status() protocol.Status
 }
 
-// Options configures Serve. Replica and Logger are required.
-type Options struct {
-	Replica Replica
-	// Dashboard serves the GET requests that match no other route.
-	Dashboard http.Handler
-	TLS       *tls.Config
-	// MaxConnections defaults to DefaultMaxConnections. It is lowered to fit the limit on open files.
-	MaxConnections int
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
-}
-
 type server struct {
+	options   Options
 	replica   Replica
 	domain    *protocol.Domain
 	admission *admission.Controller
@@ -102,7 +90,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 
 func newServer(options Options) *server {
 	s := &server{
-		replica: options.Replica, domain: options.Replica.Domain(), metrics: newMetrics(options.Registerer),
+		options: options, replica: options.Replica, domain: options.Replica.Domain(), metrics: newMetrics(options.Registerer),
 		roots: newRootFeed(options.Replica), events: newEventFeed(options.Replica), discards: newPacer(0.25),
 		admission: admission.New(admission.Options{
 			Replica: options.Replica, Logger: options.Logger, Registerer: options.Registerer,

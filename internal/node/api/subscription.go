@@ -55,7 +55,7 @@ func (s *server) handleSubscribe(notificationMethod string) handler {
 		if options.HeartbeatMs > 0 {
 			created.heartbeatInterval = time.Duration(min(max(options.HeartbeatMs, minHeartbeatMs), maxHeartbeatMs)) * time.Millisecond
 		}
-		err := s.replica.Ready()
+		err := s.replica.CheckReady()
 		if err == nil {
 			err = c.socket.addSubscription(c.exchange, created)
 		}
@@ -112,7 +112,7 @@ func (s *subscription) followFeed(ctx context.Context) error {
 
 // sendUpdate sends the next items or a heartbeat. It sends nothing while the replica is not ready.
 func (s *subscription) sendUpdate(ctx context.Context) (isCaughtUp bool, err error) {
-	if err := s.feed.replica.Ready(); err != nil {
+	if err := s.feed.replica.CheckReady(); err != nil {
 		return false, err
 	}
 	summary, _ := s.feed.replica.Watch()

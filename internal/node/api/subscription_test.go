@@ -34,7 +34,7 @@ func TestGoEthereumClient(t *testing.T) {
 		{Method: "arbiter_submit", Args: []any{chain.SignSeal(9)}},
 	}
 	require.NoError(t, ethereumClient.BatchCallContext(t.Context(), batch))
-	require.NoError(t, chain.Domain.VerifyCertificate(latest, chain.Replica.Signers()))
+	require.NoError(t, chain.Domain.VerifyCertificate(latest, chain.Replica.GetSigners()))
 	var rejection rpc.DataError
 	require.ErrorAs(t, batch[1].Error, &rejection)
 	require.Equal(t, map[string]any{"reason": "seal_out_of_order"}, rejection.ErrorData())

@@ -67,21 +67,21 @@ func (s *Server) AddEndpoint(t testing.TB) *Endpoint {
 	return endpoint
 }
 
-// Ready implements api.Replica.
-func (e *Endpoint) Ready() error {
+// CheckReady implements api.Replica.
+func (e *Endpoint) CheckReady() error {
 	if e.IsPartitioned.Load() {
 		return protocol.Errorf(protocol.ReasonNoQuorum, "the endpoint is partitioned")
 	}
-	return e.Replica.Ready()
+	return e.Replica.CheckReady()
 }
 
-// Barrier implements api.Replica.
-func (e *Endpoint) Barrier(ctx context.Context) error {
-	if err := e.Ready(); err != nil {
+// WaitForReadIndex implements api.Replica.
+func (e *Endpoint) WaitForReadIndex(ctx context.Context) error {
+	if err := e.CheckReady(); err != nil {
 		return err
 	}
-	return e.Replica.Barrier(ctx)
+	return e.Replica.WaitForReadIndex(ctx)
 }
 
-// RootBarrier fails like Barrier.
-func (e *Endpoint) RootBarrier(ctx context.Context) error { return e.Barrier(ctx) }
+// WaitForRootIndex fails like WaitForReadIndex.
+func (e *Endpoint) WaitForRootIndex(ctx context.Context) error { return e.WaitForReadIndex(ctx) }

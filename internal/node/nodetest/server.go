@@ -46,7 +46,7 @@ func Start(t testing.TB, domain *protocol.Domain) *Server {
 func (s *Server) NewClient(t testing.TB, identity *protocol.Signer) *client.Client {
 	t.Helper()
 	return OpenClient(t, client.Options{
-		Endpoints: []string{s.URL}, GenesisHash: s.Replica.Domain().GenesisHash, Signers: s.Replica.Signers(), Identity: identity,
+		Endpoints: []string{s.URL}, GenesisHash: s.Replica.Domain().GenesisHash, Signers: s.Replica.GetSigners(), Identity: identity,
 		FailoverTimeout: 3 * time.Second, // A busy test machine is not a failed replica.
 	})
 }
@@ -75,7 +75,7 @@ func ServeAPI(t testing.TB, options api.Options) string {
 func startReplica(t testing.TB, domain *protocol.Domain) *replica.Replica {
 	listener, signer, identity := listenOnLoopback(t), protocol.GenerateSigner(), issueIdentity(t)
 	dataDir := filepath.Join(t.TempDir(), "data")
-	require.NoError(t, replica.Bootstrap(dataDir, replica.Seed{
+	require.NoError(t, replica.Bootstrap(dataDir, replica.BootstrapOptions{
 		Domain: domain, ClusterID: protocol.Hash{1}, Name: replicaName,
 		Members: []replica.Member{{Name: replicaName, Address: listener.Addr().String(), Signer: signer.Address()}},
 	}))
@@ -87,7 +87,7 @@ func startReplica(t testing.TB, domain *protocol.Domain) *replica.Replica {
 	})
 	require.NoError(t, err)
 	runUntilCleanup(t, func(ctx context.Context) error { return started.Run(ctx, listener) })
-	require.Eventually(t, func() bool { return started.Ready() == nil }, time.Minute, 2*time.Millisecond, "replica is not ready")
+	require.Eventually(t, func() bool { return started.CheckReady() == nil }, time.Minute, 2*time.Millisecond, "replica is not ready")
 	return started
 }
 

@@ -1,0 +1,23 @@
+package api
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Options configures Serve. Replica and Logger are required.
+type Options struct {
+	Replica Replica
+	// Dashboard serves the GET requests that match no other route.
+	Dashboard http.Handler
+	TLS       *tls.Config
+	// MaxConnections defaults to DefaultMaxConnections. It is lowered to fit the limit on open files.
+	MaxConnections int
+	// BandwidthMbps bounds the clients' traffic in each direction. It defaults to DefaultBandwidthMbps.
+	BandwidthMbps int
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
