@@ -29,7 +29,7 @@ const (
 type Agent struct {
 	Domain  *protocol.Domain
 	Arbiter *client.Client
-	Rollup  Rollup
+	Rollup  *opstack.Client
 	Tracker *Tracker
 	Logger  *slog.Logger
 
@@ -44,7 +44,7 @@ func Connect(ctx context.Context, c Config, identity *protocol.Signer, runtime *
 		return nil, err
 	}
 	a := &Agent{Domain: domain, Logger: runtime.Logger, runtime: runtime}
-	if a.Rollup, err = opstack.NewClient(c.RollupURL, &domain.Genesis); err != nil {
+	if a.Rollup, err = opstack.NewFailoverClient(c.GetRollupURLs(), &domain.Genesis); err != nil {
 		return nil, fmt.Errorf("rollup_url: %w", err)
 	}
 	options := client.Options{Endpoints: c.ArbiterURLs, GenesisHash: domain.GenesisHash, Identity: identity}

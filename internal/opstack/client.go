@@ -4,101 +4,131 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-
-	"github.com/ethereum/go-ethereum/rpc"
+	"slices"
+	"sync/atomic"
 
 	"arbiter/protocol"
 )
 
-var (
-	// ErrUnknown means that the rollup node gave no usable answer. It says nothing about any root: retry.
-	// Every error of a query for roots wraps it.
-	ErrUnknown = errors.New("rollup data is unknown")
-	// ErrLagging is the ErrUnknown of a node that answers but whose safe head is before the requested block.
-	ErrLagging = fmt.Errorf("%w: the rollup node is lagging", ErrUnknown)
-)
-
-// Client reads from one rollup node. It does not retry, and is safe for concurrent use.
+// Client reads from one or more rollup nodes. It uses one node until that fails, and then tries the others in order.
+// A call ends when a node has answered, every node has failed other than by a timeout, or its context ends.
+// It is safe for concurrent use.
 type Client struct {
-	rpc     *rpc.Client
 	genesis *protocol.Genesis
+	nodes   []*Node
+	// preferredIndex is the index of the node that gave the last answer.
+	preferredIndex atomic.Int64
 }
 
-// NewClient returns a client for the node at url. With an HTTP URL, the node need not be running yet.
+// NewClient returns a client for one node.
 func NewClient(url string, genesis *protocol.Genesis) (*Client, error) {
-	connection, err := rpc.Dial(url)
-	if err != nil {
-		return nil, fmt.Errorf("rollup node URL: %w", err)
+	return NewFailoverClient([]string{url}, genesis)
+}
+
+// NewFailoverClient returns a client for the nodes at urls, which need not be running yet.
+func NewFailoverClient(urls []string, genesis *protocol.Genesis) (*Client, error) {
+	if len(urls) == 0 || slices.Contains(urls, "") {
+		return nil, errors.New("a rollup node URL is required")
 	}
-	return &Client{rpc: connection, genesis: genesis}, nil
+	c := &Client{genesis: genesis}
+	for _, url := range urls {
+		c.nodes = append(c.nodes, NewNode(url, genesis))
+	}
+	return c, nil
 }
 
-// Close releases the connection.
-func (c *Client) Close() { c.rpc.Close() }
-
-// GetSyncStatus returns the node's unsafe and safe heads.
-func (c *Client) GetSyncStatus(ctx context.Context) (status SyncStatus, err error) {
-	err = c.callMethod(ctx, &status, "optimism_syncStatus")
-	return status, err
+// Close releases the connections.
+func (c *Client) Close() {
+	for _, node := range c.nodes {
+		node.Close()
+	}
 }
 
-// GetSafeEpoch returns the last epoch whose blocks are all safe.
+// GetNodes returns one Node per URL, for a caller that compares their answers.
+func (c *Client) GetNodes() []*Node { return c.nodes }
+
+// GetSyncStatus returns the heads of one node.
+func (c *Client) GetSyncStatus(ctx context.Context) (SyncStatus, error) {
+	return queryNodes(ctx, c, func(node *Node) (SyncStatus, error) { return node.GetSyncStatus(ctx) })
+}
+
+// GetSafeEpoch returns the last epoch whose blocks are all safe. Safe blocks can still be replaced.
 func (c *Client) GetSafeEpoch(ctx context.Context) (protocol.Uint64, error) {
 	status, err := c.GetSyncStatus(ctx)
-	return protocol.Uint64(status.SafeL2.Number) / c.genesis.BlocksPerEpoch, err
+	return countCompleteEpochs(c.genesis, protocol.Uint64(status.SafeL2.Number)), err
 }
 
-// GetEpochRoot returns the output root of an epoch's last block. Epoch 0 gives the genesis root.
+// GetEpochRoot returns the output root of a finalized epoch's last block. Epoch 0 gives the genesis root.
 func (c *Client) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
-	if epoch > math.MaxUint64/c.genesis.BlocksPerEpoch {
-		return protocol.Hash{}, newUnsafeEpochError(epoch)
+	return queryNodes(ctx, c, func(node *Node) (protocol.Hash, error) { return node.GetEpochRoot(ctx, epoch) })
+}
+
+// GetEpochs is Node.GetEpochs with failover.
+func (c *Client) GetEpochs(ctx context.Context, firstEpoch protocol.Uint64, count int) ([]FinalizedEpoch, error) {
+	return queryNodes(ctx, c, func(node *Node) ([]FinalizedEpoch, error) {
+		return node.GetEpochs(ctx, firstEpoch, count)
+	})
+}
+
+// GetCheckpoints returns only the checkpoints of GetEpochs.
+func (c *Client) GetCheckpoints(ctx context.Context, firstEpoch protocol.Uint64, count int) ([][]protocol.Hash, error) {
+	epochs, err := c.GetEpochs(ctx, firstEpoch, count)
+	var checkpoints [][]protocol.Hash
+	for _, epoch := range epochs {
+		checkpoints = append(checkpoints, epoch.Checkpoints)
 	}
-	roots, err := c.getOutputRoots(ctx, []protocol.Uint64{c.genesis.EpochEndBlock(epoch)})
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	return roots[0], nil
+	return checkpoints, err
+}
+
+// GetSeals returns the seals of exactly count epochs from firstEpoch. It needs the reference rollup.
+func (c *Client) GetSeals(ctx context.Context, firstEpoch protocol.Uint64, count int) ([]protocol.Seal, error) {
+	var seals []protocol.Seal
+	return queryNodes(ctx, c, func(node *Node) ([]protocol.Seal, error) {
+		for len(seals) < count {
+			nextEpoch := firstEpoch + protocol.Uint64(len(seals))
+			epochs, err := node.listEpochs(ctx, nextEpoch, protocol.Uint64(count-len(seals)))
+			if err != nil {
+				return nil, err
+			}
+			if len(epochs) == 0 {
+				return nil, fmt.Errorf("%w: epoch %d is incomplete", ErrLagging, nextEpoch)
+			}
+			for _, epoch := range epochs {
+				seals = append(seals, epoch.Seal)
+			}
+		}
+		return seals, nil
+	})
 }
 
 func (c *Client) callMethod(ctx context.Context, result any, method string, arguments ...any) error {
-	if err := c.rpc.CallContext(ctx, result, method, arguments...); err != nil {
-		return fmt.Errorf("%w: %s: %w", ErrUnknown, method, err)
-	}
-	return nil
+	_, err := queryNodes(ctx, c, func(node *Node) (any, error) {
+		return nil, node.callMethod(ctx, result, method, arguments...)
+	})
+	return err
 }
 
-// getOutputRoots reads the output roots of safe blocks in one batch.
-func (c *Client) getOutputRoots(ctx context.Context, blocks []protocol.Uint64) ([]protocol.Hash, error) {
-	const method = "optimism_outputAtBlock"
-	outputs, batch := make([]Output, len(blocks)), make([]rpc.BatchElem, len(blocks))
-	for index, block := range blocks {
-		batch[index] = rpc.BatchElem{Method: method, Args: []any{block}, Result: &outputs[index]}
-	}
-	if err := c.rpc.BatchCallContext(ctx, batch); err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrUnknown, method, err)
-	}
-	roots := make([]protocol.Hash, len(blocks))
-	for index, block := range blocks {
-		if err := batch[index].Error; err != nil {
-			return nil, fmt.Errorf("%w: %s(%d): %w", ErrUnknown, method, block, err)
+// queryNodes returns the first result of query. Its error wraps ErrPruned only if that of every node does.
+func queryNodes[T any](ctx context.Context, c *Client, query func(*Node) (T, error)) (result T, err error) {
+	errs := make([]error, len(c.nodes))
+	for {
+		firstIndex := int(c.preferredIndex.Load())
+		for offset := range c.nodes {
+			index := (firstIndex + offset) % len(c.nodes)
+			result, errs[index] = query(c.nodes[index])
+			if errs[index] == nil {
+				c.preferredIndex.Store(int64(index))
+				return result, nil
+			}
 		}
-		if err := checkOutput(&outputs[index], uint64(block)); err != nil {
-			return nil, err
+		err = errors.Join(errs...)
+		if ctx.Err() != nil || !errors.Is(err, errTimeout) {
+			break
 		}
-		roots[index] = outputs[index].OutputRoot
 	}
-	return roots, nil
-}
-
-func checkOutput(output *Output, block uint64) error {
-	switch {
-	case output.SyncStatus == nil || output.GetProof().Hash() != output.OutputRoot:
-		return fmt.Errorf("%w: the output of block %d is incomplete or inconsistent", ErrUnknown, block)
-	case output.BlockRef.Number != block:
-		return fmt.Errorf("%w: the output is for block %d, expected %d", ErrUnknown, output.BlockRef.Number, block)
-	case output.SyncStatus.SafeL2.Number < block:
-		return fmt.Errorf("%w: block %d is after safe block %d", ErrLagging, block, output.SyncStatus.SafeL2.Number)
+	others := slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ErrPruned) })
+	if len(others) > 0 {
+		return result, errors.Join(others...)
 	}
-	return nil
+	return result, err
 }

@@ -16,7 +16,7 @@ import (
 
 // fakeOpNode writes op-node's JSON as text, so that the tests do not depend on this package's struct tags.
 type fakeOpNode struct {
-	safeBlock protocol.Uint64
+	finalizedBlock protocol.Uint64
 	// intercept, if it is set, answers optimism_outputAtBlock.
 	intercept func(protocol.Uint64) (json.RawMessage, error)
 }
@@ -26,7 +26,8 @@ func computeFakeOutput(block protocol.Uint64) OutputRootProof {
 }
 
 func (n *fakeOpNode) SyncStatus() json.RawMessage {
-	return fmt.Appendf(nil, `{"unsafe_l2":{"number":1000000},"safe_l2":{"number":%d},"local_safe_l2":{}}`, n.safeBlock)
+	return fmt.Appendf(nil, `{"unsafe_l2":{"number":1000000},"safe_l2":{"number":900000},"finalized_l2":{"number":%d}}`,
+		n.finalizedBlock)
 }
 
 func (n *fakeOpNode) OutputAtBlock(block protocol.Uint64) (json.RawMessage, error) {
@@ -45,6 +46,7 @@ func (n *fakeBulkNode) GetEpochs(_, _ protocol.Uint64) []Epoch { return n.epochs
 func serveNode(t *testing.T, namespace string, node any, blocksPerEpoch protocol.Uint64) (*Client, *httptest.Server) {
 	handler := rpc.NewServer()
 	handler.SetBatchLimits(1000, 25_000_000)
+	require.NoError(t, handler.RegisterName("optimism", &fakeOpNode{finalizedBlock: 100}))
 	require.NoError(t, handler.RegisterName(namespace, node))
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
@@ -54,9 +56,9 @@ func serveNode(t *testing.T, namespace string, node any, blocksPerEpoch protocol
 	return client, server
 }
 
-func TestCheckpointsFromOpNodeEndAtSafeHead(t *testing.T) {
+func TestCheckpointsFromOpNodeEndAtFinalizedHead(t *testing.T) {
 	for blocksPerEpoch, expectedEpochCount := range map[protocol.Uint64]int{6: 2, 2400: 1} {
-		client, _ := serveNode(t, "optimism", &fakeOpNode{safeBlock: 4*blocksPerEpoch - 1}, blocksPerEpoch)
+		client, _ := serveNode(t, "optimism", &fakeOpNode{finalizedBlock: 4*blocksPerEpoch - 1}, blocksPerEpoch)
 		epochs, err := client.GetCheckpoints(t.Context(), 2, 10)
 		require.NoError(t, err)
 		require.Len(t, epochs, expectedEpochCount)
@@ -82,17 +84,17 @@ func requireUnknown(t *testing.T, client *Client, name string) {
 }
 
 func TestUnusableOutputIsUnknown(t *testing.T) {
-	healthy := &fakeOpNode{safeBlock: 100}
+	healthy := &fakeOpNode{finalizedBlock: 100}
 	for name, intercept := range map[string]func(protocol.Uint64) (json.RawMessage, error){
-		"error":                func(protocol.Uint64) (json.RawMessage, error) { return nil, errors.New("header not found") },
-		"null":                 func(protocol.Uint64) (json.RawMessage, error) { return nil, nil },
-		"other block":          func(block protocol.Uint64) (json.RawMessage, error) { return healthy.OutputAtBlock(block - 1) },
-		"safe head moved back": (&fakeOpNode{safeBlock: 5}).OutputAtBlock,
+		"error":                     func(protocol.Uint64) (json.RawMessage, error) { return nil, errors.New("header not found") },
+		"null":                      func(protocol.Uint64) (json.RawMessage, error) { return nil, nil },
+		"other block":               func(block protocol.Uint64) (json.RawMessage, error) { return healthy.OutputAtBlock(block - 1) },
+		"finalized head moved back": (&fakeOpNode{finalizedBlock: 5}).OutputAtBlock,
 		"zero root": func(block protocol.Uint64) (json.RawMessage, error) {
 			return fmt.Appendf(nil, `{"blockRef":{"number":%d},"syncStatus":%s}`, block, healthy.SyncStatus()), nil
 		},
 	} {
-		client, _ := serveNode(t, "optimism", &fakeOpNode{safeBlock: 100, intercept: intercept}, 6)
+		client, _ := serveNode(t, "optimism", &fakeOpNode{finalizedBlock: 100, intercept: intercept}, 6)
 		requireUnknown(t, client, name)
 	}
 	client, server := serveNode(t, "optimism", healthy, 6)

@@ -2,6 +2,7 @@ package opstack
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 
@@ -10,6 +11,8 @@ import (
 
 	"arbiter/protocol"
 )
+
+var errWithdrawalNotFound = errors.New("the withdrawal was not found")
 
 // IncludedWithdrawal is the result of rollup_getWithdrawal.
 type IncludedWithdrawal struct {
@@ -36,17 +39,24 @@ type StorageProof struct {
 	Proof []hexutil.Bytes `json:"proof"`
 }
 
-// SignWithdrawal returns a transaction without fees that withdraws value to target. nonce is the signer's account nonce.
-func SignWithdrawal(signer *protocol.Signer, chainID, nonce protocol.Uint64, target protocol.Address, value protocol.Amount) *types.Transaction {
+// SignWithdrawal returns a transaction without fees that withdraws value to target.
+// nonce is the signer's account nonce.
+func SignWithdrawal(
+	signer *protocol.Signer, chainID, nonce protocol.Uint64, target protocol.Address, value protocol.Amount,
+) *types.Transaction {
 	withdrawal := Withdrawal{Target: target, Value: value, GasLimit: hexutil.U256{DefaultGasLimit}}
-	return types.MustSignNewTx(signer.PrivateKey(), types.NewLondonSigner(new(big.Int).SetUint64(uint64(chainID))), &types.DynamicFeeTx{
-		Nonce: uint64(nonce), Gas: DefaultGasLimit, To: &MessagePasser, Value: withdrawal.getValue(), Data: withdrawal.EncodeCall(),
+	scheme := types.NewLondonSigner(new(big.Int).SetUint64(uint64(chainID)))
+	return types.MustSignNewTx(signer.PrivateKey(), scheme, &types.DynamicFeeTx{
+		Nonce: uint64(nonce), Gas: DefaultGasLimit, To: &MessagePasser,
+		Value: withdrawal.getValue(), Data: withdrawal.EncodeCall(),
 	})
 }
 
 // StartWithdrawal withdraws value from the signer's account on the reference rollup to target.
 // It returns once the withdrawal is in a durable block.
-func (c *Client) StartWithdrawal(ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount) (*IncludedWithdrawal, error) {
+func (c *Client) StartWithdrawal(
+	ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount,
+) (*IncludedWithdrawal, error) {
 	var nonce protocol.Uint64
 	if err := c.callMethod(ctx, &nonce, "eth_getTransactionCount", signer.Address(), "pending"); err != nil {
 		return nil, err
@@ -56,7 +66,8 @@ func (c *Client) StartWithdrawal(ctx context.Context, signer *protocol.Signer, t
 	if err != nil {
 		return nil, err
 	}
-	if err := c.rpc.CallContext(ctx, nil, "eth_sendRawTransaction", hexutil.Bytes(encoded)); err != nil {
+	// A transaction takes effect at most once, so it may be sent to several nodes.
+	if err := c.callMethod(ctx, nil, "eth_sendRawTransaction", hexutil.Bytes(encoded)); err != nil {
 		return nil, fmt.Errorf("send transaction %s: %w", transaction.Hash(), err)
 	}
 	included, err := c.GetWithdrawal(ctx, transaction.Hash())
@@ -70,16 +81,28 @@ func (c *Client) StartWithdrawal(ctx context.Context, signer *protocol.Signer, t
 }
 
 // GetWithdrawal finds a withdrawal on the reference rollup by its hash or by its transaction's hash.
-// It returns nil if there is none.
-func (c *Client) GetWithdrawal(ctx context.Context, hash protocol.Hash) (included *IncludedWithdrawal, err error) {
-	err = c.callMethod(ctx, &included, "rollup_getWithdrawal", hash)
+// It returns nil if no node that answers has it.
+func (c *Client) GetWithdrawal(ctx context.Context, hash protocol.Hash) (*IncludedWithdrawal, error) {
+	isMissing := false
+	included, err := queryNodes(ctx, c, func(node *Node) (included *IncludedWithdrawal, err error) {
+		err = node.callMethod(ctx, &included, "rollup_getWithdrawal", hash)
+		isMissing = isMissing || (err == nil && included == nil)
+		if included == nil && isMissing {
+			return nil, errWithdrawalNotFound
+		}
+		return included, err
+	})
+	if isMissing {
+		return included, nil
+	}
 	return included, err
 }
 
 // BuildProof returns the proof of a withdrawal against the output root of block. It does not verify the proof.
 func (c *Client) BuildProof(ctx context.Context, withdrawalHash protocol.Hash, block protocol.Uint64) (Proof, error) {
 	var account AccountProof
-	if err := c.callMethod(ctx, &account, "eth_getProof", MessagePasser, []protocol.Hash{GetStorageSlot(withdrawalHash)}, block); err != nil {
+	slots := []protocol.Hash{GetStorageSlot(withdrawalHash)}
+	if err := c.callMethod(ctx, &account, "eth_getProof", MessagePasser, slots, block); err != nil {
 		return Proof{}, err
 	}
 	var header *struct{ Hash, StateRoot protocol.Hash }

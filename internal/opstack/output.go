@@ -41,7 +41,8 @@ type L2BlockRef struct {
 	SequenceNumber uint64  `json:"sequenceNumber"`
 }
 
-// SyncStatus is the result of optimism_syncStatus. Blocks after SafeL2 have unpublished inputs.
+// SyncStatus is the result of optimism_syncStatus. Blocks after SafeL2 have unpublished inputs, and an L1
+// reorganization can replace those after FinalizedL2.
 type SyncStatus struct {
 	CurrentL1          L1BlockRef `json:"current_l1"`
 	CurrentL1Finalized L1BlockRef `json:"current_l1_finalized"`

@@ -56,11 +56,18 @@ func NewEnvironment(t *testing.T, window time.Duration) *Environment {
 	t.Cleanup(rollup.Close)
 	genesisPath := filepath.Join(t.TempDir(), "genesis.toml")
 	require.NoError(t, config.SaveGenesis(genesisPath, e.Domain.Genesis))
-	e.Config = agent.Config{Genesis: config.Path(genesisPath), ArbiterURLs: []string{e.URL}, RollupURL: rollup.URL}
+	e.Config = agent.Config{Genesis: config.Path(genesisPath), RollupURL: rollup.URL}
+	e.Config.ArbiterURLs = []string{e.URL}
 	return e
 }
 
 type rollupAPI struct{ environment *Environment }
+
+// SyncStatus reports the end of SafeEpoch as finalized.
+func (r rollupAPI) SyncStatus() (status opstack.SyncStatus) {
+	status.FinalizedL2.Number = r.environment.SafeEpoch.Load() * uint64(r.environment.Domain.BlocksPerEpoch)
+	return status
+}
 
 // OutputAtBlock serves the genesis output, whose preimage is zero.
 func (rollupAPI) OutputAtBlock(protocol.Uint64) opstack.Output {

@@ -1,0 +1,110 @@
+package opstack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"arbiter/internal/wire/redact"
+	"arbiter/protocol"
+)
+
+const outputMethod = "optimism_outputAtBlock"
+
+// Node reads finalized roots from one rollup node. It is safe for concurrent use.
+type Node struct {
+	*connection
+	genesis *protocol.Genesis
+	// idleReader holds the reader while no call of GetEpochs uses it.
+	idleReader chan *epochReader
+}
+
+// NewNode returns a client for the node at url, which need not be running yet.
+func NewNode(url string, genesis *protocol.Genesis) *Node {
+	n := &Node{connection: newConnection(url), genesis: genesis, idleReader: make(chan *epochReader, 1)}
+	n.idleReader <- &epochReader{node: n, outputs: newOutputCache(n)}
+	return n
+}
+
+// Close releases the connections.
+func (n *Node) Close() { n.close() }
+
+// String returns the node's URL without its credentials.
+func (n *Node) String() string { return redact.URL(n.url) }
+
+// GetSyncStatus returns the node's heads.
+func (n *Node) GetSyncStatus(ctx context.Context) (status SyncStatus, err error) {
+	err = n.callMethod(ctx, &status, "optimism_syncStatus")
+	return status, err
+}
+
+func (n *Node) getFinalizedBlock(ctx context.Context) (protocol.Uint64, error) {
+	status, err := n.GetSyncStatus(ctx)
+	return protocol.Uint64(status.FinalizedL2.Number), err
+}
+
+// GetEpochRoot returns the output root of a finalized epoch's last block. Epoch 0 gives the genesis root.
+func (n *Node) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	if epoch > countCompleteEpochs(n.genesis, math.MaxUint64) {
+		return protocol.Hash{}, fmt.Errorf("%w: the block numbers of epoch %d exceed 64 bits", ErrLagging, epoch)
+	}
+	block := n.genesis.EpochEndBlock(epoch)
+	root, err := n.getOutputRoot(ctx, block)
+	if !errors.Is(err, ErrPruned) {
+		return root, err
+	}
+	// A node may describe a future block and a pruned one in the same words.
+	finalizedBlock, statusErr := n.getFinalizedBlock(ctx)
+	if statusErr != nil {
+		return root, statusErr
+	}
+	if finalizedBlock < block {
+		return root, newLaggingError(epoch, finalizedBlock)
+	}
+	return n.getOutputRoot(ctx, block)
+}
+
+// GetEpochs returns 1 to count consecutive finalized epochs from firstEpoch, or an ErrUnknown.
+//
+// If the node lacks rollup_getEpochs, as op-node does, each checkpoint costs a call. The results of those calls
+// survive a failure, and those of an epoch that is only partly finalized are read ahead, so repeating GetEpochs
+// always makes progress.
+func (n *Node) GetEpochs(ctx context.Context, firstEpoch protocol.Uint64, count int) ([]FinalizedEpoch, error) {
+	select {
+	case reader := <-n.idleReader:
+		defer func() { n.idleReader <- reader }()
+		return reader.readEpochs(ctx, firstEpoch, protocol.Uint64(count))
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
+	}
+}
+
+func (n *Node) getOutputRoot(ctx context.Context, block protocol.Uint64) (protocol.Hash, error) {
+	var output Output
+	if err := n.callMethod(ctx, &output, outputMethod, block); err != nil {
+		return protocol.Hash{}, err
+	}
+	if err := checkOutput(&output, block); err != nil {
+		return protocol.Hash{}, err
+	}
+	return output.OutputRoot, nil
+}
+
+func checkOutput(output *Output, block protocol.Uint64) error {
+	switch {
+	case output.SyncStatus == nil || output.GetProof().Hash() != output.OutputRoot:
+		return fmt.Errorf("%w: the output of block %d is incomplete or inconsistent", ErrUnknown, block)
+	case output.BlockRef.Number != uint64(block):
+		return fmt.Errorf("%w: the output is for block %d, expected %d", ErrUnknown, output.BlockRef.Number, block)
+	case output.SyncStatus.FinalizedL2.Number < uint64(block):
+		return fmt.Errorf("%w: block %d is after finalized block %d",
+			ErrLagging, block, output.SyncStatus.FinalizedL2.Number)
+	}
+	return nil
+}
+
+// countCompleteEpochs returns the last epoch that ends at or before block.
+func countCompleteEpochs(genesis *protocol.Genesis, block protocol.Uint64) protocol.Uint64 {
+	return (block - min(block, genesis.AnchorBlock)) / genesis.BlocksPerEpoch
+}

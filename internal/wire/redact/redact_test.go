@@ -1,0 +1,45 @@
+package redact
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestURLKeepsOnlyTheOrigin(t *testing.T) {
+	for address, expected := range map[string]string{
+		"http://node:8545":             "http://node:8545",
+		"wss://node/":                  "wss://node",
+		"https://node/v2/key":          "https://node/[redacted]",
+		"https://node?key=1":           "https://node/[redacted]",
+		"https://user:key@node":        "https://node/[redacted]",
+		"node/v2/key":                  "[redacted]",
+		"https://node/v2/invalid%zkey": "[redacted]",
+	} {
+		require.Equal(t, expected, URL(address))
+	}
+}
+
+func TestErrorHidesEveryPositionOfAKey(t *testing.T) {
+	const key = "s3cr3t"
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		panic(http.ErrAbortHandler)
+	}))
+	defer server.Close()
+	host := server.Listener.Addr().String()
+	for _, format := range []string{
+		"http://%s/v2/%s", "HTTP://%s/a b/%s", "http://%s?key=%s", "http://%[2]s:x@%[1]s", "http://x:%[2]s@%[1]s/%[2]s",
+	} {
+		address := fmt.Sprintf(format, host, key)
+		_, err := http.Get(address) //nolint:bodyclose // There is no response.
+		err = Error(fmt.Errorf("%w; the server refuses key %s", err, key), address)
+		require.NotContains(t, err.Error(), key)
+		require.ErrorContains(t, err, host)
+		require.ErrorIs(t, err, io.EOF)
+	}
+	require.NoError(t, Error(nil, server.URL))
+}
