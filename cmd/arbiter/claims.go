@@ -36,8 +36,10 @@ func newClaimsCommand() *cli.Command {
 					return arbiter.GetChildClaims(ctx, parent, cursor, limit)
 				}
 			}
-			return listPage(ctx, command, getPage, []any{"EPOCH", "CLAIM", "ROOT", "BACKERS", "WINDOW LEFT"}, func(claim protocol.Claim) []any {
-				return []any{claim.Epoch, claim.ID, "0x" + claim.Root.TerminalString(), claim.BackerCount, getTimeLeft(claim.DeadlineMs, summary.NowMs)}
+			header := []any{"EPOCH", "CLAIM", "ROOT", "BACKERS", "WINDOW LEFT"}
+			return listPage(ctx, command, getPage, header, func(claim protocol.Claim) []any {
+				root := "0x" + claim.Root.TerminalString()
+				return []any{claim.Epoch, claim.ID, root, claim.BackerCount, describeWindow(&claim, summary.NowMs)}
 			})
 		}),
 	}
@@ -59,16 +61,24 @@ func showClaim(ctx context.Context, command *cli.Command, arbiter *client.Client
 		table.AddRow("epoch", claim.Epoch)
 		table.AddRow("status", claim.Status)
 		table.AddRow("proven", claim.Proven)
+		table.AddRow("endorsed", claim.Endorsed)
 		table.AddRow("root", claim.Root)
 		table.AddRow("parent", claim.Parent)
 		if claim.Status == protocol.StatusPending {
-			table.AddRow("window left", getTimeLeft(claim.DeadlineMs, nowMs))
+			table.AddRow("window left", describeWindow(claim, nowMs))
 			table.AddRow("backers", claim.BackerCount)
 		}
 		for _, backer := range claim.Backers {
 			table.AddRow("", backer)
 		}
 	})
+}
+
+func describeWindow(claim *protocol.Claim, nowMs protocol.Uint64) string {
+	if claim.NeedsEndorsement() {
+		return fmt.Sprintf("%s, waits for an endorsement", getTimeLeft(claim.FallbackDeadlineMs, nowMs))
+	}
+	return getTimeLeft(claim.DeadlineMs, nowMs).String()
 }
 
 func getTimeLeft(deadlineMs, nowMs protocol.Uint64) time.Duration {

@@ -3,106 +3,135 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/cliutil"
-	"arbiter/protocol"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/rollup"
 )
 
 func newInitCommand() *cli.Command {
 	options := deployment.DefaultOptions()
+	creationFlags := slices.Concat(newCreationFlags(&options), newDeploymentFlags(&options))
+	commonFlags := []cli.Flag{
+		&cli.StringFlag{Name: "dir", Usage: "`DIR` of the deployment", Required: true, TakesFile: true},
+		cliutil.NewJSONFlag(),
+	}
 	return &cli.Command{
 		Name:  "init",
-		Usage: "write the genesis, keys, certificates and configuration of a new deployment",
-		Description: "Each process gets one self-contained directory under DIR/hosts/HOST. Move each host's directories to that host.\n" +
-			"DIR/admin holds the secrets that no service needs: keep it off the hosts. No file is overwritten.",
-		Flags: append([]cli.Flag{
-			&cli.StringFlag{Name: "dir", Usage: "output `DIR`", Required: true, TakesFile: true},
-			&cli.StringSliceFlag{
-				Name: "hosts", Usage: "comma-separated DNS `NAMES` or IP addresses, assigned round-robin",
-				Value: options.Hosts, Destination: &options.Hosts, Config: cli.StringConfig{TrimSpace: true},
-			},
-			&cli.StringFlag{Name: "add-node", Usage: "only add a further replica on `HOST` to the deployment in DIR"},
-			&cli.IntFlag{Name: "base-port", Usage: "first `PORT` on each host", Value: options.BasePort, Destination: &options.BasePort},
-			cliutil.NewTextFlag("custodian", "`ADDRESS` that reports deposits (default: a new key)", &options.Genesis.Custodian),
-			cliutil.NewTextFlag("treasury", "`ADDRESS` that receives the rest of each forfeit (default: a new key)", &options.Genesis.Treasury),
-			cliutil.NewTextFlag("reward-address", "`ADDRESS` that receives the provers' share (default: a new key)", &options.RewardAddress),
-			cliutil.NewJSONFlag(),
-		}, newDeploymentFlags(&options)...),
+		Usage: "write the genesis, keys, certificates and configuration of a deployment, or change its instances",
+		Description: "Each process gets one self-contained directory under DIR/hosts/HOST, which belongs on that host.\n" +
+			"DIR/admin holds the secrets that no service needs: keep it off the hosts.",
+		Flags: slices.Concat(commonFlags, creationFlags, newChangeFlags()),
 		Action: func(_ context.Context, command *cli.Command) error {
-			if command.IsSet("add-node") {
-				return addNode(command)
+			changeNames := getFlagNames(newChangeFlags())
+			index := slices.IndexFunc(changeNames, command.IsSet)
+			if index < 0 {
+				return createDeployment(command, &options)
 			}
-			readCountFlags(command, &options)
-			created, err := deployment.Create(command.String("dir"), options)
-			if err != nil {
+			selected := changeNames[index]
+			excluded := slices.Concat(changeNames[index+1:], getFlagNames(creationFlags))
+			if err := cliutil.RejectFlags(command, "--"+selected, excluded...); err != nil {
 				return err
 			}
-			return printInstances(command, created.Instances...)
+			return changeDeployment(command, selected)
 		},
 	}
 }
 
-func addNode(command *cli.Command) error {
-	loaded, err := deployment.Load(command.String("dir"))
+func getFlagNames(flags []cli.Flag) (names []string) {
+	for _, flag := range flags {
+		names = append(names, flag.Names()[0])
+	}
+	return names
+}
+
+// newCreationFlags returns the flags of a new deployment that devnet lacks.
+func newCreationFlags(options *deployment.Options) []cli.Flag {
+	genesis := &options.Genesis
+	newHostsFlag := func(name, usage string, target *[]string) cli.Flag {
+		trimmed := cli.StringConfig{TrimSpace: true}
+		return &cli.StringSliceFlag{Name: name, Usage: usage, Value: *target, Destination: target, Config: trimmed}
+	}
+	return []cli.Flag{
+		newHostsFlag("hosts", "comma-separated DNS `NAMES` or IP addresses: one, or at least three", &options.Hosts),
+		newHostsFlag("executor-hosts", "`NAMES` of machines that run the executors instead", &options.ExecutorHosts),
+		newIntFlag("base-port", "first `PORT` on each host", &options.BasePort),
+		cliutil.NewTextFlag("custodian", "`ADDRESS` that reports deposits (default: a new key)", &genesis.Custodian),
+		cliutil.NewTextFlag("treasury",
+			"`ADDRESS` that receives the rest of each forfeit (default: a new key)", &genesis.Treasury),
+		cliutil.NewTextFlag("reward-address",
+			"`ADDRESS` that receives the provers' share (default: a new key)", &options.RewardAddress),
+		cliutil.NewTextFlag("governors",
+			"`ADDRESSES` that sign parameter changes (default: three new keys)", &options.Governors),
+		&cli.Uint64Flag{
+			Name: "governor-threshold", Usage: "`COUNT` of governors that must sign a change",
+			DefaultText: "a majority", Destination: &genesis.GovernorThreshold,
+			Validator: func(count uint64) error { return config.CheckRequired("a positive count", count) },
+		},
+		cliutil.NewTextFlag("guardians",
+			"`ADDRESSES` that pause and resume the bridge (default: a new key)", &options.Guardians),
+		&cli.Uint64Flag{
+			Name: "anchor-block", Usage: "`NUMBER` of the existing L2 block at which settlement starts",
+			HideDefault: true, Destination: &genesis.AnchorBlock,
+		},
+		cliutil.NewTextFlag("anchor-root", "output `ROOT` of --anchor-block", &genesis.GenesisRoot),
+		&cli.StringFlag{
+			Name: "chain-config", TakesFile: true,
+			Usage: "config.toml `FILE` of the reference rollup node whose chain --anchor-block continues",
+		},
+	}
+}
+
+func createDeployment(command *cli.Command, options *deployment.Options) error {
+	options.SetHosts(options.Hosts)
+	options.Counts[deployment.Executor] = cmp.Or(len(options.ExecutorHosts), options.Counts[deployment.Executor])
+	readCountFlags(command, options)
+	if err := readAnchorFlags(command, options); err != nil {
+		return err
+	}
+	created, err := deployment.Create(command.String("dir"), *options)
 	if err != nil {
 		return err
 	}
-	instance, err := loaded.AddNode(command.String("add-node"))
-	if err != nil {
-		return err
+	if options.Genesis.AnchorBlock > 0 {
+		defer fmt.Fprintln(command.Root().ErrWriter,
+			"\nThe bridge releases nothing until `arbiter bridge import` has recorded the withdrawals paid so far.")
 	}
-	return printInstances(command, instance)
+	return printInstances(command, created.Instances...)
+}
+
+func readAnchorFlags(command *cli.Command, options *deployment.Options) error {
+	if command.IsSet("anchor-block") != command.IsSet("anchor-root") {
+		return errors.New("--anchor-block and --anchor-root must be given together")
+	}
+	if !command.IsSet("chain-config") {
+		return nil
+	}
+	if !command.IsSet("anchor-root") {
+		return errors.New("--chain-config requires --anchor-block and --anchor-root")
+	}
+	existing := rollup.DefaultConfig()
+	if err := config.Decode(command.String("chain-config"), &existing); err != nil {
+		return fmt.Errorf("--chain-config: %w", err)
+	}
+	options.Rollup.Chain = existing.Chain
+	return cliutil.RejectFlags(command, "--chain-config", "accounts", "tx-per-block", "seed")
 }
 
 func printInstances(command *cli.Command, instances ...*deployment.Instance) error {
-	return cliutil.Print(command, instances, func(table *cliutil.Table) {
-		table.AddRow("NAME", "HOST", "JSON-RPC", "MUTUAL TLS", "KEY ADDRESS")
+	return cliutil.Print(command, append([]*deployment.Instance{}, instances...), func(table *cliutil.Table) {
+		if len(instances) > 0 {
+			table.AddRow("NAME", "HOST", "JSON-RPC", "MUTUAL TLS", "KEY ADDRESS")
+		}
 		for _, instance := range instances {
-			signer := "-"
-			if instance.Signer != (protocol.Address{}) {
-				signer = instance.Signer.Hex()
-			}
-			table.AddRow(instance.Name, instance.Host, cmp.Or(instance.RPCAddress, "-"), cmp.Or(instance.PeerAddress, "-"), signer)
+			rpcAddress := cmp.Or(instance.RPCAddress, "-")
+			table.AddRow(instance.Name, instance.Host, rpcAddress, cmp.Or(instance.PeerAddress, "-"), instance.Signer)
 		}
 	})
-}
-
-// newDeploymentFlags returns the flags that init and devnet share. They write to options, whose values are the defaults.
-func newDeploymentFlags(options *deployment.Options) []cli.Flag {
-	newUintFlag := func(name, usage string, target *uint64) cli.Flag {
-		return &cli.Uint64Flag{Name: name, Usage: usage, Value: *target, Destination: target}
-	}
-	newIntFlag := func(name, usage string, target *int) cli.Flag {
-		return &cli.IntFlag{Name: name, Usage: usage, Value: *target, Destination: target}
-	}
-	genesis, rollup := &options.Genesis, &options.Rollup
-	return []cli.Flag{
-		&cli.IntFlag{Name: "replicas", Usage: "`COUNT` of replicas; 3 tolerate one failure, 5 two", Value: options.Counts[deployment.Node]},
-		&cli.IntFlag{Name: "provers", Usage: "`COUNT` of provers", Value: options.Counts[deployment.Prover]},
-		&cli.IntFlag{Name: "executors", Usage: "`COUNT` of executors", Value: options.Counts[deployment.Executor]},
-		newIntFlag("executor-slots", "`COUNT` of proofs that each executor computes at once", &options.Executor.Slots),
-		cliutil.NewTextFlag("proof-cost", "CPU time of one proof, as a `DURATION`", &options.Executor.ProofCost),
-		&cli.BoolFlag{Name: "validity", Usage: "prove every epoch, so that it resolves before its window ends", Destination: &options.Prover.Validity},
-		cliutil.NewTextFlag("window", "challenge window, as a `DURATION`", &genesis.Window),
-		cliutil.NewTextFlag("bond", "`AMOUNT` that an identity needs in order to propose", &genesis.Bond),
-		newUintFlag("prover-share", "`PERCENT` of a forfeited balance that the prover receives", &genesis.ProverSharePercent),
-		newUintFlag("max-extra-proposals", "`COUNT` of an identity's pending proposals beyond one per epoch", &genesis.MaxExtraProposals),
-		newUintFlag("chain-id", "chain `ID` of the rollup", &genesis.ChainID),
-		newUintFlag("blocks-per-epoch", "`COUNT` of L2 blocks per resolved root", &genesis.BlocksPerEpoch),
-		newUintFlag("blocks-per-segment", "`COUNT` of L2 blocks per proof", &genesis.BlocksPerSegment),
-		cliutil.NewTextFlag("epoch-interval", "`DURATION` in which the rollup produces an epoch; 0s is as fast as possible", &rollup.EpochInterval),
-		newIntFlag("accounts", "`COUNT` of the rollup's accounts", &rollup.Chain.Accounts),
-		newIntFlag("tx-per-block", "`COUNT` of generated transfers per L2 block", &rollup.Chain.TransfersPerBlock),
-		newUintFlag("seed", "`SEED` of the generated traffic; keys are always random", &rollup.Chain.Seed),
-		cliutil.NewTextFlag("hold", "`DURATION` for which the bridge holds a withdrawal after its root", &options.Bridge.Hold),
-	}
-}
-
-func readCountFlags(command *cli.Command, options *deployment.Options) {
-	options.Counts[deployment.Node] = command.Int("replicas")
-	options.Counts[deployment.Prover] = command.Int("provers")
-	options.Counts[deployment.Executor] = command.Int("executors")
 }

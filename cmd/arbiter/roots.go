@@ -117,6 +117,9 @@ func showEpochOfBlock(ctx context.Context, command *cli.Command, arbiter *client
 		if epoch.TimeLeftMs != nil {
 			table.AddRow("time left", time.Duration(*epoch.TimeLeftMs)*time.Millisecond)
 		}
+		if epoch.AwaitsEndorsement {
+			table.AddRow("waits for", endorsementNotice)
+		}
 	})
 }
 

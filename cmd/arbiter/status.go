@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,21 +16,31 @@ import (
 	"arbiter/protocol"
 )
 
-// replicaStatusTimeout bounds the wait for a replica that accepts connections and does not answer.
+// replicaStatusTimeout bounds the wait for the other replicas once one has answered.
 const replicaStatusTimeout = 2 * time.Second
+
+const endorsementNotice = "an endorsement by a vanguard, or a validity proof; without either, the fallback window"
 
 type clusterStatus struct {
 	Replicas []replicaStatus `json:"replicas"`
 	// Summary is nil unless a replica is ready.
+	*settlementStatus
+}
+
+// settlementStatus is the replicated part of the status.
+type settlementStatus struct {
 	Summary *protocol.Summary `json:"summary"`
+	Rules   protocol.Rules    `json:"rules,omitzero"`
+	// NextEpoch is the oldest unresolved epoch.
+	NextEpoch protocol.Epoch `json:"nextEpoch,omitzero"`
 }
 
 type replicaStatus struct {
 	RPCURL string `json:"rpcUrl"`
 	// Either Status or Error is set.
 	*protocol.Status
-	Error   string `json:"error,omitzero"`
-	summary *protocol.Summary
+	Error      string `json:"error,omitzero"`
+	settlement *settlementStatus
 }
 
 func newStatusCommand() *cli.Command {
@@ -51,30 +63,79 @@ func newStatusCommand() *cli.Command {
 }
 
 func getClusterStatus(ctx context.Context, arbiter *client.Client, urls []string) clusterStatus {
-	ctx, cancel := context.WithTimeout(ctx, replicaStatusTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	status := clusterStatus{Replicas: make([]replicaStatus, len(urls))}
+	start := time.Now()
+	// Slow links get a multiple of the first replica's time, so that they are not reported as silent.
+	startTimeout := sync.OnceFunc(func() { time.AfterFunc(replicaStatusTimeout+4*time.Since(start), cancel) })
+	status := clusterStatus{Replicas: make([]replicaStatus, len(urls)), settlementStatus: new(settlementStatus)}
 	var group sync.WaitGroup
 	for index, url := range urls {
-		group.Go(func() { status.Replicas[index] = getReplicaStatus(ctx, arbiter.SingleAttempt(index), url) })
+		group.Go(func() {
+			status.Replicas[index] = getReplicaStatus(ctx, arbiter.SingleAttempt(index), url, startTimeout)
+		})
 	}
 	group.Wait()
 	for _, replica := range status.Replicas {
-		status.Summary = cmp.Or(status.Summary, replica.summary)
+		status.settlementStatus = cmp.Or(replica.settlement, status.settlementStatus)
 	}
 	return status
 }
 
-func getReplicaStatus(ctx context.Context, replica *client.Client, url string) replicaStatus {
+func getReplicaStatus(ctx context.Context, replica *client.Client, url string, onAnswer func()) replicaStatus {
 	status, err := replica.GetStatus(ctx)
+	if err != nil && ctx.Err() != nil {
+		return replicaStatus{RPCURL: url, Error: "no answer in time"}
+	}
 	if err != nil {
 		return replicaStatus{RPCURL: url, Error: err.Error()}
 	}
-	result := replicaStatus{RPCURL: url, Status: &status}
-	if summary, err := replica.GetSummary(ctx); err == nil {
-		result.summary = &summary
+	onAnswer()
+	return replicaStatus{RPCURL: url, Status: &status, settlement: findSettlementStatus(ctx, replica)}
+}
+
+// findSettlementStatus returns nil if the replica is not ready. Its own status says why.
+func findSettlementStatus(ctx context.Context, replica *client.Client) *settlementStatus {
+	summary, err := replica.GetSummary(ctx)
+	if err != nil {
+		return nil
 	}
-	return result
+	config, configError := replica.GetConfig(ctx)
+	nextEpoch, epochError := replica.GetEpoch(ctx, summary.ResolvedEpoch+1)
+	if configError != nil || epochError != nil {
+		return nil
+	}
+	return &settlementStatus{Summary: &summary, Rules: config.Rules, NextEpoch: nextEpoch}
+}
+
+func (s *settlementStatus) addSettlementRows(table *cliutil.Table) {
+	summary := s.Summary
+	table.AddRow("rule version", s.Rules.RuleVersion)
+	table.AddRow("window", s.Rules.Parameters.Window())
+	table.AddRow("bond", s.Rules.Parameters.Bond)
+	table.AddRow("vanguards", len(s.Rules.Parameters.Vanguards))
+	table.AddRow("sealed epoch", summary.SealedEpoch)
+	table.AddRow("resolved epoch", summary.ResolvedEpoch)
+	table.AddRow("resolved root", summary.ResolvedRoot)
+	table.AddRow("pending claims", summary.PendingClaimCount)
+	if s.NextEpoch.AwaitsEndorsement {
+		table.AddRow(fmt.Sprintf("epoch %d waits for", s.NextEpoch.Epoch), endorsementNotice)
+	}
+	for _, change := range s.Rules.PendingChanges {
+		timeLeft := getTimeLeft(change.EffectiveMs, summary.NowMs)
+		table.AddRow("pending change",
+			fmt.Sprintf("number %d takes effect in %s; see arbiter governance list", change.Number, timeLeft))
+	}
+	if summary.NowMs < summary.FrozenUntilMs {
+		timeLeft := getTimeLeft(summary.FrozenUntilMs, summary.NowMs)
+		table.AddRow("frozen", fmt.Sprintf("an executor key was compromised, so nothing resolves for %s", timeLeft))
+	}
+	if summary.Bridge.Paused {
+		table.AddRow("bridge paused by", summary.Bridge.PausedBy, summary.Bridge.Note)
+	}
+	if summary.Bridge.DeniedEpoch > 0 {
+		table.AddRow("first denied epoch", summary.Bridge.DeniedEpoch)
+	}
 }
 
 func (s clusterStatus) addRows(table *cliutil.Table) {
@@ -88,10 +149,7 @@ func (s clusterStatus) addRows(table *cliutil.Table) {
 	}
 	if s.Summary != nil {
 		table.AddRow()
-		table.AddRow("sealed epoch", s.Summary.SealedEpoch)
-		table.AddRow("resolved epoch", s.Summary.ResolvedEpoch)
-		table.AddRow("resolved root", s.Summary.ResolvedRoot)
-		table.AddRow("pending claims", s.Summary.PendingClaimCount)
+		s.addSettlementRows(table)
 	}
 }
 
@@ -101,6 +159,8 @@ func (s replicaStatus) describeState() string {
 		return "not ready: " + s.Detail
 	case s.Leader == s.Name:
 		return "leader"
+	case slices.ContainsFunc(s.Members, func(m protocol.Member) bool { return m.Name == s.Name && m.NonVoting }):
+		return "non-voting"
 	}
 	return "follower"
 }

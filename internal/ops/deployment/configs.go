@@ -52,7 +52,23 @@ type serviceConfig interface {
 	GetSettings() *service.Settings
 }
 
+// getConfig returns a pointer to the template of a service.
+func (t *Templates) getConfig(service Service) serviceConfig {
+	return map[Service]serviceConfig{
+		Node: &t.Node, Rollup: &t.Rollup, Executor: &t.Executor, Proposer: &t.Proposer, Prover: &t.Prover,
+		Monitor: &t.Monitor, Bridge: &t.Bridge,
+	}[service]
+}
+
 func (d *Deployment) writeConfig(instance *Instance, templates Templates) error {
+	if err := instance.saveConfig(d.buildConfig(instance, templates)); err != nil {
+		return err
+	}
+	return config.SaveGenesis(filepath.Join(instance.Directory, genesisName), d.Domain.Genesis)
+}
+
+// buildConfig completes the template of an instance's service with its paths and addresses.
+func (d *Deployment) buildConfig(instance *Instance, templates Templates) serviceConfig {
 	var value serviceConfig
 	switch instance.Service {
 	case Node:
@@ -71,10 +87,7 @@ func (d *Deployment) writeConfig(instance *Instance, templates Templates) error 
 		value = d.configureBridge(instance, &templates.Bridge)
 	}
 	value.GetSettings().MetricsListen = instance.MetricsAddress
-	if err := instance.saveConfig(value); err != nil {
-		return err
-	}
-	return config.SaveGenesis(filepath.Join(instance.Directory, genesisName), d.Domain.Genesis)
+	return value
 }
 
 // getArbiterCA returns the relative path of the CA certificate, or "" if no replica serves https.
@@ -107,16 +120,16 @@ func (d *Deployment) getURLs(service Service, caller *Instance) []string {
 	return urls
 }
 
-// getNearestInstances returns the instances of a service, starting with the one on the caller's host. Callers that have
-// none start with different instances, which spreads their load.
+// getNearestInstances returns the voting instances of a service, starting with the one on the caller's host.
+// Callers that have none start with different instances, which spreads their load.
 func (d *Deployment) getNearestInstances(service Service, caller *Instance) []*Instance {
-	instances := d.GetInstances(service)
+	instances := d.getVoters(service)
 	if len(instances) == 0 {
 		return nil
 	}
 	first := slices.IndexFunc(instances, func(instance *Instance) bool { return instance.Host == caller.Host })
 	if first < 0 {
-		first = max(0, slices.Index(d.Instances, caller)) % len(instances)
+		first = caller.getNumber() % len(instances)
 	}
 	return slices.Concat(instances[first:], instances[:first])
 }

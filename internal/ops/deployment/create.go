@@ -11,9 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/platform/atomicfile"
-	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
-	"arbiter/protocol"
 )
 
 // Create generates a deployment in directory. It overwrites no file, and leaves none behind if an option is invalid.
@@ -29,7 +27,10 @@ func Create(directory string, options Options) (*Deployment, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(staging)
-	d := &Deployment{FormatVersion: formatVersion, Directory: staging, BasePort: options.BasePort, RewardAddress: options.RewardAddress}
+	d := &Deployment{
+		Directory: staging, BasePort: options.BasePort, RewardAddress: options.RewardAddress,
+		HasOpenExecutors: options.HasOpenExecutors,
+	}
 	if err := d.generateFiles(options); err != nil {
 		return nil, err
 	}
@@ -39,28 +40,9 @@ func Create(directory string, options Options) (*Deployment, error) {
 	return d, d.setDirectory(directory)
 }
 
-// AddNode generates the directory of a further replica. Its data directory is empty, so the replica takes its state
-// from the cluster once an operator has added it as a member. No other instance's files change.
-func (d *Deployment) AddNode(host string) (*Instance, error) {
-	authority, err := pki.LoadAuthority(d.getAuthorityDirectory())
-	if err := errors.Join(checkHost(host), err); err != nil {
-		return nil, err
-	}
-	instance := d.appendInstance(Node, host)
-	if err := instance.generateCredentials(authority); err != nil {
-		return nil, err
-	}
-	if err := d.writeConfig(instance, DefaultOptions().Templates); err != nil {
-		return nil, err
-	}
-	return instance, d.saveManifest()
-}
-
 func (d *Deployment) generateFiles(options Options) error {
-	for _, service := range Services {
-		for range options.Counts[service] {
-			d.appendInstance(service, options.Hosts[len(d.Instances)%len(options.Hosts)])
-		}
+	if err := d.placeInstances(options); err != nil {
+		return err
 	}
 	if err := d.generateCredentials(&options); err != nil {
 		return err
@@ -74,9 +56,7 @@ func (d *Deployment) generateFiles(options Options) error {
 	}
 	group.Go(d.bootstrapReplicas)
 	group.Go(d.saveManifest)
-	group.Go(func() error {
-		return config.Save(filepath.Join(d.Directory, config.NetworkFileName), "Pass this file to a client command with --network.", d.GetNetwork())
-	})
+	group.Go(func() error { return d.saveNetwork(d.GetNetwork()) })
 	return group.Wait()
 }
 
@@ -90,40 +70,14 @@ func (d *Deployment) generateCredentials(options *Options) error {
 	if err := errors.Join(err, authority.Save(d.getAuthorityDirectory()), authority.SaveCertificate(string(pki.GetFiles(d.Directory).CA))); err != nil {
 		return err
 	}
+	if err := d.generateAdminKeys(options); err != nil {
+		return err
+	}
 	var group errgroup.Group
-	chain := &options.Rollup.Chain
-	chain.FundedUsers = append([]protocol.Address{{}}, chain.FundedUsers...)
-	adminAddresses := map[string]*protocol.Address{
-		CustodianKey: &options.Genesis.Custodian,
-		TreasuryKey:  &options.Genesis.Treasury,
-		RewardKey:    &d.RewardAddress,
-		UserKey:      &chain.FundedUsers[0],
-	}
-	for name, address := range adminAddresses {
-		if *address == (protocol.Address{}) {
-			group.Go(func() error { return generateKey(d.GetAdminKey(name), address) })
-		}
-	}
 	for _, instance := range d.Instances {
-		group.Go(func() error { return instance.generateCredentials(authority) })
+		group.Go(func() error { return d.generateInstanceCredentials(instance, authority) })
 	}
 	return group.Wait()
-}
-
-func (d *Deployment) writeGenesis(options Options) (err error) {
-	genesis := options.Genesis
-	genesis.Sequencer = d.GetInstances(Rollup)[0].Signer
-	genesis.Executors = mapInstances(d, Executor, getSigner)
-	if genesis.GenesisRoot, err = options.Rollup.Chain.ComputeGenesisRoot(); err != nil {
-		return err
-	}
-	if err := genesis.Validate(); err != nil {
-		return fmt.Errorf("genesis: %w", err)
-	}
-	if d.Domain, err = protocol.NewDomain(genesis.ToProtocol()); err != nil {
-		return err
-	}
-	return config.SaveGenesis(d.GetGenesisPath(), d.Domain.Genesis)
 }
 
 // moveEntries moves every entry of source to target, or none if a name is taken. The manifest moves last, so that

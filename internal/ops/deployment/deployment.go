@@ -22,7 +22,8 @@ import (
 const Loopback = "127.0.0.1"
 
 const (
-	formatVersion = 1
+	// formatVersion 2 only adds optional fields, so a version 1 manifest is read unchanged.
+	formatVersion = 2
 	manifestName  = "deployment.json"
 	// adminName is the directory of the secrets that no service needs.
 	adminName = "admin"
@@ -33,6 +34,10 @@ const (
 	CustodianKey = "custodian"
 	TreasuryKey  = "treasury"
 	RewardKey    = "reward"
+	// SequencerKey is the key of which every rollup node has a copy.
+	SequencerKey = "sequencer"
+	// GuardianKey pauses and resumes the bridge.
+	GuardianKey = "guardian"
 	// UserKey has funds on the reference rollup.
 	UserKey = "user"
 )
@@ -50,7 +55,11 @@ type Deployment struct {
 	BasePort int `json:"basePort"`
 	// RewardAddress receives the provers' rewards.
 	RewardAddress protocol.Address `json:"rewardAddress"`
-	Instances     []*Instance      `json:"instances"`
+	// HasOpenExecutors gives each executor a listener for any bonded identity.
+	HasOpenExecutors bool        `json:"openExecutors,omitzero"`
+	Instances        []*Instance `json:"instances"`
+	// RetiredInstances have been removed or replaced. Their names are never used again.
+	RetiredInstances []*Instance `json:"retiredInstances,omitzero"`
 }
 
 // Load reads a directory that Create wrote. The error wraps ErrNotFound if the directory has no manifest.
@@ -66,10 +75,10 @@ func Load(directory string) (*Deployment, error) {
 	if err := json.Unmarshal(manifest, &d); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
-	if d.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%s has formatVersion %d, expected %d", path, d.FormatVersion, formatVersion)
+	if d.FormatVersion < 1 || d.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("%s has formatVersion %d, expected 1 to %d", path, d.FormatVersion, formatVersion)
 	}
-	if slices.Contains(d.Instances, nil) {
+	if slices.Contains(d.Instances, nil) || slices.Contains(d.RetiredInstances, nil) {
 		return nil, fmt.Errorf("%s has a null instance", path)
 	}
 	if err := d.setDirectory(directory); err != nil {
@@ -101,13 +110,27 @@ func (d *Deployment) GetOperatorTLS() pki.Files {
 func (d *Deployment) GetNetwork() config.Network {
 	network := config.Network{
 		GenesisHash: d.Domain.GenesisHash,
-		Signers:     mapInstances(d, Node, getSigner),
 		ArbiterURLs: mapInstances(d, Node, (*Instance).GetRPCURL),
 		ArbiterCA:   d.getArbiterCA(),
 	}
 	network.RollupURL, network.RollupURLs = cutFirst(mapInstances(d, Rollup, (*Instance).GetRPCURL))
 	network.BridgeURL, network.BridgeURLs = cutFirst(mapInstances(d, Bridge, (*Instance).GetRPCURL))
+	for _, voter := range d.getVoters(Node) {
+		network.Signers = append(network.Signers, voter.Signer)
+	}
+	if d.HasOpenExecutors {
+		network.Executors = mapInstances(d, Executor, func(executor *Instance) string { return executor.RPCAddress })
+	}
 	return network
+}
+
+// GetNetworkPath returns the path of network.toml.
+func (d *Deployment) GetNetworkPath() string {
+	return filepath.Join(d.Directory, config.NetworkFileName)
+}
+
+func (d *Deployment) saveNetwork(network config.Network) error {
+	return config.Save(d.GetNetworkPath(), "Pass this file to a client command with --network.", network)
 }
 
 // GetEndpoints locates the replicas for a client on this machine.
@@ -128,14 +151,16 @@ func (d *Deployment) getAuthorityDirectory() string {
 
 func (d *Deployment) setDirectory(directory string) (err error) {
 	d.Directory, err = filepath.Abs(directory)
-	for _, instance := range d.Instances {
+	for _, instance := range slices.Concat(d.Instances, d.RetiredInstances) {
 		instance.setDirectory(d.Directory)
 	}
 	return err
 }
 
 func (d *Deployment) saveManifest() error {
-	manifest, err := json.MarshalIndent(d, "", "  ")
+	current := *d
+	current.FormatVersion = formatVersion
+	manifest, err := json.MarshalIndent(current, "", "  ")
 	if err != nil {
 		return err
 	}

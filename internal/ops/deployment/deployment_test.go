@@ -20,7 +20,7 @@ import (
 func TestCreateWritesRelocatableInstances(t *testing.T) {
 	t.Parallel()
 	options := DefaultOptions()
-	options.Hosts = []string{"a.example", "2001:db8::1", Loopback}
+	options.SetHosts([]string{"a.example", "2001:db8::1", Loopback})
 	options.Genesis.Treasury = protocol.Address{9}
 	original, moved := filepath.Join(t.TempDir(), "original"), filepath.Join(t.TempDir(), "moved")
 	_, err := Create(original, options)
@@ -104,7 +104,7 @@ func TestLoadDistinguishesAMissingManifestFromAnInvalidOne(t *testing.T) {
 	directory := t.TempDir()
 	_, err := Load(directory)
 	assert.ErrorIs(t, err, ErrNotFound)
-	for _, manifest := range []string{`{"formatVersion": 2}`, `{"formatVersion": 1, "instances": [null]}`, `{"formatVersion": 1}`, `{`} {
+	for _, manifest := range []string{`{"formatVersion": 3}`, `{"formatVersion": 1, "instances": [null]}`, `{"formatVersion": 1}`, `{`} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(manifest), 0o600))
 		_, err = Load(directory)
 		assert.Error(t, err, manifest)

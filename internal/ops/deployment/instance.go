@@ -3,6 +3,8 @@ package deployment
 import (
 	"fmt"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
@@ -47,11 +49,22 @@ type Instance struct {
 	Directory string `json:"-"`
 	// Signer is the address of the instance's key, or zero if it has none.
 	Signer protocol.Address `json:"signer,omitzero"`
+	// IsNonVoting marks a replica that only serves public traffic.
+	IsNonVoting bool `json:"nonVoting,omitzero"`
 	// Each address is host:port, or empty if the service has no such listener.
-	// RPCAddress serves JSON-RPC, and PeerAddress serves gRPC with mutual TLS.
+	// RPCAddress serves the public, and PeerAddress serves gRPC with mutual TLS.
 	RPCAddress     string `json:"rpcAddress,omitzero"`
 	PeerAddress    string `json:"peerAddress,omitzero"`
 	MetricsAddress string `json:"metricsAddress"`
+}
+
+// HasKey reports whether the instance signs with a key.
+func (i *Instance) HasKey() bool { return i.Signer != protocol.Address{} }
+
+// getNumber returns the number in the instance's name.
+func (i *Instance) getNumber() int {
+	number, _ := strconv.ParseUint(strings.TrimPrefix(i.Name, string(i.Service)+"-"), 10, 16)
+	return int(number)
 }
 
 // GetConfigPath returns the path of the TOML file.

@@ -21,18 +21,27 @@ var hostNamePattern = regexp.MustCompile(`^[a-zA-Z0-9]([a-zA-Z0-9._-]*[a-zA-Z0-9
 
 // Options describes a new deployment.
 type Options struct {
-	// Hosts are DNS names or IP addresses. Instances are assigned to them round-robin, in the order of Services.
+	// Hosts are DNS names or IP addresses, over which each service is spread. SetHosts also adapts Counts to them.
 	Hosts []string
+	// ExecutorHosts, if not empty, run the executors instead of Hosts.
+	ExecutorHosts []string
+	// HasOpenExecutors gives each executor a listener for any bonded identity.
+	HasOpenExecutors bool
 	// BasePort is the first of the consecutive ports on each host.
 	BasePort int
 	// Counts is the number of instances of each service.
 	Counts map[Service]int
-	// Genesis holds the protocol parameters. Create sets GenesisRoot, Sequencer and Executors.
+	// Genesis holds the protocol parameters. Create sets Sequencer, every list of addresses, and a zero GenesisRoot.
 	// It generates a key for each of Custodian, Treasury and RewardAddress that is zero.
 	Genesis       config.Genesis
 	RewardAddress protocol.Address
+	// Vanguards default to the proposers and provers, and Governors and Guardians to new keys.
+	Vanguards, Governors, Guardians config.AddressList
 	Templates
 }
+
+// isAnchored reports whether the deployment continues an existing chain.
+func (o *Options) isAnchored() bool { return o.Genesis.GenesisRoot != protocol.Hash{} }
 
 // DefaultOptions returns production parameters, with three replicas and one instance of each other service on loopback.
 func DefaultOptions() Options {
@@ -41,6 +50,7 @@ func DefaultOptions() Options {
 		BasePort: 7400,
 		Counts:   map[Service]int{Node: 3, Rollup: 1, Executor: 1, Proposer: 1, Prover: 1, Monitor: 1, Bridge: 1},
 		Genesis: config.Genesis{
+			RuleVersion:        protocol.LatestRuleVersion,
 			ChainID:            901,
 			BlocksPerEpoch:     3600,
 			BlocksPerSegment:   60,
@@ -58,16 +68,16 @@ func (o *Options) validate() error {
 		config.CheckRequired("hosts", len(o.Hosts)),
 		config.CheckRange("base port", o.BasePort, 1024, 65000),
 		config.CheckRange("replica count", o.Counts[Node], 1, maxReplicaCount),
-		config.CheckRange("rollup count", o.Counts[Rollup], 1, 1),
+		config.CheckRange("rollup node count", o.Counts[Rollup], 1, maxReplicaCount),
 		config.CheckRange("executor count", o.Counts[Executor], 1, maxInstanceCount),
 	)
+	if o.Genesis.AnchorBlock > 0 {
+		err = cmp.Or(err, config.CheckRequired("anchor root", o.Genesis.GenesisRoot))
+	}
 	for _, service := range Services {
 		err = cmp.Or(err, config.CheckRange(string(service)+" count", o.Counts[service], 0, maxInstanceCount))
 	}
-	for _, host := range o.Hosts {
-		err = cmp.Or(err, checkHost(host))
-	}
-	return err
+	return cmp.Or(err, checkHosts(o.Hosts), checkHosts(o.ExecutorHosts))
 }
 
 func checkHost(host string) error {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"arbiter/internal/platform/keys"
@@ -30,13 +31,24 @@ var serviceResources = map[Service]resources{
 	Bridge:   {key: true, rpcListener: true},
 }
 
-// CountPorts returns the number of consecutive ports, from BasePort, that the instances on host use.
+// CountPorts returns the number of ports from BasePort to the last one that an instance on host uses.
 func (d *Deployment) CountPorts(host string) (count int) {
 	for _, instance := range d.Instances {
 		for _, address := range []string{instance.RPCAddress, instance.PeerAddress, instance.MetricsAddress} {
-			if instance.Host == host && address != "" {
-				count++
+			_, portText, _ := net.SplitHostPort(address)
+			if port, err := strconv.Atoi(portText); err == nil && instance.Host == host {
+				count = max(count, port-d.BasePort+1)
 			}
+		}
+	}
+	return count
+}
+
+// countInstances returns the number of instances that a service has ever had.
+func (d *Deployment) countInstances(service Service) (count int) {
+	for _, instance := range slices.Concat(d.Instances, d.RetiredInstances) {
+		if instance.Service == service {
+			count++
 		}
 	}
 	return count
@@ -44,41 +56,69 @@ func (d *Deployment) CountPorts(host string) (count int) {
 
 // appendInstance assigns the next name and the host's next ports to a new instance.
 func (d *Deployment) appendInstance(service Service, host string) *Instance {
-	instance := &Instance{Service: service, Name: fmt.Sprintf("%s-%d", service, len(d.GetInstances(service))+1), Host: host}
+	instance := &Instance{Service: service, Name: fmt.Sprintf("%s-%d", service, d.countInstances(service)+1), Host: host}
 	instance.setDirectory(d.Directory)
 	d.Instances = append(d.Instances, instance)
-	getNextPort := func() string { return strconv.Itoa(d.BasePort + d.CountPorts(host)) }
-	if serviceResources[service].rpcListener {
-		instance.RPCAddress = net.JoinHostPort(host, getNextPort())
-	}
-	if serviceResources[service].peerListener {
-		instance.PeerAddress = net.JoinHostPort(host, getNextPort())
-	}
-	metricsHost := Loopback
-	if net.ParseIP(host).IsLoopback() {
-		metricsHost = host // Hosts such as 127.0.0.2 share a machine, and reuse its port numbers.
-	}
-	instance.MetricsAddress = net.JoinHostPort(metricsHost, getNextPort())
+	d.assignPorts(instance)
 	return instance
 }
 
-func (i *Instance) generateCredentials(authority *pki.Authority) (err error) {
-	if err := os.MkdirAll(i.Directory, 0o700); err != nil {
+// assignPorts gives an element of Instances each listener that it needs and lacks.
+func (d *Deployment) assignPorts(instance *Instance) {
+	assignPort := func(address *string, host string) {
+		if *address == "" {
+			*address = net.JoinHostPort(host, strconv.Itoa(d.BasePort+d.CountPorts(instance.Host)))
+		}
+	}
+	required := serviceResources[instance.Service]
+	if required.rpcListener || instance.Service == Executor && d.HasOpenExecutors {
+		assignPort(&instance.RPCAddress, instance.Host)
+	}
+	if required.peerListener {
+		assignPort(&instance.PeerAddress, instance.Host)
+	}
+	metricsHost := Loopback
+	if net.ParseIP(instance.Host).IsLoopback() {
+		metricsHost = instance.Host // Hosts such as 127.0.0.2 share a machine, and reuse its port numbers.
+	}
+	assignPort(&instance.MetricsAddress, metricsHost)
+}
+
+func (d *Deployment) generateInstanceCredentials(instance *Instance, authority *pki.Authority) (err error) {
+	if err := os.MkdirAll(instance.Directory, 0o700); err != nil {
 		return err
 	}
-	required := serviceResources[i.Service]
+	required := serviceResources[instance.Service]
 	if required.role != "" {
-		_, err = authority.Issue(i.Directory, i.Name, required.role)
+		_, err = authority.Issue(instance.Directory, instance.Name, required.role)
 	} else {
-		err = authority.SaveCertificate(string(i.GetTLS().CA))
+		err = authority.SaveCertificate(string(instance.GetTLS().CA))
 	}
 	if required.key {
-		err = errors.Join(err, generateKey(i.GetKey(), &i.Signer))
+		err = errors.Join(err, d.generateInstanceKey(instance))
 	}
-	if i.hasPublicTLS() {
-		err = errors.Join(err, authority.IssuePublic(i.Host, filepath.Join(i.Directory, publicCertName), filepath.Join(i.Directory, publicKeyName)))
+	if instance.hasPublicTLS() {
+		certPath := filepath.Join(instance.Directory, publicCertName)
+		keyPath := filepath.Join(instance.Directory, publicKeyName)
+		err = errors.Join(err, authority.IssuePublic(instance.Host, certPath, keyPath))
 	}
 	return err
+}
+
+// generateInstanceKey writes a new key. A rollup node gets the sequencer's instead, because any of them may seal.
+func (d *Deployment) generateInstanceKey(instance *Instance) error {
+	if err := os.MkdirAll(instance.Directory, 0o700); err != nil {
+		return err
+	}
+	if instance.Service != Rollup {
+		return generateKey(instance.GetKey(), &instance.Signer)
+	}
+	sequencer, err := d.GetAdminKey(SequencerKey).Load()
+	if err != nil {
+		return err
+	}
+	instance.Signer = sequencer.Address()
+	return instance.GetKey().Create(sequencer)
 }
 
 func generateKey(file keys.File, address *protocol.Address) error {

@@ -8,7 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"io"
 	"slices"
 	"time"
 
@@ -24,7 +24,7 @@ type Devnet struct {
 	*deployment.Deployment
 	// Processes has one element per instance.
 	Processes []*Process
-	// Custodian signs deposits.
+	// Custodian signs deposits. It is nil if a vault holds the bonds.
 	Custodian *protocol.Signer
 	// Client is authenticated as the custodian, and uses the replicas that existed at Open.
 	Client *client.Client
@@ -32,7 +32,7 @@ type Devnet struct {
 	Resumed bool
 
 	binary   string
-	portLock net.Listener
+	portLock io.Closer
 }
 
 // Open resumes the deployment in directory, or creates one from options if there is none. Its processes run binary.
@@ -45,14 +45,34 @@ func Open(binary, directory string, options deployment.Options) (*Devnet, error)
 	for _, instance := range d.Instances {
 		d.appendProcess(instance)
 	}
-	var err error
-	if d.Custodian, err = d.GetAdminKey(deployment.CustodianKey).Load(); err == nil {
-		d.Client, err = d.GetEndpoints().NewClient(client.Options{GenesisHash: d.Domain.GenesisHash, Identity: d.Custodian})
-	}
-	if err != nil {
+	if err := d.connectClient(); err != nil {
 		return nil, errors.Join(err, d.portLock.Close())
 	}
 	return d, nil
+}
+
+// Attach returns a Devnet for a deployment that something else runs, on any hosts. Its Processes are never started.
+func Attach(directory string) (*Devnet, error) {
+	loaded, err := deployment.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	d := &Devnet{Deployment: loaded, Resumed: true, portLock: io.NopCloser(nil)}
+	for _, instance := range d.Instances {
+		d.appendProcess(instance)
+	}
+	return d, d.connectClient()
+}
+
+func (d *Devnet) connectClient() (err error) {
+	if d.Domain.Vault == nil {
+		d.Custodian, err = d.GetAdminKey(deployment.CustodianKey).Load()
+		if err != nil {
+			return err
+		}
+	}
+	d.Client, err = d.GetEndpoints().NewClient(client.Options{GenesisHash: d.Domain.GenesisHash, Identity: d.Custodian})
+	return err
 }
 
 func (d *Devnet) openDeployment(directory string, options deployment.Options) (err error) {

@@ -13,7 +13,8 @@ func (d *demo) printBanner(summary protocol.Summary) {
 	if d.Resumed {
 		d.printer.Printf("Resuming after epoch %d, with the parameters stored in the directory.", summary.ResolvedEpoch)
 	}
-	d.printer.Printf("Devnet is ready: %d processes, window %s, bond %s", len(d.Processes), d.Domain.Window(), d.Domain.Bond)
+	d.printer.Printf("Devnet is ready: %d processes, rule version %d, window %s, bond %s",
+		len(d.Processes), summary.RuleVersion, d.Domain.Window(), d.Domain.Bond)
 	d.printer.Printf("  dashboard and API  %s", strings.Join(network.ArbiterURLs, "  "))
 	d.printer.Printf("  rollup             %s", network.RollupURL)
 	d.printer.Printf("  bridge             %s", network.BridgeURL)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -57,4 +58,50 @@ func checkAddressChecksums(key string, value any) (err error) {
 		}
 	}
 	return err
+}
+
+// AddressList is the value of a flag that takes comma-separated addresses or "none". Its zero value selects a default.
+type AddressList struct {
+	isSet     bool
+	addresses []protocol.Address
+}
+
+// NewAddressList returns the list of exactly these addresses. Without any, it equals "none".
+func NewAddressList(addresses ...protocol.Address) AddressList {
+	return AddressList{isSet: true, addresses: addresses}
+}
+
+// GetAddresses returns a copy of the addresses, or defaults if the list was never set.
+func (l AddressList) GetAddresses(defaults []protocol.Address) []protocol.Address {
+	if !l.isSet {
+		return defaults
+	}
+	return slices.Clone(l.addresses)
+}
+
+func (l AddressList) String() string {
+	if l.isSet && len(l.addresses) == 0 {
+		return "none"
+	}
+	texts := make([]string, len(l.addresses))
+	for index, address := range l.addresses {
+		texts[index] = address.Hex()
+	}
+	return strings.Join(texts, ",")
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (l *AddressList) UnmarshalText(text []byte) error {
+	*l = NewAddressList()
+	if string(text) == "none" {
+		return nil
+	}
+	for field := range strings.SplitSeq(string(text), ",") {
+		address, err := ParseAddress(field)
+		if err != nil {
+			return err
+		}
+		l.addresses = append(l.addresses, address)
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"encoding"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -21,6 +22,18 @@ type Validator interface{ Validate() error }
 // Load decodes the TOML file at path over the defaults in target, which is a pointer to a struct. It rejects unknown
 // keys, resolves every Path against the file's directory and validates the result.
 func Load(path string, target Validator) error {
+	if err := Decode(path, target); err != nil {
+		return err
+	}
+	resolvePaths(reflect.ValueOf(target), filepath.Dir(path))
+	if err := target.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Decode is Load without the resolution of paths and the validation.
+func Decode(path string, target any) error {
 	text, err := ReadText(path)
 	if err != nil {
 		return err
@@ -28,10 +41,6 @@ func Load(path string, target Validator) error {
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if err := cmp.Or(checkSpelling(text, target), err); err != nil {
 		return describeDecodeError(path, err)
-	}
-	resolvePaths(reflect.ValueOf(target), filepath.Dir(path))
-	if err := target.Validate(); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
@@ -56,24 +65,33 @@ func Save(path, title string, value any) error {
 // checkSpelling rejects what the decoder would misread silently: an address with a wrong checksum, and a bare value
 // where target has text, such as `window = 5` for 5 nanoseconds.
 func checkSpelling(text []byte, target any) error {
-	var actual, expected map[string]any
-	encoded, err := toml.Marshal(target)
-	if err := cmp.Or(toml.Unmarshal(text, &actual), err, toml.Unmarshal(encoded, &expected)); err != nil {
+	var actual map[string]any
+	if err := toml.Unmarshal(text, &actual); err != nil {
 		return err
 	}
-	return errors.Join(compareQuoting(nil, actual, expected), checkAddressChecksums("", actual))
+	return errors.Join(checkQuoting(nil, actual, reflect.TypeOf(target)), checkAddressChecksums("", actual))
 }
 
-func compareQuoting(key []string, actual, expected any) (err error) {
-	switch expected := expected.(type) {
-	case string:
-		if _, isString := actual.(string); !isString {
-			return fmt.Errorf("%s is %v, expected a quoted string, with a unit for a duration or an amount", strings.Join(key, "."), actual)
-		}
-	case map[string]any:
-		table, _ := actual.(map[string]any)
+// checkQuoting compares a decoded TOML value with the type that receives it.
+func checkQuoting(key []string, actual any, expected reflect.Type) (err error) {
+	if expected.Kind() == reflect.Pointer {
+		expected = expected.Elem()
+	}
+	isText := reflect.PointerTo(expected).Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+	if _, isString := actual.(string); !isString && (isText || expected.Kind() == reflect.String) {
+		return fmt.Errorf("%s is %v, expected a quoted string, with a unit for a duration or an amount",
+			strings.Join(key, "."), actual)
+	}
+	table, isTable := actual.(map[string]any)
+	if !isTable || expected.Kind() != reflect.Struct {
+		return nil
+	}
+	for _, field := range reflect.VisibleFields(expected) {
+		fieldName, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
 		for name, value := range table {
-			err = errors.Join(err, compareQuoting(append(key, name), value, expected[strings.ToLower(name)]))
+			if strings.EqualFold(name, fieldName) {
+				err = errors.Join(err, checkQuoting(append(key, name), value, field.Type))
+			}
 		}
 	}
 	return err

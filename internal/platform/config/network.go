@@ -20,6 +20,7 @@ type Network struct {
 	RollupURLs  []string           `toml:"rollup_urls,omitempty" comment:"Further rollup nodes, for failover."`
 	BridgeURL   string             `toml:"bridge_url" comment:"JSON-RPC API of the bridge."`
 	BridgeURLs  []string           `toml:"bridge_urls,omitempty" comment:"Further bridges, for failover."`
+	Executors   []string           `toml:"executors,omitempty" comment:"host:port of each executor that serves any bonded identity."`
 }
 
 // GetRollupURLs returns the URL of each rollup node.

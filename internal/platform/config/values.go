@@ -21,6 +21,14 @@ var daysPattern = regexp.MustCompile(`^([0-9.]+)d(.*)$`)
 // Duration is a time.Duration that is written with a unit, such as "250ms", "1h30m" or "7d".
 type Duration time.Duration
 
+// NewDurationFromMs converts a number of milliseconds.
+func NewDurationFromMs(milliseconds protocol.Uint64) Duration {
+	return Duration(time.Duration(milliseconds) * time.Millisecond)
+}
+
+// ToMs returns the whole milliseconds.
+func (d Duration) ToMs() protocol.Uint64 { return protocol.Uint64(time.Duration(d).Milliseconds()) }
+
 func (d Duration) String() string { return time.Duration(d).String() }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/ops/deployment"
+)
+
+// newChangeFlags returns the flags with which init changes an existing deployment. They exclude each other.
+func newChangeFlags() []cli.Flag {
+	const category = "Change the deployment in DIR (one at a time)"
+	newFlag := func(name, usage string) cli.Flag {
+		return &cli.StringFlag{Name: name, Usage: usage, Category: category, Config: cli.StringConfig{TrimSpace: true}}
+	}
+	var flags []cli.Flag
+	for _, service := range deployment.Services {
+		flags = append(flags, newFlag("add-"+string(service), fmt.Sprintf("add one more %s on `HOST`", service)))
+	}
+	return append(flags,
+		newFlag("add-non-voting-node", "add a replica on `HOST` that only serves public traffic"),
+		newFlag("remove", "remove the instance with this `NAME` from the configuration of all others"),
+		newFlag("replace-host", "replace every instance of a lost host, given as `OLD=NEW`"),
+		&cli.BoolFlag{
+			Name: "upgrade", Category: category,
+			Usage: "add the keys, certificates and settings that an earlier release did not generate",
+		},
+	)
+}
+
+func changeDeployment(command *cli.Command, flagName string) error {
+	loaded, err := deployment.Load(command.String("dir"))
+	if err != nil {
+		return err
+	}
+	change, err := applyChangeFlag(loaded, flagName, command.String(flagName))
+	if err != nil {
+		return err
+	}
+	if err := printInstances(command, change.Added...); err != nil {
+		return err
+	}
+	printList := func(title string, lines []string) {
+		if len(lines) > 0 {
+			fmt.Fprintf(command.Root().ErrWriter, "\n%s:\n  %s\n", title, strings.Join(lines, "\n  "))
+		}
+	}
+	printList("Updated; copy each to its host and restart that service", change.Updated)
+	printList("Not updated, because the file is absent or has your own value; edit by hand", change.Conflicts)
+	return nil
+}
+
+func applyChangeFlag(loaded *deployment.Deployment, flagName, value string) (*deployment.Change, error) {
+	switch flagName {
+	case "add-node":
+		return describeAddedNode(loaded.AddNode(value))
+	case "add-non-voting-node":
+		return describeAddedNode(loaded.AddNonVotingNode(value))
+	case "remove":
+		return loaded.RemoveInstance(value)
+	case "upgrade":
+		return loaded.Upgrade()
+	case "replace-host":
+		oldHost, newHost, isPair := strings.Cut(value, "=")
+		if !isPair {
+			return nil, fmt.Errorf("--replace-host is %q, expected OLD=NEW, such as a.example=d.example", value)
+		}
+		return loaded.ReplaceHost(oldHost, newHost)
+	}
+	return loaded.AddInstance(deployment.Service(strings.TrimPrefix(flagName, "add-")), value)
+}
+
+func describeAddedNode(instance *deployment.Instance, err error) (*deployment.Change, error) {
+	return &deployment.Change{Added: []*deployment.Instance{instance}}, err
+}

@@ -1,0 +1,195 @@
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"arbiter/internal/platform/pki"
+)
+
+// Change describes the files that an edit of a deployment wrote. No edit affects a running process.
+type Change struct {
+	// Added instances have a new directory, with an empty data directory.
+	Added []*Instance
+	// Updated lists the files whose addresses have changed, relative to the deployment's directory.
+	Updated []string
+	// Conflicts describes each setting that needs an update but was left alone, because an operator had changed it or
+	// its file is absent.
+	Conflicts []string
+}
+
+// AddNode generates the directory of a further replica. Its data directory is empty, so the replica takes its state
+// from the cluster once an operator has added it as a member. No other instance's files change, because a pinned signer
+// that is not yet a voter would raise the majority that bridges demand.
+func (d *Deployment) AddNode(host string) (*Instance, error) { return d.addNode(host, false) }
+
+// AddNonVotingNode is AddNode for a replica that only serves public traffic, and is no signer.
+func (d *Deployment) AddNonVotingNode(host string) (*Instance, error) { return d.addNode(host, true) }
+
+func (d *Deployment) addNode(host string, isNonVoting bool) (*Instance, error) {
+	if err := checkHost(host); err != nil {
+		return nil, err
+	}
+	instance := d.appendInstance(Node, host)
+	instance.IsNonVoting = isNonVoting
+	if err := d.generateInstances([]*Instance{instance}); err != nil {
+		return nil, err
+	}
+	return instance, d.saveManifest()
+}
+
+// AddInstance generates a further instance of a service, and adds it to the configuration of those that call it.
+func (d *Deployment) AddInstance(service Service, host string) (*Change, error) {
+	if err := checkHost(host); err != nil {
+		return nil, err
+	}
+	previous := d.clone()
+	return d.applyChange(previous, []*Instance{d.appendInstance(service, host)})
+}
+
+// RemoveInstance removes an instance from the configuration of all others. Its own directory stays.
+func (d *Deployment) RemoveInstance(name string) (*Change, error) {
+	previous := d.clone()
+	removed := d.retireInstances(func(instance *Instance) bool { return instance.Name == name })
+	if len(removed) == 0 {
+		return nil, fmt.Errorf("the deployment has no instance %q", name)
+	}
+	service := removed[0].Service
+	if len(d.GetInstances(service)) == 0 && slices.Contains([]Service{Node, Rollup, Executor}, service) {
+		return nil, fmt.Errorf("%s is the last %s instance, which the deployment needs", name, service)
+	}
+	return d.applyChange(previous, nil)
+}
+
+// ReplaceHost generates a successor on newHost, with new keys, for each instance on oldHost. The two may be equal.
+func (d *Deployment) ReplaceHost(oldHost, newHost string) (*Change, error) {
+	if err := checkHost(newHost); err != nil {
+		return nil, err
+	}
+	previous := d.clone()
+	var added []*Instance
+	for _, removed := range d.retireInstances(func(instance *Instance) bool { return instance.Host == oldHost }) {
+		successor := d.appendInstance(removed.Service, newHost)
+		successor.IsNonVoting = removed.IsNonVoting
+		added = append(added, successor)
+	}
+	if len(added) == 0 {
+		return nil, fmt.Errorf("the deployment has no instance on host %q", oldHost)
+	}
+	if err := d.checkMajorities(); err != nil && previous.checkMajorities() == nil {
+		return nil, err
+	}
+	return d.applyChange(previous, added)
+}
+
+// Upgrade gives each instance the listeners, keys and certificates that this release generates for its service.
+func (d *Deployment) Upgrade() (*Change, error) {
+	authority, err := pki.LoadAuthority(d.getAuthorityDirectory())
+	if err != nil {
+		return nil, err
+	}
+	previous := d.clone()
+	for index, instance := range d.Instances {
+		d.assignPorts(instance)
+		required := serviceResources[instance.Service]
+		if instance.PeerAddress != previous.Instances[index].PeerAddress {
+			_, issueError := authority.Issue(instance.Directory, instance.Name, required.role)
+			err = errors.Join(err, issueError)
+		}
+		if required.key && !instance.HasKey() {
+			err = errors.Join(err, d.generateInstanceKey(instance))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d.applyChange(previous, nil)
+}
+
+func (d *Deployment) clone() *Deployment {
+	cloned := *d
+	cloned.Instances = nil
+	for _, instance := range d.Instances {
+		cloned.Instances = append(cloned.Instances, new(*instance))
+	}
+	return &cloned
+}
+
+func (d *Deployment) retireInstances(isSelected func(*Instance) bool) (retired []*Instance) {
+	for _, instance := range d.Instances {
+		if isSelected(instance) {
+			retired = append(retired, instance)
+		}
+	}
+	d.Instances = slices.DeleteFunc(d.Instances, isSelected)
+	d.RetiredInstances = append(d.RetiredInstances, retired...)
+	return retired
+}
+
+// applyChange writes the files for the difference between previous and d. The manifest is written last.
+func (d *Deployment) applyChange(previous *Deployment, added []*Instance) (*Change, error) {
+	// A file that cannot be read must fail the change before anything is written.
+	for _, instance := range previous.Instances {
+		if _, err := loadTemplates(instance); err != nil && !errors.Is(err, errConfigAbsent) {
+			return nil, err
+		}
+	}
+	if err := d.generateInstances(added); err != nil {
+		return nil, err
+	}
+	change := &Change{Added: added}
+	if err := d.updateConfigs(previous, change); err != nil {
+		return nil, err
+	}
+	return change, d.saveManifest()
+}
+
+// generateInstances writes the directories of instances that have just been appended.
+func (d *Deployment) generateInstances(added []*Instance) error {
+	authority, err := pki.LoadAuthority(d.getAuthorityDirectory())
+	if err != nil {
+		return err
+	}
+	templates := make([]Templates, len(added))
+	for index, instance := range added {
+		templates[index], err = d.findTemplates(instance.Service)
+		if err != nil {
+			return err
+		}
+	}
+	for _, instance := range added {
+		if err := d.generateInstanceCredentials(instance, authority); err != nil {
+			return err
+		}
+	}
+	for index, instance := range added {
+		if err := d.writeConfig(instance, templates[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findTemplates returns the settings of the newest instance of a service whose configuration file is present.
+func (d *Deployment) findTemplates(service Service) (Templates, error) {
+	if service == Rollup {
+		if _, err := d.GetAdminKey(SequencerKey).Load(); err != nil {
+			return Templates{}, fmt.Errorf("copy a rollup node's key.json and key.password to %s/%s.json and "+
+				".password: %w", adminName, SequencerKey, err)
+		}
+	}
+	for _, instance := range slices.Backward(slices.Concat(d.RetiredInstances, d.Instances)) {
+		if instance.Service != service {
+			continue
+		}
+		if templates, err := loadTemplates(instance); !errors.Is(err, errConfigAbsent) {
+			return templates, err
+		}
+	}
+	if service != Node && d.countInstances(service) > 1 {
+		return Templates{}, fmt.Errorf("a new %s takes its settings from an existing one: copy that %s back into "+
+			"its directory under %s", service, configName, d.Directory)
+	}
+	return newTemplates(), nil
+}

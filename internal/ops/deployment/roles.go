@@ -1,0 +1,80 @@
+package deployment
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+const defaultGovernorCount = 3
+
+// GetGovernorKeyName returns the name of a generated governor's key in the admin directory. Numbers start at 1.
+func GetGovernorKeyName(number int) string { return fmt.Sprintf("governor-%d", number) }
+
+// generateAdminKeys writes a key for each role that options leaves open, and sets its address in options.
+func (d *Deployment) generateAdminKeys(options *Options) error {
+	genesis := &options.Genesis
+	chain := &options.Rollup.Chain
+	addresses := map[string]*protocol.Address{
+		TreasuryKey:  &genesis.Treasury,
+		RewardKey:    &d.RewardAddress,
+		SequencerKey: &genesis.Sequencer,
+	}
+	if !options.isAnchored() { // A further funded user would make it a different chain.
+		chain.FundedUsers = append([]protocol.Address{{}}, chain.FundedUsers...)
+		addresses[UserKey] = &chain.FundedUsers[0]
+	}
+	if genesis.Vault == nil {
+		addresses[CustodianKey] = &genesis.Custodian
+	}
+	if genesis.RuleVersion >= protocol.RuleVersion2 {
+		genesis.Guardians = options.Guardians.GetAddresses(make([]protocol.Address, 1))
+		genesis.Governors = options.Governors.GetAddresses(make([]protocol.Address, defaultGovernorCount))
+	}
+	if len(genesis.Guardians) > 0 {
+		addresses[GuardianKey] = &genesis.Guardians[0]
+	}
+	for index := range genesis.Governors {
+		addresses[GetGovernorKeyName(index+1)] = &genesis.Governors[index]
+	}
+	var group errgroup.Group
+	for name, address := range addresses {
+		if *address == (protocol.Address{}) {
+			group.Go(func() error { return generateKey(d.GetAdminKey(name), address) })
+		}
+	}
+	return group.Wait()
+}
+
+// writeGenesis completes the genesis with the instances' keys.
+func (d *Deployment) writeGenesis(options Options) (err error) {
+	genesis := options.Genesis
+	genesis.Executors = mapInstances(d, Executor, getSigner)
+	if genesis.RuleVersion >= protocol.RuleVersion2 {
+		agents := slices.Concat(mapInstances(d, Proposer, getSigner), mapInstances(d, Prover, getSigner))
+		genesis.Vanguards = options.Vanguards.GetAddresses(agents)
+		genesis.Bridges = mapInstances(d, Bridge, getSigner)
+		genesis.Monitors = mapInstances(d, Monitor, getSigner)
+	}
+	if genesis.GovernorThreshold == 0 && len(genesis.Governors) > 0 {
+		genesis.GovernorThreshold = uint64(protocol.Majority(len(genesis.Governors)))
+	}
+	if !options.isAnchored() {
+		genesis.GenesisRoot, err = options.Rollup.Chain.ComputeGenesisRoot()
+		if err != nil {
+			return err
+		}
+	}
+	if err := genesis.Validate(); err != nil {
+		return fmt.Errorf("genesis: %w", err)
+	}
+	d.Domain, err = protocol.NewDomain(genesis.ToProtocol())
+	if err != nil {
+		return err
+	}
+	return config.SaveGenesis(d.GetGenesisPath(), d.Domain.Genesis)
+}
