@@ -1,6 +1,6 @@
 // Package client is the Go client of an arbiter cluster.
 //
-// A Client multiplexes concurrent calls over one WebSocket connection. A call fails over between replicas and is
+// A Client multiplexes concurrent calls over WebSocket connections. A call fails over between replicas and is
 // retried until it succeeds, is finally rejected, or its context ends, so give each context a deadline.
 // protocol.GetReason returns the stable code of an error.
 package client
@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +34,8 @@ var (
 
 // Options configures a Client. Only Endpoints is required.
 type Options struct {
-	// Endpoints are the replicas' URLs (http, https, ws or wss). The client uses one until it fails, starting with the first.
+	// Endpoints are the replicas' URLs (http, https, ws or wss). The client starts with the first, and uses one
+	// until it fails or is slow.
 	Endpoints []string
 	// GenesisHash pins the deployment. If it is zero, the first replica that answers determines it.
 	GenesisHash protocol.Hash
@@ -41,11 +43,12 @@ type Options struct {
 	Signers []protocol.Address
 	// SkipCertificateVerification returns roots unverified, for a caller that verifies them itself.
 	SkipCertificateVerification bool
-	// Identity authenticates each connection. A bonded identity, the sequencer and the custodian get priority.
+	// Identity authenticates each connection. A bonded identity, and one with a role in the parameters, gets priority.
+	// Set GenesisHash too, so that the first handshake already has it.
 	Identity *protocol.Signer
 	// TLS configures https and wss endpoints. If it is nil, the system's root certificates are used.
 	TLS *tls.Config
-	// FailoverTimeout is how long a replica may be silent before the client leaves it.
+	// FailoverTimeout is how long a replica may be silent before the client tries the next one as well.
 	// Streams request three heartbeats per timeout.
 	FailoverTimeout time.Duration
 }
@@ -53,13 +56,33 @@ type Options struct {
 // Client is safe for concurrent use.
 type Client struct {
 	*deployment
-	endpoints []*endpoint
-	// failoverCount modulo len(endpoints) is the index of the endpoint in use.
-	failoverCount atomic.Uint64
+	// pagePool equals mainPool in a client without an identity.
+	mainPool, pagePool *pool
+	selector           *selector
 	// seenEpoch is the highest resolved epoch that the client has returned.
-	seenEpoch       atomic.Uint64
+	seenEpoch atomic.Uint64
+}
+
+// selector holds the index of the endpoint in use. It is safe for concurrent use.
+type selector struct {
+	index           atomic.Int64
 	isSingleAttempt bool
 }
+
+func newSelector(index int, isSingleAttempt bool) *selector {
+	created := &selector{isSingleAttempt: isSingleAttempt}
+	created.index.Store(int64(index))
+	return created
+}
+
+func (s *selector) getIndex() int { return int(s.index.Load()) }
+
+// replaceIndex does nothing if another call has already left the endpoint.
+func (s *selector) replaceIndex(previous, next int) {
+	s.index.CompareAndSwap(int64(previous), int64(next))
+}
+
+var webSocketSchemes = map[string]string{"http": "ws", "https": "wss", "ws": "ws", "wss": "wss"}
 
 // New validates the options and returns a client. It connects at the first call.
 func New(options Options) (*Client, error) {
@@ -69,16 +92,22 @@ func New(options Options) (*Client, error) {
 	if options.FailoverTimeout < 0 {
 		return nil, fmt.Errorf("FailoverTimeout is %s, expected a positive duration", options.FailoverTimeout)
 	}
-	options.FailoverTimeout = cmp.Or(options.FailoverTimeout, DefaultFailoverTimeout)
-	client := new(Client)
+	options.FailoverTimeout = max(time.Millisecond, cmp.Or(options.FailoverTimeout, DefaultFailoverTimeout))
+	var urls []string
 	for _, address := range options.Endpoints {
-		endpoint, err := newEndpoint(address)
-		if err != nil {
-			return nil, err
+		parsed, err := url.Parse(address)
+		if err != nil || webSocketSchemes[parsed.Scheme] == "" || parsed.Host == "" {
+			return nil, fmt.Errorf("endpoint %q: expected an http, https, ws or wss URL", address)
 		}
-		client.endpoints = append(client.endpoints, endpoint)
+		parsed.Scheme = webSocketSchemes[parsed.Scheme]
+		urls = append(urls, parsed.String())
 	}
-	client.deployment = newDeployment(options)
+	client := &Client{deployment: newDeployment(options, urls), selector: newSelector(0, false)}
+	client.mainPool = newPool(client.lifetime, client.deployment)
+	client.pagePool = client.mainPool
+	if options.Identity != nil {
+		client.pagePool = newPool(client.lifetime, client.deployment)
+	}
 	return client, nil
 }
 
@@ -89,17 +118,21 @@ func (c *Client) Close() { c.cancel(ErrClosed) }
 // the replica's answer even if it is older than an earlier one. It shares the connections of c.
 //
 // A request that was not sent fails with ErrUnreachable. One that may have been sent but got no answer fails with
-// the reason outcome_unknown.
+// the reason outcome_unknown. A dial that outlasts FailoverTimeout goes on in the background, for a later call.
 func (c *Client) SingleAttempt(index int) *Client {
-	return &Client{deployment: c.deployment, endpoints: c.endpoints[index : index+1], isSingleAttempt: true}
+	return &Client{
+		deployment: c.deployment, mainPool: c.mainPool, pagePool: c.pagePool, selector: newSelector(index, true),
+	}
 }
 
 // Connect returns once the client has a connection, authenticated if Options.Identity is set. Calling it is optional.
 func (c *Client) Connect(ctx context.Context) error {
-	return c.retry(ctx, func(endpoint *endpoint) error {
-		_, err := endpoint.getLink(ctx, c.deployment)
-		return err
-	})
+	finishAtOnce := func(context.Context) (struct{}, error) { return struct{}{}, nil }
+	connect := operation[struct{}]{
+		selector: c.selector, pool: c.mainPool, startAttempt: func(*link) waitFunc[struct{}] { return finishAtOnce },
+	}
+	_, err := connect.run(ctx)
+	return err
 }
 
 // GetDomain returns the deployment's genesis and signature domain. Only the first call needs a replica.

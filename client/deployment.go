@@ -13,15 +13,11 @@ import (
 	"arbiter/protocol"
 )
 
-const (
-	maxResponseBytes = 64 << 20
-	// callTimeout bounds a call to a replica that still answers probes.
-	callTimeout = 10 * time.Second
-)
-
 // deployment is the state that a client shares with its SingleAttempt clients.
 type deployment struct {
-	options  Options
+	options Options
+	// urls holds the WebSocket URL of each endpoint.
+	urls     []string
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 	// domain is set by the first handshake and never changes.
@@ -31,41 +27,20 @@ type deployment struct {
 	verifiedRoots   *rootCache
 }
 
-func newDeployment(options Options) *deployment {
+func newDeployment(options Options, urls []string) *deployment {
 	lifetime, cancel := context.WithCancelCause(context.Background())
-	d := &deployment{options: options, lifetime: lifetime, cancel: cancel, verifiedRoots: newRootCache()}
+	d := &deployment{options: options, urls: urls, lifetime: lifetime, cancel: cancel, verifiedRoots: newRootCache()}
 	d.reportedSigners.Store(new([]protocol.Address))
 	return d
 }
 
-// dialReplica returns an authenticated connection to a replica of this deployment.
-func (d *deployment) dialReplica(ctx context.Context, url string) (*wsconn.Conn, error) {
-	dialContext, cancel := context.WithTimeout(ctx, d.options.FailoverTimeout)
-	defer cancel()
-	conn, err := wsconn.Dial(dialContext, url, d.options.TLS, callTimeout)
-	if err != nil {
-		return nil, newUnreachableError(url, err)
-	}
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	conn.SetReadLimit(maxResponseBytes)
-	if err = d.loadConfig(conn); err == nil && d.options.Identity != nil {
-		err = d.authenticateConnection(conn)
-	}
-	if err == nil {
-		return conn, nil
-	}
-	_ = conn.Close()
-	if errors.Is(err, ErrGenesisMismatch) {
-		return nil, fmt.Errorf("%s: %w", url, err)
-	}
-	return nil, newUnreachableError(url, err)
+// getCheckInterval returns the interval of heartbeats, and the time after which a dial is hedged.
+func (d *deployment) getCheckInterval() time.Duration {
+	return d.options.FailoverTimeout / checksPerTimeout
 }
 
-func (d *deployment) loadConfig(conn *wsconn.Conn) error {
-	var config protocol.Config
-	if err := d.exchangeMessages(conn, &config, "arbiter_getConfig"); err != nil {
-		return err
-	}
+// acceptConfig records the configuration from a handshake, unless it belongs to another deployment.
+func (d *deployment) acceptConfig(config *protocol.Config) error {
 	domain, err := protocol.NewDomain(config.Genesis)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidResponse, err)
@@ -84,39 +59,6 @@ func (d *deployment) loadConfig(conn *wsconn.Conn) error {
 	return nil
 }
 
-func (d *deployment) authenticateConnection(conn *wsconn.Conn) error {
-	var challenge protocol.Hash
-	if err := d.exchangeMessages(conn, &challenge, "arbiter_getChallenge"); err != nil {
-		return err
-	}
-	identity := d.options.Identity
-	signature := identity.SignDigest(d.domain.Load().HashChallenge(identity.Address(), challenge))
-	return d.exchangeMessages(conn, new(any), "arbiter_authenticate", identity.Address(), signature)
-}
-
-// exchangeMessages makes one call on a connection that nothing else uses yet.
-func (d *deployment) exchangeMessages(conn *wsconn.Conn, result any, method string, params ...any) error {
-	request, err := jsonrpc.EncodeRequest(1, method, params...)
-	if err != nil {
-		return err
-	}
-	conn.Send(wsconn.Message{Data: request})
-	return d.readResult(conn, result)
-}
-
-// readResult decodes the next response or notification, which must arrive within the failover timeout.
-func (d *deployment) readResult(conn *wsconn.Conn, result any) error {
-	_ = conn.SetReadDeadline(time.Now().Add(d.options.FailoverTimeout)) // The read reports a closed connection.
-	response, err := readResponse(conn)
-	if err != nil {
-		return newConnectionError(conn, err)
-	}
-	if response.Err != nil {
-		return response.Err
-	}
-	return decodeResult(response.Result, result)
-}
-
 func readResponse(conn *wsconn.Conn) (jsonrpc.Response, error) {
 	_, data, err := conn.ReadMessage()
 	if err != nil {
@@ -133,7 +75,8 @@ func decodeResult(data []byte, result any) error {
 }
 
 func newConnectionError(conn *wsconn.Conn, cause error) error {
-	return fmt.Errorf("%w: %w", protocol.Errorf(protocol.ReasonOutcomeUnknown, "no response from %s", conn.RemoteAddr()), cause)
+	unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown, "no response from %s", conn.RemoteAddr())
+	return fmt.Errorf("%w: %w", unknown, cause)
 }
 
 // newUnreachableError reports a request that was not sent, so the error never has the reason outcome_unknown.

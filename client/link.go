@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -15,44 +15,70 @@ import (
 const (
 	// checksPerTimeout is the number of liveness checks, or of stream heartbeats, per failover timeout.
 	checksPerTimeout = 3
-	probeID          = math.MaxInt64
+	// slowCallDuration is the time after which a call stalls although its replica still answers probes.
+	slowCallDuration = 10 * time.Second
+
+	probeID = math.MaxInt64
+	// subscriptionID is the ID of a link's subscribe request, and equals that of a decoded notification.
+	subscriptionID = 0
 )
 
-// link multiplexes calls over one connection, and closes it when the replica is silent or reports that it is not ready.
+// errStalled means that the response is overdue. It can still arrive, so the caller may wait again.
+var errStalled = errors.New("timeout")
+
+// link multiplexes calls over one connection. It stalls while the replica is silent, and closes when the replica
+// reports that it is not ready, or is silent and nobody waits for it any more.
 type link struct {
-	conn            *wsconn.Conn
-	failoverTimeout time.Duration
-	lifetime        context.Context
-	cancel          context.CancelCauseFunc
-	lastID          atomic.Uint64
+	conn           *wsconn.Conn
+	endpointIndex  int
+	silenceTimeout time.Duration
+	lifetime       context.Context
+	cancel         context.CancelCauseFunc
+	// notifications is unbuffered, so a slow consumer causes TCP backpressure.
+	notifications chan jsonrpc.Response
+	lastID        atomic.Uint64
+	isStalled     atomic.Bool
+	// attemptCount is the number of attempts that wait for a response on this link.
+	attemptCount atomic.Int32
 
 	mutex sync.Mutex
 	// pending is nil once the link has closed.
 	pending map[uint64]pendingCall
 	// silentCheckCount counts checks instead of elapsed time, so that a paused client does not blame the replica.
 	silentCheckCount int
+	// checkedBytes is the number of received bytes at the last check.
+	checkedBytes     uint64
 	isCheckScheduled bool
 }
 
 type pendingCall struct {
-	response chan jsonrpc.Response
-	sentAt   time.Time
+	// response receives errStalled at most once, and then the response.
+	response  chan jsonrpc.Response
+	sentAt    time.Time
+	isStalled bool
 }
 
 // encodeFunc returns the message of a request with the given ID.
 type encodeFunc func(id uint64) (wsconn.Message, error)
 
-func startLink(ctx context.Context, conn *wsconn.Conn, failoverTimeout time.Duration) *link {
-	l := &link{conn: conn, failoverTimeout: failoverTimeout, pending: map[uint64]pendingCall{}}
+func startLink(ctx context.Context, conn *wsconn.Conn, endpointIndex int, silenceTimeout time.Duration) *link {
+	l := &link{
+		conn: conn, endpointIndex: endpointIndex, silenceTimeout: silenceTimeout,
+		notifications: make(chan jsonrpc.Response), pending: map[uint64]pendingCall{},
+	}
 	l.lifetime, l.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(l.lifetime, l.failPendingCalls)
 	go func() { l.cancel(l.deliverResponses()) }()
 	return l
 }
 
+func (l *link) isClosed() bool { return l.lifetime.Err() != nil }
+func (l *link) isUsable() bool { return !l.isClosed() && !l.isStalled.Load() }
+
 // sendRequest queues one request. If that fails, the error is the response of the call.
 func (l *link) sendRequest(encode encodeFunc) pendingCall {
-	id, call := l.lastID.Add(1), pendingCall{response: make(chan jsonrpc.Response, 1), sentAt: time.Now()}
+	id := l.lastID.Add(1)
+	call := pendingCall{response: make(chan jsonrpc.Response, 2), sentAt: time.Now()}
 	message, err := encode(id)
 	if err == nil && !l.registerCall(id, call) {
 		err = newUnreachableError(l.conn.RemoteAddr().String(), context.Cause(l.lifetime))
@@ -65,7 +91,7 @@ func (l *link) sendRequest(encode encodeFunc) pendingCall {
 	return call
 }
 
-// waitForResult returns the encoded result of a call.
+// waitForResult returns the encoded result of a call. It may be called again after errStalled.
 func (l *link) waitForResult(ctx context.Context, call pendingCall) ([]byte, error) {
 	select {
 	case response := <-call.response:
@@ -84,6 +110,7 @@ func (l *link) registerCall(id uint64, call pendingCall) bool {
 	}
 	l.pending[id] = call
 	if !l.isCheckScheduled {
+		l.silentCheckCount = 0
 		l.scheduleCheck()
 	}
 	return true
@@ -91,48 +118,70 @@ func (l *link) registerCall(id uint64, call pendingCall) bool {
 
 func (l *link) scheduleCheck() {
 	l.isCheckScheduled = true
-	time.AfterFunc(l.failoverTimeout/checksPerTimeout, l.checkLiveness)
+	l.checkedBytes = l.conn.GetReceivedBytes()
+	time.AfterFunc(l.silenceTimeout/checksPerTimeout, l.checkLiveness)
 }
 
 func (l *link) checkLiveness() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isCheckScheduled = false; len(l.pending) == 0 {
+	l.isCheckScheduled = false
+	if len(l.pending) == 0 {
 		return
 	}
-	now, longestWait := time.Now(), time.Duration(0)
-	for _, call := range l.pending {
-		longestWait = max(longestWait, now.Sub(call.sentAt))
+	if l.conn.GetReceivedBytes() != l.checkedBytes {
+		l.silentCheckCount = 0
 	}
 	l.silentCheckCount++
-	if l.silentCheckCount >= checksPerTimeout || longestWait > callTimeout {
-		l.cancel(fmt.Errorf("timeout after %s", longestWait.Round(time.Millisecond)))
+	isSilent := l.silentCheckCount >= checksPerTimeout
+	l.isStalled.Store(isSilent)
+	if isSilent && l.attemptCount.Load() == 0 {
+		l.cancel(errors.New("the replica is silent"))
 		return
 	}
-	if probe, err := jsonrpc.EncodeRequest(probeID, "arbiter_ping"); err == nil {
+	for id, call := range l.pending {
+		if !call.isStalled && (isSilent || time.Since(call.sentAt) > slowCallDuration) {
+			call.isStalled = true
+			l.pending[id] = call
+			call.response <- jsonrpc.Response{Err: newConnectionError(l.conn, errStalled)}
+		}
+	}
+	if !isSilent {
+		probe, _ := jsonrpc.EncodeRequest(probeID, "arbiter_ping") // It has no parameter.
 		l.conn.Send(wsconn.Message{Data: probe})
 	}
 	l.scheduleCheck()
 }
 
 func (l *link) deliverResponses() error {
-	_ = l.conn.SetReadDeadline(time.Time{}) // The read reports a closed connection.
 	for {
 		response, err := readResponse(l.conn)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		}
-		if response.ID == probeID && response.Err != nil {
+		case response.ID == probeID && response.Err != nil:
 			return response.Err
+		case response.ID == subscriptionID && l.lastID.Load() > 0:
+			return errors.Join(errors.New("the replica sent a response without an ID"), response.Err)
+		case response.ID == subscriptionID:
+			select {
+			case l.notifications <- response:
+			case <-l.lifetime.Done():
+			}
+		default:
+			l.deliverResponse(response)
 		}
-		l.mutex.Lock()
-		call, isPending := l.pending[response.ID]
-		delete(l.pending, response.ID)
-		l.silentCheckCount = 0
-		l.mutex.Unlock()
-		if isPending {
-			call.response <- response
-		}
+	}
+}
+
+func (l *link) deliverResponse(response jsonrpc.Response) {
+	l.mutex.Lock()
+	call, isPending := l.pending[response.ID]
+	delete(l.pending, response.ID)
+	l.isStalled.Store(false)
+	l.mutex.Unlock()
+	if isPending {
+		call.response <- response
 	}
 }
 

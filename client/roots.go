@@ -22,22 +22,18 @@ func newRootCache() *rootCache { return lru.NewCache[string, protocol.Root](veri
 
 // GetRoot returns the verified root of an epoch, or nil if the epoch has not resolved.
 func (c *Client) GetRoot(ctx context.Context, epoch protocol.Uint64) (*protocol.Root, error) {
-	var result *protocol.Root
 	seenEpoch := c.getSeenEpoch()
-	err := c.callMethod(ctx, func(data []byte) error {
+	return callMethod(ctx, c, func(data []byte) (*protocol.Root, error) {
 		if string(data) != "null" {
-			roots, err := c.decodeRoots([]json.RawMessage{data}, epoch)
-			if err == nil {
-				result = &roots[0]
-			}
-			return err
+			root, err := c.decodeRootOfEpoch(data, epoch)
+			return &root, err
 		}
 		if epoch <= seenEpoch {
-			return fmt.Errorf("%w: epoch %d is unresolved, but epoch %d was resolved", ErrInvalidResponse, epoch, seenEpoch)
+			return nil, fmt.Errorf("%w: epoch %d is unresolved, but epoch %d was resolved",
+				ErrInvalidResponse, epoch, seenEpoch)
 		}
-		return nil
+		return nil, nil
 	}, "arbiter_getRoot", epoch)
-	return result, err
 }
 
 // GetLatestRoot returns the verified root of the last resolved epoch. The read is linearizable.
@@ -53,30 +49,25 @@ func (c *Client) GetRecentRoot(ctx context.Context) (protocol.Root, error) {
 }
 
 func (c *Client) getLatestRoot(ctx context.Context, seenEpoch protocol.Uint64, params ...any) (protocol.Root, error) {
-	var result protocol.Root
-	err := c.callMethod(ctx, func(data []byte) error {
+	return callMethod(ctx, c, func(data []byte) (protocol.Root, error) {
 		root, err := c.decodeRoot(data)
 		if err == nil && root.Epoch < seenEpoch {
-			return fmt.Errorf("%w: latest epoch is %d, but epoch %d was resolved", ErrInvalidResponse, root.Epoch, seenEpoch)
+			err = fmt.Errorf("%w: latest epoch is %d, but epoch %d was resolved", ErrInvalidResponse, root.Epoch, seenEpoch)
 		}
-		result = root
-		return err
+		return root, err
 	}, "arbiter_getRoot", params...)
-	return result, err
 }
 
 // GetRoots returns consecutive verified roots, starting with epoch from.
 func (c *Client) GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error) {
-	var result protocol.Page[protocol.Root]
-	err := c.callMethod(ctx, func(data []byte) (err error) {
-		var page protocol.Page[json.RawMessage]
-		if err = decodeResult(data, &page); err == nil {
-			result.Next = page.Next
-			result.Items, err = c.decodeRoots(page.Items, from)
+	return callMethod(ctx, c, func(data []byte) (protocol.Page[protocol.Root], error) {
+		encoded, err := decodeValue[protocol.Page[json.RawMessage]](data)
+		if err != nil {
+			return protocol.Page[protocol.Root]{}, err
 		}
-		return err
+		roots, err := c.decodeRoots(encoded.Items, from)
+		return protocol.Page[protocol.Root]{Items: roots, Next: encoded.Next}, err
 	}, "arbiter_getRoots", from, encodeLimit(limit))
-	return result, err
 }
 
 // decodeRoots decodes consecutive roots in parallel: one proof can release hundreds, each with several signatures.
@@ -86,10 +77,7 @@ func (c *Client) decodeRoots(items []json.RawMessage, from protocol.Uint64) ([]p
 	verifiers.SetLimit(runtime.GOMAXPROCS(0))
 	for index, data := range items {
 		verifiers.Go(func() (err error) {
-			roots[index], err = c.decodeRoot(data)
-			if expected := from + protocol.Uint64(index); err == nil && roots[index].Epoch != expected {
-				return fmt.Errorf("%w: root has epoch %d, expected %d", ErrInvalidResponse, roots[index].Epoch, expected)
-			}
+			roots[index], err = c.decodeRootOfEpoch(data, from+protocol.Uint64(index))
 			return err
 		})
 	}
@@ -97,6 +85,14 @@ func (c *Client) decodeRoots(items []json.RawMessage, from protocol.Uint64) ([]p
 		return nil, err
 	}
 	return roots, nil
+}
+
+func (c *Client) decodeRootOfEpoch(data []byte, epoch protocol.Uint64) (protocol.Root, error) {
+	root, err := c.decodeRoot(data)
+	if err == nil && root.Epoch != epoch {
+		err = fmt.Errorf("%w: root has epoch %d, expected %d", ErrInvalidResponse, root.Epoch, epoch)
+	}
+	return root, err
 }
 
 // decodeRoot decodes and verifies a root, unless the same bytes have been verified before.
@@ -133,7 +129,7 @@ func (d *deployment) verifyCertificate(root protocol.Root) error {
 func (c *Client) getSeenEpoch() protocol.Uint64 { return protocol.Uint64(c.seenEpoch.Load()) }
 
 func (c *Client) recordSeenEpoch(epoch protocol.Uint64) {
-	for seen := c.getSeenEpoch(); seen < epoch && !c.isSingleAttempt; seen = c.getSeenEpoch() {
+	for seen := c.getSeenEpoch(); seen < epoch && !c.selector.isSingleAttempt; seen = c.getSeenEpoch() {
 		c.seenEpoch.CompareAndSwap(uint64(seen), uint64(epoch))
 	}
 }

@@ -3,9 +3,13 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
+	"time"
 
+	"arbiter/internal/wire/jsonrpc"
+	"arbiter/internal/wire/wsconn"
 	"arbiter/protocol"
 )
 
@@ -13,96 +17,154 @@ import (
 // It resumes on another replica after a failure. It ends after it yields an error, as it does when ctx ends.
 func (c *Client) StreamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error] {
 	return func(yield func(protocol.Root, error) bool) {
-		consume := func(cursor protocol.Uint64, update protocol.Update[json.RawMessage]) (bool, error) {
-			roots, err := c.decodeRoots(update.Items, cursor)
-			for _, root := range roots {
+		roots := stream[protocol.Root]{client: c, topic: protocol.TopicRoots, cursor: from, decode: c.decodeRootUpdate}
+		err := roots.run(ctx, func(update protocol.Update[protocol.Root]) bool {
+			for _, root := range update.Items {
 				if !yield(root, nil) {
-					return false, nil
+					return false
 				}
 			}
-			return true, err
-		}
-		subscription := stream[json.RawMessage]{client: c, topic: protocol.TopicRoots, cursor: from, consume: consume}
-		if err := subscription.run(ctx); err != nil {
+			return true
+		})
+		if err != nil {
 			yield(protocol.Root{}, err)
 		}
 	}
 }
 
+func (c *Client) decodeRootUpdate(data []byte, cursor protocol.Uint64) (protocol.Update[protocol.Root], error) {
+	encoded, err := decodeValue[protocol.Update[json.RawMessage]](data)
+	if err != nil {
+		return protocol.Update[protocol.Root]{}, err
+	}
+	roots, err := c.decodeRoots(encoded.Items, cursor)
+	return protocol.Update[protocol.Root]{Items: roots}, err
+}
+
+type eventUpdate = protocol.Update[protocol.Event]
+
 // StreamEvents yields batches of events, starting with number from (the first is 1), in order and without gaps.
 // While nothing happens it yields heartbeats, which have no items. It resumes on another replica after a failure.
 // It ends after it yields an error: when ctx ends, or with the reason cursor_expired.
-func (c *Client) StreamEvents(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Update[protocol.Event], error] {
-	return func(yield func(protocol.Update[protocol.Event], error) bool) {
-		consume := func(cursor protocol.Uint64, update protocol.Update[protocol.Event]) (bool, error) {
-			for index := range update.Items {
-				if number, expected := update.Items[index].Number, cursor+protocol.Uint64(index); number != expected {
-					return false, fmt.Errorf("%w: event has number %d, expected %d", ErrInvalidResponse, number, expected)
-				}
-			}
-			return yield(update, nil), nil
+func (c *Client) StreamEvents(
+	ctx context.Context, from protocol.Uint64,
+) iter.Seq2[protocol.Update[protocol.Event], error] {
+	return func(yield func(eventUpdate, error) bool) {
+		events := stream[protocol.Event]{
+			client: c, topic: protocol.TopicEvents, cursor: max(from, 1), decode: decodeEventUpdate,
 		}
-		subscription := stream[protocol.Event]{client: c, topic: protocol.TopicEvents, cursor: max(from, 1), consume: consume}
-		if err := subscription.run(ctx); err != nil {
-			yield(protocol.Update[protocol.Event]{}, err)
+		err := events.run(ctx, func(update eventUpdate) bool { return yield(update, nil) })
+		if err != nil {
+			yield(eventUpdate{}, err)
 		}
 	}
 }
 
-// stream follows a topic on a connection of its own, so that a slow consumer delays no call.
+func decodeEventUpdate(data []byte, cursor protocol.Uint64) (eventUpdate, error) {
+	update, err := decodeValue[eventUpdate](data)
+	if err != nil {
+		return eventUpdate{}, err
+	}
+	for index := range update.Items {
+		number := update.Items[index].Number
+		if expected := cursor + protocol.Uint64(index); number != expected {
+			return eventUpdate{}, fmt.Errorf("%w: event has number %d, expected %d", ErrInvalidResponse, number, expected)
+		}
+	}
+	return update, nil
+}
+
+// stream follows a topic on a connection of its own, so that a slow consumer delays no call. Each update is one
+// operation: if it is overdue, subscriptions on other replicas compete with the current one, and the winner is kept.
 type stream[T any] struct {
 	client *Client
 	topic  string
 	// cursor is the number of the next item.
 	cursor protocol.Uint64
-	// consume receives an update whose first item has number cursor. After an error it has consumed no item.
-	consume func(cursor protocol.Uint64, update protocol.Update[T]) (shouldContinue bool, err error)
-	isDone  bool
+	// decode validates an update whose first item must have number cursor. It can run concurrently with itself.
+	decode func(data []byte, cursor protocol.Uint64) (protocol.Update[T], error)
+	// subscribed is the link that delivered the last update.
+	subscribed *link
 }
 
-func (s *stream[T]) run(ctx context.Context) error {
+type receivedUpdate[T any] struct {
+	update protocol.Update[T]
+	source *link
+}
+
+// run passes each update to consume, until that returns false.
+func (s *stream[T]) run(ctx context.Context, consume func(protocol.Update[T]) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(s.client.lifetime, cancel)()
-	for !s.isDone {
-		// A failure that follows progress ends the retry call, which resets its backoff and failure counts.
-		start := s.cursor
-		err := s.client.retry(ctx, func(endpoint *endpoint) error {
-			if s.cursor != start {
-				return nil
-			}
-			return s.followReplica(ctx, endpoint)
-		})
+	stopCancellation := context.AfterFunc(s.client.lifetime, cancel)
+	defer stopCancellation()
+	links := newPool(ctx, s.client.deployment)
+	index := s.client.selector.getIndex()
+	for {
+		step := operation[receivedUpdate[T]]{
+			selector: newSelector(index, s.client.selector.isSingleAttempt), pool: links, startAttempt: s.startAttempt,
+		}
+		received, err := step.run(ctx)
 		if err != nil {
 			return err
 		}
+		s.subscribed = received.source
+		links.closeOtherLinks(s.subscribed)
+		// Heartbeats detect a failed replica before any call does, so the calls follow the stream.
+		s.client.selector.replaceIndex(index, s.subscribed.endpointIndex)
+		index = s.subscribed.endpointIndex
+		s.cursor += protocol.Uint64(len(received.update.Items))
+		if !consume(received.update) {
+			return nil
+		}
 	}
-	return nil
 }
 
-func (s *stream[T]) followReplica(ctx context.Context, endpoint *endpoint) error {
-	conn, err := s.client.dialReplica(ctx, endpoint.url)
-	if err != nil {
-		return err
+func (s *stream[T]) startAttempt(used *link) waitFunc[receivedUpdate[T]] {
+	isAcknowledged := used == s.subscribed
+	if !isAcknowledged {
+		options := protocol.StreamOptions{HeartbeatMs: protocol.Uint64(max(1, s.client.getCheckInterval().Milliseconds()))}
+		// These parameters always have an encoding.
+		request, _ := jsonrpc.EncodeRequest(subscriptionID, "arbiter_subscribe", s.topic, s.cursor, options)
+		used.conn.Send(wsconn.Message{Data: request})
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	heartbeatMs := max(1, s.client.options.FailoverTimeout.Milliseconds()/checksPerTimeout)
-	options := protocol.StreamOptions{HeartbeatMs: protocol.Uint64(heartbeatMs)}
-	if err := s.client.exchangeMessages(conn, new(string), "arbiter_subscribe", s.topic, s.cursor, options); err != nil {
-		return err
-	}
-	for !s.isDone {
-		var update protocol.Update[T]
-		if err := s.client.readResult(conn, &update); err != nil {
-			return err
+	return func(ctx context.Context) (receivedUpdate[T], error) {
+		received := receivedUpdate[T]{source: used}
+		data, err := used.waitForNotification(ctx)
+		if err == nil && !isAcknowledged {
+			isAcknowledged = true
+			data, err = used.waitForNotification(ctx)
 		}
-		shouldContinue, err := s.consume(s.cursor, update)
-		if err != nil {
-			return err
+		if err == nil {
+			received.update, err = s.decode(data, s.cursor)
 		}
-		s.cursor += protocol.Uint64(len(update.Items))
-		s.isDone = !shouldContinue
+		if err != nil && !errors.Is(err, errStalled) {
+			used.cancel(err)
+		}
+		return received, err
 	}
-	return nil
+}
+
+// waitForNotification returns the next result of the link's subscription. It may be called again after errStalled.
+func (l *link) waitForNotification(ctx context.Context) ([]byte, error) {
+	ticker := time.NewTicker(l.silenceTimeout / checksPerTimeout)
+	defer ticker.Stop()
+	for silentCheckCount := 0; silentCheckCount < checksPerTimeout; silentCheckCount++ {
+		checkedBytes := l.conn.GetReceivedBytes()
+		select {
+		case notification := <-l.notifications:
+			l.isStalled.Store(false)
+			return notification.Result, notification.Err
+		case <-l.lifetime.Done():
+			return nil, newConnectionError(l.conn, context.Cause(l.lifetime))
+		case <-ctx.Done():
+			return nil, newConnectionError(l.conn, ctx.Err())
+		case <-ticker.C:
+		}
+		if l.conn.GetReceivedBytes() != checkedBytes {
+			silentCheckCount = 0
+		}
+	}
+	l.isStalled.Store(true)
+	return nil, newConnectionError(l.conn, errStalled)
 }

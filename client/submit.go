@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/internal/wire/wsconn"
@@ -40,69 +41,103 @@ func (c *Client) SignAndSubmit(ctx context.Context, signer *protocol.Signer, sub
 // A proposal may follow its parent, and a seal the previous seal, so that a whole chain costs one round trip.
 // For any other dependency, such as a proposal on a deposit, wait for the first result.
 func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submission) []Outcome {
-	outcomes, unsettled := make([]Outcome, len(submissions)), make([]delivery, len(submissions))
-	for index, submission := range submissions {
-		unsettled[index] = delivery{submission: submission, outcome: &outcomes[index]}
-	}
-	err := c.retry(ctx, func(endpoint *endpoint) error {
-		link, err := endpoint.getLink(ctx, c.deployment)
-		if err == nil {
-			unsettled, err = attemptDeliveries(ctx, link, unsettled)
-		}
-		return err
-	})
-	for _, delivery := range unsettled {
-		delivery.fail(err)
+	batch := &submissionBatch{submissions: submissions, deliveries: make([]delivery, len(submissions))}
+	submit := operation[struct{}]{selector: c.selector, pool: c.mainPool, startAttempt: batch.startAttempt}
+	_, err := submit.run(ctx)
+	outcomes := make([]Outcome, len(submissions))
+	for index := range outcomes {
+		outcomes[index] = batch.deliveries[index].getOutcome(err)
 	}
 	return outcomes
 }
 
-// delivery tracks one submission over its attempts.
+// submissionBatch tracks the submissions of one SubmitAll over attempts that can run concurrently.
+type submissionBatch struct {
+	submissions []*protocol.Submission
+
+	mutex sync.Mutex
+	// deliveries has the indexes of submissions.
+	deliveries []delivery
+}
+
 type delivery struct {
-	submission *protocol.Submission
-	outcome    *Outcome
-	call       pendingCall
+	outcome Outcome
+	// isSettled is set once outcome holds the result or a final rejection.
+	isSettled  bool
 	mayBeSaved bool
 }
 
-// attemptDeliveries returns the deliveries that need another attempt, and the failure of the first of them.
-func attemptDeliveries(ctx context.Context, link *link, deliveries []delivery) (unsettled []delivery, failure error) {
-	for index := range deliveries {
-		deliveries[index].call = link.sendRequest(func(id uint64) (wsconn.Message, error) {
-			data, err := jsonrpc.EncodeBinarySubmit(id, deliveries[index].submission)
+// startAttempt sends the unsettled submissions. The attempt fails with the first failure that needs another attempt.
+func (b *submissionBatch) startAttempt(used *link) waitFunc[struct{}] {
+	indexes := b.listUnsettled()
+	calls := make([]pendingCall, len(indexes))
+	for position, index := range indexes {
+		calls[position] = used.sendRequest(func(id uint64) (wsconn.Message, error) {
+			data, err := jsonrpc.EncodeBinarySubmit(id, b.submissions[index])
 			return wsconn.Message{Data: data, IsBinary: true}, err
 		})
 	}
-	for _, delivery := range deliveries {
-		data, err := link.waitForResult(ctx, delivery.call)
-		delivery.mayBeSaved = delivery.mayBeSaved || err == nil || isOutcomeUnknown(err)
-		if err == nil {
-			err = decodeResult(data, &delivery.outcome.Result)
+	var failure error
+	answeredCount := 0
+	return func(ctx context.Context) (struct{}, error) {
+		for ; answeredCount < len(calls); answeredCount++ {
+			data, err := used.waitForResult(ctx, calls[answeredCount])
+			if errors.Is(err, errStalled) {
+				return struct{}{}, err
+			}
+			answer := delivery{mayBeSaved: err == nil || isOutcomeUnknown(err)}
+			if err == nil {
+				err = decodeResult(data, &answer.outcome.Result)
+			}
+			answer.outcome.Err = err
+			if failure == nil && !isFinal(err) {
+				failure = err
+			}
+			// A rejection that follows a transient failure can be its consequence.
+			answer.isSettled = err == nil || failure == nil
+			b.recordAnswer(indexes[answeredCount], &answer)
 		}
-		if delivery.outcome.Err = err; err == nil {
-			continue
-		}
-		if failure == nil && (isTransient(err) || isInvalidAnswer(err)) {
-			failure = err
-		}
-		if failure != nil { // A rejection that follows a transient failure can be its consequence.
-			unsettled = append(unsettled, delivery)
-		}
+		return struct{}{}, failure
 	}
-	return unsettled, failure
 }
 
-func (d delivery) fail(err error) {
-	if d.mayBeSaved && !isOutcomeUnknown(err) {
-		unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown, "an earlier attempt may have been saved; then: %v", err)
-		for _, cause := range []error{context.Canceled, context.DeadlineExceeded, ErrClosed} {
-			if errors.Is(err, cause) {
-				unknown = fmt.Errorf("%w: %w", cause, unknown)
-			}
+func (b *submissionBatch) listUnsettled() (indexes []int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for index := range b.deliveries {
+		if !b.deliveries[index].isSettled {
+			indexes = append(indexes, index)
 		}
-		err = unknown
 	}
-	d.outcome.Err = err
+	return indexes
+}
+
+// recordAnswer keeps the first settled outcome, except that a result replaces the rejection of another attempt.
+func (b *submissionBatch) recordAnswer(index int, answer *delivery) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	recorded := &b.deliveries[index]
+	if !recorded.isSettled || answer.outcome.Err == nil {
+		answer.mayBeSaved = answer.mayBeSaved || recorded.mayBeSaved
+		*recorded = *answer
+	}
+}
+
+// getOutcome returns the outcome after the last attempt, which failed with failure if the delivery is unsettled.
+func (d *delivery) getOutcome(failure error) Outcome {
+	if d.isSettled {
+		return d.outcome
+	}
+	if !d.mayBeSaved || isOutcomeUnknown(failure) {
+		return Outcome{Err: failure}
+	}
+	unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown, "an earlier attempt may have been saved; then: %v", failure)
+	for _, cause := range []error{context.Canceled, context.DeadlineExceeded, ErrClosed} {
+		if errors.Is(failure, cause) {
+			unknown = fmt.Errorf("%w: %w", cause, unknown)
+		}
+	}
+	return Outcome{Err: unknown}
 }
 
 func isOutcomeUnknown(err error) bool {

@@ -2,10 +2,6 @@
 package wsconn
 
 import (
-	"context"
-	"crypto/tls"
-	"fmt"
-	"net"
 	"net/http"
 	"runtime"
 	"sync"
@@ -13,8 +9,6 @@ import (
 
 	"github.com/gorilla/websocket"
 )
-
-const readBufferSize = 4 << 10
 
 var frameBuffers sync.Pool
 
@@ -41,29 +35,9 @@ type Conn struct {
 	isWriting bool
 }
 
-// Dial connects to a ws or wss URL. A write that blocks for writeTimeout closes the connection.
-func Dial(ctx context.Context, url string, tlsConfig *tls.Config, writeTimeout time.Duration) (*Conn, error) {
-	corked := new(corkedConn)
-	dialer := websocket.Dialer{
-		TLSClientConfig: tlsConfig, ReadBufferSize: readBufferSize, WriteBufferPool: &frameBuffers,
-		NetDialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
-			corked.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
-			return corked, err
-		},
-	}
-	socket, response, err := dialer.DialContext(ctx, url, nil) //nolint:bodyclose // The library has already read the body.
-	if err != nil && response != nil {
-		return nil, fmt.Errorf("%w: HTTP status %s", err, response.Status)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &Conn{Conn: socket, corked: corked, writeTimeout: writeTimeout}, nil
-}
-
 // Upgrade accepts a connection from any origin. On failure it has already sent an HTTP error.
 func Upgrade(writer http.ResponseWriter, request *http.Request, writeTimeout time.Duration) (*Conn, error) {
-	corked := new(corkedConn)
+	corked := &corkedConn{buffers: serverCorkBuffers}
 	upgrader := websocket.Upgrader{WriteBufferPool: &frameBuffers, CheckOrigin: func(*http.Request) bool { return true }}
 	socket, err := upgrader.Upgrade(corkingHijacker{writer, corked}, request, nil)
 	if err != nil {
@@ -114,14 +88,21 @@ func (c *Conn) WriteMessages(messages []Message) {
 // Close closes the underlying connection. It does not wait for a blocked write.
 func (c *Conn) Close() error { return c.corked.Close() }
 
+// GetReceivedBytes returns the number of bytes that a dialed connection has read, those of a partial message included.
+func (c *Conn) GetReceivedBytes() uint64 { return c.corked.receivedBytes.Load() }
+
 func (c *Conn) writeBatch(batch []Message) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	err := c.SetWriteDeadline(time.Now().Add(c.writeTimeout))
+	var err error
+	if c.writeTimeout > 0 {
+		err = c.SetWriteDeadline(time.Now().Add(c.writeTimeout))
+	}
 	c.corked.cork()
 	var buffer []byte
 	for index := 0; index < len(batch) && err == nil; index++ {
-		message, messageType := batch[index], websocket.TextMessage
+		message := batch[index]
+		messageType := websocket.TextMessage
 		if message.IsBinary {
 			messageType = websocket.BinaryMessage
 		}

@@ -5,17 +5,33 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 )
 
-const corkBufferSize = 64 << 10
+// A server's buffers are smaller, because each client that does not read holds one.
+var (
+	clientCorkBuffers = newBufferPool(64 << 10)
+	serverCorkBuffers = newBufferPool(16 << 10)
+)
 
-var corkBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, corkBufferSize) }}
+func newBufferPool(size int) *sync.Pool {
+	return &sync.Pool{New: func() any { return bufio.NewWriterSize(nil, size) }}
+}
 
 // corkedConn merges the writes between cork and uncork into few system calls. It holds no buffer while uncorked.
 type corkedConn struct {
 	net.Conn
+	buffers       *sync.Pool
+	receivedBytes atomic.Uint64
+
 	mutex  sync.Mutex
 	buffer *bufio.Writer
+}
+
+func (c *corkedConn) Read(data []byte) (int, error) {
+	byteCount, err := c.Conn.Read(data)
+	c.receivedBytes.Add(uint64(byteCount))
+	return byteCount, err
 }
 
 func (c *corkedConn) Write(data []byte) (int, error) {
@@ -30,7 +46,7 @@ func (c *corkedConn) Write(data []byte) (int, error) {
 func (c *corkedConn) cork() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.buffer = corkBuffers.Get().(*bufio.Writer)
+	c.buffer = c.buffers.Get().(*bufio.Writer)
 	c.buffer.Reset(c.Conn)
 }
 
@@ -39,7 +55,7 @@ func (c *corkedConn) uncork() error {
 	defer c.mutex.Unlock()
 	err := c.buffer.Flush()
 	c.buffer.Reset(nil)
-	corkBuffers.Put(c.buffer)
+	c.buffers.Put(c.buffer)
 	c.buffer = nil
 	return err
 }
