@@ -11,23 +11,6 @@ type Config struct {
 	Rules
 }
 
-// Rules is the replicated configuration. Holders share the slices and must not modify them.
-type Rules struct {
-	RuleVersion Uint64 `json:"ruleVersion"`
-	// ConfigVersion changes whenever another field does.
-	ConfigVersion Uint64 `json:"configVersion"`
-	// Parameters are the values in force.
-	Parameters Parameters `json:"parameters"`
-	// GovernanceCount is the number of the last accepted governance action.
-	GovernanceCount Uint64 `json:"governanceCount"`
-	// PendingChanges are in the order in which they take effect.
-	PendingChanges []GovernanceRecord `json:"pendingChanges"`
-	// RevokedKeys can never have a role again.
-	RevokedKeys []Address `json:"revokedKeys"`
-	// RevokedCertificates are the serial numbers of revoked TLS certificates, as big-endian words.
-	RevokedCertificates []Hash `json:"revokedCertificates"`
-}
-
 // UnmarshalJSON implements json.Unmarshaler. It derives Rules from the genesis if the reply has none, as that of a
 // replica that knows only rule version 1.
 func (c *Config) UnmarshalJSON(data []byte) error {

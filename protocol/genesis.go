@@ -86,6 +86,13 @@ func (g *Genesis) GetInitialRules() Rules {
 // SegmentCount returns S, the number of checkpoints in a claim.
 func (g *Genesis) SegmentCount() int { return int(g.BlocksPerEpoch / g.BlocksPerSegment) }
 
+// GetCongestionThreshold returns the number of pending proposals from which, under rule version 2, a proposer must
+// back every pending ancestor of its claim. Their checkpoints take at most 256 MiB.
+func (g *Genesis) GetCongestionThreshold() int {
+	const maxProposalCount, maxCheckpointCount = 100_000, 1 << 23
+	return min(maxProposalCount, maxCheckpointCount/g.SegmentCount())
+}
+
 // Window returns the challenge window.
 func (g *Genesis) Window() time.Duration { return time.Duration(g.WindowMs) * time.Millisecond }
 

@@ -18,3 +18,14 @@ type BridgeRecord struct {
 	Releases            []ReleaseRecord    `json:"releases,omitempty"`
 	Bridge              BridgeState        `json:"bridge,omitzero"`
 }
+
+// GetLastLedgerSequence returns the highest Sequence of a deposit or a payout, or 0 if there is none.
+func (r *BridgeRecord) GetLastLedgerSequence() (sequence Uint64) {
+	if count := len(r.Deposits); count > 0 {
+		sequence = r.Deposits[count-1].Sequence
+	}
+	if count := len(r.Payouts); count > 0 {
+		sequence = max(sequence, r.Payouts[count-1].Sequence)
+	}
+	return sequence
+}

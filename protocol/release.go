@@ -78,6 +78,21 @@ type BridgeState struct {
 	DeniedEpoch Uint64 `json:"deniedEpoch"`
 }
 
+// Merge returns b with the pause, the denial and the opening of other added. A pause that b has keeps its cause.
+func (b BridgeState) Merge(other BridgeState) BridgeState {
+	b.Open = b.Open || other.Open
+	if other.Paused && !b.Paused {
+		b.Paused = true
+		b.PausedBy = other.PausedBy
+		b.PausedEpoch = other.PausedEpoch
+		b.Note = other.Note
+	}
+	if other.DeniedEpoch != 0 && (b.DeniedEpoch == 0 || other.DeniedEpoch < b.DeniedEpoch) {
+		b.DeniedEpoch = other.DeniedEpoch
+	}
+	return b
+}
+
 // CheckRelease returns the reason for which no withdrawal may be released against epoch now, or nil.
 func (b BridgeState) CheckRelease(epoch Uint64) error {
 	switch {

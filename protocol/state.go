@@ -62,7 +62,7 @@ type Claim struct {
 	// Endorsed is set once a vanguard backs the claim.
 	Endorsed bool `json:"endorsed"`
 	// FallbackDeadlineMs applies instead of DeadlineMs while the claim is neither endorsed nor proven. The two are
-	// equal for a claim that was created without vanguards. A replica that knows only rule version 1 reports 0.
+	// equal for a claim that was created without vanguards. It is 0 under rule version 1.
 	FallbackDeadlineMs Uint64 `json:"fallbackDeadlineMs"`
 	// BackerCount and Backers are set while the claim is pending.
 	BackerCount Uint64    `json:"backerCount"`

@@ -1,6 +1,8 @@
 package tournament
 
 import (
+	"slices"
+
 	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
@@ -18,7 +20,7 @@ type accountRecord struct {
 func (r *accountRecord) visitFields(c *codec.Codec) {
 	visitNumbers(c, &r.number, &r.baseVersion)
 	visitAmount(c, &r.balance)
-	visitBool(c, &r.isEliminated)
+	c.Bool(&r.isEliminated)
 }
 
 type account struct {
@@ -50,7 +52,9 @@ func (m *Machine) releaseProposal(a *account, c *claim) {
 	m.markDirty(a)
 	a.baseVersion += versionsPerProposal
 	a.proposals.noteEnded()
-	if a.epochCounts[c.epoch]--; a.epochCounts[c.epoch] == 0 {
+	m.proposalCount--
+	a.epochCounts[c.epoch]--
+	if a.epochCounts[c.epoch] == 0 {
 		delete(a.epochCounts, c.epoch)
 	}
 }
@@ -61,12 +65,15 @@ func (m *Machine) releaseAllProposals(a *account) []*claim {
 	m.markDirty(a)
 	unbacked := a.proposals.entries[:0]
 	for c := range filterPending(a.proposals.entries) {
-		if c.backerCount--; c.backerCount == 0 && !c.isProven {
+		c.backerCount--
+		if c.backerCount == 0 && !c.isProven {
 			unbacked = append(unbacked, c)
 		}
 	}
 	a.baseVersion += versionsPerProposal * protocol.Uint64(a.proposals.count)
-	a.proposals, a.epochCounts = claimSet{}, nil
+	m.proposalCount -= a.proposals.count
+	a.proposals = claimSet{}
+	a.epochCounts = nil
 	return unbacked
 }
 
@@ -99,10 +106,15 @@ func (m *Machine) markDirty(a *account) {
 }
 
 // flushAccounts writes the changed accounts, and evicts those without a pending proposal.
+// From version 2 the state hash does not depend on the order in which an entry touched them.
 func (m *Machine) flushAccounts() {
+	if m.hasVersion2() {
+		slices.SortFunc(m.dirtyAccounts, func(a, b *account) int { return a.address.Cmp(b.address) })
+	}
 	for _, a := range m.dirtyAccounts {
 		writeRecord(m, makeAccountKey(a.address), (*accountRecord).visitFields, &a.accountRecord)
-		if a.isDirty = false; a.proposals.count == 0 {
+		a.isDirty = false
+		if a.proposals.count == 0 {
 			delete(m.accounts, a.address)
 		}
 	}

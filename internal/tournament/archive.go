@@ -19,7 +19,9 @@ func NewArchive(domain *protocol.Domain, reader Reader) Archive { return Archive
 // GetRoot returns the root of an epoch without a certificate, or nil if the epoch is unresolved.
 func (a Archive) GetRoot(epoch protocol.Uint64) *protocol.Root {
 	if epoch == 0 {
-		return &protocol.Root{Root: a.domain.GenesisRoot, ClaimID: a.domain.GenesisHash}
+		return &protocol.Root{
+			Root: a.domain.GenesisRoot, ClaimID: a.domain.GenesisHash, L2BlockNumber: a.domain.AnchorBlock,
+		}
 	}
 	return readRecord(a.reader, tableRoot.makeKey(epoch), visitRoot)
 }
@@ -32,7 +34,8 @@ func (a Archive) GetRoots(from protocol.Uint64, limit int) protocol.Page[protoco
 		}
 		var root protocol.Root
 		for _, value := range a.reader.Scan(tableRoot.makeKey(from), tableRoot.makeUpperBound()) {
-			if decodeRecord(value, visitRoot, &root); !yield(root.Epoch, root) {
+			decodeRecord(value, visitRoot, &root)
+			if !yield(root.Epoch, root) {
 				return
 			}
 		}
@@ -57,7 +60,8 @@ func (a Archive) GetEvents(from protocol.Uint64, limit int) (protocol.Page[proto
 	page := collectPage(func(yield func(protocol.Uint64, protocol.Event) bool) {
 		claimIDCount := 0
 		for number, event := range eventList.scanItems(a.reader, from) {
-			if claimIDCount += len(event.ClaimIDs); claimIDCount > maxClaimIDsPerPage || !yield(number, event) {
+			claimIDCount += len(event.ClaimIDs)
+			if claimIDCount > maxClaimIDsPerPage || !yield(number, event) {
 				next = new(number)
 				return
 			}
@@ -114,27 +118,6 @@ func (a Archive) GetEliminations(from protocol.Uint64, limit int) protocol.Page[
 			}
 		}
 	}, limit)
-}
-
-// GetEvidence returns the evidence for an elimination. It returns nil if the number is unused, or if a restore
-// inferred the elimination from its payouts.
-func (a Archive) GetEvidence(number protocol.Uint64) *protocol.Evidence {
-	record := eliminationList.getItem(a.reader, number)
-	if record == nil || record.ClaimID == (protocol.Hash{}) {
-		return nil
-	}
-	proposal := a.readSubmission(tableBody.makeHashKey(record.ClaimID))
-	if backer := record.backer; proposal.Sender != record.Account {
-		proposal.Sender, proposal.Signature, proposal.Propose.Nonce = backer.address, backer.signature, backer.nonce
-	}
-	proof := a.readSubmission(tableProof.makeKey(record.Sequence))
-	evidence := &protocol.Evidence{
-		Elimination: record.Elimination, Proposal: *proposal, Validity: proof.ProveValidity,
-	}
-	if proof.ProveFault != nil {
-		evidence.Receipt = &proof.ProveFault.Receipt
-	}
-	return evidence
 }
 
 // GetCheckpoints returns the checkpoints of a claim that is pending, resolved or cited as evidence. For other

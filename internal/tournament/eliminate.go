@@ -25,20 +25,18 @@ func (r *eliminationRecord) visitFields(c *codec.Codec) {
 func (m *Machine) convictClaims(convicted []*claim, beneficiary protocol.Address, result *protocol.Result) {
 	var unbacked [][]*claim
 	for _, c := range convicted {
-		for index, backer := range c.backers {
-			if !backer.isEliminated {
-				unbacked = append(unbacked, m.releaseAllProposals(backer))
-				m.eliminateAccount(backer, m.citeEvidence(c, index, beneficiary))
-				result.EliminatedCount++
-			}
+		for index, backer := range c.scanBackers(0) {
+			unbacked = append(unbacked, m.releaseAllProposals(backer))
+			m.eliminateAccount(backer, m.newEliminationRecord(c, int(index), beneficiary), m.rules.Parameters.Treasury)
+			result.EliminatedCount++
 		}
 	}
 	result.ConvictedCount = protocol.Uint64(len(convicted))
-	orphans := m.removeClaims(convicted, protocol.StatusFaulty)
+	orphans := m.removeClaims(convicted, statusFaulty)
 	// The order of an account's proposals changes with a restart, so it must not reach the store.
 	cancelled := slices.Concat(unbacked...)
 	sortBySequence(cancelled)
-	m.orphanSubtrees(append(orphans, m.removeClaims(cancelled, protocol.StatusCancelled)...))
+	m.orphanSubtrees(append(orphans, m.removeClaims(cancelled, statusCancelled)...))
 }
 
 // sortBySequence sorts copies of the keys, which avoids a cache miss per comparison.
@@ -57,10 +55,12 @@ func sortBySequence(claims []*claim) {
 	}
 }
 
-// citeEvidence returns the record for the elimination of one backer of a convicted claim, and retains the claim.
-func (m *Machine) citeEvidence(c *claim, backerIndex int, beneficiary protocol.Address) eliminationRecord {
+// newEliminationRecord returns the record for one backer of a convicted claim, and retains the claim as evidence.
+func (m *Machine) newEliminationRecord(c *claim, backerIndex int, beneficiary protocol.Address) eliminationRecord {
 	c.isEvidence = true
-	record := eliminationRecord{Elimination: protocol.Elimination{Epoch: c.epoch, ClaimID: c.id, Beneficiary: beneficiary}}
+	record := eliminationRecord{
+		Elimination: protocol.Elimination{Epoch: c.epoch, ClaimID: c.id, Beneficiary: beneficiary},
+	}
 	if backerIndex > 0 {
 		record.backer = *readRecord(m.store, makeBackerKey(c, backerIndex), (*backerRecord).visitFields)
 	}
@@ -68,39 +68,43 @@ func (m *Machine) citeEvidence(c *claim, backerIndex int, beneficiary protocol.A
 }
 
 // eliminateAccount completes the record and pays out the account's balance.
-func (m *Machine) eliminateAccount(a *account, record eliminationRecord) {
+func (m *Machine) eliminateAccount(a *account, record eliminationRecord, treasury protocol.Address) {
 	m.markDirty(a)
 	a.isEliminated = true
 	a.baseVersion++
-	record.Account, record.Forfeited, record.TimeMs, record.Sequence = a.address, a.balance, m.nowMs, m.getSequence()
+	record.Account = a.address
+	record.Forfeited = a.balance
+	record.TimeMs = m.nowMs
+	record.Sequence = m.getSequence()
 	m.eliminations.appendItem(record)
 	m.emitEvent(protocol.Event{
 		Kind: protocol.EventEliminated, Account: a.address, Amount: a.balance, Epoch: record.Epoch, ClaimID: record.ClaimID,
 	})
 	m.appendPayout(protocol.PayoutReward, a, record.Beneficiary, a.balance.Percent(uint64(m.domain.ProverSharePercent)))
-	m.appendPayout(protocol.PayoutTreasury, a, m.domain.Treasury, a.balance)
+	m.appendPayout(protocol.PayoutTreasury, a, treasury, a.balance)
 }
 
 // orphanSubtrees removes claims with all their descendants, one level of the tree at a time.
 func (m *Machine) orphanSubtrees(claims []*claim) {
 	for len(claims) > 0 {
-		claims = m.removeClaims(claims, protocol.StatusOrphaned)
+		claims = m.removeClaims(claims, statusOrphaned)
 	}
 }
 
 // removeClaims ends those of the claims that are still pending, and returns their children.
 // It visits each claim once, because cache misses dominate a large removal.
-func (m *Machine) removeClaims(claims []*claim, status protocol.ClaimStatus) (children []*claim) {
+func (m *Machine) removeClaims(claims []*claim, status claimStatus) (children []*claim) {
 	ids := make([]protocol.Hash, 0, min(len(claims), protocol.MaxTargets))
 	for batch := range slices.Chunk(claims, protocol.MaxTargets) {
 		ids = ids[:0]
 		for c := range filterPending(batch) {
 			m.header.maxRemovalEpoch = max(m.header.maxRemovalEpoch, c.epoch)
 			m.endClaim(c, status)
-			ids, children = append(ids, c.id), append(children, c.children.entries...)
+			ids = append(ids, c.id)
+			children = append(children, c.getChildren().entries...)
 		}
 		if len(ids) > 0 {
-			m.emitEvent(protocol.Event{Kind: protocol.EventRemoved, Status: status, ClaimIDs: ids})
+			m.emitEvent(protocol.Event{Kind: protocol.EventRemoved, Status: claimStatuses[status], ClaimIDs: ids})
 		}
 	}
 	return children

@@ -29,14 +29,14 @@ const (
 // endedClaim marks the keys of a claim in tablePending as garbage.
 type endedClaim struct {
 	number, sequence protocol.Uint64
-	status           protocol.ClaimStatus
+	status           claimStatus
 	isEvidence       bool
 }
 
 func (e *endedClaim) visitFields(c *codec.Codec) {
 	visitNumbers(c, &e.number, &e.sequence)
-	visitStatus(c, &e.status)
-	visitBool(c, &e.isEvidence)
+	e.status.visitFields(c)
+	c.Bool(&e.isEvidence)
 }
 
 // resultRetention expires results in generations, which needs no index by time or epoch.
@@ -63,7 +63,8 @@ func (m *Machine) collectGarbage(commandCount int) {
 	}
 	m.advanceRetention()
 	if m.hasExpiredEvents() {
-		m.events.trimThrough(min(m.events.count-RetainedEventCount, m.events.trimmed+eventTrimInterval+protocol.Uint64(budget)))
+		limit := m.events.trimmed + eventTrimInterval + protocol.Uint64(budget)
+		m.events.trimThrough(min(m.events.count-RetainedEventCount, limit))
 	}
 	budget = m.collectClaims(budget)
 	budget = m.deleteTombstones(budget)
@@ -81,13 +82,15 @@ func (m *Machine) collectClaims(budget int) int {
 		c := m.garbageQueue[count]
 		budget -= m.deletePendingKeys(c)
 		// If the claim was proposed again, the keys under its ID belong to the later instance.
-		if m.claims[c.id] == c {
-			delete(m.claims, c.id)
-			budget -= m.archiveClaim(c) + m.writeTombstone(c)
+		if m.claims.deleteClaim(c) {
+			budget -= m.archiveClaim(c)
+			budget -= m.writeTombstone(c)
 		}
+		c.parent = nil
 	}
 	clear(m.garbageQueue[:count])
-	if m.garbageQueue = m.garbageQueue[count:]; len(m.garbageQueue) == 0 {
+	m.garbageQueue = m.garbageQueue[count:]
+	if len(m.garbageQueue) == 0 {
 		m.garbageQueue = nil
 	}
 	m.garbage.trimThrough(m.garbage.trimmed + protocol.Uint64(count))
@@ -96,22 +99,22 @@ func (m *Machine) collectClaims(budget int) int {
 
 func (m *Machine) deletePendingKeys(c *claim) (cost int) {
 	m.store.Delete(tablePending.makeKey(c.sequence))
-	for index := 1; index < len(c.backers); index++ {
+	for index := 1; index < c.countAllBackers(); index++ {
 		m.store.Delete(makeBackerKey(c, index))
 	}
-	return len(c.backers)
+	return c.countAllBackers()
 }
 
 // archiveClaim copies the body of a resolved claim or of evidence out of the log, and deletes any other body.
 func (m *Machine) archiveClaim(c *claim) (cost int) {
 	bodyKey := tableBody.makeHashKey(c.id)
-	if c.status != protocol.StatusResolved && !c.isEvidence {
+	if c.status != statusResolved && !c.isEvidence {
 		m.store.Delete(bodyKey)
 		return 1
 	}
 	body := m.store.Get(bodyKey)
 	m.store.Set(bodyKey, body)
-	writeRecord(m, tableClaim.makeHashKey(c.id), (*claimRecord).visitFields, &c.claimRecord)
+	m.writeClaim(tableClaim.makeHashKey(c.id), c)
 	return 3 + len(body)/copiedBytesPerOperation
 }
 
@@ -119,7 +122,7 @@ func (m *Machine) writeTombstone(c *claim) (cost int) {
 	if c.epoch <= m.header.resolvedEpoch {
 		return 0
 	}
-	writeRecord(m, tableTombstone.makeHashKey(c.id), (*claimRecord).visitFields, &c.claimRecord)
+	m.writeClaim(tableTombstone.makeHashKey(c.id), c)
 	m.store.Set(tableExpiry.makeKey(c.epoch, c.sequence), c.id[:])
 	return 2
 }
@@ -171,7 +174,10 @@ func (m *Machine) deleteResults(budget int) {
 		if sequence > last {
 			break
 		}
-		keys = append(keys, tableResultID.makeHashKey(result.ID))
+		// A proof that took effect again after a revocation has a later result under the same ID.
+		if sequence >= m.header.compromise.sequence || m.archive.findSequence(result.ID) == sequence {
+			keys = append(keys, tableResultID.makeHashKey(result.ID))
+		}
 	}
 	m.deleteKeys(keys)
 	m.results.trimThrough(last)

@@ -78,10 +78,13 @@ type builder struct {
 	domain  *protocol.Domain
 	genesis *testClaim
 	nonce   protocol.Uint64
+	// executor counts as the signer of the receipts.
+	executor string
 }
 
 func newBuilder(t testingT, domain *protocol.Domain) *builder {
-	return &builder{t: t, domain: domain, genesis: &testClaim{id: domain.GenesisHash, roots: []string{"g"}}}
+	genesis := &testClaim{id: domain.GenesisHash, roots: []string{"g"}}
+	return &builder{t: t, domain: domain, genesis: genesis, executor: "executor"}
 }
 
 // makeWrong returns a child of parent whose only wrong segment ends in wrongRoot.
@@ -105,6 +108,9 @@ func (b *builder) makeCommand(sender string, submission protocol.Submission) Com
 	require.NoError(b.t, err)
 	encoded, err := submission.AppendBinary(nil)
 	require.NoError(b.t, err)
+	if submission.ProveFault != nil || submission.ProveValidity != nil {
+		identified.Cosigners = []protocol.Address{toAddress(b.executor)}
+	}
 	return Command{Identified: identified, Encoded: encoded}
 }
 
@@ -191,9 +197,9 @@ func (s *recordingStore) Set(key, value []byte) {
 	s.MemoryStore.Set(key, value)
 }
 
-func (s *recordingStore) SetBody(key, encoded []byte) {
+func (s *recordingStore) SetBodyAt(key, encoded []byte, offset int) {
 	s.recordWrite("body", key, encoded)
-	s.MemoryStore.SetBody(key, encoded)
+	s.MemoryStore.SetBodyAt(key, encoded, offset)
 }
 
 func (s *recordingStore) Delete(key []byte) {
@@ -244,6 +250,7 @@ func (h *harness) applyEntry(commands ...Command) []Outcome {
 	require.Equal(h.t, outcomes, restarted.Apply(h.timeMs, commands))
 	require.Equal(h.t, h.store.digest, h.restartedStore.digest, "the sequence of writes depends on a restart")
 	require.Equal(h.t, h.Summary(), restarted.Summary())
+	require.Equal(h.t, h.GetRules(), restarted.GetRules())
 	require.Equal(h.t, h.GetClaims(nil, 0, 0), restarted.GetClaims(nil, 0, 0))
 	require.Equal(h.t, h.GetAccounts(0, 0), restarted.GetAccounts(0, 0))
 	checkLedger(h.t, h.Machine)

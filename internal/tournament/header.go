@@ -7,11 +7,9 @@ import (
 	"arbiter/protocol"
 )
 
-// formatVersion identifies the keys and record layouts. It is the first field of the header.
-const formatVersion = 1
-
 // header holds the counters. It is written once by each log entry that changes one.
 type header struct {
+	// version is the rule version, which also identifies the keys and record layouts.
 	version     protocol.Uint64
 	genesisHash protocol.Hash
 
@@ -29,6 +27,12 @@ type header struct {
 	// The tombstones before (expiryEpoch, expirySequence) in tableExpiry are deleted.
 	expiryEpoch, expirySequence protocol.Uint64
 	retention                   resultRetention
+
+	// The remaining fields exist from version 2.
+	releases, depositChain, payoutChain  listBounds
+	depositHash, payoutHash, releaseHash protocol.Hash
+	compromise                           compromise
+	frozenUntilMs                        protocol.Uint64
 }
 
 func (h *header) visitFields(c *codec.Codec) {
@@ -43,19 +47,27 @@ func (h *header) visitFields(c *codec.Codec) {
 	for _, bounds := range []*listBounds{&h.events, &h.results, &h.deposits, &h.payouts, &h.eliminations, &h.garbage} {
 		visitNumbers(c, &bounds.trimmed, &bounds.count)
 	}
+	if h.version >= protocol.RuleVersion2 {
+		visitNumbers(c, &h.releases.count, &h.depositChain.count, &h.payoutChain.count,
+			&h.compromise.sequence, &h.compromise.resolvedEpoch, &h.frozenUntilMs)
+		visitBytes(c, h.depositHash[:], h.payoutHash[:], h.releaseHash[:])
+	}
 }
 
 func (a Archive) readHeader() header {
 	if stored := readRecord(a.reader, tableHeader.makeKey(), (*header).visitFields); stored != nil {
 		return *stored
 	}
-	return header{version: formatVersion, genesisHash: a.domain.GenesisHash, expiryEpoch: 1}
+	version := max(a.domain.RuleVersion, protocol.RuleVersion1)
+	return header{version: version, genesisHash: a.domain.GenesisHash, expiryEpoch: 1}
 }
 
-// CheckFormat returns an error unless the store is empty or was written in this release's format for this genesis.
+// CheckFormat returns an error unless the store is empty, or has this genesis and a rule version of this release.
 func (a Archive) CheckFormat() error {
-	if data := a.reader.Get(tableHeader.makeKey()); len(data) >= numberSize && decodeNumber(data) != formatVersion {
-		return fmt.Errorf("state has format version %d, expected %d", decodeNumber(data), formatVersion)
+	if data := a.reader.Get(tableHeader.makeKey()); len(data) >= numberSize {
+		if err := checkVersionSupported(decodeNumber(data)); err != nil {
+			return fmt.Errorf("state has format version %d: %w", decodeNumber(data), err)
+		}
 	}
 	if stored := a.readHeader().genesisHash; stored != a.domain.GenesisHash {
 		return fmt.Errorf("state belongs to genesis %s, expected %s", stored, a.domain.GenesisHash)

@@ -56,6 +56,15 @@ func (a Archive) GetGovernance(from protocol.Uint64, limit int) protocol.Page[pr
 	}, limit)
 }
 
+func (a Archive) readGovernanceHistory() (history []protocol.GovernanceRecord) {
+	for next := new(protocol.Uint64); next != nil; {
+		page := a.GetGovernance(*next, 0)
+		history = append(history, page.Items...)
+		next = page.Next
+	}
+	return history
+}
+
 // GetReleases returns releases by number.
 func (a Archive) GetReleases(from protocol.Uint64, limit int) protocol.Page[protocol.ReleaseRecord] {
 	return collectPage(releaseList.scanItems(a.reader, from), limit)

@@ -35,10 +35,11 @@ const (
 	tableGovernance   table = 'G' // action number: protocol.GovernanceRecord
 	tableDepositChain table = 'I' // list of chainLink, in a deployment with a vault
 	tablePayoutChain  table = 'O' // list of chainLink, in a deployment with a vault
+	tableBridge       table = 'P' // nothing: protocol.BridgeState, once it differs from the initial one
 	tableRules        table = 'R' // nothing: protocol.Rules, once they differ from the initial ones
 	tableRelease      table = 'w' // list of protocol.ReleaseRecord
 	tableReleaseHash  table = 'W' // withdrawal hash: release number
-	tableEvidenceBody table = 'B' // claim ID and creator: the former tableBody value of evidence that was proposed again
+	tableEvidenceBody table = 'B' // claim ID and creator: the signed proposal of evidence that was proposed again
 )
 
 const (

@@ -1,7 +1,9 @@
 package tournament
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 
 	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
@@ -20,10 +22,15 @@ type list[T any] struct {
 }
 
 var (
-	eventList  = list[protocol.Event]{tableEvent, visitEvent, func(e *protocol.Event) *protocol.Uint64 { return &e.Number }}
-	resultList = list[protocol.Result]{tableResult, visitResult, func(r *protocol.Result) *protocol.Uint64 { return &r.Sequence }}
-	payoutList = list[protocol.Payout]{tablePayout, visitPayout, func(p *protocol.Payout) *protocol.Uint64 { return &p.Number }}
-
+	eventList = list[protocol.Event]{
+		tableEvent, visitEvent, func(e *protocol.Event) *protocol.Uint64 { return &e.Number },
+	}
+	resultList = list[protocol.Result]{
+		tableResult, visitResult, func(r *protocol.Result) *protocol.Uint64 { return &r.Sequence },
+	}
+	payoutList = list[protocol.Payout]{
+		tablePayout, visitPayout, func(p *protocol.Payout) *protocol.Uint64 { return &p.Number },
+	}
 	depositList = list[protocol.DepositRecord]{
 		tableDeposit, visitDeposit, func(d *protocol.DepositRecord) *protocol.Uint64 { return &d.Number },
 	}
@@ -76,16 +83,29 @@ type listWriter[T any] struct {
 	item T
 }
 
-func (l list[T]) newWriter(store Store, bounds *listBounds) *listWriter[T] {
-	return &listWriter[T]{list: l, listBounds: bounds, store: store}
+// chunkWriter is a listWriter of any item type.
+type chunkWriter interface {
+	getTable() table
+	flushChunk()
 }
+
+// newWriter returns a writer and inserts it into m.lists, whose order does not depend on the order of the calls.
+func (l list[T]) newWriter(m *Machine, bounds *listBounds) *listWriter[T] {
+	writer := &listWriter[T]{list: l, listBounds: bounds, store: m.store}
+	m.lists = append(m.lists, writer)
+	slices.SortFunc(m.lists, func(a, b chunkWriter) int { return cmp.Compare(a.getTable(), b.getTable()) })
+	return writer
+}
+
+func (l list[T]) getTable() table { return l.table }
 
 // appendItem assigns the next number to item. The store has the item after the next flushChunk.
 func (w *listWriter[T]) appendItem(item T) {
 	w.count++
 	w.item = item
 	*w.getNumber(&w.item) = w.count
-	if w.visit(&w.item, &w.chunk); len(w.chunk.Encoded()) >= maxChunkSize {
+	w.visit(&w.item, &w.chunk)
+	if len(w.chunk.Encoded()) >= maxChunkSize {
 		w.flushChunk()
 	}
 }

@@ -37,8 +37,8 @@ func (s *MemoryStore) Set(key, value []byte) {
 	s.tree.ReplaceOrInsert(bytes.Clone(key), append([]byte{}, value...))
 }
 
-// SetBody implements Store.
-func (s *MemoryStore) SetBody(key, encoded []byte) { s.Set(key, encoded) }
+// SetBodyAt implements Store.
+func (s *MemoryStore) SetBodyAt(key, encoded []byte, _ int) { s.Set(key, encoded) }
 
 // Delete implements Store.
 func (s *MemoryStore) Delete(key []byte) { s.tree.Delete(key) }

@@ -11,7 +11,8 @@ import (
 func (m *Machine) checkReceiptSeal(receipt *protocol.Receipt) error {
 	switch inputsRoot := m.findSeal(receipt.Epoch); {
 	case inputsRoot == nil:
-		return protocol.Errorf(protocol.ReasonInvalidReceipt, "receipt is for epoch %d, which has no seal", receipt.Epoch)
+		return protocol.Errorf(protocol.ReasonInvalidReceipt, "receipt is for epoch %d, which has no seal",
+			receipt.Epoch)
 	case *inputsRoot != receipt.InputsRoot:
 		return protocol.Errorf(protocol.ReasonInvalidReceipt, "receipt has inputsRoot %s, but epoch %d is sealed with %s",
 			receipt.InputsRoot, receipt.Epoch, *inputsRoot)
@@ -26,14 +27,16 @@ func (m *Machine) findSeal(epoch protocol.Uint64) *protocol.Hash {
 	return m.archive.GetSeal(epoch)
 }
 
-func (m *Machine) checkFaultProof(proof *protocol.ProveFault) error {
+func (m *Machine) checkFaultProof(command *Command) error {
+	proof := command.ProveFault
 	if err := m.checkReceiptSeal(&proof.Receipt); err != nil {
 		return err
 	}
 	for range m.findContradictedTargets(proof) {
 		return nil
 	}
-	return protocol.Errorf(protocol.ReasonNoFault, "no target is a pending claim that contradicts the receipt for epoch %d segment %d",
+	return protocol.Errorf(protocol.ReasonNoFault,
+		"no target is a pending claim that contradicts the receipt for epoch %d segment %d",
 		proof.Receipt.Epoch, proof.Receipt.Segment)
 }
 
@@ -54,13 +57,15 @@ func (m *Machine) findContradictedTargets(proof *protocol.ProveFault) iter.Seq[*
 	}
 }
 
-func (m *Machine) applyFaultProof(proof *protocol.ProveFault, result *protocol.Result) {
+func (m *Machine) applyFaultProof(command *Command, result *protocol.Result) {
+	proof := command.ProveFault
 	result.Epoch = proof.Receipt.Epoch
 	m.convictClaims(slices.Collect(m.findContradictedTargets(proof)), proof.Receipt.Beneficiary, result)
 	m.saveProof(&protocol.Submission{ProveFault: &protocol.ProveFault{Receipt: proof.Receipt}}, result)
 }
 
-func (m *Machine) checkValidityProof(proof *protocol.ProveValidity) error {
+func (m *Machine) checkValidityProof(command *Command) error {
+	proof := command.ProveValidity
 	var previous *protocol.Receipt
 	for index := range proof.Receipts {
 		receipt := &proof.Receipts[index]
@@ -78,27 +83,19 @@ func (m *Machine) checkValidityProof(proof *protocol.ProveValidity) error {
 	if c.isProven {
 		return protocol.Errorf(protocol.ReasonAlreadyProven, "claim %s is already proven", proof.ClaimID)
 	}
-	return proof.CheckChain(c.epoch, c.parentID, c.parent.root)
+	return proof.CheckChain(c.epoch, c.parent.id, c.parent.root)
 }
 
-func (m *Machine) applyValidityProof(proof *protocol.ProveValidity, result *protocol.Result) {
+func (m *Machine) applyValidityProof(command *Command, result *protocol.Result) {
+	proof := command.ProveValidity
 	proven := m.findPending(proof.ClaimID)
 	proven.isProven = true
 	m.savePendingClaim(proven)
 	m.emitEvent(protocol.Event{Kind: protocol.EventProven, Epoch: proven.epoch, ClaimID: proven.id})
-	result.Epoch, result.ClaimID = proven.epoch, proven.id
-	m.convictClaims(findOtherChildren(proven.parent, proven), proof.Receipts[0].Beneficiary, result)
+	result.Epoch = proven.epoch
+	result.ClaimID = proven.id
+	m.convictClaims(proven.parent.findOtherChildren(proven), proof.Receipts[0].Beneficiary, result)
 	m.saveProof(&protocol.Submission{ProveValidity: proof}, result)
-}
-
-func findOtherChildren(parent, excluded *claim) []*claim {
-	others := make([]*claim, 0, parent.children.count)
-	for c := range filterPending(parent.children.entries) {
-		if c != excluded {
-			others = append(others, c)
-		}
-	}
-	return others
 }
 
 // saveProof keeps the receipts of a proof that eliminated an identity.

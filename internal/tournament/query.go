@@ -1,7 +1,7 @@
 package tournament
 
 import (
-	"iter"
+	"cmp"
 
 	"arbiter/protocol"
 )
@@ -11,46 +11,73 @@ const maxScannedClaims = 32 << 10
 
 // findRemovedClaim returns the latest record of a claim that is in memory or has a tombstone, or nil.
 func (m *Machine) findRemovedClaim(id protocol.Hash) *claimRecord {
-	if c := m.claims[id]; c != nil {
-		return &c.claimRecord
+	if c := m.claims.getClaim(id); c != nil {
+		return new(c.toRecord())
 	}
-	return readRecord(m.store, tableTombstone.makeHashKey(id), (*claimRecord).visitFields)
+	// An instance that is collected after its epoch has resolved writes no tombstone. A tombstone of a resolved epoch
+	// can therefore belong to an earlier instance.
+	tombstone := readRecord(m.store, tableTombstone.makeHashKey(id), (*claimRecord).visitFields)
+	if tombstone == nil || tombstone.epoch <= m.header.resolvedEpoch {
+		return nil
+	}
+	return tombstone
 }
 
 // findClaimRecord returns the latest record of any known claim, or nil.
 func (m *Machine) findClaimRecord(id protocol.Hash) *claimRecord {
 	if id == m.domain.GenesisHash {
-		return &claimRecord{status: protocol.StatusResolved, id: id, root: m.domain.GenesisRoot}
+		genesis := newResolvedClaim(m.archive.GetRoot(0))
+		return &claimRecord{claimFlags: genesis.claimFlags, claimFields: genesis.claimFields}
 	}
-	// A permanent record supersedes the tombstone of an earlier instance.
-	if record := readRecord(m.store, tableClaim.makeHashKey(id), (*claimRecord).visitFields); record != nil {
-		return record
+	permanent := readRecord(m.store, tableClaim.makeHashKey(id), (*claimRecord).visitFields)
+	if permanent != nil && permanent.status == statusResolved {
+		return permanent
 	}
-	return m.findRemovedClaim(id)
+	record := cmp.Or(m.findRemovedClaim(id), permanent)
+	if record != nil && m.header.compromise.voidsConviction(record) {
+		record.status = statusOrphaned
+	}
+	return record
 }
 
-// scanBackers yields the uneliminated backers from an index on.
-func (c *claim) scanBackers(from protocol.Uint64) iter.Seq2[protocol.Uint64, protocol.Address] {
-	return func(yield func(protocol.Uint64, protocol.Address) bool) {
-		for index := from; index < protocol.Uint64(len(c.backers)); index++ {
-			if backer := c.backers[index]; !backer.isEliminated && !yield(index, backer.address) {
+func listBackers(c *claim, from protocol.Uint64, limit int) protocol.Page[protocol.Address] {
+	return collectPage(func(yield func(protocol.Uint64, protocol.Address) bool) {
+		for index, backer := range c.scanBackers(from) {
+			if !yield(index, backer.address) {
 				return
 			}
 		}
-	}
+	}, limit)
 }
 
-func describeClaim(c *claim) protocol.Claim {
+// describeFallbackDeadline returns 0 under version 1, as do the replicas that know no later version.
+func (m *Machine) describeFallbackDeadline(c *claimFields) protocol.Uint64 {
+	if !m.hasVersion2() {
+		return 0
+	}
+	return c.fallbackDeadlineMs
+}
+
+func (m *Machine) describeRecord(r *claimRecord) protocol.Claim {
 	return protocol.Claim{
-		ID: c.id, Parent: c.parentID, Epoch: c.epoch, Root: c.root, Status: c.status, Proven: c.isProven, DeadlineMs: c.deadlineMs,
-		BackerCount: protocol.Uint64(c.backerCount), Backers: collectPage(c.scanBackers(0), protocol.MaxListedBackers).Items,
+		ID: r.id, Parent: r.parentID, Epoch: r.epoch, Root: r.root, Status: claimStatuses[r.status],
+		Proven: r.isProven, DeadlineMs: r.deadlineMs,
+		Endorsed: r.isEndorsed, FallbackDeadlineMs: m.describeFallbackDeadline(&r.claimFields),
+		Backers: []protocol.Address{},
 	}
 }
 
-func describeClaims(claims *claimSet, from protocol.Uint64, limit int) protocol.Page[protocol.Claim] {
+func (m *Machine) describeClaim(c *claim) protocol.Claim {
+	description := m.describeRecord(new(c.toRecord()))
+	description.BackerCount = protocol.Uint64(c.backerCount)
+	description.Backers = listBackers(c, 0, protocol.MaxListedBackers).Items
+	return description
+}
+
+func (m *Machine) describeClaims(claims *claimSet, from protocol.Uint64, limit int) protocol.Page[protocol.Claim] {
 	return collectPage(func(yield func(protocol.Uint64, protocol.Claim) bool) {
 		for c := range filterPending(claims.getEntriesFrom(from)) {
-			if !yield(c.sequence, describeClaim(c)) {
+			if !yield(c.sequence, m.describeClaim(c)) {
 				return
 			}
 		}
@@ -61,10 +88,10 @@ func describeClaims(claims *claimSet, from protocol.Uint64, limit int) protocol.
 // unless it is the evidence for an elimination.
 func (m *Machine) GetClaim(id protocol.Hash) *protocol.Claim {
 	if c := m.findPending(id); c != nil {
-		return new(describeClaim(c))
+		return new(m.describeClaim(c))
 	}
 	if record := m.findClaimRecord(id); record != nil {
-		return new(describeClaim(&claim{claimRecord: *record}))
+		return new(m.describeRecord(record))
 	}
 	return nil
 }
@@ -73,34 +100,34 @@ func (m *Machine) GetClaim(id protocol.Hash) *protocol.Claim {
 // The cursor is the sequence of the proposal that created a claim.
 func (m *Machine) GetClaims(parentID *protocol.Hash, from protocol.Uint64, limit int) protocol.Page[protocol.Claim] {
 	if parentID == nil {
-		return describeClaims(&m.pending, from, limit)
+		return m.describeClaims(&m.pending, from, limit)
 	}
 	if parent := m.findParent(*parentID); parent != nil {
-		return describeClaims(&parent.children, from, limit)
+		return m.describeClaims(parent.getChildren(), from, limit)
 	}
-	return describeClaims(&claimSet{}, from, limit)
+	return m.describeClaims(&claimSet{}, from, limit)
 }
 
 // GetBackers returns the backers of a pending claim in the order of their proposals.
 func (m *Machine) GetBackers(id protocol.Hash, from protocol.Uint64, limit int) protocol.Page[protocol.Address] {
 	c := m.findPending(id)
 	if c == nil {
-		c = new(claim)
+		return protocol.Page[protocol.Address]{Items: []protocol.Address{}}
 	}
-	return collectPage(c.scanBackers(from), limit)
+	return listBackers(c, from, limit)
 }
 
-func describeTournament(parent *claim) protocol.Tournament {
+func (m *Machine) describeTournament(parent *claim) protocol.Tournament {
 	return protocol.Tournament{
-		Parent: parent.id, Epoch: parent.epoch + 1, ClaimCount: protocol.Uint64(parent.children.count),
-		Claims: describeClaims(&parent.children, 0, protocol.MaxListedClaims).Items,
+		Parent: parent.id, Epoch: parent.epoch + 1, ClaimCount: protocol.Uint64(parent.getChildren().count),
+		Claims: m.describeClaims(parent.getChildren(), 0, protocol.MaxListedClaims).Items,
 	}
 }
 
 // GetTournament returns the tournament under a pending claim or the last resolved one, or nil for any other parent.
 func (m *Machine) GetTournament(parentID protocol.Hash) *protocol.Tournament {
 	if parent := m.findParent(parentID); parent != nil {
-		return new(describeTournament(parent))
+		return new(m.describeTournament(parent))
 	}
 	return nil
 }
@@ -110,11 +137,11 @@ func (m *Machine) GetTournament(parentID protocol.Hash) *protocol.Tournament {
 func (m *Machine) GetTournaments(from protocol.Uint64, limit int) protocol.Page[protocol.Tournament] {
 	candidates := m.pending.getEntriesFrom(from)
 	page := collectPage(func(yield func(protocol.Uint64, protocol.Tournament) bool) {
-		if from == 0 && m.resolved.children.count > 0 && !yield(0, describeTournament(m.resolved)) {
+		if from == 0 && m.resolved.getChildren().count > 0 && !yield(0, m.describeTournament(m.resolved)) {
 			return
 		}
 		for _, parent := range candidates[:min(len(candidates), maxScannedClaims)] {
-			if parent.children.count > 0 && parent.isPending() && !yield(parent.sequence, describeTournament(parent)) {
+			if parent.getChildren().count > 0 && parent.isPending() && !yield(parent.sequence, m.describeTournament(parent)) {
 				return
 			}
 		}
@@ -155,10 +182,14 @@ func (m *Machine) GetChildEpoch(parentID protocol.Hash) protocol.Uint64 {
 
 // GetProposalQuota reports whether sender's next proposal in epoch would count against maxExtraProposals, and how
 // many such proposals sender has left.
-func (m *Machine) GetProposalQuota(sender protocol.Address, epoch protocol.Uint64) (isExtra bool, remainingExtraCount protocol.Uint64) {
+func (m *Machine) GetProposalQuota(
+	sender protocol.Address, epoch protocol.Uint64,
+) (isExtra bool, remainingExtraCount protocol.Uint64) {
+	limit := m.rules.Parameters.MaxExtraProposals
 	a := m.accounts[sender]
 	if a == nil {
-		return false, m.domain.MaxExtraProposals
+		return false, limit
 	}
-	return a.epochCounts[epoch] > 0, m.domain.MaxExtraProposals - a.countExtraProposals()
+	// Governance can lower the limit below what an account already has.
+	return a.epochCounts[epoch] > 0, limit - min(limit, a.countExtraProposals())
 }

@@ -6,34 +6,37 @@ import (
 	"arbiter/protocol"
 )
 
-// Reconcile prepares a backup's state for a new cluster. It replays the roots, deposits and payouts that record
-// has and the state lacks, and restarts the window of every pending claim, since the backup may lack a rival.
+// Reconcile prepares a backup's state for a new cluster. It replays everything that record has and the state
+// lacks, and restarts the windows of every pending claim, since the backup may lack a rival.
 // The caller has verified the certificates in record. After an error, the machine and its store are unusable.
 //
-// numberOffset must exceed every account version and event number that the lost history can have reached.
-// Both continue from it, so that no earlier withdrawal or event cursor applies to the new history.
+// numberOffset must exceed every event number and version that the lost history can have reached. They continue from
+// it, so that no earlier withdrawal, bridge control or event cursor applies to the new history.
 func (m *Machine) Reconcile(record *protocol.BridgeRecord, numberOffset protocol.Uint64) error {
 	if record.GenesisHash != m.domain.GenesisHash {
-		return fmt.Errorf("the bridge record belongs to genesis %s, expected %s", record.GenesisHash, m.domain.GenesisHash)
+		return fmt.Errorf("the bridge record belongs to genesis %s, expected %s",
+			record.GenesisHash, m.domain.GenesisHash)
 	}
 	if numberOffset <= m.events.count {
 		return fmt.Errorf("number offset %d does not exceed the last event number %d", numberOffset, m.events.count)
 	}
-	m.header.versionOffset, m.events.count = numberOffset, numberOffset
+	m.header.versionOffset = numberOffset
+	m.events.count = numberOffset
 	m.events.trimThrough(numberOffset)
-	for _, root := range record.Roots {
-		if err := m.replayRoot(root); err != nil {
-			return err
-		}
-	}
-	if err := m.replayLedger(record.Deposits, record.Payouts); err != nil {
+	if err := m.replayRecord(record); err != nil {
 		return err
 	}
 	if m.results.count > numberOffset {
 		return fmt.Errorf("the bridge record has sequence %d, expected at most %d", m.results.count, numberOffset)
 	}
+	if m.hasVersion2() {
+		m.rules.ConfigVersion = m.events.count // Each version has had an event.
+		m.saveRules(m.getSequence())
+		m.bridge.Version = numberOffset
+		m.saveBridge(protocol.Address{})
+	}
 	for c := range filterPending(m.pending.entries) {
-		c.deadlineMs = m.nowMs + m.domain.WindowMs
+		m.startWindows(c)
 		m.savePendingClaim(c)
 	}
 	m.resolveReadyClaims()
@@ -43,6 +46,29 @@ func (m *Machine) Reconcile(record *protocol.BridgeRecord, numberOffset protocol
 	}
 	if err := compareItems(m.store, payoutList, record.Payouts); err != nil {
 		return fmt.Errorf("payout %w", err)
+	}
+	if err := compareItems(m.store, releaseList, record.Releases); err != nil {
+		return fmt.Errorf("release %w", err)
+	}
+	return nil
+}
+
+func (m *Machine) replayRecord(record *protocol.BridgeRecord) error {
+	for _, root := range record.Roots {
+		if err := m.replayRoot(root); err != nil {
+			return err
+		}
+	}
+	lastSequence, err := m.replayRules(record)
+	if err != nil {
+		return err
+	}
+	if err := m.replayLedger(record.Deposits, record.Payouts); err != nil {
+		return err
+	}
+	m.results.count = max(m.results.count, lastSequence)
+	if m.hasVersion2() {
+		return m.replayBridge(record)
 	}
 	return nil
 }
@@ -59,17 +85,17 @@ func (m *Machine) replayRoot(root protocol.Root) error {
 		return fmt.Errorf("the bridge record has the root of epoch %d, but not that of epoch %d", root.Epoch, expected)
 	}
 	if root.Epoch > m.header.sealedEpoch {
-		m.header.sealedEpoch, m.epochs = root.Epoch, []openEpoch{{}}
+		m.header.sealedEpoch = root.Epoch
+		m.epochs = []openEpoch{{}}
 	}
 	winner := m.findPending(root.ClaimID)
-	m.orphanSubtrees(findOtherChildren(m.resolved, winner))
+	m.orphanSubtrees(m.resolved.findOtherChildren(winner))
 	if winner != nil {
-		m.endClaim(winner, protocol.StatusResolved)
+		m.endClaim(winner, statusResolved)
 	} else {
-		winner = &claim{claimRecord: claimRecord{
-			status: protocol.StatusResolved, epoch: root.Epoch, id: root.ClaimID, parentID: m.resolved.id, root: root.Root,
-		}}
-		writeRecord(m, tableClaim.makeHashKey(winner.id), (*claimRecord).visitFields, &winner.claimRecord)
+		winner = newResolvedClaim(&root)
+		record := claimRecord{claimFlags: winner.claimFlags, claimFields: winner.claimFields, parentID: m.resolved.id}
+		writeRecord(m, tableClaim.makeHashKey(winner.id), (*claimRecord).visitFields, &record)
 	}
 	m.appendRoot(winner)
 	return nil
@@ -77,13 +103,14 @@ func (m *Machine) replayRoot(root protocol.Root) error {
 
 // replayLedger applies the lost deposits and payouts in the order of their submissions.
 func (m *Machine) replayLedger(deposits []protocol.DepositRecord, payouts []protocol.Payout) error {
+	history := m.archive.readGovernanceHistory()
 	for len(deposits) > 0 || len(payouts) > 0 {
 		if len(deposits) == 0 || (len(payouts) > 0 && payouts[0].Sequence < deposits[0].Sequence) {
-			m.replayPayout(&payouts[0])
+			m.replayPayout(&payouts[0], m.findTreasury(history, payouts))
 			payouts = payouts[1:]
 			continue
 		}
-		if err := m.replayDeposit(&deposits[0]); err != nil {
+		if err := m.replayDeposit(history, &deposits[0]); err != nil {
 			return fmt.Errorf("deposit %d of the bridge record: %w", deposits[0].Number, err)
 		}
 		deposits = deposits[1:]
@@ -91,41 +118,55 @@ func (m *Machine) replayLedger(deposits []protocol.DepositRecord, payouts []prot
 	return nil
 }
 
-func (m *Machine) replayDeposit(record *protocol.DepositRecord) error {
+// findTreasury returns the treasury at the time of the first payout. The payouts may be newer than history.
+func (m *Machine) findTreasury(history []protocol.GovernanceRecord, payouts []protocol.Payout) protocol.Address {
+	for _, payout := range payouts[:min(2, len(payouts))] {
+		if payout.Kind == protocol.PayoutTreasury {
+			return payout.Recipient
+		}
+	}
+	return m.domain.FindParametersAt(history, payouts[0].Sequence).Treasury
+}
+
+func (m *Machine) replayDeposit(history []protocol.GovernanceRecord, record *protocol.DepositRecord) error {
 	if record.Sequence <= m.results.count {
 		return nil
 	}
-	identified, err := m.domain.Identify(&protocol.Submission{Sender: m.domain.Custodian, Deposit: &record.Deposit})
-	if err != nil {
-		return err
+	custodian := m.domain.FindParametersAt(history, record.Sequence).Custodian
+	submission := &protocol.Submission{Sender: custodian, Deposit: &record.Deposit}
+	command := Command{Identified: m.domain.ComputeHashes(submission)}
+	if m.domain.Vault != nil {
+		deposit := protocol.VaultDeposit{Number: record.Number, Account: record.Account, Amount: record.Amount}
+		command = NewInternalCommand(m.domain, protocol.Internal{VaultDeposit: &deposit})
 	}
-	if err := m.checkDeposit(&record.Deposit); err != nil {
+	if err := m.checkRules(&command, false); err != nil {
 		return err
 	}
 	m.results.count = record.Sequence - 1
-	m.acceptCommand(&Command{Identified: identified})
+	m.acceptCommand(&command)
 	return nil
 }
 
 // replayPayout repeats the withdrawal or elimination behind a payout. A refund and the second part of a forfeit
 // already exist by then. One proof can eliminate many identities, so consecutive calls can share a sequence.
-func (m *Machine) replayPayout(payout *protocol.Payout) {
+func (m *Machine) replayPayout(payout *protocol.Payout, treasury protocol.Address) {
 	if payout.Number <= m.payouts.count || payout.Sequence < m.results.count {
 		return
 	}
 	source := m.findAccount(payout.Source)
 	if source.proposals.count > 0 {
 		// These proposals have ended, but the record doesn't say how, or which other claims ended with them.
-		m.orphanSubtrees(m.resolved.children.entries)
+		m.orphanSubtrees(m.resolved.getChildren().entries)
 	}
 	m.results.count = payout.Sequence - 1
 	switch payout.Kind {
 	case protocol.PayoutWithdrawal:
 		m.withdrawBalance(source)
 	case protocol.PayoutReward:
-		m.eliminateAccount(source, eliminationRecord{Elimination: protocol.Elimination{Beneficiary: payout.Recipient}})
+		record := eliminationRecord{Elimination: protocol.Elimination{Beneficiary: payout.Recipient}}
+		m.eliminateAccount(source, record, treasury)
 	case protocol.PayoutTreasury:
-		m.eliminateAccount(source, eliminationRecord{})
+		m.eliminateAccount(source, eliminationRecord{}, treasury)
 	case protocol.PayoutRefund: // its deposit is missing, which compareItems reports
 	}
 	m.results.count = payout.Sequence

@@ -8,7 +8,7 @@ import (
 	"arbiter/protocol"
 )
 
-// layout visits the fields of a stored record. Any change to a layout needs a new formatVersion.
+// layout visits the fields of a stored record. Any change to a layout needs a new rule version.
 type layout[T any] func(record *T, c *codec.Codec)
 
 func decodeRecord[T any](data []byte, visit layout[T], record *T) {
@@ -39,21 +39,21 @@ func writeRecord[T any](m *Machine, key []byte, visit layout[T], record *T) {
 // visitEnum visits a value as its one-byte index in values.
 func visitEnum[T comparable](c *codec.Codec, field *T, values ...T) {
 	tag := [1]byte{byte(slices.Index(values, *field))}
-	if c.Fixed(tag[:]); c.IsDecoding() {
+	c.Fixed(tag[:])
+	if c.IsDecoding() {
 		*field = values[tag[0]]
 	}
 }
 
-func visitBool(c *codec.Codec, field *bool) { visitEnum(c, field, false, true) }
-
-func visitStatus(c *codec.Codec, field *protocol.ClaimStatus) {
-	visitEnum(c, field, protocol.StatusPending, protocol.StatusResolved, protocol.StatusFaulty,
-		protocol.StatusCancelled, protocol.StatusOrphaned)
+func visitHashes(c *codec.Codec, field *[]protocol.Hash) {
+	codec.Length(c, field, hashSize)
+	c.Fixed(protocol.HashesToBytes(*field))
 }
 
 func visitAmount(c *codec.Codec, field *protocol.Amount) {
 	word := field.Bytes()
-	if c.Fixed(word[:]); c.IsDecoding() {
+	c.Fixed(word[:])
+	if c.IsDecoding() {
 		*field = protocol.AmountFromBytes(word)
 	}
 }
@@ -83,7 +83,8 @@ func visitDeposit(d *protocol.DepositRecord, c *codec.Codec) {
 
 func visitPayout(p *protocol.Payout, c *codec.Codec) {
 	visitNumbers(c, &p.Number, &p.Sequence)
-	visitEnum(c, &p.Kind, protocol.PayoutWithdrawal, protocol.PayoutRefund, protocol.PayoutReward, protocol.PayoutTreasury)
+	visitEnum(c, &p.Kind, protocol.PayoutWithdrawal, protocol.PayoutRefund, protocol.PayoutReward,
+		protocol.PayoutTreasury)
 	visitBytes(c, p.Source[:], p.Recipient[:])
 	visitAmount(c, &p.Amount)
 }
@@ -92,7 +93,8 @@ func visitResult(r *protocol.Result, c *codec.Codec) {
 	visitNumbers(c, &r.Sequence, &r.TimeMs, &r.Epoch)
 	visitBytes(c, r.ID[:], r.Sender[:])
 	visitEnum(c, &r.Kind, protocol.KindPropose, protocol.KindSeal, protocol.KindDeposit, protocol.KindProveFault,
-		protocol.KindProveValidity, protocol.KindWithdraw)
+		protocol.KindProveValidity, protocol.KindWithdraw,
+		protocol.KindGovernance, protocol.KindRelease, protocol.KindBridgeControl, protocol.KindInternal)
 	switch r.Kind {
 	case protocol.KindSeal:
 	case protocol.KindPropose:
@@ -101,15 +103,36 @@ func visitResult(r *protocol.Result, c *codec.Codec) {
 	case protocol.KindProveFault, protocol.KindProveValidity:
 		visitBytes(c, r.ClaimID[:])
 		visitNumbers(c, &r.ConvictedCount, &r.EliminatedCount)
-	case protocol.KindDeposit, protocol.KindWithdraw:
+	case protocol.KindDeposit, protocol.KindWithdraw, protocol.KindInternal:
 		visitAmount(c, &r.Amount)
+	case protocol.KindRelease:
+		visitAmount(c, &r.Amount)
+		visitNumbers(c, &r.Number)
+	case protocol.KindGovernance, protocol.KindBridgeControl:
+		visitNumbers(c, &r.Number, &r.EffectiveMs)
 	}
 }
 
+// eventProposedV2 is the stored kind of a protocol.EventProposed that has the fields of rule version 2.
+const eventProposedV2 protocol.EventKind = "proposedV2"
+
 func visitEvent(e *protocol.Event, c *codec.Codec) {
+	if e.Kind == protocol.EventProposed && e.FallbackDeadlineMs != 0 {
+		e.Kind = eventProposedV2
+	}
 	visitNumbers(c, &e.Number, &e.TimeMs, &e.Epoch)
 	visitEnum(c, &e.Kind, protocol.EventProposed, protocol.EventSealed, protocol.EventDeposited, protocol.EventProven,
-		protocol.EventEliminated, protocol.EventRemoved, protocol.EventResolved, protocol.EventPaid)
+		protocol.EventEliminated, protocol.EventRemoved, protocol.EventResolved, protocol.EventPaid,
+		eventProposedV2, protocol.EventEndorsementChanged, protocol.EventConfigChanged, protocol.EventBridgeControlled)
+	if e.Kind == eventProposedV2 {
+		e.Kind = protocol.EventProposed
+		visitNumbers(c, &e.FallbackDeadlineMs)
+		c.Bool(&e.Endorsed)
+	}
+	visitEventContent(e, c)
+}
+
+func visitEventContent(e *protocol.Event, c *codec.Codec) {
 	switch e.Kind {
 	case protocol.EventSealed:
 		visitBytes(c, e.InputsRoot[:])
@@ -123,9 +146,15 @@ func visitEvent(e *protocol.Event, c *codec.Codec) {
 		visitBytes(c, e.Account[:], e.ClaimID[:])
 		visitAmount(c, &e.Amount)
 	case protocol.EventRemoved:
-		visitStatus(c, &e.Status)
-		codec.Length(c, &e.ClaimIDs, hashSize)
-		visitBytes(c, protocol.HashesToBytes(e.ClaimIDs))
+		visitEnum(c, &e.Status, claimStatuses[:]...)
+		visitHashes(c, &e.ClaimIDs)
+	case protocol.EventEndorsementChanged:
+		c.Bool(&e.Endorsed)
+		visitHashes(c, &e.ClaimIDs)
+	case protocol.EventConfigChanged:
+		visitNumbers(c, &e.ConfigVersion, &e.RuleVersion, &e.FromSequence)
+	case protocol.EventBridgeControlled:
+		visitBytes(c, e.Account[:])
 	case protocol.EventDeposited, protocol.EventPaid:
 		visitBytes(c, e.Account[:])
 		visitAmount(c, &e.Amount)

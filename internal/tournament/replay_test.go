@@ -104,6 +104,13 @@ func TestEvidenceHasEachBackersOwnProposalAndTheProof(t *testing.T) {
 	proposals := []Command{h.makeProposal("a0", shared), h.makeProposal("a1", shared), h.makeProposal("a2", h.makeWrong(h.genesis, 2, "y"))}
 	fault, validity := h.makeConviction(1, shared), h.makeValidityProof(correct, makeReceipts(correct, "prover"))
 	h.requireAccepted(append(proposals, h.makeProposal("alice", correct), fault, validity)...)
+	for _, proposal := range proposals {
+		normalizeSignature(&proposal.Signature)
+	}
+	normalizeSignature(&fault.ProveFault.Receipt.Signature)
+	for index := range validity.ProveValidity.Receipts {
+		normalizeSignature(&validity.ProveValidity.Receipts[index].Signature)
+	}
 
 	for range 2 { // before and after garbage collection
 		for index, proposal := range proposals {

@@ -80,7 +80,7 @@ func TestFloodIsDeletedInBoundedSteps(t *testing.T) {
 	drainInSteps()
 	require.Nil(t, h.GetClaim(cancelled.id))
 	require.Zero(t, h.store.countKeys(tablePending)+h.store.countKeys(tableTombstone)+h.store.countKeys(tableExpiry))
-	require.Empty(t, h.claims)
+	require.Empty(t, h.claims.byHash)
 	require.Empty(t, h.accounts)
 	checkNoLeakedKeys(h)
 }
@@ -169,6 +169,6 @@ func TestCheckFormatRefusesOtherGenesisAndVersion(t *testing.T) {
 	h := newBondedHarness(t)
 	require.NoError(t, h.CheckFormat())
 	require.Error(t, NewArchive(newTestDomain(t, 5, 0), h.store).CheckFormat())
-	h.store.Set(tableHeader.makeKey(), encodeNumber(formatVersion+1))
+	h.store.Set(tableHeader.makeKey(), encodeNumber(protocol.LatestRuleVersion+1))
 	require.Error(t, h.CheckFormat())
 }

@@ -1,10 +1,6 @@
 package tournament
 
-import (
-	"iter"
-
-	"arbiter/protocol"
-)
+import "iter"
 
 // Reader is an ordered key-value map. A read that fails does not return: the owner of the store unwinds the call
 // and discards the machine.
@@ -21,30 +17,8 @@ type Reader interface {
 type Store interface {
 	Reader
 	Set(key, value []byte)
-	// SetBody is Set for the Encoded field of a command that is being applied. A store may keep a reference
-	// into the replicated log instead of a second copy.
-	SetBody(key, encoded []byte)
+	// SetBodyAt is Set for the Encoded field and the Offset of a command that is being applied. A store may keep a
+	// reference into the replicated log instead of a second copy.
+	SetBodyAt(key, encoded []byte, offset int)
 	Delete(key []byte)
-}
-
-// Command is a submission whose shape, sender signature and receipt signatures have been verified.
-type Command struct {
-	protocol.Identified
-	// Encoded is the result of Submission.AppendBinary.
-	Encoded []byte
-}
-
-// NewInternalCommand returns the log command for an internal change.
-func NewInternalCommand(domain *protocol.Domain, internal protocol.Internal) Command {
-	submission := &protocol.Submission{Internal: &internal}
-	encoded, _ := submission.AppendBinary(nil) // fails only without a body
-	return Command{Identified: domain.ComputeHashes(submission), Encoded: encoded}
-}
-
-// Outcome is the result of a command, or its rejection.
-type Outcome struct {
-	Result protocol.Result
-	Err    error
-	// IsRetry is set if the command had already taken effect. Result is then the first result.
-	IsRetry bool
 }

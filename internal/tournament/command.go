@@ -1,0 +1,144 @@
+package tournament
+
+import (
+	"errors"
+
+	"arbiter/protocol"
+)
+
+// Command is a submission whose shape and sender signature have been verified.
+type Command struct {
+	protocol.Identified
+	// Encoded is the result of Submission.AppendBinary.
+	Encoded []byte
+	// Offset is the position of Encoded in the data of its log entry, or 0 if it is not part of one.
+	Offset int
+}
+
+// NewInternalCommand returns the log command for an internal change.
+func NewInternalCommand(domain *protocol.Domain, internal protocol.Internal) Command {
+	submission := &protocol.Submission{Internal: &internal}
+	encoded, _ := submission.AppendBinary(nil) // fails only without a body
+	return Command{Identified: domain.ComputeHashes(submission), Encoded: encoded}
+}
+
+// CheckSupported returns an error if the command raises the rule version beyond this release. A replica that finds
+// such a command committed must stop: it would reject what newer replicas accept.
+func (c *Command) CheckSupported() error {
+	if c.Internal == nil {
+		return nil
+	}
+	return checkVersionSupported(c.Internal.RuleVersion)
+}
+
+// Outcome is the result of a command, or its rejection.
+type Outcome struct {
+	Result protocol.Result
+	Err    error
+	// IsRetry is set if the command had already taken effect. Result is then the first result.
+	IsRetry bool
+}
+
+// handler holds the rules for one kind of command.
+type handler struct {
+	// check returns the rejection of an authorized command, or nil. It changes nothing.
+	check func(*Machine, *Command) error
+	// apply makes the changes of a command that passed check, and fills its kind's fields of the result.
+	apply func(*Machine, *Command, *protocol.Result)
+}
+
+var handlers = map[protocol.Kind]handler{
+	protocol.KindSeal:          {(*Machine).checkSeal, (*Machine).applySeal},
+	protocol.KindDeposit:       {(*Machine).checkDeposit, (*Machine).applyDeposit},
+	protocol.KindPropose:       {(*Machine).checkProposal, (*Machine).applyProposal},
+	protocol.KindProveFault:    {(*Machine).checkFaultProof, (*Machine).applyFaultProof},
+	protocol.KindProveValidity: {(*Machine).checkValidityProof, (*Machine).applyValidityProof},
+	protocol.KindWithdraw:      {(*Machine).checkWithdrawal, (*Machine).applyWithdrawal},
+	protocol.KindGovernance:    {(*Machine).checkGovernance, (*Machine).applyGovernance},
+	protocol.KindRelease:       {(*Machine).checkRelease, (*Machine).applyRelease},
+	protocol.KindBridgeControl: {(*Machine).checkBridgeControl, (*Machine).applyBridgeControl},
+	protocol.KindInternal:      {(*Machine).checkInternal, (*Machine).applyInternal},
+}
+
+// Check returns the rejection or the retry that Apply would return for the command at the current time.
+// It returns the zero Outcome if the command would take effect. A command must pass it before it is proposed.
+func (m *Machine) Check(command Command) Outcome {
+	err := m.checkRules(&command, true)
+	if sequence := m.findRetry(&command, err); sequence != 0 {
+		return Outcome{Result: *resultList.getItem(m.store, sequence), IsRetry: true}
+	}
+	if err != nil {
+		return m.rejectCommand(&command, err)
+	}
+	return Outcome{}
+}
+
+func (m *Machine) applyCommand(command *Command) Outcome {
+	// Roles never change under version 1, so the authorization that Check found still holds.
+	needsAuthorization := m.hasVersion2() || command.Kind().GetRuleVersion() > protocol.RuleVersion1
+	err := m.checkRules(command, needsAuthorization)
+	if sequence := m.findRetry(command, err); sequence != 0 {
+		m.results.flushChunk()
+		return Outcome{Result: *resultList.getItem(m.store, sequence), IsRetry: true}
+	}
+	if err != nil {
+		return m.rejectCommand(command, err)
+	}
+	result := m.acceptCommand(command)
+	m.resolveReadyClaims()
+	return Outcome{Result: result}
+}
+
+func (m *Machine) checkRules(command *Command, needsAuthorization bool) error {
+	kind := command.Kind()
+	if needsAuthorization {
+		if err := m.checkAuthorization(command, kind); err != nil {
+			return err
+		}
+	}
+	return handlers[kind].check(m, command)
+}
+
+// acceptCommand executes a command that passed checkRules and saves its result.
+func (m *Machine) acceptCommand(command *Command) protocol.Result {
+	m.result = protocol.Result{
+		ID: command.ID, Kind: command.Kind(), Sender: command.Sender, Sequence: m.getSequence(), TimeMs: m.nowMs,
+	}
+	handlers[m.result.Kind].apply(m, command, &m.result)
+	m.results.appendItem(m.result)
+	m.store.Set(tableResultID.makeHashKey(command.ID), encodeNumber(m.result.Sequence))
+	return m.result
+}
+
+// findRetry returns the sequence at which the command took effect before, or 0. ruleError is the result of
+// checkRules. The rules reject every repetition unless a claim was removed and proposed again, so a command that
+// passes them needs no read while no unresolved epoch has had a removal.
+func (m *Machine) findRetry(command *Command, ruleError error) protocol.Uint64 {
+	if ruleError == nil && m.header.maxRemovalEpoch <= m.header.resolvedEpoch {
+		return 0
+	}
+	sequence := m.archive.findSequence(command.ID)
+	// A proof has no nonce. Once a revocation has undone its effect, it must be able to take effect again.
+	isProof := command.ProveFault != nil || command.ProveValidity != nil
+	if ruleError == nil && isProof && sequence < m.header.compromise.sequence {
+		return 0
+	}
+	return sequence
+}
+
+// rejectCommand returns ruleError, unless the command repeats a deposit or an internal command. Those remain retries
+// after their results have expired.
+func (m *Machine) rejectCommand(command *Command, ruleError error) Outcome {
+	if errors.Is(ruleError, errAlreadyInEffect) {
+		return Outcome{Result: protocol.Result{ID: command.ID, Kind: protocol.KindInternal}, IsRetry: true}
+	}
+	if command.Deposit != nil {
+		if first := m.findDepositResult(command.Deposit.DepositID); first != nil && first.ID == command.ID {
+			return Outcome{Result: *first, IsRetry: true}
+		}
+	}
+	return Outcome{Err: ruleError}
+}
+
+// getSequence returns the sequence of the command that is being executed, or else of the next one.
+func (m *Machine) getSequence() protocol.Uint64 { return m.results.count + 1 }

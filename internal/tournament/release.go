@@ -1,0 +1,83 @@
+package tournament
+
+import (
+	"arbiter/internal/wire/codec"
+	"arbiter/protocol"
+)
+
+func visitBridge(b *protocol.BridgeState, c *codec.Codec) {
+	visitNumbers(c, &b.Version, &b.PausedEpoch, &b.DeniedEpoch)
+	c.Bool(&b.Open)
+	c.Bool(&b.Paused)
+	visitBytes(c, b.PausedBy[:])
+	codec.String(c, &b.Note)
+}
+
+func (m *Machine) checkRelease(command *Command) error {
+	release := command.Release
+	if err := m.checkNotReleased(release.WithdrawalHash); err != nil || release.Imported {
+		return err
+	}
+	if err := m.bridge.CheckRelease(release.Epoch); err != nil {
+		return err
+	}
+	if release.Epoch == 0 || release.Epoch > m.header.resolvedEpoch {
+		return protocol.Errorf(protocol.ReasonEpochUnresolved, "release is for epoch %d, expected epoch 1 to %d",
+			release.Epoch, m.header.resolvedEpoch)
+	}
+	return nil
+}
+
+func (m *Machine) checkNotReleased(withdrawalHash protocol.Hash) error {
+	if data := m.store.Get(tableReleaseHash.makeHashKey(withdrawalHash)); data != nil {
+		return protocol.Errorf(protocol.ReasonAlreadyReleased, "withdrawal %s was paid as release %d",
+			withdrawalHash, decodeNumber(data))
+	}
+	return nil
+}
+
+func (m *Machine) applyRelease(command *Command, result *protocol.Result) {
+	m.appendRelease(*command.Release)
+	result.Number = m.releases.count
+	result.Epoch = command.Release.Epoch
+	result.Amount = command.Release.Value
+}
+
+func (m *Machine) appendRelease(release protocol.Release) {
+	m.releases.appendItem(protocol.ReleaseRecord{Release: release})
+	m.header.releaseHash = protocol.ChainRelease(m.header.releaseHash, release)
+	m.store.Set(tableReleaseHash.makeHashKey(release.WithdrawalHash), encodeNumber(m.releases.count))
+}
+
+func (m *Machine) checkBridgeControl(command *Command) error {
+	if version := command.BridgeControl.Version; version != m.bridge.Version {
+		return protocol.Errorf(protocol.ReasonStaleVersion,
+			"bridge control is for version %d, but the bridge state is at version %d", version, m.bridge.Version)
+	}
+	return nil
+}
+
+func (m *Machine) applyBridgeControl(command *Command, result *protocol.Result) {
+	control := command.BridgeControl
+	switch control.Action {
+	case protocol.BridgePause:
+		m.bridge = m.bridge.Merge(protocol.BridgeState{
+			Paused: true, PausedBy: command.Sender, PausedEpoch: control.Epoch, Note: control.Note,
+		})
+	case protocol.BridgeResume:
+		m.bridge = protocol.BridgeState{Version: m.bridge.Version, Open: m.bridge.Open, DeniedEpoch: m.bridge.DeniedEpoch}
+	case protocol.BridgeDeny:
+		m.bridge = m.bridge.Merge(protocol.BridgeState{DeniedEpoch: control.Epoch})
+	case protocol.BridgeOpen:
+		m.bridge.Open = true
+	}
+	m.saveBridge(command.Sender)
+	result.Number = m.bridge.Version
+	result.Epoch = control.Epoch
+}
+
+func (m *Machine) saveBridge(sender protocol.Address) {
+	m.bridge.Version++
+	writeRecord(m, tableBridge.makeKey(), visitBridge, &m.bridge)
+	m.emitEvent(protocol.Event{Kind: protocol.EventBridgeControlled, Account: sender})
+}
