@@ -3,10 +3,12 @@ package rollup
 import (
 	"errors"
 	"math"
+	"net/url"
 	"time"
 
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
@@ -22,14 +24,23 @@ const (
 // Config is the configuration file of a rollup node.
 type Config struct {
 	service.Settings
-	Genesis        config.Path      `toml:"genesis" comment:"Genesis file of the deployment."`
-	DataDir        config.Path      `toml:"data_dir" comment:"Directory of the chain. It is the only copy of users' transactions."`
-	RPCListen      string           `toml:"rpc_listen" comment:"host:port that serves JSON-RPC and the executors' witnesses over HTTP."`
-	EpochInterval  config.Duration  `toml:"epoch_interval" comment:"Time in which the node produces the blocks of one epoch. 0s is as fast as possible."`
-	EpochLimit     uint64           `toml:"epoch_limit" comment:"Last epoch to produce. 0 is no limit."`
-	RetainedEpochs uint64           `toml:"retained_epochs" comment:"Latest epochs whose segments stay provable. Production pauses while this many are unresolved. Without [sequencer], all are retained."`
-	Chain          ChainConfig      `toml:"chain" comment:"Content of the chain. It cannot change after the first start."`
-	Sequencer      *SequencerConfig `toml:"sequencer,omitempty" comment:"Sealing of epochs. Without this table the node sends no seals, and epoch_limit is required."`
+	Genesis        config.Path        `toml:"genesis" comment:"Genesis file of the deployment."`
+	DataDir        config.Path        `toml:"data_dir" comment:"Directory of the chain."`
+	RPCListen      string             `toml:"rpc_listen" comment:"host:port that serves JSON-RPC and the executors' data over HTTP."`
+	PriorityToken  string             `toml:"priority_token" comment:"Secret. Requests under /priority/TOKEN have capacity that other requests cannot take."`
+	EpochInterval  config.Duration    `toml:"epoch_interval" comment:"Time in which the sequencer produces the blocks of one epoch. 0s is as fast as possible."`
+	EpochLimit     uint64             `toml:"epoch_limit" comment:"Last epoch to produce. 0 is no limit."`
+	RetainedEpochs uint64             `toml:"retained_epochs" comment:"Latest epochs whose segments stay provable. Production pauses while this many are unresolved. Without [sequencer], all are retained."`
+	Chain          ChainConfig        `toml:"chain" comment:"Content of the chain. It is equal on all nodes, and cannot change after the first start."`
+	Sequencer      *SequencerConfig   `toml:"sequencer,omitempty" comment:"Sealing of epochs. Without this table the node neither sends nor checks seals, and epoch_limit is required."`
+	Replication    *ReplicationConfig `toml:"replication,omitempty" comment:"The nodes that share the chain. Without this table the node builds a chain of its own."`
+}
+
+// ReplicationConfig makes the node one of a group.
+type ReplicationConfig struct {
+	Listen string            `toml:"listen" comment:"host:port that the other nodes and operators call, with mutual TLS."`
+	Peers  map[string]string `toml:"peers" comment:"host:port of each node by name, this one included. They are the first members. Later the table only supplies addresses."`
+	TLS    pki.Files         `toml:"tls" comment:"Certificate with the rollup role. It gives the node its name."`
 }
 
 // ChainConfig determines block 0, the generated traffic and the blocks that have a ledger snapshot.
@@ -46,7 +57,7 @@ type ChainConfig struct {
 type SequencerConfig struct {
 	Endpoints []string    `toml:"endpoints" comment:"RPC URLs of the replicas."`
 	CA        config.Path `toml:"ca" comment:"Certificate authority of https endpoints. An empty value selects the system's."`
-	Key       keys.File   `toml:"key" comment:"Key of the genesis's sequencer."`
+	Key       keys.File   `toml:"key" comment:"Sequencer key. After a governed change, the node uses the matching keystore in the same directory."`
 }
 
 // DefaultConfig returns the values of omitted keys, which describe a small chain.
@@ -68,11 +79,26 @@ func (c *Config) Validate() error {
 		config.CheckRange("retained_epochs", c.RetainedEpochs, 1, math.MaxUint32),
 		c.Chain.Validate(),
 	)
+	if url.PathEscape(c.PriorityToken) != c.PriorityToken {
+		err = errors.Join(err, errors.New("priority_token has a character that a URL path segment cannot hold"))
+	}
+	if c.Replication != nil {
+		err = errors.Join(err, c.Replication.validate())
+	}
 	if c.Sequencer != nil {
-		return errors.Join(err, config.CheckURLs("sequencer.endpoints", c.Sequencer.Endpoints...), c.Sequencer.Key.Validate("sequencer.key"))
+		endpointsErr := config.CheckURLs("sequencer.endpoints", c.Sequencer.Endpoints...)
+		return errors.Join(err, endpointsErr, c.Sequencer.Key.Validate("sequencer.key"))
 	}
 	if c.EpochLimit == 0 {
 		return errors.Join(err, errors.New("epoch_limit is required without [sequencer], because nothing else bounds disk use"))
+	}
+	return err
+}
+
+func (c *ReplicationConfig) validate() error {
+	err := errors.Join(config.CheckAddress("replication.listen", c.Listen), c.TLS.Validate("replication.tls"))
+	for name, address := range c.Peers {
+		err = errors.Join(err, config.CheckAddress("replication.peers."+name, address))
 	}
 	return err
 }

@@ -27,7 +27,7 @@ func (s *store) rebuildLedger(ctx context.Context, block protocol.Uint64) (chain
 			return nil
 		})
 		if err != nil {
-			return nil, fmt.Errorf("ledger snapshot of block %d: %w", snapshotBlock, err)
+			return nil, fmt.Errorf("ledger snapshot of block %d: %w", snapshotBlock, markPruned(err))
 		}
 	}
 	var transfers chain.Transfers
@@ -38,26 +38,23 @@ func (s *store) rebuildLedger(ctx context.Context, block protocol.Uint64) (chain
 	return ledger, ctx.Err()
 }
 
-// buildWitness returns the witness of a segment of a completed, retained epoch.
-func (s *store) buildWitness(ctx context.Context, epoch, segment protocol.Uint64) (*chain.Witness, error) {
-	segmentHashes, err := s.readEpochValue(epoch, makeEpochKey(epoch, kindSegmentHashes, 0))
+// buildSegment returns the witness of a produced, retained segment, without its ledger and its segment hashes.
+func (s *store) buildSegment(epoch, segment protocol.Uint64) (*chain.Witness, error) {
+	lastBlock := s.genesis.SegmentEndBlock(epoch, segment)
+	if lastBlock > s.head.Load().Number {
+		return nil, fmt.Errorf("block %d: %w", lastBlock, errNotProduced)
+	}
+	parent, err := s.getBlock(lastBlock - s.genesis.BlocksPerSegment)
 	if err != nil {
 		return nil, err
 	}
-	parent, err := s.getBlock(s.genesis.SegmentEndBlock(epoch, segment) - s.genesis.BlocksPerSegment)
-	if err != nil {
-		return nil, err
-	}
-	witness := &chain.Witness{
-		Parent: *parent, SegmentHashes: protocol.BytesToHashes(segmentHashes), Bodies: make([]chain.Body, s.genesis.BlocksPerSegment),
-	}
-	if witness.Ledger, err = s.rebuildLedger(ctx, parent.Number); err != nil {
-		return nil, err
-	}
-	for index := range s.genesis.BlocksPerSegment {
-		if witness.Bodies[index], err = s.rebuildBody(parent.Number + 1 + index); err != nil {
+	witness := &chain.Witness{Parent: *parent}
+	for number := parent.Number + 1; number <= lastBlock; number++ {
+		body, err := s.rebuildBody(number)
+		if err != nil {
 			return nil, err
 		}
+		witness.Bodies = append(witness.Bodies, body)
 	}
 	return witness, witness.CollectNodes(s.getNode, s.genesis.ChainID)
 }

@@ -1,6 +1,8 @@
 package rollup
 
 import (
+	"context"
+
 	"arbiter/internal/opstack"
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
@@ -40,7 +42,10 @@ func newBlockRef(block *chain.Block) (ref opstack.L2BlockRef) {
 }
 
 // rollupAPI is the rollup namespace: the methods that the OP Stack does not have.
-type rollupAPI struct{ store *store }
+type rollupAPI struct {
+	store  *store
+	access *chainAccess
+}
 
 // GetEpochs returns up to count consecutive completed epochs from firstEpoch.
 func (a *rollupAPI) GetEpochs(firstEpoch, count protocol.Uint64) ([]opstack.Epoch, error) {
@@ -57,8 +62,8 @@ func (a *rollupAPI) GetEpochs(firstEpoch, count protocol.Uint64) ([]opstack.Epoc
 }
 
 // GetWithdrawal finds a withdrawal by its hash or by its transaction's hash. It returns nil if there is none.
-func (a *rollupAPI) GetWithdrawal(hash protocol.Hash) (*opstack.IncludedWithdrawal, error) {
-	found, err := a.store.findInclusion(hash)
+func (a *rollupAPI) GetWithdrawal(ctx context.Context, hash protocol.Hash) (*opstack.IncludedWithdrawal, error) {
+	found, err := a.access.findInclusion(ctx, hash)
 	if found == nil || found.Withdrawal == nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ const maxProofSlots = 256
 
 // ethAPI is the part of the eth namespace that a wallet needs in order to start and prove a withdrawal.
 type ethAPI struct {
-	store    *store
-	producer *producer
+	store  *store
+	access *chainAccess
 }
 
 type jsonObject = map[string]any
@@ -81,8 +82,10 @@ func (a *ethAPI) GetProof(address protocol.Address, slots []protocol.Hash, numbe
 }
 
 // GetBalance returns an account's balance.
-func (a *ethAPI) GetBalance(address protocol.Address, number rpc.BlockNumber) (protocol.Amount, error) {
-	account, err := a.GetProof(address, nil, number)
+func (a *ethAPI) GetBalance(
+	ctx context.Context, address protocol.Address, number rpc.BlockNumber,
+) (protocol.Amount, error) {
+	account, err := a.getAccount(ctx, address, number)
 	if err != nil {
 		return protocol.Amount{}, err
 	}
@@ -90,12 +93,26 @@ func (a *ethAPI) GetBalance(address protocol.Address, number rpc.BlockNumber) (p
 }
 
 // GetTransactionCount returns an account's nonce.
-func (a *ethAPI) GetTransactionCount(address protocol.Address, number rpc.BlockNumber) (protocol.Uint64, error) {
-	account, err := a.GetProof(address, nil, number)
+func (a *ethAPI) GetTransactionCount(
+	ctx context.Context, address protocol.Address, number rpc.BlockNumber,
+) (protocol.Uint64, error) {
+	account, err := a.getAccount(ctx, address, number)
 	if err != nil {
 		return 0, err
 	}
 	return account.Nonce, nil
+}
+
+// getAccount reflects, at a tag such as "latest", every transaction that any node has acknowledged.
+func (a *ethAPI) getAccount(
+	ctx context.Context, address protocol.Address, number rpc.BlockNumber,
+) (*opstack.AccountProof, error) {
+	if number < 0 {
+		if err := a.access.waitUntilCurrent(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return a.GetProof(address, nil, number)
 }
 
 // resolveBlock treats every tag but "earliest" as the head.

@@ -3,7 +3,6 @@ package rollup
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -25,35 +24,29 @@ func (*ethAPI) EstimateGas(json.RawMessage, *json.RawMessage) protocol.Uint64 {
 	return protocol.Uint64(params.TxGas)
 }
 
-// SendRawTransaction returns the transaction's hash once a durable block holds it. Repeating the call is safe.
+// SendRawTransaction returns the transaction's hash once a committed block holds it. Repeating the call is safe.
 func (a *ethAPI) SendRawTransaction(ctx context.Context, encoded hexutil.Bytes) (protocol.Hash, error) {
-	transaction := new(types.Transaction)
-	if err := transaction.UnmarshalBinary(encoded); err != nil {
-		return protocol.Hash{}, fmt.Errorf("%w: %w", chain.ErrInvalidTransaction, err)
-	}
-	message, err := chain.NewMessage(transaction, a.store.genesis.ChainID)
+	message, err := chain.DecodeMessage(encoded, a.store.genesis.ChainID)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
-	rejection := a.producer.includeMessage(ctx, message)
-	if found, err := a.store.findInclusion(transaction.Hash()); found != nil || err != nil {
-		return transaction.Hash(), err
-	}
-	return transaction.Hash(), rejection
+	return message.Transaction.Hash(), a.access.includeMessage(ctx, message, encoded)
 }
 
 // GetTransactionByHash returns a signed transaction, or nil if no block holds it.
-func (a *ethAPI) GetTransactionByHash(hash protocol.Hash) (jsonObject, error) {
-	return a.findTransaction(hash, (*inclusion).formatTransaction)
+func (a *ethAPI) GetTransactionByHash(ctx context.Context, hash protocol.Hash) (jsonObject, error) {
+	return a.findTransaction(ctx, hash, (*inclusion).formatTransaction)
 }
 
 // GetTransactionReceipt returns a signed transaction's receipt, or nil if no block holds it.
-func (a *ethAPI) GetTransactionReceipt(hash protocol.Hash) (jsonObject, error) {
-	return a.findTransaction(hash, (*inclusion).formatReceipt)
+func (a *ethAPI) GetTransactionReceipt(ctx context.Context, hash protocol.Hash) (jsonObject, error) {
+	return a.findTransaction(ctx, hash, (*inclusion).formatReceipt)
 }
 
-func (a *ethAPI) findTransaction(hash protocol.Hash, format func(*inclusion) (jsonObject, error)) (jsonObject, error) {
-	found, err := a.store.findInclusion(hash)
+func (a *ethAPI) findTransaction(
+	ctx context.Context, hash protocol.Hash, format func(*inclusion) (jsonObject, error),
+) (jsonObject, error) {
+	found, err := a.access.findInclusion(ctx, hash)
 	if found == nil || found.Transaction.Hash() != hash {
 		return nil, err
 	}

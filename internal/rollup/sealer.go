@@ -4,151 +4,198 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"arbiter/client"
-	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/connect"
+	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/rollup/inputlog"
 	"arbiter/protocol"
 )
 
 const (
-	// pollInterval is the time between checks of the arbiter's resolved epoch.
+	// pollInterval is the time between checks of the arbiter's summary.
 	pollInterval = 250 * time.Millisecond
-	// sealTimeout is the time without an answer from the arbiter after which the node reports that it is not ready.
-	sealTimeout = 5 * time.Second
-	// maxSealsInFlight bounds one pipelined submission of a backlog of seals.
-	maxSealsInFlight = 64
+	// A round that exceeds its timeout makes the node report that it is not ready, and doubles the next timeout.
+	minRoundTimeout = 5 * time.Second
+	maxRoundTimeout = time.Hour
+	// maxEpochsPerRound bounds the seals that one round sends or checks.
+	maxEpochsPerRound = 64
 )
 
-// sealer sends the seal of each completed epoch, and limits production to the epochs that the store can retain.
-// It has no state of its own: the arbiter says which epoch is next.
+// sealer checks the store against the arbiter's seals, sends the missing seals, and limits production to the epochs
+// that the store can retain. It stores nothing: the arbiter says which epoch is next. All nodes compute equal seals,
+// so a follower sends those that the sequencer has left unsent for a pollInterval.
 type sealer struct {
-	config   *Config
+	settings *Config
 	domain   *protocol.Domain
-	signer   *protocol.Signer
-	arbiter  *client.Client
+	keys     *keys.Ring
 	store    *store
+	log      *inputlog.Log
 	producer *producer
+	logger   *slog.Logger
+	// Other goroutines read rules and lastErr. The goroutine of run owns the remaining fields.
+	rules   atomic.Pointer[protocol.Rules]
+	lastErr atomic.Pointer[error]
+
+	// arbiter is authenticated with signer.
+	arbiter *client.Client
+	signer  *protocol.Signer
 	// sealedEpoch is the arbiter's last sealed epoch at its last answer.
 	sealedEpoch protocol.Uint64
-	// isChecked is whether the store is known to hold the seal of sealedEpoch.
-	isChecked bool
+	// checkedEpoch is the last epoch whose seal is known to match the store.
+	checkedEpoch protocol.Uint64
 }
 
-func newSealer(config *Config, domain *protocol.Domain, producer *producer) (*sealer, error) {
-	signer, err := config.Sequencer.Key.Load()
+func newSealer(settings *Config, domain *protocol.Domain, producer *producer, logger *slog.Logger) (*sealer, error) {
+	ring, err := keys.LoadRing(settings.Sequencer.Key)
 	if err != nil {
 		return nil, err
 	}
-	if signer.Address() != domain.Sequencer {
-		return nil, fmt.Errorf("%w: sequencer.key has address %s, the genesis's sequencer is %s", ErrChainMismatch, signer, domain.Sequencer)
+	s := &sealer{
+		settings: settings, domain: domain, keys: ring, store: producer.store, log: producer.log, producer: producer,
+		logger: logger, checkedEpoch: producer.store.getCompletedEpoch(),
 	}
-	tlsConfig, err := pki.LoadPublicClientConfig(config.Sequencer.CA)
-	if err != nil {
-		return nil, err
-	}
-	arbiter, err := client.New(client.Options{Endpoints: config.Sequencer.Endpoints, GenesisHash: domain.GenesisHash, Identity: signer, TLS: tlsConfig})
-	if err != nil {
-		return nil, err
-	}
-	return &sealer{config: config, domain: domain, signer: signer, arbiter: arbiter, store: producer.writer.store, producer: producer}, nil
+	s.rules.Store(new(domain.GetInitialRules()))
+	s.lastErr.Store(&service.ErrStarting)
+	return s, nil
 }
 
-func (s *sealer) run(ctx context.Context, runtime *service.Runtime) error {
-	defer s.arbiter.Close()
-	for {
-		err := s.sealEpochs(ctx)
-		if ctx.Err() != nil {
-			return nil
+func (s *sealer) run(ctx context.Context) error {
+	if err := s.connectWith(s.keys.Configured); err != nil {
+		return err
+	}
+	defer func() { s.arbiter.Close() }()
+	timeout := minRoundTimeout
+	var dueEpoch protocol.Uint64
+	for ctx.Err() == nil {
+		roundContext, cancel := context.WithTimeout(ctx, timeout)
+		err := s.runRound(roundContext, dueEpoch)
+		if roundContext.Err() != nil {
+			timeout = min(2*timeout, maxRoundTimeout)
+		} else {
+			timeout = max(timeout*9/10, minRoundTimeout)
 		}
+		cancel()
 		if errors.Is(err, ErrChainMismatch) {
 			return err
 		}
-		runtime.SetReadiness(func() error { return err })
-		if err != nil {
-			s.isChecked = false
-			runtime.Logger.Warn("sealing failed and will be retried", "epoch", uint64(s.sealedEpoch+1), "error", err)
-		} else if s.sealedEpoch < s.store.getCompletedEpoch() {
-			continue
+		s.lastErr.Store(&err)
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("sealing failed and will be retried", "epoch", uint64(s.sealedEpoch+1), "error", err)
 		}
-		select {
-		case <-s.producer.completions:
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-		}
+		dueEpoch = s.waitForRound(ctx, err == nil)
 	}
+	return nil
 }
 
-func (s *sealer) sealEpochs(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
+// waitForRound returns the last epoch that the next round may seal.
+func (s *sealer) waitForRound(ctx context.Context, hasSucceeded bool) protocol.Uint64 {
+	completedEpoch := s.store.getCompletedEpoch()
+	if !hasSucceeded || !s.log.GetStatus().IsLeader {
+		service.Sleep(ctx, pollInterval)
+		return completedEpoch
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	if s.isChecked {
-		if err := s.sendSeals(ctx); err != nil {
-			return err
-		}
+	_ = s.store.waitForBlock(ctx, s.domain.EpochEndBlock(s.sealedEpoch+1))
+	return s.store.getCompletedEpoch()
+}
+
+func (s *sealer) runRound(ctx context.Context, dueEpoch protocol.Uint64) error {
+	isContinuing := *s.lastErr.Load() == nil
+	if isContinuing && s.log.GetStatus().IsLeader {
+		// The seal does not wait for the summary. If this attempt fails, the next one below has the current key and epoch.
+		_ = s.sendSeals(ctx, dueEpoch)
 	}
 	summary, err := s.arbiter.GetSummary(ctx)
 	if err != nil {
 		return err
 	}
-	if !s.isChecked || summary.SealedEpoch != s.sealedEpoch {
-		if err := s.checkSeal(ctx, summary.SealedEpoch); err != nil {
-			return err
-		}
+	if !isContinuing || summary.SealedEpoch < s.sealedEpoch {
+		// The node has just started, or the arbiter may have been restored: check the last common epoch again.
+		s.checkedEpoch = max(min(s.checkedEpoch, summary.SealedEpoch), 1) - 1
 	}
-	s.sealedEpoch, s.isChecked = summary.SealedEpoch, true
-	limit := uint64(summary.ResolvedEpoch) + s.config.RetainedEpochs
-	if s.config.EpochLimit > 0 {
-		limit = min(limit, s.config.EpochLimit)
-	}
-	s.producer.epochLimit.Store(limit)
-	return nil
-}
-
-// checkSeal detects a data directory that was wiped, rolled back or written by another node.
-// Such a node would produce different blocks for epochs that are already sealed.
-func (s *sealer) checkSeal(ctx context.Context, epoch protocol.Uint64) error {
-	if epoch == 0 {
-		return nil
-	}
-	seal, err := s.store.getSeal(epoch)
-	if err != nil {
-		return fmt.Errorf("%w: the arbiter has sealed epoch %d, data_dir has %d completed epochs: %w",
-			ErrChainMismatch, epoch, s.store.getCompletedEpoch(), err)
-	}
-	sealed, err := s.arbiter.GetEpoch(ctx, epoch)
-	if err != nil {
+	s.sealedEpoch = summary.SealedEpoch
+	if err := s.checkSeals(ctx); err != nil {
 		return err
 	}
-	// A restored arbiter can have an epoch's root without its seal.
-	if sealed.InputsRoot != nil && *sealed.InputsRoot != seal.InputsRoot {
-		return fmt.Errorf("%w: epoch %d is sealed with inputs root %s, data_dir has %s", ErrChainMismatch, epoch, sealed.InputsRoot, seal.InputsRoot)
+	limit := uint64(summary.ResolvedEpoch) + s.settings.RetainedEpochs
+	if s.settings.EpochLimit > 0 {
+		limit = min(limit, s.settings.EpochLimit)
 	}
-	block, err := s.store.getBlock(s.domain.EpochEndBlock(epoch))
-	if err == nil && sealed.InputsRoot == nil && sealed.Root != nil && *sealed.Root != block.ComputeOutputRoot() {
-		return fmt.Errorf("%w: epoch %d resolved to %s, data_dir has %s", ErrChainMismatch, epoch, sealed.Root, block.ComputeOutputRoot())
+	s.store.resolvedEpoch.Store(uint64(summary.ResolvedEpoch))
+	s.producer.epochLimit.Store(limit)
+	if err := s.followRules(ctx, summary.ConfigVersion); err != nil {
+		return err
 	}
-	return err
+	return s.sendSeals(ctx, dueEpoch)
 }
 
-func (s *sealer) sendSeals(ctx context.Context) error {
-	submissions := make([]*protocol.Submission, min(s.store.getCompletedEpoch()-s.sealedEpoch, maxSealsInFlight))
-	for index := range submissions {
-		seal, err := s.store.getSeal(s.sealedEpoch + 1 + protocol.Uint64(index))
+// followRules selects the key of the sequencer in force.
+func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64) error {
+	if configVersion != s.rules.Load().ConfigVersion {
+		current, err := s.arbiter.GetConfig(ctx)
 		if err != nil {
 			return err
 		}
-		submissions[index] = &protocol.Submission{Seal: &seal}
-		if _, err := s.domain.Sign(submissions[index], s.signer); err != nil {
+		s.rules.Store(&current.Rules)
+	}
+	if err := s.keys.Refresh(); err != nil {
+		s.logger.Warn("a keystore beside sequencer.key is unreadable", "error", err)
+	}
+	sequencer := s.rules.Load().Parameters.Sequencer
+	switch signer := s.keys.FindSigner(sequencer); signer {
+	case nil:
+		return fmt.Errorf("the sequencer is %s, and no keystore in the directory of sequencer.key has that key", sequencer)
+	case s.signer:
+		return nil
+	default:
+		s.logger.Info("the sequencer key has changed", "address", sequencer)
+		return s.connectWith(signer)
+	}
+}
+
+func (s *sealer) connectWith(signer *protocol.Signer) error {
+	endpoints := connect.Endpoints{ArbiterURLs: s.settings.Sequencer.Endpoints, ArbiterCA: s.settings.Sequencer.CA}
+	arbiter, err := endpoints.NewClient(client.Options{GenesisHash: s.domain.GenesisHash, Identity: signer})
+	if err != nil {
+		return err
+	}
+	if s.arbiter != nil {
+		s.arbiter.Close()
+	}
+	s.arbiter = arbiter
+	s.signer = signer
+	return nil
+}
+
+// sendSeals extends the arbiter's seals toward lastEpoch, if they are known to match the store.
+func (s *sealer) sendSeals(ctx context.Context, lastEpoch protocol.Uint64) error {
+	if s.checkedEpoch != s.sealedEpoch {
+		return nil
+	}
+	var submissions []*protocol.Submission
+	for epoch := s.sealedEpoch + 1; epoch <= min(lastEpoch, s.sealedEpoch+maxEpochsPerRound); epoch++ {
+		seal, err := s.store.getSeal(epoch)
+		if err != nil {
 			return err
 		}
+		submission := &protocol.Submission{Seal: &seal}
+		if _, err := s.domain.Sign(submission, s.signer); err != nil {
+			return err
+		}
+		submissions = append(submissions, submission)
 	}
 	for _, outcome := range s.arbiter.SubmitAll(ctx, submissions) {
 		if outcome.Err != nil {
 			return outcome.Err
 		}
 		s.sealedEpoch++
+		s.checkedEpoch++
 	}
 	return nil
 }

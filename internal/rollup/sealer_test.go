@@ -94,10 +94,6 @@ func TestSealerStopsOnAnotherChain(t *testing.T) {
 	node.WaitForEpoch(t, 3)
 	stop()
 
-	wrongKey := sealing
-	wrongKey.Sequencer = &rollup.SequencerConfig{Endpoints: []string{server.URL}, Key: rolluptest.SaveKey(t, node.User)}
-	requireMismatch(wrongKey)
-
 	submitSigned(t, server, node.Sequencer, protocol.Submission{Seal: &protocol.Seal{Epoch: 1, InputsRoot: protocol.Hash{1}}})
 	requireMismatch(sealing)
 

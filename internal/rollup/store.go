@@ -2,6 +2,7 @@ package rollup
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,10 +20,19 @@ import (
 )
 
 // formatVersion covers the store's layout, the state transition function and the traffic generator.
-const formatVersion = 1
+// Version 2 only adds the first four key prefixes, so a version 1 store opens as it is.
+const formatVersion = 2
 
-// The first byte of a key. Only keys under prefixEpoch are ever deleted.
+// databaseName is the subdirectory of data_dir that holds the store.
+const databaseName = "chain"
+
+// The first byte of a key. Only keys under prefixInputs and prefixEpoch are ever deleted.
+// The epochs in keys count from block 0, whatever the deployment's anchor block.
 const (
+	prefixRecord      = 'r' // the storedRecord of the input log
+	prefixInputs      = 'e' // block number: its committed transactions, until it is executed
+	prefixMarker      = 'k' // the directory's datadir.Marker
+	prefixShape       = 's' // the fields of the genesis on which the content depends
 	prefixConfig      = 'c' // the ChainConfig
 	prefixHead        = 'h' // the last block
 	prefixLastBlock   = 'l' // epoch: its last block
@@ -40,17 +50,35 @@ const (
 	kindSegmentHashes        // the leaves of the inputs tree
 )
 
-// errNotFound means that the store does not hold the requested data.
-var errNotFound = errors.New("not produced yet or no longer retained")
+var (
+	// errNotFound means that the store does not hold the requested data.
+	errNotFound    = errors.New("not found")
+	errNotProduced = fmt.Errorf("%w: not produced yet", errNotFound)
+	errPruned      = fmt.Errorf("%w: pruned", errNotFound)
+)
 
-// store is the durable chain. One goroutine writes, and any may read.
+// markPruned classifies the error of a read of data that the store once held.
+func markPruned(err error) error {
+	if errors.Is(err, errNotFound) {
+		return errPruned
+	}
+	return err
+}
+
+// store is the durable chain. One goroutine writes blocks, the input log writes its own keys, and any goroutine may read.
 type store struct {
 	db      *pebble.DB
 	genesis *protocol.Genesis
-	config  *ChainConfig
+	// layout is genesis with anchor block 0. It numbers the epochs in keys.
+	layout protocol.Genesis
+	config *ChainConfig
 	// head is the last block that is on disk. Pebble shows a batch to readers before its sync completes,
 	// so every read is also bounded by head.
 	head atomic.Pointer[chain.Block]
+	// headChanged is closed and replaced after each change of head.
+	headChanged atomic.Pointer[chan struct{}]
+	// resolvedEpoch is the arbiter's last resolved epoch, as far as the node knows. No later epoch is pruned.
+	resolvedEpoch atomic.Uint64
 	// closeMutex keeps a request that outlives the HTTP server's shutdown from reading a closed database.
 	closeMutex sync.RWMutex
 	isClosed   bool
@@ -65,11 +93,35 @@ func openStore(fs vfs.FS, directory string, genesis *protocol.Genesis, config *C
 		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: quietLogger{pebble.DefaultLogger},
 		CacheSize: 32 << 20, MemTableSize: 8 << 20,
 	}
-	db, err := pebble.Open(filepath.Join(directory, "chain"), options)
+	db, err := pebble.Open(filepath.Join(directory, databaseName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open data_dir %s: %w", directory, err)
 	}
-	return &store{db: db, genesis: genesis, config: config}, nil
+	s := &store{db: db, genesis: genesis, layout: *genesis, config: config}
+	s.layout.AnchorBlock = 0
+	s.headChanged.Store(new(make(chan struct{})))
+	return s, nil
+}
+
+func (s *store) setHead(head *chain.Block) {
+	s.head.Store(head)
+	close(*s.headChanged.Swap(new(make(chan struct{}))))
+}
+
+// waitForBlock returns nil once the store serves the block.
+func (s *store) waitForBlock(ctx context.Context, number protocol.Uint64) error {
+	for {
+		changed := *s.headChanged.Load()
+		head := s.head.Load().Number
+		if head >= number {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("the node has executed %d of %d blocks: %w", head, number, ctx.Err())
+		}
+	}
 }
 
 func (s *store) close() error {
@@ -90,8 +142,8 @@ func makeEpochKey(epoch protocol.Uint64, kind byte, number protocol.Uint64) []by
 }
 
 func (s *store) makeBlockKey(number protocol.Uint64) []byte {
-	epoch := s.genesis.EpochOfBlock(number)
-	if number == s.genesis.EpochEndBlock(epoch) {
+	epoch := s.layout.EpochOfBlock(number)
+	if number == s.layout.EpochEndBlock(epoch) {
 		return makeKey(prefixLastBlock, epoch)
 	}
 	return makeEpochKey(epoch, kindBlock, number)
@@ -99,24 +151,32 @@ func (s *store) makeBlockKey(number protocol.Uint64) []byte {
 
 // makeLedgerKey returns the key of a chunk of the ledger after block.
 func (s *store) makeLedgerKey(block protocol.Uint64, offset int) []byte {
-	return binary.BigEndian.AppendUint32(makeEpochKey(s.genesis.EpochOfBlock(block+1), kindLedger, block+1), uint32(offset))
+	key := makeEpochKey(s.layout.EpochOfBlock(block+1), kindLedger, block+1)
+	return binary.BigEndian.AppendUint32(key, uint32(offset))
 }
 
-// readValue passes the value at key to decode, which must not retain it.
-func (s *store) readValue(key []byte, decode func([]byte) error) error {
+// useDatabase calls use unless the store is closed, and keeps it open meanwhile.
+func (s *store) useDatabase(use func() error) error {
 	s.closeMutex.RLock()
 	defer s.closeMutex.RUnlock()
 	if s.isClosed {
 		return pebble.ErrClosed
 	}
-	value, closer, err := s.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return errNotFound
-	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(decode(value), closer.Close())
+	return use()
+}
+
+// readValue passes the value at key to decode, which must not retain it.
+func (s *store) readValue(key []byte, decode func([]byte) error) error {
+	return s.useDatabase(func() error {
+		value, closer, err := s.db.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return errNotFound
+		}
+		if err != nil {
+			return err
+		}
+		return errors.Join(decode(value), closer.Close())
+	})
 }
 
 func (s *store) readBytes(key []byte) (value []byte, err error) {
@@ -138,41 +198,54 @@ func (s *store) getNode(hash protocol.Hash) ([]byte, error) {
 
 // getCompletedEpoch returns the last epoch whose blocks are all on disk.
 func (s *store) getCompletedEpoch() protocol.Uint64 {
-	return s.head.Load().Number / s.genesis.BlocksPerEpoch
+	return max(s.genesis.EpochOfBlock(s.head.Load().Number+1), 1) - 1
+}
+
+// getKeyEpoch converts an epoch of the deployment to the epoch in keys.
+func (s *store) getKeyEpoch(epoch protocol.Uint64) protocol.Uint64 {
+	return s.layout.EpochOfBlock(s.genesis.EpochEndBlock(epoch))
 }
 
 func (s *store) getBlock(number protocol.Uint64) (*chain.Block, error) {
 	if head := s.head.Load(); number > head.Number {
-		return nil, fmt.Errorf("block %d is after block %d: %w", number, head.Number, errNotFound)
+		return nil, fmt.Errorf("block %d is after block %d: %w", number, head.Number, errNotProduced)
 	}
 	block, err := s.readBlock(s.makeBlockKey(number))
 	if err != nil {
-		return nil, fmt.Errorf("block %d: %w", number, err)
+		return nil, fmt.Errorf("block %d: %w", number, markPruned(err))
 	}
 	return block, nil
 }
 
 // readEpochValue returns a value that is written with the last block of epoch.
-func (s *store) readEpochValue(epoch protocol.Uint64, key []byte) (value []byte, err error) {
-	if err = errNotFound; epoch <= s.getCompletedEpoch() {
-		value, err = s.readBytes(key)
+func (s *store) readEpochValue(epoch protocol.Uint64, key []byte) ([]byte, error) {
+	if epoch == 0 || epoch > s.getCompletedEpoch() {
+		return nil, fmt.Errorf("epoch %d: %w", epoch, errNotProduced)
 	}
+	value, err := s.readBytes(key)
 	if err != nil {
-		return nil, fmt.Errorf("epoch %d: %w", epoch, err)
+		return nil, fmt.Errorf("epoch %d: %w", epoch, markPruned(err))
 	}
 	return value, nil
 }
 
 func (s *store) getSeal(epoch protocol.Uint64) (protocol.Seal, error) {
 	seal := protocol.Seal{Epoch: epoch}
-	inputsRoot, err := s.readEpochValue(epoch, makeKey(prefixInputsRoot, epoch))
+	inputsRoot, err := s.readEpochValue(epoch, makeKey(prefixInputsRoot, s.getKeyEpoch(epoch)))
 	seal.InputsRoot.SetBytes(inputsRoot)
 	return seal, err
 }
 
-func (s *store) getEpoch(epoch protocol.Uint64) (result opstack.Epoch, err error) {
-	if result.Seal, err = s.getSeal(epoch); err == nil {
-		result.Checkpoints, err = s.readEpochValue(epoch, makeEpochKey(epoch, kindCheckpoints, 0))
+func (s *store) getEpoch(epoch protocol.Uint64) (opstack.Epoch, error) {
+	seal, err := s.getSeal(epoch)
+	if err != nil {
+		return opstack.Epoch{}, err
 	}
-	return result, err
+	checkpoints, err := s.readEpochValue(epoch, makeEpochKey(s.getKeyEpoch(epoch), kindCheckpoints, 0))
+	return opstack.Epoch{Seal: seal, Checkpoints: checkpoints}, err
+}
+
+// getSegmentHashes returns the concatenated leaves of an epoch's inputs tree.
+func (s *store) getSegmentHashes(epoch protocol.Uint64) ([]byte, error) {
+	return s.readEpochValue(epoch, makeEpochKey(s.getKeyEpoch(epoch), kindSegmentHashes, 0))
 }

@@ -38,6 +38,10 @@ func openWriter(ctx context.Context, store *store, retainedEpochs protocol.Uint6
 	if size := store.config.getBulkWitnessSize(store.genesis); size > maxBulkWitnessSize {
 		return nil, fmt.Errorf("chain.accounts and chain.transfers_per_block give %d bytes per segment, limit %d", size, maxBulkWitnessSize)
 	}
+	if genesis := store.genesis; genesis.AnchorBlock%genesis.BlocksPerEpoch != 0 {
+		return nil, fmt.Errorf("%w: the genesis has anchor block %d, expected the last block of an epoch: a multiple of %d",
+			ErrChainMismatch, genesis.AnchorBlock, genesis.BlocksPerEpoch)
+	}
 	w := &writer{store: store, retainedEpochs: retainedEpochs, batch: store.db.NewBatch()}
 	head, err := store.readBlock([]byte{prefixHead})
 	if errors.Is(err, errNotFound) {
@@ -55,13 +59,15 @@ func formatChainConfig(c *ChainConfig) []byte {
 		c.Seed, c.Accounts, c.TransfersPerBlock, c.BlocksPerSnapshot, c.FundedUsers, protocol.Hash(protocol.Amount(c.UserBalance).Bytes()).Big())
 }
 
-func (w *writer) writeGenesis() (err error) {
-	if w.state, err = w.store.config.newGenesisState(w.store.getNode); err != nil {
+func (w *writer) writeGenesis() error {
+	state, err := w.store.config.newGenesisState(w.store.getNode)
+	if err != nil {
 		return err
 	}
-	block := w.state.GetHead()
-	if root := block.ComputeOutputRoot(); root != w.store.genesis.GenesisRoot {
-		return fmt.Errorf("%w: [chain] gives genesis root %s, the genesis file has %s", ErrChainMismatch, root, w.store.genesis.GenesisRoot)
+	w.state = state
+	block := state.GetHead()
+	if err := checkAnchor(w.store.genesis, block); err != nil {
+		return err
 	}
 	w.putValue([]byte{prefixConfig}, formatChainConfig(w.store.config))
 	w.putEncoded(w.store.makeBlockKey(0), rlp.EncodeToBytes, block)
@@ -77,15 +83,16 @@ func (w *writer) resumeChain(ctx context.Context, head *chain.Block) error {
 	if configured := formatChainConfig(w.store.config); !bytes.Equal(stored, configured) {
 		return fmt.Errorf("%w: [chain] has %s, data_dir was created with %s", ErrChainMismatch, configured, stored)
 	}
-	w.store.head.Store(head)
+	w.store.setHead(head)
 	ledger, err := w.store.rebuildLedger(ctx, head.Number)
 	if err != nil {
 		return err
 	}
-	if w.state, err = chain.OpenState(w.store.getNode, head, ledger); err != nil {
+	w.state, err = chain.OpenState(w.store.getNode, head, ledger)
+	if err != nil {
 		return err
 	}
-	for number := w.store.genesis.EpochEndBlock(w.store.getCompletedEpoch()) + 1; number <= head.Number; number++ {
+	for number := head.Number - head.Number%w.store.genesis.BlocksPerEpoch + 1; number <= head.Number; number++ {
 		block, err := w.store.getBlock(number)
 		if err != nil {
 			return err
@@ -95,12 +102,36 @@ func (w *writer) resumeChain(ctx context.Context, head *chain.Block) error {
 	return nil
 }
 
-// appendBlock finishes the block that holds messages, which the caller has applied to w.state.
-func (w *writer) appendBlock(messages []*chain.Message) (*chain.Block, error) {
+// applyTransactions applies the valid transactions to the unfinished block, and returns them.
+func (w *writer) applyTransactions(transactions [][]byte) ([]*chain.Message, error) {
+	var messages []*chain.Message
+	for _, encoded := range transactions {
+		message, err := chain.DecodeMessage(encoded, w.store.genesis.ChainID)
+		if err == nil {
+			err = w.state.ApplyMessage(message)
+		}
+		if err == nil {
+			messages = append(messages, message)
+		} else if !errors.Is(err, chain.ErrInvalidTransaction) {
+			return nil, err
+		}
+	}
+	return messages, nil
+}
+
+// appendBlock executes the next block, to which the sequencer has offered the transactions.
+func (w *writer) appendBlock(transactions [][]byte) error {
+	messages, err := w.applyTransactions(transactions)
+	if err != nil {
+		return err
+	}
 	w.transfers = w.store.config.generateTransfers(w.transfers, w.state.GetHead().Number+1)
 	block, err := w.state.FinishBlock(w.transfers)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	if err := checkAnchor(w.store.genesis, block); err != nil {
+		return err
 	}
 	w.putEncoded(w.store.makeBlockKey(block.Number), rlp.EncodeToBytes, block)
 	if len(messages) > 0 {
@@ -111,9 +142,9 @@ func (w *writer) appendBlock(messages []*chain.Message) (*chain.Block, error) {
 		w.putLedger(block.Number)
 	}
 	if block.Number%w.store.genesis.BlocksPerEpoch == 0 {
-		w.finishEpoch(w.store.genesis.EpochOfBlock(block.Number))
+		w.finishEpoch(w.store.layout.EpochOfBlock(block.Number))
 	}
-	return block, nil
+	return nil
 }
 
 // commitBatch makes the appended blocks durable, and then visible.
@@ -130,7 +161,7 @@ func (w *writer) commitBatch() error {
 		return fmt.Errorf("write block %d: %w", head.Number, w.batchErr)
 	}
 	w.batch = w.store.db.NewBatch()
-	w.store.head.Store(head)
+	w.store.setHead(head)
 	return nil
 }
 
@@ -147,17 +178,23 @@ func (w *writer) finishEpoch(epoch protocol.Uint64) {
 	w.putValue(makeKey(prefixInputsRoot, epoch), chain.ComputeInputsRoot(w.segmentHashes).Bytes())
 	w.putValue(makeEpochKey(epoch, kindCheckpoints, 0), protocol.HashesToBytes(w.checkpoints))
 	w.putValue(makeEpochKey(epoch, kindSegmentHashes, 0), protocol.HashesToBytes(w.segmentHashes))
-	w.segmentHashes, w.checkpoints = w.segmentHashes[:0], w.checkpoints[:0]
+	w.segmentHashes = w.segmentHashes[:0]
+	w.checkpoints = w.checkpoints[:0]
 	if w.retainedEpochs > 0 && epoch > w.retainedEpochs {
-		w.pruneEpochs(epoch - w.retainedEpochs)
+		resolvedEpoch := w.store.getKeyEpoch(protocol.Uint64(w.store.resolvedEpoch.Load()))
+		w.pruneEpochs(min(epoch-w.retainedEpochs, resolvedEpoch))
 	}
 }
 
 // pruneEpochs deletes the data under prefixEpoch up to lastEpoch. Overlapping range deletions slow Pebble's reads,
 // so only the first call covers earlier epochs, which remain if retained_epochs was reduced.
 func (w *writer) pruneEpochs(lastEpoch protocol.Uint64) {
+	if lastEpoch <= w.prunedEpoch {
+		return
+	}
 	err := w.batch.DeleteRange(makeKey(prefixEpoch, w.prunedEpoch+1), makeKey(prefixEpoch, lastEpoch+1), nil)
-	w.prunedEpoch, w.batchErr = lastEpoch, errors.Join(w.batchErr, err)
+	w.prunedEpoch = lastEpoch
+	w.batchErr = errors.Join(w.batchErr, err)
 }
 
 func (w *writer) putLedger(block protocol.Uint64) {

@@ -1,14 +1,57 @@
 package deployment
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"os"
+	"path/filepath"
+
 	"arbiter/internal/executor"
+	"arbiter/internal/platform/gateway"
 	"arbiter/internal/rollup"
 )
 
 func (d *Deployment) configureRollup(instance *Instance, c *rollup.Config) *rollup.Config {
-	c.Genesis, c.DataDir, c.RPCListen = genesisName, dataName, getListenAddress(instance.RPCAddress)
+	c.Genesis = genesisName
+	c.DataDir = dataName
+	c.RPCListen = getListenAddress(instance.RPCAddress)
+	c.PriorityToken = d.derivePriorityToken()
 	c.Sequencer = &rollup.SequencerConfig{Endpoints: d.getArbiterURLs(instance), CA: d.getArbiterCA(), Key: relativeKey}
+	if instance.PeerAddress == "" {
+		return c // The deployment predates replication and has not been upgraded.
+	}
+	peers := map[string]string{}
+	for _, peer := range d.GetInstances(Rollup) {
+		peers[peer.Name] = peer.PeerAddress
+	}
+	c.Replication = &rollup.ReplicationConfig{Listen: getListenAddress(instance.PeerAddress), Peers: peers, TLS: relativeTLS}
 	return c
+}
+
+// getRollupURLs returns the URLs at which the deployment's own services have reserved capacity, the nearest first.
+func (d *Deployment) getRollupURLs(caller *Instance) []string {
+	token := d.derivePriorityToken()
+	var urls []string
+	for _, url := range d.getURLs(Rollup, caller) {
+		if token != "" {
+			url = gateway.FormatPriorityURL(url, token)
+		}
+		urls = append(urls, url)
+	}
+	return urls
+}
+
+// derivePriorityToken returns a secret that depends only on the authority's key, so that the manifest need not hold it.
+// It returns "" without that key, and for a deployment that predates replication.
+func (d *Deployment) derivePriorityToken() string {
+	key, err := os.ReadFile(filepath.Join(d.getAuthorityDirectory(), "ca.key"))
+	if err != nil || d.GetInstances(Rollup)[0].PeerAddress == "" {
+		return ""
+	}
+	digest := hmac.New(sha256.New, key)
+	digest.Write([]byte("rollup priority token"))
+	return hex.EncodeToString(digest.Sum(nil)[:16])
 }
 
 func (d *Deployment) configureExecutor(instance *Instance, c *executor.Config) *executor.Config {

@@ -23,7 +23,7 @@ type resources struct {
 
 var serviceResources = map[Service]resources{
 	Node:     {key: true, rpcListener: true, peerListener: true, role: pki.RoleReplica},
-	Rollup:   {key: true, rpcListener: true},
+	Rollup:   {key: true, rpcListener: true, peerListener: true, role: pki.RoleRollup},
 	Executor: {key: true, peerListener: true, role: pki.RoleExecutor},
 	Proposer: {key: true},
 	Prover:   {key: true, role: pki.RoleProver},

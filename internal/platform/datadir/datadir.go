@@ -36,14 +36,18 @@ type Pin struct {
 }
 
 // Open creates the directory if necessary, locks it and checks its pin. Closing the result releases the lock.
-func Open(path string, pin Pin) (io.Closer, error) {
+func Open(path string, pin Pin) (io.Closer, error) { return OpenAndMigrate(path, pin, nil) }
+
+// OpenAndMigrate is like Open, but calls migrate if the service's directory has an older format or another genesis.
+// It replaces the pin if migrate succeeds. migrate runs again after a crash, so it must be idempotent.
+func OpenAndMigrate(path string, pin Pin, migrate func(stored Pin) error) (io.Closer, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock := flock.New(filepath.Join(path, lockName))
 	locked, err := lock.TryLock()
 	if locked {
-		err = checkPin(path, pin)
+		err = checkPin(path, pin, migrate)
 	} else if err == nil {
 		err = ErrLocked
 	}
@@ -53,7 +57,7 @@ func Open(path string, pin Pin) (io.Closer, error) {
 	return lock, nil
 }
 
-func checkPin(directory string, expected Pin) error {
+func checkPin(directory string, expected Pin, migrate func(stored Pin) error) error {
 	data, err := os.ReadFile(filepath.Join(directory, pinName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return writePin(directory, expected)
@@ -66,6 +70,11 @@ func checkPin(directory string, expected Pin) error {
 		return fmt.Errorf("decode %s: %w", pinName, err)
 	case stored.Service != expected.Service:
 		return fmt.Errorf("%w: service is %q, expected %q", ErrMismatch, stored.Service, expected.Service)
+	case migrate != nil && stored != expected && stored.FormatVersion <= expected.FormatVersion:
+		if err := migrate(stored); err != nil {
+			return fmt.Errorf("%w: %w", ErrMismatch, err)
+		}
+		return writePin(directory, expected)
 	case stored.FormatVersion != expected.FormatVersion:
 		return fmt.Errorf("%w: format version is %d, expected %d", ErrMismatch, stored.FormatVersion, expected.FormatVersion)
 	case stored.GenesisHash != expected.GenesisHash:

@@ -29,6 +29,18 @@ type Message struct {
 	Withdrawal *opstack.Withdrawal `json:"withdrawal"`
 }
 
+// DecodeMessage is NewMessage for the binary encoding of a transaction.
+func DecodeMessage(encoded []byte, chainID protocol.Uint64) (*Message, error) {
+	if len(encoded) > MaxTransactionSize {
+		return nil, fmt.Errorf("%w: size is %d bytes, limit %d", ErrInvalidTransaction, len(encoded), MaxTransactionSize)
+	}
+	transaction := new(types.Transaction)
+	if err := transaction.UnmarshalBinary(encoded); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidTransaction, err)
+	}
+	return NewMessage(transaction, chainID)
+}
+
 // NewMessage accepts a payment, or a call to the message passer that starts a withdrawal. It ignores gas and fees.
 func NewMessage(transaction *types.Transaction, chainID protocol.Uint64) (*Message, error) {
 	message := &Message{Transaction: transaction}

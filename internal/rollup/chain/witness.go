@@ -30,11 +30,6 @@ type Witness struct {
 	Ledger Ledger `rlp:"-"`
 }
 
-// FormatWitnessPath returns the HTTP path at which a rollup node serves a witness. The path versions the encoding.
-func FormatWitnessPath(epoch, segment protocol.Uint64) string {
-	return fmt.Sprintf("/v1/witnesses/%d/%d", epoch, segment)
-}
-
 // EncodePrefix returns the part of the encoding that precedes Ledger.
 func (w *Witness) EncodePrefix() ([]byte, error) { return rlp.EncodeToBytes(w) }
 

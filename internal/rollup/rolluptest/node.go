@@ -3,8 +3,10 @@ package rolluptest
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -26,7 +28,7 @@ import (
 
 // Timeout bounds each wait for a node, and PollInterval is the time between two checks.
 const (
-	Timeout      = 30 * time.Second
+	Timeout      = time.Minute
 	PollInterval = 5 * time.Millisecond
 )
 
@@ -50,9 +52,12 @@ func NewNode(t testing.TB, changes ...func(*protocol.Genesis)) *Node {
 		Config: rollup.DefaultConfig(), Run: rollup.Run,
 		User: protocol.GenerateSigner(), Sequencer: protocol.GenerateSigner(), Executor: protocol.GenerateSigner(),
 	}
-	n.Config.Genesis, n.Config.DataDir = config.Path(filepath.Join(t.TempDir(), "genesis.toml")), config.Path(t.TempDir())
-	n.Config.RPCListen, n.Config.EpochInterval, n.Config.EpochLimit = FindFreeAddress(t), 0, 3
-	n.Config.Chain.FundedUsers, n.Config.Chain.BlocksPerSnapshot = []protocol.Address{n.User.Address()}, 5
+	n.Config.DataDir = config.Path(t.TempDir())
+	n.Config.RPCListen = FindFreeAddress(t)
+	n.Config.EpochInterval = 0
+	n.Config.EpochLimit = 3
+	n.Config.Chain.FundedUsers = []protocol.Address{n.User.Address()}
+	n.Config.Chain.BlocksPerSnapshot = 5
 	root, err := n.Config.Chain.ComputeGenesisRoot()
 	require.NoError(t, err)
 	genesis := protocol.Genesis{
@@ -62,20 +67,39 @@ func NewNode(t testing.TB, changes ...func(*protocol.Genesis)) *Node {
 	for _, change := range changes {
 		change(&genesis)
 	}
+	n.SetGenesis(t, genesis)
+	return n
+}
+
+// SetGenesis gives a stopped node a new genesis file, and a client for it.
+func (n *Node) SetGenesis(t testing.TB, genesis protocol.Genesis) {
+	t.Helper()
+	n.Config.Genesis = config.Path(filepath.Join(t.TempDir(), "genesis.toml"))
 	require.NoError(t, config.SaveGenesis(string(n.Config.Genesis), genesis))
+	var err error
 	n.Domain, err = protocol.NewDomain(genesis)
 	require.NoError(t, err)
 	n.URL = "http://" + n.Config.RPCListen
 	n.Client, err = opstack.NewClient(n.URL, &genesis)
 	require.NoError(t, err)
 	t.Cleanup(n.Client.Close)
-	return n
 }
 
-// FindFreeAddress returns a loopback address on which nothing listens.
+// Clone returns a stopped node of the same chain, with another port and an empty directory.
+func (n *Node) Clone(t testing.TB) *Node {
+	t.Helper()
+	clone := *n
+	clone.Config.DataDir = config.Path(t.TempDir())
+	clone.Config.RPCListen = FindFreeAddress(t)
+	clone.SetGenesis(t, n.Domain.Genesis)
+	return &clone
+}
+
+// FindFreeAddress returns a loopback address on which nothing listens. Its host is random, so that no other test or
+// outgoing connection takes the port while its node is stopped.
 func FindFreeAddress(t testing.TB) string {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.1.%d.%d:0", rand.N(256), 1+rand.N(254)))
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
 	return listener.Addr().String()

@@ -1,0 +1,110 @@
+package rollup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"arbiter/internal/platform/gateway"
+	"arbiter/internal/rollup/chain"
+	"arbiter/internal/rollup/inputlog"
+	"arbiter/protocol"
+)
+
+// These timeouts end a user's call with an error that names what it was waiting for. They discard no work.
+const (
+	readTimeout      = 10 * time.Second
+	inclusionTimeout = time.Minute
+)
+
+// chainAccess gives users the same answers on every node. It is safe for concurrent use.
+type chainAccess struct {
+	store *store
+	log   *inputlog.Log
+	// senders maps the protocol.Address of each sender with a transaction in flight to a channel that is closed at its
+	// end. One transaction for each sender keeps a single account from filling the sequencer's queue.
+	senders sync.Map
+}
+
+// waitUntilCurrent returns nil once the store has every block that any node had served before the call.
+func (a *chainAccess) waitUntilCurrent(ctx context.Context) error {
+	gateway.ReleaseSlot(ctx)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	leader, err := a.log.FindLeader(ctx)
+	if err != nil {
+		return err
+	}
+	return a.store.waitForBlock(ctx, leader.CommittedBlock)
+}
+
+// findInclusion is like store.findInclusion, but never returns nil for an acknowledged transaction.
+func (a *chainAccess) findInclusion(ctx context.Context, hash protocol.Hash) (*inclusion, error) {
+	found, err := a.store.findInclusion(hash)
+	if found != nil || err != nil {
+		return found, err
+	}
+	if err := a.waitUntilCurrent(ctx); err != nil {
+		return nil, err
+	}
+	return a.store.findInclusion(hash)
+}
+
+// includeMessage returns nil once the store has a block with the message.
+func (a *chainAccess) includeMessage(ctx context.Context, message *chain.Message, encoded []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, inclusionTimeout)
+	defer cancel()
+	rejection := a.offerMessage(ctx, message, encoded)
+	found, err := a.store.findInclusion(message.Transaction.Hash())
+	if found != nil || err != nil {
+		return err
+	}
+	return rejection
+}
+
+// offerMessage offers the message to a block. Its error applies only if no block holds the message afterward.
+func (a *chainAccess) offerMessage(ctx context.Context, message *chain.Message, encoded []byte) error {
+	if err := a.waitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	unlock, err := a.lockSender(ctx, message.Sender)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	// This check keeps replays and unfunded senders out of the log.
+	if err := message.CheckSender(a.store.getNode, a.store.head.Load()); err != nil {
+		return err
+	}
+	block, err := a.log.Submit(ctx, encoded)
+	if err == nil {
+		err = a.store.waitForBlock(ctx, block)
+	}
+	if err != nil {
+		return fmt.Errorf("the transaction is not confirmed; send the same bytes again: %w", err)
+	}
+	if err := message.CheckSender(a.store.getNode, a.store.head.Load()); err != nil {
+		return err
+	}
+	return errors.New("the sender lacked the funds when the transaction's block was executed")
+}
+
+func (a *chainAccess) lockSender(ctx context.Context, sender protocol.Address) (unlock func(), err error) {
+	finished := make(chan struct{})
+	for {
+		other, isLocked := a.senders.LoadOrStore(sender, finished)
+		if !isLocked {
+			return func() {
+				a.senders.Delete(sender)
+				close(finished)
+			}, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("sender %s has another transaction in flight: %w", sender, ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package rollup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"arbiter/internal/opstack"
+	"arbiter/internal/rollup/inputlog"
+	"arbiter/protocol"
+)
+
+// applyLog executes the log's committed blocks until ctx ends. Every node runs it, the sequencer too.
+func (w *writer) applyLog(ctx context.Context, log *inputlog.Log) error {
+	for ctx.Err() == nil {
+		view := log.GetView()
+		if err := w.checkLeaderHead(view.Accepted.LeaderHead); err != nil {
+			return err
+		}
+		if view.CommittedBlock > w.store.head.Load().Number {
+			if err := w.applyBatch(view.CommittedBlock); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-view.Changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// applyBatch commits the blocks up to lastBlock, or as many of them as commitInterval permits.
+func (w *writer) applyBatch(lastBlock protocol.Uint64) error {
+	head := w.store.head.Load().Number
+	page, err := w.store.ReadInputs(head, lastBlock)
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(commitInterval)
+	for number := head + 1; number <= page.LastBlock && time.Now().Before(deadline); number++ {
+		var transactions [][]byte
+		if len(page.Inputs) > 0 && page.Inputs[0].Block == number {
+			transactions = page.Inputs[0].Transactions
+			page.Inputs = page.Inputs[1:]
+			w.batchErr = errors.Join(w.batchErr, w.batch.Delete(makeKey(prefixInputs, number), nil))
+		}
+		if err := w.appendBlock(transactions); err != nil {
+			return err
+		}
+	}
+	return w.commitBatch()
+}
+
+// checkLeaderHead detects a directory that holds another history than the sequencer's, such as that of a node that once
+// ran alone.
+func (w *writer) checkLeaderHead(expected opstack.BlockID) error {
+	block, err := w.store.getBlock(protocol.Uint64(expected.Number))
+	if errors.Is(err, errNotFound) {
+		return nil
+	}
+	if err == nil && block.Hash != expected.Hash {
+		return fmt.Errorf("%w: block %d has hash %s, and %s at the sequencer; start this node with an empty data_dir",
+			ErrChainMismatch, block.Number, block.Hash, expected.Hash)
+	}
+	return err
+}

@@ -1,0 +1,204 @@
+package inputlog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// Options connects a Log to its node.
+type Options struct {
+	// Record is the stored record.
+	Record  Record
+	Storage Storage
+	Network Network
+	Logger  *slog.Logger
+	// Peers maps names to addresses, and overrides the addresses of the state's members.
+	Peers map[string]string
+	// GetHead returns the last executed block.
+	GetHead func() opstack.BlockID
+	// Produce runs while the node leads, and returns when ctx ends.
+	Produce func(ctx context.Context, leader *Leader)
+}
+
+// Log is one node's copy of the input log. It is safe for concurrent use.
+type Log struct {
+	options Options
+	name    string
+	// failures receives the first storage error, which ends Run.
+	failures chan error
+
+	// writeMutex serializes updateRecord. It is never held across a network call.
+	writeMutex sync.Mutex
+	view       atomic.Pointer[View]
+	// leader is set from the commit of the term's first state until the term ends.
+	leader atomic.Pointer[Leader]
+	// promotion is an operator's pending request that this node lead.
+	promotion atomic.Pointer[Promotion]
+	// electionErr is why the node could not start an election when it last tried.
+	electionErr atomic.Pointer[error]
+	timer       electionTimer
+	barrier     barrier
+}
+
+// View is an immutable copy of the record. Changed is closed when a newer view exists.
+type View struct {
+	Record
+	Changed chan struct{}
+}
+
+// New returns a log that takes no part in elections until Run is called.
+func New(options Options) *Log {
+	l := &Log{options: options, name: options.Record.Name, failures: make(chan error, 1)}
+	l.barrier.lock = make(chan struct{}, 1)
+	l.view.Store(&View{Record: options.Record, Changed: make(chan struct{})})
+	return l
+}
+
+// GetView returns the current record.
+func (l *Log) GetView() *View { return l.view.Load() }
+
+// Run follows or leads until ctx ends or the storage fails.
+func (l *Log) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group.Go(func() { l.runElections(ctx) })
+	select {
+	case err := <-l.failures:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// GetStatus describes the node.
+func (l *Log) GetStatus() Status {
+	// The leader is read first, so that the record includes its first commit.
+	leader := l.leader.Load()
+	record := l.GetView().Record
+	isLeader := leader != nil && leader.term == record.Promised
+	return Status{
+		Record:        record,
+		IsLeader:      isLeader,
+		HasLeader:     isLeader || !l.timer.isExpired(),
+		ExecutedBlock: protocol.Uint64(l.options.GetHead().Number),
+	}
+}
+
+// update is a record under modification, and the inputs that the modification commits.
+type update struct {
+	Record
+	inputs []BlockInputs
+}
+
+// commitPage adds a page that starts at or before the block after CommittedBlock.
+func (u *update) commitPage(page Page) {
+	for _, inputs := range page.Inputs {
+		if inputs.Block > u.CommittedBlock {
+			u.inputs = append(u.inputs, inputs)
+		}
+	}
+	u.CommittedBlock = max(u.CommittedBlock, page.LastBlock)
+}
+
+func (u *update) raisePromise(term Term) {
+	if term.compare(u.Promised) > 0 {
+		u.Promised = term
+	}
+}
+
+// updateRecord stores and then publishes a modification. Knowledge of a commit can be learned again, so it alone
+// needs no sync.
+func (l *Log) updateRecord(modify func(*update)) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	before := l.GetView()
+	after := update{Record: before.Record}
+	modify(&after)
+	if after.Accepted.IsCommitted {
+		after.commitPage(after.Accepted.Page)
+	}
+	mustSync := after.Promised != before.Promised || after.IsTrusted != before.IsTrusted ||
+		after.Accepted.Position != before.Accepted.Position
+	hasCommitted := after.CommittedBlock != before.CommittedBlock ||
+		after.Accepted.IsCommitted != before.Accepted.IsCommitted
+	if !mustSync && !hasCommitted {
+		return nil
+	}
+	if err := l.options.Storage.Save(after.Record, after.inputs, mustSync); err != nil {
+		select {
+		case l.failures <- fmt.Errorf("write the input log: %w", err):
+		default:
+		}
+		return err
+	}
+	l.view.Store(&View{Record: after.Record, Changed: make(chan struct{})})
+	close(before.Changed)
+	return nil
+}
+
+// adoptState fetches the committed inputs before state from source, which holds state, and accepts state if it is
+// newer. Accepting a state of a term below the promise is safe, because its leader gets no acknowledgement.
+func (l *Log) adoptState(ctx context.Context, source string, state *State) error {
+	for {
+		view := l.GetView()
+		// A leader's later state proves that its earlier ones are committed.
+		page := view.Accepted.Page
+		isSuccessor := !state.IsInitial && state.Term == view.Accepted.Term && state.Version > view.Accepted.Version
+		if view.CommittedBlock >= state.BaseBlock {
+			break
+		}
+		if !isSuccessor || page.LastBlock <= view.CommittedBlock {
+			var err error
+			page, err = l.options.Network.FetchInputs(ctx, l.LocatePeer(source, state), view.CommittedBlock)
+			if err != nil {
+				return fmt.Errorf("fetch inputs from %s: %w", source, err)
+			}
+		}
+		if page.LastBlock <= view.CommittedBlock {
+			return fmt.Errorf("%s has no inputs after block %d", source, view.CommittedBlock)
+		}
+		if err := l.updateRecord(func(u *update) { u.commitPage(page) }); err != nil {
+			return err
+		}
+	}
+	return l.updateRecord(func(u *update) { l.acceptState(u, state) })
+}
+
+func (l *Log) acceptState(u *update, state *State) {
+	order := state.compare(u.Accepted.Position)
+	if order == 0 && state.IsCommitted {
+		u.Accepted.IsCommitted = true
+	}
+	if order <= 0 {
+		return
+	}
+	for _, member := range state.Members {
+		if member.Name == l.name && u.IsTrusted && isRolledBack(member, &u.Record) {
+			l.options.Logger.Warn("data_dir was rolled back; the node counts toward no majority until it has caught up")
+			u.IsTrusted = false
+		}
+	}
+	u.Accepted = *state
+	u.raisePromise(state.Term)
+}
+
+func isRolledBack(member Member, record *Record) bool {
+	return record.Accepted.compare(member.Acknowledged) < 0
+}
+
+// HandleFetch returns the committed inputs after a block.
+func (l *Log) HandleFetch(afterBlock protocol.Uint64) (Page, error) {
+	committedBlock := l.GetView().CommittedBlock
+	if afterBlock >= committedBlock {
+		return Page{LastBlock: committedBlock}, nil
+	}
+	return l.options.Storage.ReadInputs(afterBlock, committedBlock)
+}

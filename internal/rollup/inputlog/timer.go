@@ -1,0 +1,49 @@
+package inputlog
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	electionTimeout = time.Second
+	maxBackoffCount = 6
+)
+
+// electionTimer expires when a node has not heard from a leader or a candidate for a timeout. It starts expired.
+type electionTimer struct {
+	mutex sync.Mutex
+	// requestCount is the number of their requests in progress. A slow local disk does not run the timer down.
+	requestCount int
+	// backoffCount is the number of elections since the last request of a leader. Each doubles the timeout, so that an
+	// election finishes on slow disks and links too.
+	backoffCount int
+	deadline     time.Time
+}
+
+func (t *electionTimer) suspend() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.requestCount++
+}
+
+func (t *electionTimer) resume(isFromLeader bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.requestCount--
+	timeout := electionTimeout
+	if isFromLeader {
+		t.backoffCount = 0
+	} else {
+		timeout <<= t.backoffCount
+		t.backoffCount = min(t.backoffCount+1, maxBackoffCount)
+	}
+	t.deadline = time.Now().Add(timeout + rand.N(timeout/4))
+}
+
+func (t *electionTimer) isExpired() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.requestCount == 0 && time.Now().After(t.deadline)
+}

@@ -1,0 +1,28 @@
+package rollup
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"arbiter/internal/rollup/inputlog"
+)
+
+func registerMetrics(registry *prometheus.Registry, store *store, log *inputlog.Log) {
+	addGauge := func(name, help string, getValue func() uint64) {
+		options := prometheus.GaugeOpts{Name: name, Help: help}
+		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) }))
+	}
+	addGauge("arbiter_rollup_head_block", "Last executed block.",
+		func() uint64 { return store.getHeadID().Number })
+	addGauge("arbiter_rollup_committed_block", "Last block whose inputs are known to be on disk on a majority.",
+		func() uint64 { return uint64(log.GetView().CommittedBlock) })
+	addGauge("arbiter_rollup_completed_epoch", "Last epoch whose blocks are all executed.",
+		func() uint64 { return uint64(store.getCompletedEpoch()) })
+	addGauge("arbiter_rollup_term", "Number of the latest election in which the node took part.",
+		func() uint64 { return log.GetView().Promised.Number })
+	addGauge("arbiter_rollup_sequencer", "1 if the node is the sequencer, otherwise 0.", func() uint64 {
+		if log.GetStatus().IsLeader {
+			return 1
+		}
+		return 0
+	})
+}

@@ -1,0 +1,54 @@
+package rollup
+
+import (
+	"context"
+	"fmt"
+
+	"arbiter/protocol"
+)
+
+// checkSeals returns an ErrChainMismatch if the chain contradicts a seal or ends before the last one. Such a chain was
+// wiped, rolled back or built apart, and would get different blocks for epochs that are already sealed.
+func (s *sealer) checkSeals(ctx context.Context) error {
+	if sealedBlock := s.domain.EpochEndBlock(s.sealedEpoch); s.sealedEpoch > 0 && s.log.GetView().CommittedBlock < sealedBlock {
+		leader, err := s.log.FindLeader(ctx)
+		if err != nil {
+			return err
+		}
+		if leader.CommittedBlock < sealedBlock {
+			return fmt.Errorf("%w: the arbiter has sealed epoch %d, which ends with block %d, and the chain has %d blocks",
+				ErrChainMismatch, s.sealedEpoch, sealedBlock, leader.CommittedBlock)
+		}
+	}
+	lastEpoch := min(s.sealedEpoch, s.store.getCompletedEpoch(), s.checkedEpoch+maxEpochsPerRound)
+	for ; s.checkedEpoch < lastEpoch; s.checkedEpoch++ {
+		if err := s.checkSeal(ctx, s.checkedEpoch+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sealer) checkSeal(ctx context.Context, epoch protocol.Uint64) error {
+	seal, err := s.store.getSeal(epoch)
+	if err != nil {
+		return err
+	}
+	block, err := s.store.getBlock(s.domain.EpochEndBlock(epoch))
+	if err != nil {
+		return err
+	}
+	sealed, err := s.arbiter.GetEpoch(ctx, epoch)
+	if err != nil {
+		return err
+	}
+	if sealed.InputsRoot != nil && *sealed.InputsRoot != seal.InputsRoot {
+		return fmt.Errorf("%w: epoch %d is sealed with inputs root %s, data_dir has %s",
+			ErrChainMismatch, epoch, sealed.InputsRoot, seal.InputsRoot)
+	}
+	// A restored arbiter can have an epoch's root without its seal.
+	if root := block.ComputeOutputRoot(); sealed.InputsRoot == nil && sealed.Root != nil && *sealed.Root != root {
+		return fmt.Errorf("%w: epoch %d resolved to %s, data_dir has %s", ErrChainMismatch, epoch, sealed.Root, root)
+	}
+	return nil
+}
