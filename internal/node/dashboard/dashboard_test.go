@@ -7,8 +7,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/node/api"
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/node/replica"
 	"arbiter/protocol"
 )
 
@@ -160,10 +160,12 @@ func TestLossAndReturnOfQuorum(t *testing.T) {
 
 const markup = `<img src="assets/icon.svg"><b>name</b>`
 
-type renamedReplica struct{ api.Replica }
+type renamedReplica struct{ *replica.Replica }
 
-func (r renamedReplica) Status() protocol.Status {
-	status := r.Replica.Status()
+func (r renamedReplica) Status() protocol.Status { return r.GetStatus() }
+
+func (r renamedReplica) GetStatus() protocol.Status {
+	status := r.Replica.GetStatus()
 	status.Members = []protocol.Member{{Name: markup}}
 	return status
 }

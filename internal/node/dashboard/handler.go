@@ -5,8 +5,10 @@ package dashboard
 import (
 	"embed"
 	"io/fs"
+	"maps"
 	"net/http"
 	"path"
+	"slices"
 )
 
 //go:embed static
@@ -23,39 +25,48 @@ func NewHandler() http.Handler { return New(Config{}) }
 
 // New returns the handler of "/", "/assets/" and "/lookup/".
 func New(settings Config) http.Handler {
-	bridges := newUpstream(settings.BridgeURLs)
-	rollupNodes := newUpstream(settings.RollupURLs)
 	mux := http.NewServeMux()
-	mux.Handle("GET /lookup/bridge", bridges.newHandler("bridge_getStatus"))
-	mux.Handle("GET /lookup/hold/{argument}", bridges.newHandler("bridge_getRoot"))
-	mux.Handle("GET /lookup/release/{argument}", bridges.newHandler("bridge_getRelease"))
-	mux.Handle("GET /lookup/withdrawal/{argument}", rollupNodes.newHandler("rollup_getWithdrawal"))
-	mux.Handle("GET /lookup/receipt/{argument}", rollupNodes.newHandler("eth_getTransactionReceipt"))
-	mux.HandleFunc("GET /lookup/services", func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, map[string]any{
-			"replicaUrls": settings.ReplicaURLs,
-			"hasBridge":   len(settings.BridgeURLs) > 0,
-			"hasRollup":   len(settings.RollupURLs) > 0,
-		})
-	})
-	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
-		serveFile(writer, request, "static/index.html")
-	})
-	mux.HandleFunc("GET /assets/{name}", func(writer http.ResponseWriter, request *http.Request) {
-		serveFile(writer, request, path.Join("static/assets", request.PathValue("name")))
-	})
+	for pattern, handler := range newRoutes(settings) {
+		mux.Handle(pattern, handler)
+	}
 	return mux
 }
 
-func serveFile(writer http.ResponseWriter, request *http.Request, name string) {
-	if info, err := fs.Stat(files, name); err != nil || info.IsDir() {
-		http.NotFound(writer, request)
-		return
+// ListRoutes returns the pattern of every route of New.
+func ListRoutes() []string { return slices.Sorted(maps.Keys(newRoutes(Config{}))) }
+
+func newRoutes(settings Config) map[string]http.HandlerFunc {
+	bridges := newUpstream(settings.BridgeURLs)
+	rollupNodes := newUpstream(settings.RollupURLs)
+	routes := map[string]http.HandlerFunc{
+		"GET /{$}":                          newFileHandler("static/index.html"),
+		"GET /lookup/bridge":                bridges.newHandler("bridge_getStatus"),
+		"GET /lookup/hold/{argument}":       bridges.newHandler("bridge_getRoot"),
+		"GET /lookup/release/{argument}":    bridges.newHandler("bridge_getRelease"),
+		"GET /lookup/withdrawal/{argument}": rollupNodes.newHandler("rollup_getWithdrawal"),
+		"GET /lookup/receipt/{argument}":    rollupNodes.newHandler("eth_getTransactionReceipt"),
+		"GET /lookup/services": func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, map[string]any{
+				"replicaUrls": settings.ReplicaURLs,
+				"hasBridge":   len(settings.BridgeURLs) > 0,
+				"hasRollup":   len(settings.RollupURLs) > 0,
+			})
+		},
 	}
-	header := writer.Header()
-	header.Set("Content-Security-Policy", contentSecurityPolicy)
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Referrer-Policy", "no-referrer")
-	header.Set("Cache-Control", "no-cache")
-	http.ServeFileFS(writer, request, files, name)
+	assets, _ := fs.Glob(files, "static/assets/*") // The pattern is valid.
+	for _, name := range assets {
+		routes["GET /assets/"+path.Base(name)] = newFileHandler(name)
+	}
+	return routes
+}
+
+func newFileHandler(name string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cache-Control", "no-cache")
+		http.ServeFileFS(writer, request, files, name)
+	}
 }
