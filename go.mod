@@ -8,6 +8,7 @@ require (
 	github.com/chromedp/chromedp v0.25.0
 	github.com/cockroachdb/datadriven v1.0.3
 	github.com/cockroachdb/pebble/v2 v2.1.7
+	github.com/djherbis/times v1.6.0
 	github.com/ethereum/go-ethereum v1.17.12
 	github.com/gofrs/flock v0.12.1
 	github.com/google/uuid v1.6.0

@@ -54,6 +54,9 @@ func (h *bridgeHarness) waitForBridge(condition func(bridge.Status) bool) bridge
 func (h *bridgeHarness) requireBridgeBalance(address protocol.Address, expected protocol.Amount) {
 	h.t.Helper()
 	balance, err := h.bridge.GetBalance(h.ctx, address)
+	for protocol.GetReason(err) == protocol.ReasonRecovering {
+		balance, err = h.bridge.GetBalance(h.ctx, address)
+	}
 	require.NoError(h.t, err)
 	require.Equal(h.t, expected.String(), balance.String())
 }

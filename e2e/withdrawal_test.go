@@ -64,7 +64,11 @@ func TestWithdrawalCommandReportsEachDelayAndClaimsOnce(t *testing.T) {
 	h.process.Kill()
 	h.waitForWithdrawal(hash, withdrawal.StateOutage)
 
-	h.killAllReplicas() // An accepted root needs no arbiter.
+	h.killAllReplicas() // A release needs a majority.
+	h.restartBridge(func(c *bridge.Config) { c.Hold = 0 })
+	h.waitForWithdrawal(hash, withdrawal.StateOutage)
+	runFailingArbiter(t, "withdrawal", "claim", hash, "--network", h.Directory)
+	require.NoError(t, h.Start(h.ctx, deployment.Node))
 	h.restartBridge(func(c *bridge.Config) { c.Hold = config.Duration(2 * time.Second) })
 	require.Equal(t, target, runClientCommand[bridge.Release](h.harness, "withdrawal", "claim", "--wait", hash).Target)
 	h.restartBridge()

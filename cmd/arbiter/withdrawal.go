@@ -9,6 +9,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/bridge"
 	"arbiter/internal/bridge/withdrawal"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
@@ -27,7 +28,9 @@ func newWithdrawalCommand() *cli.Command {
 			},
 			{
 				Name: "claim", Usage: "prove a withdrawal to the bridge, which pays its target", ArgsUsage: "HASH",
-				Flags:  newWithdrawalFlags(&cli.BoolFlag{Name: "wait", Usage: "wait until it is claimable, without a time limit unless --timeout is given"}),
+				Flags: newWithdrawalFlags(&cli.BoolFlag{
+					Name: "wait", Usage: "wait until it is claimable, without a time limit unless --timeout is given",
+				}),
 				Action: withWithdrawalHash(claimWithdrawal),
 			},
 		},
@@ -62,23 +65,43 @@ func newWithdrawalStartCommand() *cli.Command {
 
 func newWithdrawalFlags(ownFlags ...cli.Flag) []cli.Flag {
 	return append(cliutil.NewClientFlags(ownFlags...),
-		&cli.StringFlag{Name: "rollup-url", Usage: "`URL` of the rollup node; overrides --network"},
-		&cli.StringFlag{Name: "bridge-url", Usage: "`URL` of the bridge; overrides --network"},
+		newRollupURLFlag(),
+		&cli.StringSliceFlag{Name: "bridge-url", Usage: "`URL` of a bridge; overrides the URLs of --network"},
 	)
+}
+
+func newRollupURLFlag() cli.Flag {
+	return &cli.StringSliceFlag{Name: "rollup-url", Usage: "`URL` of a rollup node; overrides the URLs of --network"}
+}
+
+// loadNetworkWithOverrides is cliutil.LoadNetwork for a command that has --rollup-url or --bridge-url.
+func loadNetworkWithOverrides(command *cli.Command) (config.Network, error) {
+	network, err := cliutil.LoadNetwork(command)
+	if urls := command.StringSlice("rollup-url"); len(urls) > 0 {
+		network.RollupURL = ""
+		network.RollupURLs = urls
+		err = cmp.Or(err, config.CheckURLs("--rollup-url", urls...))
+	}
+	if urls := command.StringSlice("bridge-url"); len(urls) > 0 {
+		network.BridgeURL = ""
+		network.BridgeURLs = urls
+		err = cmp.Or(err, config.CheckURLs("--bridge-url", urls...))
+	}
+	return network, err
 }
 
 func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal.Client) error) cli.ActionFunc {
 	return func(ctx context.Context, command *cli.Command) error {
-		network, err := cliutil.LoadNetwork(command)
-		network.RollupURL = cmp.Or(command.String("rollup-url"), network.RollupURL)
-		network.BridgeURL = cmp.Or(command.String("bridge-url"), network.BridgeURL)
-		if err == nil && (len(network.ArbiterURLs) == 0 || network.RollupURL == "" || network.BridgeURL == "") {
-			err = errors.New("give --network, or all of --rpc-url, --rollup-url and --bridge-url")
-		}
-		if err := cmp.Or(err, config.CheckURLs("--rollup-url", network.RollupURL), config.CheckURLs("--bridge-url", network.BridgeURL)); err != nil {
+		network, err := loadNetworkWithOverrides(command)
+		if err != nil {
 			return err
 		}
-		withdrawals, err := withdrawal.Connect(ctx, network)
+		if len(network.ArbiterURLs) == 0 || len(network.GetRollupURLs()) == 0 || len(network.GetBridgeURLs()) == 0 {
+			return errors.New("give --network, or all of --rpc-url, --rollup-url and --bridge-url")
+		}
+		connectContext, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
+		defer cancel()
+		withdrawals, err := withdrawal.Connect(connectContext, network)
 		if err != nil {
 			return err
 		}
@@ -87,7 +110,9 @@ func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal
 	}
 }
 
-func withWithdrawalHash(action func(context.Context, *cli.Command, *withdrawal.Client, protocol.Hash) error) cli.ActionFunc {
+func withWithdrawalHash(
+	action func(context.Context, *cli.Command, *withdrawal.Client, protocol.Hash) error,
+) cli.ActionFunc {
 	return func(ctx context.Context, command *cli.Command) error {
 		var hash protocol.Hash
 		if err := cliutil.ParseArgument(command, &hash); err != nil {
@@ -104,7 +129,9 @@ func withWithdrawalHash(action func(context.Context, *cli.Command, *withdrawal.C
 	}
 }
 
-func showWithdrawal(ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client, hash protocol.Hash) error {
+func showWithdrawal(
+	ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client, hash protocol.Hash,
+) error {
 	status, err := withdrawals.GetStatus(ctx, hash)
 	if err != nil {
 		return err
@@ -112,16 +139,18 @@ func showWithdrawal(ctx context.Context, command *cli.Command, withdrawals *with
 	return printWithdrawal(command, status)
 }
 
-func claimWithdrawal(ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client, hash protocol.Hash) error {
+func claimWithdrawal(
+	ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client, hash protocol.Hash,
+) (err error) {
+	var release bridge.Release
 	if command.Bool("wait") {
-		err := withdrawals.WaitUntilClaimable(ctx, hash, func(progress withdrawal.Progress) {
-			fmt.Fprintf(command.Root().ErrWriter, "%s, time left: %s\n", progress.State, formatWithdrawalTimeLeft(progress))
+		release, err = withdrawals.WaitAndClaim(ctx, hash, func(progress withdrawal.Progress) {
+			fmt.Fprintf(command.Root().ErrWriter, "%s, time left: %s (%s)\n",
+				progress.State, formatWithdrawalTimeLeft(progress), progress.Detail)
 		})
-		if err != nil {
-			return err
-		}
+	} else {
+		release, err = withdrawals.Claim(ctx, hash)
 	}
-	release, err := withdrawals.Claim(ctx, hash)
 	if err != nil {
 		return err
 	}

@@ -1,12 +1,15 @@
 // Package bridge is the reference bridge and custodian. It follows certified roots, releases each proven rollup
 // withdrawal once, and executes each of the arbiter's payouts once. A table of balances stands in for L1.
+//
+// A withdrawal is paid when the arbiter's replicated list has its release. Every bridge derives the same balances from
+// that list and the list of payouts, so any number of bridges can run, each from any state of its data directory.
 package bridge
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
-	"net/http"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,15 +17,15 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/platform/config"
-	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
 // Run follows the arbiter and serves the bridge's API until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
-	return withFollower(settings, func(f *follower, genesis protocol.Genesis) error {
-		handler, err := newHandler(&rpcService{settings: settings, genesis: genesis, store: f.store, logger: runtime.Logger})
+	return withFollower(settings, runtime.Logger, func(f *follower) error {
+		server, err := newServer(&rpcService{settings: settings, follower: f})
 		if err != nil {
 			return err
 		}
@@ -32,10 +35,9 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 		}
 		registerMetrics(runtime.Registry, f.store)
 		runtime.SetReadiness(f.checkReadiness)
-		server := &http.Server{Handler: handler, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout}
 		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return service.ServeHTTP(ctx, listener, server) })
-		group.Go(func() error { return f.run(ctx, runtime.Logger) })
+		group.Go(func() error { return server.Serve(ctx, listener) })
+		group.Go(func() error { return f.run(ctx) })
 		return group.Wait()
 	})
 }
@@ -43,10 +45,10 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 // Resume clears the halt of a stopped bridge. It fails with ErrContradiction unless the arbiter agrees with the
 // whole record.
 func Resume(ctx context.Context, settings Config) error {
-	return withFollower(settings, func(f *follower, _ protocol.Genesis) error { return f.clearHalt(ctx) })
+	return withFollower(settings, slog.New(slog.DiscardHandler), func(f *follower) error { return f.clearHalt(ctx) })
 }
 
-func withFollower(settings Config, action func(f *follower, genesis protocol.Genesis) error) error {
+func withFollower(settings Config, logger *slog.Logger, action func(*follower) error) error {
 	// Without pinned signers the client would trust the replicas' own list.
 	if err := settings.Validate(); err != nil {
 		return err
@@ -55,26 +57,34 @@ func withFollower(settings Config, action func(f *follower, genesis protocol.Gen
 	if err != nil {
 		return err
 	}
-	tlsConfig, err := pki.LoadPublicClientConfig(settings.ArbiterCA)
-	if err != nil {
-		return fmt.Errorf("arbiter_ca: %w", err)
+	options := followerOptions{domain: domain, logger: logger}
+	if settings.Key != (keys.File{}) {
+		options.signer, err = settings.Key.Load()
+		if err != nil {
+			return err
+		}
 	}
-	arbiter, err := client.New(client.Options{
-		Endpoints: settings.ArbiterURLs, GenesisHash: domain.GenesisHash, Signers: settings.Signers, TLS: tlsConfig,
+	arbiter, err := settings.NewClient(client.Options{
+		GenesisHash: domain.GenesisHash, Signers: settings.Signers, Identity: options.signer,
 	})
 	if err != nil {
 		return err
 	}
 	defer arbiter.Close()
+	options.arbiter = arbiter
+	for index := range settings.ArbiterURLs {
+		options.streams = append(options.streams, arbiter.SingleAttempt(index).StreamRoots)
+	}
 	return withStore(string(settings.DataDir), domain.GenesisHash, &pebble.Options{}, func(s *store) error {
-		return action(newFollower(arbiter, s), domain.Genesis)
+		options.store = s
+		return action(newFollower(options))
 	})
 }
 
 func registerMetrics(registerer prometheus.Registerer, s *store) {
 	registerGauge := func(name, help string, getValue func(Totals) protocol.Uint64) {
-		options := prometheus.GaugeOpts{Name: name, Help: help}
-		registerer.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue(s.getTotals())) }))
+		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
+			func() float64 { return float64(getValue(s.getHeader().Totals)) }))
 	}
 	registerGauge("arbiter_bridge_accepted_epoch", "Last epoch whose certified root the bridge has saved.",
 		func(totals Totals) protocol.Uint64 { return totals.Epoch })
@@ -82,6 +92,8 @@ func registerMetrics(registerer prometheus.Registerer, s *store) {
 		func(totals Totals) protocol.Uint64 { return totals.PayoutCount })
 	registerGauge("arbiter_bridge_released_withdrawals", "Withdrawals released since genesis.",
 		func(totals Totals) protocol.Uint64 { return totals.ReleaseCount })
+	registerGauge("arbiter_bridge_unreplicated_releases", "Releases that only this bridge's data directory has.",
+		func(totals Totals) protocol.Uint64 { return totals.UnreplicatedCount })
 	registerGauge("arbiter_bridge_halted", "1 if the arbiter has contradicted the bridge's record, otherwise 0.",
 		func(totals Totals) protocol.Uint64 { return protocol.Uint64(min(1, len(totals.HaltCause))) })
 }

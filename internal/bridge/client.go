@@ -32,6 +32,19 @@ func (c *Client) GetRoot(ctx context.Context, epoch protocol.Uint64) (*HeldRoot,
 	return callMethod[*HeldRoot](ctx, c, "bridge_getRoot", epoch)
 }
 
+// WaitForRoot returns the root of an epoch as soon as the bridge has accepted it.
+func (c *Client) WaitForRoot(ctx context.Context, epoch protocol.Uint64) (HeldRoot, error) {
+	for {
+		root, err := callMethod[*HeldRoot](ctx, c, "bridge_waitForRoot", epoch)
+		if err != nil {
+			return HeldRoot{}, err
+		}
+		if root != nil {
+			return *root, nil
+		}
+	}
+}
+
 // GetRelease returns the release of a withdrawal, or nil if there is none.
 func (c *Client) GetRelease(ctx context.Context, withdrawalHash protocol.Hash) (*Release, error) {
 	return callMethod[*Release](ctx, c, "bridge_getRelease", withdrawalHash)
@@ -42,7 +55,7 @@ func (c *Client) GetBalance(ctx context.Context, address protocol.Address) (prot
 	return callMethod[protocol.Amount](ctx, c, "bridge_getBalance", address)
 }
 
-// ClaimWithdrawal releases a withdrawal. After an error without a reason, the same call is safe to repeat.
+// ClaimWithdrawal releases a withdrawal. The call is safe to repeat, also on another bridge.
 func (c *Client) ClaimWithdrawal(ctx context.Context, claim WithdrawalClaim) (Release, error) {
 	return callMethod[Release](ctx, c, "bridge_claimWithdrawal", claim)
 }

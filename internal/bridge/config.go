@@ -7,20 +7,22 @@ import (
 	"time"
 
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
+	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
 // Config is the configuration file of a bridge.
 type Config struct {
-	Genesis     config.Path        `toml:"genesis" comment:"Genesis file of the deployment."`
-	DataDir     config.Path        `toml:"data_dir" comment:"Directory of the accepted roots, payouts and released withdrawals. It cannot be recomputed: back it up."`
-	ArbiterURLs []string           `toml:"arbiter_urls" comment:"Public API of each replica. Payouts carry no certificate, so use https outside a trusted network."`
-	ArbiterCA   config.Path        `toml:"arbiter_ca" comment:"CA certificate of https URLs in arbiter_urls. An empty value selects the system's roots."`
-	Signers     []protocol.Address `toml:"signers" comment:"Certificate address of each voting replica. A root needs the signatures of a majority."`
-	RPCListen   string             `toml:"rpc_listen" comment:"host:port of the bridge's JSON-RPC API."`
-	Hold        config.Duration    `toml:"hold" comment:"Time between accepting a root and releasing withdrawals against it."`
+	Genesis config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
+	DataDir config.Path `toml:"data_dir" comment:"Record of roots, payouts and releases. arbiter restore needs it."`
+	connect.Endpoints
+	Signers   []protocol.Address `toml:"signers" comment:"Address of each voter. A root needs a majority of them."`
+	RPCListen string             `toml:"rpc_listen" comment:"host:port of the bridge's JSON-RPC API."`
+	Hold      config.Duration    `toml:"hold" comment:"Unpaused running time from accepting a root to using it."`
 	service.Settings
+	Key keys.File `toml:"key" comment:"Signs releases. The parameter bridges must list its address."`
 }
 
 // DefaultConfig returns the values of the keys that a file omits.
@@ -30,13 +32,18 @@ func DefaultConfig() Config {
 
 // Validate returns an error that names the first invalid field.
 func (c *Config) Validate() error {
+	var keyError error
+	if c.Key != (keys.File{}) {
+		keyError = c.Key.Validate("key")
+	}
 	return cmp.Or(
 		config.CheckRequired("genesis", c.Genesis),
 		config.CheckRequired("data_dir", c.DataDir),
-		config.CheckURLs("arbiter_urls", c.ArbiterURLs...),
+		c.Endpoints.Validate(),
 		checkSigners(c.Signers),
 		config.CheckAddress("rpc_listen", c.RPCListen),
 		config.CheckRange("hold", c.Hold, 0, config.Duration(protocol.MaxWindow)),
+		keyError,
 	)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -14,37 +15,79 @@ import (
 )
 
 const (
-	formatVersion      = 1
+	formatVersion      = 2
 	storeDirectoryName = "record"
 )
 
-// withStore calls action while it holds the lock of a data directory with this format version and genesis.
+// withStore calls action while it holds the lock of a data directory with this genesis. Unless the store is read-only,
+// a version 1 directory is migrated first.
 func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Options, action func(*store) error) error {
-	lock, err := datadir.Open(dataDir, datadir.Pin{Service: "bridge", FormatVersion: formatVersion, GenesisHash: genesisHash})
+	lock, err := lockDirectory(dataDir, genesisHash, options.ReadOnly)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	s, err := openStore(filepath.Join(dataDir, storeDirectoryName), options)
+	storeDirectory := filepath.Join(dataDir, storeDirectoryName)
+	s, err := openStore(storeDirectory, options)
 	if err != nil {
 		return err
 	}
-	return errors.Join(action(s), s.Close())
+	if !options.ReadOnly {
+		err = errors.Join(s.updateState((*transaction).migrateRecord), revokeAuthorityOfCopy(s, storeDirectory))
+	}
+	if err == nil {
+		err = action(s)
+	}
+	return errors.Join(err, s.Close())
 }
 
-// ReadRecord returns the roots, deposits and payouts in the data directory of a stopped bridge.
+func lockDirectory(dataDir string, genesisHash protocol.Hash, isReadOnly bool) (io.Closer, error) {
+	pin := datadir.Pin{Service: "bridge", FormatVersion: formatVersion, GenesisHash: genesisHash}
+	lock, mismatch := datadir.Open(dataDir, pin)
+	if !errors.Is(mismatch, datadir.ErrMismatch) {
+		return lock, mismatch
+	}
+	lock, err := datadir.Open(dataDir, datadir.Pin{Service: pin.Service, FormatVersion: 1, GenesisHash: genesisHash})
+	if err != nil {
+		return nil, mismatch
+	}
+	if isReadOnly {
+		return lock, nil
+	}
+	if err := datadir.ReplacePin(dataDir, pin); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func checkStoreExists(dataDir string) error {
+	if _, err := os.Stat(filepath.Join(dataDir, storeDirectoryName)); err != nil {
+		return fmt.Errorf("%s is not the data directory of a bridge: %w", dataDir, err)
+	}
+	return nil
+}
+
+// ReadRecord returns what a stopped bridge has taken from the arbiter. It changes nothing.
 func ReadRecord(dataDir string, genesisHash protocol.Hash) (protocol.BridgeRecord, error) {
 	record := protocol.BridgeRecord{GenesisHash: genesisHash}
-	if _, err := os.Stat(filepath.Join(dataDir, storeDirectoryName)); err != nil {
-		return record, fmt.Errorf("%s is not the data directory of a bridge: %w", dataDir, err)
+	if err := checkStoreExists(dataDir); err != nil {
+		return record, err
 	}
 	err := withStore(dataDir, genesisHash, &pebble.Options{ReadOnly: true}, func(s *store) error {
-		var rootsError, depositsError, payoutsError error
-		totals := s.getTotals()
-		record.Roots, rootsError = readRange[protocol.Root](s, tableRoots, 1, totals.Epoch)
-		record.Deposits, depositsError = readRange[protocol.DepositRecord](s, tableDeposits, 1, totals.DepositCount)
-		record.Payouts, payoutsError = readRange[protocol.Payout](s, tablePayouts, 1, totals.PayoutCount)
-		return cmp.Or(rootsError, depositsError, payoutsError)
+		var rootsError, depositsError, payoutsError, releasesError error
+		recorded := s.getHeader()
+		record.Bridge = recorded.Control
+		record.Roots, rootsError = readRange[protocol.Root](s, tableRoots, 1, recorded.Epoch)
+		record.Deposits, depositsError = readRange[protocol.DepositRecord](s, tableDeposits, 1, recorded.DepositCount)
+		record.Payouts, payoutsError = readRange[protocol.Payout](s, tablePayouts, 1, recorded.PayoutCount)
+		record.Releases, releasesError = readRange[Release](s, tableReplicated, 1, recorded.getReplicatedCount())
+		rules, rulesError := readValue[recordedRules](s, tableRules.makeKey())
+		if rules != nil {
+			record.RuleVersion = rules.RuleVersion
+			record.Governance = rules.Governance
+			record.RevokedCertificates = rules.RevokedCertificates
+		}
+		return cmp.Or(rootsError, depositsError, payoutsError, releasesError, rulesError)
 	})
 	return record, err
 }

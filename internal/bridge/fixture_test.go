@@ -2,40 +2,71 @@ package bridge
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"arbiter/client"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
 var (
-	discardLogger = slog.New(slog.DiscardHandler)
-	recipient     = protocol.Address{0xaa}
+	recipient    = protocol.Address{0xaa}
+	bridgeSigner = protocol.GenerateSigner()
 )
 
 // fakeArbiter serves lists that a test can rewrite, which no real cluster does.
 type fakeArbiter struct {
-	mutex    sync.Mutex
-	roots    []protocol.Root
-	deposits []protocol.DepositRecord
-	payouts  []protocol.Payout
-	err      error
+	mutex       sync.Mutex
+	ruleVersion protocol.Uint64
+	roots       []protocol.Root
+	deposits    []protocol.DepositRecord
+	payouts     []protocol.Payout
+	releases    []Release
+	control     protocol.BridgeState
+	bridges     []protocol.Address
+	err         error
+	// servedCount counts the items of all pages.
+	servedCount int
+}
+
+// newArbiter returns an arbiter with rule version 2 that accepts releases from bridgeSigner.
+func newArbiter() *fakeArbiter {
+	return &fakeArbiter{
+		ruleVersion: protocol.RuleVersion2, control: protocol.BridgeState{Open: true},
+		bridges: []protocol.Address{bridgeSigner.Address()},
+	}
 }
 
 // appendItems adds count roots, count deposits of 10 wei and count payouts of 3 wei to recipient.
 func (a *fakeArbiter) appendItems(count int) {
 	for range count {
 		number := protocol.Uint64(len(a.roots) + 1)
-		a.roots = append(a.roots, protocol.Root{Epoch: number, Root: protocol.Hash{byte(number)}, Signatures: []protocol.Signature{{1}}})
-		a.deposits = append(a.deposits, protocol.DepositRecord{Number: number, Deposit: protocol.Deposit{Amount: protocol.NewAmount(10)}})
+		deposit := protocol.Deposit{Amount: protocol.NewAmount(10)}
+		a.roots = append(a.roots, protocol.Root{
+			Epoch: number, Root: protocol.Hash{byte(number)}, Signatures: []protocol.Signature{{1}},
+		})
+		a.deposits = append(a.deposits, protocol.DepositRecord{Number: number, Deposit: deposit})
 		a.payouts = append(a.payouts, protocol.Payout{Number: number, Recipient: recipient, Amount: protocol.NewAmount(3)})
 	}
+}
+
+// resolveEpoch adds a root against which newClaim is valid.
+func (a *fakeArbiter) resolveEpoch(t testing.TB) {
+	a.applyChange(func(*fakeArbiter) {
+		epoch := protocol.Uint64(len(a.roots) + 1)
+		a.roots = append(a.roots, protocol.Root{Epoch: epoch, Root: newClaim(t, epoch, 1).OutputRootProof.Hash()})
+	})
 }
 
 func (a *fakeArbiter) applyChange(change func(*fakeArbiter)) {
@@ -44,33 +75,120 @@ func (a *fakeArbiter) applyChange(change func(*fakeArbiter)) {
 	change(a)
 }
 
+func (a *fakeArbiter) GetConfig(context.Context) (protocol.Config, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return protocol.Config{Rules: protocol.Rules{
+		RuleVersion: a.ruleVersion, ConfigVersion: protocol.Uint64(len(a.bridges)),
+		Parameters: protocol.Parameters{Bridges: a.bridges},
+	}}, a.err
+}
+
 func (a *fakeArbiter) GetSummary(context.Context) (protocol.Summary, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return protocol.Summary{
-		ResolvedEpoch: protocol.Uint64(len(a.roots)),
-		DepositCount:  protocol.Uint64(len(a.deposits)),
-		PayoutCount:   protocol.Uint64(len(a.payouts)),
-	}, a.err
+	summary := protocol.Summary{
+		ResolvedEpoch: protocol.Uint64(len(a.roots)), ReleaseCount: protocol.Uint64(len(a.releases)),
+		DepositCount: protocol.Uint64(len(a.deposits)), PayoutCount: protocol.Uint64(len(a.payouts)),
+		RuleVersion: a.ruleVersion, ConfigVersion: protocol.Uint64(len(a.bridges)), Bridge: a.control,
+	}
+	if len(a.roots) > 0 {
+		summary.ResolvedRoot = a.roots[len(a.roots)-1].Root
+		summary.ResolvedClaimID = a.roots[len(a.roots)-1].ClaimID
+	}
+	if a.ruleVersion < protocol.RuleVersion2 {
+		return summary, a.err
+	}
+	for _, deposit := range a.deposits {
+		summary.DepositHash = chainDeposit(summary.DepositHash, deposit)
+	}
+	for _, payout := range a.payouts {
+		summary.PayoutHash = protocol.ChainPayout(summary.PayoutHash, payout)
+	}
+	for _, release := range a.releases {
+		summary.ReleaseHash = protocol.ChainRelease(summary.ReleaseHash, release.Release)
+	}
+	return summary, a.err
 }
 
-func (a *fakeArbiter) GetRoots(_ context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error) {
+func (a *fakeArbiter) GetRoots(
+	_ context.Context, from protocol.Uint64, limit int,
+) (protocol.Page[protocol.Root], error) {
 	return getFakePage(a, &a.roots, from, limit)
 }
 
-func (a *fakeArbiter) GetDeposits(_ context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error) {
+func (a *fakeArbiter) GetDeposits(
+	_ context.Context, from protocol.Uint64, limit int,
+) (protocol.Page[protocol.DepositRecord], error) {
 	return getFakePage(a, &a.deposits, from, limit)
 }
 
-func (a *fakeArbiter) GetPayouts(_ context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error) {
+func (a *fakeArbiter) GetPayouts(
+	_ context.Context, from protocol.Uint64, limit int,
+) (protocol.Page[protocol.Payout], error) {
 	return getFakePage(a, &a.payouts, from, limit)
+}
+
+func (a *fakeArbiter) GetReleases(_ context.Context, from protocol.Uint64, limit int) (protocol.Page[Release], error) {
+	return getFakePage(a, &a.releases, from, limit)
+}
+
+func (a *fakeArbiter) GetGovernance(
+	context.Context, protocol.Uint64, int,
+) (page protocol.Page[protocol.GovernanceRecord], err error) {
+	return page, nil
 }
 
 func getFakePage[T any](a *fakeArbiter, items *[]T, from protocol.Uint64, limit int) (protocol.Page[T], error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	remaining := (*items)[from-1:]
-	return protocol.Page[T]{Items: slices.Clone(remaining[:min(limit, len(remaining))])}, a.err
+	remaining := (*items)[min(int(from-1), len(*items)):]
+	page := protocol.Page[T]{Items: slices.Clone(remaining[:min(limit, len(remaining))])}
+	a.servedCount += len(page.Items)
+	return page, a.err
+}
+
+func (a *fakeArbiter) SubmitAll(_ context.Context, submissions []*protocol.Submission) []client.Outcome {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	outcomes := make([]client.Outcome, len(submissions))
+	for index, submission := range submissions {
+		outcomes[index].Err = a.applyRelease(submission.Sender, *submission.Release)
+	}
+	return outcomes
+}
+
+func (a *fakeArbiter) applyRelease(sender protocol.Address, release protocol.Release) error {
+	switch {
+	case a.err != nil:
+		return a.err
+	case !slices.Contains(a.bridges, sender):
+		return protocol.Errorf(protocol.ReasonUnauthorized, "not a bridge")
+	case slices.ContainsFunc(a.releases, func(r Release) bool { return r.WithdrawalHash == release.WithdrawalHash }):
+		return protocol.Errorf(ReasonAlreadyReleased, "listed")
+	case !release.Imported && a.control.CheckRelease(release.Epoch) != nil:
+		return a.control.CheckRelease(release.Epoch)
+	}
+	a.releases = append(a.releases, Release{Number: protocol.Uint64(len(a.releases) + 1), Release: release})
+	return nil
+}
+
+func (a *fakeArbiter) ControlBridge(_ context.Context, _ *protocol.Signer, control protocol.BridgeControl) error {
+	a.applyChange(func(a *fakeArbiter) { a.control.Open = control.Action == protocol.BridgeOpen })
+	return nil
+}
+
+// streamRoots delivers each root within a nanosecond.
+func (a *fakeArbiter) streamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error] {
+	return func(yield func(protocol.Root, error) bool) {
+		for service.Sleep(ctx, time.Nanosecond) {
+			page, _ := a.GetRoots(ctx, from, 1)
+			if len(page.Items) > 0 && !yield(page.Items[0], nil) {
+				return
+			}
+			from += protocol.Uint64(len(page.Items))
+		}
+	}
 }
 
 func openTestStore(t testing.TB, fs vfs.FS) *store {
@@ -87,9 +205,45 @@ func reopenAfterPowerLoss(t *testing.T, fs *vfs.MemFS) *store {
 	return openTestStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 }
 
+func newTestFollower(arbiter *fakeArbiter, s *store, streams ...rootStream) *follower {
+	return newFollower(followerOptions{
+		domain: &protocol.Domain{}, arbiter: arbiter, streams: streams, signer: bridgeSigner, store: s,
+		logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+// runFollower runs f until stop is called or the test ends.
+func runFollower(t *testing.T, f *follower) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group errgroup.Group
+	group.Go(func() error { return f.run(ctx) })
+	stop = func() {
+		cancel()
+		require.NoError(t, group.Wait())
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+// startFollower runs a follower in the current synctest bubble, and waits until it is idle.
+func startFollower(t *testing.T, arbiter *fakeArbiter, s *store, streams ...rootStream) (f *follower, stop func()) {
+	f = newTestFollower(arbiter, s, streams...)
+	stop = runFollower(t, f)
+	synctest.Wait()
+	return f, stop
+}
+
+func advanceClock(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
 func requireBalance(t testing.TB, s *store, expectedWei uint64) {
 	t.Helper()
-	balance, err := (&rpcService{store: s}).GetBalance(recipient)
+	balance, err := readValue[protocol.Amount](s, tableBalances.makeKey(recipient[:]...))
 	require.NoError(t, err)
-	require.Equal(t, protocol.NewAmount(expectedWei), balance)
+	if balance == nil {
+		balance = new(protocol.Amount)
+	}
+	require.Equal(t, protocol.NewAmount(expectedWei), *balance)
 }

@@ -1,161 +1,193 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/client"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
 const (
-	pollInterval   = 200 * time.Millisecond
-	requestTimeout = 3 * time.Second
-	// pageSize keeps a page of deposits or payouts below the size for which a replica demotes an unbonded client.
-	pageSize = 100
-	// completeCheckInterval is the longest time between two comparisons of the whole record with the arbiter.
-	completeCheckInterval = 10 * time.Minute
-	haltLogInterval       = time.Minute
+	haltLogInterval = time.Minute
+	// summaryTimeout only turns an outage into an error that names its cause. Pages have no timeout.
+	summaryTimeout = 30 * time.Second
+	// holdSaveInterval is the most that a crash adds to a hold.
+	holdSaveInterval = time.Second
 )
 
-// arbiterReader is the part of client.Client that the bridge uses. It returns only roots with a verified certificate.
-type arbiterReader interface {
+// arbiterClient is the part of client.Client that the bridge uses. It returns only roots with a verified certificate.
+type arbiterClient interface {
+	GetConfig(ctx context.Context) (protocol.Config, error)
 	GetSummary(ctx context.Context) (protocol.Summary, error)
 	GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
 	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
 	GetPayouts(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
+	GetReleases(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[Release], error)
+	GetGovernance(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.GovernanceRecord], error)
+	SubmitAll(ctx context.Context, submissions []*protocol.Submission) []client.Outcome
+	ControlBridge(ctx context.Context, signer *protocol.Signer, control protocol.BridgeControl) error
 }
 
-// follower is the only writer of the recorded roots, deposits and payouts.
+// rootStream is client.Client.StreamRoots for one replica.
+type rootStream func(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error]
+
+// followerOptions are the immutable dependencies of a follower.
+type followerOptions struct {
+	domain  *protocol.Domain
+	arbiter arbiterClient
+	streams []rootStream
+	// signer is nil if the bridge has no key.
+	signer *protocol.Signer
+	store  *store
+	logger *slog.Logger
+}
+
+// follower keeps the record in step with the arbiter. Roots, releases and the bond lists each have their own poller, so
+// that a long list delays no other.
 type follower struct {
-	arbiter   arbiterReader
-	store     *store
-	roots     list[protocol.Root]
-	deposits  list[protocol.DepositRecord]
-	payouts   list[protocol.Payout]
-	lastError atomic.Pointer[error]
+	followerOptions
+	clock holdClock
+	// resolvedEpoch is that of the last summary.
+	resolvedEpoch atomic.Uint64
+	// rules is nil until the control poller has read them.
+	rules   atomic.Pointer[protocol.Rules]
+	custody *custody
+
+	controlPoller *poller
+	releasePoller *poller
+	custodyPoller *poller
 }
 
-func newFollower(arbiter arbiterReader, s *store) *follower {
-	f := &follower{arbiter: arbiter, store: s}
-	f.roots = list[protocol.Root]{
-		itemName: "root", store: s, table: tableRoots, getPage: arbiter.GetRoots,
-		getNumber: func(root protocol.Root) protocol.Uint64 { return root.Epoch },
-		isEqual:   isSameRoot, saveItem: (*transaction).acceptRoot,
-	}
-	f.deposits = list[protocol.DepositRecord]{
-		itemName: "deposit", store: s, table: tableDeposits, getPage: arbiter.GetDeposits,
-		getNumber: func(deposit protocol.DepositRecord) protocol.Uint64 { return deposit.Number },
-		isEqual:   isIdentical[protocol.DepositRecord], saveItem: (*transaction).recordDeposit,
-	}
-	f.payouts = list[protocol.Payout]{
-		itemName: "payout", store: s, table: tablePayouts, getPage: arbiter.GetPayouts,
-		getNumber: func(payout protocol.Payout) protocol.Uint64 { return payout.Number },
-		isEqual:   isIdentical[protocol.Payout], saveItem: (*transaction).executePayout,
-	}
-	f.lastError.Store(&service.ErrStarting)
+func newFollower(options followerOptions) *follower {
+	f := &follower{followerOptions: options}
+	f.clock.elapsed = options.store.getHeader().HoldTime
+	f.custody = newCustody(options, f.fetchSummary)
+	f.controlPoller = newPoller(f.synchronizeControl)
+	f.releasePoller = newPoller(f.synchronizeReleases)
+	f.custodyPoller = newPoller(f.custody.synchronizeLists)
 	return f
 }
 
-// isSameRoot ignores the signatures, which differ between replicas and after a change of signers.
-func isSameRoot(first, second protocol.Root) bool {
-	return first.Root == second.Root && first.ClaimID == second.ClaimID && first.L2BlockNumber == second.L2BlockNumber
-}
-
+// checkReadiness returns nil if the bridge would release a valid claim, unless an operator has paused or denied it.
 func (f *follower) checkReadiness() error {
-	if err := f.store.getTotals().CheckNotHalted(); err != nil {
+	if err := cmp.Or(f.store.getHeader().CheckNotHalted(), f.controlPoller.getLastError()); err != nil {
 		return err
 	}
-	return *f.lastError.Load()
+	silence := f.clock.getSilence()
+	nextEpoch := uint64(f.store.getHeader().Epoch) + 1
+	if nextEpoch <= f.resolvedEpoch.Load() && silence > 2*pollInterval {
+		return fmt.Errorf("no replica has sent the root of epoch %d with a majority of the pinned signers", nextEpoch)
+	}
+	if silence > holdLease {
+		return fmt.Errorf("no replica with a majority has answered for %s", silence.Round(time.Second))
+	}
+	custodyError := f.custodyPoller.getLastError()
+	if errors.Is(custodyError, service.ErrStarting) {
+		custodyError = nil // Withdrawals don't wait for the bond lists.
+	}
+	return cmp.Or(f.releasePoller.getLastError(), f.checkCanRelease(), custodyError)
 }
 
 // run follows the arbiter until ctx ends. A halted bridge keeps running, so that it can report the cause.
-func (f *follower) run(ctx context.Context, logger *slog.Logger) error {
-	if f.store.getTotals().HaltCause == "" {
-		contradiction := f.pollArbiter(ctx, logger)
+func (f *follower) run(ctx context.Context) error {
+	if f.store.getHeader().HaltCause == "" {
+		contradiction := f.followArbiter(ctx)
 		if contradiction == nil {
 			return nil
 		}
-		if err := f.store.setHaltCause(contradiction.Error()); err != nil {
+		if err := f.setHaltCause(contradiction.Error()); err != nil {
 			return errors.Join(contradiction, err)
 		}
 	}
-	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, haltLogInterval) {
-		logger.Error("the bridge has halted and pays nothing until 'arbiter bridge resume' succeeds", "cause", f.store.getTotals().HaltCause)
+	for ctx.Err() == nil {
+		f.logger.Error("the bridge has halted and pays nothing until 'arbiter bridge resume --config' succeeds",
+			"cause", f.store.getHeader().HaltCause)
+		service.Sleep(ctx, haltLogInterval)
 	}
 	return nil
 }
 
-// pollArbiter returns the first contradiction, or nil once ctx ends.
-func (f *follower) pollArbiter(ctx context.Context, logger *slog.Logger) error {
-	var lastCompleteCheck time.Time
-	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, pollInterval) {
-		isComplete := time.Since(lastCompleteCheck) >= completeCheckInterval
-		err := f.synchronizeRecord(ctx, logger, isComplete)
-		f.lastError.Store(&err)
-		switch {
-		case errors.Is(err, ErrContradiction):
-			return err
-		case err != nil && ctx.Err() == nil:
-			logger.Warn("cannot follow the arbiter", "error", err)
-			lastCompleteCheck = time.Time{} // The cluster may return restored from a backup.
-		case isComplete:
-			lastCompleteCheck = time.Now()
-		}
+// followArbiter returns the first ErrContradiction, or nil once ctx ends.
+func (f *follower) followArbiter(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range []*poller{f.controlPoller, f.releasePoller, f.custodyPoller} {
+		group.Go(func() error { return p.run(ctx, f.logger) })
 	}
-	return nil
+	group.Go(func() error { return f.followStreams(ctx) })
+	return group.Wait()
 }
 
-func (f *follower) synchronizeRecord(ctx context.Context, logger *slog.Logger, isComplete bool) error {
-	summary, err := f.checkRecord(ctx, isComplete)
-	if err != nil {
-		return err
-	}
-	totals := f.store.getTotals()
-	// A restore needs every deposit that precedes an executed payout, so deposits are saved before payouts.
-	if err := f.roots.extendRecord(ctx, totals.Epoch, summary.ResolvedEpoch); err != nil {
-		return err
-	}
-	if err := f.deposits.extendRecord(ctx, totals.DepositCount, summary.DepositCount); err != nil {
-		return err
-	}
-	if err := f.payouts.extendRecord(ctx, totals.PayoutCount, summary.PayoutCount); err != nil {
-		return err
-	}
-	if summary.ResolvedEpoch > totals.Epoch || summary.PayoutCount > totals.PayoutCount {
-		logger.Info("extended the record", "epoch", uint64(summary.ResolvedEpoch), "payout_count", uint64(summary.PayoutCount))
-	}
-	return nil
-}
-
-// checkRecord returns the arbiter's summary if the arbiter agrees with the record. The summary is linearizable, so a
-// count below the recorded one is a rollback and not a lagging replica.
-func (f *follower) checkRecord(ctx context.Context, isComplete bool) (protocol.Summary, error) {
-	summaryContext, cancel := context.WithTimeout(ctx, requestTimeout)
+// fetchSummary returns the arbiter's summary if its last root agrees with the record. The summary is linearizable, so
+// a count below one that was recorded before the call is a rollback and not a lagging replica.
+func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
-	summary, err := f.arbiter.GetSummary(summaryContext)
+	recordedEpoch := f.store.getHeader().Epoch
+	summary, err := f.arbiter.GetSummary(ctx)
 	if err != nil {
 		return summary, fmt.Errorf("read the arbiter's summary: %w", err)
 	}
-	totals := f.store.getTotals()
-	// A claim ID commits to its parent, so the last root covers all earlier ones.
-	if err := f.roots.checkRecord(ctx, totals.Epoch, summary.ResolvedEpoch, false); err != nil {
-		return summary, err
+	if summary.ResolvedEpoch < recordedEpoch {
+		return summary, newRollbackError("root", summary.ResolvedEpoch, recordedEpoch)
 	}
-	if err := f.deposits.checkRecord(ctx, totals.DepositCount, summary.DepositCount, isComplete); err != nil {
-		return summary, err
+	f.resolvedEpoch.Store(uint64(summary.ResolvedEpoch))
+	return summary, f.checkLastRoot(ctx, summary)
+}
+
+// synchronizeControl follows pauses, denials and the bridge's role, and fetches the roots that no stream has delivered.
+func (f *follower) synchronizeControl(ctx context.Context) error {
+	summary, err := f.fetchSummary(ctx)
+	if err != nil {
+		return err
 	}
-	return summary, f.payouts.checkRecord(ctx, totals.PayoutCount, summary.PayoutCount, isComplete)
+	f.clock.renewLease(summary.Bridge.Paused)
+	if err := f.saveControl(summary.Bridge); err != nil {
+		return err
+	}
+	if err := f.synchronizeRules(ctx, summary.ConfigVersion); err != nil {
+		return err
+	}
+	return f.fetchRoots(ctx, summary.ResolvedEpoch)
+}
+
+func (f *follower) saveControl(control protocol.BridgeState) error {
+	return f.store.updateState(func(t *transaction) error {
+		if deniedEpoch := t.header.Control.DeniedEpoch; deniedEpoch != 0 {
+			control.DeniedEpoch = min(deniedEpoch, cmp.Or(control.DeniedEpoch, deniedEpoch))
+		}
+		holdTime := f.clock.getTime()
+		if control != t.header.Control || holdTime >= t.header.HoldTime+holdSaveInterval {
+			t.header.HoldTime = holdTime
+		}
+		t.header.Control = control
+		if control.Open {
+			t.header.IsAuthoritative = false
+		}
+		return nil
+	})
 }
 
 // clearHalt resumes a halted bridge if the arbiter agrees with the whole record.
 func (f *follower) clearHalt(ctx context.Context) error {
-	if _, err := f.checkRecord(ctx, true); err != nil {
+	if _, err := f.custody.checkLists(ctx); err != nil {
 		return err
 	}
-	return f.store.setHaltCause("")
+	return f.setHaltCause("")
+}
+
+func (f *follower) setHaltCause(cause string) error {
+	return f.store.updateState(func(t *transaction) error {
+		t.header.HaltCause = cause
+		return nil
+	})
 }

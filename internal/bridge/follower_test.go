@@ -2,52 +2,62 @@ package bridge
 
 import (
 	"context"
+	"fmt"
+	"iter"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"arbiter/client"
 	"arbiter/protocol"
 )
 
-// startFollower runs a follower in the current synctest bubble until stop is called or the test ends.
-func startFollower(t *testing.T, arbiter *fakeArbiter, s *store) (f *follower, stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	f = newFollower(arbiter, s)
-	var group errgroup.Group
-	group.Go(func() error { return f.run(ctx, discardLogger) })
-	stop = func() {
-		cancel()
-		require.NoError(t, group.Wait())
-	}
-	t.Cleanup(stop)
-	synctest.Wait()
-	return f, stop
-}
-
-func advanceClock(duration time.Duration) {
-	time.Sleep(duration)
-	synctest.Wait()
-}
-
 func TestPayoutsExecuteOnceAcrossPowerLoss(t *testing.T) {
-	const itemCount = 2*pageSize + 1
-	arbiter, fs := &fakeArbiter{}, vfs.NewCrashableMem()
-	arbiter.appendItems(itemCount)
-	require.NoError(t, newFollower(arbiter, openTestStore(t, fs)).synchronizeRecord(t.Context(), discardLogger, true))
+	synctest.Test(t, func(t *testing.T) {
+		const itemCount = 2*pageSize + 1
+		arbiter := newArbiter()
+		arbiter.appendItems(itemCount)
+		fs := vfs.NewCrashableMem()
+		_, stop := startFollower(t, arbiter, openTestStore(t, fs))
+		stop()
 
-	s := reopenAfterPowerLoss(t, fs)
-	requireBalance(t, s, 3*itemCount)
-	arbiter.appendItems(1)
-	for range 2 {
-		require.NoError(t, newFollower(arbiter, s).synchronizeRecord(t.Context(), discardLogger, true))
-		requireBalance(t, s, 3*(itemCount+1))
-	}
-	require.EqualValues(t, itemCount+1, s.getTotals().Epoch)
+		s := reopenAfterPowerLoss(t, fs)
+		requireBalance(t, s, 3*itemCount)
+		arbiter.appendItems(1)
+		arbiter.servedCount = 0
+		for range 2 {
+			_, stop = startFollower(t, arbiter, s)
+			stop()
+			requireBalance(t, s, 3*(itemCount+1))
+		}
+		require.EqualValues(t, itemCount+1, s.getHeader().Epoch)
+		require.Less(t, arbiter.servedCount, 20, "a restart reads only the new items")
+	})
+}
+
+func streamNothing(ctx context.Context, _ protocol.Uint64) iter.Seq2[protocol.Root, error] {
+	return func(func(protocol.Root, error) bool) { <-ctx.Done() }
+}
+
+func TestRootsArriveFromAnyStreamOrWithoutOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		arbiter := newArbiter()
+		streaming, stop := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()), streamNothing, arbiter.streamRoots)
+		polling, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()), streamNothing)
+		arbiter.resolveEpoch(t)
+		advanceClock(time.Nanosecond)
+		require.EqualValues(t, 1, streaming.store.getHeader().Epoch)
+		stop()
+
+		start := time.Now()
+		root, err := (&rpcService{follower: polling}).WaitForRoot(t.Context(), 1)
+		require.NoError(t, err)
+		require.Equal(t, arbiter.roots[0], root.Root)
+		require.LessOrEqual(t, time.Since(start), pollInterval)
+	})
 }
 
 func TestContradictionHaltsBeforeAnyNewPayout(t *testing.T) {
@@ -61,40 +71,49 @@ func TestContradictionHaltsBeforeAnyNewPayout(t *testing.T) {
 		"removed payout":        func(a *fakeArbiter) { a.payouts = a.payouts[:2] },
 		"payout above deposits": func(a *fakeArbiter) { a.payouts[3].Amount = protocol.NewAmount(4*10 - 3*3 + 1) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				arbiter, s := &fakeArbiter{}, openTestStore(t, vfs.NewMem())
-				arbiter.appendItems(3)
-				f, _ := startFollower(t, arbiter, s)
-				require.NoError(t, f.checkReadiness())
+		for _, ruleVersion := range []protocol.Uint64{protocol.RuleVersion1, protocol.RuleVersion2} {
+			t.Run(fmt.Sprint(name, " ", ruleVersion), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					arbiter := newArbiter()
+					arbiter.ruleVersion = ruleVersion
+					arbiter.appendItems(3)
+					f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
+					require.NoError(t, f.checkReadiness())
 
-				arbiter.applyChange(func(a *fakeArbiter) {
-					a.appendItems(1)
-					change(a)
+					arbiter.applyChange(func(a *fakeArbiter) {
+						a.appendItems(1)
+						change(a)
+					})
+					advanceClock(pollInterval)
+					require.Equal(t, ReasonHalted, protocol.GetReason(f.checkReadiness()))
+					requireBalance(t, f.store, 3*3)
 				})
-				advanceClock(pollInterval)
-				require.Equal(t, ReasonHalted, protocol.GetReason(f.checkReadiness()))
-				requireBalance(t, s, 3*3)
 			})
-		})
+		}
 	}
 }
 
-func TestOldPayoutIsComparedAfterOutageAndPeriodically(t *testing.T) {
-	for _, hasOutage := range []bool{true, false} {
+func TestChangedOldPayoutIsDetected(t *testing.T) {
+	for _, test := range []struct {
+		ruleVersion    protocol.Uint64
+		hasOutage      bool
+		detectionDelay time.Duration
+	}{{1, true, pollInterval}, {1, false, completeCheckInterval}, {2, false, pollInterval}} {
 		synctest.Test(t, func(t *testing.T) {
-			arbiter := &fakeArbiter{}
+			arbiter := &fakeArbiter{ruleVersion: test.ruleVersion}
 			arbiter.appendItems(3)
 			f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
-			detectionDelay := completeCheckInterval
-			if hasOutage {
+			if test.hasOutage {
 				arbiter.applyChange(func(a *fakeArbiter) { a.err = client.ErrUnreachable })
 				advanceClock(pollInterval)
 				require.ErrorIs(t, f.checkReadiness(), client.ErrUnreachable)
-				detectionDelay = pollInterval
 			}
-			arbiter.applyChange(func(a *fakeArbiter) { a.err, a.payouts[0].Amount = nil, protocol.NewAmount(2) })
-			advanceClock(detectionDelay)
+			arbiter.applyChange(func(a *fakeArbiter) {
+				a.err = nil
+				a.payouts[0].Amount = protocol.NewAmount(2)
+			})
+			advanceClock(test.detectionDelay)
+			require.ErrorContains(t, f.checkReadiness(), "payout 1 differs")
 			require.Equal(t, ReasonHalted, protocol.GetReason(f.checkReadiness()))
 		})
 	}
@@ -102,16 +121,18 @@ func TestOldPayoutIsComparedAfterOutageAndPeriodically(t *testing.T) {
 
 func TestHaltPersistsUntilOperatorResumesWithAgreeingArbiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		arbiter, rolledBack, fs := &fakeArbiter{}, &fakeArbiter{}, vfs.NewCrashableMem()
+		arbiter := newArbiter()
 		arbiter.appendItems(2)
-		s := openTestStore(t, fs)
-		require.NoError(t, newFollower(arbiter, s).synchronizeRecord(t.Context(), discardLogger, true))
-		startFollower(t, rolledBack, s)
+		fs := vfs.NewCrashableMem()
+		f, stop := startFollower(t, arbiter, openTestStore(t, fs))
+		stop()
+		rolledBack := newArbiter()
+		startFollower(t, rolledBack, f.store)
 
-		s = reopenAfterPowerLoss(t, fs)
-		require.ErrorIs(t, newFollower(rolledBack, s).clearHalt(t.Context()), ErrContradiction)
+		s := reopenAfterPowerLoss(t, fs)
+		require.ErrorIs(t, newTestFollower(rolledBack, s).clearHalt(t.Context()), ErrContradiction)
 		arbiter.appendItems(1)
-		f, stop := startFollower(t, arbiter, s)
+		f, stop = startFollower(t, arbiter, s)
 		require.Equal(t, ReasonHalted, protocol.GetReason(f.checkReadiness()))
 		requireBalance(t, s, 2*3)
 		stop()
@@ -124,9 +145,10 @@ func TestHaltPersistsUntilOperatorResumesWithAgreeingArbiter(t *testing.T) {
 }
 
 func TestRepeatedPayoutNumberIsNotExecuted(t *testing.T) {
-	arbiter, s := &fakeArbiter{}, openTestStore(t, vfs.NewMem())
+	arbiter := newArbiter()
 	arbiter.appendItems(2)
 	arbiter.payouts[1].Number = 1
-	require.ErrorIs(t, newFollower(arbiter, s).synchronizeRecord(t.Context(), discardLogger, true), client.ErrInvalidResponse)
-	requireBalance(t, s, 0)
+	f := newTestFollower(arbiter, openTestStore(t, vfs.NewMem()))
+	require.ErrorIs(t, f.custody.synchronizeLists(t.Context()), client.ErrInvalidResponse)
+	requireBalance(t, f.store, 0)
 }

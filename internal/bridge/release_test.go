@@ -2,7 +2,7 @@ package bridge
 
 import (
 	"encoding/json"
-	"net/http/httptest"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,136 +16,222 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
 const withdrawalWei = 7
 
-// newClaim returns a claim of withdrawalWei for recipient, against a state with 20 withdrawals per epoch.
-func newClaim(t testing.TB, epoch protocol.Uint64) WithdrawalClaim {
-	claim := WithdrawalClaim{Epoch: epoch, Withdrawal: opstack.Withdrawal{Target: recipient, Value: protocol.NewAmount(withdrawalWei)}}
+// newClaim returns the claim of withdrawal number, from 1, against a state with 20 withdrawals per epoch.
+// Each pays withdrawalWei to recipient.
+func newClaim(t testing.TB, epoch protocol.Uint64, number uint64) WithdrawalClaim {
+	claim := WithdrawalClaim{Epoch: epoch}
+	claim.Withdrawal = opstack.Withdrawal{Target: recipient, Value: protocol.NewAmount(withdrawalWei)}
+	selectWithdrawal := func(number uint64) (key []byte) {
+		claim.Withdrawal.Nonce = opstack.EncodeNonce(number)
+		return crypto.Keccak256(opstack.GetStorageSlot(claim.Withdrawal.Hash()).Bytes())
+	}
 	storage := trie.NewEmpty(nil)
-	var key []byte
-	for index := 20 * uint64(epoch); index > 0; index-- {
-		claim.Withdrawal.Nonce = opstack.EncodeNonce(index)
-		key = crypto.Keccak256(opstack.GetStorageSlot(claim.Withdrawal.Hash()).Bytes())
-		storage.MustUpdate(key, []byte{1})
+	for index := range 20 * uint64(epoch) {
+		storage.MustUpdate(selectWithdrawal(index+1), []byte{1})
 	}
 	claim.OutputRootProof.MessagePasserStorageRoot = storage.Hash()
 	var nodes trienode.ProofList
-	require.NoError(t, storage.Prove(key, &nodes))
+	require.NoError(t, storage.Prove(selectWithdrawal(number), &nodes))
 	for _, node := range nodes {
 		claim.WithdrawalProof = append(claim.WithdrawalProof, []byte(node))
 	}
 	return claim
 }
 
-func acceptEpochs(t testing.TB, s *store, epochs ...protocol.Uint64) {
-	require.NoError(t, s.updateState(func(update *transaction) error {
-		for _, epoch := range epochs {
-			update.acceptRoot(protocol.Root{Epoch: epoch, Root: newClaim(t, epoch).OutputRootProof.Hash()})
-		}
-		return nil
-	}))
+// requireOutcome submits a claim. An empty reason means that it must be released.
+func requireOutcome(t *testing.T, f *follower, claim WithdrawalClaim, hold time.Duration, expected protocol.Reason) {
+	t.Helper()
+	_, err := f.releaseWithdrawal(t.Context(), claim, hold)
+	require.Equal(t, expected, protocol.GetReason(err), "%v", err)
+	require.Equal(t, expected == "", err == nil, "%v", err)
 }
 
-func serveStore(t *testing.T, s *store) *Client {
-	handler, err := newHandler(&rpcService{store: s, logger: discardLogger})
+func serveFollower(t *testing.T, f *follower) *Client {
+	server, err := newServer(&rpcService{follower: f})
 	require.NoError(t, err)
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	bridge, err := NewClient(server.URL)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	runFollower(t, f)
+	var group sync.WaitGroup
+	group.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener)) })
+	t.Cleanup(group.Wait)
+	bridge, err := NewClient("http://" + listener.Addr().String())
 	require.NoError(t, err)
 	return bridge
 }
 
 func TestInvalidClaimIsRefusedAndChangesNothing(t *testing.T) {
+	arbiter := newArbiter()
+	arbiter.resolveEpoch(t)
+	arbiter.resolveEpoch(t)
 	s := openTestStore(t, vfs.NewMem())
-	acceptEpochs(t, s, 1, 2)
-	bridge := serveStore(t, s)
+	bridge := serveFollower(t, newTestFollower(arbiter, s))
+	_, err := bridge.WaitForRoot(t.Context(), 2)
+	require.NoError(t, err)
 	for name, test := range map[string]struct {
 		change   func(*WithdrawalClaim)
 		expected protocol.Reason
 	}{
-		"other value":         {func(c *WithdrawalClaim) { c.Withdrawal.Value = protocol.NewAmount(withdrawalWei + 1) }, ReasonInvalidProof},
-		"other target":        {func(c *WithdrawalClaim) { c.Withdrawal.Target[0]++ }, ReasonInvalidProof},
-		"other nonce":         {func(c *WithdrawalClaim) { c.Withdrawal.Nonce = opstack.EncodeNonce(1000) }, ReasonInvalidProof},
-		"other data":          {func(c *WithdrawalClaim) { c.Withdrawal.Data = []byte{0} }, ReasonInvalidProof},
-		"uncertified storage": {func(c *WithdrawalClaim) { c.Proof = newClaim(t, 3).Proof }, ReasonInvalidProof},
-		"truncated proof":     {func(c *WithdrawalClaim) { c.WithdrawalProof = c.WithdrawalProof[:1] }, ReasonInvalidProof},
-		"other epoch":         {func(c *WithdrawalClaim) { c.Epoch = 2 }, ReasonInvalidProof},
-		"unresolved epoch":    {func(c *WithdrawalClaim) { *c = newClaim(t, 3) }, ReasonEpochUnresolved},
-		"no epoch":            {func(c *WithdrawalClaim) { c.Epoch = 0 }, protocol.ReasonMalformed},
+		"other value":      {func(c *WithdrawalClaim) { c.Withdrawal.Value = protocol.NewAmount(8) }, ReasonInvalidProof},
+		"other target":     {func(c *WithdrawalClaim) { c.Withdrawal.Target[0]++ }, ReasonInvalidProof},
+		"other nonce":      {func(c *WithdrawalClaim) { c.Withdrawal.Nonce = opstack.EncodeNonce(99) }, ReasonInvalidProof},
+		"other data":       {func(c *WithdrawalClaim) { c.Withdrawal.Data = []byte{0} }, ReasonInvalidProof},
+		"other storage":    {func(c *WithdrawalClaim) { c.Proof = newClaim(t, 3, 1).Proof }, ReasonInvalidProof},
+		"truncated proof":  {func(c *WithdrawalClaim) { c.WithdrawalProof = c.WithdrawalProof[:1] }, ReasonInvalidProof},
+		"other epoch":      {func(c *WithdrawalClaim) { c.Epoch = 2 }, ReasonInvalidProof},
+		"unresolved epoch": {func(c *WithdrawalClaim) { *c = newClaim(t, 3, 1) }, ReasonEpochUnresolved},
+		"no epoch":         {func(c *WithdrawalClaim) { c.Epoch = 0 }, protocol.ReasonMalformed},
 	} {
-		claim := newClaim(t, 1)
+		claim := newClaim(t, 1, 1)
 		test.change(&claim)
 		_, err := bridge.ClaimWithdrawal(t.Context(), claim)
 		require.Equal(t, test.expected, protocol.GetReason(err), "%s: %v", name, err)
 	}
 	requireBalance(t, s, 0)
-	release, err := bridge.ClaimWithdrawal(t.Context(), newClaim(t, 1))
+	release, err := bridge.ClaimWithdrawal(t.Context(), newClaim(t, 1, 1))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, release.Number)
 }
 
-func TestWithdrawalIsReleasedOnceAcrossEpochsCallersAndPowerLoss(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	s := openTestStore(t, fs)
-	acceptEpochs(t, s, 1, 2)
-	bridge := serveStore(t, s)
-	var group sync.WaitGroup
-	var releaseCount atomic.Int32
-	for index := range protocol.Uint64(16) {
-		claim := newClaim(t, 1+index%2)
-		group.Go(func() {
-			if _, err := bridge.ClaimWithdrawal(t.Context(), claim); err == nil {
-				releaseCount.Add(1)
-			} else {
-				assert.Equal(t, ReasonAlreadyReleased, protocol.GetReason(err))
-			}
-		})
-	}
-	group.Wait()
-	require.EqualValues(t, 1, releaseCount.Load())
-
-	s = reopenAfterPowerLoss(t, fs)
-	_, err := s.releaseWithdrawal(newClaim(t, 2), 0)
-	require.Equal(t, ReasonAlreadyReleased, protocol.GetReason(err))
-	requireBalance(t, s, withdrawalWei)
-}
-
-func TestHoldContinuesAfterRestartAndAppliesPerRoot(t *testing.T) {
+func TestWithdrawalIsReleasedOnceAcrossEpochsBridgesAndDirectories(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		arbiter := newArbiter()
+		arbiter.resolveEpoch(t)
+		arbiter.resolveEpoch(t)
 		fs := vfs.NewCrashableMem()
-		acceptEpochs(t, openTestStore(t, fs), 1)
-		advanceClock(time.Hour - time.Nanosecond)
-		s := reopenAfterPowerLoss(t, fs)
-		acceptEpochs(t, s, 2)
-		_, err := s.releaseWithdrawal(newClaim(t, 1), time.Hour)
-		require.Equal(t, ReasonHoldActive, protocol.GetReason(err))
+		first, _ := startFollower(t, arbiter, openTestStore(t, fs))
+		second, _ := startFollower(t, arbiter, reopenAfterPowerLoss(t, fs))
+		oldCopy := reopenAfterPowerLoss(t, fs)
+		var group sync.WaitGroup
+		var releaseCount atomic.Int32
+		for index := range protocol.Uint64(16) {
+			claim := newClaim(t, 1+index%2, 1)
+			group.Go(func() {
+				if _, err := []*follower{first, second}[index/8].releaseWithdrawal(t.Context(), claim, 0); err == nil {
+					releaseCount.Add(1)
+				} else {
+					assert.Equal(t, ReasonAlreadyReleased, protocol.GetReason(err))
+				}
+			})
+		}
+		group.Wait()
+		require.EqualValues(t, 1, releaseCount.Load())
+		requireBalance(t, reopenAfterPowerLoss(t, fs), withdrawalWei)
 
-		advanceClock(time.Nanosecond)
-		_, err = s.releaseWithdrawal(newClaim(t, 2), time.Hour)
-		require.Equal(t, ReasonHoldActive, protocol.GetReason(err))
-		_, err = s.releaseWithdrawal(newClaim(t, 1), time.Hour)
-		require.NoError(t, err)
+		for _, s := range []*store{oldCopy, openTestStore(t, vfs.NewMem())} {
+			f, _ := startFollower(t, arbiter, s)
+			requireOutcome(t, f, newClaim(t, 2, 1), 0, ReasonAlreadyReleased)
+			requireBalance(t, s, withdrawalWei)
+		}
 	})
 }
 
-func TestHaltedBridgeReleasesNothing(t *testing.T) {
-	s := openTestStore(t, vfs.NewMem())
-	acceptEpochs(t, s, 1)
-	require.NoError(t, s.setHaltCause("root 1 differs"))
-	_, err := serveStore(t, s).ClaimWithdrawal(t.Context(), newClaim(t, 1))
-	require.Equal(t, ReasonHalted, protocol.GetReason(err))
-	requireBalance(t, s, 0)
+func TestEmptyBridgeDeniesNoPaymentBeforeItHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := startFollower(t, &fakeArbiter{err: client.ErrUnreachable}, openTestStore(t, vfs.NewMem()))
+		methods := &rpcService{follower: f}
+		_, err := methods.GetRelease(t.Context(), protocol.Hash{1})
+		require.ErrorContains(t, err, "has not read")
+		_, err = methods.GetBalance(t.Context(), recipient)
+		require.ErrorContains(t, err, "has not read")
+		require.Error(t, f.checkReadiness())
+	})
+}
+
+func TestReleasesThatTheArbiterHasLostAreImportedAgain(t *testing.T) {
+	for name, change := range map[string]func(*fakeArbiter){
+		"truncated": func(a *fakeArbiter) { a.releases = a.releases[:1] },
+		"reordered": func(a *fakeArbiter) {
+			other := protocol.Release{WithdrawalHash: protocol.Hash{1}}
+			a.releases = append(a.releases, Release{Number: 4, Release: a.releases[1].Release})
+			a.releases[1].Release = other
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			arbiter := newArbiter()
+			arbiter.resolveEpoch(t)
+			f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
+			for number := range uint64(3) {
+				requireOutcome(t, f, newClaim(t, 1, number+1), 0, "")
+			}
+			synctest.Wait()
+			arbiter.applyChange(change)
+			advanceClock(2 * pollInterval)
+			require.NoError(t, f.checkReadiness(), name)
+			require.Zero(t, f.store.getHeader().UnreplicatedCount, name)
+			requireBalance(t, f.store, 3*withdrawalWei)
+
+			empty, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
+			requireBalance(t, empty.store, 3*withdrawalWei)
+		})
+	}
+}
+
+func TestHoldRunsOnlyWhileTheBridgeRunsUnpausedAndConnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hold = time.Minute
+		arbiter := newArbiter()
+		arbiter.resolveEpoch(t)
+		claim := newClaim(t, 1, 1)
+		fs := vfs.NewCrashableMem()
+		_, stop := startFollower(t, arbiter, openTestStore(t, fs))
+		advanceClock(hold / 2)
+		stop()
+		advanceClock(hold)
+		f, _ := startFollower(t, arbiter, reopenAfterPowerLoss(t, fs))
+		requireOutcome(t, f, claim, hold, ReasonHoldActive)
+
+		arbiter.applyChange(func(a *fakeArbiter) { a.control.Paused = true })
+		advanceClock(hold)
+		requireOutcome(t, f, claim, hold, protocol.ReasonBridgePaused)
+		arbiter.applyChange(func(a *fakeArbiter) { a.control.Paused = false })
+		requireOutcome(t, f, claim, hold, ReasonHoldActive)
+
+		arbiter.applyChange(func(a *fakeArbiter) { a.err = client.ErrUnreachable })
+		advanceClock(hold)
+		arbiter.applyChange(func(a *fakeArbiter) { a.err = nil })
+		arbiter.resolveEpoch(t)
+		advanceClock(hold/2 - 2*holdLease)
+		requireOutcome(t, f, claim, hold, ReasonHoldActive)
+
+		advanceClock(2 * holdLease)
+		requireOutcome(t, f, newClaim(t, 2, 1), hold, ReasonHoldActive)
+		requireOutcome(t, f, claim, hold, "")
+	})
+}
+
+func TestDenialCoversDescendantsAndSurvivesARollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		arbiter := newArbiter()
+		for range 3 {
+			arbiter.resolveEpoch(t)
+		}
+		arbiter.control.DeniedEpoch = 2
+		f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
+		arbiter.applyChange(func(a *fakeArbiter) { a.control.DeniedEpoch = 0 })
+		requireOutcome(t, f, newClaim(t, 2, 1), 0, protocol.ReasonRootDenied)
+		requireOutcome(t, f, newClaim(t, 3, 1), 0, protocol.ReasonRootDenied)
+		requireOutcome(t, f, newClaim(t, 1, 1), 0, "")
+
+		require.NoError(t, f.setHaltCause("root 1 differs"))
+		requireOutcome(t, f, newClaim(t, 1, 2), 0, ReasonHalted)
+		requireBalance(t, f.store, withdrawalWei)
+	})
 }
 
 func FuzzVerifyClaim(f *testing.F) {
-	s, valid := openTestStore(f, vfs.NewMem()), newClaim(f, 1)
-	acceptEpochs(f, s, 1)
-	seed, err := json.Marshal(valid)
+	arbiter := newArbiter()
+	arbiter.resolveEpoch(f)
+	s := openTestStore(f, vfs.NewMem())
+	require.NoError(f, newTestFollower(arbiter, s).acceptRoots(arbiter.roots))
+	seed, err := json.Marshal(newClaim(f, 1, 1))
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -154,6 +240,7 @@ func FuzzVerifyClaim(f *testing.F) {
 			return
 		}
 		if _, err := s.verifyClaim(claim); err == nil {
+			valid := newClaim(t, 1, 1)
 			require.Equal(t, valid.Withdrawal.Hash(), claim.Withdrawal.Hash())
 		}
 	})

@@ -1,64 +1,105 @@
 package bridge
 
 import (
-	"log/slog"
-	"net/http"
+	"context"
+	"reflect"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"arbiter/internal/platform/gateway"
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/protocol"
 )
 
 const (
-	maxBodyBytes   = 1 << 20
-	maxBatchLength = 100
-	httpTimeout    = 30 * time.Second
+	maxBatchSize = 100
+	// waitTimeout bounds a call that waits for the arbiter. It is below the default timeout of common proxies.
+	waitTimeout = 25 * time.Second
+	// catchUpTimeout bounds a call that waits for a starting bridge to read the arbiter's lists.
+	catchUpTimeout = time.Second
 )
 
 // rpcService holds the methods of the bridge_ namespace.
 type rpcService struct {
 	settings Config
-	genesis  protocol.Genesis
-	store    *store
-	logger   *slog.Logger
+	follower *follower
 }
 
-func newHandler(methods *rpcService) (http.Handler, error) {
-	server := rpc.NewServer()
-	server.SetHTTPBodyLimit(maxBodyBytes)
-	server.SetBatchLimits(maxBatchLength, maxBodyBytes)
-	return server, server.RegisterName("bridge", methods)
+func newServer(methods *rpcService) (*gateway.Server, error) {
+	handler := rpc.NewServer()
+	server := gateway.New(gateway.Options{MaxBatchSize: maxBatchSize})
+	server.HandleRPC(handler)
+	return server, handler.RegisterName("bridge", methods)
 }
+
+// ListMethods returns the parameter types of each JSON-RPC method, by name.
+func ListMethods() map[string][]reflect.Type { return gateway.ListMethods("bridge", &rpcService{}) }
 
 // GetStatus implements bridge_getStatus.
 func (r *rpcService) GetStatus() Status {
-	return Status{
-		Genesis: r.genesis,
+	status := Status{
+		Genesis: r.follower.domain.Genesis,
 		Signers: r.settings.Signers,
 		HoldMs:  roundUpToMilliseconds(time.Duration(r.settings.Hold)),
-		Totals:  r.store.getTotals(),
 	}
+	if err := r.follower.checkReadiness(); err != nil {
+		status.NotReadyCause = convertOutage(err).Error() // The client's errors can hold a private URL.
+	}
+	status.Totals = r.follower.store.getHeader().Totals
+	return status
 }
 
 // GetRoot implements bridge_getRoot.
 func (r *rpcService) GetRoot(epoch protocol.Uint64) (*HeldRoot, error) {
-	root, err := readValue[acceptedRoot](r.store, tableRoots.makeNumberKey(epoch))
+	root, err := readValue[acceptedRoot](r.follower.store, tableRoots.makeNumberKey(epoch))
 	if root == nil || err != nil {
 		return nil, err
 	}
-	return &HeldRoot{Root: root.Root, HoldLeftMs: roundUpToMilliseconds(root.computeHoldLeft(time.Duration(r.settings.Hold)))}, nil
+	holdLeft := r.follower.clock.computeHoldLeft(root, time.Duration(r.settings.Hold))
+	return &HeldRoot{Root: root.Root, HoldLeftMs: roundUpToMilliseconds(holdLeft)}, nil
+}
+
+// WaitForRoot implements bridge_waitForRoot. It returns nil if the root is not accepted within waitTimeout.
+func (r *rpcService) WaitForRoot(ctx context.Context, epoch protocol.Uint64) (*HeldRoot, error) {
+	if epoch == 0 {
+		return nil, newRPCError(protocol.Errorf(protocol.ReasonMalformed, "epoch is 0, expected an epoch from 1"))
+	}
+	gateway.ReleaseSlot(ctx)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	for {
+		committed := r.follower.store.committed.Load()
+		if committed.header.Epoch >= epoch {
+			return r.GetRoot(epoch)
+		}
+		select {
+		case <-committed.epochChanged:
+		case <-ctx.Done():
+			return nil, nil
+		}
+	}
 }
 
 // GetRelease implements bridge_getRelease.
-func (r *rpcService) GetRelease(withdrawalHash protocol.Hash) (*Release, error) {
-	return readValue[Release](r.store, tableReleases.makeKey(withdrawalHash[:]...))
+func (r *rpcService) GetRelease(ctx context.Context, withdrawalHash protocol.Hash) (*Release, error) {
+	key := makeReleaseKey(withdrawalHash)
+	release, err := readValue[Release](r.follower.store, key)
+	if release != nil || err != nil {
+		return release, err
+	}
+	if err := r.waitUntilCaughtUp(ctx, r.follower.releasePoller); err != nil {
+		return nil, err
+	}
+	return readValue[Release](r.follower.store, key)
 }
 
 // GetBalance implements bridge_getBalance.
-func (r *rpcService) GetBalance(address protocol.Address) (protocol.Amount, error) {
-	balance, err := readValue[protocol.Amount](r.store, tableBalances.makeKey(address[:]...))
+func (r *rpcService) GetBalance(ctx context.Context, address protocol.Address) (protocol.Amount, error) {
+	if err := r.waitUntilCaughtUp(ctx, r.follower.releasePoller, r.follower.custodyPoller); err != nil {
+		return protocol.Amount{}, err
+	}
+	balance, err := readValue[protocol.Amount](r.follower.store, tableBalances.makeKey(address[:]...))
 	if balance == nil || err != nil {
 		return protocol.Amount{}, err
 	}
@@ -66,17 +107,38 @@ func (r *rpcService) GetBalance(address protocol.Address) (protocol.Amount, erro
 }
 
 // ClaimWithdrawal implements bridge_claimWithdrawal.
-func (r *rpcService) ClaimWithdrawal(claim WithdrawalClaim) (*Release, error) {
-	release, err := r.store.releaseWithdrawal(claim, time.Duration(r.settings.Hold))
+func (r *rpcService) ClaimWithdrawal(ctx context.Context, claim WithdrawalClaim) (*Release, error) {
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	release, err := r.follower.releaseWithdrawal(ctx, claim, time.Duration(r.settings.Hold))
 	if err != nil {
-		return nil, rpcError{jsonrpc.ConvertError(err)}
+		return nil, newRPCError(err)
 	}
-	r.logger.Info("released a withdrawal", "hash", release.WithdrawalHash, "target", release.Target, "value", release.Value.String())
+	r.follower.logger.Info("released a withdrawal",
+		"hash", release.WithdrawalHash, "target", release.Target, "value", release.Value.String())
 	return &release, nil
+}
+
+// waitUntilCaughtUp keeps a bridge that started from an empty or old directory from denying a payment.
+func (r *rpcService) waitUntilCaughtUp(ctx context.Context, pollers ...*poller) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for _, p := range pollers {
+		if p.hasSucceeded.Load() || r.follower.store.getHeader().HaltCause != "" {
+			continue
+		}
+		gateway.ReleaseSlot(ctx)
+		if p.requestRun(ctx) != nil {
+			return newRPCError(protocol.Errorf(protocol.ReasonRecovering, "the bridge has not read the arbiter's lists yet"))
+		}
+	}
+	return nil
 }
 
 // rpcError makes go-ethereum's server encode an error as the arbiter's API does.
 type rpcError struct{ cause *jsonrpc.Error }
+
+func newRPCError(err error) error { return rpcError{jsonrpc.ConvertError(err)} }
 
 func (e rpcError) Error() string  { return e.cause.Message }
 func (e rpcError) ErrorCode() int { return e.cause.Code }

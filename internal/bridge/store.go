@@ -2,44 +2,76 @@ package bridge
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"arbiter/internal/platform/pebblelog"
 	"arbiter/protocol"
 )
 
-// store is the bridge's durable state.
-type store struct {
-	db *pebble.DB
-	// mutex also covers reads, because Pebble makes a batch visible before it is synced.
-	mutex  sync.Mutex
-	totals atomic.Pointer[Totals]
+// header is the part of the record that every transaction rewrites.
+type header struct {
+	Totals
+	// FormatVersion is absent in version 1.
+	FormatVersion int `json:"formatVersion"`
+	// The hash chains over the recorded prefix of each of the arbiter's lists.
+	DepositHash protocol.Hash `json:"depositHash"`
+	PayoutHash  protocol.Hash `json:"payoutHash"`
+	ReleaseHash protocol.Hash `json:"releaseHash"`
+	// HoldTime is a past reading of the holdClock, not before the start of any hold.
+	HoldTime time.Duration `json:"holdTime"`
+	// IsAuthoritative is set while this record, and not the arbiter's list, decides which withdrawals have been paid.
+	// Only the migration of a version 1 record sets it, and a copy of the directory loses it.
+	IsAuthoritative bool `json:"isAuthoritative"`
+	// IsTransferring is set before an authoritative record opens the arbiter's list. It then pays nothing by itself.
+	IsTransferring bool `json:"isTransferring"`
 }
 
-// quietLogger drops Pebble's informational messages.
-type quietLogger struct{ pebble.Logger }
+// getReplicatedCount returns the length of the recorded prefix of the arbiter's list of releases.
+func (h header) getReplicatedCount() protocol.Uint64 {
+	if h.FormatVersion != formatVersion {
+		return 0
+	}
+	return h.ReleaseCount - h.UnreplicatedCount
+}
 
-func (quietLogger) Infof(string, ...any) {}
+// store is the bridge's durable record.
+type store struct {
+	// mutex also covers reads, because Pebble makes a batch visible before it is synced.
+	mutex     sync.RWMutex
+	db        *pebble.DB
+	committed atomic.Pointer[commit]
+}
+
+// commit is a synced header. epochChanged closes when a later commit has another epoch.
+type commit struct {
+	header       header
+	epochChanged chan struct{}
+}
 
 func openStore(directory string, options *pebble.Options) (*store, error) {
-	options.FormatMajorVersion, options.Logger = pebble.FormatTableFormatV6, quietLogger{pebble.DefaultLogger}
+	options.FormatMajorVersion = pebble.FormatTableFormatV6
+	options.Logger = pebblelog.Logger{}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}
-	s := &store{db: db}
-	s.totals.Store(&Totals{})
-	err = s.runTransaction(func(t *transaction) error {
-		t.getValue(tableTotals.makeKey(), &t.totals)
-		return nil
-	})
+	var stored header
+	exists, err := decodeValue(db, tableHeader.makeKey(), &stored)
 	if err != nil {
-		return nil, errors.Join(err, s.Close())
+		return nil, errors.Join(err, db.Close())
 	}
+	if !exists {
+		stored.FormatVersion = formatVersion
+	}
+	s := &store{db: db}
+	s.committed.Store(&commit{header: stored, epochChanged: make(chan struct{})})
 	return s, nil
 }
 
@@ -52,58 +84,99 @@ func (s *store) Close() error {
 	return db.Close()
 }
 
-// getTotals returns the committed totals without blocking.
-func (s *store) getTotals() Totals { return *s.totals.Load() }
+// getHeader returns the committed header without blocking.
+func (s *store) getHeader() header { return s.committed.Load().header }
 
-// runTransaction calls body exclusively. Unless it fails, its writes are committed atomically and synced.
-func (s *store) runTransaction(body func(*transaction) error) error {
+// updateState calls body exclusively. Unless it fails, its writes and its header are committed atomically and synced.
+func (s *store) updateState(body func(*transaction) error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.db == nil {
 		return pebble.ErrClosed
 	}
-	t := &transaction{batch: s.db.NewIndexedBatch(), totals: s.getTotals()}
+	t := &transaction{batch: s.db.NewIndexedBatch(), header: s.getHeader()}
 	defer t.batch.Close()
 	bodyError := body(t)
-	if err := cmp.Or(t.err, bodyError); err != nil {
+	if t.header != s.getHeader() {
+		t.setValue(tableHeader.makeKey(), t.header)
+	}
+	if err := cmp.Or(t.err, bodyError); err != nil || t.batch.Empty() {
 		return err
 	}
-	if !t.batch.Empty() {
-		if err := t.batch.Commit(pebble.Sync); err != nil {
-			return err
-		}
+	if err := t.batch.Commit(pebble.Sync); err != nil {
+		return err
 	}
-	s.totals.Store(new(t.totals))
+	previous := s.committed.Load()
+	next := &commit{header: t.header, epochChanged: previous.epochChanged}
+	if next.header.Epoch != previous.header.Epoch {
+		next.epochChanged = make(chan struct{})
+		defer close(previous.epochChanged)
+	}
+	s.committed.Store(next)
 	return nil
 }
 
-// updateState is runTransaction for a body that changes the totals.
-func (s *store) updateState(body func(*transaction) error) error {
-	return s.runTransaction(func(t *transaction) error {
-		err := body(t)
-		t.setValue(tableTotals.makeKey(), t.totals)
-		return err
-	})
+// viewState calls body with the committed record.
+func (s *store) viewState(body func(pebble.Reader) error) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.db == nil {
+		return pebble.ErrClosed
+	}
+	return body(s.db)
 }
 
 // readValue returns the value of key, or nil if there is none.
 func readValue[T any](s *store, key []byte) (value *T, err error) {
-	err = s.runTransaction(func(t *transaction) error {
-		t.getValue(key, &value)
-		return nil
+	err = s.viewState(func(reader pebble.Reader) error {
+		_, err := decodeValue(reader, key, &value)
+		return err
 	})
 	return value, err
 }
 
 // readRange returns the items of a numbered table from first to last, inclusive.
-func readRange[T any](s *store, source table, first, last protocol.Uint64) ([]T, error) {
-	items := make([]T, last+1-first)
-	return items, s.runTransaction(func(t *transaction) error {
-		for index := range items {
-			if number := first + protocol.Uint64(index); !t.getValue(source.makeNumberKey(number), &items[index]) {
-				return fmt.Errorf("table %q has no item %d", source, number)
-			}
-		}
-		return nil
+func readRange[T any](s *store, source table, first, last protocol.Uint64) (items []T, err error) {
+	count := int(last + 1 - first)
+	err = s.viewState(func(reader pebble.Reader) error {
+		items, err = scanTable[T](reader, source.makeNumberKey(first), count)
+		return err
 	})
+	if err == nil && len(items) != count {
+		return nil, fmt.Errorf("table %q has %d items from number %d, expected %d", source, len(items), first, count)
+	}
+	return items, err
+}
+
+// decodeValue decodes the value of key into target, and reports whether the key exists.
+func decodeValue(reader pebble.Reader, key []byte, target any) (bool, error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	if err == nil {
+		err = errors.Join(json.Unmarshal(value, target), closer.Close())
+	}
+	if err != nil {
+		return false, fmt.Errorf("read key %x: %w", key, err)
+	}
+	return true, nil
+}
+
+// scanTable returns at most limit values in key order, from firstKey to the end of its table.
+func scanTable[T any](reader pebble.Reader, firstKey []byte, limit int) ([]T, error) {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: firstKey, UpperBound: []byte{firstKey[0] + 1}})
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	items := []T{}
+	for iterator.First(); iterator.Valid() && len(items) < limit; iterator.Next() {
+		var item T
+		if err := json.Unmarshal(iterator.Value(), &item); err != nil {
+			return nil, fmt.Errorf("read key %x: %w", iterator.Key(), err)
+		}
+		items = append(items, item)
+	}
+	return items, iterator.Error()
 }

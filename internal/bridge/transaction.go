@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,12 +15,17 @@ import (
 type table byte
 
 const (
-	tableTotals   table = 't' // one Totals
+	tableHeader   table = 't' // one header
 	tableRoots    table = 'r' // epoch: acceptedRoot
 	tableDeposits table = 'd' // number: protocol.DepositRecord
 	tablePayouts  table = 'p' // number: protocol.Payout
-	tableReleases table = 'w' // withdrawal hash: Release
 	tableBalances table = 'b' // address: protocol.Amount
+	tableRules    table = 'g' // one recordedRules
+	// A release is credited when it enters tableReleases, which it never leaves. It is also in exactly one of
+	// tableReplicated and tableUnreplicated.
+	tableReleases     table = 'w' // withdrawal hash: Release
+	tableReplicated   table = 'n' // number in the arbiter's list: replicatedRelease
+	tableUnreplicated table = 'u' // number and withdrawal hash: Release
 )
 
 func (t table) makeKey(suffix ...byte) []byte { return append([]byte{byte(t)}, suffix...) }
@@ -33,7 +37,7 @@ func (t table) makeNumberKey(number protocol.Uint64) []byte {
 // transaction reads its own writes and keeps its first error, which prevents the commit.
 type transaction struct {
 	batch  *pebble.Batch
-	totals Totals
+	header header
 	err    error
 }
 
@@ -41,18 +45,12 @@ func (t *transaction) recordError(err error) { t.err = cmp.Or(t.err, err) }
 
 // getValue decodes the value of key into target, and reports whether the key exists.
 func (t *transaction) getValue(key []byte, target any) bool {
-	value, closer, err := t.batch.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false
-	}
-	if err == nil {
-		err = errors.Join(json.Unmarshal(value, target), closer.Close())
-	}
-	if err != nil {
-		t.recordError(fmt.Errorf("read key %x: %w", key, err))
-	}
-	return err == nil
+	exists, err := decodeValue(t.batch, key, target)
+	t.recordError(err)
+	return exists
 }
+
+func (t *transaction) deleteValue(key []byte) { t.recordError(t.batch.Delete(key, nil)) }
 
 func (t *transaction) setValue(key []byte, value any) {
 	encoded, err := json.Marshal(value)

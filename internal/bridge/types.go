@@ -2,16 +2,17 @@ package bridge
 
 import "arbiter/protocol"
 
-// The reasons for which the bridge refuses a withdrawal. JSON-RPC carries them in error.data.reason.
+// The reasons for which the bridge refuses a withdrawal, besides those of protocol.BridgeState. JSON-RPC carries them
+// in error.data.reason.
 const (
 	// ReasonEpochUnresolved means that the bridge has no certified root for the epoch. Retry later.
-	ReasonEpochUnresolved protocol.Reason = "epoch_unresolved"
+	ReasonEpochUnresolved = protocol.ReasonEpochUnresolved
 	// ReasonInvalidProof means that the epoch's root does not commit to the withdrawal.
 	ReasonInvalidProof protocol.Reason = "invalid_proof"
 	// ReasonHoldActive means that the proof is valid and the root's hold has not ended. Retry later.
 	ReasonHoldActive protocol.Reason = "hold_active"
 	// ReasonAlreadyReleased means that the withdrawal has been paid.
-	ReasonAlreadyReleased protocol.Reason = "already_released"
+	ReasonAlreadyReleased = protocol.ReasonAlreadyReleased
 	// ReasonHalted means that the arbiter has contradicted the bridge's record.
 	ReasonHalted protocol.Reason = "bridge_halted"
 )
@@ -23,11 +24,15 @@ type Totals struct {
 	DepositCount protocol.Uint64 `json:"depositCount"`
 	PayoutCount  protocol.Uint64 `json:"payoutCount"`
 	ReleaseCount protocol.Uint64 `json:"releaseCount"`
+	// UnreplicatedCount is the part of ReleaseCount that the arbiter's list lacks.
+	UnreplicatedCount protocol.Uint64 `json:"unreplicatedCount"`
 	// Deposited and Paid are the sums of the bond deposits and payouts. Paid never exceeds Deposited.
 	Deposited protocol.Amount `json:"deposited"`
 	Paid      protocol.Amount `json:"paid"`
 	// HaltCause describes the contradiction that halted the bridge. It is empty otherwise.
 	HaltCause string `json:"haltCause,omitzero"`
+	// Control is the arbiter's bridge state as last read, except that a denial is never forgotten.
+	Control protocol.BridgeState `json:"control"`
 }
 
 // CheckNotHalted returns an error with ReasonHalted if the bridge has halted.
@@ -38,11 +43,20 @@ func (t Totals) CheckNotHalted() error {
 	return nil
 }
 
+// CheckNotSuspended returns an error if an operator has denied the root of epoch or paused the bridge.
+func (t Totals) CheckNotSuspended(epoch protocol.Uint64) error {
+	control := t.Control
+	control.Open = true
+	return control.CheckRelease(epoch)
+}
+
 // Status is the result of bridge_getStatus.
 type Status struct {
 	Genesis protocol.Genesis   `json:"genesis"`
 	Signers []protocol.Address `json:"signers"`
 	HoldMs  protocol.Uint64    `json:"holdMs"`
+	// NotReadyCause is empty while /readyz succeeds.
+	NotReadyCause string `json:"notReadyCause,omitzero"`
 	Totals
 }
 
@@ -53,10 +67,4 @@ type HeldRoot struct {
 }
 
 // Release records the payment of a withdrawal. Releases are numbered from 1.
-type Release struct {
-	Number         protocol.Uint64  `json:"number"`
-	WithdrawalHash protocol.Hash    `json:"withdrawalHash"`
-	Epoch          protocol.Uint64  `json:"epoch"`
-	Target         protocol.Address `json:"target"`
-	Value          protocol.Amount  `json:"value"`
-}
+type Release = protocol.ReleaseRecord

@@ -2,56 +2,94 @@ package withdrawal
 
 import (
 	"context"
+	"fmt"
 	"time"
 
-	"arbiter/internal/bridge"
 	"arbiter/protocol"
 )
 
-// outageTimeout is how long the arbiter or the bridge may take to answer before the status is StateOutage.
-const outageTimeout = 2 * time.Second
+func newProgress(state State, timeLeftMs *protocol.Uint64, format string, args ...any) Progress {
+	return Progress{State: state, TimeLeftMs: timeLeftMs, Detail: fmt.Sprintf(format, args...)}
+}
 
-// getProgress asks the arbiter only if the bridge lacks the root, so an arbiter outage holds no final withdrawal.
-func (c *Client) getProgress(ctx context.Context, hash protocol.Hash, epoch protocol.Uint64) Progress {
-	view, err := c.readBridge(ctx, hash, epoch)
-	switch {
-	case err != nil:
-		return newProgress(StateOutage, nil, "the bridge does not answer: %v", err)
-	case view.release != nil:
-		return newProgress(StateReleased, new(protocol.Uint64), "the bridge paid it as release %d", view.release.Number)
-	case view.status.HaltCause != "":
-		return newProgress(StateHalted, nil, "the bridge has halted: %s", view.status.HaltCause)
-	case view.root != nil:
-		return describeHold(view.root)
-	}
-	description, err := callWithOutageTimeout(ctx, func(ctx context.Context) (protocol.Epoch, error) { return c.arbiter.GetEpoch(ctx, epoch) })
+// readProgress returns the progress of a claim against the root of epoch, and the view of the most advanced bridge.
+// The view is nil if no bridge answers.
+func (c *Client) readProgress(ctx context.Context, hash protocol.Hash, epoch protocol.Uint64) (Progress, *bridgeView) {
+	view, err := c.selectBridge(ctx, hash, epoch)
 	if err != nil {
-		return newProgress(StateOutage, nil, "no replica with a quorum answers, and challenge windows pause without one: %v", err)
+		return newProgress(StateOutage, nil, "no bridge answers: %v", err), nil
 	}
-	return describeEpoch(description, c.genesis.WindowMs, view.status.HoldMs)
-}
-
-type bridgeView struct {
-	status  bridge.Status
-	release *bridge.Release
-	root    *bridge.HeldRoot
-}
-
-func (c *Client) readBridge(ctx context.Context, hash protocol.Hash, epoch protocol.Uint64) (bridgeView, error) {
-	return callWithOutageTimeout(ctx, func(ctx context.Context) (view bridgeView, err error) {
-		if view.status, err = c.bridge.GetStatus(ctx); err != nil {
-			return view, err
-		}
-		if view.release, err = c.bridge.GetRelease(ctx, hash); err != nil {
-			return view, err
-		}
-		view.root, err = c.bridge.GetRoot(ctx, epoch)
-		return view, err
-	})
-}
-
-func callWithOutageTimeout[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
+	if progress, isKnown := describeView(view, epoch); isKnown {
+		return progress, view
+	}
+	ctx, cancel := withOutageTimeout(ctx)
 	defer cancel()
-	return call(ctx)
+	description, err := c.arbiter.GetEpoch(ctx, epoch)
+	var settings protocol.Config
+	if err == nil {
+		settings, err = c.arbiter.GetConfig(ctx)
+	}
+	if err != nil {
+		const format = "no replica with a quorum answers, and challenge windows pause without one: %v"
+		return newProgress(StateOutage, nil, format, err), view
+	}
+	return describeEpoch(description, settings.Parameters.WindowMs, view.status.HoldMs), view
+}
+
+// describeView returns the progress of a withdrawal, unless that depends on the state of its epoch in the arbiter.
+func describeView(view *bridgeView, epoch protocol.Uint64) (progress Progress, isKnown bool) {
+	status := &view.status
+	suspension := protocol.GetReason(status.CheckNotSuspended(epoch))
+	switch {
+	case view.release != nil:
+		progress = newProgress(StateReleased, new(protocol.Uint64), "the bridge paid it as release %d", view.release.Number)
+	case status.HaltCause != "":
+		progress = newProgress(StateHalted, nil, "the bridge has halted: %s", status.HaltCause)
+	case suspension == protocol.ReasonRootDenied:
+		progress = newProgress(StateDenied, nil,
+			"a guardian has denied the roots from epoch %d on; claim it in the deployment that replaces this one",
+			status.Control.DeniedEpoch)
+	case suspension == protocol.ReasonBridgePaused:
+		progress = newProgress(StatePaused, nil, "%s has paused the bridge, with the note %q",
+			status.Control.PausedBy, status.Control.Note)
+	case view.root == nil:
+		return progress, false
+	case status.NotReadyCause != "":
+		progress = newProgress(StateOutage, nil, "no bridge is ready: %s", status.NotReadyCause)
+	case view.root.HoldLeftMs > 0:
+		progress = newProgress(StateHeld, &view.root.HoldLeftMs,
+			"the root of epoch %d is final and within the bridge's hold", epoch)
+	default:
+		progress = newProgress(StateClaimable, &view.root.HoldLeftMs,
+			"the root of epoch %d is final and the bridge's hold has ended", epoch)
+	}
+	return progress, true
+}
+
+// describeEpoch returns the progress of a withdrawal whose root the bridge does not have.
+func describeEpoch(epoch protocol.Epoch, windowMs, holdMs protocol.Uint64) Progress {
+	delay := time.Duration(windowMs+holdMs) * time.Millisecond
+	switch state := epoch.State; {
+	case state == protocol.EpochResolved:
+		return newProgress(StateResolved, nil,
+			"epoch %d has resolved, and the bridge has yet to accept its root", epoch.Epoch)
+	case epoch.TimeLeftMs != nil && epoch.AwaitsEndorsement:
+		return newProgress(StateUnendorsed, new(*epoch.TimeLeftMs+holdMs),
+			"epoch %d waits for a vanguard's endorsement or a validity proof, or else for the fallback window", epoch.Epoch)
+	case epoch.TimeLeftMs != nil:
+		return newProgress(StatePending, new(*epoch.TimeLeftMs+holdMs),
+			"epoch %d is undisputed and in its challenge window", epoch.Epoch)
+	case state == protocol.EpochDisputed:
+		return newProgress(StateDisputed, nil,
+			"epoch %d has %d conflicting claims and waits for proofs", epoch.Epoch, epoch.ClaimCount)
+	case state == protocol.EpochBlocked:
+		return newProgress(StateDisputed, nil, "epoch %d waits for a dispute in an earlier epoch", epoch.Epoch)
+	case state == protocol.EpochSealed:
+		return newProgress(StateUnproposed, nil,
+			"epoch %d has no proposal; the window and the hold then take %s", epoch.Epoch, delay)
+	default:
+		return newProgress(StateUnsealed, nil,
+			"epoch %d will be sealed after L2 block %d; the window and the hold then take %s",
+			epoch.Epoch, epoch.L2BlockNumber, delay)
+	}
 }

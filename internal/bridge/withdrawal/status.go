@@ -1,12 +1,6 @@
 package withdrawal
 
-import (
-	"fmt"
-	"time"
-
-	"arbiter/internal/bridge"
-	"arbiter/protocol"
-)
+import "arbiter/protocol"
 
 // State is the step that a withdrawal is waiting for.
 type State string
@@ -27,6 +21,10 @@ const (
 	StateDisputed State = "disputed"
 	StateOutage   State = "outage"
 	StateHalted   State = "halted"
+	StatePaused   State = "paused"
+	StateDenied   State = "denied"
+	// StateUnendorsed has the time until the fallback deadline. An endorsement or a validity proof shortens it.
+	StateUnendorsed State = "unendorsed"
 )
 
 // Progress tells a user what a withdrawal is waiting for.
@@ -45,35 +43,4 @@ type Status struct {
 	BlockNumber protocol.Uint64  `json:"l2BlockNumber"`
 	Epoch       protocol.Uint64  `json:"epoch"`
 	Progress
-}
-
-func newProgress(state State, timeLeftMs *protocol.Uint64, format string, args ...any) Progress {
-	return Progress{State: state, TimeLeftMs: timeLeftMs, Detail: fmt.Sprintf(format, args...)}
-}
-
-// describeEpoch returns the progress of a withdrawal whose root the bridge does not have.
-func describeEpoch(epoch protocol.Epoch, windowMs, holdMs protocol.Uint64) Progress {
-	delay := time.Duration(windowMs+holdMs) * time.Millisecond
-	switch state := epoch.State; {
-	case state == protocol.EpochResolved:
-		return newProgress(StateResolved, nil, "epoch %d has resolved, and the bridge has yet to accept its root", epoch.Epoch)
-	case epoch.TimeLeftMs != nil:
-		return newProgress(StatePending, new(*epoch.TimeLeftMs+holdMs), "epoch %d is undisputed and in its challenge window", epoch.Epoch)
-	case state == protocol.EpochDisputed:
-		return newProgress(StateDisputed, nil, "epoch %d has %d conflicting claims and waits for proofs", epoch.Epoch, epoch.ClaimCount)
-	case state == protocol.EpochBlocked:
-		return newProgress(StateDisputed, nil, "epoch %d waits for a dispute in an earlier epoch", epoch.Epoch)
-	case state == protocol.EpochSealed:
-		return newProgress(StateUnproposed, nil, "epoch %d has no proposal; the window and the hold then take %s", epoch.Epoch, delay)
-	default:
-		return newProgress(StateUnsealed, nil, "epoch %d will be sealed after L2 block %d; the window and the hold then take %s",
-			epoch.Epoch, epoch.L2BlockNumber, delay)
-	}
-}
-
-func describeHold(root *bridge.HeldRoot) Progress {
-	if root.HoldLeftMs > 0 {
-		return newProgress(StateHeld, &root.HoldLeftMs, "the root of epoch %d is final and within the bridge's hold", root.Epoch)
-	}
-	return newProgress(StateClaimable, &root.HoldLeftMs, "the root of epoch %d is final and the bridge's hold has ended", root.Epoch)
 }

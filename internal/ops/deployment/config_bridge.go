@@ -6,8 +6,13 @@ import (
 )
 
 func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *bridge.Config {
-	c.Genesis, c.DataDir, c.RPCListen = genesisName, dataName, getListenAddress(instance.RPCAddress)
-	c.ArbiterURLs, c.ArbiterCA, c.Signers = d.getArbiterURLs(instance), d.getArbiterCA(), d.GetNetwork().Signers
+	c.Genesis = genesisName
+	c.DataDir = dataName
+	c.Key = relativeKey
+	c.RPCListen = getListenAddress(instance.RPCAddress)
+	c.ArbiterURLs = d.getArbiterURLs(instance)
+	c.ArbiterCA = d.getArbiterCA()
+	c.Signers = d.GetNetwork().Signers
 	return c
 }
 

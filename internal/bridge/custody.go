@@ -1,0 +1,112 @@
+package bridge
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"arbiter/protocol"
+)
+
+// completeCheckInterval is the longest time between two comparisons of whole lists that have no hash chain.
+const completeCheckInterval = 10 * time.Minute
+
+// custody records the bond deposits and executes each payout once. One goroutine at a time may use it.
+type custody struct {
+	store        *store
+	fetchSummary func(context.Context) (protocol.Summary, error)
+	deposits     list[protocol.DepositRecord]
+	payouts      list[protocol.Payout]
+	// lastCompleteCheck is zero if the next check must be complete.
+	lastCompleteCheck time.Time
+}
+
+func newCustody(options followerOptions, fetchSummary func(context.Context) (protocol.Summary, error)) *custody {
+	c := &custody{store: options.store, fetchSummary: fetchSummary}
+	c.deposits = list[protocol.DepositRecord]{
+		source: source[protocol.DepositRecord]{
+			itemName: "deposit", getPage: options.arbiter.GetDeposits,
+			getNumber: func(deposit protocol.DepositRecord) protocol.Uint64 { return deposit.Number },
+		},
+		store: c.store, table: tableDeposits, extendHash: chainDeposit, saveItem: (*transaction).recordDeposit,
+	}
+	c.payouts = list[protocol.Payout]{
+		source: source[protocol.Payout]{
+			itemName: "payout", getPage: options.arbiter.GetPayouts,
+			getNumber: func(payout protocol.Payout) protocol.Uint64 { return payout.Number },
+		},
+		store: c.store, table: tablePayouts, extendHash: protocol.ChainPayout, saveItem: (*transaction).executePayout,
+	}
+	if options.domain.Vault != nil {
+		c.payouts.saveItem = (*transaction).recordPayout // The vault pays on L1.
+	}
+	return c
+}
+
+// synchronizeLists extends the recorded lists if the arbiter agrees with them.
+func (c *custody) synchronizeLists(ctx context.Context) error {
+	summary, err := c.checkLists(ctx)
+	recorded := c.store.getHeader()
+	// A restore needs every deposit that precedes an executed payout, so deposits are saved before payouts.
+	if err == nil {
+		err = c.deposits.extendRecord(ctx, recorded.DepositCount, summary.DepositCount)
+	}
+	if err == nil {
+		err = c.payouts.extendRecord(ctx, recorded.PayoutCount, summary.PayoutCount)
+	}
+	if err != nil {
+		c.lastCompleteCheck = time.Time{} // The cluster may return restored from a backup.
+	}
+	return err
+}
+
+// checkLists returns the arbiter's summary if the arbiter agrees with the recorded roots, deposits and payouts.
+func (c *custody) checkLists(ctx context.Context) (protocol.Summary, error) {
+	start := time.Now()
+	summary, err := c.fetchSummary(ctx)
+	if err != nil {
+		return summary, err
+	}
+	followsOutage := time.Since(start) > holdLease
+	isComplete := followsOutage || time.Since(c.lastCompleteCheck) >= completeCheckInterval
+	if isComplete {
+		c.lastCompleteCheck = time.Now()
+	}
+	recorded := c.store.getHeader()
+	err = c.deposits.checkPrefix(ctx,
+		listHead{recorded.DepositCount, recorded.DepositHash}, listHead{summary.DepositCount, summary.DepositHash}, isComplete)
+	if err != nil {
+		return summary, err
+	}
+	return summary, c.payouts.checkPrefix(ctx,
+		listHead{recorded.PayoutCount, recorded.PayoutHash}, listHead{summary.PayoutCount, summary.PayoutHash}, isComplete)
+}
+
+func chainDeposit(previous protocol.Hash, deposit protocol.DepositRecord) protocol.Hash {
+	return protocol.ChainDeposit(previous, deposit.Account, deposit.Amount)
+}
+
+func (t *transaction) recordDeposit(deposit protocol.DepositRecord) {
+	t.header.DepositCount++
+	t.header.DepositHash = chainDeposit(t.header.DepositHash, deposit)
+	t.header.Deposited = t.addAmounts(t.header.Deposited, deposit.Amount)
+	t.setValue(tableDeposits.makeNumberKey(deposit.Number), deposit)
+}
+
+func (t *transaction) recordPayout(payout protocol.Payout) {
+	held := t.header.Deposited.Sub(t.header.Paid)
+	if payout.Amount.Cmp(held) > 0 {
+		t.recordError(fmt.Errorf("%w: payout %d is %s, but the custodian holds %s",
+			ErrContradiction, payout.Number, payout.Amount, held))
+		return
+	}
+	t.header.PayoutCount++
+	t.header.PayoutHash = protocol.ChainPayout(t.header.PayoutHash, payout)
+	t.header.Paid = t.addAmounts(t.header.Paid, payout.Amount)
+	t.setValue(tablePayouts.makeNumberKey(payout.Number), payout)
+}
+
+func (t *transaction) executePayout(payout protocol.Payout) {
+	t.recordPayout(payout)
+	t.creditBalance(payout.Recipient, payout.Amount)
+}

@@ -1,0 +1,66 @@
+package bridge
+
+import (
+	"cmp"
+	"math"
+	"path/filepath"
+
+	"github.com/djherbis/times"
+
+	"arbiter/protocol"
+)
+
+// migrateRecord converts a version 1 record, and leaves a current one unchanged.
+func (t *transaction) migrateRecord() error {
+	if t.header.FormatVersion == formatVersion {
+		return nil
+	}
+	t.header.FormatVersion = formatVersion
+	t.header.IsAuthoritative = true
+	roots, rootsError := scanTable[acceptedRoot](t.batch, tableRoots.makeKey(), math.MaxInt)
+	deposits, depositsError := scanTable[protocol.DepositRecord](t.batch, tableDeposits.makeKey(), math.MaxInt)
+	payouts, payoutsError := scanTable[protocol.Payout](t.batch, tablePayouts.makeKey(), math.MaxInt)
+	releases, releasesError := scanTable[Release](t.batch, tableReleases.makeKey(), math.MaxInt)
+	// The bridge is known to have run until it accepted its last root, so the holds continue from that moment.
+	for _, root := range roots {
+		t.header.HoldTime = max(t.header.HoldTime, root.AcceptedAt.Sub(roots[0].AcceptedAt))
+		root.HoldStart = t.header.HoldTime
+		t.setValue(tableRoots.makeNumberKey(root.Epoch), root)
+	}
+	for _, deposit := range deposits {
+		t.header.DepositHash = chainDeposit(t.header.DepositHash, deposit)
+	}
+	for _, payout := range payouts {
+		t.header.PayoutHash = protocol.ChainPayout(t.header.PayoutHash, payout)
+	}
+	for _, release := range releases {
+		t.markUnreplicated(release)
+	}
+	return cmp.Or(rootsError, depositsError, payoutsError, releasesError)
+}
+
+// revokeAuthorityOfCopy clears IsAuthoritative unless the store's files are the ones that accepted its first root.
+// A copy may lack releases that the original made later, and both may be running.
+func revokeAuthorityOfCopy(s *store, directory string) error {
+	if !s.getHeader().IsAuthoritative {
+		return nil
+	}
+	firstRoot, err := readValue[acceptedRoot](s, tableRoots.makeNumberKey(1))
+	if err != nil {
+		return err
+	}
+	// Pebble creates LOCK with the store and never replaces it. No rename, chown or touch changes a birth time.
+	lockTimes, err := times.Stat(filepath.Join(directory, "LOCK"))
+	if err != nil {
+		return err
+	}
+	if firstRoot != nil && lockTimes.HasBirthTime() && lockTimes.BirthTime().Before(firstRoot.AcceptedAt) {
+		return nil
+	}
+	return s.updateState((*transaction).revokeAuthority)
+}
+
+func (t *transaction) revokeAuthority() error {
+	t.header.IsAuthoritative = false
+	return nil
+}

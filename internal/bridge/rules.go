@@ -1,0 +1,49 @@
+package bridge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"arbiter/client"
+	"arbiter/protocol"
+)
+
+// recordedRules is the part of the record with which a restore undoes no change of parameters and no revocation.
+type recordedRules struct {
+	protocol.Rules
+	Governance []protocol.GovernanceRecord `json:"governance"`
+}
+
+// hasRole reports whether the arbiter accepts releases from this bridge.
+func (f *follower) hasRole() bool {
+	rules := f.rules.Load()
+	return rules != nil && f.signer != nil && slices.Contains(rules.Parameters.Bridges, f.signer.Address())
+}
+
+// synchronizeRules reads and records the rules, unless those that it read last have configVersion.
+func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.Uint64) error {
+	if known := f.rules.Load(); known != nil && known.ConfigVersion == configVersion {
+		return nil
+	}
+	settings, err := f.arbiter.GetConfig(ctx)
+	received := recordedRules{Rules: settings.Rules}
+	if err == nil && settings.GovernanceCount > 0 {
+		received.Governance, err = client.CollectItems(ctx, f.arbiter.GetGovernance, 1)
+	}
+	if err != nil {
+		return fmt.Errorf("read the arbiter's rules: %w", err)
+	}
+	err = f.store.updateState(func(t *transaction) error {
+		var recorded recordedRules
+		t.getValue(tableRules.makeKey(), &recorded)
+		if received.ConfigVersion >= recorded.ConfigVersion {
+			t.setValue(tableRules.makeKey(), received)
+		}
+		return nil
+	})
+	if err == nil {
+		f.rules.Store(&received.Rules)
+	}
+	return err
+}
