@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,36 +11,35 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/ops/audit"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/connect"
 )
 
 func newAuditCommand() *cli.Command {
-	flags := cliutil.NewClientFlags()
-	for _, flag := range flags {
-		if timeout, ok := flag.(*cli.DurationFlag); ok {
-			timeout.Value = 10 * time.Minute
-		}
-	}
+	flags := cliutil.NewClientFlags(
+		newRollupURLFlag(),
+		&cli.BoolFlag{Name: "no-rollup", Usage: "report the roots as unverified instead of comparing them with the rollup"},
+	)
 	return &cli.Command{
 		Name:        "audit",
-		Usage:       "check the root chain, the evidence for every elimination and every payout",
+		Usage:       "check every root against the rollup, the evidence for every elimination, and every payout",
 		Description: "Exits with a non-zero status on any violation. Only --network pins the genesis and the signers.",
-		Flags:       flags,
+		Flags:       setDefaultTimeout(flags, 10*time.Minute),
 		Action: cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
 			report, err := runAudit(ctx, command, arbiter)
-			if err == nil {
-				err = cliutil.Print(command, report, func(table *cliutil.Table) { addAuditRows(table, &report) })
+			if len(report.Violations) > 0 {
+				err = errors.Join(fmt.Errorf("the audit found %d violations", len(report.Violations)), err)
+			} else if err != nil {
+				return err
 			}
-			if err == nil && len(report.Violations) > 0 {
-				return fmt.Errorf("the audit found %d violations", len(report.Violations))
-			}
-			return err
+			return errors.Join(err, cliutil.Print(command, report, func(table *cliutil.Table) { addAuditRows(table, &report) }))
 		}),
 	}
 }
 
 func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client) (audit.Report, error) {
-	network, networkErr := cliutil.LoadNetwork(command)
+	network, networkErr := loadNetworkWithOverrides(command)
 	domain, domainErr := arbiter.GetDomain(ctx)
 	reported, configErr := arbiter.GetConfig(ctx)
 	if err := cmp.Or(networkErr, domainErr, configErr); err != nil {
@@ -48,12 +48,22 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 	if len(network.Signers) == 0 {
 		network.Signers = reported.Signers
 	}
-	source, err := client.New(client.Options{Endpoints: network.ArbiterURLs, GenesisHash: domain.GenesisHash, SkipCertificateVerification: true})
+	endpoints := connect.Endpoints{ArbiterURLs: network.ArbiterURLs, ArbiterCA: network.ArbiterCA}
+	source, err := endpoints.NewClient(client.Options{GenesisHash: domain.GenesisHash, SkipCertificateVerification: true})
 	if err != nil {
 		return audit.Report{}, err
 	}
 	defer source.Close()
-	return audit.Run(ctx, source, domain, network.Signers)
+	var rollup *opstack.Client
+	if urls := network.GetRollupURLs(); len(urls) > 0 && !command.Bool("no-rollup") {
+		rollup, err = opstack.NewFailoverClient(urls, &domain.Genesis)
+		if err != nil {
+			return audit.Report{}, err
+		}
+		defer rollup.Close()
+	}
+	checks := []audit.Check{audit.NewRollupCheck(source, rollup)}
+	return audit.Run(ctx, source, domain, network.Signers, checks...)
 }
 
 func addAuditRows(table *cliutil.Table, report *audit.Report) {

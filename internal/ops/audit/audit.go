@@ -5,6 +5,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,6 +27,8 @@ type Source interface {
 	GetDeposits(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
 	GetPayouts(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	GetEliminations(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Elimination], error)
+	GetReleases(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.ReleaseRecord], error)
+	GetGovernance(context.Context, protocol.Uint64, int) (protocol.Page[protocol.GovernanceRecord], error)
 	GetEvidence(ctx context.Context, number protocol.Uint64) (*protocol.Evidence, error)
 	GetEpoch(ctx context.Context, epoch protocol.Uint64) (protocol.Epoch, error)
 	GetClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error)
@@ -43,6 +46,8 @@ const (
 	SubjectElimination Subject = "elimination"
 	SubjectAccount     Subject = "account"
 	SubjectLedger      Subject = "ledger"
+	SubjectGovernance  Subject = "governance"
+	SubjectRelease     Subject = "release"
 )
 
 // Finding describes one record that failed a check or could not be checked.
@@ -62,39 +67,64 @@ type Report struct {
 	Unverified []Finding `json:"unverified"`
 }
 
+// Check compares report.Summary with something outside the arbiter, such as the rollup or the vault, and appends its
+// findings to the report. An error means that it is incomplete.
+type Check func(ctx context.Context, report *Report) error
+
 type auditor struct {
 	source  Source
 	domain  *protocol.Domain
 	signers []protocol.Address
-	// verifiedReceipts is a set, since many eliminations can share one proof.
-	verifiedReceipts sync.Map
+	// history is read first, and immutable afterward.
+	history []protocol.GovernanceRecord
+	// receiptSigners maps a receipt to its signer, since many eliminations can share one proof.
+	receiptSigners sync.Map
 
 	findingsMutex sync.Mutex
 	Report
 }
 
 // Run audits the deployment of domain. signers are the addresses whose majority certifies a root.
-// An error means that the audit is incomplete. It says nothing about violations.
-func Run(ctx context.Context, source Source, domain *protocol.Domain, signers []protocol.Address) (Report, error) {
+// An error means that the audit is incomplete. The report then has the findings so far.
+func Run(
+	ctx context.Context, source Source, domain *protocol.Domain, signers []protocol.Address, checks ...Check,
+) (Report, error) {
 	summary, err := source.GetSummary(ctx)
 	if err != nil {
 		return Report{}, fmt.Errorf("read the summary: %w", err)
 	}
 	a := &auditor{source: source, domain: domain, signers: signers, Report: Report{summary, []Finding{}, []Finding{}}}
-	lists, err := readLists(ctx, source)
-	if err != nil {
-		return Report{}, fmt.Errorf("read the ledger: %w", err)
-	}
-	a.checkLedger(lists)
-	if err := checkConcurrently(ctx, takeFirst(lists.eliminations, summary.Ledger.EliminatedCount), a.checkElimination); err != nil {
-		return Report{}, fmt.Errorf("read the evidence: %w", err)
-	}
-	if err := a.checkRoots(ctx); err != nil {
-		return Report{}, fmt.Errorf("read the roots: %w", err)
+	err = a.checkArbiter(ctx)
+	if err == nil {
+		for _, check := range checks {
+			err = errors.Join(err, check(ctx, &a.Report))
+		}
 	}
 	slices.SortStableFunc(a.Violations, compareFindings)
 	slices.SortStableFunc(a.Unverified, compareFindings)
-	return a.Report, nil
+	return a.Report, err
+}
+
+func (a *auditor) checkArbiter(ctx context.Context) error {
+	if err := a.checkGovernance(ctx); err != nil {
+		return fmt.Errorf("read the governance actions: %w", err)
+	}
+	lists, err := readLists(ctx, a.source)
+	if err != nil {
+		return fmt.Errorf("read the ledger: %w", err)
+	}
+	a.checkLedger(lists)
+	eliminations := takeFirst(lists.eliminations, a.Summary.Ledger.EliminatedCount)
+	if err := checkConcurrently(ctx, eliminations, a.checkElimination); err != nil {
+		return fmt.Errorf("read the evidence: %w", err)
+	}
+	if err := a.checkRoots(ctx); err != nil {
+		return fmt.Errorf("read the roots: %w", err)
+	}
+	if err := a.checkReleases(ctx); err != nil {
+		return fmt.Errorf("read the releases: %w", err)
+	}
+	return nil
 }
 
 func compareFindings(a, b Finding) int {
@@ -116,7 +146,9 @@ func takeFirst[T any](items []T, count protocol.Uint64) []T {
 }
 
 // checkNumbering reports a list that is not numbered 1, 2, ... or has fewer than count items.
-func checkNumbering[T any](a *auditor, subject Subject, items []T, count protocol.Uint64, getNumber func(T) protocol.Uint64) {
+func checkNumbering[T any](
+	a *auditor, subject Subject, items []T, count protocol.Uint64, getNumber func(T) protocol.Uint64,
+) {
 	if length := protocol.Uint64(len(items)); length < count {
 		a.addViolationf(subject, length+1, "the list has %d items, but the summary counts %d", length, count)
 	}

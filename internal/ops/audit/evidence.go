@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"arbiter/protocol"
 )
@@ -16,8 +17,8 @@ func (a *auditor) checkElimination(ctx context.Context, elimination protocol.Eli
 	if err != nil {
 		return err
 	}
-	verdict := a.verifyProposal(elimination, evidence)
-	if verdict == nil {
+	problem := a.verifyProposal(elimination, evidence)
+	if problem == nil {
 		epoch, err := a.source.GetEpoch(ctx, elimination.Epoch)
 		if err != nil {
 			return err
@@ -26,12 +27,12 @@ func (a *auditor) checkElimination(ctx context.Context, elimination protocol.Eli
 		if err != nil {
 			return err
 		}
-		verdict = a.verifyProof(evidence, epoch.InputsRoot, parent)
+		problem = a.verifyProof(evidence, epoch.InputsRoot, parent)
 	}
-	if errors.Is(verdict, errUnverifiable) {
-		a.addFinding(&a.Unverified, SubjectElimination, elimination.Number, verdict.Error())
-	} else if verdict != nil {
-		a.addViolationf(SubjectElimination, elimination.Number, "%v", verdict)
+	if errors.Is(problem, errUnverifiable) {
+		a.addFinding(&a.Unverified, SubjectElimination, elimination.Number, problem.Error())
+	} else if problem != nil {
+		a.addViolationf(SubjectElimination, elimination.Number, "%v", problem)
 	}
 	return nil
 }
@@ -67,40 +68,63 @@ func (a *auditor) verifyProof(evidence *protocol.Evidence, inputsRoot *protocol.
 	default:
 		return errors.New("the evidence has neither a receipt nor a complete validity proof")
 	}
+	var executors []protocol.Address
 	for index := range receipts {
-		if err := a.verifyReceipt(&receipts[index], &evidence.Elimination, inputsRoot); err != nil {
+		executor, err := a.verifyReceipt(&receipts[index], &evidence.Elimination, inputsRoot)
+		if err != nil {
 			return err
 		}
+		executors = protocol.AppendMissing(executors, executor)
 	}
 	parentRoot := receipts[0].PreRoot
 	if parent != nil {
-		if parentRoot = parent.Root; parent.Epoch+1 != evidence.Epoch {
+		parentRoot = parent.Root
+		if parent.Epoch+1 != evidence.Epoch {
 			return fmt.Errorf("the claim is in epoch %d, but the proof is for epoch %d", parent.Epoch+1, evidence.Epoch)
 		}
 	}
-	if err := verifyConflict(evidence, parentRoot); err != nil || parent != nil {
+	if err := verifyConflict(evidence, parentRoot); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: the epoch and the root of the removed parent %s are no longer stored", errUnverifiable, evidence.Proposal.Propose.Parent)
+	if index := slices.IndexFunc(executors, a.isCompromised); index >= 0 {
+		return fmt.Errorf("%w: executor %s was later revoked as compromised", errUnverifiable, executors[index])
+	}
+	if parent == nil {
+		return fmt.Errorf("%w: the epoch and the root of the removed parent %s are no longer stored",
+			errUnverifiable, evidence.Proposal.Propose.Parent)
+	}
+	return nil
 }
 
-func (a *auditor) verifyReceipt(receipt *protocol.Receipt, elimination *protocol.Elimination, inputsRoot *protocol.Hash) error {
+// verifyReceipt returns the receipt's signer, if that was an executor at the time of the elimination.
+func (a *auditor) verifyReceipt(
+	receipt *protocol.Receipt, elimination *protocol.Elimination, inputsRoot *protocol.Hash,
+) (protocol.Address, error) {
+	signer, err := a.recoverReceiptSigner(receipt)
 	switch {
+	case err != nil:
 	case receipt.Epoch != elimination.Epoch:
-		return fmt.Errorf("a receipt is for epoch %d, expected epoch %d", receipt.Epoch, elimination.Epoch)
+		err = fmt.Errorf("a receipt is for epoch %d, expected epoch %d", receipt.Epoch, elimination.Epoch)
 	case receipt.Beneficiary != elimination.Beneficiary:
-		return fmt.Errorf("a receipt names the beneficiary %s, but the reward went to %s", receipt.Beneficiary, elimination.Beneficiary)
+		err = fmt.Errorf("a receipt names the beneficiary %s, but the reward went to %s",
+			receipt.Beneficiary, elimination.Beneficiary)
 	case inputsRoot == nil || receipt.InputsRoot != *inputsRoot:
-		return fmt.Errorf("a receipt has inputsRoot %s, which is not the seal of epoch %d", receipt.InputsRoot, receipt.Epoch)
+		err = fmt.Errorf("a receipt has inputsRoot %s, which is not the seal of epoch %d", receipt.InputsRoot, receipt.Epoch)
+	case !slices.Contains(a.getParameters(elimination.Sequence).Executors, signer):
+		err = fmt.Errorf("a receipt is signed by %s, which was not an executor at sequence %d", signer, elimination.Sequence)
 	}
-	if _, isVerified := a.verifiedReceipts.Load(*receipt); isVerified {
-		return nil
+	return signer, err
+}
+
+func (a *auditor) recoverReceiptSigner(receipt *protocol.Receipt) (protocol.Address, error) {
+	if signer, isCached := a.receiptSigners.Load(*receipt); isCached {
+		return signer.(protocol.Address), nil
 	}
-	err := a.domain.VerifyReceipt(receipt)
+	signer, err := a.domain.RecoverReceiptSigner(receipt)
 	if err == nil {
-		a.verifiedReceipts.Store(*receipt, nil)
+		a.receiptSigners.Store(*receipt, signer)
 	}
-	return err
+	return signer, err
 }
 
 func verifyConflict(evidence *protocol.Evidence, parentRoot protocol.Hash) error {

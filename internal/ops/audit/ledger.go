@@ -43,14 +43,18 @@ type ledgerModel struct {
 
 func (a *auditor) checkLedger(lists ledgerLists) {
 	summary := &a.Summary
-	checkNumbering(a, SubjectDeposit, lists.deposits, summary.DepositCount, func(d protocol.DepositRecord) protocol.Uint64 { return d.Number })
-	checkNumbering(a, SubjectPayout, lists.payouts, summary.PayoutCount, func(p protocol.Payout) protocol.Uint64 { return p.Number })
+	checkNumbering(a, SubjectDeposit, lists.deposits, summary.DepositCount,
+		func(d protocol.DepositRecord) protocol.Uint64 { return d.Number })
+	checkNumbering(a, SubjectPayout, lists.payouts, summary.PayoutCount,
+		func(p protocol.Payout) protocol.Uint64 { return p.Number })
 	checkNumbering(a, SubjectElimination, lists.eliminations, summary.Ledger.EliminatedCount,
 		func(e protocol.Elimination) protocol.Uint64 { return e.Number })
-	deposits, payouts := takeFirst(lists.deposits, summary.DepositCount), takeFirst(lists.payouts, summary.PayoutCount)
+	deposits := takeFirst(lists.deposits, summary.DepositCount)
+	payouts := takeFirst(lists.payouts, summary.PayoutCount)
 
 	model := ledgerModel{
-		auditor: a, balances: map[protocol.Address]protocol.Amount{}, eliminated: map[protocol.Address]bool{}, depositIDs: map[protocol.Hash]bool{},
+		auditor: a, balances: map[protocol.Address]protocol.Amount{},
+		eliminated: map[protocol.Address]bool{}, depositIDs: map[protocol.Hash]bool{},
 	}
 	model.replayLists(deposits, takeFirst(lists.eliminations, summary.Ledger.EliminatedCount), payouts)
 	model.comparePayouts(payouts)
@@ -67,7 +71,9 @@ func (a *auditor) checkLedger(lists ledgerLists) {
 	model.compareAccounts(lists.accounts, changedLater)
 }
 
-func (m *ledgerModel) replayLists(deposits []protocol.DepositRecord, eliminations []protocol.Elimination, payouts []protocol.Payout) {
+func (m *ledgerModel) replayLists(
+	deposits []protocol.DepositRecord, eliminations []protocol.Elimination, payouts []protocol.Payout,
+) {
 	type step struct {
 		sequence protocol.Uint64
 		apply    func()
@@ -81,7 +87,8 @@ func (m *ledgerModel) replayLists(deposits []protocol.DepositRecord, elimination
 	}
 	for _, p := range payouts {
 		if p.Kind == protocol.PayoutWithdrawal {
-			steps = append(steps, step{p.Sequence, func() { m.appendPayout(p.Sequence, p.Kind, p.Source, p.Source, m.balances[p.Source]) }})
+			withdraw := func() { m.appendPayout(p.Sequence, p.Kind, p.Source, p.Source, m.balances[p.Source]) }
+			steps = append(steps, step{p.Sequence, withdraw})
 		}
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.sequence, b.sequence) })
@@ -96,7 +103,8 @@ func (m *ledgerModel) applyDeposit(deposit protocol.DepositRecord) {
 	}
 	m.depositIDs[deposit.DepositID] = true
 	var overflow bool
-	if m.totals.Deposited, overflow = m.totals.Deposited.Add(deposit.Amount); overflow {
+	m.totals.Deposited, overflow = m.totals.Deposited.Add(deposit.Amount)
+	if overflow {
 		m.addViolationf(SubjectDeposit, deposit.Number, "amount %s overflows the deposited total", deposit.Amount)
 	}
 	m.totals.Held, _ = m.totals.Held.Add(deposit.Amount)
@@ -108,25 +116,31 @@ func (m *ledgerModel) applyDeposit(deposit protocol.DepositRecord) {
 
 func (m *ledgerModel) applyElimination(e protocol.Elimination) {
 	balance := m.balances[e.Account]
-	if e.Forfeited != balance || balance.Cmp(m.domain.Bond) < 0 {
+	bond := m.findLowestBond(e.Sequence)
+	if e.Forfeited != balance || balance.Cmp(bond) < 0 {
 		m.addViolationf(SubjectElimination, e.Number, "account %s forfeited %s, but its balance was %s and the bond is %s",
-			e.Account, e.Forfeited, balance, m.domain.Bond)
+			e.Account, e.Forfeited, balance, bond)
 	}
 	m.eliminated[e.Account] = true
 	m.totals.EliminatedCount++
 	reward := balance.Percent(uint64(m.domain.ProverSharePercent))
 	m.appendPayout(e.Sequence, protocol.PayoutReward, e.Account, e.Beneficiary, reward)
-	m.appendPayout(e.Sequence, protocol.PayoutTreasury, e.Account, m.domain.Treasury, balance.Sub(reward))
+	treasury := m.getParameters(e.Sequence).Treasury
+	m.appendPayout(e.Sequence, protocol.PayoutTreasury, e.Account, treasury, balance.Sub(reward))
 }
 
-func (m *ledgerModel) appendPayout(sequence protocol.Uint64, kind protocol.PayoutKind, source, recipient protocol.Address, amount protocol.Amount) {
+func (m *ledgerModel) appendPayout(
+	sequence protocol.Uint64, kind protocol.PayoutKind, source, recipient protocol.Address, amount protocol.Amount,
+) {
 	if amount.IsZero() {
 		return
 	}
-	m.balances[source], m.totals.Held = m.balances[source].Sub(amount), m.totals.Held.Sub(amount)
+	m.balances[source] = m.balances[source].Sub(amount)
+	m.totals.Held = m.totals.Held.Sub(amount)
 	m.totals.Paid, _ = m.totals.Paid.Add(amount)
 	m.payouts = append(m.payouts, protocol.Payout{
-		Number: protocol.Uint64(len(m.payouts) + 1), Kind: kind, Source: source, Recipient: recipient, Amount: amount, Sequence: sequence,
+		Number: protocol.Uint64(len(m.payouts) + 1), Kind: kind,
+		Source: source, Recipient: recipient, Amount: amount, Sequence: sequence,
 	})
 }
 
@@ -157,7 +171,8 @@ func (m *ledgerModel) compareAccounts(accounts []protocol.Account, changedLater 
 		listed[account.Address] = account
 	}
 	for address, account := range listed {
-		if !changedLater[address] && (account.Balance != m.balances[address] || account.Eliminated != m.eliminated[address]) {
+		isEqual := account.Balance == m.balances[address] && account.Eliminated == m.eliminated[address]
+		if !isEqual && !changedLater[address] {
 			m.addViolationf(SubjectAccount, 0, "account %s has balance %s and eliminated = %t, expected %s and %t",
 				address, account.Balance, account.Eliminated, m.balances[address], m.eliminated[address])
 		}

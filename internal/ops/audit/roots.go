@@ -18,14 +18,17 @@ func (a *auditor) checkRoots(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	checkNumbering(a, SubjectRoot, roots, a.Summary.ResolvedEpoch, func(r protocol.Root) protocol.Uint64 { return r.Epoch })
+	checkNumbering(a, SubjectRoot, roots, a.Summary.ResolvedEpoch,
+		func(r protocol.Root) protocol.Uint64 { return r.Epoch })
 	var links []chainLink
 	last := protocol.Root{ClaimID: a.domain.GenesisHash, Root: a.domain.GenesisRoot}
 	for _, root := range takeFirst(roots, a.Summary.ResolvedEpoch) {
-		links, last = append(links, chainLink{last.ClaimID, root}), root
+		links = append(links, chainLink{last.ClaimID, root})
+		last = root
 	}
 	if last.ClaimID != a.Summary.ResolvedClaimID || last.Root != a.Summary.ResolvedRoot {
-		a.addViolationf(SubjectRoot, last.Epoch, "the summary has root %s of claim %s, but the list has root %s of claim %s",
+		a.addViolationf(SubjectRoot, last.Epoch,
+			"the summary has root %s of claim %s, but the list has root %s of claim %s",
 			a.Summary.ResolvedRoot, a.Summary.ResolvedClaimID, last.Root, last.ClaimID)
 	}
 	return checkConcurrently(ctx, links, a.checkLink)
@@ -39,15 +42,19 @@ func (a *auditor) checkLink(ctx context.Context, link chainLink) error {
 	if expected := a.domain.EpochEndBlock(root.Epoch); root.L2BlockNumber != expected {
 		a.addViolationf(SubjectRoot, root.Epoch, "l2BlockNumber is %d, expected %d", root.L2BlockNumber, expected)
 	}
-	switch checkpoints, err := a.source.GetCheckpoints(ctx, root.ClaimID); {
+	checkpoints, err := a.source.GetCheckpoints(ctx, root.ClaimID)
+	switch {
 	case err != nil:
 		return err
 	case checkpoints == nil:
-		a.addFinding(&a.Unverified, SubjectRoot, root.Epoch, "no checkpoints link it to its parent, as when a restore took it from the bridge")
+		a.addFinding(&a.Unverified, SubjectRoot, root.Epoch,
+			"no checkpoints link it to its parent, as when a restore took it from the bridge")
 	case len(checkpoints) != a.domain.SegmentCount() || checkpoints[len(checkpoints)-1] != root.Root:
-		a.addViolationf(SubjectRoot, root.Epoch, "root %s is not checkpoint %d of claim %s", root.Root, a.domain.SegmentCount(), root.ClaimID)
+		a.addViolationf(SubjectRoot, root.Epoch, "root %s is not checkpoint %d of claim %s",
+			root.Root, a.domain.SegmentCount(), root.ClaimID)
 	case protocol.ComputeClaimID(link.parentID, checkpoints) != root.ClaimID:
-		a.addViolationf(SubjectRoot, root.Epoch, "claim ID %s is not the hash of its checkpoints and the previous claim %s", root.ClaimID, link.parentID)
+		a.addViolationf(SubjectRoot, root.Epoch,
+			"claim ID %s is not the hash of its checkpoints and the previous claim %s", root.ClaimID, link.parentID)
 	}
 	return nil
 }

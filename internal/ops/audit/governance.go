@@ -1,0 +1,57 @@
+package audit
+
+import (
+	"context"
+	"slices"
+
+	"arbiter/client"
+	"arbiter/protocol"
+)
+
+// checkGovernance reads the history of the parameters, and checks that the governors of its time signed each action.
+func (a *auditor) checkGovernance(ctx context.Context) (err error) {
+	if a.Summary.GovernanceCount == 0 {
+		return nil
+	}
+	a.history, err = client.CollectItems(ctx, a.source.GetGovernance, 1)
+	if err != nil {
+		return err
+	}
+	checkNumbering(a, SubjectGovernance, a.history, a.Summary.GovernanceCount,
+		func(record protocol.GovernanceRecord) protocol.Uint64 { return record.Number })
+	for index, record := range a.history {
+		parameters := a.domain.FindParametersAt(a.history[:index], record.Sequence)
+		signers, err := a.domain.RecoverGovernanceSigners(&record.Governance)
+		signers = slices.DeleteFunc(signers, func(signer protocol.Address) bool {
+			return !slices.Contains(parameters.Governors, signer)
+		})
+		if err != nil || protocol.Uint64(len(signers)) < parameters.GovernorThreshold {
+			a.addViolationf(SubjectGovernance, record.Number, "%d governors signed the action, expected %d",
+				len(signers), parameters.GovernorThreshold)
+		}
+	}
+	return nil
+}
+
+// getParameters returns the parameters under which the submission with a sequence was accepted.
+func (a *auditor) getParameters(sequence protocol.Uint64) protocol.Parameters {
+	return a.domain.FindParametersAt(a.history, sequence)
+}
+
+// findLowestBond returns the lowest bond up to a sequence. A proposal stays valid when the bond rises.
+func (a *auditor) findLowestBond(sequence protocol.Uint64) protocol.Amount {
+	bond := a.domain.Bond
+	for _, record := range a.history {
+		effect := record.Effect
+		if effect != nil && effect.FromSequence <= sequence && effect.Parameters.Bond.Cmp(bond) < 0 {
+			bond = effect.Parameters.Bond
+		}
+	}
+	return bond
+}
+
+func (a *auditor) isCompromised(key protocol.Address) bool {
+	return slices.ContainsFunc(a.history, func(record protocol.GovernanceRecord) bool {
+		return record.Revoke != nil && record.Revoke.Compromised && slices.Contains(record.Revoke.Keys, key)
+	})
+}
