@@ -4,31 +4,53 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"arbiter/internal/executor/executorpb"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
 )
 
+// A client abandons a call after a time without a message. That time doubles whenever it expires, so that a slow link
+// works too, and each finished call resets it to a multiple of the longest silence in that call.
+const (
+	minHeartbeatTimeout = time.Second
+	maxHeartbeatTimeout = time.Minute
+	silenceMultiplier   = 3
+)
+
 // Every error of a call, except that of its context, wraps one of these.
 var (
-	// ErrUnavailable means that the executor is unreachable, sends no heartbeats or does not accept the caller's certificate.
+	// ErrUnavailable means that the executor is unreachable, sends no heartbeats or does not accept the caller.
 	ErrUnavailable = errors.New("executor is unavailable")
-	// ErrNoData means that the executor could not obtain the segment from its rollup node.
+	// ErrNoData means that the executor could not obtain the segment from any rollup node.
 	ErrNoData = errors.New("executor has no segment data")
 	// ErrRefused means that the job is out of range, or that the segment's data contradicts its PreRoot or InputsRoot.
 	ErrRefused = errors.New("executor refused the job")
+	// ErrBusy means that a job with NoWait found no slot, or that a guest has too many open calls.
+	ErrBusy = errors.New("executor is busy")
 )
 
 // Client calls one executor. It reconnects by itself, does not retry calls, and is safe for concurrent use.
 type Client struct {
 	address    string
 	connection *grpc.ClientConn
+	// heartbeatTimeout is a time.Duration. Its readers apply the bounds.
+	heartbeatTimeout atomic.Int64
+}
+
+// ProveOptions modifies a call of ProveWithOptions.
+type ProveOptions struct {
+	// NoWait fails with ErrBusy if the job would have to wait for a slot. An executor of the first release ignores it.
+	NoWait bool
+	// OnProgress, unless it is nil, receives each heartbeat on the caller's goroutine.
+	OnProgress func(Progress)
 }
 
 // NewClient returns a client for the executor at address (host:port), which need not be running yet.
@@ -46,36 +68,103 @@ func (c *Client) Close() error { return c.connection.Close() }
 
 // GetInfo describes the executor. It needs no free slot.
 func (c *Client) GetInfo(ctx context.Context) (Info, error) {
-	return callMethod(ctx, c, infoMethod, struct{}{})
+	var info Info
+	err := c.superviseCall(ctx, nil, func(ctx context.Context, onHeartbeat func(Progress)) error {
+		reply, err := executorpb.NewExecutorClient(c.connection).GetInfo(ctx, &executorpb.GetInfoRequest{})
+		if status.Code(err) == codes.Unimplemented {
+			info, err = callVersion1(ctx, c.connection, infoMethod, struct{}{}, onHeartbeat)
+			return err
+		}
+		if err != nil {
+			return err
+		}
+		info.Slots = int(reply.GetSlots())
+		info.ProofCost = time.Duration(reply.GetProofCostNs())
+		info.NotReadyReason = reply.GetNotReadyReason()
+		return errors.Join(
+			copyField("address", info.Address[:], reply.GetAddress()),
+			copyField("genesis_hash", info.GenesisHash[:], reply.GetGenesisHash()),
+		)
+	})
+	return info, err
 }
 
-// Prove waits for a free slot and returns the job's signed receipt. Cancelling ctx stops the job and frees the slot.
+// Prove waits for a slot and returns the job's signed receipt. Calls for equal jobs share one slot. A job that has no
+// caller left continues for a few seconds, unless another needs its slot.
 func (c *Client) Prove(ctx context.Context, job Job) (protocol.Receipt, error) {
-	return callMethod(ctx, c, proveMethod, job)
+	return c.ProveWithOptions(ctx, job, ProveOptions{})
 }
 
-func callMethod[Request, Result any](
-	ctx context.Context, client *Client, method transport.Method[Request, response[Result]], request Request,
-) (result Result, err error) {
+// ProveWithOptions is Prove with options.
+func (c *Client) ProveWithOptions(ctx context.Context, job Job, options ProveOptions) (protocol.Receipt, error) {
+	var receipt protocol.Receipt
+	err := c.superviseCall(ctx, options.OnProgress, func(ctx context.Context, onHeartbeat func(Progress)) (err error) {
+		receipt, err = c.requestProof(ctx, job, options.NoWait, onHeartbeat)
+		if status.Code(err) == codes.Unimplemented {
+			receipt, err = callVersion1(ctx, c.connection, proveMethod, job, onHeartbeat)
+		}
+		return err
+	})
+	return receipt, err
+}
+
+func (c *Client) requestProof(
+	ctx context.Context, job Job, noWait bool, onHeartbeat func(Progress),
+) (protocol.Receipt, error) {
+	stream, err := executorpb.NewExecutorClient(c.connection).Prove(ctx, &executorpb.ProveRequest{
+		Epoch: uint64(job.Epoch), Segment: uint64(job.Segment), InputsRoot: job.InputsRoot[:], PreRoot: job.PreRoot[:],
+		Beneficiary: job.Beneficiary[:], NoWait: noWait,
+	})
+	if err != nil {
+		return protocol.Receipt{}, err
+	}
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return protocol.Receipt{}, err
+		}
+		if proof := message.GetProof(); proof != nil {
+			receipt := job.newReceipt(protocol.Hash{})
+			err := errors.Join(
+				copyField("post_root", receipt.PostRoot[:], proof.GetPostRoot()),
+				copyField("signature", receipt.Signature[:], proof.GetSignature()),
+			)
+			return receipt, err
+		}
+		onHeartbeat(Progress{Stage: message.GetProgress().GetStage(), Work: message.GetProgress().GetWork()})
+	}
+}
+
+// superviseCall cancels call when its heartbeats stop, and classifies its error.
+func (c *Client) superviseCall(
+	ctx context.Context, onProgress func(Progress), call func(context.Context, func(Progress)) error,
+) error {
+	timeout := min(max(time.Duration(c.heartbeatTimeout.Load()), minHeartbeatTimeout), maxHeartbeatTimeout)
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(heartbeatTimeout, cancel)
+	watchdog := time.AfterFunc(timeout, cancel)
 	defer watchdog.Stop()
-	stream, err := method.Open(callContext, client.connection, request)
-	for err == nil {
-		var message response[Result]
-		if err = stream.RecvMsg(&message); err == nil && message.Result != nil {
-			return *message.Result, nil
+	var longestSilence time.Duration
+	messageTime := time.Now()
+	err := call(callContext, func(progress Progress) {
+		watchdog.Reset(timeout)
+		longestSilence = max(longestSilence, time.Since(messageTime))
+		messageTime = time.Now()
+		if onProgress != nil {
+			onProgress(progress)
 		}
-		watchdog.Reset(heartbeatTimeout)
+	})
+	switch {
+	case err == nil:
+		c.heartbeatTimeout.Store(int64(silenceMultiplier * max(longestSilence, time.Since(messageTime))))
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case callContext.Err() != nil:
+		c.heartbeatTimeout.Store(int64(2 * timeout))
+		err = fmt.Errorf("no heartbeat for %s", timeout)
 	}
-	if ctx.Err() != nil {
-		return result, ctx.Err()
-	}
-	if callContext.Err() != nil {
-		err = fmt.Errorf("no heartbeat for %s", heartbeatTimeout)
-	}
-	return result, fmt.Errorf("%w: %s: %s", classifyError(err), client.address, status.Convert(err).Message())
+	return fmt.Errorf("%w: %s: %s", classifyError(err), c.address, status.Convert(err).Message())
 }
 
 func classifyError(err error) error {
@@ -84,6 +173,8 @@ func classifyError(err error) error {
 		return ErrRefused
 	case codes.NotFound:
 		return ErrNoData
+	case codes.ResourceExhausted:
+		return ErrBusy
 	default:
 		return ErrUnavailable
 	}

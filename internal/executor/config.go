@@ -6,47 +6,64 @@ import (
 	"time"
 
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 )
 
 const (
-	maxSlots     = 1024
-	maxProofCost = config.Duration(24 * time.Hour)
+	maxSlots       = 1024
+	maxCacheEpochs = 512
+	maxProofCost   = config.Duration(24 * time.Hour)
 )
 
-// Config is the configuration file of an executor.
+// Config is the configuration file of an executor. Without arbiter_urls it knows only the genesis's parameters.
 type Config struct {
 	service.Settings
-	Genesis   config.Path     `toml:"genesis" comment:"Genesis file of the deployment."`
-	Listen    string          `toml:"listen" comment:"host:port that provers call, with mutual TLS."`
-	RollupURL string          `toml:"rollup_url" comment:"HTTP URL of a rollup node. It need not be trusted: its data is verified."`
-	Slots     int             `toml:"slots" comment:"Proofs computed at once. Each uses one core."`
-	ProofCost config.Duration `toml:"proof_cost" comment:"CPU time of one proof, re-execution included."`
-	Key       keys.File       `toml:"key" comment:"Key that signs receipts. The genesis lists its address."`
-	TLS       pki.Files       `toml:"tls" comment:"Certificate with the executor role."`
+	connect.Endpoints
+	Genesis      config.Path     `toml:"genesis" comment:"Genesis file of the deployment."`
+	Listen       string          `toml:"listen" comment:"host:port that the deployment's provers call, with mutual TLS."`
+	PublicListen string          `toml:"public_listen" comment:"host:port at which any bonded identity may use idle slots. An empty value disables it."`
+	RollupURL    string          `toml:"rollup_url" comment:"HTTP URL of a rollup node. It need not be trusted: its data is verified."`
+	RollupURLs   []string        `toml:"rollup_urls" comment:"Further rollup nodes, for failover."`
+	CacheDir     config.Path     `toml:"cache_dir" comment:"Directory for prefetched data, which is disposable. An empty value selects the system's temporary directory."`
+	CacheEpochs  int             `toml:"cache_epochs" comment:"Unresolved epochs to prefetch, the oldest first. One takes 2.6 GB at full size."`
+	Slots        int             `toml:"slots" comment:"Proofs computed at once. Each uses one core."`
+	ProofCost    config.Duration `toml:"proof_cost" comment:"CPU time of one proof, re-execution included."`
+	Key          keys.File       `toml:"key" comment:"Key that signs receipts. After a governed change, the executor uses the matching keystore in the same directory."`
+	TLS          pki.Files       `toml:"tls" comment:"Certificate with the executor role."`
 }
 
 // DefaultConfig returns the values of omitted keys.
 func DefaultConfig() Config {
-	return Config{Listen: "127.0.0.1:9600", Slots: 1, ProofCost: config.Duration(20 * time.Second)}
+	return Config{Listen: "127.0.0.1:9600", CacheEpochs: 3, Slots: 1, ProofCost: config.Duration(20 * time.Second)}
 }
+
+func (c *Config) getRollupURLs() []string { return config.JoinURLs(c.RollupURL, c.RollupURLs) }
 
 // Validate returns an error that names each invalid field.
 func (c *Config) Validate() error {
-	var schemeErr error
-	if strings.HasPrefix(strings.ToLower(c.RollupURL), "ws") {
-		schemeErr = errors.New("rollup_url is a WebSocket URL, expected http or https")
-	}
-	return errors.Join(
-		schemeErr,
+	errs := []error{
 		config.CheckRequired("genesis", c.Genesis),
 		config.CheckAddress("listen", c.Listen),
-		config.CheckURLs("rollup_url", c.RollupURL),
+		config.CheckURLs("rollup_url", c.getRollupURLs()...),
+		config.CheckRange("cache_epochs", c.CacheEpochs, 0, maxCacheEpochs),
 		config.CheckRange("slots", c.Slots, 1, maxSlots),
 		config.CheckRange("proof_cost", c.ProofCost, 0, maxProofCost),
 		c.Key.Validate("key"),
 		c.TLS.Validate("tls"),
-	)
+	}
+	for _, url := range c.getRollupURLs() {
+		if strings.HasPrefix(strings.ToLower(url), "ws") {
+			errs = append(errs, errors.New("rollup_url or rollup_urls has a WebSocket URL, expected http or https"))
+		}
+	}
+	if c.PublicListen != "" {
+		errs = append(errs, config.CheckAddress("public_listen", c.PublicListen))
+	}
+	if c.PublicListen != "" || len(c.ArbiterURLs) > 0 {
+		errs = append(errs, c.Endpoints.Validate())
+	}
+	return errors.Join(errs...)
 }

@@ -14,21 +14,21 @@ import (
 const paddingSize = 64 << 10
 
 // runWithCost calls execute and, if that succeeds, hashes until the thread has used cost of CPU time in all.
-// Time in which the thread is not scheduled does not count. It returns the CPU time of execute alone.
-func runWithCost(ctx context.Context, cost time.Duration, execute func() error) (time.Duration, error) {
+// Time in which the thread is not scheduled does not count. reportStep is called after each hash.
+func runWithCost(ctx context.Context, cost time.Duration, reportStep func(), execute func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	start := readThreadCPUTime()
 	if err := execute(); err != nil {
-		return 0, err
+		return err
 	}
-	executionTime := readThreadCPUTime() - start
 	padding := make([]byte, paddingSize)
 	for readThreadCPUTime()-start < cost && ctx.Err() == nil {
 		digest := sha256.Sum256(padding)
 		copy(padding, digest[:])
+		reportStep()
 	}
-	return executionTime, ctx.Err()
+	return ctx.Err()
 }
 
 func readThreadCPUTime() time.Duration {

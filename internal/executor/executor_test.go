@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"encoding/binary"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -88,7 +89,9 @@ func TestQueuedJobsGetVerifiableReceipts(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	for segment, receipt := range receipts {
-		require.NoError(t, f.node.Domain.VerifyReceipt(&receipt))
+		signer, err := f.node.Domain.RecoverReceiptSigner(&receipt)
+		require.NoError(t, err)
+		require.Equal(t, f.node.Executor.Address(), signer)
 		actual := Job{receipt.Epoch, receipt.Segment, receipt.InputsRoot, receipt.PreRoot, receipt.Beneficiary}
 		require.Equal(t, f.newJob(protocol.Uint64(segment)), actual)
 		require.Equal(t, f.roots[segment+1], receipt.PostRoot)
@@ -167,15 +170,19 @@ func TestKeyOutsideGenesisIsReported(t *testing.T) {
 	f.config.Key = rolluptest.SaveKey(t, f.node.User)
 	info, err := f.startExecutor(t).client.GetInfo(t.Context())
 	require.NoError(t, err)
+	require.EqualError(t, f.runtime.CheckReadiness(), info.NotReadyReason)
+	require.Contains(t, info.NotReadyReason, f.node.User.String())
+	info.NotReadyReason = ""
 	require.Equal(t, Info{Address: f.node.User.Address(), GenesisHash: f.node.Domain.GenesisHash, Slots: 1}, info)
-	require.Error(t, f.runtime.CheckReadiness())
 }
 
 // BenchmarkProve measures the latency beyond the proof cost, for the last of 60 segments of 60 small blocks.
 func BenchmarkProve(b *testing.B) {
 	f := newFixture(b, func(g *protocol.Genesis) { g.BlocksPerEpoch, g.BlocksPerSegment = 3600, 60 }).startExecutor(b)
-	for b.Loop() {
-		_, err := f.client.Prove(b.Context(), f.newJob(59))
+	job := f.newJob(59)
+	for index := uint64(0); b.Loop(); index++ {
+		binary.BigEndian.PutUint64(job.Beneficiary[:], index) // An equal job would get the stored result.
+		_, err := f.client.Prove(b.Context(), job)
 		require.NoError(b, err)
 	}
 }

@@ -46,7 +46,7 @@ func TestHeartbeatsSustainJobUntilCancellation(t *testing.T) {
 	result := f.startLongJob(ctx, t)
 	_, err := f.client.GetInfo(t.Context())
 	require.NoError(t, err)
-	time.AfterFunc(heartbeatTimeout+2*heartbeatInterval, cancel)
+	time.AfterFunc(minHeartbeatTimeout+2*heartbeatInterval, cancel)
 	require.ErrorIs(t, <-result, context.Canceled)
 	f.waitForBusySlots(t, 0)
 }
@@ -85,7 +85,7 @@ func TestCostCountsOnlyCPUTime(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	start := readThreadCPUTime()
-	_, err := runWithCost(t.Context(), cost, func() error {
+	err := runWithCost(t.Context(), cost, func() {}, func() error {
 		time.Sleep(cost) // Blocked time must not count toward the cost.
 		return nil
 	})

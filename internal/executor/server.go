@@ -2,13 +2,21 @@ package executor
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"net"
+	"os"
 	goruntime "runtime"
-	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/client"
+	"arbiter/internal/executor/executorpb"
+	"arbiter/internal/executor/witness"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/transport"
@@ -19,14 +27,69 @@ const spareThreadCount = 2
 
 // Run runs an executor until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
+	handler, err := newHandler(&settings, runtime)
+	if err != nil {
+		return err
+	}
+	defer handler.scheduler.close()
+	goruntime.GOMAXPROCS(max(goruntime.GOMAXPROCS(0), settings.Slots+spareThreadCount))
+	group, ctx := errgroup.WithContext(ctx)
+	if len(settings.ArbiterURLs) == 0 {
+		runtime.Logger.Warn("arbiter_urls is empty, so key changes and revoked certificates are not followed")
+	} else {
+		options := client.Options{GenesisHash: handler.domain.GenesisHash, Identity: handler.rules.keys.Configured}
+		arbiter, err := settings.NewClient(options)
+		if err != nil {
+			return err
+		}
+		defer arbiter.Close()
+		group.Go(func() error {
+			handler.rules.run(ctx, arbiter)
+			return nil
+		})
+	}
+	if settings.PublicListen != "" {
+		group.Go(func() error { return serveGuests(ctx, &settings, handler) })
+	}
+	group.Go(func() error {
+		handler.source.Run(ctx)
+		return nil
+	})
+	group.Go(func() error { return serveProvers(ctx, &settings, handler, runtime) })
+	return group.Wait()
+}
+
+func newHandler(settings *Config, runtime *service.Runtime) (*handler, error) {
 	domain, err := config.LoadGenesis(settings.Genesis)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	signer, err := settings.Key.Load()
+	ring, err := keys.LoadRing(settings.Key)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	if settings.CacheDir != "" {
+		if err := os.MkdirAll(string(settings.CacheDir), 0o700); err != nil {
+			return nil, fmt.Errorf("cache_dir: %w", err)
+		}
+	}
+	rules := &ruleFollower{keys: ring, logger: runtime.Logger}
+	rules.rules.Store(new(domain.GetInitialRules()))
+	source := witness.NewSource(witness.Options{
+		Domain: domain, URLs: settings.getRollupURLs(), Logger: runtime.Logger,
+		CacheDirectory: string(settings.CacheDir), CacheEpochs: settings.CacheEpochs,
+	})
+	runtime.Registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "arbiter_executor_cached_segments", Help: "Segments that need no download."},
+		func() float64 { return float64(source.CountCachedSegments()) }))
+	system := &reexecution{genesis: &domain.Genesis, source: source, cost: time.Duration(settings.ProofCost)}
+	return &handler{
+		settings: settings, domain: domain, rules: rules, source: source,
+		scheduler: newScheduler(system, settings.Slots, runtime),
+	}, nil
+}
+
+func serveProvers(ctx context.Context, settings *Config, handler *handler, runtime *service.Runtime) error {
 	identity, err := settings.TLS.Load(pki.RoleExecutor)
 	if err != nil {
 		return err
@@ -35,45 +98,14 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	if err != nil {
 		return err
 	}
-	// An executor with an unlisted key keeps answering GetInfo, so that a prover reports the cause, not a timeout.
-	var keyErr error
-	if !slices.Contains(domain.Executors, signer.Address()) {
-		keyErr = fmt.Errorf("key has address %s, which is not among the genesis's executors %v", signer, domain.Executors)
-		runtime.Logger.Error("the arbiter will reject every receipt", "error", keyErr)
-	}
-	runtime.SetReadiness(func() error { return keyErr })
-	goruntime.GOMAXPROCS(max(goruntime.GOMAXPROCS(0), settings.Slots+spareThreadCount))
-	pool := newPool(&settings, domain, signer, runtime)
-	defer pool.source.client.CloseIdleConnections()
 	server := transport.NewServer()
-	handleWithHeartbeats(server, infoMethod, func(context.Context, struct{}) (*Info, error) { return &pool.info, nil })
-	handleWithHeartbeats(server, proveMethod, pool.runJob)
-	runtime.Logger.Info("executor is serving", "address", listener.Addr(), "slots", settings.Slots, "proof_cost", settings.ProofCost)
-	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleProver))
-}
-
-// handleWithHeartbeats registers a method that sends heartbeats while handle runs.
-func handleWithHeartbeats[Request, Result any](
-	server *transport.Server, method transport.Method[Request, response[Result]], handle func(context.Context, Request) (*Result, error),
-) {
-	method.HandleStream(server, func(request Request, stream transport.Stream) error {
-		var result *Result
-		done := make(chan error)
-		go func() {
-			var err error
-			result, err = handle(stream.Context(), request)
-			done <- err
-		}()
-		for {
-			select {
-			case <-time.After(heartbeatInterval):
-				_ = stream.SendMsg(response[Result]{}) // A failure cancels the stream's context, which ends handle.
-			case err := <-done:
-				if err != nil {
-					return err
-				}
-				return stream.SendMsg(response[Result]{Result: result})
-			}
-		}
+	server.SetCertificateCheck(func(certificate *x509.Certificate) error {
+		return pki.CheckNotRevoked(certificate, handler.rules.rules.Load().RevokedCertificates)
 	})
+	executorpb.RegisterExecutorServer(server.ForRole(pki.RoleProver), handler)
+	registerVersion1(server, handler)
+	runtime.SetReadiness(handler.checkReadiness)
+	runtime.Logger.Info("executor is serving",
+		"address", listener.Addr(), "slots", settings.Slots, "proof_cost", settings.ProofCost)
+	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleProver))
 }

@@ -202,7 +202,9 @@ type ProveRequest struct {
 	// The output root before the segment.
 	PreRoot []byte `protobuf:"bytes,4,opt,name=pre_root,json=preRoot,proto3" json:"pre_root,omitempty"`
 	// The address that receives the reward.
-	Beneficiary   []byte `protobuf:"bytes,5,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
+	Beneficiary []byte `protobuf:"bytes,5,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
+	// Fail instead of waiting for a slot.
+	NoWait        bool `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *ProveRequest) GetBeneficiary() []byte {
 		return x.Beneficiary
 	}
 	return nil
+}
+
+func (x *ProveRequest) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
 }
 
 type ProveResponse struct {
@@ -473,14 +482,15 @@ const file_executor_executorpb_executor_proto_rawDesc = "" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\"\n" +
 	"\rproof_cost_ns\x18\x04 \x01(\x03R\vproofCostNs\x12(\n" +
-	"\x10not_ready_reason\x18\x05 \x01(\tR\x0enotReadyReason\"\x9c\x01\n" +
+	"\x10not_ready_reason\x18\x05 \x01(\tR\x0enotReadyReason\"\xb5\x01\n" +
 	"\fProveRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x1f\n" +
 	"\vinputs_root\x18\x03 \x01(\fR\n" +
 	"inputsRoot\x12\x19\n" +
 	"\bpre_root\x18\x04 \x01(\fR\apreRoot\x12 \n" +
-	"\vbeneficiary\x18\x05 \x01(\fR\vbeneficiary\"\x8b\x01\n" +
+	"\vbeneficiary\x18\x05 \x01(\fR\vbeneficiary\x12\x17\n" +
+	"\ano_wait\x18\x06 \x01(\bR\x06noWait\"\x8b\x01\n" +
 	"\rProveResponse\x12;\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1d.arbiter.executor.v2.ProgressH\x00R\bprogress\x122\n" +
 	"\x05proof\x18\x02 \x01(\v2\x1a.arbiter.executor.v2.ProofH\x00R\x05proofB\t\n" +

@@ -33,10 +33,10 @@ const (
 type ExecutorClient interface {
 	// GetInfo describes the executor. It needs no free slot.
 	GetInfo(ctx context.Context, in *GetInfoRequest, opts ...grpc.CallOption) (*GetInfoResponse, error)
-	// Prove sends a progress message every 200 ms, and then one proof. Cancelling the call stops the job.
+	// Prove sends a progress message every 200 ms, and then one proof. Calls for equal jobs share one computation.
 	//
 	// It fails with INVALID_ARGUMENT if the job is out of range or contradicts the segment's data, with NOT_FOUND if that
-	// data is unavailable, and with RESOURCE_EXHAUSTED if the caller has too many jobs.
+	// data is unavailable, and with RESOURCE_EXHAUSTED if the job cannot wait or the caller has too many.
 	Prove(ctx context.Context, in *ProveRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ProveResponse], error)
 }
 
@@ -85,10 +85,10 @@ type Executor_ProveClient = grpc.ServerStreamingClient[ProveResponse]
 type ExecutorServer interface {
 	// GetInfo describes the executor. It needs no free slot.
 	GetInfo(context.Context, *GetInfoRequest) (*GetInfoResponse, error)
-	// Prove sends a progress message every 200 ms, and then one proof. Cancelling the call stops the job.
+	// Prove sends a progress message every 200 ms, and then one proof. Calls for equal jobs share one computation.
 	//
 	// It fails with INVALID_ARGUMENT if the job is out of range or contradicts the segment's data, with NOT_FOUND if that
-	// data is unavailable, and with RESOURCE_EXHAUSTED if the caller has too many jobs.
+	// data is unavailable, and with RESOURCE_EXHAUSTED if the job cannot wait or the caller has too many.
 	Prove(*ProveRequest, grpc.ServerStreamingServer[ProveResponse]) error
 	mustEmbedUnimplementedExecutorServer()
 }

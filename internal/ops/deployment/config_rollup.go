@@ -55,7 +55,16 @@ func (d *Deployment) derivePriorityToken() string {
 }
 
 func (d *Deployment) configureExecutor(instance *Instance, c *executor.Config) *executor.Config {
-	c.Genesis, c.Key, c.TLS = genesisName, relativeKey, relativeTLS
-	c.Listen, c.RollupURL = getListenAddress(instance.PeerAddress), d.GetNetwork().RollupURL
+	c.Genesis = genesisName
+	c.Key = relativeKey
+	c.TLS = relativeTLS
+	c.CacheDir = dataName
+	c.Listen = getListenAddress(instance.PeerAddress)
+	if instance.RPCAddress != "" {
+		c.PublicListen = getListenAddress(instance.RPCAddress)
+	}
+	c.RollupURL, c.RollupURLs = cutFirst(d.getRollupURLs(instance))
+	c.ArbiterURLs = d.getArbiterURLs(instance)
+	c.ArbiterCA = d.getArbiterCA()
 	return c
 }

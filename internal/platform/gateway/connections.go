@@ -24,6 +24,8 @@ type connectionTable struct {
 	public map[*connection]struct{}
 	// memory is the sum of heldBytes over public.
 	memory int
+	// retained holds the open connections that Retain has moved out of public, by owner.
+	retained map[string]*connection
 }
 
 type connection struct {
@@ -32,20 +34,49 @@ type connection struct {
 
 	isClosed  bool
 	heldBytes int
+	owner     string
 	// activeTime is the start of the last request, or else the time of acceptance.
 	activeTime time.Time
 }
 
-type trackingListener struct {
+// Listener closes the connection that has been inactive longest when a new one exceeds its limit.
+type Listener struct {
 	net.Listener
 	table *connectionTable
 }
 
-func newConnectionTable(maxCount, maxMemory int) *connectionTable {
-	return &connectionTable{maxCount: maxCount, maxMemory: maxMemory, public: map[*connection]struct{}{}}
+// LimitConnections applies a Server's connection limit to a server of another protocol.
+func LimitConnections(listener net.Listener, maxCount int) *Listener {
+	return &Listener{Listener: listener, table: newConnectionTable(maxCount, 0)}
 }
 
-func (l *trackingListener) Accept() (net.Conn, error) {
+// Retain exempts the connection from address from the limit, in place of any earlier one of the authenticated owner.
+func (l *Listener) Retain(address net.Addr, owner string) {
+	t := l.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for candidate := range t.public {
+		if candidate.RemoteAddr().String() != address.String() {
+			continue
+		}
+		if previous := t.retained[owner]; previous != nil {
+			t.public[previous] = struct{}{}
+		}
+		t.removeConnection(candidate)
+		candidate.owner = owner
+		t.retained[owner] = candidate
+		return
+	}
+}
+
+func newConnectionTable(maxCount, maxMemory int) *connectionTable {
+	return &connectionTable{
+		maxCount: maxCount, maxMemory: maxMemory, public: map[*connection]struct{}{}, retained: map[string]*connection{},
+	}
+}
+
+// Accept implements net.Listener.
+func (l *Listener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -134,6 +165,9 @@ func (t *connectionTable) evictConnection(getWeight func(*connection) int) {
 
 func (t *connectionTable) removeConnection(c *connection) {
 	delete(t.public, c)
+	if t.retained[c.owner] == c {
+		delete(t.retained, c.owner)
+	}
 	t.memory -= c.heldBytes
 	c.heldBytes = 0
 }

@@ -106,7 +106,7 @@ func (s *Server) HandleDownload(pattern string, handler http.Handler) {
 
 // Serve accepts plain HTTP connections until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	return service.ServeHTTP(ctx, &trackingListener{Listener: listener, table: s.connections}, &http.Server{
+	return service.ServeHTTP(ctx, &Listener{Listener: listener, table: s.connections}, &http.Server{
 		Handler:        http.HandlerFunc(s.serveRequest),
 		MaxHeaderBytes: maxHeaderSize,
 		BaseContext:    func(net.Listener) context.Context { return ctx },

@@ -28,6 +28,8 @@ type Witness struct {
 	SegmentHashes []protocol.Hash
 	// Ledger is the ledger at Parent. It follows the RLP list of the other fields, so that neither side copies it.
 	Ledger Ledger `rlp:"-"`
+	// OnBlock, unless it is nil, is called after each block that Execute finishes.
+	OnBlock func() `rlp:"-"`
 }
 
 // EncodePrefix returns the part of the encoding that precedes Ledger.
@@ -80,6 +82,9 @@ func (w *Witness) Execute(
 		}
 		if _, err := state.FinishBlock(body.Transfers); err != nil {
 			return protocol.Hash{}, err
+		}
+		if w.OnBlock != nil {
+			w.OnBlock()
 		}
 	}
 	return state.head.ComputeOutputRoot(), nil

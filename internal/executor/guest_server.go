@@ -1,0 +1,139 @@
+package executor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"arbiter/client"
+	"arbiter/internal/executor/executorpb"
+	"arbiter/internal/platform/gateway"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+// These limits keep anonymous callers from taking the CPU time and the memory of running jobs.
+const (
+	maxGuestConnections   = 128
+	guestHandshakeTimeout = 30 * time.Second
+	maxGuestMessageSize   = 1 << 10
+	// guestBytesPerSecond limits what the executor reads from all guests. A handshake has about 2 KB and a call 200 bytes.
+	guestBytesPerSecond = 128 << 10
+	guestReadSize       = 2 << 10
+	// minGuestReadCost is the least that a read counts, so that the number of reads is limited too.
+	minGuestReadCost = 128
+)
+
+// guestService serves bonded identities that have no certificate.
+type guestService struct {
+	*handler
+	arbiter     *client.Client
+	connections *gateway.Listener
+}
+
+func serveGuests(ctx context.Context, settings *Config, handler *handler) error {
+	// Anyone can cause these lookups, so they do not share a connection with the reading of the rules.
+	arbiter, err := settings.NewClient(client.Options{GenesisHash: handler.domain.GenesisHash})
+	if err != nil {
+		return err
+	}
+	defer arbiter.Close()
+	certificate, err := pki.LoadKeyPair(string(settings.TLS.Cert), string(settings.TLS.Key))
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.PublicListen)
+	if err != nil {
+		return err
+	}
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}}
+	server := grpc.NewServer(
+		grpc.Creds(credentials.NewTLS(tlsConfig)), grpc.ConnectionTimeout(guestHandshakeTimeout),
+		grpc.MaxRecvMsgSize(maxGuestMessageSize), grpc.MaxHeaderListSize(4*maxGuestMessageSize),
+		grpc.MaxConcurrentStreams(maxCallsPerGuest+1),
+	)
+	connections := gateway.LimitConnections(listener, maxGuestConnections)
+	executorpb.RegisterExecutorServer(server, &guestService{handler: handler, arbiter: arbiter, connections: connections})
+	defer context.AfterFunc(ctx, server.Stop)()
+	limited := &throttledListener{
+		Listener: connections,
+		limiter:  rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond),
+	}
+	if err := server.Serve(limited); !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+// Prove implements executorpb.ExecutorServer.
+func (g *guestService) Prove(request *executorpb.ProveRequest, stream executorpb.Executor_ProveServer) error {
+	ctx := stream.Context()
+	guest, err := g.recoverCaller(ctx)
+	if err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	account, err := g.arbiter.GetAccount(ctx, guest)
+	if err != nil {
+		return status.Errorf(codes.Unavailable, "read the account of %s: %v", guest, err)
+	}
+	// An identity that backs a pending claim stays bonded after a rise of the bond, and may need a proof.
+	bond := g.rules.rules.Load().Parameters.Bond
+	if account.Eliminated || (account.Balance.Cmp(bond) < 0 && account.PendingProposals == 0) {
+		return status.Errorf(codes.PermissionDenied, "%s is not bonded: its balance is %s, expected at least %s",
+			guest, account.Balance, bond)
+	}
+	caller, _ := peer.FromContext(ctx)
+	g.connections.Retain(caller.Addr, guest.Hex())
+	return g.proveFor(guest, request, stream)
+}
+
+func (g *guestService) recoverCaller(ctx context.Context) (protocol.Address, error) {
+	caller, _ := peer.FromContext(ctx)
+	digest, err := hashConnection(g.domain.GenesisHash, caller.AuthInfo)
+	if err != nil {
+		return protocol.Address{}, err
+	}
+	var signature protocol.Signature
+	header := strings.Join(metadata.ValueFromIncomingContext(ctx, guestSignatureHeader), "")
+	if err := copyField(guestSignatureHeader, signature[:], []byte(header)); err != nil {
+		return protocol.Address{}, err
+	}
+	return signature.RecoverSigner(digest)
+}
+
+// throttledListener makes all its connections share one read rate.
+type throttledListener struct {
+	net.Listener
+	limiter *rate.Limiter
+}
+
+func (l *throttledListener) Accept() (net.Conn, error) {
+	time.Sleep(l.limiter.ReserveN(time.Now(), guestReadSize).Delay())
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &throttledConnection{Conn: connection, limiter: l.limiter}, nil
+}
+
+type throttledConnection struct {
+	net.Conn
+	limiter *rate.Limiter
+}
+
+func (c *throttledConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer[:min(len(buffer), guestReadSize)])
+	time.Sleep(c.limiter.ReserveN(time.Now(), max(size, minGuestReadCost)).Delay())
+	return size, err
+}

@@ -1,0 +1,184 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+const retainedResultCount = 512
+
+// scheduler assigns a fixed number of slots to tasks. The deployment's own provers are served in order of arrival, and
+// preempt guests. Guests share the remaining slots equally by identity.
+type scheduler struct {
+	system    ProofSystem
+	slotCount int
+	logger    *slog.Logger
+	jobCount  *prometheus.CounterVec
+	attempts  sync.WaitGroup
+
+	// mutex guards the following fields.
+	mutex sync.Mutex
+	// tasks holds the unfinished tasks. Each has a caller or a slot.
+	tasks   map[Job]*task
+	running []*task
+	results lru.BasicLRU[Job, *task]
+	// shares holds the callers with an open call.
+	shares map[protocol.Address]*share
+	// sequence orders arrivals and starts.
+	sequence uint64
+}
+
+type share struct {
+	callCount int
+	lastStart uint64
+}
+
+func newScheduler(system ProofSystem, slotCount int, runtime *service.Runtime) *scheduler {
+	metrics := promauto.With(runtime.Registry)
+	s := &scheduler{
+		system: system, slotCount: slotCount, logger: runtime.Logger,
+		tasks: map[Job]*task{}, results: lru.NewBasicLRU[Job, *task](retainedResultCount),
+		shares: map[protocol.Address]*share{},
+		jobCount: metrics.NewCounterVec(
+			prometheus.CounterOpts{Name: "arbiter_executor_jobs_total", Help: "Ended jobs, by gRPC status code."},
+			[]string{"code"}),
+	}
+	slotGauge := metrics.NewGauge(prometheus.GaugeOpts{Name: "arbiter_executor_slots", Help: "Configured slots."})
+	slotGauge.Set(float64(slotCount))
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "arbiter_executor_busy_slots", Help: "Slots that run a job."},
+		func() float64 {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			return float64(len(s.running))
+		})
+	return s
+}
+
+// close stops all computations, and starts no more.
+func (s *scheduler) close() {
+	s.mutex.Lock()
+	s.slotCount = 0
+	for len(s.running) > 0 {
+		s.releaseSlot(s.running[0])
+	}
+	s.mutex.Unlock()
+	s.attempts.Wait()
+}
+
+func (s *scheduler) nextSequence() uint64 {
+	s.sequence++
+	return s.sequence
+}
+
+func (s *scheduler) assignSlots() {
+	for next := s.selectQueued(); next != nil && s.slotCount > 0; next = s.selectQueued() {
+		if len(s.running) == s.slotCount {
+			// Among the tasks of the lowest priority, the newest loses the least work.
+			preempted := slices.MinFunc(s.running, func(a, b *task) int {
+				return cmp.Or(cmp.Compare(a.getPriority(), b.getPriority()), cmp.Compare(b.attempt.start, a.attempt.start))
+			})
+			if preempted.getPriority() >= next.getPriority() {
+				return
+			}
+			s.releaseSlot(preempted)
+		}
+		s.startAttempt(next)
+	}
+}
+
+// selectQueued returns the queued task that gets the next slot, or nil.
+func (s *scheduler) selectQueued() *task {
+	runningCounts := map[protocol.Address]uint64{}
+	for _, t := range s.running {
+		runningCounts[t.owner]++
+	}
+	var selected *task
+	var selectedRank [4]uint64
+	for _, t := range s.tasks {
+		lastStart := s.sequence
+		if owner := s.shares[t.owner]; owner != nil {
+			lastStart = owner.lastStart
+		}
+		rank := [4]uint64{uint64(priorityOwn - t.getPriority()), runningCounts[t.owner], lastStart, t.arrival}
+		if t.attempt == nil && (selected == nil || slices.Compare(rank[:], selectedRank[:]) < 0) {
+			selected = t
+			selectedRank = rank
+		}
+	}
+	return selected
+}
+
+func (s *scheduler) startAttempt(t *task) {
+	ctx, cancel := context.WithCancel(context.Background())
+	current := &attempt{cancel: cancel, start: s.nextSequence(), isBackground: t.getPriority() != priorityOwn}
+	t.attempt = current
+	t.stage.Store(int32(StageFetching))
+	s.running = append(s.running, t)
+	if owner := s.shares[t.owner]; owner != nil {
+		owner.lastStart = current.start
+	}
+	assignment := Assignment{Job: t.job, IsBackground: current.isBackground, ReportWork: func(stage Stage, amount int) {
+		if ctx.Err() == nil {
+			t.stage.Store(int32(stage))
+			t.work.Add(uint64(amount))
+		}
+	}}
+	s.attempts.Go(func() {
+		postRoot, err := s.system.Prove(ctx, assignment)
+		s.finishAttempt(t, current, postRoot, err)
+	})
+}
+
+func (s *scheduler) finishAttempt(t *task, finished *attempt, postRoot protocol.Hash, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t.attempt != finished {
+		if t.attempt == nil {
+			t.stage.Store(int32(StageQueued))
+		}
+		s.jobCount.WithLabelValues(codes.Canceled.String()).Inc()
+		return
+	}
+	s.jobCount.WithLabelValues(status.Code(err).String()).Inc()
+	logger := s.logger.With("epoch", uint64(t.job.Epoch), "segment", uint64(t.job.Segment))
+	if err == nil {
+		logger.Info("proved a segment")
+		s.results.Add(t.job, t)
+	} else {
+		logger.Warn("job failed", "error", err)
+	}
+	t.postRoot = postRoot
+	t.err = err
+	close(t.finished)
+	s.releaseSlot(t)
+	s.removeTask(t)
+	s.assignSlots()
+}
+
+// releaseSlot stops a running task. It is queued again if it has a caller.
+func (s *scheduler) releaseSlot(t *task) {
+	t.attempt.cancel()
+	t.attempt = nil
+	s.running = slices.DeleteFunc(s.running, func(other *task) bool { return other == t })
+	if t.callCount == 0 {
+		s.removeTask(t)
+	}
+}
+
+func (s *scheduler) removeTask(t *task) {
+	if s.tasks[t.job] == t {
+		delete(s.tasks, t.job)
+	}
+}

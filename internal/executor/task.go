@@ -1,0 +1,141 @@
+package executor
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"arbiter/protocol"
+)
+
+const (
+	// abandonTimeout is the time for which a job without callers continues, so that a reconnection loses no work.
+	abandonTimeout = 5 * time.Second
+	// maxCallsPerGuest limits the open calls of one bonded identity.
+	maxCallsPerGuest = 128
+	// guestCallBudget is divided among the calling guests. It bounds the queue that each scheduling decision scans.
+	guestCallBudget = 1024
+)
+
+// ownProvers is the caller that stands for every holder of a prover certificate. Other callers are guests.
+var ownProvers protocol.Address
+
+// priority orders tasks. A task takes the slot of any task with a lower priority.
+type priority int
+
+const (
+	priorityAbandoned priority = iota
+	priorityGuest
+	priorityOwn
+)
+
+// task is one computation, which all calls for an equal job share.
+type task struct {
+	job   Job
+	stage atomic.Int32
+	work  atomic.Uint64
+	// finished is closed once postRoot and err are set.
+	finished chan struct{}
+	postRoot protocol.Hash
+	err      error
+
+	// The scheduler's mutex guards the remaining fields. owner is the caller whose share the task uses.
+	owner        protocol.Address
+	arrival      uint64
+	callCount    int
+	ownCallCount int
+	// attempt is nil unless the task has a slot.
+	attempt      *attempt
+	abandonTimer *time.Timer
+}
+
+// attempt is one use of a slot.
+type attempt struct {
+	cancel       context.CancelFunc
+	start        uint64
+	isBackground bool
+}
+
+func (t *task) getPriority() priority {
+	switch {
+	case t.ownCallCount > 0:
+		return priorityOwn
+	case t.callCount > 0:
+		return priorityGuest
+	default:
+		return priorityAbandoned
+	}
+}
+
+func (t *task) getProgress() Progress {
+	return Progress{Stage: Stage(t.stage.Load()), Work: t.work.Load()}
+}
+
+// joinTask returns the job's task. Unless it fails, the caller must call leaveTask.
+func (s *scheduler) joinTask(job Job, caller protocol.Address, noWait bool) (*task, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.shares[caller] == nil {
+		// A returning caller joins the end of the rotation, so leaving gains nothing.
+		s.shares[caller] = &share{lastStart: s.nextSequence()}
+	}
+	callLimit := min(maxCallsPerGuest, max(1, guestCallBudget/len(s.shares)))
+	if caller != ownProvers && s.shares[caller].callCount >= callLimit {
+		return nil, status.Errorf(codes.ResourceExhausted, "%s has reached its limit of %d open calls", caller, callLimit)
+	}
+	t, isFinished := s.results.Get(job)
+	if !isFinished && s.tasks[job] == nil {
+		s.tasks[job] = &task{job: job, finished: make(chan struct{}), owner: caller, arrival: s.nextSequence()}
+		s.tasks[job].stage.Store(int32(StageQueued))
+	}
+	if !isFinished {
+		t = s.tasks[job]
+	}
+	if t.abandonTimer != nil {
+		t.abandonTimer.Stop()
+	}
+	if caller == ownProvers && t.attempt != nil && t.attempt.isBackground && t.getProgress().Stage != StageProving {
+		s.releaseSlot(t) // A background download may be waiting for others.
+	}
+	s.countCall(t, caller, 1)
+	if noWait && !isFinished && t.attempt == nil {
+		s.countCall(t, caller, -1)
+		return nil, status.Errorf(codes.ResourceExhausted, "all %d slots are in use", s.slotCount)
+	}
+	return t, nil
+}
+
+func (s *scheduler) leaveTask(t *task, caller protocol.Address) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.countCall(t, caller, -1)
+}
+
+// countCall records the start (1) or the end (-1) of a call, and reassigns the slots.
+func (s *scheduler) countCall(t *task, caller protocol.Address, change int) {
+	t.callCount += change
+	if caller == ownProvers {
+		t.ownCallCount += change
+	}
+	s.shares[caller].callCount += change
+	if s.shares[caller].callCount == 0 {
+		delete(s.shares, caller)
+	}
+	if t.callCount == 0 && t.attempt == nil {
+		s.removeTask(t)
+	} else if t.callCount == 0 {
+		t.abandonTimer = time.AfterFunc(abandonTimeout, func() { s.expireTask(t) })
+	}
+	s.assignSlots()
+}
+
+func (s *scheduler) expireTask(t *task) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t.callCount == 0 && t.attempt != nil {
+		s.releaseSlot(t)
+	}
+}

@@ -1,0 +1,87 @@
+package witness
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"arbiter/internal/platform/service"
+	"arbiter/internal/rollup/chain"
+	"arbiter/protocol"
+)
+
+// silenceTimeout is the time after which a node that has not answered counts as failed. The request continues.
+const silenceTimeout = 5 * time.Second
+
+// node is one rollup node, and the result of its last poll.
+type node struct {
+	downloader *downloader
+	lastPoll   atomic.Pointer[pollResult]
+}
+
+type pollResult struct {
+	availability chain.Availability
+	err          error
+}
+
+func (n *node) pollAvailability(ctx context.Context, genesisHash protocol.Hash) {
+	silence := &pollResult{err: n.downloader.describeError(0, fmt.Errorf("no answer for %s", silenceTimeout))}
+	var lastDuration time.Duration
+	for ctx.Err() == nil {
+		start := time.Now()
+		timer := time.AfterFunc(silenceTimeout+lastDuration, func() { n.lastPoll.Store(silence) })
+		pollContext, cancel := context.WithTimeout(ctx, 2*(silenceTimeout+lastDuration))
+		availability, err := n.readAvailability(pollContext, genesisHash)
+		cancel()
+		timer.Stop()
+		lastDuration = min(time.Since(start), time.Minute)
+		n.lastPoll.Store(&pollResult{availability: availability, err: err})
+		service.Sleep(ctx, pollInterval)
+	}
+}
+
+func (n *node) readAvailability(ctx context.Context, genesisHash protocol.Hash) (chain.Availability, error) {
+	var availability chain.Availability
+	data, err := n.downloader.download(ctx, chain.AvailabilityPath, func(int) {})
+	if errors.Is(err, errNotFound) {
+		return availability, nil // A node of the first release serves only complete witnesses.
+	}
+	if err != nil {
+		return availability, err
+	}
+	err = json.Unmarshal(data, &availability)
+	if err == nil && availability.GenesisHash != genesisHash {
+		err = fmt.Errorf("the rollup node has genesis %s, expected %s", availability.GenesisHash, genesisHash)
+	}
+	if err != nil {
+		return chain.Availability{}, n.downloader.describeError(0, err)
+	}
+	return availability, nil
+}
+
+// CheckReadiness returns an error if no rollup node answers.
+func (s *Source) CheckReadiness() error {
+	var errs []error
+	for _, n := range s.nodes {
+		err := n.lastPoll.Load().err
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, err)
+	}
+	return fmt.Errorf("no rollup node is usable: %w", errors.Join(errs...))
+}
+
+// getAvailability returns the answer of the node with the longest chain, or the zero value.
+func (s *Source) getAvailability() chain.Availability {
+	var longest chain.Availability
+	for _, n := range s.nodes {
+		if availability := n.lastPoll.Load().availability; availability.HeadBlock > longest.HeadBlock {
+			longest = availability
+		}
+	}
+	return longest
+}

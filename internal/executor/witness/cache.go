@@ -1,0 +1,131 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"arbiter/internal/rollup/chain"
+	"arbiter/protocol"
+)
+
+var errNotCached = errors.New("the segment is not cached")
+
+// extent is a range of an epoch's file.
+type extent struct {
+	offset int64
+	size   int
+}
+
+type cachedSegment struct {
+	// encoding is the segment's witness without its ledger.
+	encoding extent
+	// ledger is the ledger before the segment. Its size is 0 if it has to be derived from an earlier segment's.
+	ledger extent
+}
+
+// epochCache holds the first segments of an epoch in one append-only file. The file is unlinked, so it needs neither a
+// format nor a clean-up.
+type epochCache struct {
+	epoch         protocol.Uint64
+	file          *os.File
+	segmentHashes atomic.Pointer[[]protocol.Hash]
+	// mutex guards the slice segments, whose elements never change.
+	mutex    sync.Mutex
+	segments []cachedSegment
+
+	// The prefetching goroutine owns the remaining fields. ledger is the ledger after the last of segments.
+	ledger   chain.Ledger
+	fileSize int64
+	// replaySize is the size of the segments since the last stored ledger.
+	replaySize int
+}
+
+func newEpochCache(directory string, epoch protocol.Uint64, ledger chain.Ledger) (*epochCache, error) {
+	file, err := os.CreateTemp(directory, "epoch-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &epochCache{epoch: epoch, file: file, ledger: ledger, replaySize: len(ledger)}, nil
+}
+
+func (c *epochCache) listSegments() []cachedSegment {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.segments
+}
+
+func (c *epochCache) countSegments() int { return len(c.listSegments()) }
+
+// appendSegment stores the next segment. It also stores the ledger whenever the segments since the last copy are as
+// large as the ledger, so that copies take at most half of the file and a job replays at most a ledger's size.
+func (c *epochCache) appendSegment(encoding []byte) error {
+	witness, err := chain.DecodeWitness(encoding)
+	if err != nil {
+		return err
+	}
+	segment := cachedSegment{ledger: extent{offset: c.fileSize}}
+	if c.replaySize >= len(c.ledger) {
+		segment.ledger.size = len(c.ledger)
+	}
+	segment.encoding = extent{offset: c.fileSize + int64(segment.ledger.size), size: len(encoding)}
+	_, ledgerErr := c.file.WriteAt(c.ledger[:segment.ledger.size], segment.ledger.offset)
+	_, encodingErr := c.file.WriteAt(encoding, segment.encoding.offset)
+	if err := errors.Join(ledgerErr, encodingErr); err != nil {
+		return fmt.Errorf("write to cache_dir: %w", err)
+	}
+	if segment.ledger.size > 0 {
+		c.replaySize = 0
+	}
+	c.replaySize += len(encoding)
+	c.fileSize = segment.encoding.offset + int64(len(encoding))
+	applyTransfers(c.ledger, witness)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.segments = append(c.segments, segment)
+	return nil
+}
+
+// buildWitness returns a witness without SegmentHashes.
+func (c *epochCache) buildWitness(index int, addWork func(int)) (*chain.Witness, error) {
+	segments := c.listSegments()
+	if index >= len(segments) {
+		return nil, errNotCached
+	}
+	first := index
+	for first > 0 && segments[first].ledger.size == 0 {
+		first--
+	}
+	ledger := make(chain.Ledger, segments[first].ledger.size)
+	if _, err := c.file.ReadAt(ledger, segments[first].ledger.offset); err != nil {
+		return nil, fmt.Errorf("read from cache_dir: %w", err)
+	}
+	var buffer []byte
+	witness := new(chain.Witness)
+	for _, segment := range segments[first : index+1] {
+		applyTransfers(ledger, witness)
+		buffer = slices.Grow(buffer[:0], segment.encoding.size)[:segment.encoding.size]
+		_, err := c.file.ReadAt(buffer, segment.encoding.offset)
+		if err == nil {
+			witness, err = chain.DecodeWitness(buffer)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read from cache_dir: %w", err)
+		}
+		addWork(len(buffer))
+	}
+	witness.Ledger = ledger
+	return witness, nil
+}
+
+func applyTransfers(ledger chain.Ledger, witness *chain.Witness) {
+	for _, body := range witness.Bodies {
+		ledger.Apply(body.Transfers)
+	}
+}

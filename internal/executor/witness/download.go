@@ -1,0 +1,207 @@
+package witness
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"arbiter/internal/rollup/chain"
+	"arbiter/internal/wire/redact"
+)
+
+const (
+	// hedgeDelay is the time without a response after which the next node is asked too. The first request continues.
+	hedgeDelay = 2 * time.Second
+	// minStallTimeout is the time without data after which a download resumes at the next node. It doubles each time.
+	minStallTimeout  = 2 * time.Second
+	maxErrorBodySize = 512
+)
+
+var (
+	errNotFound = errors.New("the rollup node answered with HTTP status 404")
+	errStalled  = errors.New("the rollup node has stopped sending")
+)
+
+// downloader reads immutable objects from any of several rollup nodes. It is safe for concurrent use.
+type downloader struct {
+	client *http.Client
+	urls   []string
+	// preferred is the index of the node that is asked first.
+	preferred atomic.Int64
+}
+
+// reply is an open response of the node at index, or that node's error.
+type reply struct {
+	index    int
+	response *http.Response
+	cancel   context.CancelCauseFunc
+	err      error
+}
+
+// download returns the object at path. It keeps the received bytes when a node fails or stalls, so it ends with an
+// error only if no node supplies a further byte. addWork receives the size of each read.
+func (d *downloader) download(ctx context.Context, path string, addWork func(int)) ([]byte, error) {
+	var data []byte
+	stallTimeout := minStallTimeout
+	failureCount := 0
+	for {
+		offset := len(data)
+		opened, err := d.openAny(ctx, path, offset)
+		if err != nil {
+			return nil, err
+		}
+		data, err = readBody(opened, data, stallTimeout, addWork)
+		if err == nil {
+			return data, nil
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		d.preferred.Store(int64((opened.index + 1) % len(d.urls)))
+		switch {
+		case errors.Is(err, errStalled):
+			stallTimeout *= 2
+		case len(data) > offset:
+			failureCount = 0
+		case failureCount == len(d.urls):
+			return nil, d.describeError(opened.index, err)
+		default:
+			failureCount++
+		}
+	}
+}
+
+func (d *downloader) describeError(index int, err error) error {
+	return fmt.Errorf("%s: %w", redact.URL(d.urls[index]), redact.Error(err, d.urls[index]))
+}
+
+// openAny returns the first successful response. While any request is unanswered it keeps asking the nodes in turn,
+// at longer intervals in each pass, because a request can be lost while its node works.
+func (d *downloader) openAny(ctx context.Context, path string, offset int) (reply, error) {
+	decided, finish := context.WithCancel(ctx)
+	defer finish()
+	replies := make(chan reply)
+	errs := make([]error, len(d.urls))
+	first := int(d.preferred.Load())
+	delay := hedgeDelay
+	next := time.NewTimer(0)
+	defer next.Stop()
+	for startedCount, failedCount := 0, 0; failedCount < max(startedCount, len(d.urls)); {
+		select {
+		case <-next.C:
+			go d.sendRequest(ctx, decided, (first+startedCount)%len(d.urls), path, offset, replies)
+			startedCount++
+			if startedCount%len(d.urls) == 0 {
+				delay *= 4
+			}
+			next.Reset(delay)
+		case opened := <-replies:
+			if opened.err == nil {
+				d.preferred.Store(int64(opened.index))
+				return opened, nil
+			}
+			errs[opened.index] = d.describeError(opened.index, opened.err)
+			failedCount++
+			if startedCount%len(d.urls) != 0 {
+				next.Reset(0)
+			}
+		case <-ctx.Done():
+			return reply{}, errors.Join(append(errs, ctx.Err())...)
+		}
+	}
+	return reply{}, errors.Join(errs...)
+}
+
+// sendRequest delivers one reply, unless decided ends first. A delivered response lasts until ctx ends.
+func (d *downloader) sendRequest(ctx, decided context.Context, index int, path string, offset int, replies chan reply) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	detach := context.AfterFunc(decided, func() { cancel(nil) })
+	opened := reply{index: index, cancel: cancel}
+	opened.response, opened.err = d.openResponse(ctx, d.urls[index], path, offset) //nolint:bodyclose // See reply.close.
+	detach()
+	select {
+	case replies <- opened:
+		if opened.err == nil {
+			return
+		}
+	case <-decided.Done():
+	}
+	opened.close()
+}
+
+func (r reply) close() {
+	if r.response != nil {
+		_ = r.response.Body.Close()
+	}
+	r.cancel(nil)
+}
+
+func (d *downloader) openResponse(ctx context.Context, baseURL, path string, offset int) (*http.Response, error) {
+	address, err := url.JoinPath(baseURL, path)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, http.NoBody)
+	if err != nil {
+		return nil, err
+	}
+	if offset > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+	}
+	response, err := d.client.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return nil, failure.Err // The wrapper quotes the URL.
+	}
+	if err != nil || response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
+		return response, err
+	}
+	defer response.Body.Close()
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
+	cause := errNotFound
+	if response.StatusCode != http.StatusNotFound {
+		cause = fmt.Errorf("the rollup node answered with HTTP status %d", response.StatusCode)
+	}
+	return nil, fmt.Errorf("%w: %q", cause, bytes.TrimSpace(message))
+}
+
+// readBody appends the rest of the object to data and closes the reply. It returns the extended data also on an error.
+func readBody(opened reply, data []byte, stallTimeout time.Duration, addWork func(int)) ([]byte, error) {
+	defer opened.close()
+	timer := time.AfterFunc(stallTimeout, func() { opened.cancel(errStalled) })
+	defer timer.Stop()
+	response := opened.response
+	body := &observedReader{source: response.Body, observe: func(int) { timer.Reset(stallTimeout) }}
+	remainingSize := response.ContentLength
+	if response.StatusCode == http.StatusOK { // The node or a proxy has ignored the Range header, if there was one.
+		remainingSize -= int64(len(data))
+		if _, err := io.CopyN(io.Discard, body, int64(len(data))); err != nil {
+			return data, err
+		}
+	}
+	sizeLimit := int64(chain.MaxWitnessSize - len(data))
+	if remainingSize > sizeLimit {
+		return data, fmt.Errorf("Content-Length is %d, limit %d", response.ContentLength, sizeLimit)
+	}
+	buffer := bytes.NewBuffer(data)
+	buffer.Grow(int(max(remainingSize, 0)) + bytes.MinRead)
+	limited := http.MaxBytesReader(nil, io.NopCloser(body), sizeLimit)
+	_, err := buffer.ReadFrom(&observedReader{source: limited, observe: addWork})
+	return buffer.Bytes(), err
+}
+
+type observedReader struct {
+	source  io.Reader
+	observe func(size int)
+}
+
+func (r *observedReader) Read(buffer []byte) (int, error) {
+	size, err := r.source.Read(buffer)
+	r.observe(size)
+	return size, err
+}

@@ -1,0 +1,98 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"arbiter/internal/platform/service"
+	"arbiter/internal/rollup/chain"
+	"arbiter/protocol"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// retryInterval follows a failed prefetch, such as on a full disk.
+	retryInterval = 5 * time.Second
+	// minPrefetchSize is the witness size below which a download at the time of the job costs only milliseconds.
+	minPrefetchSize = 256 << 10
+)
+
+func (s *Source) prefetchEpochs(ctx context.Context) {
+	defer s.dropEpochs(func(protocol.Uint64) bool { return true })
+	for ctx.Err() == nil {
+		s.waitForUrgentDownloads(ctx)
+		hasAdvanced, err := s.prefetchNext(ctx)
+		if err != nil && !errors.Is(err, errNotFound) && ctx.Err() == nil {
+			s.options.Logger.Warn("prefetching failed, so jobs may have to download their data", "error", err)
+			service.Sleep(ctx, retryInterval)
+		} else if !hasAdvanced {
+			service.Sleep(ctx, pollInterval)
+		}
+	}
+}
+
+// prefetchNext downloads at most one object, for the oldest unresolved epoch that lacks one. That epoch's dispute is
+// the first to delay settlement.
+func (s *Source) prefetchNext(ctx context.Context) (hasAdvanced bool, err error) {
+	availability := s.getAvailability()
+	if availability.WitnessSize < minPrefetchSize {
+		return false, nil
+	}
+	lastEpoch := availability.ResolvedEpoch + protocol.Uint64(s.options.CacheEpochs)
+	// One epoch of slack keeps a node that lags behind the last one from costing the newest epoch.
+	s.dropEpochs(func(epoch protocol.Uint64) bool { return epoch <= availability.ResolvedEpoch || epoch > lastEpoch+1 })
+	domain := s.options.Domain
+	headEpoch := domain.EpochOfBlock(availability.HeadBlock)
+	for epoch := availability.ResolvedEpoch + 1; epoch <= min(lastEpoch, headEpoch); epoch++ {
+		stored, isStarted := s.epochs.Load(epoch)
+		cache, _ := stored.(*epochCache)
+		switch {
+		case !isStarted:
+			err = s.startEpoch(ctx, epoch)
+		case cache.countSegments() == domain.SegmentCount() && cache.segmentHashes.Load() != nil:
+			cache.ledger = nil
+			continue
+		case cache.countSegments() == domain.SegmentCount():
+			_, err = s.loadSegmentHashes(ctx, cache)
+		case domain.SegmentEndBlock(epoch, protocol.Uint64(cache.countSegments())) > availability.HeadBlock:
+			return false, nil
+		default:
+			err = s.extendEpoch(ctx, cache)
+		}
+		return err == nil, err
+	}
+	return false, nil
+}
+
+func (s *Source) startEpoch(ctx context.Context, epoch protocol.Uint64) error {
+	ledger, err := s.downloader.download(ctx, chain.FormatLedgerPath(epoch), func(int) {})
+	if err != nil {
+		return err
+	}
+	cache, err := newEpochCache(s.options.CacheDirectory, epoch, ledger)
+	if err != nil {
+		return err
+	}
+	s.epochs.Store(epoch, cache)
+	return nil
+}
+
+func (s *Source) extendEpoch(ctx context.Context, cache *epochCache) error {
+	path := chain.FormatSegmentPath(cache.epoch, protocol.Uint64(cache.countSegments()))
+	encoding, err := s.downloader.download(ctx, path, func(int) {})
+	if err != nil {
+		return err
+	}
+	return cache.appendSegment(encoding)
+}
+
+// dropEpochs deletes the selected epochs. A job that is reading one gets an error, and downloads its witness.
+func (s *Source) dropEpochs(isSelected func(protocol.Uint64) bool) {
+	for epoch, cache := range s.epochs.Range {
+		if isSelected(epoch.(protocol.Uint64)) {
+			s.epochs.Delete(epoch)
+			_ = cache.(*epochCache).file.Close()
+		}
+	}
+}

@@ -1,0 +1,161 @@
+// Package witness supplies an executor with the data of segments, from a local cache or from rollup nodes.
+// Nothing that it returns is trusted: the executor verifies each witness against the job's seal and pre-root.
+package witness
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"arbiter/internal/platform/service"
+	"arbiter/internal/rollup/chain"
+	"arbiter/protocol"
+)
+
+// Options configures a Source.
+type Options struct {
+	Domain *protocol.Domain
+	// URLs are those of the rollup nodes, the preferred one first.
+	URLs []string
+	// CacheDirectory holds the cache's unlinked files. If it is empty, the system's temporary directory does.
+	CacheDirectory string
+	// CacheEpochs is the number of unresolved epochs to prefetch, the oldest first.
+	CacheEpochs int
+	Logger      *slog.Logger
+}
+
+// Request names the witness of one job.
+type Request struct {
+	Epoch, Segment protocol.Uint64
+	// IsBackground limits the request to the bandwidth that other requests leave.
+	IsBackground bool
+	// AddWork receives the size of each piece of data that the request obtains.
+	AddWork func(size int)
+}
+
+// Source is safe for concurrent use.
+type Source struct {
+	options    Options
+	downloader *downloader
+	// epochs maps an epoch number to its *epochCache. Only the goroutine of prefetchEpochs adds entries.
+	epochs sync.Map
+	nodes  []*node
+	// urgentCount is the number of running downloads for foreground requests. No other starts while it is positive.
+	urgentCount    atomic.Int64
+	backgroundSlot *semaphore.Weighted
+}
+
+// NewSource returns a source that prefetches nothing until Run is called.
+func NewSource(options Options) *Source {
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}}
+	s := &Source{
+		options: options, downloader: &downloader{client: client, urls: options.URLs},
+		backgroundSlot: semaphore.NewWeighted(1),
+	}
+	for _, url := range options.URLs {
+		added := &node{downloader: &downloader{client: client, urls: []string{url}}}
+		added.lastPoll.Store(&pollResult{err: service.ErrStarting})
+		s.nodes = append(s.nodes, added)
+	}
+	return s
+}
+
+// Run checks the rollup nodes and fills the cache until ctx ends.
+func (s *Source) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, n := range s.nodes {
+		group.Go(func() { n.pollAvailability(ctx, s.options.Domain.GenesisHash) })
+	}
+	s.prefetchEpochs(ctx)
+	group.Wait()
+	s.downloader.client.CloseIdleConnections()
+}
+
+// CountCachedSegments returns the number of segments whose witnesses need no download.
+func (s *Source) CountCachedSegments() int {
+	count := 0
+	for _, cache := range s.epochs.Range {
+		count += cache.(*epochCache).countSegments()
+	}
+	return count
+}
+
+// ListWitnesses yields the witness, or an error, from each origin in turn: the cache, whichever nodes answer, and each
+// node alone. The caller stops at the first that it can verify, so one honest node suffices.
+func (s *Source) ListWitnesses(ctx context.Context, request Request) iter.Seq2[*chain.Witness, error] {
+	return func(yield func(*chain.Witness, error) bool) {
+		cached, err := s.readCache(ctx, request)
+		if !errors.Is(err, errNotCached) && !yield(cached, err) {
+			return
+		}
+		downloaded, err := s.downloadWitness(ctx, s.downloader, request)
+		if !yield(downloaded, err) || len(s.options.URLs) == 1 {
+			return
+		}
+		for _, n := range s.nodes {
+			if n.lastPoll.Load().err == nil && !yield(s.downloadWitness(ctx, n.downloader, request)) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Source) readCache(ctx context.Context, request Request) (*chain.Witness, error) {
+	stored, isCached := s.epochs.Load(request.Epoch)
+	if !isCached {
+		return nil, errNotCached
+	}
+	cache := stored.(*epochCache)
+	witness, err := cache.buildWitness(int(request.Segment), request.AddWork)
+	if err != nil {
+		return nil, err
+	}
+	witness.SegmentHashes, err = s.loadSegmentHashes(ctx, cache)
+	return witness, err
+}
+
+func (s *Source) loadSegmentHashes(ctx context.Context, cache *epochCache) ([]protocol.Hash, error) {
+	if cache.segmentHashes.Load() == nil {
+		data, err := s.downloader.download(ctx, chain.FormatSegmentHashesPath(cache.epoch), func(int) {})
+		if err != nil {
+			return nil, err
+		}
+		if len(data) != s.options.Domain.SegmentCount()*len(protocol.Hash{}) {
+			return nil, errors.New("the rollup node's segment hashes have the wrong size")
+		}
+		cache.segmentHashes.Store(new(protocol.BytesToHashes(data)))
+	}
+	return *cache.segmentHashes.Load(), nil
+}
+
+func (s *Source) downloadWitness(ctx context.Context, nodes *downloader, request Request) (*chain.Witness, error) {
+	if request.IsBackground {
+		if err := s.backgroundSlot.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.backgroundSlot.Release(1)
+		s.waitForUrgentDownloads(ctx)
+	} else {
+		s.urgentCount.Add(1)
+		defer s.urgentCount.Add(-1)
+	}
+	data, err := nodes.download(ctx, chain.FormatWitnessPath(request.Epoch, request.Segment), request.AddWork)
+	if err != nil {
+		return nil, err
+	}
+	return chain.DecodeWitness(data)
+}
+
+// waitForUrgentDownloads precedes every other download. One that has started is not paused, because it occupies
+// capacity of the node for which an urgent one may be waiting.
+func (s *Source) waitForUrgentDownloads(ctx context.Context) {
+	for s.urgentCount.Load() > 0 && ctx.Err() == nil {
+		service.Sleep(ctx, pollInterval)
+	}
+}
