@@ -42,6 +42,25 @@ func (d *Domain) HashSigners(version Uint64, signers []Address) Hash {
 	return d.computeDigest(hashWords(signersType, encodeUint(version), hashWords(words...)))
 }
 
+// IsSignerChangeCertified reports whether a majority of the outgoing signers has signed the change.
+func (d *Domain) IsSignerChangeCertified(change SignerChange, outgoing []Address) bool {
+	digest := d.HashSigners(change.Version, change.Signers)
+	verified := map[Address]bool{}
+	for _, signature := range change.Signatures {
+		signer, err := signature.RecoverSigner(digest)
+		if err == nil && slices.Contains(outgoing, signer) {
+			verified[signer] = true
+		}
+	}
+	return len(verified) >= Majority(len(outgoing))
+}
+
+// AreSignersEqual reports whether two lists have the same addresses, in any order.
+func AreSignersEqual(a, b []Address) bool {
+	sortAddresses := func(list []Address) []Address { return slices.SortedFunc(slices.Values(list), Address.Cmp) }
+	return slices.Equal(sortAddresses(a), sortAddresses(b))
+}
+
 // HashPayouts returns the digest that a replica signs once its state has the certificate's payouts and deposits.
 func (d *Domain) HashPayouts(c PayoutCertificate) Hash {
 	return d.computeDigest(hashWords(payoutsType, encodeUint(c.L1ChainID), encodeAddress(c.Vault),

@@ -1,0 +1,91 @@
+package l1
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+// Client is a client of one L1 node. It is safe for concurrent use.
+type Client struct{ *ethclient.Client }
+
+// CheckURL returns an error that names the field unless text is an HTTP URL. The error does not repeat the text,
+// which can contain an API key.
+func CheckURL(field, text string) error {
+	_, err := parseURL(field, text)
+	return err
+}
+
+func parseURL(field, text string) (*url.URL, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return nil, fmt.Errorf(`%s: expected the http or https URL of an L1 node, such as "http://10.0.0.9:8545"`, field)
+	}
+	return parsed, nil
+}
+
+// NewClient returns a client of the node at rawURL, and makes no request. Its errors name only the node's host.
+func NewClient(rawURL string) (*Client, error) {
+	target, err := parseURL("L1 URL", rawURL)
+	if err != nil {
+		return nil, err
+	}
+	httpClient := &http.Client{Transport: secretURLTransport{target}}
+	origin := target.Scheme + "://" + target.Host
+	connection, err := rpc.DialOptions(context.Background(), origin, rpc.WithHTTPClient(httpClient))
+	if err != nil {
+		return nil, err
+	}
+	return &Client{ethclient.NewClient(connection)}, nil
+}
+
+// secretURLTransport sends each request to target. It works below http.Client, whose errors quote the request's URL.
+type secretURLTransport struct{ target *url.URL }
+
+func (t secretURLTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.URL = t.target
+	if user := t.target.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+// isRejection reports whether the node answered with a JSON-RPC error, as opposed to not answering.
+func isRejection(err error) bool {
+	var rejection rpc.Error
+	return errors.As(err, &rejection)
+}
+
+// isRevert reports whether the node executed a call, and the call reverted.
+func isRevert(err error) bool {
+	const executionRevertedCode = 3
+	rejection, ok := errors.AsType[rpc.Error](err)
+	return ok && rejection.ErrorCode() == executionRevertedCode
+}
+
+// explainRevert adds the name and the arguments of a known contract's custom error to err.
+func explainRevert(err error) error {
+	const selectorLength = 4
+	data, _ := ethclient.RevertErrorData(err)
+	if len(data) < selectorLength {
+		return err
+	}
+	for _, artifact := range []*Artifact{
+		relayArtifact(), vaultArtifact(), gameArtifact(), guardianArtifact(), factoryArtifact(), portalArtifact(),
+	} {
+		definition, lookupError := artifact.ABI.ErrorByID([selectorLength]byte(data))
+		if lookupError != nil {
+			continue
+		}
+		arguments, _ := definition.Inputs.Unpack(data[selectorLength:])
+		return fmt.Errorf("%w: %s%v", err, definition.Name, arguments)
+	}
+	return err
+}

@@ -1,0 +1,120 @@
+package l1
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"arbiter/protocol"
+)
+
+// Contracts are the L1 contracts of one deployment.
+type Contracts struct {
+	Client *Client
+	Domain *protocol.Domain
+	Relay  Contract
+	// Vault has the zero address in a deployment with a custodian.
+	Vault   Contract
+	Portal  Contract
+	Factory Contract
+}
+
+// GetGameType returns the dispute game type of a deployment, as RootRelay derives it.
+func GetGameType(domain *protocol.Domain) uint32 {
+	const firstGameType = 1 << 30
+	return firstGameType + binary.BigEndian.Uint32(domain.GenesisHash[:])%firstGameType
+}
+
+// FindContracts locates a deployment's contracts from the vault in its genesis, or from portal if it has no vault.
+// The error wraps ErrNotDeployed until `arbiter l1 deploy` has run.
+func (c *Client) FindContracts(
+	ctx context.Context, domain *protocol.Domain, portal protocol.Address,
+) (*Contracts, error) {
+	if domain.Vault == nil && portal == (protocol.Address{}) {
+		return nil, errors.New("the portal's address is required, because the genesis names no vault")
+	}
+	if err := c.CheckChainID(ctx, domain); err != nil {
+		return nil, err
+	}
+	var relay protocol.Address
+	var err error
+	if domain.Vault != nil {
+		relay, err = readDeployedAddress(ctx, c.bindVault(domain), "relay")
+	} else {
+		relay, err = c.findRegisteredRelay(ctx, domain, portal)
+	}
+	if err != nil {
+		return nil, err
+	}
+	contracts, err := c.bindContracts(ctx, domain, relay)
+	if err == nil && portal != (protocol.Address{}) && portal != contracts.Portal.Address {
+		return nil, fmt.Errorf("the deployment is bound to portal %s, not %s", contracts.Portal.Address, portal)
+	}
+	return contracts, err
+}
+
+// CheckChainID returns an error if the genesis names a vault on another chain than the node's.
+func (c *Client) CheckChainID(ctx context.Context, domain *protocol.Domain) error {
+	chainID, err := c.ChainID(ctx)
+	if err != nil {
+		return fmt.Errorf("read the L1 chain ID: %w", err)
+	}
+	if domain.Vault != nil && chainID.Uint64() != uint64(domain.Vault.L1ChainID) {
+		return fmt.Errorf("the L1 node has chain ID %d, but the genesis names %d", chainID, domain.Vault.L1ChainID)
+	}
+	return nil
+}
+
+func (c *Client) bindVault(domain *protocol.Domain) Contract {
+	if domain.Vault == nil {
+		return c.BindContract(vaultArtifact(), protocol.Address{})
+	}
+	return c.BindContract(vaultArtifact(), domain.Vault.Address)
+}
+
+// findRegisteredRelay returns the relay of the game that the portal's factory has for the deployment's game type.
+func (c *Client) findRegisteredRelay(
+	ctx context.Context, domain *protocol.Domain, portal protocol.Address,
+) (protocol.Address, error) {
+	factory, err := readDeployedAddress(ctx, c.BindContract(portalArtifact(), portal), "disputeGameFactory")
+	if err != nil {
+		return protocol.Address{}, err
+	}
+	game, err := readDeployedAddress(ctx, c.BindContract(factoryArtifact(), factory), "gameImpls", GetGameType(domain))
+	if err != nil {
+		return protocol.Address{}, err
+	}
+	return readDeployedAddress(ctx, c.BindContract(gameArtifact(), game), "relay")
+}
+
+func (c *Client) bindContracts(
+	ctx context.Context, domain *protocol.Domain, relayAddress protocol.Address,
+) (*Contracts, error) {
+	relay := c.BindContract(relayArtifact(), relayAddress)
+	genesisHash, hashError := Read[[32]byte](ctx, relay, "genesisHash")
+	portal, portalError := Read[protocol.Address](ctx, relay, "portal")
+	factory, factoryError := Read[protocol.Address](ctx, relay, "disputeGameFactory")
+	if err := errors.Join(hashError, portalError, factoryError); err != nil {
+		return nil, err
+	}
+	if genesisHash != domain.GenesisHash {
+		return nil, fmt.Errorf("root relay %s belongs to genesis %s, expected %s",
+			relayAddress, protocol.Hash(genesisHash), domain.GenesisHash)
+	}
+	return &Contracts{
+		Client: c, Domain: domain, Relay: relay, Vault: c.bindVault(domain),
+		Portal: c.BindContract(portalArtifact(), portal), Factory: c.BindContract(factoryArtifact(), factory),
+	}, nil
+}
+
+// readDeployedAddress reads an address that is zero until a step of the deployment sets it.
+func readDeployedAddress(
+	ctx context.Context, contract Contract, method string, arguments ...any,
+) (protocol.Address, error) {
+	address, err := Read[protocol.Address](ctx, contract, method, arguments...)
+	if err == nil && address == (protocol.Address{}) {
+		err = fmt.Errorf("%s.%s at %s is zero: %w", contract.artifact.Name, method, contract.Address, ErrNotDeployed)
+	}
+	return address, err
+}

@@ -1,0 +1,178 @@
+package l1
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"arbiter/protocol"
+)
+
+// DeployOptions describes the contracts of one deployment.
+type DeployOptions struct {
+	Domain *protocol.Domain
+	// Signers is the cluster's current signer set.
+	Signers protocol.SignerChange
+	// Pausers may pause the portal.
+	Pausers []protocol.Address
+	// Portal is an existing OptimismPortal2 to attach to. If it is zero, Deploy creates one.
+	Portal protocol.Address
+	// PortalBalance is all ETH that can be withdrawn from the rollup. It applies to a new portal.
+	PortalBalance protocol.Amount
+	// WithdrawalDelay is the time from a withdrawal's proof to its finalization. It applies to a new portal.
+	WithdrawalDelay time.Duration
+	// ReportCall is called before each transaction.
+	ReportCall func(Call)
+}
+
+// deployer holds one run of Deploy.
+type deployer struct {
+	DeployOptions
+	wallet *Wallet
+	client *Client
+	// remainingCalls need another key than the wallet's.
+	remainingCalls []AuthorizedCall
+}
+
+// Deploy makes the L1 state match options, and returns the calls that other keys must still make.
+//
+// Every address derives from the genesis and every step first reads whether it is done. So Deploy keeps no state, and
+// running it again resumes an interrupted run, or updates the pausers.
+func Deploy(ctx context.Context, wallet *Wallet, options DeployOptions) (*Contracts, []AuthorizedCall, error) {
+	d := &deployer{DeployOptions: options, wallet: wallet, client: wallet.client}
+	if err := d.client.CheckChainID(ctx, d.Domain); err != nil {
+		return nil, nil, err
+	}
+	// A pending transaction of an interrupted run is not in the state yet, and would be repeated.
+	err := wallet.waitUntilIdle(ctx)
+	if err == nil && d.Domain.Vault != nil {
+		err = d.deployVault(ctx)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	contracts, err := d.deployRelay(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, step := range []func(context.Context, *Contracts) error{d.initializeVault, d.setPausers, d.registerGame} {
+		err := step(ctx, contracts)
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return contracts, d.remainingCalls, nil
+}
+
+func (d *deployer) deployVault(ctx context.Context) error {
+	address := d.Domain.Vault.Address
+	code, err := d.client.CodeAt(ctx, address, nil)
+	if err != nil || len(code) > 0 {
+		return err
+	}
+	if ComputeVaultAddress(d.Domain.Genesis, d.wallet.Address()) != address {
+		return fmt.Errorf("key %s cannot create the genesis's vault %s: "+
+			"use the L1 owner key and the arbiter release with which `arbiter init` ran", d.wallet.Address(), address)
+	}
+	_, err = d.createContract(ctx, computeVaultSalt(d.Domain.Genesis), vaultArtifact(), d.wallet.Address())
+	return err
+}
+
+// deployRelay returns the deployment's relay. It never creates a second one, whose games would repeat the first one's.
+func (d *deployer) deployRelay(ctx context.Context) (*Contracts, error) {
+	if d.Domain.Vault != nil {
+		contracts, err := d.client.FindContracts(ctx, d.Domain, d.Portal)
+		if !errors.Is(err, ErrNotDeployed) {
+			return contracts, err
+		}
+	}
+	portal := d.Portal
+	var err error
+	if portal == (protocol.Address{}) {
+		portal, err = d.deployPortal(ctx)
+	} else {
+		_, err = readDeployedAddress(ctx, d.client.BindContract(portalArtifact(), portal), "disputeGameFactory")
+	}
+	if err != nil {
+		return nil, err
+	}
+	address, err := d.client.findRegisteredRelay(ctx, d.Domain, portal)
+	if errors.Is(err, ErrNotDeployed) {
+		var relay Contract
+		relay, err = d.createContract(ctx, d.Domain.GenesisHash, relayArtifact(),
+			uint64(d.Domain.ChainID), d.Domain.GenesisHash, uint64(d.Signers.Version), d.Signers.Signers, portal)
+		address = relay.Address
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d.client.bindContracts(ctx, d.Domain, address)
+}
+
+func (d *deployer) initializeVault(ctx context.Context, contracts *Contracts) error {
+	if d.Domain.Vault == nil {
+		return nil
+	}
+	relay, relayError := Read[protocol.Address](ctx, contracts.Vault, "relay")
+	initializer, initializerError := Read[protocol.Address](ctx, contracts.Vault, "initializer")
+	if err := errors.Join(relayError, initializerError); err != nil || relay == contracts.Relay.Address {
+		return err
+	}
+	call := contracts.Vault.NewCall("initialize", contracts.Relay.Address)
+	return d.sendIfAuthorized(ctx, AuthorizedCall{From: initializer, Call: call})
+}
+
+// setPausers does nothing unless the portal's guardian is a PortalGuardian.
+func (d *deployer) setPausers(ctx context.Context, contracts *Contracts) error {
+	guardian, err := contracts.getGuardian(ctx)
+	if err != nil || guardian.owner == (protocol.Address{}) || slices.Equal(guardian.pausers, d.Pausers) {
+		return err
+	}
+	call := guardian.NewCall("setPausers", d.Pausers)
+	return d.sendIfAuthorized(ctx, AuthorizedCall{From: guardian.owner, Call: call})
+}
+
+// registerGame lets the relay create games, and makes the portal trust them. Withdrawals are possible only after it.
+func (d *deployer) registerGame(ctx context.Context, contracts *Contracts) error {
+	// A portal older than version 4 has no registry, and reverts.
+	registry, err := Read[protocol.Address](ctx, d.client.BindContract(gameArtifact(), contracts.Portal.Address),
+		"anchorStateRegistry")
+	if err != nil && !isRevert(err) {
+		return err
+	}
+	game, err := d.createContract(ctx, d.Domain.GenesisHash, gameArtifact(), contracts.Relay.Address, registry)
+	if err != nil {
+		return err
+	}
+	gameType := GetGameType(d.Domain)
+	registeredGame, gameError := Read[protocol.Address](ctx, contracts.Factory, "gameImpls", gameType)
+	owner, ownerError := Read[protocol.Address](ctx, contracts.Factory, "owner")
+	respectedType, typeError := Read[uint32](ctx, contracts.Portal, "respectedGameType")
+	guardian, guardianError := contracts.getGuardian(ctx)
+	err = errors.Join(gameError, ownerError, typeError, guardianError)
+	if err == nil && respectedType != gameType {
+		call := contracts.Portal.NewCall("setRespectedGameType", gameType)
+		err = d.sendIfAuthorized(ctx, guardian.authorizeCall(call))
+	}
+	if err == nil && registeredGame != game.Address {
+		call := contracts.Factory.NewCall("setImplementation", gameType, game.Address)
+		err = d.sendIfAuthorized(ctx, AuthorizedCall{From: owner, Call: call})
+	}
+	return err
+}
+
+func (d *deployer) sendIfAuthorized(ctx context.Context, call AuthorizedCall) error {
+	if call.From != d.wallet.Address() {
+		d.remainingCalls = append(d.remainingCalls, call)
+		return nil
+	}
+	return d.sendCall(ctx, call.Call)
+}
+
+func (d *deployer) sendCall(ctx context.Context, call Call) error {
+	d.ReportCall(call)
+	_, err := d.wallet.Send(ctx, call)
+	return err
+}

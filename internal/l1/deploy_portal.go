@@ -1,0 +1,132 @@
+package l1
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"arbiter/protocol"
+)
+
+// resourceConfig is ResourceMetering.ResourceConfig.
+type resourceConfig struct {
+	MaxResourceLimit            uint32
+	ElasticityMultiplier        uint8
+	BaseFeeMaxChangeDenominator uint8
+	MinimumBaseFee              uint32
+	SystemTxMaxGas              uint32
+	MaximumBaseFee              *big.Int
+}
+
+// systemAddresses is SystemConfig.Addresses.
+type systemAddresses struct {
+	L1CrossDomainMessenger, L1ERC721Bridge, L1StandardBridge, DisputeGameFactory protocol.Address
+	OptimismPortal, OptimismMintableERC20Factory, GasPayingToken                 protocol.Address
+}
+
+// noDeposits leaves less L2 gas than any deposit needs, so the portal rejects deposits and plain transfers. The
+// reference rollup does not read them from L1, and their ETH would be lost.
+var noDeposits = resourceConfig{
+	MaxResourceLimit: 1, ElasticityMultiplier: 1, BaseFeeMaxChangeDenominator: 2, MaximumBaseFee: new(big.Int),
+}
+
+// deployPortal creates and funds an OptimismPortal2 and the contracts that it needs. The wallet owns them all.
+func (d *deployer) deployPortal(ctx context.Context) (protocol.Address, error) {
+	if err := d.checkPortalOptions(); err != nil {
+		return protocol.Address{}, err
+	}
+	var proxies []Contract
+	for _, artifact := range []*Artifact{
+		superchainConfigArtifact(), systemConfigArtifact(), factoryArtifact(), portalArtifact(),
+	} {
+		salt := crypto.Keccak256Hash(d.Domain.GenesisHash[:], []byte(artifact.Name))
+		proxy, err := d.createContract(ctx, salt, proxyArtifact(), d.wallet.Address())
+		if err != nil {
+			return protocol.Address{}, err
+		}
+		proxies = append(proxies, d.client.BindContract(artifact, proxy.Address))
+	}
+	superchainConfig, systemConfig, factory, portal := proxies[0], proxies[1], proxies[2], proxies[3]
+
+	owner := d.wallet.Address()
+	pause := superchainConfig.NewCall("pause", "arbiter")
+	guardian, err := d.createContract(ctx, d.Domain.GenesisHash, guardianArtifact(), owner, pause.To, []byte(pause.Data))
+	if err != nil {
+		return protocol.Address{}, err
+	}
+	const l2GasLimit = uint64(30_000_000)
+	addresses := systemAddresses{DisputeGameFactory: factory.Address, OptimismPortal: portal.Address}
+	// A game is older than every proof against it, so a finality delay would add nothing to the proof maturity delay.
+	delays := []any{big.NewInt(int64(d.WithdrawalDelay / time.Second)), new(big.Int)}
+	for _, step := range []struct {
+		proxy                                     Contract
+		constructorArguments, initializeArguments []any
+	}{
+		{superchainConfig, nil, []any{guardian.Address, false}},
+		{systemConfig, nil, []any{
+			owner, uint32(0), uint32(0), protocol.Hash{}, l2GasLimit, protocol.Address{}, noDeposits,
+			protocol.Address{}, addresses,
+		}},
+		{factory, nil, []any{owner}},
+		{portal, delays, []any{factory.Address, systemConfig.Address, superchainConfig.Address, GetGameType(d.Domain)}},
+	} {
+		err := d.initializeProxy(ctx, step.proxy, step.constructorArguments, step.initializeArguments)
+		if err != nil {
+			return protocol.Address{}, err
+		}
+	}
+	return portal.Address, d.fundPortal(ctx, portal)
+}
+
+func (d *deployer) checkPortalOptions() error {
+	switch {
+	case d.Domain.AnchorBlock != 0:
+		return errors.New("a deployment with an anchor block must attach to the chain's existing portal, " +
+			"because a new portal would pay every earlier withdrawal again")
+	case d.PortalBalance.IsZero():
+		return errors.New("a new portal needs a balance of all ETH that exists on the rollup, " +
+			"because it marks a withdrawal that it cannot pay as finalized")
+	case d.WithdrawalDelay < time.Second || d.WithdrawalDelay%time.Second != 0:
+		return fmt.Errorf("the withdrawal delay is %s, expected a positive number of seconds", d.WithdrawalDelay)
+	}
+	return nil
+}
+
+// initializeProxy gives a proxy its first implementation. The upgrade and the initialization are one transaction, so
+// nobody else can initialize it.
+func (d *deployer) initializeProxy(
+	ctx context.Context, contract Contract, constructorArguments, initializeArguments []any,
+) error {
+	proxy := d.client.BindContract(proxyArtifact(), contract.Address)
+	current, err := Read[protocol.Address](ctx, proxy, "implementation")
+	if err != nil || current != (protocol.Address{}) {
+		return err
+	}
+	implementation, err := d.createContract(ctx, protocol.Hash{}, contract.artifact, constructorArguments...)
+	if err != nil {
+		return err
+	}
+	initialize := contract.NewCall("initialize", initializeArguments...)
+	call := proxy.NewCall("upgradeToAndCall", implementation.Address, []byte(initialize.Data))
+	call.Description = initialize.Description
+	return d.sendCall(ctx, call)
+}
+
+// fundPortal raises the balance to PortalBalance, unless the game is registered and withdrawals can have lowered it.
+func (d *deployer) fundPortal(ctx context.Context, portal Contract) error {
+	_, err := d.client.findRegisteredRelay(ctx, d.Domain, portal.Address)
+	if !errors.Is(err, ErrNotDeployed) {
+		return err
+	}
+	balance, err := d.client.BalanceAt(ctx, portal.Address, nil)
+	if err != nil || ToAmount(balance).Cmp(d.PortalBalance) >= 0 {
+		return err
+	}
+	call := portal.NewCall("donateETH")
+	call.Value = d.PortalBalance.Sub(ToAmount(balance))
+	return d.sendCall(ctx, call)
+}

@@ -1,0 +1,7 @@
+package l1
+
+var (
+	GameArtifact     = gameArtifact
+	GuardianArtifact = guardianArtifact
+	VaultArtifact    = vaultArtifact
+)

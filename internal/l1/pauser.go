@@ -1,0 +1,103 @@
+package l1
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"arbiter/protocol"
+)
+
+const (
+	pauserPollInterval = 500 * time.Millisecond
+	// pauserCheckInterval is the time between checks that an idle pauser could pause.
+	pauserCheckInterval = time.Minute
+	// pauseGasReserve is the gas of about ten pauses, so that a rise of the fees does not prevent one.
+	pauseGasReserve = 1_000_000
+)
+
+// pauseMaxFee is far above any fee seen so far, because a pause protects all of the portal's funds.
+var pauseMaxFee = protocol.NewAmount(100_000 * params.GWei)
+
+// Pauser keeps the portal paused for as long as there is a reason. It never unpauses.
+type Pauser struct {
+	poller  Poller
+	locator *Locator
+	wallet  *Wallet
+	sender  *Sender
+	logger  *slog.Logger
+	// nextCheck is the time of the next request while there is no reason to pause.
+	nextCheck time.Time
+}
+
+// NewPauser returns a pauser whose transactions signer pays for.
+func NewPauser(
+	location Location, domain *protocol.Domain, signer *protocol.Signer, logger *slog.Logger,
+) (*Pauser, error) {
+	locator, err := location.NewLocator(domain)
+	if err != nil {
+		return nil, err
+	}
+	wallet := locator.Client.NewWallet(signer)
+	return &Pauser{locator: locator, wallet: wallet, sender: NewSender(wallet, pauseMaxFee, logger), logger: logger}, nil
+}
+
+// Run pauses the portal whenever getReason returns a non-empty text, until ctx ends. It needs no replica.
+func (p *Pauser) Run(ctx context.Context, getReason func() string) {
+	p.poller.Run(ctx, pauserPollInterval, p.logger, func(ctx context.Context) error {
+		reason := getReason()
+		if reason == "" && time.Now().Before(p.nextCheck) {
+			return nil
+		}
+		err := p.runRound(ctx, reason)
+		if err != nil {
+			return fmt.Errorf("unable to pause the portal: %w", err)
+		}
+		p.nextCheck = time.Now().Add(pauserCheckInterval)
+		return nil
+	})
+}
+
+// CheckReadiness returns an error if the pauser lacks its L1 node, the right to pause or the ETH for it.
+func (p *Pauser) CheckReadiness() error { return p.poller.CheckReadiness() }
+
+func (p *Pauser) runRound(ctx context.Context, reason string) error {
+	contracts, err := p.locator.GetContracts(ctx)
+	if err != nil {
+		return err
+	}
+	head, headError := contracts.Client.HeaderByNumber(ctx, nil)
+	isPaused, pausedError := contracts.IsPaused(ctx)
+	if err := errors.Join(headError, pausedError); err != nil || isPaused {
+		return err
+	}
+	call, err := contracts.NewPauseCall(ctx, p.wallet.Address(), reason)
+	switch {
+	case err != nil:
+		return err
+	case reason != "":
+		return p.sender.SendCalls(ctx, head, []Call{call})
+	default:
+		return p.checkBalance(ctx, head)
+	}
+}
+
+func (p *Pauser) checkBalance(ctx context.Context, head *types.Header) error {
+	fees, feesError := p.wallet.client.SuggestFees(ctx, head)
+	balance, balanceError := p.wallet.client.BalanceAt(ctx, p.wallet.Address(), nil)
+	if err := errors.Join(feesError, balanceError); err != nil {
+		return err
+	}
+	reserve := new(big.Int).Mul(fees.Cap, big.NewInt(pauseGasReserve))
+	if balance.Cmp(reserve) < 0 {
+		return fmt.Errorf("%w: %s has %s, expected at least %s",
+			ErrInsufficientFunds, p.wallet.Address(), ToAmount(balance), ToAmount(reserve))
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package l1
+
+import (
+	"context"
+	"math/big"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/protocol"
+)
+
+// Progress is how much of the arbiter's state the contracts have in one L1 block.
+type Progress struct {
+	// NextEpoch is the first epoch that has no game.
+	NextEpoch     uint64             `json:"nextEpoch"`
+	SignerVersion uint64             `json:"signerVersion"`
+	Signers       []protocol.Address `json:"signers"`
+	// PayoutCount is the number of payouts that the vault has credited, or 0 without a vault.
+	PayoutCount uint64 `json:"payoutCount"`
+}
+
+// certifiedRoot is RootRelay.CertifiedRoot. The ABI encoder matches fields by their tags or names.
+type certifiedRoot struct {
+	Epoch         uint64
+	L2BlockNumber uint64
+	Root          protocol.Hash
+	ClaimID       protocol.Hash `abi:"claimId"`
+	Signatures    [][]byte
+}
+
+// GetProgress reads the progress after an L1 block, or after the latest one if block is nil.
+func (c *Contracts) GetProgress(ctx context.Context, block *big.Int) (Progress, error) {
+	var progress Progress
+	relay := c.Relay.AtBlock(block)
+	var group errgroup.Group
+	group.Go(newReadTask(ctx, &progress.NextEpoch, relay, "nextEpoch"))
+	group.Go(newReadTask(ctx, &progress.SignerVersion, relay, "signerVersion"))
+	group.Go(newReadTask(ctx, &progress.Signers, relay, "getSigners"))
+	if c.Domain.Vault != nil {
+		group.Go(newReadTask(ctx, &progress.PayoutCount, c.Vault.AtBlock(block), "payoutCount"))
+	}
+	err := group.Wait()
+	return progress, err
+}
+
+// NewRootsCall returns the call that creates a game for each of the consecutive, certified roots.
+func (c *Contracts) NewRootsCall(roots ...protocol.Root) Call {
+	arguments := make([]certifiedRoot, len(roots))
+	for index, root := range roots {
+		arguments[index] = certifiedRoot{
+			Epoch: uint64(root.Epoch), L2BlockNumber: uint64(root.L2BlockNumber), Root: root.Root,
+			ClaimID: root.ClaimID, Signatures: encodeSignatures(root.Signatures),
+		}
+	}
+	return c.Relay.NewCall("relayRoots", arguments)
+}
+
+// NewSignersCall returns the call that applies a certified signer change.
+func (c *Contracts) NewSignersCall(change protocol.SignerChange) Call {
+	signatures := encodeSignatures(change.Signatures)
+	return c.Relay.NewCall("changeSigners", uint64(change.Version), change.Signers, signatures)
+}
+
+// newReadTask returns a function that stores the result of Read in target.
+func newReadTask[T any](ctx context.Context, target *T, contract Contract, method string) func() error {
+	return func() (err error) {
+		*target, err = Read[T](ctx, contract, method)
+		return err
+	}
+}
+
+func encodeSignatures(signatures []protocol.Signature) [][]byte {
+	encoded := make([][]byte, len(signatures))
+	for index := range signatures {
+		encoded[index] = signatures[index][:]
+	}
+	return encoded
+}

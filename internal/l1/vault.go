@@ -1,0 +1,124 @@
+package l1
+
+import (
+	"context"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/protocol"
+)
+
+// Deposit is an entry of the vault's list.
+type Deposit struct {
+	protocol.VaultDeposit
+	// ChainHash commits to this deposit and to all earlier ones.
+	ChainHash protocol.Hash
+}
+
+// VaultState is the vault's accounting in one L1 block.
+type VaultState struct {
+	Balance      protocol.Amount `json:"balance"`
+	Deposited    protocol.Amount `json:"deposited"`
+	Credited     protocol.Amount `json:"credited"`
+	Claimed      protocol.Amount `json:"claimed"`
+	DepositCount uint64          `json:"depositCount"`
+	PayoutCount  uint64          `json:"payoutCount"`
+	PayoutHash   protocol.Hash   `json:"payoutHash"`
+}
+
+// vaultDeposit is BondVault.Deposit.
+type vaultDeposit struct {
+	Account   protocol.Address
+	Amount    *big.Int
+	ChainHash [32]byte
+}
+
+// vaultPayout is BondVault.Payout.
+type vaultPayout struct {
+	Kind      uint8
+	Source    protocol.Address
+	Recipient protocol.Address
+	Amount    *big.Int
+}
+
+// NewDepositCall returns the call that adds amount to the arbiter balance of account.
+func (c *Contracts) NewDepositCall(account protocol.Address, amount protocol.Amount) Call {
+	call := c.Vault.NewCall("deposit", account)
+	call.Value = amount
+	return call
+}
+
+// NewPayoutsCall returns the call that credits payouts, of which the last is number certificate.PayoutCount.
+func (c *Contracts) NewPayoutsCall(payouts []protocol.Payout, certificate protocol.PayoutCertificate) Call {
+	arguments := make([]vaultPayout, len(payouts))
+	for index, payout := range payouts {
+		arguments[index] = vaultPayout{payout.Kind.Code(), payout.Source, payout.Recipient, ToWei(payout.Amount)}
+	}
+	signatures := encodeSignatures(certificate.Signatures)
+	return c.Vault.NewCall("creditPayouts", arguments, uint64(certificate.DepositCount), signatures)
+}
+
+// NewClaimCall returns the call that sends the whole credit of recipient to that address.
+func (c *Contracts) NewClaimCall(recipient protocol.Address) Call {
+	return c.Vault.NewCall("claim", recipient)
+}
+
+// GetCredit returns the amount that recipient can claim.
+func (c *Contracts) GetCredit(ctx context.Context, recipient protocol.Address) (protocol.Amount, error) {
+	return c.Vault.readAmount(ctx, "credits", recipient)
+}
+
+// GetFinalizedDeposits returns at most limit finalized deposits that follow the first skipCount. It is one request,
+// in which the node itself selects its finalized block, so no reorganization can fall between two reads.
+func (c *Contracts) GetFinalizedDeposits(ctx context.Context, skipCount protocol.Uint64, limit int) ([]Deposit, error) {
+	vault := c.Vault.AtBlock(big.NewInt(rpc.FinalizedBlockNumber.Int64()))
+	page, err := Read[[]vaultDeposit](ctx, vault, "getDeposits", toBig(skipCount), big.NewInt(int64(limit)))
+	if err != nil {
+		return nil, err
+	}
+	deposits := make([]Deposit, len(page))
+	for index, entry := range page {
+		deposit := &deposits[index]
+		deposit.Number = skipCount + protocol.Uint64(index) + 1
+		deposit.Account = entry.Account
+		deposit.Amount = ToAmount(entry.Amount)
+		deposit.ChainHash = entry.ChainHash
+	}
+	return deposits, nil
+}
+
+// GetVaultState reads the vault's accounting in the latest block.
+func (c *Contracts) GetVaultState(ctx context.Context) (VaultState, error) {
+	head, err := c.Client.HeaderByNumber(ctx, nil)
+	if err != nil {
+		return VaultState{}, err
+	}
+	vault := c.Vault.AtBlock(head.Number)
+	var state VaultState
+	var balance, deposited, credited, claimed, depositCount *big.Int
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		balance, err = c.Client.BalanceAt(ctx, vault.Address, head.Number)
+		return err
+	})
+	group.Go(newReadTask(ctx, &deposited, vault, "totalDeposited"))
+	group.Go(newReadTask(ctx, &credited, vault, "totalCredited"))
+	group.Go(newReadTask(ctx, &claimed, vault, "totalClaimed"))
+	group.Go(newReadTask(ctx, &depositCount, vault, "depositCount"))
+	group.Go(newReadTask(ctx, &state.PayoutCount, vault, "payoutCount"))
+	group.Go(newReadTask(ctx, (*[32]byte)(&state.PayoutHash), vault, "payoutHash"))
+	err = group.Wait()
+	if err != nil {
+		return VaultState{}, err
+	}
+	state.Balance = ToAmount(balance)
+	state.Deposited = ToAmount(deposited)
+	state.Credited = ToAmount(credited)
+	state.Claimed = ToAmount(claimed)
+	state.DepositCount = depositCount.Uint64()
+	return state, nil
+}
+
+func toBig(value protocol.Uint64) *big.Int { return new(big.Int).SetUint64(uint64(value)) }
