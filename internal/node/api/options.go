@@ -11,6 +11,8 @@ import (
 // Options configures Serve. Replica and Logger are required.
 type Options struct {
 	Replica Replica
+	// L1 is optional. Without it, the API has no signer changes and no payout certificates.
+	L1 L1Certifier
 	// Dashboard serves the GET requests that match no other route.
 	Dashboard http.Handler
 	TLS       *tls.Config

@@ -1,0 +1,21 @@
+package client
+
+import (
+	"context"
+
+	"arbiter/protocol"
+)
+
+// GetSignerChanges returns the history of the signer set as the replica in use knows it, oldest first. The result is
+// not verified.
+func (c *Client) GetSignerChanges(ctx context.Context) ([]protocol.SignerChange, error) {
+	return query[[]protocol.SignerChange](ctx, c, "arbiter_getSignerChanges")
+}
+
+// GetPayoutCertificate returns the certificate with which the vault credits the payouts up to payoutCount, or nil if
+// there are fewer payouts or the deployment has no vault. The result is not verified.
+func (c *Client) GetPayoutCertificate(
+	ctx context.Context, payoutCount protocol.Uint64,
+) (*protocol.PayoutCertificate, error) {
+	return query[*protocol.PayoutCertificate](ctx, c, "arbiter_getPayoutCertificate", payoutCount)
+}

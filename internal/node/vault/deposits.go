@@ -1,0 +1,99 @@
+package vault
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+const (
+	depositsTopic = "vault.deposits"
+	// depositPageSize keeps one read below 2,000,000 gas.
+	depositPageSize = 256
+)
+
+// finalizedDeposits is the statement that the vault's first Count deposits are finalized, and have that hash chain.
+type finalizedDeposits struct {
+	Count protocol.Uint64 `json:"count"`
+	Hash  protocol.Hash   `json:"hash"`
+}
+
+// creditDeposits proposes the deposits that this replica's L1 node has finalized, if a majority agrees. While the nodes
+// are at different blocks, the replica with the least advanced node of some majority is the one that succeeds.
+func (s *Service) creditDeposits(ctx context.Context) error {
+	deposits, err := s.readFinalizedDeposits(ctx)
+	s.finalized.Store(&deposits)
+	if len(deposits) == 0 {
+		return err
+	}
+	last := deposits[len(deposits)-1]
+	_, err = s.collectSignatures(ctx, depositsTopic, finalizedDeposits{last.Number, last.ChainHash})
+	if err != nil {
+		// This is normal until the other replicas' next read. A replica whose node fails reports that itself.
+		s.logger.Debug("no majority has seen the deposits finalized yet", "deposit_count", last.Number, "error", err)
+		return nil
+	}
+	for _, deposit := range deposits {
+		summary, _ := s.replica.Watch()
+		if deposit.Number <= summary.DepositCount {
+			continue
+		}
+		err := s.replica.SubmitInternal(ctx, protocol.Internal{VaultDeposit: &deposit.VaultDeposit})
+		if err != nil {
+			return fmt.Errorf("credit deposit %d: %w", deposit.Number, err)
+		}
+	}
+	return nil
+}
+
+// readFinalizedDeposits returns finalized deposits that the state lacks. It recomputes their hash chain, because the
+// other replicas attest only the last hash, which a faulty node could copy onto other deposits.
+func (s *Service) readFinalizedDeposits(ctx context.Context) ([]l1.Deposit, error) {
+	contracts, err := s.locator.GetContracts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	block, err := contracts.Client.HeaderByNumber(ctx, big.NewInt(rpc.FinalizedBlockNumber.Int64()))
+	if err != nil {
+		return nil, fmt.Errorf("read the finalized L1 block: %w", err)
+	}
+	summary, _ := s.replica.Watch()
+	deposits, err := contracts.GetFinalizedDeposits(ctx, summary.DepositCount, depositPageSize)
+	if err != nil {
+		return nil, err
+	}
+	hash := summary.DepositHash
+	for _, deposit := range deposits {
+		hash = protocol.ChainDeposit(hash, deposit.Account, deposit.Amount)
+		if hash != deposit.ChainHash {
+			return nil, fmt.Errorf("deposit %d of the L1 node does not extend the credited deposits", deposit.Number)
+		}
+	}
+	s.finalizedTimestamp.Set(float64(block.Time))
+	return deposits, nil
+}
+
+// checkDeposits attests from memory, so a slow L1 node does not delay the answer.
+func (s *Service) checkDeposits(_ context.Context, statement finalizedDeposits) (protocol.Hash, error) {
+	// The digest starts with a text, so it can equal no EIP-712 digest.
+	digest := crypto.Keccak256Hash([]byte(depositsTopic), s.domain.GenesisHash[:], statement.Hash[:])
+	hasHash := func(deposit l1.Deposit) bool { return deposit.ChainHash == statement.Hash }
+	if slices.ContainsFunc(*s.finalized.Load(), hasHash) {
+		return digest, nil
+	}
+	var credited *protocol.Hash
+	err := s.replica.ReadArchive(func(archive tournament.Archive) { credited = archive.GetDepositHash(statement.Count) })
+	if err == nil && (credited == nil || *credited != statement.Hash) {
+		err = fmt.Errorf("deposit %d with hash %s is not finalized on this replica's L1 node",
+			statement.Count, statement.Hash)
+	}
+	return digest, err
+}

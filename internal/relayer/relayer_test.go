@@ -1,0 +1,221 @@
+package relayer
+
+import (
+	"math/big"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/l1/l1test"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+func TestRootReachesL1WithinTwoBlocks(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	f.summary.ResolvedEpoch++
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+
+	f.addPayouts(1)
+	require.NoError(t, r.runRound(f.ctx))
+	f.summary.ResolvedEpoch++
+	require.Equal(t, 1, f.relayUntilCurrent(r), "behind a pending payout")
+
+	f.summary.ResolvedEpoch++
+	require.NoError(t, r.runRound(f.ctx))
+	f.summary.ResolvedEpoch++
+	require.Equal(t, 2, f.relayUntilCurrent(r), "behind a pending root")
+
+	require.NoError(t, r.runRound(f.ctx))
+	f.buildBlock()
+	require.EqualValues(t, 5, f.getNonce(f.keys[0]), "the relayer sent an unnecessary transaction")
+}
+
+func TestTwoRelayersDeliverABacklogOnce(t *testing.T) {
+	f := startFixture(t)
+	relayers := []*relayer{f.newRelayer(f.keys[0]), f.newRelayer(f.keys[1])}
+	f.summary.ResolvedEpoch = 40
+	f.addPayouts(250)
+	require.Equal(t, 3, f.relayUntilCurrent(relayers...))
+	f.requirePayoutsCreditedOnce()
+	gameCount, err := l1.Read[*big.Int](f.ctx, f.Factory, "gameCount")
+	require.NoError(t, err)
+	require.EqualValues(t, 40, gameCount.Int64())
+
+	// Two copies of one relayer share a key, and so compete for nonces.
+	f.summary.ResolvedEpoch += 20
+	f.addPayouts(1)
+	f.relayUntilCurrent(relayers[0], f.newRelayer(f.keys[0]))
+	f.requirePayoutsCreditedOnce()
+	require.NoError(t, relayers[0].runRound(f.ctx))
+}
+
+func TestRelayerWithNoMemoryContinues(t *testing.T) {
+	f := startFixture(t)
+	f.summary.ResolvedEpoch = 20
+	f.addPayouts(101)
+	require.NoError(t, f.newRelayer(f.keys[0]).runRound(f.ctx))
+	require.Equal(t, 2, f.relayUntilCurrent(f.newRelayer(f.keys[0])))
+	f.requirePayoutsCreditedOnce()
+}
+
+func (f *fixture) getLatestTransactions() types.Transactions {
+	block, err := f.Client.BlockByNumber(f.ctx, nil)
+	require.NoError(f.t, err)
+	return block.Transactions()
+}
+
+func TestStuckTransactionGetsHigherFeesUpToTheMaximum(t *testing.T) {
+	f := startFixture(t)
+	head, err := f.Client.HeaderByNumber(f.ctx, nil)
+	require.NoError(t, err)
+	suggested, err := f.Client.SuggestFees(f.ctx, head)
+	require.NoError(t, err)
+	maxFee := 30 * suggested.Cap.Uint64()
+	r := f.newRelayer(f.keys[0], func(c *Config) { c.MaxFeePerGas = config.Amount(protocol.NewAmount(maxFee)) })
+	f.summary.ResolvedEpoch++
+	for range 60 {
+		_ = r.runRound(f.ctx)
+		f.buildEmptyBlock()
+	}
+	r.progressTime = time.Now().Add(-time.Hour)
+	require.ErrorContains(t, r.runRound(f.ctx), "L1 has included none of the waiting calls")
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	included := f.getLatestTransactions()[0]
+	require.Greater(t, included.GasTipCap().Int64(), 10*suggested.Tip.Int64())
+	require.Greater(t, included.GasFeeCap().Uint64(), maxFee*9/10)
+	require.LessOrEqual(t, included.GasFeeCap().Uint64(), maxFee)
+	require.NoError(t, r.runRound(f.ctx))
+}
+
+func TestUnderpricedTransactionOfAnEarlierRunIsReplaced(t *testing.T) {
+	f := startFixture(t)
+	// No block includes this tip, and the node demands more than this cap for a replacement.
+	fees := l1.Fees{Tip: big.NewInt(1), Cap: big.NewInt(50 * params.GWei)}
+	_, err := f.chain.NewWallet(f.keys[0]).Broadcast(f.ctx, l1.Call{To: recipient}, 0, params.TxGas, fees)
+	require.NoError(t, err)
+	f.buildBlock()
+	require.Zero(t, f.getNonce(f.keys[0]))
+
+	f.summary.ResolvedEpoch++
+	f.relayUntilCurrent(f.newRelayer(f.keys[0]))
+	require.EqualValues(t, 1, f.getNonce(f.keys[0]))
+}
+
+func TestRelayerWaitsWhileTheBaseFeeExceedsItsMaximum(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0], func(c *Config) { c.MaxFeePerGas = config.Amount(protocol.NewAmount(1)) })
+	f.summary.ResolvedEpoch++
+	require.ErrorContains(t, r.runRound(f.ctx), "exceeds the maximum fee of 1 wei")
+
+	// After another relayer has delivered the root, nothing is left to send or to cancel.
+	f.relayUntilCurrent(f.newRelayer(f.keys[1]))
+	require.NoError(t, r.runRound(f.ctx))
+}
+
+func TestObsoleteStuckTransactionIsCancelled(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	f.addPayouts(1)
+	require.NoError(t, r.runRound(f.ctx))
+	f.payouts = nil
+	f.summary = protocol.Summary{ResolvedEpoch: 1}
+	f.buildEmptyBlock()
+	f.buildEmptyBlock()
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	require.Equal(t, f.keys[0].Address(), *f.getLatestTransactions()[0].To())
+}
+
+func TestReorganizedCallsAreSentAgain(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	forkBlock := f.buildEmptyBlock()
+	for range 3 {
+		f.summary.ResolvedEpoch++
+		f.addPayouts(1)
+		f.relayUntilCurrent(r)
+	}
+	require.NoError(t, r.runRound(f.ctx))
+
+	// On the new branch, other transactions have the same nonces, so the node cannot include the old ones again.
+	require.NoError(t, f.chain.RewindToBlock(f.ctx, forkBlock))
+	l1test.ConsumeNonces(t, f.chain.L1Chain, f.keys[0], 6)
+	require.Equal(t, l1.Progress{NextEpoch: 1, Signers: f.Options.Signers.Signers}, f.getProgress())
+	f.relayUntilCurrent(r)
+	f.requirePayoutsCreditedOnce()
+}
+
+func TestLaggingOrUnavailableNodeCostsOnlyTime(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	f.isDown.Store(true)
+	require.ErrorContains(t, r.runRound(f.ctx), "502")
+	f.isDown.Store(false)
+
+	oldBlock := f.buildEmptyBlock()
+	f.summary.ResolvedEpoch++
+	f.relayUntilCurrent(r)
+	require.NoError(t, r.runRound(f.ctx))
+	f.laggingBlock.Store(oldBlock)
+	f.summary.ResolvedEpoch++
+	for range 5 {
+		require.Error(t, r.runRound(f.ctx))
+		f.buildBlock()
+	}
+	r.headTime = time.Now().Add(-time.Hour)
+	require.ErrorContains(t, r.runRound(f.ctx), "the L1 node has been at block")
+
+	f.laggingBlock.Store(0)
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	require.EqualValues(t, 2, f.getNonce(f.keys[0]))
+}
+
+func TestEmptyWalletIsReportedAndRootsComeFirst(t *testing.T) {
+	f := startFixture(t)
+	key := protocol.GenerateSigner()
+	r := f.newRelayer(key)
+	fundKey := func(wei uint64) {
+		_, err := f.chain.Owner.Submit(f.ctx, l1.Call{To: key.Address(), Value: protocol.NewAmount(wei)})
+		require.NoError(t, err)
+		f.buildBlock()
+	}
+	f.summary.ResolvedEpoch++
+	f.addPayouts(1)
+	require.ErrorContains(t, r.runRound(f.ctx), key.String()+" has 0 ETH")
+
+	fundKey(params.Ether / 100)
+	require.ErrorContains(t, r.runRound(f.ctx), "below root_reserve")
+	f.buildBlock()
+	require.Equal(t, l1.Progress{NextEpoch: 2, Signers: f.Options.Signers.Signers}, f.getProgress())
+
+	fundKey(params.Ether)
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	require.NoError(t, r.runRound(f.ctx))
+}
+
+func TestRelayerCatchesUpWithTheReplacementOfEveryReplica(t *testing.T) {
+	f := startFixture(t)
+	for range 3 {
+		f.changeReplicas(slices.Concat(f.Replicas, l1test.NewSigners(1)), f.Replicas...)
+		f.changeReplicas(f.Replicas[1:], f.Replicas[1:]...)
+	}
+	f.summary.ResolvedEpoch++
+	f.addPayouts(1)
+	r := f.newRelayer(f.keys[0])
+	f.relayUntilCurrent(r)
+	require.Equal(t, l1test.ListAddresses(f.Replicas...), f.getProgress().Signers)
+
+	// A restore adds an unsigned entry, which matters only if it has other signers.
+	f.changeReplicas(f.Replicas)
+	require.NoError(t, r.runRound(f.ctx))
+	f.changeReplicas(l1test.NewSigners(3))
+	require.ErrorContains(t, r.runRound(f.ctx), "arbiter l1 signers")
+	f.summary.PayoutCount = 0
+	require.ErrorContains(t, r.runRound(f.ctx), "the arbiter was rolled back")
+}
