@@ -128,7 +128,7 @@ func (c *ChainConfig) newGenesisState(load chain.NodeLoader) (*chain.State, erro
 	return chain.NewGenesisState(load, c.Accounts, c.FundedUsers, protocol.Amount(c.UserBalance))
 }
 
-// getBulkWitnessSize returns the size of the ledger and of one segment's transfers, in bytes.
-func (c *ChainConfig) getBulkWitnessSize(genesis *protocol.Genesis) int64 {
+// GetBulkWitnessSize returns the size of the ledger and of one segment's transfers, in bytes.
+func (c *ChainConfig) GetBulkWitnessSize(genesis *protocol.Genesis) int64 {
 	return int64(c.Accounts)*chain.AccountSize + int64(genesis.BlocksPerSegment)*int64(c.TransfersPerBlock)*chain.TransferSize
 }

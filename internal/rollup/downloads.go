@@ -28,7 +28,7 @@ type download struct {
 }
 
 func registerDownloads(server *gateway.Server, s *store) {
-	witnessSize := s.config.getBulkWitnessSize(s.genesis)
+	witnessSize := s.config.GetBulkWitnessSize(s.genesis)
 	handleBulk := server.HandleDownload
 	if witnessSize <= maxBufferedWitnessSize {
 		handleBulk = server.Handle

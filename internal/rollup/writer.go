@@ -35,7 +35,7 @@ type writer struct {
 
 // openWriter writes block 0 to an empty store, or rebuilds and checks the state at the store's head.
 func openWriter(ctx context.Context, store *store, retainedEpochs protocol.Uint64) (*writer, error) {
-	if size := store.config.getBulkWitnessSize(store.genesis); size > maxBulkWitnessSize {
+	if size := store.config.GetBulkWitnessSize(store.genesis); size > maxBulkWitnessSize {
 		return nil, fmt.Errorf("chain.accounts and chain.transfers_per_block give %d bytes per segment, limit %d", size, maxBulkWitnessSize)
 	}
 	if genesis := store.genesis; genesis.AnchorBlock%genesis.BlocksPerEpoch != 0 {

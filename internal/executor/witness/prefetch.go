@@ -14,8 +14,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// retryInterval follows a failed prefetch, such as on a full disk.
 	retryInterval = 5 * time.Second
-	// minPrefetchSize is the witness size below which a download at the time of the job costs only milliseconds.
-	minPrefetchSize = 256 << 10
+	// MinPrefetchSize is the witness size below which a download at the time of the job costs only milliseconds.
+	MinPrefetchSize = 256 << 10
 )
 
 func (s *Source) prefetchEpochs(ctx context.Context) {
@@ -36,7 +36,7 @@ func (s *Source) prefetchEpochs(ctx context.Context) {
 // the first to delay settlement.
 func (s *Source) prefetchNext(ctx context.Context) (hasAdvanced bool, err error) {
 	availability := s.getAvailability()
-	if availability.WitnessSize < minPrefetchSize {
+	if availability.WitnessSize < MinPrefetchSize {
 		return false, nil
 	}
 	lastEpoch := availability.ResolvedEpoch + protocol.Uint64(s.options.CacheEpochs)

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"arbiter/internal/executor/witness"
 	"arbiter/internal/harness/bench/measure"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
@@ -37,7 +38,11 @@ type Report struct {
 	// LastSegment is one proof of the last segment of the first epoch. By default, none needs a longer replay in a full epoch.
 	LastSegment ProofReport `json:"lastSegment"`
 	// AllSlots is one proof per executor slot, all at once, of segments spread over the chain.
-	AllSlots             ProofReport `json:"allSlots"`
+	AllSlots ProofReport `json:"allSlots"`
+	// The proofs above download their witnesses. Prefetch is an executor's download of the whole chain into its cache,
+	// and AllSlotsPrefetched repeats AllSlots after it. Both are absent if the chain is too small to be prefetched.
+	Prefetch             ProofReport `json:"prefetch,omitzero"`
+	AllSlotsPrefetched   ProofReport `json:"allSlotsPrefetched,omitzero"`
 	ExecutorPeakRSSBytes uint64      `json:"executorPeakRssBytes"`
 }
 
@@ -83,8 +88,10 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	if err := b.measureNode(ctx, &report, options.Deployment.Rollup.Chain.TransfersPerBlock); err != nil {
 		return report, err
 	}
-	err = b.measureExecutor(ctx, &report)
-	report.PeakRSSBytes, report.ExecutorPeakRSSBytes = b.node.GetUsage().PeakRSSBytes, b.executor.GetUsage().PeakRSSBytes
+	witnessSize := options.Deployment.Rollup.Chain.GetBulkWitnessSize(&network.Domain.Genesis)
+	err = b.measureExecutor(ctx, &report, witnessSize >= witness.MinPrefetchSize)
+	report.PeakRSSBytes = b.node.GetUsage().PeakRSSBytes
+	report.ExecutorPeakRSSBytes = b.executor.GetUsage().PeakRSSBytes
 	return report, err
 }
 

@@ -20,9 +20,11 @@ func TestRunProvesSegmentsAfterSIGKILL(t *testing.T) {
 	require.Error(t, err, "BlockCount is 0")
 
 	options.BlockCount, options.Deployment.Genesis.BlocksPerEpoch = 250, 100
+	options.Deployment.Rollup.Chain.Accounts = 20_000
 	report, err := Run(t.Context(), options)
 	require.NoError(t, err)
 	require.EqualValues(t, 300, report.Blocks)
 	require.Positive(t, report.TxPerSecond)
 	require.Positive(t, report.PeakRSSBytes)
+	require.Positive(t, report.AllSlotsPrefetched.ElapsedMs)
 }
