@@ -42,7 +42,8 @@ func SignCredential(signer *Signer, genesisHash Hash, now time.Time) string {
 func RecoverCredentialSigner(credential string, genesisHash Hash, now time.Time) (Address, error) {
 	encoded, hasPrefix := strings.CutPrefix(credential, CredentialPrefix)
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
-	if !hasPrefix || err != nil || len(data) != credentialContentSize+len(Signature{}) {
+	isCanonical := err == nil && base64.RawURLEncoding.EncodeToString(data) == encoded
+	if !hasPrefix || !isCanonical || len(data) != credentialContentSize+len(Signature{}) {
 		return Address{}, errors.New("credential is malformed")
 	}
 	signedAt := time.Unix(int64(binary.BigEndian.Uint64(data)), 0)

@@ -3,6 +3,18 @@ package admission
 import (
 	"context"
 	"sync"
+	"time"
+)
+
+// Scope is the part of the state that a linearizable read needs to be current.
+type Scope int
+
+// The scopes.
+const (
+	ScopeState Scope = iota
+	// ScopeRoots covers only the resolved roots, and so does not wait for a flood of proposals to be applied.
+	ScopeRoots
+	scopeCount
 )
 
 // barrierQueue runs callbacks after read barriers, in the order of their arrival, without a goroutine for each.
@@ -16,17 +28,27 @@ type barrierQueue struct {
 	lastBatchDone chan struct{}
 }
 
-// AfterBarrier calls resume once the local state includes every write that was acknowledged before this call, or
-// with a retryable error. resume must not block, and schedules any work that costs more than a reply.
-func (s *Session) AfterBarrier(resume func(error)) { s.controller.barriers.addCallback(resume) }
+// ScheduleAfterBarrier queues a job once the local state includes every write that was acknowledged before this call.
+// If the replica can't confirm that, run gets a retryable error.
+func (s *Session) ScheduleAfterBarrier(scope Scope, kind Kind, estimate time.Duration, run func(error)) {
+	s.afterBarrier(scope, func(err error) { s.Schedule(kind, estimate, func() { run(err) }) })
+}
 
-// AfterRootBarrier is AfterBarrier for a callback that reads only resolved roots.
-func (s *Session) AfterRootBarrier(resume func(error)) { s.controller.rootBarriers.addCallback(resume) }
+// afterBarrier calls resume, which must not block.
+func (s *Session) afterBarrier(scope Scope, resume func(error)) {
+	payer := s.client.Load()
+	s.addPending(&s.barrierWaitCount, payer, 1)
+	s.controller.barriers[scope].addCallback(func(err error) {
+		resume(err)
+		s.addPending(&s.barrierWaitCount, payer, -1)
+	})
+}
 
 func (q *barrierQueue) addCallback(resume func(error)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.waiting = append(q.waiting, resume); len(q.waiting) == 1 {
+	q.waiting = append(q.waiting, resume)
+	if len(q.waiting) == 1 {
 		go q.serveBatch()
 	}
 }
@@ -35,8 +57,10 @@ func (q *barrierQueue) serveBatch() {
 	done := make(chan struct{})
 	defer close(done)
 	q.mutex.Lock()
-	batch, previousDone := q.waiting, q.lastBatchDone
-	q.waiting, q.lastBatchDone = nil, done
+	batch := q.waiting
+	q.waiting = nil
+	previousDone := q.lastBatchDone
+	q.lastBatchDone = done
 	q.mutex.Unlock()
 
 	err := q.waitForBarrier(context.Background()) // The replica bounds the wait.

@@ -1,101 +1,166 @@
 package admission
 
-import "time"
+import (
+	"sync"
+	"sync/atomic"
+	"time"
 
-// class is a share of the replica's capacity. A class without work leaves its share to the others.
-type class int32
+	"github.com/ethereum/go-ethereum/common/lru"
 
-const (
-	// classReserved holds the sequencer and the custodian.
-	classReserved class = iota
-	// classProver holds the clients that have delivered a proof that took effect.
-	classProver
-	classBonded
-	// classNewcomer holds the clients that have proved nothing and have sent little junk.
-	classNewcomer
-	// classBulk holds the senders of extra proposals or of many costly queries.
-	classBulk
-	// classSpam holds the bonded senders of junk, and classSuspect the others.
-	classSpam
-	classSuspect
-	classCount
+	"arbiter/internal/node/admission/fairqueue"
+	"arbiter/protocol"
 )
 
-var classParameters = [classCount]struct {
-	name   string
-	weight Cost
-	// logWindowCount is the number of log windows that may be in flight when a job of the class starts.
-	logWindowCount int
-}{
-	classReserved: {"reserved", 4, 4},
-	classProver:   {"prover", 8, 4},
-	classBonded:   {"bonded", 8, 3},
-	classNewcomer: {"newcomer", 4, 2},
-	classBulk:     {"bulk", 2, 1},
-	classSpam:     {"spam", 1, 1},
-	classSuspect:  {"suspect", 1, 1},
-}
-
-func (c class) hasPriority() bool { return c < classNewcomer }
-func (c class) isJunk() bool      { return c >= classSpam }
-
-// A client is demoted while it has more than toleratedStrikes. Honest agents get a few by losing races and by retrying.
+// A client is demoted while it has more than toleratedPenalties. One penalty expires per penaltyLifetime.
 const (
-	toleratedStrikes = 16
-	maxStrikes       = 32
-	strikeLifetime   = time.Second
+	toleratedPenalties = 16
+	maxPenalties       = 32
+	penaltyLifetime    = time.Second
 )
 
-// client is the unit of fairness: all connections of one authenticated identity, or one anonymous connection.
-// scheduler.mutex guards its fields.
+// standing is what the replicated state says about an identity.
+type standing struct{ hasRole, isBonded, hasProposal, isEliminated bool }
+
+// client is the unit of fairness: all connections of one identity, or one anonymous connection.
 type client struct {
-	// flows is indexed by workKind.
-	flows [workKindCount]flow
-	// sessionCount counts the sessions of an identity. isRetained is set while a timer keeps the client without any.
-	sessionCount int
-	isRetained   bool
+	// address is nil for an anonymous client.
+	address *protocol.Address
+	// sessionCount counts the references from sessions. It changes under clientRegistry.mutex.
+	sessionCount atomic.Int32
+	// pendingCount counts the queued jobs and the barrier waits of all sessions.
+	pendingCount atomic.Int32
 
-	isReserved, hasProved, isBonded bool
-	// strikesExpireAt is when the last strike expires. Strikes expire one after another.
-	strikesExpireAt time.Time
-	// isLastStrikeJunk is false if the last strike was for valid bulk work.
-	isLastStrikeJunk bool
+	mutex     sync.Mutex
+	flows     map[*fairqueue.Queue]*fairqueue.Flow
+	standing  standing
+	checkedAt time.Time
+	hasProved bool
+	// penaltiesExpireAt is when the last penalty expires.
+	penaltiesExpireAt time.Time
+	// isLastPenaltyJunk is false if the last penalty was for valid bulk work.
+	isLastPenaltyJunk bool
 }
 
-func (c *client) getFlow(kind workKind) *flow {
-	c.flows[kind].kind = kind
-	return &c.flows[kind]
+func (c *client) getFlow(queue *fairqueue.Queue) *fairqueue.Flow {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.flows == nil {
+		c.flows = map[*fairqueue.Queue]*fairqueue.Flow{}
+	}
+	if c.flows[queue] == nil {
+		c.flows[queue] = queue.NewFlow()
+	}
+	return c.flows[queue]
 }
 
-func (c *client) selectClass(now time.Time) class {
-	isDemoted := c.strikesExpireAt.Sub(now) > toleratedStrikes*strikeLifetime
+// selectClass applies penalties only to submissions and to input, so that junk from one user of a proxy's shared
+// connection does not delay the reads of another.
+func (c *client) selectClass(kind Kind) class {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isPenalized := (kind == KindSubmission || kind == KindReceive || kind == KindDecode) &&
+		time.Until(c.penaltiesExpireAt) > toleratedPenalties*penaltyLifetime
 	switch {
-	case c.isReserved:
+	case c.standing.hasRole:
 		return classReserved
-	case isDemoted && c.isLastStrikeJunk && c.isBonded:
-		return classSpam
-	case isDemoted && c.isLastStrikeJunk:
-		return classSuspect
-	case isDemoted:
+	case isPenalized && c.isLastPenaltyJunk && c.standing.isBonded:
+		return classDemotedBonded
+	case isPenalized && c.isLastPenaltyJunk:
+		return classDemotedUnbonded
+	case isPenalized || kind == KindPage:
 		return classBulk
-	case c.hasProved:
+	case c.hasProved && !c.standing.isEliminated:
 		return classProver
-	case c.isBonded:
+	case c.standing.hasProposal:
+		return classProposer
+	case c.standing.isBonded:
 		return classBonded
 	}
-	return classNewcomer
+	return classDefault
 }
 
-func (c *client) addStrike(now time.Time, isJunk bool) {
-	remaining := max(0, c.strikesExpireAt.Sub(now))
-	c.strikesExpireAt, c.isLastStrikeJunk = now.Add(min(remaining+strikeLifetime, maxStrikes*strikeLifetime)), isJunk
+func (c *client) addPenalty(isJunk bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	remaining := max(0, c.penaltiesExpireAt.Sub(now))
+	c.penaltiesExpireAt = now.Add(min(remaining+penaltyLifetime, maxPenalties*penaltyLifetime))
+	c.isLastPenaltyJunk = isJunk
 }
 
-// creditEffect rewards a submission that took effect and was not an extra proposal.
-func (c *client) creditEffect(isProof bool) {
-	if isProof {
-		c.hasProved, c.strikesExpireAt = true, time.Time{}
-	} else {
-		c.strikesExpireAt = c.strikesExpireAt.Add(-strikeLifetime)
+func (c *client) removePenalty() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.penaltiesExpireAt = c.penaltiesExpireAt.Add(-penaltyLifetime)
+}
+
+func (c *client) recordProof() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasProved = true
+	c.penaltiesExpireAt = time.Time{}
+}
+
+func (c *client) setStanding(current standing) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.standing = current
+	c.checkedAt = time.Now()
+}
+
+// claimStandingCheck returns true at most once per standingLifetime.
+func (c *client) claimStandingCheck() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.checkedAt) < standingLifetime {
+		return false
+	}
+	c.checkedAt = time.Now()
+	return true
+}
+
+// clientRegistry holds one client per identity.
+type clientRegistry struct {
+	mutex     sync.Mutex
+	connected map[protocol.Address]*client
+	// disconnected keeps the clients that had priority, so that reconnecting clears neither usage nor penalties.
+	disconnected lru.BasicLRU[protocol.Address, *client]
+}
+
+func newClientRegistry(capacity int) *clientRegistry {
+	return &clientRegistry{
+		connected: map[protocol.Address]*client{}, disconnected: lru.NewBasicLRU[protocol.Address, *client](capacity),
+	}
+}
+
+func (r *clientRegistry) acquireClient(address protocol.Address) *client {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	acquired, exists := r.connected[address]
+	if !exists {
+		acquired, exists = r.disconnected.Peek(address)
+		r.disconnected.Remove(address)
+	}
+	if !exists {
+		acquired = &client{address: &address}
+	}
+	r.connected[address] = acquired
+	acquired.sessionCount.Add(1)
+	return acquired
+}
+
+// releaseClient reverses acquireClient. It ignores an anonymous client.
+func (r *clientRegistry) releaseClient(released *client) {
+	if released.address == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if released.sessionCount.Add(-1) > 0 {
+		return
+	}
+	delete(r.connected, *released.address)
+	if released.selectClass(KindStatus).hasPriority() {
+		r.disconnected.Add(*released.address, released)
 	}
 }

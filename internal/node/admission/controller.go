@@ -1,40 +1,44 @@
-// Package admission decides which client work a replica does next, and keeps invalid submissions out of the log.
+// Package admission decides which client work a replica does next.
 //
-// Each connection is a Session. Its work runs as short jobs on a few workers, which serve priority classes by weight
-// and the clients of a class by fair queueing. A class depends on what a client has proved and on what became of its
-// earlier requests, never on the content of a queued request. See journal/admission.md.
+// Each connection is a Session, and nothing is done for it without a job. A job waits in the queue of its Kind and of
+// its client's class. The class depends on what the client has proved, never on what a request claims. Classes belong
+// to tiers, which share no worker and no budget. Package fairqueue runs the jobs, and package precheck keeps invalid
+// submissions out of the log. See journal/admission.md.
+//
+// The lock order is sessionSet.evictionMutex, Session.mutex, clientRegistry.mutex, client.mutex. The locks of the
+// schedulers, the barrier queues and the set of sessions are leaves.
 package admission
 
 import (
 	"context"
 	"log/slog"
 	"runtime"
-	"runtime/debug"
-	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"arbiter/internal/tournament"
+	"arbiter/internal/node/admission/precheck"
 	"arbiter/protocol"
 )
 
 // Replica is the part of *replica.Replica that admission uses.
 type Replica interface {
-	Domain() *protocol.Domain
-	Submit(command tournament.Command, done func(tournament.Outcome))
+	precheck.Replica
 	WaitForReadIndex(ctx context.Context) error
 	WaitForRootIndex(ctx context.Context) error
-	ViewMachine(query func(*tournament.Machine)) error
-	ReadArchive(query func(tournament.Archive)) error
+	Watch() (protocol.Summary, <-chan struct{})
+	GetStateGeneration() uint64
 }
 
 // Options configures a Controller. Every field but Registerer is required.
 type Options struct {
 	Replica     Replica
 	MaxSessions int
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// BytesPerSecond bounds the metered traffic of the clients without a role, in each direction.
+	BytesPerSecond int
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Controller admits the work of all sessions of one replica.
@@ -44,54 +48,39 @@ type Controller struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	barriers, rootBarriers barrierQueue
-
-	scheduler *scheduler
-	sessions  *sessionSet
-	inFlight  *inFlightSet
-	// verifiedReceipts makes a copied receipt cost no signature recovery.
-	verifiedReceipts *lru.Cache[protocol.Receipt, struct{}]
+	capacity *capacity
+	checker  *precheck.Checker
+	barriers [scopeCount]barrierQueue
+	sessions *sessionSet
+	clients  *clientRegistry
+	// pendingCount counts the queued jobs and the barrier waits of all sessions.
+	pendingCount    atomic.Int32
+	rules           atomic.Pointer[cachedRules]
+	usedCredentials *lru.Cache[usedCredential, struct{}]
 }
 
 // New returns a controller. It does no work until Run is called.
 func New(options Options) *Controller {
-	domain := options.Replica.Domain()
 	c := &Controller{
-		replica: options.Replica, domain: domain, logger: options.Logger,
-		barriers:         barrierQueue{waitForBarrier: options.Replica.WaitForReadIndex},
-		rootBarriers:     barrierQueue{waitForBarrier: options.Replica.WaitForRootIndex},
-		scheduler:        newScheduler(countWorkers(runtime.GOMAXPROCS(0))),
-		inFlight:         newInFlightSet(),
-		verifiedReceipts: lru.NewCache[protocol.Receipt, struct{}](receiptCacheCapacity),
+		replica: options.Replica, domain: options.Replica.Domain(), logger: options.Logger,
+		capacity:        newCapacity(runtime.GOMAXPROCS(0), options.BytesPerSecond),
+		clients:         newClientRegistry(options.MaxSessions),
+		usedCredentials: lru.NewCache[usedCredential, struct{}](options.MaxSessions),
 	}
+	c.checker = precheck.NewChecker(windowedReplica{options.Replica, c.capacity})
+	c.barriers[ScopeState].waitForBarrier = options.Replica.WaitForReadIndex
+	c.barriers[ScopeRoots].waitForBarrier = options.Replica.WaitForRootIndex
+	c.rules.Store(&cachedRules{Rules: c.domain.GetInitialRules()})
+	c.sessions = newSessionSet(options.MaxSessions, computeMemoryLimit(c.domain))
 	c.metrics = newMetrics(options.Registerer, c)
-	c.sessions = newSessionSet(options.MaxSessions, computeMemoryLimit(domain), c.metrics.evictions)
+	c.sessions.evictions = c.metrics.evictions
 	return c
 }
 
-// countWorkers leaves half of the processors to Raft, the state machine, network I/O and the garbage collector.
-func countWorkers(processorCount int) int { return max(1, processorCount/2) }
-
 // Run executes jobs until ctx ends, and then closes all sessions.
-func (c *Controller) Run(ctx context.Context) {
-	var workers sync.WaitGroup
-	for range c.scheduler.sharedWorkerCount + priorityWorkerCount + queryWorkerCount {
-		workers.Go(func() { c.scheduler.serveJobs(c.runJob) })
-	}
-	<-ctx.Done()
-	c.sessions.closeAll()
-	c.scheduler.stopWorkers()
-	workers.Wait()
-}
-
-// runJob contains a panic as net/http does, so that no request can stop all replicas.
-func (c *Controller) runJob(next job) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			c.logger.Error("request handler panicked", "cause", cause, "stack", string(debug.Stack()))
-			next.session.Close()
-		}
-	}()
-	next.session.refreshBond()
-	next.run()
+func (c *Controller) Run(ctx context.Context) error {
+	// A job that waits for other replicas returns when its session closes.
+	context.AfterFunc(ctx, c.sessions.closeAll)
+	defer c.sessions.closeAll()
+	return c.capacity.runWorkers(ctx)
 }

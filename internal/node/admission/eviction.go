@@ -17,7 +17,7 @@ const (
 	// maxSessionBytes is the memory beyond which a session is closed: its client requests results and does not read them.
 	maxSessionBytes = 3 * sessionWindowBytes
 	// maxProtectedSessions is the number of connections up to which an identity with priority is evicted last.
-	maxProtectedSessions = 8
+	maxProtectedSessions = 16
 )
 
 // computeMemoryLimit returns the bytes of requests and responses that all sessions together may hold.
@@ -41,19 +41,19 @@ type sessionSet struct {
 	isClosed bool
 }
 
-func newSessionSet(maxCount int, maxBytes int64, evictions *prometheus.CounterVec) *sessionSet {
-	return &sessionSet{maxCount: maxCount, maxBytes: maxBytes, evictions: evictions, open: map[*Session]struct{}{}}
+func newSessionSet(maxCount int, maxBytes int64) *sessionSet {
+	return &sessionSet{maxCount: maxCount, maxBytes: maxBytes, open: map[*Session]struct{}{}}
 }
 
 // ReserveMemory accounts for buffered bytes. It never waits for memory, but can close this or other sessions.
 func (s *Session) ReserveMemory(byteCount int) {
-	sessions := s.controller.sessions
+	set := s.controller.sessions
 	if s.addHeldBytes(byteCount) > maxSessionBytes {
-		sessions.evictions.WithLabelValues("memory").Inc()
+		set.evictions.WithLabelValues("memory").Inc()
 		s.Close()
 	}
-	if sessions.heldBytes.Load() > sessions.maxBytes {
-		sessions.evictSessions("memory", scoreMemoryUse, func() bool { return sessions.heldBytes.Load() > sessions.maxBytes*3/4 })
+	if set.heldBytes.Load() > set.maxBytes {
+		set.evictForMemory()
 	}
 }
 
@@ -67,14 +67,11 @@ func (s *Session) ReleaseMemory(byteCount int) {
 // RecordProgress marks a session that waits for stream items as in use.
 func (s *Session) RecordProgress() { s.addHeldBytes(0) }
 
-// IsMemoryScarce reports whether the sessions together hold over half of their limit.
-func (s *Session) IsMemoryScarce() bool {
-	return s.controller.sessions.heldBytes.Load() > s.controller.sessions.maxBytes/2
-}
+func (set *sessionSet) isMemoryScarce() bool { return set.heldBytes.Load() > set.maxBytes/2 }
 
 func (s *Session) addHeldBytes(delta int) (heldBytes int) {
-	s.memoryMutex.Lock()
-	defer s.memoryMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.isClosed() {
 		return 0
 	}
@@ -87,51 +84,76 @@ func (s *Session) addHeldBytes(delta int) (heldBytes int) {
 }
 
 func (s *Session) getMemoryUse() (heldBytes int, progressAt time.Time) {
-	s.memoryMutex.Lock()
-	defer s.memoryMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.heldBytes, s.progressAt
 }
 
-// scoreMemoryUse returns the byte-seconds for which the session has held memory without progress.
-func scoreMemoryUse(s *Session) float64 {
-	heldBytes, progressAt := s.getMemoryUse()
-	return float64(heldBytes) * (time.Since(progressAt) + time.Millisecond).Seconds()
+// evictionCandidate is a snapshot of a session.
+type evictionCandidate struct {
+	session   *Session
+	tier      tier
+	heldBytes int
+	// score starts as the seconds without progress. The highest score is evicted first.
+	score float64
 }
 
-func scoreIdleTime(s *Session) float64 {
-	_, progressAt := s.getMemoryUse()
-	return time.Since(progressAt).Seconds()
-}
-
-// getEvictionWeight scales a session's score by its standing.
-func (s *Session) getEvictionWeight() float64 {
-	s.controller.scheduler.mutex.Lock()
-	defer s.controller.scheduler.mutex.Unlock()
-	switch current := s.client.selectClass(time.Now()); {
-	case current.hasPriority() && s.client.sessionCount <= maxProtectedSessions:
-		return 1e-6
-	case current == classSuspect:
-		return 1e3
+func (set *sessionSet) listCandidates() (candidates []evictionCandidate) {
+	now := time.Now()
+	for _, session := range set.listSessions() {
+		heldBytes, progressAt := session.getMemoryUse()
+		owner := session.handshakeClient.Load()
+		candidate := evictionCandidate{
+			session: session, tier: classParameters[owner.selectClass(KindStatus)].tier, heldBytes: heldBytes,
+			score: max(time.Millisecond, now.Sub(progressAt)).Seconds(),
+		}
+		if owner.sessionCount.Load() > maxProtectedSessions {
+			candidate.tier = tierPublic
+		}
+		candidates = append(candidates, candidate)
 	}
-	return 1
+	return candidates
 }
 
-// evictSessions closes sessions in descending order of score while isOverTarget holds.
-func (set *sessionSet) evictSessions(cause string, computeScore func(*Session) float64, isOverTarget func() bool) {
+// evictForMemory closes the sessions that have held the most byte-seconds. It spares those that hold less than an
+// equal share of half of the limit, so a small request is never evicted.
+func (set *sessionSet) evictForMemory() {
+	tierFactors := [tierCount]float64{tierReserved: 1e-6, tierBonded: 1e-2, tierPublic: 1}
+	if !set.evictionMutex.TryLock() {
+		return // Nobody waits for another's scan. The next reservation checks again.
+	}
+	defer set.evictionMutex.Unlock()
+	sparedBytes := int(set.maxBytes) / 2 / max(1, set.countSessions())
+	candidates := set.listCandidates()
+	for index := range candidates {
+		candidate := &candidates[index]
+		candidate.score *= float64(max(0, candidate.heldBytes-sparedBytes)) * tierFactors[candidate.tier]
+	}
+	set.closeCandidates("memory", candidates, func() bool { return set.heldBytes.Load() > set.maxBytes*7/8 })
+}
+
+// evictForCount closes the longest idle sessions, one in 64 to amortize the scan. Bonded identities are protected only
+// while they hold at most half of the connections, since every new connection starts as an anonymous one.
+func (set *sessionSet) evictForCount() {
 	set.evictionMutex.Lock()
 	defer set.evictionMutex.Unlock()
-	if !isOverTarget() {
-		return
+	candidates := set.listCandidates()
+	var tierSizes [tierCount]int
+	for _, candidate := range candidates {
+		tierSizes[candidate.tier]++
 	}
-	type candidate struct {
-		session *Session
-		score   float64
+	for index := range candidates {
+		candidate := &candidates[index]
+		if candidate.tier != tierPublic && tierSizes[candidate.tier] <= set.maxCount/2 {
+			candidate.score = 0
+		}
 	}
-	var candidates []candidate
-	for _, session := range set.listSessions() {
-		candidates = append(candidates, candidate{session, computeScore(session) * session.getEvictionWeight()})
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
+	isOverTarget := func() bool { return set.countSessions() >= set.maxCount-set.maxCount/64 }
+	set.closeCandidates("connections", candidates, isOverTarget)
+}
+
+func (set *sessionSet) closeCandidates(cause string, candidates []evictionCandidate, isOverTarget func() bool) {
+	slices.SortFunc(candidates, func(a, b evictionCandidate) int { return cmp.Compare(b.score, a.score) })
 	for index := 0; index < len(candidates) && isOverTarget(); index++ {
 		set.evictions.WithLabelValues(cause).Inc()
 		candidates[index].session.Close()
@@ -140,8 +162,7 @@ func (set *sessionSet) evictSessions(cause string, computeScore func(*Session) f
 
 func (set *sessionSet) addSession(session *Session) {
 	if set.countSessions() >= set.maxCount {
-		// Evicting one in 64 amortizes the scan.
-		set.evictSessions("connections", scoreIdleTime, func() bool { return set.countSessions() >= set.maxCount-set.maxCount/64 })
+		set.evictForCount()
 	}
 	set.mutex.Lock()
 	set.open[session] = struct{}{}
@@ -152,8 +173,7 @@ func (set *sessionSet) addSession(session *Session) {
 	}
 }
 
-func (set *sessionSet) removeSession(session *Session) {
-	heldBytes, _ := session.getMemoryUse()
+func (set *sessionSet) removeSession(session *Session, heldBytes int) {
 	set.heldBytes.Add(-int64(heldBytes))
 	set.mutex.Lock()
 	defer set.mutex.Unlock()

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/admission"
@@ -15,7 +17,10 @@ import (
 	"arbiter/protocol"
 )
 
-const maxSessions = 256
+const (
+	maxSessions    = 256
+	bytesPerSecond = 2 << 20
+)
 
 // steppedReplica is the real state machine behind a log that commits only when the test says so.
 type steppedReplica struct {
@@ -50,6 +55,10 @@ func (r *steppedReplica) WaitForReadIndex(context.Context) error {
 
 func (r *steppedReplica) WaitForRootIndex(ctx context.Context) error { return r.WaitForReadIndex(ctx) }
 
+func (r *steppedReplica) GetStateGeneration() uint64 { return 0 }
+
+func (r *steppedReplica) Watch() (protocol.Summary, <-chan struct{}) { return r.machine.Summary(), nil }
+
 func (r *steppedReplica) ViewMachine(query func(*tournament.Machine)) error {
 	r.machineMutex.RLock()
 	defer r.machineMutex.RUnlock()
@@ -76,8 +85,11 @@ func runHarness(t *testing.T, test func(*testing.T, *harness), changes ...func(*
 		h.genesis, h.correct = h.GetGenesisClaim(), h.ComputeChild(h.GetGenesisClaim())
 		store := tournament.NewMemoryStore()
 		h.replica = &steppedReplica{domain: h.Domain, machine: tournament.Open(h.Domain, store), store: store}
-		h.controller = admission.New(admission.Options{Replica: h.replica, MaxSessions: maxSessions, Logger: slog.New(slog.DiscardHandler)})
-		go h.controller.Run(t.Context())
+		h.controller = admission.New(admission.Options{
+			Replica: h.replica, MaxSessions: maxSessions, BytesPerSecond: bytesPerSecond,
+			Logger: slog.New(slog.DiscardHandler),
+		})
+		go func() { assert.NoError(t, h.controller.Run(t.Context())) }()
 		h.applySubmissions(h.SignSeal(1))
 		test(t, h)
 	})
@@ -87,7 +99,7 @@ func (h *harness) openSession() *admission.Session { return h.controller.OpenSes
 
 func (h *harness) authenticateSession(identity *protocol.Signer) *admission.Session {
 	session := h.openSession()
-	signature := identity.SignDigest(h.Domain.HashChallenge(identity.Address(), session.Challenge()))
+	signature := identity.SignDigest(h.Domain.HashChallenge(identity.Address(), session.GetChallenge()))
 	require.NoError(h.t, session.Authenticate(identity.Address(), signature))
 	return session
 }
@@ -118,9 +130,15 @@ func (h *harness) bondIdentity() *protocol.Signer {
 	return identity
 }
 
+// waitForJobs returns once no job can start. Simulated time passes, so that the budgets refill.
+func waitForJobs() {
+	time.Sleep(200 * time.Millisecond)
+	synctest.Wait()
+}
+
 // commitEntry applies all that admission has proposed so far, requires that each command takes effect, and returns them.
 func (h *harness) commitEntry() []tournament.Command {
-	synctest.Wait()
+	waitForJobs()
 	commands, callbacks := h.replica.commands, h.replica.callbacks
 	h.replica.commands, h.replica.callbacks = nil, nil
 	for index, outcome := range h.replica.machine.Apply(0, commands) {

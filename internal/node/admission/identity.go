@@ -1,55 +1,126 @@
 package admission
 
 import (
-	"crypto/rand"
 	"time"
 
+	"arbiter/internal/node/admission/cost"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
-// bondCheckInterval is how long a busy session keeps its class after a deposit, a withdrawal or an elimination.
-const bondCheckInterval = 250 * time.Millisecond
+// standingLifetime is how long a busy client keeps its class after a change of its account or of the parameters.
+const standingLifetime = time.Second
 
-func generateChallenge() (challenge protocol.Hash) {
-	_, _ = rand.Read(challenge[:]) // It never fails.
-	return challenge
+// cachedRules are the rules of one state generation.
+type cachedRules struct {
+	protocol.Rules
+	generation uint64
 }
 
-// Challenge returns the random value that a client signs to authenticate this session.
-func (s *Session) Challenge() protocol.Hash { return s.challenge }
-
-// Authenticate binds the session to an identity, once. It must be called from a job.
-func (s *Session) Authenticate(identity protocol.Address, signature protocol.Signature) error {
-	domain, scheduler := s.controller.domain, s.controller.scheduler
-	s.Charge(CostSignature)
-	if signer, err := signature.RecoverSigner(domain.HashChallenge(identity, s.challenge)); err != nil || signer != identity {
-		s.RecordJunk()
-		return protocol.Errorf(protocol.ReasonUnauthorized, "signature is not by %s over this connection's challenge", identity)
+// GetRules returns the rules in force, or the last known ones while the state is unreadable. The result is read-only.
+// It accesses the store only after a change.
+func (c *Controller) GetRules() *protocol.Rules {
+	generation := c.replica.GetStateGeneration()
+	summary, _ := c.replica.Watch()
+	cached := c.rules.Load()
+	if cached.generation == generation && cached.ConfigVersion == summary.ConfigVersion {
+		return &cached.Rules
 	}
-	if !scheduler.joinIdentity(s, identity) {
+	loaded := &cachedRules{generation: generation}
+	err := c.replica.ViewMachine(func(machine *tournament.Machine) { loaded.Rules = machine.GetRules() })
+	if err != nil {
+		return &cached.Rules
+	}
+	c.rules.Store(loaded)
+	return &loaded.Rules
+}
+
+// updateStanding reads the standing of an identity. The client keeps its old one while the state is unreadable.
+func (c *Controller) updateStanding(identity *client) {
+	_ = c.replica.ViewMachine(func(machine *tournament.Machine) {
+		account := machine.GetAccount(*identity.address)
+		parameters := machine.GetRules().Parameters
+		identity.setStanding(standing{
+			hasRole:      parameters.HasAddress(account.Address) && !account.Eliminated,
+			isBonded:     account.Balance.Cmp(parameters.Bond) >= 0,
+			hasProposal:  account.PendingProposals > 0 && !account.Eliminated,
+			isEliminated: account.Eliminated,
+		})
+	})
+}
+
+// GetChallenge returns the random value that a client signs to authenticate this session.
+func (s *Session) GetChallenge() protocol.Hash { return s.challenge }
+
+// PresentCredential gives the session's handshake the class of the credential's signer. It returns once the credential
+// has been verified or the session has closed. An invalid or repeated credential has no effect.
+func (s *Session) PresentCredential(credential string) {
+	controller := s.controller
+	_ = s.runAndWait(KindCredential, cost.Signature+cost.StoreRead, 0, func() { // The next step sees a closed session.
+		address, err := protocol.RecoverCredentialSigner(credential, controller.domain.GenesisHash, time.Now())
+		if err != nil {
+			return
+		}
+		// A signature has several encodings, so a credential is identified by its signer and its signed content.
+		key := usedCredential{signer: address}
+		copy(key.prefix[:], credential)
+		if controller.usedCredentials.Contains(key) {
+			return
+		}
+		if s.bindIdentity(address, false) && s.selectClass(KindSetup).hasPriority() {
+			controller.usedCredentials.Add(key, struct{}{})
+		}
+	})
+}
+
+type usedCredential struct {
+	signer protocol.Address
+	prefix [32]byte
+}
+
+// Authenticate binds the session to an identity, once. It must be called from a job of KindCredential.
+func (s *Session) Authenticate(address protocol.Address, signature protocol.Signature) error {
+	signer, err := signature.RecoverSigner(s.controller.domain.HashChallenge(address, s.challenge))
+	if err != nil || signer != address {
+		s.RecordJunk()
+		return protocol.Errorf(protocol.ReasonUnauthorized,
+			"signature is not by %s over this connection's challenge", address)
+	}
+	if !s.bindIdentity(address, true) {
 		s.RecordJunk()
 		return protocol.Errorf(protocol.ReasonUnauthorized, "this connection is already authenticated")
 	}
-	scheduler.updateClient(s, func(sender *client) { sender.isReserved = identity == domain.Sequencer || identity == domain.Custodian })
-	s.refreshBond()
 	return nil
 }
 
-func (s *Session) refreshBond() {
-	identity := s.identity.Load()
-	if identity == nil {
-		return
+// bindIdentity returns false if the session is closed or already authenticated.
+func (s *Session) bindIdentity(address protocol.Address, isAuthenticated bool) bool {
+	clients := s.controller.clients
+	identity := clients.acquireClient(address)
+	s.controller.updateStanding(identity)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed() || s.IsAuthenticated() {
+		clients.releaseClient(identity)
+		return false
 	}
-	nowNs, checkedAtNs := time.Now().UnixNano(), s.bondCheckedAtNs.Load()
-	if time.Duration(nowNs-checkedAtNs).Abs() < bondCheckInterval || !s.bondCheckedAtNs.CompareAndSwap(checkedAtNs, nowNs) {
-		return
+	clients.releaseClient(s.handshakeClient.Swap(identity))
+	if isAuthenticated {
+		s.client.Store(identity)
 	}
-	var account protocol.Account
-	if s.controller.replica.ViewMachine(func(machine *tournament.Machine) { account = machine.GetAccount(*identity) }) == nil {
-		s.controller.scheduler.updateClient(s, func(sender *client) {
-			sender.isBonded = account.Balance.Cmp(s.controller.domain.Bond) >= 0
-			sender.hasProved = sender.hasProved && !account.Eliminated
-		})
+	return true
+}
+
+// IsAuthenticated reports whether Authenticate has succeeded.
+func (s *Session) IsAuthenticated() bool { return s.client.Load().address != nil }
+
+// HasPriority reports whether the client has a role or a bond, or has delivered a proof.
+func (s *Session) HasPriority() bool { return s.selectClass(KindStatus).hasPriority() }
+
+// refreshStanding schedules an update of an outdated standing.
+func (s *Session) refreshStanding() {
+	identity := s.client.Load()
+	if identity.address != nil && identity.claimStandingCheck() {
+		s.Schedule(KindLookup, cost.Request, func() { s.controller.updateStanding(identity) })
 	}
 }

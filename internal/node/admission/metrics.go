@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"arbiter/internal/node/admission/fairqueue"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -17,13 +18,15 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "arbiter_api_connections", Help: "Open client connections."},
 		func() float64 { return float64(c.sessions.countSessions()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "arbiter_api_buffered_bytes", Help: "Memory held by requests and responses."},
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "arbiter_api_buffered_bytes", Help: "Memory held by requests and responses."},
 		func() float64 { return float64(c.sessions.heldBytes.Load()) })
 	for index, parameters := range classParameters {
-		registerQueueMetrics(factory, c.scheduler, class(index), prometheus.Labels{"class": parameters.name})
+		registerQueueMetrics(factory, c.capacity.queues[index][:], prometheus.Labels{"class": parameters.metricLabel})
 	}
 	submissions := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "arbiter_admission_submissions_total", Help: "Submissions by outcome: accepted, retry, or the reason of the error.",
+		Name: "arbiter_admission_submissions_total",
+		Help: "Submissions by outcome: accepted, retry, or the reason of the error.",
 	}, []string{"outcome"})
 	return &metrics{
 		submissions: submissions, accepted: submissions.WithLabelValues("accepted"),
@@ -36,18 +39,21 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 	}
 }
 
-func registerQueueMetrics(factory promauto.Factory, s *scheduler, measured class, labels prometheus.Labels) {
-	readCounters := func() queueCounters {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return s.sumQueues(measured)
+func registerQueueMetrics(factory promauto.Factory, queues []*fairqueue.Queue, labels prometheus.Labels) {
+	sumStatistics := func() (sum fairqueue.Statistics) {
+		for _, queue := range queues {
+			statistics := queue.GetStatistics()
+			sum.QueuedCost += statistics.QueuedCost
+			sum.TotalCost += statistics.TotalCost
+		}
+		return sum
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "arbiter_admission_queued_seconds", Help: "Estimated CPU time of the queued client work.", ConstLabels: labels,
-	}, func() float64 { return readCounters().queuedCost.Seconds() })
+	}, func() float64 { return sumStatistics().QueuedCost.Seconds() })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "arbiter_admission_work_seconds_total", Help: "Estimated CPU time of the finished client work.", ConstLabels: labels,
-	}, func() float64 { return readCounters().totalCost.Seconds() })
+	}, func() float64 { return sumStatistics().TotalCost.Seconds() })
 }
 
 func (m *metrics) countOutcome(outcome tournament.Outcome) {

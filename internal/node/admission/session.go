@@ -2,60 +2,76 @@ package admission
 
 import (
 	"context"
+	"crypto/rand"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"arbiter/internal/node/admission/cost"
+	"arbiter/internal/node/admission/fairqueue"
+	"arbiter/internal/node/admission/precheck"
 	"arbiter/protocol"
 )
 
 const (
-	// A connection is not read while it has this many queued jobs or holds this many bytes.
-	maxQueuedJobs      = 32
-	sessionWindowBytes = 8 << 20
-	// maxJunkBacklog is the queued work of a junk class beyond which its new requests are refused.
-	maxJunkBacklog = 25 * time.Millisecond
+	// replyOverheadBytes is the output that every job is charged: the envelope of a reply, or an error.
+	replyOverheadBytes = 200
+	// contendedFlowCount is the number of waiting clients from which a queue counts as contended.
+	contendedFlowCount = 16
 )
-
-var errOverloaded = protocol.Errorf(protocol.ReasonOverloaded,
-	"over %d recent requests of this connection had no effect, and the queue for such connections is full", toleratedStrikes)
 
 // Session is the admission state of one connection. It is safe for concurrent use.
 // Once it is closed, its queued jobs and their callbacks are discarded.
 type Session struct {
 	controller *Controller
+	pipeline   *precheck.Pipeline
+	challenge  protocol.Hash
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	closeOnce  sync.Once
 	disconnect func()
 
-	// client is guarded by scheduler.mutex.
-	client         *client
-	queuedJobCount atomic.Int32
-	// capacityFreed wakes WaitForCapacity.
+	// client is anonymous until Authenticate. handshakeClient pays for the handshake. It equals client except between
+	// PresentCredential and Authenticate, and holds the session's reference in the registry. Both change under mutex.
+	client, handshakeClient atomic.Pointer[client]
+	isMetered               atomic.Bool
+	input                   inputAllowance
+	queuedJobCount          atomic.Int32
+	barrierWaitCount        atomic.Int32
+	// capacityFreed wakes the goroutine that reads the connection.
 	capacityFreed chan struct{}
-	order         reorderBuffer
 
-	challenge       protocol.Hash
-	identity        atomic.Pointer[protocol.Address]
-	bondCheckedAtNs atomic.Int64
-
-	memoryMutex sync.Mutex
-	heldBytes   int
+	mutex     sync.Mutex
+	backlogs  []sessionBacklog
+	heldBytes int
 	// progressAt is when the session opened, began to hold memory, or last released some.
 	progressAt time.Time
 }
 
+// sessionBacklog holds the jobs that a session has in one queue on behalf of one client.
+type sessionBacklog struct {
+	*fairqueue.Backlog
+	queue *fairqueue.Queue
+	payer *client
+}
+
 // OpenSession admits a connection, and evicts others if there are too many. Closing the session calls disconnect.
 func (c *Controller) OpenSession(disconnect func()) *Session {
-	s := &Session{
-		controller: c, disconnect: disconnect, client: new(client), capacityFreed: make(chan struct{}, 1),
-		challenge: generateChallenge(), progressAt: time.Now(),
-	}
+	s := &Session{controller: c, disconnect: disconnect, capacityFreed: make(chan struct{}, 1), progressAt: time.Now()}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
+	s.pipeline = c.checker.NewPipeline(submissionOrigin{s})
+	rand.Read(s.challenge[:])
+	anonymous := new(client)
+	s.client.Store(anonymous)
+	s.handshakeClient.Store(anonymous)
+	s.input.byteCount = inputGrantBytes
 	c.sessions.addSession(s)
 	return s
 }
+
+// EnableMetering makes the session's traffic count against the bandwidth limit.
+func (s *Session) EnableMetering() { s.isMetered.Store(true) }
 
 // Context returns a context that ends when the session closes.
 func (s *Session) Context() context.Context { return s.lifetime }
@@ -65,85 +81,121 @@ func (s *Session) isClosed() bool { return s.lifetime.Err() != nil }
 // Close disconnects the session and frees its resources.
 func (s *Session) Close() {
 	s.closeOnce.Do(func() {
+		s.mutex.Lock()
 		s.cancel()
-		s.controller.scheduler.removeSession(s)
-		s.controller.sessions.removeSession(s)
+		for _, backlog := range s.backlogs {
+			s.addPending(&s.queuedJobCount, backlog.payer, -int32(backlog.Close()))
+		}
+		s.controller.clients.releaseClient(s.handshakeClient.Load())
+		s.controller.sessions.removeSession(s, s.heldBytes)
+		s.mutex.Unlock()
 		s.disconnect()
 	})
 }
 
-// Schedule queues a job, which must not block. Jobs of one session start in order and can run concurrently.
-func (s *Session) Schedule(cost Cost, run func()) {
-	s.controller.scheduler.enqueueJob(queryWork, job{session: s, cost: cost, run: run})
-}
-
-// Charge adds the cost of finished work. Many costly queries demote a client that has no priority.
-func (s *Session) Charge(cost Cost) {
-	s.controller.scheduler.chargeSession(s, queryWork, cost)
-	if cost >= MaxJobCost {
-		s.controller.scheduler.updateClient(s, func(sender *client) {
-			if !sender.isBonded && !sender.hasProved && !sender.selectClass(time.Now()).isJunk() {
-				sender.addStrike(time.Now(), false)
-			}
-		})
+// CloseOnPanic contains a panic as net/http does, so that no request can stop all replicas. It must be deferred.
+func (s *Session) CloseOnPanic() {
+	if cause := recover(); cause != nil {
+		s.controller.logger.Error("request handler panicked", "cause", cause, "stack", string(debug.Stack()))
+		s.Close()
 	}
 }
 
-// RecordJunk notes a request that was rejected or repeated. Many of them demote the client.
-func (s *Session) RecordJunk() {
-	s.controller.scheduler.updateClient(s, func(sender *client) { sender.addStrike(time.Now(), true) })
+func (s *Session) getPayer(kind Kind) *client {
+	if kind.isHandshake() {
+		return s.handshakeClient.Load()
+	}
+	return s.client.Load()
 }
 
-// HasPriority reports whether the client is the sequencer, the custodian, or a prover or bonded identity in good standing.
-func (s *Session) HasPriority() bool { return s.getClass().hasPriority() }
+func (s *Session) selectClass(kind Kind) class { return s.getPayer(kind).selectClass(kind) }
 
-func (s *Session) getClass() class {
-	s.controller.scheduler.mutex.Lock()
-	defer s.controller.scheduler.mutex.Unlock()
-	return s.client.selectClass(time.Now())
-}
-
-// WaitForCapacity returns nil once the next request may be read, so a well-behaved client is slowed and never refused.
-// For a sender of junk it returns an overloaded error instead of waiting for its jobs. One goroutine calls it at a time.
-func (s *Session) WaitForCapacity() error {
-	for !s.isClosed() {
-		if heldBytes, _ := s.getMemoryUse(); heldBytes < sessionWindowBytes {
-			if s.shouldRefuse() {
-				s.controller.metrics.refusals.Inc()
-				return errOverloaded
-			}
-			if count := s.queuedJobCount.Load(); count == 0 || count < maxQueuedJobs && !s.IsMemoryScarce() {
-				return nil
-			}
-		}
-		select {
-		case <-s.capacityFreed:
-		case <-s.lifetime.Done():
+func (s *Session) getBacklog(kind Kind) sessionBacklog {
+	if kind == KindSetup && s.IsAuthenticated() {
+		kind = KindStatus // Later calls must not raise the usage that ranks the client's next handshake.
+	}
+	payer := s.getPayer(kind)
+	queue := s.controller.capacity.queues[payer.selectClass(kind)][kind]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, backlog := range s.backlogs {
+		if backlog.queue == queue && backlog.payer == payer {
+			return backlog
 		}
 	}
-	return s.lifetime.Err()
+	created := sessionBacklog{queue: queue, payer: payer}
+	created.Backlog = payer.getFlow(queue).NewBacklog(func(run func()) {
+		defer s.CloseOnPanic()
+		s.addPending(&s.queuedJobCount, payer, -1)
+		s.refreshStanding()
+		run()
+	})
+	if s.isClosed() {
+		created.Close()
+	}
+	s.backlogs = append(s.backlogs, created)
+	return created
 }
 
-// shouldRefuse spares a bonded client that has nothing queued, so that a demoted honest agent still gets its turn.
-func (s *Session) shouldRefuse() bool {
-	scheduler := s.controller.scheduler
-	scheduler.mutex.Lock()
-	defer scheduler.mutex.Unlock()
-	current := s.client.selectClass(time.Now())
-	return current.isJunk() && scheduler.sumQueues(current).queuedCost > maxJunkBacklog &&
-		(current == classSuspect || s.queuedJobCount.Load() > 0)
+// Schedule queues a job, and charges estimate before it runs. A job may block only on the dependency of its kind.
+func (s *Session) Schedule(kind Kind, estimate time.Duration, run func()) {
+	s.addJob(kind, fairqueue.Job{Cost: estimate, ByteCount: replyOverheadBytes, Run: run})
 }
 
-// noteDequeued wakes the reader when the queue is half empty, so that it reads many requests per wake-up.
-func (s *Session) noteDequeued() {
-	if count := s.queuedJobCount.Add(-1); count == maxQueuedJobs/2 || count == 0 {
-		s.wakeReader()
+func (s *Session) addJob(kind Kind, job fairqueue.Job) {
+	if !s.isMetered.Load() {
+		job.ByteCount = 0
+	}
+	backlog := s.getBacklog(kind)
+	s.addPending(&s.queuedJobCount, backlog.payer, 1)
+	if !backlog.AddJob(job) {
+		s.addPending(&s.queuedJobCount, backlog.payer, -1)
 	}
 }
 
-func (s *Session) wakeReader() {
+// Charge corrects the estimate of a running job by extra, which can be negative, and adds its output.
+func (s *Session) Charge(kind Kind, extra time.Duration, outputBytes int) {
+	if !s.isMetered.Load() {
+		outputBytes = 0
+	}
+	if extra != 0 || outputBytes != 0 {
+		s.getBacklog(kind).Charge(extra, outputBytes)
+	}
+}
+
+// WaitUntilScheduled pays for work that the caller then does on its own goroutine, because it can block on the
+// network. It returns an error if the session closes first.
+func (s *Session) WaitUntilScheduled(kind Kind, estimate time.Duration, byteCount int) error {
+	for ; estimate > 2*cost.MaxJob; estimate -= cost.MaxJob {
+		if err := s.runAndWait(kind, cost.MaxJob, 0, func() {}); err != nil {
+			return err
+		}
+	}
+	return s.runAndWait(kind, estimate, byteCount, func() {})
+}
+
+func (s *Session) runAndWait(kind Kind, estimate time.Duration, byteCount int, run func()) error {
+	finished := make(chan struct{})
+	s.addJob(kind, fairqueue.Job{Cost: estimate, ByteCount: byteCount, Run: func() {
+		run()
+		close(finished)
+	}})
 	select {
-	case s.capacityFreed <- struct{}{}:
-	default:
+	case <-finished:
+		return nil
+	case <-s.lifetime.Done():
+		return s.lifetime.Err()
 	}
+}
+
+// IsContended reports whether a page or a notification should be cut short, to free its queue or its memory.
+func (s *Session) IsContended(kind Kind) bool {
+	if s.isWindowFull() {
+		return true
+	}
+	owner := s.selectClass(kind)
+	if !owner.hasPriority() && s.controller.sessions.isMemoryScarce() {
+		return true
+	}
+	return s.controller.capacity.queues[owner][kind].GetStatistics().FlowCount >= contendedFlowCount
 }

@@ -27,7 +27,7 @@ func TestOnlyProvedFactsEarnPriority(t *testing.T) {
 		require.False(t, h.authenticateSession(protocol.GenerateSigner()).HasPriority())
 
 		copier := h.openSession()
-		copied := bonded.SignDigest(h.Domain.HashChallenge(bonded.Address(), h.openSession().Challenge()))
+		copied := bonded.SignDigest(h.Domain.HashChallenge(bonded.Address(), h.openSession().GetChallenge()))
 		require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(copier.Authenticate(bonded.Address(), copied)))
 
 		var outcomes tally
@@ -51,9 +51,9 @@ func TestJunkDemotesAllConnectionsOfIdentityUntilItExpires(t *testing.T) {
 		demoteSession(first)
 		first.Close()
 		second := h.authenticateSession(spammer)
-		require.False(t, second.HasPriority())
+		require.True(t, second.IsDemoted())
 		time.Sleep(time.Minute)
-		require.True(t, second.HasPriority())
+		require.False(t, second.IsDemoted())
 	})
 }
 
@@ -63,7 +63,7 @@ func TestEliminationEndsPriority(t *testing.T) {
 		session := h.authenticateSession(attacker)
 		h.applySubmissions(h.SignProposal(attacker, faulty, 0), h.SignFaultProof(attacker, h.correct, faulty.ID))
 		time.Sleep(time.Second)
-		session.Schedule(admission.CostRequest, func() {})
+		session.Schedule(admission.KindStatus, time.Microsecond, func() {})
 		synctest.Wait()
 		require.False(t, session.HasPriority())
 	})
@@ -77,11 +77,11 @@ func TestBulkClientIsSlowedButLeavesRoomInTheLog(t *testing.T) {
 		var outcomes tally
 		go func() {
 			for range floodCount {
-				assert.NoError(t, bulk.WaitForCapacity())
+				assert.NoError(t, bulk.WaitForMessageCapacity())
 				outcomes.submitAll(bulk, h.SignProposal(attacker, h.GenerateFaultyChild(h.genesis), 0))
 			}
 		}()
-		synctest.Wait()
+		waitForJobs()
 		outcomes.submitAll(h.authenticateSession(honest), h.SignProposal(honest, h.correct, 0))
 		entry := h.commitEntry()
 		require.Less(t, len(entry), floodCount/2)
@@ -93,16 +93,18 @@ func TestBulkClientIsSlowedButLeavesRoomInTheLog(t *testing.T) {
 
 func TestOnlySendersOfJunkAreRefused(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
-		suspect, released := h.openSession(), make(chan struct{})
-		demoteSession(suspect)
-		require.NoError(t, suspect.WaitForCapacity(), "no congestion")
+		demoted := h.openSession()
+		demoteSession(demoted)
+		require.NoError(t, demoted.CheckSubmissionBacklog(), "no congestion")
 		for range 2 {
-			suspect.Schedule(time.Second, func() { <-released })
+			demoted.Schedule(admission.KindSubmission, time.Second, func() {})
 		}
 		synctest.Wait()
-		require.Equal(t, protocol.ReasonOverloaded, protocol.GetReason(suspect.WaitForCapacity()))
-		require.NoError(t, h.openSession().WaitForCapacity())
-		close(released)
+		require.Equal(t, protocol.ReasonOverloaded, protocol.GetReason(demoted.CheckSubmissionBacklog()))
+		require.NoError(t, h.openSession().CheckSubmissionBacklog())
+		idle := h.openSession()
+		demoteSession(idle)
+		require.NoError(t, idle.CheckSubmissionBacklog(), "a connection with nothing queued gets its turn")
 	})
 }
 
@@ -135,14 +137,14 @@ func TestMemoryLimitEvictsStalledSessions(t *testing.T) {
 		for _, session := range stalled {
 			session.Close()
 		}
-		require.False(t, active.IsMemoryScarce())
+		require.False(t, active.IsContended(admission.KindPage))
 	})
 }
 
 func TestPanicClosesOnlyItsSession(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		failing := h.openSession()
-		failing.Schedule(admission.CostRequest, func() { panic("defect") })
+		failing.Schedule(admission.KindStatus, time.Microsecond, func() { panic("defect") })
 		require.Equal(t, counts{"accepted": 1}, h.submitConcurrently(h.SignSeal(2)))
 		require.Error(t, failing.Context().Err())
 	})

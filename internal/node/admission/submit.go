@@ -3,146 +3,90 @@ package admission
 import (
 	"time"
 
+	"arbiter/internal/node/admission/precheck"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
-// candidate is a submission on its way to the log: shape, then signatures, then state.
-type candidate struct {
-	tournament.Command
-	session *Session
-	done    func(tournament.Outcome)
-	// hasPassedBarrier is set once the local state is recent enough for a rejection to be final.
-	hasPassedBarrier bool
-}
+// maxDemotedBacklog is the queued work of a demoted class beyond which its further submissions are refused.
+const maxDemotedBacklog = 25 * time.Millisecond
 
-// Submit verifies a submission, and replicates it unless the state machine would reject it or has already applied it.
-// encoded is its binary encoding, or nil. done must not block. Submissions other than proofs enter the log in the
-// order of the calls, except those that must wait for a read barrier or for a conflicting submission.
+var errOverloaded = protocol.Errorf(protocol.ReasonOverloaded,
+	"over %d recent requests of this connection had no effect, and the queue for such connections is full",
+	toleratedPenalties)
+
+// Submit checks and replicates a submission. See precheck.Pipeline.Submit.
 func (s *Session) Submit(submission *protocol.Submission, encoded []byte, done func(tournament.Outcome)) {
-	c := &candidate{session: s, done: done}
-	c.Submission, c.Encoded = submission, encoded
-	err := s.controller.domain.CheckShape(submission)
-	if err == nil && encoded == nil {
-		c.Encoded, err = submission.AppendBinary(nil)
+	s.pipeline.Submit(submission, encoded, done)
+}
+
+// CheckSubmissionBacklog returns an overloaded error if the next submission should be refused without being decoded.
+// A connection that has nothing queued is never refused, so a demoted honest agent or a proxy still gets its turn.
+func (s *Session) CheckSubmissionBacklog() error {
+	owner := s.selectClass(KindSubmission)
+	if !owner.isDemoted() || s.queuedJobCount.Load() == 0 {
+		return nil
 	}
-	if err != nil {
-		c.finish(tournament.Outcome{Err: err})
+	if s.controller.capacity.queues[owner][KindSubmission].GetStatistics().QueuedCost <= maxDemotedBacklog {
+		return nil
+	}
+	s.controller.metrics.refusals.Inc()
+	return errOverloaded
+}
+
+// RecordJunk notes a request that was invalid or repeated. Many of them demote the client.
+func (s *Session) RecordJunk() { s.client.Load().addPenalty(true) }
+
+// submissionOrigin implements precheck.Origin. It derives a client's standing from the fate of its submissions.
+type submissionOrigin struct{ session *Session }
+
+func (o submissionOrigin) Schedule(estimate time.Duration, run func()) {
+	o.session.Schedule(KindSubmission, estimate, run)
+}
+
+func (o submissionOrigin) Charge(extra time.Duration) { o.session.Charge(KindSubmission, extra, 0) }
+
+func (o submissionOrigin) AfterBarrier(resume func(error)) {
+	o.session.afterBarrier(ScopeState, resume)
+}
+
+func (o submissionOrigin) RecordAdmission(admission precheck.Admission) {
+	const bytesPerRead = 1 << 10
+	o.session.input.add(admission.ByteCount, admission.ByteCount/bytesPerRead)
+	sender := o.session.client.Load()
+	isRelayed := sender.address != nil && *sender.address != admission.Sender
+	if admission.IsExtra || isRelayed {
+		sender.addPenalty(false)
 		return
 	}
-	position := s.order.takeTicket()
-	c.schedule(c.estimateCost(), func() { s.order.runInOrder(position, c.verifySender()) })
+	// The refund keeps proofs and a chain of first proposals ahead of all junk and extra proposals of their class.
+	o.session.getBacklog(KindSubmission).RefundUsage(admission.Cost)
+	sender.removePenalty()
 }
 
-func (c *candidate) estimateCost() Cost {
-	return CostRequest + CostSignature + Cost(len(c.Encoded))*CostRawByte
-}
-
-func (c *candidate) schedule(cost Cost, run func()) {
-	c.session.controller.scheduler.enqueueJob(submissionWork, job{session: c.session, cost: cost, run: run})
-}
-
-// verifySender returns the candidate's next step.
-func (c *candidate) verifySender() (step func()) {
-	domain := c.session.controller.domain
-	identified, err := domain.Identify(c.Submission)
-	if err == nil {
-		c.Identified, err = identified, domain.VerifySender(identified)
-	}
+func (o submissionOrigin) RecordOutcome(submission *protocol.Submission, outcome tournament.Outcome) {
+	o.session.controller.metrics.countOutcome(outcome)
+	sender := o.session.client.Load()
+	isOwn := sender.address != nil && *sender.address == submission.Sender
+	reason := protocol.GetReason(outcome.Err)
 	switch {
-	case err != nil:
-		return func() { c.finish(tournament.Outcome{Err: err}) }
-	case c.isProof():
-		return func() { c.schedule(CostRequest, c.verifyProof) }
-	}
-	return c.checkState
-}
-
-func (c *candidate) isProof() bool { return c.ProveFault != nil || c.ProveValidity != nil }
-
-func (c *candidate) checkState() {
-	if c.ProveFault != nil {
-		c.checkTargets(c.ProveFault.Targets)
-	} else if rejection := c.tryAdmit(c.Command); rejection != nil {
-		c.confirmRejection(rejection, c.checkState)
-	}
-}
-
-// tryAdmit checks command, which stands for the candidate, against the state and the commands in flight.
-// It returns the state's rejection, or nil if it has finished, deferred or replicated the candidate.
-func (c *candidate) tryAdmit(command tournament.Command) (rejection error) {
-	controller := c.session.controller
-	var outcome tournament.Outcome
-	var admitted *inFlightCommand
-	var isDeferred bool
-	// No entry is applied during the view, so each earlier command is either in the state or still in flight.
-	err := controller.replica.ViewMachine(func(machine *tournament.Machine) {
-		if outcome = machine.Check(command); !outcome.IsRetry {
-			admitted, isDeferred = controller.inFlight.admitCandidate(machine, c, outcome.Err)
+	case outcome.Err == nil && !outcome.IsRetry:
+		if submission.ProveFault != nil || submission.ProveValidity != nil {
+			sender.recordProof()
 		}
-	})
-	switch {
-	case err != nil:
-		if admitted != nil {
-			controller.inFlight.removeCommand(admitted)
-		}
-		if !isDeferred {
-			c.finish(tournament.Outcome{Err: err})
-		}
-	case admitted != nil:
-		c.replicate(admitted)
-	case outcome.IsRetry:
-		c.finish(outcome)
-	case !isDeferred:
-		return outcome.Err
+	case reason.IsRetryable():
+	case isOwn && (outcome.IsRetry || isLostRace(reason)): // These still count as usage.
+	default:
+		sender.addPenalty(true)
 	}
-	return nil
 }
 
-// confirmRejection repeats a check behind a read barrier, because the local state may lag.
-func (c *candidate) confirmRejection(rejection error, check func()) {
-	if c.hasPassedBarrier {
-		c.finish(tournament.Outcome{Err: rejection})
-		return
+// isLostRace reports whether an honest agent gets this rejection when another submission precedes its own.
+func isLostRace(reason protocol.Reason) bool {
+	switch reason {
+	case protocol.ReasonAlreadyProposed, protocol.ReasonEpochResolved, protocol.ReasonEntryClosed,
+		protocol.ReasonNoFault, protocol.ReasonAlreadyProven, protocol.ReasonClaimNotPending:
+		return true
 	}
-	c.session.AfterBarrier(func(err error) {
-		if err != nil {
-			c.finish(tournament.Outcome{Err: err})
-			return
-		}
-		c.hasPassedBarrier = true
-		c.scheduleInOrder(check)
-	})
-}
-
-func (c *candidate) scheduleInOrder(step func()) {
-	position := c.session.order.takeTicket()
-	c.schedule(CostRequest, func() { c.session.order.runInOrder(position, step) })
-}
-
-func (c *candidate) replicate(admitted *inFlightCommand) {
-	controller, windowBytes := c.session.controller, max(len(c.Encoded), minCommandBytes)
-	if admitted.isExtra {
-		controller.scheduler.updateClient(c.session, func(sender *client) { sender.addStrike(time.Now(), false) })
-	} else { // This keeps a chain of first proposals ahead of all junk and extra proposals of the same class.
-		controller.scheduler.refundSubmission(c.session, c.estimateCost())
-	}
-	controller.scheduler.addInFlightBytes(windowBytes)
-	controller.replica.Submit(c.Command, func(outcome tournament.Outcome) {
-		controller.inFlight.removeCommand(admitted)
-		controller.scheduler.addInFlightBytes(-windowBytes)
-		if outcome.Err == nil && !outcome.IsRetry && !admitted.isExtra {
-			controller.scheduler.updateClient(c.session, func(sender *client) { sender.creditEffect(c.isProof()) })
-		}
-		c.finish(outcome)
-	})
-	admitted.isSubmitted.Store(true)
-}
-
-func (c *candidate) finish(outcome tournament.Outcome) {
-	if outcome.IsRetry || outcome.Err != nil && !protocol.GetReason(outcome.Err).IsRetryable() {
-		c.session.RecordJunk()
-	}
-	c.session.controller.metrics.countOutcome(outcome)
-	c.done(outcome)
+	return false
 }

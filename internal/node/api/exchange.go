@@ -8,18 +8,24 @@ import (
 	"time"
 
 	"arbiter/internal/node/admission"
+	"arbiter/internal/node/admission/cost"
 	"arbiter/internal/wire/jsonrpc"
+	"arbiter/protocol"
 )
 
 const (
-	// callOverheadBytes is the memory that a call holds besides its message and its result.
-	callOverheadBytes = 512
+	// callOverheadBytes is the memory that a call holds besides its message and a large result.
+	callOverheadBytes = 768
 	minBufferBytes    = 128
+	// maxUnpaidDecodeBytes is the JSON whose parsing the job of its call covers.
+	maxUnpaidDecodeBytes = 512
 )
 
-var errMessageTooLarge = jsonrpc.NewMalformedError(jsonrpc.CodeInvalidRequest, "message is larger than %d bytes", MaxMessageBytes)
+var errMessageTooLarge = jsonrpc.NewMalformedError(jsonrpc.CodeInvalidRequest,
+	"message is larger than %d bytes", MaxMessageBytes)
 
-// exchange is one incoming message, which is a request or a batch, and the response to it.
+// exchange is one incoming message, which is a request or a batch, and the response to it. The goroutine that reads
+// the connection parses it and starts its calls, and waits whenever admission tells it to.
 type exchange struct {
 	server  *server
 	session *admission.Session
@@ -36,8 +42,8 @@ type exchange struct {
 	pendingCount  atomic.Int32
 	reservedBytes atomic.Int64
 	resultBytes   atomic.Int64
-	// subscriptions holds the loops to start after the response. socket.mutex guards additions.
-	subscriptions []func()
+	// subscriptions start after the response. socket.mutex guards additions.
+	subscriptions []*subscription
 }
 
 func (e *exchange) reserveMemory(byteCount int) {
@@ -47,33 +53,60 @@ func (e *exchange) reserveMemory(byteCount int) {
 
 func (e *exchange) releaseMemory() { e.session.ReleaseMemory(int(e.reservedBytes.Swap(0))) }
 
+// appendResponse may be called once. It drops the results, so that a blocked write holds only one copy of them.
 func (e *exchange) appendResponse(buffer []byte) []byte {
-	return jsonrpc.AppendReplies(buffer, e.replies, e.isBatch)
+	buffer = slices.Grow(buffer, int(e.resultBytes.Load())+callOverheadBytes)
+	buffer = jsonrpc.AppendReplies(buffer, e.replies, e.isBatch)
+	for index := range e.replies {
+		e.replies[index].Result = nil
+	}
+	return buffer
 }
 
-// receiveMessage reads a message once the session has capacity, and starts its calls or refuses it.
-// It returns an error, and delivers nothing, if the message cannot be read.
+func (e *exchange) allocateReplies(count int) {
+	e.reserveMemory(count * callOverheadBytes)
+	e.replies = make([]jsonrpc.Reply, count)
+	e.pendingCount.Store(int32(count))
+}
+
+func (e *exchange) setReply(index int, reply jsonrpc.Reply) {
+	e.replies[index] = reply
+	if e.pendingCount.Add(-1) == 0 {
+		e.deliver(e)
+	}
+}
+
+func (e *exchange) newCall(index int, request jsonrpc.Request) *call {
+	return &call{
+		Request: request, server: e.server, session: e.session, exchange: e, index: index, work: admission.KindStatus,
+	}
+}
+
+func (e *exchange) newOnlyCall(id string) *call {
+	e.allocateReplies(1)
+	return e.newCall(0, jsonrpc.Request{ID: id})
+}
+
+// receiveMessage reads a message once the session has capacity, and starts its calls.
+// It returns an error, and delivers nothing, if the message cannot be read or the session closes.
 func (e *exchange) receiveMessage(reader io.Reader, isBinary bool) error {
-	refusal := e.session.WaitForCapacity()
-	data, err := e.readMessage(reader)
-	e.messageBytes, e.receivedAt = len(data), time.Now()
-	if errors.Is(err, errMessageTooLarge) {
-		refusal = err
-	} else if err != nil {
+	if err := e.session.WaitForMessageCapacity(); err != nil {
 		return err
 	}
-	scanCost := admission.CostRequest + admission.Cost(len(data))*admission.CostRawByte
+	data, err := e.readMessage(reader)
+	e.messageBytes = len(data)
+	e.receivedAt = time.Now()
+	e.session.RecordRequest(len(data))
 	switch {
-	case refusal != nil:
-		id := jsonrpc.FindID(data, isBinary)
+	case errors.Is(err, errMessageTooLarge):
 		e.releaseMemory()
-		e.refuseMessage(id, refusal)
-		return e.server.discards.waitForBudget(e.session.Context(), scanCost/3)
+		e.newOnlyCall(jsonrpc.FindID(data, isBinary)).reject(err)
+	case err != nil:
+		return err
 	case isBinary:
-		e.allocateReplies(1)
-		e.server.submitBinary(e.newCall(0, jsonrpc.FindID(data, true)), jsonrpc.GetBinarySubmission(data))
+		submitBinary(e.newOnlyCall(jsonrpc.FindID(data, true)), jsonrpc.GetBinarySubmission(data))
 	default:
-		e.session.Schedule(scanCost, func() { e.splitMessage(data) })
+		return e.startCalls(data)
 	}
 	return nil
 }
@@ -82,7 +115,8 @@ func (e *exchange) receiveMessage(reader io.Reader, isBinary bool) error {
 func (e *exchange) readMessage(reader io.Reader) (data []byte, err error) {
 	for err == nil && len(data) <= MaxMessageBytes {
 		if len(data) == cap(data) {
-			data = slices.Grow(data, min(max(2*len(data), e.messageBytes+1, minBufferBytes), MaxMessageBytes+1-len(data)))
+			growth := max(2*len(data), e.messageBytes+1, minBufferBytes)
+			data = slices.Grow(data, min(growth, MaxMessageBytes+1-len(data)))
 			e.reserveMemory(cap(data) - len(data))
 		}
 		var readCount int
@@ -98,42 +132,59 @@ func (e *exchange) readMessage(reader io.Reader) (data []byte, err error) {
 	return data, nil
 }
 
-func (e *exchange) allocateReplies(count int) {
-	e.reserveMemory(count * callOverheadBytes)
-	e.replies = make([]jsonrpc.Reply, count)
-	e.pendingCount.Store(int32(count))
+// payForParsing returns once the session may spend byteCost on each of byteCount bytes.
+func (e *exchange) payForParsing(byteCount int, byteCost time.Duration) error {
+	if byteCount <= maxUnpaidDecodeBytes {
+		return nil
+	}
+	return e.session.WaitUntilScheduled(admission.KindDecode, cost.Multiply(byteCount, byteCost), 0)
 }
 
-func (e *exchange) newCall(index int, id string) *call {
-	return &call{exchange: e, index: index, Request: jsonrpc.Request{ID: id}}
-}
-
-func (e *exchange) refuseMessage(id string, err error) {
-	e.allocateReplies(1)
-	e.newCall(0, id).reject(err)
-}
-
-func (e *exchange) splitMessage(data []byte) {
+// startCalls starts the requests of a text message in order. A batch gains nothing over single calls.
+func (e *exchange) startCalls(data []byte) error {
+	if err := e.payForParsing(len(data), cost.RawByte); err != nil {
+		return err
+	}
 	requests, isBatch, err := jsonrpc.SplitMessage(data)
 	if err != nil {
-		e.refuseMessage(jsonrpc.NullID, err)
-		return
+		e.newOnlyCall(jsonrpc.NullID).reject(err)
+		return nil
 	}
 	e.isBatch = isBatch
 	e.allocateReplies(len(requests))
-	e.dispatchRequests(requests, 0)
+	for index, text := range requests {
+		if err := e.session.WaitForCallCapacity(); err != nil {
+			return err
+		}
+		if err := e.payForParsing(len(text), cost.JSONByte); err != nil {
+			return err
+		}
+		request, err := jsonrpc.ParseRequest(text)
+		c := e.newCall(index, request)
+		if err == nil {
+			err = c.start(len(text))
+		}
+		if err != nil {
+			c.reject(err)
+		}
+	}
+	return nil
 }
 
-// dispatchRequests starts the requests in order, each in its own job, so that a batch gains nothing over single calls.
-func (e *exchange) dispatchRequests(requests []string, index int) {
-	request, err := jsonrpc.ParseRequest(requests[index])
-	c := &call{exchange: e, index: index, Request: request}
-	if err != nil {
-		c.reject(err)
-	} else {
-		e.server.dispatchCall(c, len(requests[index]))
+// start returns an error for an invalid request, and otherwise schedules the call.
+func (c *call) start(byteCount int) error {
+	// The largest valid request is an indented validity proof.
+	maxByteCount := 128<<10 + c.server.domain.SegmentCount()<<10
+	method := c.server.methods[c.Method]
+	switch {
+	case method == nil:
+		return jsonrpc.NewMalformedError(jsonrpc.CodeMethodNotFound, "method %.64q does not exist", c.Method)
+	case method.NeedsWebSocket && c.exchange.socket == nil:
+		return jsonrpc.NewMalformedError(jsonrpc.CodeMethodNotFound, "%s needs a WebSocket connection", c.Method)
+	case byteCount > maxByteCount:
+		return protocol.Errorf(protocol.ReasonMalformed, "request has %d bytes, limit %d", byteCount, maxByteCount)
 	}
-	if index+1 < len(requests) {
-		e.session.Schedule(admission.CostRequest, func() { e.dispatchRequests(requests, index+1) })
-	}
+	c.work = method.Work
+	c.duration = method.duration
+	return method.start(c)
 }

@@ -1,168 +1,67 @@
 package api
 
 import (
-	"cmp"
-	"context"
 	"encoding/json"
-	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"arbiter/internal/node/admission"
-	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
 const (
 	// feedCacheLength is the number of newest items that a feed keeps encoded.
-	feedCacheLength       = 8192
-	maxLoadCount          = 256
-	prefetchRetryInterval = 100 * time.Millisecond
-	goroutineBytes        = 4 << 10
+	feedCacheLength = 8192
+	// Items of over maxSmallItemBytes have a shorter cache.
+	maxSmallItemBytes    = 1 << 10
+	largeItemCacheLength = 256
+	// maxLoadCount is the largest number of items in one read from a feed.
+	maxLoadCount = 256
 )
 
-// feed is an append-only list of numbered items. It encodes each recent item once for all readers.
-type feed struct {
-	firstNumber protocol.Uint64
-	getHead     func(protocol.Summary) protocol.Uint64
-	readItems   func(from protocol.Uint64, count int) ([]json.RawMessage, error)
-	itemCost    admission.Cost
-	replica     Replica
+// feed is an append-only list of numbered items.
+type feed interface {
+	getHead(*protocol.Summary) protocol.Uint64
+	getSignal() *feedSignal
+	// readItems passes a non-empty prefix of a range that ends at or before the head to resume, or an error.
+	// It must be called from a job of the kind work, and calls resume from that job or a later one.
+	readItems(session *admission.Session, work admission.Kind, from protocol.Uint64, count int, resume itemsFunc)
+}
 
-	cache [feedCacheLength]atomic.Pointer[cachedItem]
-	head  atomic.Pointer[feedHead]
-	// Sessions with priority never wait for those without.
-	priorityLane, commonLane feedLane
+type itemsFunc func([]json.RawMessage, error)
+
+// cacheTag is what an encoded item depends on besides its number.
+type cacheTag struct {
+	stateGeneration uint64
+	// signers are the voters for which a root's certificate holds. They are nil for an event.
+	signers []protocol.Address
+}
+
+func (t cacheTag) equals(other cacheTag) bool {
+	return t.stateGeneration == other.stateGeneration && slices.Equal(t.signers, other.signers)
 }
 
 type cachedItem struct {
 	number  protocol.Uint64
 	encoded json.RawMessage
-	// signers were the voters at the time of encoding. A root's certificate holds only for those.
-	signers []protocol.Address
+	tag     cacheTag
 }
 
-type feedHead struct {
-	number protocol.Uint64
-	// advanced is closed when there is a newer item.
-	advanced chan struct{}
+// itemCache lets a feed encode each recent item once for all readers. It is safe for concurrent use.
+type itemCache struct {
+	small [feedCacheLength]atomic.Pointer[cachedItem]
+	large [largeItemCacheLength]atomic.Pointer[cachedItem]
 }
 
-// feedLane bounds the CPU time of loads and notifications.
-type feedLane struct {
-	// Each semaphore admits one load, so readers of the same new items share it, and wait for no reader of old ones.
-	recentLoad, historicalLoad     *semaphore.Weighted
-	historicalLoads, notifications *pacer
-}
-
-func newFeedLane() feedLane {
-	return feedLane{
-		recentLoad: semaphore.NewWeighted(1), historicalLoad: semaphore.NewWeighted(1),
-		historicalLoads: newPacer(0.5), notifications: newPacer(max(1, float64(runtime.GOMAXPROCS(0))/8)),
-	}
-}
-
-func newFeed(replica Replica) *feed {
-	f := &feed{replica: replica, priorityLane: newFeedLane(), commonLane: newFeedLane()}
-	f.head.Store(&feedHead{advanced: make(chan struct{})})
-	return f
-}
-
-func newRootFeed(replica Replica) *feed {
-	f := newFeed(replica)
-	f.itemCost = admission.CostSignature
-	f.getHead = func(summary protocol.Summary) protocol.Uint64 { return summary.ResolvedEpoch }
-	f.readItems = func(from protocol.Uint64, count int) ([]json.RawMessage, error) {
-		var roots []protocol.Root
-		if err := replica.ReadArchive(func(archive tournament.Archive) { roots = archive.GetRoots(from, count).Items }); err != nil {
-			return nil, err
-		}
-		if err := replica.Certify(context.Background(), roots); err != nil { // The replica bounds the wait.
-			return nil, err
-		}
-		return encodeItems(roots)
-	}
-	return f
-}
-
-func newEventFeed(replica Replica) *feed {
-	f := newFeed(replica)
-	f.firstNumber, f.itemCost = 1, admission.CostRequest/4
-	f.getHead = func(summary protocol.Summary) protocol.Uint64 { return summary.EventCount }
-	f.readItems = func(from protocol.Uint64, count int) (_ []json.RawMessage, pageErr error) {
-		var page protocol.Page[protocol.Event]
-		readErr := replica.ReadArchive(func(archive tournament.Archive) { page, pageErr = archive.GetEvents(from, count) })
-		if err := cmp.Or(readErr, pageErr); err != nil {
-			return nil, err
-		}
-		return encodeItems(page.Items)
-	}
-	return f
-}
-
-func encodeItems[T any](items []T) (encoded []json.RawMessage, err error) {
-	encoded = make([]json.RawMessage, len(items))
-	for index := 0; index < len(items) && err == nil; index++ {
-		encoded[index], err = json.Marshal(&items[index])
-	}
-	return encoded, err
-}
-
-// publishHeads wakes the subscribers of a feed only when that feed has grown.
-func (s *server) publishHeads(ctx context.Context) {
-	for ctx.Err() == nil {
-		summary, changed := s.replica.Watch()
-		for _, f := range [...]*feed{s.roots, s.events} {
-			if number := f.getHead(summary); number != f.head.Load().number {
-				close(f.head.Swap(&feedHead{number, make(chan struct{})}).advanced)
-			}
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// prefetchItems loads each new item before anybody asks. A replica can then serve its recent roots without a majority.
-func (f *feed) prefetchItems(ctx context.Context) {
-	for cursor := f.firstNumber; ctx.Err() == nil; {
-		head := f.head.Load()
-		if cursor == f.firstNumber || cursor+feedCacheLength <= head.number {
-			cursor = max(cursor, head.number-min(head.number, maxLoadCount-1))
-		}
-		var retry <-chan time.Time
-		if cursor <= head.number {
-			items, err := f.loadItems(ctx, &f.commonLane, cursor, int(min(head.number-cursor+1, maxLoadCount)))
-			if cursor += protocol.Uint64(len(items)); err == nil {
-				continue
-			}
-			retry = time.After(prefetchRetryInterval)
-		}
-		select {
-		case <-head.advanced:
-		case <-retry:
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (f *feed) selectLane(session *admission.Session) *feedLane {
-	if session.HasPriority() {
-		return &f.priorityLane
-	}
-	return &f.commonLane
-}
-
-// getCachedItems returns the longest cached prefix of the range.
-func (f *feed) getCachedItems(from protocol.Uint64, count int) (items []json.RawMessage) {
-	signers := f.replica.GetSigners()
+// getItems returns the longest cached prefix of the range.
+func (c *itemCache) getItems(tag cacheTag, from protocol.Uint64, count int) (items []json.RawMessage) {
 	for number := from; len(items) < count; number++ {
-		item := f.cache[number%feedCacheLength].Load()
-		if item == nil || item.number != number || !slices.Equal(item.signers, signers) {
+		item := c.small[number%feedCacheLength].Load()
+		if !item.matches(tag, number) {
+			item = c.large[number%largeItemCacheLength].Load()
+		}
+		if !item.matches(tag, number) {
 			break
 		}
 		items = append(items, item.encoded)
@@ -170,49 +69,96 @@ func (f *feed) getCachedItems(from protocol.Uint64, count int) (items []json.Raw
 	return items
 }
 
-// loadItems returns a non-empty prefix of a range that ends at or before the head. It can block.
-func (f *feed) loadItems(ctx context.Context, lane *feedLane, from protocol.Uint64, count int) ([]json.RawMessage, error) {
-	summary, _ := f.replica.Watch()
-	isRecent := f.getHead(summary)-from < feedCacheLength
-	turn := lane.historicalLoad
-	if isRecent {
-		turn = lane.recentLoad
-	}
-	if err := turn.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer turn.Release(1)
-	items := f.getCachedItems(from, count)
-	if len(items) == count {
-		return items, nil
-	}
-	// Without this check, each waiting reader in turn would wait for a majority that is not there.
-	err := f.replica.CheckReady()
-	if err == nil && !isRecent {
-		err = lane.historicalLoads.waitForBudget(ctx, admission.Cost(count)*f.itemCost)
-	}
-	if err != nil {
-		return nil, err
-	}
-	loaded, err := f.fillCache(from+protocol.Uint64(len(items)), count-len(items))
-	return append(items, loaded...), err
+func (i *cachedItem) matches(tag cacheTag, number protocol.Uint64) bool {
+	return i != nil && i.number == number && i.tag.equals(tag)
 }
 
-func (f *feed) fillCache(from protocol.Uint64, count int) ([]json.RawMessage, error) {
-	signers := f.replica.GetSigners()
-	items, err := f.readItems(from, count)
-	if err != nil {
-		return nil, err
+// addItems never displaces a newer item with the same tag. tag must have been read before the items.
+func (c *itemCache) addItems(tag cacheTag, from protocol.Uint64, items []json.RawMessage) {
+	for index, encoded := range items {
+		number := from + protocol.Uint64(index)
+		slot := &c.small[number%feedCacheLength]
+		if len(encoded) > maxSmallItemBytes {
+			slot = &c.large[number%largeItemCacheLength]
+		}
+		if occupant := slot.Load(); occupant == nil || occupant.number <= number || !occupant.tag.equals(tag) {
+			slot.Store(&cachedItem{number, encoded, tag})
+		}
 	}
+}
+
+// encodeItems encodes a non-empty prefix of items that ends once it has maxBytes.
+func encodeItems[T any](items []T, from protocol.Uint64, maxBytes int) (encoded []json.RawMessage, _ error) {
 	if len(items) == 0 {
 		return nil, protocol.Errorf(protocol.ReasonRecovering, "item %d is not readable on this replica yet", from)
 	}
-	for index, encoded := range items {
-		number := from + protocol.Uint64(index)
-		slot := &f.cache[number%feedCacheLength]
-		if occupant := slot.Load(); occupant == nil || occupant.number <= number {
-			slot.CompareAndSwap(occupant, &cachedItem{number, encoded, signers})
+	for index := 0; index < len(items) && maxBytes > 0; index++ {
+		item, err := json.Marshal(&items[index])
+		if err != nil {
+			return nil, err
+		}
+		encoded = append(encoded, item)
+		maxBytes -= len(item)
+	}
+	return encoded, nil
+}
+
+func sumLengths(items []json.RawMessage) (byteCount int) {
+	for _, item := range items {
+		byteCount += len(item)
+	}
+	return byteCount
+}
+
+// feedSignal resumes the waiters of a feed when it changes. A waiter has no goroutine, so a change makes none runnable.
+type feedSignal struct {
+	// version counts the changes. It is written under mutex.
+	version atomic.Uint64
+
+	mutex   sync.Mutex
+	waiters map[*feedWaiter]bool // The value is set if the waiter has priority.
+}
+
+// feedWaiter is resumed once per addWaiter. resume must not block. It gets the error of a failed prefetch, or nil.
+type feedWaiter struct{ resume func(error) }
+
+// addWaiter resumes the waiter at the first change after seenVersion, which may be at once.
+func (s *feedSignal) addWaiter(waiter *feedWaiter, seenVersion uint64, hasPriority bool) {
+	s.mutex.Lock()
+	hasChanged := s.version.Load() != seenVersion
+	if s.waiters == nil {
+		s.waiters = map[*feedWaiter]bool{}
+	}
+	if !hasChanged {
+		s.waiters[waiter] = hasPriority
+	}
+	s.mutex.Unlock()
+	if hasChanged {
+		waiter.resume(nil)
+	}
+}
+
+// removeWaiter returns true if the waiter was waiting, in which case the signal will not resume it.
+func (s *feedSignal) removeWaiter(waiter *feedWaiter) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, wasWaiting := s.waiters[waiter]
+	delete(s.waiters, waiter)
+	return wasWaiting
+}
+
+// publishChange resumes all waiters, those with priority first.
+func (s *feedSignal) publishChange(err error) {
+	s.mutex.Lock()
+	s.version.Add(1)
+	waiters := s.waiters
+	s.waiters = nil
+	s.mutex.Unlock()
+	for _, selected := range [...]bool{true, false} {
+		for waiter, hasPriority := range waiters {
+			if hasPriority == selected {
+				waiter.resume(err)
+			}
 		}
 	}
-	return items, nil
 }

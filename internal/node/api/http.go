@@ -3,58 +3,93 @@ package api
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
+	"io"
 	"net/http"
+	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/gorilla/websocket"
 
 	"arbiter/internal/node/admission"
+	"arbiter/internal/node/admission/cost"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/protocol"
 )
 
-// costHTTPRequest is what net/http spends on a request, beyond what a WebSocket message costs.
-const costHTTPRequest = 4 * admission.CostRequest
+const (
+	responseHeaderBytes = 256
+	// fileChunkBytes is the part of a dashboard file that one job pays for.
+	fileChunkBytes = 32 << 10
+	// rootCacheControl is short because a root's certificate changes when a replica is replaced.
+	rootCacheControl = "public, max-age=10"
+)
 
-func (s *server) newRouter(dashboard http.Handler) http.Handler {
+func (s *server) newRouter() http.Handler {
 	router := http.NewServeMux()
 	router.HandleFunc("POST /{$}", s.serveRPC)
 	router.HandleFunc("GET /v1/roots/{epoch}", s.serveRoot)
-	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, nil) })
-	router.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) { writeHealth(writer, s.replica.CheckReady()) })
+	service.HandleHealth(router, s.replica.CheckReady)
 	router.HandleFunc("OPTIONS /", servePreflight)
+	dashboard := s.options.Dashboard
 	if dashboard == nil {
 		dashboard = http.NotFoundHandler()
 	}
 	router.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
+		session := getConn(request).session
 		if websocket.IsWebSocketUpgrade(request) {
 			s.upgradeConnection(writer, request)
-		} else if waitForTurn(request, admission.MaxJobCost) {
-			dashboard.ServeHTTP(writer, request)
+		} else if session.WaitUntilScheduled(admission.KindPage, 2*cost.HTTPRequest, responseHeaderBytes) == nil {
+			dashboard.ServeHTTP(chargingWriter{writer, session}, request)
 		}
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// Any origin may call: the API has no cookies, and every write carries its own signature.
-		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		router.ServeHTTP(writer, request)
+		if admitRequest(request) == nil {
+			// Any origin may call: the API has no cookies, and every write carries its own signature.
+			writer.Header().Set("Access-Control-Allow-Origin", "*")
+			router.ServeHTTP(writer, request)
+		}
 	})
 }
 
-// waitForTurn charges for a handler that cannot run as a job. It returns false if the connection closes first.
-func waitForTurn(request *http.Request, cost admission.Cost) bool {
-	session, started := getSession(request), make(chan struct{})
-	session.Schedule(cost, func() { close(started) })
-	return waitForSignal(request, started)
+// admitRequest charges every request before it is routed. It returns an error if the connection closes first.
+func admitRequest(request *http.Request) error {
+	conn := getConn(request)
+	conn.phase.Store(phaseServing)
+	if request.Header.Get("X-Forwarded-For") != "" { // A proxy on this host relays traffic that crosses the link.
+		conn.session.EnableMetering()
+	}
+	if websocket.IsWebSocketUpgrade(request) { // A proxy can reuse any other connection for another client.
+		conn.presentCredential(request.Header.Get(protocol.CredentialHeader))
+	}
+	conn.session.RecordRequest(responseHeaderBytes)
+	return conn.session.WaitUntilScheduled(admission.KindSetup, cost.HTTPRequest, responseHeaderBytes)
 }
 
-func waitForSignal(request *http.Request, signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	case <-getSession(request).Context().Done():
-		return false
+// chargingWriter pays for each chunk of a response before it writes it.
+type chargingWriter struct {
+	http.ResponseWriter
+	session *admission.Session
+}
+
+func (w chargingWriter) Write(data []byte) (int, error) {
+	// The file server holds a buffer of one chunk while it waits.
+	w.session.ReserveMemory(fileChunkBytes)
+	defer w.session.ReleaseMemory(fileChunkBytes)
+	writtenBytes := 0
+	for chunk := range slices.Chunk(data, fileChunkBytes) {
+		estimate := cost.SocketCall + cost.Multiply(len(chunk), cost.RawByte)
+		if err := w.session.WaitUntilScheduled(admission.KindPage, estimate, len(chunk)); err != nil {
+			return writtenBytes, err
+		}
+		byteCount, err := w.ResponseWriter.Write(chunk)
+		writtenBytes += byteCount
+		if err != nil {
+			return writtenBytes, err
+		}
 	}
+	return writtenBytes, nil
 }
 
 func servePreflight(writer http.ResponseWriter, _ *http.Request) {
@@ -64,38 +99,51 @@ func servePreflight(writer http.ResponseWriter, _ *http.Request) {
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-func writeHealth(writer http.ResponseWriter, err error) {
-	writer.Header().Set("Cache-Control", "no-store")
-	if err != nil {
-		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	_, _ = fmt.Fprintln(writer, "ok") // A failed write closes the connection.
-}
-
 func writeJSON(writer http.ResponseWriter, status int, body []byte) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body) // A failed write closes the connection.
 }
 
-func (s *server) newHTTPExchange(request *http.Request) (_ *exchange, delivered <-chan struct{}) {
-	session, done := getSession(request), make(chan struct{})
-	session.Charge(costHTTPRequest)
-	return &exchange{server: s, session: session, deliver: func(*exchange) { close(done) }}, done
+// newHTTPExchange returns an exchange, and a function that returns true once it has its replies, or false if the
+// connection closes first.
+func (s *server) newHTTPExchange(request *http.Request) (_ *exchange, waitForReplies func() bool) {
+	session := getConn(request).session
+	delivered := make(chan struct{})
+	return &exchange{server: s, session: session, deliver: func(*exchange) { close(delivered) }}, func() bool {
+		select {
+		case <-delivered:
+			return true
+		case <-session.Context().Done():
+			return false
+		}
+	}
+}
+
+// bodyReader extends the read deadline before each read, so that a body may take any time while it makes progress.
+type bodyReader struct {
+	body io.Reader
+	conn *sessionConn
+}
+
+func (r bodyReader) Read(data []byte) (int, error) {
+	if err := r.conn.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return 0, err
+	}
+	return r.body.Read(data)
 }
 
 func (s *server) serveRPC(writer http.ResponseWriter, request *http.Request) {
-	e, delivered := s.newHTTPExchange(request)
+	e, waitForReplies := s.newHTTPExchange(request)
 	defer e.releaseMemory()
 	e.messageBytes = int(min(request.ContentLength, maxHeaderBytes))
 	if request.ContentLength > MaxMessageBytes {
-		e.refuseMessage(jsonrpc.NullID, errMessageTooLarge)
-	} else if e.receiveMessage(request.Body, false) != nil {
+		e.newOnlyCall(jsonrpc.NullID).reject(errMessageTooLarge)
+	} else if e.receiveMessage(bodyReader{request.Body, getConn(request)}, false) != nil {
 		e.session.Close()
 		return
 	}
-	if !waitForSignal(request, delivered) {
+	if !waitForReplies() {
 		return
 	}
 	switch body := e.appendResponse(nil); {
@@ -113,17 +161,14 @@ func (s *server) serveRoot(writer http.ResponseWriter, request *http.Request) {
 	text := request.PathValue("epoch")
 	epoch, isNumber := math.ParseUint64(text)
 	if !isNumber && text != "latest" {
-		err := protocol.Errorf(protocol.ReasonMalformed, `epoch is %.32q, expected a 64-bit decimal or hex number or "latest"`, text)
-		writeError(writer, http.StatusBadRequest, err)
+		writeError(writer, http.StatusBadRequest, protocol.Errorf(protocol.ReasonMalformed,
+			`epoch is %.32q, expected a 64-bit decimal or hex number or "latest"`, text))
 		return
 	}
-	e, delivered := s.newHTTPExchange(request)
+	e, waitForReplies := s.newHTTPExchange(request)
 	defer e.releaseMemory()
-	e.allocateReplies(1)
-	e.session.Schedule(admission.CostRequest, func() {
-		s.findRoot(e.newCall(0, jsonrpc.NullID), EpochSelector{epoch: protocol.Uint64(epoch), isLatest: !isNumber}, nil)
-	})
-	if !waitForSignal(request, delivered) {
+	selector := EpochSelector{epoch: protocol.Uint64(epoch), isLatest: !isNumber}
+	if getRoot(e.newOnlyCall(jsonrpc.NullID), &rootParams{Epoch: selector}) != nil || !waitForReplies() {
 		return
 	}
 	switch root, isResolved := e.replies[0].Result.(json.RawMessage); {
@@ -132,14 +177,15 @@ func (s *server) serveRoot(writer http.ResponseWriter, request *http.Request) {
 	case !isResolved:
 		writeJSON(writer, http.StatusNotFound, []byte("null"))
 	default:
-		if isNumber { // The root is final, but its signers change when replicas are replaced.
-			writer.Header().Set("Cache-Control", "public, max-age=10")
+		if isNumber {
+			writer.Header().Set("Cache-Control", rootCacheControl)
 		}
 		writeJSON(writer, http.StatusOK, root)
 	}
 }
 
 func writeError(writer http.ResponseWriter, status int, err error) {
-	body, _ := json.Marshal(map[string]*jsonrpc.Error{"error": jsonrpc.ConvertError(err)}) // It has only integers and strings.
+	// The value has only integers and strings.
+	body, _ := json.Marshal(map[string]*jsonrpc.Error{"error": jsonrpc.ConvertError(err)})
 	writeJSON(writer, status, body)
 }

@@ -1,128 +1,102 @@
 package api
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
-
 	"arbiter/internal/node/admission"
+	"arbiter/internal/node/admission/cost"
 	"arbiter/internal/tournament"
-	"arbiter/internal/wire/jsonrpc"
 	"arbiter/protocol"
 )
 
 const submitMethodName = "arbiter_submit"
 
-// handler runs in a job. It returns an error for an invalid request, and otherwise finishes the call, now or later.
-type handler func(*call) error
-
-type method struct {
-	handle   handler
-	duration prometheus.Observer
-}
-
-func (s *server) listMethods() map[string]method {
+func init() {
 	type machine = tournament.Machine
 	type archive = tournament.Archive
-	view, read := s.replica.ViewMachine, s.replica.ReadArchive
-	methods := map[string]method{}
-	for name, handle := range map[string]handler{
-		submitMethodName:          s.submitJSON,
-		"arbiter_getRoot":         s.getRoot,
-		"arbiter_getRoots":        s.getRoots,
-		"arbiter_getRootForBlock": handleLookup(view, s.getEpochOfBlock),
-		"arbiter_getLedger":       handleSummary(func(summary protocol.Summary) any { return summary.Ledger }),
-		"arbiter_getSummary":      handleSummary(func(summary protocol.Summary) any { return summary }),
-		"arbiter_getConfig":       handleLocally(s.getConfig),
-		"arbiter_getStatus":       handleLocally(func(*call) (any, error) { return s.replica.Status(), nil }),
-		"arbiter_ping":            handleLocally(func(*call) (any, error) { return true, s.replica.CheckReady() }),
-		"arbiter_getEpoch":        handleLookup(view, (*machine).GetEpoch),
-		"arbiter_getEpochs":       handleMachinePage((*machine).GetEpochs),
-		"arbiter_getClaim":        handleLookup(view, (*machine).GetClaim),
-		"arbiter_getClaims":       s.getClaims,
-		"arbiter_getBackers":      s.getBackers,
-		"arbiter_getCheckpoints":  handleLookup(read, archive.GetCheckpoints),
-		"arbiter_getDivergences":  s.getDivergences,
-		"arbiter_getTournament":   handleLookup(view, (*machine).GetTournament),
-		"arbiter_getTournaments":  handleMachinePage((*machine).GetTournaments),
-		"arbiter_getAccount":      handleLookup(view, (*machine).GetAccount),
-		"arbiter_getAccounts":     handleMachinePage((*machine).GetAccounts),
-		"arbiter_getDeposits":     handleArchivePage(archive.GetDeposits),
-		"arbiter_getPayouts":      handleArchivePage(archive.GetPayouts),
-		"arbiter_getEliminations": handleArchivePage(archive.GetEliminations),
-		"arbiter_getEvidence":     handleLookup(read, archive.GetEvidence),
-		"arbiter_getSubmission":   handleLookup(read, archive.GetResult),
-		"arbiter_getSubmissions":  handleArchivePage(archive.GetResults),
-		"arbiter_getEvents":       s.getEvents,
-		"arbiter_getChallenge":    requireSocket(handleLocally(func(c *call) (any, error) { return c.session.Challenge(), nil })),
-		"arbiter_authenticate":    requireSocket(authenticateSession),
-		"arbiter_subscribe":       requireSocket(s.handleSubscribe("arbiter_subscription")),
-		"arbiter_unsubscribe":     requireSocket(cancelSubscription),
-		// viem's WebSocket transport subscribes only under these names.
-		"eth_subscribe":   requireSocket(s.handleSubscribe("eth_subscription")),
-		"eth_unsubscribe": requireSocket(cancelSubscription),
-	} {
-		methods[name] = method{handle, s.metrics.durations.WithLabelValues(name)}
-	}
-	for _, registered := range registeredMethods {
-		methods[registered.Name] = method{registered.start, s.metrics.durations.WithLabelValues(registered.Name)}
-	}
-	return methods
+	registerMethods(
+		newMethod(submitMethodName, admission.KindSubmission, 1, submitJSON),
+
+		newLocalQuery("arbiter_getConfig", admission.KindSetup, (*server).getConfig),
+		newMethod("arbiter_getChallenge", admission.KindSetup, 0, getChallenge).requireWebSocket(),
+		newMethod("arbiter_authenticate", admission.KindCredential, 2, authenticateSession).requireWebSocket(),
+
+		newLocalQuery("arbiter_ping", admission.KindStatus, (*server).answerPing),
+		newLocalQuery("arbiter_getStatus", admission.KindStatus, (*server).getStatus),
+		newMethod("arbiter_getRoot", admission.KindStatus, 1, getRoot),
+		newSummaryQuery("arbiter_getSummary", func(summary *protocol.Summary) any { return summary }),
+		newSummaryQuery("arbiter_getLedger", func(summary *protocol.Summary) any { return summary.Ledger }),
+		newSubscribeMethod("arbiter"),
+		newUnsubscribeMethod("arbiter"),
+		// viem's WebSocket transport subscribes only in this namespace.
+		newSubscribeMethod("eth"),
+		newUnsubscribeMethod("eth"),
+
+		newMethod("arbiter_getRootForBlock", admission.KindLookup, 1, getRootForBlock),
+		newMachineLookup("arbiter_getEpoch", admission.KindLookup, (*machine).GetEpoch),
+		newMachineLookup("arbiter_getClaim", admission.KindLookup, (*machine).GetClaim),
+		newMachineLookup("arbiter_getTournament", admission.KindLookup, (*machine).GetTournament),
+		newMachineLookup("arbiter_getAccount", admission.KindLookup, (*machine).GetAccount),
+		newArchiveLookup("arbiter_getSubmission", admission.KindLookup, archive.GetResult),
+
+		newMethod("arbiter_getRoots", admission.KindDispute, 0, getRoots),
+		newMachinePage("arbiter_getEpochs", admission.KindDispute, (*machine).GetEpochs),
+		newMethod("arbiter_getClaims", admission.KindDispute, 0, getClaims),
+		newMethod("arbiter_getDivergences", admission.KindDispute, 2, getDivergences),
+		newArchiveLookup("arbiter_getCheckpoints", admission.KindDispute, archive.GetCheckpoints),
+
+		newMethod("arbiter_getBackers", admission.KindPage, 1, getBackers),
+		newMachinePage("arbiter_getTournaments", admission.KindPage, (*machine).GetTournaments),
+		newMachinePage("arbiter_getAccounts", admission.KindPage, (*machine).GetAccounts),
+		newArchivePage("arbiter_getDeposits", admission.KindPage, archive.GetDeposits),
+		newArchivePage("arbiter_getPayouts", admission.KindPage, archive.GetPayouts),
+		newArchivePage("arbiter_getEliminations", admission.KindPage, archive.GetEliminations),
+		newArchivePage("arbiter_getSubmissions", admission.KindPage, archive.GetResults),
+		newArchiveLookup("arbiter_getEvidence", admission.KindPage, archive.GetEvidence),
+		newMethod("arbiter_getEvents", admission.KindPage, 0, getEvents),
+	)
 }
 
-func (s *server) dispatchCall(c *call, byteCount int) {
-	// The largest valid request is an indented validity proof.
-	maxByteCount := 128<<10 + s.domain.SegmentCount()<<10
-	selected, exists := s.methods[c.Method]
-	switch {
-	case !exists:
-		c.reject(jsonrpc.NewMalformedError(jsonrpc.CodeMethodNotFound, "method %.64q does not exist", c.Method))
-	case byteCount > maxByteCount:
-		c.reject(protocol.Errorf(protocol.ReasonMalformed, "request has %d bytes, limit %d", byteCount, maxByteCount))
-	default:
-		if c.duration = selected.duration; byteCount > unchargedBytes {
-			c.session.Charge(admission.Cost(byteCount) * admission.CostJSONByte)
-		}
-		if err := selected.handle(c); err != nil {
-			c.reject(err)
-		}
+func (s *server) answerPing() (bool, error)           { return true, s.replica.CheckReady() }
+func (s *server) getStatus() (protocol.Status, error) { return s.replica.GetStatus(), nil }
+
+func submitJSON(c *call, params *struct{ Submission protocol.Submission }) error {
+	err := c.session.CheckSubmissionBacklog()
+	if err == nil {
+		c.session.Submit(&params.Submission, nil, c.finishSubmission)
 	}
+	return err
 }
 
-func (s *server) submitJSON(c *call) error {
-	submission := new(protocol.Submission)
-	if err := c.DecodeParams(1, submission); err != nil {
-		return err
+// submitBinary decodes without a job, because that costs less than reading the message did.
+func submitBinary(c *call, encoded []byte) {
+	c.duration = c.server.methods[submitMethodName].duration
+	var submission *protocol.Submission
+	err := c.session.CheckSubmissionBacklog()
+	if err == nil {
+		submission, err = protocol.DecodeSubmission(encoded)
 	}
-	c.session.Submit(submission, nil, c.finishSubmission)
-	return nil
-}
-
-// submitBinary needs no job of its own, because decoding costs less than reading the message did.
-func (s *server) submitBinary(c *call, encoded []byte) {
-	c.duration = s.methods[submitMethodName].duration
-	if submission, err := protocol.DecodeSubmission(encoded); err != nil {
+	if err != nil {
+		c.exchange.releaseMemory()
 		c.reject(err)
-	} else {
-		c.session.Submit(submission, encoded, c.finishSubmission)
+		return
 	}
+	c.session.Submit(submission, encoded, c.finishSubmission)
 }
 
 func (c *call) finishSubmission(outcome tournament.Outcome) { c.finish(&outcome.Result, outcome.Err) }
 
-func requireSocket(handle handler) handler {
-	return func(c *call) error {
-		if c.socket == nil {
-			return jsonrpc.NewMalformedError(jsonrpc.CodeMethodNotFound, "%s needs a WebSocket connection", c.Method)
-		}
-		return handle(c)
-	}
+func getChallenge(c *call, _ *noParams) error {
+	c.answerLocally(cost.Request, func() (any, error) { return c.session.GetChallenge(), nil })
+	return nil
 }
 
-func authenticateSession(c *call) error {
-	var identity protocol.Address
-	var signature protocol.Signature
-	if err := c.DecodeParams(2, &identity, &signature); err != nil {
-		return err
-	}
-	c.finish(true, c.session.Authenticate(identity, signature))
+type authenticateParams struct {
+	Sender    protocol.Address
+	Signature protocol.Signature
+}
+
+func authenticateSession(c *call, params *authenticateParams) error {
+	c.answerLocally(lookupCost+cost.Signature, func() (any, error) {
+		return true, c.session.Authenticate(params.Sender, params.Signature)
+	})
 	return nil
 }

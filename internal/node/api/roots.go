@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"arbiter/internal/node/admission"
+	"arbiter/internal/node/admission/cost"
 	"arbiter/protocol"
 )
 
@@ -14,8 +15,10 @@ type EpochSelector struct {
 	isLatest bool
 }
 
+// UnmarshalText implements encoding.TextUnmarshaler.
 func (e *EpochSelector) UnmarshalText(text []byte) error {
-	if e.isLatest = string(text) == "latest"; e.isLatest {
+	e.isLatest = string(text) == "latest"
+	if e.isLatest {
 		return nil
 	}
 	if err := e.epoch.UnmarshalText(text); err != nil || len(text) == 0 {
@@ -29,38 +32,45 @@ func (s *server) getResolvedEpoch() protocol.Uint64 {
 	return summary.ResolvedEpoch
 }
 
-func (s *server) getRoot(c *call) error {
-	var selector EpochSelector
-	var seenEpoch *protocol.Uint64
-	if err := c.DecodeParams(1, &selector, &seenEpoch); err != nil {
-		return err
+type rootParams struct {
+	Epoch     EpochSelector
+	SeenEpoch *protocol.Uint64
+}
+
+// getRoot answers locally if the root has resolved here, or if the client accepts any root from SeenEpoch on.
+func getRoot(c *call, params *rootParams) error {
+	s := c.server
+	isLocal := params.Epoch.epoch <= s.getResolvedEpoch()
+	if params.Epoch.isLatest {
+		isLocal = params.SeenEpoch != nil && *params.SeenEpoch <= s.getResolvedEpoch() && s.replica.CheckReady() == nil
 	}
-	s.findRoot(c, selector, seenEpoch)
+	answer := func() { finishWithRoot(c, params.Epoch) }
+	if isLocal {
+		c.session.Schedule(c.work, cost.Request, answer)
+	} else {
+		c.scheduleAfterBarrier(admission.ScopeRoots, cost.Request, answer)
+	}
 	return nil
 }
 
-// findRoot answers locally if the root has resolved here, or if the client accepts any root from seenEpoch on.
-func (s *server) findRoot(c *call, selector EpochSelector, seenEpoch *protocol.Uint64) {
-	answer := func(err error) {
-		resolvedEpoch := s.getResolvedEpoch()
-		if selector.isLatest {
-			selector.epoch = resolvedEpoch
-		}
-		if err != nil || selector.epoch > resolvedEpoch {
+func finishWithRoot(c *call, selector EpochSelector) {
+	err := c.server.checkCaughtUp()
+	resolvedEpoch := c.server.getResolvedEpoch()
+	if selector.isLatest {
+		selector.epoch = resolvedEpoch
+	}
+	if err != nil || selector.epoch > resolvedEpoch {
+		c.finish(nil, err)
+		return
+	}
+	c.server.roots.readItems(c.session, c.work, selector.epoch, 1, func(roots []json.RawMessage, err error) {
+		if err != nil {
 			c.finish(nil, err)
 			return
 		}
-		s.loadRoots(c, selector.epoch, 1, func(roots []json.RawMessage) { c.finish(roots[0], nil) })
-	}
-	isLocal := selector.epoch <= s.getResolvedEpoch()
-	if selector.isLatest {
-		isLocal = seenEpoch != nil && *seenEpoch <= s.getResolvedEpoch() && s.replica.CheckReady() == nil
-	}
-	if isLocal {
-		answer(s.checkCaughtUp())
-	} else {
-		c.session.AfterRootBarrier(answer)
-	}
+		c.addResultBytes(len(roots[0]), 0)
+		c.finish(roots[0], nil)
+	})
 }
 
 // checkCaughtUp lets a replica that has only lost its majority go on serving resolved roots, which never change.
@@ -71,41 +81,32 @@ func (s *server) checkCaughtUp() error {
 	return nil
 }
 
-// loadRoots passes between 1 and count resolved, certified roots to resume, or finishes the call with an error.
-func (s *server) loadRoots(c *call, from protocol.Uint64, count int, resume func([]json.RawMessage)) {
-	if roots := s.roots.getCachedItems(from, count); len(roots) == count {
-		resume(roots)
-		return
-	}
-	go func() { // Certification waits for other replicas.
-		c.reserveMemory(goroutineBytes)
-		if roots, err := s.roots.loadItems(c.session.Context(), s.roots.selectLane(c.session), from, count); err != nil {
-			c.finish(nil, err)
-		} else {
-			resume(roots)
-		}
-	}()
+func getRoots(c *call, params *pageParams) error {
+	c.scheduleAfterBarrier(admission.ScopeRoots, cost.Request, func() { finishWithRoots(c, *params) })
+	return nil
 }
 
-func (s *server) getRoots(c *call) error {
-	var params pageParams
-	if err := c.DecodeParams(0, &params.cursor, &params.limit); err != nil {
-		return err
+func finishWithRoots(c *call, params pageParams) {
+	resolvedEpoch := c.server.getResolvedEpoch()
+	switch {
+	case c.isBatchFull():
+		c.finish(nil, errBatchResultTooLarge)
+		return
+	case params.Cursor > resolvedEpoch:
+		c.finish(appendPageSuffix([]byte(pagePrefix), nil), nil)
+		return
 	}
-	c.scheduleAfterBarrier(func() {
-		resolvedEpoch := s.getResolvedEpoch()
-		page := protocol.Page[json.RawMessage]{Items: []json.RawMessage{}}
-		if params.cursor > resolvedEpoch {
-			c.finish(page, nil)
-			return
+	count := min(params.getLimit(), maxLoadCount, int(resolvedEpoch-params.Cursor+1))
+	if c.session.IsContended(c.work) || c.session.IsContended(admission.KindCertificate) {
+		count = min(count, firstChunkLength)
+	}
+	c.server.roots.readItems(c.session, c.work, params.Cursor, count, func(roots []json.RawMessage, err error) {
+		var next *protocol.Uint64
+		if end := params.Cursor + protocol.Uint64(len(roots)); end <= resolvedEpoch {
+			next = &end
 		}
-		count := min(params.getLimit(), maxLoadCount, int(resolvedEpoch-params.cursor+1))
-		s.loadRoots(c, params.cursor, count, func(roots []json.RawMessage) {
-			if page.Items = roots; params.cursor+protocol.Uint64(len(roots)) <= resolvedEpoch {
-				page.Next = new(params.cursor + protocol.Uint64(len(roots)))
-			}
-			c.session.Schedule(admission.CostRequest, func() { c.finishQuery(func() (any, error) { return page, nil }) })
-		})
+		page := appendPageSuffix(appendElements([]byte(pagePrefix), roots...), next)
+		c.addResultBytes(len(page), cost.Multiply(len(page), cost.RawByte))
+		c.finish(page, err)
 	})
-	return nil
 }

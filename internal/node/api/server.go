@@ -5,13 +5,14 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/node/admission"
 	"arbiter/internal/wire/jsonrpc"
@@ -30,7 +31,7 @@ const (
 	MaxSubscriptions = 8
 
 	maxHeaderBytes = 8 << 10
-	// transferTimeout bounds the reading of a request that has begun, and the writing of a response.
+	// transferTimeout bounds the reading of an HTTP header, and each read of a body or write that makes no progress.
 	transferTimeout = 10 * time.Second
 	idleTimeout     = 2 * time.Minute
 )
@@ -42,7 +43,7 @@ type Replica interface {
 	Certify(ctx context.Context, roots []protocol.Root) error
 	GetSigners() []protocol.Address
 	CheckReady() error
-	Status() protocol.Status
+	GetStatus() protocol.Status
 }
 
 type server struct {
@@ -50,53 +51,61 @@ type server struct {
 	replica   Replica
 	domain    *protocol.Domain
 	admission *admission.Controller
-	methods   map[string]method
-	roots     *feed
-	events    *feed
-	// discards paces the reading of messages that are refused without being decoded.
-	discards *pacer
-	metrics  *metrics
+	methods   map[string]*servedMethod
+	roots     *rootFeed
+	events    *eventFeed
+	metrics   *metrics
+}
+
+type servedMethod struct {
+	Method
+	duration prometheus.Observer
 }
 
 // Serve serves the API on listener until ctx ends, and then closes the listener and all connections.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	s := newServer(options)
-	listener = sessionListener{listener, s.admission}
-	if options.TLS != nil {
-		config := options.TLS.Clone()
-		config.NextProtos = []string{"http/1.1"} // HTTP/2 would let one connection hold many blocked handlers.
-		listener = tls.NewListener(listener, config)
-	}
 	httpServer := &http.Server{
-		Handler: s.newRouter(options.Dashboard), ConnContext: attachSession, MaxHeaderBytes: maxHeaderBytes,
-		ReadTimeout: transferTimeout, WriteTimeout: 3 * transferTimeout, IdleTimeout: idleTimeout,
+		Handler: s.newRouter(), ConnContext: attachConn, MaxHeaderBytes: maxHeaderBytes,
+		DisableGeneralOptionsHandler: true, // It would answer "OPTIONS *" without admission.
+		ReadTimeout:                  transferTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var background sync.WaitGroup
-	defer background.Wait()
-	defer cancel()
-	background.Go(func() { s.publishHeads(ctx) })
-	background.Go(func() { s.roots.prefetchItems(ctx) })
-	background.Go(func() {
-		s.admission.Run(ctx)
-		_ = httpServer.Close() // Serve reports a failure of the listener.
-	})
-	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	group, ctx := errgroup.WithContext(ctx)
+	for _, followReplica := range []func(context.Context){s.roots.followReplica, s.events.followReplica} {
+		group.Go(func() error {
+			followReplica(ctx)
+			return nil
+		})
 	}
-	return nil
+	group.Go(func() error {
+		defer httpServer.Close()
+		return s.admission.Run(ctx)
+	})
+	group.Go(func() error {
+		err := httpServer.Serve(newListener(listener, s.admission, options.TLS))
+		if errors.Is(err, http.ErrServerClosed) {
+			return nil
+		}
+		return err
+	})
+	return group.Wait()
 }
 
 func newServer(options Options) *server {
+	const bytesPerMegabit = 125_000
 	s := &server{
-		options: options, replica: options.Replica, domain: options.Replica.Domain(), metrics: newMetrics(options.Registerer),
-		roots: newRootFeed(options.Replica), events: newEventFeed(options.Replica), discards: newPacer(0.25),
+		options: options, replica: options.Replica, domain: options.Replica.Domain(),
+		metrics: newMetrics(options.Registerer), methods: map[string]*servedMethod{},
+		roots: &rootFeed{replica: options.Replica}, events: &eventFeed{replica: options.Replica},
 		admission: admission.New(admission.Options{
 			Replica: options.Replica, Logger: options.Logger, Registerer: options.Registerer,
-			MaxSessions: fitFileLimit(cmp.Or(options.MaxConnections, DefaultMaxConnections)),
+			MaxSessions:    fitFileLimit(cmp.Or(options.MaxConnections, DefaultMaxConnections)),
+			BytesPerSecond: cmp.Or(options.BandwidthMbps, DefaultBandwidthMbps) * bytesPerMegabit,
 		}),
 	}
-	s.methods = s.listMethods()
+	for _, method := range registeredMethods {
+		s.methods[method.Name] = &servedMethod{method, s.metrics.durations.WithLabelValues(method.Name)}
+	}
 	return s
 }

@@ -2,8 +2,8 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -12,6 +12,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"arbiter/internal/node/admission"
+	"arbiter/internal/node/admission/cost"
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/internal/wire/wsconn"
 	"arbiter/protocol"
@@ -33,24 +34,28 @@ type socket struct {
 
 	mutex              sync.Mutex
 	lastSubscriptionID uint64
-	subscriptions      map[string]context.CancelFunc
+	subscriptions      map[string]*subscription
 }
 
 func (s *server) upgradeConnection(writer http.ResponseWriter, request *http.Request) {
-	conn, err := wsconn.Upgrade(writer, request, transferTimeout)
+	conn, err := wsconn.Upgrade(writer, request, 0) // sessionConn sets the write deadlines.
 	if err != nil {
 		return // Upgrade has answered.
 	}
 	// A new goroutine lets the request and the handler's grown stack be freed.
-	go (&socket{server: s, session: getSession(request), conn: conn}).serveMessages()
+	go (&socket{server: s, session: getConn(request).session, conn: conn}).serveMessages()
 }
 
 func (s *socket) serveMessages() {
+	defer s.removeAllSubscriptions()
 	defer s.session.Close()
+	defer s.session.CloseOnPanic()
 	s.conn.SetReadLimit(2 * MaxMessageBytes) // Up to this size the client gets an error reply and keeps its connection.
 	s.conn.SetPingHandler(func(payload string) error {
-		err := s.conn.WriteControl(websocket.PongMessage, []byte(payload), time.Now().Add(transferTimeout))
-		return errors.Join(err, s.acceptControlFrame(payload))
+		if err := s.acceptControlFrame(payload); err != nil {
+			return err
+		}
+		return s.conn.WriteControl(websocket.PongMessage, []byte(payload), time.Now().Add(transferTimeout))
 	})
 	s.conn.SetPongHandler(s.acceptControlFrame)
 	s.schedulePing()
@@ -84,8 +89,8 @@ func sendResponse(e *exchange) {
 // finishWrite starts the exchange's subscriptions, whose first notification must follow the response.
 func (e *exchange) finishWrite() {
 	e.releaseMemory()
-	for _, run := range e.subscriptions {
-		go run()
+	for _, added := range e.subscriptions {
+		added.scheduleUpdate()
 	}
 }
 
@@ -93,49 +98,68 @@ func (s *socket) schedulePing() {
 	ctx, cancel := context.WithTimeout(s.session.Context(), pingInterval)
 	context.AfterFunc(ctx, func() {
 		cancel()
-		if s.session.Context().Err() == nil && s.conn.WriteControl(websocket.PingMessage, nil, time.Now().Add(transferTimeout)) == nil {
+		if s.session.WaitUntilScheduled(admission.KindStatus, cost.SocketCall, 0) != nil {
+			return
+		}
+		if s.conn.WriteControl(websocket.PingMessage, nil, time.Now().Add(transferTimeout)) == nil {
 			s.schedulePing()
 		}
 	})
 }
 
 // acceptControlFrame extends the idle timeout of a connection that has a subscription or priority.
-func (s *socket) acceptControlFrame(string) error {
+func (s *socket) acceptControlFrame(payload string) error {
 	s.mutex.Lock()
 	hasSubscription := len(s.subscriptions) > 0
 	s.mutex.Unlock()
 	if hasSubscription || s.session.HasPriority() {
 		_ = s.conn.SetReadDeadline(time.Now().Add(idleTimeout)) // The read reports a closed connection.
 	}
-	return s.server.discards.waitForBudget(s.session.Context(), admission.CostRequest)
+	s.session.RecordRequest(len(payload))
+	return s.session.WaitUntilScheduled(admission.KindStatus, 2*cost.SocketCall, len(payload))
 }
 
 func (s *socket) addSubscription(e *exchange, added *subscription) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.subscriptions) >= MaxSubscriptions {
-		return protocol.Errorf(protocol.ReasonOverloaded, "this connection has %d subscriptions, which is the limit", MaxSubscriptions)
+		return protocol.Errorf(protocol.ReasonOverloaded,
+			"this connection has %d subscriptions, which is the limit", MaxSubscriptions)
+	}
+	if err := s.session.Context().Err(); err != nil {
+		return err
 	}
 	if s.subscriptions == nil {
-		s.subscriptions = map[string]context.CancelFunc{}
+		s.subscriptions = map[string]*subscription{}
 	}
 	s.lastSubscriptionID++
-	added.id = fmt.Sprintf(`"%#x"`, s.lastSubscriptionID)
-	ctx, cancel := context.WithCancel(s.session.Context())
-	s.subscriptions[added.id] = cancel
-	e.subscriptions = append(e.subscriptions, func() { added.run(ctx) })
+	added.initialize(fmt.Sprintf(`"%#x"`, s.lastSubscriptionID))
+	s.subscriptions[added.id] = added
+	s.server.metrics.subscriptions.Inc()
+	e.subscriptions = append(e.subscriptions, added)
 	return nil
 }
 
 func (s *socket) removeSubscription(id string) (wasOpen bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	cancel, wasOpen := s.subscriptions[id]
+	removed, wasOpen := s.subscriptions[id]
 	if wasOpen {
-		cancel()
+		removed.cancel()
 		delete(s.subscriptions, id)
+		s.server.metrics.subscriptions.Dec()
 	}
 	return wasOpen
+}
+
+// removeAllSubscriptions must follow the closing of the session, after which none is added.
+func (s *socket) removeAllSubscriptions() {
+	s.mutex.Lock()
+	ids := slices.Collect(maps.Keys(s.subscriptions))
+	s.mutex.Unlock()
+	for _, id := range ids {
+		s.removeSubscription(id)
+	}
 }
 
 // closeWithError sends the error's reason in a close frame.

@@ -46,11 +46,11 @@ func Upgrade(writer http.ResponseWriter, request *http.Request, writeTimeout tim
 	return &Conn{Conn: socket, corked: corked, writeTimeout: writeTimeout}, nil
 }
 
-// Send queues a message and never blocks. The caller bounds the number of queued messages.
-func (c *Conn) Send(message Message) {
+// Send queues messages and never blocks. The caller bounds the number of queued messages.
+func (c *Conn) Send(messages ...Message) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queue = append(c.queue, message)
+	c.queue = append(c.queue, messages...)
 	if !c.isWriting {
 		c.isWriting = true
 		go c.drainQueue()

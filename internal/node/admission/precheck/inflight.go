@@ -1,4 +1,4 @@
-package admission
+package precheck
 
 import (
 	"sync"
@@ -34,11 +34,18 @@ func makeConflictKey(c *candidate) conflictKey {
 		return conflictKey{kind: protocol.KindDeposit, subject: c.Deposit.DepositID}
 	case c.ProveFault != nil:
 		receipt := &c.ProveFault.Receipt
-		return conflictKey{kind: protocol.KindProveFault, subject: receipt.PreRoot, epoch: receipt.Epoch, segment: receipt.Segment}
+		return conflictKey{
+			kind: protocol.KindProveFault, subject: receipt.PreRoot, epoch: receipt.Epoch, segment: receipt.Segment,
+		}
 	case c.ProveValidity != nil:
 		return conflictKey{kind: protocol.KindProveValidity, subject: c.ProveValidity.ClaimID}
+	case c.Withdraw != nil:
+		return conflictKey{kind: protocol.KindWithdraw, sender: c.Sender}
+	case c.Release != nil:
+		return conflictKey{kind: protocol.KindRelease, subject: c.Release.WithdrawalHash}
 	}
-	return conflictKey{kind: protocol.KindWithdraw, sender: c.Sender}
+	// Governance actions and bridge controls are numbered, so any two of one kind conflict.
+	return conflictKey{kind: c.Kind()}
 }
 
 // inFlightCommand is a command that this replica has admitted and not yet applied.
@@ -75,13 +82,16 @@ func newInFlightSet() *inFlightSet {
 
 // admitCandidate adds a candidate for which Machine.Check returned rejection, or defers it until a conflicting command
 // has been applied. If it does neither, the rejection stands.
-func (set *inFlightSet) admitCandidate(machine *tournament.Machine, c *candidate, rejection error) (_ *inFlightCommand, isDeferred bool) {
+func (set *inFlightSet) admitCandidate(
+	machine *tournament.Machine, c *candidate, rejection error,
+) (_ *inFlightCommand, isDeferred bool) {
 	key := makeConflictKey(c)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	var predecessor *inFlightCommand
 	if rejection != nil {
-		if predecessor = set.findPredecessor(c, protocol.GetReason(rejection)); predecessor == nil {
+		predecessor = set.findPredecessor(c, protocol.GetReason(rejection))
+		if predecessor == nil {
 			return nil, false
 		}
 	}
@@ -112,7 +122,7 @@ func (command *inFlightCommand) changesSender() bool {
 
 // findPredecessor returns the command in flight that removes the cause of a rejection, or nil.
 func (set *inFlightSet) findPredecessor(c *candidate, reason protocol.Reason) *inFlightCommand {
-	if reason == protocol.ReasonInvalidParent {
+	if reason == protocol.ReasonInvalidParent || reason == protocol.ReasonProposalLimit {
 		return set.commands[makeProposalKey(c.Sender, c.Propose.Parent)]
 	}
 	if reason == protocol.ReasonSealOutOfOrder {
@@ -128,7 +138,8 @@ func canFollow(machine *tournament.Machine, c *candidate, predecessor *inFlightC
 		return predecessor.isSubmitted.Load() && c.Seal.Epoch > sealedEpoch
 	}
 	claim := machine.GetClaim(c.ClaimID)
-	return predecessor.isSubmitted.Load() && predecessor.epoch < sealedEpoch && (claim == nil || claim.Status != protocol.StatusFaulty)
+	isFaulty := claim != nil && claim.Status == protocol.StatusFaulty
+	return predecessor.isSubmitted.Load() && predecessor.epoch < sealedEpoch && !isFaulty
 }
 
 // addToSender counts a proposal or a withdrawal. It defers the candidate and returns false if the sender's commands
@@ -176,7 +187,8 @@ func (set *inFlightSet) removeFromSender(command *inFlightCommand) (resumed []*c
 	if command.isExtra {
 		sender.extraCount--
 	}
-	if sender.epochCounts[command.epoch]--; sender.epochCounts[command.epoch] == 0 {
+	sender.epochCounts[command.epoch]--
+	if sender.epochCounts[command.epoch] == 0 {
 		delete(sender.epochCounts, command.epoch)
 	}
 	if len(sender.epochCounts) > 0 {

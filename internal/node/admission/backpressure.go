@@ -1,0 +1,128 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"arbiter/internal/node/admission/cost"
+)
+
+const (
+	// A connection is not read while it has this many queued jobs or barrier waits, or holds this many bytes.
+	maxQueuedJobs      = 32
+	maxBarrierWaits    = 256
+	sessionWindowBytes = 8 << 20
+	// While all sessions together have more than congestedPendingCount jobs and waits, a connection may have one.
+	// A client with priority may then have maxCongestedPending over all of its connections.
+	congestedPendingCount = 4096
+	maxCongestedPending   = 12
+
+	// inputGrantBytes is what a new connection may read, and what one job of KindReceive adds for a metered one.
+	inputGrantBytes     = 16 << 10
+	unmeteredGrantBytes = 128 << 10
+	maxInputBytes       = 1 << 20
+	// maxUnpaidReads bounds the system calls that a client can cause with tiny packets.
+	maxUnpaidReads = 32
+)
+
+// addPending changes one of the session's counters, and the sums of the client and of the controller.
+func (s *Session) addPending(counter *atomic.Int32, payer *client, delta int32) {
+	payer.pendingCount.Add(delta)
+	s.controller.pendingCount.Add(delta)
+	count := counter.Add(delta)
+	// Waking the reader at half of a limit lets it read many requests per wake-up.
+	if delta < 0 && (count < maxCongestedPending || count == maxQueuedJobs/2 || count == maxBarrierWaits/2) {
+		s.wakeReader()
+	}
+}
+
+func (s *Session) wakeReader() {
+	select {
+	case s.capacityFreed <- struct{}{}:
+	default:
+	}
+}
+
+// waitUntil returns nil once condition holds. Only the goroutine that reads the connection calls it.
+func (s *Session) waitUntil(condition func() bool) error {
+	for !s.isClosed() && !condition() {
+		select {
+		case <-s.capacityFreed:
+		case <-s.lifetime.Done():
+		}
+	}
+	return s.lifetime.Err()
+}
+
+// WaitForMessageCapacity returns nil once the next message may be read, so a client is slowed instead of refused.
+func (s *Session) WaitForMessageCapacity() error {
+	return s.waitUntil(func() bool { return s.canStartCall() && !s.isWindowFull() })
+}
+
+// WaitForCallCapacity returns nil once the next request of a batch may start.
+func (s *Session) WaitForCallCapacity() error { return s.waitUntil(s.canStartCall) }
+
+func (s *Session) isWindowFull() bool {
+	heldBytes, _ := s.getMemoryUse()
+	return heldBytes >= sessionWindowBytes
+}
+
+func (s *Session) canStartCall() bool {
+	waitCount := s.barrierWaitCount.Load()
+	jobCount := s.queuedJobCount.Load()
+	switch {
+	case jobCount+waitCount == 0:
+		return true
+	case jobCount >= maxQueuedJobs || waitCount >= maxBarrierWaits:
+		return false
+	case s.controller.pendingCount.Load() <= congestedPendingCount && !s.controller.sessions.isMemoryScarce():
+		return true
+	}
+	owner := s.selectClass(KindSubmission)
+	return owner == classReserved || owner.hasPriority() && s.client.Load().pendingCount.Load() < maxCongestedPending
+}
+
+// inputAllowance is what a connection may read without a job of KindReceive. Small requests and admitted submissions
+// restore it, so an honest agent's connection never competes for input with junk.
+type inputAllowance struct {
+	mutex           sync.Mutex
+	byteCount       int
+	unpaidReadCount int
+}
+
+// add returns the new values.
+func (a *inputAllowance) add(byteCount, paidReadCount int) (allowedBytes, unpaidReadCount int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.byteCount = min(a.byteCount+byteCount, maxInputBytes)
+	a.unpaidReadCount = max(0, a.unpaidReadCount-paidReadCount)
+	return a.byteCount, a.unpaidReadCount
+}
+
+// WaitForInput returns the positive number of bytes that the next read from the connection may return.
+func (s *Session) WaitForInput() (int, error) {
+	allowedBytes, unpaidReadCount := s.input.add(0, 0)
+	if allowedBytes > 0 && unpaidReadCount < maxUnpaidReads {
+		return allowedBytes, nil
+	}
+	grantBytes := unmeteredGrantBytes
+	if s.isMetered.Load() {
+		grantBytes = inputGrantBytes
+	}
+	grantBytes = max(0, grantBytes-allowedBytes)
+	estimate := cost.Multiply(unpaidReadCount, cost.SocketCall) + cost.Multiply(grantBytes, cost.RawByte)
+	if err := s.WaitUntilScheduled(KindReceive, estimate, grantBytes); err != nil {
+		return 0, err
+	}
+	allowedBytes, _ = s.input.add(grantBytes, unpaidReadCount)
+	return allowedBytes, nil
+}
+
+// RecordInput reports one read from the connection.
+func (s *Session) RecordInput(byteCount int) { s.input.add(-byteCount, -1) }
+
+// RecordRequest restores the input that the job of a request pays for: its framing, and a small request itself.
+func (s *Session) RecordRequest(byteCount int) {
+	const framingBytes, maxPaidBytes = 48, 256
+	s.input.add(min(byteCount+framingBytes, maxPaidBytes), 2)
+}

@@ -1,0 +1,120 @@
+package admission
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/node/admission/fairqueue"
+	"arbiter/internal/node/admission/precheck"
+	"arbiter/internal/tournament"
+)
+
+const (
+	// logWindowBytes bounds the commands in flight. The log is FIFO, so this is what a priority command waits for.
+	logWindowBytes = 4 << 20
+	// minCommandBytes is the least that a command counts against the window, since readers wait until it is applied.
+	minCommandBytes = 32 << 10
+	// credentialWeightFactor favors the one job that an agent's new connection shares with anonymous clients.
+	credentialWeightFactor = 8
+)
+
+// capacity divides a replica's processors, bandwidth and log between the queues. Only inFlightBytes ever changes.
+type capacity struct {
+	processorCount int
+	tiers          [tierCount]tierCapacity
+	queues         [classCount][kindCount]*fairqueue.Queue
+	inFlightBytes  atomic.Int64
+}
+
+type tierCapacity struct {
+	schedulers [dependencyCount]*fairqueue.Scheduler
+	// The budgets of tierReserved are nil, which is unlimited.
+	cpu, input, output *fairqueue.Budget
+}
+
+func newCapacity(processorCount, bytesPerSecond int) *capacity {
+	c := &capacity{processorCount: processorCount}
+	for index := range tierCount {
+		created := &c.tiers[index]
+		created.schedulers = [dependencyCount]*fairqueue.Scheduler{
+			dependsOnNothing: fairqueue.NewScheduler(max(1, processorCount/4)),
+			dependsOnStore:   fairqueue.NewScheduler(max(1, processorCount/2)),
+			dependsOnPeers:   fairqueue.NewScheduler(2),
+		}
+		if index != tierReserved {
+			created.cpu = fairqueue.NewCPUBudget(float64(processorCount) / 2)
+			created.input = fairqueue.NewBudget(float64(bytesPerSecond) / 2)
+			created.output = fairqueue.NewBudget(float64(bytesPerSecond) / 2)
+		}
+	}
+	for owner := range classCount {
+		for kind := range kindCount {
+			c.queues[owner][kind] = c.newQueue(owner, kind)
+		}
+	}
+	return c
+}
+
+func (c *capacity) newQueue(owner class, kind Kind) *fairqueue.Queue {
+	parameters := classParameters[owner]
+	shared := &c.tiers[parameters.tier]
+	options := fairqueue.QueueOptions{
+		Weight: parameters.weight, CPUBudgets: []*fairqueue.Budget{shared.cpu}, Bandwidth: shared.output,
+	}
+	if owner.isDemoted() || kind.isCapped() && owner != classReserved {
+		options.CPUBudgets = append(options.CPUBudgets, fairqueue.NewCPUBudget(max(0.5, float64(c.processorCount)/8)))
+	}
+	switch kind {
+	case KindCredential:
+		options.Order = fairqueue.NewestFirst
+		options.Weight *= credentialWeightFactor
+		options.Bandwidth = nil
+	case KindTLSHandshake:
+		options.Order = fairqueue.NewestFirst
+	case KindReceive:
+		options.Bandwidth = shared.input
+	case KindDecode:
+		options.Bandwidth = nil
+	case KindDispute, KindPage, KindCertificate, KindEventStream:
+		if !owner.hasPriority() { // Anonymous clients could discard their usage by reconnecting.
+			options.Order = fairqueue.RoundRobin
+		}
+	case KindSubmission:
+		options.Bandwidth = nil // The replies are small for their CPU time, which therefore bounds them.
+		options.IsOpen = func() bool { return c.inFlightBytes.Load() < int64(parameters.logWindowCount*logWindowBytes) }
+	}
+	return shared.schedulers[kind.getDependency()].NewQueue(options)
+}
+
+// runWorkers executes jobs until ctx ends.
+func (c *capacity) runWorkers(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, shared := range c.tiers {
+		for _, scheduler := range shared.schedulers {
+			group.Go(func() error { return scheduler.Run(ctx) })
+		}
+	}
+	return group.Wait()
+}
+
+// windowedReplica counts the commands in flight against the log window.
+type windowedReplica struct {
+	precheck.Replica
+	capacity *capacity
+}
+
+func (r windowedReplica) Submit(command tournament.Command, done func(tournament.Outcome)) {
+	byteCount := int64(max(len(command.Encoded), minCommandBytes))
+	r.capacity.inFlightBytes.Add(byteCount)
+	r.Replica.Submit(command, func(outcome tournament.Outcome) {
+		remaining := r.capacity.inFlightBytes.Add(-byteCount)
+		if remaining/logWindowBytes < (remaining+byteCount)/logWindowBytes {
+			for _, shared := range r.capacity.tiers {
+				shared.schedulers[dependsOnStore].Wake()
+			}
+		}
+		done(outcome)
+	})
+}

@@ -1,0 +1,45 @@
+package fairqueue
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// burstDuration is the time for which an unused budget accumulates.
+const burstDuration = 25 * time.Millisecond
+
+// Budget is a token bucket that several schedulers can share. A job starts only while its budgets have no debt, and
+// may then overdraw them, so a small job never waits for tokens to accumulate for a large one.
+type Budget struct {
+	nanosecondsPerUnit float64
+	createdAt          time.Time
+	// paidAt is the time, since createdAt, at which the debt is paid.
+	paidAt atomic.Int64
+}
+
+// NewBudget returns a full budget.
+func NewBudget(unitsPerSecond float64) *Budget {
+	return &Budget{nanosecondsPerUnit: float64(time.Second) / unitsPerSecond, createdAt: time.Now().Add(-burstDuration)}
+}
+
+// NewCPUBudget returns a budget whose unit is a nanosecond of CPU time.
+func NewCPUBudget(coreCount float64) *Budget { return NewBudget(coreCount * float64(time.Second)) }
+
+// spend takes unitCount units, or returns them if it is negative. A nil budget is unlimited.
+func (b *Budget) spend(now time.Time, unitCount int64) {
+	for b != nil && unitCount != 0 {
+		paidAt := b.paidAt.Load()
+		start := max(paidAt, int64(now.Sub(b.createdAt)-burstDuration))
+		if b.paidAt.CompareAndSwap(paidAt, start+int64(float64(unitCount)*b.nanosecondsPerUnit)) {
+			return
+		}
+	}
+}
+
+// getDelay returns the time until the budget has no debt.
+func (b *Budget) getDelay(now time.Time) time.Duration {
+	if b == nil {
+		return 0
+	}
+	return max(0, time.Duration(b.paidAt.Load())-now.Sub(b.createdAt))
+}

@@ -1,0 +1,131 @@
+package precheck
+
+import (
+	"slices"
+	"time"
+
+	"arbiter/internal/node/admission/cost"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+// maxViewCost bounds the time for which a check of targets delays the state machine.
+const maxViewCost = cost.MaxJob / 2
+
+// verifyProof sets Cosigners, so that the state machine recovers no signature under its lock. A validity proof that
+// the state already answers with its first result or with invalid_receipt gets that answer without any recovery.
+// Every other rejection ranks after invalid_receipt.
+func (c *candidate) verifyProof() {
+	c.Cosigners = nil
+	if c.ProveFault != nil {
+		c.verifyReceipts([]protocol.Receipt{c.ProveFault.Receipt})
+		return
+	}
+	isAnswered := c.answerEarly(func(machine *tournament.Machine) tournament.Outcome {
+		presumed := c.Command
+		presumed.Cosigners = machine.GetRules().Parameters.Executors
+		if len(presumed.Cosigners) == 0 {
+			return tournament.Outcome{}
+		}
+		return machine.Check(presumed)
+	})
+	if !isAnswered {
+		c.verifyReceipts(c.ProveValidity.Receipts)
+	}
+}
+
+// answerEarly reports whether check ends the verification with an error, a retry or invalid_receipt.
+func (c *candidate) answerEarly(check func(*tournament.Machine) tournament.Outcome) bool {
+	var outcome tournament.Outcome
+	err := c.checker.replica.ViewMachine(func(machine *tournament.Machine) { outcome = check(machine) })
+	switch {
+	case err != nil:
+		c.fail(err)
+	case outcome.IsRetry:
+		c.finish(outcome)
+	case protocol.GetReason(outcome.Err) == protocol.ReasonInvalidReceipt:
+		c.confirmRejection(outcome.Err, c.verifyProof)
+	default:
+		return false
+	}
+	return true
+}
+
+// verifyReceipts works in short jobs and stops at the first receipt that no executor has signed. The others are
+// cached, so a sender without an executor's key causes one recovery per check, however long the proof is.
+func (c *candidate) verifyReceipts(receipts []protocol.Receipt) {
+	var spent time.Duration
+	for ; len(receipts) > 0 && spent < cost.MaxJob; receipts = receipts[1:] {
+		signer, isCached := c.checker.receiptSigners.Get(receipts[0])
+		var err error
+		if !isCached {
+			spent += cost.Signature
+			c.charge(cost.Signature)
+			signer, err = c.checker.domain.RecoverReceiptSigner(&receipts[0])
+		}
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		if !c.addReceiptSigner(signer) {
+			return
+		}
+		c.checker.receiptSigners.Add(receipts[0], signer)
+	}
+	if len(receipts) > 0 {
+		c.schedule(cost.Request, func() { c.verifyReceipts(receipts) })
+	} else {
+		c.checkState()
+	}
+}
+
+// addReceiptSigner returns false if the signer is no executor, in which case the verification has ended.
+func (c *candidate) addReceiptSigner(signer protocol.Address) bool {
+	if slices.Contains(c.Cosigners, signer) {
+		return true
+	}
+	c.Cosigners = append(c.Cosigners, signer)
+	return !c.answerEarly(func(machine *tournament.Machine) tournament.Outcome {
+		if slices.Contains(machine.GetRules().Parameters.Executors, signer) {
+			return tournament.Outcome{}
+		}
+		return machine.Check(c.Command) // A retry gets its first result even after its executor's revocation.
+	})
+}
+
+// checkTargets looks for one target that the fault proof convicts, in one job per chunk of targets.
+func (c *candidate) checkTargets(targets []protocol.Hash) {
+	targetCost := cost.EstimateClaimRead(c.checker.domain.SegmentCount())
+	chunkLength := min(len(targets), max(1, int(maxViewCost/targetCost)))
+	c.charge(cost.Multiply(chunkLength, targetCost))
+	contradicted, err := c.filterTargets(targets[:chunkLength])
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	chunk := c.Command
+	chunk.Submission = &protocol.Submission{
+		Sender: c.Sender, ProveFault: &protocol.ProveFault{Receipt: c.ProveFault.Receipt, Targets: contradicted},
+	}
+	switch rejection := c.tryAdmit(chunk); {
+	case rejection == nil:
+	case protocol.GetReason(rejection) == protocol.ReasonNoFault && chunkLength < len(targets):
+		c.schedule(cost.Request, func() { c.checkTargets(targets[chunkLength:]) })
+	default:
+		c.confirmRejection(rejection, c.checkState)
+	}
+}
+
+// filterTargets drops the targets that the receipt contradicts under no parent. It reads their checkpoints outside a
+// view, so a padded list does not delay the state machine.
+func (c *candidate) filterTargets(targets []protocol.Hash) (contradicted []protocol.Hash, err error) {
+	receipt := &c.ProveFault.Receipt
+	err = c.checker.replica.ReadArchive(func(archive tournament.Archive) {
+		for _, id := range targets {
+			if receipt.Contradicts(receipt.PreRoot, archive.GetCheckpoints(id)) {
+				contradicted = append(contradicted, id)
+			}
+		}
+	})
+	return contradicted, err
+}
