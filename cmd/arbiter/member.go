@@ -2,14 +2,17 @@ package main
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/node/replica"
+	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
 )
+
+const confirmFlagName = "confirm-signer-change"
 
 type memberOperation func(context.Context, *cli.Command, replica.Admin) (replica.Membership, error)
 
@@ -20,13 +23,13 @@ func newMemberCommand() *cli.Command {
 			func(ctx context.Context, _ *cli.Command, admin replica.Admin) (replica.Membership, error) {
 				return admin.List(ctx)
 			}),
-		newMemberSubcommand("add", "add a learner, which becomes a voter once it has caught up", addMember, newNameFlag(),
-			&cli.StringFlag{Name: "address", Usage: "`HOST:PORT` of the replica's peer listener", Required: true},
-			&cli.StringFlag{Name: "signer", Usage: "`ADDRESS` of the replica's key", Required: true}),
-		newMemberSubcommand("remove", "remove a member",
-			func(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
-				return admin.Remove(ctx, command.String("name"))
-			}, newNameFlag()),
+		newMemberSubcommand("add", "add a learner, which becomes a voter once it has caught up", addMember,
+			appendPinFlags(newNameFlag(),
+				&cli.StringFlag{Name: "address", Usage: "`HOST:PORT` of the replica's peer listener", Required: true},
+				cliutil.NewRequiredTextFlag("signer", "`ADDRESS` of the replica's key", new(protocol.Address)),
+				&cli.BoolFlag{Name: "non-voting", Usage: "add a replica that serves clients and never becomes a voter"},
+			)...),
+		newMemberSubcommand("remove", "remove a member", removeMember, appendPinFlags(newNameFlag())...),
 		newMemberSubcommand("transfer", "make a voter the leader",
 			func(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
 				return admin.TransferLeadership(ctx, command.String("name"))
@@ -34,46 +37,113 @@ func newMemberCommand() *cli.Command {
 	}}
 }
 
+func appendPinFlags(flags ...cli.Flag) []cli.Flag {
+	return append(flags,
+		&cli.StringFlag{
+			Name: "network", TakesFile: true,
+			Usage: "`PATH` of the network.toml, or of its directory, whose signers the bridges and clients pin",
+		},
+		&cli.BoolFlag{Name: confirmFlagName, Usage: "make the change even if the pinned signers then refuse new roots"},
+	)
+}
+
 func newMemberSubcommand(name, usage string, operate memberOperation, flags ...cli.Flag) *cli.Command {
-	flags = append(append(flags, newAdminFlags()...), cliutil.NewJSONFlag())
-	return &cli.Command{Name: name, Usage: usage, Flags: flags, Action: func(ctx context.Context, command *cli.Command) error {
+	action := func(ctx context.Context, command *cli.Command) error {
 		admin, err := loadAdmin(command)
 		if err != nil {
 			return err
 		}
-		membership, err := operate(ctx, command, admin)
+		result, err := operate(ctx, command, admin)
 		if err != nil {
 			return err
 		}
-		return cliutil.Print(command, membership, func(table *cliutil.Table) { addMemberRows(table, membership) })
-	}}
+		return cliutil.Print(command, result, func(table *cliutil.Table) { addMemberRows(table, result) })
+	}
+	flags = append(append(flags, newAdminFlags()...), cliutil.NewJSONFlag())
+	return &cli.Command{Name: name, Usage: usage, Flags: flags, Action: action}
 }
 
 func addMember(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
-	member := replica.Member{Name: command.String("name"), Address: command.String("address")}
-	if err := member.Signer.UnmarshalText([]byte(command.String("signer"))); err != nil {
-		return replica.Membership{}, fmt.Errorf("--signer: %w", err)
+	member := replica.Member{
+		Name: command.String("name"), Address: command.String("address"),
+		Signer: *command.Generic("signer").Get().(*protocol.Address), IsNonVoting: command.Bool("non-voting"),
+	}
+	if !member.IsNonVoting {
+		if _, err := confirmVoterChange(ctx, command, admin, member.Signer); err != nil {
+			return replica.Membership{}, err
+		}
 	}
 	return admin.Add(ctx, member)
 }
 
-func addMemberRows(table *cliutil.Table, membership replica.Membership) {
-	table.AddRow("NAME", "ROLE", "ADDRESS", "SIGNER", "REACHABLE", "READY", "APPLIED")
-	for _, member := range membership.Members {
-		role := "learner"
-		if member.Name == membership.Leader {
-			role = "leader"
-		} else if member.Voter {
-			role = "voter"
+func removeMember(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
+	isConfirmed, err := confirmVoterChange(ctx, command, admin)
+	switch {
+	case err != nil:
+		return replica.Membership{}, err
+	case isConfirmed:
+		return admin.RemoveConfirmed(ctx, command.String("name"))
+	}
+	return admin.Remove(ctx, command.String("name"))
+}
+
+// confirmVoterChange checks the replacement of the signer of --name by added against the signers of --network.
+// It returns false if there is neither that flag nor a confirmation. The cluster then assumes the usual pins.
+func confirmVoterChange(
+	ctx context.Context, command *cli.Command, admin replica.Admin, added ...protocol.Address,
+) (bool, error) {
+	if command.Bool(confirmFlagName) {
+		return true, nil
+	}
+	network, err := cliutil.LoadNetwork(command)
+	if err != nil || len(network.Signers) == 0 {
+		return false, err
+	}
+	current, err := admin.List(ctx)
+	if err != nil {
+		return false, err
+	}
+	signers := added
+	for _, member := range current.Members {
+		switch {
+		case member.Name == command.String("name"):
+			if !member.Voter {
+				return false, nil
+			}
+		case member.Voter, len(added) > 0 && !member.NonVoting: // Earlier learners become voters too.
+			signers = append(signers, member.Signer)
 		}
-		table.AddRow(member.Name, role, membership.Addresses[member.Name], member.Signer, member.Reachable, member.Ready, uint64(member.AppliedIndex))
+	}
+	if !membership.SatisfiesPins(signers, network.Signers) {
+		return false, replica.ErrUnconfirmed
+	}
+	// A replica of the first release, which reports no rule version, has no confirmed removal and needs none.
+	return current.RuleVersion != 0, nil
+}
+
+func addMemberRows(table *cliutil.Table, result replica.Membership) {
+	table.AddRow("NAME", "ROLE", "ADDRESS", "SIGNER", "REACHABLE", "READY", "APPLIED")
+	for _, member := range result.Members {
+		role := "learner"
+		switch {
+		case member.Name == result.Leader:
+			role = "leader"
+		case member.Voter:
+			role = "voter"
+		case member.NonVoting:
+			role = "non-voting"
+		}
+		table.AddRow(member.Name, role, result.Addresses[member.Name], member.Signer, member.Reachable, member.Ready,
+			uint64(member.AppliedIndex))
 	}
 }
 
 // newAdminFlags returns the flags that loadAdmin reads.
 func newAdminFlags() []cli.Flag {
 	return []cli.Flag{
-		&cli.StringSliceFlag{Name: "peer", Usage: "`HOST:PORT` of a replica's peer listener; repeat it for failover", Required: true},
+		&cli.StringSliceFlag{
+			Name: "peer", Usage: "`HOST:PORT` of a replica's peer listener; repeat it for failover", Required: true,
+		},
 		&cli.StringFlag{Name: "tls-dir", Usage: "`DIR` with an operator's certificate", Required: true, TakesFile: true},
 	}
 }

@@ -11,17 +11,21 @@ import (
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
+	"arbiter/protocol"
 )
 
 // Config is the configuration file of `arbiter node`.
 type Config struct {
-	Name            string          `toml:"name" comment:"Name of this replica in the membership and in its certificate."`
-	Genesis         config.Path     `toml:"genesis" comment:"Genesis file of the deployment."`
-	DataDir         config.Path     `toml:"data_dir" comment:"Raft log and state. A replica with an empty directory catches up from its peers."`
-	RPCListen       string          `toml:"rpc_listen" comment:"host:port of the public API and the dashboard."`
-	MaxConnections  int             `toml:"max_connections" comment:"Connections that the public API keeps open."`
-	PeerListen      string          `toml:"peer_listen" comment:"host:port for other replicas and for operators, with mutual TLS."`
-	ElectionTimeout config.Duration `toml:"election_timeout" comment:"Silence after which a leader is replaced. Keep it above six round trips, and equal on all replicas."`
+	Name                string             `toml:"name" comment:"Name of this replica in the membership and in its certificate."`
+	Genesis             config.Path        `toml:"genesis" comment:"Genesis file of the deployment."`
+	DataDir             config.Path        `toml:"data_dir" comment:"Raft log and state. A replica with an empty directory catches up from its peers."`
+	RPCListen           string             `toml:"rpc_listen" comment:"host:port of the public API and the dashboard."`
+	MaxConnections      int                `toml:"max_connections" comment:"Connections that the public API keeps open."`
+	PublicBandwidthMbps int                `toml:"public_bandwidth_mbps" comment:"Mbit/s that clients may use in each direction. Keep it below half of a link that Raft shares."`
+	PeerListen          string             `toml:"peer_listen" comment:"host:port for other replicas and for operators, with mutual TLS."`
+	ElectionTimeout     config.Duration    `toml:"election_timeout" comment:"Silence after which a leader is replaced. Keep it above six round trips, and equal on all replicas."`
+	Governors           []protocol.Address `toml:"governors,omitempty" comment:"First governors of a deployment that has none. They are appointed once every replica names the same ones."`
+	GovernorThreshold   uint64             `toml:"governor_threshold,omitempty" comment:"Signatures that a change needs from those governors."`
 	service.Settings
 	Key    keys.File         `toml:"key" comment:"Key that signs root certificates."`
 	TLS    pki.Files         `toml:"tls" comment:"Replica certificate for peer_listen."`
@@ -40,11 +44,26 @@ type PublicTLS struct {
 // DefaultConfig returns the values of omitted keys.
 func DefaultConfig() Config {
 	return Config{
-		RPCListen:       "127.0.0.1:8545",
-		PeerListen:      "127.0.0.1:7545",
-		MaxConnections:  api.DefaultMaxConnections,
-		ElectionTimeout: config.Duration(replica.DefaultElectionTimeout),
+		RPCListen:           "127.0.0.1:8545",
+		PeerListen:          "127.0.0.1:7545",
+		MaxConnections:      api.DefaultMaxConnections,
+		PublicBandwidthMbps: api.DefaultBandwidthMbps,
+		ElectionTimeout:     config.Duration(replica.DefaultElectionTimeout),
 	}
+}
+
+func (c *Config) getFirstGovernors() protocol.FirstGovernors {
+	return protocol.FirstGovernors{Governors: c.Governors, Threshold: protocol.Uint64(c.GovernorThreshold)}
+}
+
+func (c *Config) validateGovernors() error {
+	if len(c.Governors) > 0 {
+		if err := config.CheckRange("governor_threshold", c.GovernorThreshold, 1, uint64(len(c.Governors))); err != nil {
+			return err
+		}
+	}
+	governors := c.getFirstGovernors()
+	return governors.Validate()
 }
 
 // Validate returns an error that names each invalid field.
@@ -56,13 +75,19 @@ func (c *Config) Validate() error {
 		config.CheckAddress("rpc_listen", c.RPCListen),
 		config.CheckAddress("peer_listen", c.PeerListen),
 		config.CheckRange("max_connections", c.MaxConnections, 64, 1<<20),
-		config.CheckRange("election_timeout", c.ElectionTimeout, config.Duration(100*time.Millisecond), config.Duration(3*time.Second)),
+		config.CheckRange("public_bandwidth_mbps", c.PublicBandwidthMbps, 1, 100_000),
+		config.CheckRange("election_timeout", c.ElectionTimeout,
+			config.Duration(100*time.Millisecond), config.Duration(3*time.Second)),
 		c.Key.Validate("key"),
 		c.TLS.Validate("tls"),
 		c.Dashboard.Validate(),
 	}
 	if c.RPCTLS != (PublicTLS{}) {
-		failures = append(failures, config.CheckRequired("rpc_tls.cert", c.RPCTLS.Cert), config.CheckRequired("rpc_tls.key", c.RPCTLS.Key))
+		failures = append(failures, config.CheckRequired("rpc_tls.cert", c.RPCTLS.Cert))
+		failures = append(failures, config.CheckRequired("rpc_tls.key", c.RPCTLS.Key))
+	}
+	if len(c.Governors) > 0 || c.GovernorThreshold > 0 {
+		failures = append(failures, c.validateGovernors())
 	}
 	for name, address := range c.Peers {
 		failures = append(failures, config.CheckAddress("peers."+name, address))

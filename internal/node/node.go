@@ -19,6 +19,7 @@ import (
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
+	"arbiter/protocol"
 )
 
 // Environment is what a fault run replaces.
@@ -43,7 +44,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 		return err
 	}
 	apiOptions := api.Options{
-		Dashboard: dashboard.New(c.Dashboard), MaxConnections: c.MaxConnections,
+		Dashboard: dashboard.New(c.Dashboard), MaxConnections: c.MaxConnections, BandwidthMbps: c.PublicBandwidthMbps,
 		Logger: runtime.Logger, Registerer: runtime.Registry,
 	}
 	if c.RPCTLS != (PublicTLS{}) {
@@ -101,6 +102,7 @@ func (c *Config) loadReplicaOptions(runtime *service.Runtime, environment Enviro
 		ServerTLS:       serverTLS,
 		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
 		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: cmp.Or(environment.Retention, storage.DefaultRetention),
-		Logger: runtime.Logger, Version: service.GetVersion(),
+		Logger: runtime.Logger, Version: service.GetVersion(), FirstGovernors: c.getFirstGovernors(),
+		MaxRuleVersion: protocol.LatestRuleVersion,
 	}, nil
 }

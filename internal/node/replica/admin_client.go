@@ -6,23 +6,38 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 
+	"arbiter/internal/node/replica/peerapi"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
 )
 
-const adminCallTimeout = 2 * proposalTimeout
-
-var (
-	listMethod     = transport.Method[struct{}, Membership]{Name: "/arbiter.Admin/List", Role: pki.RoleOperator}
-	addMethod      = transport.Method[Member, Membership]{Name: "/arbiter.Admin/Add", Role: pki.RoleOperator}
-	removeMethod   = transport.Method[string, Membership]{Name: "/arbiter.Admin/Remove", Role: pki.RoleOperator}
-	transferMethod = transport.Method[string, Membership]{Name: "/arbiter.Admin/Transfer", Role: pki.RoleOperator}
-	backupMethod   = transport.Method[snapshotRequest, struct{}]{Name: "/arbiter.Admin/Backup", Role: pki.RoleOperator}
+const (
+	// adminCallTimeout covers a transfer of the leadership, the collection of signatures and a commit.
+	adminCallTimeout = 4 * proposalTimeout
+	// connectStagger is the time after which the next address is tried beside one that has not answered.
+	connectStagger = time.Second
 )
+
+// A variant has its own method, so that a release which lacks it refuses the call instead of ignoring a field.
+var (
+	listMethod            = newAdminMethod[struct{}]("List")
+	addMethod             = newAdminMethod[Member]("Add")
+	addNonVotingMethod    = newAdminMethod[Member]("AddNonVoting")
+	removeMethod          = newAdminMethod[string]("Remove")
+	removeConfirmedMethod = newAdminMethod[string]("RemoveConfirmed")
+	transferMethod        = newAdminMethod[string]("Transfer")
+	revokeMethod          = newAdminMethod[protocol.Hash]("RevokeCertificate")
+	backupMethod          = newAdminMethod[peerapi.SnapshotRequest]("Backup")
+)
+
+func newAdminMethod[Request any](name string) transport.Method[Request, Membership] {
+	return transport.Method[Request, Membership]{Name: "/arbiter.Admin/" + name, Role: pki.RoleOperator}
+}
 
 // Membership is the status of the replica that answered, with the peer addresses, which only operators see.
 type Membership struct {
@@ -43,14 +58,28 @@ func (a Admin) List(ctx context.Context) (Membership, error) {
 	return callAdmin(ctx, a, listMethod, struct{}{})
 }
 
-// Add adds a learner. The leader makes it a voter once it has caught up.
+// Add adds a learner. The leader makes it a voter once it has caught up, unless it is non-voting.
 func (a Admin) Add(ctx context.Context, member Member) (Membership, error) {
+	if member.IsNonVoting {
+		return callAdmin(ctx, a, addNonVotingMethod, member)
+	}
 	return callAdmin(ctx, a, addMethod, member)
 }
 
-// Remove removes a member, unless the remaining ready voters would be no majority.
+// Remove is RemoveConfirmed, unless the remaining voters would be too few for the signers that clients usually pin.
 func (a Admin) Remove(ctx context.Context, name string) (Membership, error) {
 	return callAdmin(ctx, a, removeMethod, name)
+}
+
+// RemoveConfirmed removes a member, unless the remaining ready voters would be no majority.
+func (a Admin) RemoveConfirmed(ctx context.Context, name string) (Membership, error) {
+	return callAdmin(ctx, a, removeConfirmedMethod, name)
+}
+
+// RevokeCertificate makes the deployment refuse the TLS certificate with the serial number, for good.
+func (a Admin) RevokeCertificate(ctx context.Context, serial protocol.Hash) error {
+	_, err := callAdmin(ctx, a, revokeMethod, serial)
+	return err
 }
 
 // TransferLeadership makes a voter the leader.
@@ -61,8 +90,8 @@ func (a Admin) TransferLeadership(ctx context.Context, name string) (Membership,
 // Backup passes save a snapshot (see storage.ReadSnapshot) with every write acknowledged before the call.
 // If save fails, it is called again with the next replica's.
 func (a Admin) Backup(ctx context.Context, save func(snapshot io.Reader) error) error {
-	return a.tryEach(func(connection *grpc.ClientConn) error {
-		stream, err := backupMethod.Open(ctx, connection, snapshotRequest{NeedsCommit: true})
+	return a.tryEach(ctx, func(connection *grpc.ClientConn) error {
+		stream, err := backupMethod.Open(ctx, connection, peerapi.SnapshotRequest{NeedsCommit: true})
 		if err != nil {
 			return err
 		}
@@ -70,9 +99,11 @@ func (a Admin) Backup(ctx context.Context, save func(snapshot io.Reader) error) 
 	})
 }
 
-func callAdmin[T any](ctx context.Context, a Admin, method transport.Method[T, Membership], request T) (Membership, error) {
+func callAdmin[T any](
+	ctx context.Context, a Admin, method transport.Method[T, Membership], request T,
+) (Membership, error) {
 	var membership Membership
-	err := a.tryEach(func(connection *grpc.ClientConn) (err error) {
+	err := a.tryEach(ctx, func(connection *grpc.ClientConn) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, adminCallTimeout)
 		defer cancel()
 		membership, err = method.Call(ctx, connection, request)
@@ -81,17 +112,52 @@ func callAdmin[T any](ctx context.Context, a Admin, method transport.Method[T, M
 	return membership, err
 }
 
-func (a Admin) tryEach(attempt func(*grpc.ClientConn) error) error {
+type adminConnection struct {
+	address    string
+	connection *grpc.ClientConn
+	err        error
+}
+
+// tryEach makes one attempt at a time, on the replicas in the order in which they answer.
+func (a Admin) tryEach(ctx context.Context, attempt func(*grpc.ClientConn) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connections := make(chan adminConnection, len(a.Addresses))
+	untried := a.Addresses
 	failures := errors.New("no replica served the request")
-	for _, address := range a.Addresses {
-		connection, err := transport.Dial(address, a.TLS)
+	for failedCount := 0; failedCount < len(a.Addresses); {
+		if len(untried) > 0 {
+			go func(address string) { connections <- a.connect(ctx, address) }(untried[0])
+			untried = untried[1:]
+		}
+		var next adminConnection
+		select {
+		case next = <-connections:
+		case <-time.After(connectStagger):
+			continue
+		}
+		err := next.err
 		if err == nil {
-			err = errors.Join(attempt(connection), connection.Close())
+			err = attempt(next.connection)
 		}
 		if reason := protocol.GetReason(err); err == nil || (reason != "" && !reason.IsRetryable()) {
 			return err
 		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %w", address, err))
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", next.address, err))
+		failedCount++
 	}
 	return failures
+}
+
+// connect returns a connection on which the replica has answered. It is closed when ctx ends.
+func (a Admin) connect(ctx context.Context, address string) adminConnection {
+	connection, err := transport.Dial(address, a.TLS)
+	if err != nil {
+		return adminConnection{address: address, err: err}
+	}
+	context.AfterFunc(ctx, func() { connection.Close() })
+	callContext, cancel := context.WithTimeout(ctx, adminCallTimeout)
+	defer cancel()
+	_, err = listMethod.Call(callContext, connection, struct{}{})
+	return adminConnection{address, connection, err}
 }

@@ -1,16 +1,36 @@
 package replica
 
 import (
-	"encoding/json"
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
 )
 
 // applyBatchSize is the amount of entry data after which the applier lets readers in.
 const applyBatchSize = 256 << 10
+
+// applier is the only goroutine that changes the state. Others may call getState, and read machine in Store.View.
+type applier struct {
+	resources *resources
+	store     *storage.Store
+	router    *router
+	pending   *pendingEntries
+	barriers  *barriers
+	hashes    *hashHistory
+
+	machine *tournament.Machine
+	members *membership.Record
+	// results holds the results of the running update, which are delivered once it has been published.
+	results []entryResult
+	applied atomic.Pointer[appliedState]
+}
 
 // entryResult is the result of one entry, for the replica that proposed it.
 type entryResult struct {
@@ -19,98 +39,160 @@ type entryResult struct {
 	err      error
 }
 
-// applyBatch is the work of one atomic update of the store.
-type applyBatch struct {
-	*session
-	state   *storage.State
-	members *cluster
-	results []entryResult
+func (a *applier) getState() *appliedState { return a.applied.Load() }
+
+func (a *applier) loadState() error {
+	var loadErr error
+	viewErr := a.store.View(func(state *storage.State) { loadErr = a.openMachine(state) })
+	return cmp.Or(viewErr, loadErr)
 }
 
-func (s *session) applyMessages(messages []*raftpb.Message) error {
-	for _, message := range messages {
-		for entries := message.GetEntries(); len(entries) > 0 && s.ctx.Err() == nil; {
-			count := 0
-			for size := 0; count < len(entries) && size < applyBatchSize; count++ {
-				size += len(entries[count].GetData())
-			}
-			if err := s.applying.measure(func() error { return s.applyEntries(entries[:count]) }); err != nil {
-				return err
-			}
-			entries = entries[count:]
-		}
-		if s.ctx.Err() == nil {
-			s.sendAll(message.GetResponses())
-		}
-	}
-	return nil
-}
-
-func (s *session) applyEntries(entries []*raftpb.Entry) error {
-	batch := applyBatch{session: s, members: s.applied.Load().cluster}
-	var applied *appliedState
-	if err := s.store.Update(func(state *storage.State) {
-		batch.state = state
-		for _, committed := range entries {
-			s.hashes.add(state.ApplyEntry(committed.GetIndex(), committed.GetData(), func() { batch.applyEntry(committed) }))
-		}
-		applied = s.describeState(state.Position(), batch.members)
-	}); err != nil {
+func (a *applier) openMachine(state *storage.State) error {
+	options := &a.resources.options
+	members, err := membership.Decode(state.Cluster())
+	if err != nil {
 		return err
 	}
-	s.setApplied(applied)
-	for _, result := range batch.results {
-		s.proposals.finish(result.id, result.outcomes, result.err)
+	if self := members.FindMember(a.resources.id); self != nil && self.Signer != options.Signer.Address() {
+		return fmt.Errorf("%w: key has address %s, but member %q has signer %s",
+			errMisconfigured, options.Signer, self.Name, self.Signer)
+	}
+	if err := tournament.NewArchive(options.Domain, state).CheckFormat(); err != nil {
+		return fmt.Errorf("%w: %w", errMisconfigured, err)
+	}
+	a.machine = tournament.Open(options.Domain, state)
+	a.members = members
+	if err := checkRuleVersion(options.Name, options.MaxRuleVersion, a.machine.GetRules().RuleVersion); err != nil {
+		return err
+	}
+	a.hashes.add(state.Position())
+	a.resources.peers.SetMembers(members)
+	a.publishState(a.describeState(state.Position()))
+	return nil
+}
+
+func (a *applier) run(ctx context.Context) error {
+	return a.router.commits.consume(ctx, func(messages []*raftpb.Message) error {
+		for _, message := range messages {
+			if err := a.applyEntries(ctx, message.GetEntries()); err != nil {
+				return err
+			}
+			a.router.sendMessages(message.GetResponses()...)
+		}
+		return nil
+	})
+}
+
+func (a *applier) applyEntries(ctx context.Context, entries []*raftpb.Entry) error {
+	for len(entries) > 0 && ctx.Err() == nil {
+		count := 0
+		for size := 0; count < len(entries) && size < applyBatchSize; count++ {
+			size += len(entries[count].GetData())
+		}
+		if err := a.resources.disk.updates.measure(func() error { return a.applyBatch(entries[:count]) }); err != nil {
+			return err
+		}
+		entries = entries[count:]
+	}
+	return ctx.Err()
+}
+
+// applyBatch applies entries in one atomic update of the store.
+func (a *applier) applyBatch(entries []*raftpb.Entry) error {
+	a.results = nil
+	var applied *appliedState
+	err := a.store.Update(func(state *storage.State) {
+		for _, committed := range entries {
+			// An entry that cannot be decoded fails the store, like one that cannot be read.
+			apply := func() { storage.Abort(a.applyEntry(state, committed)) }
+			a.hashes.add(state.ApplyEntry(committed.GetIndex(), committed.GetData(), apply))
+		}
+		applied = a.describeState(state.Position())
+	})
+	if err != nil {
+		return err
+	}
+	a.publishState(applied)
+	for _, result := range a.results {
+		a.pending.finish(result.id, result.outcomes, result.err)
 	}
 	return nil
 }
 
-func (b *applyBatch) applyEntry(committed *raftpb.Entry) {
-	if hasCommands(committed) {
-		b.applyCommands(committed.GetData())
-	} else if committed.GetType() == raftpb.EntryConfChange {
-		b.applyMemberChange(committed.GetData())
+func (a *applier) applyEntry(state *storage.State, committed *raftpb.Entry) error {
+	switch {
+	case hasCommands(committed):
+		return a.applyCommands(committed.GetData())
+	case committed.GetType() == raftpb.EntryConfChange:
+		return a.applyMemberChange(state, committed.GetData())
 	}
+	return nil
 }
 
-func (b *applyBatch) applyCommands(data []byte) {
+func (a *applier) applyCommands(data []byte) error {
 	decoded, err := decodeEntry(data)
-	storage.Abort(err)
-	outcomes := b.machine.Apply(decoded.nowMs, decoded.commands)
-	for index := range outcomes {
-		if outcomes[index].Err != nil {
-			b.logRejectionCount.Add(1)
+	if err != nil {
+		return err
+	}
+	options := &a.resources.options
+	for index := range decoded.commands {
+		if internal := decoded.commands[index].Internal; internal != nil {
+			if err := checkRuleVersion(options.Name, options.MaxRuleVersion, internal.RuleVersion); err != nil {
+				return err
+			}
 		}
 	}
-	b.results = append(b.results, entryResult{id: decoded.id, outcomes: outcomes})
+	outcomes := a.machine.Apply(decoded.nowMs, decoded.commands)
+	for index := range outcomes {
+		if outcomes[index].Err != nil {
+			a.resources.metrics.logRejectionCount.Add(1)
+		}
+	}
+	a.results = append(a.results, entryResult{id: decoded.id, outcomes: outcomes})
+	return nil
 }
 
-func (b *applyBatch) applyMemberChange(data []byte) {
+func (a *applier) applyMemberChange(state *storage.State, data []byte) error {
 	confChange, change, err := decodeMemberChange(data)
-	storage.Abort(err)
-	changed, err := b.members.applyChange(confChange.GetType(), change.Member)
-	if b.results = append(b.results, entryResult{id: change.ID, err: err}); err != nil {
-		return
+	if err != nil {
+		return err
 	}
-	record, err := json.Marshal(changed)
-	storage.Abort(err)
-	b.state.SetCluster(record)
-	b.members = changed
-	b.peers.setMembers(changed.Members)
-	b.inbox.push(func(l *loop) { l.node.ApplyConfChange(confChange) })
-	b.options.Logger.Info("membership changed", "member", change.Member.Name, "voters", len(changed.voterIDs), "learners", len(changed.learnerIDs))
+	changed, refusal := a.members.Apply(change.Change)
+	a.results = append(a.results, entryResult{id: change.ID, err: refusal})
+	if refusal != nil {
+		return nil
+	}
+	encoded, err := changed.Encode()
+	if err != nil {
+		return err
+	}
+	state.SetCluster(encoded)
+	a.members = changed
+	a.resources.peers.SetMembers(changed)
+	a.router.inbox.push(func(l *loop) { l.node.raw.ApplyConfChange(confChange) })
+	a.resources.options.Logger.Info("membership changed", "member", change.Member.Name,
+		"voters", len(changed.VoterIDs), "learners", len(changed.IDs)-len(changed.VoterIDs))
+	return nil
 }
 
 // describeState requires the store's lock.
-func (s *session) describeState(position storage.Position, members *cluster) *appliedState {
-	state := &appliedState{Position: position, summary: s.machine.Summary(), cluster: members, hasGarbage: s.machine.HasGarbage()}
-	state.nextDeadlineMs, state.hasDeadline = s.machine.NextDeadlineMs()
-	state.earliestResolutionMs = s.machine.EarliestResolutionMs()
+func (a *applier) describeState(position storage.Position) *appliedState {
+	state := &appliedState{
+		Position: position, summary: a.machine.Summary(), members: a.members,
+		hasGarbage: a.machine.HasGarbage(), earliestResolutionMs: a.machine.EarliestResolutionMs(),
+	}
+	state.nextDeadlineMs, state.hasDeadline = a.machine.NextDeadlineMs()
+	if previous := a.getState(); previous != nil && previous.summary.ConfigVersion == state.summary.ConfigVersion {
+		state.rules = previous.rules
+	} else {
+		state.rules = new(a.machine.GetRules())
+	}
 	return state
 }
 
-func (s *session) setApplied(state *appliedState) {
-	s.publish(state) // The loop releases readers of roots on the strength of s.applied.
-	s.applied.Store(state)
-	s.barriers.advance(scopeState, state.Index)
+func (a *applier) publishState(state *appliedState) {
+	// The Raft loop releases readers of roots on the strength of a.applied, so they must see the state before.
+	a.resources.publisher.publishState(state)
+	a.applied.Store(state)
+	a.barriers.advance(scopeState, state.Index)
 }

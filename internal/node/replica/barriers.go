@@ -16,7 +16,9 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// readPipelineInterval is how long readers wait for an unanswered request before theirs is sent too.
 	readPipelineInterval = 5 * time.Millisecond
-	// maxApplyLag is how far behind the commit index a ready replica can be.
+	// nonVoterReadInterval bounds the requests of a non-voting replica, each of which costs every voter a heartbeat.
+	nonVoterReadInterval = readPipelineInterval
+	// maxApplyLag, plus the disk allowance, is how far behind the commit index a ready replica can be.
 	maxApplyLag = 3 * time.Second
 )
 
@@ -53,8 +55,10 @@ func (b *barrier) release(scope barrierScope, err error) {
 }
 
 // barriers batches linearizable reads. It uses no lease: every barrier is confirmed by a majority.
+// Any goroutine waits, the Raft loop sends and confirms, and the applier releases.
 type barriers struct {
-	wakeLoop func()
+	wakeLoop         func()
+	getDiskAllowance func() time.Duration
 	// quorumTimeout is how long the replica stays ready without a confirmation.
 	quorumTimeout time.Duration
 	// confirmedAt and completedAt hold the sentAt of the last confirmed and the last completed barrier.
@@ -73,12 +77,16 @@ type barriers struct {
 
 func (b *barriers) hasCompleted() bool { return b.completedAt.Load() != 0 }
 
+func (b *barriers) getApplyTimeout() time.Duration {
+	return b.quorumTimeout + maxApplyLag + b.getDiskAllowance()
+}
+
 // checkRecent returns an error unless the replica has lately been in contact with a majority, and has kept up.
 func (b *barriers) checkRecent(now time.Duration) error {
 	switch {
 	case now-time.Duration(b.confirmedAt.Load()) > b.quorumTimeout:
 		return errNoQuorum
-	case now-time.Duration(b.completedAt.Load()) > b.quorumTimeout+maxApplyLag:
+	case now-time.Duration(b.completedAt.Load()) > b.getApplyTimeout():
 		return errCatchingUp
 	}
 	return nil
@@ -88,7 +96,7 @@ func (b *barriers) wait(ctx context.Context, scope barrierScope) error {
 	b.mutex.Lock()
 	if b.isClosed {
 		b.mutex.Unlock()
-		return errSessionEnded
+		return errIncarnationEnded
 	}
 	if b.next == nil {
 		b.next = newBarrier()
@@ -105,13 +113,15 @@ func (b *barriers) wait(ctx context.Context, scope barrierScope) error {
 }
 
 // takeRequest returns the context of the ReadIndex request that is due, or nil and the time until one may be.
-func (b *barriers) takeRequest(now time.Duration, isForced bool) ([]byte, time.Duration) {
+func (b *barriers) takeRequest(now, minInterval time.Duration, isForced bool) ([]byte, time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	interval := probeInterval
 	if b.next != nil {
 		interval = readPipelineInterval
-		isForced = isForced || len(b.sent) == 0 || b.sent[len(b.sent)-1].index != 0
+		if len(b.sent) == 0 || b.sent[len(b.sent)-1].index != 0 {
+			interval = minInterval
+		}
 	}
 	if delay := b.lastSentAt + interval - now; delay > 0 && !isForced {
 		return nil, delay
@@ -120,14 +130,18 @@ func (b *barriers) takeRequest(now time.Duration, isForced bool) ([]byte, time.D
 		b.next = newBarrier()
 	}
 	b.lastID.Sequence++
-	b.next.sequence, b.next.sentAt, b.lastSentAt = b.lastID.Sequence, now, now
-	b.sent, b.next = append(b.sent, b.next), nil
+	b.lastSentAt = now
+	b.next.sequence = b.lastID.Sequence
+	b.next.sentAt = now
+	b.sent = append(b.sent, b.next)
+	b.next = nil
 	encoder := codec.NewEncoder(nil)
 	b.lastID.visitFields(&encoder)
 	return encoder.Encoded(), 0
 }
 
-// confirm records an answer. It also holds for earlier requests, so a lost request needs no retry of its own.
+// confirm records an answer. It also holds for earlier requests, so a lost request needs no retry of its own,
+// and no request waits for an entry that a deposed leader had announced but never committed.
 func (b *barriers) confirm(answer raft.ReadState) {
 	var id requestID
 	decoder := codec.NewDecoder(answer.RequestCtx)
@@ -135,9 +149,13 @@ func (b *barriers) confirm(answer raft.ReadState) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, pending := range b.sent {
-		if id.Origin == b.lastID.Origin && pending.sequence <= id.Sequence && pending.index == 0 {
+		switch {
+		case id.Origin != b.lastID.Origin || pending.sequence > id.Sequence:
+		case pending.index == 0:
 			pending.index = answer.Index
 			b.confirmedAt.Store(int64(pending.sentAt))
+		default:
+			pending.index = min(pending.index, answer.Index)
 		}
 	}
 	b.releaseApplied()
@@ -175,7 +193,7 @@ func (b *barriers) expire(now time.Duration) {
 		switch age := now - b.sent[0].sentAt; {
 		case b.sent[0].index == 0 && age > b.quorumTimeout:
 			b.releaseOldest(errNoQuorum)
-		case age > b.quorumTimeout+maxApplyLag:
+		case age > b.getApplyTimeout():
 			b.releaseOldest(errCatchingUp)
 		default:
 			return
@@ -186,10 +204,11 @@ func (b *barriers) expire(now time.Duration) {
 func (b *barriers) close() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.isClosed = true; b.next != nil {
+	b.isClosed = true
+	if b.next != nil {
 		b.sent = append(b.sent, b.next)
 	}
 	for len(b.sent) > 0 {
-		b.releaseOldest(errSessionEnded)
+		b.releaseOldest(errIncarnationEnded)
 	}
 }

@@ -1,18 +1,18 @@
 package replica
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
-// BootstrapOptions is the first state of a new cluster. The seeds of its members differ only in Name.
+// BootstrapOptions is the first state of a new cluster. The options of its members differ only in Name.
 type BootstrapOptions struct {
 	Domain *protocol.Domain
 	// ClusterID is random, and never used for a second cluster.
@@ -21,32 +21,39 @@ type BootstrapOptions struct {
 	Members   []Member
 	// State is the content of the state machine's store. Nil means genesis.
 	State tournament.Reader
+	// SignerChanges is the history of a restored cluster's signers. Its later versions are at least MinSignerVersion,
+	// which must exceed every version that the lost cluster can have used.
+	SignerChanges    []protocol.SignerChange
+	MinSignerVersion protocol.Uint64
 }
 
 // Bootstrap creates the data directory of one founding member. Nothing else creates a cluster.
-func Bootstrap(dataDir string, seed BootstrapOptions) error {
-	founders, err := newCluster(seed.ClusterID, seed.Members)
+func Bootstrap(dataDir string, options BootstrapOptions) error {
+	initialMembers, err := membership.New(options.ClusterID, options.Members)
 	if err != nil {
 		return err
 	}
-	if founders.find(getMemberID(seed.Name)) == nil {
-		return fmt.Errorf("replica %q is not one of the members", seed.Name)
+	if initialMembers.FindMember(membership.ComputeID(options.Name)) == nil {
+		return fmt.Errorf("replica %q is not one of the members", options.Name)
 	}
-	record, err := json.Marshal(founders)
+	if len(options.SignerChanges) > 0 {
+		initialMembers = initialMembers.InheritSigners(options.SignerChanges, options.MinSignerVersion)
+	}
+	record, err := initialMembers.Encode()
 	if err != nil {
 		return err
 	}
-	if seed.State == nil {
-		seed.State = tournament.NewMemoryStore()
+	if options.State == nil {
+		options.State = tournament.NewMemoryStore()
 	}
 	directory, err := storage.OpenDirectory(vfs.Default, dataDir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Initialize(seed.Name, storage.Snapshot{
-		GenesisHash: seed.Domain.GenesisHash,
-		Position:    storage.Position{Index: 1, Term: 1, StateHash: seed.ClusterID},
+	return errors.Join(directory.Initialize(options.Name, storage.Snapshot{
+		GenesisHash: options.Domain.GenesisHash,
+		Position:    storage.Position{Index: 1, Term: 1, StateHash: options.ClusterID},
 		Cluster:     record,
-		Pairs:       seed.State.Scan(nil, nil),
+		Pairs:       options.State.Scan(nil, nil),
 	}), directory.Close())
 }

@@ -20,7 +20,11 @@ func newClock(uptime, committed time.Duration) clock {
 // advance adds the elapsed time up to the cap that held meanwhile, so that a late commit makes up no lost time.
 func (c *clock) advance(uptime, committed time.Duration) {
 	c.now = min(c.now+uptime-c.readAt, c.limit)
-	c.limit, c.readAt = committed+maxTimeLead, uptime
+	c.limit = committed + maxTimeLead
+	c.readAt = uptime
 }
+
+// skip discards the elapsed time.
+func (c *clock) skip(uptime time.Duration) { c.readAt = uptime }
 
 func fromMilliseconds[T ~uint64](ms T) time.Duration { return time.Duration(ms) * time.Millisecond }

@@ -18,23 +18,23 @@ func TestWindowStopsDuringAHashMismatch(t *testing.T) {
 	cluster.nodes[2].stop()
 	n := cluster.nodes[0]
 	n.startDispute()
-	s := n.session.Load()
+	s := n.getIncarnation()
 	require.NoError(t, s.store.Update(func(state *storage.State) {
 		state.ApplyEntry(state.Position().Index, nil, func() {})
 	}))
 	require.Eventually(t, func() bool {
-		return errors.Is(n.CheckReady(), errDisputed) && errors.Is(cluster.nodes[1].CheckReady(), errDisputed)
+		return errors.Is(n.CheckReady(), errHashMismatch) && errors.Is(cluster.nodes[1].CheckReady(), errHashMismatch)
 	}, testTimeout, pollInterval)
 	admin := cluster.newAdmin(pki.RoleOperator)
 	admin.Addresses = admin.Addresses[:2]
-	startMs := s.applied.Load().summary.NowMs
+	startMs := s.applier.getState().summary.NowMs
 	for start := time.Now(); time.Since(start) < 3*maxTimeLead; time.Sleep(100 * time.Millisecond) {
 		require.Error(t, admin.Backup(t.Context(), func(snapshot io.Reader) error {
 			_, err := io.Copy(io.Discard, snapshot)
 			return err
 		}))
 	}
-	require.LessOrEqual(t, fromMilliseconds(s.applied.Load().summary.NowMs-startMs), maxTimeLead)
+	require.LessOrEqual(t, fromMilliseconds(s.applier.getState().summary.NowMs-startMs), maxTimeLead)
 }
 
 // A preemption of the Raft loop must not give an entry a time from before its submission.
@@ -46,10 +46,14 @@ func TestEntryIsStampedAfterItsArrival(t *testing.T) {
 	n.commit(n.cluster.newDeposit())
 	var before clock
 	outcomes := make(chan tournament.Outcome, 1)
-	n.session.Load().inbox.push(func(l *loop) {
+	n.getIncarnation().router.inbox.push(func(l *loop) {
 		before = l.leadership.clock
 		time.Sleep(preemption)
 		n.Submit(command, func(outcome tournament.Outcome) { outcomes <- outcome })
+		l.sendProposals()
+		for _, work := range l.node.router.inbox.drain() {
+			work(l)
+		}
 	})
 	outcome := <-outcomes
 	require.NoError(t, outcome.Err)

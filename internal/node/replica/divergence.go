@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -13,12 +12,11 @@ import (
 // hashHistoryLength is how many entries apart two replicas can be and still compare their states.
 const hashHistoryLength = 4096
 
-var errDiverged = errors.New("the state differs from that of a majority")
-
-// hashHistory compares this replica's recent state hashes with those of its peers.
+// hashHistory compares this replica's recent state hashes with those of its peers. The applier adds to it, and the
+// goroutines that ping compare.
 type hashHistory struct {
-	// isDisputed is set while a voter disagrees and no majority agrees.
-	isDisputed atomic.Bool
+	// hasHashMismatch is set while a voter disagrees and no majority agrees.
+	hasHashMismatch atomic.Bool
 
 	mutex       sync.Mutex
 	positions   [hashHistoryLength]storage.Position
@@ -30,6 +28,8 @@ type comparison struct {
 	isEqual bool
 	index   uint64
 }
+
+func newHashHistory() *hashHistory { return &hashHistory{comparisons: map[uint64]comparison{}} }
 
 func (h *hashHistory) add(position storage.Position) {
 	h.mutex.Lock()
@@ -55,9 +55,6 @@ func (h *hashHistory) compare(peerID uint64, theirs storage.Position, selfID uin
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.comparisons == nil {
-		h.comparisons = map[uint64]comparison{}
-	}
 	// Hashes are chained, so a mismatch keeps the index at which it was first seen, and a match covers all before it.
 	if previous, isKnown := h.comparisons[peerID]; ours == theirs || !isKnown || previous.isEqual {
 		h.comparisons[peerID] = comparison{isEqual: ours == theirs, index: ours.Index}
@@ -66,7 +63,8 @@ func (h *hashHistory) compare(peerID uint64, theirs storage.Position, selfID uin
 	var mismatchCount, matchCount int
 	for _, id := range voterIDs {
 		if last, isKnown := h.comparisons[id]; isKnown && !last.isEqual {
-			mismatchCount, mismatchIndex = mismatchCount+1, max(mismatchIndex, last.index)
+			mismatchCount++
+			mismatchIndex = max(mismatchIndex, last.index)
 		}
 	}
 	for _, id := range voterIDs {
@@ -75,7 +73,7 @@ func (h *hashHistory) compare(peerID uint64, theirs storage.Position, selfID uin
 		}
 	}
 	majority := protocol.Majority(len(voterIDs))
-	h.isDisputed.Store(mismatchCount > 0 && matchCount < majority)
+	h.hasHashMismatch.Store(mismatchCount > 0 && matchCount < majority)
 	if mismatchCount >= majority {
 		return fmt.Errorf("%w at entry %d", errDiverged, mismatchIndex)
 	}

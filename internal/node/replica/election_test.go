@@ -16,7 +16,7 @@ func TestPreCandidateIgnoresOnlyAnEqualPreVoteFromAHigherID(t *testing.T) {
 	others[0].stop()
 	leader.stop()
 	others[0].start() // It is alone, so it stays a pre-candidate.
-	require.Eventually(t, func() bool { return others[0].session.Load() != nil }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return others[0].getIncarnation() != nil }, testTimeout, pollInterval)
 	for name, request := range map[string]struct {
 		isLowerID, isAnswered bool
 		extraEntryCount       uint64
@@ -28,21 +28,21 @@ func TestPreCandidateIgnoresOnlyAnEqualPreVoteFromAHigherID(t *testing.T) {
 		"expired precedence": {leaderlessDuration: 2 * DefaultElectionTimeout, isAnswered: true},
 	} {
 		hasResponse := make(chan bool, 1)
-		others[0].session.Load().inbox.push(func(l *loop) {
-			_ = l.node.Campaign()
+		others[0].getIncarnation().router.inbox.push(func(l *loop) {
+			_ = l.node.raw.Campaign()
 			l.dispatchReady()
-			l.leaderKnownAt = l.now - request.leaderlessDuration
-			senderID := l.id + 1
+			l.elector.leaderKnownAt = l.node.now - request.leaderlessDuration
+			senderID := l.node.id + 1
 			if request.isLowerID {
-				senderID = l.id - 1
+				senderID = l.node.id - 1
 			}
 			lastIndex, _ := l.store.Log.LastIndex()
 			lastTerm, _ := l.store.Log.Term(lastIndex)
 			l.step(&raftpb.Message{
-				Type: raftpb.MsgPreVote.Enum(), From: &senderID, To: &l.id, Term: new(l.node.BasicStatus().GetTerm() + 1),
+				Type: raftpb.MsgPreVote.Enum(), From: &senderID, To: &l.node.id, Term: new(l.node.raw.BasicStatus().GetTerm() + 1),
 				Index: new(lastIndex + request.extraEntryCount), LogTerm: &lastTerm,
 			})
-			hasResponse <- l.node.HasReady()
+			hasResponse <- l.node.raw.HasReady()
 		})
 		require.Equal(t, request.isAnswered, <-hasResponse, name)
 	}

@@ -7,14 +7,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/tournament"
 	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
 
-// requestID is unique over all sessions of all replicas.
+// requestID is unique over all incarnations of all replicas.
 type requestID struct {
-	// Origin is the boot nonce of the session that waits for the result.
+	// Origin is the boot nonce of the incarnation that waits for the result.
 	Origin   uint64 `json:"origin"`
 	Sequence uint64 `json:"sequence"`
 }
@@ -33,8 +34,8 @@ type entry struct {
 
 // memberChange is the context of a configuration change entry.
 type memberChange struct {
-	ID     requestID `json:"id"`
-	Member Member    `json:"member"`
+	ID requestID `json:"id"`
+	membership.Change
 }
 
 const (
@@ -71,9 +72,13 @@ func setEntryTime(data []byte, nowMs uint64) { binary.BigEndian.PutUint64(data, 
 func decodeEntry(data []byte) (decoded entry, err error) {
 	decoder := codec.NewDecoder(data)
 	decoded.visitFields(&decoder)
+	offset := entryHeaderSize
 	for index := range decoded.commands {
 		command := &decoded.commands[index]
-		if command.Submission, err = protocol.DecodeSubmission(command.Encoded); err != nil {
+		command.Offset = offset + commandHeaderSize
+		offset = command.Offset + len(command.Encoded)
+		command.Submission, err = protocol.DecodeLogCommand(command.Encoded)
+		if err != nil {
 			return entry{}, err
 		}
 	}
@@ -85,18 +90,21 @@ func hasCommands(e *raftpb.Entry) bool {
 	return e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0
 }
 
-func encodeMemberChange(kind raftpb.ConfChangeType, change memberChange) ([]byte, error) {
+func encodeMemberChange(change memberChange) ([]byte, error) {
 	encoded, err := json.Marshal(change)
 	if err != nil {
 		return nil, err
 	}
-	return proto.Marshal(&raftpb.ConfChange{Type: &kind, NodeId: new(getMemberID(change.Member.Name)), Context: encoded})
+	id := membership.ComputeID(change.Member.Name)
+	return proto.Marshal(&raftpb.ConfChange{Type: &change.Kind, NodeId: &id, Context: encoded})
 }
 
 func decodeMemberChange(data []byte) (confChange *raftpb.ConfChange, change memberChange, err error) {
 	confChange = new(raftpb.ConfChange)
-	if err = proto.Unmarshal(data, confChange); err == nil {
-		err = json.Unmarshal(confChange.GetContext(), &change)
+	if err := proto.Unmarshal(data, confChange); err != nil {
+		return nil, change, err
 	}
+	change.Kind = confChange.GetType()
+	err = json.Unmarshal(confChange.GetContext(), &change)
 	return confChange, change, err
 }

@@ -195,9 +195,11 @@ func (c *testCluster) findLeader() (leader *testNode, others []*testNode) {
 	return leader, others
 }
 
+func (n *testNode) getIncarnation() *incarnation { return n.supervisor.current.Load() }
+
 // crash stops a node without a transfer of its leadership.
 func (n *testNode) crash() {
-	n.peers.close()
+	n.resources.peers.Close()
 	n.stop()
 }
 
@@ -229,7 +231,7 @@ func (n *testNode) startLoad() (stop func()) {
 
 func (n *testNode) waitForCompaction() {
 	require.Eventually(n.cluster, func() bool {
-		firstIndex, _ := n.session.Load().store.Log.FirstIndex()
+		firstIndex, _ := n.getIncarnation().store.Log.FirstIndex()
 		return firstIndex > 30
 	}, testTimeout, pollInterval)
 }

@@ -3,7 +3,9 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -11,89 +13,152 @@ const (
 	timeEntryInterval = 80 * time.Millisecond
 	// garbageEntryInterval paces the entries that let the state machine delete dead claims.
 	garbageEntryInterval = 10 * time.Millisecond
-	promotionInterval    = 200 * time.Millisecond
+	// slowLeaderTimeout is how long a leader's disk may be much slower than that of another voter.
+	slowLeaderTimeout = time.Second
 )
 
-// leadership is the part of the loop's state that only a leader uses.
+// leadership is the part of the Raft loop that keeps arbiter time, and that only a leader uses.
 type leadership struct {
+	node      *raftNode
+	resources *resources
+	hashes    *hashHistory
+
 	// waiting holds the proposals that have not been appended yet, one entry each.
 	waiting []*raftpb.Message
 	// term is the term in which clock was started.
 	term  uint64
 	clock clock
 	// stamped is the arbiter time in the last appended entry.
-	stamped   time.Duration
-	promoteAt time.Duration
+	stamped time.Duration
+	// slowSince is the uptime since which the disk has been much slower than another voter's, or 0.
+	slowSince time.Duration
 }
 
-// lead appends the waiting proposals, and the entries that only advance arbiter time.
-func (l *loop) lead() {
-	state, applied, term := &l.leadership, l.applied.Load(), l.status.GetTerm()
-	if !l.isLeader() {
-		state.waiting = nil
+// appendLeaderEntries appends the waiting proposals, and the entries that only advance arbiter time.
+func (l *leadership) appendLeaderEntries() {
+	node := l.node
+	if !node.isLeader() {
+		l.waiting = nil
+		l.slowSince = 0
 		return
 	}
+	applied := node.getApplied()
+	term := node.status.GetTerm()
 	// Until the first entry of its term is applied, a leader does not know the time in its log.
 	if applied.Term != term {
 		return
 	}
+	// node.now can precede the arrival of a waiting proposal, whose window would then start before its submission.
+	uptime := getUptime()
 	committed := fromMilliseconds(applied.summary.NowMs)
-	if state.term != term {
-		state.term, state.clock, state.stamped = term, newClock(l.now, committed), committed
+	if l.term != term {
+		l.term = term
+		l.clock = newClock(uptime, committed)
+		l.stamped = committed
 	}
-	state.clock.advance(l.now, committed)
-	for len(state.waiting) > 0 {
-		if message := state.waiting[0]; message.GetTerm() == term && !l.appendEntry(message.GetEntries()[0]) {
+	if l.hashes.hasHashMismatch.Load() {
+		l.clock.skip(uptime) // No majority serves clients, so no entry may advance a challenge window.
+	} else {
+		l.clock.advance(uptime, committed)
+	}
+	for len(l.waiting) > 0 {
+		message := l.waiting[0]
+		if message.GetTerm() == term && !l.appendEntry(message.GetEntries()[0]) {
 			return
 		}
-		state.waiting[0], state.waiting = nil, state.waiting[1:]
+		l.waiting[0] = nil
+		l.waiting = l.waiting[1:]
 	}
-	if l.hashes.isDisputed.Load() {
-		return // No majority serves clients, so no challenge window may run.
+	if !applied.hasGarbage && !applied.summary.IsWaitingForTime() {
+		return
 	}
-	if due, isNeeded := getTimeEntryDue(applied, state.stamped); isNeeded && state.clock.now >= due {
+	if due := getTimeEntryDue(applied, l.stamped); l.clock.now >= due {
 		l.appendEntry(&raftpb.Entry{Data: new(entry).encode()})
-	} else if isNeeded && state.clock.limit >= due {
-		l.wakeAfter(due - state.clock.now)
+	} else if l.clock.limit >= due {
+		node.wakeAfter(due - l.clock.now)
 	}
-	l.promoteLearner(applied.cluster)
 }
 
-// getTimeEntryDue returns the arbiter time by which the log needs another entry, if it needs one.
-func getTimeEntryDue(applied *appliedState, stamped time.Duration) (due time.Duration, isNeeded bool) {
-	due = stamped + timeEntryInterval
+// getTimeEntryDue returns the arbiter time by which the log needs another entry.
+func getTimeEntryDue(applied *appliedState, stamped time.Duration) time.Duration {
+	due := stamped + timeEntryInterval
 	if applied.hasGarbage && fromMilliseconds(applied.summary.NowMs) >= stamped {
 		due = stamped + garbageEntryInterval
 	}
 	if deadline := fromMilliseconds(applied.nextDeadlineMs); applied.hasDeadline && deadline > stamped {
 		due = min(due, deadline)
 	}
-	return due, applied.hasGarbage || applied.summary.PendingClaimCount > 0
+	return due
 }
 
 // appendEntry returns false during a transfer of leadership, and while too much is unapplied.
-func (l *loop) appendEntry(proposed *raftpb.Entry) bool {
-	stamp := l.leadership.stamped
+func (l *leadership) appendEntry(proposed *raftpb.Entry) bool {
+	stamp := l.stamped
 	if proposed.GetType() == raftpb.EntryNormal {
-		stamp = l.leadership.clock.now.Truncate(time.Millisecond)
+		stamp = l.clock.now.Truncate(time.Millisecond)
 		setEntryTime(proposed.GetData(), uint64(stamp.Milliseconds()))
 	}
-	if l.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.id, Entries: []*raftpb.Entry{proposed}}) != nil {
+	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.node.id, Entries: []*raftpb.Entry{proposed}}
+	if l.node.raw.Step(message) != nil {
 		return false
 	}
-	l.leadership.stamped = stamp
+	l.stamped = stamp
 	return true
 }
 
-// promoteLearner gives a vote to a learner that has caught up.
-func (l *loop) promoteLearner(members *cluster) {
-	for _, id := range members.learnerIDs {
-		if l.now < l.leadership.promoteAt || !l.peers.isReady(id) {
+// checkDisk gives the leadership away if the disk has failed, or is much slower than another voter's. Arbiter time
+// follows the leader's own applied entries, so a slow leader stretches every window.
+func (l *leadership) checkDisk(diskErr error) {
+	now := l.node.now
+	fastest := l.getFastestLatency()
+	switch {
+	case diskErr != nil:
+		l.transferToBestVoter()
+	case fastest == 0 || !isMuchSlower(l.resources.disk.syncs.getSustained(now), fastest):
+		l.slowSince = 0
+	case l.slowSince == 0:
+		l.slowSince = now
+	case now-l.slowSince >= slowLeaderTimeout:
+		l.slowSince = 0
+		l.resources.metrics.slowLeaderTransferCount.Add(1)
+		l.resources.options.Logger.Warn("transferring the leadership to a voter with a much faster disk",
+			"own_fsync", l.resources.disk.syncs.getLast(), "fastest_fsync", fastest)
+		l.transferToBestVoter()
+	}
+}
+
+// getFastestLatency returns the lowest fsync latency that another ready voter reports, or 0.
+func (l *leadership) getFastestLatency() (fastest time.Duration) {
+	for _, id := range l.node.getApplied().members.VoterIDs {
+		status := l.resources.peers.GetStatus(id)
+		if status == nil || !status.IsReady || status.LastSync == 0 {
 			continue
 		}
-		l.leadership.promoteAt = l.now + promotionInterval
-		if data, err := encodeMemberChange(raftpb.ConfChangeAddNode, memberChange{Member: *members.find(id)}); err == nil {
-			l.appendEntry(&raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data})
+		if fastest == 0 || status.GetSyncLatency() < fastest {
+			fastest = status.GetSyncLatency()
 		}
+	}
+	return fastest
+}
+
+// transferToBestVoter starts a transfer to the ready voter with a fast disk and the longest log, unless one is running.
+func (l *leadership) transferToBestVoter() {
+	if l.node.status.LeadTransferee != raft.None {
+		return
+	}
+	fastest := l.getFastestLatency()
+	var bestID, bestMatch uint64
+	l.node.raw.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		status := l.resources.peers.GetStatus(id)
+		if progress.IsLearner || status == nil || !status.IsReady || isMuchSlower(status.GetSyncLatency(), fastest) {
+			return
+		}
+		if progress.Match >= bestMatch {
+			bestID = id
+			bestMatch = progress.Match
+		}
+	})
+	if bestID != raft.None {
+		l.node.raw.TransferLeader(bestID)
 	}
 }

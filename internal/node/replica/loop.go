@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -11,184 +13,209 @@ import (
 	"arbiter/internal/node/storage"
 )
 
-const (
-	electionTicks  = 20
-	heartbeatTicks = 2
-)
-
-// loop owns the Raft node. It never waits for a write, for the network or for the state machine.
+// loop is the goroutine that owns the Raft node and the four parts below it. It never waits for a write, for the
+// network or for the state machine. Other goroutines reach it through the router's inbox.
 type loop struct {
-	*session
-	node   *raft.RawNode
-	status raft.BasicStatus
-	// now is the uptime at the start of the current iteration, and wakeDelay the time until the next one.
-	now, wakeDelay time.Duration
+	node        *raftNode
+	elector     *elector
+	leadership  *leadership
+	earlyCommit *earlyCommit
+	lookahead   lookahead
+
+	resources *resources
+	store     *storage.Store
+	pending   *pendingEntries
+	barriers  *barriers
 	// highestIndex bounds the log indexes that this replica has held since it booted.
 	highestIndex uint64
-	// isMuted makes a follower with a stalled disk look like one that is down.
-	isMuted   bool
-	lookahead lookahead
-
-	// campaignAt is when a replica that knows no leader starts its next pre-vote.
-	campaignAt time.Duration
-	// leaderKnownAt is the last time at which this replica knew a leader.
-	leaderKnownAt time.Duration
-	// lastLedTerm is the last term whose leader was known.
-	lastLedTerm uint64
-	leadership  leadership
+	// dropsPeerMessages makes a follower with a stalled disk look like one that is down.
+	dropsPeerMessages bool
+	// failure ends the loop before it sends another message.
+	failure error
 }
 
-func newLoop(s *session) (*loop, error) {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        s.id,
-		ElectionTick:              electionTicks,
-		HeartbeatTick:             heartbeatTicks,
-		Storage:                   raftStorage{s.store.Log, s},
-		Applied:                   s.applied.Load().Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxBatchSize,
-		MaxCommittedSizePerReady:  8 << 20,
-		MaxUncommittedEntriesSize: 64 << 20,
-		MaxInflightMsgs:           1024,
-		MaxInflightBytes:          16 << 20,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    newRaftLogger(s.options.Logger),
-	})
-	l := &loop{session: s, node: node, now: getUptime(), highestIndex: s.greeting.Start.Index}
-	l.postponeCampaign(0)
-	return l, err
+func newLoop(n *incarnation) (*loop, error) {
+	node, err := newRaftNode(n)
+	if err != nil {
+		return nil, err
+	}
+	lastIndex, _ := node.log.LastIndex()
+	return &loop{
+		node:        node,
+		elector:     newElector(node, n.resources, n.view),
+		leadership:  &leadership{node: node, resources: n.resources, hashes: n.hashes},
+		earlyCommit: newEarlyCommit(node, lastIndex),
+		resources:   n.resources, store: n.store, pending: n.pending, barriers: n.barriers,
+		highestIndex: lastIndex,
+	}, nil
 }
 
-func (l *loop) run() {
-	tickInterval := l.options.ElectionTimeout / electionTicks
+func (l *loop) run(ctx context.Context) error {
+	readErr := storage.Catch(func() { l.runIterations(ctx) })
+	return errors.Join(readErr, l.failure)
+}
+
+func (l *loop) runIterations(ctx context.Context) {
+	node := l.node
+	tickInterval := l.resources.options.ElectionTimeout / electionTicks
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for tickAt := time.Duration(0); l.ctx.Err() == nil; timer.Reset(l.wakeDelay) {
+	var tickAt time.Duration
+	for ctx.Err() == nil {
 		select {
-		case <-l.ctx.Done():
+		case <-ctx.Done():
 			return
-		case <-l.inbox.signal:
+		case <-node.router.inbox.signal:
 		case <-timer.C:
 		}
-		l.now = getUptime()
-		for _, work := range l.inbox.drain() {
+		node.now = getUptime()
+		for _, work := range node.router.inbox.drain() {
 			work(l)
 		}
+		if l.failure != nil {
+			return
+		}
 		// Missed ticks are not repeated, so a pause of this process does not count as silence of the leader.
-		if l.now >= tickAt {
-			tickAt = max(tickAt, l.now-tickInterval/2) + tickInterval
+		if node.now >= tickAt {
+			tickAt = max(tickAt, node.now-tickInterval/2) + tickInterval
 			l.tick()
 		}
-		l.wakeDelay = tickAt - l.now
-		l.sendRequests(l.observeStatus())
-		l.lead()
+		node.wakeDelay = tickAt - node.now
+		isLeaderNew := l.elector.observeStatus()
+		if !l.dropsPeerMessages {
+			l.elector.campaignIfDue()
+		}
+		l.earlyCommit.advanceCommit()
+		l.sendReadRequest(isLeaderNew)
+		l.sendProposals()
+		l.leadership.appendLeaderEntries()
 		l.dispatchReady()
+		timer.Reset(node.wakeDelay)
 	}
-}
-
-// wakeAfter shortens the time until the next iteration. It ignores a delay of 0.
-func (l *loop) wakeAfter(delay time.Duration) {
-	if delay > 0 {
-		l.wakeDelay = min(l.wakeDelay, delay)
-	}
-}
-
-func (l *loop) isLeader() bool { return l.status.RaftState == raft.StateLeader }
-
-// hasAppliedCurrentTerm reports whether every entry of an earlier term has been applied and its proposal completed.
-// It uses Raft's applied index, because the applier publishes its state before it completes the proposals.
-func (l *loop) hasAppliedCurrentTerm() bool {
-	status := l.node.BasicStatus()
-	term, err := l.store.Log.Term(status.Applied)
-	return err == nil && term == status.GetTerm()
 }
 
 func (l *loop) step(message *raftpb.Message) {
 	switch kind := message.GetType(); {
-	case l.isMuted && !raft.IsLocalMsg(kind):
+	case l.failure != nil, l.dropsPeerMessages && !raft.IsLocalMsg(kind):
 		return
 	case kind == raftpb.MsgProp:
 		l.leadership.waiting = append(l.leadership.waiting, message)
 		return
 	case kind == raftpb.MsgForgetLeader:
-		l.handleDisconnect(message.GetFrom())
+		l.elector.forgetLeader(message.GetFrom())
 		return
-	case kind == raftpb.MsgPreVote && l.outranksPreVote(message):
-		l.campaignAt = l.now // The sender may have ignored the last pre-vote while it still had a leader.
+	case kind == raftpb.MsgPreVote && l.elector.ignorePreVote(message):
 		return
-	case kind == raftpb.MsgReadIndex && len(l.applied.Load().cluster.voterIDs) == 1 && !l.hasAppliedCurrentTerm():
+	case kind == raftpb.MsgReadIndex && len(l.node.getApplied().members.VoterIDs) == 1 && !l.node.hasAppliedCurrentTerm():
 		// Raft lets a sole voter answer with a commit index that can still be the outdated one from its disk.
 		return
 	case kind == raftpb.MsgHeartbeat && message.GetCommit() > l.highestIndex:
-		storage.Abort(fmt.Errorf("%w: the leader holds its acknowledgement of entry %d", errRolledBack, message.GetCommit()))
+		l.failure = fmt.Errorf("%w: the leader holds its acknowledgement of entry %d", errRolledBack, message.GetCommit())
+		return
 	}
+	l.elector.observeMessage(message)
+	l.earlyCommit.observeMessage(message)
 	// Step fails only for a response from a removed member.
-	_ = l.node.Step(message)
+	_ = l.node.raw.Step(message)
 }
 
 func (l *loop) tick() {
-	diskErr := l.checkDisk(l.now)
-	if l.isMuted = diskErr != nil && !l.isLeader(); !l.isMuted {
-		l.node.Tick()
+	now := l.node.now
+	disk := l.resources.disk
+	disk.updateAllowance(now)
+	diskErr := disk.checkDisk(now)
+	// node.status predates this iteration's messages.
+	isLeader := l.node.raw.BasicStatus().RaftState == raft.StateLeader
+	l.dropsPeerMessages = diskErr != nil && !isLeader
+	if isLeader {
+		l.node.raw.Tick()
+		l.leadership.checkDisk(diskErr)
+	} else if !l.dropsPeerMessages {
+		l.elector.tick()
 	}
-	if diskErr != nil && l.isLeader() {
-		l.transferToBestVoter()
-	}
-	l.barriers.expire(l.now)
-	if errors.Is(l.barriers.checkRecent(l.now), errNoQuorum) || diskErr != nil {
-		l.proposals.abandon(l.now, errNoQuorum)
+	l.earlyCommit.isDistant = l.elector.getRoundTrip() >= earlyCommitRoundTrip
+	l.store.RetainEntriesAfter(l.resources.peers.GetNeededIndex())
+	l.barriers.expire(now)
+	if errors.Is(l.barriers.checkRecent(now), errNoQuorum) || diskErr != nil {
+		l.pending.abandon(now, errNoQuorum)
 	} else {
-		l.proposals.abandon(l.now-proposalTimeout, errNoQuorum)
+		l.pending.abandon(now-proposalTimeout-disk.getAllowance(), errNoQuorum)
 	}
 }
 
-// sendRequests passes this replica's reads and writes to the leader.
-func (l *loop) sendRequests(isLeaderNew bool) {
-	request, delay := l.barriers.takeRequest(l.now, isLeaderNew)
-	if l.wakeAfter(delay); request != nil {
+func (l *loop) isVoter() bool { return l.node.getApplied().members.IsVoter(l.node.id) }
+
+// sendReadRequest asks the leader for a read index, if that is due.
+func (l *loop) sendReadRequest(isLeaderNew bool) {
+	minInterval := nonVoterReadInterval
+	if l.isVoter() {
+		minInterval = 0
+	}
+	request, delay := l.barriers.takeRequest(l.node.now, minInterval, isLeaderNew)
+	l.node.wakeAfter(delay)
+	if request != nil {
 		l.step(&raftpb.Message{Type: raftpb.MsgReadIndex.Enum(), Entries: []*raftpb.Entry{{Data: request}}})
 	}
-	l.wakeAfter(l.proposals.closeBatches(l.now))
-	if l.status.Lead == raft.None || !l.hasAppliedCurrentTerm() {
+}
+
+// sendProposals passes this replica's new entries to the leader.
+func (l *loop) sendProposals() {
+	node := l.node
+	node.wakeAfter(l.pending.closeBatches(node.now))
+	if node.status.Lead == raft.None || !node.hasAppliedCurrentTerm() {
 		return
 	}
-	term := l.status.GetTerm()
-	for _, proposed := range l.proposals.takeUnsent(term) {
-		l.sendAll([]*raftpb.Message{{
-			Type: raftpb.MsgProp.Enum(), From: &l.id, To: new(l.status.Lead), Term: &term, Entries: []*raftpb.Entry{proposed},
-		}})
+	maxSentSize := nonVoterSentSize
+	if l.isVoter() {
+		maxSentSize = math.MaxInt
+	}
+	term := node.status.GetTerm()
+	for _, proposed := range l.pending.takeUnsent(term, maxSentSize) {
+		node.router.sendMessages(&raftpb.Message{
+			Type: raftpb.MsgProp.Enum(), From: &node.id, To: new(node.status.Lead), Term: &term,
+			Entries: []*raftpb.Entry{proposed},
+		})
 	}
 }
 
 func (l *loop) dispatchReady() {
-	if !l.node.HasReady() {
+	node := l.node
+	if !node.raw.HasReady() {
 		return
 	}
-	ready := l.node.Ready()
+	ready := node.raw.Ready()
 	if count := len(ready.Entries); count > 0 {
 		l.highestIndex = max(l.highestIndex, ready.Entries[count-1].GetIndex())
+		l.earlyCommit.observeEntries(ready.Entries)
 	}
 	for _, answer := range ready.ReadStates {
+		answer.Index = l.earlyCommit.raiseReadIndex(answer.RequestCtx, answer.Index)
 		l.barriers.confirm(answer)
 	}
 	for _, message := range ready.Messages {
-		switch message.GetTo() {
-		case raft.LocalAppendThread:
-			l.appends.push(message)
-		case raft.LocalApplyThread:
-			l.commits.push(message)
-			if l.lookahead.addEntries(message.GetEntries()); !l.lookahead.canResolve(l.applied.Load()) {
-				l.barriers.advance(scopeRoots, l.lookahead.index)
-			}
-		default:
-			l.peers.send(l.session, message)
-		}
-		if message.GetType() == raftpb.MsgSnap {
-			// The message carries no state: the follower downloads that itself.
-			l.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
-		}
+		l.dispatchMessage(message)
 	}
+	l.earlyCommit.discardReadRequests()
+}
+
+func (l *loop) dispatchMessage(message *raftpb.Message) {
+	router := l.node.router
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		router.appends.push(message)
+		return
+	case raftpb.MsgStorageApply:
+		router.commits.push(message)
+		l.lookahead.addEntries(message.GetEntries())
+		if !l.lookahead.canResolve(l.node.getApplied()) {
+			l.barriers.advance(scopeRoots, l.lookahead.index)
+		}
+		return
+	case raftpb.MsgReadIndexResp:
+		message.Index = new(l.earlyCommit.raiseReadIndex(message.GetEntries()[0].GetData(), message.GetIndex()))
+	case raftpb.MsgSnap:
+		// The message carries no state: the follower downloads that itself.
+		l.node.raw.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+	}
+	router.sendMessages(message)
 }

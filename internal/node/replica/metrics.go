@@ -1,6 +1,29 @@
 package replica
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// metrics count from the start of the process.
+type metrics struct {
+	leaderChangeCount       atomic.Uint64
+	slowLeaderTransferCount atomic.Uint64
+	recoveryCount           atomic.Uint64
+	divergenceCount         atomic.Uint64
+	logRejectionCount       atomic.Uint64
+	syncSeconds             prometheus.Histogram
+}
+
+func newMetrics() *metrics {
+	return &metrics{syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name:    "arbiter_replica_fsync_seconds",
+		Help:    "Time to write and fsync one batch of the Raft log.",
+		Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},
+	})}
+}
 
 // RegisterMetrics exposes the replica's state as arbiter_replica_* metrics.
 func (r *Replica) RegisterMetrics(registry prometheus.Registerer) {
@@ -8,24 +31,43 @@ func (r *Replica) RegisterMetrics(registry prometheus.Registerer) {
 		options := prometheus.GaugeOpts{Name: "arbiter_replica_" + name, Help: help}
 		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(read()) }))
 	}
-	addCounter := func(name, help string, read func() uint64) {
+	addCounter := func(name, help string, counter *atomic.Uint64) {
 		options := prometheus.CounterOpts{Name: "arbiter_replica_" + name + "_total", Help: help}
-		registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(read()) }))
+		registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(counter.Load()) }))
 	}
-	state := r.published.Load
-	addGauge("applied_index", "Index of the last applied log entry.", func() uint64 { return state().Index })
-	addGauge("sealed_epoch", "Last sealed epoch.", func() uint64 { return uint64(state().summary.SealedEpoch) })
-	addGauge("resolved_epoch", "Last resolved epoch.", func() uint64 { return uint64(state().summary.ResolvedEpoch) })
-	addGauge("pending_claims", "Number of pending claims.", func() uint64 { return uint64(state().summary.PendingClaimCount) })
-	addGauge("voters", "Number of voting members.", func() uint64 { return uint64(len(state().cluster.voterIDs)) })
-	addGauge("is_leader", "1 on the leader, and 0 on other replicas.", func() uint64 {
-		if s := r.session.Load(); s != nil && s.leaderID.Load() == s.id {
-			return 1
-		}
-		return 0
-	})
-	addCounter("leader_changes", "Terms in which this replica has seen a leader.", r.leaderChangeCount.Load)
-	addCounter("recoveries", "Times that an untrusted data directory was replaced from the peers.", r.recoveryCount.Load)
-	addCounter("divergences", "Times that the state differed from that of a majority.", r.divergenceCount.Load)
-	addCounter("log_rejections", "Committed submissions that the state machine rejected.", r.logRejectionCount.Load)
+	getState := r.resources.publisher.getState
+	directory := r.resources.directory
+	addGauge("applied_index", "Index of the last applied log entry.", func() uint64 { return getState().Index })
+	addGauge("sealed_epoch", "Last sealed epoch.", func() uint64 { return uint64(getState().summary.SealedEpoch) })
+	addGauge("resolved_epoch", "Last resolved epoch.", func() uint64 { return uint64(getState().summary.ResolvedEpoch) })
+	addGauge("pending_claims", "Number of pending claims.",
+		func() uint64 { return uint64(getState().summary.PendingClaimCount) })
+	addGauge("voters", "Number of voting members.", func() uint64 { return uint64(len(getState().members.VoterIDs)) })
+	addGauge("is_leader", "1 on the leader, and 0 on other replicas.", func() uint64 { return toNumber(r.IsLeader()) })
+	addGauge("disk_full", "1 while writes wait for free space.", func() uint64 { return toNumber(directory.IsFull()) })
+	addGauge("rule_version", "Rule version in force.", func() uint64 { return uint64(getState().rules.RuleVersion) })
+	addGauge("max_rule_version", "Highest rule version that this release supports.",
+		func() uint64 { return uint64(r.resources.options.MaxRuleVersion) })
+	addGauge("last_recovery_timestamp_seconds", "Unix time of the last recovery from the peers, or 0.",
+		func() uint64 { return toUnixSeconds(directory.Manifest().RecoveredAt) })
+	addGauge("last_divergence_timestamp_seconds", "Unix time of the last divergence from a majority, or 0.",
+		func() uint64 { return toUnixSeconds(directory.Manifest().DivergedAt) })
+
+	m := r.resources.metrics
+	addCounter("leader_changes", "Terms in which this replica has seen a leader.", &m.leaderChangeCount)
+	addCounter("slow_leader_transfers", "Transfers of leadership to a voter with a much faster disk.",
+		&m.slowLeaderTransferCount)
+	addCounter("recoveries", "Times that an untrusted data directory was replaced from the peers.", &m.recoveryCount)
+	addCounter("divergences", "Times that the state differed from that of a majority.", &m.divergenceCount)
+	addCounter("log_rejections", "Committed submissions that the state machine rejected.", &m.logRejectionCount)
+	registry.MustRegister(m.syncSeconds)
 }
+
+func toNumber(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func toUnixSeconds(instant time.Time) uint64 { return uint64(max(instant.Unix(), 0)) }

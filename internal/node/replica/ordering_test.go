@@ -30,13 +30,13 @@ func TestSoleVoterServesNoStaleReadAfterARestart(t *testing.T) {
 func TestCandidateLeadsOnlyOnceItsTermIsDurable(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	leader, others := cluster.findLeader()
-	candidate, term := others[0].session.Load(), leader.session.Load().term.Load()
+	candidate, term := others[0].getIncarnation(), leader.getIncarnation().view.term.Load()
 	others[0].disk.SetConditions(faultfs.Conditions{Stalled: true})
 	require.Eventually(t, func() bool {
-		candidate.inbox.push(func(l *loop) { l.node.TransferLeader(l.id) })
-		return candidate.term.Load() > term
+		candidate.router.inbox.push(func(l *loop) { l.node.raw.TransferLeader(l.node.id) })
+		return candidate.view.term.Load() > term
 	}, testTimeout, pollInterval)
-	require.Never(t, func() bool { return candidate.leaderID.Load() == candidate.id }, time.Second, pollInterval)
+	require.Never(t, func() bool { return candidate.view.leaderID.Load() == candidate.resources.id }, time.Second, pollInterval)
 }
 
 // The applier publishes a new term's first entry before it has completed the proposals that precede that entry.
@@ -51,12 +51,12 @@ func TestAppliedEntryIsNotSentToTheNextLeader(t *testing.T) {
 	for index := range uint64(entryCount) {
 		// The delay stands for a preemption of the applier.
 		sender.Submit(command, func(tournament.Outcome) { service.Sleep(t.Context(), 100*time.Millisecond) })
-		require.Eventually(t, func() bool { return leader.logRejectionCount.Load() > index }, testTimeout, pollInterval)
+		require.Eventually(t, func() bool { return leader.resources.metrics.logRejectionCount.Load() > index }, testTimeout, pollInterval)
 	}
-	cluster.waitUntil(func() error { return successor.session.Load().transferLeadership(t.Context(), successor.member.Name) })
+	cluster.waitUntil(func() error { return successor.getIncarnation().transferLeadership(t.Context(), successor.member.Name) })
 	successor.commit(cluster.newDeposit())
 	successor.readSummary()
 	sender.disk.SetConditions(faultfs.Conditions{})
 	sender.commit(cluster.newDeposit())
-	require.EqualValues(t, entryCount, sender.logRejectionCount.Load())
+	require.EqualValues(t, entryCount, sender.resources.metrics.logRejectionCount.Load())
 }

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
@@ -57,7 +55,7 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 			b.stop()
 			copyPath := b.copyData()
 			b.start()
-			require.Eventually(t, func() bool { return c.directory.Manifest().Peers[b.member.Name].Boot.Count >= 2 }, testTimeout, pollInterval)
+			require.Eventually(t, func() bool { return c.resources.directory.Manifest().Peers[b.member.Name].Boot.Count >= 2 }, testTimeout, pollInterval)
 			c.stop()
 			a.commit(cluster.newDeposit())
 			a.stop()
@@ -71,7 +69,7 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 			for _, n := range cluster.nodes {
 				require.EqualValues(t, 1, n.readSummary().DepositCount)
 			}
-			require.EqualValues(t, 1, b.recoveryCount.Load())
+			require.EqualValues(t, 1, b.resources.metrics.recoveryCount.Load())
 		})
 	}
 }
@@ -80,16 +78,16 @@ func TestLaggingReplicaTakesASnapshotWithoutAThirdReplica(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
 	c.stop()
-	generation, depositCount := c.directory.Manifest().Generation, 0
-	for firstIndex := uint64(0); firstIndex < 30; firstIndex, _ = a.session.Load().store.Log.FirstIndex() {
+	generation, depositCount := c.resources.directory.Manifest().Generation, 0
+	for firstIndex := uint64(0); firstIndex < 30; firstIndex, _ = a.getIncarnation().store.Log.FirstIndex() {
 		a.commit(cluster.newDeposit())
 		depositCount++
 	}
 	b.stop()
 	c.start()
 	require.EqualValues(t, depositCount, c.readSummary().DepositCount)
-	require.NotEqual(t, generation, c.directory.Manifest().Generation)
-	require.Zero(t, c.recoveryCount.Load())
+	require.NotEqual(t, generation, c.resources.directory.Manifest().Generation)
+	require.Zero(t, c.resources.metrics.recoveryCount.Load())
 }
 
 func TestLaggingReplicaCatchesUpUnderLoad(t *testing.T) {
@@ -97,19 +95,8 @@ func TestLaggingReplicaCatchesUpUnderLoad(t *testing.T) {
 	leader, others := cluster.findLeader()
 	lagging := others[0]
 	lagging.stop()
-	ctx, stopLoad := context.WithCancel(t.Context())
-	var load sync.WaitGroup
-	defer load.Wait()
-	defer stopLoad()
-	load.Go(func() {
-		for ctx.Err() == nil {
-			leader.submit(cluster.newDeposit())
-		}
-	})
-	require.Eventually(t, func() bool {
-		firstIndex, _ := leader.session.Load().store.Log.FirstIndex()
-		return firstIndex > 30
-	}, testTimeout, pollInterval)
+	defer leader.startLoad()()
+	leader.waitForCompaction()
 	lagging.start()
 	require.NotZero(t, lagging.readSummary().DepositCount)
 }
@@ -117,43 +104,27 @@ func TestLaggingReplicaCatchesUpUnderLoad(t *testing.T) {
 func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	diverged, others := cluster.findLeader()
-	s := diverged.session.Load()
-	require.NoError(t, s.store.Update(func(*storage.State) { s.machine.Apply(1<<30, nil) }))
+	s := diverged.getIncarnation()
+	require.NoError(t, s.store.Update(func(*storage.State) { s.applier.machine.Apply(1<<30, nil) }))
 	others[0].commit(cluster.newDeposit())
-	require.Eventually(t, func() bool { return diverged.recoveryCount.Load() == 1 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return diverged.resources.metrics.recoveryCount.Load() == 1 }, testTimeout, pollInterval)
 	require.Equal(t, others[0].readSummary(), diverged.readSummary())
-	require.EqualValues(t, 1, diverged.divergenceCount.Load())
-	require.Zero(t, others[0].divergenceCount.Load()+others[1].divergenceCount.Load())
-}
-
-func TestWindowStopsWhileTheStateIsDisputed(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	cluster.nodes[2].stop()
-	n := cluster.nodes[0]
-	n.commit(cluster.newDeposit())
-	n.commit(protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
-	for root := range byte(2) { // Siblings stay pending, so time advances.
-		n.commit(protocol.Submission{Propose: &protocol.Propose{Parent: n.Domain().GenesisHash, Checkpoints: []protocol.Hash{{1}, {root}}}})
-	}
-	s := n.session.Load()
-	require.NoError(t, s.store.Update(func(state *storage.State) {
-		state.ApplyEntry(state.Position().Index, nil, func() {})
-	}))
-	require.Eventually(t, func() bool {
-		return errors.Is(n.CheckReady(), errDisputed) && errors.Is(cluster.nodes[1].CheckReady(), errDisputed)
-	}, testTimeout, pollInterval)
-	startMs := s.applied.Load().summary.NowMs
-	require.Never(t, func() bool {
-		return fromMilliseconds(s.applied.Load().summary.NowMs-startMs) > maxTimeLead
-	}, 2*maxTimeLead, pollInterval)
+	require.EqualValues(t, 1, diverged.resources.metrics.divergenceCount.Load())
+	require.NotZero(t, diverged.GetStateGeneration())
+	diverged.stop()
+	diverged.start() // The alerts depend on these times, which a restart must not clear.
+	manifest := diverged.resources.directory.Manifest()
+	require.WithinDuration(t, time.Now(), manifest.DivergedAt, testTimeout)
+	require.WithinDuration(t, time.Now(), manifest.RecoveredAt, testTimeout)
+	require.Zero(t, others[0].resources.metrics.divergenceCount.Load()+others[1].resources.metrics.divergenceCount.Load())
 }
 
 // The survivor's records of the old cluster would make every member of the new one look rolled back.
 func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	survivor, restored := cluster.nodes[0], cluster.nodes[1:]
-	members := survivor.published.Load().cluster.Members
-	require.Eventually(t, func() bool { return len(survivor.directory.Manifest().Peers) == 2 }, testTimeout, pollInterval)
+	members := survivor.resources.publisher.getState().members.Members
+	require.Eventually(t, func() bool { return len(survivor.resources.directory.Manifest().Peers) == 2 }, testTimeout, pollInterval)
 	for _, n := range cluster.nodes {
 		n.stop()
 	}
@@ -167,7 +138,7 @@ func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
 	for _, n := range cluster.nodes {
 		n.commit(cluster.newDeposit())
 	}
-	require.Zero(t, restored[0].recoveryCount.Load()+restored[1].recoveryCount.Load())
+	require.Zero(t, restored[0].resources.metrics.recoveryCount.Load()+restored[1].resources.metrics.recoveryCount.Load())
 }
 
 func TestFailingDiskMovesLeadership(t *testing.T) {
@@ -184,7 +155,7 @@ func TestFailingDiskMovesLeadership(t *testing.T) {
 			leader.commit(cluster.newDeposit())
 			failing.disk.SetConditions(faultfs.Conditions{})
 			require.EqualValues(t, 2, failing.readSummary().DepositCount)
-			require.Zero(t, failing.recoveryCount.Load())
+			require.Zero(t, failing.resources.metrics.recoveryCount.Load())
 		})
 	}
 }

@@ -3,7 +3,9 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/tournament"
+	"arbiter/protocol"
 )
 
 // DecodeCommands returns the arbiter time and the commands of a log entry. Both are zero for Raft's own entries.
@@ -17,18 +19,35 @@ func DecodeCommands(e *raftpb.Entry) (nowMs uint64, commands []tournament.Comman
 
 // DecodeMembers returns the members of a snapshot's cluster record after the given configuration change entries.
 func DecodeMembers(record []byte, changes []*raftpb.Entry) ([]Member, error) {
-	members, err := decodeCluster(record)
+	members, err := replayMemberChanges(record, changes)
+	if err != nil {
+		return nil, err
+	}
+	return members.Members, nil
+}
+
+// DecodeSignerChanges is DecodeMembers for the history of the signers.
+func DecodeSignerChanges(record []byte, changes []*raftpb.Entry) ([]protocol.SignerChange, error) {
+	members, err := replayMemberChanges(record, changes)
+	if err != nil {
+		return nil, err
+	}
+	return members.GetSignerChanges(), nil
+}
+
+func replayMemberChanges(record []byte, changes []*raftpb.Entry) (*membership.Record, error) {
+	members, err := membership.Decode(record)
 	if err != nil {
 		return nil, err
 	}
 	for _, e := range changes {
-		confChange, change, err := decodeMemberChange(e.GetData())
+		_, change, err := decodeMemberChange(e.GetData())
 		if err != nil {
 			return nil, err
 		}
-		if changed, refusal := members.applyChange(confChange.GetType(), change.Member); refusal == nil {
+		if changed, refusal := members.Apply(change.Change); refusal == nil {
 			members = changed
 		}
 	}
-	return members.Members, nil
+	return members, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -35,7 +36,7 @@ func TestTimeAloneResolvesARootThatEveryReplicaCertifies(t *testing.T) {
 		require.NoError(t, cluster.domain.VerifyCertificate(root, n.GetSigners()))
 	}
 	for _, unresolved := range []protocol.Root{{Epoch: 1, Root: protocol.Hash{3}}, {Epoch: 2}} {
-		require.ErrorIs(t, cluster.nodes[0].Certify(t.Context(), []protocol.Root{unresolved}), errUncertified)
+		require.ErrorIs(t, cluster.nodes[0].Certify(t.Context(), []protocol.Root{unresolved}), certify.ErrUncertified)
 	}
 }
 
@@ -60,7 +61,7 @@ func TestRootBarrierSkipsOnlyEntriesThatCannotResolveAnEpoch(t *testing.T) {
 			leader.commit(cluster.newDeposit())
 			follower.readSummary()
 			require.NoError(t, follower.ViewMachine(func(*tournament.Machine) { // The follower applies nothing meanwhile.
-				if result := leader.commit(cluster.newDeposit()); uint64(result.TimeMs) < follower.published.Load().earliestResolutionMs {
+				if result := leader.commit(cluster.newDeposit()); uint64(result.TimeMs) < follower.resources.publisher.getState().earliestResolutionMs {
 					require.NoError(t, follower.WaitForRootIndex(t.Context()))
 				}
 				if isProof {

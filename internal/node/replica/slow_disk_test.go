@@ -51,11 +51,11 @@ func TestSlowFollowerDownloadsOneSnapshot(t *testing.T) {
 	slow.stop()
 	defer leader.startLoad()()
 	leader.waitForCompaction()
-	generations := map[string]bool{slow.directory.Manifest().Generation: true}
+	generations := map[string]bool{slow.resources.directory.Manifest().Generation: true}
 	slow.start()
 	slow.disk.SetConditions(faultfs.Conditions{SyncLatency: 100 * time.Millisecond})
 	cluster.waitUntil(func() error {
-		generations[slow.directory.Manifest().Generation] = true
+		generations[slow.resources.directory.Manifest().Generation] = true
 		return slow.CheckReady()
 	})
 	require.Len(t, generations, 2)

@@ -9,111 +9,116 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/node/replica/peers"
 	"arbiter/internal/node/storage"
-	"arbiter/internal/platform/pki"
-	"arbiter/internal/platform/transport"
 )
 
-// downloadIdleTimeout is how long a donor may send nothing before another is tried.
-const downloadIdleTimeout = 3 * time.Second
-
-var (
-	snapshotMethod = transport.Method[snapshotRequest, struct{}]{Name: "/arbiter.Peer/Snapshot", Role: pki.RoleReplica}
-
-	errNoDonor = errors.New("no peer is ready")
+// The time for which the source of a snapshot may send nothing doubles whenever it has been exceeded.
+const (
+	minDownloadTimeout = 3 * time.Second
+	maxDownloadTimeout = 5 * time.Minute
 )
 
-type snapshotRequest struct {
-	// NeedsCommit makes the sender commit a new entry first.
-	NeedsCommit bool `json:"needsCommit"`
-	// MinIndex is the lowest acceptable position.
-	MinIndex uint64 `json:"minIndex"`
-}
+var errDownloadTimeout = errors.New("the source of the snapshot has stopped sending")
 
-func (r *Replica) sendSnapshot(request snapshotRequest, stream transport.Stream) error {
-	s, err := r.getSession()
-	if err != nil {
-		return err
-	}
+// exportSnapshot writes the whole state to output.
+func (n *incarnation) exportSnapshot(ctx context.Context, request peerapi.SnapshotRequest, output io.Writer) error {
 	if request.NeedsCommit {
 		encode := func(id requestID) ([]byte, error) { return (&entry{id: id}).encode(), nil }
-		if err := s.proposals.commit(stream.Context(), raftpb.EntryNormal, encode); err != nil {
+		if err := n.pending.commit(ctx, raftpb.EntryNormal, encode); err != nil {
 			return err
 		}
 	}
 	switch {
-	case s.hashes.isDisputed.Load():
-		return errDisputed
-	case s.applied.Load().Index < request.MinIndex:
+	case n.hashes.hasHashMismatch.Load():
+		return errHashMismatch
+	case n.applier.getState().Index < request.MinIndex:
 		return errCatchingUp
 	}
 	// Returning from the handler is what interrupts a write to a receiver that has stopped reading.
 	result := make(chan error, 1)
-	go func() { result <- s.store.Export(transport.NewByteStream(stream), r.Domain().GenesisHash) }()
+	go func() { result <- n.store.Export(output, n.resources.options.Domain.GenesisHash) }()
 	select {
 	case err := <-result:
 		return err
-	case <-s.ctx.Done():
-		return errSessionEnded
+	case <-n.ctx.Done():
+		return errIncarnationEnded
 	}
 }
 
-// downloadFromMajority passes install the snapshot of the first ready peer that can commit an entry.
-func (r *Replica) downloadFromMajority(ctx context.Context, install func(storage.Snapshot) error) error {
-	err := errNoDonor
-	for _, donor := range r.peers.list() {
-		if !r.peers.isReady(donor.id) {
-			continue
-		}
-		if err = donor.download(ctx, snapshotRequest{NeedsCommit: true}, install); err == nil {
-			return nil
-		}
-		err = fmt.Errorf("%s: %w", donor.name, err)
+// downloadSnapshot passes install the source's snapshot. The peers keep their logs from that index on.
+func (s *supervisor) downloadSnapshot(
+	ctx context.Context, source *peers.Peer, request peerapi.SnapshotRequest, install func(storage.Snapshot) error,
+) error {
+	client, err := source.Dial()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	snapshot, err := s.openSnapshot(ctx, client, request, func() { cancel(errDownloadTimeout) })
+	if err == nil {
+		s.neededIndex.Store(snapshot.Position.Index)
+		err = install(snapshot)
+	}
+	if err == nil {
+		s.downloadTimeout = minDownloadTimeout
+		return nil
+	}
+	s.neededIndex.Store(0)
+	if errors.Is(context.Cause(ctx), errDownloadTimeout) {
+		s.downloadTimeout = min(2*s.downloadTimeout, maxDownloadTimeout)
+		return errDownloadTimeout
 	}
 	return err
 }
 
-func (p *peer) download(ctx context.Context, request snapshotRequest, install func(storage.Snapshot) error) error {
-	connection, err := p.dial()
+// openSnapshot calls onTimeout if the connection, or any later read, takes longer than the download timeout.
+func (s *supervisor) openSnapshot(
+	ctx context.Context, client *peerapi.Client, request peerapi.SnapshotRequest, onTimeout func(),
+) (storage.Snapshot, error) {
+	request.MaxRuleVersion = s.resources.options.MaxRuleVersion
+	timer := time.AfterFunc(s.downloadTimeout, onTimeout)
+	reader, err := client.DownloadSnapshot(ctx, request)
+	timer.Stop()
 	if err != nil {
-		return err
+		return storage.Snapshot{}, err
 	}
-	defer connection.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := snapshotMethod.Open(ctx, connection, request)
+	snapshot, err := storage.ReadSnapshot(timeoutReader{reader, timer, s.downloadTimeout})
 	if err != nil {
-		return err
+		return storage.Snapshot{}, err
 	}
-	snapshot, err := storage.ReadSnapshot(timeoutReader{transport.NewByteStream(stream), cancel})
-	if err != nil {
-		return err
-	}
-	if err := p.replica.checkOrigin(snapshot); err != nil {
-		return err
-	}
-	return install(snapshot)
+	return snapshot, s.checkOrigin(snapshot)
 }
 
 // checkOrigin refuses the state of another deployment, and of another cluster than the one this process has served.
-func (r *Replica) checkOrigin(snapshot storage.Snapshot) error {
-	if expected := r.Domain().GenesisHash; snapshot.GenesisHash != expected {
-		return fmt.Errorf("%w: the cluster has genesis %s, but the configured genesis is %s", errMisconfigured, snapshot.GenesisHash, expected)
+func (s *supervisor) checkOrigin(snapshot storage.Snapshot) error {
+	if expected := s.resources.options.Domain.GenesisHash; snapshot.GenesisHash != expected {
+		return fmt.Errorf("%w: the cluster has genesis %s, but the configured genesis is %s",
+			errMisconfigured, snapshot.GenesisHash, expected)
 	}
-	origin, err := decodeCluster(snapshot.Cluster)
-	if known := r.published.Load(); err == nil && known.Index != 0 && origin.ID != known.cluster.ID {
-		return fmt.Errorf("the snapshot is of cluster %s, expected %s", origin.ID, known.cluster.ID)
+	origin, err := membership.Decode(snapshot.Cluster)
+	if err != nil {
+		return err
 	}
-	return err
+	if known := s.resources.publisher.getState(); known.Index != 0 {
+		return checkClusterID(origin.ClusterID, known.members)
+	}
+	return nil
 }
 
-// timeoutReader calls cancel if one read takes longer than downloadIdleTimeout.
+// timeoutReader runs timer during each read.
 type timeoutReader struct {
-	reader io.Reader
-	cancel func()
+	reader  io.Reader
+	timer   *time.Timer
+	timeout time.Duration
 }
 
 func (r timeoutReader) Read(buffer []byte) (int, error) {
-	defer time.AfterFunc(downloadIdleTimeout, r.cancel).Stop()
+	r.timer.Reset(r.timeout)
+	defer r.timer.Stop()
 	return r.reader.Read(buffer)
 }

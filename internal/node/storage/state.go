@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -33,8 +32,7 @@ type State struct {
 	writtenSize, deleteCount int
 
 	// entryData is the extent of the data of the entry that is being applied.
-	entryData  raftlog.Extent
-	entryBytes []byte
+	entryData raftlog.Extent
 	// hasher computes the entry's state hash, and hashInput is the reused buffer for one write.
 	hasher    hash.Hash
 	hashInput []byte
@@ -61,7 +59,6 @@ func (s *State) ApplyEntry(index uint64, data []byte, apply func()) Position {
 	entryData, term, err := s.log.LocateData(index)
 	Abort(err)
 	s.entryData = entryData
-	s.entryBytes = data
 	s.hasher = sha256.New()
 	s.hasher.Write(s.position.StateHash[:])
 	s.bodyKeys = codec.NewEncoder(s.bodyKeys.Encoded()[:0])
@@ -69,7 +66,6 @@ func (s *State) ApplyEntry(index uint64, data []byte, apply func()) Position {
 	if keys := s.bodyKeys.Encoded(); len(keys) > 0 {
 		Abort(s.batch.Set(newBodiesKey(entryData.Segment, index), keys, nil))
 	}
-	s.entryBytes = nil
 	s.writtenSize += len(data)
 	s.position = Position{Index: index, Term: term, StateHash: protocol.Hash(s.hasher.Sum(nil))}
 	return s.position
@@ -92,16 +88,7 @@ func (s *State) Set(key, value []byte) {
 	setTagged(s.batch, key, tagInline, value)
 }
 
-// SetBody implements tournament.Store. It saves a reference if encoded is part of the entry's data.
-func (s *State) SetBody(key, encoded []byte) {
-	offset := uint64(uintptr(unsafe.Pointer(unsafe.SliceData(encoded))) - uintptr(unsafe.Pointer(unsafe.SliceData(s.entryBytes))))
-	if offset >= uint64(len(s.entryBytes)) {
-		offset = 0
-	}
-	s.SetBodyAt(key, encoded, int(offset))
-}
-
-// SetBodyAt is Set for a value that starts at offset in the entry's data. An offset of 0 means that it is not there.
+// SetBodyAt implements tournament.Store. It saves a reference to the entry's data, unless offset is 0.
 func (s *State) SetBodyAt(key, encoded []byte, offset int) {
 	if offset == 0 {
 		s.Set(key, encoded)

@@ -102,7 +102,7 @@ func TestInstallReplacesTheStateOnlyWithACompleteSnapshot(t *testing.T) {
 	var position Position
 	for number := range 20 {
 		data := fmt.Appendf(nil, "body %d", number)
-		position = source.commit(data, func(state *State) { state.SetBody(data, data) })
+		position = source.commit(data, func(state *State) { state.SetBodyAt(data, data[1:], 1) })
 	}
 	var exported bytes.Buffer
 	require.NoError(t, source.store.Export(&exported, protocol.Hash{1}))

@@ -33,9 +33,12 @@ func (l *Log) Stage(state HardState, entries []*raftpb.Entry) {
 	}
 }
 
+// HasStaged reports whether Sync has anything to write.
+func (l *Log) HasStaged() bool { return len(l.buffer) > 0 }
+
 // Sync makes everything staged durable, and then readable. After an error the log must be reopened.
 func (l *Log) Sync() error {
-	if len(l.buffer) == 0 {
+	if !l.HasStaged() {
 		return nil
 	}
 	if _, err := l.active.Write(l.buffer); err != nil {

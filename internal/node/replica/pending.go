@@ -18,14 +18,19 @@ const (
 	maxBatchSize  = 1 << 20
 	maxBatchCount = 256
 	// batchInterval is the least time between two entries of a replica that has several in flight.
-	batchInterval   = time.Millisecond
-	maxPendingSize  = 256 << 20
+	batchInterval  = time.Millisecond
+	maxPendingSize = 256 << 20
+	// proposalTimeout, plus the disk allowance, is how long an entry may take before its outcome is unknown.
 	proposalTimeout = 5 * time.Second
+	// nonVoterSentSize bounds the bytes of a non-voting replica behind which a voter's entry can wait.
+	nonVoterSentSize = 512 << 10
 )
 
 var (
-	errOutcomeUnknown = protocol.Errorf(protocol.ReasonOutcomeUnknown, "the request was sent to the leader, but its commit was not observed")
-	errTooManyPending = protocol.Errorf(protocol.ReasonOverloaded, "over %d bytes of submissions await their commit", maxPendingSize)
+	errOutcomeUnknown = protocol.Errorf(protocol.ReasonOutcomeUnknown,
+		"the request was sent to the leader, but its commit was not observed")
+	errTooManyPending = protocol.Errorf(protocol.ReasonOverloaded,
+		"over %d bytes of submissions await their commit", maxPendingSize)
 )
 
 // proposal is a log entry for whose result this replica waits.
@@ -40,8 +45,9 @@ type proposal struct {
 	complete func([]tournament.Outcome, error)
 }
 
-// proposals batches this replica's commands into entries, and follows each entry through changes of leader.
-type proposals struct {
+// pendingEntries batches this replica's commands into entries, and follows each entry through changes of leader.
+// Any goroutine adds work, the Raft loop sends it, and the applier completes it.
+type pendingEntries struct {
 	wakeLoop func()
 
 	mutex     sync.Mutex
@@ -54,23 +60,27 @@ type proposals struct {
 	isClosed    bool
 }
 
-func (p *proposals) enqueue(command tournament.Command, done func(tournament.Outcome)) error {
+func (p *pendingEntries) enqueue(command tournament.Command, done func(tournament.Outcome)) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed {
-		return errSessionEnded
+		return errIncarnationEnded
 	}
 	if p.pendingSize > maxPendingSize {
 		return errTooManyPending
 	}
-	if p.commands, p.callbacks = append(p.commands, command), append(p.callbacks, done); len(p.commands) == 1 {
+	p.commands = append(p.commands, command)
+	p.callbacks = append(p.callbacks, done)
+	if len(p.commands) == 1 {
 		p.wakeLoop()
 	}
 	return nil
 }
 
 // commit proposes one entry without commands, and waits until it has been applied.
-func (p *proposals) commit(ctx context.Context, entryType raftpb.EntryType, encode func(requestID) ([]byte, error)) error {
+func (p *pendingEntries) commit(
+	ctx context.Context, entryType raftpb.EntryType, encode func(requestID) ([]byte, error),
+) error {
 	result := make(chan error, 1)
 	p.mutex.Lock()
 	p.lastID.Sequence++
@@ -78,12 +88,16 @@ func (p *proposals) commit(ctx context.Context, entryType raftpb.EntryType, enco
 	case err != nil:
 		result <- err
 	case p.isClosed:
-		result <- errSessionEnded
+		result <- errIncarnationEnded
 	default:
 		p.add(entryType, data, func(_ []tournament.Outcome, err error) { result <- err })
 	}
 	p.mutex.Unlock()
 	p.wakeLoop()
+	return waitForResult(ctx, result)
+}
+
+func waitForResult(ctx context.Context, result <-chan error) error {
 	select {
 	case err := <-result:
 		return err
@@ -92,13 +106,14 @@ func (p *proposals) commit(ctx context.Context, entryType raftpb.EntryType, enco
 	}
 }
 
-func (p *proposals) add(entryType raftpb.EntryType, data []byte, complete func([]tournament.Outcome, error)) {
-	p.inFlight = append(p.inFlight, &proposal{id: p.lastID, entryType: entryType, data: data, createdAt: getUptime(), complete: complete})
+func (p *pendingEntries) add(entryType raftpb.EntryType, data []byte, complete func([]tournament.Outcome, error)) {
+	added := &proposal{id: p.lastID, entryType: entryType, data: data, createdAt: getUptime(), complete: complete}
+	p.inFlight = append(p.inFlight, added)
 	p.pendingSize += len(data)
 }
 
 // closeBatches turns the queued commands into entries. It returns how long they must still wait, or 0.
-func (p *proposals) closeBatches(now time.Duration) time.Duration {
+func (p *pendingEntries) closeBatches(now time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.commands) > 0 && len(p.inFlight) > 1 {
@@ -113,13 +128,14 @@ func (p *proposals) closeBatches(now time.Duration) time.Duration {
 	return 0
 }
 
-func (p *proposals) closeBatch() {
+func (p *pendingEntries) closeBatch() {
 	count := 0
 	for size := 0; count < min(len(p.commands), maxBatchCount) && size < maxBatchSize; count++ {
 		size += len(p.commands[count].Encoded)
 	}
 	p.lastID.Sequence++
-	batch, callbacks := entry{id: p.lastID, commands: p.commands[:count]}, p.callbacks[:count]
+	batch := entry{id: p.lastID, commands: p.commands[:count]}
+	callbacks := p.callbacks[:count]
 	p.commands, p.callbacks = p.commands[count:], p.callbacks[count:]
 	p.add(raftpb.EntryNormal, batch.encode(), func(outcomes []tournament.Outcome, err error) {
 		for index, done := range callbacks {
@@ -134,10 +150,16 @@ func (p *proposals) closeBatch() {
 
 // takeUnsent returns the entries to send to the leader of term. An entry of that term has been applied, so a copy
 // that was sent in an earlier term can no longer commit, and sending another cannot duplicate it.
-func (p *proposals) takeUnsent(term uint64) (entries []*raftpb.Entry) {
+// An entry waits while maxSentSize bytes before it are unapplied.
+func (p *pendingEntries) takeUnsent(term uint64, maxSentSize int) (entries []*raftpb.Entry) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	sentSize := 0
 	for _, pending := range p.inFlight {
+		if sentSize >= maxSentSize {
+			break
+		}
+		sentSize += len(pending.data)
 		if pending.term == term {
 			continue
 		}
@@ -152,21 +174,22 @@ func (p *proposals) takeUnsent(term uint64) (entries []*raftpb.Entry) {
 }
 
 // remove takes out the proposals that match. The caller completes them without the lock.
-func (p *proposals) remove(matches func(*proposal) bool) (removed []*proposal) {
+func (p *pendingEntries) remove(matches func(*proposal) bool) (removed []*proposal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.inFlight = slices.DeleteFunc(p.inFlight, func(pending *proposal) bool {
 		if !matches(pending) {
 			return false
 		}
-		removed, p.pendingSize = append(removed, pending), p.pendingSize-len(pending.data)
+		removed = append(removed, pending)
+		p.pendingSize -= len(pending.data)
 		return true
 	})
 	return removed
 }
 
 // finish delivers the result of an applied entry. Entries travel in order, so earlier ones have been lost.
-func (p *proposals) finish(id requestID, outcomes []tournament.Outcome, err error) {
+func (p *pendingEntries) finish(id requestID, outcomes []tournament.Outcome, err error) {
 	for _, pending := range p.remove(func(pending *proposal) bool {
 		return pending.id.Origin == id.Origin && pending.id.Sequence <= id.Sequence
 	}) {
@@ -179,7 +202,7 @@ func (p *proposals) finish(id requestID, outcomes []tournament.Outcome, err erro
 }
 
 // abandon fails the proposals created up to limit: with err if they were never sent, otherwise as unknown.
-func (p *proposals) abandon(limit time.Duration, err error) {
+func (p *pendingEntries) abandon(limit time.Duration, err error) {
 	for _, pending := range p.remove(func(pending *proposal) bool { return pending.createdAt <= limit }) {
 		if pending.term != 0 {
 			pending.complete(nil, errOutcomeUnknown)
@@ -189,10 +212,10 @@ func (p *proposals) abandon(limit time.Duration, err error) {
 	}
 }
 
-func (p *proposals) close() {
+func (p *pendingEntries) close() {
 	p.mutex.Lock()
 	p.isClosed = true
 	p.mutex.Unlock()
 	p.closeBatches(getUptime() + batchInterval)
-	p.abandon(getUptime(), errSessionEnded)
+	p.abandon(getUptime(), errIncarnationEnded)
 }

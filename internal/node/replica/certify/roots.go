@@ -1,0 +1,168 @@
+package certify
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/time/rate"
+
+	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/replica/peerapi"
+	"arbiter/protocol"
+)
+
+const (
+	cacheSize = 8192
+	// certifyTimeout bounds one caller's wait. Its requests go on for requestTimeout, and their answers are cached.
+	certifyTimeout = time.Second
+	requestTimeout = 30 * time.Second
+	// retryInterval is the time between requests to a voter that has failed to sign.
+	retryInterval = 300 * time.Millisecond
+)
+
+// ErrUncertified means that a root has no certificate yet.
+var ErrUncertified = protocol.Errorf(protocol.ReasonNoQuorum,
+	"no majority of replicas has signed the root within %v", certifyTimeout)
+
+// certificate holds the known signatures of one root. Roots.mutex guards it.
+type certificate struct {
+	signatures map[protocol.Address]protocol.Signature
+	// isRequested holds the signers to which a request is in flight.
+	isRequested map[protocol.Address]bool
+}
+
+// Roots certifies resolved roots. Voters push their signatures of new roots. Missing ones are requested, so a new
+// member also certifies the roots from before it joined.
+type Roots struct {
+	options Options
+	// nonVoterLimiter bounds the roots that this replica signs on request for all members without a vote.
+	nonVoterLimiter *rate.Limiter
+
+	mutex sync.Mutex
+	cache lru.BasicLRU[peerapi.RootKey, *certificate]
+	// changed is closed and replaced whenever signatures arrive.
+	changed chan struct{}
+}
+
+// NewRoots returns a collector with an empty cache.
+func NewRoots(options Options) *Roots {
+	return &Roots{
+		options:         options,
+		nonVoterLimiter: rate.NewLimiter(nonVoterRootsPerSecond, nonVoterRootsPerSecond),
+		cache:           lru.NewBasicLRU[peerapi.RootKey, *certificate](cacheSize),
+		changed:         make(chan struct{}),
+	}
+}
+
+func toKey(root protocol.Root) peerapi.RootKey {
+	return peerapi.RootKey{Epoch: root.Epoch, Root: root.Root, ClaimID: root.ClaimID}
+}
+
+// Certify sets the signatures of resolved roots to those of at least a majority of the voters.
+func (r *Roots) Certify(ctx context.Context, roots []protocol.Root) error {
+	for deadline := time.Now().Add(certifyTimeout); time.Now().Before(deadline); {
+		changed := r.fillSignatures(roots)
+		if changed == nil {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return ErrUncertified
+}
+
+// getCertificate requires the mutex.
+func (r *Roots) getCertificate(key peerapi.RootKey) *certificate {
+	entry, ok := r.cache.Get(key)
+	if !ok {
+		entry = &certificate{map[protocol.Address]protocol.Signature{}, map[protocol.Address]bool{}}
+		r.cache.Add(key, entry)
+	}
+	return entry
+}
+
+// fillSignatures copies the known signatures and requests the missing ones. It returns nil if every root has a
+// majority, and otherwise a channel that is closed when more signatures have arrived.
+func (r *Roots) fillSignatures(roots []protocol.Root) (changed <-chan struct{}) {
+	members := r.options.GetMembers()
+	missingKeys := make([][]peerapi.RootKey, len(members.Signers))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index := range roots {
+		root := &roots[index]
+		entry := r.getCertificate(toKey(*root))
+		root.Signatures = make([]protocol.Signature, 0, len(members.Signers))
+		for _, signer := range members.Signers {
+			if signature, ok := entry.signatures[signer]; ok {
+				root.Signatures = append(root.Signatures, signature)
+			}
+		}
+		if len(root.Signatures) >= members.GetMajority() {
+			continue
+		}
+		changed = r.changed
+		for voterIndex, signer := range members.Signers {
+			if _, ok := entry.signatures[signer]; !ok && !entry.isRequested[signer] {
+				entry.isRequested[signer] = true
+				missingKeys[voterIndex] = append(missingKeys[voterIndex], toKey(*root))
+			}
+		}
+	}
+	for voterIndex, keys := range missingKeys {
+		if len(keys) > 0 {
+			go r.requestSignatures(members.FindMember(members.VoterIDs[voterIndex]), keys)
+		}
+	}
+	return changed
+}
+
+// requestSignatures adds one voter's signatures to the cache. A failure leaves them for a later request.
+func (r *Roots) requestSignatures(voter *membership.Member, keys []peerapi.RootKey) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	var signed []peerapi.SignedRoot
+	if voter.Name == r.options.Name {
+		_, _ = r.signResolved(keys) // It caches the signatures.
+	} else if client := r.options.Peers.GetClient(membership.ComputeID(voter.Name)); client != nil {
+		signed, _ = client.SignRoots(ctx, keys)
+	}
+	r.storeSignatures(voter.Signer, signed)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, key := range keys {
+		delete(r.getCertificate(key).isRequested, voter.Signer)
+	}
+}
+
+// AddSignatures caches the signatures that the named member has pushed.
+func (r *Roots) AddSignatures(name string, roots []peerapi.SignedRoot) {
+	if member := r.options.GetMembers().FindMember(membership.ComputeID(name)); member != nil {
+		r.storeSignatures(member.Signer, roots)
+	}
+}
+
+func (r *Roots) storeSignatures(signer protocol.Address, roots []peerapi.SignedRoot) {
+	if len(roots) == 0 {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, root := range roots {
+		r.getCertificate(root.RootKey).signatures[signer] = root.Signature
+	}
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+func (r *Roots) findOwnSignature(key peerapi.RootKey) (protocol.Signature, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	signature, ok := r.getCertificate(key).signatures[r.options.Signer.Address()]
+	return signature, ok
+}

@@ -1,0 +1,114 @@
+// Package certify collects the signatures of a majority of the voters, for roots and for other statements.
+// Each voter signs only what it has checked itself. Signatures are not replicated state.
+package certify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/replica/peers"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+// State is the replica's applied state.
+type State interface {
+	Domain() *protocol.Domain
+	Watch() (protocol.Summary, <-chan struct{})
+	// ReadArchive fails while the state cannot be trusted.
+	ReadArchive(query func(tournament.Archive)) error
+}
+
+// Options is what both kinds of collector need.
+type Options struct {
+	Name       string
+	Signer     *protocol.Signer
+	State      State
+	GetMembers func() *membership.Record
+	Peers      *peers.Set
+}
+
+// Check returns the digest of a statement that this replica has found to be true. It may block until ctx ends.
+type Check = func(ctx context.Context, payload []byte) (protocol.Hash, error)
+
+// Statements certifies statements of registered topics.
+type Statements struct {
+	options Options
+	// checks is not modified once the replica runs.
+	checks map[string]Check
+}
+
+// NewStatements returns a collector without topics.
+func NewStatements(options Options) *Statements {
+	return &Statements{options: options, checks: map[string]Check{}}
+}
+
+// Register adds a topic. It must not be called once the replica runs.
+func (s *Statements) Register(topic string, check Check) { s.checks[topic] = check }
+
+// Sign returns this replica's signature if the statement passes its topic's check.
+func (s *Statements) Sign(ctx context.Context, topic string, payload []byte) (protocol.Signature, error) {
+	check, ok := s.checks[topic]
+	if !ok {
+		return protocol.Signature{}, fmt.Errorf("the replica is not configured to sign statements of topic %q", topic)
+	}
+	digest, err := check(ctx, payload)
+	if err != nil {
+		return protocol.Signature{}, err
+	}
+	return s.options.Signer.SignDigest(digest), nil
+}
+
+// Collect asks each voter of members once, and returns as soon as a majority has signed. Otherwise it returns
+// no_quorum with each refusal, once all voters have answered or ctx has ended.
+func (s *Statements) Collect(
+	ctx context.Context, members *membership.Record, topic string, payload []byte,
+) ([]protocol.Signature, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		signature protocol.Signature
+		err       error
+	}
+	answers := make(chan answer, len(members.VoterIDs))
+	for _, id := range members.VoterIDs {
+		go func() {
+			name := members.FindMember(id).Name
+			signature, err := s.requestSignature(ctx, name, topic, payload)
+			if err != nil {
+				err = fmt.Errorf("%s: %w", name, err)
+			}
+			answers <- answer{signature, err}
+		}()
+	}
+	var signatures []protocol.Signature
+	var refusals error
+	for range members.VoterIDs {
+		next := <-answers
+		if next.err != nil {
+			refusals = errors.Join(refusals, next.err)
+			continue
+		}
+		signatures = append(signatures, next.signature)
+		if len(signatures) == members.GetMajority() {
+			return signatures, nil
+		}
+	}
+	return nil, protocol.Errorf(protocol.ReasonNoQuorum, "%d of %d voters signed the %s statement: %v",
+		len(signatures), len(members.VoterIDs), topic, refusals)
+}
+
+func (s *Statements) requestSignature(
+	ctx context.Context, name, topic string, payload []byte,
+) (protocol.Signature, error) {
+	if name == s.options.Name {
+		return s.Sign(ctx, topic, payload)
+	}
+	client := s.options.Peers.GetClient(membership.ComputeID(name))
+	if client == nil {
+		return protocol.Signature{}, errors.New("not connected")
+	}
+	return client.SignStatement(ctx, topic, payload)
+}

@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"context"
+	"crypto/x509"
+	"io"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/node/replica/peers"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+// peerService handles what other replicas send and answer. It has no state of its own.
+type peerService struct {
+	resources     *resources
+	supervisor    *supervisor
+	governorsHash protocol.Hash
+}
+
+// checkCertificate refuses a TLS certificate that the cluster has revoked.
+func (s *peerService) checkCertificate(certificate *x509.Certificate) error {
+	revoked := s.resources.publisher.getState().rules.RevokedCertificates
+	if len(revoked) == 0 {
+		return nil
+	}
+	if err := pki.CheckNotRevoked(certificate, revoked); err != nil {
+		return protocol.Errorf(protocol.ReasonUnauthorized, "%v", err)
+	}
+	return nil
+}
+
+func (s *peerService) getStatus() peerapi.Status {
+	shared := s.resources
+	status := peerapi.Status{
+		MaxRuleVersion: shared.options.MaxRuleVersion, GovernorsHash: s.governorsHash,
+		LastSync: shared.disk.syncs.getLast(), RunningSync: shared.disk.syncs.getRunning(getUptime()),
+		NeededIndex: s.supervisor.neededIndex.Load(),
+	}
+	current, err := s.supervisor.getIncarnation()
+	if err != nil {
+		return status
+	}
+	applied := current.applier.getState()
+	status.Position = applied.Position
+	status.ClusterID = applied.members.ClusterID
+	status.Boot = current.router.sender.Handshake.Start.Boot
+	if self := applied.members.FindMember(shared.id); self != nil {
+		status.Address = self.Address
+	}
+	_, err = s.supervisor.getReadyIncarnation()
+	status.IsReady = err == nil
+	if status.IsReady {
+		s.supervisor.neededIndex.CompareAndSwap(status.NeededIndex, 0)
+	}
+	if status.NeededIndex != 0 {
+		status.NeededIndex = applied.Index
+	}
+	return status
+}
+
+func (s *peerService) answerPing(name string, caller peerapi.Status) (peerapi.Status, error) {
+	if err := s.resources.checkPeerVersion(name, caller.MaxRuleVersion); err != nil {
+		return peerapi.Status{}, err
+	}
+	own := s.getStatus()
+	if caller.Index > own.Index && caller.Address != "" && (own.Index == 0 || caller.ClusterID == own.ClusterID) {
+		// The caller can be a member whose addition this replica has yet to learn from it.
+		s.resources.peers.Add(name, caller.Address)
+	}
+	if current, err := s.supervisor.getIncarnation(); err == nil {
+		own.Compared = current.hashes.find(min(own.Index, caller.Index))
+	}
+	return own, nil
+}
+
+func (s *peerService) checkAnswer(peer *peers.Peer, answer *peerapi.Status, pingErr error) error {
+	if isFatal(pingErr) {
+		s.supervisor.abort(pingErr)
+	}
+	current, err := s.supervisor.getIncarnation()
+	if pingErr != nil || err != nil || answer.Index == 0 {
+		return pingErr
+	}
+	members := current.applier.getState().members
+	if err := checkClusterID(answer.ClusterID, members); err != nil {
+		return err
+	}
+	// A replica applies only entries that are on its own disk. This is how followers learn a leader's progress.
+	shown := storage.Progress{Boot: answer.Boot, Term: answer.Term, Index: answer.Index}
+	s.resources.progress.advanceProgress(peer.Name, shown)
+	if err := current.hashes.compare(peer.ID, answer.Compared, s.resources.id, members.VoterIDs); err != nil {
+		current.end(err)
+	}
+	return nil
+}
+
+func checkClusterID(id protocol.Hash, members *membership.Record) error {
+	if id != members.ClusterID {
+		return protocol.Errorf(protocol.ReasonUnauthorized, "the peer belongs to cluster %s, expected %s",
+			id, members.ClusterID)
+	}
+	return nil
+}
+
+// acceptStream is the receiving side of one lane.
+func (s *peerService) acceptStream(
+	name string, request peerapi.HandshakeRequest,
+) (peerapi.HandshakeResponse, func(peerapi.RaftStream) error, error) {
+	response := peerapi.HandshakeResponse{MaxRuleVersion: s.resources.options.MaxRuleVersion}
+	current, err := s.supervisor.getIncarnation()
+	if err != nil {
+		return response, nil, err
+	}
+	if err := checkClusterID(request.ClusterID, current.applier.getState().members); err != nil {
+		return response, nil, err
+	}
+	if err := s.resources.checkPeerVersion(name, request.MaxRuleVersion); err != nil {
+		return response, nil, err
+	}
+	response.Rollback = s.resources.progress.admitBoot(name, request.Start)
+	consume := func(stream peerapi.RaftStream) error { return s.receiveMessages(current, name, request, stream) }
+	return response, consume, nil
+}
+
+func (s *peerService) receiveMessages(
+	current *incarnation, name string, request peerapi.HandshakeRequest, stream peerapi.RaftStream,
+) error {
+	router := current.router
+	if request.IsControl {
+		defer router.inbox.push(func(l *loop) { l.elector.forgetLeader(membership.ComputeID(name)) })
+	}
+	for {
+		message, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		if err := s.resources.checkPeerVersion(name, request.MaxRuleVersion); err != nil {
+			return err
+		}
+		if current.ctx.Err() != nil || !s.resources.progress.observeMessage(name, request.Start.Boot, message) {
+			return errIncarnationEnded
+		}
+		if message.GetType() == raftpb.MsgVoteResp {
+			// The peers' votes alone can be a majority, and a leader must have its own term on disk.
+			router.receiveAfterSync(message)
+		} else {
+			router.receiveMessage(message)
+		}
+	}
+}
+
+func (s *peerService) sendSnapshot(
+	ctx context.Context, name string, request peerapi.SnapshotRequest, output io.Writer,
+) error {
+	current, err := s.supervisor.getIncarnation()
+	if err != nil {
+		return err
+	}
+	if err := s.resources.checkPeerVersion(name, request.MaxRuleVersion); err != nil {
+		return err
+	}
+	return current.exportSnapshot(ctx, request, output)
+}
