@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -39,6 +41,20 @@ func TestReplacingTheLeaderKeepsStateAndCertifiesOldRoots(t *testing.T) {
 	require.Len(t, membership.Members, 3)
 	require.NoError(t, cluster.domain.VerifyCertificate(added.readCertifiedRoots()[1], added.GetSigners()))
 	require.NotContains(t, added.GetSigners(), leader.member.Signer)
+	history := added.GetSignerChanges()
+	require.Len(t, history, 3)
+	require.Equal(t, added.GetSigners(), history[2].Signers)
+	for index, change := range history[1:] {
+		require.EqualValues(t, index+1, change.Version)
+		signers := map[protocol.Address]bool{}
+		for _, signature := range change.Signatures {
+			signer, err := signature.RecoverSigner(cluster.domain.HashSigners(change.Version, change.Signers))
+			require.NoError(t, err)
+			require.Contains(t, history[index].Signers, signer)
+			signers[signer] = true
+		}
+		require.Len(t, signers, protocol.Majority(len(history[index].Signers)))
+	}
 	require.Eventually(t, func() bool { return leader.CheckReady() != nil }, testTimeout, pollInterval)
 }
 
@@ -90,6 +106,49 @@ func TestAdminRefusesOtherRolesAndUnsafeChanges(t *testing.T) {
 	_, err = admin.Remove(t.Context(), cluster.nodes[1].member.Name)
 	require.Equal(t, protocol.ReasonNoQuorum, protocol.GetReason(err))
 	require.Len(t, cluster.nodes[0].GetSigners(), 3)
+}
+
+func TestRemovalThatInvalidatesPinnedSignersNeedsConfirmation(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	admin := cluster.newAdmin(pki.RoleOperator)
+	admin.Addresses = admin.Addresses[:1]
+	remove := func(call func(context.Context, string) (Membership, error), n *testNode) (err error) {
+		require.Eventually(t, func() bool {
+			_, err = call(t.Context(), n.member.Name)
+			return !protocol.GetReason(err).IsRetryable()
+		}, testTimeout, pollInterval)
+		return err
+	}
+	require.NoError(t, remove(admin.Remove, cluster.nodes[2]))
+	require.ErrorContains(t, remove(admin.Remove, cluster.nodes[1]), "--confirm-signer-change")
+	require.Len(t, cluster.nodes[0].GetSigners(), 2)
+	require.NoError(t, remove(admin.RemoveConfirmed, cluster.nodes[1]))
+	require.Len(t, cluster.nodes[0].GetSignerChanges()[2].Signatures, 2, "the removed voter has signed")
+}
+
+func TestRevokedCertificatesAreRefused(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	admin, stolen := cluster.newAdmin(pki.RoleOperator), cluster.newAdmin(pki.RoleOperator)
+	revoke := func(config *tls.Config) {
+		serial := pki.GetSerial(config.Certificates[0].Leaf)
+		cluster.waitUntil(func() error { return admin.RevokeCertificate(t.Context(), serial) })
+	}
+	revoke(stolen.TLS)
+	for _, n := range cluster.nodes {
+		n.readSummary()
+	}
+	_, err := stolen.List(t.Context())
+	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(err))
+
+	revoked, others := cluster.findLeader()
+	revoke(revoked.settings.ServerTLS)
+	others[0].commit(cluster.newDeposit())
+	require.Eventually(t, func() bool { return revoked.CheckReady() != nil }, testTimeout, pollInterval)
+	others[0].commit(cluster.newDeposit())
+	require.Never(t, func() bool {
+		summary, _ := revoked.Watch()
+		return summary.DepositCount == 2
+	}, time.Second, pollInterval)
 }
 
 func TestBackupIncludesAcknowledgedWrites(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"go.uber.org/goleak"
 
 	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/tournament"
@@ -50,17 +51,40 @@ type testNode struct {
 	// socket keeps the port while the replica is stopped.
 	socket *os.File
 	stop   func()
+	// checkStatement is registered for the topic "test".
+	checkStatement certify.Check
 }
 
 func newTestCluster(t *testing.T, size int) *testCluster {
+	c := newStoppedCluster(t, size, protocol.LatestRuleVersion)
+	c.startNodes()
+	return c
+}
+
+func (c *testCluster) startNodes() {
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.waitUntilReady(c.nodes...)
+}
+
+// newStoppedCluster creates the data directories. A ruleVersion of 0 gives a genesis of the first release.
+func newStoppedCluster(t *testing.T, size int, ruleVersion protocol.Uint64) *testCluster {
 	t.Parallel()
 	c := &testCluster{T: t, operator: protocol.GenerateSigner()}
 	address := c.operator.Address()
-	var err error
-	c.domain, err = protocol.NewDomain(protocol.Genesis{
+	genesis := protocol.Genesis{
 		ChainID: 1, BlocksPerEpoch: 2, BlocksPerSegment: 1, WindowMs: 300, MaxExtraProposals: 1, Bond: protocol.NewAmount(1),
 		Sequencer: address, Custodian: address, Treasury: address, Executors: []protocol.Address{address},
-	})
+	}
+	if ruleVersion != 0 {
+		genesis.RuleVersion = ruleVersion
+		genesis.Vanguards = []protocol.Address{address}
+		genesis.FallbackWindowMs = 3_600_000
+		genesis.NoticePeriodMs, genesis.MinWindowMs = genesis.WindowMs, genesis.WindowMs
+	}
+	var err error
+	c.domain, err = protocol.NewDomain(genesis)
 	require.NoError(t, err)
 	c.authority, err = pki.NewAuthority()
 	require.NoError(t, err)
@@ -70,9 +94,7 @@ func newTestCluster(t *testing.T, size int) *testCluster {
 	}
 	for _, n := range c.nodes {
 		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{Domain: c.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, Members: members}))
-		n.start()
 	}
-	c.waitUntilReady(c.nodes...)
 	return c
 }
 
@@ -117,6 +139,7 @@ func (n *testNode) start() {
 	n.settings.FS = n.disk
 	n.Replica, err = New(n.settings)
 	require.NoError(c, err)
+	n.RegisterStatement("test", n.checkStatement)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- n.Run(ctx, listener) }()
@@ -196,6 +219,20 @@ func (c *testCluster) findLeader() (leader *testNode, others []*testNode) {
 }
 
 func (n *testNode) getIncarnation() *incarnation { return n.supervisor.current.Load() }
+
+// addMember adds a running replica to the cluster.
+func (c *testCluster) addMember(isNonVoting bool) *testNode {
+	n := c.addNode()
+	n.member.IsNonVoting = isNonVoting
+	admin := c.newAdmin(pki.RoleOperator)
+	c.waitUntil(func() error {
+		_, err := admin.Add(c.Context(), n.member)
+		return err
+	})
+	n.start()
+	c.waitUntilReady(n)
+	return n
+}
 
 // crash stops a node without a transfer of its leadership.
 func (n *testNode) crash() {

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/harness/faultfs"
 	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -75,6 +77,74 @@ func TestRootBarrierSkipsOnlyEntriesThatCannotResolveAnEpoch(t *testing.T) {
 			}))
 		})
 	}
+}
+
+// An endorsement after the deadline resolves the epoch without any advance of time.
+func TestRootReadWaitsForAnEndorsement(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	leader, others := cluster.findLeader()
+	vanguard, outsider := cluster.operator, protocol.GenerateSigner()
+	deposit := cluster.newDeposit()
+	deposit.Deposit.Account = outsider.Address()
+	leader.commit(deposit)
+	leader.commit(cluster.newDeposit())
+	leader.commit(protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
+	propose := &protocol.Propose{Parent: cluster.domain.GenesisHash, Checkpoints: []protocol.Hash{{1}, {2}}}
+	cluster.operator = outsider
+	deadlineMs := leader.commit(protocol.Submission{Propose: propose}).DeadlineMs
+	cluster.operator = vanguard
+	require.Eventually(t, func() bool { return others[0].readSummary().NowMs > deadlineMs }, testTimeout, pollInterval)
+	require.NoError(t, others[0].ViewMachine(func(*tournament.Machine) { // The follower applies nothing meanwhile.
+		leader.commit(protocol.Submission{Propose: propose})
+		require.EqualValues(t, 1, leader.readSummary().ResolvedEpoch)
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		require.Error(t, others[0].WaitForRootIndex(ctx))
+	}))
+}
+
+func TestNonVotingReplicaServesCertifiedRootsAndIsNeverNeeded(t *testing.T) {
+	cluster := newTestCluster(t, 1)
+	voter, first, second := cluster.nodes[0], cluster.addMember(true), cluster.addMember(true)
+	first.settleEpoch()
+	signers := []protocol.Address{voter.member.Signer}
+	require.NoError(t, cluster.domain.VerifyCertificate(second.readCertifiedRoots()[1], signers))
+	require.Never(t, func() bool { return len(voter.GetSigners()) > 1 }, 5*coordinationInterval, pollInterval)
+	first.stop()
+	second.disk.SetConditions(faultfs.Conditions{Stalled: true})
+	voter.commit(cluster.newDeposit())
+	require.EqualValues(t, 2, voter.readSummary().DepositCount)
+}
+
+func TestNonVotingReplicaBoundsItsReadRequests(t *testing.T) {
+	n := newTestCluster(t, 1).addMember(true)
+	start, readCount := time.Now(), 0
+	for ; time.Since(start) < 500*time.Millisecond; readCount++ {
+		n.readSummary()
+	}
+	require.LessOrEqual(t, readCount, 2+int(time.Since(start)/nonVoterReadInterval))
+}
+
+func TestStatementNeedsAMajorityOfChecks(t *testing.T) {
+	cluster := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
+	for index, n := range cluster.nodes {
+		n.checkStatement = func(_ context.Context, payload []byte) (protocol.Hash, error) {
+			if index >= int(payload[0]) {
+				return protocol.Hash{}, errors.New("not observed")
+			}
+			return protocol.Hash{payload[0]}, nil
+		}
+	}
+	cluster.startNodes()
+	_, err := cluster.nodes[2].CollectSignatures(t.Context(), "test", []byte{1})
+	require.ErrorContains(t, err, "not observed")
+	var signatures []protocol.Signature
+	cluster.waitUntil(func() error {
+		signatures, err = cluster.nodes[2].CollectSignatures(t.Context(), "test", []byte{2})
+		return err
+	})
+	sign := func(n *testNode) protocol.Signature { return n.settings.Signer.SignDigest(protocol.Hash{2}) }
+	require.ElementsMatch(t, []protocol.Signature{sign(cluster.nodes[0]), sign(cluster.nodes[1])}, signatures)
 }
 
 func TestClockLosesTimePastItsCap(t *testing.T) {
