@@ -26,6 +26,7 @@ type Config struct {
 	ElectionTimeout     config.Duration    `toml:"election_timeout" comment:"Silence after which a leader is replaced. Keep it above six round trips, and equal on all replicas."`
 	Governors           []protocol.Address `toml:"governors,omitempty" comment:"First governors of a deployment that has none. They are appointed once every replica names the same ones."`
 	GovernorThreshold   uint64             `toml:"governor_threshold,omitempty" comment:"Signatures that a change needs from those governors."`
+	L1URL               string             `toml:"l1_url" comment:"JSON-RPC API of this replica's own L1 node. Required if the genesis has a vault."`
 	service.Settings
 	Key    keys.File         `toml:"key" comment:"Key that signs root certificates."`
 	TLS    pki.Files         `toml:"tls" comment:"Replica certificate for peer_listen."`

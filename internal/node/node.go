@@ -16,6 +16,7 @@ import (
 	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/node/vault"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
@@ -68,6 +69,11 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	if err != nil {
 		return err
 	}
+	bonds, err := vault.New(member, c.L1URL, runtime)
+	if err != nil {
+		return err
+	}
+	apiOptions.L1 = bonds
 	apiOptions.Replica = member
 	member.RegisterMetrics(runtime.Registry)
 	runtime.SetReadiness(member.CheckReady)
@@ -76,6 +82,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return member.Run(ctx, peerListener) })
 	group.Go(func() error { return api.Serve(ctx, rpcListener, apiOptions) })
+	group.Go(func() error { return bonds.Run(ctx) })
 	return group.Wait()
 }
 
