@@ -66,6 +66,6 @@ func FuzzSubmissionJSON(f *testing.F) {
 		actual, err := domain.Identify(decoded)
 		require.NoError(t, err)
 		require.Equal(t, expected.ID, actual.ID)
-		require.Equal(t, domain.VerifySender(expected), domain.VerifySender(actual))
+		require.Equal(t, domain.VerifySignature(expected), domain.VerifySignature(actual))
 	})
 }

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,22 +27,28 @@ func TestCheckShapeRejectsMalformedSubmissions(t *testing.T) {
 	require.NoError(t, domain.CheckShape(&protocol.Submission{ProveFault: &protocol.ProveFault{Targets: make([]protocol.Hash, protocol.MaxTargets)}}))
 }
 
-func TestVerifySenderChecksSignatureAndRole(t *testing.T) {
+func TestSenderNeedsItsSignatureAndRole(t *testing.T) {
 	domain, stranger := newDomain(t, newGenesis()), protocol.GenerateSigner()
 	for kind, example := range signExamples(t, domain) {
-		require.NoError(t, domain.VerifySender(example), kind)
+		require.NoError(t, domain.VerifySignature(example), kind)
 		example.Signature[64] -= 27
-		require.NoError(t, domain.VerifySender(example), "%s with v of 0 or 1", kind)
+		require.NoError(t, domain.VerifySignature(example), "%s with v of 0 or 1", kind)
 		for _, forged := range []protocol.Signature{{}, {0: 1, 32: 1, 64: 29}, stranger.SignDigest(example.ID)} {
 			example.Signature = forged
-			require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(domain.VerifySender(example)), kind)
+			require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(domain.VerifySignature(example)), kind)
 		}
 
 		signed, err := domain.Sign(example.Submission, stranger)
 		require.NoError(t, err)
-		needsRole := kind == protocol.KindSeal || kind == protocol.KindDeposit
-		require.Equal(t, needsRole, protocol.GetReason(domain.VerifySender(signed)) == protocol.ReasonUnauthorized, kind)
+		needsRole := slices.Contains([]protocol.Kind{"seal", "deposit", "release", "bridgeControl"}, kind)
+		err = new(domain.GetInitialParameters()).CheckSender(signed.Submission)
+		require.Equal(t, needsRole, protocol.GetReason(err) == protocol.ReasonUnauthorized, kind)
 	}
+}
+
+func isFromTestSigner(domain *protocol.Domain, receipt protocol.Receipt) bool {
+	signer, err := domain.RecoverReceiptSigner(&receipt)
+	return err == nil && signer == testSigner.Address()
 }
 
 func TestFailureCaseMessageFromAnotherDeployment(t *testing.T) {
@@ -51,14 +58,14 @@ func TestFailureCaseMessageFromAnotherDeployment(t *testing.T) {
 	for kind, example := range signExamples(t, other) {
 		identified, err := domain.Identify(example.Submission)
 		require.NoError(t, err)
-		require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(domain.VerifySender(identified)), kind)
+		require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(domain.VerifySignature(identified)), kind)
 	}
-	require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(domain.VerifyReceipt(new(newReceipt(other, 0)))))
+	require.False(t, isFromTestSigner(domain, newReceipt(other, 0)))
 }
 
 func TestFailureCaseChangedOrOutOfRangeReceipt(t *testing.T) {
 	domain := newDomain(t, newGenesis())
-	require.NoError(t, domain.VerifyReceipt(new(newReceipt(domain, 1))))
+	require.True(t, isFromTestSigner(domain, newReceipt(domain, 1)))
 	for name, change := range map[string]func(*protocol.Receipt){
 		"epoch":           func(r *protocol.Receipt) { r.Epoch++ },
 		"segment":         func(r *protocol.Receipt) { r.Segment-- },
@@ -71,7 +78,7 @@ func TestFailureCaseChangedOrOutOfRangeReceipt(t *testing.T) {
 	} {
 		receipt := newReceipt(domain, 1)
 		change(&receipt)
-		require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(domain.VerifyReceipt(&receipt)), name)
+		require.False(t, isFromTestSigner(domain, receipt), name)
 	}
 }
 

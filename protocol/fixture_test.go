@@ -46,10 +46,17 @@ func signExamples(t testing.TB, domain *protocol.Domain) map[protocol.Kind]proto
 		{ProveFault: &protocol.ProveFault{Receipt: receipts[1], Targets: []protocol.Hash{{13}, {14}}}},
 		{ProveValidity: &protocol.ProveValidity{ClaimID: protocol.Hash{15}, Receipts: receipts}},
 		{Withdraw: &protocol.Withdraw{Version: 16}},
+		{Governance: &protocol.Governance{Number: 17, Revoke: newRevocation(), Signatures: []protocol.Signature{{18}}}},
+		{Release: &protocol.Release{
+			WithdrawalHash: protocol.Hash{19}, Epoch: 20, Target: protocol.Address{21}, Value: protocol.NewAmount(22),
+			Imported: true, Nonce: 23,
+		}},
+		{BridgeControl: &protocol.BridgeControl{Action: protocol.BridgeDeny, Version: 24, Epoch: 25, Note: "é"}},
 	} {
 		identified, err := domain.Sign(&submission, testSigner)
 		require.NoError(t, err)
 		examples[submission.Kind()] = identified
 	}
+	require.Len(t, examples, len(protocol.ListKinds()))
 	return examples
 }

@@ -15,16 +15,26 @@ import (
 )
 
 var typeDefinitions = map[string]string{
-	"EIP712Domain":  "string name,string version,uint256 chainId,bytes32 salt",
-	"Seal":          "address sender,uint64 epoch,bytes32 inputsRoot",
-	"Deposit":       "address sender,bytes32 depositId,address account,uint256 amount",
-	"Propose":       "address sender,bytes32 claimId,uint64 nonce",
-	"ProveFault":    "address sender,Receipt receipt,bytes32[] targets",
-	"ProveValidity": "address sender,bytes32 claimId,Receipt[] receipts",
-	"Withdraw":      "address sender,uint64 version",
-	"Receipt":       "uint64 epoch,uint64 segment,bytes32 inputsRoot,bytes32 preRoot,bytes32 postRoot,address beneficiary",
-	"Root":          "uint64 epoch,uint64 l2BlockNumber,bytes32 root,bytes32 claimId",
-	"Challenge":     "address sender,bytes32 challenge",
+	"EIP712Domain":     "string name,string version,uint256 chainId,bytes32 salt",
+	"Seal":             "address sender,uint64 epoch,bytes32 inputsRoot",
+	"Deposit":          "address sender,bytes32 depositId,address account,uint256 amount",
+	"Propose":          "address sender,bytes32 claimId,uint64 nonce",
+	"ProveFault":       "address sender,Receipt receipt,bytes32[] targets",
+	"ProveValidity":    "address sender,bytes32 claimId,Receipt[] receipts",
+	"Withdraw":         "address sender,uint64 version",
+	"Receipt":          "uint64 epoch,uint64 segment,bytes32 inputsRoot,bytes32 preRoot,bytes32 postRoot,address beneficiary",
+	"Root":             "uint64 epoch,uint64 l2BlockNumber,bytes32 root,bytes32 claimId",
+	"Challenge":        "address sender,bytes32 challenge",
+	"Governance":       "address sender,bytes32 action",
+	"ChangeParameters": "uint64 number,Parameters parameters",
+	"CancelChange":     "uint64 number,uint64 changeNumber",
+	"RevokeKeys":       "uint64 number,address[] keys,bool compromised,address[] executors,address[] vanguards",
+	"BridgeControl":    "address sender,string action,uint64 version,uint64 epoch,string note",
+	"Release": "address sender,bytes32 withdrawalHash,uint64 epoch,address target,uint256 value," +
+		"bool imported,uint64 nonce",
+	"Parameters": "uint64 windowMs,uint64 fallbackWindowMs,uint256 bond,uint64 maxExtraProposals,address sequencer," +
+		"address custodian,address treasury,uint64 governorThreshold,address[] executors,address[] vanguards," +
+		"address[] governors,address[] bridges,address[] monitors,address[] guardians",
 	"Genesis": "uint64 chainId,bytes32 genesisRoot,uint64 blocksPerEpoch,uint64 blocksPerSegment,uint64 windowMs,uint256 bond," +
 		"uint64 proverSharePercent,uint64 maxExtraProposals,address sequencer,address custodian,address treasury,address[] executors",
 }
@@ -73,6 +83,12 @@ func TestSubmissionIDsMatchGenericEIP712(t *testing.T) {
 		if propose := example.Propose; propose != nil {
 			claimID := sha256.Sum256(slices.Concat(propose.Parent[:], propose.Checkpoints[0][:], propose.Checkpoints[1][:]))
 			body = map[string]any{"claimId": protocol.Hash(claimID), "nonce": propose.Nonce}
+		}
+		if action := example.Governance; action != nil {
+			message := mergeMessage(t, map[string]any{"number": action.Number}, action.Revoke)
+			structHash, err := new(newTypedData(domain)).HashStruct("RevokeKeys", message)
+			require.NoError(t, err)
+			body = map[string]any{"action": structHash}
 		}
 		primaryType := strings.ToUpper(string(kind[:1])) + string(kind[1:])
 		require.Equal(t, hashTypedData(t, domain, primaryType, map[string]any{"sender": example.Sender}, body), example.ID, kind)

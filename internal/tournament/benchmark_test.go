@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/storage"
+	"arbiter/internal/node/storage/raftlog"
 	"arbiter/internal/tournament"
 )
 
@@ -55,7 +56,7 @@ func (r *replica) applyEntry(nowMs uint64, commands ...tournament.Command) time.
 		commands[index].Encoded, rest = rest[:len(command.Encoded)], rest[len(command.Encoded):]
 	}
 	r.index++
-	r.store.Log.Stage(storage.HardState{Term: 1, Commit: r.index}, []*raftpb.Entry{{Index: new(r.index), Term: new(uint64(1)), Data: data}})
+	r.store.Log.Stage(raftlog.HardState{Term: 1, Commit: r.index}, []*raftpb.Entry{{Index: new(r.index), Term: new(uint64(1)), Data: data}})
 	require.NoError(r, r.store.Log.Sync())
 	var outcomes []tournament.Outcome
 	elapsed := r.timeUpdate(func(state *storage.State) {
@@ -112,7 +113,9 @@ func BenchmarkAttack(b *testing.B) {
 		endsByValidity                   bool
 	}{
 		{"claims=200000", 50, 200_000, 1, false},
+		{"claims=1000000", 250, 1_000_000, 1, false},
 		{"identities=5000", 5000, 5000, 1, true},
+		{"identities=50000", 50_000, 50_000, 1, true},
 		{"depth=200", 50, 50, 200, false},
 		{"depth=2000", 50, 50, 2000, false},
 	} {

@@ -118,12 +118,22 @@ func (m *Machine) findRetry(command *Command, ruleError error) protocol.Uint64 {
 		return 0
 	}
 	sequence := m.archive.findSequence(command.ID)
-	// A proof has no nonce. Once a revocation has undone its effect, it must be able to take effect again.
-	isProof := command.ProveFault != nil || command.ProveValidity != nil
-	if ruleError == nil && isProof && sequence < m.header.compromise.sequence {
+	// A proof has no nonce. Once a revocation has undone its effect, it counts as a new submission.
+	if m.header.compromise.hasUndone(sequence, command.getProofEpoch()) {
 		return 0
 	}
 	return sequence
+}
+
+// getProofEpoch returns 0 unless the command is a proof.
+func (c *Command) getProofEpoch() protocol.Uint64 {
+	switch {
+	case c.ProveFault != nil:
+		return c.ProveFault.Receipt.Epoch
+	case c.ProveValidity != nil:
+		return c.ProveValidity.Receipts[0].Epoch
+	}
+	return 0
 }
 
 // rejectCommand returns ruleError, unless the command repeats a deposit or an internal command. Those remain retries

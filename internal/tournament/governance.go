@@ -103,7 +103,12 @@ func (m *Machine) activateChange(fromSequence protocol.Uint64) {
 // compromise locates the latest revocation as compromised. It is zero if there has been none.
 type compromise struct{ sequence, resolvedEpoch protocol.Uint64 }
 
+// hasUndone reports whether the revocation undid what the submission with a sequence did in an epoch.
+func (c compromise) hasUndone(sequence, epoch protocol.Uint64) bool {
+	return sequence < c.sequence && epoch > c.resolvedEpoch
+}
+
 // voidsConviction reports whether the record is that of a faulty claim whose conviction no longer counts.
 func (c compromise) voidsConviction(record *claimRecord) bool {
-	return record.status == statusFaulty && record.sequence < c.sequence && record.epoch > c.resolvedEpoch
+	return record.status == statusFaulty && c.hasUndone(record.sequence, record.epoch)
 }

@@ -234,12 +234,16 @@ func newHarness(t testingT, domain *protocol.Domain) *harness {
 // newBondedHarness returns a harness with 3 segments, 3 sealed epochs and a bond for each named account.
 func newBondedHarness(t testingT, accounts ...string) *harness {
 	h := newHarness(t, newTestDomain(t, 3, 1<<20))
+	h.sealAndBond(accounts...)
+	return h
+}
+
+func (h *harness) sealAndBond(accounts ...string) {
 	commands := []Command{h.makeSeal(1), h.makeSeal(2), h.makeSeal(3)}
 	for _, name := range accounts {
 		commands = append(commands, h.makeDeposit(name, testBond))
 	}
 	h.requireAccepted(commands...)
-	return h
 }
 
 func (h *harness) applyEntry(commands ...Command) []Outcome {
@@ -255,6 +259,7 @@ func (h *harness) applyEntry(commands ...Command) []Outcome {
 	require.Equal(h.t, h.GetAccounts(0, 0), restarted.GetAccounts(0, 0))
 	checkLedger(h.t, h.Machine)
 	checkTree(h.t, h.Machine)
+	checkChains(h.t, h.Machine)
 	return outcomes
 }
 

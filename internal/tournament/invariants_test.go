@@ -36,6 +36,24 @@ func checkLedger(t testingT, m *Machine) {
 	require.Equal(t, totals, m.Summary().Ledger)
 }
 
+// checkChains verifies the hash chains against the public lists.
+func checkChains(t testingT, m *Machine) {
+	var deposits, payouts, releases protocol.Hash
+	if m.hasVersion2() {
+		for _, deposit := range readAll(m.archive.GetDeposits) {
+			deposits = protocol.ChainDeposit(deposits, deposit.Account, deposit.Amount)
+		}
+		for _, payout := range readAll(m.archive.GetPayouts) {
+			payouts = protocol.ChainPayout(payouts, payout)
+		}
+		for _, release := range readAll(m.archive.GetReleases) {
+			releases = protocol.ChainRelease(releases, release.Release)
+		}
+	}
+	s := m.Summary()
+	require.Equal(t, [3]protocol.Hash{deposits, payouts, releases}, [3]protocol.Hash{s.DepositHash, s.PayoutHash, s.ReleaseHash})
+}
+
 func readPendingClaims(m *Machine) []protocol.Claim {
 	return readAll(func(from protocol.Uint64, limit int) protocol.Page[protocol.Claim] {
 		return m.GetClaims(nil, from, limit)

@@ -24,7 +24,10 @@ func copyStore(source Reader) *recordingStore {
 
 func (h *harness) readBridgeRecord() *protocol.BridgeRecord {
 	return &protocol.BridgeRecord{
-		GenesisHash: h.genesis.id, Roots: readAll(h.GetRoots)[1:], Deposits: readAll(h.GetDeposits), Payouts: readAll(h.GetPayouts),
+		GenesisHash: h.genesis.id, Roots: readAll(h.GetRoots)[1:],
+		Deposits: readAll(h.GetDeposits), Payouts: readAll(h.GetPayouts),
+		RuleVersion: h.rules.RuleVersion, Governance: readAll(h.GetGovernance),
+		RevokedCertificates: h.rules.RevokedCertificates, Releases: readAll(h.GetReleases), Bridge: h.bridge,
 	}
 }
 
