@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/agent"
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/tournament"
+	"arbiter/internal/tournament/tournamenttest"
 	"arbiter/protocol"
 )
 
@@ -28,7 +29,9 @@ type Arbiter struct {
 	Chain   agent.Chain
 	Machine *tournament.Machine
 
+	// mutex guards state.
 	mutex     sync.Mutex
+	state     *tournamenttest.Arbiter
 	startTime time.Time
 }
 
@@ -37,12 +40,14 @@ func NewArbiter(t *testing.T, epochCount int) *Arbiter {
 	t.Helper()
 	operator := protocol.GenerateSigner()
 	address := operator.Address()
-	domain, err := protocol.NewDomain(protocol.Genesis{
-		ChainID: 1, BlocksPerEpoch: SegmentCount, BlocksPerSegment: 1, WindowMs: 60_000, Bond: protocol.NewAmount(100),
-		MaxExtraProposals: 1000, Sequencer: address, Custodian: address, Treasury: address, Executors: []protocol.Address{address},
+	state := tournamenttest.NewArbiter(t, SegmentCount, 60_000, func(genesis *protocol.Genesis) {
+		genesis.MaxExtraProposals = 1000
+		genesis.Sequencer = address
+		genesis.Custodian = address
+		genesis.Executors = []protocol.Address{address}
 	})
-	require.NoError(t, err)
-	a := &Arbiter{Domain: domain, Operator: operator, Machine: tournament.Open(domain, tournament.NewMemoryStore()), startTime: time.Now()}
+	domain := state.Domain
+	a := &Arbiter{Domain: domain, Operator: operator, Machine: state.Machine, state: state, startTime: time.Now()}
 	a.Chain = agent.NewChain(a.Machine.Summary())
 	require.NoError(t, adversary.BondIdentities(t.Context(), a, operator, operator))
 	for range epochCount {
@@ -80,28 +85,9 @@ func (a *Arbiter) SubmitAll(_ context.Context, submissions []*protocol.Submissio
 
 // Submit verifies all signatures and applies the submission.
 func (a *Arbiter) Submit(submission *protocol.Submission) client.Outcome {
-	command, err := a.verifySubmission(submission)
-	if err != nil {
-		return client.Outcome{Err: err}
-	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	outcome := a.Machine.Apply(uint64(time.Since(a.startTime).Milliseconds()), []tournament.Command{command})[0]
+	a.state.NowMs = uint64(time.Since(a.startTime).Milliseconds())
+	outcome := a.state.SubmitSigned(submission)
 	return client.Outcome{Result: outcome.Result, Err: outcome.Err}
-}
-
-func (a *Arbiter) verifySubmission(submission *protocol.Submission) (command tournament.Command, err error) {
-	if command.Identified, err = a.Domain.Identify(submission); err != nil {
-		return command, err
-	}
-	if command.Encoded, err = submission.AppendBinary(nil); err == nil {
-		err = a.Domain.VerifySender(command.Identified)
-	}
-	if err == nil && submission.ProveFault != nil {
-		err = a.Domain.VerifyReceipt(&submission.ProveFault.Receipt)
-	}
-	for index := 0; err == nil && submission.ProveValidity != nil && index < SegmentCount; index++ {
-		err = a.Domain.VerifyReceipt(&submission.ProveValidity.Receipts[index])
-	}
-	return command, err
 }
