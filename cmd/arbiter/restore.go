@@ -5,31 +5,52 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/backup"
+	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
-	"arbiter/protocol"
 )
 
 func newRestoreCommand() *cli.Command {
 	return &cli.Command{
 		Name:        "restore",
 		Usage:       "create the data directories of a new cluster after the loss of a majority",
-		Description: "First stop every old replica for good, then the bridge. docs/backup.md has the procedure.",
+		Description: "First stop every old replica for good, then the bridges. docs/backup.md has the procedure.",
 		Flags: []cli.Flag{
 			&cli.StringFlag{Name: "genesis", Usage: "genesis `FILE`", Required: true, TakesFile: true},
-			&cli.StringFlag{Name: "source", Usage: "`PATH` of a backup, or of a stopped replica's data directory", Required: true, TakesFile: true},
-			&cli.StringFlag{Name: "output", Usage: "new `DIR` for one data directory per replica", Required: true, TakesFile: true},
-			&cli.StringFlag{Name: "bridge", Usage: "`PATH` of the stopped bridge's data directory, or of its record as JSON", TakesFile: true},
-			&cli.BoolFlag{Name: "no-bridge", Usage: "confirm that nobody has acted on a root or a payout that the source lacks"},
-			&cli.StringSliceFlag{Name: "member", Usage: "`NAME=SIGNER@HOST:PORT` of each new replica (default: the source's voters)"},
-			&cli.StringSliceFlag{Name: "signer", Usage: "`ADDRESS` of each signer of the bridge's roots, if the set changed after the source"},
-			&cli.BoolFlag{Name: "committed-only", Usage: "skip the last second of a data directory's log, which a majority may have replaced"},
+			&cli.StringFlag{
+				Name: "source", Usage: "`PATH` of a backup, or of a stopped replica's data directory",
+				Required: true, TakesFile: true,
+			},
+			&cli.StringFlag{
+				Name: "output", Usage: "new `DIR` for one data directory per replica", Required: true, TakesFile: true,
+			},
+			&cli.StringSliceFlag{
+				Name: "bridge", TakesFile: true,
+				Usage: "`PATH` of a stopped bridge's data directory, or of its record as JSON; repeat it for each bridge",
+			},
+			&cli.BoolFlag{
+				Name: "no-bridge", Usage: "confirm that the source has every root, payout and governance action that matters",
+			},
+			&cli.StringSliceFlag{
+				Name: "governance", Usage: "signed `FILE` of each governance action after the source", TakesFile: true,
+			},
+			&cli.StringSliceFlag{
+				Name: "member", Usage: "`NAME=SIGNER@HOST:PORT` of each new replica (default: the source's voters)",
+			},
+			&cli.StringSliceFlag{
+				Name: "signer", Usage: "`ADDRESS` of each signer of the bridge's roots, if the set changed after the source",
+			},
+			&cli.BoolFlag{
+				Name:  "committed-only",
+				Usage: "skip the last second of a data directory's log, which a majority may have replaced",
+			},
 			cliutil.NewJSONFlag(),
 		},
 		Action: func(_ context.Context, command *cli.Command) error {
@@ -41,40 +62,61 @@ func newRestoreCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			return cliutil.Print(command, report, func(table *cliutil.Table) { addRestoreRows(table, &report, options.OutputPath) })
+			return cliutil.Print(command, report, func(table *cliutil.Table) {
+				addRestoreRows(table, &report, options.OutputPath)
+			})
 		},
 	}
 }
 
 func loadRestoreOptions(command *cli.Command) (options backup.RestoreOptions, err error) {
-	options.SourcePath, options.OutputPath = command.String("source"), command.String("output")
+	options.SourcePath = command.String("source")
+	options.OutputPath = command.String("output")
 	options.CommittedOnly = command.Bool("committed-only")
-	recordPath := command.String("bridge")
-	if (recordPath == "") != command.Bool("no-bridge") {
-		return options, errors.New("exactly one of --bridge and --no-bridge is required: without the bridge's record, a restore can pay a bond twice")
+	if command.IsSet("bridge") == command.Bool("no-bridge") {
+		return options, errors.New("exactly one of --bridge and --no-bridge is required: " +
+			"without the bridge's record, a restore can pay a bond twice")
 	}
 	for _, text := range command.StringSlice("member") {
 		name, rest, _ := strings.Cut(text, "=")
-		signer, address, _ := strings.Cut(rest, "@")
-		member := replica.Member{Name: name, Address: address}
-		if err := member.Signer.UnmarshalText([]byte(signer)); err != nil {
+		signerText, address, _ := strings.Cut(rest, "@")
+		signer, err := config.ParseAddress(signerText)
+		if err != nil {
 			return options, fmt.Errorf("--member %q: expected NAME=SIGNER@HOST:PORT: %w", text, err)
 		}
-		options.Members = append(options.Members, member)
+		options.Members = append(options.Members, replica.Member{Name: name, Address: address, Signer: signer})
 	}
-	options.Signers = make([]protocol.Address, len(command.StringSlice("signer")))
-	for index, text := range command.StringSlice("signer") {
-		if err := options.Signers[index].UnmarshalText([]byte(text)); err != nil {
-			return options, fmt.Errorf("--signer %q: %w", text, err)
+	for _, text := range command.StringSlice("signer") {
+		signer, err := config.ParseAddress(text)
+		if err != nil {
+			return options, fmt.Errorf("--signer: %w", err)
 		}
+		options.Signers = append(options.Signers, signer)
 	}
-	if options.Domain, err = config.LoadGenesis(config.Path(command.String("genesis"))); err != nil {
-		return options, err
-	}
-	if options.Record.GenesisHash = options.Domain.GenesisHash; recordPath != "" {
-		options.Record, err = backup.LoadRecord(recordPath, options.Domain.GenesisHash)
-	}
+	err = loadRestoreFiles(command, &options)
 	return options, err
+}
+
+func loadRestoreFiles(command *cli.Command, options *backup.RestoreOptions) (err error) {
+	options.Domain, err = config.LoadGenesis(config.Path(command.String("genesis")))
+	if err != nil {
+		return err
+	}
+	for _, path := range slices.Compact(slices.Sorted(slices.Values(command.StringSlice("bridge")))) {
+		record, err := backup.LoadRecord(path, options.Domain.GenesisHash)
+		if err != nil {
+			return err
+		}
+		options.Records = append(options.Records, record)
+	}
+	for _, path := range command.StringSlice("governance") {
+		action, err := governance.LoadFile(path, options.Domain)
+		if err != nil {
+			return err
+		}
+		options.Actions = append(options.Actions, *action)
+	}
+	return nil
 }
 
 func addRestoreRows(table *cliutil.Table, report *backup.RestoreReport, outputPath string) {
@@ -86,6 +128,10 @@ func addRestoreRows(table *cliutil.Table, report *backup.RestoreReport, outputPa
 	table.AddRow("eliminations", source.Ledger.EliminatedCount, restored.Ledger.EliminatedCount)
 	table.AddRow("payouts", source.PayoutCount, restored.PayoutCount)
 	table.AddRow("held", source.Ledger.Held, restored.Ledger.Held)
+	table.AddRow("releases", source.ReleaseCount, restored.ReleaseCount)
+	table.AddRow("bridge paused", source.Bridge.Paused, restored.Bridge.Paused)
+	table.AddRow("rule version", source.RuleVersion, restored.RuleVersion)
+	table.AddRow("governance actions", source.GovernanceCount, restored.GovernanceCount)
 	table.AddRow()
 	table.AddRow("REPLICA", "ADDRESS", "NEW DATA DIRECTORY")
 	for _, member := range report.Members {

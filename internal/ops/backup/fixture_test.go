@@ -109,7 +109,7 @@ func TestWriteFixture(t *testing.T) {
 	d, dataDir := nodetest.NewDeployment(t), t.TempDir()
 	f := &fixture{path: t.TempDir(), domain: d.Domain}
 	members := []replica.Member{{Name: replicaName, Address: "127.0.0.1:7545", Signer: backuptest.ReplicaSigner.Address()}}
-	require.NoError(t, replica.Bootstrap(dataDir, replica.Seed{Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: members}))
+	require.NoError(t, replica.Bootstrap(dataDir, replica.BootstrapOptions{Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: members}))
 	h := f.writeHistory(t, d, dataDir)
 	_, err := backup.Save(t.Context(), h.admin, f.getPath(currentBackup))
 	require.NoError(t, err)
@@ -156,7 +156,6 @@ func checkFixture(t *testing.T, path string) {
 func (f *fixture) newOptions(source string) backup.RestoreOptions {
 	return backup.RestoreOptions{
 		Domain: f.domain, SourcePath: f.getPath(source), OutputPath: f.getPath("restored"),
-		Record: protocol.BridgeRecord{GenesisHash: f.domain.GenesisHash},
 	}
 }
 

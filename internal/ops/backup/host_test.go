@@ -60,7 +60,7 @@ func startHost(t *testing.T, domain *protocol.Domain, dataDir string) *host {
 		require.NoError(t, <-result)
 	})
 	t.Cleanup(stop)
-	require.Eventually(t, func() bool { return member.Ready() == nil }, time.Minute, 2*time.Millisecond, "the replica is not ready")
+	require.Eventually(t, func() bool { return member.CheckReady() == nil }, time.Minute, 2*time.Millisecond, "the replica is not ready")
 	return &host{
 		Client: nodetest.OpenClient(t, client.Options{Endpoints: []string{nodetest.ServeAPI(t, api.Options{Replica: member})}}),
 		admin:  replica.Admin{Addresses: []string{listener.Addr().String()}, TLS: operator.NewClientConfig(pki.RoleReplica, "")},

@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"bytes"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,10 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"arbiter/internal/bridge"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/platform/atomicfile"
-	"arbiter/internal/platform/config"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -29,9 +25,12 @@ type RestoreOptions struct {
 	// because that second usually holds acknowledged submissions. Turn it on if the replica was a leader that lost
 	// contact while the others went on. See journal/restore.md.
 	CommittedOnly bool
-	// Record is what the bridge and the custodian have acted on.
-	Record protocol.BridgeRecord
-	// Signers is a further set whose majority may have certified a root of Record. The old and the new members always count.
+	// Records hold what each bridge and the custodian have acted on.
+	Records []protocol.BridgeRecord
+	// Actions are signed governance actions that the old cluster accepted, in case neither the source nor a record has them.
+	Actions []protocol.Governance
+	// Signers is a further set whose majority may have certified a recorded root.
+	// The old and the new members always count.
 	Signers []protocol.Address
 	// Members are the new cluster's replicas. If it is empty, the source's voters are used.
 	Members []replica.Member
@@ -64,30 +63,42 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 	}
 	machine := tournament.Open(options.Domain, old.state)
 	report := RestoreReport{Members: options.Members, Source: machine.Summary()}
-	if err := verifyRootsAfter(report.Source.ResolvedEpoch, &options, oldVoters); err != nil {
+	record, err := mergeRecords(options.Domain, options.Records)
+	if err != nil {
+		return RestoreReport{}, fmt.Errorf("%w: %w", ErrConflict, err)
+	}
+	pauseIfIncomplete(&record, &options, machine.GetRules())
+	appendActions(&record, options.Actions)
+	if err := verifyRootsAfter(report.Source.ResolvedEpoch, record.Roots, &options, oldVoters); err != nil {
 		return RestoreReport{}, err
 	}
 	// No cluster sustains one event per microsecond, so this also exceeds the numbers that follow an earlier restore.
-	if err := machine.Reconcile(&options.Record, protocol.Uint64(time.Now().UnixMicro())); err != nil {
+	numberOffset := protocol.Uint64(time.Now().UnixMicro())
+	if err := machine.Reconcile(&record, numberOffset); err != nil {
 		return RestoreReport{}, fmt.Errorf("%w: %w", ErrConflict, err)
 	}
 	report.Restored = machine.Summary()
 	rand.Read(report.ClusterID[:])
-	seed := replica.Seed{Domain: options.Domain, ClusterID: report.ClusterID, Members: options.Members, State: old.state}
-	return report, writeDirectories(filepath.Clean(options.OutputPath), seed)
+	cluster := replica.BootstrapOptions{
+		Domain: options.Domain, ClusterID: report.ClusterID, Members: options.Members, State: old.state,
+		SignerChanges: old.signerChanges, MinSignerVersion: numberOffset,
+	}
+	return report, writeDirectories(filepath.Clean(options.OutputPath), cluster)
 }
 
 // ErrConflict means that the source and the bridge's record are not parts of one history.
 var ErrConflict = errors.New("the source conflicts with the bridge's record")
 
 // verifyRootsAfter checks the certificates of the roots that the restore takes from the record.
-func verifyRootsAfter(epoch protocol.Uint64, options *RestoreOptions, oldVoters []replica.Member) error {
+func verifyRootsAfter(
+	epoch protocol.Uint64, roots []protocol.Root, options *RestoreOptions, oldVoters []replica.Member,
+) error {
 	signerSets := [][]protocol.Address{listSigners(oldVoters), listSigners(options.Members), options.Signers}
-	for _, root := range options.Record.Roots {
+	for _, root := range roots {
 		isCertifiedBy := func(signers []protocol.Address) bool { return options.Domain.VerifyCertificate(root, signers) == nil }
 		if root.Epoch > epoch && !slices.ContainsFunc(signerSets, isCertifiedBy) {
-			return fmt.Errorf("%w: epoch %d of the bridge's record is signed by no majority of the old members, the new members or the given signers",
-				protocol.ErrInvalidCertificate, root.Epoch)
+			return fmt.Errorf("%w: epoch %d of the bridge's record is signed by no majority of the old members, "+
+				"the new members or the given signers", protocol.ErrInvalidCertificate, root.Epoch)
 		}
 	}
 	return nil
@@ -101,15 +112,15 @@ func listSigners(members []replica.Member) []protocol.Address {
 	return signers
 }
 
-func writeDirectories(outputPath string, seed replica.Seed) error {
+func writeDirectories(outputPath string, cluster replica.BootstrapOptions) error {
 	staging, err := os.MkdirTemp(filepath.Dir(outputPath), ".restore-")
 	if err != nil {
 		return fmt.Errorf("create the output directory %s: %w", outputPath, err)
 	}
 	defer os.RemoveAll(staging)
-	for _, member := range seed.Members {
-		seed.Name = member.Name
-		if err := replica.Bootstrap(filepath.Join(staging, member.Name), seed); err != nil {
+	for _, member := range cluster.Members {
+		cluster.Name = member.Name
+		if err := replica.Bootstrap(filepath.Join(staging, member.Name), cluster); err != nil {
 			return fmt.Errorf("write the data directory of %q: %w", member.Name, err)
 		}
 	}
@@ -117,25 +128,4 @@ func writeDirectories(outputPath string, seed replica.Seed) error {
 		return err
 	}
 	return atomicfile.SyncDirectory(filepath.Dir(outputPath))
-}
-
-// LoadRecord reads the data directory of a stopped reference bridge, or a protocol.BridgeRecord from a JSON file.
-func LoadRecord(path string, genesisHash protocol.Hash) (record protocol.BridgeRecord, err error) {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return bridge.ReadRecord(path, genesisHash)
-	}
-	text, err := config.ReadText(path)
-	if err != nil {
-		return record, err
-	}
-	// A misspelled list would otherwise count as empty.
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&record); err != nil {
-		return record, fmt.Errorf("decode the bridge record %s: %w", path, err)
-	}
-	if decoder.More() {
-		return record, fmt.Errorf("the bridge record %s has data after its JSON object", path)
-	}
-	return record, nil
 }

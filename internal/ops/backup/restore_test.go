@@ -21,9 +21,9 @@ const firstFixture = "testdata/v1"
 func (f *fixture) newStaleOptions(t *testing.T) backup.RestoreOptions {
 	options := f.newOptions(staleBackup)
 	writeJSON(t, f.getPath("record.json"), readJSON[answers](t, f.getPath(answersFile)).Record)
-	var err error
-	options.Record, err = backup.LoadRecord(f.getPath("record.json"), f.domain.GenesisHash)
+	record, err := backup.LoadRecord(f.getPath("record.json"), f.domain.GenesisHash)
 	require.NoError(t, err)
+	options.Records = []protocol.BridgeRecord{record}
 	return options
 }
 
@@ -32,7 +32,7 @@ func TestStaleBackupCatchesUpWithRecord(t *testing.T) {
 	f := copyFixture(t, firstFixture)
 	options := f.newStaleOptions(t)
 	h := f.restoreAndStart(t, options)
-	require.Equal(t, options.Record, h.readAnswers(t).Record)
+	require.Equal(t, options.Records[0], h.readAnswers(t).Record)
 	require.Len(t, f.runAudit(t, h).Unverified, 4, "expected 3 eliminations and the root of epoch 2")
 }
 
@@ -43,7 +43,7 @@ func TestEachRestoreIsANewClusterWithTheGivenMembers(t *testing.T) {
 	require.NoError(t, err)
 
 	laterSigner := protocol.GenerateSigner()
-	options.Record.Roots[1].Signatures[0] = laterSigner.SignDigest(f.domain.HashRoot(options.Record.Roots[1]))
+	options.Records[0].Roots[1].Signatures[0] = laterSigner.SignDigest(f.domain.HashRoot(options.Records[0].Roots[1]))
 	options.OutputPath, options.Signers = f.getPath("second"), []protocol.Address{laterSigner.Address()}
 	options.Members = []replica.Member{{Name: "a", Address: "a:1", Signer: protocol.Address{1}}, {Name: "b", Address: "b:1", Signer: protocol.Address{2}}}
 	second, err := backup.Restore(options)
@@ -60,7 +60,7 @@ func TestCommittedOnlySkipsTheLastSecondOfTheLog(t *testing.T) {
 	report, err := backup.Restore(options)
 	require.NoError(t, err)
 	require.Less(t, report.Source.PayoutCount, report.Restored.PayoutCount)
-	require.EqualValues(t, len(options.Record.Payouts), report.Restored.PayoutCount)
+	require.EqualValues(t, len(options.Records[0].Payouts), report.Restored.PayoutCount)
 }
 
 func editFile(t *testing.T, path string, edit func([]byte) []byte) {
@@ -108,10 +108,10 @@ func TestRestoreRefusesBadInputAndWritesNothing(t *testing.T) {
 		}},
 		{"other genesis", nil, func(_ *fixture, o *options) {
 			o.Domain = nodetest.NewDeployment(t).Domain
-			o.Record = protocol.BridgeRecord{GenesisHash: o.Domain.GenesisHash}
+			o.Records = nil
 		}},
-		{"forged root", protocol.ErrInvalidCertificate, func(_ *fixture, o *options) { o.Record.Roots[1].Root[0]++ }},
-		{"other history", backup.ErrConflict, func(_ *fixture, o *options) { o.Record.Payouts[0].Amount = protocol.NewAmount(1) }},
+		{"forged root", protocol.ErrInvalidCertificate, func(_ *fixture, o *options) { o.Records[0].Roots[1].Root[0]++ }},
+		{"other history", backup.ErrConflict, func(_ *fixture, o *options) { o.Records[0].Payouts[0].Amount = protocol.NewAmount(1) }},
 		{"path as member name", nil, func(_ *fixture, o *options) {
 			o.Members = []replica.Member{{Name: "../escaped", Address: "a:1", Signer: protocol.Address{1}}}
 		}},

@@ -12,6 +12,7 @@ import (
 
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/node/storage/raftlog"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -24,9 +25,10 @@ const (
 
 // source is a copy of the old cluster's state in memory.
 type source struct {
-	domain  *protocol.Domain
-	state   *tournament.MemoryStore
-	members []replica.Member
+	domain        *protocol.Domain
+	state         *tournament.MemoryStore
+	members       []replica.Member
+	signerChanges []protocol.SignerChange
 }
 
 func loadSource(options *RestoreOptions) (*source, error) {
@@ -58,7 +60,7 @@ func (s *source) loadFile(path string) error {
 	if err != nil {
 		return err
 	}
-	if s.members, err = replica.DecodeMembers(snapshot.Cluster, nil); err != nil {
+	if err := s.loadMembership(snapshot.Cluster, nil); err != nil {
 		return err
 	}
 	return s.checkState(snapshot.GenesisHash)
@@ -109,9 +111,16 @@ func (s *source) replayLog(entries iter.Seq[decodedEntry], clusterRecord []byte,
 		}
 		machine.Apply(entry.nowMs, entry.commands)
 	}
-	var err error
-	s.members, err = replica.DecodeMembers(clusterRecord, memberChanges)
-	storage.Abort(err)
+	storage.Abort(s.loadMembership(clusterRecord, memberChanges))
+}
+
+func (s *source) loadMembership(clusterRecord []byte, changes []*raftpb.Entry) (err error) {
+	s.members, err = replica.DecodeMembers(clusterRecord, changes)
+	if err != nil {
+		return err
+	}
+	s.signerChanges, err = replica.DecodeSignerChanges(clusterRecord, changes)
+	return err
 }
 
 // findCommittedTime returns an arbiter time before which every entry was committed. A replica doesn't save its
@@ -130,7 +139,7 @@ type decodedEntry struct {
 	commands []tournament.Command
 }
 
-func scanEntries(log *storage.Log, firstIndex uint64) iter.Seq[decodedEntry] {
+func scanEntries(log *raftlog.Log, firstIndex uint64) iter.Seq[decodedEntry] {
 	return func(yield func(decodedEntry) bool) {
 		lastIndex, err := log.LastIndex()
 		storage.Abort(err)
@@ -139,7 +148,8 @@ func scanEntries(log *storage.Log, firstIndex uint64) iter.Seq[decodedEntry] {
 			storage.Abort(err)
 			for _, entry := range entries {
 				nowMs, commands, err := replica.DecodeCommands(entry)
-				if storage.Abort(err); !yield(decodedEntry{entry, nowMs, commands}) {
+				storage.Abort(err)
+				if !yield(decodedEntry{entry, nowMs, commands}) {
 					return
 				}
 			}

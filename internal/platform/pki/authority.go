@@ -30,7 +30,11 @@ const (
 )
 
 // Authority is the certificate authority of one deployment.
-type Authority struct{ pair tls.Certificate }
+type Authority struct {
+	pair tls.Certificate
+	// directory is where the authority is saved, or "" if it is only in memory.
+	directory string
+}
 
 // NewAuthority generates an authority in memory.
 func NewAuthority() (*Authority, error) {
@@ -41,17 +45,18 @@ func NewAuthority() (*Authority, error) {
 		MaxPathLenZero:        true,
 		BasicConstraintsValid: true,
 	}, nil)
-	return &Authority{pair}, err
+	return &Authority{pair: pair}, err
 }
 
 // LoadAuthority reads the authority that Save wrote to directory.
 func LoadAuthority(directory string) (*Authority, error) {
 	pair, err := LoadKeyPair(filepath.Join(directory, authorityCertName), filepath.Join(directory, authorityKeyName))
-	return &Authority{pair}, err
+	return &Authority{pair: pair, directory: directory}, err
 }
 
 // Save writes the authority's certificate and private key to directory.
 func (a *Authority) Save(directory string) error {
+	a.directory = directory
 	return savePair(a.pair, filepath.Join(directory, authorityCertName), filepath.Join(directory, authorityKeyName))
 }
 
@@ -66,11 +71,14 @@ func (a *Authority) Issue(directory, name string, role Role) (Files, error) {
 	if err != nil {
 		return Files{}, err
 	}
+	if err := a.recordIssued(pair.Leaf); err != nil {
+		return Files{}, err
+	}
 	files := GetFiles(directory)
 	if err := savePair(pair, string(files.Cert), string(files.Key)); err != nil {
 		return Files{}, err
 	}
-	return files, saveCertificate(a.pair, string(files.CA))
+	return files, saveCertificate(a.pair.Leaf, string(files.CA))
 }
 
 // GetFiles returns the paths that Issue writes in directory.
@@ -92,7 +100,8 @@ func generatePair(template *x509.Certificate, issuer *tls.Certificate) (tls.Cert
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	// Validity starts in 1970, so that a wall clock that jumps back does not disconnect a replica.
-	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Now().AddDate(validityYears, 0, 0)
+	template.NotBefore = time.Unix(0, 0)
+	template.NotAfter = time.Now().AddDate(validityYears, 0, 0)
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("issue certificate for %q: %w", template.Subject.CommonName, err)
@@ -109,11 +118,11 @@ func savePair(pair tls.Certificate, certPath, keyPath string) error {
 	if err := atomicfile.Write(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600); err != nil {
 		return err
 	}
-	return saveCertificate(pair, certPath)
+	return saveCertificate(pair.Leaf, certPath)
 }
 
-func saveCertificate(pair tls.Certificate, path string) error {
-	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw}), 0o644)
+func saveCertificate(certificate *x509.Certificate, path string) error {
+	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}), 0o644)
 }
 
 // LoadKeyPair reads a PEM certificate and its private key. It refuses a key file that every user can access.

@@ -22,6 +22,9 @@ const (
 	RoleProver   Role = "prover"
 )
 
+// Roles lists every role.
+var Roles = []Role{RoleOperator, RoleReplica, RoleProver, RoleExecutor}
+
 // ErrWrongRole means that a valid certificate has a role other than the required ones.
 var ErrWrongRole = errors.New("wrong certificate role")
 

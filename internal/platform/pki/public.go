@@ -31,7 +31,7 @@ func (a *Authority) IssuePublic(host, certPath, keyPath string) error {
 }
 
 // SaveCertificate writes the authority's certificate without its key.
-func (a *Authority) SaveCertificate(path string) error { return saveCertificate(a.pair, path) }
+func (a *Authority) SaveCertificate(path string) error { return saveCertificate(a.pair.Leaf, path) }
 
 // LoadPublicClientConfig returns a client configuration that trusts only the certificates in the PEM file at caPath.
 // For an empty caPath it trusts the system's root certificates.

@@ -1,0 +1,185 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/client"
+	"arbiter/internal/ops/governance"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+func newGovernanceCommand() *cli.Command {
+	return &cli.Command{
+		Name:        "governance",
+		Usage:       "change parameters and revoke keys, with the governors' offline signatures",
+		Description: "Draft a file, have the governors sign it, and submit it. docs/governance.md has the procedures.",
+		Commands: []*cli.Command{
+			newGovernanceDraftCommand(), newGovernanceSignCommand(), newGovernanceSubmitCommand(),
+			newGovernanceListCommand(), newGovernanceCancelCommand(),
+		},
+	}
+}
+
+func newGovernanceSignCommand() *cli.Command {
+	genesisFlag := &cli.StringFlag{Name: "genesis", Usage: "the deployment's genesis `FILE`", Required: true, TakesFile: true}
+	return &cli.Command{
+		Name:      "sign",
+		Usage:     "add a governor's signature to a drafted file, without any network access",
+		ArgsUsage: "FILE",
+		Flags:     append(cliutil.NewKeyFlags(genesisFlag), cliutil.NewJSONFlag()),
+		Action:    func(_ context.Context, command *cli.Command) error { return signAction(command) },
+	}
+}
+
+func signAction(command *cli.Command) error {
+	if command.NArg() != 1 {
+		return fmt.Errorf("got %d arguments, expected the FILE to sign", command.NArg())
+	}
+	domain, err := config.LoadGenesis(config.Path(command.String("genesis")))
+	if err != nil {
+		return err
+	}
+	path := command.Args().First()
+	action, err := governance.LoadFile(path, domain)
+	if err != nil {
+		return err
+	}
+	governor, err := cliutil.LoadSigner(command)
+	if err != nil {
+		return err
+	}
+	if err := governance.SignFile(path, domain, action, governor); err != nil {
+		return err
+	}
+	return cliutil.Print(command, action, func(table *cliutil.Table) {
+		addActionRows(table, action, nil)
+		table.AddRow("signed by", governor.Address().Hex())
+		table.AddRow("signatures", len(action.Signatures))
+	})
+}
+
+func newGovernanceSubmitCommand() *cli.Command {
+	return &cli.Command{
+		Name:      "submit",
+		Usage:     "submit a signed file, or several copies that different governors have signed",
+		ArgsUsage: "FILE...",
+		Flags: cliutil.NewClientFlags(
+			&cli.StringFlag{
+				Name: "keystore", TakesFile: true, DefaultText: "a new random key",
+				Usage: "keystore `FILE` of the sender; a key with a role, such as a guardian's, has reserved capacity",
+			},
+			&cli.StringFlag{Name: "password-file", Usage: "`FILE` with the keystore's password", TakesFile: true},
+		),
+		Action: func(ctx context.Context, command *cli.Command) error {
+			if command.IsSet("keystore") {
+				return cliutil.WithSigner(submitAction)(ctx, command)
+			}
+			return cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
+				return submitAction(ctx, command, arbiter, protocol.GenerateSigner())
+			})(ctx, command)
+		},
+	}
+}
+
+func submitAction(ctx context.Context, command *cli.Command, arbiter *client.Client, sender *protocol.Signer) error {
+	domain, _, err := fetchGovernedRules(ctx, arbiter)
+	if err != nil {
+		return err
+	}
+	action, err := governance.LoadCopies(command.Args().Slice(), domain)
+	if err != nil {
+		return err
+	}
+	// An earlier run may have submitted the action from another sender, so the history decides the outcome.
+	_, submitError := arbiter.SignAndSubmit(ctx, sender, &protocol.Submission{Governance: action})
+	page, err := arbiter.GetGovernance(ctx, action.Number, 1)
+	if err != nil {
+		return fmt.Errorf("%w; it is safe to run the command again", errors.Join(submitError, err))
+	}
+	if len(page.Items) == 0 || domain.HashGovernance(&page.Items[0].Governance) != domain.HashGovernance(action) {
+		return fmt.Errorf("action %d was not accepted: %w", action.Number, submitError)
+	}
+	summary, err := arbiter.GetSummary(ctx)
+	if err != nil {
+		return fmt.Errorf("action %d was accepted, but reading its status failed: %w", action.Number, err)
+	}
+	record := &page.Items[0]
+	return cliutil.Print(command, record, func(table *cliutil.Table) {
+		table.AddRow("action", record.Number)
+		table.AddRow("status", describeActionStatus(record, summary.NowMs))
+	})
+}
+
+// fetchGovernedRules returns rules that include every action that was acknowledged before the call.
+func fetchGovernedRules(ctx context.Context, arbiter *client.Client) (*protocol.Domain, protocol.Rules, error) {
+	domain, err := arbiter.GetDomain(ctx)
+	if err != nil {
+		return nil, protocol.Rules{}, err
+	}
+	// arbiter_getConfig is a local read, so a linearizable one goes first.
+	summary, err := arbiter.GetSummary(ctx)
+	if err != nil {
+		return nil, protocol.Rules{}, err
+	}
+	if summary.RuleVersion < protocol.RuleVersion2 {
+		return nil, protocol.Rules{}, errors.New("governance requires rule version 2: upgrade every replica first")
+	}
+	current, err := arbiter.GetConfig(ctx)
+	return domain, current.Rules, err
+}
+
+func addActionRows(table *cliutil.Table, action *protocol.Governance, current *protocol.Parameters) {
+	table.AddRow("action", action.Number)
+	for _, row := range governance.DescribeAction(action, current) {
+		table.AddRow(row.Key, row.Value)
+	}
+}
+
+func describeActionStatus(record *protocol.GovernanceRecord, nowMs protocol.Uint64) string {
+	if record.Status != protocol.GovernancePending {
+		return string(record.Status)
+	}
+	return fmt.Sprintf("pending, takes effect in %s", config.NewDurationFromMs(max(record.EffectiveMs, nowMs)-nowMs))
+}
+
+func newGovernanceListCommand() *cli.Command {
+	return &cli.Command{
+		Name:   "list",
+		Usage:  "show the parameters in force and every accepted action",
+		Flags:  cliutil.NewClientFlags(),
+		Action: cliutil.WithClient(listActions),
+	}
+}
+
+func listActions(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
+	domain, rules, err := fetchGovernedRules(ctx, arbiter)
+	if err != nil {
+		return err
+	}
+	records, listError := client.CollectItems(ctx, arbiter.GetGovernance, 0)
+	summary, summaryError := arbiter.GetSummary(ctx)
+	if err := errors.Join(listError, summaryError); err != nil {
+		return err
+	}
+	output := struct {
+		protocol.Rules
+		Actions []protocol.GovernanceRecord `json:"actions"`
+	}{rules, records}
+	return cliutil.Print(command, output, func(table *cliutil.Table) {
+		for _, row := range governance.DescribeParameters(&rules.Parameters) {
+			table.AddRow(row.Key, row.Value)
+		}
+		for index := range records {
+			record := &records[index]
+			table.AddRow()
+			addActionRows(table, &record.Governance, new(domain.FindParametersAt(records, record.Sequence)))
+			table.AddRow("status", describeActionStatus(record, summary.NowMs))
+		}
+	})
+}

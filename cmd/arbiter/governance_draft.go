@@ -1,0 +1,203 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/client"
+	"arbiter/internal/ops/governance"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+// parameterFlag is a flag of governance draft, with the edit that it makes if it is set.
+type parameterFlag struct {
+	cli.Flag
+	applyTo func(*governance.Parameters)
+}
+
+func newValueFlag[T any, Pointer interface {
+	*T
+	UnmarshalText(text []byte) error
+}](name, usage string, getField func(*governance.Parameters) *T) parameterFlag {
+	value := new(T)
+	return parameterFlag{
+		Flag:    cliutil.NewTextFlag(name, usage, Pointer(value)),
+		applyTo: func(p *governance.Parameters) { *getField(p) = *value },
+	}
+}
+
+func newCountFlag(name, usage string, getField func(*governance.Parameters) *uint64) parameterFlag {
+	var value uint64
+	return parameterFlag{
+		Flag:    &cli.Uint64Flag{Name: name, Usage: usage, Destination: &value, HideDefault: true},
+		applyTo: func(p *governance.Parameters) { *getField(p) = value },
+	}
+}
+
+// newRoleFlags returns --ROLE, which replaces a list, and --add-ROLE, which extends it.
+func newRoleFlags(role string, getField func(*governance.Parameters) *[]protocol.Address) []parameterFlag {
+	var replacement, added config.AddressList
+	return []parameterFlag{{
+		Flag: cliutil.NewTextFlag(role, "comma-separated `ADDRESSES` of all "+role+", or none", &replacement),
+		applyTo: func(p *governance.Parameters) {
+			*getField(p) = append((*getField(p))[:0], replacement.GetAddresses(nil)...)
+		},
+	}, {
+		Flag: cliutil.NewTextFlag("add-"+role, "`ADDRESSES` to add to the "+role, &added),
+		applyTo: func(p *governance.Parameters) {
+			*getField(p) = protocol.AppendMissing(*getField(p), added.GetAddresses(nil)...)
+		},
+	}}
+}
+
+func newParameterFlags() []parameterFlag {
+	type parameters = governance.Parameters
+	type addresses = []protocol.Address
+	return slices.Concat(
+		[]parameterFlag{
+			newValueFlag("window", "challenge window, a `DURATION`", func(p *parameters) *config.Duration { return &p.Window }),
+			newValueFlag("fallback-window", "window of an unendorsed claim, a `DURATION`",
+				func(p *parameters) *config.Duration { return &p.FallbackWindow }),
+			newValueFlag("bond", "`AMOUNT` that a proposer needs", func(p *parameters) *config.Amount { return &p.Bond }),
+			newCountFlag("max-extra-proposals", "`COUNT` of proposals beyond an identity's first in each epoch",
+				func(p *parameters) *uint64 { return p.MaxExtraProposals }),
+			newValueFlag("sequencer", "its `ADDRESS`", func(p *parameters) *protocol.Address { return &p.Sequencer }),
+			newValueFlag("custodian", "its `ADDRESS`", func(p *parameters) *protocol.Address { return &p.Custodian }),
+			newValueFlag("treasury", "its `ADDRESS`", func(p *parameters) *protocol.Address { return &p.Treasury }),
+			newCountFlag("governor-threshold", "`COUNT` of governors that must sign an action",
+				func(p *parameters) *uint64 { return &p.GovernorThreshold }),
+		},
+		newRoleFlags("governors", func(p *parameters) *addresses { return &p.Governors }),
+		newRoleFlags("executors", func(p *parameters) *addresses { return &p.Executors }),
+		newRoleFlags("vanguards", func(p *parameters) *addresses { return &p.Vanguards }),
+		newRoleFlags("bridges", func(p *parameters) *addresses { return &p.Bridges }),
+		newRoleFlags("monitors", func(p *parameters) *addresses { return &p.Monitors }),
+		newRoleFlags("guardians", func(p *parameters) *addresses { return &p.Guardians }),
+	)
+}
+
+// actionDraft holds the values of the flags of governance draft.
+type actionDraft struct {
+	parameterFlags []parameterFlag
+	revokedKeys    config.AddressList
+}
+
+func newGovernanceDraftCommand() *cli.Command {
+	draft := &actionDraft{parameterFlags: newParameterFlags()}
+	flags := []cli.Flag{
+		newActionOutputFlag(),
+		cliutil.NewTextFlag("revoke", "comma-separated `ADDRESSES` that lose every role at once", &draft.revokedKeys),
+		&cli.BoolFlag{
+			Name:  "compromised",
+			Usage: "with --revoke: undo all proofs in unresolved epochs, and allow --add-executors and --add-vanguards",
+		},
+	}
+	for _, flag := range draft.parameterFlags {
+		flags = append(flags, flag.Flag)
+	}
+	return &cli.Command{
+		Name:        "draft",
+		Usage:       "write a parameter change or a revocation to a file for the governors to sign",
+		Description: "A change keeps every parameter that no flag names, including what pending changes will set.",
+		Flags:       cliutil.NewClientFlags(flags...),
+		Action:      newDraftAction(draft.buildAction),
+	}
+}
+
+func (d *actionDraft) buildAction(command *cli.Command, rules *protocol.Rules) (*protocol.Governance, error) {
+	if command.IsSet("revoke") {
+		return d.buildRevocation(command)
+	}
+	if command.IsSet("compromised") {
+		return nil, errors.New("--compromised requires --revoke")
+	}
+	base := &rules.Parameters
+	if count := len(rules.PendingChanges); count > 0 {
+		base = rules.PendingChanges[count-1].Change
+	}
+	parameters, err := d.editParameters(command, base)
+	return &protocol.Governance{Change: &parameters}, err
+}
+
+func (d *actionDraft) editParameters(command *cli.Command, base *protocol.Parameters) (protocol.Parameters, error) {
+	edited := governance.NewParameters(base)
+	for _, flag := range d.parameterFlags {
+		if command.IsSet(flag.Names()[0]) {
+			flag.applyTo(&edited)
+		}
+	}
+	return edited.ToProtocol()
+}
+
+func (d *actionDraft) buildRevocation(command *cli.Command) (*protocol.Governance, error) {
+	for _, flag := range d.parameterFlags {
+		if name := flag.Names()[0]; name != "add-executors" && name != "add-vanguards" && command.IsSet(name) {
+			return nil, cliutil.RejectFlags(command, "--revoke", name)
+		}
+	}
+	appointed, err := d.editParameters(command, &protocol.Parameters{})
+	return &protocol.Governance{Revoke: &protocol.Revocation{
+		Keys: d.revokedKeys.GetAddresses(nil), Compromised: command.Bool("compromised"),
+		Executors: appointed.Executors, Vanguards: appointed.Vanguards,
+	}}, err
+}
+
+func newGovernanceCancelCommand() *cli.Command {
+	return &cli.Command{
+		Name:      "cancel",
+		Usage:     "write the cancellation of a pending change to a file for the governors to sign",
+		ArgsUsage: "NUMBER",
+		Flags:     cliutil.NewClientFlags(newActionOutputFlag()),
+		Action: newDraftAction(func(command *cli.Command, _ *protocol.Rules) (*protocol.Governance, error) {
+			number, err := strconv.ParseUint(command.Args().First(), 10, 64)
+			if err != nil || number == 0 || command.NArg() != 1 {
+				return nil, fmt.Errorf("got the arguments %q, expected the NUMBER of a pending change", command.Args().Slice())
+			}
+			return &protocol.Governance{Cancel: protocol.Uint64(number)}, nil
+		}),
+	}
+}
+
+func newActionOutputFlag() cli.Flag {
+	return &cli.StringFlag{Name: "output", Usage: "new `FILE` for the action", Required: true, TakesFile: true}
+}
+
+// newDraftAction returns a command's action that numbers the result of build, checks it and writes it to --output.
+func newDraftAction(build func(*cli.Command, *protocol.Rules) (*protocol.Governance, error)) cli.ActionFunc {
+	return cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
+		domain, rules, err := fetchGovernedRules(ctx, arbiter)
+		if err != nil {
+			return err
+		}
+		if len(rules.Parameters.Governors) == 0 {
+			return errors.New("the deployment has no governors yet: name them in every replica's configuration")
+		}
+		action, err := build(command, &rules)
+		if err != nil {
+			return err
+		}
+		action.Number = rules.GovernanceCount + 1
+		if err := cmp.Or(action.Validate(&domain.Genesis), rules.CheckAction(action)); err != nil {
+			return err
+		}
+		if err := governance.CreateFile(command.String("output"), domain, action); err != nil {
+			return err
+		}
+		for _, warning := range governance.ListWarnings(action, &rules) {
+			fmt.Fprintln(command.Root().ErrWriter, "warning:", warning)
+		}
+		return cliutil.Print(command, action, func(table *cliutil.Table) {
+			addActionRows(table, action, &rules.Parameters)
+			table.AddRow("file", command.String("output"))
+			table.AddRow("signatures needed", rules.Parameters.GovernorThreshold)
+		})
+	})
+}

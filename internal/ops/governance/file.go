@@ -1,0 +1,149 @@
+// Package governance reads and writes the files in which governors review and sign an action offline.
+package governance
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+const formatVersion = 1
+
+// file is the TOML form of a protocol.Governance.
+type file struct {
+	Version     int           `toml:"version" comment:"Version of this file's format."`
+	GenesisHash protocol.Hash `toml:"genesis_hash" comment:"The only deployment that accepts this action."`
+	Number      uint64        `toml:"number" comment:"One more than the number of the last accepted action."`
+	Cancel      uint64        `toml:"cancel,omitempty" comment:"Number of the pending change to cancel."`
+	Change      *Parameters   `toml:"change,omitempty" comment:"Replaces all parameters after the notice period."`
+	Revoke      *revocation   `toml:"revoke,omitempty" comment:"Takes effect at once, and can't be undone."`
+	Signatures  []signature   `toml:"signatures,omitempty"`
+}
+
+type revocation struct {
+	Keys        []protocol.Address `toml:"keys" comment:"Addresses that lose every role."`
+	Compromised bool               `toml:"compromised" comment:"Also undo every proof in the unresolved epochs."`
+	Executors   []protocol.Address `toml:"executors" comment:"Executors to appoint at once."`
+	Vanguards   []protocol.Address `toml:"vanguards" comment:"Vanguards to appoint at once."`
+}
+
+// signature names its signer, so that an edit after signing is an error instead of a signature by a random address.
+type signature struct {
+	Governor  protocol.Address   `toml:"governor"`
+	Signature protocol.Signature `toml:"signature"`
+}
+
+// CreateFile writes an unsigned action. It never overwrites a file, which may hold signatures.
+func CreateFile(path string, domain *protocol.Domain, action *protocol.Governance) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	content := file{
+		Version: formatVersion, GenesisHash: domain.GenesisHash,
+		Number: uint64(action.Number), Cancel: uint64(action.Cancel), Revoke: (*revocation)(action.Revoke),
+	}
+	if action.Change != nil {
+		content.Change = new(NewParameters(action.Change))
+	}
+	return config.Save(path, "Governance action. Read it, then run: arbiter governance sign FILE", content)
+}
+
+// LoadFile returns the action in a file, after checking its content and its signatures.
+func LoadFile(path string, domain *protocol.Domain) (*protocol.Governance, error) {
+	var content file
+	if err := config.Decode(path, &content); err != nil {
+		return nil, err
+	}
+	action, err := content.toAction(domain)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return action, nil
+}
+
+func (f *file) toAction(domain *protocol.Domain) (*protocol.Governance, error) {
+	switch {
+	case f.Version != formatVersion:
+		return nil, fmt.Errorf("version is %d, expected %d", f.Version, formatVersion)
+	case f.GenesisHash != domain.GenesisHash:
+		return nil, fmt.Errorf("genesis_hash is %s, but the deployment's is %s", f.GenesisHash, domain.GenesisHash)
+	case f.Number == 0:
+		return nil, errors.New("number is missing or 0")
+	}
+	action := &protocol.Governance{
+		Number: protocol.Uint64(f.Number), Cancel: protocol.Uint64(f.Cancel), Revoke: (*protocol.Revocation)(f.Revoke),
+		Signatures: []protocol.Signature{},
+	}
+	if f.Change != nil {
+		parameters, err := f.Change.ToProtocol()
+		if err != nil {
+			return nil, err
+		}
+		action.Change = &parameters
+	}
+	if err := action.Validate(&domain.Genesis); err != nil {
+		return nil, err
+	}
+	digest := domain.HashGovernance(action)
+	for _, entry := range f.Signatures {
+		if signer, err := entry.Signature.RecoverSigner(digest); err != nil || signer != entry.Governor {
+			return nil, fmt.Errorf("the signature of %s is not for this content: the file was edited after signing; "+
+				"undo the edit, or delete the signatures and collect them again", entry.Governor)
+		}
+		action.Signatures = append(action.Signatures, entry.Signature)
+	}
+	return action, nil
+}
+
+// LoadCopies returns the action of several copies of one file, with the signatures of all of them.
+func LoadCopies(paths []string, domain *protocol.Domain) (*protocol.Governance, error) {
+	var merged *protocol.Governance
+	for _, path := range paths {
+		action, err := LoadFile(path, domain)
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = action
+		}
+		if domain.HashGovernance(action) != domain.HashGovernance(merged) {
+			return nil, fmt.Errorf("%s and %s hold different actions", paths[0], path)
+		}
+		for _, added := range action.Signatures {
+			if !slices.Contains(merged.Signatures, added) {
+				merged.Signatures = append(merged.Signatures, added)
+			}
+		}
+	}
+	if merged == nil {
+		return nil, errors.New("expected at least one FILE with a governance action")
+	}
+	return merged, nil
+}
+
+// SignFile appends a governor's signature over action to its file, unless it is there. It keeps the file's comments.
+func SignFile(path string, domain *protocol.Domain, action *protocol.Governance, governor *protocol.Signer) error {
+	added := signature{Governor: governor.Address(), Signature: governor.SignDigest(domain.HashGovernance(action))}
+	if slices.Contains(action.Signatures, added.Signature) {
+		return nil
+	}
+	text, readError := config.ReadText(path)
+	table, encodeError := toml.Marshal(map[string][]signature{"signatures": {added}})
+	if err := errors.Join(readError, encodeError); err != nil {
+		return err
+	}
+	text = slices.Concat(text, []byte("\n"), table)
+	if err := toml.Unmarshal(text, new(file)); err != nil {
+		return fmt.Errorf("%s: can't append a [[signatures]] table: %w", path, err)
+	}
+	action.Signatures = append(action.Signatures, added.Signature)
+	return atomicfile.Write(path, text, 0o644)
+}
