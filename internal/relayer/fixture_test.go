@@ -1,4 +1,4 @@
-package relayer
+package relayer_test
 
 import (
 	"bytes"
@@ -23,6 +23,7 @@ import (
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/devnet/geth"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/relayer"
 	"arbiter/protocol"
 )
 
@@ -84,13 +85,13 @@ func (f *fixture) startProxy() {
 	f.proxyURL = server.URL
 }
 
-func (f *fixture) newRelayer(key *protocol.Signer, edits ...func(*Config)) *relayer {
-	c := DefaultConfig()
+func (f *fixture) newRelayer(key *protocol.Signer, edits ...func(*relayer.Config)) *relayer.Relayer {
+	c := relayer.DefaultConfig()
 	c.L1URL = f.proxyURL
 	for _, edit := range edits {
 		edit(&c)
 	}
-	r, err := newRelayer(c, f.Domain, key, f, service.NewRuntime(slog.New(slog.NewTextHandler(f.t.Output(), nil))))
+	r, err := relayer.NewRelayer(c, f.Domain, key, f, service.NewRuntime(slog.New(slog.NewTextHandler(f.t.Output(), nil))))
 	require.NoError(f.t, err)
 	return r
 }
@@ -124,12 +125,12 @@ func (f *fixture) waitForPool() {
 }
 
 // relayUntilCurrent alternates rounds and blocks until L1 has everything, and returns the number of blocks.
-func (f *fixture) relayUntilCurrent(relayers ...*relayer) (blockCount int) {
+func (f *fixture) relayUntilCurrent(relayers ...*relayer.Relayer) (blockCount int) {
 	f.t.Helper()
 	for !f.isCurrent() {
 		var err error
 		for _, r := range relayers {
-			err = errors.Join(err, r.runRound(f.ctx))
+			err = errors.Join(err, r.RunRound(f.ctx))
 		}
 		require.Less(f.t, blockCount, 100, "the last round ended with: %v", err)
 		f.buildBlock()

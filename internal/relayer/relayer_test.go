@@ -1,10 +1,9 @@
-package relayer
+package relayer_test
 
 import (
 	"math/big"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
@@ -13,6 +12,7 @@ import (
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/relayer"
 	"arbiter/protocol"
 )
 
@@ -23,23 +23,23 @@ func TestRootReachesL1WithinTwoBlocks(t *testing.T) {
 	require.Equal(t, 1, f.relayUntilCurrent(r))
 
 	f.addPayouts(1)
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 	f.summary.ResolvedEpoch++
 	require.Equal(t, 1, f.relayUntilCurrent(r), "behind a pending payout")
 
 	f.summary.ResolvedEpoch++
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 	f.summary.ResolvedEpoch++
 	require.Equal(t, 2, f.relayUntilCurrent(r), "behind a pending root")
 
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 	f.buildBlock()
 	require.EqualValues(t, 5, f.getNonce(f.keys[0]), "the relayer sent an unnecessary transaction")
 }
 
 func TestTwoRelayersDeliverABacklogOnce(t *testing.T) {
 	f := startFixture(t)
-	relayers := []*relayer{f.newRelayer(f.keys[0]), f.newRelayer(f.keys[1])}
+	relayers := []*relayer.Relayer{f.newRelayer(f.keys[0]), f.newRelayer(f.keys[1])}
 	f.summary.ResolvedEpoch = 40
 	f.addPayouts(250)
 	require.Equal(t, 3, f.relayUntilCurrent(relayers...))
@@ -53,14 +53,14 @@ func TestTwoRelayersDeliverABacklogOnce(t *testing.T) {
 	f.addPayouts(1)
 	f.relayUntilCurrent(relayers[0], f.newRelayer(f.keys[0]))
 	f.requirePayoutsCreditedOnce()
-	require.NoError(t, relayers[0].runRound(f.ctx))
+	require.NoError(t, relayers[0].RunRound(f.ctx))
 }
 
 func TestRelayerWithNoMemoryContinues(t *testing.T) {
 	f := startFixture(t)
 	f.summary.ResolvedEpoch = 20
 	f.addPayouts(101)
-	require.NoError(t, f.newRelayer(f.keys[0]).runRound(f.ctx))
+	require.NoError(t, f.newRelayer(f.keys[0]).RunRound(f.ctx))
 	require.Equal(t, 2, f.relayUntilCurrent(f.newRelayer(f.keys[0])))
 	f.requirePayoutsCreditedOnce()
 }
@@ -78,20 +78,20 @@ func TestStuckTransactionGetsHigherFeesUpToTheMaximum(t *testing.T) {
 	suggested, err := f.Client.SuggestFees(f.ctx, head)
 	require.NoError(t, err)
 	maxFee := 30 * suggested.Cap.Uint64()
-	r := f.newRelayer(f.keys[0], func(c *Config) { c.MaxFeePerGas = config.Amount(protocol.NewAmount(maxFee)) })
+	r := f.newRelayer(f.keys[0], func(c *relayer.Config) { c.MaxFeePerGas = config.Amount(protocol.NewAmount(maxFee)) })
 	f.summary.ResolvedEpoch++
 	for range 60 {
-		_ = r.runRound(f.ctx)
+		_ = r.RunRound(f.ctx)
 		f.buildEmptyBlock()
 	}
-	r.progressTime = time.Now().Add(-time.Hour)
-	require.ErrorContains(t, r.runRound(f.ctx), "L1 has included none of the waiting calls")
+	r.ExpireProgressTime()
+	require.ErrorContains(t, r.RunRound(f.ctx), "L1 has included none of the waiting calls")
 	require.Equal(t, 1, f.relayUntilCurrent(r))
 	included := f.getLatestTransactions()[0]
 	require.Greater(t, included.GasTipCap().Int64(), 10*suggested.Tip.Int64())
 	require.Greater(t, included.GasFeeCap().Uint64(), maxFee*9/10)
 	require.LessOrEqual(t, included.GasFeeCap().Uint64(), maxFee)
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 }
 
 func TestUnderpricedTransactionOfAnEarlierRunIsReplaced(t *testing.T) {
@@ -110,20 +110,20 @@ func TestUnderpricedTransactionOfAnEarlierRunIsReplaced(t *testing.T) {
 
 func TestRelayerWaitsWhileTheBaseFeeExceedsItsMaximum(t *testing.T) {
 	f := startFixture(t)
-	r := f.newRelayer(f.keys[0], func(c *Config) { c.MaxFeePerGas = config.Amount(protocol.NewAmount(1)) })
+	r := f.newRelayer(f.keys[0], func(c *relayer.Config) { c.MaxFeePerGas = config.Amount(protocol.NewAmount(1)) })
 	f.summary.ResolvedEpoch++
-	require.ErrorContains(t, r.runRound(f.ctx), "exceeds the maximum fee of 1 wei")
+	require.ErrorContains(t, r.RunRound(f.ctx), "exceeds the maximum fee of 1 wei")
 
 	// After another relayer has delivered the root, nothing is left to send or to cancel.
 	f.relayUntilCurrent(f.newRelayer(f.keys[1]))
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 }
 
 func TestObsoleteStuckTransactionIsCancelled(t *testing.T) {
 	f := startFixture(t)
 	r := f.newRelayer(f.keys[0])
 	f.addPayouts(1)
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 	f.payouts = nil
 	f.summary = protocol.Summary{ResolvedEpoch: 1}
 	f.buildEmptyBlock()
@@ -141,7 +141,7 @@ func TestReorganizedCallsAreSentAgain(t *testing.T) {
 		f.addPayouts(1)
 		f.relayUntilCurrent(r)
 	}
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 
 	// On the new branch, other transactions have the same nonces, so the node cannot include the old ones again.
 	require.NoError(t, f.chain.RewindToBlock(f.ctx, forkBlock))
@@ -155,21 +155,21 @@ func TestLaggingOrUnavailableNodeCostsOnlyTime(t *testing.T) {
 	f := startFixture(t)
 	r := f.newRelayer(f.keys[0])
 	f.isDown.Store(true)
-	require.ErrorContains(t, r.runRound(f.ctx), "502")
+	require.ErrorContains(t, r.RunRound(f.ctx), "502")
 	f.isDown.Store(false)
 
 	oldBlock := f.buildEmptyBlock()
 	f.summary.ResolvedEpoch++
 	f.relayUntilCurrent(r)
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 	f.laggingBlock.Store(oldBlock)
 	f.summary.ResolvedEpoch++
 	for range 5 {
-		require.Error(t, r.runRound(f.ctx))
+		require.Error(t, r.RunRound(f.ctx))
 		f.buildBlock()
 	}
-	r.headTime = time.Now().Add(-time.Hour)
-	require.ErrorContains(t, r.runRound(f.ctx), "the L1 node has been at block")
+	r.ExpireHeadTime()
+	require.ErrorContains(t, r.RunRound(f.ctx), "the L1 node has been at block")
 
 	f.laggingBlock.Store(0)
 	require.Equal(t, 1, f.relayUntilCurrent(r))
@@ -187,16 +187,16 @@ func TestEmptyWalletIsReportedAndRootsComeFirst(t *testing.T) {
 	}
 	f.summary.ResolvedEpoch++
 	f.addPayouts(1)
-	require.ErrorContains(t, r.runRound(f.ctx), key.String()+" has 0 ETH")
+	require.ErrorContains(t, r.RunRound(f.ctx), key.String()+" has 0 ETH")
 
 	fundKey(params.Ether / 100)
-	require.ErrorContains(t, r.runRound(f.ctx), "below root_reserve")
+	require.ErrorContains(t, r.RunRound(f.ctx), "below root_reserve")
 	f.buildBlock()
 	require.Equal(t, l1.Progress{NextEpoch: 2, Signers: f.Options.Signers.Signers}, f.getProgress())
 
 	fundKey(params.Ether)
 	require.Equal(t, 1, f.relayUntilCurrent(r))
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 }
 
 func TestRelayerCatchesUpWithTheReplacementOfEveryReplica(t *testing.T) {
@@ -213,9 +213,9 @@ func TestRelayerCatchesUpWithTheReplacementOfEveryReplica(t *testing.T) {
 
 	// A restore adds an unsigned entry, which matters only if it has other signers.
 	f.changeReplicas(f.Replicas)
-	require.NoError(t, r.runRound(f.ctx))
+	require.NoError(t, r.RunRound(f.ctx))
 	f.changeReplicas(l1test.NewSigners(3))
-	require.ErrorContains(t, r.runRound(f.ctx), "arbiter l1 signers")
+	require.ErrorContains(t, r.RunRound(f.ctx), "arbiter l1 signers")
 	f.summary.PayoutCount = 0
-	require.ErrorContains(t, r.runRound(f.ctx), "the arbiter was rolled back")
+	require.ErrorContains(t, r.RunRound(f.ctx), "the arbiter was rolled back")
 }
