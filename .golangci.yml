@@ -4,6 +4,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - gocognit
@@ -21,6 +22,112 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      # The import order of docs/architecture.md. Each layer lists the directories of this module that it may import.
+      rules:
+        wire:
+          files: ["**/internal/wire/**", "!**/internal/wire/jsonrpc/**", "!$test"]
+          <<: &only-allowed
+            list-mode: lax
+            deny: [{ pkg: arbiter/, desc: "the import order in docs/architecture.md forbids it" }]
+          allow:
+            - arbiter/internal/wire
+        protocol:
+          files: ["**/protocol/*.go", "**/internal/wire/jsonrpc/**", "**/client/*.go", "**/internal/tournament/**",
+            "**/internal/opstack/**", "!$test", "!**/*test/*.go"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+        platform:
+          files: ["**/internal/platform/**", "!$test", "!**/*test/*.go"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+            - arbiter/client
+            - arbiter/internal/opstack
+            - arbiter/internal/platform
+        l1:
+          files: ["**/internal/l1/**", "!$test", "!**/*test/*.go"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+            - arbiter/client
+            - arbiter/internal/opstack
+            - arbiter/internal/platform
+            - arbiter/internal/l1
+        node:
+          files: ["**/internal/node/**", "!$test", "!**/*test/*.go"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+            - arbiter/client
+            - arbiter/internal/opstack
+            - arbiter/internal/platform
+            - arbiter/internal/l1
+            - arbiter/internal/tournament
+            - arbiter/internal/node
+        rollup:
+          files: ["**/internal/rollup/**", "!$test", "!**/*test/*.go"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+            - arbiter/client
+            - arbiter/internal/opstack
+            - arbiter/internal/platform
+            - arbiter/internal/rollup
+        bridge:
+          files: ["**/internal/bridge/**", "!$test", "!**/*test/*.go"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+            - arbiter/client
+            - arbiter/internal/opstack
+            - arbiter/internal/platform
+            - arbiter/internal/l1
+            - arbiter/internal/bridge
+        executor:
+          files: ["**/internal/executor/**", "!$test", "!**/*test/*.go"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+            - arbiter/client
+            - arbiter/internal/opstack
+            - arbiter/internal/platform
+            - arbiter/internal/rollup
+            - arbiter/internal/executor
+        agent:
+          files: ["**/internal/agent/**", "!$test", "!**/*test/*.go"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+            - arbiter/client
+            - arbiter/internal/opstack
+            - arbiter/internal/platform
+            - arbiter/internal/l1
+            - arbiter/internal/rollup
+            - arbiter/internal/bridge
+            - arbiter/internal/executor
+            - arbiter/internal/agent
+        no-harness:
+          files: ["**/internal/ops/**", "**/cmd/arbiter/**", "!**/internal/ops/devnet/**", "!$test"]
+          deny: [{ pkg: arbiter/internal/harness, desc: "the release binary has no fault injection" }]
+        devnet:
+          files: ["**/internal/ops/devnet/**", "**/internal/harness/adversary/*.go", "!$test"]
+          list-mode: lax
+          deny: [{ pkg: arbiter/internal/harness, desc: "the release binary has no fault injection" }]
+          allow: [arbiter/internal/harness/adversary$]
+        no-tournament:
+          files: ["**/internal/ops/**", "**/internal/harness/**", "**/cmd/**", "!**/internal/ops/backup/**", "!$test",
+            "!**/*test/*.go"]
+          deny: [{ pkg: arbiter/internal/tournament, desc: "only replicas and restores run the state machine" }]
     errcheck:
       exclude-functions:
         - crypto/rand.Read
