@@ -116,6 +116,7 @@ linters:
             - arbiter/internal/bridge
             - arbiter/internal/executor
             - arbiter/internal/agent
+            - arbiter/internal/ops/audit$ # The monitor runs the audit's checks continuously.
         no-harness:
           files: ["**/internal/ops/**", "**/cmd/arbiter/**", "!**/internal/ops/devnet/**", "!$test"]
           deny: [{ pkg: arbiter/internal/harness, desc: "the release binary has no fault injection" }]

@@ -20,7 +20,8 @@ func newRootCommand() *cli.Command {
 			},
 		},
 		Commands: []*cli.Command{
-			newRunCommand(), newAgeCommand(), newCompareCommand(), newChaosCommand(), newCheckCommand(), newRollupCommand(), newHostCommand(),
+			newRunCommand(), newSearchCommand(), newAgeCommand(), newCompareCommand(), newChaosCommand(),
+			newCheckCommand(), newLoadCommand(), newRollupCommand(), newHostCommand(),
 		},
 	}
 }

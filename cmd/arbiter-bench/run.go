@@ -1,27 +1,49 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"os"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/harness/bench"
 	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
 )
 
 const derivedDefault = "derived from the attack"
+
+// localFlagNames need processes that the benchmark has started itself.
+var localFlagNames = []string{
+	"replicas", "segments", "window", "vanguards", "fallback-window", "replica-processors", "replica-rtt", "tls",
+	"full-size", "depth", "rounds", "no-proposer", "kill-leader", "restart-agents",
+}
 
 func newRunCommand() *cli.Command {
 	var scenario bench.Scenario
 	return &cli.Command{
 		Name:  "run",
 		Usage: "settle epochs under an attack, and report delays and costs",
-		Flags: slices.Concat(newClusterFlags(&scenario.Options), newDeploymentFlags(&scenario), newAttackFlags(&scenario), newObserverFlags(&scenario)),
+		Flags: slices.Concat(
+			newClusterFlags(&scenario.Options), newEnvironmentFlags(&scenario), newDeploymentFlags(&scenario),
+			newAttackFlags(&scenario), newObserverFlags(&scenario),
+		),
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) error {
-			scenario.Binary, scenario.Directory, scenario.Logger = space.binary, space.directory, space.logger
+			err := errors.Join(space.completeScenario(&scenario), readMixFlag(command, &scenario))
+			if scenario.Deployment != "" {
+				err = errors.Join(err, cliutil.RejectFlags(command, "--deployment", localFlagNames...))
+			}
+			if err != nil {
+				return err
+			}
 			report, err := bench.Run(ctx, scenario)
 			if err != nil {
 				return err
@@ -31,45 +53,109 @@ func newRunCommand() *cli.Command {
 	}
 }
 
+func (w workspace) completeScenario(scenario *bench.Scenario) error {
+	executable, err := os.Executable()
+	scenario.LoadCommand = []string{executable, loadCommandName}
+	scenario.Binary = w.binary
+	scenario.Directory = w.directory
+	scenario.Logger = w.logger
+	return err
+}
+
+func readMixFlag(command *cli.Command, scenario *bench.Scenario) error {
+	if !command.IsSet("mix") {
+		return nil
+	}
+	text, err := config.ReadText(command.String("mix"))
+	if err != nil {
+		return fmt.Errorf("--mix: %w", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&scenario.Loads); err != nil {
+		return fmt.Errorf("--mix: expected a JSON array of loads: %w", err)
+	}
+	return nil
+}
+
+func newCountFlag(name string, target *int, value int, usage string) cli.Flag {
+	return &cli.IntFlag{Name: name, Destination: target, Value: value, Usage: usage}
+}
+
+func newSwitchFlag(name string, target *bool, usage string) cli.Flag {
+	return &cli.BoolFlag{Name: name, Destination: target, Usage: usage}
+}
+
+func newTimeFlag(name string, target *time.Duration, defaultText, usage string) cli.Flag {
+	return &cli.DurationFlag{Name: name, Destination: target, DefaultText: defaultText, Usage: usage}
+}
+
 func newClusterFlags(options *cluster.Options) []cli.Flag {
 	return []cli.Flag{
-		&cli.IntFlag{Name: "replicas", Value: 3, Destination: &options.Replicas, Usage: "number of replicas"},
-		&cli.IntFlag{Name: "segments", Value: 60, Destination: &options.Segments, Usage: "checkpoints per epoch"},
+		newCountFlag("replicas", &options.Replicas, 3, "number of replicas"),
+		newCountFlag("segments", &options.Segments, 60, "checkpoints per epoch"),
+	}
+}
+
+// newEnvironmentFlags returns the flags that run and search share.
+func newEnvironmentFlags(s *bench.Scenario) []cli.Flag {
+	halfCoreCount := max(1, runtime.NumCPU()/2)
+	return []cli.Flag{
+		&cli.Uint64Flag{Name: "seed", Value: 1, Destination: &s.Seed, Usage: "seed of the traffic and the attack"},
+		newTimeFlag("window", &s.Window, derivedDefault, "challenge window"),
+		cliutil.NewTextFlag("vanguards", "`ADDRESSES` instead of the agents' own, or none", &s.Vanguards),
+		cliutil.NewTextFlag("fallback-window", "window of an unendorsed claim, as a `DURATION`", &s.FallbackWindow),
+		newTimeFlag("proof-cost", &s.ProofCost, derivedDefault, "CPU time of one proof"),
+		newCountFlag("executor-slots", &s.ExecutorSlots, min(8, halfCoreCount), "proofs computed at once"),
+		newCountFlag("replica-processors", &s.ReplicaProcessors, 0, "GOMAXPROCS of each replica; 0 is its default"),
+		newCountFlag("load-processors", &s.LoadProcessors, halfCoreCount, "GOMAXPROCS of the sender of a mix"),
 	}
 }
 
 func newDeploymentFlags(s *bench.Scenario) []cli.Flag {
 	return []cli.Flag{
-		&cli.Uint64Flag{Name: "seed", Value: 1, Destination: &s.Seed, Usage: "seed of the rollup's traffic and of the attack"},
-		&cli.DurationFlag{Name: "window", Destination: &s.Window, DefaultText: derivedDefault, Usage: "challenge window"},
-		&cli.DurationFlag{Name: "proof-cost", Destination: &s.ProofCost, DefaultText: derivedDefault, Usage: "CPU time of one proof"},
-		&cli.IntFlag{Name: "executor-slots", Value: min(8, max(1, runtime.NumCPU()/2)), Destination: &s.ExecutorSlots, Usage: "proofs computed at once"},
-		&cli.DurationFlag{Name: "replica-rtt", Destination: &s.ReplicaRoundTrip, Usage: "round-trip time added between replicas"},
-		&cli.IntFlag{Name: "depth", Value: 1, Destination: &s.Depth, Usage: "epochs that are sealed at once"},
-		&cli.IntFlag{Name: "rounds", Value: 1, Destination: &s.Rounds, Usage: "repetitions of the scenario on one cluster, with new identities"},
-		&cli.BoolFlag{Name: "no-proposer", Destination: &s.NoProposer, Usage: "make the prover the only honest party"},
+		&cli.StringFlag{
+			Name: "deployment", Destination: &s.Deployment, TakesFile: true,
+			Usage: "attack the next epoch of the running test deployment that arbiter init wrote to `DIR`",
+		},
+		newSwitchFlag("full-size", &s.IsFullSize, "4,000,000 accounts, and 3,600 blocks of 30,000 transfers per epoch"),
+		newSwitchFlag("tls", &s.HasTLS, "serve the public API over TLS"),
+		newTimeFlag("replica-rtt", &s.ReplicaRoundTrip, "", "round-trip time added between replicas"),
+		newCountFlag("depth", &s.Depth, 1, "epochs that are sealed at once"),
+		newCountFlag("rounds", &s.Rounds, 1, "repetitions of the scenario on one cluster, with new identities"),
+		newSwitchFlag("no-proposer", &s.NoProposer, "make the prover the only honest party"),
 	}
 }
 
 func newAttackFlags(s *bench.Scenario) []cli.Flag {
 	return []cli.Flag{
-		&cli.IntFlag{Name: "identities", Destination: &s.Identities, Usage: "bonded attackers"},
-		&cli.IntFlag{Name: "roots-per-identity", Value: 1, Destination: &s.RootsPerIdentity, Usage: "wrong roots of each attacker in the first epoch"},
-		&cli.StringFlag{Name: "entry", Value: string(bench.EntryLast), Destination: (*string)(&s.Entry), Usage: "when attackers post: early, last or serial"},
-		&cli.DurationFlag{Name: "flood-lead", Destination: &s.FloodLead, DefaultText: "measured", Usage: "time before the deadline at which a flood starts"},
-		&cli.IntFlag{Name: "decoys", Destination: &s.Decoys, Usage: "further attackers, with one wrong root each in the later epochs"},
-		&cli.BoolFlag{Name: "self-eliminate", Destination: &s.SelfEliminate, Usage: "serial attackers convict themselves just before the prover does"},
-		&cli.IntFlag{Name: "junk-per-minute", Destination: &s.JunkPerMinute, Usage: "open-loop rate of junk messages"},
-		&cli.BoolFlag{Name: "kill-leader", Destination: &s.KillLeader, Usage: "send SIGKILL to the leader just before the first deadline"},
+		newCountFlag("identities", &s.Identities, 0, "bonded attackers"),
+		newCountFlag("roots-per-identity", &s.RootsPerIdentity, 1, "wrong roots of each attacker in the first epoch"),
+		&cli.StringFlag{
+			Name: "entry", Value: string(bench.EntryLast), Destination: (*string)(&s.Entry),
+			Usage: "when attackers post: early, last or serial",
+		},
+		newTimeFlag("flood-lead", &s.FloodLead, "measured", "time before the deadline at which a flood starts"),
+		newCountFlag("decoys", &s.Decoys, 0, "further attackers, with one wrong root each in the later epochs"),
+		newCountFlag("descendants", &s.Descendants, 0, "claims below one wrong root, whose backers forfeit nothing"),
+		newSwitchFlag("self-eliminate", &s.SelfEliminate, "serial attackers convict themselves before the prover does"),
+		newCountFlag("junk-per-minute", &s.JunkPerMinute, 0, "open-loop rate of junk messages"),
+		&cli.StringFlag{Name: "mix", TakesFile: true, Usage: "JSON `FILE` with loads, as search reports them"},
+		&cli.StringSliceFlag{
+			Name: "junk-url", Destination: &s.JunkURLs, Usage: "send the junk and the mix only to this replica `URL`",
+		},
+		newSwitchFlag("kill-leader", &s.KillLeader, "send SIGKILL to the leader just before the first deadline"),
+		newSwitchFlag("restart-agents", &s.RestartAgents,
+			"in the middle round, restart the agents and the bridge after the attackers have posted"),
 	}
 }
 
 func newObserverFlags(s *bench.Scenario) []cli.Flag {
 	return []cli.Flag{
-		&cli.BoolFlag{Name: "no-probe", Destination: &s.NoProbe, Usage: "send no honest requests besides the seals and the agents' own"},
-		&cli.BoolFlag{Name: "unbonded-proof", Destination: &s.UnbondedProof, Usage: "time a valid proof from an unbonded sender against one more attacker"},
-		&cli.IntFlag{Name: "reads-per-second", Destination: &s.ReadsPerSecond, Usage: "open-loop rate of anonymous root reads"},
-		&cli.IntFlag{Name: "subscribers", Destination: &s.Subscribers, Usage: "root subscribers, each on its own connection"},
-		&cli.DurationFlag{Name: "cooldown", Destination: &s.Cooldown, Usage: "time for which measurement continues after the last root"},
+		newSwitchFlag("no-probe", &s.NoProbe, "send no honest requests besides the seals and the agents' own"),
+		newSwitchFlag("unbonded-proof", &s.UnbondedProof, "time an unbonded sender's proof against one more attacker"),
+		newCountFlag("reads-per-second", &s.ReadsPerSecond, 0, "open-loop rate of anonymous root reads"),
+		newCountFlag("subscribers", &s.Subscribers, 0, "root subscribers, each on its own connection"),
+		newTimeFlag("cooldown", &s.Cooldown, "", "time for which measurement continues after the last root"),
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"arbiter/internal/executor"
 	"arbiter/internal/node"
 	"arbiter/internal/platform/cliutil"
-	"arbiter/internal/rollup"
 )
 
 func main() { cliutil.Main(newRootCommand()) }
@@ -23,12 +22,11 @@ func newRootCommand() *cli.Command {
 	})
 	addCommands(root, "Services", []*cli.Command{
 		cliutil.NewServiceCommand("node", "run a replica and its public API", node.DefaultConfig, node.Run),
-		cliutil.NewServiceCommand("rollup", "run the reference rollup and seal its epochs", rollup.DefaultConfig, rollup.Run),
+		newRollupCommand(),
 		cliutil.NewServiceCommand("executor", "re-execute segments and sign receipts for provers", executor.DefaultConfig, executor.Run),
 		cliutil.NewServiceCommand("proposer", "back the correct claim of every sealed epoch", proposer.DefaultConfig, proposer.Run),
 		newProverCommand(),
 		cliutil.NewServiceCommand("monitor", "check the arbiter against a rollup node and raise alerts", monitor.DefaultConfig, monitor.Run),
-		// Long-running processes, from cliutil.NewServiceCommand.
 		newBridgeCommand(),
 	})
 	addCommands(root, "Client", []*cli.Command{
@@ -47,7 +45,6 @@ func newRootCommand() *cli.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newAuditCommand(),
-		// Maintenance of a running cluster.
 	})
 	return root
 }

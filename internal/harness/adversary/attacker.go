@@ -77,6 +77,20 @@ func (p Plan) SignAttackers(domain *protocol.Domain) []*Attacker {
 	})
 }
 
+// SignDescendants returns identities that together back count children of a wrong claim. When that claim is convicted,
+// its children are orphaned, so these identities forfeit nothing.
+func SignDescendants(domain *protocol.Domain, seed Seed, parent protocol.Hash, count int) []*Attacker {
+	countPerIdentity := int(domain.MaxExtraProposals) + 1
+	return GenerateInParallel((count+countPerIdentity-1)/countPerIdentity, func(index int) *Attacker {
+		identitySeed := seed.Derive("descendants", parent, index)
+		attacker := &Attacker{Identity: identitySeed.NewIdentity(), domain: domain}
+		for range min(countPerIdentity, count-index*countPerIdentity) {
+			attacker.addProposal(identitySeed, parent, nil)
+		}
+		return attacker
+	})
+}
+
 // ListIdentities returns the identity of each attacker.
 func ListIdentities(attackers []*Attacker) []*protocol.Signer {
 	identities := make([]*protocol.Signer, len(attackers))

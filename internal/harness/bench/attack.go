@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -54,6 +55,11 @@ func (r *round) prepareAttack(ctx context.Context) (err error) {
 	for _, identity := range identities {
 		r.attackers[identity.Address()] = r.claims[0].Epoch
 	}
+	if r.Descendants > 0 {
+		parent := r.flood[0].Proposals[0].ClaimID
+		r.descendants = adversary.SignDescendants(r.cluster.Domain, r.seed, parent, r.Descendants)
+		identities = append(identities, adversary.ListIdentities(r.descendants)...)
+	}
 	preparation, cancel := context.WithTimeout(ctx, preparationTimeout)
 	defer cancel()
 	if err := adversary.BondIdentities(preparation, r.custodian, r.cluster.Custodian, identities...); err != nil {
@@ -62,7 +68,7 @@ func (r *round) prepareAttack(ctx context.Context) (err error) {
 	if r.connections, err = r.cluster.ConnectIdentities(preparation, identities); err != nil {
 		return err
 	}
-	return r.updateJunk(ctx)
+	return errors.Join(r.updateJunk(ctx), r.startMix(ctx))
 }
 
 func (r *round) getRecordedConnections() []adversary.Arbiter {
@@ -74,14 +80,18 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 	if !r.NoProbe {
 		r.startActivity(activities, "the honest probe", r.probeWrites)
 	}
-	if r.Entry == EntryEarly {
+	if r.Entry == EntryEarly || r.hasRestart {
 		r.sendFlood(ctx)
 		r.startActivity(activities, "the prover's start", r.startProverLate)
+	}
+	if r.hasRestart {
+		r.startActivity(activities, "the restart", r.restartProposerAndBridge)
 	}
 	deadline, err := r.findDeadline(ctx)
 	if err != nil {
 		return err
 	}
+	r.Logger.Info("the correct claim is pending", "deadline", deadline)
 	scheduleBeforeDeadline := func(lead time.Duration, activity func(context.Context)) {
 		activities.Go(func(ctx context.Context) {
 			if service.Sleep(ctx, time.Until(deadline)-lead) {
@@ -89,7 +99,7 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 			}
 		})
 	}
-	if r.Entry == EntryLast && r.Identities > 0 {
+	if r.Entry == EntryLast && r.Identities > 0 && !r.hasRestart {
 		r.report.FloodLeadMs = measure.ToMilliseconds(min(r.FloodLead, time.Until(deadline)))
 		scheduleBeforeDeadline(r.FloodLead, r.sendFlood)
 	}
@@ -126,6 +136,7 @@ func (r *round) findDeadline(ctx context.Context) (time.Time, error) {
 func (r *round) sendFlood(ctx context.Context) {
 	start := time.Now()
 	adversary.SendFlood(ctx, r.getRecordedConnections(), r.flood)
+	adversary.SendFlood(ctx, r.getRecordedConnections(), r.descendants)
 	r.report.FloodMs = max(r.report.FloodMs, measure.ToMilliseconds(time.Since(start)))
 }
 

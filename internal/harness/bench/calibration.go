@@ -22,24 +22,23 @@ const (
 // estimateFloodTime sends a sample of the flood to a scratch cluster and extrapolates. A fixed rate would start
 // the flood far too early on a fast machine, which hides proving time inside the window, and too late on a slow one.
 func estimateFloodTime(ctx context.Context, s Scenario) (time.Duration, error) {
-	countProposals := func() int { return s.Identities * (s.RootsPerIdentity + s.Depth - 1) }
-	totalCount := countProposals()
+	totalCount := s.countFloodProposals()
 	if s.Entry == EntrySerial || s.FloodLead > 0 {
 		return 0, nil
 	}
 	if totalCount <= minCalibratedCount {
 		return time.Duration(totalCount) * (uncalibratedCost + time.Duration(s.Segments)*time.Microsecond), nil
 	}
-	for countProposals() > min(maxSampleCount, maxSampleCheckpoints/s.Segments) {
+	for s.countFloodProposals() > min(maxSampleCount, maxSampleCheckpoints/s.Segments) {
 		if s.RootsPerIdentity+s.Depth > 2 {
 			s.RootsPerIdentity, s.Depth = (s.RootsPerIdentity+1)/2, (s.Depth+1)/2
 		} else {
 			s.Identities /= 2
 		}
 	}
-	s.Logger.Info("timing a sample of the flood", "proposals", countProposals())
+	s.Logger.Info("timing a sample of the flood", "proposals", s.countFloodProposals())
 	elapsed, err := timeFlood(ctx, s)
-	return time.Duration(float64(elapsed) * float64(totalCount) / float64(countProposals())), err
+	return time.Duration(float64(elapsed) * float64(totalCount) / float64(s.countFloodProposals())), err
 }
 
 func timeFlood(ctx context.Context, s Scenario) (time.Duration, error) {

@@ -23,7 +23,7 @@ func (r *round) updateJunk(ctx context.Context) error {
 	}
 	seed := r.seed.Derive("junk")
 	spammers := seed.NewIdentities(spammerCount)
-	target := junk.Target{Receipts: r.newReceiptSigner(), Prover: r.cluster.Prover.Signer, Attackers: r.flood}
+	target := r.describeJunkTarget()
 	for _, spammer := range spammers {
 		target.Accepted = append(target.Accepted, adversary.SignBond(r.cluster.Domain, r.cluster.Custodian, spammer.Address()))
 	}
@@ -34,9 +34,23 @@ func (r *round) updateJunk(ctx context.Context) error {
 	if err := cluster.SubmitAll(ctx, r.custodian, target.Accepted...); err != nil {
 		return err
 	}
-	r.junk = junk.Start(ctx, junk.Options{URLs: r.cluster.URLs, PerMinute: r.JunkPerMinute, Seed: seed, Spammers: spammers}, target)
+	options := junk.Options{
+		URLs: r.getJunkURLs(), TLS: r.cluster.TLS, PerMinute: r.JunkPerMinute, Seed: seed, Spammers: spammers,
+	}
+	r.junk = junk.Start(ctx, options, target)
 	service.Sleep(ctx, junkWarmUp)
 	return nil
+}
+
+func (r *round) describeJunkTarget() junk.Target {
+	return junk.Target{Receipts: r.newReceiptSigner(), Prover: r.cluster.Prover.Signer, Attackers: r.flood}
+}
+
+func (r *runner) getJunkURLs() []string {
+	if len(r.JunkURLs) > 0 {
+		return r.JunkURLs
+	}
+	return r.cluster.URLs
 }
 
 func (r *runner) stopJunk() {

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"time"
 
+	"arbiter/internal/harness/adversary/load"
 	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -42,6 +43,8 @@ const (
 // A zero Window, ProofCost or FloodLead is derived from the size of the attack.
 type Scenario struct {
 	cluster.Options
+	// Deployment, if set, is the directory of a running deployment that is attacked instead of a new cluster.
+	Deployment    string
 	Seed          uint64
 	Depth, Rounds int
 
@@ -51,7 +54,14 @@ type Scenario struct {
 	Decoys                       int
 	SelfEliminate                bool
 	JunkPerMinute                int
-	KillLeader                   bool
+	JunkURLs                     []string
+	Descendants                  int
+	KillLeader, RestartAgents    bool
+
+	// Loads are sent by a process that runs LoadCommand, which calls load.Serve, with GOMAXPROCS set to LoadProcessors.
+	Loads          []load.Load
+	LoadCommand    []string
+	LoadProcessors int
 
 	NoProposer, NoProbe, UnbondedProof bool
 	ReadsPerSecond, Subscribers        int
@@ -68,6 +78,7 @@ func (s *Scenario) Validate() error {
 		config.CheckRange("--identities", s.Identities, 0, maxCount),
 		config.CheckRange("--roots-per-identity", s.RootsPerIdentity, 1, maxCount),
 		config.CheckRange("--decoys", s.Decoys, 0, maxCount),
+		config.CheckRange("--descendants", s.Descendants, 0, maxCount),
 		config.CheckRange("--junk-per-minute", s.JunkPerMinute, 0, math.MaxInt32),
 		config.CheckRange("--reads-per-second", s.ReadsPerSecond, 0, maxCount),
 		config.CheckRange("--subscribers", s.Subscribers, 0, maxCount),
@@ -89,7 +100,27 @@ func (s *Scenario) Validate() error {
 	if s.Rounds > 1 && (s.Entry == EntryEarly || s.KillLeader) {
 		problems = append(problems, errors.New("--entry early and --kill-leader happen once, so they require --rounds 1"))
 	}
+	if s.Descendants > 0 && (s.Depth < 2 || s.Identities == 0 || s.Entry == EntrySerial) {
+		problems = append(problems, errors.New("--descendants requires --identities, --depth 2 and no --entry serial"))
+	}
+	if s.RestartAgents && s.Entry != EntryLast || s.isRemote() && s.Entry == EntryEarly {
+		problems = append(problems, fmt.Errorf("--entry %s conflicts with --restart-agents or --deployment", s.Entry))
+	}
+	if s.IsFullSize && s.Segments > 0 && cluster.FullBlocksPerEpoch%s.Segments != 0 {
+		problems = append(problems, fmt.Errorf("--segments must divide %d with --full-size", cluster.FullBlocksPerEpoch))
+	}
+	for index, load := range s.Loads {
+		if err := load.Validate(); err != nil {
+			problems = append(problems, fmt.Errorf("load %d of --mix: %w", index+1, err))
+		}
+	}
 	return errors.Join(problems...)
+}
+
+func (s *Scenario) isRemote() bool { return s.Deployment != "" }
+
+func (s *Scenario) countFloodProposals() int {
+	return s.Identities * (s.RootsPerIdentity + s.Depth - 1)
 }
 
 // getSubmitLatency is the allowance for one submission to be committed.

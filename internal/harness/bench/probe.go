@@ -5,20 +5,17 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"arbiter/internal/harness/adversary"
-	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/harness/bench/measure"
-	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
 // The agents send only a few requests. The probes sample what one would have experienced at any other moment.
 const (
-	readProbeInterval  = 10 * time.Millisecond
-	writeProbeInterval = 50 * time.Millisecond
+	readProbeInterval      = 10 * time.Millisecond
+	writeProbeInterval     = 50 * time.Millisecond
+	newClientProbeInterval = 250 * time.Millisecond
 )
 
 // probeReads times linearizable reads of a bonded client, on one replica after another.
@@ -80,26 +77,16 @@ func (r *round) sendUnbondedProof(ctx context.Context) error {
 	return nil
 }
 
-// startProverLate times the prover from the start of its process to its first proposal, and to its first job.
-func (r *round) startProverLate(ctx context.Context) error {
-	start := time.Now()
-	group, ctx := errgroup.WithContext(ctx)
-	timeCondition := func(elapsedMs *float64, condition func() (bool, error)) {
-		group.Go(func() error {
-			defer func() { *elapsedMs = measure.ToMilliseconds(time.Since(start)) }()
-			return cluster.WaitUntil(ctx, condition)
-		})
+// probeNewClients times anonymous clients from their creation until they have verified the latest root. A read that is
+// still running at the end of the round is completed, so that the slowest one is never cut short.
+func (r *runner) probeNewClients(ctx context.Context) {
+	for count := 0; !r.NoProbe && service.Sleep(ctx, newClientProbeInterval); count++ {
+		start := time.Now()
+		attempt, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeoutSlack)
+		reader := r.cluster.NewClient(count, nil)
+		r.checkRead(attempt, r.readLatestRoot(attempt, reader))
+		r.newClients.RecordSince(start)
+		reader.Close()
+		cancel()
 	}
-	timeCondition(&r.report.ProverColdStartMs, func() (bool, error) {
-		account, err := r.custodian.GetAccount(ctx, r.cluster.Prover.Signer)
-		return account.PendingProposals > 0, err
-	})
-	if r.Identities > 0 {
-		timeCondition(&r.report.ProverFirstJobMs, func() (bool, error) {
-			metrics, _ := r.cluster.ReadAgentMetrics(ctx) // It fails until the prover listens.
-			return metrics.FaultProofCount > 0, nil
-		})
-	}
-	group.Go(func() error { return r.cluster.StartServices(ctx, deployment.Prover) })
-	return group.Wait()
 }

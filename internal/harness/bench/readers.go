@@ -37,6 +37,9 @@ func (r *runner) connectReaders(ctx context.Context) (err error) {
 
 // verifyRoot compares a root, whose certificate the client has verified, with the rollup's own.
 func (r *runner) verifyRoot(root *protocol.Root) error {
+	if r.isRemote() && r.chain.FindClaim(root.Epoch) == nil {
+		return nil // The epoch is outside the run.
+	}
 	expectedRoot, expectedID := r.cluster.Domain.GenesisRoot, r.cluster.Domain.GenesisHash
 	if claim := r.chain.FindClaim(root.Epoch); claim != nil {
 		expectedRoot, expectedID = claim.Checkpoints[len(claim.Checkpoints)-1], claim.ID

@@ -1,5 +1,7 @@
 package bench
 
+import "arbiter/internal/harness/adversary/load"
+
 // Report is the result of a run. docs/benchmarks.md defines each field.
 type Report struct {
 	Violations              []string `json:"violations"`
@@ -15,6 +17,8 @@ type Report struct {
 	ReplicaCPUSeconds       float64  `json:"replicaCpuSeconds"`
 	ReplicaPeakRSSBytes     uint64   `json:"replicaPeakRssBytes"`
 
+	// IsRemote means that the agents' counters and all resource usage were not measured, and are zero.
+	IsRemote      bool    `json:"remote,omitzero"`
 	WindowMs      float64 `json:"windowMs"`
 	ProofCostMs   float64 `json:"proofCostMs"`
 	ExecutorSlots int     `json:"executorSlots"`
@@ -23,6 +27,9 @@ type Report struct {
 	LogRejections           int     `json:"logRejections"`
 	FirstEpochExcessDelayMs float64 `json:"firstEpochExcessDelayMs"`
 	MaxAgentAckMs           float64 `json:"maxAgentAckMs"`
+	MaxSealToProposalMs     float64 `json:"maxSealToProposalMs,omitzero"`
+	MaxResolutionToBridgeMs float64 `json:"maxResolutionToBridgeMs,omitzero"`
+	MaxNewClientMs          float64 `json:"maxNewClientMs,omitzero"`
 	MaxHonestReadMs         float64 `json:"maxHonestReadMs,omitzero"`
 	MaxHonestConnectMs      float64 `json:"maxHonestConnectMs,omitzero"`
 	UnbondedProofAckMs      float64 `json:"unbondedProofAckMs,omitzero"`
@@ -39,8 +46,13 @@ type Report struct {
 	ProverColdStartMs  float64 `json:"proverColdStartMs,omitzero"`
 	ProverFirstJobMs   float64 `json:"proverFirstJobMs,omitzero"`
 
-	JunkAnsweredPerMinute int            `json:"junkAnsweredPerMinute,omitzero"`
-	JunkAnswers           map[string]int `json:"junkAnswers,omitzero"`
+	BridgeRestartMs    float64 `json:"bridgeRestartMs,omitzero"`
+	BridgePeakRSSBytes uint64  `json:"bridgePeakRssBytes"`
+	RollupPeakRSSBytes uint64  `json:"rollupPeakRssBytes"`
+
+	LoadStatistics        []load.Statistics `json:"loadStatistics,omitzero"`
+	JunkAnsweredPerMinute int               `json:"junkAnsweredPerMinute,omitzero"`
+	JunkAnswers           map[string]int    `json:"junkAnswers,omitzero"`
 
 	ReadsPerSecond       int     `json:"readsPerSecond,omitzero"`
 	ReadP99Ms            float64 `json:"readP99Ms,omitzero"`

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/service"
 )
 
@@ -15,12 +16,14 @@ func (r *runner) measureResources(ctx context.Context) {
 	report := &r.report
 	initialReplicas, initialProver := cluster.CombineUsage(r.cluster.Replicas), r.cluster.Prover.GetUsage()
 	report.InitialDiskBytes = r.cluster.ReadDiskBytes()
-	for isRunning := true; isRunning; {
-		isRunning = service.Sleep(ctx, diskSampleInterval)
+	for ctx.Err() == nil {
+		service.Sleep(ctx, diskSampleInterval)
 		report.FinalDiskBytes = r.cluster.ReadDiskBytes()
 		report.PeakDiskBytes = max(report.PeakDiskBytes, report.FinalDiskBytes)
 	}
 	replicas, prover := cluster.CombineUsage(r.cluster.Replicas), r.cluster.Prover.GetUsage()
+	report.RollupPeakRSSBytes = cluster.CombineUsage(r.cluster.GetProcesses(deployment.Rollup)).PeakRSSBytes
+	report.BridgePeakRSSBytes = cluster.CombineUsage(r.cluster.GetProcesses(deployment.Bridge)).PeakRSSBytes
 	report.ReplicaCPUSeconds = float64((replicas.CPUTime - initialReplicas.CPUTime).Milliseconds()) / 1000
 	report.ProverCPUSeconds = float64((prover.CPUTime - initialProver.CPUTime).Milliseconds()) / 1000
 	report.ReplicaPeakRSSBytes, report.ProverPeakRSSBytes = replicas.PeakRSSBytes, prover.PeakRSSBytes

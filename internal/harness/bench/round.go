@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -19,8 +20,11 @@ const preparationTimeout = 5 * time.Minute
 type round struct {
 	*runner
 	claims []*agent.Claim
+	// hasRestart selects the round whose seal and attack find the agents and the bridge stopped.
+	hasRestart bool
+	sealTime   time.Time
 
-	flood, decoys []*adversary.Attacker
+	flood, decoys, descendants []*adversary.Attacker
 	// proofTargets is empty, or holds the identity that the unbonded sender convicts.
 	proofTargets []*adversary.Attacker
 	connections  cluster.Connections
@@ -30,7 +34,7 @@ func (r *round) getLastClaim() *agent.Claim { return r.claims[len(r.claims)-1] }
 
 func (r *round) newReceiptSigner() *adversary.ReceiptSigner {
 	first := r.claims[0]
-	return &adversary.ReceiptSigner{Domain: r.cluster.Domain, Executor: r.cluster.Executor, Correct: first, InputsRoot: r.seals[first.Epoch-1].InputsRoot}
+	return &adversary.ReceiptSigner{Domain: r.cluster.Domain, Executor: r.cluster.Executor, Correct: first, InputsRoot: r.seals[first.Epoch].InputsRoot}
 }
 
 func (r *round) runRound(ctx context.Context) error {
@@ -40,24 +44,34 @@ func (r *round) runRound(ctx context.Context) error {
 		return fmt.Errorf("prepare the attack on epoch %d: %w", r.claims[0].Epoch, err)
 	}
 	seals := adversary.GenerateInParallel(r.Depth, func(index int) *protocol.Submission {
-		return r.cluster.SignSeal(r.seals[r.claims[index].Epoch-1])
+		return r.cluster.SignSeal(r.seals[r.claims[index].Epoch])
 	})
 	r.Logger.Info("sealing", "first_epoch", uint64(r.claims[0].Epoch), "last_epoch", uint64(r.getLastClaim().Epoch))
 
 	resolution, cancel := context.WithTimeout(ctx, r.getResolutionTimeout())
 	defer cancel()
-	sealTime, activities := time.Now(), cluster.NewBackground(resolution)
+	if r.hasRestart {
+		r.killAgents(resolution)
+	}
+	r.sealTime = cmp.Or(r.remoteSealTime, time.Now())
+	activities := cluster.NewBackground(resolution)
 	activities.Go(r.probeReads)
+	activities.Go(r.probeNewClients)
 	activities.Go(r.sendReads)
+	if r.cluster.Prover.IsRunning() {
+		activities.Go(r.timeFirstProposal)
+	}
 	r.startActivity(activities, "seal and attack", func(ctx context.Context) error {
-		if err := r.submitHonestly(ctx, r.sequencer, seals...); err != nil {
-			return err
+		if !r.isRemote() {
+			if err := r.submitHonestly(ctx, r.sequencer, seals...); err != nil {
+				return err
+			}
 		}
 		return r.launchAttack(ctx, activities)
 	})
 	r.deliveries.waitForEpoch(resolution, r.getLastClaim().Epoch)
 	activities.Stop()
-	r.recordDelays(ctx, sealTime)
+	r.recordDelays(ctx, r.sealTime)
 	return ctx.Err()
 }
 
@@ -92,21 +106,22 @@ func (r *round) recordDelays(ctx context.Context, sealTime time.Time) {
 		}
 		// A validity proof can resolve an epoch before its window ends, so the delay can be negative.
 		delayMs := measure.ToMilliseconds(delivery.bridgeTime.Sub(sealTime) - r.Window)
-		if claim.Epoch == 1 || delayMs > report.MaxExcessDelayMs {
+		if claim.Epoch == r.firstEpoch || delayMs > report.MaxExcessDelayMs {
 			report.MaxExcessDelayMs = delayMs
 		}
-		if claim.Epoch == 1 || (index == 0 && delayMs > report.FirstEpochExcessDelayMs) {
+		if claim.Epoch == r.firstEpoch || (index == 0 && delayMs > report.FirstEpochExcessDelayMs) {
 			report.FirstEpochExcessDelayMs = delayMs
 		}
 	}
-	if report.ResolvedEpochs == int(r.getLastClaim().Epoch) {
+	if report.ResolvedEpochs == int(r.getLastClaim().Epoch-r.firstEpoch)+1 {
 		if err := r.recordReleaseDelay(ctx); err != nil {
 			r.violations.Addf("the eliminations cannot be read: %v", err)
 		}
 	}
 }
 
-// recordReleaseDelay measures from the last proof to the last root, if that proof was all that the root waited for.
+// recordReleaseDelay measures from the last claim's deadline, or from the last proof if that was later, until the bridge
+// has accepted the last root.
 func (r *round) recordReleaseDelay(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, timeoutSlack)
 	defer cancel()
@@ -115,13 +130,22 @@ func (r *round) recordReleaseDelay(ctx context.Context) error {
 		return err
 	}
 	eliminations, err := client.CollectItems(ctx, r.custodian.GetEliminations, ledger.EliminatedCount)
-	if err != nil || len(eliminations) == 0 {
+	if err != nil {
 		return err
 	}
 	last, err := r.waitForClaim(ctx, r.getLastClaim().ID)
-	if proofTimeMs := eliminations[0].TimeMs; err == nil && proofTimeMs >= last.DeadlineMs {
-		delay := r.deliveries.getDelivery(last.Epoch).bridgeTime.Sub(r.recorder.estimateLocalTime(proofTimeMs))
-		r.report.ProofToLastRootMs = max(r.report.ProofToLastRootMs, measure.ToMilliseconds(delay))
+	if err != nil {
+		return err
 	}
-	return err
+	resolutionMs := last.DeadlineMs
+	if len(eliminations) > 0 {
+		resolutionMs = max(resolutionMs, eliminations[0].TimeMs)
+	}
+	bridgeTime := r.deliveries.getDelivery(last.Epoch).bridgeTime
+	delayMs := measure.ToMilliseconds(bridgeTime.Sub(r.recorder.estimateLocalTime(resolutionMs)))
+	r.report.MaxResolutionToBridgeMs = max(r.report.MaxResolutionToBridgeMs, delayMs)
+	if resolutionMs > last.DeadlineMs {
+		r.report.ProofToLastRootMs = max(r.report.ProofToLastRootMs, delayMs)
+	}
+	return nil
 }

@@ -22,10 +22,14 @@ type runner struct {
 	Scenario
 	cluster *cluster.Cluster
 	seed    adversary.Seed
-	// chain and seals are the rollup's own, for all epochs of the run.
+	// chain and seals are the rollup's own. They end with the epochCount measured epochs, which start at firstEpoch.
 	chain      agent.Chain
-	seals      []protocol.Seal
+	seals      cluster.Seals
+	firstEpoch protocol.Uint64
 	epochCount int
+	// initial is the state of a remote deployment before the run, and remoteSealTime is when it sealed firstEpoch.
+	initial        protocol.Summary
+	remoteSealTime time.Time
 
 	recorder *recorder
 	// The custodian's connection also carries the queries that steer the run, because junk cannot starve it.
@@ -37,10 +41,12 @@ type runner struct {
 	// deadlines maps the first epoch of each round to the deadline of its correct claim.
 	deadlines  map[protocol.Uint64]protocol.Uint64
 	junk       *junk.Generator
+	mix        *loadProcess
 	deliveries *deliveries
 
 	violations                                         measure.Violations
 	honestAcks, honestReads, honestConnects, loadReads measure.Latencies
+	firstProposals, newClients                         measure.Latencies
 	report                                             Report
 }
 
@@ -50,22 +56,20 @@ func Run(ctx context.Context, scenario Scenario) (*Report, error) {
 	if err := scenario.Validate(); err != nil {
 		return nil, err
 	}
-	floodTime, err := estimateFloodTime(ctx, scenario)
-	if err != nil {
-		return nil, fmt.Errorf("time the flood on a scratch cluster: %w", err)
-	}
-	scenario.deriveDurations(floodTime)
-	scenario.Logger.Info("starting the cluster", "window", scenario.Window, "proof_cost", scenario.ProofCost)
 	r := &runner{
 		Scenario: scenario, seed: adversary.NewSeed(scenario.Seed), recorder: newRecorder(),
 		attackers: map[protocol.Address]protocol.Uint64{}, deadlines: map[protocol.Uint64]protocol.Uint64{},
+		epochCount: scenario.Depth * scenario.Rounds,
 	}
-	r.epochCount, r.MaxExtraProposals = r.Depth*r.Rounds, r.RootsPerIdentity
-	if r.cluster, err = cluster.Start(ctx, r.Options); err != nil {
-		return nil, err
+	openCluster := r.startCluster
+	if r.isRemote() {
+		openCluster = r.attachCluster
 	}
-	defer r.cluster.Close()
-	if err := r.startHonestParties(ctx); err != nil {
+	err := openCluster(ctx)
+	if r.cluster != nil {
+		defer r.cluster.Close()
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := r.measureRounds(ctx); err != nil {
@@ -81,21 +85,55 @@ func (r *runner) connectClient(firstReplica int, identity *protocol.Signer) reco
 	return recordedClient{Client: r.cluster.NewClient(firstReplica, identity), recorder: r.recorder}
 }
 
-func (r *runner) startHonestParties(ctx context.Context) (err error) {
-	r.recorder.senders[r.cluster.Custodian.Address()] = true // The devnet deposits the agents' bonds.
-	r.custodian, r.sequencer = r.connectClient(0, r.cluster.Custodian), r.connectClient(0, r.cluster.Sequencer)
-	if r.chain, r.seals, err = r.cluster.StartRollup(ctx, r.Seed, r.epochCount); err != nil {
+func (r *runner) getLastEpoch() protocol.Uint64 {
+	return r.firstEpoch + protocol.Uint64(r.epochCount) - 1
+}
+
+func (r *runner) startCluster(ctx context.Context) error {
+	r.MaxExtraProposals = r.RootsPerIdentity
+	floodTime, err := estimateFloodTime(ctx, r.Scenario)
+	if err != nil {
+		return fmt.Errorf("time the flood on a scratch cluster: %w", err)
+	}
+	r.deriveDurations(floodTime)
+	r.Logger.Info("starting the cluster", "window", r.Window, "proof_cost", r.ProofCost)
+	r.HasAgents = true
+	r.cluster, err = cluster.Start(ctx, r.Options)
+	if err != nil {
 		return err
 	}
-	if !r.NoProposer {
-		if err := r.cluster.StartServices(ctx, deployment.Proposer); err != nil {
-			return err
+	r.custodian = r.connectClient(0, r.cluster.Custodian)
+	r.sequencer = r.connectClient(0, r.cluster.Sequencer)
+	r.firstEpoch = 1
+	if len(r.Loads) > 0 {
+		r.firstEpoch = 2 // prepareHistory uses epoch 1.
+	}
+	if err := r.cluster.StartRollup(ctx, r.Seed, r.getLastEpoch()); err != nil {
+		return err
+	}
+	r.chain = r.cluster.NewGenesisChain()
+	r.seals, err = r.cluster.ExtendChain(ctx, &r.chain, r.getLastEpoch())
+	if err != nil {
+		return err
+	}
+	if len(r.Loads) > 0 {
+		if err := r.prepareHistory(ctx); err != nil {
+			return fmt.Errorf("prepare the history that the mix reads: %w", err)
 		}
 	}
+	return r.startHonestParties(ctx)
+}
+
+func (r *runner) startHonestParties(ctx context.Context) error {
+	services := []deployment.Service{deployment.Bridge}
+	if !r.NoProposer {
+		services = append(services, deployment.Proposer)
+	}
 	if r.Entry != EntryEarly {
-		if err := r.cluster.StartServices(ctx, deployment.Prover); err != nil {
-			return err
-		}
+		services = append(services, deployment.Prover)
+	}
+	if err := r.cluster.StartServices(ctx, services...); err != nil {
+		return err
 	}
 	return errors.Join(r.sequencer.Connect(ctx), r.connectReaders(ctx))
 }
@@ -109,6 +147,7 @@ func (r *runner) measureRounds(ctx context.Context) error {
 	background.Go(r.measureResources)
 	err := r.runRounds(ctx)
 	r.stopJunk()
+	err = errors.Join(err, r.stopMix())
 	if err != nil {
 		return err
 	}
@@ -120,8 +159,10 @@ func (r *runner) measureRounds(ctx context.Context) error {
 }
 
 func (r *runner) runRounds(ctx context.Context) error {
+	measured := r.chain.Claims[len(r.chain.Claims)-r.epochCount:]
 	for index := 0; index < r.Rounds && r.report.ResolvedEpochs == index*r.Depth; index++ {
-		round := &round{runner: r, claims: r.chain.Claims[index*r.Depth:][:r.Depth]}
+		round := &round{runner: r, claims: measured[index*r.Depth:][:r.Depth]}
+		round.hasRestart = r.RestartAgents && index == r.Rounds/2
 		if err := round.runRound(ctx); err != nil {
 			return err
 		}
@@ -137,12 +178,10 @@ func (r *runner) submitHonestly(ctx context.Context, sender recordedClient, subm
 
 func (r *runner) fillReport(ctx context.Context) {
 	report := &r.report
-	agents, err := r.cluster.ReadAgentMetrics(ctx)
-	if err != nil {
-		r.violations.Addf("an honest agent does not report its metrics: %v", err)
-	}
-	report.FaultProofsStarted, report.ValiditySegmentsStarted = agents.FaultProofCount, agents.ValiditySegmentCount
-	report.MaxAgentAckMs = measure.ToMilliseconds(agents.MaxAck)
+	r.collectAgentMetrics(ctx)
+	report.IsRemote = r.isRemote()
+	report.MaxSealToProposalMs = r.firstProposals.GetMaxMs()
+	report.MaxNewClientMs = r.newClients.GetMaxMs()
 	report.MaxHonestAckMs = max(report.MaxAgentAckMs, r.honestAcks.GetMaxMs())
 	report.MaxHonestReadMs, report.MaxHonestConnectMs = r.honestReads.GetMaxMs(), r.honestConnects.GetMaxMs()
 	report.ReadP99Ms = r.loadReads.GetQuantileMs(0.99)

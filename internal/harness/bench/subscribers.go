@@ -8,22 +8,26 @@ import (
 	"time"
 
 	"arbiter/client"
+	"arbiter/internal/bridge"
 	"arbiter/internal/harness/adversary/junk"
 	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
 const (
-	// subscriberFailoverTimeout suits a wallet. The bridge client keeps the default, with its frequent heartbeats.
+	// subscriberFailoverTimeout suits a wallet.
 	subscriberFailoverTimeout = 30 * time.Second
 	// subscriberBatchSize is the number of subscribers that connect at once.
 	subscriberBatchSize = 250
+	// bridgeRetryInterval applies while a bridge is restarting.
+	bridgeRetryInterval = 5 * time.Millisecond
 )
 
 // delivery records when the clients had the verified root of one epoch.
 type delivery struct {
-	// firstTime and lastTime cover the bridge client and all subscribers, as does receiverCount.
+	// firstTime and lastTime cover the bridge and all subscribers, as does receiverCount.
 	bridgeTime, firstTime, lastTime time.Time
 	receiverCount                   int
 }
@@ -41,10 +45,14 @@ func (d *deliveries) recordDelivery(epoch protocol.Uint64, isBridge bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	delivery := &d.epochs[epoch]
+	if isBridge && !delivery.bridgeTime.IsZero() {
+		return // Of several bridges, the first to accept a root can release its withdrawals.
+	}
 	delivery.lastTime = time.Now()
-	if delivery.receiverCount++; delivery.receiverCount == 1 {
+	delivery.receiverCount++
+	if delivery.receiverCount == 1 {
 		delivery.firstTime = delivery.lastTime
-		d.resolvedEpoch.Store(uint64(epoch))
+		d.resolvedEpoch.Store(max(d.resolvedEpoch.Load(), uint64(epoch)))
 	}
 	if isBridge {
 		delivery.bridgeTime = delivery.lastTime
@@ -71,31 +79,56 @@ func (d *deliveries) waitForEpoch(ctx context.Context, epoch protocol.Uint64) {
 	_ = d.waitForReceivers(ctx, epoch, d.receiverCount) // The caller finds the missing deliveries.
 }
 
-// startSubscribers returns once the bridge client and every subscriber has received the genesis root.
+// startSubscribers returns once every subscriber has received the genesis root.
 func (r *runner) startSubscribers(ctx context.Context, background *cluster.Background) error {
 	ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
 	defer cancel()
-	r.deliveries = &deliveries{receiverCount: r.Subscribers + 1, epochs: make([]delivery, r.epochCount+1)}
-	background.Go(func(ctx context.Context) { r.followRoots(ctx, r.cluster.NewClient(0, nil), true) })
+	r.deliveries = &deliveries{receiverCount: r.Subscribers + 1, epochs: make([]delivery, r.getLastEpoch()+1)}
+	for _, url := range r.cluster.GetNetwork().GetBridgeURLs() {
+		bridgeClient, err := bridge.NewClient(url)
+		if err != nil {
+			return err
+		}
+		background.Go(func(ctx context.Context) { r.followBridge(ctx, bridgeClient) })
+	}
 	// Each stream has its own connection, and the streams of one client share its cache of verified certificates.
 	clients := make([]*client.Client, min(r.Replicas, r.Subscribers))
 	for index := range clients {
 		clients[index] = r.cluster.NewClientWith(index, client.Options{FailoverTimeout: subscriberFailoverTimeout})
-		background.Go(func(ctx context.Context) { junk.SubscribeWithoutReading(ctx, r.cluster.URLs[index]) })
+		endpoint := junk.Endpoint{URL: r.cluster.URLs[index], TLS: r.cluster.TLS}
+		background.Go(func(ctx context.Context) { junk.SubscribeWithoutReading(ctx, endpoint) })
 	}
 	for index := range r.Subscribers {
-		background.Go(func(ctx context.Context) { r.followRoots(ctx, clients[index%len(clients)], false) })
+		background.Go(func(ctx context.Context) { r.followRoots(ctx, clients[index%len(clients)]) })
 		if err := r.deliveries.waitForReceivers(ctx, 0, index-subscriberBatchSize); err != nil {
 			return fmt.Errorf("connect subscriber %d (each needs a file descriptor): %w", index, err)
 		}
 	}
-	return r.deliveries.waitForReceivers(ctx, 0, r.deliveries.receiverCount)
+	return r.deliveries.waitForReceivers(ctx, 0, r.Subscribers)
 }
 
-func (r *runner) followRoots(ctx context.Context, subscriber *client.Client, isBridge bool) {
+// followBridge records when a running bridge has each measured root on its disk.
+func (r *runner) followBridge(ctx context.Context, bridgeClient *bridge.Client) {
+	for epoch := r.firstEpoch; epoch <= r.getLastEpoch(); epoch++ {
+		var held bridge.HeldRoot
+		err := service.WaitUntil(ctx, bridgeRetryInterval, func() (err error) {
+			held, err = bridgeClient.WaitForRoot(ctx, epoch)
+			return err
+		})
+		if err != nil {
+			return // The round reports the missing root.
+		}
+		r.deliveries.recordDelivery(epoch, true)
+		if err := r.verifyRoot(&held.Root); err != nil {
+			r.violations.Addf("the bridge accepted a %v", err)
+		}
+	}
+}
+
+func (r *runner) followRoots(ctx context.Context, subscriber *client.Client) {
 	for root, err := range subscriber.StreamRoots(ctx, 0) {
-		if err == nil && root.Epoch <= protocol.Uint64(r.epochCount) {
-			r.deliveries.recordDelivery(root.Epoch, isBridge)
+		if err == nil && root.Epoch <= r.getLastEpoch() {
+			r.deliveries.recordDelivery(root.Epoch, false)
 		}
 		if err == nil {
 			err = r.verifyRoot(&root)

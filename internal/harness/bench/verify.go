@@ -3,8 +3,10 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"arbiter/client"
+	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )
 
@@ -46,28 +48,30 @@ func (r *runner) verifyReplicas(ctx context.Context) error {
 	if r.SelfEliminate || r.UnbondedProof || r.report.ValiditySegmentsStarted > 0 {
 		explainedCount += r.report.FaultProofsStarted
 	}
-	if r.JunkPerMinute > 0 {
+	// A mix's valid proposals and a remote deployment's provers also lose races, which the run does not see.
+	if r.JunkPerMinute > 0 && len(r.Loads) == 0 && !r.isRemote() {
 		r.report.JunkCommitted += max(0, r.report.LogRejections-explainedCount)
 	}
 	return err
 }
 
-func (r *runner) isAgent(address protocol.Address) bool {
-	return address == r.cluster.Prover.Signer || address == r.cluster.Proposer.Signer
+// isService reports whether address is the key of one of the deployment's own processes.
+func (r *runner) isService(address protocol.Address) bool {
+	return slices.ContainsFunc(r.cluster.Instances, func(i *deployment.Instance) bool { return i.Signer == address })
 }
 
 // verifySubmissions checks that every acknowledged submission is listed, that nothing else took effect, and that
 // exactly the identities with an accepted wrong proposal are eliminated.
 func (r *runner) verifySubmissions(ctx context.Context) error {
 	unlisted, wrongBackers := r.recorder.acknowledged, map[protocol.Address]bool{}
-	for result, err := range client.IterateItems(ctx, r.custodian.GetSubmissions, 0) {
+	for result, err := range client.IterateItems(ctx, r.custodian.GetSubmissions, r.initial.SubmissionCount+1) {
 		if err != nil {
 			return err
 		}
 		if unlisted[result.ID] == result.Sequence {
 			delete(unlisted, result.ID)
 		}
-		if !r.recorder.senders[result.Sender] && !r.isAgent(result.Sender) {
+		if !r.recorder.senders[result.Sender] && !r.isService(result.Sender) {
 			r.report.JunkCommitted++
 		}
 		if result.Kind == protocol.KindPropose {
@@ -82,11 +86,13 @@ func (r *runner) verifySubmissions(ctx context.Context) error {
 
 func (r *runner) countProposal(result protocol.Result, wrongBackers map[protocol.Address]bool) {
 	epoch, isAttacker := r.attackers[result.Sender]
-	if isAttacker || r.isAgent(result.Sender) {
+	if isAttacker || r.isService(result.Sender) {
 		r.report.ProposalsAccepted++
 	}
 	if isAttacker {
 		wrongBackers[result.Sender] = true
+	}
+	if isAttacker && epoch >= r.firstEpoch {
 		r.report.AttackProposalsAccepted++
 		if result.TimeMs >= r.deadlines[epoch] {
 			r.report.AttackProposalsLate++
@@ -95,11 +101,12 @@ func (r *runner) countProposal(result protocol.Result, wrongBackers map[protocol
 }
 
 func (r *runner) verifyEliminations(ctx context.Context, wrongBackers map[protocol.Address]bool) error {
-	for elimination, err := range client.IterateItems(ctx, r.custodian.GetEliminations, 0) {
+	for elimination, err := range client.IterateItems(ctx, r.custodian.GetEliminations, r.initial.Ledger.EliminatedCount+1) {
 		if err != nil {
 			return err
 		}
-		if r.report.EliminatedIdentities++; !wrongBackers[elimination.Account] {
+		r.report.EliminatedIdentities++
+		if !wrongBackers[elimination.Account] {
 			r.violations.Addf("identity %s was eliminated without a wrong proposal, or twice", elimination.Account)
 		}
 		delete(wrongBackers, elimination.Account)
@@ -122,7 +129,8 @@ func (r *runner) verifyLedger(ctx context.Context) error {
 	if finalLedger != ledger {
 		return r.verifyLedger(ctx) // A probe's cancelled deposit took effect between the reads.
 	}
-	computed := protocol.Ledger{Deposited: deposited, Held: held, Paid: paid, EliminatedCount: protocol.Uint64(r.report.EliminatedIdentities)}
+	eliminatedCount := r.initial.Ledger.EliminatedCount + protocol.Uint64(r.report.EliminatedIdentities)
+	computed := protocol.Ledger{Deposited: deposited, Held: held, Paid: paid, EliminatedCount: eliminatedCount}
 	if total, _ := held.Add(paid); total != deposited || computed != ledger {
 		r.violations.Addf("ledger imbalance: the totals are %+v, and the lists add up to %+v", ledger, computed)
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -30,10 +28,8 @@ func NewClientFlags(ownFlags ...cli.Flag) []cli.Flag {
 // LoadNetwork returns the deployment that --network and --rpc-url describe.
 func LoadNetwork(command *cli.Command) (network config.Network, err error) {
 	if path := command.String("network"); path != "" {
-		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			path = filepath.Join(path, config.NetworkFileName)
-		}
-		if err := config.Load(path, &network); err != nil {
+		network, err = config.LoadNetwork(path)
+		if err != nil {
 			return network, fmt.Errorf("--network: %w", err)
 		}
 	}

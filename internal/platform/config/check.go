@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+
+	"arbiter/internal/wire/redact"
 )
 
 // CheckRequired returns an error that names the field if value is the zero value.
@@ -40,7 +42,7 @@ func CheckURLs(field string, urls ...string) error {
 	for _, text := range urls {
 		parsed, err := url.Parse(text)
 		if err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "https", "ws", "wss"}, parsed.Scheme) {
-			return fmt.Errorf(`%s has %q, expected a URL such as "http://127.0.0.1:8545"`, field, text)
+			return fmt.Errorf(`%s has %q, expected a URL such as "http://127.0.0.1:8545"`, field, redact.URL(text))
 		}
 	}
 	return CheckRequired(field, len(urls))

@@ -2,6 +2,8 @@ package config
 
 import (
 	"cmp"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"arbiter/protocol"
@@ -21,6 +23,15 @@ type Network struct {
 	BridgeURL   string             `toml:"bridge_url" comment:"JSON-RPC API of the bridge."`
 	BridgeURLs  []string           `toml:"bridge_urls,omitempty" comment:"Further bridges, for failover."`
 	Executors   []string           `toml:"executors,omitempty" comment:"host:port of each executor that serves any bonded identity."`
+}
+
+// LoadNetwork reads the network file at path, or the one in the directory at path.
+func LoadNetwork(path string) (network Network, err error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, NetworkFileName)
+	}
+	err = Load(path, &network)
+	return network, err
 }
 
 // GetRollupURLs returns the URL of each rollup node.

@@ -3,12 +3,15 @@ package junk
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"arbiter/internal/harness/adversary/load"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/wire/wsconn"
 	"arbiter/protocol"
@@ -23,16 +26,33 @@ const (
 
 // repeatConnection calls serve until ctx ends, each time with a context that ends after a random age.
 func repeatConnection(ctx context.Context, serve func(context.Context)) {
-	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, reconnectDelay) {
+	for ctx.Err() == nil {
 		connectionContext, cancel := context.WithTimeout(ctx, rand.N(maxConnectionAge))
 		serve(connectionContext)
 		cancel()
+		service.Sleep(ctx, reconnectDelay)
 	}
 }
 
+// Endpoint is the public API of one replica.
+type Endpoint struct {
+	// URL has the scheme http or https. TLS is used for the latter.
+	URL string
+	TLS *tls.Config
+}
+
+// dialStream returns a connection that is ready for an HTTP request.
+func (e Endpoint) dialStream(ctx context.Context) (net.Conn, error) {
+	scheme, address, _ := strings.Cut(e.URL, "://")
+	if scheme == "https" {
+		return (&tls.Dialer{Config: e.TLS}).DialContext(ctx, "tcp", address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
 // dialSocket returns a WebSocket connection that closes when ctx ends.
-func dialSocket(ctx context.Context, httpURL string) (*wsconn.Conn, error) {
-	conn, err := wsconn.Dial(ctx, "ws"+strings.TrimPrefix(httpURL, "http"), nil, maxConnectionAge)
+func (e Endpoint) dialSocket(ctx context.Context) (*wsconn.Conn, error) {
+	conn, err := wsconn.Dial(ctx, "ws"+strings.TrimPrefix(e.URL, "http"), e.TLS, maxConnectionAge)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 	}
@@ -41,8 +61,8 @@ func dialSocket(ctx context.Context, httpURL string) (*wsconn.Conn, error) {
 
 // socket is a series of WebSocket connections to one replica.
 type socket struct {
-	url    string
-	domain *protocol.Domain
+	endpoint Endpoint
+	domain   *protocol.Domain
 	// identity, if set, authenticates each connection.
 	identity *protocol.Signer
 	// maxAnswerCount, if positive, is the number of answers after which a connection is replaced.
@@ -66,14 +86,17 @@ func (s *socket) sendMessage(message wsconn.Message) {
 	s.queuedCount.Add(1)
 	data := message.Data
 	// Append runs just before the write, and not for a message that a closed connection discards.
-	message.Append = func(buffer []byte) []byte { s.counters.sentCount.Add(1); return append(buffer, data...) }
+	message.Append = func(buffer []byte) []byte {
+		s.counters.sentCount.Add(1)
+		return append(buffer, data...)
+	}
 	message.Done = func() { s.queuedCount.Add(-1) }
 	conn.Send(message)
 }
 
 func (s *socket) serveConnection(ctx context.Context) {
-	conn, err := dialSocket(ctx, s.url)
-	if err != nil || (s.identity != nil && s.authenticateConnection(conn) != nil) {
+	conn, err := s.endpoint.dialSocket(ctx)
+	if err != nil || (s.identity != nil && load.Authenticate(conn.Conn, s.domain, s.identity) != nil) {
 		return
 	}
 	s.conn.Store(conn)
@@ -88,25 +111,15 @@ func (s *socket) serveConnection(ctx context.Context) {
 	}
 }
 
-func (s *socket) authenticateConnection(conn *wsconn.Conn) error {
-	var challenge struct{ Result protocol.Hash }
-	conn.Send(encodeRequest("arbiter_getChallenge"))
-	if err := conn.ReadJSON(&challenge); err != nil {
-		return err
-	}
-	address := s.identity.Address()
-	conn.Send(encodeRequest("arbiter_authenticate", address, s.identity.SignDigest(s.domain.HashChallenge(address, challenge.Result))))
-	return conn.ReadJSON(new(any))
-}
-
 // postMessages sends each message of the queue as one HTTP request, until ctx ends.
-func postMessages(ctx context.Context, url string, queue <-chan []byte, counters *counters) {
-	transport, buffer := new(http.Transport), make([]byte, answerPrefixSize)
+func postMessages(ctx context.Context, endpoint Endpoint, queue <-chan []byte, counters *counters) {
+	transport := &http.Transport{TLSClientConfig: endpoint.TLS}
+	buffer := make([]byte, answerPrefixSize)
 	defer transport.CloseIdleConnections()
 	for {
 		select {
 		case body := <-queue:
-			request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+			request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint.URL, bytes.NewReader(body))
 			if err != nil {
 				return
 			}

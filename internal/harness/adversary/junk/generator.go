@@ -3,6 +3,7 @@ package junk
 
 import (
 	"context"
+	"crypto/tls"
 	"math/bits"
 	"math/rand/v2"
 	"sync"
@@ -34,6 +35,8 @@ const (
 type Options struct {
 	// URLs are the http URLs of the replicas. Each gets about half the connections of the one before it.
 	URLs []string
+	// TLS is used for https URLs.
+	TLS *tls.Config
 	// PerMinute is the number of messages to send. A batch counts as one.
 	PerMinute int
 	Seed      adversary.Seed
@@ -72,11 +75,11 @@ func Start(ctx context.Context, options Options, target Target) *Generator {
 		g.bonded = append(g.bonded, g.startSocket(ctx, index, target.Receipts.Domain, spammer))
 	}
 	for index := range httpConnectionCount {
-		g.workers.Go(func() { postMessages(ctx, g.chooseURL(index), g.httpQueue, &g.counters) })
+		g.workers.Go(func() { postMessages(ctx, g.chooseEndpoint(index), g.httpQueue, &g.counters) })
 	}
 	for index := range stalledConnectionsPerKind {
 		for _, stall := range stallKinds {
-			g.workers.Go(func() { repeatConnection(ctx, func(ctx context.Context) { stall(ctx, g.chooseURL(index)) }) })
+			g.workers.Go(func() { repeatConnection(ctx, func(ctx context.Context) { stall(ctx, g.chooseEndpoint(index)) }) })
 		}
 	}
 	g.startTime = time.Now()
@@ -103,12 +106,13 @@ func (g *Generator) Stop() Statistics {
 	return statistics
 }
 
-func (g *Generator) chooseURL(connectionIndex int) string {
-	return g.options.URLs[bits.TrailingZeros(uint(connectionIndex+1))%len(g.options.URLs)]
+func (g *Generator) chooseEndpoint(connectionIndex int) Endpoint {
+	index := bits.TrailingZeros(uint(connectionIndex+1)) % len(g.options.URLs)
+	return Endpoint{URL: g.options.URLs[index], TLS: g.options.TLS}
 }
 
 func (g *Generator) startSocket(ctx context.Context, index int, domain *protocol.Domain, identity *protocol.Signer) *socket {
-	s := &socket{url: g.chooseURL(index), domain: domain, identity: identity, counters: &g.counters}
+	s := &socket{endpoint: g.chooseEndpoint(index), domain: domain, identity: identity, counters: &g.counters}
 	if identity == nil && index%newcomerStride == 0 {
 		s.maxAnswerCount = newcomerAnswerCount
 	}

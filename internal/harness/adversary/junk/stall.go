@@ -3,8 +3,6 @@ package junk
 import (
 	"context"
 	"io"
-	"net"
-	"strings"
 	"time"
 
 	"arbiter/internal/platform/service"
@@ -17,7 +15,7 @@ const (
 )
 
 // stallKinds each occupy one connection to a replica until ctx ends or the replica closes it.
-var stallKinds = []func(ctx context.Context, url string){
+var stallKinds = []func(ctx context.Context, endpoint Endpoint){
 	sendSlowly("", ""),
 	sendSlowly("POST / HTTP/1.1\r\nHost: arbiter\r\nX-Padding: ", "x"),
 	sendSlowly("POST / HTTP/1.1\r\nHost: arbiter\r\nContent-Type: application/json\r\nContent-Length: 100000\r\n\r\n", " "),
@@ -25,9 +23,9 @@ var stallKinds = []func(ctx context.Context, url string){
 }
 
 // sendSlowly writes prefix, and then filler at long intervals. With neither, the connection is idle.
-func sendSlowly(prefix, filler string) func(ctx context.Context, url string) {
-	return func(ctx context.Context, url string) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(url, "http://"))
+func sendSlowly(prefix, filler string) func(ctx context.Context, endpoint Endpoint) {
+	return func(ctx context.Context, endpoint Endpoint) {
+		conn, err := endpoint.dialStream(ctx)
 		if err != nil {
 			return
 		}
@@ -38,9 +36,9 @@ func sendSlowly(prefix, filler string) func(ctx context.Context, url string) {
 	}
 }
 
-// SubscribeWithoutReading subscribes to roots and events at a replica's http URL, and reads nothing until ctx ends.
-func SubscribeWithoutReading(ctx context.Context, url string) {
-	conn, err := dialSocket(ctx, url)
+// SubscribeWithoutReading subscribes to roots and events, and reads nothing until ctx ends.
+func SubscribeWithoutReading(ctx context.Context, endpoint Endpoint) {
+	conn, err := endpoint.dialSocket(ctx)
 	if err != nil {
 		return
 	}

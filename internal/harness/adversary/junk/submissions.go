@@ -45,6 +45,37 @@ func newBuilder(target Target, seed adversary.Seed) *builder {
 	return b
 }
 
+// BuildSubmissions returns one submission of each kind of junk that an unbonded key can sign.
+func BuildSubmissions(target Target, seed adversary.Seed) (submissions []*protocol.Submission) {
+	b := newBuilder(target, seed)
+	for index, build := range []func(*protocol.Signer, adversary.Seed) *protocol.Submission{
+		b.buildForgedProof, b.buildForgedReceipt, b.buildForgedSeal, b.buildForgedDeposit, b.buildUnbondedProposal,
+		b.buildCopiedReceipt, b.buildPaddedProof, b.buildBadValidityProof, b.buildStaleWithdrawal,
+		b.buildForgedGovernance, b.buildForgedRelease, b.buildForgedPause,
+	} {
+		submissions = append(submissions, build(seed.Derive(index).NewIdentity(), seed.Derive(index)))
+	}
+	return submissions
+}
+
+// buildForgedGovernance has the largest number of signatures, none of which is a governor's.
+func (b *builder) buildForgedGovernance(sender *protocol.Signer, seed adversary.Seed) *protocol.Submission {
+	action := &protocol.Governance{Number: 1, Change: new(b.domain.GetInitialParameters())}
+	for _, signer := range seed.NewIdentities(protocol.MaxRoleSize) {
+		action.Signatures = append(action.Signatures, signer.SignDigest(b.domain.HashGovernance(action)))
+	}
+	return b.signAs(sender, protocol.Submission{Governance: action})
+}
+
+func (b *builder) buildForgedRelease(sender *protocol.Signer, seed adversary.Seed) *protocol.Submission {
+	release := &protocol.Release{WithdrawalHash: protocol.Hash(seed), Epoch: 1, Target: sender.Address()}
+	return b.signAs(sender, protocol.Submission{Release: release})
+}
+
+func (b *builder) buildForgedPause(sender *protocol.Signer, _ adversary.Seed) *protocol.Submission {
+	return b.signAs(sender, protocol.Submission{BridgeControl: &protocol.BridgeControl{Action: protocol.BridgePause}})
+}
+
 func (b *builder) getLastReceipt() protocol.Receipt { return b.receipts[len(b.receipts)-1] }
 
 func (b *builder) signAs(sender *protocol.Signer, submission protocol.Submission) *protocol.Submission {

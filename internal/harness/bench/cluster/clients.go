@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"arbiter/client"
 	"arbiter/internal/agent"
@@ -15,6 +16,9 @@ import (
 // maxAttackConnections bounds the connections of a flood. Further identities share them.
 const maxAttackConnections = 64
 
+// statusTimeout bounds the wait for a replica whose machine is lost.
+const statusTimeout = 10 * time.Second
+
 // NewClient returns a client that starts at replica firstReplica, modulo their number. identity may be nil.
 func (c *Cluster) NewClient(firstReplica int, identity *protocol.Signer) *client.Client {
 	return c.NewClientWith(firstReplica, client.Options{Identity: identity})
@@ -24,7 +28,9 @@ func (c *Cluster) NewClient(firstReplica int, identity *protocol.Signer) *client
 func (c *Cluster) NewClientWith(firstReplica int, options client.Options) *client.Client {
 	firstReplica %= len(c.URLs)
 	options.Endpoints = slices.Concat(c.URLs[firstReplica:], c.URLs[:firstReplica])
-	options.GenesisHash, options.Signers = c.Domain.GenesisHash, c.GetNetwork().Signers
+	options.GenesisHash = c.Domain.GenesisHash
+	options.Signers = c.GetNetwork().Signers
+	options.TLS = c.TLS
 	created, err := client.New(options)
 	if err != nil {
 		panic(fmt.Sprintf("create a client of the generated URLs %v: %v", c.URLs, err))
@@ -98,7 +104,10 @@ func (c *Cluster) SealSyntheticEpochs(ctx context.Context, chain *agent.Chain, c
 func (c *Cluster) GetStatuses(ctx context.Context) (statuses []protocol.Status, err error) {
 	var failures []error
 	for index := range c.URLs {
-		if status, err := c.Client.SingleAttempt(index).GetStatus(ctx); err == nil {
+		attempt, cancel := context.WithTimeout(ctx, statusTimeout)
+		status, err := c.Client.SingleAttempt(index).GetStatus(attempt)
+		cancel()
+		if err == nil {
 			statuses = append(statuses, status)
 		} else {
 			failures = append(failures, err)

@@ -4,7 +4,9 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -16,10 +18,22 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
 
 const startTimeout = 2 * time.Minute
+
+// The dimensions of the full-size rollup.
+const (
+	fullAccountCount      = 4_000_000
+	fullTransfersPerBlock = 30_000
+	// FullBlocksPerEpoch must be a multiple of Options.Segments.
+	FullBlocksPerEpoch = 3600
+)
+
+// tlsHost is a loopback address for which a deployment serves its public API over TLS.
+const tlsHost = "127.0.0.2"
 
 // Options describes a cluster.
 type Options struct {
@@ -28,9 +42,17 @@ type Options struct {
 	Replicas          int
 	// ReplicaRoundTrip is added to every link between two replicas.
 	ReplicaRoundTrip time.Duration
-	// Segments is the number of checkpoints per epoch. Each segment is one block.
-	Segments int
-	Window   time.Duration
+	// Segments is the number of checkpoints per epoch. Each segment is one block, unless IsFullSize is set.
+	Segments   int
+	IsFullSize bool
+	HasTLS     bool
+	// ReplicaProcessors, if positive, is GOMAXPROCS of each replica.
+	ReplicaProcessors int
+	// HasAgents announces that the caller will start the agents, which are then the default of Vanguards.
+	HasAgents      bool
+	Vanguards      config.AddressList
+	FallbackWindow config.Duration
+	Window         time.Duration
 	// MaxExtraProposals raises the default of the genesis.
 	MaxExtraProposals int
 	// ProofCost and ExecutorSlots matter only after StartRollup.
@@ -41,10 +63,11 @@ type Options struct {
 // Cluster is a devnet whose replicas are running.
 type Cluster struct {
 	*devnet.Devnet
-	Replicas         []*devnet.Process
-	Proposer, Prover *devnet.Process
+	Replicas                 []*devnet.Process
+	Proposer, Prover, Bridge *devnet.Process
 	// URLs holds the public API of each replica.
 	URLs                []string
+	TLS                 *tls.Config
 	Sequencer, Executor *protocol.Signer
 	// InitialTerm is the Raft term in which all replicas first were ready.
 	InitialTerm protocol.Uint64
@@ -62,13 +85,47 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newCluster(ctx, network, func(c *Cluster) error {
+		for _, replica := range c.Replicas {
+			if options.ReplicaProcessors > 0 {
+				replica.Environment = append(replica.Environment, fmt.Sprint("GOMAXPROCS=", options.ReplicaProcessors))
+			}
+		}
+		if err := c.delayLinks(options.ReplicaRoundTrip); err != nil {
+			return err
+		}
+		return c.StartServices(ctx, deployment.Node)
+	})
+}
+
+// Attach returns the running deployment that `arbiter init` wrote to directory, which must still hold all keys.
+// The cluster's processes are never started or signalled.
+func Attach(ctx context.Context, directory string) (*Cluster, error) {
+	network, err := devnet.Attach(directory)
+	if err != nil {
+		return nil, err
+	}
+	if network.Custodian == nil || len(network.GetInstances(deployment.Prover)) == 0 {
+		return nil, errors.Join(fmt.Errorf("%s needs a custodian and a prover", directory), network.Close())
+	}
+	return newCluster(ctx, network, func(*Cluster) error { return nil })
+}
+
+// newCluster takes ownership of network. Its replicas are ready once startReplicas has returned.
+func newCluster(ctx context.Context, network *devnet.Devnet, startReplicas func(*Cluster) error) (*Cluster, error) {
 	c := &Cluster{
 		Devnet: network, Replicas: network.GetProcesses(deployment.Node), URLs: network.GetNetwork().ArbiterURLs,
-		Proposer: network.GetProcesses(deployment.Proposer)[0], Prover: network.GetProcesses(deployment.Prover)[0],
+		Proposer: cmp.Or(network.GetProcesses(deployment.Proposer)...),
+		Prover:   cmp.Or(network.GetProcesses(deployment.Prover)...),
+		Bridge:   cmp.Or(network.GetProcesses(deployment.Bridge)...),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	if err = errors.Join(c.loadKeys(), c.delayLinks(options.ReplicaRoundTrip)); err == nil {
-		err = c.startReplicas(ctx)
+	err := c.loadKeys()
+	if err == nil {
+		err = startReplicas(c)
+	}
+	if err == nil {
+		err = c.readInitialTerm(ctx)
 	}
 	if err != nil {
 		c.Close()
@@ -79,19 +136,37 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 func (o *Options) describeDeployment() deployment.Options {
 	options := devnet.DefaultOptions()
-	options.Counts[deployment.Node], options.Counts[deployment.Monitor], options.Counts[deployment.Bridge] = o.Replicas, 0, 0
+	options.Counts[deployment.Node] = o.Replicas
+	options.Counts[deployment.Monitor] = 0
+	options.Executor.Slots = cmp.Or(o.ExecutorSlots, 1)
+	options.Executor.ProofCost = config.Duration(o.ProofCost)
+	options.Vanguards = config.NewAddressList()
+	if o.HasAgents {
+		options.Vanguards = o.Vanguards
+	}
+	if o.HasTLS {
+		options.Hosts = []string{tlsHost}
+	}
 	genesis := &options.Genesis
-	genesis.BlocksPerEpoch, genesis.BlocksPerSegment, genesis.Window = uint64(o.Segments), 1, config.Duration(o.Window)
+	genesis.Window = config.Duration(o.Window)
+	genesis.FallbackWindow = o.FallbackWindow
 	genesis.MaxExtraProposals = max(genesis.MaxExtraProposals, uint64(o.MaxExtraProposals))
-	options.Executor.Slots, options.Executor.ProofCost = cmp.Or(o.ExecutorSlots, 1), config.Duration(o.ProofCost)
+	genesis.BlocksPerEpoch = uint64(o.Segments)
+	if o.IsFullSize {
+		genesis.BlocksPerEpoch = FullBlocksPerEpoch
+		options.Rollup.Chain.Accounts = fullAccountCount
+		options.Rollup.Chain.TransfersPerBlock = fullTransfersPerBlock
+	}
+	genesis.BlocksPerSegment = genesis.BlocksPerEpoch / uint64(max(1, o.Segments))
 	return options
 }
 
-func (c *Cluster) loadKeys() (err error) {
-	if c.Sequencer, err = c.GetInstances(deployment.Rollup)[0].GetKey().Load(); err == nil {
-		c.Executor, err = c.GetInstances(deployment.Executor)[0].GetKey().Load()
-	}
-	return err
+func (c *Cluster) loadKeys() error {
+	var sequencerError, executorError, tlsError error
+	c.Sequencer, sequencerError = c.GetInstances(deployment.Rollup)[0].GetKey().Load()
+	c.Executor, executorError = c.GetInstances(deployment.Executor)[0].GetKey().Load()
+	c.TLS, tlsError = pki.LoadPublicClientConfig(c.GetEndpoints().ArbiterCA)
+	return errors.Join(sequencerError, executorError, tlsError)
 }
 
 // delayLinks makes the replicas dial each other through proxies.
@@ -119,10 +194,7 @@ func (c *Cluster) delayLinks(roundTrip time.Duration) (err error) {
 	return err
 }
 
-func (c *Cluster) startReplicas(ctx context.Context) error {
-	if err := c.StartServices(ctx, deployment.Node); err != nil {
-		return err
-	}
+func (c *Cluster) readInitialTerm(ctx context.Context) error {
 	statuses, err := c.GetStatuses(ctx)
 	for _, status := range statuses {
 		c.InitialTerm = max(c.InitialTerm, status.Term)

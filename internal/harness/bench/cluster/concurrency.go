@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -10,16 +11,20 @@ import (
 
 const pollInterval = 5 * time.Millisecond
 
+var errConditionUnmet = errors.New("the condition does not hold")
+
 // WaitUntil polls condition until it holds, it fails or ctx ends.
 func WaitUntil(ctx context.Context, condition func() (bool, error)) error {
-	for {
-		if isMet, err := condition(); isMet || err != nil {
-			return err
+	return service.WaitUntil(ctx, pollInterval, func() error {
+		isMet, err := condition()
+		if err != nil {
+			return service.MarkPermanent(err)
 		}
-		if !service.Sleep(ctx, pollInterval) {
-			return ctx.Err()
+		if !isMet {
+			return errConditionUnmet
 		}
-	}
+		return nil
+	})
 }
 
 // Background is a group of goroutines that are stopped together.

@@ -15,43 +15,64 @@ import (
 	"arbiter/protocol"
 )
 
+// The agents' metrics that a benchmark waits for.
+const (
+	BackedEpochMetric = "arbiter_agent_backed_epoch"
+	FaultProofsMetric = "arbiter_prover_fault_proofs_started_total"
+)
+
+// Seals maps an epoch to its seal.
+type Seals map[protocol.Uint64]protocol.Seal
+
 // StartRollup starts an executor, and a rollup node that produces epochCount epochs at once and seals none.
-// It returns their correct claims and their seals.
-func (c *Cluster) StartRollup(ctx context.Context, seed uint64, epochCount int) (chain agent.Chain, seals []protocol.Seal, err error) {
-	if err := deployment.EditConfig(c.GetInstances(deployment.Rollup)[0], func(settings *rollup.Config) {
-		settings.Sequencer, settings.EpochInterval, settings.EpochLimit, settings.Chain.Seed = nil, 0, uint64(epochCount), seed
-	}); err != nil {
-		return chain, nil, err
-	}
-	if err := c.StartServices(ctx, deployment.Rollup, deployment.Executor); err != nil {
-		return chain, nil, err
-	}
-	node, err := opstack.NewClient(c.GetNetwork().RollupURL, &c.Domain.Genesis)
+func (c *Cluster) StartRollup(ctx context.Context, seed uint64, epochCount protocol.Uint64) error {
+	err := deployment.EditConfig(c.GetInstances(deployment.Rollup)[0], func(settings *rollup.Config) {
+		settings.Sequencer = nil
+		settings.EpochInterval = 0
+		settings.EpochLimit = uint64(epochCount)
+		settings.Chain.Seed = seed
+	})
 	if err != nil {
-		return chain, nil, err
+		return err
 	}
-	defer node.Close()
-	if chain, err = c.readChain(ctx, node, epochCount); err != nil {
-		return chain, nil, fmt.Errorf("read %d epochs from the rollup: %w", epochCount, err)
-	}
-	seals, err = node.GetSeals(ctx, 1, epochCount)
-	return chain, seals, err
+	return c.StartServices(ctx, deployment.Rollup, deployment.Executor)
 }
 
-func (c *Cluster) readChain(ctx context.Context, node *opstack.Client, epochCount int) (agent.Chain, error) {
-	err := WaitUntil(ctx, func() (bool, error) {
+// ExtendChain waits until the rollup has produced lastEpoch, appends the correct claims up to it, and returns their seals.
+func (c *Cluster) ExtendChain(ctx context.Context, chain *agent.Chain, lastEpoch protocol.Uint64) (Seals, error) {
+	node, err := opstack.NewFailoverClient(c.GetNetwork().GetRollupURLs(), &c.Domain.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	defer node.Close()
+	err = WaitUntil(ctx, func() (bool, error) {
 		safeEpoch, err := node.GetSafeEpoch(ctx)
-		return int(safeEpoch) >= epochCount, err
+		return safeEpoch >= lastEpoch, err
 	})
-	chain := c.NewGenesisChain()
-	for err == nil && len(chain.Claims) < epochCount {
+	if err != nil {
+		return nil, fmt.Errorf("wait for epoch %d of the rollup: %w", lastEpoch, err)
+	}
+	listed, err := node.GetSeals(ctx, chain.LastEpoch+1, int(lastEpoch-chain.LastEpoch))
+	seals := Seals{}
+	for _, seal := range listed {
+		seals[seal.Epoch] = seal
+	}
+	for err == nil && chain.LastEpoch < lastEpoch {
 		var epochs [][]protocol.Hash
-		epochs, err = node.GetCheckpoints(ctx, chain.LastEpoch+1, epochCount-len(chain.Claims))
+		epochs, err = node.GetCheckpoints(ctx, chain.LastEpoch+1, int(lastEpoch-chain.LastEpoch))
 		for _, checkpoints := range epochs {
 			chain.AppendEpoch(checkpoints)
 		}
 	}
-	return chain, err
+	return seals, err
+}
+
+// WaitForProverMetric returns once a metric of the prover has reached minimum. The prover may still be starting.
+func (c *Cluster) WaitForProverMetric(ctx context.Context, name string, minimum float64) error {
+	return WaitUntil(ctx, func() (bool, error) {
+		value, err := measure.ReadMetric(ctx, c.Prover.GetMetricsURL(), name)
+		return err == nil && value >= minimum, nil
+	})
 }
 
 // AgentMetrics is what the honest agents report about themselves.
@@ -63,7 +84,7 @@ type AgentMetrics struct {
 // ReadAgentMetrics scrapes the prover, and the proposer if it has been started.
 func (c *Cluster) ReadAgentMetrics(ctx context.Context) (metrics AgentMetrics, failures error) {
 	readMetric := func(process *devnet.Process, name string) float64 {
-		if process.GetPID() == 0 {
+		if process == nil || process.GetPID() == 0 {
 			return 0
 		}
 		value, err := measure.ReadMetric(ctx, process.GetMetricsURL(), name)
@@ -71,7 +92,7 @@ func (c *Cluster) ReadAgentMetrics(ctx context.Context) (metrics AgentMetrics, f
 		return value
 	}
 	const maxAckName = "arbiter_agent_max_ack_seconds"
-	metrics.FaultProofCount = int(readMetric(c.Prover, "arbiter_prover_fault_proofs_started_total"))
+	metrics.FaultProofCount = int(readMetric(c.Prover, FaultProofsMetric))
 	metrics.ValiditySegmentCount = int(readMetric(c.Prover, "arbiter_prover_validity_segments_started_total"))
 	metrics.MaxAck = time.Duration(max(readMetric(c.Prover, maxAckName), readMetric(c.Proposer, maxAckName)) * float64(time.Second))
 	return metrics, failures

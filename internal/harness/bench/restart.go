@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/ops/devnet"
+)
+
+// killAgents sends SIGKILL to the agents and the bridge, after saving the counters that they lose.
+func (r *round) killAgents(ctx context.Context) {
+	r.collectAgentMetrics(ctx)
+	for _, process := range []*devnet.Process{r.cluster.Proposer, r.cluster.Prover, r.cluster.Bridge} {
+		process.Kill()
+	}
+}
+
+// restartProposerAndBridge times the bridge from the start of its process until it is ready.
+func (r *round) restartProposerAndBridge(ctx context.Context) error {
+	start := time.Now()
+	err := r.cluster.Bridge.Start()
+	if !r.NoProposer {
+		err = errors.Join(err, r.cluster.Proposer.Start())
+	}
+	if err != nil {
+		return err
+	}
+	err = r.cluster.Bridge.WaitUntilReady(ctx)
+	r.report.BridgeRestartMs = measure.ToMilliseconds(time.Since(start))
+	return err
+}
+
+// startProverLate times the prover from the start of its process to its first proposal, and to its first job.
+func (r *round) startProverLate(ctx context.Context) error {
+	if err := r.cluster.DepositBond(ctx, r.cluster.Prover.Signer); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := r.cluster.Prover.Start(); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	timeMetric := func(elapsedMs *float64, name string, minimum float64) {
+		group.Go(func() error {
+			err := r.cluster.WaitForProverMetric(ctx, name, minimum)
+			*elapsedMs = measure.ToMilliseconds(time.Since(start))
+			return err
+		})
+	}
+	timeMetric(&r.report.ProverColdStartMs, cluster.BackedEpochMetric, float64(r.claims[0].Epoch))
+	if r.Identities > 0 {
+		timeMetric(&r.report.ProverFirstJobMs, cluster.FaultProofsMetric, 1)
+	}
+	return group.Wait()
+}
+
+// timeFirstProposal measures from sending the seal until the running prover has an acknowledgement of its proposal.
+func (r *round) timeFirstProposal(ctx context.Context) {
+	// If the round ends first, the time until then is a lower bound, which is recorded as well.
+	_ = r.cluster.WaitForProverMetric(ctx, cluster.BackedEpochMetric, float64(r.claims[0].Epoch))
+	r.firstProposals.RecordSince(r.sealTime)
+}
+
+// collectAgentMetrics adds the counters of the agents' current processes to the report.
+func (r *runner) collectAgentMetrics(ctx context.Context) {
+	agents, err := r.cluster.ReadAgentMetrics(ctx)
+	if err != nil {
+		r.violations.Addf("an honest agent does not report its metrics: %v", err)
+	}
+	r.report.FaultProofsStarted += agents.FaultProofCount
+	r.report.ValiditySegmentsStarted += agents.ValiditySegmentCount
+	r.report.MaxAgentAckMs = max(r.report.MaxAgentAckMs, measure.ToMilliseconds(agents.MaxAck))
+}
