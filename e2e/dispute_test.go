@@ -42,10 +42,15 @@ type dispute struct {
 }
 
 func startDispute(t *testing.T, changes ...func(*deployment.Options)) *dispute {
+	t.Parallel()
 	options := devnet.DefaultOptions()
 	options.Counts[deployment.Node] = 1
-	options.Genesis.BlocksPerEpoch, options.Genesis.BlocksPerSegment, options.Genesis.Window = 8, 1, config.Duration(time.Second)
-	options.Executor.Slots, options.Executor.ProofCost = 1, config.Duration(50*time.Millisecond)
+	options.Genesis.BlocksPerEpoch = 8
+	options.Genesis.BlocksPerSegment = 1
+	options.Genesis.Window = config.Duration(time.Second)
+	options.Executor.Slots = 1
+	options.Executor.ProofCost = config.Duration(50 * time.Millisecond)
+	options.Rollup.EpochLimit = disputeEpochCount
 	for _, change := range changes {
 		change(&options)
 	}
@@ -53,25 +58,27 @@ func startDispute(t *testing.T, changes ...func(*deployment.Options)) *dispute {
 	var cancel context.CancelFunc
 	d.ctx, cancel = context.WithTimeout(t.Context(), 2*disputeTimeout)
 	t.Cleanup(cancel)
-	d.prover, d.executor = d.GetProcesses(deployment.Prover)[0], d.GetProcesses(deployment.Executor)[0]
+	d.prover = d.GetProcesses(deployment.Prover)[0]
+	d.executor = d.GetProcesses(deployment.Executor)[0]
 	node := d.GetInstances(deployment.Rollup)[0]
 	require.NoError(t, deployment.EditConfig(node, func(c *rollup.Config) {
-		c.Sequencer, c.EpochInterval, c.EpochLimit = nil, 0, disputeEpochCount
+		c.Sequencer = nil
+		c.EpochInterval = 0
 	}))
 	d.startServices(deployment.Node, deployment.Rollup)
-	d.readRollup(node)
+	d.readRollup(node, int(options.Rollup.EpochLimit))
 	return d
 }
 
-func (d *dispute) readRollup(node *deployment.Instance) {
+func (d *dispute) readRollup(node *deployment.Instance, epochCount int) {
 	source, err := opstack.NewClient(node.GetRPCURL(), &d.Domain.Genesis)
 	require.NoError(d.t, err)
 	defer source.Close()
 	d.waitUntil(func() bool {
-		d.seals, err = source.GetSeals(d.ctx, 1, disputeEpochCount)
+		d.seals, err = source.GetSeals(d.ctx, 1, epochCount)
 		return err == nil
 	})
-	epochs, err := source.GetCheckpoints(d.ctx, 1, disputeEpochCount)
+	epochs, err := source.GetCheckpoints(d.ctx, 1, epochCount)
 	require.NoError(d.t, err)
 	d.chain = agent.NewChain(d.getSummary())
 	for _, checkpoints := range epochs {

@@ -12,6 +12,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/agent/prover"
 	"arbiter/internal/executor"
+	"arbiter/internal/harness/rollupproxy"
 	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/config"
@@ -27,7 +28,7 @@ func (d *dispute) routeProver(target string, edit func(c *prover.Config, url str
 	proxy, err := tcpproxy.Listen("127.0.0.1:0", target)
 	require.NoError(d.t, err)
 	d.t.Cleanup(func() { proxy.Close() })
-	require.NoError(d.t, deployment.EditConfig(d.prover.Instance, func(c *prover.Config) { edit(c, "http://"+proxy.Address()) }))
+	d.editProver(func(c *prover.Config) { edit(c, "http://"+proxy.Address()) })
 	return proxy
 }
 
@@ -43,7 +44,9 @@ func TestProverRefusesToStartWithoutBondOrWithUnknownExecutor(t *testing.T) {
 	d.requireProverFailure(string(protocol.ReasonInsufficientBond))
 
 	// The executor runs with a key that only its own copy of the genesis lists.
-	other, genesis, genesisPath := d.GetInstances(deployment.Proposer)[0], d.Domain.Genesis, filepath.Join(t.TempDir(), "genesis.toml")
+	other := d.GetInstances(deployment.Proposer)[0]
+	genesisPath := filepath.Join(t.TempDir(), "genesis.toml")
+	genesis := d.Domain.Genesis
 	genesis.Executors = []protocol.Address{other.Signer}
 	require.NoError(t, config.SaveGenesis(genesisPath, genesis))
 	require.NoError(t, deployment.EditConfig(d.executor.Instance, func(c *executor.Config) {
@@ -92,29 +95,29 @@ func TestKilledProverReusesReceiptsUnlessItsDirectoryIsLost(t *testing.T) {
 	d.prover.Command = append(d.prover.Command, "--validity")
 	d.startServices(deployment.Prover)
 	d.requireSettlement(6)
-	require.Equal(t, d.Domain.SegmentCount()-2, d.readMetric("arbiter_prover_validity_segments_started_total"))
+	require.Equal(t, d.Domain.SegmentCount()-2, d.readMetric(validityJobsMetric))
 }
 
 func TestProverSurvivesDeadAndHungExecutors(t *testing.T) {
-	d := startDispute(t, withInstanceCount(deployment.Executor, 2))
-	executors, source := d.GetProcesses(deployment.Executor), d.GetProcesses(deployment.Rollup)[0]
+	d := startDispute(t, withInstanceCount(deployment.Executor, 2), func(options *deployment.Options) {
+		options.Executor.ProofCost = config.Duration(time.Hour)
+	})
+	executors := d.GetProcesses(deployment.Executor)
 	d.sealEpoch()
 	d.postWrongClaims(1, 0, 1, 2, 3)
-	require.NoError(t, d.DepositBond(d.ctx, d.prover.Signer))
-	require.NoError(t, d.prover.Start())
+	d.launchProver()
 	d.waitForMetric("arbiter_prover_attackers", 4)
 	require.Error(t, d.prover.CheckReadiness(d.ctx))
 
-	// Without segment data, both executors are in the middle of a job when they fail.
-	source.Signal(syscall.SIGSTOP)
+	// At this proof cost, both executors are in the middle of a job when they fail.
 	for _, process := range executors {
 		require.NoError(t, process.Start())
 	}
 	d.waitForMetric("arbiter_prover_running_jobs", 2)
 	executors[0].Signal(syscall.SIGSTOP)
 	executors[1].Kill()
-	source.Signal(syscall.SIGCONT)
 	d.waitForMetric("arbiter_prover_unusable_executors", 2)
+	require.NoError(t, deployment.EditConfig(executors[1].Instance, func(c *executor.Config) { c.ProofCost = 0 }))
 	require.NoError(t, executors[1].Start())
 	d.requireSettlement(4)
 	executors[0].Kill()
@@ -136,25 +139,24 @@ func TestTwoProversShareAnExecutorAndOneIsKilled(t *testing.T) {
 
 func TestProverHoldsProofsWhileItsRollupNodeIsDown(t *testing.T) {
 	d := startDispute(t)
-	link := d.routeProver(d.GetInstances(deployment.Rollup)[0].RPCAddress, func(c *prover.Config, url string) { c.RollupURL = url })
+	// The node withholds epoch 2, which the prover would otherwise read ahead.
+	link := d.routeRollup(rollupproxy.Faults{ForkBlock: d.Domain.EpochEndBlock(1) + 1})[0]
 	d.sealEpoch()
 	d.postWrongClaims(1, 0, 1)
-	require.NoError(t, d.DepositBond(d.ctx, d.prover.Signer))
-	require.NoError(t, d.prover.Start())
+	d.launchProver()
 	d.waitForMetric("arbiter_prover_attackers", 2)
 
 	// Epoch 2 gets one wrong claim, which only the dispute of epoch 1 keeps from resolving.
-	link.SetBlocked(true)
+	link.SetFaults(rollupproxy.Faults{IsSilent: true})
 	d.sealEpoch()
 	d.postWrongClaims(1, 4)
-	deadlineMs := d.getSummary().NowMs + d.Domain.WindowMs
-	d.waitUntil(func() bool { return d.getSummary().NowMs > deadlineMs })
+	d.waitForArbiterTime(d.Domain.WindowMs)
 	d.startServices(deployment.Executor)
 	d.waitForMetric("arbiter_prover_held_proofs", 2)
 	require.Error(t, d.prover.CheckReadiness(d.ctx))
 	require.EqualValues(t, 4, d.getSummary().PendingClaimCount)
 
-	link.SetBlocked(false)
+	link.SetFaults(rollupproxy.Faults{})
 	d.requireSettlement(3)
 }
 
@@ -162,11 +164,12 @@ func TestProofTakesEffectOnceWhenItsReplicaGoesSilentAndTheLeaderDies(t *testing
 	d := startDispute(t, withInstanceCount(deployment.Node, 3))
 	leader, err := d.FindLeader(d.ctx)
 	require.NoError(t, err)
-	link := d.routeProver(leader.RPCAddress, func(c *prover.Config, url string) { c.ArbiterURLs = append([]string{url}, c.ArbiterURLs...) })
+	link := d.routeProver(leader.RPCAddress, func(c *prover.Config, url string) {
+		c.ArbiterURLs = append([]string{url}, c.ArbiterURLs...)
+	})
 	d.sealEpoch()
 	d.postWrongClaims(1, 6, 6)
-	require.NoError(t, d.DepositBond(d.ctx, d.prover.Signer))
-	require.NoError(t, d.prover.Start())
+	d.launchProver()
 	d.waitForMetric("arbiter_prover_attackers", 2)
 
 	// The link fails after the proof has been committed and before its acknowledgement arrives.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -13,64 +14,93 @@ import (
 	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
-	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
 const (
-	// RequestTimeout bounds one call to the arbiter, with its retries and failovers.
+	// RequestTimeout bounds one call to the arbiter, with its retries and failovers, where a caller must report a delay.
 	RequestTimeout = 10 * time.Second
-	// maxSilence is how old the arbiter's last message may be in a ready agent.
+	// maxSilence is how old the last summary may be in a ready agent.
 	maxSilence = 2 * client.DefaultFailoverTimeout
 )
 
-// Agent is one agent's connection to the arbiter and to its rollup node.
+// Agent is one agent's connection to the arbiter and to its rollup nodes.
 type Agent struct {
 	Domain  *protocol.Domain
 	Arbiter *client.Client
+	// Rollup is for reads other than the tracker's, and never delays those.
 	Rollup  *opstack.Client
 	Tracker *Tracker
 	Logger  *slog.Logger
+	// Observer is optional. Set it before Run.
+	Observer Observer
 
-	runtime         *service.Runtime
+	runtime *service.Runtime
+	// replicas holds one single-attempt client for each endpoint of Arbiter.
+	replicas        []*client.Client
+	trackerNodes    []*opstack.Node
 	lastSummaryTime atomic.Pointer[time.Time]
+	// pollLatency is the duration of the last successful poll.
+	pollLatency atomic.Int64
 }
 
-// Connect waits for a majority of the replicas. Identity may be nil. The caller closes Agent.Arbiter.
+// Connect waits for a majority of the replicas. identity may be nil. The caller calls Agent.Close.
 func Connect(ctx context.Context, c Config, identity *protocol.Signer, runtime *service.Runtime) (*Agent, error) {
 	domain, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
 		return nil, err
 	}
 	a := &Agent{Domain: domain, Logger: runtime.Logger, runtime: runtime}
-	if a.Rollup, err = opstack.NewFailoverClient(c.GetRollupURLs(), &domain.Genesis); err != nil {
-		return nil, fmt.Errorf("rollup_url: %w", err)
-	}
-	options := client.Options{Endpoints: c.ArbiterURLs, GenesisHash: domain.GenesisHash, Identity: identity}
-	if options.TLS, err = pki.LoadPublicClientConfig(c.ArbiterCA); err != nil {
-		return nil, fmt.Errorf("arbiter_ca: %w", err)
-	}
-	if a.Arbiter, err = client.New(options); err != nil {
-		return nil, fmt.Errorf("arbiter_urls: %w", err)
-	}
-	summary, err := a.waitForSummary(ctx)
+	a.Rollup, err = opstack.NewFailoverClient(c.GetRollupURLs(), &domain.Genesis)
 	if err != nil {
-		a.Arbiter.Close()
+		return nil, err
+	}
+	a.Arbiter, err = c.NewClient(client.Options{GenesisHash: domain.GenesisHash, Identity: identity})
+	if err != nil {
+		return nil, err
+	}
+	for index := range c.ArbiterURLs {
+		a.replicas = append(a.replicas, a.Arbiter.SingleAttempt(index))
+	}
+	if err := a.startTracker(ctx, c.GetRollupURLs()); err != nil {
+		a.Close()
 		return nil, fmt.Errorf("connect to the arbiter: %w", err)
 	}
-	a.Tracker = NewTracker(&domain.Genesis, a.Rollup, summary)
-	a.observeSummary(summary)
-	a.addEpochGauge("arbiter_agent_sealed_epoch", "Last sealed epoch.", func(v View) protocol.Uint64 { return v.SealedEpoch })
-	a.addEpochGauge("arbiter_agent_resolved_epoch", "Last resolved epoch.", func(v View) protocol.Uint64 { return v.ResolvedEpoch })
-	a.addEpochGauge("arbiter_agent_judged_epoch", "Last epoch whose correct claim is known.", func(v View) protocol.Uint64 { return v.Chain.LastEpoch })
+	a.registerMetrics()
 	return a, nil
+}
+
+// Close releases the connections.
+func (a *Agent) Close() {
+	a.Arbiter.Close()
+	a.Rollup.Close()
+	for _, node := range a.trackerNodes {
+		node.Close()
+	}
+}
+
+// startTracker creates a tracker that has the current summary and rules.
+func (a *Agent) startTracker(ctx context.Context, rollupURLs []string) error {
+	summary, err := a.waitForSummary(ctx)
+	if err != nil {
+		return err
+	}
+	a.lastSummaryTime.Store(new(time.Now()))
+	var nodes []RollupNode
+	for _, url := range rollupURLs {
+		node := opstack.NewNode(url, &a.Domain.Genesis)
+		a.trackerNodes = append(a.trackerNodes, node)
+		nodes = append(nodes, node)
+	}
+	a.Tracker = newTracker(&a.Domain.Genesis, a, nodes, summary)
+	return service.WaitUntil(ctx, maxBackoff, func() error { return a.Tracker.loadRules(ctx) })
 }
 
 func (a *Agent) waitForSummary(ctx context.Context) (protocol.Summary, error) {
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, RequestTimeout)
-		summary, err := a.Arbiter.GetSummary(attemptCtx)
+		summary, err := a.GetSummary(attemptCtx)
 		hasTimedOut := attemptCtx.Err() != nil && ctx.Err() == nil
 		cancel()
 		if err == nil || !hasTimedOut {
@@ -80,45 +110,78 @@ func (a *Agent) waitForSummary(ctx context.Context) (protocol.Summary, error) {
 	}
 }
 
+func (a *Agent) registerMetrics() {
+	a.AddEpochGauge("arbiter_agent_sealed_epoch", "Last sealed epoch.",
+		func(v View) protocol.Uint64 { return v.SealedEpoch })
+	a.AddEpochGauge("arbiter_agent_resolved_epoch", "Last resolved epoch.",
+		func(v View) protocol.Uint64 { return v.ResolvedEpoch })
+	a.AddEpochGauge("arbiter_agent_judged_epoch", "Last epoch whose correct claim is known.",
+		func(v View) protocol.Uint64 { return v.Chain.LastEpoch })
+	a.AddGauge("arbiter_agent_unusable_rollup_nodes", "Rollup nodes that fail, lag or are on another chain.",
+		func() float64 { return float64(len(a.Tracker.listSourceErrors())) })
+}
+
 // AddGauge registers a metric. getValue must be safe for concurrent use.
 func (a *Agent) AddGauge(name, help string, getValue func() float64) {
 	a.runtime.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue))
 }
 
-func (a *Agent) addEpochGauge(name, help string, getEpoch func(View) protocol.Uint64) {
+// AddEpochGauge registers a metric for a field of the tracker's view.
+func (a *Agent) AddEpochGauge(name, help string, getEpoch func(View) protocol.Uint64) {
 	a.AddGauge(name, help, func() float64 {
 		view, _ := a.Tracker.Watch()
 		return float64(getEpoch(view))
 	})
 }
 
-// Run keeps Tracker current and runs the tasks, until ctx ends or a task fails.
-// The service is ready while the agent has caught up and checkReadiness returns nil.
+// GetParameters returns the parameters in force. The caller must not modify them.
+func (a *Agent) GetParameters() *protocol.Parameters {
+	view, _ := a.Tracker.Watch()
+	return &view.Rules.Parameters
+}
+
+// Run keeps Tracker current and runs the tasks, until ctx ends or a task fails. The service is ready while the agent
+// has caught up and checkReadiness returns nil. A wrong resolved root is for checkReadiness to report.
 func (a *Agent) Run(ctx context.Context, checkReadiness func() error, tasks ...func(context.Context) error) error {
 	readiness := &readiness{logger: a.Logger, checks: []func() error{a.checkProgress, checkReadiness}}
 	a.runtime.SetReadiness(readiness.check)
 	group, ctx := errgroup.WithContext(ctx)
-	for _, task := range append(tasks, a.followSummaries, a.Tracker.Run, readiness.run) {
+	tasks = append(tasks, a.pollSummaries, a.followEvents, a.Tracker.run, a.logUnusableNodes, readiness.run)
+	for _, task := range tasks {
 		group.Go(func() error { return task(ctx) })
 	}
 	return group.Wait()
-}
-
-func (a *Agent) observeSummary(summary protocol.Summary) {
-	a.lastSummaryTime.Store(new(time.Now()))
-	a.Tracker.ObserveSummary(summary)
 }
 
 func (a *Agent) checkProgress() error {
 	if silence := time.Since(*a.lastSummaryTime.Load()); silence > maxSilence {
 		return fmt.Errorf("no replica with a majority has answered for %s", silence.Round(time.Millisecond))
 	}
-	switch view, _ := a.Tracker.Watch(); {
-	case view.IsCurrent():
-		return nil
-	case view.Err != nil:
+	view, _ := a.Tracker.Watch()
+	sourceErrors := a.Tracker.listSourceErrors()
+	switch {
+	case view.Err != nil && !errors.Is(view.Err, ErrDiverged):
 		return fmt.Errorf("the epochs after %d can't be judged: %w", view.Chain.LastEpoch, view.Err)
-	default:
-		return fmt.Errorf("waiting for the rollup node: %d of %d sealed epochs are judged", view.Chain.LastEpoch, view.SealedEpoch)
+	case len(sourceErrors) == len(a.trackerNodes):
+		return fmt.Errorf("no rollup node is usable: %w", errors.Join(sourceErrors...))
+	case view.Err == nil && !view.IsCurrent():
+		return errors.New("comparing the resolved roots with the rollup")
 	}
+	return nil
+}
+
+// logUnusableNodes reports each rollup node that fails in two consecutive seconds, once per failure.
+func (a *Agent) logUnusableNodes(ctx context.Context) error {
+	previousCount := 0
+	loggedCount := 0
+	for ticks := time.Tick(time.Second); Receive(ctx, ticks); {
+		errs := a.Tracker.listSourceErrors()
+		persistentCount := min(previousCount, len(errs))
+		if persistentCount > loggedCount {
+			a.Logger.Warn("a rollup node is unusable", "error", errors.Join(errs...))
+		}
+		loggedCount = persistentCount
+		previousCount = len(errs)
+	}
+	return nil
 }

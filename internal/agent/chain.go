@@ -6,10 +6,15 @@ import "arbiter/protocol"
 type Claim struct {
 	Epoch      protocol.Uint64
 	ID, Parent protocol.Hash
+	// InputsRoot is the epoch's seal.
+	InputsRoot protocol.Hash
 	// ParentRoot is the root before segment 0.
 	ParentRoot  protocol.Hash
 	Checkpoints []protocol.Hash
 }
+
+// GetRoot returns the root after the epoch.
+func (c *Claim) GetRoot() protocol.Hash { return c.Checkpoints[len(c.Checkpoints)-1] }
 
 // GetPreRoot returns the root before a segment.
 func (c *Claim) GetPreRoot(segment protocol.Uint64) protocol.Hash {
@@ -33,14 +38,21 @@ func NewChain(summary protocol.Summary) Chain {
 	return Chain{LastEpoch: summary.ResolvedEpoch, LastID: summary.ResolvedClaimID, LastRoot: summary.ResolvedRoot}
 }
 
-// AppendEpoch adds the claim of epoch LastEpoch + 1.
+// AppendEpoch is AppendSealedEpoch for a caller that does not need Claim.InputsRoot.
 func (c *Chain) AppendEpoch(checkpoints []protocol.Hash) {
+	c.AppendSealedEpoch(protocol.Hash{}, checkpoints)
+}
+
+// AppendSealedEpoch adds the claim of epoch LastEpoch + 1.
+func (c *Chain) AppendSealedEpoch(inputsRoot protocol.Hash, checkpoints []protocol.Hash) {
 	claim := &Claim{
 		Epoch: c.LastEpoch + 1, ID: protocol.ComputeClaimID(c.LastID, checkpoints),
-		Parent: c.LastID, ParentRoot: c.LastRoot, Checkpoints: checkpoints,
+		Parent: c.LastID, InputsRoot: inputsRoot, ParentRoot: c.LastRoot, Checkpoints: checkpoints,
 	}
 	c.Claims = append(c.Claims, claim)
-	c.LastEpoch, c.LastID, c.LastRoot = claim.Epoch, claim.ID, checkpoints[len(checkpoints)-1]
+	c.LastEpoch = claim.Epoch
+	c.LastID = claim.ID
+	c.LastRoot = claim.GetRoot()
 }
 
 // GetClaimsAfter returns the claims of the epochs after epoch.

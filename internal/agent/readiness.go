@@ -35,13 +35,15 @@ func (r *readiness) check() error {
 
 // run samples the checks, and logs each change of readiness after the grace period that follows the start.
 func (r *readiness) run(ctx context.Context) error {
-	startTime, wasReady := time.Now(), true
+	startTime := time.Now()
+	wasReady := true
 	for ticks := time.Tick(readinessInterval); Receive(ctx, ticks); {
 		err := r.check()
 		if wasReady == (err == nil) || time.Since(startTime) < readinessGracePeriod {
 			continue
 		}
-		if wasReady = err == nil; wasReady {
+		wasReady = err == nil
+		if wasReady {
 			r.logger.Info("ready")
 		} else {
 			r.logger.Warn("not ready", "error", err)

@@ -2,146 +2,142 @@ package agent
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"maps"
 	"sync"
-	"time"
 
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
-const (
-	// maxCheckpointsPerRead bounds one read of the rollup, so that the first epochs of a backlog are proposed while
-	// the next ones are read.
-	maxCheckpointsPerRead = 4096
-	rollupTimeout         = 10 * time.Second
-)
-
-// ErrDiverged means that a resolved root differs from the rollup node's. Any proposal on it would be a guess.
-var ErrDiverged = errors.New("the arbiter and the rollup node disagree")
-
-// Rollup is the agent's own source of correct roots. An error means unknown, never wrong.
-type Rollup interface {
-	// GetEpochRoot returns the root after an epoch, or the genesis root for epoch 0.
+// RollupNode is one of the agent's own sources of correct roots. An error means unknown, never wrong.
+// *opstack.Node implements it.
+type RollupNode interface {
 	GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error)
-	// GetCheckpoints returns the checkpoints of 1 to count consecutive epochs.
-	GetCheckpoints(ctx context.Context, firstEpoch protocol.Uint64, count int) ([][]protocol.Hash, error)
+	GetEpochs(ctx context.Context, firstEpoch protocol.Uint64, count int) ([]opstack.FinalizedEpoch, error)
+	String() string
 }
 
-// View is an immutable state of a Tracker.
-type View struct {
-	SealedEpoch, ResolvedEpoch protocol.Uint64
-	// Chain continues the resolved claim.
-	Chain Chain
-	// Err is why the last read of the rollup did not extend Chain.
-	Err error
-	// isVerified is set once the rollup node has confirmed Chain.LastRoot.
-	isVerified bool
+// arbiterReader is the queries that a Tracker makes itself.
+type arbiterReader interface {
+	getEpochs(ctx context.Context, firstEpoch protocol.Uint64, limit int) ([]protocol.Epoch, error)
+	getRules(ctx context.Context) (protocol.Rules, error)
 }
 
-// IsCurrent reports whether the agent can judge every sealed epoch.
-func (v *View) IsCurrent() bool { return v.isVerified && v.Chain.LastEpoch >= v.SealedEpoch }
+// position is a point in the arbiter's history. Neither count falls, except through a restore.
+type position struct{ eventCount, submissionCount protocol.Uint64 }
 
-// Tracker derives the correct chain from the arbiter's summaries and the rollup. It is safe for concurrent use.
+// Tracker derives the correct chain from the arbiter's progress and the rollup nodes. It is safe for concurrent use.
+//
+// Each rollup node has a goroutine of its own, so none waits for another. Three more read the seals, read the rules
+// and verify the resolved roots. Whichever learns something calls extendChain under the mutex. No I/O holds the mutex.
 type Tracker struct {
-	rollup        Rollup
-	epochsPerRead protocol.Uint64
+	genesis *protocol.Genesis
+	arbiter arbiterReader
+	sources []*source
 
 	mutex   sync.Mutex
 	view    View
 	changed chan struct{}
+	// resolved is the empty chain that ends at the resolved claim.
+	resolved Chain
+	position position
+	// configVersion is the newest version that the arbiter has reported. view.Rules may be older.
+	configVersion protocol.Uint64
+	// seals holds inputs roots of unresolved epochs.
+	seals map[protocol.Uint64]protocol.Hash
+	// historyErr is why view.isVerified is false.
+	historyErr error
+	// resetCount rises when the comparisons of resolved roots must be repeated.
+	resetCount uint64
 }
 
-// NewTracker returns a tracker whose chain starts at the resolved claim of a summary.
-func NewTracker(genesis *protocol.Genesis, rollup Rollup, summary protocol.Summary) *Tracker {
-	return &Tracker{
-		rollup: rollup, epochsPerRead: protocol.Uint64(max(1, maxCheckpointsPerRead/genesis.SegmentCount())),
-		view:    View{SealedEpoch: summary.SealedEpoch, ResolvedEpoch: summary.ResolvedEpoch, Chain: NewChain(summary)},
-		changed: make(chan struct{}),
+func newTracker(genesis *protocol.Genesis, arbiter arbiterReader, nodes []RollupNode, start protocol.Summary) *Tracker {
+	t := &Tracker{genesis: genesis, arbiter: arbiter, changed: make(chan struct{})}
+	for _, node := range nodes {
+		t.sources = append(t.sources, newSource(node))
 	}
+	t.view.Rules = new(genesis.GetInitialRules())
+	t.seals = map[protocol.Uint64]protocol.Hash{}
+	t.replaceHistory(start)
+	return t
 }
 
-// Watch returns the current view, and a channel that closes when it changes.
+// Watch returns the current view, and a channel that closes when a field other than Err changes.
 func (t *Tracker) Watch() (View, <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.view, t.changed
 }
 
-// updateView calls change under the lock, and wakes the watchers if it returns true.
-func (t *Tracker) updateView(change func(*View) bool) {
+// RecordBacking sets View.BackedEpoch and View.Refusal, unless the generation of the proposed claims has ended.
+func (t *Tracker) RecordBacking(generation uint64, backedEpoch protocol.Uint64, refusal error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if change(&t.view) {
-		close(t.changed)
-		t.changed = make(chan struct{})
+	if generation == t.view.Generation {
+		t.view.BackedEpoch = max(t.view.BackedEpoch, backedEpoch)
+		t.view.Refusal = refusal
+		t.notifyWatchers()
 	}
 }
 
-// ObserveSummary reports the arbiter's progress. An outdated summary is ignored.
-func (t *Tracker) ObserveSummary(summary protocol.Summary) {
-	t.updateView(func(view *View) bool {
-		isNewer := summary.SealedEpoch > view.SealedEpoch || summary.ResolvedEpoch > view.ResolvedEpoch
-		view.SealedEpoch = max(view.SealedEpoch, summary.SealedEpoch)
-		if summary.ResolvedEpoch > view.ResolvedEpoch {
-			view.ResolvedEpoch = summary.ResolvedEpoch
-			if claim := view.Chain.FindClaim(summary.ResolvedEpoch); claim != nil && claim.ID == summary.ResolvedClaimID {
-				view.Chain.Claims = view.Chain.GetClaimsAfter(summary.ResolvedEpoch)
-			} else {
-				view.Chain, view.isVerified = NewChain(summary), false
-			}
-		}
-		return isNewer
-	})
+// Reset discards the seals, the chain and its backing, because the arbiter has lost something that it had accepted.
+func (t *Tracker) Reset() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.discardConclusions()
 }
 
-// Run reads the rollup whenever the chain is behind the seals, until ctx ends.
-func (t *Tracker) Run(ctx context.Context) error {
+// run keeps the view current until ctx ends.
+func (t *Tracker) run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	for _, s := range t.sources {
+		tasks.Go(func() { t.followSource(ctx, s) })
+	}
+	tasks.Go(func() { t.repeatAfterChanges(ctx, t.loadSeals) })
+	tasks.Go(func() { t.repeatAfterChanges(ctx, t.loadRules) })
+	tasks.Go(func() { t.repeatAfterChanges(ctx, (&historyCheck{tracker: t}).verifyRoots) })
+	tasks.Wait()
+	return ctx.Err()
+}
+
+// repeatAfterChanges calls step at once, after each change of the view, and after each failure, until ctx ends.
+func (t *Tracker) repeatAfterChanges(ctx context.Context, step func(context.Context) error) {
 	var backoff Backoff
 	for ctx.Err() == nil {
-		view, changed := t.Watch()
-		switch {
-		case view.IsCurrent():
-			Receive(ctx, changed)
-		case t.extendChain(ctx, view) != nil:
+		_, changed := t.Watch()
+		if err := step(ctx); err != nil {
 			backoff.Wait(ctx)
-		default:
-			backoff.Reset()
+			continue
 		}
+		backoff.Reset()
+		Receive(ctx, changed)
 	}
-	return nil
 }
 
-func (t *Tracker) extendChain(ctx context.Context, start View) error {
-	ctx, cancel := context.WithTimeout(ctx, rollupTimeout)
-	defer cancel()
-	var epochs [][]protocol.Hash
-	var err error
-	if start.isVerified {
-		count := min(t.epochsPerRead, start.SealedEpoch-start.Chain.LastEpoch)
-		epochs, err = t.rollup.GetCheckpoints(ctx, start.Chain.LastEpoch+1, int(count))
-	} else {
-		err = t.verifyLastRoot(ctx, start.Chain)
-	}
-	t.updateView(func(view *View) bool {
-		if view.Chain.LastID != start.Chain.LastID {
-			return false
-		}
-		if view.Err = err; err == nil {
-			view.isVerified = true
-			for _, checkpoints := range epochs {
-				view.Chain.AppendEpoch(checkpoints)
-			}
-		}
-		return true
-	})
-	return err
+// The methods below require the mutex.
+
+func (t *Tracker) notifyWatchers() {
+	close(t.changed)
+	t.changed = make(chan struct{})
 }
 
-func (t *Tracker) verifyLastRoot(ctx context.Context, chain Chain) error {
-	root, err := t.rollup.GetEpochRoot(ctx, chain.LastEpoch)
-	if err == nil && root != chain.LastRoot {
-		return fmt.Errorf("%w: epoch %d resolved to %s, but the rollup node computes %s", ErrDiverged, chain.LastEpoch, chain.LastRoot, root)
-	}
-	return err
+// discardChain starts a new generation at the resolved claim.
+func (t *Tracker) discardChain() {
+	t.view.Generation++
+	t.view.Chain = t.resolved
+	t.view.BackedEpoch = t.view.ResolvedEpoch
+	t.view.Refusal = nil
+	t.view.isVerified = false
+	t.notifyWatchers()
+}
+
+func (t *Tracker) discardConclusions() {
+	t.resetCount++
+	clear(t.seals)
+	t.discardChain()
+}
+
+// deleteBefore deletes the values of the epochs before firstEpoch.
+func deleteBefore[T any](values map[protocol.Uint64]T, firstEpoch protocol.Uint64) {
+	maps.DeleteFunc(values, func(epoch protocol.Uint64, _ T) bool { return epoch < firstEpoch })
 }

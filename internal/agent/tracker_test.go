@@ -1,96 +1,164 @@
 package agent
 
 import (
-	"context"
-	"errors"
-	"log/slog"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
-var errNotSafe = errors.New("the epoch is not safe")
+var healthyNode = nodeState{finalizedEpoch: 1 << 20}
 
-// modelRollup has two segments per epoch. The root of epoch e is {e}.
-type modelRollup struct{ safeEpoch atomic.Uint64 }
-
-func (r *modelRollup) GetEpochRoot(_ context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
-	if uint64(epoch) > r.safeEpoch.Load() {
-		return protocol.Hash{}, errNotSafe
-	}
-	return protocol.Hash{byte(epoch)}, nil
-}
-
-func (r *modelRollup) GetCheckpoints(ctx context.Context, firstEpoch protocol.Uint64, _ int) ([][]protocol.Hash, error) {
-	root, err := r.GetEpochRoot(ctx, firstEpoch)
-	return [][]protocol.Hash{{{byte(firstEpoch), 1}, root}}, err
-}
-
-// startTracker returns a function that reports a summary and returns the view once the tracker is idle or retrying.
-func startTracker(t *testing.T, safeEpoch uint64) (*modelRollup, func(protocol.Summary) View) {
-	rollup := new(modelRollup)
-	rollup.safeEpoch.Store(safeEpoch)
-	tracker := NewTracker(&protocol.Genesis{BlocksPerEpoch: 2, BlocksPerSegment: 1}, rollup, protocol.Summary{})
-	go func() { _ = tracker.Run(t.Context()) }()
-	return rollup, func(summary protocol.Summary) View {
-		tracker.ObserveSummary(summary)
-		time.Sleep(2 * maxBackoff)
-		view, _ := tracker.Watch()
-		return view
+// requireCorrectChain requires that the view has the correct claim of every sealed epoch.
+func requireCorrectChain(t *testing.T, view View) {
+	t.Helper()
+	require.NoError(t, view.Err)
+	require.True(t, view.IsCurrent())
+	require.Len(t, view.Chain.Claims, int(view.SealedEpoch-view.ResolvedEpoch))
+	for _, claim := range view.Chain.Claims {
+		require.Equal(t, computeRoot(claim.Epoch, 0), claim.GetRoot())
+		require.Equal(t, computeSeal(claim.Epoch), claim.InputsRoot)
 	}
 }
 
 func TestTrackerJudgesOnlySealedEpochsThatTheRollupHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rollup, observe := startTracker(t, 2)
-		view := observe(protocol.Summary{SealedEpoch: 3})
+		f := &fixture{nodes: []nodeState{{finalizedEpoch: 2}}}
+		view := f.startTracker(t, newSummary(1, 0, 40))
 		require.Len(t, view.Chain.Claims, 2)
-		require.ErrorIs(t, view.Err, errNotSafe)
+		require.ErrorIs(t, view.Err, opstack.ErrLagging)
 		require.False(t, view.IsCurrent())
 
-		rollup.safeEpoch.Store(9)
-		view = observe(protocol.Summary{})
-		require.Len(t, view.Chain.Claims, 3)
+		view = f.changeNode(0, healthyNode)
+		requireCorrectChain(t, view)
 		require.Equal(t, view.Chain.FindClaim(2).ID, view.Chain.FindClaim(3).Parent)
-		require.True(t, view.IsCurrent())
 	})
 }
 
 func TestTrackerFollowsTheResolvedClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, observe := startTracker(t, 9)
-		claims := observe(protocol.Summary{SealedEpoch: 4}).Chain.Claims
+		f := &fixture{nodes: []nodeState{healthyNode}, wrongEpoch: 3}
+		claims := f.startTracker(t, newSummary(1, 0, 4)).Chain.Claims
 
-		view := observe(protocol.Summary{ResolvedEpoch: 1, ResolvedClaimID: claims[0].ID, ResolvedRoot: protocol.Hash{1}})
+		summary := newSummary(2, 1, 4)
+		summary.ResolvedClaimID = claims[0].ID
+		view := f.observeSummary(summary)
 		require.Equal(t, claims[1:], view.Chain.Claims)
 		require.Nil(t, view.Chain.FindClaim(1))
 
 		// Another claim with the correct final root.
-		view = observe(protocol.Summary{ResolvedEpoch: 2, ResolvedClaimID: protocol.Hash{77}, ResolvedRoot: protocol.Hash{2}})
-		require.Equal(t, protocol.Hash{77}, view.Chain.FindClaim(3).Parent)
-		require.True(t, view.IsCurrent())
+		summary = newSummary(3, 2, 4)
+		view = f.observeSummary(summary)
+		requireCorrectChain(t, view)
+		require.Equal(t, summary.ResolvedClaimID, view.Chain.FindClaim(3).Parent)
 
-		view = observe(protocol.Summary{ResolvedEpoch: 3, ResolvedClaimID: protocol.Hash{78}, ResolvedRoot: protocol.Hash{3, 31: 1}})
+		summary = newSummary(4, 3, 4)
+		summary.ResolvedRoot = computeRoot(3, 2)
+		view = f.observeSummary(summary)
 		require.ErrorIs(t, view.Err, ErrDiverged)
 		require.Empty(t, view.Chain.Claims)
 	})
 }
 
-func TestReadinessHasAGracePeriodOnlyAfterItsFirstPass(t *testing.T) {
+func TestNoChainExtendsAnEarlierWrongRoot(t *testing.T) {
+	for _, resolvedEpoch := range []protocol.Uint64{2, 1000, 5000} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &fixture{nodes: []nodeState{healthyNode}, wrongEpoch: 1}
+			view := f.startTracker(t, newSummary(1, resolvedEpoch, resolvedEpoch+1))
+			// Only a root that the check does not reach within maxHistoryDelay lets the agent start.
+			require.Equal(t, resolvedEpoch == 5000, view.IsCurrent())
+			time.Sleep(time.Minute)
+			view = f.observeSummary(newSummary(2, resolvedEpoch+1, resolvedEpoch+2))
+			require.ErrorIs(t, view.Err, ErrDiverged)
+			require.Empty(t, view.Chain.Claims)
+		})
+	}
+}
+
+func TestPrunedHistoryDoesNotStopTheTracker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		err := errNotSafe
-		r := &readiness{logger: slog.New(slog.DiscardHandler), checks: []func() error{func() error { return err }}}
-		require.ErrorIs(t, r.check(), errNotSafe)
-		err = nil
-		require.NoError(t, r.check())
-		err = errNotSafe
-		require.NoError(t, r.check())
-		time.Sleep(readinessGracePeriod)
-		require.ErrorIs(t, r.check(), errNotSafe)
+		f := &fixture{nodes: []nodeState{{delay: time.Hour}, {finalizedEpoch: 99, firstRetainedEpoch: 51}}}
+		requireCorrectChain(t, f.startTracker(t, newSummary(1, 50, 52)))
+	})
+}
+
+func TestNodeOnAnotherChainIsNeverUsed(t *testing.T) {
+	// From epoch 3 on, the fork has the sealed inputs again.
+	forked := nodeState{finalizedEpoch: 9, forkEpoch: 2}
+	for resolvedEpoch, expected := range map[protocol.Uint64]error{1: ErrOtherChain, 3: ErrDiverged} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &fixture{nodes: []nodeState{forked, {}}}
+			view := f.startTracker(t, newSummary(1, resolvedEpoch, 5))
+			require.ErrorIs(t, view.Err, expected)
+			require.Empty(t, view.Chain.Claims)
+
+			requireCorrectChain(t, f.changeNode(1, nodeState{finalizedEpoch: 9, delay: 50 * time.Millisecond}))
+			require.Len(t, f.tracker.listSourceErrors(), 1)
+		})
+	}
+}
+
+func TestNodesWithoutInputsNeedAMajority(t *testing.T) {
+	forked := nodeState{finalizedEpoch: 9, forkEpoch: 1, hidesInputs: true}
+	slow := nodeState{finalizedEpoch: 9, hidesInputs: true, delay: 100 * time.Millisecond}
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{nodes: []nodeState{forked, slow, {}}}
+		view := f.startTracker(t, newSummary(1, 0, 2))
+		require.ErrorIs(t, view.Err, ErrNodesDisagree)
+		require.Empty(t, view.Chain.Claims)
+		requireCorrectChain(t, f.changeNode(2, slow))
+	})
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{nodes: []nodeState{{delay: time.Hour}, slow}}
+		requireCorrectChain(t, f.startTracker(t, newSummary(1, 0, 2)))
+	})
+}
+
+func TestReplacedFinalizedBlocksAreJudgedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{nodes: []nodeState{{finalizedEpoch: 9, forkEpoch: 1, hidesInputs: true}}}
+		view := f.startTracker(t, newSummary(1, 0, 2))
+		require.Equal(t, computeRoot(2, 1), view.Chain.LastRoot)
+		requireCorrectChain(t, f.changeNode(0, healthyNode))
+	})
+}
+
+func TestRestoreDiscardsTheBackingAndAnOvertakenSummaryDoesNot(t *testing.T) {
+	current := newSummary(100, 3, 5)
+	resealed := newSummary(1<<32, 3, 5)
+	resealed.SubmissionCount--
+	for _, restored := range []protocol.Summary{newSummary(1<<32, 1, 2), newSummary(50, 3, 5), resealed} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &fixture{nodes: []nodeState{healthyNode}}
+			view := f.startTracker(t, current)
+			f.tracker.RecordBacking(view.Generation, 5, nil)
+			f.tracker.observeSummary(newSummary(99, 2, 4), position{eventCount: 99, submissionCount: 4})
+			require.EqualValues(t, 5, f.waitForView().BackedEpoch)
+
+			f.observeSummary(restored)
+			// The acknowledgement of a proposal from before the restore.
+			f.tracker.RecordBacking(view.Generation, 5, nil)
+			view = f.waitForView()
+			requireCorrectChain(t, view)
+			require.Equal(t, restored.SealedEpoch, view.SealedEpoch)
+			require.Equal(t, restored.ResolvedEpoch, view.BackedEpoch)
+		})
+	}
+}
+
+func TestRulesAreReadAgainUntilTheyAreCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{nodes: []nodeState{healthyNode}, rules: protocol.Rules{ConfigVersion: 1}}
+		f.startTracker(t, newSummary(1, 0, 0))
+		f.tracker.observeEvents([]protocol.Event{{Number: 2, Kind: protocol.EventConfigChanged, ConfigVersion: 2}})
+		require.Zero(t, f.waitForView().Rules.ConfigVersion)
+		f.mutex.Lock()
+		f.rules.ConfigVersion = 2
+		f.mutex.Unlock()
+		require.EqualValues(t, 2, f.waitForView().Rules.ConfigVersion)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -62,8 +63,17 @@ func isMethodRefused(err error) bool {
 
 // isDataError reports whether the node itself has answered that it lacks the data.
 func isDataError(err error) bool {
+	return isNodeError(err) || errors.Is(err, ErrLagging) || errors.Is(err, ErrHistoryChanged)
+}
+
+func isNodeError(err error) bool {
 	_, isRPCError := errors.AsType[rpc.Error](err)
-	return (isRPCError && !isRateLimited(err)) || errors.Is(err, ErrLagging) || errors.Is(err, ErrHistoryChanged)
+	return isRPCError && !isRateLimited(err)
+}
+
+// isUnexplained reports whether the node refused a block without saying if the block is too new or too old.
+func isUnexplained(err error) bool {
+	return isNodeError(err) && (!isPruned(err) || strings.Contains(err.Error(), "not produced yet"))
 }
 
 func newLaggingError(epoch, finalizedBlock protocol.Uint64) error {

@@ -51,18 +51,25 @@ func (n *Node) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protoco
 	}
 	block := n.genesis.EpochEndBlock(epoch)
 	root, err := n.getOutputRoot(ctx, block)
-	if !errors.Is(err, ErrPruned) {
+	if !isUnexplained(err) {
 		return root, err
 	}
-	// A node may describe a future block and a pruned one in the same words.
-	finalizedBlock, statusErr := n.getFinalizedBlock(ctx)
-	if statusErr != nil {
-		return root, statusErr
+	finalizedBlock, err := n.getFinalizedBlock(ctx)
+	if err != nil {
+		return root, err
 	}
 	if finalizedBlock < block {
 		return root, newLaggingError(epoch, finalizedBlock)
 	}
-	return n.getOutputRoot(ctx, block)
+	// A node that serves a later block between two refusals of this one has pruned it, in whatever words.
+	if _, err := n.getOutputRoot(ctx, finalizedBlock); err != nil {
+		return root, err
+	}
+	root, err = n.getOutputRoot(ctx, block)
+	if isUnexplained(err) && !errors.Is(err, ErrPruned) {
+		return root, fmt.Errorf("%w: %w", ErrPruned, err)
+	}
+	return root, err
 }
 
 // GetEpochs returns 1 to count consecutive finalized epochs from firstEpoch, or an ErrUnknown.

@@ -22,7 +22,10 @@ import (
 	"arbiter/protocol"
 )
 
-const maxEpoch = 1000
+const (
+	maxEpoch             = 1000
+	maxEpochsPerResponse = 64
+)
 
 // Environment is everything that an agent connects to.
 type Environment struct {
@@ -69,19 +72,31 @@ func (r rollupAPI) SyncStatus() (status opstack.SyncStatus) {
 	return status
 }
 
-// OutputAtBlock serves the genesis output, whose preimage is zero.
-func (rollupAPI) OutputAtBlock(protocol.Uint64) opstack.Output {
-	return opstack.Output{OutputRoot: opstack.OutputRootProof{}.Hash(), SyncStatus: new(opstack.SyncStatus)}
+// OutputAtBlock serves the last block of a segment. The model's state root is the previous output root.
+func (r rollupAPI) OutputAtBlock(block protocol.Uint64) (output opstack.Output) {
+	e := r.environment
+	if block > 0 {
+		claim := e.Claims[e.Domain.EpochOfBlock(block)]
+		roots := append([]protocol.Hash{claim.ParentRoot}, claim.Checkpoints...)
+		output.StateRoot = roots[(block-1)%e.Domain.BlocksPerEpoch/e.Domain.BlocksPerSegment]
+	}
+	output.BlockRef.Number = uint64(block)
+	output.OutputRoot = output.GetProof().Hash()
+	output.SyncStatus = new(r.SyncStatus())
+	return output
 }
 
 // GetEpochs serves the checkpoints of the safe epochs.
 func (r rollupAPI) GetEpochs(firstEpoch, count protocol.Uint64) (epochs []opstack.Epoch) {
-	for epoch := firstEpoch; epoch < firstEpoch+count && uint64(epoch) <= r.environment.SafeEpoch.Load(); epoch++ {
+	lastEpoch := min(firstEpoch+min(count, maxEpochsPerResponse)-1, protocol.Uint64(r.environment.SafeEpoch.Load()))
+	for epoch := firstEpoch; epoch <= lastEpoch; epoch++ {
 		checkpoints := protocol.HashesToBytes(r.environment.Claims[epoch].Checkpoints)
-		epochs = append(epochs, opstack.Epoch{Seal: protocol.Seal{Epoch: epoch}, Checkpoints: checkpoints})
+		epochs = append(epochs, opstack.Epoch{Seal: r.environment.getSeal(epoch), Checkpoints: checkpoints})
 	}
 	return epochs
 }
+
+func (e *Environment) getSeal(epoch protocol.Uint64) protocol.Seal { return *e.SignSeal(epoch).Seal }
 
 // RequireAccepted sends the submissions one after another.
 func (e *Environment) RequireAccepted(submissions ...*protocol.Submission) {

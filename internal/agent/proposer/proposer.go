@@ -3,6 +3,7 @@ package proposer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -14,32 +15,35 @@ import (
 	"arbiter/protocol"
 )
 
+// submissionWorkTime is a generous estimate of what one submission adds to the acknowledgement of a batch.
+const submissionWorkTime = time.Millisecond
+
 // Proposer is a bonded agent. A prover is a Proposer with further tasks.
 type Proposer struct {
 	*agent.Agent
 	Signer *protocol.Signer
 
-	// backedEpoch is the last epoch up to which each correct claim is resolved or backed by Signer.
-	backedEpoch atomic.Uint64
-	// lossDetected asks for all pending claims to be proposed again.
-	lossDetected chan struct{}
+	// balance is that of the last read of the account.
+	balance atomic.Pointer[protocol.Amount]
+	// isUnderfunded is set while the balance is below the bond in force or a scheduled one.
+	isUnderfunded atomic.Bool
 
 	mutex      sync.Mutex
 	maxAckTime time.Duration
 }
 
-// Run runs a proposer until ctx ends or its identity has no bond.
+// Run runs a proposer until ctx ends or its identity is eliminated.
 func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	p, err := Connect(ctx, config, runtime)
 	if err != nil {
 		return err
 	}
-	defer p.Arbiter.Close()
-	return p.Run(ctx, p.CheckReadiness, p.ProposeClaims, p.AuditProposals)
+	defer p.Close()
+	return p.Run(ctx, p.CheckReadiness, p.ProposeClaims, p.AuditAccount)
 }
 
-// Connect returns an error with the reason insufficient_bond or eliminated if the identity can't propose.
-// The caller runs ProposeClaims and AuditProposals, and closes Proposer.Arbiter.
+// Connect returns an error with the reason insufficient_bond or eliminated if the identity is not bonded.
+// The caller runs ProposeClaims and AuditAccount, and calls Close.
 func Connect(ctx context.Context, config Config, runtime *service.Runtime) (*Proposer, error) {
 	signer, err := config.Key.Load()
 	if err != nil {
@@ -49,51 +53,55 @@ func Connect(ctx context.Context, config Config, runtime *service.Runtime) (*Pro
 	if err != nil {
 		return nil, err
 	}
-	p := &Proposer{Agent: connection, Signer: signer, lossDetected: make(chan struct{}, 1)}
-	if _, err := p.getBondedAccount(ctx); err != nil {
-		p.Arbiter.Close()
+	p := &Proposer{Agent: connection, Signer: signer}
+	if err := p.checkInitialBond(ctx); err != nil {
+		p.Close()
 		return nil, err
 	}
-	p.AddGauge("arbiter_agent_backed_epoch", "Last epoch whose correct claim this agent has backed.",
-		func() float64 { return float64(p.backedEpoch.Load()) })
+	p.AddEpochGauge("arbiter_agent_backed_epoch", "Last epoch whose correct claim is resolved or backed by this agent.",
+		func(view agent.View) protocol.Uint64 { return view.BackedEpoch })
 	p.AddGauge("arbiter_agent_max_ack_seconds", "Longest time from the first send of a submission to its final answer.",
 		func() float64 { return p.recordAckTime(0).Seconds() })
+	p.AddGauge("arbiter_agent_underfunded", "1 if the balance is below the bond in force or a scheduled bond.",
+		func() float64 {
+			if p.isUnderfunded.Load() {
+				return 1
+			}
+			return 0
+		})
 	return p, nil
 }
 
-func (p *Proposer) getBondedAccount(ctx context.Context) (protocol.Account, error) {
-	account, err := p.Arbiter.GetAccount(ctx, p.Signer.Address())
-	switch {
-	case err != nil:
-		err = fmt.Errorf("read account %s: %w", p.Signer, err)
-	case account.Eliminated:
-		err = protocol.Errorf(protocol.ReasonEliminated, "account %s has been eliminated: check the rollup node, then bond a new key", p.Signer)
-	case account.Balance.Cmp(p.Domain.Bond) < 0:
-		err = protocol.Errorf(protocol.ReasonInsufficientBond,
-			"account %s has a balance of %s and needs a deposit of at least the bond, %s", p.Signer, account.Balance, p.Domain.Bond)
-	}
-	return account, err
-}
-
-// CheckReadiness returns nil if the correct claim of every sealed epoch is resolved or backed.
+// CheckReadiness returns nil if the correct claim of every sealed epoch is resolved or backed, and the next can be.
 func (p *Proposer) CheckReadiness() error {
 	view, _ := p.Tracker.Watch()
-	if backedEpoch := max(protocol.Uint64(p.backedEpoch.Load()), view.ResolvedEpoch); backedEpoch < view.SealedEpoch {
-		return fmt.Errorf("%d of %d sealed epochs are backed", backedEpoch, view.SealedEpoch)
+	switch {
+	case errors.Is(view.Err, agent.ErrDiverged):
+		return view.Err
+	case view.Refusal != nil:
+		return view.Refusal
+	case view.BackedEpoch < view.SealedEpoch:
+		return fmt.Errorf("%d of %d sealed epochs are backed", view.BackedEpoch, view.SealedEpoch)
 	}
-	return nil
+	return p.checkBalance(*p.balance.Load(), view.Rules.Parameters.Bond)
 }
 
 // SubmitAll signs the submissions and sends them in order, without waiting for each result.
+// A replica that delays them is bypassed.
 func (p *Proposer) SubmitAll(ctx context.Context, submissions ...*protocol.Submission) ([]client.Outcome, error) {
 	for _, submission := range submissions {
 		if _, err := p.Domain.Sign(submission, p.Signer); err != nil {
 			return nil, err
 		}
 	}
-	start := time.Now()
-	outcomes := p.Arbiter.SubmitAll(ctx, submissions)
-	p.recordAckTime(time.Since(start))
+	startTime := time.Now()
+	submit := func(ctx context.Context, arbiter *client.Client) ([]client.Outcome, error) {
+		outcomes := arbiter.SubmitAll(ctx, submissions)
+		return outcomes, outcomes[0].Err
+	}
+	// The outcomes hold the error.
+	outcomes, _ := agent.Hedge(ctx, p.Agent, time.Duration(len(submissions))*submissionWorkTime, submit)
+	p.recordAckTime(time.Since(startTime))
 	return outcomes, nil
 }
 

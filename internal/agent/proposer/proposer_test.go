@@ -78,9 +78,10 @@ func TestAuditRestoresLostProposals(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		defer p.Arbiter.Close()
-		p.backedEpoch.Store(2)
-		return p.Run(ctx, p.CheckReadiness, p.ProposeClaims, p.AuditProposals)
+		defer p.Close()
+		view, _ := p.Tracker.Watch()
+		p.Tracker.RecordBacking(view.Generation, 2, nil)
+		return p.Run(ctx, p.CheckReadiness, p.ProposeClaims, p.AuditAccount)
 	})
 	e.WaitUntil(func() bool { return countProposals(t, e, signer) == 2 })
 }

@@ -5,15 +5,22 @@ import (
 	"errors"
 	"time"
 
+	"arbiter/client"
 	"arbiter/internal/agent"
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/protocol"
 )
 
-// retryDelay passes before the schedule learns of a failure, because it repeats the action at once.
-const retryDelay = 20 * time.Millisecond
+// The delays pass before the schedule learns of a failure or of a held proof, because it repeats the action at once.
+const (
+	retryDelay = 20 * time.Millisecond
+	holdDelay  = 100 * time.Millisecond
+)
 
-var errProofHeld = errors.New("the proof could release a claim that has not been judged")
+// pageWorkTime is a generous estimate of a replica's work for one scan or query.
+const pageWorkTime = 100 * time.Millisecond
+
+var errProofHeld = errors.New("the proof could release a wrong or unjudged claim")
 
 func (p *prover) startActions(ctx context.Context, actions schedule.Actions) {
 	for _, job := range actions.CancelledJobs {
@@ -28,6 +35,9 @@ func (p *prover) startActions(ctx context.Context, actions schedule.Actions) {
 	for _, proof := range actions.Proofs {
 		p.workers.Go(func() { p.runProof(ctx, proof) })
 	}
+	for _, scan := range actions.Scans {
+		p.workers.Go(func() { p.runScan(ctx, scan) })
+	}
 	for _, query := range actions.Queries {
 		p.workers.Go(func() { p.runQuery(ctx, query) })
 	}
@@ -41,10 +51,25 @@ func (p *prover) waitAfterFailure(ctx context.Context, action string, err error)
 	}
 }
 
+// readArbiter runs the reads of an action, on further replicas if the first delays them.
+func readArbiter[T any](
+	ctx context.Context, p *prover, workTime time.Duration, read func(context.Context, schedule.Reader) (T, error),
+) (T, error) {
+	return agent.Hedge(ctx, p.Agent, workTime, func(ctx context.Context, arbiter *client.Client) (T, error) {
+		return read(ctx, arbiter)
+	})
+}
+
+func (p *prover) runScan(ctx context.Context, scan *schedule.Scan) {
+	result, err := readArbiter(ctx, p, pageWorkTime, scan.Run)
+	if err != nil {
+		p.waitAfterFailure(ctx, actionQuery, err)
+	}
+	p.sendInput(ctx, func() { p.schedule.FinishScan(scan, result) })
+}
+
 func (p *prover) runQuery(ctx context.Context, query *schedule.Query) {
-	queryCtx, cancel := context.WithTimeout(ctx, agent.RequestTimeout)
-	defer cancel()
-	divergences, err := p.Arbiter.GetDivergences(queryCtx, query.ReferenceID, query.ClaimIDs)
+	divergences, err := readArbiter(ctx, p, pageWorkTime, query.Run)
 	if err != nil {
 		p.waitAfterFailure(ctx, actionQuery, err)
 	}
@@ -72,31 +97,43 @@ func (p *prover) runJob(ctx, jobCtx context.Context, job *schedule.Job) {
 
 func (p *prover) runProof(ctx context.Context, proof *schedule.Proof) {
 	result, err := p.submitProof(ctx, proof)
-	switch reason := protocol.GetReason(err); {
+	outcome := schedule.ClassifyOutcome(err)
+	switch {
 	case err == nil:
 		p.metrics.acceptedProofs.WithLabelValues(string(result.Kind)).Inc()
 		p.metrics.eliminations.Add(float64(result.EliminatedCount))
-		p.Logger.Info("proof accepted", "kind", result.Kind, "epoch", uint64(result.Epoch), "eliminated_count", uint64(result.EliminatedCount))
-	case reason == protocol.ReasonNoFault, reason == protocol.ReasonClaimNotPending, reason == protocol.ReasonAlreadyProven,
-		errors.Is(err, errProofHeld):
-		// The events that explain this, such as another prover's proof, have not reached the schedule yet.
-		agent.Receive(ctx, time.After(retryDelay))
+		p.Logger.Info("proof accepted",
+			"kind", result.Kind, "epoch", uint64(result.Epoch), "eliminated_count", uint64(result.EliminatedCount))
+	case outcome == schedule.ProofDone:
+		// Another proof was first.
+	case errors.Is(err, errProofHeld):
+		outcome = schedule.ProofHeld
+		agent.Receive(ctx, time.After(holdDelay))
 	default:
 		p.waitAfterFailure(ctx, actionProof, err)
 	}
-	p.sendInput(ctx, func() { p.schedule.FinishProof(proof, err == nil) })
+	p.sendInput(ctx, func() {
+		p.schedule.FinishProof(proof, outcome)
+		// A job can deliver a receipt just after the reload that followed the revocation of its executor.
+		if protocol.GetReason(err) == protocol.ReasonInvalidReceipt {
+			p.schedule.Reload(p.pool.isReceiptUsable)
+		}
+	})
 }
 
 func (p *prover) submitProof(ctx context.Context, proof *schedule.Proof) (protocol.Result, error) {
-	summary, err := p.Arbiter.GetSummary(ctx)
+	startTime := time.Now()
+	isSafe, err := readArbiter(ctx, p, 0, proof.IsSafe)
 	if err != nil {
 		return protocol.Result{}, err
 	}
-	if !proof.Guard.Permits(summary) {
+	if !isSafe {
 		return protocol.Result{}, errProofHeld
 	}
-	// A claim made after the summary reaches its deadline one window later, so the retries must end before that.
-	ctx, cancel := context.WithTimeout(ctx, min(max(p.Domain.Window()/2, time.Second), agent.RequestTimeout))
+	// A claim made after the check reaches its deadline one window later, so the retries should end before that.
+	// A cluster that needed longer for the check itself gets time in proportion.
+	timeout := max(p.GetParameters().Window()/2, time.Second, 4*time.Since(startTime))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	outcomes, err := p.SubmitAll(ctx, proof.Submission)
 	if err != nil {

@@ -15,13 +15,21 @@ import (
 // Config is the prover's configuration file.
 type Config struct {
 	proposer.Config
-	DataDir       config.Path      `toml:"data_dir" comment:"Directory of the finished receipts. Losing it costs only the time to compute them again."`
-	RewardAddress protocol.Address `toml:"reward_address" comment:"Recipient of the prover's share of forfeited bonds. Its key need not be on this host."`
-	Executors     []string         `toml:"executors" comment:"host:port of every executor."`
-	JobTimeout    config.Duration  `toml:"job_timeout" comment:"How long one job may take, including its wait for a slot that another prover uses."`
-	Validity      bool             `toml:"validity" comment:"Prove every epoch, so that it resolves before its window ends. This costs one proof per segment of every epoch."`
-	TLS           pki.Files        `toml:"tls" comment:"Certificate with the role prover, for the executors."`
+
+	DataDir config.Path `toml:"data_dir" comment:"Directory of the finished receipts. Lost ones are computed again."`
+
+	RewardAddress protocol.Address `toml:"reward_address" comment:"Recipient of the prover's share of forfeited bonds."`
+
+	Executors []string `toml:"executors" comment:"host:port of every executor."`
+
+	JobTimeout config.Duration `toml:"job_timeout" comment:"Time without progress after which a job is restarted."`
+
+	Validity bool `toml:"validity" comment:"Prove every segment of every epoch, so that it resolves before its deadline."`
+
+	TLS pki.Files `toml:"tls" comment:"Certificate with the role prover. Omit it to use open executors as a guest."`
 }
+
+func (c *Config) hasCertificate() bool { return c.TLS != pki.Files{} }
 
 // DefaultConfig returns the values of the fields that a file omits.
 //
@@ -40,8 +48,10 @@ func (c *Config) Validate() error {
 		config.CheckRequired("reward_address", c.RewardAddress),
 		config.CheckRequired("executors", len(c.Executors)),
 		config.CheckRange("job_timeout", c.JobTimeout, config.Duration(time.Second), config.Duration(24*time.Hour)),
-		c.TLS.Validate("tls"),
 	)
+	if c.hasCertificate() {
+		err = errors.Join(err, c.TLS.Validate("tls"))
+	}
 	for index, address := range c.Executors {
 		err = errors.Join(err, config.CheckAddress("executors", address))
 		if slices.Contains(c.Executors[:index], address) {

@@ -11,12 +11,13 @@ import (
 
 	"arbiter/internal/agent"
 	"arbiter/internal/executor"
+	"arbiter/protocol"
 )
 
 const healthCheckInterval = 250 * time.Millisecond
 
 // ErrUnknownExecutor means that the arbiter would reject every receipt of an executor.
-var ErrUnknownExecutor = errors.New("the executor is not in the genesis")
+var ErrUnknownExecutor = errors.New("the executor is not one of the deployment's")
 
 // run checks each executor until ctx ends.
 func (p *pool) run(ctx context.Context) error {
@@ -35,24 +36,44 @@ func (p *pool) watchMember(ctx context.Context, m *member) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if wasUsable := p.recordHealth(m, info, err); errors.Is(err, ErrUnknownExecutor) && (isFirstCheck || !wasUsable) {
+		wasUsable := p.recordHealth(m, info, err)
+		if (isFirstCheck || !wasUsable) && p.isMisconfigured(info, err) {
 			return fmt.Errorf("executor %s: %w", m.address, err)
 		}
 		agent.Receive(ctx, time.After(healthCheckInterval))
 	}
 }
 
+// isMisconfigured tells a wrong configuration from a key that governance has revoked or has yet to appoint.
+func (p *pool) isMisconfigured(info executor.Info, err error) bool {
+	isOnlyInitialExecutor := len(p.members) == 1 && p.getRules().GovernanceCount == 0
+	return errors.Is(err, ErrUnknownExecutor) && (info.GenesisHash != p.domain.GenesisHash || isOnlyInitialExecutor)
+}
+
 func (p *pool) checkMember(ctx context.Context, m *member) (executor.Info, error) {
 	info, err := m.client.GetInfo(ctx)
-	switch {
-	case err != nil:
-		err = fmt.Errorf("health check: %w", err)
-	case !slices.Contains(p.domain.Executors, info.Address):
-		err = fmt.Errorf("%w: its receipt key has address %s, expected one of %v", ErrUnknownExecutor, info.Address, p.domain.Executors)
-	case info.GenesisHash != p.domain.GenesisHash:
-		err = fmt.Errorf("%w: it signs for genesis %s, expected %s", ErrUnknownExecutor, info.GenesisHash, p.domain.GenesisHash)
+	if err != nil {
+		return info, fmt.Errorf("health check: %w", err)
 	}
-	return info, err
+	if err := p.checkKey(info.Address); err != nil {
+		return info, err
+	}
+	if info.GenesisHash != p.domain.GenesisHash {
+		return info, fmt.Errorf("%w: it signs for genesis %s, expected %s",
+			ErrUnknownExecutor, info.GenesisHash, p.domain.GenesisHash)
+	}
+	if info.NotReadyReason != "" {
+		return info, fmt.Errorf("the executor is not ready: %q", info.NotReadyReason)
+	}
+	return info, nil
+}
+
+func (p *pool) checkKey(address protocol.Address) error {
+	executors := p.getRules().Parameters.Executors
+	if slices.Contains(executors, address) {
+		return nil
+	}
+	return fmt.Errorf("%w: its receipt key has address %s, expected one of %v", ErrUnknownExecutor, address, executors)
 }
 
 // recordHealth returns whether any executor has ever passed.
@@ -60,7 +81,8 @@ func (p *pool) recordHealth(m *member, info executor.Info, err error) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil {
-		m.info, p.wasUsable = info, true
+		m.info = info
+		p.wasUsable = true
 	}
 	p.setError(m, err)
 	return p.wasUsable
@@ -74,8 +96,5 @@ func (p *pool) setError(m *member, err error) {
 		p.logger.Warn("executor is unusable", "executor", m.address, "error", err)
 	}
 	m.err = err
-	select {
-	case p.capacityChanged <- struct{}{}:
-	default:
-	}
+	p.notifyCapacityChange()
 }

@@ -3,8 +3,6 @@ package prover
 import (
 	"context"
 
-	"arbiter/internal/agent"
-	"arbiter/internal/agent/prover/mirror"
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/protocol"
 )
@@ -12,16 +10,18 @@ import (
 // runSchedule feeds the schedule and starts a goroutine for each of its actions, until ctx ends.
 func (p *prover) runSchedule(ctx context.Context) error {
 	defer p.workers.Wait()
-	tree := p.loadTree(ctx)
-	if tree == nil {
-		return nil
-	}
-	p.schedule = schedule.New(p.options, tree)
-	eventCount := tree.EventCount
-	p.workers.Go(func() { p.followEvents(ctx, eventCount) })
+	view, _ := p.Tracker.Watch()
+	p.schedule = schedule.New(p.options, view)
+	p.options.Receipts = nil
+	rules := view.Rules
 	for ctx.Err() == nil {
-		view, chainChanged := p.Tracker.Watch()
-		p.schedule.SetChain(view.Chain)
+		view, viewChanged := p.Tracker.Watch()
+		p.schedule.SetView(view)
+		if view.Rules != rules {
+			// Executors may have been revoked, and endorsements changed.
+			rules = view.Rules
+			p.schedule.Reload(p.pool.isReceiptUsable)
+		}
 		p.schedule.SetCapacity(p.pool.getCapacity())
 		p.startActions(ctx, p.schedule.Plan())
 		p.status.Store(new(p.schedule.GetStatus()))
@@ -31,7 +31,7 @@ func (p *prover) runSchedule(ctx context.Context) error {
 			for range len(p.inputs) {
 				(<-p.inputs)()
 			}
-		case <-chainChanged:
+		case <-viewChanged:
 		case <-p.pool.capacityChanged:
 		case <-ctx.Done():
 		}
@@ -46,32 +46,20 @@ func (p *prover) sendInput(ctx context.Context, input func()) {
 	}
 }
 
-// loadTree returns nil only when ctx ends.
-func (p *prover) loadTree(ctx context.Context) *mirror.Tree {
-	for backoff := new(agent.Backoff); ; backoff.Wait(ctx) {
-		tree, err := mirror.Load(ctx, p.Arbiter)
-		if err == nil || ctx.Err() != nil {
-			return tree
-		}
-		p.Logger.Warn("loading the pending claims failed and will be retried", "error", err)
+// offerInput drops an observation if the schedule is behind. The schedule notices the gap and reads what it missed.
+func (p *prover) offerInput(input func()) {
+	select {
+	case p.inputs <- input:
+	default:
 	}
 }
 
-// followEvents streams the events after eventCount, and loads the tree again whenever the stream has a gap.
-func (p *prover) followEvents(ctx context.Context, eventCount protocol.Uint64) {
-	for {
-		for update, err := range p.Arbiter.StreamEvents(ctx, eventCount+1) {
-			if err == nil {
-				p.sendInput(ctx, func() { p.schedule.ApplyUpdate(update) })
-			} else if ctx.Err() == nil {
-				p.Logger.Warn("the event stream ended", "error", err)
-			}
-		}
-		tree := p.loadTree(ctx)
-		if tree == nil {
-			return
-		}
-		eventCount = tree.EventCount
-		p.sendInput(ctx, func() { p.schedule.ReplaceTree(tree) })
-	}
+// ObserveSummary implements agent.Observer.
+func (p *prover) ObserveSummary(summary protocol.Summary) {
+	p.offerInput(func() { p.schedule.ObserveSummary(summary) })
+}
+
+// ObserveEvents implements agent.Observer.
+func (p *prover) ObserveEvents(events []protocol.Event) {
+	p.offerInput(func() { p.schedule.ObserveEvents(events) })
 }

@@ -1,6 +1,7 @@
 package prover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,15 +17,14 @@ import (
 )
 
 var (
-	errNoExecutor   = errors.New("no executor is usable")
-	errNotChecked   = errors.New("the first health check has not finished")
-	errWrongReceipt = errors.New("the receipt does not state the job's transition")
+	errNoExecutor = errors.New("no executor is usable")
+	errNotChecked = errors.New("the first health check has not finished")
 )
 
 // executorClient is the methods of executor.Client that the pool uses.
 type executorClient interface {
 	GetInfo(ctx context.Context) (executor.Info, error)
-	Prove(ctx context.Context, job executor.Job) (protocol.Receipt, error)
+	ProveWithOptions(ctx context.Context, job executor.Job, options executor.ProveOptions) (protocol.Receipt, error)
 	Close() error
 }
 
@@ -35,16 +35,25 @@ type member struct {
 
 	info executor.Info
 	// err is why the executor gets no jobs, or nil.
-	err      error
-	jobCount int
-	// failureCount counts the failed jobs since the last finished one.
-	failureCount int
+	err error
+	// attemptCount counts this prover's calls, and stalledCount those that have a slot and make no progress.
+	attemptCount, stalledCount int
+	// penaltyEndTime is the time until which other executors are preferred, after this one has failed a job.
+	penaltyEndTime time.Time
+	// timeout replaces job_timeout once it is longer. It doubles whenever it expires.
+	timeout time.Duration
+	// jobDuration is a slowly decaying maximum of the durations of the finished jobs.
+	jobDuration time.Duration
 }
+
+func (m *member) getProofTime() time.Duration { return max(m.info.ProofCost, m.jobDuration) }
 
 // pool runs jobs on the usable executors. It is safe for concurrent use.
 type pool struct {
-	config          *Config
-	domain          *protocol.Domain
+	config *Config
+	domain *protocol.Domain
+	// getRules returns the rules in force.
+	getRules        func() *protocol.Rules
 	logger          *slog.Logger
 	members         []*member
 	capacityChanged chan struct{}
@@ -54,17 +63,26 @@ type pool struct {
 	wasUsable bool
 }
 
-func newPool(config *Config, domain *protocol.Domain, logger *slog.Logger) *pool {
-	return &pool{config: config, domain: domain, logger: logger, capacityChanged: make(chan struct{}, 1)}
+func newPool(config *Config, domain *protocol.Domain, getRules func() *protocol.Rules, logger *slog.Logger) *pool {
+	return &pool{
+		config: config, domain: domain, getRules: getRules, logger: logger, capacityChanged: make(chan struct{}, 1),
+	}
 }
 
-func (p *pool) dialExecutors() error {
-	identity, err := p.config.TLS.Load(pki.RoleProver)
-	if err != nil {
-		return err
+// dialExecutors authenticates with the prover's certificate, or as a guest with its bonded key if it has none.
+func (p *pool) dialExecutors(signer *protocol.Signer) error {
+	dial := func(address string) (*executor.Client, error) {
+		return executor.NewGuestClient(address, p.domain.GenesisHash, signer)
+	}
+	if p.config.hasCertificate() {
+		identity, err := p.config.TLS.Load(pki.RoleProver)
+		if err != nil {
+			return err
+		}
+		dial = func(address string) (*executor.Client, error) { return executor.NewClient(address, identity) }
 	}
 	for _, address := range p.config.Executors {
-		client, err := executor.NewClient(address, identity)
+		client, err := dial(address)
 		if err != nil {
 			return fmt.Errorf("executor %s: %w", address, err)
 		}
@@ -83,16 +101,31 @@ func (p *pool) close() {
 	}
 }
 
+// getCapacity omits executors with a stalled job, unless all have one. The slots that the others free then go to the
+// stalled jobs, not to less urgent new ones.
 func (p *pool) getCapacity() (capacity schedule.Capacity) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	stalledSlotCount := 0
 	for _, m := range p.members {
-		capacity.ProofTime = max(capacity.ProofTime, m.info.ProofCost)
-		if m.err == nil {
+		capacity.ProofTime = max(capacity.ProofTime, m.getProofTime())
+		switch {
+		case m.err != nil:
+		case m.stalledCount > 0:
+			stalledSlotCount += m.info.Slots
+		default:
 			capacity.SlotCount += m.info.Slots
 		}
 	}
+	capacity.SlotCount = cmp.Or(capacity.SlotCount, stalledSlotCount)
 	return capacity
+}
+
+func (p *pool) notifyCapacityChange() {
+	select {
+	case p.capacityChanged <- struct{}{}:
+	default:
+	}
 }
 
 // getErrors returns one error per unusable executor.
@@ -114,64 +147,53 @@ func (p *pool) checkReadiness() error {
 	return nil
 }
 
-// computeReceipt runs a job on one executor and verifies the result.
-func (p *pool) computeReceipt(ctx context.Context, job *schedule.Job) (*protocol.Receipt, error) {
-	jobCtx, cancel := context.WithTimeout(ctx, time.Duration(p.config.JobTimeout))
-	defer cancel()
-	m := p.acquireSlot()
-	if m == nil {
-		return nil, errNoExecutor
-	}
-	receipt, err := m.client.Prove(jobCtx, executor.Job{
-		Epoch: job.Epoch, Segment: job.Segment, InputsRoot: job.InputsRoot, PreRoot: job.PreRoot, Beneficiary: p.config.RewardAddress,
-	})
-	if err == nil {
-		err = p.verifyReceipt(job, &receipt)
-	}
-	p.releaseSlot(m, err, ctx.Err() != nil)
-	if err != nil {
-		return nil, fmt.Errorf("epoch %d segment %d on executor %s: %w", job.Epoch, job.Segment, m.address, err)
-	}
-	return &receipt, nil
-}
-
-func (p *pool) verifyReceipt(job *schedule.Job, receipt *protocol.Receipt) error {
-	if !job.IsProvenBy(receipt) || receipt.Beneficiary != p.config.RewardAddress {
-		return fmt.Errorf("%w: it has postRoot %s, and the rollup node has %s", errWrongReceipt, receipt.PostRoot, job.PostRoot)
-	}
-	return p.domain.VerifyReceipt(receipt)
-}
-
-// acquireSlot returns nil if no executor is usable. Among those with a free slot it prefers the fewest failures, so
-// that an executor that passes health checks but fails jobs doesn't get the most urgent job again and again.
-// All slots can look busy for a moment, while a cancelled job has not returned yet.
-func (p *pool) acquireSlot() (best *member) {
+// acquireMember returns the best usable executor for a segment that is not in excluded, or nil.
+// That is the first in the segment's ring that this prover has not filled and that has no penalty.
+func (p *pool) acquireMember(segment protocol.Uint64, excluded []*member) *member {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	getRank := func(m *member) []int {
-		load := m.jobCount - m.info.Slots
-		return []int{max(load, -1), m.failureCount, load}
+	ring := slices.DeleteFunc(p.listRing(segment), func(m *member) bool { return slices.Contains(excluded, m) })
+	if len(ring) == 0 {
+		return nil
 	}
-	for _, m := range p.members {
-		if m.err == nil && (best == nil || slices.Compare(getRank(m), getRank(best)) < 0) {
-			best = m
+	now := time.Now()
+	getRank := func(m *member) int {
+		switch {
+		case m.attemptCount >= m.info.Slots:
+			return 2
+		case now.Before(m.penaltyEndTime) || m.stalledCount > 0:
+			return 1
 		}
+		return 0
 	}
-	if best != nil {
-		best.jobCount++
-	}
+	best := slices.MinFunc(ring, func(a, b *member) int { return cmp.Compare(getRank(a), getRank(b)) })
+	best.attemptCount++
 	return best
 }
 
-// releaseSlot frees a slot. After a failure the executor gets no new job until its next health check passes.
-func (p *pool) releaseSlot(m *member, err error, isCancelled bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	m.jobCount--
-	if err == nil {
-		m.failureCount = 0
-	} else if !isCancelled {
-		m.failureCount++
-		p.setError(m, err)
+// listRing returns the usable executors in the order in which a segment tries them. It requires the mutex.
+//
+// Each executor comes first for a contiguous range of segments, in proportion to its slots, so an epoch that fits the
+// slots starts without a collision. The order does not depend on the prover. So provers that share executors send an
+// equal job to the same one, which computes it once.
+func (p *pool) listRing(segment protocol.Uint64) []*member {
+	var ring []*member
+	slotCount := 0
+	for _, m := range p.members {
+		if m.err == nil {
+			ring = append(ring, m)
+			slotCount += m.info.Slots
+		}
 	}
+	slices.SortFunc(ring, func(a, b *member) int {
+		return cmp.Or(a.info.Address.Cmp(b.info.Address), cmp.Compare(a.address, b.address))
+	})
+	slot := int(segment) * slotCount / p.domain.SegmentCount()
+	for index, m := range ring {
+		slot -= m.info.Slots
+		if slot < 0 {
+			return slices.Concat(ring[index:], ring[:index])
+		}
+	}
+	return ring
 }

@@ -1,90 +1,26 @@
 package prover
 
 import (
-	"context"
-	"log/slog"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/agent/prover/schedule"
 	"arbiter/internal/executor"
-	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
-
-// fakeExecutor returns one fixed receipt for every job, or never answers if it has none.
-type fakeExecutor struct {
-	info     atomic.Pointer[executor.Info]
-	receipt  *protocol.Receipt
-	jobCount atomic.Int32
-}
-
-func (e *fakeExecutor) GetInfo(context.Context) (executor.Info, error) {
-	if info := e.info.Load(); info != nil {
-		return *info, nil
-	}
-	return executor.Info{}, executor.ErrUnavailable
-}
-
-func (e *fakeExecutor) Prove(ctx context.Context, _ executor.Job) (protocol.Receipt, error) {
-	e.jobCount.Add(1)
-	if e.receipt != nil {
-		return *e.receipt, nil
-	}
-	<-ctx.Done()
-	return protocol.Receipt{}, ctx.Err()
-}
-
-func (e *fakeExecutor) Close() error { return nil }
-
-type poolFixture struct {
-	*pool
-	info    executor.Info
-	receipt protocol.Receipt
-	job     *schedule.Job
-	exited  chan error
-}
-
-func newPoolFixture(t *testing.T) *poolFixture {
-	deployment, config := nodetest.NewDeployment(t), DefaultConfig()
-	config.RewardAddress = beneficiary
-	receipt := deployment.SignReceipts(deployment.ComputeChild(deployment.GetGenesisClaim()), beneficiary)[0]
-	return &poolFixture{
-		pool: newPool(&config, deployment.Domain, slog.New(slog.DiscardHandler)), receipt: receipt, exited: make(chan error, 1),
-		info: executor.Info{Address: deployment.Executor.Address(), GenesisHash: deployment.Domain.GenesisHash, Slots: 2},
-		job:  &schedule.Job{Epoch: 1, InputsRoot: receipt.InputsRoot, PreRoot: receipt.PreRoot, PostRoot: receipt.PostRoot},
-	}
-}
-
-func (f *poolFixture) addExecutor(receipt *protocol.Receipt) *fakeExecutor {
-	added := &fakeExecutor{receipt: receipt}
-	added.info.Store(new(f.info))
-	f.addMember("fake", added)
-	return added
-}
-
-func (f *poolFixture) startPool(t *testing.T) {
-	go func() { f.exited <- f.run(t.Context()) }()
-	synctest.Wait()
-}
 
 func waitForHealthChecks() { time.Sleep(healthCheckInterval + time.Millisecond) }
 
 func TestPoolFillsEachExecutorUpToItsSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newPoolFixture(t)
-		small := f.addExecutor(nil)
-		f.info.Slots = 5
-		large := f.addExecutor(nil)
+		small := f.addExecutor(2)
+		large := f.addExecutor(5)
 		f.startPool(t)
-		for range f.getCapacity().SlotCount {
-			go func() { _, _ = f.computeReceipt(t.Context(), f.job) }()
-		}
-		synctest.Wait()
+		require.Equal(t, proofCost, f.proveSegments(t, f.getCapacity().SlotCount, f.pool))
 		require.Equal(t, []int32{2, 5}, []int32{small.jobCount.Load(), large.jobCount.Load()})
 
 		large.info.Store(nil)
@@ -98,28 +34,106 @@ func TestPoolFillsEachExecutorUpToItsSlots(t *testing.T) {
 }
 
 func TestPoolAvoidsAnExecutorThatPassesHealthChecksButFailsJobs(t *testing.T) {
-	faults := map[string]func(protocol.Receipt) *protocol.Receipt{
-		"no answer":         func(protocol.Receipt) *protocol.Receipt { return nil },
-		"wrong post-root":   func(r protocol.Receipt) *protocol.Receipt { r.PostRoot[0]++; return &r },
-		"wrong beneficiary": func(r protocol.Receipt) *protocol.Receipt { r.Beneficiary[0]++; return &r },
-		"wrong signature":   func(r protocol.Receipt) *protocol.Receipt { r.Signature[9]++; return &r },
+	faults := map[string]func(*protocol.Receipt){
+		"wrong post-root":   func(r *protocol.Receipt) { r.PostRoot[0]++ },
+		"wrong beneficiary": func(r *protocol.Receipt) { r.Beneficiary[0]++ },
+		"wrong signature":   func(r *protocol.Receipt) { r.Signature[9]++ },
 	}
 	for name, corrupt := range faults {
 		synctest.Test(t, func(t *testing.T) {
 			f := newPoolFixture(t)
-			f.addExecutor(corrupt(f.receipt))
-			f.addExecutor(&f.receipt)
+			faulty := f.addExecutor(2)
+			faulty.corrupt = corrupt
+			f.addExecutor(2)
 			f.startPool(t)
-			_, err := f.computeReceipt(t.Context(), f.job)
-			require.Error(t, err, name)
+			require.Equal(t, 2*proofCost, f.proveSegments(t, 1, f.pool), name)
 
 			waitForHealthChecks()
 			require.Empty(t, f.getErrors(), name)
-			receipt, err := f.computeReceipt(t.Context(), f.job)
-			require.NoError(t, err, name)
-			require.Equal(t, f.receipt, *receipt, name)
+			require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool), name)
+			require.EqualValues(t, 1, faulty.jobCount.Load(), name)
 		})
 	}
+}
+
+func TestJobTimeoutBelowTheProofCostRestartsNothing(t *testing.T) {
+	for _, isVersion1 := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newPoolFixture(t)
+			f.config.JobTimeout = config.Duration(time.Second)
+			f.addExecutor(1).isVersion1 = isVersion1
+			f.startPool(t)
+			require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool))
+		})
+	}
+}
+
+func TestJobTimeoutGrowsForAnExecutorThatReportsNeitherProgressNorCost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		f.config.JobTimeout = config.Duration(time.Second)
+		f.info.ProofCost = 0
+		f.addExecutor(1).isVersion1 = true
+		f.startPool(t)
+		require.Less(t, f.proveSegments(t, 1, f.pool), 3*proofCost)
+		require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool))
+	})
+}
+
+func TestStalledJobMovesToAnIdleExecutor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		f.addExecutor(1).isStalled = true
+		f.addExecutor(1)
+		f.startPool(t)
+		require.LessOrEqual(t, f.proveSegments(t, 1, f.pool), proofCost+stallTimeout+2*heartbeatInterval)
+		require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool))
+	})
+}
+
+func TestTwoProversShareEveryJob(t *testing.T) {
+	for _, slotCounts := range [][]int{{20, 20, 20}, {32, 8, 24}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newPoolFixture(t)
+			for _, slotCount := range slotCounts {
+				f.addExecutor(slotCount)
+			}
+			f.startPool(t)
+			require.Equal(t, proofCost, f.proveSegments(t, segmentCount, f.pool, f.startSecondPool(t)))
+			require.Equal(t, segmentCount, f.countJobs())
+		})
+	}
+}
+
+func TestSilentExecutorCostsOneMoreProvingTime(t *testing.T) {
+	for _, lossTime := range []time.Duration{proofCost / 2, proofCost - time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newPoolFixture(t)
+			lost := f.addExecutor(20)
+			f.addExecutor(20)
+			f.addExecutor(20)
+			f.startPool(t)
+			second := f.startSecondPool(t)
+			time.AfterFunc(lossTime, func() { lost.info.Store(nil) })
+			require.LessOrEqual(t, f.proveSegments(t, segmentCount, f.pool, second), 2*proofCost+time.Second)
+		})
+	}
+}
+
+func TestPoolFollowsTheExecutorsInForce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		f.addExecutor(1)
+		appointed := f.rules.Swap(&protocol.Rules{GovernanceCount: 1})
+		f.startPool(t)
+		require.ErrorIs(t, f.checkReadiness(), ErrUnknownExecutor)
+		require.False(t, f.isReceiptUsable(&f.receipts[0]))
+
+		f.rules.Store(appointed)
+		waitForHealthChecks()
+		require.NoError(t, f.checkReadiness())
+		require.True(t, f.isReceiptUsable(&f.receipts[0]))
+	})
 }
 
 func TestUnknownExecutorIsFatalOnlyAtStart(t *testing.T) {
@@ -129,11 +143,11 @@ func TestUnknownExecutorIsFatalOnlyAtStart(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			starting := newPoolFixture(t)
 			change(&starting.info)
-			starting.addExecutor(nil)
+			starting.addExecutor(1)
 			require.ErrorIs(t, starting.run(t.Context()), ErrUnknownExecutor)
 
 			running := newPoolFixture(t)
-			replaced := running.addExecutor(nil)
+			replaced := running.addExecutor(1)
 			running.startPool(t)
 			change(&running.info)
 			replaced.info.Store(&running.info)

@@ -14,12 +14,14 @@ import (
 	"arbiter/internal/agent/proposer"
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/internal/platform/service"
+	"arbiter/protocol"
 )
 
 const (
-	// maxEventLagMs is how far a ready prover's schedule may be behind the arbiter.
-	maxEventLagMs = 1000
-	pruneInterval = time.Second
+	// maxLagMs is how far a ready prover's schedule may be behind the arbiter.
+	maxLagMs       = 1000
+	inputQueueSize = 256
+	pruneInterval  = time.Second
 )
 
 type prover struct {
@@ -27,7 +29,7 @@ type prover struct {
 	pool    *pool
 	store   *receiptStore
 	metrics metrics
-	// status is nil until the pending claims have been loaded.
+	// status is nil until the first plan.
 	status atomic.Pointer[schedule.Status]
 
 	// inputs carries functions to the goroutine of runSchedule, which owns the fields below.
@@ -38,36 +40,45 @@ type prover struct {
 	workers   sync.WaitGroup
 }
 
-// Run runs a prover until ctx ends or its identity has no bond.
+// Run runs a prover until ctx ends or its identity is eliminated.
 func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	bonded, err := proposer.Connect(ctx, config.Config, runtime)
 	if err != nil {
 		return err
 	}
-	defer bonded.Arbiter.Close()
+	defer bonded.Close()
 	p := &prover{
-		Proposer: bonded, inputs: make(chan func(), 64), cancelJob: map[*schedule.Job]context.CancelFunc{},
-		options: schedule.Options{Genesis: &bonded.Domain.Genesis, Prover: bonded.Signer.Address(), ProvesEveryEpoch: config.Validity},
+		Proposer: bonded, inputs: make(chan func(), inputQueueSize), cancelJob: map[*schedule.Job]context.CancelFunc{},
+		options: schedule.Options{
+			Genesis: &bonded.Domain.Genesis, Beneficiary: config.RewardAddress, ProvesEveryEpoch: config.Validity,
+		},
 	}
-	if p.store, p.options.Receipts, err = openReceiptStore(string(config.DataDir), p.Domain, config.RewardAddress); err != nil {
+	p.Observer = p
+	p.pool = newPool(&config, p.Domain, p.getRules, p.Logger)
+	defer p.pool.close()
+	p.store, p.options.Receipts, err = openReceiptStore(string(config.DataDir), p.Domain, p.pool.isReceiptUsable)
+	if err != nil {
 		return err
 	}
 	defer p.store.Close()
-	p.pool = newPool(&config, p.Domain, p.Logger)
-	defer p.pool.close()
-	if err := p.pool.dialExecutors(); err != nil {
+	if err := p.pool.dialExecutors(p.Signer); err != nil {
 		return err
 	}
 	p.registerMetrics(runtime.Registry)
-	return p.Run(ctx, p.checkReadiness, p.ProposeClaims, p.AuditProposals, p.pool.run, p.runSchedule, p.pruneReceipts)
+	return p.Run(ctx, p.checkReadiness, p.ProposeClaims, p.AuditAccount, p.pool.run, p.runSchedule, p.pruneReceipts)
+}
+
+func (p *prover) getRules() *protocol.Rules {
+	view, _ := p.Tracker.Watch()
+	return view.Rules
 }
 
 func (p *prover) checkReadiness() error {
 	switch status := p.status.Load(); {
-	case status == nil:
+	case status == nil || status.IsLoading:
 		return errors.New("loading the pending claims")
-	case status.LagMs > maxEventLagMs:
-		return fmt.Errorf("the applied events are %d ms behind the arbiter", status.LagMs)
+	case status.LagMs > maxLagMs:
+		return fmt.Errorf("the known claims are %d ms behind the arbiter", status.LagMs)
 	}
 	return errors.Join(p.CheckReadiness(), p.pool.checkReadiness())
 }

@@ -30,21 +30,27 @@ type receiptStore struct {
 	epochs map[protocol.Uint64]bool
 }
 
-// openReceiptStore locks the directory, and returns its intact receipts that name the beneficiary.
-func openReceiptStore(directory string, domain *protocol.Domain, beneficiary protocol.Address) (*receiptStore, []protocol.Receipt, error) {
-	lock, err := datadir.Open(directory, datadir.Pin{Service: "prover", FormatVersion: formatVersion, GenesisHash: domain.GenesisHash})
+// receiptFilter checks a receipt's signature and beneficiary.
+type receiptFilter func(*protocol.Receipt) bool
+
+// openReceiptStore locks the directory, and returns its receipts for which isUsable returns true.
+func openReceiptStore(
+	directory string, domain *protocol.Domain, isUsable receiptFilter,
+) (*receiptStore, []protocol.Receipt, error) {
+	pin := datadir.Pin{Service: "prover", FormatVersion: formatVersion, GenesisHash: domain.GenesisHash}
+	lock, err := datadir.Open(directory, pin)
 	if err != nil {
 		return nil, nil, err
 	}
 	store := &receiptStore{Closer: lock, directory: directory, epochs: map[protocol.Uint64]bool{}}
-	receipts, err := store.loadReceipts(domain, beneficiary)
+	receipts, err := store.loadReceipts(isUsable)
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("read the stored receipts: %w", err), lock.Close())
 	}
 	return store, receipts, nil
 }
 
-func (s *receiptStore) loadReceipts(domain *protocol.Domain, beneficiary protocol.Address) (receipts []protocol.Receipt, err error) {
+func (s *receiptStore) loadReceipts(isUsable receiptFilter) (receipts []protocol.Receipt, err error) {
 	entries, err := os.ReadDir(s.directory)
 	for _, entry := range entries {
 		var epoch protocol.Uint64
@@ -56,16 +62,16 @@ func (s *receiptStore) loadReceipts(domain *protocol.Domain, beneficiary protoco
 			return nil, err
 		}
 		s.epochs[epoch] = true
-		receipts = append(receipts, decodeReceipts(data, domain, beneficiary)...)
+		receipts = append(receipts, decodeReceipts(data, isUsable)...)
 	}
 	return receipts, err
 }
 
-// decodeReceipts skips each line that is not a valid receipt for the beneficiary.
-func decodeReceipts(data []byte, domain *protocol.Domain, beneficiary protocol.Address) (receipts []protocol.Receipt) {
+// decodeReceipts skips each line that is not a usable receipt.
+func decodeReceipts(data []byte, isUsable receiptFilter) (receipts []protocol.Receipt) {
 	for line := range bytes.Lines(data) {
 		var receipt protocol.Receipt
-		if json.Unmarshal(line, &receipt) == nil && receipt.Beneficiary == beneficiary && domain.VerifyReceipt(&receipt) == nil {
+		if json.Unmarshal(line, &receipt) == nil && isUsable(&receipt) {
 			receipts = append(receipts, receipt)
 		}
 	}

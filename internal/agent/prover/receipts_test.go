@@ -14,16 +14,23 @@ import (
 
 var beneficiary = protocol.Address{7}
 
+// newReceiptFilter returns the filter of a prover under the rules of the genesis.
+func newReceiptFilter(domain *protocol.Domain) receiptFilter {
+	getRules := func() *protocol.Rules { return new(domain.GetInitialRules()) }
+	return newPool(&Config{RewardAddress: beneficiary}, domain, getRules, nil).isReceiptUsable
+}
+
 func TestStoreReturnsOnlyIntactReceiptsOfUnresolvedEpochs(t *testing.T) {
 	deployment, directory := nodetest.NewDeployment(t), t.TempDir()
 	first := deployment.ComputeChild(deployment.GetGenesisClaim())
 	second := deployment.ComputeChild(first)
 	receipts := deployment.SignReceipts(second, beneficiary)
-	store, loaded, err := openReceiptStore(directory, deployment.Domain, beneficiary)
+	store, loaded, err := openReceiptStore(directory, deployment.Domain, newReceiptFilter(deployment.Domain))
 	require.NoError(t, err)
 	require.Empty(t, loaded)
 
-	resolved, otherBeneficiary := deployment.SignReceipts(first, beneficiary)[0], deployment.SignReceipts(second, protocol.Address{8})[0]
+	resolved := deployment.SignReceipts(first, beneficiary)[0]
+	otherBeneficiary := deployment.SignReceipts(second, protocol.Address{8})[0]
 	corrupt, torn := receipts[1], receipts[2]
 	corrupt.PostRoot[0] ^= 1
 	for _, receipt := range []protocol.Receipt{resolved, otherBeneficiary, corrupt, receipts[0], torn} {
@@ -36,7 +43,7 @@ func TestStoreReturnsOnlyIntactReceiptsOfUnresolvedEpochs(t *testing.T) {
 	require.NoError(t, store.deleteReceipts(1))
 	require.NoError(t, store.Close())
 
-	store, loaded, err = openReceiptStore(directory, deployment.Domain, beneficiary)
+	store, loaded, err = openReceiptStore(directory, deployment.Domain, newReceiptFilter(deployment.Domain))
 	require.NoError(t, err)
 	defer store.Close()
 	require.Equal(t, []protocol.Receipt{receipts[0], receipts[3]}, loaded)
@@ -46,12 +53,12 @@ func TestStoreReturnsOnlyIntactReceiptsOfUnresolvedEpochs(t *testing.T) {
 
 func TestStoreIsLockedAndPinnedToItsGenesis(t *testing.T) {
 	domain, directory := nodetest.NewDeployment(t).Domain, t.TempDir()
-	store, _, err := openReceiptStore(directory, domain, beneficiary)
+	store, _, err := openReceiptStore(directory, domain, newReceiptFilter(domain))
 	require.NoError(t, err)
-	_, _, err = openReceiptStore(directory, domain, beneficiary)
+	_, _, err = openReceiptStore(directory, domain, newReceiptFilter(domain))
 	require.ErrorIs(t, err, datadir.ErrLocked)
 	require.NoError(t, store.Close())
-	_, _, err = openReceiptStore(directory, nodetest.NewDeployment(t).Domain, beneficiary)
+	_, _, err = openReceiptStore(directory, nodetest.NewDeployment(t).Domain, newReceiptFilter(domain))
 	require.ErrorIs(t, err, datadir.ErrMismatch)
 }
 
@@ -63,7 +70,7 @@ func FuzzDecodeReceipts(f *testing.F) {
 	f.Add(line)
 	f.Add(line[:50])
 	f.Fuzz(func(t *testing.T, prefix []byte) {
-		receipts := decodeReceipts([]byte(string(prefix)+"\n"+string(line)), deployment.Domain, beneficiary)
+		receipts := decodeReceipts([]byte(string(prefix)+"\n"+string(line)), newReceiptFilter(deployment.Domain))
 		require.NotEmpty(t, receipts)
 		for _, receipt := range receipts {
 			require.Equal(t, deployment.Domain.HashReceipt(&signed), deployment.Domain.HashReceipt(&receipt))

@@ -7,8 +7,10 @@ import (
 )
 
 func (d *Deployment) configureAgent(instance *Instance, c *agent.Config) {
-	c.Genesis, c.RollupURL = genesisName, d.GetNetwork().RollupURL
-	c.ArbiterURLs, c.ArbiterCA = d.getArbiterURLs(instance), d.getArbiterCA()
+	c.Genesis = genesisName
+	c.RollupURL, c.RollupURLs = cutFirst(d.getRollupURLs(instance))
+	c.ArbiterURLs = d.getArbiterURLs(instance)
+	c.ArbiterCA = d.getArbiterCA()
 }
 
 func (d *Deployment) configureProposer(instance *Instance, c *proposer.Config) *proposer.Config {
@@ -19,7 +21,9 @@ func (d *Deployment) configureProposer(instance *Instance, c *proposer.Config) *
 
 func (d *Deployment) configureProver(instance *Instance, c *prover.Config) *prover.Config {
 	d.configureProposer(instance, &c.Config)
-	c.DataDir, c.TLS, c.RewardAddress = dataName, relativeTLS, d.RewardAddress
+	c.DataDir = dataName
+	c.TLS = relativeTLS
+	c.RewardAddress = d.RewardAddress
 	c.Executors = mapInstances(d, Executor, func(executor *Instance) string { return executor.PeerAddress })
 	return c
 }

@@ -4,6 +4,7 @@ import "arbiter/protocol"
 
 // attacker is an uneliminated identity that backs a wrong child of a correct claim.
 type attacker struct {
+	address protocol.Address
 	// segments holds the first wrong segment of each of its compared claims, in any epoch.
 	segments map[*segment]bool
 	// coverCount counts the segments that have a job or a receipt. Elimination adds one for good.
@@ -18,16 +19,21 @@ type target struct {
 	attacker *attacker
 	segment  *segment
 	claimID  protocol.Hash
+	// isHeld is set if the guard stopped the last proof of this target.
+	isHeld bool
 }
 
 func (s *Schedule) addTarget(g *segment, p proposal) {
 	a := s.attackers[p.backer]
 	if a == nil {
-		a = &attacker{segments: map[*segment]bool{}}
+		a = &attacker{address: p.backer, segments: map[*segment]bool{}}
 		s.attackers[p.backer] = a
 	}
 	if a.segments[g] {
 		return
+	}
+	if p.isLate && a.coverCount == 0 && !g.isCovering() {
+		g.dispute.addLateBacker(p.backer)
 	}
 	a.segments[g] = true
 	t := target{attacker: a, segment: g, claimID: p.claimID}
@@ -51,6 +57,7 @@ func (s *Schedule) queueConviction(t target) {
 }
 
 func (s *Schedule) removeAttacker(address protocol.Address) {
+	s.eliminated[address] = s.scanNumber
 	a := s.attackers[address]
 	if a == nil {
 		return
@@ -64,7 +71,8 @@ func (s *Schedule) removeAttacker(address protocol.Address) {
 // changeCoverage adds delta, which is 1 or -1, to an attacker's coverCount.
 func (s *Schedule) changeCoverage(a *attacker, delta int) {
 	wasCovered := a.coverCount > 0
-	if a.coverCount += delta; wasCovered != (a.coverCount > 0) {
+	a.coverCount += delta
+	if wasCovered != (a.coverCount > 0) {
 		for g := range a.segments {
 			s.countUncovered(g, -delta)
 		}

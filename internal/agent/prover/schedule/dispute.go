@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"arbiter/internal/agent"
-	"arbiter/internal/agent/prover/mirror"
 	"arbiter/protocol"
 )
 
@@ -15,10 +14,13 @@ const escalationThreshold = 2
 // dispute is the tournament of one epoch on the correct chain. It may have no wrong claim.
 type dispute struct {
 	claim *agent.Claim
-	// pending is the arbiter's record of claim.
-	pending *mirror.Claim
-	// isClosed is set once the epoch has resolved or the tree has been replaced.
+	// record is the arbiter's last description of claim. It is zero if there is none.
+	record protocol.Claim
+	// isClosed is set once the epoch has resolved or the schedule has been reloaded.
 	isClosed bool
+	scan     scanState
+	// knownProposals holds the proposals that have entered uncompared since the last complete scan.
+	knownProposals map[proposal]bool
 
 	// uncompared holds the wrong proposals whose first wrong segment is unknown and in no query.
 	uncompared []proposal
@@ -33,6 +35,10 @@ type dispute struct {
 	// uncoveredCount is the sum over segments.
 	uncoveredCount int
 
+	// isFallback is set while the claim gets a validity proof because no vanguard endorses it.
+	isFallback bool
+	// isProofInFlight and isProofHeld describe the validity proof.
+	isProofInFlight, isProofHeld bool
 	// lateBackers holds the first identities that backed a wrong claim after the correct claim's deadline.
 	lateBackers []protocol.Address
 	// initialCount is addedCount at the start of the escalation.
@@ -64,14 +70,25 @@ func (d *dispute) getSegment(index protocol.Uint64) *segment {
 
 func (d *dispute) isEscalated() bool { return len(d.lateBackers) == escalationThreshold }
 
-func (d *dispute) hasAllReceipts() bool { return d.receiptCount == len(d.claim.Checkpoints) }
+func (d *dispute) addLateBacker(backer protocol.Address) {
+	if !d.isEscalated() && !slices.Contains(d.lateBackers, backer) {
+		d.lateBackers = append(d.lateBackers, backer)
+	}
+}
+
+func (d *dispute) isPending() bool { return d.record.Status == protocol.StatusPending }
+
+// canProveValidity reports whether a validity proof is complete and would be accepted.
+func (d *dispute) canProveValidity() bool {
+	return d.receiptCount == len(d.claim.Checkpoints) && d.isPending() && !d.record.Proven
+}
 
 // hasUnstartedSegment reports whether a validity proof needs segment nextSegment, after skipping the started ones.
 func (d *dispute) hasUnstartedSegment() bool {
 	for d.segments[d.nextSegment] != nil && d.segments[d.nextSegment].isCovering() {
 		d.nextSegment++
 	}
-	return !d.pending.IsProven && int(d.nextSegment) < len(d.claim.Checkpoints)
+	return d.isPending() && !d.record.Proven && int(d.nextSegment) < len(d.claim.Checkpoints)
 }
 
 func (s *Schedule) findDispute(epoch protocol.Uint64) *dispute {
@@ -84,26 +101,23 @@ func (s *Schedule) findDispute(epoch protocol.Uint64) *dispute {
 	return nil
 }
 
-// getBackedEpoch returns the last epoch up to which no wrong claim can resolve.
-func (s *Schedule) getBackedEpoch() protocol.Uint64 {
-	return s.tree.ResolvedEpoch + protocol.Uint64(len(s.disputes))
-}
-
 func (s *Schedule) openDisputes() {
-	for {
-		claim := s.chain.FindClaim(s.getBackedEpoch() + 1)
-		if claim == nil {
+	lastEpoch := s.view.BackedEpoch
+	if s.view.Refusal != nil {
+		lastEpoch = s.view.Chain.LastEpoch
+	}
+	for _, claim := range s.view.Chain.GetClaimsAfter(s.view.ResolvedEpoch + protocol.Uint64(len(s.disputes))) {
+		if claim.Epoch > lastEpoch {
 			return
 		}
-		pending := s.tree.FindClaim(claim.ID)
-		if pending == nil || !slices.Contains(pending.Backers, s.options.Prover) {
-			return
-		}
-		s.openDispute(&dispute{claim: claim, pending: pending, segments: map[protocol.Uint64]*segment{}})
+		s.openDispute(claim)
 	}
 }
 
-func (s *Schedule) openDispute(d *dispute) {
+func (s *Schedule) openDispute(claim *agent.Claim) {
+	d := &dispute{claim: claim, segments: map[protocol.Uint64]*segment{}, knownProposals: map[proposal]bool{}}
+	d.scan.rescanMs = s.nowMs
+	d.scan.eliminatedCount = s.stream.summary.Ledger.EliminatedCount
 	s.disputes = append(s.disputes, d)
 	for _, receipt := range s.storedReceipts[d.claim.Epoch] {
 		if g := d.getSegment(receipt.Segment); g.receipt == nil && s.describeJob(g).IsProvenBy(&receipt) {
@@ -111,26 +125,24 @@ func (s *Schedule) openDispute(d *dispute) {
 		}
 	}
 	delete(s.storedReceipts, d.claim.Epoch)
-	for child := range s.tree.ScanChildren(d.claim.Parent) {
-		for _, backer := range child.Backers {
-			s.addProposal(d, proposal{backer: backer, claimID: child.ID}, child.DeadlineMs-s.options.Genesis.WindowMs)
-		}
-	}
-	if s.options.ProvesEveryEpoch {
-		s.validityQueue.addDispute(d)
-	}
+	s.requestScan(d, 0)
 }
 
-func (s *Schedule) closeDispute(epoch protocol.Uint64) {
-	delete(s.storedReceipts, epoch)
-	d := s.findDispute(epoch)
-	if d == nil {
-		return
-	}
+func (s *Schedule) closeOldestDispute() {
+	d := s.disputes[0]
 	d.isClosed = true
-	s.disputes[0], s.disputes = nil, s.disputes[1:]
+	s.disputes[0] = nil
+	s.disputes = s.disputes[1:]
+	// The epoch has resolved, so its attackers are eliminated, even if the events that say so were missed.
+	for _, g := range d.segments {
+		for _, t := range g.targets {
+			if !t.attacker.isEliminated {
+				s.stream.convicted = append(s.stream.convicted, t)
+			}
+		}
+	}
 	for _, job := range slices.Clone(s.runningJobs) {
-		if job.Epoch == epoch {
+		if job.Epoch == d.claim.Epoch {
 			s.cancelJob(job)
 		}
 	}
@@ -140,18 +152,26 @@ func (s *Schedule) closeDispute(epoch protocol.Uint64) {
 type disputeQueue []*dispute
 
 func (q *disputeQueue) addDispute(d *dispute) {
-	index, isPresent := slices.BinarySearchFunc(*q, d, func(a, b *dispute) int { return cmp.Compare(a.claim.Epoch, b.claim.Epoch) })
-	if !isPresent {
+	compareEpochs := func(a, b *dispute) int { return cmp.Compare(a.claim.Epoch, b.claim.Epoch) }
+	index, isPresent := slices.BinarySearchFunc(*q, d, compareEpochs)
+	switch {
+	case d.isClosed:
+	case isPresent:
+		// The entry may be a closed dispute of the same epoch, from before a reload.
+		(*q)[index] = d
+	default:
 		*q = slices.Insert(*q, index, d)
 	}
 }
 
 // findFirst returns the lowest unresolved dispute that has work, or nil. It drops the disputes before that one.
 func (q *disputeQueue) findFirst(hasWork func(*dispute) bool) *dispute {
-	for ; len(*q) > 0; (*q)[0], *q = nil, (*q)[1:] {
+	for len(*q) > 0 {
 		if d := (*q)[0]; !d.isClosed && hasWork(d) {
 			return d
 		}
+		(*q)[0] = nil
+		*q = (*q)[1:]
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (s *Schedule) describeJob(g *segment) *Job {
 	claim := g.dispute.claim
 	return &Job{
 		Epoch: claim.Epoch, Segment: g.index, segment: g,
-		InputsRoot: s.tree.GetSeal(claim.Epoch), PreRoot: claim.GetPreRoot(g.index), PostRoot: claim.Checkpoints[g.index],
+		InputsRoot: claim.InputsRoot, PreRoot: claim.GetPreRoot(g.index), PostRoot: claim.Checkpoints[g.index],
 	}
 }
 
@@ -48,6 +48,18 @@ func (s *Schedule) startJob(g *segment, kind JobKind) {
 	}
 }
 
+// adoptJob moves a running job to the reloaded dispute of its epoch, or cancels it if the chain no longer needs it.
+func (s *Schedule) adoptJob(job *Job) {
+	d := s.findDispute(job.Epoch)
+	previous := job.segment.dispute.claim
+	if d == nil || d.claim.ID != previous.ID || d.claim.InputsRoot != previous.InputsRoot {
+		s.cancelJob(job)
+		return
+	}
+	job.segment = d.getSegment(job.Segment)
+	job.segment.job = job
+}
+
 func (s *Schedule) cancelJob(job *Job) {
 	s.FinishJob(job, nil)
 	s.actions.CancelledJobs = append(s.actions.CancelledJobs, job)
@@ -56,7 +68,8 @@ func (s *Schedule) cancelJob(job *Job) {
 // FinishJob reports a job's verified receipt, or nil after a failure, which makes the segment eligible again.
 // The report of a cancelled job only withdraws a cancellation that Plan has not returned yet.
 func (s *Schedule) FinishJob(job *Job, receipt *protocol.Receipt) {
-	g, isSameJob := job.segment, func(other *Job) bool { return other == job }
+	g := job.segment
+	isSameJob := func(other *Job) bool { return other == job }
 	if g.job != job {
 		s.actions.CancelledJobs = slices.DeleteFunc(s.actions.CancelledJobs, isSameJob)
 		return
@@ -65,7 +78,7 @@ func (s *Schedule) FinishJob(job *Job, receipt *protocol.Receipt) {
 	s.runningJobs = slices.DeleteFunc(s.runningJobs, isSameJob)
 	if receipt == nil {
 		g.dispute.nextSegment = min(g.dispute.nextSegment, g.index)
-		if s.options.ProvesEveryEpoch {
+		if s.needsValidity(g.dispute) {
 			s.validityQueue.addDispute(g.dispute)
 		}
 		for _, t := range g.targets {
@@ -87,7 +100,8 @@ func (s *Schedule) FinishJob(job *Job, receipt *protocol.Receipt) {
 
 func (s *Schedule) setReceipt(g *segment, receipt *protocol.Receipt) {
 	g.receipt = receipt
-	if g.dispute.receiptCount++; g.dispute.hasAllReceipts() {
+	g.dispute.receiptCount++
+	if g.dispute.canProveValidity() {
 		s.completeQueue.addDispute(g.dispute)
 	}
 }

@@ -6,98 +6,150 @@ import (
 	"arbiter/protocol"
 )
 
-// Guard is the condition under which a proof can't release a claim that the prover has not judged.
-type Guard struct {
-	backedEpoch protocol.Uint64
-	// expiryMs is the arbiter time from which such a claim may be near its deadline.
-	expiryMs protocol.Uint64
-}
-
-// Permits reports whether the condition holds in the arbiter's state of a summary.
-func (g Guard) Permits(summary protocol.Summary) bool {
-	return summary.SealedEpoch <= g.backedEpoch || summary.NowMs < g.expiryMs
-}
-
-// Proof is an unsigned ProveFault or ProveValidity. The caller sends it only if Guard permits a fresh, linearizable
-// summary, because the schedule's own may be arbitrarily old after a pause or a partition.
+// Proof is an unsigned ProveFault or ProveValidity. The caller sends it only if IsSafe returns true.
 type Proof struct {
 	Submission *protocol.Submission
-	Guard      Guard
 
+	guard guard
+	// dispute is set for a validity proof, and targets for a fault proof.
 	dispute *dispute
 	targets []target
+	// retriedCount is the proof's part of Schedule.retriedTargetCount.
+	retriedCount int
 }
 
-func (s *Schedule) computeGuard() Guard {
-	// A claim that the tree lacks has a deadline of at least tree.NowMs + W.
-	guard := Guard{backedEpoch: s.getBackedEpoch(), expiryMs: s.tree.NowMs + s.options.Genesis.WindowMs/2}
-	if deadlineMs, exists := s.tree.GetEarliestDeadline(s.chain.LastID); exists {
-		marginMs := protocol.Uint64(s.capacity.ProofTime.Milliseconds())
-		guard.expiryMs = min(guard.expiryMs, deadlineMs-min(deadlineMs, marginMs))
+// ProofOutcome is the end of one attempt to submit a proof.
+type ProofOutcome int
+
+// The outcomes of a proof.
+const (
+	// ProofFailed means that the proof may not have taken effect.
+	ProofFailed ProofOutcome = iota
+	// ProofHeld means that Proof.IsSafe returned false.
+	ProofHeld
+	// ProofDone means that the proof was accepted, or rejected because it has nothing left to prove.
+	ProofDone
+)
+
+// ClassifyOutcome returns the outcome of a proof that the arbiter has answered with err, which may be nil.
+func ClassifyOutcome(err error) ProofOutcome {
+	reason := protocol.GetReason(err)
+	if err == nil || reason == protocol.ReasonNoFault || reason == protocol.ReasonClaimNotPending ||
+		reason == protocol.ReasonAlreadyProven {
+		return ProofDone
 	}
-	return guard
+	return ProofFailed
 }
 
 func (s *Schedule) planProofs() {
-	if len(s.targets) == 0 && len(s.completeQueue) == 0 {
+	isBacked := s.view.BackedEpoch >= s.view.Chain.LastEpoch
+	if !isBacked && s.view.Refusal == nil {
 		return
 	}
-	guard := s.computeGuard()
-	if guard.backedEpoch != s.chain.LastEpoch || !guard.Permits(protocol.Summary{SealedEpoch: s.tree.SealedEpoch, NowMs: s.nowMs}) {
-		return
-	}
-	for _, d := range s.completeQueue {
-		if !d.isClosed && !d.pending.IsProven {
-			s.actions.Proofs = append(s.actions.Proofs, buildValidityProof(d, guard))
-		}
-	}
-	for _, targets := range groupTargets(s.targets) {
+	// Two proofs that are each safe could together leave one wrong claim in an epoch that the prover does not back.
+	canSend := func() bool { return isBacked || s.proofCount == 0 }
+	groups := s.groupTargets()
+	s.targets = nil
+	// A held validity proof goes after the fault proofs, and a held fault proof after both, so that each gets a turn.
+	s.planValidityProofs(func(d *dispute) bool { return canSend() && (!d.isProofHeld || isBacked || len(groups) == 0) })
+	for _, targets := range groups {
 		for batch := range slices.Chunk(targets, protocol.MaxTargets) {
-			s.actions.Proofs = append(s.actions.Proofs, buildFaultProof(batch, guard))
+			if canSend() {
+				s.sendProof(buildFaultProof(batch))
+			} else {
+				s.targets = append(s.targets, batch...)
+			}
 		}
 	}
-	s.targets, s.completeQueue = nil, nil
+}
+
+func (s *Schedule) planValidityProofs(canSend func(*dispute) bool) {
+	queue := s.completeQueue
+	s.completeQueue = nil
+	for _, d := range queue {
+		switch {
+		case d.isClosed || !d.canProveValidity() || d.isProofInFlight:
+		case canSend(d):
+			d.isProofInFlight = true
+			s.sendProof(buildValidityProof(d))
+		default:
+			d.isProofHeld = d.isProofHeld && s.proofCount > 0
+			s.completeQueue = append(s.completeQueue, d)
+		}
+	}
+}
+
+func (s *Schedule) sendProof(proof *Proof) {
+	marginMs := protocol.Uint64(s.capacity.ProofTime.Milliseconds())
+	proof.guard = guard{chain: s.view.Chain, backedEpoch: s.view.BackedEpoch, marginMs: marginMs}
+	s.proofCount++
+	s.retriedTargetCount += proof.retriedCount
+	s.actions.Proofs = append(s.actions.Proofs, proof)
 }
 
 // groupTargets groups the targets that still need a fault proof by segment.
-func groupTargets(targets []target) [][]target {
+func (s *Schedule) groupTargets() [][]target {
 	var groups [][]target
 	indexes := map[*segment]int{}
-	for _, t := range targets {
-		if t.attacker.isEliminated || t.segment.dispute.isClosed || t.segment.dispute.hasAllReceipts() {
+	for _, t := range s.targets {
+		if t.attacker.isEliminated || t.segment.dispute.isClosed || t.segment.dispute.canProveValidity() {
+			s.stream.convicted = append(s.stream.convicted, t)
 			continue
 		}
-		if _, exists := indexes[t.segment]; !exists {
-			indexes[t.segment], groups = len(groups), append(groups, nil)
+		index, exists := indexes[t.segment]
+		if !exists {
+			index = len(groups)
+			indexes[t.segment] = index
+			groups = append(groups, nil)
 		}
-		groups[indexes[t.segment]] = append(groups[indexes[t.segment]], t)
+		groups[index] = append(groups[index], t)
 	}
 	return groups
 }
 
-func buildFaultProof(targets []target, guard Guard) *Proof {
+func buildFaultProof(targets []target) *Proof {
 	body := &protocol.ProveFault{Receipt: *targets[0].segment.receipt}
+	proof := &Proof{Submission: &protocol.Submission{ProveFault: body}, targets: targets}
 	for _, t := range targets {
 		body.Targets = append(body.Targets, t.claimID)
+		if t.isHeld {
+			proof.retriedCount++
+		}
 	}
-	return &Proof{Submission: &protocol.Submission{ProveFault: body}, Guard: guard, targets: targets}
+	return proof
 }
 
-func buildValidityProof(d *dispute, guard Guard) *Proof {
+func buildValidityProof(d *dispute) *Proof {
 	body := &protocol.ProveValidity{ClaimID: d.claim.ID, Receipts: make([]protocol.Receipt, d.receiptCount)}
 	for index, g := range d.segments {
 		body.Receipts[index] = *g.receipt
 	}
-	return &Proof{Submission: &protocol.Submission{ProveValidity: body}, Guard: guard, dispute: d}
+	proof := &Proof{Submission: &protocol.Submission{ProveValidity: body}, dispute: d}
+	if d.isProofHeld {
+		proof.retriedCount = 1
+	}
+	return proof
 }
 
-// FinishProof reports whether the arbiter accepted a proof. Otherwise the next Plan repeats what is still needed.
-func (s *Schedule) FinishProof(proof *Proof, isAccepted bool) {
-	switch {
-	case isAccepted:
-	case proof.Submission.ProveValidity != nil:
-		s.completeQueue.addDispute(proof.dispute)
-	default:
-		s.targets = append(s.targets, proof.targets...)
+// FinishProof reports the outcome of a proof. Unless that is ProofDone, the next Plan repeats what is still needed.
+func (s *Schedule) FinishProof(proof *Proof, outcome ProofOutcome) {
+	s.proofCount--
+	s.retriedTargetCount -= proof.retriedCount
+	if d := proof.dispute; d != nil && !d.isClosed {
+		d.isProofInFlight = false
+		d.isProofHeld = outcome == ProofHeld
+		if outcome == ProofDone {
+			d.record.Proven = true
+			s.refreshRecord(d)
+		}
+		s.completeQueue.addDispute(d)
+	}
+	for _, t := range proof.targets {
+		t.isHeld = outcome == ProofHeld
+		if outcome == ProofDone {
+			s.stream.convicted = append(s.stream.convicted, t)
+		} else {
+			s.targets = append(s.targets, t)
+		}
 	}
 }

@@ -1,13 +1,16 @@
 package schedule
 
 import (
-	"slices"
+	"context"
+
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/protocol"
 )
 
 const (
-	maxQueriesInFlight = 2
+	maxQueriesInFlight   = 2
+	maxDownloadsInFlight = 16
 	// maxCheckpointsPerQuery bounds what a replica reads for one query to 8 MiB.
 	maxCheckpointsPerQuery = 256 << 10
 )
@@ -16,23 +19,60 @@ const (
 type proposal struct {
 	backer  protocol.Address
 	claimID protocol.Hash
+	// isLate is set if the proposal followed the correct claim's deadline.
+	isLate bool
 }
 
 // Query asks the arbiter for the first segment in which each claim differs from the correct one.
 type Query struct {
-	ReferenceID protocol.Hash
-	ClaimIDs    []protocol.Hash
-
 	dispute   *dispute
 	proposals []proposal
+	claimIDs  []protocol.Hash
 }
 
-func (s *Schedule) addProposal(d *dispute, p proposal, timeMs protocol.Uint64) {
-	if p.claimID == d.claim.ID {
+// Run performs the query. If the arbiter does not have the correct claim, it compares the checkpoints itself.
+func (q *Query) Run(ctx context.Context, reader Reader) ([]protocol.Divergence, error) {
+	correct := q.dispute.claim
+	divergences, err := reader.GetDivergences(ctx, correct.ID, q.claimIDs)
+	if err != nil || divergences != nil {
+		return divergences, err
+	}
+	divergences = make([]protocol.Divergence, len(q.claimIDs))
+	downloads, ctx := errgroup.WithContext(ctx)
+	downloads.SetLimit(maxDownloadsInFlight)
+	for index, claimID := range q.claimIDs {
+		downloads.Go(func() error {
+			checkpoints, err := reader.GetCheckpoints(ctx, claimID)
+			divergences[index].Segment = findFirstDifference(checkpoints, correct.Checkpoints)
+			return err
+		})
+	}
+	if err := downloads.Wait(); err != nil {
+		return nil, err
+	}
+	return divergences, nil
+}
+
+func findFirstDifference(checkpoints, reference []protocol.Hash) *protocol.Uint64 {
+	for index := range min(len(checkpoints), len(reference)) {
+		if checkpoints[index] != reference[index] {
+			return new(protocol.Uint64(index))
+		}
+	}
+	return nil
+}
+
+// addProposal takes a wrong proposal from an event or a scan. Both may report the same one.
+func (s *Schedule) addProposal(d *dispute, backer protocol.Address, claimID protocol.Hash, timeMs protocol.Uint64) {
+	p := proposal{backer: backer, claimID: claimID}
+	if d.knownProposals[p] || !s.needsConviction(backer) {
 		return
 	}
-	if timeMs >= d.pending.DeadlineMs && !d.isEscalated() && !slices.Contains(d.lateBackers, p.backer) {
-		d.lateBackers = append(d.lateBackers, p.backer)
+	d.knownProposals[p] = true
+	p.isLate = d.isPending() && timeMs >= d.record.DeadlineMs
+	// After the entry cutoff, a late identity can only back an admitted claim. It counts if that needs a further job.
+	if p.isLate && !d.record.Endorsed {
+		d.addLateBacker(backer)
 	}
 	s.queueComparison(d, p)
 }
@@ -50,7 +90,8 @@ func (s *Schedule) needsConviction(address protocol.Address) bool {
 	if a := s.attackers[address]; a != nil {
 		return !a.hasReceipt
 	}
-	return !s.tree.IsEliminated(address)
+	_, isEliminated := s.eliminated[address]
+	return !isEliminated
 }
 
 func (s *Schedule) planQueries() {
@@ -60,10 +101,11 @@ func (s *Schedule) planQueries() {
 		if d == nil {
 			return
 		}
-		query := &Query{ReferenceID: d.claim.ID, dispute: d}
+		query := &Query{dispute: d}
 		for ; len(d.uncompared) > 0 && len(query.proposals) < limit; d.uncompared = d.uncompared[1:] {
 			if p := d.uncompared[0]; s.needsConviction(p.backer) {
-				query.proposals, query.ClaimIDs = append(query.proposals, p), append(query.ClaimIDs, p.claimID)
+				query.proposals = append(query.proposals, p)
+				query.claimIDs = append(query.claimIDs, p.claimID)
 			} else {
 				d.comparedCount++
 			}
@@ -75,8 +117,7 @@ func (s *Schedule) planQueries() {
 	}
 }
 
-// FinishQuery reports the arbiter's answer, or nil after a failure. A claim without a valid segment in the answer is
-// compared again until its backer is eliminated.
+// FinishQuery reports the result of Query.Run, or nil after a failure. A claim without a segment is no longer pending.
 func (s *Schedule) FinishQuery(query *Query, divergences []protocol.Divergence) {
 	d := query.dispute
 	s.queryCount--
@@ -84,11 +125,13 @@ func (s *Schedule) FinishQuery(query *Query, divergences []protocol.Divergence) 
 	for index, p := range query.proposals {
 		switch {
 		case d.isClosed || !s.needsConviction(p.backer):
-		case index < len(divergences) && divergences[index].Segment != nil &&
+		case index >= len(divergences):
+			s.queueComparison(d, p)
+		case divergences[index].Segment != nil &&
 			*divergences[index].Segment < protocol.Uint64(len(d.claim.Checkpoints)):
 			s.addTarget(d.getSegment(*divergences[index].Segment), p)
 		default:
-			s.queueComparison(d, p)
+			delete(d.knownProposals, proposal{backer: p.backer, claimID: p.claimID})
 		}
 	}
 }

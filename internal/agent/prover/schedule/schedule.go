@@ -1,21 +1,24 @@
-// Package schedule decides what a prover compares, computes and submits. It is pure and deterministic: the caller
-// reports events and completed work, calls Plan, and performs the returned actions.
+// Package schedule decides what a prover reads, compares, computes and submits. It is deterministic and has no clock:
+// the caller reports observations and completed work, calls Plan, and performs the returned actions.
+//
+// The schedule knows only the children of correct claims. Claims below a wrong parent cost it nothing.
 package schedule
 
 import (
+	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"arbiter/internal/agent"
-	"arbiter/internal/agent/prover/mirror"
 	"arbiter/protocol"
 )
 
 // Options are the fixed parameters of a Schedule.
 type Options struct {
 	Genesis *protocol.Genesis
-	// Prover is the bonded identity that backs the correct claims.
-	Prover protocol.Address
+	// Beneficiary is named in the prover's receipts.
+	Beneficiary protocol.Address
 	// ProvesEveryEpoch gives idle slots to validity proofs of undisputed epochs too.
 	ProvesEveryEpoch bool
 	// Receipts are verified receipts of an earlier run, all with the prover's beneficiary.
@@ -29,8 +32,21 @@ type Capacity struct {
 	ProofTime time.Duration
 }
 
-// Actions is work for the caller. It reports the end of each query, started job and proof exactly once.
+// Reader is the linearizable queries of client.Client that the actions use.
+type Reader interface {
+	GetSummary(ctx context.Context) (protocol.Summary, error)
+	GetClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error)
+	GetChildClaims(ctx context.Context, parent protocol.Hash, cursor protocol.Uint64, limit int) (claimPage, error)
+	GetCheckpoints(ctx context.Context, id protocol.Hash) ([]protocol.Hash, error)
+	GetDivergences(ctx context.Context, reference protocol.Hash, ids []protocol.Hash) ([]protocol.Divergence, error)
+}
+
+type claimPage = protocol.Page[protocol.Claim]
+
+// Actions is work for the caller. It reports the end of each scan, query, started job and proof exactly once.
+// The methods of an action may run in any goroutine.
 type Actions struct {
+	Scans         []*Scan
 	Queries       []*Query
 	CancelledJobs []*Job
 	StartedJobs   []*Job
@@ -40,96 +56,98 @@ type Actions struct {
 // Schedule is the state of one prover. One goroutine owns it.
 type Schedule struct {
 	options  Options
-	tree     *mirror.Tree
-	chain    agent.Chain
+	view     agent.View
 	capacity Capacity
-	// nowMs is the latest known arbiter time. It is ahead of tree.NowMs while events are missing.
+	stream   streamState
+	// nowMs is the latest known arbiter time.
 	nowMs protocol.Uint64
 
-	// disputes holds the consecutive epochs after tree.ResolvedEpoch in which the tree shows the prover's proposal.
-	// A wrong claim in one of them can't be orphaned, so it ends only when all its backers are eliminated.
+	// disputes holds the consecutive epochs after view.ResolvedEpoch that the prover backs. A wrong claim in one of
+	// them can't be orphaned, so it ends only when all its backers are eliminated. A prover whose proposal is refused
+	// also disputes the other epochs that it can judge.
 	disputes []*dispute
 	// Each queue holds at least the disputes that have its kind of work.
-	queryQueue, faultQueue, validityQueue, completeQueue disputeQueue
+	scanQueue, queryQueue, faultQueue, validityQueue, completeQueue disputeQueue
 
-	attackers      map[protocol.Address]*attacker
+	attackers map[protocol.Address]*attacker
+	// eliminated maps an identity to the value of scanNumber when its elimination became known.
+	eliminated     map[protocol.Address]uint64
 	storedReceipts map[protocol.Uint64][]protocol.Receipt
 	// runningJobs is in order of start.
 	runningJobs []*Job
-	queryCount  int
+	// scanNumber is the number of the last started scan.
+	scanNumber uint64
+	// The counts of the actions in flight.
+	scanCount, queryCount, proofCount int
+	// retriedTargetCount counts the targets in flight that the guard has held before.
+	retriedTargetCount int
 	// targets holds one conviction for each attacker that has a receipt against it and is in no proof in flight.
 	targets []target
 	actions Actions
 }
 
-// New returns a schedule that takes ownership of tree.
-func New(options Options, tree *mirror.Tree) *Schedule {
-	s := &Schedule{
-		options: options, tree: tree,
-		attackers: map[protocol.Address]*attacker{}, storedReceipts: map[protocol.Uint64][]protocol.Receipt{},
-	}
+// New returns a schedule that starts at a view of the tracker.
+func New(options Options, view agent.View) *Schedule {
+	s := &Schedule{options: options, view: view, storedReceipts: map[protocol.Uint64][]protocol.Receipt{}}
 	for _, receipt := range options.Receipts {
-		if receipt.Epoch > tree.ResolvedEpoch {
-			s.storedReceipts[receipt.Epoch] = append(s.storedReceipts[receipt.Epoch], receipt)
-		}
+		s.storedReceipts[receipt.Epoch] = append(s.storedReceipts[receipt.Epoch], receipt)
 	}
 	s.options.Receipts = nil
+	s.Reload(acceptReceipt)
 	return s
 }
 
-// ReplaceTree continues from a newer tree after a gap in the events. Receipts and running jobs are kept: a flood
-// that outruns the event stream would otherwise restart every job.
-func (s *Schedule) ReplaceTree(tree *mirror.Tree) {
+func acceptReceipt(*protocol.Receipt) bool { return true }
+
+// SetView reports the tracker's current view.
+func (s *Schedule) SetView(view agent.View) {
+	previous := s.view
+	s.view = view
+	if view.Generation != previous.Generation {
+		s.stream = streamState{}
+		s.nowMs = 0
+		s.Reload(acceptReceipt)
+		return
+	}
+	for len(s.disputes) > 0 && s.disputes[0].claim.Epoch <= view.ResolvedEpoch {
+		s.closeOldestDispute()
+	}
+}
+
+// Reload forgets all claims and reads them again, as is needed after a change of the rules or of the chain.
+// It keeps the running jobs that the chain still needs, and the receipts for which isValid returns true.
+func (s *Schedule) Reload(isValid func(*protocol.Receipt) bool) {
 	for _, d := range s.disputes {
 		d.isClosed = true
 		for _, g := range d.segments {
-			if g.receipt != nil && d.claim.Epoch > tree.ResolvedEpoch {
+			if g.receipt != nil {
 				s.storedReceipts[d.claim.Epoch] = append(s.storedReceipts[d.claim.Epoch], *g.receipt)
 			}
 		}
 	}
-	s.tree, s.disputes, s.attackers = tree, nil, map[protocol.Address]*attacker{}
+	maps.DeleteFunc(s.storedReceipts, func(epoch protocol.Uint64, _ []protocol.Receipt) bool {
+		return epoch <= s.view.ResolvedEpoch
+	})
+	for epoch, receipts := range s.storedReceipts {
+		s.storedReceipts[epoch] = slices.DeleteFunc(receipts, func(r protocol.Receipt) bool { return !isValid(&r) })
+	}
+	s.disputes = nil
+	s.targets = nil
+	s.attackers = map[protocol.Address]*attacker{}
+	s.eliminated = map[protocol.Address]uint64{}
 	s.openDisputes()
 	for _, job := range slices.Clone(s.runningJobs) {
-		if d := s.findDispute(job.Epoch); d != nil {
-			job.segment = d.getSegment(job.Segment)
-			job.segment.job = job
-		} else {
-			s.cancelJob(job)
-		}
+		s.adoptJob(job)
 	}
 }
-
-// SetChain reports the epochs that the prover can judge.
-func (s *Schedule) SetChain(chain agent.Chain) { s.chain = chain }
 
 // SetCapacity reports a change of the executors.
 func (s *Schedule) SetCapacity(capacity Capacity) { s.capacity = capacity }
 
-// ApplyUpdate applies the next update of the event stream.
-func (s *Schedule) ApplyUpdate(update protocol.Update[protocol.Event]) {
-	for index := range update.Items {
-		event := &update.Items[index]
-		s.tree.ApplyEvent(event)
-		switch event.Kind {
-		case protocol.EventProposed:
-			if d := s.findDispute(event.Epoch); d != nil && event.Parent == d.claim.Parent {
-				s.addProposal(d, proposal{backer: event.Account, claimID: event.ClaimID}, event.TimeMs)
-			}
-		case protocol.EventEliminated:
-			s.removeAttacker(event.Account)
-		case protocol.EventResolved:
-			s.closeDispute(event.Epoch)
-		default:
-		}
-	}
-	s.nowMs = update.NowMs
-	s.tree.AdvanceTime(update.NowMs, update.Head)
-}
-
 // Plan returns the actions that the inputs since the last call require.
 func (s *Schedule) Plan() Actions {
 	s.openDisputes()
+	s.planScans()
 	s.planQueries()
 	s.planJobs()
 	s.planProofs()
@@ -140,8 +158,10 @@ func (s *Schedule) Plan() Actions {
 
 // Status is a summary of the schedule for metrics and readiness.
 type Status struct {
-	// LagMs is the arbiter time by which the applied events are behind the arbiter.
+	// LagMs is the arbiter time for which a read of the oldest tournament has been outstanding.
 	LagMs protocol.Uint64
+	// IsLoading is set until the first page of the oldest tournament has been read.
+	IsLoading bool
 	// AttackerCount counts the identities known to back a wrong child of a correct claim.
 	AttackerCount   int
 	RunningJobCount int
@@ -154,13 +174,17 @@ type Status struct {
 // GetStatus returns the status after the last Plan.
 func (s *Schedule) GetStatus() Status {
 	status := Status{
-		LagMs:           s.nowMs - min(s.nowMs, s.tree.NowMs),
 		AttackerCount:   len(s.attackers),
 		RunningJobCount: len(s.runningJobs),
-		HeldProofCount:  len(s.targets) + len(s.completeQueue),
+		HeldProofCount:  len(s.targets) + s.retriedTargetCount + len(s.completeQueue),
 	}
 	if len(s.disputes) > 0 {
-		status.LateIdentityCount = len(s.disputes[0].lateBackers)
+		oldest := s.disputes[0]
+		status.LateIdentityCount = len(oldest.lateBackers)
+		status.IsLoading = !oldest.scan.hasFirstPage
+		if oldest.scan.isActive() && oldest.scan.requestMs > 0 {
+			status.LagMs = s.nowMs - oldest.scan.requestMs
+		}
 	}
 	return status
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent/prover/schedule"
-	"arbiter/protocol"
 )
 
 var seedCount = flag.Int("seeds", 100, "number of random attacks to simulate")
@@ -160,7 +159,7 @@ func TestDeepTreeNeedsOnlyProofsAtItsBase(t *testing.T) {
 
 func TestProofIsHeldWhileItCouldReleaseAnUnjudgedClaim(t *testing.T) {
 	s, p := startSimulation(t, parameters{}, 2)
-	p.safeEpoch = 1
+	p.finalizedEpoch = 1
 	s.advanceTime(heartbeatMs)
 	s.proposeWrongClaim(s.addAttacker(), 2, 0)
 	s.advanceTime(s.windowMs - 2*heartbeatMs)
@@ -169,13 +168,13 @@ func TestProofIsHeldWhileItCouldReleaseAnUnjudgedClaim(t *testing.T) {
 	require.Zero(t, s.getResolvedEpoch())
 	require.Equal(t, 1, p.schedule.GetStatus().HeldProofCount)
 
-	p.safeEpoch = math.MaxUint64
+	p.finalizedEpoch = math.MaxUint64
 	s.settleEpochs()
 }
 
 func TestProofIsNotHeldForAClaimFarFromItsDeadline(t *testing.T) {
 	s, p := startSimulation(t, parameters{}, 2)
-	p.safeEpoch = 1
+	p.finalizedEpoch = 1
 	s.advanceTime(heartbeatMs)
 	s.proposeWrongClaim(s.addAttacker(), 1, 0)
 	s.proposeWrongClaim(s.addAttacker(), 2, 0)
@@ -187,14 +186,14 @@ func TestProofIsNotSentFromAStaleView(t *testing.T) {
 	s, p := startSimulation(t, parameters{windowMs: 500}, 1)
 	s.proposeWrongClaim(s.addAttacker(), 1, 0)
 	s.advanceTime(heartbeatMs + heartbeatMs/2)
-	p.isStreaming = true // the stream stalls
+	p.isCutOff = true
 	s.sealEpochs(1)
 	s.proposeWrongClaim(s.addAttacker(), 2, 0)
 	s.advanceTime(2 * jobMs)
 	require.Len(t, p.receipts, 1)
 	require.Zero(t, s.getResolvedEpoch())
 
-	p.isStreaming = false
+	p.isCutOff = false
 	s.settleEpochs()
 }
 
@@ -220,8 +219,7 @@ func TestReloadKeepsJobsAndReceipts(t *testing.T) {
 		s.postSpreadFaults(8, 1)
 		for range 3 {
 			s.advanceTime(jobMs * 2 / 5)
-			s.advanceTime(maxLatencyMs + 1) // no update is in flight
-			p.reloadTree()
+			p.view.Generation++
 		}
 	}
 	s.requireSettlement(0, 8)
@@ -265,7 +263,7 @@ func TestTwoProversSettleDespiteFailures(t *testing.T) {
 		p := getRandomParameters(seed)
 		p.failurePercent = 20
 		s, lagging := startSimulation(t, p, 2)
-		lagging.safeEpoch = 2
+		lagging.finalizedEpoch = 2
 		s.startProver()
 		s.runRandomAttack(20, 60)
 		s.settleEpochs()
@@ -291,7 +289,8 @@ func TestJobThatEndsBeforeThePlanIsNotCancelled(t *testing.T) {
 	s.onJobStart = func(started *schedule.Job) { job = started }
 	s.proposeWrongClaim(s.addAttacker(), 1, 7)
 	s.advanceTime(heartbeatMs)
-	p.schedule.ApplyUpdate(protocol.Update[protocol.Event]{Items: []protocol.Event{{Kind: protocol.EventResolved, Epoch: 1}}})
+	p.view.ResolvedEpoch = 1
+	p.schedule.SetView(p.view)
 	p.schedule.FinishJob(job, nil)
 	require.Empty(t, p.schedule.Plan().CancelledJobs)
 }

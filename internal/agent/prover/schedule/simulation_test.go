@@ -11,6 +11,7 @@ import (
 	"arbiter/internal/agent"
 	"arbiter/internal/agent/prover/mirror/mirrortest"
 	"arbiter/internal/agent/prover/schedule"
+	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
@@ -25,7 +26,21 @@ const (
 	heartbeatMs = 100
 )
 
+// role is the provers' relation to the vanguards.
+type role int
+
+const (
+	// version1Prover runs under rule version 1, which has no vanguards.
+	version1Prover role = iota
+	vanguardProver
+	outsideProver
+)
+
+const vanguardCount = 4
+
 type parameters struct {
+	role                    role
+	hasSmallPages           bool
 	seed                    uint64
 	segmentCount, slotCount int
 	windowMs                uint64
@@ -43,26 +58,81 @@ type simulation struct {
 	// timers maps a time to the functions that run then.
 	timers map[uint64][]func()
 	// chain holds the correct claims of all sealed epochs.
-	chain           agent.Chain
-	sealTimesMs     []uint64
-	excessDelaysMs  []int
-	provers         []*prover
-	attackers       []protocol.Address
-	wrongClaimCount int
-	jobCounts       map[schedule.JobKind]int
+	chain          agent.Chain
+	sealTimesMs    []uint64
+	excessDelaysMs []int
+	provers        []*prover
+	attackers      []protocol.Address
+	// unusedVanguards are not bonded yet.
+	unusedVanguards  []protocol.Address
+	wrongClaimCount  int
+	listedClaimCount int
+	jobCounts        map[schedule.JobKind]int
 	// onJobStart lets an adversary time its actions.
 	onJobStart func(*schedule.Job)
 }
 
 func newSimulation(tb testing.TB, p parameters) *simulation {
-	p.segmentCount, p.slotCount, p.windowMs = cmp.Or(p.segmentCount, 60), cmp.Or(p.slotCount, 8), cmp.Or(p.windowMs, 5000)
+	p.segmentCount = cmp.Or(p.segmentCount, 60)
+	p.slotCount = cmp.Or(p.slotCount, 8)
+	p.windowMs = cmp.Or(p.windowMs, 5000)
 	s := &simulation{
 		Arbiter: mirrortest.NewArbiter(tb, p.segmentCount, p.windowMs), parameters: p, tb: tb,
 		random: rand.New(rand.NewPCG(p.seed, 0)), timers: map[uint64][]func(){},
 		jobCounts: map[schedule.JobKind]int{}, onJobStart: func(*schedule.Job) {},
 	}
+	if p.role != version1Prover {
+		s.selectVersion2()
+	}
 	s.chain = agent.NewChain(s.Machine.Summary())
 	return s
+}
+
+func (s *simulation) selectVersion2() {
+	for index := range byte(vanguardCount) {
+		s.unusedVanguards = append(s.unusedVanguards, protocol.Address{0xff, 19: index})
+	}
+	genesis := s.Domain.Genesis
+	genesis.RuleVersion = protocol.RuleVersion2
+	genesis.Vanguards = s.unusedVanguards
+	domain, err := protocol.NewDomain(genesis)
+	require.NoError(s.tb, err)
+	store := tournament.NewMemoryStore()
+	s.Domain = domain
+	s.Machine = tournament.Open(domain, store)
+	s.Archive = tournament.NewArchive(domain, store)
+}
+
+// Submit adds the roles that rule version 2 checks.
+func (s *simulation) Submit(submission protocol.Submission) tournament.Outcome {
+	if submission.Propose == nil {
+		submission.Sender = s.Domain.Sequencer
+	}
+	identified := s.Domain.ComputeHashes(&submission)
+	identified.Cosigners = s.Domain.Executors
+	encoded, err := submission.AppendBinary(nil)
+	require.NoError(s.tb, err)
+	return s.Machine.Apply(s.NowMs, []tournament.Command{{Identified: identified, Encoded: encoded}})[0]
+}
+
+// takeVanguard bonds a vanguard that nobody uses yet.
+func (s *simulation) takeVanguard() protocol.Address {
+	vanguard := s.unusedVanguards[0]
+	s.unusedVanguards = s.unusedVanguards[1:]
+	return s.bondAddress(vanguard)
+}
+
+// BondIdentity returns a new identity with one bond.
+func (s *simulation) BondIdentity() protocol.Address {
+	id := mirrortest.MakeHash(int(s.Machine.Summary().SubmissionCount))
+	return s.bondAddress(protocol.Address(id[:]))
+}
+
+func (s *simulation) bondAddress(account protocol.Address) protocol.Address {
+	deposit := &protocol.Deposit{Account: account, Amount: s.Domain.Bond}
+	deposit.DepositID.SetBytes(account[:])
+	require.NoError(s.tb, s.Submit(protocol.Submission{Deposit: deposit}).Err)
+	return account
 }
 
 // runAfter runs action after a positive delay.
@@ -87,7 +157,7 @@ func (s *simulation) advanceTime(durationMs uint64) {
 		}
 		s.checkResolvedRoots()
 		for _, p := range s.provers {
-			p.streamEvents()
+			p.followArbiter()
 		}
 	}
 }
@@ -100,7 +170,8 @@ func (s *simulation) sealEpochs(count int) {
 		}
 		s.chain.AppendEpoch(checkpoints)
 		s.sealTimesMs = append(s.sealTimesMs, s.NowMs)
-		s.SealEpoch()
+		seal := &protocol.Seal{Epoch: s.chain.LastEpoch, InputsRoot: mirrortest.MakeHash(len(s.chain.Claims))}
+		require.NoError(s.tb, s.Submit(protocol.Submission{Seal: seal}).Err)
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"arbiter/protocol"
 )
 
-// planJobs gives slots to, in this order: faults in the oldest epoch, its escalation, faults in later epochs from the
-// lowest, and optional validity proofs from the lowest epoch.
+// planJobs gives slots to, in this order: faults in the oldest epoch, its escalation or fallback, faults in later
+// epochs from the lowest, and their fallbacks and optional validity proofs from the lowest.
 func (s *Schedule) planJobs() {
 	if len(s.disputes) == 0 {
 		return
@@ -23,7 +23,7 @@ func (s *Schedule) planJobs() {
 		d := oldest
 		// The slots that deferred faults leave idle shorten an escalation, should one follow.
 		if !oldest.isEscalated() && !hasDeferredFaults {
-			d = s.validityQueue.findFirst((*dispute).hasUnstartedSegment)
+			d = s.validityQueue.findFirst(s.hasValidityWork)
 		}
 		if d == nil || !d.hasUnstartedSegment() {
 			return
@@ -32,16 +32,21 @@ func (s *Schedule) planJobs() {
 	}
 }
 
+func (s *Schedule) hasValidityWork(d *dispute) bool {
+	return s.needsValidity(d) && d.hasUnstartedSegment()
+}
+
 // startFaultJobs reports whether it deferred the faults of later epochs, as it does from the oldest epoch's first
 // late identity on. Their jobs could otherwise hold slots for most of a proving time after the second one has
 // entered, which breaks the bound of ceil(S / C) + 3 proving times.
 func (s *Schedule) startFaultJobs(oldest *dispute) bool {
 	for {
 		d := s.faultQueue.findFirst(func(d *dispute) bool { return d.uncoveredCount > 0 })
-		if d != nil && d != oldest && len(oldest.lateBackers) > 0 {
+		isOldestUrgent := len(oldest.lateBackers) > 0 || (oldest.isFallback && oldest.hasUnstartedSegment())
+		if d != nil && d != oldest && isOldestUrgent {
 			return true
 		}
-		if d == nil || !s.acquireFaultSlot() {
+		if d == nil || !s.acquireFaultSlot(d) {
 			return false
 		}
 		s.startJob(s.chooseFaultSegment(d), JobFault)
@@ -52,10 +57,13 @@ func (s *Schedule) countFreeSlots() int { return s.capacity.SlotCount - len(s.ru
 
 // acquireFaultSlot reports whether a slot is free, after cancelling the newest optional validity job if none was.
 // Waiting for that job would add up to one proving time to the bound of W + N x P.
-func (s *Schedule) acquireFaultSlot() bool {
-	if s.countFreeSlots() == 0 && s.options.ProvesEveryEpoch {
+// The fallback of the fault's own epoch or an earlier one is not optional.
+func (s *Schedule) acquireFaultSlot(d *dispute) bool {
+	if s.countFreeSlots() == 0 {
 		for _, job := range slices.Backward(s.runningJobs) {
-			if len(job.segment.targets) == 0 && !job.segment.dispute.isEscalated() {
+			other := job.segment.dispute
+			isNeeded := other.isEscalated() || (other.isFallback && other.claim.Epoch <= d.claim.Epoch)
+			if len(job.segment.targets) == 0 && s.needsValidity(other) && !isNeeded {
 				s.cancelJob(job)
 				break
 			}
@@ -65,9 +73,10 @@ func (s *Schedule) acquireFaultSlot() bool {
 }
 
 // chooseFaultSegment returns the segment that convicts the most uncovered attackers. Ties go to the first segment
-// after an offset that depends on the prover's address, so that independent provers rarely compute the same receipt.
+// after an offset that depends on the beneficiary. So independent provers rarely compute the same receipt, and those of
+// one operator start the same jobs, which their executors merge.
 func (s *Schedule) chooseFaultSegment(d *dispute) *segment {
-	offset := protocol.Uint64(binary.BigEndian.Uint32(s.options.Prover[:]))
+	offset := protocol.Uint64(binary.BigEndian.Uint32(s.options.Beneficiary[:]))
 	getRank := func(g *segment) protocol.Uint64 {
 		return (g.index + offset) % protocol.Uint64(len(d.claim.Checkpoints))
 	}

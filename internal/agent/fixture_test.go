@@ -1,0 +1,152 @@
+package agent
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"testing"
+	"time"
+
+	"arbiter/internal/opstack"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+// computeRoot returns the root of an epoch on a chain. Chain 0 is the correct one.
+func computeRoot(epoch protocol.Uint64, chain byte) protocol.Hash {
+	root := protocol.Hash{31: chain}
+	binary.BigEndian.PutUint64(root[:], uint64(epoch))
+	return root
+}
+
+func computeSeal(epoch protocol.Uint64) protocol.Hash { return computeRoot(epoch, 0xff) }
+
+// nodeState describes a model rollup node with one segment per epoch.
+type nodeState struct {
+	finalizedEpoch, firstRetainedEpoch protocol.Uint64
+	// forkEpoch, if positive, has other inputs, and it and all later epochs have other roots.
+	forkEpoch   protocol.Uint64
+	hidesInputs bool
+	delay       time.Duration
+}
+
+func (s nodeState) getRoot(epoch protocol.Uint64) (protocol.Hash, error) {
+	switch {
+	case epoch > s.finalizedEpoch:
+		return protocol.Hash{}, opstack.ErrLagging
+	case epoch < s.firstRetainedEpoch:
+		return protocol.Hash{}, opstack.ErrPruned
+	case s.forkEpoch > 0 && epoch >= s.forkEpoch:
+		return computeRoot(epoch, 1), nil
+	}
+	return computeRoot(epoch, 0), nil
+}
+
+type modelNode struct {
+	fixture *fixture
+	index   int
+}
+
+func (n modelNode) String() string { return "model node" }
+
+func (n modelNode) readState(ctx context.Context) (nodeState, error) {
+	n.fixture.mutex.Lock()
+	state := n.fixture.nodes[n.index]
+	n.fixture.mutex.Unlock()
+	service.Sleep(ctx, time.Millisecond+state.delay)
+	return state, ctx.Err()
+}
+
+func (n modelNode) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	state, err := n.readState(ctx)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	return state.getRoot(epoch)
+}
+
+func (n modelNode) GetEpochs(ctx context.Context, epoch protocol.Uint64, _ int) ([]opstack.FinalizedEpoch, error) {
+	state, err := n.readState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	root, err := state.getRoot(epoch)
+	if err != nil {
+		return nil, err
+	}
+	result := opstack.FinalizedEpoch{InputsRoot: new(computeSeal(epoch)), Checkpoints: []protocol.Hash{root}}
+	if epoch == state.forkEpoch {
+		result.InputsRoot = &root
+	}
+	if state.hidesInputs {
+		result.InputsRoot = nil
+	}
+	return []opstack.FinalizedEpoch{result}, nil
+}
+
+// fixture is a tracker with a model arbiter and model rollup nodes, in the simulated time of synctest.
+type fixture struct {
+	tracker *Tracker
+
+	mutex sync.Mutex
+	nodes []nodeState
+	// wrongEpoch, if positive, has resolved to a wrong root.
+	wrongEpoch protocol.Uint64
+	rules      protocol.Rules
+}
+
+// newSummary returns a summary whose resolved claim has the correct root and an ID that no chain contains.
+func newSummary(eventCount, resolvedEpoch, sealedEpoch protocol.Uint64) protocol.Summary {
+	return protocol.Summary{
+		EventCount: eventCount, SubmissionCount: sealedEpoch, SealedEpoch: sealedEpoch, ResolvedEpoch: resolvedEpoch,
+		ResolvedRoot: computeRoot(resolvedEpoch, 0), ResolvedClaimID: computeRoot(resolvedEpoch, 9),
+	}
+}
+
+func (f *fixture) startTracker(t *testing.T, summary protocol.Summary) View {
+	var nodes []RollupNode
+	for index := range f.nodes {
+		nodes = append(nodes, modelNode{fixture: f, index: index})
+	}
+	genesis := &protocol.Genesis{BlocksPerEpoch: 1, BlocksPerSegment: 1, WindowMs: 5000}
+	f.tracker = newTracker(genesis, f, nodes, summary)
+	go func() { _ = f.tracker.run(t.Context()) }()
+	return f.waitForView()
+}
+
+// waitForView returns the view after enough time for several reads of each node.
+func (f *fixture) waitForView() View {
+	time.Sleep(4 * idleReadInterval)
+	view, _ := f.tracker.Watch()
+	return view
+}
+
+func (f *fixture) observeSummary(summary protocol.Summary) View {
+	f.tracker.observeSummary(summary, f.tracker.getPosition())
+	return f.waitForView()
+}
+
+func (f *fixture) changeNode(index int, state nodeState) View {
+	f.mutex.Lock()
+	f.nodes[index] = state
+	f.mutex.Unlock()
+	return f.waitForView()
+}
+
+func (f *fixture) getEpochs(_ context.Context, firstEpoch protocol.Uint64, limit int) ([]protocol.Epoch, error) {
+	var epochs []protocol.Epoch
+	for epoch := firstEpoch; len(epochs) < min(limit, 16); epoch++ {
+		root := computeRoot(epoch, 0)
+		if epoch > 0 && epoch == f.wrongEpoch {
+			root = computeRoot(epoch, 2)
+		}
+		epochs = append(epochs, protocol.Epoch{Epoch: epoch, InputsRoot: new(computeSeal(epoch)), Root: &root})
+	}
+	return epochs, nil
+}
+
+func (f *fixture) getRules(context.Context) (protocol.Rules, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.rules, nil
+}

@@ -1,0 +1,98 @@
+package proposer
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"arbiter/client"
+	"arbiter/internal/agent"
+	"arbiter/protocol"
+)
+
+const auditInterval = 500 * time.Millisecond
+
+// AuditAccount checks periodically that the arbiter still holds the bond and every acknowledged proposal.
+// It returns when ctx ends or the identity is eliminated.
+func (p *Proposer) AuditAccount(ctx context.Context) error {
+	for ticks := time.Tick(auditInterval); agent.Receive(ctx, ticks); {
+		err := p.auditProposals(ctx)
+		if protocol.GetReason(err) == protocol.ReasonEliminated {
+			return err
+		}
+		if err != nil && ctx.Err() == nil {
+			p.Logger.Warn("the account was not checked", "error", err)
+		}
+	}
+	return nil
+}
+
+// auditProposals notices proposals that a restore has lost or a revocation has orphaned.
+func (p *Proposer) auditProposals(ctx context.Context) error {
+	// In this order of reads, concurrent proposals and resolutions can only make the account look larger.
+	view, _ := p.Tracker.Watch()
+	account, err := p.readAccount(ctx)
+	if err != nil || view.ResolvedEpoch+account.PendingProposals >= view.BackedEpoch {
+		return err
+	}
+	summary, err := p.GetSummary(ctx)
+	if err == nil && summary.ResolvedEpoch+account.PendingProposals < view.BackedEpoch {
+		p.Logger.Warn("acknowledged proposals are no longer pending",
+			"pending_proposals", uint64(account.PendingProposals),
+			"expected", uint64(view.BackedEpoch-summary.ResolvedEpoch))
+		p.Tracker.Reset()
+	}
+	return err
+}
+
+// checkInitialBond also accepts a balance that only a later rise of the bond has made too small, so that an
+// underfunded prover can be restarted and go on proving.
+func (p *Proposer) checkInitialBond(ctx context.Context) error {
+	account, err := p.readAccount(ctx)
+	if err != nil || account.Balance.Cmp(p.Domain.Bond) >= 0 || account.PendingProposals > 0 {
+		return err
+	}
+	return p.checkBalance(account.Balance, p.GetParameters().Bond)
+}
+
+// readAccount records the balance. It returns an error with the reason eliminated for an eliminated identity.
+func (p *Proposer) readAccount(ctx context.Context) (protocol.Account, error) {
+	getAccount := func(ctx context.Context, arbiter *client.Client) (protocol.Account, error) {
+		return arbiter.GetAccount(ctx, p.Signer.Address())
+	}
+	account, err := agent.Hedge(ctx, p.Agent, 0, getAccount)
+	if err != nil {
+		return account, fmt.Errorf("read account %s: %w", p.Signer, err)
+	}
+	if account.Eliminated {
+		return account, protocol.Errorf(protocol.ReasonEliminated,
+			"account %s has been eliminated: check the rollup node, then bond a new key", p.Signer)
+	}
+	p.balance.Store(&account.Balance)
+	view, _ := p.Tracker.Watch()
+	shortfall := p.checkBalance(account.Balance, findHighestBond(view.Rules))
+	wasUnderfunded := p.isUnderfunded.Swap(shortfall != nil)
+	if shortfall != nil && !wasUnderfunded {
+		p.Logger.Warn("the balance is below the bond in force or a scheduled one", "error", shortfall)
+	}
+	return account, nil
+}
+
+func (p *Proposer) checkBalance(balance, bond protocol.Amount) error {
+	if balance.Cmp(bond) >= 0 {
+		return nil
+	}
+	return protocol.Errorf(protocol.ReasonInsufficientBond,
+		"account %s has a balance of %s and needs a deposit of at least the bond, %s", p.Signer, balance, bond)
+}
+
+// findHighestBond returns the largest of the bond in force and those of the pending changes.
+func findHighestBond(rules *protocol.Rules) protocol.Amount {
+	bond := rules.Parameters.Bond
+	for _, record := range rules.PendingChanges {
+		if record.Change != nil && record.Change.Bond.Cmp(bond) > 0 {
+			bond = record.Change.Bond
+		}
+	}
+	return bond
+}

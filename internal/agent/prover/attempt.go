@@ -1,0 +1,176 @@
+package prover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"arbiter/internal/agent/prover/schedule"
+	"arbiter/internal/executor"
+	"arbiter/protocol"
+)
+
+const (
+	// stallTimeout is the time without progress after which a job is offered to the other executors.
+	stallTimeout    = time.Second
+	penaltyDuration = time.Minute
+)
+
+var (
+	errWrongReceipt = errors.New("the receipt does not state the job's transition")
+	errNoProgress   = errors.New("the job made no progress")
+)
+
+type attemptState int
+
+const (
+	// attemptStarting has not reported progress yet, and is not overdue.
+	attemptStarting attemptState = iota
+	attemptQueued
+	attemptAdvancing
+	attemptStalled
+)
+
+// attempt is one call for a job on one executor.
+type attempt struct {
+	member *member
+	cancel context.CancelCauseFunc
+	// isStalled is the attempt's part of member.stalledCount. The pool's mutex guards it.
+	isStalled bool
+	// receipt and err are set before the attempt is reported as finished.
+	receipt protocol.Receipt
+	err     error
+
+	mutex    sync.Mutex
+	progress executor.Progress
+	// startTime is when the attempt left the queue, and progressTime when its work last changed.
+	startTime, progressTime time.Time
+}
+
+// startAttempt calls an acquired executor, and sends the attempt to finished when the call has returned.
+func (p *pool) startAttempt(
+	ctx context.Context, job *schedule.Job, m *member, isQueued bool, finished chan<- *attempt,
+) *attempt {
+	a := &attempt{member: m, startTime: time.Now(), progressTime: time.Now()}
+	ctx, a.cancel = context.WithCancelCause(ctx)
+	request := executor.Job{
+		Epoch: job.Epoch, Segment: job.Segment, InputsRoot: job.InputsRoot, PreRoot: job.PreRoot,
+		Beneficiary: p.config.RewardAddress,
+	}
+	options := executor.ProveOptions{NoWait: !isQueued, OnProgress: a.recordProgress}
+	go func() {
+		a.receipt, a.err = m.client.ProveWithOptions(ctx, request, options)
+		if a.err == nil {
+			a.err = p.verifyReceipt(job, &a.receipt)
+		} else if errors.Is(context.Cause(ctx), errNoProgress) {
+			a.err = context.Cause(ctx)
+		}
+		finished <- a
+	}()
+	return a
+}
+
+func (a *attempt) recordProgress(progress executor.Progress) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if progress.Stage == executor.StageQueued {
+		a.startTime = time.Now()
+	}
+	if progress != a.progress {
+		a.progress = progress
+		a.progressTime = time.Now()
+	}
+}
+
+// checkAttempt returns an attempt's state, and cancels it if it has made no progress for the executor's timeout.
+func (p *pool) checkAttempt(a *attempt) attemptState {
+	a.mutex.Lock()
+	progress := a.progress
+	idleTime := time.Since(a.progressTime)
+	a.mutex.Unlock()
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	m := a.member
+	if progress.Stage == executor.StageUnknown {
+		// The executor does not report progress, so assume it for twice the usual duration.
+		idleTime -= 2 * m.getProofTime()
+	}
+	p.setStalled(a, idleTime >= stallTimeout && progress.Stage != executor.StageQueued)
+	switch {
+	case a.isStalled:
+		if timeout := max(time.Duration(p.config.JobTimeout), m.timeout); idleTime >= timeout {
+			m.timeout = 2 * timeout
+			a.cancel(fmt.Errorf("%w for %s", errNoProgress, timeout))
+		}
+		return attemptStalled
+	case progress.Stage == executor.StageQueued:
+		return attemptQueued
+	case progress.Work == 0:
+		return attemptStarting
+	}
+	return attemptAdvancing
+}
+
+// setStalled requires the pool's mutex.
+func (p *pool) setStalled(a *attempt, isStalled bool) {
+	if a.isStalled == isStalled {
+		return
+	}
+	a.isStalled = isStalled
+	if isStalled {
+		a.member.stalledCount++
+	} else {
+		a.member.stalledCount--
+	}
+	p.notifyCapacityChange()
+}
+
+// releaseAttempt ends an attempt with a result. After a failure the executor gets no new job until its next health
+// check passes. If that check would not have shown the failure, the executor also gets a penalty.
+func (p *pool) releaseAttempt(a *attempt, err error) {
+	a.cancel(nil)
+	a.mutex.Lock()
+	duration := time.Since(a.startTime)
+	a.mutex.Unlock()
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	m := a.member
+	m.attemptCount--
+	hasFailed := err != nil && !errors.Is(err, executor.ErrBusy) && !errors.Is(err, context.Canceled)
+	switch {
+	case err == nil:
+		m.jobDuration = max(duration, m.jobDuration-m.jobDuration/8)
+	case (hasFailed || a.isStalled) && !errors.Is(err, executor.ErrUnavailable):
+		m.penaltyEndTime = time.Now().Add(penaltyDuration)
+	}
+	if hasFailed {
+		p.setError(m, err)
+	}
+	p.setStalled(a, false)
+}
+
+func (p *pool) verifyReceipt(job *schedule.Job, receipt *protocol.Receipt) error {
+	if !job.IsProvenBy(receipt) || receipt.Beneficiary != p.config.RewardAddress {
+		return fmt.Errorf("%w: it has postRoot %s, and the rollup node has %s",
+			errWrongReceipt, receipt.PostRoot, job.PostRoot)
+	}
+	return p.verifySigner(receipt)
+}
+
+// verifySigner returns an error unless an executor of the parameters in force has signed the receipt.
+func (p *pool) verifySigner(receipt *protocol.Receipt) error {
+	signer, err := p.domain.RecoverReceiptSigner(receipt)
+	if err != nil {
+		return err
+	}
+	return p.checkKey(signer)
+}
+
+// isReceiptUsable reports whether a stored receipt would be accepted and names the prover's beneficiary.
+func (p *pool) isReceiptUsable(receipt *protocol.Receipt) bool {
+	return receipt.Beneficiary == p.config.RewardAddress && p.verifySigner(receipt) == nil
+}

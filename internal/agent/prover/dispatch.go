@@ -1,0 +1,110 @@
+package prover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"arbiter/internal/agent/prover/schedule"
+	"arbiter/internal/executor"
+	"arbiter/protocol"
+)
+
+const progressCheckInterval = 100 * time.Millisecond
+
+// dispatch is one job and its attempts, each on another executor. One goroutine owns it.
+//
+// A job that advances is never restarted, however long it takes. While no attempt advances, the job is offered to the
+// other executors, and the first valid receipt wins.
+type dispatch struct {
+	pool     *pool
+	job      *schedule.Job
+	attempts []*attempt
+	finished chan *attempt
+	// busy holds the executors that had no slot in the current offer, and failed those that will get no further one.
+	busy, failed []*member
+	lastErr      error
+}
+
+// computeReceipt returns a job's verified receipt. It fails when ctx ends or every usable executor has failed.
+func (p *pool) computeReceipt(ctx context.Context, job *schedule.Job) (*protocol.Receipt, error) {
+	d := &dispatch{pool: p, job: job, finished: make(chan *attempt, len(p.members))}
+	defer d.cancelAttempts()
+	ticker := time.NewTicker(progressCheckInterval)
+	defer ticker.Stop()
+	d.offerJob(ctx)
+	for len(d.attempts) > 0 {
+		select {
+		case a := <-d.finished:
+			d.finishAttempt(ctx, a)
+			if a.err == nil {
+				return &a.receipt, nil
+			}
+		case <-ticker.C:
+			d.checkProgress(ctx)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, cmp.Or(ctx.Err(), d.lastErr, errNoExecutor)
+}
+
+// offerJob asks the next executor for a free slot. If none has one, the job waits in the queue of the first.
+func (d *dispatch) offerJob(ctx context.Context) {
+	excluded := slices.Concat(d.failed, d.busy)
+	for _, a := range d.attempts {
+		excluded = append(excluded, a.member)
+	}
+	m := d.pool.acquireMember(d.job.Segment, excluded)
+	isQueued := m == nil && len(d.attempts) == 0
+	if isQueued {
+		m = d.pool.acquireMember(d.job.Segment, d.failed)
+	}
+	if m != nil {
+		d.attempts = append(d.attempts, d.pool.startAttempt(ctx, d.job, m, isQueued, d.finished))
+	}
+}
+
+func (d *dispatch) finishAttempt(ctx context.Context, a *attempt) {
+	d.attempts = slices.DeleteFunc(d.attempts, func(other *attempt) bool { return other == a })
+	d.pool.releaseAttempt(a, a.err)
+	switch {
+	case a.err == nil || ctx.Err() != nil:
+		return
+	case errors.Is(a.err, executor.ErrBusy):
+		d.busy = append(d.busy, a.member)
+	case !errors.Is(a.err, context.Canceled):
+		d.failed = append(d.failed, a.member)
+		d.lastErr = fmt.Errorf("epoch %d segment %d on executor %s: %w",
+			d.job.Epoch, d.job.Segment, a.member.address, a.err)
+	}
+	if len(d.attempts) == 0 || errors.Is(a.err, executor.ErrBusy) {
+		d.offerJob(ctx)
+	}
+}
+
+func (d *dispatch) checkProgress(ctx context.Context) {
+	states := make([]attemptState, len(d.attempts))
+	for index, a := range d.attempts {
+		states[index] = d.pool.checkAttempt(a)
+	}
+	queuedIndex := slices.Index(states, attemptQueued)
+	switch {
+	case slices.Contains(states, attemptAdvancing):
+		if queuedIndex >= 0 {
+			d.attempts[queuedIndex].cancel(nil)
+		}
+	case !slices.Contains(states, attemptStarting):
+		d.busy = nil
+		d.offerJob(ctx)
+	}
+}
+
+func (d *dispatch) cancelAttempts() {
+	for _, a := range d.attempts {
+		d.pool.releaseAttempt(a, context.Canceled)
+	}
+}

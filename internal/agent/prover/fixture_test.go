@@ -1,0 +1,203 @@
+package prover
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"arbiter/internal/agent/prover/schedule"
+	"arbiter/internal/executor"
+	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+const (
+	segmentCount      = 60
+	proofCost         = 20 * time.Second
+	heartbeatInterval = 200 * time.Millisecond
+	heartbeatTimeout  = time.Second
+)
+
+// fakeExecutor has the slots, merging and heartbeats of a real executor, in the simulated time of synctest.
+type fakeExecutor struct {
+	// info is nil once the executor's machine is silent.
+	info     atomic.Pointer[executor.Info]
+	receipts []protocol.Receipt
+	corrupt  func(*protocol.Receipt)
+	// isVersion1 reports no progress, and isStalled makes none.
+	isVersion1, isStalled bool
+	jobCount              atomic.Int32
+
+	mutex     sync.Mutex
+	slotCount int
+	tasks     map[protocol.Uint64]*fakeTask
+}
+
+type fakeTask struct {
+	startTime   time.Time
+	callerCount int
+}
+
+func (e *fakeExecutor) GetInfo(context.Context) (executor.Info, error) {
+	if info := e.info.Load(); info != nil {
+		return *info, nil
+	}
+	return executor.Info{}, executor.ErrUnavailable
+}
+
+// joinTask returns nil if the segment needs a slot and none is free.
+func (e *fakeExecutor) joinTask(segment protocol.Uint64) *fakeTask {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.tasks[segment] == nil {
+		if len(e.tasks) == e.slotCount {
+			return nil
+		}
+		e.tasks[segment] = &fakeTask{startTime: time.Now()}
+		e.jobCount.Add(1)
+	}
+	e.tasks[segment].callerCount++
+	return e.tasks[segment]
+}
+
+func (e *fakeExecutor) leaveTask(segment protocol.Uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.tasks[segment].callerCount--
+	if e.tasks[segment].callerCount == 0 {
+		delete(e.tasks, segment)
+	}
+}
+
+func (e *fakeExecutor) ProveWithOptions(
+	ctx context.Context, job executor.Job, options executor.ProveOptions,
+) (protocol.Receipt, error) {
+	task := e.joinTask(job.Segment)
+	for ; task == nil; task = e.joinTask(job.Segment) {
+		if options.NoWait {
+			return protocol.Receipt{}, executor.ErrBusy
+		}
+		if !service.Sleep(ctx, heartbeatInterval) {
+			return protocol.Receipt{}, ctx.Err()
+		}
+		options.OnProgress(executor.Progress{Stage: executor.StageQueued})
+	}
+	defer e.leaveTask(job.Segment)
+	for service.Sleep(ctx, heartbeatInterval) {
+		work := time.Since(task.startTime)
+		switch {
+		case e.info.Load() == nil:
+			service.Sleep(ctx, heartbeatTimeout-heartbeatInterval)
+			return protocol.Receipt{}, executor.ErrUnavailable
+		case e.isStalled:
+			options.OnProgress(executor.Progress{Stage: executor.StageFetching})
+		case work >= proofCost:
+			receipt := e.receipts[job.Segment]
+			e.corrupt(&receipt)
+			return receipt, nil
+		case !e.isVersion1:
+			options.OnProgress(executor.Progress{Stage: executor.StageProving, Work: uint64(work)})
+		}
+	}
+	return protocol.Receipt{}, ctx.Err()
+}
+
+func (e *fakeExecutor) Close() error { return nil }
+
+type poolFixture struct {
+	*pool
+	// info is the template for the next executor.
+	info      executor.Info
+	rules     atomic.Pointer[protocol.Rules]
+	receipts  []protocol.Receipt
+	executors []*fakeExecutor
+	exited    chan error
+}
+
+func newPoolFixture(t *testing.T) *poolFixture {
+	deployment := nodetest.NewDeployment(t, func(genesis *protocol.Genesis) {
+		genesis.BlocksPerEpoch = segmentCount * genesis.BlocksPerSegment
+	})
+	domain := deployment.Domain
+	f := &poolFixture{
+		info:     executor.Info{Address: domain.Executors[0], GenesisHash: domain.GenesisHash, ProofCost: proofCost},
+		receipts: deployment.SignReceipts(deployment.ComputeChild(deployment.GetGenesisClaim()), beneficiary),
+		exited:   make(chan error, 1),
+	}
+	f.rules.Store(new(domain.GetInitialRules()))
+	config := DefaultConfig()
+	config.RewardAddress = beneficiary
+	f.pool = newPool(&config, domain, f.rules.Load, slog.New(slog.DiscardHandler))
+	return f
+}
+
+func (f *poolFixture) addExecutor(slotCount int) *fakeExecutor {
+	added := &fakeExecutor{
+		receipts: f.receipts, corrupt: func(*protocol.Receipt) {},
+		slotCount: slotCount, tasks: map[protocol.Uint64]*fakeTask{},
+	}
+	f.info.Slots = slotCount
+	added.info.Store(new(f.info))
+	f.addMember(fmt.Sprint("executor-", len(f.executors)), added)
+	f.executors = append(f.executors, added)
+	return added
+}
+
+func (f *poolFixture) startPool(t *testing.T) {
+	go func() { f.exited <- f.run(t.Context()) }()
+	synctest.Wait()
+}
+
+// startSecondPool returns the pool of another prover, which lists the executors in reverse order.
+func (f *poolFixture) startSecondPool(t *testing.T) *pool {
+	second := newPool(f.config, f.domain, f.getRules, f.logger)
+	for _, m := range slices.Backward(f.members) {
+		second.addMember(m.address, m.client)
+	}
+	go func() { _ = second.run(t.Context()) }()
+	synctest.Wait()
+	return second
+}
+
+// proveSegments starts the first count segments in each pool at once, repeats failed jobs as the schedule does, and
+// returns the time until all have their receipts.
+func (f *poolFixture) proveSegments(t *testing.T, count int, pools ...*pool) time.Duration {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*proofCost)
+	defer cancel()
+	startTime := time.Now()
+	var jobs sync.WaitGroup
+	for _, p := range pools {
+		for _, expected := range f.receipts[:count] {
+			job := &schedule.Job{
+				Epoch: 1, Segment: expected.Segment,
+				InputsRoot: expected.InputsRoot, PreRoot: expected.PreRoot, PostRoot: expected.PostRoot,
+			}
+			jobs.Go(func() {
+				var receipt *protocol.Receipt
+				assert.NoError(t, service.WaitUntil(ctx, retryDelay, func() (err error) {
+					receipt, err = p.computeReceipt(ctx, job)
+					return err
+				}))
+				assert.Equal(t, &expected, receipt)
+			})
+		}
+	}
+	jobs.Wait()
+	return time.Since(startTime)
+}
+
+func (f *poolFixture) countJobs() (count int) {
+	for _, e := range f.executors {
+		count += int(e.jobCount.Load())
+	}
+	return count
+}

@@ -1,0 +1,78 @@
+package schedule
+
+import "arbiter/protocol"
+
+// streamState tells whether the events have delivered every new claim. If not, scans read the missing ones.
+type streamState struct {
+	// eventCount is the number of the last observed event.
+	eventCount protocol.Uint64
+	// summary is the last observed summary.
+	summary protocol.Summary
+	// Every claim that was created up to coveredSequence is known, or will be read by a requested scan.
+	coveredSequence protocol.Uint64
+	// convicted holds the targets of the proofs that were accepted since the last summary, and overdue those of the
+	// interval before. If no event reports their elimination, the next summary does.
+	convicted, overdue []target
+}
+
+// ObserveEvents reports consecutive events. A gap before them costs only a read of the claims created in it.
+func (s *Schedule) ObserveEvents(events []protocol.Event) {
+	for index := range events {
+		event := &events[index]
+		if event.Number > s.stream.eventCount+1 {
+			s.scanNewClaims()
+		}
+		s.stream.eventCount = event.Number
+		s.applyEvent(event)
+	}
+}
+
+func (s *Schedule) applyEvent(event *protocol.Event) {
+	d := s.findDispute(event.Epoch)
+	switch {
+	case event.Kind == protocol.EventEliminated:
+		s.removeAttacker(event.Account)
+	case d == nil:
+	case event.Kind == protocol.EventProven && event.ClaimID == d.claim.ID:
+		s.refreshRecord(d)
+	case event.Kind != protocol.EventProposed || event.Parent != d.claim.Parent:
+	case event.ClaimID != d.claim.ID:
+		s.addProposal(d, event.Account, event.ClaimID, event.TimeMs)
+	case !d.isPending() || d.record.Endorsed != event.Endorsed:
+		s.refreshRecord(d)
+	}
+}
+
+// ObserveSummary reports a summary. The caller reads one about every 100 ms, from any replica.
+func (s *Schedule) ObserveSummary(summary protocol.Summary) {
+	previous := s.stream.summary
+	if summary.EventCount < previous.EventCount {
+		return
+	}
+	s.stream.summary = summary
+	s.nowMs = max(s.nowMs, summary.NowMs)
+	if s.stream.eventCount >= previous.EventCount {
+		s.stream.coveredSequence = max(s.stream.coveredSequence, previous.SubmissionCount)
+	} else if s.stream.coveredSequence < summary.SubmissionCount {
+		s.scanNewClaims()
+	}
+	for _, t := range s.stream.overdue {
+		if s.attackers[t.attacker.address] == t.attacker {
+			s.removeAttacker(t.attacker.address)
+		}
+	}
+	s.stream.overdue = s.stream.convicted
+	s.stream.convicted = nil
+	s.rescanOldestDispute()
+	s.startFallbacks()
+}
+
+func (s *Schedule) scanNewClaims() {
+	for _, d := range s.disputes {
+		s.requestScan(d, s.stream.coveredSequence+1)
+	}
+	s.stream.coveredSequence = max(s.stream.coveredSequence, s.stream.summary.SubmissionCount)
+}
+
+// refreshRecord requests a scan that lists few claims, if any.
+func (s *Schedule) refreshRecord(d *dispute) { s.requestScan(d, s.stream.summary.SubmissionCount+1) }

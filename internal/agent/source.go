@@ -1,0 +1,167 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+const (
+	// maxCheckpointsPerRead bounds one read of a rollup node, so that the first epochs of a backlog are proposed while
+	// the next ones are read.
+	maxCheckpointsPerRead = 4096
+	// idleReadInterval is the time between two reads of a node that has every sealed epoch.
+	idleReadInterval = 500 * time.Millisecond
+)
+
+// source is what one rollup node has reported. Its epochs and roots are consecutive and belong to one chain.
+// Only the source's goroutine writes the fields, under the tracker's mutex. Other goroutines need it to read them.
+type source struct {
+	node RollupNode
+
+	// epochs holds the unresolved epochs up to lastEpoch.
+	epochs map[protocol.Uint64]sourceEpoch
+	// roots holds the root of each of those epochs, and that of the one before unless the node has pruned it.
+	roots     map[protocol.Uint64]protocol.Hash
+	lastEpoch protocol.Uint64
+	// unconfirmed holds epochs after lastEpoch, until the node has shown that it still has the root of lastEpoch.
+	unconfirmed []opstack.FinalizedEpoch
+	// err is the failure of the last read.
+	err error
+}
+
+type sourceEpoch struct {
+	opstack.FinalizedEpoch
+	readTime time.Time
+}
+
+func newSource(node RollupNode) *source {
+	return &source{
+		node: node, epochs: map[protocol.Uint64]sourceEpoch{}, roots: map[protocol.Uint64]protocol.Hash{},
+		err: fmt.Errorf("%w: %s has not answered yet", opstack.ErrUnknown, node),
+	}
+}
+
+// restartAfter discards everything that the node has reported.
+func (s *source) restartAfter(epoch protocol.Uint64) {
+	clear(s.epochs)
+	clear(s.roots)
+	s.lastEpoch = epoch
+	s.unconfirmed = nil
+}
+
+// followSource reads one node until ctx ends. Between seals it reads ahead and checks that the node still answers.
+func (t *Tracker) followSource(ctx context.Context, s *source) {
+	var backoff Backoff
+	for ctx.Err() == nil {
+		view := t.trimSource(s)
+		err := t.readSource(ctx, s, view.SealedEpoch)
+		t.mutex.Lock()
+		s.err = err
+		t.extendChain()
+		t.mutex.Unlock()
+		if err != nil {
+			backoff.Wait(ctx)
+			continue
+		}
+		backoff.Reset()
+		t.waitForSeal(ctx, s.lastEpoch+1)
+	}
+}
+
+// waitForSeal returns once epoch is sealed, or after idleReadInterval.
+func (t *Tracker) waitForSeal(ctx context.Context, epoch protocol.Uint64) {
+	ctx, cancel := context.WithTimeout(ctx, idleReadInterval)
+	defer cancel()
+	for {
+		view, changed := t.Watch()
+		if view.SealedEpoch >= epoch || !Receive(ctx, changed) {
+			return
+		}
+	}
+}
+
+// trimSource makes a source start at the resolved epoch, and returns the current view.
+func (t *Tracker) trimSource(s *source) View {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	resolvedEpoch := t.view.ResolvedEpoch
+	if _, hasNext := s.epochs[resolvedEpoch+1]; !hasNext && s.lastEpoch != resolvedEpoch {
+		s.restartAfter(resolvedEpoch)
+	}
+	deleteBefore(s.epochs, resolvedEpoch+1)
+	deleteBefore(s.roots, resolvedEpoch)
+	return t.view
+}
+
+// readSource reads the next epochs and then the root before them. If that root is unchanged, then so are all earlier
+// ones, and the new epochs continue them.
+func (t *Tracker) readSource(ctx context.Context, s *source, sealedEpoch protocol.Uint64) error {
+	if s.unconfirmed == nil && s.lastEpoch <= sealedEpoch {
+		epochs, err := s.node.GetEpochs(ctx, s.lastEpoch+1, max(1, maxCheckpointsPerRead/t.genesis.SegmentCount()))
+		if err != nil && (s.lastEpoch < sealedEpoch || !errors.Is(err, opstack.ErrLagging)) {
+			return err
+		}
+		s.unconfirmed = epochs
+	}
+	root, err := s.node.GetEpochRoot(ctx, s.lastEpoch)
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	earlierRoot, isKnown := s.roots[s.lastEpoch]
+	switch {
+	case errors.Is(err, opstack.ErrPruned):
+	case errors.Is(err, opstack.ErrLagging) && s.lastEpoch > t.view.Chain.LastEpoch:
+		// The node has lost blocks that no claim uses yet, and it may produce others.
+		s.restartAfter(t.view.ResolvedEpoch)
+		return err
+	case err != nil:
+		return err
+	case isKnown && root != earlierRoot:
+		err = fmt.Errorf("%w: %s had root %s for epoch %d and has %s",
+			opstack.ErrHistoryChanged, s.node, earlierRoot, s.lastEpoch, root)
+		s.restartAfter(t.view.ResolvedEpoch)
+		t.discardConclusions()
+		return err
+	default:
+		s.roots[s.lastEpoch] = root
+	}
+	for _, epoch := range s.unconfirmed {
+		s.lastEpoch++
+		s.epochs[s.lastEpoch] = sourceEpoch{FinalizedEpoch: epoch, readTime: time.Now()}
+		s.roots[s.lastEpoch] = epoch.GetRoot()
+	}
+	s.unconfirmed = nil
+	return nil
+}
+
+// listSourceErrors returns one error for each rollup node that fails or contradicts the chain.
+func (t *Tracker) listSourceErrors() (errs []error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, s := range t.sources {
+		err := s.checkRoot(t.resolved.LastEpoch, t.resolved.LastRoot)
+		if claim := t.view.Chain.FindClaim(min(s.lastEpoch, t.view.Chain.LastEpoch)); claim != nil {
+			err = s.checkRoot(claim.Epoch, claim.GetRoot())
+		}
+		if err == nil || !t.view.isVerified {
+			err = s.err
+		}
+		if err != nil {
+			errs = append(errs, err)
+		}
+	}
+	return errs
+}
+
+// checkRoot returns an error if the node has reported another root for the epoch.
+func (s *source) checkRoot(epoch protocol.Uint64, expected protocol.Hash) error {
+	if root, isKnown := s.roots[epoch]; isKnown && root != expected {
+		return fmt.Errorf("%w: %s has root %s for epoch %d, expected %s", ErrOtherChain, s.node, root, epoch, expected)
+	}
+	return nil
+}
