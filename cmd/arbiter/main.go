@@ -42,6 +42,8 @@ func newRootCommand() *cli.Command {
 	})
 	addCommands(root, "Operation", []*cli.Command{
 		newMemberCommand(),
+		newGovernanceCommand(),
+		newCertificateCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newAuditCommand(),

@@ -60,7 +60,7 @@ type Plan struct {
 // SignAttackers generates the identities and signs all their proposals, on all cores.
 func (p Plan) SignAttackers(domain *protocol.Domain) []*Attacker {
 	return GenerateInParallel(len(p.RootCounts), func(index int) *Attacker {
-		seed := p.Seed.Derive("attacker", p.Correct.Epoch, index)
+		seed := p.Seed.deriveAttacker(p.Correct.Epoch, index)
 		attacker, random := &Attacker{Identity: seed.NewIdentity(), domain: domain}, seed.NewRandom()
 		var tip protocol.Hash
 		for range p.RootCounts[index] {

@@ -25,6 +25,8 @@ type SybilOptions struct {
 	Arbiter Arbiter
 	// Custodian signs the deposits of the attackers' bonds.
 	Custodian *protocol.Signer
+	// BondEpoch, if set, replaces the custodian. It returns once an epoch's ListSybilAddresses are bonded.
+	BondEpoch func(ctx context.Context, epoch protocol.Uint64) error
 	// GetCheckpoints returns the correct checkpoints of a sealed epoch. A failed call is retried.
 	GetCheckpoints func(ctx context.Context, epoch protocol.Uint64) ([]protocol.Hash, error)
 	Seed           uint64
@@ -86,7 +88,12 @@ func (s *sybilAttack) attackNextEpoch(ctx context.Context, domain *protocol.Doma
 	extended.AppendEpoch(checkpoints)
 	rootCounts := slices.Repeat([]int{cmp.Or(s.RootsPerIdentity, defaultRootsPerIdentity)}, cmp.Or(s.IdentitiesPerEpoch, defaultIdentitiesPerEpoch))
 	attackers := Plan{Seed: NewSeed(s.Seed), Correct: extended.Claims[0], RootCounts: rootCounts}.SignAttackers(domain)
-	if err := BondIdentities(ctx, s.Arbiter, s.Custodian, ListIdentities(attackers)...); err != nil {
+	if s.BondEpoch != nil {
+		err = s.BondEpoch(ctx, extended.LastEpoch)
+	} else {
+		err = BondIdentities(ctx, s.Arbiter, s.Custodian, ListIdentities(attackers)...)
+	}
+	if err != nil {
 		return err
 	}
 	if reason := sendProposals(ctx, s.Arbiter, attackers...); reason == protocol.ReasonInvalidParent || reason.IsRetryable() {

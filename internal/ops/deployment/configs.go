@@ -15,6 +15,7 @@ import (
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/relayer"
 	"arbiter/internal/rollup"
 )
 
@@ -27,6 +28,7 @@ type Templates struct {
 	Prover   prover.Config
 	Monitor  monitor.Config
 	Bridge   bridge.Config
+	Relayer  relayer.Config
 }
 
 func newTemplates() Templates {
@@ -38,6 +40,7 @@ func newTemplates() Templates {
 		Prover:   prover.DefaultConfig(),
 		Monitor:  monitor.DefaultConfig(),
 		Bridge:   bridge.DefaultConfig(),
+		Relayer:  relayer.DefaultConfig(),
 	}
 }
 
@@ -56,7 +59,7 @@ type serviceConfig interface {
 func (t *Templates) getConfig(service Service) serviceConfig {
 	return map[Service]serviceConfig{
 		Node: &t.Node, Rollup: &t.Rollup, Executor: &t.Executor, Proposer: &t.Proposer, Prover: &t.Prover,
-		Monitor: &t.Monitor, Bridge: &t.Bridge,
+		Monitor: &t.Monitor, Bridge: &t.Bridge, Relayer: &t.Relayer,
 	}[service]
 }
 
@@ -85,6 +88,8 @@ func (d *Deployment) buildConfig(instance *Instance, templates Templates) servic
 		value = d.configureMonitor(instance, &templates.Monitor)
 	case Bridge:
 		value = d.configureBridge(instance, &templates.Bridge)
+	case Relayer:
+		value = d.configureRelayer(instance, &templates.Relayer)
 	}
 	value.GetSettings().MetricsListen = instance.MetricsAddress
 	return value

@@ -66,8 +66,11 @@ func (d *Deployment) generateCredentials(options *Options) error {
 	if err != nil {
 		return err
 	}
+	if err := authority.Save(d.getAuthorityDirectory()); err != nil {
+		return err
+	}
 	_, err = authority.Issue(filepath.Dir(string(d.GetOperatorTLS().Key)), "operator", pki.RoleOperator)
-	if err := errors.Join(err, authority.Save(d.getAuthorityDirectory()), authority.SaveCertificate(string(pki.GetFiles(d.Directory).CA))); err != nil {
+	if err := errors.Join(err, authority.SaveCertificate(string(pki.GetFiles(d.Directory).CA))); err != nil {
 		return err
 	}
 	if err := d.generateAdminKeys(options); err != nil {

@@ -28,6 +28,7 @@ var serviceResources = map[Service]resources{
 	Proposer: {key: true},
 	Prover:   {key: true, role: pki.RoleProver},
 	Monitor:  {key: true},
+	Relayer:  {key: true},
 	Bridge:   {key: true, rpcListener: true},
 }
 

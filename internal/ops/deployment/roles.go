@@ -69,6 +69,9 @@ func (d *Deployment) writeGenesis(options Options) (err error) {
 			return err
 		}
 	}
+	if err := d.setVaultAddress(&genesis); err != nil {
+		return err
+	}
 	if err := genesis.Validate(); err != nil {
 		return fmt.Errorf("genesis: %w", err)
 	}

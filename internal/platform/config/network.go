@@ -23,6 +23,8 @@ type Network struct {
 	BridgeURL   string             `toml:"bridge_url" comment:"JSON-RPC API of the bridge."`
 	BridgeURLs  []string           `toml:"bridge_urls,omitempty" comment:"Further bridges, for failover."`
 	Executors   []string           `toml:"executors,omitempty" comment:"host:port of each executor that serves any bonded identity."`
+	L1URL       string             `toml:"l1_url,omitempty" comment:"JSON-RPC API of a public L1 node."`
+	Portal      protocol.Address   `toml:"portal,omitzero" comment:"The L1 portal of a deployment whose genesis has no vault."`
 }
 
 // LoadNetwork reads the network file at path, or the one in the directory at path.
