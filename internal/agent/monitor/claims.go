@@ -7,32 +7,41 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"arbiter/internal/agent"
+	"arbiter/internal/ops/audit"
 	"arbiter/protocol"
 )
 
-// claimCheck finds a wrong claim that has a correct parent and no correct sibling. A wrong claim anywhere else is
-// blocked, by a correct sibling of itself or of an ancestor.
+// claimCheck examines the first epoch whose correct claim is not pending. A wrong claim anywhere else is blocked, by a
+// correct sibling of itself or of an ancestor. It has no mutable state.
 type claimCheck struct {
 	*agent.Agent
 	timeLeft *prometheus.GaugeVec
 }
 
-func newClaimCheck(connection *agent.Agent, metrics promauto.Factory) *claimCheck {
-	timeLeft := metrics.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "arbiter_monitor_wrong_claim_time_left_seconds",
-		Help: "Arbiter time until the deadline of the oldest wrong claim without a correct sibling. Absent if there is none.",
-	}, nil)
-	return &claimCheck{Agent: connection, timeLeft: timeLeft}
+// undefendedEpoch is the first epoch whose correct claim is not pending. Both fields are nil if there is none.
+type undefendedEpoch struct {
+	// correct is nil unless the claim has been proposed and removed.
+	correct *protocol.Claim
+	// wrong is the oldest pending claim with the correct parent, or nil.
+	wrong *protocol.Claim
 }
 
-func (c *claimCheck) findProblem(ctx context.Context) (string, error) {
-	wrong, err := c.findUnopposedClaim(ctx)
+func newClaimCheck(m *monitor) *claimCheck {
+	timeLeft := m.metrics.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "arbiter_monitor_wrong_claim_time_left_seconds",
+		Help: "Arbiter time until a wrong claim without a correct sibling resolves. Absent if there is none.",
+	}, nil)
+	return &claimCheck{Agent: m.Agent, timeLeft: timeLeft}
+}
+
+func (c *claimCheck) findUnopposedProblem(ctx context.Context) (string, error) {
+	undefended, err := c.findUndefendedEpoch(ctx)
 	if err != nil {
 		return "", err
 	}
+	wrong := undefended.wrong
 	if wrong == nil {
 		c.timeLeft.Reset()
 		return "", nil
@@ -41,32 +50,62 @@ func (c *claimCheck) findProblem(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	timeLeft := time.Duration(wrong.DeadlineMs-min(wrong.DeadlineMs, summary.NowMs)) * time.Millisecond
+	deadlineMs := wrong.DeadlineMs
+	if wrong.NeedsEndorsement() {
+		deadlineMs = wrong.FallbackDeadlineMs
+	}
+	timeLeft := time.Duration(deadlineMs-min(deadlineMs, summary.NowMs)) * time.Millisecond
 	c.timeLeft.With(nil).Set(timeLeft.Seconds())
-	return fmt.Sprintf("claim %s of epoch %d is wrong, has no correct sibling and reaches its deadline in %s", wrong.ID, wrong.Epoch, timeLeft), nil
+	return fmt.Sprintf("claim %s of epoch %d is wrong, has no correct sibling and reaches its deadline in %s",
+		wrong.ID, wrong.Epoch, timeLeft), nil
 }
 
-// findUnopposedClaim makes O(log depth) queries, whatever the number of claims.
-func (c *claimCheck) findUnopposedClaim(ctx context.Context) (*protocol.Claim, error) {
+// findForgedProof finds the effects that only a false receipt can have. resolved has epoch 0 if no wrong claim has
+// resolved.
+func (c *claimCheck) findForgedProof(ctx context.Context, resolved audit.WrongClaim) (string, error) {
+	undefended, err := c.findUndefendedEpoch(ctx)
+	if correct := undefended.correct; correct != nil && correct.Status == protocol.StatusFaulty {
+		return fmt.Sprintf("claim %s of epoch %d is correct, but has been convicted", correct.ID, correct.Epoch), nil
+	}
+	wrong := undefended.wrong
+	if wrong == nil && resolved.Epoch != 0 {
+		wrong, err = c.Arbiter.GetClaim(ctx, resolved.ClaimID)
+	}
+	if wrong != nil && wrong.Proven {
+		return fmt.Sprintf("claim %s of epoch %d is wrong, but has a validity proof", wrong.ID, wrong.Epoch), nil
+	}
+	return "", err
+}
+
+// findUndefendedEpoch makes O(log depth) queries, whatever the number of claims.
+func (c *claimCheck) findUndefendedEpoch(ctx context.Context) (undefendedEpoch, error) {
+	var claim *protocol.Claim
 	var err error
 	isMissing := func(correct *agent.Claim) bool {
-		var claim *protocol.Claim
 		if err == nil {
 			claim, err = c.Arbiter.GetClaim(ctx, correct.ID)
 		}
-		return err == nil && (claim == nil || (claim.Status != protocol.StatusPending && claim.Status != protocol.StatusResolved))
+		exists := claim != nil && (claim.Status == protocol.StatusPending || claim.Status == protocol.StatusResolved)
+		return err == nil && !exists
 	}
 	// A pending claim's parent is pending or resolved, so the correct claims that exist are a prefix of the chain.
 	view, _ := c.Tracker.Watch()
 	chain := view.Chain.Claims
 	index := sort.Search(len(chain), func(index int) bool { return isMissing(chain[index]) })
-	if err != nil || index == len(chain) {
-		return nil, err
+	if err != nil {
+		return undefendedEpoch{}, err
+	}
+	if index == len(chain) {
+		return undefendedEpoch{}, checkAllJudged(view)
 	}
 	tournament, err := c.Arbiter.GetTournament(ctx, chain[index].Parent)
 	// The correct claim may have arrived since the search.
-	if err != nil || tournament == nil || len(tournament.Claims) == 0 || !isMissing(chain[index]) {
-		return nil, err
+	if !isMissing(chain[index]) {
+		return undefendedEpoch{}, err
 	}
-	return &tournament.Claims[0], nil
+	undefended := undefendedEpoch{correct: claim}
+	if tournament != nil && len(tournament.Claims) > 0 {
+		undefended.wrong = &tournament.Claims[0]
+	}
+	return undefended, nil
 }

@@ -1,104 +1,156 @@
-// Package monitor checks an arbiter against its own rollup node, and reports alerts as metrics and log records.
-// It needs no key.
+// Package monitor checks an arbiter against its own rollup nodes, and reports alerts as metrics and log records.
+// With a key, it also pauses the bridge when a wrong root has resolved.
 package monitor
 
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"arbiter/internal/agent"
+	"arbiter/internal/l1"
+	"arbiter/internal/ops/audit"
+	"arbiter/internal/opstack"
+	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
+	"arbiter/protocol"
 )
 
 // The values of the alert label of arbiter_monitor_alert.
 const (
-	AlertUnopposedWrongClaim = "unopposed_wrong_claim"
-	AlertWrongRootResolved   = "wrong_root_resolved"
-	AlertEpochStalled        = "epoch_stalled"
-	AlertLedgerImbalance     = "ledger_imbalance"
-	AlertReplicasDisagree    = "replicas_disagree"
+	AlertUnopposedWrongClaim    = "unopposed_wrong_claim"
+	AlertWrongRootResolved      = "wrong_root_resolved"
+	AlertHistoryUnverified      = "history_unverified"
+	AlertForgedProof            = "forged_proof"
+	AlertWrongClaimEndorsed     = "wrong_claim_endorsed"
+	AlertAwaitingEndorsement    = "awaiting_endorsement"
+	AlertEpochStalled           = "epoch_stalled"
+	AlertLedgerImbalance        = "ledger_imbalance"
+	AlertReplicasDisagree       = "replicas_disagree"
+	AlertParameterChangePending = "parameter_change_pending"
+	AlertVanguardUnderfunded    = "vanguard_underfunded"
+	AlertBridgePaused           = "bridge_paused"
 )
 
-// check evaluates one alert. It runs in a goroutine of its own, so that a slow source delays no other check.
-type check struct {
-	alert string
-	// findProblem describes why the alert fires, or returns "". After an error the alert keeps its state.
-	findProblem func(context.Context) (string, error)
-	// lastError is nil before the first run.
-	lastError atomic.Pointer[error]
-}
-
+// monitor holds what the checks share. Its fields are immutable once they run.
 type monitor struct {
 	*agent.Agent
-	interval time.Duration
-	alerts   *prometheus.GaugeVec
-	checks   []*check
+	settings Config
+	metrics  promauto.Factory
+	// signer is nil if the monitor has no key.
+	signer *protocol.Signer
+	alerts *prometheus.GaugeVec
+	checks []*check
+	// portal is nil if the deployment has no L1 portal.
+	portal *l1.Pauser
+	tasks  []func(context.Context) error
 }
 
 // Run runs a monitor until ctx ends.
-func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
-	connection, err := agent.Connect(ctx, config.Config, nil, runtime)
+func Run(ctx context.Context, settings Config, runtime *service.Runtime) (err error) {
+	m := &monitor{settings: settings, metrics: promauto.With(runtime.Registry)}
+	if settings.Key != (keys.File{}) {
+		m.signer, err = settings.Key.Load()
+		if err != nil {
+			return err
+		}
+	}
+	m.Agent, err = agent.Connect(ctx, settings.Config, m.signer, runtime)
 	if err != nil {
 		return err
 	}
-	defer connection.Arbiter.Close()
-	m := newMonitor(connection, config, promauto.With(runtime.Registry))
-	var tasks []func(context.Context) error
-	for _, c := range m.checks {
-		tasks = append(tasks, func(ctx context.Context) error { return m.runCheck(ctx, c) })
+	defer m.Close()
+	pin := datadir.Pin{Service: "monitor", FormatVersion: formatVersion, GenesisHash: m.Domain.GenesisHash}
+	lock, err := datadir.Open(string(settings.DataDir), pin)
+	if err != nil {
+		return err
 	}
-	return m.Run(ctx, m.checkReadiness, tasks...)
+	defer lock.Close()
+	// A client reads one range of epochs at a time, so old epochs need a second one to delay no new epoch.
+	historyRollup, err := opstack.NewFailoverClient(settings.GetRollupURLs(), &m.Domain.Genesis)
+	if err != nil {
+		return err
+	}
+	defer historyRollup.Close()
+	if err := m.addChecks(historyRollup); err != nil {
+		return err
+	}
+	return m.Run(ctx, m.checkReadiness, m.tasks...)
 }
 
-func newMonitor(connection *agent.Agent, config Config, metrics promauto.Factory) *monitor {
-	return &monitor{
-		Agent: connection, interval: time.Duration(config.Interval),
-		alerts: metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "arbiter_monitor_alert", Help: "1 while the alert fires."}, []string{"alert"}),
-		checks: []*check{
-			{alert: AlertUnopposedWrongClaim, findProblem: newClaimCheck(connection, metrics).findProblem},
-			{alert: AlertWrongRootResolved, findProblem: newRootCheck(connection).findProblem},
-			{alert: AlertEpochStalled, findProblem: newStallCheck(connection, time.Duration(config.MaxExcessDelay), metrics).findProblem},
-			{alert: AlertLedgerImbalance, findProblem: (&ledgerCheck{arbiter: connection.Arbiter}).findProblem},
-			{alert: AlertReplicasDisagree, findProblem: newReplicaCheck(connection.Arbiter, config.ArbiterURLs, metrics).findProblem},
-		},
+func (m *monitor) addChecks(historyRollup *opstack.Client) error {
+	m.alerts = m.metrics.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "arbiter_monitor_alert", Help: "1 while the alert fires. Absent until its state is known.",
+	}, []string{"alert"})
+	wrongRoots, rootsError := m.addRootChecks(historyRollup)
+	stalls, stallError := newStallCheck(m)
+	if err := errors.Join(rootsError, stallError); err != nil {
+		return err
 	}
+	m.addBridgePause(wrongRoots)
+	claims := newClaimCheck(m)
+	m.addAlertCheck(AlertUnopposedWrongClaim, claims.findUnopposedProblem)
+	m.addAlertCheck(AlertForgedProof, func(ctx context.Context) (string, error) {
+		return claims.findForgedProof(ctx, wrongRoots.getWrongClaim())
+	})
+	m.addAlertCheck(AlertWrongClaimEndorsed, (&endorsementCheck{monitor: m}).findProblem)
+	m.addAlertCheck(AlertAwaitingEndorsement, m.findMissingEndorsement)
+	m.addAlertCheck(AlertEpochStalled, stalls.findProblem)
+	m.addAlertCheck(AlertLedgerImbalance, m.newLedgerCheck())
+	m.addAlertCheck(AlertReplicasDisagree, newReplicaCheck(m).findProblem)
+	m.addAlertCheck(AlertParameterChangePending, m.findPendingChange)
+	m.addAlertCheck(AlertVanguardUnderfunded, m.findUnderfundedVanguard)
+	bridgePaused := m.addAlertCheck(AlertBridgePaused, m.findPausedBridge)
+	return m.addPortalPause(wrongRoots, bridgePaused)
 }
 
-func (m *monitor) runCheck(ctx context.Context, c *check) error {
-	gauge, wasFiring := m.alerts.WithLabelValues(c.alert), false
-	for ticks := time.Tick(m.interval); ctx.Err() == nil; agent.Receive(ctx, ticks) {
-		checkCtx, cancel := context.WithTimeout(ctx, agent.RequestTimeout)
-		problem, err := c.findProblem(checkCtx)
-		cancel()
-		switch {
-		case problem != "" && !wasFiring:
-			wasFiring = true
-			gauge.Set(1)
-			m.Logger.Error("alert is firing", "alert", c.alert, "problem", problem)
-		case problem == "" && err == nil && wasFiring:
-			wasFiring = false
-			gauge.Set(0)
-			m.Logger.Info("alert has ended", "alert", c.alert)
+func (m *monitor) newLedgerCheck() problemFinder {
+	var sums audit.LedgerSums
+	return func(ctx context.Context) (string, error) {
+		summary, err := m.Arbiter.GetSummary(ctx)
+		if err != nil {
+			return "", err
 		}
-		c.lastError.Store(&err)
+		return sums.FindImbalance(ctx, m.Arbiter, summary)
 	}
-	return ctx.Err()
+}
+
+func (m *monitor) addCheck(name string, step func(context.Context) error) *check {
+	added := &check{name: name, step: step, interval: time.Duration(m.settings.Interval)}
+	m.checks = append(m.checks, added)
+	m.tasks = append(m.tasks, added.run)
+	return added
+}
+
+// problemFinder describes why an alert fires, or returns "". After an error the alert keeps its state.
+type problemFinder func(context.Context) (string, error)
+
+func (m *monitor) addAlertCheck(name string, findProblem problemFinder) *alert {
+	state := m.newAlert(name)
+	m.addCheck(name, func(ctx context.Context) error {
+		problem, err := findProblem(ctx)
+		if problem != "" || err == nil {
+			state.setProblem(problem)
+		}
+		if errors.Is(err, errUnjudged) {
+			return nil
+		}
+		return err
+	})
+	return state
 }
 
 // checkReadiness returns nil if every alert's state is current, whether or not it fires.
 func (m *monitor) checkReadiness() (err error) {
 	for _, c := range m.checks {
-		if lastError := c.lastError.Load(); lastError == nil {
-			err = errors.Join(err, fmt.Errorf("check %s has not finished yet", c.alert))
-		} else if *lastError != nil {
-			err = errors.Join(err, fmt.Errorf("check %s: %w", c.alert, *lastError))
-		}
+		err = errors.Join(err, c.checkCurrent())
+	}
+	if m.portal != nil {
+		err = errors.Join(err, m.portal.CheckReadiness())
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"arbiter/client"
 	"arbiter/protocol"
@@ -33,17 +32,20 @@ type replicaCheck struct {
 	arbiter *client.Client
 	urls    []string
 	isReady *prometheus.GaugeVec
+	// file holds a disagreement until an operator deletes it. The replicas may never be at an equal position again.
+	file stateFile[string]
 
 	mutex        sync.Mutex
 	observations lru.BasicLRU[string, observation]
-	// problem is permanent, because the replicas may never be at an equal position again.
+	// problem is a disagreement that file may not have yet.
 	problem string
 }
 
-func newReplicaCheck(arbiter *client.Client, urls []string, metrics promauto.Factory) *replicaCheck {
+func newReplicaCheck(m *monitor) *replicaCheck {
 	return &replicaCheck{
-		arbiter: arbiter, urls: urls, observations: lru.NewBasicLRU[string, observation](maxObservations),
-		isReady: metrics.NewGaugeVec(prometheus.GaugeOpts{
+		arbiter: m.Arbiter, urls: m.settings.ArbiterURLs, file: newStateFile[string](m, AlertReplicasDisagree),
+		observations: lru.NewBasicLRU[string, observation](maxObservations),
+		isReady: m.metrics.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "arbiter_monitor_replica_ready", Help: "1 if the replica answers the monitor's linearizable reads.",
 		}, []string{"replica"}),
 	}
@@ -63,7 +65,12 @@ func (c *replicaCheck) findProblem(ctx context.Context) (string, error) {
 		})
 	}
 	group.Wait()
-	return c.problem, nil
+	saved, err := c.file.loadValue()
+	if saved == "" && c.problem != "" {
+		return c.problem, c.file.saveValue(c.problem)
+	}
+	c.problem = ""
+	return saved, err
 }
 
 // observeReplica reports whether the replica is ready.

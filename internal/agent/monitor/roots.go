@@ -2,42 +2,135 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
-	"arbiter/internal/agent"
+	"arbiter/internal/ops/audit"
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
-// rootCheck recomputes each resolved claim, from the one that is the latest when the monitor starts. It compares
-// claim IDs, so a wrong checkpoint under a correct final root counts too.
-type rootCheck struct {
-	*agent.Agent
-	checkedEpoch protocol.Uint64
-	// problem is permanent, as is a resolved root.
+// recentEpochCount is the number of resolved epochs that a starting monitor compares before it follows new ones.
+const recentEpochCount = 8
+
+// addRootChecks compares every resolved claim with the rollup twice: one cursor starts near the newest epoch, and one
+// at the end of the history that earlier runs have found correct.
+func (m *monitor) addRootChecks(historyRollup *opstack.Client) (*wrongRoots, error) {
+	wrong, err := loadWrongRoots(m)
+	if err != nil {
+		return nil, err
+	}
+	history := &historyCheck{file: newStateFile[protocol.Root](m, "verified_root")}
+	history.cursor = rootCursor{monitor: m, rollup: historyRollup, wrong: wrong}
+	history.cursor.last, err = history.file.loadValue()
+	if err != nil {
+		return nil, err
+	}
+	m.addAlertCheck(AlertHistoryUnverified, history.findProblem)
+
+	recent := &rootCursor{monitor: m, rollup: m.Rollup, wrong: wrong}
+	recentCheck := m.addCheck(AlertWrongRootResolved, recent.followRecentEpochs)
+	recentCheck.getTrigger = func() <-chan struct{} {
+		_, changed := m.Tracker.Watch()
+		return changed
+	}
+	return wrong, nil
+}
+
+// rootCursor compares resolved epochs in order. One goroutine owns it.
+type rootCursor struct {
+	monitor *monitor
+	rollup  *opstack.Client
+	wrong   *wrongRoots
+	// last is the root before the next epoch to compare. It has only its epoch if that epoch was skipped.
+	last protocol.Root
+}
+
+func (c *rootCursor) followRecentEpochs(ctx context.Context) error {
+	resolvedEpoch, err := c.resetIfHistoryChanged(ctx)
+	if err == nil && c.last.Epoch == 0 {
+		c.last.Epoch = resolvedEpoch - min(resolvedEpoch, recentEpochCount)
+	}
+	for err == nil && c.last.Epoch < resolvedEpoch {
+		_, err = c.compareNextEpochs(ctx, resolvedEpoch)
+	}
+	if err != nil {
+		return err
+	}
+	return c.wrong.recordComparison(1, audit.Comparison{})
+}
+
+// resetIfHistoryChanged returns the last resolved epoch. It moves the cursor to epoch 0 if the arbiter or the rollup has
+// replaced the last compared epoch, whose claim ID and root commit to all earlier ones.
+func (c *rootCursor) resetIfHistoryChanged(ctx context.Context) (protocol.Uint64, error) {
+	summary, err := c.monitor.Arbiter.GetSummary(ctx)
+	if err != nil {
+		return 0, err
+	}
+	hasChanged := summary.ResolvedEpoch < c.last.Epoch
+	if !hasChanged && c.last.ClaimID != (protocol.Hash{}) {
+		hasChanged, err = c.hasLastRootChanged(ctx)
+	}
+	if hasChanged {
+		c.last = protocol.Root{}
+	}
+	return summary.ResolvedEpoch, err
+}
+
+func (c *rootCursor) hasLastRootChanged(ctx context.Context) (bool, error) {
+	resolved, err := c.monitor.Arbiter.GetClaim(ctx, c.last.ClaimID)
+	switch {
+	case err != nil:
+		return false, err
+	case resolved == nil || resolved.Status != protocol.StatusResolved:
+		return true, nil
+	case c.wrong.getWrongClaim().HasWrongRoot:
+		return false, nil
+	}
+	computed, err := c.rollup.GetEpochRoot(ctx, c.last.Epoch)
+	if errors.Is(err, opstack.ErrPruned) {
+		return false, nil
+	}
+	return err == nil && computed != c.last.Root, err
+}
+
+func (c *rootCursor) compareNextEpochs(ctx context.Context, lastEpoch protocol.Uint64) (audit.Comparison, error) {
+	firstEpoch := c.last.Epoch + 1
+	comparison, err := audit.CompareRoots(ctx, c.monitor.Arbiter, c.rollup, firstEpoch, lastEpoch)
+	if err == nil {
+		err = c.wrong.recordComparison(firstEpoch, comparison)
+	}
+	if err != nil {
+		return comparison, fmt.Errorf("compare epoch %d: %w", firstEpoch, err)
+	}
+	c.last = comparison.Last
+	return comparison, nil
+}
+
+// historyCheck compares all epochs, and reports those that no rollup node retains.
+type historyCheck struct {
+	cursor rootCursor
+	// file holds the last root up to which every claim has been compared and is correct.
+	file    stateFile[protocol.Root]
 	problem string
 }
 
-func newRootCheck(connection *agent.Agent) *rootCheck {
-	view, _ := connection.Tracker.Watch()
-	return &rootCheck{Agent: connection, checkedEpoch: max(view.ResolvedEpoch, 1) - 1}
+func (c *historyCheck) findProblem(ctx context.Context) (string, error) {
+	resolvedEpoch, err := c.cursor.resetIfHistoryChanged(ctx)
+	for err == nil && c.cursor.last.Epoch < resolvedEpoch {
+		err = c.compareNextEpochs(ctx, resolvedEpoch)
+	}
+	return c.problem, err
 }
 
-func (c *rootCheck) findProblem(ctx context.Context) (string, error) {
-	view, _ := c.Tracker.Watch()
-	for ; c.problem == "" && c.checkedEpoch < view.ResolvedEpoch; c.checkedEpoch++ {
-		page, err := c.Arbiter.GetRoots(ctx, c.checkedEpoch, 2)
-		if err != nil || len(page.Items) < 2 {
-			return "", err
-		}
-		parent, resolved := page.Items[0], page.Items[1]
-		epochs, err := c.Rollup.GetCheckpoints(ctx, resolved.Epoch, 1)
-		if err != nil {
-			return "", err
-		}
-		if correctID := protocol.ComputeClaimID(parent.ClaimID, epochs[0]); resolved.ClaimID != correctID {
-			c.problem = fmt.Sprintf("epoch %d resolved to claim %s with root %s, but the rollup node computes claim %s with root %s",
-				resolved.Epoch, resolved.ClaimID, resolved.Root, correctID, epochs[0][len(epochs[0])-1])
-		}
+func (c *historyCheck) compareNextEpochs(ctx context.Context, lastEpoch protocol.Uint64) error {
+	comparison, err := c.cursor.compareNextEpochs(ctx, lastEpoch)
+	if comparison.IsPruned {
+		c.problem = fmt.Sprintf("the rollup nodes have pruned epochs up to %d, which this monitor has never compared",
+			comparison.Last.Epoch)
 	}
-	return c.problem, nil
+	if err != nil || c.problem != "" || c.cursor.wrong.getWrongClaim().Epoch != 0 {
+		return err
+	}
+	return c.file.saveValue(comparison.Last)
 }

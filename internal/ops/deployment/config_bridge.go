@@ -18,5 +18,7 @@ func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *brid
 
 func (d *Deployment) configureMonitor(instance *Instance, c *monitor.Config) *monitor.Config {
 	d.configureAgent(instance, &c.Config)
+	c.DataDir = dataName
+	c.Key = relativeKey
 	return c
 }

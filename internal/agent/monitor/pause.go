@@ -1,0 +1,70 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/ops/audit"
+	"arbiter/protocol"
+)
+
+// addBridgePause keeps the bridge paused while a wrong resolved root is not denied. The monitor is not ready while that
+// fails.
+func (m *monitor) addBridgePause(roots *wrongRoots) {
+	m.AddGauge("arbiter_monitor_can_pause", "1 if the parameter monitors lists this monitor's key.", func() float64 {
+		if m.signer != nil && slices.Contains(m.GetParameters().Monitors, m.signer.Address()) {
+			return 1
+		}
+		return 0
+	})
+	pause := m.addCheck("pause_bridge", func(ctx context.Context) error {
+		if wrong := roots.getWrongClaim(); wrong.HasWrongRoot && m.signer != nil {
+			return m.pauseBridge(ctx, wrong)
+		}
+		return nil
+	})
+	pause.getTrigger = roots.getChanged
+}
+
+func (m *monitor) pauseBridge(ctx context.Context, wrong audit.WrongClaim) error {
+	summary, err := m.Arbiter.GetSummary(ctx)
+	control := summary.Bridge
+	control.Open = true // A bridge can open the list at any time.
+	if err != nil || control.CheckRelease(wrong.Epoch) != nil {
+		return err
+	}
+	pause := protocol.BridgeControl{Action: protocol.BridgePause, Epoch: wrong.Epoch, Note: wrong.Detail}
+	if err := m.Arbiter.ControlBridge(ctx, m.signer, pause); err != nil {
+		return fmt.Errorf("pause the bridge: %w", err)
+	}
+	m.Logger.Error("paused the bridge", "cause", wrong.Detail)
+	return nil
+}
+
+// addPortalPause keeps the L1 portal, if there is one, paused while a resolved root is wrong or the bridge is paused.
+func (m *monitor) addPortalPause(roots *wrongRoots, bridgePaused *alert) (err error) {
+	if m.settings.L1URL == "" && m.Domain.Vault == nil {
+		return nil
+	}
+	if m.signer == nil {
+		return errors.New("key is required, because the monitor pauses the L1 portal")
+	}
+	m.portal, err = l1.NewPauser(m.settings.Location, m.Domain, m.signer, m.Logger)
+	getReason := func() string {
+		if wrong := roots.getWrongClaim(); wrong.HasWrongRoot {
+			return wrong.Detail
+		}
+		if bridgePaused.isFiring.Load() {
+			return "the arbiter's bridge is paused or a root is denied"
+		}
+		return ""
+	}
+	m.tasks = append(m.tasks, func(ctx context.Context) error {
+		m.portal.Run(ctx, getReason)
+		return ctx.Err()
+	})
+	return err
+}

@@ -1,0 +1,82 @@
+package monitor
+
+import (
+	"sync"
+
+	"arbiter/internal/ops/audit"
+	"arbiter/protocol"
+)
+
+// wrongRoots holds the most severe wrong claim that has resolved: the first with a wrong root, or else the first.
+// It is safe for concurrent use.
+type wrongRoots struct {
+	file stateFile[audit.WrongClaim]
+
+	mutex sync.Mutex
+	alert *alert
+	// claim has epoch 0 if no claim is known to be wrong.
+	claim audit.WrongClaim
+	saved audit.WrongClaim
+	// isLoaded is set while claim comes from an earlier run, whose rollup node the operator may have replaced.
+	isLoaded bool
+	// changed closes when claim changes.
+	changed chan struct{}
+}
+
+func loadWrongRoots(m *monitor) (w *wrongRoots, err error) {
+	w = &wrongRoots{
+		file:  newStateFile[audit.WrongClaim](m, AlertWrongRootResolved),
+		alert: m.newAlert(AlertWrongRootResolved), isLoaded: true, changed: make(chan struct{}),
+	}
+	w.saved, err = w.file.loadValue()
+	w.claim = w.saved
+	if w.claim.Epoch != 0 {
+		w.alert.setProblem(w.claim.Detail)
+	}
+	return w, err
+}
+
+func (w *wrongRoots) getWrongClaim() audit.WrongClaim {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.claim
+}
+
+func (w *wrongRoots) getChanged() <-chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.changed
+}
+
+// recordComparison updates the alert with the result for the epochs from firstEpoch.
+func (w *wrongRoots) recordComparison(firstEpoch protocol.Uint64, comparison audit.Comparison) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isLoaded && !comparison.IsPruned && firstEpoch <= w.claim.Epoch && w.claim.Epoch <= comparison.Last.Epoch {
+		w.claim = audit.WrongClaim{}
+	}
+	for _, wrong := range comparison.Wrong {
+		if isMoreSevere(wrong, w.claim) {
+			w.claim = wrong
+			w.isLoaded = false
+		}
+	}
+	w.alert.setProblem(w.claim.Detail)
+	if w.claim == w.saved {
+		return nil
+	}
+	close(w.changed)
+	w.changed = make(chan struct{})
+	if err := w.file.saveValue(w.claim); err != nil {
+		return err
+	}
+	w.saved = w.claim
+	return nil
+}
+
+func isMoreSevere(candidate, known audit.WrongClaim) bool {
+	if candidate.HasWrongRoot != known.HasWrongRoot {
+		return candidate.HasWrongRoot
+	}
+	return known.Epoch == 0 || candidate.Epoch < known.Epoch
+}
