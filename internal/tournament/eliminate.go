@@ -32,11 +32,32 @@ func (m *Machine) convictClaims(convicted []*claim, beneficiary protocol.Address
 		}
 	}
 	result.ConvictedCount = protocol.Uint64(len(convicted))
+	cancelled := m.sortUnbackedClaims(unbacked)
 	orphans := m.removeClaims(convicted, statusFaulty)
-	// The order of an account's proposals changes with a restart, so it must not reach the store.
-	cancelled := slices.Concat(unbacked...)
-	sortBySequence(cancelled)
 	m.orphanSubtrees(append(orphans, m.removeClaims(cancelled, statusCancelled)...))
+}
+
+// sortUnbackedClaims returns the claims that have lost their last backer, in sequence order. The order of an account's
+// proposals changes with a restart, so it must not reach the store.
+func (m *Machine) sortUnbackedClaims(claimsByAccount [][]*claim) []*claim {
+	// A sort costs about as much per claim as visiting this many entries of the pending list, which is in order.
+	const entriesPerSortedClaim = 8
+	count := 0
+	for _, claims := range claimsByAccount {
+		count += len(claims)
+	}
+	if count*entriesPerSortedClaim < len(m.pending.entries) {
+		sorted := slices.Concat(claimsByAccount...)
+		sortBySequence(sorted)
+		return sorted
+	}
+	sorted := make([]*claim, 0, count)
+	for c := range filterPending(m.pending.entries) {
+		if c.backerCount == 0 && !c.isProven {
+			sorted = append(sorted, c)
+		}
+	}
+	return sorted
 }
 
 // sortBySequence sorts copies of the keys, which avoids a cache miss per comparison.
