@@ -35,7 +35,7 @@ func newCertificateCommand() *cli.Command {
 	}
 	return &cli.Command{
 		Name:  "certificate",
-		Usage: "issue, renew and revoke the TLS certificates of operators, replicas, provers and executors",
+		Usage: "issue, renew and revoke the TLS certificates of operators and services",
 		Commands: []*cli.Command{
 			newAuthorityCommand("issue", "write a new key and its certificate", issueCertificate,
 				&cli.StringFlag{Name: "name", Usage: "`NAME` of the holder, such as alice or node-2", Required: true},

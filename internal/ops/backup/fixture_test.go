@@ -11,13 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/node/nodetest"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/audit"
 	"arbiter/internal/ops/backup"
 	"arbiter/internal/ops/backup/backuptest"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
+	"arbiter/protocol/protocoltest"
 )
 
 var fixtureName = flag.String("fixture", "", "`name` under testdata at which TestWriteFixture keeps its output")
@@ -63,15 +63,39 @@ func copyFixture(t *testing.T, path string) *fixture {
 	return f
 }
 
-// writeHistory puts a record in every table of the state, with a flush between two phases.
-func (f *fixture) writeHistory(t *testing.T, d *nodetest.Deployment, dataDir string) *host {
+var vanguard = protocol.GenerateSigner()
+
+func appointVanguard(genesis *protocol.Genesis) {
+	genesis.Vanguards = []protocol.Address{vanguard.Address()}
+}
+
+// writeRules leaves a revoked key, a revoked certificate, a cancelled and a pending change, a release and a pause.
+func writeRules(t *testing.T, d *protocoltest.Deployment, h *host) {
+	parameters := d.Domain.GetInitialParameters()
+	parameters.MaxExtraProposals = 1
+	release := &protocol.Release{WithdrawalHash: protocol.Hash{1}, Epoch: 1, Value: protocol.NewAmount(1)}
+	pause := &protocol.BridgeControl{Action: protocol.BridgePause, Note: "fixture"}
+	h.submitAll(t,
+		d.SignGovernance(protocol.Governance{Number: 1, Revoke: &protocol.Revocation{Keys: []protocol.Address{{9}}}}),
+		d.SignGovernance(protocol.Governance{Number: 2, Change: &parameters}),
+		d.SignGovernance(protocol.Governance{Number: 3, Cancel: 2}),
+		d.SignGovernance(protocol.Governance{Number: 4, Change: &parameters}),
+		d.Sign(d.Bridge, protocol.Submission{Release: release}),
+		d.Sign(d.Guardian, protocol.Submission{BridgeControl: pause}))
+	require.NoError(t, h.admin.RevokeCertificate(t.Context(), protocol.Hash{31: 1}))
+}
+
+// writeHistory puts a record in every table that a deployment without a vault normally uses,
+// with a flush between two phases.
+func (f *fixture) writeHistory(t *testing.T, d *protocoltest.Deployment, dataDir string) *host {
 	h := startHost(t, d.Domain, dataDir)
 	bondSigner := func() *protocol.Signer {
 		signer := protocol.GenerateSigner()
 		h.submitAll(t, d.SignBond(signer.Address()))
 		return signer
 	}
-	honest, attacker := bondSigner(), bondSigner()
+	honest, attacker := vanguard, bondSigner()
+	h.submitAll(t, d.SignBond(honest.Address()))
 	first := d.ComputeChild(d.GetGenesisClaim())
 	second := d.ComputeChild(first)
 	third, wrong := d.ComputeChild(second), d.GenerateFaultyChild(d.GetGenesisClaim())
@@ -81,6 +105,7 @@ func (f *fixture) writeHistory(t *testing.T, d *nodetest.Deployment, dataDir str
 	h.submitAll(t, d.SignSeal(2), d.SignSeal(3), d.SignProposal(honest, second, 0), d.SignProposal(honest, third, 0),
 		d.SignProposal(attacker, d.GenerateFaultyChild(second), 0), d.SignProposal(bondSigner(), wrong, 1),
 		d.SignFaultProof(honest, first, wrong.ID), d.SignValidityProof(honest, first))
+	writeRules(t, d, h)
 
 	h = restartAndFlush(t, h, d.Domain, dataDir)
 	rival := d.GenerateFaultyChild(second)
@@ -106,7 +131,7 @@ func restartAndFlush(t *testing.T, h *host, domain *protocol.Domain, dataDir str
 
 func TestWriteFixture(t *testing.T) {
 	t.Parallel()
-	d, dataDir := nodetest.NewDeployment(t), t.TempDir()
+	d, dataDir := protocoltest.NewDeployment(t, protocoltest.WithLatestRules, appointVanguard), t.TempDir()
 	f := &fixture{path: t.TempDir(), domain: d.Domain}
 	members := []replica.Member{{Name: replicaName, Address: "127.0.0.1:7545", Signer: backuptest.ReplicaSigner.Address()}}
 	require.NoError(t, replica.Bootstrap(dataDir, replica.BootstrapOptions{Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: members}))

@@ -100,6 +100,7 @@ func (h *host) readAnswers(t *testing.T) answers {
 		Results: collectItems(t, h.GetSubmissions), Claims: collectItems(t, h.GetClaims),
 		Accounts: collectItems(t, h.GetAccounts), Events: collectItems(t, h.GetEvents),
 	}
+	h.readVersion2Answers(t, &a.Record)
 	for _, elimination := range collectItems(t, h.GetEliminations) {
 		evidence, err := h.GetEvidence(t.Context(), elimination.Number)
 		require.NoError(t, err)
@@ -108,14 +109,31 @@ func (h *host) readAnswers(t *testing.T) answers {
 	return a
 }
 
+func (h *host) readVersion2Answers(t *testing.T, record *protocol.BridgeRecord) {
+	summary, err := h.GetSummary(t.Context())
+	require.NoError(t, err)
+	if summary.RuleVersion < protocol.RuleVersion2 {
+		return
+	}
+	config, err := h.GetConfig(t.Context())
+	require.NoError(t, err)
+	record.RuleVersion = config.RuleVersion
+	record.RevokedCertificates = config.RevokedCertificates
+	record.Governance = collectItems(t, h.GetGovernance)
+	record.Releases = collectItems(t, h.GetReleases)
+	record.Bridge = summary.Bridge
+}
+
 // clearRestoredFields clears what every restore changes.
 func (a answers) clearRestoredFields() answers {
 	for index := range a.Claims {
 		a.Claims[index].DeadlineMs = 0
+		a.Claims[index].FallbackDeadlineMs = 0
 	}
 	for index := range a.Accounts {
 		a.Accounts[index].Version = 0
 	}
 	a.Events = nil
+	a.Record.Bridge.Version = 0
 	return a
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // Roles lists every role.
-var Roles = []Role{RoleOperator, RoleReplica, RoleProver, RoleExecutor}
+var Roles = []Role{RoleOperator, RoleReplica, RoleProver, RoleExecutor, RoleRollup}
 
 // ErrWrongRole means that a valid certificate has a role other than the required ones.
 var ErrWrongRole = errors.New("wrong certificate role")

@@ -1,0 +1,50 @@
+package backup_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/ops/backup"
+	"arbiter/protocol"
+)
+
+const secondFixture = "testdata/v2"
+
+func TestRestoreTakesTheLongestListsOfSeveralRecords(t *testing.T) {
+	t.Parallel()
+	f := copyFixture(t, secondFixture)
+	options := f.newStaleOptions(t)
+	complete := options.Records[0]
+	first, second := complete, complete
+	first.Releases = nil
+	first.Governance = complete.Governance[:1]
+	second.Roots = complete.Roots[:1]
+	second.RevokedCertificates = nil
+	second.Bridge = protocol.BridgeState{}
+	options.Records = []protocol.BridgeRecord{first, second}
+	restored := f.restoreAndStart(t, options).readAnswers(t).Record
+	restored.Bridge.Version = complete.Bridge.Version
+	require.Equal(t, complete, restored)
+
+	options.OutputPath = f.getPath("conflict")
+	options.Records[0].Releases = []protocol.ReleaseRecord{{Number: 1}}
+	_, err := backup.Restore(options)
+	require.ErrorIs(t, err, backup.ErrConflict)
+}
+
+func TestRestoreWithoutABridgePausesAndTakesSignedActions(t *testing.T) {
+	f := copyFixture(t, secondFixture)
+	history := f.newStaleOptions(t).Records[0].Governance
+	options := f.newOptions(staleBackup)
+	options.Actions = []protocol.Governance{history[1].Governance}
+	_, err := backup.Restore(options)
+	require.ErrorContains(t, err, "has number 2, expected 1")
+
+	options.Actions = append(options.Actions, history[0].Governance)
+	report, err := backup.Restore(options)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, report.Restored.GovernanceCount)
+	require.False(t, report.Source.Bridge.Paused)
+	require.True(t, report.Restored.Bridge.Paused)
+}
