@@ -16,8 +16,6 @@ const (
 	logWindowBytes = 4 << 20
 	// minCommandBytes is the least that a command counts against the window, since readers wait until it is applied.
 	minCommandBytes = 32 << 10
-	// credentialWeightFactor favors the one job that an agent's new connection shares with anonymous clients.
-	credentialWeightFactor = 8
 )
 
 // capacity divides a replica's processors, bandwidth and log between the queues. Only inFlightBytes ever changes.
@@ -39,9 +37,10 @@ func newCapacity(processorCount, bytesPerSecond int) *capacity {
 	for index := range tierCount {
 		created := &c.tiers[index]
 		created.schedulers = [dependencyCount]*fairqueue.Scheduler{
-			dependsOnNothing: fairqueue.NewScheduler(max(1, processorCount/4)),
-			dependsOnStore:   fairqueue.NewScheduler(max(1, processorCount/2)),
-			dependsOnPeers:   fairqueue.NewScheduler(2),
+			dependsOnNothing:  fairqueue.NewScheduler(max(1, processorCount/4)),
+			dependsOnStore:    fairqueue.NewScheduler(max(1, processorCount/2)),
+			dependsOnAccounts: fairqueue.NewScheduler(max(1, processorCount/2)),
+			dependsOnPeers:    fairqueue.NewScheduler(2),
 		}
 		if index != tierReserved {
 			created.cpu = fairqueue.NewCPUBudget(float64(processorCount) / 2)
@@ -69,7 +68,9 @@ func (c *capacity) newQueue(owner class, kind Kind) *fairqueue.Queue {
 	switch kind {
 	case KindCredential:
 		options.Order = fairqueue.NewestFirst
-		options.Weight *= credentialWeightFactor
+		// This is the one job that an agent's new connection shares with anonymous clients. Its budget is its own,
+		// and suffices for every connection that the listener can accept.
+		options.CPUBudgets = []*fairqueue.Budget{fairqueue.NewCPUBudget(float64(c.processorCount) * 0.45)}
 		options.Bandwidth = nil
 	case KindTLSHandshake:
 		options.Order = fairqueue.NewestFirst

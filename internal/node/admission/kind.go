@@ -41,13 +41,17 @@ const (
 	dependsOnNothing dependency = iota
 	// dependsOnStore blocks while a log entry is applied, and on the disk.
 	dependsOnStore
+	// dependsOnAccounts blocks likewise. It keeps an agent's credential from waiting for the public's slow reads.
+	dependsOnAccounts
 	dependsOnPeers
 	dependencyCount
 )
 
 func (k Kind) getDependency() dependency {
 	switch k {
-	case KindCredential, KindLookup, KindDispute, KindPage, KindEventStream, KindSubmission:
+	case KindCredential:
+		return dependsOnAccounts
+	case KindLookup, KindDispute, KindPage, KindEventStream, KindSubmission:
 		return dependsOnStore
 	case KindCertificate:
 		return dependsOnPeers
@@ -62,7 +66,7 @@ func (k Kind) isHandshake() bool { return k <= KindSetup }
 // idle, since those may be another process's.
 func (k Kind) isCapped() bool {
 	switch k {
-	case KindCredential, KindSetup, KindStatus, KindRootStream, KindSubmission:
+	case KindSetup, KindStatus, KindRootStream, KindSubmission:
 		return false
 	}
 	return true

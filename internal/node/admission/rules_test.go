@@ -62,7 +62,7 @@ func TestRolesAndExecutorsFollowTheParametersInForce(t *testing.T) {
 		revokedProof := h.Sign(bridge, protocol.Submission{ProveFault: &protocol.ProveFault{
 			Receipt: acceptedProof.ProveFault.Receipt, Targets: []protocol.Hash{faulty.ID},
 		}})
-		require.Equal(t, counts{"retry": 1, protocol.ReasonInvalidReceipt: 1, protocol.ReasonUnauthorized: 1},
+		require.Equal(t, counts{protocol.ReasonInvalidReceipt: 2, protocol.ReasonUnauthorized: 1},
 			h.submitConcurrently(acceptedProof, revokedProof, h.signRelease(protocol.Hash{1}, 0)))
 		h.Executor = newExecutor
 		require.Equal(t, counts{"accepted": 1}, h.submitConcurrently(h.SignFaultProof(bridge, h.correct, faulty.ID)))

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,14 +22,23 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func sendHTTP(t *testing.T, method, url, body string) (status int, header http.Header, responseBody string) {
 	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+	status, header, responseBody, err := exchangeHTTP(t.Context(), http.DefaultClient, method, url, body)
 	require.NoError(t, err)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
+	return status, header, responseBody
+}
+
+func exchangeHTTP(ctx context.Context, c *http.Client, method, url, body string) (int, http.Header, string, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	if err != nil {
+		return 0, nil, "", err
+	}
+	response, err := c.Do(request)
+	if err != nil {
+		return 0, nil, "", err
+	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	return response.StatusCode, response.Header, string(data)
+	return response.StatusCode, response.Header, string(data), err
 }
 
 func postMessage(t *testing.T, url, message string) gjson.Result {
@@ -73,7 +83,11 @@ func (s rawSocket) readJSON() gjson.Result {
 	return gjson.ParseBytes(data)
 }
 
-func (s rawSocket) exchangeText(message string) gjson.Result {
+func (s rawSocket) sendText(message string) {
 	require.NoError(s.t, s.WriteMessage(websocket.TextMessage, []byte(message)))
+}
+
+func (s rawSocket) exchangeText(message string) gjson.Result {
+	s.sendText(message)
 	return s.readJSON()
 }

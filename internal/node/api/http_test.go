@@ -171,13 +171,7 @@ func TestIdleConnectionsDoNotLockOutNewcomer(t *testing.T) {
 		t.Cleanup(func() { _ = conn.Close() })
 	}
 	require.True(t, postMessage(t, url, formatRequest("arbiter_ping")).Get("result").Bool())
-	families, err := registry.Gather()
-	require.NoError(t, err)
-	gauges := map[string]float64{}
-	for _, family := range families {
-		gauges[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
-	}
-	require.InDelta(t, 16, gauges["arbiter_api_connections"], 0)
+	require.InDelta(t, 16, sumGauge(t, registry, "arbiter_api_connections"), 0)
 }
 
 func TestTLS(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -117,11 +118,7 @@ func (h httpExchanger) readAnswer() ([]byte, error) {
 type socketExchanger struct{ conn *websocket.Conn }
 
 // upgradeConnection starts a WebSocket on conn, which has completed its TLS handshake if it needs one.
-func upgradeConnection(ctx context.Context, conn net.Conn, isForwarded bool) (socketExchanger, error) {
-	header := http.Header{}
-	if isForwarded {
-		header.Set("X-Forwarded-For", "127.0.0.1")
-	}
+func upgradeConnection(ctx context.Context, conn net.Conn, header http.Header) (socketExchanger, error) {
 	dialer := websocket.Dialer{NetDial: func(string, string) (net.Conn, error) { return conn, nil }}
 	socket, _, err := dialer.DialContext(ctx, "ws://localhost", header) //nolint:bodyclose // The library does.
 	return socketExchanger{socket}, err
@@ -171,8 +168,19 @@ type recordingConn struct {
 func (c *recordingConn) Write(data []byte) (int, error) { return c.written.Write(data) }
 func (c *recordingConn) Read([]byte) (int, error)       { return 0, io.EOF }
 
-// recordClientHello returns the first message of a TLS handshake.
+// credentialPlaceholder is an application protocol that replicas ignore, and that is as long as a credential.
+var credentialPlaceholder = strings.Repeat("x",
+	len(protocol.SignCredential(protocol.GenerateSigner(), protocol.Hash{}, time.Time{})))
+
+func addCredential(config *tls.Config, credential string) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = []string{"http/1.1", credential}
+	return config
+}
+
+// recordClientHello returns the first message of a TLS handshake. It contains credentialPlaceholder.
 func recordClientHello(config *tls.Config) []byte {
+	config = addCredential(config, credentialPlaceholder)
 	var conn recordingConn
 	_ = tls.Client(&conn, config).Handshake() // It fails at the first read, after the message is written.
 	return conn.written.Bytes()

@@ -108,7 +108,9 @@ type Load struct {
 	IsWebSocket bool          `json:"webSocket"`
 	// IsForwarded adds the header with which a reverse proxy marks a request.
 	IsForwarded bool `json:"forwarded,omitzero"`
-	Size        Size `json:"size"`
+	// HasCredential adds a new connection credential to each handshake. That of an unbonded key is as a forged one.
+	HasCredential bool `json:"credential,omitzero"`
+	Size          Size `json:"size"`
 	// Length is the number of requests for SizeBatch, and of bytes for SizePadded.
 	Length  int     `json:"length,omitzero"`
 	Pattern Pattern `json:"pattern"`

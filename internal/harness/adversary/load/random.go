@@ -51,6 +51,7 @@ func drawLoad(random *rand.Rand, maxConnections int) Load {
 		Size:            drawElement(random, sizes),
 		Pattern:         drawElement(random, patterns),
 		IsForwarded:     random.IntN(2) == 0,
+		HasCredential:   random.IntN(2) == 0,
 		ConnectionCount: drawMagnitude(random, maxConnections),
 	}
 	if random.IntN(100) >= replicaPercent {

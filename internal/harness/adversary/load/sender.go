@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -59,8 +60,13 @@ func (s *sender) useConnection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	credential := credentialPlaceholder
+	if s.HasCredential {
+		credential = protocol.SignCredential(s.identity, s.domain.GenesisHash, time.Now())
+	}
 	if s.Pattern == PatternHandshake {
-		if _, err := conn.Write(s.clientHello); err != nil {
+		clientHello := bytes.Replace(s.clientHello, []byte(credentialPlaceholder), []byte(credential), 1)
+		if _, err := conn.Write(clientHello); err != nil {
 			return err
 		}
 	}
@@ -68,7 +74,7 @@ func (s *sender) useConnection(ctx context.Context) error {
 		_, err := conn.Read(make([]byte, 1))
 		return err
 	}
-	link, err := s.openExchanger(ctx, conn)
+	link, err := s.openExchanger(ctx, conn, credential)
 	if err != nil {
 		return err
 	}
@@ -76,9 +82,9 @@ func (s *sender) useConnection(ctx context.Context) error {
 	return s.followPattern(ctx, link, cancel)
 }
 
-func (s *sender) openExchanger(ctx context.Context, conn net.Conn) (exchanger, error) {
+func (s *sender) openExchanger(ctx context.Context, conn net.Conn, credential string) (exchanger, error) {
 	if s.target.Scheme == "https" {
-		encrypted := tls.Client(conn, s.tlsConfig)
+		encrypted := tls.Client(conn, addCredential(s.tlsConfig, credential))
 		if err := encrypted.HandshakeContext(ctx); err != nil {
 			return nil, err
 		}
@@ -87,7 +93,11 @@ func (s *sender) openExchanger(ctx context.Context, conn net.Conn) (exchanger, e
 	if !s.IsWebSocket {
 		return newHTTPExchanger(conn), nil
 	}
-	socket, err := upgradeConnection(ctx, conn, s.IsForwarded)
+	header := http.Header{protocol.CredentialHeader: {credential}}
+	if s.IsForwarded {
+		header.Set("X-Forwarded-For", "127.0.0.1")
+	}
+	socket, err := upgradeConnection(ctx, conn, header)
 	if err != nil || s.Identity == IdentityAnonymous {
 		return socket, err
 	}

@@ -37,6 +37,11 @@ func listKnownMixes() []Mix {
 	largeJunk.Size = load.SizePadded
 	largeJunk.Length = 166_000
 	largeJunk.IsForwarded = true
+	newHandshakes := func(class load.IdentityClass) load.Load {
+		handshakes := newLoad("arbiter_ping", "", class, load.PatternHandshake, 2500)
+		handshakes.HasCredential = true
+		return handshakes
+	}
 	return []Mix{
 		{Name: "reconnecting-readers", Loads: newReaders(load.IdentityAnonymous, load.PatternReconnect, 5000)},
 		{Name: "slow-subscribers", Replicas: 1, Loads: append(
@@ -55,5 +60,12 @@ func listKnownMixes() []Mix {
 		},
 		{Name: "rollup-batches", Loads: []load.Load{rollupBatches}},
 		{Name: "large-junk", Loads: []load.Load{largeJunk}},
+		{Name: "handshakes", Loads: []load.Load{newHandshakes(load.IdentityBonded), newHandshakes(load.IdentityUnbonded)}},
+		{Name: "bonded-settlement-calls", Loads: []load.Load{
+			newLoad("arbiter_getSummary", "", load.IdentityBonded, load.PatternPipeline, 1000),
+			newLoad("arbiter_getDivergences", "", load.IdentityBonded, load.PatternLoop, 1000),
+			newLoad("arbiter_getEpochs", "", load.IdentityBonded, load.PatternLoop, 1000),
+			newLoad("arbiter_submit", load.VariantJunk, load.IdentityBonded, load.PatternLoop, 1000),
+		}},
 	}
 }

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"arbiter/internal/platform/service"
+)
+
+const (
+	// minMemoryLimit leaves room below 512 MB for Pebble's cache and memtables, which are outside the Go heap.
+	minMemoryLimit = 300 << 20
+	// minGarbageBytes also covers the runtime's own structures.
+	minGarbageBytes     = 48 << 20
+	memoryLimitInterval = 100 * time.Millisecond
+)
+
+// limitGarbage keeps the collector from doubling a large heap, until ctx ends. The limit follows the live memory,
+// because a fixed one would make the collector run continuously once the state outgrew it.
+// It leaves an operator's GOMEMLIMIT as it is.
+func limitGarbage(ctx context.Context) error {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"},
+	}
+	for service.Sleep(ctx, memoryLimitInterval) {
+		metrics.Read(samples)
+		liveBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64()
+		fragmentedBytes := samples[2].Value.Uint64()
+		debug.SetMemoryLimit(int64(max(minMemoryLimit, liveBytes+liveBytes/4+fragmentedBytes+minGarbageBytes)))
+	}
+	return nil
+}
