@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -80,11 +78,8 @@ func importReleases(ctx context.Context, command *cli.Command, arbiter *client.C
 }
 
 func openPreviousDeployment(path string) (*client.Client, error) {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		path = filepath.Join(path, config.NetworkFileName)
-	}
-	var network config.Network
-	if err := config.Load(path, &network); err != nil {
+	network, err := config.LoadNetwork(path)
+	if err != nil {
 		return nil, err
 	}
 	return connect.NewNetworkClient(network, nil)

@@ -3,14 +3,36 @@ declare namespace Api {
   /** A hex quantity, hash or address. */
   type Hex = string;
   type Page<T> = { items: T[]; next: Hex | null };
-  type Genesis = Record<"chainId" | "blocksPerEpoch" | "blocksPerSegment" | "windowMs" | "bond", Hex>;
-  type Config = { genesis: Genesis; genesisHash: Hex; signers: Hex[] };
-  type Member = { name: string; signer: Hex; voter: boolean; reachable: boolean; ready: boolean; appliedIndex: Hex };
-  type Status = { name: string; version: string; ready: boolean; detail?: string; leader: string; term: Hex; members: Member[] | null };
+  type Genesis = Record<"chainId" | "blocksPerEpoch", Hex> & { anchorBlock?: Hex };
+  type Parameters = Record<"windowMs" | "fallbackWindowMs" | "bond" | "maxExtraProposals" | "governorThreshold", Hex> &
+    Record<"sequencer" | "custodian" | "treasury", Hex> &
+    Record<"executors" | "vanguards" | "governors" | "bridges" | "monitors" | "guardians", Hex[]>;
+  type PendingChange = { number: Hex; change: Parameters; effectiveMs: Hex };
+  type Config = Record<"genesisHash" | "ruleVersion" | "configVersion", Hex> & {
+    genesis: Genesis;
+    parameters: Parameters;
+    pendingChanges: PendingChange[];
+  };
+  type Member = {
+    name: string;
+    voter: boolean;
+    nonVoting?: boolean;
+    reachable: boolean;
+    ready: boolean;
+    appliedIndex: Hex;
+  };
+  type Status = { name: string; version: string; leader: string; term: Hex; members: Member[] | null };
   type Ledger = Record<"deposited" | "held" | "paid" | "eliminatedCount", Hex>;
-  type Summary = Record<"nowMs" | "sealedEpoch" | "resolvedEpoch" | "pendingClaimCount" | "eventCount" | "payoutCount", Hex> & { ledger: Ledger };
+  type BridgeState = { paused: boolean; note?: string; deniedEpoch: Hex };
+  type Summary = Record<"nowMs" | "sealedEpoch" | "resolvedEpoch" | "pendingClaimCount" | "eventCount", Hex> &
+    Record<"payoutCount" | "configVersion" | "frozenUntilMs", Hex> & { ledger: Ledger; bridge: BridgeState };
+  type Account = Record<"address" | "balance" | "pendingProposals", Hex> & { eliminated: boolean };
+  type Payout = Record<"number" | "source" | "recipient" | "amount", Hex> & { kind: string };
+  type Payment = Record<"target" | "value", Hex>;
+  type Release = Payment & { number: Hex };
   type Root = Record<"epoch" | "root" | "claimId" | "l2BlockNumber", Hex> & { signatures?: Hex[] };
-  type Claim = Record<"id" | "parent" | "epoch" | "root" | "deadlineMs" | "backerCount", Hex> & {
+  type Claim = Record<"id" | "parent" | "epoch" | "root" | "deadlineMs" | "fallbackDeadlineMs" | "backerCount", Hex> & {
+    endorsed: boolean;
     status: string;
     proven: boolean;
     backers: Hex[] | null;
@@ -20,6 +42,7 @@ declare namespace Api {
     state: EpochState;
     root: Hex | null;
     timeLeftMs: Hex | null;
+    awaitsEndorsement: boolean;
     claims: Claim[];
   };
   type Elimination = Record<"number" | "account" | "epoch" | "claimId" | "forfeited" | "beneficiary", Hex>;
@@ -37,11 +60,28 @@ declare namespace Api {
     getSummary: Summary;
     getRoot: Root | null;
     getRoots: Page<Root>;
-    getRootForBlock: Epoch;
+    getEpoch: Epoch;
+    getAccount: Account;
+    getPayouts: Page<Payout>;
+    getRelease: Release | null;
     getEpochs: Page<Epoch>;
     getClaim: Claim | null;
     getClaims: Page<Claim>;
     getEliminations: Page<Elimination>;
     getEvidence: Evidence | null;
+  }
+
+  type Services = { replicaUrls: string[] | null };
+  type Bridge = { holdMs: Hex; haltCause?: string; notReadyCause?: string; control?: BridgeState };
+  type Hold = { holdLeftMs: Hex };
+
+  /** The result of each route below /lookup/ (handler.go). */
+  interface Lookups {
+    services: Services;
+    bridge: Bridge;
+    hold: Hold | null;
+    release: Release | null;
+    withdrawal: { withdrawal: Payment; transactionHash: Hex } | null;
+    receipt: { blockNumber: Hex; logs: { data: Hex }[] } | null;
   }
 }

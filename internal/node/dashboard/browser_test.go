@@ -24,15 +24,19 @@ const waitTimeout = 30 * time.Second
 
 // page is the dashboard of one replica in headless Chromium.
 type page struct {
-	t   *testing.T
-	ctx context.Context
+	t     *testing.T
+	ctx   context.Context
+	proxy *faultProxy
 }
 
 // openPage fails the test on any uncaught exception or violation of the content security policy.
-func openPage(t *testing.T, replica api.Replica) *page {
-	url := nodetest.ServeAPI(t, api.Options{Replica: replica, Dashboard: dashboard.NewHandler()})
-	allocator, cancelAllocator := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU, chromedp.Flag("disable-component-update", true))...)
+func openPage(t *testing.T, replica api.Replica, settings dashboard.Config) *page {
+	proxy := startFaultProxy(t, nodetest.ServeAPI(t, api.Options{Replica: replica, Dashboard: dashboard.New(settings)}))
+	options := []chromedp.ExecAllocatorOption{
+		chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU, chromedp.Flag("disable-component-update", true),
+	}
+	options = append(options, chromedp.DefaultExecAllocatorOptions[:]...)
+	allocator, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, cancel := chromedp.NewContext(allocator)
 	messages := chromedp.Console(ctx)
 	var group sync.WaitGroup
@@ -48,8 +52,9 @@ func openPage(t *testing.T, replica api.Replica) *page {
 		cancelAllocator()
 		group.Wait()
 	})
-	p := &page{t: t, ctx: ctx}
-	p.runActions(chromedp.EmulateViewport(1280, 800), chromedp.Navigate(url))
+	p := &page{t: t, ctx: ctx, proxy: proxy}
+	p.runActions(chromedp.EmulateViewport(1280, 800), chromedp.Navigate(proxy.URL))
+	p.waitForText("#totals", `Resolved epoch`)
 	return p
 }
 
@@ -80,6 +85,7 @@ func evaluateScript[T any](p *page, format string, args ...any) T {
 
 func (p *page) clickElement(selector string) {
 	p.t.Helper()
+	p.waitForScript(fmt.Sprintf("Boolean(document.querySelector(%q))", selector), `true`)
 	evaluateScript[bool](p, "document.querySelector(%q).click(), true", selector)
 }
 
@@ -91,19 +97,43 @@ func (p *page) countElements(selector string) int {
 // waitForText waits until the rendered text of selector's element, with its white space collapsed, matches pattern.
 func (p *page) waitForText(selector, pattern string) {
 	p.t.Helper()
-	script := fmt.Sprintf(`document.querySelector(%q)?.innerText.replace(/\s+/g, " ") ?? ""`, selector)
-	require.EventuallyWithT(p.t, func(collect *assert.CollectT) {
-		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](script))
-		require.NoError(collect, err)
-		require.Regexp(collect, pattern, text, selector)
-	}, waitTimeout, 10*time.Millisecond)
+	p.waitForScript(fmt.Sprintf(`document.querySelector(%q)?.innerText.replace(/\s+/g, " ") ?? ""`, selector), pattern)
 }
 
-func (p *page) checkBlock(text, expectedPattern string) {
+// waitForScript waits until the value of an expression, as a string, matches pattern.
+func (p *page) waitForScript(expression, pattern string) {
 	p.t.Helper()
-	evaluateScript[string](p, `document.querySelector("#block").value = %q`, text)
-	p.clickElement("#finality-form button")
-	p.waitForText("#finality", expectedPattern)
+	require.EventuallyWithT(p.t, func(collect *assert.CollectT) {
+		text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string]("String("+expression+")"))
+		require.NoError(collect, err)
+		require.Regexp(collect, pattern, text, expression)
+	}, waitTimeout, 25*time.Millisecond)
+}
+
+func (p *page) submitSearch(text, expectedPattern string) {
+	p.t.Helper()
+	evaluateScript[string](p, `document.querySelector("#query").value = %q`, text)
+	p.clickElement("#search button")
+	p.waitForText("#results", expectedPattern)
+}
+
+func (p *page) openRoute(route, expectedPattern string) {
+	p.t.Helper()
+	evaluateScript[string](p, `location.hash = %q`, route)
+	p.waitForText("#details-body", expectedPattern)
+}
+
+func (p *page) closeDialog() {
+	p.t.Helper()
+	p.clickElement("#details button")
+	p.waitForScript("location.hash", `^$`)
+}
+
+// requireNoOverflow fails if the page or one of its regions scrolls horizontally.
+func (p *page) requireNoOverflow() {
+	p.t.Helper()
+	require.Empty(p.t, evaluateScript[[]string](p, `[...document.querySelectorAll("html, .scrollable")]
+		.filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.id || "html")`))
 }
 
 func (p *page) setColorScheme(scheme string) {

@@ -1,14 +1,15 @@
 package dashboard_test
 
 import (
+	"fmt"
 	"regexp"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/nodetest"
-	"arbiter/internal/node/replica"
 	"arbiter/protocol"
 )
 
@@ -26,7 +27,9 @@ func proposeEpochs(t *testing.T, chain *nodetest.Chain, epochCount int) (claims 
 }
 
 // proposeFaultyClaims bonds a new identity that proposes claimCount wrong children of parent, and returns the last.
-func proposeFaultyClaims(t *testing.T, chain *nodetest.Chain, parent nodetest.Claim, claimCount int) (claim nodetest.Claim) {
+func proposeFaultyClaims(
+	t *testing.T, chain *nodetest.Chain, parent nodetest.Claim, claimCount int,
+) (claim nodetest.Claim) {
 	attacker := protocol.GenerateSigner()
 	chain.Submit(t, chain.SignBond(attacker.Address()))
 	proposals := make([]*protocol.Submission, claimCount)
@@ -39,67 +42,61 @@ func proposeFaultyClaims(t *testing.T, chain *nodetest.Chain, parent nodetest.Cl
 }
 
 func TestDisputeFromProposalToResolution(t *testing.T) {
-	chain := nodetest.StartChain(t, func(genesis *protocol.Genesis) { genesis.BlocksPerEpoch, genesis.BlocksPerSegment = 1000, 250 })
+	chain := nodetest.StartChain(t, func(genesis *protocol.Genesis) {
+		genesis.BlocksPerEpoch = 1000
+		genesis.BlocksPerSegment = 250
+	})
 	chain.ResolveEpochs(t, 30)
 	correct := proposeEpochs(t, chain, 3)
 	chain.Submit(t, chain.SignSeal(34))
 	faulty := proposeFaultyClaims(t, chain, correct[0], 2)
 	proposeFaultyClaims(t, chain, faulty, 1)
 
-	p := openPage(t, chain.Replica)
+	p := openPage(t, chain.Replica, dashboard.Config{})
 	p.waitForText("#tree", `Epoch 30 resolved Epoch 31 pending Epoch 32 disputed Epoch 33 disputed Epoch 34 sealed`)
 	require.Equal(t, 6, p.countElements(".node.claim"))
 	require.Equal(t, 6, p.countElements("path.claim"))
 	p.waitForText("#roots", `30 30,000 `+chain.Head.GetRoot().Hex()[:8])
-	p.checkBlock("30,000", `^Final .* epoch 30`)
-	p.checkBlock("0x7d00", `^Disputed Block 32,000 .* 3 claims`)
-	p.checkBlock("34000", `^Not proposed yet`)
-	p.checkBlock("18446744073709551615", `^Not sealed yet`)
-	p.checkBlock("18446744073709551616", `not a block number`)
-	p.checkBlock("30001", `^In 59m .* epoch 31`)
+	p.submitSearch("30,000", `^Block 30,000 in epoch 30 Final`)
+	p.submitSearch("12 345", `^Block 12,345 in epoch 13 Final`)
+	p.submitSearch("1,5", `"1,5" is not a block`)
+	p.submitSearch("\u200b Block #1\u00a0500 ", `^Block 1,500 in epoch 2 Final`)
+	p.submitSearch("0x7d00", `^Block 32,000 in epoch 32 Disputed .* 3 claims`)
+	p.submitSearch("34000", `Not proposed yet`)
+	p.submitSearch("18446744073709551615", `Not sealed yet`)
+	p.submitSearch("18446744073709551616", `not a block`)
+	p.submitSearch("32", `^Block 32 in epoch 1 Final .* Epoch 32 Disputed`)
 	p.saveScreenshot("dispute")
+	p.submitSearch(faulty.ID.Hex(), `^Claim .* in epoch 32 Pending`)
+	p.clickElement("#results a")
+	p.waitForText("#details-body", `Pending .* Backers`)
 
 	chain.Submit(t, chain.SignFaultProof(chain.Prover, correct[1], faulty.ID))
+	p.waitForText("#details-body", `Faulty .* Eliminated for this claim .* No. 1$`)
+	p.closeDialog()
+	p.submitSearch("30001", `epoch 31 Final in 59m`)
 	p.waitForText("#tree", `Epoch 32 pending Epoch 33 pending`)
 	p.waitForText("#ledger", `2 payouts`)
 	p.waitForText("#ledger-state", `Balanced`)
-	p.clickElement("#eliminations a")
-	p.waitForText("#details-body", "Claimed root after "+faulty.GetRoot().Hex()+" Executed root after "+correct[1].GetRoot().Hex())
+	p.clickElement(`#eliminations a[href^="#evidence"]`)
+	p.waitForText("#details-body",
+		"Claimed root after "+faulty.GetRoot().Hex()+" Executed root after "+correct[1].GetRoot().Hex())
 	p.saveScreenshot("evidence")
-	p.clickElement("#details button")
+	p.openRoute("address/"+chain.Prover.Address().Hex(),
+		`1,000 wei bonded It has 3 pending proposals.* Pending proposals .* 31 .* 32 .* 33 .* reward .* 500 wei$`)
+	p.saveScreenshot("address")
+	p.closeDialog()
 
 	chain.Submit(t, chain.SignValidityProof(chain.Prover, correct[0]))
-	p.waitForText("#finality", `^Final .* epoch 31`)
-	p.clickElement("#finality a")
+	p.waitForText("#results", `epoch 31 Final Withdrawals`)
+	p.clickElement(`#results a[href="#epoch/31"]`)
+	p.clickElement(`#details a[href="#root/31"]`)
 	p.waitForText("#details-body", correct[0].GetRoot().Hex()+`.* Signature 1 0x`)
 	p.clickElement(`a[href="#roots"]`)
 	p.waitForText("#details-body", `Certificate 31 .* Older`)
 	p.clickElement("#details-body .note a")
 	p.waitForText("#details-body", `Certificate 6 6,000 .* 1 signature$`)
 }
-
-// timingScript reports the median time of a refresh's queries, and of drawing the tree from nothing.
-const timingScript = `(async () => {
-	const [{ loadSnapshot }, { renderTree, renderBacklog }] = await Promise.all([import("/assets/snapshot.js"), import("/assets/tree.js")]);
-	const measureMedian = async (action) => {
-		const durations = [];
-		while (durations.length < 9) {
-			const start = performance.now();
-			await action();
-			durations.push(performance.now() - start);
-		}
-		return durations.sort((first, second) => first - second)[4].toFixed(1) + " ms";
-	};
-	let snapshot;
-	const queries = await measureMedian(async () => (snapshot = await loadSnapshot({ firstEpoch: null, columnCount: 6 })));
-	const drawing = await measureMedian(() => {
-		for (const id of ["tree", "backlog"]) document.getElementById(id).replaceChildren();
-		renderTree(snapshot.columns, { nowMs: 0, windowMs: 1 });
-		renderBacklog(snapshot);
-		return document.body.offsetHeight;
-	});
-	return "queries " + queries + ", drawing " + drawing + ", elements " + document.querySelectorAll("*").length;
-})()`
 
 func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {
 	chain := nodetest.StartChain(t)
@@ -108,14 +105,16 @@ func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {
 		proposeFaultyClaims(t, chain, chain.Head, 4000)
 	}
 	proposeFaultyClaims(t, chain, correct[148], 1)
+	convicted := proposeFaultyClaims(t, chain, correct[148], 1)
+	chain.Submit(t, chain.SignFaultProof(chain.Prover, correct[149], convicted.ID))
 
-	p := openPage(t, chain.Replica)
+	p := openPage(t, chain.Replica, dashboard.Config{})
 	p.waitForText("#tree", `\+19,997 more of 20,001 claims`)
 	require.Equal(t, 200, p.countElements("#backlog button"))
 	require.Less(t, p.countElements("*"), 500)
-	require.Less(t, evaluateScript[int](p, `Math.max(...performance.getEntriesByType("resource").map((entry) => entry.decodedBodySize))`), 100<<10)
-	t.Log(evaluateScript[string](p, "%s", timingScript))
-	p.checkBlock((2 * chain.Domain.BlocksPerEpoch).String(), `^After an earlier dispute`)
+	const largestResponse = `Math.max(...performance.getEntriesByType("resource").map((entry) => entry.decodedBodySize))`
+	require.Less(t, evaluateScript[int](p, largestResponse), 100<<10)
+	p.submitSearch("epoch 2", `After an earlier dispute`)
 	p.setColorScheme("dark")
 	p.saveScreenshot("flood")
 
@@ -123,64 +122,74 @@ func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {
 	p.waitForText("#details-body", `Next page`)
 	require.Equal(t, 25, p.countElements("#details-body tbody tr"))
 	p.clickElement("#details-body tbody a")
-	p.waitForText("#details-body", "pending Epoch 1 ID "+correct[0].ID.Hex())
-	p.clickElement("#details button")
+	p.waitForText("#details-body", "epoch 1 Pending .* ID "+correct[0].ID.Hex())
+	p.closeDialog()
 
 	p.clickElement("#backlog button:nth-child(150)")
 	p.waitForText("#tree", `^Epoch 149 blocked Epoch 150 disputed`)
 	p.clickElement("#later")
 	p.waitForText("#tree", `^Epoch 154 `)
 	p.clickElement("#follow")
-	p.runActions(chromedp.EmulateViewport(360, 740))
-	p.waitForText("#tree-caption", `Epochs 0 to 1 of 200`)
-	require.LessOrEqual(t, evaluateScript[int](p, "document.documentElement.scrollWidth"), 360)
-	p.saveScreenshot("narrow")
+	for _, width := range []int64{320, 390} {
+		p.runActions(chromedp.EmulateViewport(width, 740))
+		p.waitForText("#tree-caption", `Epochs 0 to 1 of 200`)
+		p.waitForText("#backlog", `Disputed: Epoch 1 Epoch 150$`)
+		p.saveScreenshot(fmt.Sprint("narrow-", width))
+		p.clickElement(`#backlog a[href="#epoch/150"]`)
+		p.waitForText("#details-body", `Disputed .* 2 pending claims .* Evidence .* No. 1$`)
+		p.requireNoOverflow()
+		p.saveScreenshot(fmt.Sprint("narrow-epoch-", width))
+		p.closeDialog()
+	}
 }
 
-func TestLossAndReturnOfQuorum(t *testing.T) {
+func TestLinksHistoryAndFocus(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	chain.ResolveEpochs(t, 2)
-	endpoint := chain.AddEndpoint(t)
-	p := openPage(t, endpoint)
+	correct := proposeEpochs(t, chain, 1)[0]
+	eliminateProposers := func(count int) {
+		for range count {
+			chain.Submit(t, chain.SignFaultProof(chain.Prover, correct, proposeFaultyClaims(t, chain, chain.Head, 1).ID))
+		}
+	}
+	eliminateProposers(1)
+	p := openPage(t, chain.Replica, dashboard.Config{})
+	evaluateScript[bool](p, `document.querySelector('a[href="#evidence/1"]').focus(), true`)
+	eliminateProposers(1)
+	p.waitForText("#eliminations", `No. 2 .* No. 1$`)
+	eliminateProposers(7)
+	p.waitForText("#eliminations", `No. 9 `)
+	require.Equal(t, "#evidence/1", evaluateScript[string](p, `document.activeElement.hash ?? ""`))
+
+	p.openRoute("roots/9999", `^There is no resolved epoch 9,999 yet. Epoch .* 2 80 `)
+	p.openRoute("claim", `This link lacks a claim ID`)
+	p.closeDialog()
+	p.openRoute("claim/abc", `"abc" is not a claim ID, which is 0x and 64 hex digits`)
+	p.closeDialog()
+	p.openRoute("unknown", `"unknown" is not a page`)
+	p.closeDialog()
+	_, _ = chromedp.Run(p.ctx, chromedp.Evaluate[bool](`history.back(), true`)) // Leaving the page can abort the call.
+	p.waitForScript("location.href", `^about:blank$`)
+
+	p.runActions(chromedp.Navigate(p.proxy.URL + "/#evidence/1"))
+	p.clickElement(`#details a[href^="#address"]`)
+	p.waitForText("#details-body", `Eliminated .* Elimination .* No. 1 `)
+	p.closeDialog()
 	p.waitForText("#connection", `Live`)
-	p.checkBlock("1", `^Final`)
-
-	endpoint.IsPartitioned.Store(true)
-	p.waitForText("#alert", `^No quorum`)
-	chain.ResolveEpochs(t, 1)
-	p.waitForText(".stale #totals", `Resolved epoch 2 `)
-	p.waitForText("#finality", `^Final`)
-	p.checkBlock("1000000", `^Unknown`)
-	p.saveScreenshot("no-quorum")
-
-	endpoint.IsPartitioned.Store(false)
-	p.waitForText("#totals", `Resolved epoch 3 `)
-	require.Zero(t, p.countElements(".stale, #alert *"))
-}
-
-const markup = `<img src="assets/icon.svg"><b>name</b>`
-
-type renamedReplica struct{ *replica.Replica }
-
-func (r renamedReplica) Status() protocol.Status { return r.GetStatus() }
-
-func (r renamedReplica) GetStatus() protocol.Status {
-	status := r.Replica.GetStatus()
-	status.Members = []protocol.Member{{Name: markup}}
-	return status
 }
 
 func TestMarkupIsDisplayedAsText(t *testing.T) {
-	p := openPage(t, renamedReplica{nodetest.StartChain(t).Replica})
+	const markup = `<img src="assets/icon.svg"><b>name</b>`
+	p := openPage(t, nodetest.StartChain(t).Replica, dashboard.Config{})
+	p.proxy.overrideResult("arbiter_getStatus", protocol.Status{Members: []protocol.Member{{Name: markup}}})
 	p.waitForText("#replicas", regexp.QuoteMeta(markup))
-	p.checkBlock("<b>1</b>", `"<b>1</b>" is not a block number`)
-	evaluateScript[string](p, `location.hash = "root/<b>"`)
-	p.waitForText("#details-body", `not a non-negative integer`)
+	p.submitSearch("<b>1</b>", `"<b>1</b>" is not a block`)
+	p.openRoute("root/<b>", `not an epoch number`)
 	require.Zero(t, p.countElements("b, main img"))
 }
 
 func TestAmountsAndDurationsAreFormatted(t *testing.T) {
-	p := openPage(t, nodetest.StartChain(t).Replica)
+	p := openPage(t, nodetest.StartChain(t).Replica, dashboard.Config{})
 	for call, expected := range map[string]string{
 		`formatAmount("0x0")`:                "0 ETH",
 		`formatAmount("0x3e8")`:              "1,000 wei",

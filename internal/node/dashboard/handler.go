@@ -20,9 +20,6 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 	"require-trusted-types-for 'script'; trusted-types 'none'"
 
-// NewHandler returns the handler of an empty Config.
-func NewHandler() http.Handler { return New(Config{}) }
-
 // New returns the handler of "/", "/assets/" and "/lookup/".
 func New(settings Config) http.Handler {
 	mux := http.NewServeMux()
@@ -46,11 +43,7 @@ func newRoutes(settings Config) map[string]http.HandlerFunc {
 		"GET /lookup/withdrawal/{argument}": rollupNodes.newHandler("rollup_getWithdrawal"),
 		"GET /lookup/receipt/{argument}":    rollupNodes.newHandler("eth_getTransactionReceipt"),
 		"GET /lookup/services": func(writer http.ResponseWriter, _ *http.Request) {
-			writeJSON(writer, map[string]any{
-				"replicaUrls": settings.ReplicaURLs,
-				"hasBridge":   len(settings.BridgeURLs) > 0,
-				"hasRollup":   len(settings.RollupURLs) > 0,
-			})
+			writeJSON(writer, map[string]any{"replicaUrls": settings.ReplicaURLs})
 		},
 	}
 	assets, _ := fs.Glob(files, "static/assets/*") // The pattern is valid.

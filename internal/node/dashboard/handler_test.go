@@ -10,7 +10,7 @@ import (
 
 func getResponse(t *testing.T, path string) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
-	NewHandler().ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+	New(Config{}).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
 	return recorder
 }
 

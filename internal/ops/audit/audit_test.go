@@ -51,7 +51,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) runAudit(t *testing.T, intercept func(result any) error) (audit.Report, error) {
-	return audit.Run(t.Context(), interceptedSource{f.server.Client, intercept}, f.Domain, f.server.Replica.Signers())
+	return audit.Run(t.Context(), interceptedSource{f.server.Client, intercept}, f.Domain, f.server.Replica.GetSigners())
 }
 
 // interceptedSource passes a pointer to each result to intercept.

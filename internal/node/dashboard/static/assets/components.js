@@ -19,6 +19,17 @@ export function createHighlight(state, content) {
   return createElement("span", { class: "highlight", "data-state": state }, content);
 }
 
+/** @param {string} state selects the color @param {string} title @param {...Content} explanation */
+export function createNotice(state, title, ...explanation) {
+  const attributes = { class: "notice", "data-state": state, "data-key": title };
+  return createElement("div", attributes, createElement("strong", {}, title), createParagraph("", ...explanation));
+}
+
+/** @param {string} title @param {...Content} children */
+export function createSection(title, ...children) {
+  return createElement("section", {}, createElement("h3", {}, title), ...children);
+}
+
 /** @param {string} text */
 export function createCode(text) {
   return createElement("code", {}, text);
@@ -43,11 +54,18 @@ export function createBar(state, fraction) {
 
 /** @param {Record<string, Content>} fields values by label */
 export function createFields(fields) {
-  const entries = Object.entries(fields).flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]);
+  const entries = Object.entries(fields).flatMap(([label, value]) => [
+    createElement("dt", {}, label),
+    createElement("dd", {}, value),
+  ]);
   return createElement("dl", { class: "fields" }, ...entries);
 }
 
-/** @param {string[]} headings @param {Content[][]} rows @param {string} emptyText */
+/**
+ * @param {string[]} headings The third column is hidden on narrow screens.
+ * @param {Content[][]} rows
+ * @param {string} emptyText
+ */
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createParagraph("placeholder", emptyText);
   const body = createElement("tbody", {}, ...rows.map((row) => createRow("td", row)));

@@ -1,28 +1,49 @@
 // The details dialog. The URL fragment selects its view, so that every view has a link.
 
-import { createParagraph } from "./components.js";
 import { getElement, setContent } from "./dom.js";
-import { catchRpcError } from "./rpc.js";
+import { LiveRegion } from "./live.js";
+import { createInputError } from "./parse.js";
 import { views } from "./views.js";
+
+export const details = new LiveRegion("details-body");
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("details"));
 
+/** The number of history entries that the dialog's views have added. Each entry's state holds its own value. */
+let depth = 0;
+let displayedRoute = location.hash;
+/** Set from closing the dialog until the browser has left its history entries. */
+let isClosing = false;
+
 export function initializeDetails() {
-  dialog.addEventListener("close", () => {
-    if (!dialog.open) history.replaceState(null, "", location.pathname);
-  });
-  window.addEventListener("hashchange", showRoute);
+  dialog.addEventListener("close", leaveRoutes);
+  window.addEventListener("popstate", showRoute);
   showRoute();
 }
 
-async function showRoute() {
-  const route = location.hash;
-  const [name, ...parameters] = route.slice(1).split("/");
+function leaveRoutes() {
+  if (dialog.open || location.hash === "") return;
+  isClosing = true;
+  if (depth > 0 && depth < history.length) history.go(-depth);
+  else showRoute();
+}
+
+function showRoute() {
+  if (isClosing) history.replaceState({ depth: 0 }, "", location.pathname + location.search);
+  isClosing = false;
+  depth = history.state?.depth ?? depth + Number(location.hash !== displayedRoute);
+  history.replaceState({ depth }, "");
+  displayedRoute = location.hash;
+  if (displayedRoute === "") {
+    details.setLoader();
+    dialog.close();
+    return;
+  }
+  const [name, ...parameters] = displayedRoute.slice(1).split("/");
   const view = views.get(name);
-  if (!view) return dialog.close();
-  setContent("details-title", view.title);
-  setContent("details-body", createParagraph("placeholder", "Loading…"));
+  setContent("details-title", view?.title ?? "Unknown link");
+  details.setLoader(
+    () => view?.load(...parameters) ?? Promise.reject(createInputError(name, "a page of the dashboard")),
+  );
   if (!dialog.open) dialog.showModal();
-  const content = await view.load(...parameters).catch((error) => [createParagraph("placeholder", catchRpcError(error).message)]);
-  if (location.hash === route) setContent("details-body", ...content);
 }

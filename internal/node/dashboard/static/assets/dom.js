@@ -10,7 +10,9 @@ const svgTags = new Set(["svg", "path"]);
  * @param {...Content} children
  */
 export function createElement(tag, attributes = {}, ...children) {
-  const element = svgTags.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  const element = svgTags.has(tag)
+    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
+    : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
@@ -24,7 +26,7 @@ export function getElement(id) {
 }
 
 /**
- * Sets an element's children. Unchanged nodes are kept, and with them the focus and the text selection.
+ * Sets an element's children. Corresponding nodes are updated in place, which keeps the focus and the text selection.
  * @param {string} id
  * @param {...Content} children
  */
@@ -32,16 +34,49 @@ export function setContent(id, ...children) {
   patchChildren(getElement(id), createElement("div", {}, ...children));
 }
 
+/**
+ * Nodes with equal keys correspond in order. A link never corresponds to one with another target.
+ * @param {Node} node
+ */
+function getKey(node) {
+  if (!(node instanceof Element)) return node.nodeName;
+  const link = node.matches("tr") ? node.querySelector("a") : node;
+  return `${node.nodeName} ${link?.getAttribute("href") ?? node.getAttribute("data-key")}`;
+}
+
 /** @param {Node} target @param {Node} source */
 function patchChildren(target, source) {
-  const current = [...target.childNodes];
-  const next = [...source.childNodes];
-  for (const [index, node] of next.entries()) {
-    const existing = current[index];
-    if (!existing) target.appendChild(node);
-    else if (existing.isEqualNode(node)) continue;
-    else if (existing.cloneNode().isEqualNode(node.cloneNode())) patchChildren(existing, node);
-    else existing.replaceWith(node);
+  const unmatched = Map.groupBy(target.childNodes, getKey);
+  const next = [...source.childNodes].map((node) => {
+    const existing = unmatched.get(getKey(node))?.shift();
+    if (existing && !existing.isEqualNode(node)) patchNode(existing, node);
+    return existing ?? node;
+  });
+  for (const node of [...unmatched.values()].flat()) {
+    // A row of a permanent list stays while it has the focus, even if newer rows have displaced it.
+    const isPinned = node instanceof Element && node.matches(".permanent tr") && node.contains(document.activeElement);
+    if (!isPinned) node.remove();
   }
-  for (const node of current.slice(next.length)) node.remove();
+  let position = target.firstChild;
+  for (const node of next) {
+    if (node === position) position = node.nextSibling;
+    else target.insertBefore(node, position);
+  }
+}
+
+/** @param {Node} target @param {Node} source */
+function patchNode(target, source) {
+  if (!(target instanceof HTMLElement || target instanceof SVGElement) || !(source instanceof Element)) {
+    target.nodeValue = source.nodeValue;
+    return;
+  }
+  for (const name of target.getAttributeNames()) {
+    if (!source.hasAttribute(name)) target.removeAttribute(name);
+  }
+  for (const { name, value } of source.attributes) {
+    // The content security policy refuses the style attribute, but not the style property.
+    if (name === "style") target.style.cssText = value;
+    else target.setAttribute(name, value);
+  }
+  patchChildren(target, source);
 }

@@ -18,7 +18,9 @@ export function formatCount(count, noun) {
 export function formatAmount(value) {
   const wei = BigInt(value);
   if (wei > 0n && wei < weiPerGwei) return `${formatInteger(wei)} wei`;
-  const fraction = String(wei % weiPerEther).padStart(18, "0").replace(/0+$/, "");
+  const fraction = String(wei % weiPerEther)
+    .padStart(18, "0")
+    .replace(/0+$/, "");
   return `${formatInteger(wei / weiPerEther)}${fraction && "."}${fraction} ETH`;
 }
 

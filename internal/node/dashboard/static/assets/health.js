@@ -1,48 +1,60 @@
 // The replica table, the connection badge and the outage alert.
 
-import { createBadge, createParagraph, createTable } from "./components.js";
+import { createBadge, createNotice, createTable } from "./components.js";
 import { createElement, setContent } from "./dom.js";
 import { formatInteger } from "./format.js";
+import { describeFailure } from "./rpc.js";
+import { state } from "./state.js";
 /** @import { RpcError } from "./rpc.js" */
 
-/** @type {Record<string, [title: string, explanation: string]>} */
-const failureDescriptions = {
-  no_quorum: [
-    "No quorum",
-    "Unless other replicas form a majority, challenge windows are paused. Resolved roots remain final.",
-  ],
-  recovering: ["Recovering", "This replica serves no data until it has caught up. Open the dashboard of another replica."],
-  overloaded: ["Overloaded", "This replica refuses some reads to keep capacity for proposals and proofs."],
-  unreachable: ["Unreachable", "This replica does not answer. Other replicas may still be settling epochs."],
-};
-
-/** @param {RpcError | undefined} failure @param {boolean} hasData whether older data is still displayed */
-export function renderConnection(failure, hasData) {
+/** @param {RpcError | undefined} failure */
+export function renderConnection(failure) {
   document.body.classList.toggle("stale", Boolean(failure));
-  if (!failure) {
-    setContent("connection", createBadge("ok", "Live"));
-    return setContent("alert");
+  const status = failure?.reason === "unreachable" ? undefined : state.status;
+  renderReplicas(status);
+  if (failure) {
+    const [title, explanation] = describeFailure(failure);
+    const staleness = state.snapshot ? " The gray panels show the last data received." : "";
+    setContent("connection", createBadge("error", title));
+    setContent("alert", createNotice("error", title, explanation, staleness, ...createReplicaLinks()));
+    return;
   }
-  const [title, explanation] = failureDescriptions[failure.reason] ?? ["Request failed", "This replica refused a query."];
-  setContent("connection", createBadge("error", title));
-  setContent(
-    "alert",
-    createElement("strong", {}, title),
-    createParagraph("", explanation, hasData ? " The gray panels show the last data received." : ""),
-    createParagraph("muted", failure.message),
-  );
+  const members = status?.members ?? [];
+  const failedNames = members.filter((member) => !member.reachable || !member.ready).map((member) => member.name);
+  if (failedNames.length > 0) {
+    const title = `${failedNames.length} of ${members.length} replicas out of service`;
+    setContent("connection", createBadge("warning", "Degraded"));
+    setContent("alert", createNotice("warning", title, `Settlement continues without ${failedNames.join(", ")}.`));
+    return;
+  }
+  setContent("connection", state.snapshot ? createBadge("ok", "Live") : createBadge("", "Connecting"));
+  setContent("alert");
+}
+
+function createReplicaLinks() {
+  const urls = (state.services?.replicaUrls ?? []).map((url) => new URL(url.replace(/^ws/, "http")));
+  const links = urls
+    .filter((url) => url.origin !== location.origin)
+    .map((url) => createElement("a", { href: url.href }, url.host));
+  return links.flatMap((link, index) => [index === 0 ? " Try another replica: " : ", ", link]);
 }
 
 /** @param {Api.Status | undefined} status */
-export function renderReplicas(status) {
+function renderReplicas(status) {
   const rows = (status?.members ?? []).map((member) => [
     member.name,
-    member.name === status?.leader ? "Leader" : member.voter ? "Voter" : "Learner",
+    member.name === status?.leader ? "Leader" : describeRole(member),
     member.reachable ? formatInteger(member.appliedIndex) : "–",
     createHealthBadge(member),
   ]);
   setContent("replicas", createTable(["Name", "Role", "Applied", "Health"], rows, "The membership is unknown."));
   setContent("replicas-caption", status ? `Seen from ${status.name} · term ${formatInteger(status.term)}` : "");
+}
+
+/** @param {Api.Member} member */
+function describeRole({ voter, nonVoting }) {
+  if (nonVoting) return "Non-voting";
+  return voter ? "Voter" : "Learner";
 }
 
 /** @param {Api.Member} member */

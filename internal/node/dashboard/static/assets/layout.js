@@ -10,7 +10,7 @@ const rowHeight = 58;
  * @typedef {{ left: number, top: number, width: number, height: number }} Box
  *
  * @typedef {object} TreeNode
- * @property {"resolved" | "claim" | "omitted" | "empty"} kind One omitted node stands for all unlisted claims of its epoch.
+ * @property {"resolved" | "claim" | "omitted" | "empty"} kind An omitted node represents all unlisted claims.
  * @property {Api.Epoch} epoch
  * @property {Api.Claim} [claim]
  * @property {TreeNode} [parent]

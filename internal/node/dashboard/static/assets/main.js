@@ -1,82 +1,65 @@
-// The page's state, its polling loop and its event handlers.
+// The page's polling loop and its event handlers.
 
-import { initializeDetails } from "./details.js";
+import { details, initializeDetails } from "./details.js";
 import { getElement, setContent } from "./dom.js";
-import { loadFinality, renderFinality } from "./finality.js";
 import { formatInteger } from "./format.js";
-import { renderConnection, renderReplicas } from "./health.js";
+import { renderConnection } from "./health.js";
 import { countColumns } from "./layout.js";
+import { pageCache } from "./lists.js";
+import { maxAgeMs } from "./live.js";
+import { renderNotices } from "./notices.js";
 import { createEliminationTable, createRootTable, renderDeployment, renderLedger, renderTotals } from "./panels.js";
-import { callMethod, catchRpcError } from "./rpc.js";
+import { callMethod, catchRpcError, lookUpValue, RpcError } from "./rpc.js";
+import { initializeSearch, searchResults } from "./search.js";
 import { loadSnapshot } from "./snapshot.js";
+import { readClock, state } from "./state.js";
 import { renderBacklog, renderTree } from "./tree.js";
 
 const pollIntervalMs = 1000;
 const countdownIntervalMs = 100;
-/** Arbiter time stops during an outage, so countdowns run at most this far past the last summary. */
-const maxExtrapolationMs = 2 * pollIntervalMs;
+const liveRegions = [searchResults, details];
 
-/**
- * @type {{
- *   config?: Api.Config,
- *   status?: Api.Status,
- *   snapshot?: import("./snapshot.js").Snapshot,
- *   failure?: import("./rpc.js").RpcError,
- *   finality?: import("./finality.js").Finality,
- *   firstEpoch: number | null,
- *   blockText: string,
- * }}
- */
-const state = { firstEpoch: null, blockText: "" };
-
-/** Ends the wait that follows the current or last refresh. */
-let requestRefresh = () => {};
+/** The tree's first epoch. null follows the oldest unresolved epoch. @type {number | null} */
+let selectedEpoch = null;
+/** The wall-clock time at which the last refresh ended. Unlike performance.now(), it advances while a device sleeps. */
+let refreshedAtMs = Date.now();
+/** Ends the wait that follows the current or last refresh. @type {(value?: undefined) => void} */
+let requestRefresh;
 
 async function pollReplica() {
   for (;;) {
-    const refreshRequested = new Promise((resolve) => (requestRefresh = () => resolve(undefined)));
+    const { promise: refreshRequested, resolve } = Promise.withResolvers();
+    requestRefresh = resolve;
     if (!document.hidden) await refreshPage().catch(reportError);
-    await Promise.race([refreshRequested, new Promise((resolve) => setTimeout(resolve, pollIntervalMs))]);
+    setTimeout(resolve, pollIntervalMs);
+    await refreshRequested;
   }
 }
 
 async function refreshPage() {
-  try {
-    await loadState();
-    state.failure = undefined;
-  } catch (error) {
-    state.failure = catchRpcError(error);
-    if (state.failure.reason === "unreachable") state.status = undefined;
-  }
-  // Render before the next await, during which the countdown timer would draw the new snapshot under the old alert.
+  state.failure = await loadState().then(() => undefined, catchRpcError);
+  if (state.failure) pageCache.clear();
+  refreshedAtMs = Date.now();
   renderPage();
-  state.finality = await loadFinality(state.blockText, readClock().nowMs, state.finality);
-  renderFinality(state.finality, readClock());
 }
 
 async function loadState() {
-  state.status = await callMethod("getStatus");
-  state.config ??= await callMethod("getConfig");
-  const viewport = { firstEpoch: state.firstEpoch, columnCount: countColumns(getElement("tree").clientWidth) };
-  state.snapshot = await loadSnapshot(viewport, state.snapshot);
-}
-
-function readClock() {
-  const { snapshot, config, failure } = state;
-  const elapsedMs = snapshot && !failure ? Math.min(performance.now() - snapshot.receivedAtMs, maxExtrapolationMs) : 0;
-  return { nowMs: Number(snapshot?.summary.nowMs ?? 0) + elapsedMs, windowMs: Number(config?.genesis.windowMs ?? 0) };
+  if (!state.services) lookUpValue("services").then((services) => Object.assign(state, { services }));
+  const status = await callMethod("getStatus").catch(catchRpcError);
+  state.status = status instanceof RpcError ? undefined : status;
+  if (status instanceof RpcError) throw status;
+  const viewport = { firstEpoch: selectedEpoch, columnCount: countColumns(getElement("tree").clientWidth) };
+  const snapshot = await loadSnapshot(viewport, state.snapshot);
+  const isConfigCurrent = !state.failure && state.config?.configVersion === snapshot.summary.configVersion;
+  Object.assign(state, { snapshot, config: isConfigCurrent ? state.config : await callMethod("getConfig") });
 }
 
 function renderPage() {
-  const { config, status, snapshot, failure } = state;
-  renderConnection(failure, Boolean(snapshot));
-  renderReplicas(status);
-  renderCountdowns();
-  if (config && status) {
-    renderDeployment(config.genesis);
-    setContent("footer", `arbiter ${status.version} · genesis ${config.genesisHash}`);
-  }
-  if (!snapshot) return;
+  const { config, status, snapshot } = state;
+  renderTimedContent();
+  if (!config || !snapshot) return;
+  if (status) setContent("footer", `arbiter ${status.version} · genesis ${config.genesisHash}`);
+  renderDeployment(config);
   renderNavigation(snapshot);
   renderBacklog(snapshot);
   renderLedger(snapshot.summary);
@@ -84,26 +67,36 @@ function renderPage() {
   setContent("eliminations", createEliminationTable(snapshot.eliminations));
 }
 
-function renderCountdowns() {
+/** Renders what changes between two refreshes: countdowns, and the marks on data that has become too old. */
+function renderTimedContent() {
+  const isOverdue = Date.now() - refreshedAtMs > maxAgeMs;
+  renderConnection(state.failure ?? (isOverdue ? new RpcError("unreachable", "") : undefined));
+  for (const region of liveRegions) region.renderContent();
+  if (!state.config || !state.snapshot) return;
   const clock = readClock();
-  renderFinality(state.finality, clock);
-  if (!state.snapshot) return;
+  renderNotices(state.snapshot.summary, state.config, clock.nowMs);
   renderTotals(state.snapshot, clock.nowMs);
   renderTree(state.snapshot.columns, clock);
+}
+
+function reloadLiveRegions() {
+  if (document.hidden) return;
+  for (const region of liveRegions) region.reloadContent().catch(reportError);
 }
 
 /** @param {import("./snapshot.js").Snapshot} snapshot */
 function renderNavigation({ firstEpoch, columns, summary }) {
   const lastEpoch = firstEpoch + columns.length - 1;
-  setContent("tree-caption", `Epochs ${formatInteger(firstEpoch)} to ${formatInteger(lastEpoch)} of ${formatInteger(summary.sealedEpoch)} sealed`);
+  const range = `${formatInteger(firstEpoch)} to ${formatInteger(lastEpoch)}`;
+  setContent("tree-caption", `Epochs ${range} of ${formatInteger(summary.sealedEpoch)} sealed`);
   getElement("earlier").toggleAttribute("disabled", firstEpoch === 0);
   getElement("later").toggleAttribute("disabled", lastEpoch >= Number(summary.sealedEpoch));
-  getElement("follow").toggleAttribute("disabled", state.firstEpoch === null);
+  getElement("follow").toggleAttribute("disabled", selectedEpoch === null);
 }
 
 /** @param {number | null} firstEpoch */
 function setFirstEpoch(firstEpoch) {
-  state.firstEpoch = firstEpoch;
+  selectedEpoch = firstEpoch;
   requestRefresh();
 }
 
@@ -118,15 +111,12 @@ getElement("follow").addEventListener("click", () => setFirstEpoch(null));
 getElement("backlog").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLElement && target.dataset.epoch) setFirstEpoch(Number(target.dataset.epoch) - 1);
 });
-getElement("finality-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  state.blockText = /** @type {HTMLInputElement} */ (getElement("block")).value;
-  requestRefresh();
-});
 window.addEventListener("resize", () => {
   if (state.snapshot?.columnCount !== countColumns(getElement("tree").clientWidth)) requestRefresh();
 });
 document.addEventListener("visibilitychange", () => requestRefresh());
-setInterval(() => document.hidden || renderCountdowns(), countdownIntervalMs);
+setInterval(() => document.hidden || renderTimedContent(), countdownIntervalMs);
+setInterval(reloadLiveRegions, pollIntervalMs);
+initializeSearch();
 initializeDetails();
 pollReplica();

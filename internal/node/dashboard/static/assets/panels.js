@@ -1,41 +1,73 @@
-// The totals, the ledger, and the tables of roots and eliminations.
+// The totals, the ledger, and the tables of roots, claims and eliminations.
 
-import { createBadge, createBar, createFields, createHighlight, createLink, createShortHash, createTable } from "./components.js";
+import {
+  createBadge,
+  createBar,
+  createFields,
+  createHighlight,
+  createLink,
+  createShortHash,
+  createTable,
+} from "./components.js";
 import { createElement, setContent } from "./dom.js";
 import { formatAmount, formatCount, formatDuration, formatInteger } from "./format.js";
+import { getDeadlineMs, needsEndorsement } from "./tree.js";
 /** @import { Content } from "./dom.js" */
 /** @import { Snapshot } from "./snapshot.js" */
 
-/** @param {Api.Genesis} genesis */
-export function renderDeployment({ chainId, windowMs, bond, blocksPerEpoch }) {
-  const parameters = [
+/** @param {Api.Config} config */
+export function renderDeployment({ genesis: { chainId, blocksPerEpoch }, parameters: { windowMs, bond } }) {
+  const facts = [
     `Chain ${BigInt(chainId)}`,
     `${formatCount(blocksPerEpoch, "block")} per epoch`,
     `${formatDuration(Number(windowMs))} challenge window`,
     `${formatAmount(bond)} bond`,
   ];
-  setContent("deployment", parameters.join(" · "));
+  setContent("deployment", `${facts.join(" · ")} · `, createLink("parameters", "Parameters"));
 }
+
+/** @typedef {[value: Content, caption: string]} Total */
 
 /** @param {Snapshot} snapshot @param {number} nowMs arbiter time */
 export function renderTotals({ summary, backlog, roots }, nowMs) {
   const unresolvedCount = Number(summary.sealedEpoch) - Number(summary.resolvedEpoch);
   setContent(
     "totals",
-    createTotal("Resolved epoch", formatInteger(summary.resolvedEpoch), `Final through block ${formatInteger(roots[0]?.l2BlockNumber ?? 0)}`),
-    createTotal("Next resolution", ...describeNextResolution(backlog.find((epoch) => epoch.state !== "resolved"), nowMs)),
-    createTotal("Pending claims", formatInteger(summary.pendingClaimCount), `In ${formatCount(unresolvedCount, "unresolved epoch")}`),
+    createTotal(
+      "Resolved epoch",
+      formatInteger(summary.resolvedEpoch),
+      `Final through block ${formatInteger(roots[0]?.l2BlockNumber ?? 0)}`,
+    ),
+    createTotal(
+      "Next resolution",
+      ...describeNextResolution(
+        backlog.find((epoch) => epoch.state !== "resolved"),
+        summary,
+        nowMs,
+      ),
+    ),
+    createTotal(
+      "Pending claims",
+      formatInteger(summary.pendingClaimCount),
+      `In ${formatCount(unresolvedCount, "unresolved epoch")}`,
+    ),
     createTotal("Eliminated proposers", formatInteger(summary.ledger.eliminatedCount), "Each forfeits its whole bond"),
   );
 }
 
-/** @param {Api.Epoch | undefined} epoch @param {number} nowMs @returns {[Content, string]} */
-function describeNextResolution(epoch, nowMs) {
+/** @param {Api.Epoch | undefined} epoch @param {Api.Summary} summary @param {number} nowMs @returns {Total} */
+function describeNextResolution(epoch, { frozenUntilMs }, nowMs) {
   if (!epoch) return ["Idle", "Every sealed epoch has resolved"];
   const name = `Epoch ${formatInteger(epoch.epoch)}`;
-  if (epoch.state === "disputed") return [createHighlight("disputed", "Disputed"), `${name} has ${formatCount(epoch.claimCount, "conflicting claim")}`];
+  if (epoch.state === "disputed")
+    return [
+      createHighlight("disputed", "Disputed"),
+      `${name} has ${formatCount(epoch.claimCount, "conflicting claim")}`,
+    ];
   if (epoch.claims.length === 0) return [createHighlight("warning", "Waiting"), `${name} has no proposal`];
-  return [formatDuration(Math.max(0, Number(epoch.claims[0].deadlineMs) - nowMs)), `${name}, unless disputed`];
+  const timeLeft = formatDuration(Math.max(nowMs, getDeadlineMs(epoch.claims[0]), Number(frozenUntilMs)) - nowMs);
+  if (epoch.awaitsEndorsement) return [createHighlight("warning", timeLeft), `${name} waits for an endorsement`];
+  return [timeLeft, `${name}, unless disputed`];
 }
 
 /** @param {string} label @param {Content} value @param {string} caption */
@@ -49,10 +81,17 @@ function createTotal(label, value, caption) {
   );
 }
 
+/** @param {Api.Ledger} ledger */
+export function isLedgerBalanced({ deposited, held, paid }) {
+  return BigInt(deposited) === BigInt(held) + BigInt(paid);
+}
+
 /** @param {Api.Summary} summary */
 export function renderLedger({ ledger, payoutCount }) {
-  const isBalanced = BigInt(ledger.deposited) === BigInt(ledger.held) + BigInt(ledger.paid);
-  setContent("ledger-state", isBalanced ? createBadge("ok", "Balanced") : createBadge("error", "Imbalance"));
+  setContent(
+    "ledger-state",
+    isLedgerBalanced(ledger) ? createBadge("ok", "Balanced") : createBadge("error", "Imbalance"),
+  );
   setContent(
     "ledger",
     createBar("pending", Number(ledger.held) / Math.max(1, Number(ledger.deposited))),
@@ -75,10 +114,21 @@ export function createRootTable(roots) {
   return createTable(["Epoch", "Block", "Output root", "Certificate"], rows, "No epoch has resolved yet.");
 }
 
+/** @param {Api.Claim[]} claims */
+export function createClaimTable(claims) {
+  const rows = claims.map((claim) => [
+    createLink(`claim/${claim.id}`, createShortHash(claim.id)),
+    formatInteger(claim.epoch),
+    createShortHash(claim.root),
+    claim.endorsed ? createBadge("ok", "Endorsed") : createHighlight("warning", needsEndorsement(claim) ? "None" : "–"),
+  ]);
+  return createTable(["Claim", "Epoch", "Output root", "Vanguard"], rows, "There is no pending claim.");
+}
+
 /** @param {Api.Elimination[]} eliminations */
 export function createEliminationTable(eliminations) {
   const rows = eliminations.map((elimination) => [
-    createShortHash(elimination.account),
+    createLink(`address/${elimination.account}`, createShortHash(elimination.account)),
     formatInteger(elimination.epoch),
     formatAmount(elimination.forfeited),
     createLink(`evidence/${Number(elimination.number)}`, `No. ${formatInteger(elimination.number)}`),

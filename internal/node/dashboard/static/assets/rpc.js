@@ -1,8 +1,8 @@
-// JSON-RPC calls to the replica that served the page.
+// Calls to the replica that served the page: its JSON-RPC API, and its lookups in the bridge and the rollup.
 
-const timeoutMs = 5000;
+const timeoutMs = 15000;
 
-/** A failed call. The reason is the API's error.data.reason, or "unreachable". */
+/** A failed call. The reason is the API's error.data.reason, "unreachable", or "input" for text that a user gave. */
 export class RpcError extends Error {
   /** @param {string} reason @param {string} message */
   constructor(reason, message) {
@@ -12,28 +12,52 @@ export class RpcError extends Error {
 }
 
 /**
- * Calls arbiter_<method>. Numeric parameters are sent as hex quantities.
+ * Calls arbiter_<method>.
  * @template {keyof Api.Results} Method
  * @param {Method} method
  * @param {...(string | number | bigint)} parameters
  * @returns {Promise<Api.Results[Method]>}
  */
 export async function callMethod(method, ...parameters) {
-  const params = parameters.map((value) => (typeof value === "string" ? value : `0x${value.toString(16)}`));
-  const { result, error } = await postRequest({ jsonrpc: "2.0", id: 1, method: `arbiter_${method}`, params });
+  const body = JSON.stringify({
+    jsonrpc: "2.0",
+    id: 1,
+    method: `arbiter_${method}`,
+    params: parameters.map(encodeParameter),
+  });
+  const { result, error } = await fetchJson(".", {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body,
+  });
   if (error) throw new RpcError(error.data?.reason ?? "", error.message);
+  if (result === undefined) throw new RpcError("unreachable", "The response has no result.");
   return result;
 }
 
-/** @param {object} request */
-async function postRequest(request) {
+/**
+ * Returns the answer of the bridge or the rollup, or undefined if it gives none.
+ * @template {keyof Api.Lookups} Name
+ * @param {Name} name
+ * @param {...(string | number | bigint)} parameters
+ * @returns {Promise<Api.Lookups[Name] | undefined>}
+ */
+export function lookUpValue(name, ...parameters) {
+  return fetchJson(["lookup", name, ...parameters.map(encodeParameter)].join("/")).then(
+    (value) => (value?.error ? undefined : value),
+    () => undefined,
+  );
+}
+
+/** Encodes a number as a hex quantity. @param {string | number | bigint} value */
+function encodeParameter(value) {
+  return typeof value === "string" ? value : `0x${value.toString(16)}`;
+}
+
+/** @param {string} url @param {RequestInit} [request] */
+async function fetchJson(url, request) {
   try {
-    const response = await fetch(".", {
-      method: "POST",
-      headers: { "Content-Type": "application/json" },
-      body: JSON.stringify(request),
-      signal: AbortSignal.timeout(timeoutMs),
-    });
+    const response = await fetch(url, { ...request, signal: AbortSignal.timeout(timeoutMs) });
     return await response.json();
   } catch (error) {
     throw new RpcError("unreachable", String(error));
@@ -44,4 +68,20 @@ async function postRequest(request) {
 export function catchRpcError(error) {
   if (error instanceof RpcError) return error;
   throw error;
+}
+
+/** @type {Record<string, [title: string, explanation: string]>} */
+const failureDescriptions = {
+  no_quorum: [
+    "No quorum",
+    "Unless other replicas form a majority, challenge windows are paused. Resolved roots remain final.",
+  ],
+  recovering: ["Recovering", "This replica serves no data until it has caught up."],
+  overloaded: ["Overloaded", "This replica refuses some reads to keep capacity for proposals and proofs."],
+  unreachable: ["Unreachable", "This replica does not answer. Other replicas may still be settling epochs."],
+};
+
+/** @param {RpcError} failure @returns {[title: string, explanation: string]} */
+export function describeFailure({ reason, message }) {
+  return failureDescriptions[reason] ?? [reason === "input" ? "Not recognized" : "Request failed", message];
 }

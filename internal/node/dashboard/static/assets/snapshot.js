@@ -1,9 +1,9 @@
 // The queries behind the page. Their number and size do not depend on the number of claims or on the cluster's age.
 
+import { loadDescending, loadRange } from "./lists.js";
 import { callMethod } from "./rpc.js";
 
 const recentRowCount = 6;
-const epochPageSize = 100;
 const maxBacklogLength = 200;
 
 /**
@@ -33,30 +33,20 @@ export async function loadSnapshot(viewport, previous) {
   const { columnCount } = viewport;
   const firstEpoch = selectFirstEpoch(viewport, summary);
   const header = { summary, receivedAtMs: performance.now(), firstEpoch, columnCount };
-  if (previous?.summary.eventCount === summary.eventCount && previous.firstEpoch === firstEpoch && previous.columnCount === columnCount) {
+  if (
+    previous?.summary.eventCount === summary.eventCount &&
+    previous.firstEpoch === firstEpoch &&
+    previous.columnCount === columnCount
+  ) {
     return { ...previous, ...header };
   }
   const [columns, backlog, roots, eliminations] = await Promise.all([
-    callMethod("getEpochs", firstEpoch, columnCount),
+    loadRange("getEpochs", firstEpoch, columnCount),
     loadBacklog(summary),
     loadDescending("getRoots", Number(summary.resolvedEpoch), recentRowCount),
     loadDescending("getEliminations", Number(summary.ledger.eliminatedCount), recentRowCount),
   ]);
-  return { ...header, columns: columns.items, backlog, roots, eliminations };
-}
-
-/**
- * Loads at most count items of a list that is numbered from 1, from number last downward.
- * @template {"getRoots" | "getEliminations"} Method
- * @param {Method} method
- * @param {number} last
- * @param {number} count
- * @returns {Promise<Api.Results[Method]["items"]>}
- */
-export async function loadDescending(method, last, count) {
-  if (last === 0) return [];
-  const limit = Math.min(last, count);
-  return (await callMethod(method, last - limit + 1, limit)).items.reverse();
+  return { ...header, columns, backlog, roots, eliminations };
 }
 
 /** @param {Viewport} viewport @param {Api.Summary} summary */
@@ -66,12 +56,7 @@ function selectFirstEpoch({ firstEpoch, columnCount }, summary) {
 }
 
 /** @param {Api.Summary} summary */
-async function loadBacklog(summary) {
-  const resolvedEpoch = Number(summary.resolvedEpoch);
-  const lastEpoch = Math.min(Number(summary.sealedEpoch), resolvedEpoch + maxBacklogLength);
-  const requests = [];
-  for (let from = resolvedEpoch + 1; from <= lastEpoch; from += epochPageSize) {
-    requests.push(callMethod("getEpochs", from, epochPageSize));
-  }
-  return (await Promise.all(requests)).flatMap((page) => page.items);
+function loadBacklog({ resolvedEpoch, sealedEpoch }) {
+  const count = Math.min(Number(sealedEpoch) - Number(resolvedEpoch), maxBacklogLength);
+  return loadRange("getEpochs", Number(resolvedEpoch) + 1, count);
 }

@@ -1,6 +1,6 @@
 // The claim tree, and the overview of unresolved epochs below it.
 
-import { createBar, createHighlight, createParagraph, createShortHash } from "./components.js";
+import { createBar, createHighlight, createLink, createParagraph, createShortHash } from "./components.js";
 import { createElement, getElement, setContent } from "./dom.js";
 import { formatCount, formatDuration, formatInteger } from "./format.js";
 import { computeEdgePath, computeLayout } from "./layout.js";
@@ -11,6 +11,18 @@ import { computeEdgePath, computeLayout } from "./layout.js";
 
 /** The tree's height only grows, so that the panels below do not move each time a dispute ends. */
 let reservedHeight = 0;
+
+const maxListedDisputes = 10;
+
+/** Reports whether a claim has to wait for its fallback deadline. @param {Api.Claim} claim */
+export function needsEndorsement({ endorsed, proven, deadlineMs, fallbackDeadlineMs }) {
+  return !endorsed && !proven && Number(fallbackDeadlineMs) > Number(deadlineMs);
+}
+
+/** @param {Api.Claim} claim */
+export function getDeadlineMs(claim) {
+  return Number(needsEndorsement(claim) ? claim.fallbackDeadlineMs : claim.deadlineMs);
+}
 
 /** @param {Api.Epoch[]} epochs @param {Clock} clock */
 export function renderTree(epochs, clock) {
@@ -43,7 +55,23 @@ export function renderBacklog({ backlog, summary, firstEpoch, columnCount }) {
   const unresolvedCount = Number(summary.sealedEpoch) - Number(summary.resolvedEpoch);
   const prefix = unresolvedCount > backlog.length ? `The oldest ${backlog.length} of ` : "";
   const caption = `${prefix}${formatCount(unresolvedCount, "unresolved epoch")}. Select one to display it.`;
-  setContent("backlog", createParagraph("muted", caption), createElement("div", { class: "cells" }, ...cells));
+  setContent(
+    "backlog",
+    createParagraph("muted", caption),
+    createElement("div", { class: "cells" }, ...cells),
+    createDisputeList(backlog),
+  );
+}
+
+/** @param {Api.Epoch[]} epochs */
+function createDisputeList(epochs) {
+  const disputed = epochs.filter(({ state }) => state === "disputed");
+  if (disputed.length === 0) return "";
+  const links = disputed
+    .slice(0, maxListedDisputes)
+    .map(({ epoch }) => createLink(`epoch/${Number(epoch)}`, `Epoch ${formatInteger(epoch)}`));
+  const remainder = disputed.length > links.length ? `and ${disputed.length - links.length} more` : "";
+  return createParagraph("disputes", createHighlight("disputed", "Disputed:"), ...links, remainder);
 }
 
 /** @param {HTMLElement | SVGElement} element @param {Box} box */
@@ -60,17 +88,25 @@ function createEpochLabel({ epoch, state }) {
 
 /** @param {TreeNode} node */
 function createEdges({ parent, box, kind, epoch }) {
-  return parent ? [createElement("path", { d: computeEdgePath(parent.box, box), class: kind, "data-state": epoch.state })] : [];
+  return parent
+    ? [createElement("path", { d: computeEdgePath(parent.box, box), class: kind, "data-state": epoch.state })]
+    : [];
 }
 
 /** @param {TreeNode} node @param {Clock} clock */
 function createNode({ kind, epoch, claim }, clock) {
   if (claim) return createClaimNode(claim, claim.proven ? "proven" : epoch.state, clock);
-  if (kind === "empty") return createElement("div", { class: "node omitted" }, createParagraph("muted", "No proposal yet"));
+  if (kind === "empty")
+    return createElement("div", { class: "node omitted" }, createParagraph("muted", "No proposal yet"));
   const attributes = { class: `node ${kind}`, "data-state": epoch.state };
   if (epoch.root) {
     const caption = createParagraph("muted", `Block ${formatInteger(epoch.l2BlockNumber)}`);
-    return createElement("a", { ...attributes, href: `#root/${Number(epoch.epoch)}` }, createShortHash(epoch.root), caption);
+    return createElement(
+      "a",
+      { ...attributes, href: `#root/${Number(epoch.epoch)}` },
+      createShortHash(epoch.root),
+      caption,
+    );
   }
   return createElement(
     "a",
@@ -82,14 +118,24 @@ function createNode({ kind, epoch, claim }, clock) {
 
 /** @param {Api.Claim} claim @param {string} state @param {Clock} clock */
 function createClaimNode(claim, state, { nowMs, windowMs }) {
-  const timeLeftMs = claim.proven ? 0 : Math.min(windowMs, Math.max(0, Number(claim.deadlineMs) - nowMs));
+  const timeLeftMs = claim.proven ? 0 : Math.max(0, getDeadlineMs(claim) - nowMs);
   const endedLabel = claim.proven ? "proven" : "waiting";
-  const countdown = createElement("strong", { class: "highlight countdown" }, timeLeftMs > 0 ? formatDuration(timeLeftMs) : endedLabel);
+  const countdown = createElement(
+    "strong",
+    { class: "highlight countdown" },
+    timeLeftMs > 0 ? formatDuration(timeLeftMs) : endedLabel,
+  );
   return createElement(
     "a",
     { class: "node claim", "data-state": state, href: `#claim/${claim.id}` },
     createShortHash(claim.root),
-    createParagraph("muted", formatCount(claim.backerCount, "backer"), countdown),
-    createBar(state, 1 - timeLeftMs / windowMs),
+    createParagraph("muted", describeBacking(claim), countdown),
+    createBar(state, Math.max(0, 1 - timeLeftMs / windowMs)),
   );
+}
+
+/** @param {Api.Claim} claim */
+function describeBacking(claim) {
+  if (claim.endorsed) return createHighlight("ok", "endorsed");
+  return needsEndorsement(claim) ? "unendorsed" : formatCount(claim.backerCount, "backer");
 }

@@ -1,11 +1,21 @@
 // The contents of the details dialog. Each view takes the arguments of its route.
 
-import { createBadge, createCode, createFields, createHighlight, createLink, createParagraph, createShortHash, createTable } from "./components.js";
-import { createElement } from "./dom.js";
+import {
+  createCode,
+  createFields,
+  createHighlight,
+  createLink,
+  createParagraph,
+  createShortHash,
+} from "./components.js";
 import { formatAmount, formatCount, formatInteger } from "./format.js";
-import { createEliminationTable, createRootTable } from "./panels.js";
-import { callMethod, RpcError } from "./rpc.js";
-import { loadDescending } from "./snapshot.js";
+import { loadDescending } from "./lists.js";
+import { createClaimTable, createEliminationTable, createRootTable } from "./panels.js";
+import { loadParameters } from "./parameters.js";
+import { parseHex, parseInteger } from "./parse.js";
+import { loadBlockResult, loadTransactionResult } from "./results.js";
+import { callMethod } from "./rpc.js";
+import { loadAddress, loadClaim, loadEpoch } from "./subjects.js";
 /** @import { Content } from "./dom.js" */
 
 const pageSize = 25;
@@ -13,86 +23,114 @@ const pageSize = 25;
 /** @type {Map<string, { title: string, load: (...parameters: string[]) => Promise<Content[]> }>} */
 export const views = new Map(
   Object.entries({
+    address: { title: "Address", load: loadAddress },
+    block: { title: "Block", load: loadBlock },
+    children: { title: "Pending claims with one parent", load: loadChildren },
+    claim: { title: "Claim", load: loadClaim },
+    eliminations: { title: "Eliminations", load: loadEliminations },
+    epoch: { title: "Epoch", load: loadEpoch },
+    evidence: { title: "Elimination evidence", load: loadEvidence },
+    parameters: { title: "Parameters", load: loadParameters },
     root: { title: "Root certificate", load: loadRoot },
     roots: { title: "Resolved roots", load: loadRoots },
-    claim: { title: "Claim", load: loadClaim },
-    children: { title: "Pending claims with one parent", load: loadChildren },
-    evidence: { title: "Elimination evidence", load: loadEvidence },
-    eliminations: { title: "Eliminations", load: loadEliminations },
+    transaction: { title: "Transaction", load: loadTransaction },
+    withdrawal: { title: "Withdrawal", load: loadTransaction },
   }),
 );
 
+/** @param {string} block */
+async function loadBlock(block) {
+  return [await loadBlockResult(parseInteger(block, "a block number"))];
+}
+
+/** @param {string} hash */
+async function loadTransaction(hash) {
+  return [await loadTransactionResult(parseHex(hash, 64, "a hash"))];
+}
+
 /** @param {string} epoch */
 async function loadRoot(epoch) {
-  const root = await callMethod("getRoot", parseInteger(epoch));
+  const root = await callMethod("getRoot", parseInteger(epoch, "an epoch number"));
   if (!root) return [createParagraph("placeholder", `Epoch ${epoch} has not resolved.`)];
   const fields = createFields({
     Epoch: formatInteger(root.epoch),
     "L2 block": formatInteger(root.l2BlockNumber),
     "Output root": createCode(root.root),
-    Claim: createCode(root.claimId),
-    ...Object.fromEntries((root.signatures ?? []).map((signature, index) => [`Signature ${index + 1}`, createCode(signature)])),
+    Claim: createLink(`claim/${root.claimId}`, createCode(root.claimId)),
+    ...Object.fromEntries(
+      (root.signatures ?? []).map((signature, index) => [`Signature ${index + 1}`, createCode(signature)]),
+    ),
   });
-  return [fields, createParagraph("note", "This page displays the signatures without verifying them. A bridge verifies them against its pinned signers.")];
+  return [
+    fields,
+    createParagraph(
+      "note",
+      "This page displays the signatures without verifying them. A bridge verifies them against its pinned signers.",
+    ),
+  ];
 }
 
 /** @param {string} [lastEpoch] */
 async function loadRoots(lastEpoch) {
-  const last = parseInteger(lastEpoch ?? (await callMethod("getSummary")).resolvedEpoch);
-  return [createRootTable(await loadDescending("getRoots", last, pageSize)), createOlderLink("roots", last)];
+  const { last, note } = selectLastNumber(lastEpoch, (await callMethod("getSummary")).resolvedEpoch, "resolved epoch");
+  return [note, createRootTable(await loadDescending("getRoots", last, pageSize)), createOlderLink("roots", last)];
 }
 
 /** @param {string} [lastNumber] */
 async function loadEliminations(lastNumber) {
-  const last = parseInteger(lastNumber ?? (await callMethod("getSummary")).ledger.eliminatedCount);
-  return [createEliminationTable(await loadDescending("getEliminations", last, pageSize)), createOlderLink("eliminations", last)];
-}
-
-/** @param {string} id */
-async function loadClaim(id) {
-  const claim = await callMethod("getClaim", id);
-  if (!claim) return [createParagraph("placeholder", "This claim is unknown, or was deleted after its epoch resolved.")];
-  const backers = (claim.backers ?? []).map((address) => createParagraph("", createCode(address)));
-  const omittedCount = Number(claim.backerCount) - backers.length;
+  const { last, note } = selectLastNumber(
+    lastNumber,
+    (await callMethod("getSummary")).ledger.eliminatedCount,
+    "elimination",
+  );
   return [
-    createFields({
-      Status: createBadge(claim.status, claim.proven ? `${claim.status}, proven valid` : claim.status),
-      Epoch: formatInteger(claim.epoch),
-      ID: createCode(claim.id),
-      "Output root": createCode(claim.root),
-      Parent: createLink(`claim/${claim.parent}`, createCode(claim.parent)),
-      Children: createLink(`children/${claim.id}`, "View pending children"),
-      ...(backers.length > 0 && { Backers: createElement("div", {}, ...backers, omittedCount > 0 ? `and ${formatInteger(omittedCount)} more` : "") }),
-    }),
+    note,
+    createEliminationTable(await loadDescending("getEliminations", last, pageSize)),
+    createOlderLink("eliminations", last),
   ];
 }
 
-/** @param {string} parent @param {string} cursor */
-async function loadChildren(parent, cursor = "0") {
-  const { items, next } = await callMethod("getClaims", parseInteger(cursor), pageSize, parent);
-  const rows = items.map((claim) => [
-    createLink(`claim/${claim.id}`, createShortHash(claim.id)),
-    formatInteger(claim.epoch),
-    createShortHash(claim.root),
-    formatInteger(claim.backerCount),
-  ]);
+/**
+ * Limits the number in a link to a list's length.
+ * @param {string | undefined} text
+ * @param {Api.Hex} count
+ * @param {string} noun
+ */
+function selectLastNumber(text, count, noun) {
+  const requested = parseInteger(text || count, "a number");
+  if (requested <= BigInt(count)) return { last: Number(requested), note: "" };
+  return {
+    last: Number(count),
+    note: createParagraph("caution", `There is no ${noun} ${formatInteger(requested)} yet.`),
+  };
+}
+
+/** @param {string} parentText @param {string} cursor */
+async function loadChildren(parentText, cursor = "0") {
+  const parent = parseHex(parentText, 64, "a claim ID");
+  const { items, next } = await callMethod("getClaims", parseInteger(cursor, "a cursor"), pageSize, parent);
   return [
-    createTable(["Claim", "Epoch", "Output root", "Backers"], rows, "The parent has no pending children."),
+    createClaimTable(items),
     next ? createParagraph("note", createLink(`children/${parent}/${Number(next)}`, "Next page")) : "",
-    createParagraph("note", "These are the children of ", createLink(`claim/${parent}`, createShortHash(parent)), ". The epoch can have claims with other parents."),
+    createParagraph(
+      "note",
+      "These are the children of ",
+      createLink(`claim/${parent}`, createShortHash(parent)),
+      ". The epoch can have claims with other parents.",
+    ),
   ];
 }
 
 /** @param {string} number */
 async function loadEvidence(number) {
-  const evidence = await callMethod("getEvidence", parseInteger(number));
+  const evidence = await callMethod("getEvidence", parseInteger(number, "an elimination number"));
   if (!evidence) return [createParagraph("placeholder", `No elimination has number ${number}.`)];
   const fields = createFields({
-    Proposer: createCode(evidence.account),
+    Proposer: createLink(`address/${evidence.account}`, createCode(evidence.account)),
     Forfeited: formatAmount(evidence.forfeited),
-    "Reward paid to": createCode(evidence.beneficiary),
+    "Reward paid to": createLink(`address/${evidence.beneficiary}`, createCode(evidence.beneficiary)),
     Epoch: formatInteger(evidence.epoch),
-    "Faulty claim": createCode(evidence.claimId),
+    "Faulty claim": createLink(`claim/${evidence.claimId}`, createCode(evidence.claimId)),
     ...describeProof(evidence),
     "Proposer's signature": createCode(evidence.proposal.signature),
   });
@@ -102,7 +140,10 @@ async function loadEvidence(number) {
 /** @param {Api.Evidence} evidence @returns {Record<string, Content>} */
 function describeProof({ receipt, validity, proposal }) {
   if (validity) {
-    return { Proof: `Validity proof with ${formatCount(validity.receipts.length, "receipt")}`, "Proven sibling": createCode(validity.claimId) };
+    return {
+      Proof: `Validity proof with ${formatCount(validity.receipts.length, "receipt")}`,
+      "Proven sibling": createCode(validity.claimId),
+    };
   }
   if (!receipt) return {};
   return {
@@ -117,11 +158,4 @@ function describeProof({ receipt, validity, proposal }) {
 /** @param {string} view @param {number} last the highest number on the current page */
 function createOlderLink(view, last) {
   return last > pageSize ? createParagraph("note", createLink(`${view}/${last - pageSize}`, "Older")) : "";
-}
-
-/** @param {string} text */
-function parseInteger(text) {
-  const value = Number(text);
-  if (!Number.isSafeInteger(value) || value < 0) throw new RpcError("malformed", `"${text}" is not a non-negative integer.`);
-  return value;
 }

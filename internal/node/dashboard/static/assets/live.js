@@ -1,0 +1,76 @@
+// A region whose content is loaded again at every poll, and is marked as soon as it is not current.
+
+import { createHighlight, createParagraph } from "./components.js";
+import { createElement, setContent } from "./dom.js";
+import { catchRpcError, describeFailure } from "./rpc.js";
+/** @import { Content } from "./dom.js" */
+/** @import { RpcError } from "./rpc.js" */
+
+/** Data that has not been confirmed for this long is no longer presented as current. */
+export const maxAgeMs = 3000;
+
+/**
+ * @typedef {object} Subject
+ * @property {() => Promise<Content[]>} load
+ * @property {boolean} [isLoading]
+ * @property {{ content: Element, timeMs: number }} [loaded]
+ * @property {RpcError} [failure]
+ */
+
+export class LiveRegion {
+  /** @type {Subject | undefined} */
+  #subject;
+  #id;
+
+  /** @param {string} id */
+  constructor(id) {
+    this.#id = id;
+  }
+
+  /** Discards the content at once, and any answer for it that is still to come. @param {Subject["load"]} [load] */
+  setLoader(load) {
+    this.#subject = load && { load };
+    this.renderContent();
+    this.reloadContent().catch(reportError);
+  }
+
+  async reloadContent() {
+    const subject = this.#subject;
+    if (!subject || subject.isLoading) return;
+    subject.isLoading = true;
+    const result = await subject.load().then(
+      (content) => ({
+        loaded: { content: createElement("div", {}, ...content), timeMs: Date.now() },
+        failure: undefined,
+      }),
+      (error) => ({ failure: catchRpcError(error) }),
+    );
+    Object.assign(subject, result, { isLoading: false });
+    this.renderContent();
+  }
+
+  renderContent() {
+    if (!this.#subject) return setContent(this.#id);
+    const { loaded, failure } = this.#subject;
+    if (!loaded) return setContent(this.#id, failure ? createFailure(failure) : createParagraph("muted", "Loading…"));
+    const isStale = Boolean(failure) || Date.now() - loaded.timeMs > maxAgeMs;
+    const warning = `Not current: last updated at ${new Date(loaded.timeMs).toLocaleTimeString()}.`;
+    return setContent(
+      this.#id,
+      ...(isStale ? [createParagraph("caution", warning)] : []),
+      createElement("div", { class: isStale ? "outdated" : "" }, loaded.content.cloneNode(true)),
+    );
+  }
+}
+
+/** @param {RpcError} failure */
+function createFailure(failure) {
+  const [title, explanation] = describeFailure(failure);
+  const headline = failure.reason === "input" ? title : "No answer yet";
+  return createElement(
+    "div",
+    {},
+    createParagraph("value", createHighlight("error", headline)),
+    createParagraph("muted", explanation),
+  );
+}

@@ -1,0 +1,44 @@
+// The conditions of a working cluster that delay withdrawals or need an operator.
+
+import { createLink, createNotice } from "./components.js";
+import { setContent } from "./dom.js";
+import { formatDuration, formatInteger } from "./format.js";
+import { isLedgerBalanced } from "./panels.js";
+import { describePendingChange } from "./parameters.js";
+
+/** @param {Api.Summary} summary @param {Api.Config} config @param {number} nowMs arbiter time */
+export function renderNotices({ bridge, ledger, frozenUntilMs }, config, nowMs) {
+  const notices = [];
+  if (!isLedgerBalanced(ledger)) {
+    notices.push(
+      createNotice("error", "Ledger imbalance", "The deposited bonds differ from those held plus those paid."),
+    );
+  }
+  if (Number(bridge.deniedEpoch) > 0) {
+    const explanation = `No withdrawal is released against epoch ${formatInteger(bridge.deniedEpoch)} or a later one.`;
+    notices.push(createNotice("error", "Roots denied", explanation));
+  }
+  if (bridge.paused) {
+    const cause = bridge.note ? ` Cause: ${bridge.note}` : "";
+    notices.push(
+      createNotice("error", "Bridge paused", `Releases and holds have stopped until a guardian resumes them.${cause}`),
+    );
+  }
+  if (Number(frozenUntilMs) > nowMs) {
+    const timeLeft = formatDuration(Number(frozenUntilMs) - nowMs);
+    notices.push(
+      createNotice(
+        "warning",
+        "Resolution suspended",
+        `A compromised key was revoked. No epoch resolves for ${timeLeft}.`,
+      ),
+    );
+  }
+  for (const pending of config.pendingChanges) {
+    const description = `${describePendingChange(pending, config.parameters, nowMs)}. `;
+    notices.push(
+      createNotice("warning", "Parameter change pending", description, createLink("parameters", "View the change")),
+    );
+  }
+  setContent("notices", ...notices);
+}

@@ -1,0 +1,119 @@
+// One search result for each kind of subject. A subject's own view starts with the same result.
+
+import { createHighlight, createLink, createParagraph } from "./components.js";
+import { createElement } from "./dom.js";
+import { abbreviateHash, formatAmount, formatCount, formatDuration, formatInteger } from "./format.js";
+import { callMethod, lookUpValue } from "./rpc.js";
+import { createAnswer, findEpochOfBlock, loadSettlement } from "./settlement.js";
+import { loadConfig } from "./state.js";
+import { getDeadlineMs, needsEndorsement } from "./tree.js";
+/** @import { Content } from "./dom.js" */
+/** @import { Answer } from "./settlement.js" */
+
+/** @param {Content[]} subject @param {Answer} answer */
+export function createResult(subject, { state, headline, explanation }) {
+  return createElement(
+    "div",
+    { class: "result" },
+    createParagraph("", ...subject),
+    createParagraph("value", createHighlight(state, headline)),
+    createParagraph("muted", explanation),
+  );
+}
+
+/** @param {bigint | Api.Hex} epoch @param {string} label */
+export function createEpochLink(epoch, label = "epoch") {
+  return createLink(`epoch/${BigInt(epoch)}`, `${label} ${formatInteger(epoch)}`);
+}
+
+/** @param {bigint} epoch */
+export async function loadEpochResult(epoch) {
+  return createResult([createEpochLink(epoch, "Epoch")], await loadSettlement(epoch));
+}
+
+/** @param {bigint} block */
+export async function loadBlockResult(block) {
+  const epoch = await findEpochOfBlock(block);
+  const link = createLink(`block/${block}`, `Block ${formatInteger(block)}`);
+  return createResult([link, " in ", createEpochLink(epoch)], await loadSettlement(epoch));
+}
+
+/** Describes the withdrawal or the transaction with a hash. @param {Api.Hex} hash */
+export async function loadTransactionResult(hash) {
+  const withdrawal = await lookUpValue("withdrawal", hash);
+  const receipt = await lookUpValue("receipt", withdrawal?.transactionHash ?? hash);
+  // The fourth word of the data of a MessagePassed log is the withdrawal hash.
+  const withdrawalHash = withdrawal && receipt ? `0x${receipt.logs[0].data.slice(2 + 3 * 64, 2 + 4 * 64)}` : hash;
+  const release = (await lookUpValue("release", withdrawalHash)) ?? (await callMethod("getRelease", withdrawalHash));
+  if (release) {
+    const answer = createAnswer("ok", "Paid", `The bridge paid it as release ${formatInteger(release.number)}.`);
+    return createResult(describeWithdrawal(withdrawalHash, release), answer);
+  }
+  if (withdrawal === undefined || receipt === undefined) {
+    return createResult(
+      [],
+      createAnswer("warning", "No answer yet", "This replica has no answer from a rollup node about this hash."),
+    );
+  }
+  if (!receipt)
+    return createResult([], createAnswer("error", "Not found", "No transaction or withdrawal has this hash."));
+  const epoch = await findEpochOfBlock(BigInt(receipt.blockNumber));
+  const subject = withdrawal
+    ? describeWithdrawal(withdrawalHash, withdrawal.withdrawal)
+    : [createLink(`transaction/${hash}`, `Transaction ${abbreviateHash(hash)}`)];
+  const location = [` in block ${formatInteger(receipt.blockNumber)} of `, createEpochLink(epoch)];
+  return createResult([...subject, ...location], await loadSettlement(epoch));
+}
+
+/** @param {Api.Hex} hash @param {Api.Payment} payment */
+function describeWithdrawal(hash, { value, target }) {
+  const link = createLink(`withdrawal/${hash}`, `Withdrawal ${abbreviateHash(hash)}`);
+  return [link, ` of ${formatAmount(value)} to `, createLink(`address/${target}`, abbreviateHash(target))];
+}
+
+/** @param {Api.Claim} claim */
+export async function loadClaimResult(claim) {
+  const subject = [
+    createLink(`claim/${claim.id}`, `Claim ${abbreviateHash(claim.id)}`),
+    " in ",
+    createEpochLink(claim.epoch),
+  ];
+  const headline = claim.status[0].toUpperCase() + claim.status.slice(1);
+  const explanation = claim.status === "pending" ? await describePendingClaim(claim) : statusExplanations[claim.status];
+  return createResult(subject, createAnswer(claim.status, headline, explanation));
+}
+
+/** @type {Record<string, string>} */
+const statusExplanations = {
+  resolved: "Its root is the final root of its epoch.",
+  faulty: "A proof has convicted it, and its backers are eliminated.",
+  cancelled: "All its backers were eliminated for other claims.",
+  orphaned: "It was removed through no fault of its own. Its backers lost nothing for it.",
+};
+
+/** @param {Api.Claim} claim */
+async function describePendingClaim(claim) {
+  const timeLeftMs = getDeadlineMs(claim) - Number((await callMethod("getSummary")).nowMs);
+  return [
+    claim.proven ? "It is proven valid." : "",
+    claim.endorsed ? "A vanguard has endorsed it." : "",
+    needsEndorsement(claim) ? "No vanguard has endorsed it, so it has the longer fallback window." : "",
+    timeLeftMs > 0 ? `Its window ends in ${formatDuration(timeLeftMs)}.` : "Its window has ended.",
+  ].join(" ");
+}
+
+/** @param {Api.Account} account */
+export async function loadAccountResult({ address, balance, eliminated, pendingProposals }) {
+  const subject = [createLink(`address/${address}`, `Address ${abbreviateHash(address)}`)];
+  if (eliminated)
+    return createResult(
+      subject,
+      createAnswer("error", "Eliminated", "It has forfeited its bond, and can't propose again."),
+    );
+  const { bond, vanguards } = (await loadConfig()).parameters;
+  const role = vanguards.includes(address) ? "This vanguard" : "It";
+  const proposals = formatCount(pendingProposals, "pending proposal");
+  const explanation = `${role} has ${proposals}. A proposal needs a bond of ${formatAmount(bond)}.`;
+  const headline = BigInt(balance) > 0n ? `${formatAmount(balance)} bonded` : "No bond";
+  return createResult(subject, createAnswer(BigInt(balance) >= BigInt(bond) ? "ok" : "warning", headline, explanation));
+}

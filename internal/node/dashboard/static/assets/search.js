@@ -1,0 +1,52 @@
+// The search field, which takes a block, an epoch, a transaction, a withdrawal, a claim or an address.
+
+import { createElement, getElement } from "./dom.js";
+import { LiveRegion } from "./live.js";
+import { createInputError, matchHex, matchInteger, normalizeText } from "./parse.js";
+import {
+  loadAccountResult,
+  loadBlockResult,
+  loadClaimResult,
+  loadEpochResult,
+  loadTransactionResult,
+} from "./results.js";
+import { callMethod, catchRpcError } from "./rpc.js";
+import { state } from "./state.js";
+
+export const searchResults = new LiveRegion("results");
+
+export function initializeSearch() {
+  const input = /** @type {HTMLInputElement} */ (getElement("query"));
+  // An answer must not stay below another question.
+  input.addEventListener("input", () => searchResults.setLoader());
+  getElement("search").addEventListener("submit", (event) => {
+    event.preventDefault();
+    const text = normalizeText(input.value);
+    if (text)
+      searchResults.setLoader(async () => [
+        createElement("div", { class: "result-list" }, ...(await loadResults(text))),
+      ]);
+  });
+}
+
+/** @param {string} text */
+async function loadResults(text) {
+  const hash = matchHex(text, 64);
+  if (hash) {
+    const claim = await callMethod("getClaim", hash);
+    return [await (claim ? loadClaimResult(claim) : loadTransactionResult(hash))];
+  }
+  const address = matchHex(text, 40);
+  if (address) return [await loadAccountResult(await callMethod("getAccount", address))];
+  const [, kind, digits] = /^(block|epoch|)\s*#?(.*)$/s.exec(text.toLowerCase()) ?? [];
+  const number = matchInteger(digits);
+  if (number === undefined) {
+    throw createInputError(text, "a block or epoch number, a hash with 64 hex digits, or an address with 40");
+  }
+  if (kind === "epoch") return [await loadEpochResult(number)];
+  const results = [await loadBlockResult(number)];
+  if (kind === "" && number <= BigInt(state.snapshot?.summary.sealedEpoch ?? 0)) {
+    await loadEpochResult(number).then((result) => results.push(result), catchRpcError);
+  }
+  return results;
+}

@@ -1,0 +1,117 @@
+// When an epoch is final, and when its withdrawals can be claimed.
+
+import { formatCount, formatDuration, formatInteger } from "./format.js";
+import { callMethod, lookUpValue } from "./rpc.js";
+import { loadConfig, state } from "./state.js";
+
+/** @typedef {{ state: string, headline: string, explanation: string }} Answer The state selects the color. */
+
+/** @param {string} color @param {string} headline @param {string} explanation @returns {Answer} */
+export function createAnswer(color, headline, explanation) {
+  return { state: color, headline, explanation };
+}
+
+/** @param {bigint} block */
+export async function findEpochOfBlock(block) {
+  const { genesis } = await loadConfig();
+  const offset = block - BigInt(genesis.anchorBlock ?? 0);
+  return offset > 0n ? (offset - 1n) / BigInt(genesis.blocksPerEpoch) + 1n : 0n;
+}
+
+/** @param {bigint} number an epoch @returns {Promise<Answer>} */
+export async function loadSettlement(number) {
+  // A withdrawal from before the anchor block is proven against the root of epoch 1.
+  const provingEpoch = number > 0n ? number : 1n;
+  const [epoch, bridge] = await Promise.all([loadUnresolvedEpoch(number), lookUpValue("bridge")]);
+  const control = bridge?.control ?? state.snapshot?.summary.bridge;
+  const deniedEpoch = BigInt(control?.deniedEpoch ?? 0);
+  if (deniedEpoch > 0n && provingEpoch >= deniedEpoch) {
+    const explanation = `A guardian has denied the roots from epoch ${formatInteger(deniedEpoch)} on. `;
+    return createAnswer("error", "Denied", `${explanation}Claim withdrawals in the deployment that replaces this one.`);
+  }
+  if (epoch) return describeEpoch(epoch, control?.paused ? undefined : bridge, await loadConfig());
+  if (control?.paused) {
+    return createAnswer(
+      "warning",
+      "Bridge paused",
+      "The root has resolved, but nothing can be claimed until a guardian resumes the bridge.",
+    );
+  }
+  return describeHold(bridge, bridge && (await lookUpValue("hold", provingEpoch)));
+}
+
+/** Returns undefined for a resolved epoch. That answer needs no quorum. @param {bigint} number */
+async function loadUnresolvedEpoch(number) {
+  if (number <= BigInt(state.snapshot?.summary.resolvedEpoch ?? 0)) return undefined;
+  const isLive = state.snapshot && !state.failure;
+  if (!isLive && (await callMethod("getRoot", number))) return undefined;
+  const epoch = await callMethod("getEpoch", number);
+  return epoch.state === "resolved" ? undefined : epoch;
+}
+
+/** @param {Api.Bridge | undefined} bridge @param {Api.Hold | null | undefined} hold */
+function describeHold(bridge, hold) {
+  if (!bridge || hold === undefined) {
+    return createAnswer(
+      "resolved",
+      "Final",
+      "Withdrawals also wait for the bridge's hold, and this replica has no answer from a bridge.",
+    );
+  }
+  if (bridge.notReadyCause || bridge.haltCause) {
+    return createAnswer("warning", "Final, not claimable yet", "The bridge is not ready to release withdrawals.");
+  }
+  const holdLeftMs = Number(hold?.holdLeftMs ?? bridge.holdMs);
+  if (!hold || holdLeftMs > 0) {
+    return createAnswer(
+      "pending",
+      `Claimable in ${formatDuration(holdLeftMs)}`,
+      "The root is final, and the bridge holds withdrawals until then.",
+    );
+  }
+  return createAnswer("resolved", "Final and claimable", "The bridge's hold has ended.");
+}
+
+/** @param {Api.Epoch} epoch @param {Api.Bridge | undefined} bridge @param {Api.Config} config */
+function describeEpoch(epoch, bridge, { parameters }) {
+  const windowText = formatDuration(Number(parameters.windowMs));
+  const timeLeft = formatDuration(Number(epoch.timeLeftMs));
+  if (epoch.awaitsEndorsement) {
+    const explanation = `Without a vanguard's endorsement or a validity proof, the root is final in ${timeLeft}.`;
+    return createAnswer("warning", "Waiting for an endorsement", explanation);
+  }
+  switch (epoch.state) {
+    case "pending":
+      if (!bridge)
+        return createAnswer(
+          "pending",
+          `Final in ${timeLeft}`,
+          "That holds unless it is disputed. Withdrawals then wait for the bridge.",
+        );
+      return createAnswer(
+        "pending",
+        `Claimable in ${formatDuration(Number(epoch.timeLeftMs) + Number(bridge.holdMs))}`,
+        `Unless it is disputed, the root is final in ${timeLeft}. The bridge's hold follows.`,
+      );
+    case "disputed":
+      return createAnswer(
+        "disputed",
+        "Disputed",
+        `Proofs must reduce its ${formatCount(epoch.claimCount, "claim")} to one.`,
+      );
+    case "blocked":
+      return createAnswer(
+        "blocked",
+        "After an earlier dispute",
+        "Epochs resolve in order, and an earlier one is disputed.",
+      );
+    case "sealed":
+      return createAnswer("sealed", "Not proposed yet", `Its ${windowText} window starts with the first proposal.`);
+    default:
+      return createAnswer(
+        "unsealed",
+        "Not sealed yet",
+        `Its ${windowText} window starts once it is sealed and proposed.`,
+      );
+  }
+}

@@ -1,0 +1,31 @@
+// What the page last read from the replica. Only main.js changes it.
+
+import { callMethod } from "./rpc.js";
+
+/** Arbiter time stops during an outage, so countdowns run at most this far past the last summary. */
+const maxExtrapolationMs = 2000;
+
+/**
+ * @type {{
+ *   config?: Api.Config,
+ *   services?: Api.Services,
+ *   status?: Api.Status,
+ *   snapshot?: import("./snapshot.js").Snapshot,
+ *   failure?: import("./rpc.js").RpcError,
+ * }}
+ */
+export const state = {};
+
+/** Returns the arbiter time and the challenge window. */
+export function readClock() {
+  const { snapshot, config, failure } = state;
+  const elapsedMs = snapshot && !failure ? Math.min(performance.now() - snapshot.receivedAtMs, maxExtrapolationMs) : 0;
+  return {
+    nowMs: Number(snapshot?.summary.nowMs ?? 0) + elapsedMs,
+    windowMs: Number(config?.parameters.windowMs ?? 0),
+  };
+}
+
+export async function loadConfig() {
+  return state.config ?? (await callMethod("getConfig"));
+}
