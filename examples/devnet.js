@@ -10,10 +10,10 @@ import { Arbiter, callMethod } from "./arbiter.js";
 
 const descriptorPath = join(process.argv[2] ?? "", "devnet.json");
 if (!existsSync(descriptorPath)) {
-  console.error(`${descriptorPath} does not exist: pass the --data-dir of a running "arbiter devnet"`);
-  process.exit(1);
+  exitWithError(`${descriptorPath} does not exist: pass the --data-dir of a running "arbiter devnet"`);
 }
 const descriptor = JSON.parse(readFileSync(descriptorPath, "utf8"));
+const { l1 } = descriptor;
 
 export const arbiterUrl = descriptor.replicas[0].rpcUrl;
 export const { genesis, genesisHash } = await callMethod(createClient({ transport: http(arbiterUrl) }), "arbiter_getConfig");
@@ -24,13 +24,43 @@ const chain = defineChain({
   name: "Arbiter devnet",
   nativeCurrency: { name: "Ether", symbol: "ETH", decimals: 18 },
   rpcUrls: { default: { http: [descriptor.rollupRpcUrl] } },
+  sourceId: l1?.chainId,
+  contracts: {
+    ...chainConfig.contracts,
+    portal: l1 && { [l1.chainId]: { address: l1.portal } },
+    disputeGameFactory: l1 && { [l1.chainId]: { address: l1.disputeGameFactory } },
+  },
 });
+
+/** Returns the L1 of a devnet that was started with --l1. */
+export function getL1Chain() {
+  if (!l1) exitWithError(`${descriptorPath} has no L1: start the devnet with --l1`);
+  return defineChain({
+    id: l1.chainId,
+    name: "Arbiter devnet L1",
+    nativeCurrency: chain.nativeCurrency,
+    blockTime: 1000,
+    rpcUrls: { default: { http: [l1.rpcUrl] } },
+    contracts: { multicall3: { address: "0xcA11bde05977b3631167028862bE2a173976CA11" } },
+  });
+}
 
 export const arbiter = new Arbiter({ url: arbiterUrl, chainId: chain.id, genesisHash, signers: descriptor.signers });
 export const rollup = createPublicClient({ chain, transport: http(undefined, { batch: { batchSize: 100 } }) });
 export const bridge = createClient({ transport: http(descriptor.bridgeRpcUrl) });
-export const custodian = loadAccount(descriptor.custodian);
 export const user = loadAccount(descriptor.user);
+
+/** Returns the account that reports deposits on a devnet without an L1. */
+export function loadCustodian() {
+  if (l1) exitWithError(`a devnet with --l1 has no custodian: bond an account with "arbiter l1 deposit"`);
+  return loadAccount(descriptor.custodian);
+}
+
+/** @param {string} message */
+function exitWithError(message) {
+  console.error(message);
+  process.exit(1);
+}
 
 /** Decrypts a version 3 keystore file. */
 function loadAccount({ keystore, passwordFile }) {

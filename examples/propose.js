@@ -4,7 +4,7 @@
 import { keccak256 } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { callMethod, retryRefusals, waitUntil } from "./arbiter.js";
-import { arbiter, custodian, genesis, rollup } from "./devnet.js";
+import { arbiter, genesis, loadCustodian, rollup } from "./devnet.js";
 
 /** Returns the output root after each segment of the epoch that follows parentBlock. */
 async function fetchCheckpoints(parentBlock) {
@@ -19,7 +19,8 @@ async function fetchCheckpoints(parentBlock) {
 }
 
 const proposer = privateKeyToAccount(generatePrivateKey());
-await arbiter.submitDeposit(custodian, { depositId: keccak256(proposer.address), account: proposer.address, amount: genesis.bond });
+const deposit = { depositId: keccak256(proposer.address), account: proposer.address, amount: genesis.bond };
+await arbiter.submitDeposit(loadCustodian(), deposit);
 console.log(`bonded ${proposer.address}`);
 
 const { epoch, claimId } = await retryRefusals(["epoch_not_sealed", "epoch_resolved"], async () => {

@@ -80,3 +80,11 @@ func ChainPayout(previous Hash, payout Payout) Hash {
 
 // Code returns the number that identifies the kind in the bond vault.
 func (k PayoutKind) Code() uint8 { return uint8(slices.Index(payoutKinds, k)) }
+
+// GetPayoutKind is the inverse of PayoutKind.Code. It returns "" for an unknown code.
+func GetPayoutKind(code uint8) PayoutKind {
+	if int(code) >= len(payoutKinds) {
+		return ""
+	}
+	return payoutKinds[code]
+}

@@ -19,6 +19,7 @@ import (
 func newAuditCommand() *cli.Command {
 	flags := cliutil.NewClientFlags(
 		newRollupURLFlag(),
+		newL1URLFlag(),
 		&cli.BoolFlag{Name: "no-rollup", Usage: "report the roots as unverified instead of comparing them with the rollup"},
 	)
 	return &cli.Command{
@@ -62,7 +63,7 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 		}
 		defer rollup.Close()
 	}
-	checks := []audit.Check{audit.NewRollupCheck(source, rollup)}
+	checks := []audit.Check{audit.NewRollupCheck(source, rollup), newVaultCheck(command, network, domain, source)}
 	return audit.Run(ctx, source, domain, network.Signers, checks...)
 }
 

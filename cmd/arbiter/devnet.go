@@ -22,6 +22,10 @@ func newDevnetCommand() *cli.Command {
 			&cli.StringFlag{Name: "data-dir", Usage: "`DIR` to create or resume", DefaultText: "temporary", TakesFile: true},
 			&cli.Uint64Flag{Name: "epochs", Usage: "exit after `N` more epochs have resolved", DefaultText: "no limit"},
 			&cli.StringFlag{Name: "attack", Usage: "`KIND` of attack: sybil or none", Value: "sybil", Validator: checkAttack},
+			&cli.BoolFlag{Name: "l1", Usage: "settle to a local geth, with the OP Stack's portal and a bond vault"},
+			&cli.StringFlag{
+				Name: "geth", Usage: "`PATH` of the geth for --l1", DefaultText: "built from tools/geth", TakesFile: true,
+			},
 		}, newDeploymentFlags(&options)...),
 		Action: func(ctx context.Context, command *cli.Command) error {
 			binary, err := os.Executable()
@@ -36,15 +40,23 @@ func newDevnetCommand() *cli.Command {
 				defer os.RemoveAll(directory)
 			}
 			readCountFlags(command, &options)
+			if command.Bool("l1") {
+				devnet.EnableL1(&options)
+			}
 			network, err := devnet.Open(binary, directory, options)
 			if err != nil {
 				return err
+			}
+			if command.Bool("l1") && network.Domain.Vault == nil {
+				err = fmt.Errorf("%s holds a devnet without an L1: choose another --data-dir for --l1", directory)
+				return errors.Join(err, network.Close())
 			}
 			err = network.RunDemo(ctx, devnet.DemoOptions{
 				EpochCount: command.Uint64("epochs"),
 				Sybil:      command.String("attack") == "sybil",
 				Seed:       command.Uint64("seed"),
 				Output:     command.Root().Writer,
+				GethBinary: command.String("geth"),
 			})
 			return errors.Join(err, network.Close())
 		},

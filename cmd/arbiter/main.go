@@ -9,6 +9,7 @@ import (
 	"arbiter/internal/executor"
 	"arbiter/internal/node"
 	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/relayer"
 )
 
 func main() { cliutil.Main(newRootCommand()) }
@@ -18,6 +19,7 @@ func newRootCommand() *cli.Command {
 	addCommands(root, "Set-up", []*cli.Command{
 		newDevnetCommand(),
 		newInitCommand(),
+		newJoinCommand(),
 		newKeysCommand(),
 	})
 	addCommands(root, "Services", []*cli.Command{
@@ -28,6 +30,7 @@ func newRootCommand() *cli.Command {
 		newProverCommand(),
 		cliutil.NewServiceCommand("monitor", "check the arbiter against a rollup node and raise alerts", monitor.DefaultConfig, monitor.Run),
 		newBridgeCommand(),
+		cliutil.NewServiceCommand("relayer", "send roots and payouts to L1", relayer.DefaultConfig, relayer.Run),
 	})
 	addCommands(root, "Client", []*cli.Command{
 		newStatusCommand(),
@@ -39,6 +42,7 @@ func newRootCommand() *cli.Command {
 		newProposeCommand(),
 		newWithdrawCommand(),
 		newWithdrawalCommand(),
+		newL1Command(),
 	})
 	addCommands(root, "Operation", []*cli.Command{
 		newMemberCommand(),

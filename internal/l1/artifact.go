@@ -1,5 +1,5 @@
-// Package l1 deploys, reads and calls the arbiter's L1 contracts and the OP Stack's. It reads contract state only and
-// never logs, so it works with nodes that limit or prune their log index.
+// Package l1 deploys, reads and calls the arbiter's L1 contracts and the OP Stack's. Only a restore searches
+// logs. Everything else reads contract state, and so works with nodes that limit or prune their log index.
 package l1
 
 import (

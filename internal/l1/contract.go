@@ -31,6 +31,8 @@ type Call struct {
 	To          protocol.Address `json:"to"`
 	Data        hexutil.Bytes    `json:"data"`
 	Value       protocol.Amount  `json:"value"`
+	// MinimumGas replaces a lower estimate.
+	MinimumGas uint64 `json:"-"`
 }
 
 // BindContract returns the contract at address.

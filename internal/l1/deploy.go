@@ -149,10 +149,10 @@ func (d *deployer) registerGame(ctx context.Context, contracts *Contracts) error
 	gameType := GetGameType(d.Domain)
 	registeredGame, gameError := Read[protocol.Address](ctx, contracts.Factory, "gameImpls", gameType)
 	owner, ownerError := Read[protocol.Address](ctx, contracts.Factory, "owner")
-	respectedType, typeError := Read[uint32](ctx, contracts.Portal, "respectedGameType")
+	isRespected, typeError := contracts.IsRespected(ctx)
 	guardian, guardianError := contracts.getGuardian(ctx)
 	err = errors.Join(gameError, ownerError, typeError, guardianError)
-	if err == nil && respectedType != gameType {
+	if err == nil && !isRespected {
 		call := contracts.Portal.NewCall("setRespectedGameType", gameType)
 		err = d.sendIfAuthorized(ctx, guardian.authorizeCall(call))
 	}

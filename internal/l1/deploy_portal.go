@@ -12,6 +12,10 @@ import (
 	"arbiter/protocol"
 )
 
+// ErrNoPortalBalance means that DeployOptions.PortalBalance is too low.
+var ErrNoPortalBalance = errors.New("a new portal needs a balance of all ETH that exists on the rollup, " +
+	"because it marks a withdrawal that it cannot pay as finalized")
+
 // resourceConfig is ResourceMetering.ResourceConfig.
 type resourceConfig struct {
 	MaxResourceLimit            uint32
@@ -88,8 +92,7 @@ func (d *deployer) checkPortalOptions() error {
 		return errors.New("a deployment with an anchor block must attach to the chain's existing portal, " +
 			"because a new portal would pay every earlier withdrawal again")
 	case d.PortalBalance.IsZero():
-		return errors.New("a new portal needs a balance of all ETH that exists on the rollup, " +
-			"because it marks a withdrawal that it cannot pay as finalized")
+		return ErrNoPortalBalance
 	case d.WithdrawalDelay < time.Second || d.WithdrawalDelay%time.Second != 0:
 		return fmt.Errorf("the withdrawal delay is %s, expected a positive number of seconds", d.WithdrawalDelay)
 	}

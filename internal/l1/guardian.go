@@ -54,6 +54,12 @@ func (c *Contracts) IsPaused(ctx context.Context) (bool, error) {
 	return Read[bool](ctx, c.Portal, "paused")
 }
 
+// IsRespected reports whether the portal trusts the deployment's games.
+func (c *Contracts) IsRespected(ctx context.Context) (bool, error) {
+	gameType, err := Read[uint32](ctx, c.Portal, "respectedGameType")
+	return gameType == GetGameType(c.Domain), err
+}
+
 // NewPauseCall returns the call with which pauser pauses the portal. It fails if pauser lacks that right.
 func (c *Contracts) NewPauseCall(ctx context.Context, pauser protocol.Address, reason string) (Call, error) {
 	guardian, err := c.getGuardian(ctx)

@@ -2,8 +2,11 @@ package l1
 
 import (
 	"context"
+	"fmt"
 	"math/big"
+	"slices"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
 
@@ -63,6 +66,31 @@ func (c *Contracts) NewPayoutsCall(payouts []protocol.Payout, certificate protoc
 // NewClaimCall returns the call that sends the whole credit of recipient to that address.
 func (c *Contracts) NewClaimCall(recipient protocol.Address) Call {
 	return c.Vault.NewCall("claim", recipient)
+}
+
+// GetDepositNumber returns the number of the deposit that a transaction of NewDepositCall currently has.
+func (c *Client) GetDepositNumber(ctx context.Context, transactionHash protocol.Hash) (protocol.Uint64, error) {
+	receipt, err := c.TransactionReceipt(ctx, transactionHash)
+	if err != nil {
+		return 0, fmt.Errorf("read the receipt of transaction %s: %w", transactionHash, err)
+	}
+	if len(receipt.Logs) == 0 {
+		return 0, fmt.Errorf("transaction %s made no deposit", transactionHash)
+	}
+	return protocol.Uint64(findVaultEvent(receipt, "Deposited").Topics[1].Big().Uint64()), nil
+}
+
+// GetClaimedAmount returns what a successful transaction of NewClaimCall has sent.
+func GetClaimedAmount(receipt *types.Receipt) protocol.Amount {
+	const amountOffset = 32
+	return protocol.AmountFromBytes([32]byte(findVaultEvent(receipt, "Claimed").Data[amountOffset:]))
+}
+
+// findVaultEvent returns the first log of an event that the receipt must have.
+func findVaultEvent(receipt *types.Receipt, name string) *types.Log {
+	id := vaultArtifact().ABI.Events[name].ID
+	isEvent := func(log *types.Log) bool { return len(log.Topics) > 0 && log.Topics[0] == id }
+	return receipt.Logs[slices.IndexFunc(receipt.Logs, isEvent)]
 }
 
 // GetCredit returns the amount that recipient can claim.

@@ -61,6 +61,7 @@ func (w *Wallet) EstimateGas(ctx context.Context, call Call) (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("simulate %s: %w", call.Description, explainRevert(err))
 	}
+	gas = max(gas, call.MinimumGas)
 	// The margin covers state that changes before inclusion. Unused gas costs nothing.
 	return gas + gas/4, nil
 }

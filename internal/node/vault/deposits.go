@@ -14,11 +14,7 @@ import (
 	"arbiter/protocol"
 )
 
-const (
-	depositsTopic = "vault.deposits"
-	// depositPageSize keeps one read below 2,000,000 gas.
-	depositPageSize = 256
-)
+const depositsTopic = "vault.deposits"
 
 // finalizedDeposits is the statement that the vault's first Count deposits are finalized, and have that hash chain.
 type finalizedDeposits struct {
@@ -66,7 +62,7 @@ func (s *Service) readFinalizedDeposits(ctx context.Context) ([]l1.Deposit, erro
 		return nil, fmt.Errorf("read the finalized L1 block: %w", err)
 	}
 	summary, _ := s.replica.Watch()
-	deposits, err := contracts.GetFinalizedDeposits(ctx, summary.DepositCount, depositPageSize)
+	deposits, err := contracts.GetFinalizedDeposits(ctx, summary.DepositCount, l1.DepositPageSize)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,15 @@ const L1OwnerKey = "l1-owner"
 // Relayer is the service that sends roots and payouts to L1.
 const Relayer Service = "relayer"
 
+// SetL1 replaces the custodian with a vault on an L1, and adds relayers. Every service reaches that L1 at url.
+func (o *Options) SetL1(chainID uint64, url string) {
+	o.Genesis.Vault = &config.Vault{L1ChainID: chainID}
+	o.Counts[Relayer] = max(o.Counts[Relayer], min(len(o.Hosts), redundantCount))
+	o.Node.L1URL = url
+	o.Monitor.L1URL = url
+	o.Relayer.L1URL = url
+}
+
 // setVaultAddress completes a genesis that has a vault and is otherwise final. It generates the L1 owner's key.
 func (d *Deployment) setVaultAddress(genesis *config.Genesis) error {
 	if genesis.Vault == nil {

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type DemoOptions struct {
 	Sybil  bool
 	Seed   uint64
 	Output io.Writer
+	// GethBinary runs the L1 of a deployment with a vault. If it is empty, RunDemo builds one.
+	GethBinary string
 }
 
 type demo struct {
@@ -59,15 +62,21 @@ func (d *Devnet) RunDemo(ctx context.Context, options DemoOptions) error {
 }
 
 func (d *demo) run(ctx context.Context) error {
+	if d.Domain.Vault != nil {
+		err := d.startL1(ctx)
+		if err != nil {
+			return err
+		}
+	}
 	summary, err := d.startProcesses(ctx)
 	if err != nil {
 		return err
 	}
 	d.printBanner(summary)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return d.followEvents(ctx, summary) })
+	group.Go(func() error { return d.followSettlement(ctx, summary) })
 	group.Go(func() error { return d.followRollup(ctx) })
-	for _, process := range d.Processes {
+	for _, process := range d.listAllProcesses() {
 		group.Go(func() error { return d.watchProcess(ctx, process) })
 	}
 	if d.Sybil {
@@ -77,6 +86,16 @@ func (d *demo) run(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// followSettlement returns errEpochsResolved once EpochCount epochs have resolved, and have reached L1 if there is one.
+func (d *demo) followSettlement(ctx context.Context, start protocol.Summary) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.followEvents(ctx, start) })
+	if d.L1 != nil {
+		group.Go(func() error { return d.followL1(ctx, start) })
+	}
+	return cmp.Or(group.Wait(), errEpochsResolved)
 }
 
 // startProcesses returns the state from before the start of the agents.
@@ -90,7 +109,11 @@ func (d *demo) startProcesses(ctx context.Context) (summary protocol.Summary, er
 	if err := d.Start(ctx, deployment.Node); err != nil {
 		return summary, err
 	}
-	if summary, err = d.Client.GetSummary(ctx); err != nil {
+	summary, err = d.Client.GetSummary(ctx)
+	if err == nil && d.L1 != nil {
+		err = d.depositFirstBonds(ctx, summary)
+	}
+	if err != nil {
 		return summary, err
 	}
 	if err := d.Start(ctx, deployment.Services...); err != nil {
@@ -120,7 +143,7 @@ func (d *demo) watchProcess(ctx context.Context, process *Process) error {
 }
 
 func (d *demo) runAttack(ctx context.Context) {
-	adversary.RunSybil(ctx, adversary.SybilOptions{
+	options := adversary.SybilOptions{
 		Arbiter: d.Client, Custodian: d.Custodian, Seed: d.Seed,
 		GetCheckpoints: func(ctx context.Context, epoch protocol.Uint64) ([]protocol.Hash, error) {
 			epochs, err := d.rollup.GetCheckpoints(ctx, epoch, 1)
@@ -129,5 +152,9 @@ func (d *demo) runAttack(ctx context.Context) {
 			}
 			return epochs[0], nil
 		},
-	})
+	}
+	if d.L1 != nil {
+		options.BondEpoch = d.bondSybilEpoch
+	}
+	adversary.RunSybil(ctx, options)
 }

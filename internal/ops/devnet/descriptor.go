@@ -22,12 +22,23 @@ type Descriptor struct {
 	Genesis        string             `json:"genesis"`
 	Network        string             `json:"network"`
 	Signers        []protocol.Address `json:"signers"`
-	Custodian      keys.File          `json:"custodian"`
-	// User has funds on the rollup.
+	Custodian      keys.File          `json:"custodian,omitzero"`
+	// User has funds on the rollup, and on L1 if there is one.
 	User     keys.File           `json:"user"`
 	Replicas []ProcessDescriptor `json:"replicas"`
 	// Services holds every process that is not a replica.
 	Services []ProcessDescriptor `json:"services"`
+	L1       *L1Descriptor       `json:"l1,omitempty"`
+}
+
+// L1Descriptor describes the L1 of `arbiter devnet --l1`.
+type L1Descriptor struct {
+	RPCURL             string           `json:"rpcUrl"`
+	ChainID            uint64           `json:"chainId"`
+	Portal             protocol.Address `json:"portal"`
+	DisputeGameFactory protocol.Address `json:"disputeGameFactory"`
+	BondVault          protocol.Address `json:"bondVault"`
+	RootRelay          protocol.Address `json:"rootRelay"`
 }
 
 // ProcessDescriptor describes one process. Running Command again restarts it.
@@ -35,7 +46,7 @@ type ProcessDescriptor struct {
 	Name        string   `json:"name"`
 	RPCURL      string   `json:"rpcUrl,omitzero"`
 	PeerAddress string   `json:"peerAddress,omitzero"`
-	MetricsURL  string   `json:"metricsUrl"`
+	MetricsURL  string   `json:"metricsUrl,omitzero"`
 	PID         int      `json:"pid"`
 	DataDir     string   `json:"dataDir"`
 	LogFile     string   `json:"logFile"`
@@ -55,10 +66,19 @@ func (d *Devnet) WriteDescriptor() error {
 		Genesis:        d.GetGenesisPath(),
 		Network:        filepath.Join(d.Directory, config.NetworkFileName),
 		Signers:        network.Signers,
-		Custodian:      d.GetAdminKey(deployment.CustodianKey),
 		User:           d.GetAdminKey(deployment.UserKey),
 	}
-	for _, process := range d.Processes {
+	if d.L1 == nil {
+		descriptor.Custodian = d.GetAdminKey(deployment.CustodianKey)
+	} else {
+		contracts := d.L1.Contracts
+		descriptor.L1 = &L1Descriptor{
+			RPCURL: d.L1.URL, ChainID: uint64(d.Domain.Vault.L1ChainID), Portal: contracts.Portal.Address,
+			DisputeGameFactory: contracts.Factory.Address, BondVault: contracts.Vault.Address,
+			RootRelay: contracts.Relay.Address,
+		}
+	}
+	for _, process := range d.listAllProcesses() {
 		list := &descriptor.Services
 		if process.Service == deployment.Node {
 			list = &descriptor.Replicas
@@ -74,8 +94,11 @@ func (d *Devnet) WriteDescriptor() error {
 
 func (p *Process) getDescriptor() ProcessDescriptor {
 	descriptor := ProcessDescriptor{
-		Name: p.Name, PeerAddress: p.PeerAddress, MetricsURL: p.GetMetricsURL(), PID: p.GetPID(),
+		Name: p.Name, PeerAddress: p.PeerAddress, PID: p.GetPID(),
 		DataDir: p.GetDataDirectory(), LogFile: p.LogPath, Command: p.Command,
+	}
+	if p.MetricsAddress != "" {
+		descriptor.MetricsURL = p.GetMetricsURL()
 	}
 	if p.RPCAddress != "" {
 		descriptor.RPCURL = p.GetRPCURL()

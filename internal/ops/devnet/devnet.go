@@ -16,6 +16,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet/geth"
 	"arbiter/protocol"
 )
 
@@ -28,6 +29,8 @@ type Devnet struct {
 	Custodian *protocol.Signer
 	// Client is authenticated as the custodian, and uses the replicas that existed at Open.
 	Client *client.Client
+	// L1 is nil until StartL1.
+	L1 *L1
 	// Resumed reports whether the directory already held the deployment.
 	Resumed bool
 
@@ -87,8 +90,16 @@ func (d *Devnet) openDeployment(directory string, options deployment.Options) (e
 		return err
 	}
 	options.BasePort = lockPort + 1
-	if d.Deployment, err = deployment.Create(directory, options); err == nil {
+	hasVault := options.Genesis.Vault != nil
+	if hasVault {
+		options.SetL1(geth.ChainID, newL1Node(options.BasePort).GetURL())
+	}
+	d.Deployment, err = deployment.Create(directory, options)
+	if err == nil {
 		err = d.checkPorts()
+	}
+	if err == nil && hasVault {
+		err = d.saveL1URL()
 	}
 	if err != nil {
 		return errors.Join(err, d.portLock.Close())
@@ -131,6 +142,9 @@ func (d *Devnet) startProcess(ctx context.Context, process *Process) error {
 
 // DepositBond deposits one bond for account. A second call for the same account has no effect.
 func (d *Devnet) DepositBond(ctx context.Context, account protocol.Address) error {
+	if d.Domain.Vault != nil {
+		return d.depositVaultBonds(ctx, account)
+	}
 	deposit := protocol.Deposit{Account: account, Amount: d.Domain.Bond}
 	deposit.DepositID.SetBytes(account[:])
 	if _, err := d.Client.SignAndSubmit(ctx, d.Custodian, &protocol.Submission{Deposit: &deposit}); err != nil {
@@ -174,6 +188,9 @@ func (d *Devnet) Close() (err error) {
 			group.Go(process.Stop)
 		}
 		err = errors.Join(err, group.Wait())
+	}
+	if d.L1 != nil {
+		err = errors.Join(err, d.L1.Close())
 	}
 	return errors.Join(err, d.portLock.Close())
 }

@@ -14,14 +14,19 @@ func (d *demo) printBanner(summary protocol.Summary) {
 		d.printer.Printf("Resuming after epoch %d, with the parameters stored in the directory.", summary.ResolvedEpoch)
 	}
 	d.printer.Printf("Devnet is ready: %d processes, rule version %d, window %s, bond %s",
-		len(d.Processes), summary.RuleVersion, d.Domain.Window(), d.Domain.Bond)
+		len(d.listAllProcesses()), summary.RuleVersion, d.Domain.Window(), d.Domain.Bond)
 	d.printer.Printf("  dashboard and API  %s", strings.Join(network.ArbiterURLs, "  "))
 	d.printer.Printf("  rollup             %s", network.RollupURL)
 	d.printer.Printf("  bridge             %s", network.BridgeURL)
+	if d.L1 != nil {
+		d.printer.Printf("  L1 (geth)          %s", d.L1.URL)
+		d.printer.Printf("  portal             %s", d.L1.Contracts.Portal.Address)
+		d.printer.Printf("  bond vault         %s", d.L1.Contracts.Vault.Address)
+	}
 	d.printer.Printf("  client commands    export ARBITER_NETWORK='%s'\n\n", strings.ReplaceAll(d.Directory, "'", `'\''`))
 }
 
-// followEvents reports the events after start. It returns errEpochsResolved once EpochCount epochs have resolved.
+// followEvents reports the events after start. It returns once EpochCount epochs have resolved.
 func (d *demo) followEvents(ctx context.Context, start protocol.Summary) error {
 	for update, err := range d.Client.StreamEvents(ctx, start.EventCount+1) {
 		if err != nil {
@@ -34,7 +39,9 @@ func (d *demo) followEvents(ctx context.Context, start protocol.Summary) error {
 			case protocol.EventEliminated:
 				d.printer.Printf("epoch %d eliminated %s, which forfeits %s", event.Epoch, event.Account, event.Amount)
 			case protocol.EventResolved:
-				if err := d.checkResolution(ctx, event.Epoch, uint64(event.Epoch-start.ResolvedEpoch) == d.EpochCount); err != nil {
+				isLast := uint64(event.Epoch-start.ResolvedEpoch) == d.EpochCount
+				err := d.checkResolution(ctx, event.Epoch, isLast)
+				if err != nil || isLast {
 					return err
 				}
 			}
@@ -73,5 +80,5 @@ func (d *demo) checkResolution(ctx context.Context, epoch protocol.Uint64, isLas
 	}
 	d.printer.Printf("\nLedger: deposited %s = held %s + paid %s; %d identities eliminated",
 		ledger.Deposited, ledger.Held, ledger.Paid, ledger.EliminatedCount)
-	return errEpochsResolved
+	return nil
 }

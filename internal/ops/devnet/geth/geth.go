@@ -17,6 +17,10 @@ import (
 // nodeConfig closes the peer-to-peer port, for which geth has no flag.
 const nodeConfig = "[Node.P2P]\nListenAddr = \"\"\n"
 
+// With stateScheme, an archive node writes the state of every block. Otherwise a killed geth returns to a much earlier
+// block, and loses finalized deposits.
+const stateScheme = "--state.scheme=hash"
+
 // Node describes one geth process. Its data directory survives restarts.
 type Node struct {
 	Binary    string
@@ -45,7 +49,7 @@ func (n Node) Initialize(ctx context.Context, accounts ...protocol.Address) erro
 	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, n.Binary, "init", "--datadir", n.getDataDirectory(), genesisPath)
+	command := exec.CommandContext(ctx, n.Binary, "init", stateScheme, "--datadir", n.getDataDirectory(), genesisPath)
 	output, err := command.CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("geth init: %w\n%s", err, output)
@@ -57,7 +61,7 @@ func (n Node) Initialize(ctx context.Context, accounts ...protocol.Address) erro
 func (n Node) GetCommand() []string {
 	return []string{
 		n.Binary, "--config", n.getConfigPath(), "--datadir", n.getDataDirectory(), "--ipcpath", n.IPCPath,
-		"--networkid", strconv.Itoa(ChainID), "--syncmode", "full", "--cache", "64",
+		"--networkid", strconv.Itoa(ChainID), "--syncmode", "full", "--cache", "64", stateScheme, "--gcmode=archive",
 		"--nodiscover", "--maxpeers", "0", "--nat", "none", "--authrpc.port", "0",
 		"--http", "--http.addr", "127.0.0.1", "--http.port", strconv.Itoa(n.Port),
 		"--http.api", "eth,net,txpool,web3",

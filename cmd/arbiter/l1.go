@@ -1,0 +1,173 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/client"
+	"arbiter/internal/l1"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+var errNoVault = errors.New("the deployment has a custodian instead of a vault")
+
+func newL1Command() *cli.Command {
+	return &cli.Command{
+		Name:        "l1",
+		Usage:       "deploy and use the L1 contracts: the bond vault, the root relay and the portal",
+		Description: "docs/l1.md describes the contracts and each procedure.",
+		Commands: []*cli.Command{
+			newL1StatusCommand(), newL1DepositCommand(), newL1ClaimCommand(), newL1FinalizeCommand(),
+			newL1DeployCommand(), newL1PauseCommand(), newL1UnpauseCommand(), newL1SignersCommand(),
+		},
+	}
+}
+
+// l1Session is what a subcommand of `arbiter l1` works with.
+type l1Session struct {
+	command *cli.Command
+	network config.Network
+	domain  *protocol.Domain
+	client  *l1.Client
+	portal  protocol.Address
+	// wallet is nil unless the command has a --keystore flag.
+	wallet *l1.Wallet
+	// arbiter is nil until connectArbiter.
+	arbiter *client.Client
+}
+
+func newL1URLFlag() cli.Flag {
+	return &cli.StringFlag{
+		Name: "l1-url", Usage: "`URL` of an L1 node that you trust",
+		Config: cli.StringConfig{TrimSpace: true},
+	}
+}
+
+// newL1Flags returns the flags that withL1Session reads, after the command's own.
+func newL1Flags(timeout time.Duration, ownFlags ...cli.Flag) []cli.Flag {
+	return setDefaultTimeout(cliutil.NewClientFlags(append(ownFlags,
+		newL1URLFlag(),
+		cliutil.NewTextFlag("portal", "`ADDRESS` of an existing portal; overrides that of --network", new(protocol.Address)),
+		&cli.StringFlag{
+			Name: "genesis", Usage: "genesis `FILE`, for use while the replicas are down",
+			DefaultText: "ask a replica", TakesFile: true,
+		},
+	)...), timeout)
+}
+
+// withL1Session returns an action that calls action with a context that ends after --timeout.
+func withL1Session(action func(context.Context, *l1Session) error) cli.ActionFunc {
+	return func(ctx context.Context, command *cli.Command) error {
+		s, err := newL1Session(command)
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
+		defer cancel()
+		err = s.loadDomain(ctx)
+		if err != nil {
+			return err
+		}
+		return action(ctx, s)
+	}
+}
+
+// withContracts is withL1Session for a command that needs the deployed contracts.
+func withContracts(action func(context.Context, *l1Session, *l1.Contracts) error) cli.ActionFunc {
+	return withL1Session(func(ctx context.Context, s *l1Session) error {
+		contracts, err := s.client.FindContracts(ctx, s.domain, s.portal)
+		if err != nil {
+			return err
+		}
+		return action(ctx, s, contracts)
+	})
+}
+
+func newL1Session(command *cli.Command) (*l1Session, error) {
+	network, err := cliutil.LoadNetwork(command)
+	if err != nil {
+		return nil, err
+	}
+	s := &l1Session{command: command, network: network}
+	s.portal = cmp.Or(*command.Generic("portal").Get().(*protocol.Address), network.Portal)
+	s.client, err = newL1Client(command, network)
+	if err != nil || !slices.Contains(getFlagNames(command.Flags), "keystore") {
+		return s, err
+	}
+	signer, err := cliutil.LoadSigner(command)
+	if err != nil {
+		return nil, err
+	}
+	s.wallet = s.client.NewWallet(signer)
+	return s, nil
+}
+
+func newL1Client(command *cli.Command, network config.Network) (*l1.Client, error) {
+	url := cmp.Or(command.String("l1-url"), network.L1URL)
+	if err := l1.CheckURL("--l1-url", url); err != nil {
+		return nil, err
+	}
+	return l1.NewClient(url)
+}
+
+func (s *l1Session) loadDomain(ctx context.Context) (err error) {
+	if path := s.command.String("genesis"); path != "" {
+		s.domain, err = config.LoadGenesis(config.Path(path))
+		if err == nil && cmp.Or(s.network.GenesisHash, s.domain.GenesisHash) != s.domain.GenesisHash {
+			return fmt.Errorf("--genesis has hash %s, but --network has %s", s.domain.GenesisHash, s.network.GenesisHash)
+		}
+		return err
+	}
+	err = s.connectArbiter(ctx)
+	if err == nil {
+		s.domain, err = s.arbiter.GetDomain(ctx)
+	}
+	return err
+}
+
+func (s *l1Session) connectArbiter(ctx context.Context) (err error) {
+	if s.arbiter == nil {
+		s.arbiter, err = cliutil.Connect(ctx, s.command)
+	}
+	return err
+}
+
+func (s *l1Session) close() {
+	s.client.Close()
+	if s.arbiter != nil {
+		s.arbiter.Close()
+	}
+}
+
+func (s *l1Session) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(s.command.Root().ErrWriter, format+"\n", arguments...)
+}
+
+// sendAndPrint makes a call and prints its transaction hash.
+func (s *l1Session) sendAndPrint(ctx context.Context, call l1.Call) error {
+	receipt, err := s.wallet.Send(ctx, call)
+	if err != nil {
+		return err
+	}
+	return cliutil.Print(s.command, map[string]any{"transactionHash": receipt.TxHash}, func(table *cliutil.Table) {
+		table.AddRow("called", call.Description)
+		table.AddRow("transaction", receipt.TxHash)
+	})
+}
+
+func (s *l1Session) getSummary(ctx context.Context) (protocol.Summary, error) {
+	err := s.connectArbiter(ctx)
+	if err != nil {
+		return protocol.Summary{}, err
+	}
+	return s.arbiter.GetSummary(ctx)
+}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/keys"
+	"arbiter/protocol"
+)
+
+func newL1PauseCommand() *cli.Command {
+	return &cli.Command{
+		Name:  "pause",
+		Usage: "stop all withdrawals at the portal, with a guardian's or a monitor's key",
+		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(
+			&cli.StringFlag{Name: "note", Usage: "public `TEXT` that says why"},
+		)...),
+		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+			call, err := contracts.NewPauseCall(ctx, s.wallet.Address(), s.command.String("note"))
+			if err != nil {
+				return err
+			}
+			return s.sendAndPrint(ctx, call)
+		}),
+	}
+}
+
+func newL1UnpauseCommand() *cli.Command {
+	return &cli.Command{
+		Name:  "unpause",
+		Usage: "let the portal process withdrawals again, with the key of its owner",
+		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags()...),
+		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+			// The portal's delay runs during a pause, so a false withdrawal would be paid right after this call.
+			summary, summaryError := s.getSummary(ctx)
+			isRespected, respectedError := contracts.IsRespected(ctx)
+			call, callError := contracts.NewUnpauseCall(ctx)
+			switch err := errors.Join(summaryError, respectedError, callError, checkBridgeIsActive(summary)); {
+			case err != nil:
+				return err
+			case !isRespected:
+				return errors.New("the portal trusts the roots of another deployment; finish `arbiter l1 deploy` first")
+			case call.From != s.wallet.Address():
+				return reportRemainingCalls(s.command, call)
+			}
+			return s.sendAndPrint(ctx, call.Call)
+		}),
+	}
+}
+
+// checkBridgeIsActive returns an error if a monitor or a guardian has called the deployment's roots into question.
+func checkBridgeIsActive(summary protocol.Summary) error {
+	switch {
+	case summary.Bridge.DeniedEpoch != 0:
+		return fmt.Errorf("a guardian has denied the root of epoch %d, so the portal must move to a new deployment",
+			summary.Bridge.DeniedEpoch)
+	case summary.Bridge.Paused:
+		return errors.New("the bridge is paused: check the roots with `arbiter audit`, then run `arbiter bridge resume`")
+	}
+	return nil
+}
+
+func newL1SignersCommand() *cli.Command {
+	return &cli.Command{
+		Name:  "signers",
+		Usage: "move the contracts to the keys of a restored cluster",
+		Description: "A relayer follows `arbiter member` by itself. Only a restore with new keys needs this command.\n" +
+			"Each keystore's password is in NAME.password beside it. --keystore only pays for the transaction.",
+		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(
+			&cli.StringSliceFlag{
+				Name: "old-key", Usage: "keystore `FILE` of each of a majority of the current signers",
+				Required: true, TakesFile: true,
+			},
+			// Keystores instead of addresses: a set whose keys nobody holds would lock every bond for good.
+			&cli.StringSliceFlag{
+				Name: "new-key", Usage: "keystore `FILE` of each new signer", Required: true, TakesFile: true,
+			},
+		)...),
+		Action: withContracts(changeL1Signers),
+	}
+}
+
+func changeL1Signers(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+	outgoing, outgoingError := loadSigners(s.command.StringSlice("old-key"))
+	incoming, incomingError := loadSigners(s.command.StringSlice("new-key"))
+	progress, progressError := contracts.GetProgress(ctx, nil)
+	if err := errors.Join(outgoingError, incomingError, progressError); err != nil {
+		return err
+	}
+	// The next version is far below those of a restored cluster, whose own changes therefore remain acceptable.
+	change := protocol.SignerChange{Version: protocol.Uint64(progress.SignerVersion + 1)}
+	for _, signer := range incoming {
+		change.Signers = append(change.Signers, signer.Address())
+	}
+	digest := s.domain.HashSigners(change.Version, change.Signers)
+	for _, signer := range outgoing {
+		change.Signatures = append(change.Signatures, signer.SignDigest(digest))
+	}
+	if !s.domain.IsSignerChangeCertified(change, progress.Signers) {
+		return fmt.Errorf("--old-key names no majority of the contracts' signers %v", progress.Signers)
+	}
+	return s.sendAndPrint(ctx, contracts.NewSignersCall(change))
+}
+
+func loadSigners(paths []string) (signers []*protocol.Signer, err error) {
+	for _, path := range paths {
+		signer, err := keys.NewFile(path).Load()
+		if err != nil {
+			return nil, err
+		}
+		signers = append(signers, signer)
+	}
+	return signers, nil
+}

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+func newL1DeployCommand() *cli.Command {
+	options := l1.DeployOptions{WithdrawalDelay: time.Hour}
+	return &cli.Command{
+		Name:  "deploy",
+		Usage: "deploy the vault, the root relay and a portal, or attach them to --portal",
+		Description: "Start the replicas first, and pass admin/l1-owner.json as --keystore.\n" +
+			"Running it again resumes an interrupted run, and lets the current monitors and guardians pause the portal.",
+		Flags: newL1Flags(2*time.Hour, cliutil.NewKeyFlags(
+			cliutil.NewTextFlag("portal-balance",
+				"`AMOUNT` that --keystore pays into a new portal: all ETH that exists on the rollup",
+				(*config.Amount)(&options.PortalBalance)),
+			cliutil.NewTextFlag("withdrawal-delay",
+				"`DURATION` from proving to finalizing a withdrawal at a new portal, in which a monitor can pause it",
+				(*config.Duration)(&options.WithdrawalDelay)),
+		)...),
+		Action: withL1Session(func(ctx context.Context, s *l1Session) error {
+			options.Domain = s.domain
+			options.Portal = s.portal
+			options.ReportCall = func(call l1.Call) { s.printProgress("sending %s", call.Description) }
+			err := checkPortalFlags(s, options)
+			if err == nil {
+				err = readClusterState(ctx, s, &options)
+			}
+			if err != nil {
+				return err
+			}
+			contracts, remainingCalls, err := l1.Deploy(ctx, s.wallet, options)
+			switch {
+			case errors.Is(err, l1.ErrNoPortalBalance):
+				return fmt.Errorf("%w: pass --portal-balance, or attach to an existing --portal", err)
+			case err != nil:
+				return err
+			case len(remainingCalls) > 0:
+				return reportRemainingCalls(s.command, remainingCalls...)
+			}
+			return printL1Status(ctx, s, contracts)
+		}),
+	}
+}
+
+// checkPortalFlags refuses a balance below the rollup's supply, which is known if --network is in an init directory.
+func checkPortalFlags(s *l1Session, options l1.DeployOptions) error {
+	if options.Portal != (protocol.Address{}) {
+		return cliutil.RejectFlags(s.command, "an existing portal", "portal-balance", "withdrawal-delay")
+	}
+	if options.PortalBalance.IsZero() {
+		return nil
+	}
+	directory := s.command.String("network")
+	if filepath.Ext(directory) == filepath.Ext(config.NetworkFileName) {
+		directory = filepath.Dir(directory)
+	}
+	loaded, err := deployment.Load(directory)
+	if errors.Is(err, deployment.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	supply, err := loaded.GetRollupSupply()
+	if err == nil && options.PortalBalance.Cmp(supply) < 0 {
+		return fmt.Errorf("--portal-balance is %s, but the rollup has %s: %w",
+			options.PortalBalance, supply, l1.ErrNoPortalBalance)
+	}
+	return err
+}
+
+// readClusterState sets the signers and the pausers.
+func readClusterState(ctx context.Context, s *l1Session, options *l1.DeployOptions) error {
+	summary, err := s.getSummary(ctx)
+	if err != nil {
+		return err
+	}
+	current, configError := s.arbiter.GetConfig(ctx)
+	changes, changesError := s.arbiter.GetSignerChanges(ctx)
+	switch err := errors.Join(configError, changesError, checkBridgeIsActive(summary)); {
+	case err != nil:
+		return err
+	case len(changes) == 0:
+		return errors.New("the cluster has no signer history yet: upgrade every replica to rule version 2")
+	case !options.PortalBalance.IsZero() && summary.ReleaseCount > 0:
+		return fmt.Errorf("a new portal would pay the %d withdrawals again that the bridge has released",
+			summary.ReleaseCount)
+	}
+	options.Signers = changes[len(changes)-1]
+	options.Pausers = slices.Concat(current.Parameters.Monitors, current.Parameters.Guardians)
+	if !protocol.AreSignersEqual(options.Signers.Signers, s.network.Signers) {
+		return fmt.Errorf("the cluster reports the signers %v, but --network pins %v",
+			options.Signers.Signers, s.network.Signers)
+	}
+	return nil
+}
+
+// reportRemainingCalls prints calls that need another key, such as a multisignature wallet's, and returns an error.
+func reportRemainingCalls(command *cli.Command, calls ...l1.AuthorizedCall) error {
+	err := cliutil.Print(command, map[string]any{"remainingCalls": calls}, func(table *cliutil.Table) {
+		table.AddRow("CALL", "FROM", "TO", "DATA")
+		for _, call := range calls {
+			table.AddRow(call.Description, call.From, call.To, call.Data)
+		}
+	})
+	return errors.Join(err, errors.New(
+		"the listed calls need other keys: send them in order, or run this command with each of those keys"))
+}

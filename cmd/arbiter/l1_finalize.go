@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/opstack"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+// portalWithdrawal takes one withdrawal through the portal.
+type portalWithdrawal struct {
+	*l1Session
+	*opstack.IncludedWithdrawal
+	contracts *l1.Contracts
+	rollup    *opstack.Client
+}
+
+func newL1FinalizeCommand() *cli.Command {
+	return &cli.Command{
+		Name:      "finalize",
+		Usage:     "prove a rollup withdrawal at the portal, wait for the portal's delay, and have it paid",
+		ArgsUsage: "HASH",
+		Description: "HASH comes from `arbiter withdrawal start`. --keystore pays the gas, and the portal pays the\n" +
+			"withdrawal's target. Running the command again with the same key continues where it stopped.",
+		Flags:  newL1Flags(24*time.Hour, cliutil.NewKeyFlags(newRollupURLFlag())...),
+		Action: withContracts(finalizeWithdrawal),
+	}
+}
+
+func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+	var hash protocol.Hash
+	network, err := loadNetworkWithOverrides(s.command)
+	err = errors.Join(err, cliutil.ParseArgument(s.command, &hash))
+	if err != nil {
+		return err
+	}
+	w := &portalWithdrawal{l1Session: s, contracts: contracts}
+	w.rollup, err = opstack.NewFailoverClient(network.GetRollupURLs(), &s.domain.Genesis)
+	if err != nil {
+		return err
+	}
+	defer w.rollup.Close()
+	w.IncludedWithdrawal, err = w.rollup.GetWithdrawal(ctx, hash)
+	if err != nil {
+		return err
+	}
+	if w.IncludedWithdrawal == nil {
+		return fmt.Errorf("the rollup has no withdrawal or transaction %s", hash)
+	}
+	err = w.checkNotFinalized(ctx)
+	if err == nil {
+		err = w.proveWithdrawal(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	var call l1.Call
+	err = w.waitWithProgress(ctx, func() (err error) {
+		call, err = contracts.NewFinalizeCall(ctx, &w.Withdrawal, s.wallet.Address())
+		return errors.Join(w.checkNotFinalized(ctx), err)
+	})
+	if err != nil {
+		return err
+	}
+	return s.sendAndPrint(ctx, call)
+}
+
+var errAlreadyFinalized = errors.New("the portal has already finalized the withdrawal")
+
+func (w *portalWithdrawal) checkNotFinalized(ctx context.Context) error {
+	isFinalized, err := w.contracts.IsFinalized(ctx, &w.Withdrawal)
+	if isFinalized {
+		return errAlreadyFinalized
+	}
+	return err
+}
+
+// proveWithdrawal sends no second proof, which would restart the portal's delay.
+func (w *portalWithdrawal) proveWithdrawal(ctx context.Context) error {
+	isProven, err := w.contracts.IsProven(ctx, &w.Withdrawal, w.wallet.Address())
+	if err != nil || isProven {
+		return err
+	}
+	var game l1.Game
+	err = w.waitWithProgress(ctx, func() (err error) {
+		game, err = w.contracts.FindGame(ctx, w.BlockNumber)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	proof, err := w.rollup.BuildProof(ctx, w.Withdrawal.Hash(), game.L2BlockNumber)
+	if err != nil {
+		return err
+	}
+	receipt, err := w.wallet.Send(ctx, w.contracts.NewProveCall(&w.Withdrawal, game, proof))
+	if err == nil {
+		w.printProgress("proved in transaction %s", receipt.TxHash)
+	}
+	return err
+}
+
+// waitWithProgress polls check, and prints each new reason for waiting.
+func (w *portalWithdrawal) waitWithProgress(ctx context.Context, check func() error) error {
+	var lastReason string
+	return service.WaitUntil(ctx, l1PollInterval, func() error {
+		err := check()
+		switch {
+		case errors.Is(err, l1.ErrPaymentFails), errors.Is(err, errAlreadyFinalized):
+			return service.MarkPermanent(err)
+		case err != nil && err.Error() != lastReason:
+			lastReason = err.Error()
+			w.printProgress("waiting: %q", lastReason)
+		}
+		return err
+	})
+}

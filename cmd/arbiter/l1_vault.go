@@ -1,0 +1,182 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/ops/audit"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+const l1PollInterval = 500 * time.Millisecond
+
+// vaultTransfer is the output of `l1 deposit` and `l1 claim`.
+type vaultTransfer struct {
+	Account         protocol.Address `json:"account"`
+	Amount          protocol.Amount  `json:"amount"`
+	TransactionHash protocol.Hash    `json:"transactionHash"`
+}
+
+func (t *vaultTransfer) print(command *cli.Command, verb string) error {
+	return cliutil.Print(command, t, func(table *cliutil.Table) {
+		table.AddRow(verb, t.Amount)
+		table.AddRow("account", t.Account)
+		table.AddRow("transaction", t.TransactionHash)
+	})
+}
+
+func newL1DepositCommand() *cli.Command {
+	var transfer vaultTransfer
+	return &cli.Command{
+		Name:  "deposit",
+		Usage: "pay ETH into the vault, to bond an account",
+		Description: "The arbiter credits the deposit once L1 has finalized it, about 15 minutes later on Ethereum.\n" +
+			"A wrong proposal forfeits the account's whole balance.",
+		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(
+			cliutil.NewRequiredTextFlag("amount", "`AMOUNT` with a unit, such as 1ETH", (*config.Amount)(&transfer.Amount)),
+			cliutil.NewTextFlag("account", "`ADDRESS` to credit (default: that of --keystore)", &transfer.Account),
+			&cli.BoolFlag{Name: "wait", Usage: "return only once the arbiter has credited the deposit"},
+		)...),
+		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+			transfer.Account = cmp.Or(transfer.Account, s.wallet.Address())
+			err := checkDepositAccount(ctx, s, transfer.Account)
+			if err == nil {
+				err = s.connectArbiter(ctx)
+			}
+			if err != nil {
+				return err
+			}
+			receipt, err := s.wallet.Send(ctx, contracts.NewDepositCall(transfer.Account, transfer.Amount))
+			if err != nil {
+				return err
+			}
+			transfer.TransactionHash = receipt.TxHash
+			err = transfer.print(s.command, "deposited")
+			if err != nil || !s.command.Bool("wait") {
+				return err
+			}
+			s.printProgress("Waiting until L1 has finalized the deposit. It is credited even if you stop waiting.")
+			return service.WaitUntil(ctx, l1PollInterval, func() error {
+				return checkDepositCredited(ctx, s, receipt.TxHash)
+			})
+		}),
+	}
+}
+
+func checkDepositAccount(ctx context.Context, s *l1Session, account protocol.Address) error {
+	if s.domain.Vault == nil {
+		return errNoVault
+	}
+	code, err := s.client.CodeAt(ctx, account, nil)
+	_, isDelegated := types.ParseDelegation(code)
+	if len(code) > 0 && !isDelegated {
+		return fmt.Errorf("account %s is a contract, so it has no key that could withdraw the deposit", account)
+	}
+	return err
+}
+
+// checkDepositCredited reads the receipt each time, because a reorganization can give the deposit another number.
+func checkDepositCredited(ctx context.Context, s *l1Session, transactionHash protocol.Hash) error {
+	summary, summaryError := s.arbiter.GetSummary(ctx)
+	number, numberError := s.client.GetDepositNumber(ctx, transactionHash)
+	err := errors.Join(summaryError, numberError)
+	if err == nil && number > summary.DepositCount {
+		return fmt.Errorf("deposit %d is on L1, and will be credited without another transaction", number)
+	}
+	return err
+}
+
+func newL1ClaimCommand() *cli.Command {
+	var transfer vaultTransfer
+	return &cli.Command{
+		Name:  "claim",
+		Usage: "send the rewards and withdrawn bonds that the vault holds for an address to that address",
+		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(
+			cliutil.NewTextFlag("account", "`ADDRESS` to pay (default: that of --keystore)", &transfer.Account),
+			&cli.BoolFlag{Name: "wait", Usage: "first wait until a relayer has delivered all payouts made so far"},
+		)...),
+		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+			if s.domain.Vault == nil {
+				return errNoVault
+			}
+			transfer.Account = cmp.Or(transfer.Account, s.wallet.Address())
+			if s.command.Bool("wait") {
+				err := waitForPayouts(ctx, s, contracts)
+				if err != nil {
+					return err
+				}
+			}
+			credit, err := contracts.GetCredit(ctx, transfer.Account)
+			if err != nil {
+				return err
+			}
+			if credit.IsZero() {
+				return fmt.Errorf("the vault holds no payout for %s; --wait includes those that are on their way",
+					transfer.Account)
+			}
+			receipt, err := s.wallet.Send(ctx, contracts.NewClaimCall(transfer.Account))
+			if err != nil {
+				return err
+			}
+			transfer.Amount = l1.GetClaimedAmount(receipt)
+			transfer.TransactionHash = receipt.TxHash
+			return transfer.print(s.command, "claimed")
+		}),
+	}
+}
+
+func waitForPayouts(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+	summary, err := s.getSummary(ctx)
+	if err != nil {
+		return err
+	}
+	return service.WaitUntil(ctx, l1PollInterval, func() error {
+		progress, err := contracts.GetProgress(ctx, nil)
+		if err == nil && progress.PayoutCount < uint64(summary.PayoutCount) {
+			return fmt.Errorf("the vault has %d of %d payouts; anyone can deliver the rest with `arbiter relayer`",
+				progress.PayoutCount, summary.PayoutCount)
+		}
+		return err
+	})
+}
+
+// findVault returns the contracts of a deployment that has a vault, for a command with newL1URLFlag.
+func findVault(
+	ctx context.Context, command *cli.Command, network config.Network, domain *protocol.Domain,
+) (*l1.Contracts, error) {
+	client, err := newL1Client(command, network)
+	if err != nil {
+		return nil, fmt.Errorf("the genesis has a vault: %w", err)
+	}
+	return client.FindContracts(ctx, domain, network.Portal)
+}
+
+// newVaultCheck returns the part of `arbiter audit` that compares the vault, if there is one, with the ledger.
+func newVaultCheck(command *cli.Command, network config.Network, domain *protocol.Domain, ledger l1.Ledger) audit.Check {
+	return func(ctx context.Context, report *audit.Report) error {
+		if domain.Vault == nil {
+			return nil
+		}
+		contracts, err := findVault(ctx, command, network, domain)
+		if errors.Is(err, l1.ErrNotDeployed) && report.Summary.DepositCount == 0 {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		violations, err := contracts.AuditVault(ctx, ledger)
+		for _, detail := range violations {
+			report.Violations = append(report.Violations, audit.Finding{Subject: "vault", Detail: detail})
+		}
+		return err
+	}
+}

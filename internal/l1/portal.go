@@ -1,0 +1,122 @@
+package l1
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/holiman/uint256"
+
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// ErrPaymentFails means that the portal would mark a withdrawal as finalized without paying it.
+var ErrPaymentFails = errors.New("the portal lacks the ETH or the target rejects it, so finalizing would lose it")
+
+// estimationAddress is the only sender for which the portal reverts if a withdrawal's payment fails.
+var estimationAddress = protocol.Address{19: 1}
+
+// Game is an entry of the factory's list.
+type Game struct {
+	// Index is the position in that list, which is not the epoch.
+	Index         *big.Int
+	L2BlockNumber protocol.Uint64
+}
+
+// gameSearchResult is IDisputeGameFactory.GameSearchResult.
+type gameSearchResult struct {
+	Index     *big.Int
+	Metadata  [32]byte
+	Timestamp uint64
+	RootClaim [32]byte
+	ExtraData []byte
+}
+
+// withdrawalTransaction is Types.WithdrawalTransaction.
+type withdrawalTransaction struct {
+	Nonce           *big.Int
+	Sender, Target  protocol.Address
+	Value, GasLimit *big.Int
+	Data            []byte
+}
+
+// FindGame returns the deployment's latest game, or an error if that does not cover an L2 block yet.
+func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64) (Game, error) {
+	nextEpoch, epochError := Read[uint64](ctx, c.Relay, "nextEpoch")
+	count, countError := Read[*big.Int](ctx, c.Factory, "gameCount")
+	if err := errors.Join(epochError, countError); err != nil {
+		return Game{}, err
+	}
+	epoch := max(1, c.Domain.EpochOfBlock(l2BlockNumber))
+	var games []gameSearchResult
+	var err error
+	if uint64(epoch) < nextEpoch && count.Sign() > 0 {
+		one := big.NewInt(1)
+		games, err = Read[[]gameSearchResult](ctx, c.Factory, "findLatestGames",
+			GetGameType(c.Domain), count.Sub(count, one), one)
+	}
+	if len(games) == 0 {
+		return Game{}, errors.Join(fmt.Errorf("the root of epoch %d is not on L1 yet", epoch), err)
+	}
+	block := new(big.Int).SetBytes(games[0].ExtraData)
+	return Game{Index: games[0].Index, L2BlockNumber: protocol.Uint64(block.Uint64())}, nil
+}
+
+// IsFinalized reports whether the portal has finalized a withdrawal.
+func (c *Contracts) IsFinalized(ctx context.Context, withdrawal *opstack.Withdrawal) (bool, error) {
+	return Read[bool](ctx, c.Portal, "finalizedWithdrawals", withdrawal.Hash())
+}
+
+// IsProven reports whether submitter has proven a withdrawal against a game of this deployment.
+func (c *Contracts) IsProven(
+	ctx context.Context, withdrawal *opstack.Withdrawal, submitter protocol.Address,
+) (bool, error) {
+	type provenWithdrawal struct {
+		DisputeGameProxy protocol.Address
+		Timestamp        uint64
+	}
+	proof, err := Read[provenWithdrawal](ctx, c.Portal, "provenWithdrawals", withdrawal.Hash(), submitter)
+	if err != nil || proof.Timestamp == 0 {
+		return false, err
+	}
+	gameType, err := Read[uint32](ctx, c.Client.BindContract(gameArtifact(), proof.DisputeGameProxy), "gameType")
+	return gameType == GetGameType(c.Domain), err
+}
+
+// NewProveCall returns the call that proves a withdrawal against a game.
+func (c *Contracts) NewProveCall(withdrawal *opstack.Withdrawal, game Game, proof opstack.Proof) Call {
+	var nodes [][]byte
+	for _, node := range proof.WithdrawalProof {
+		nodes = append(nodes, node)
+	}
+	return c.Portal.NewCall("proveWithdrawalTransaction",
+		encodeWithdrawal(withdrawal), game.Index, proof.OutputRootProof, nodes)
+}
+
+// NewFinalizeCall returns the call that pays a withdrawal which submitter has proven. It fails unless the portal would
+// accept the call now, and returns ErrPaymentFails if the portal would accept it without paying.
+func (c *Contracts) NewFinalizeCall(
+	ctx context.Context, withdrawal *opstack.Withdrawal, submitter protocol.Address,
+) (Call, error) {
+	call := c.Portal.NewCall("finalizeWithdrawalTransactionExternalProof", encodeWithdrawal(withdrawal), submitter)
+	// Only this estimate includes the target's gas: for another sender, the call also succeeds if the target fails.
+	gas, err := c.Client.EstimateGas(ctx, ethereum.CallMsg{From: estimationAddress, To: &call.To, Data: call.Data})
+	data, _ := ethclient.RevertErrorData(err)
+	if slices.Equal(data, portalArtifact().ABI.Errors["GasEstimation"].ID.Bytes()[:4]) {
+		return Call{}, ErrPaymentFails
+	}
+	call.MinimumGas = gas
+	return call, explainRevert(err)
+}
+
+func encodeWithdrawal(w *opstack.Withdrawal) withdrawalTransaction {
+	return withdrawalTransaction{
+		Nonce: (*uint256.Int)(&w.Nonce).ToBig(), Sender: w.Sender, Target: w.Target,
+		Value: ToWei(w.Value), GasLimit: (*uint256.Int)(&w.GasLimit).ToBig(), Data: w.Data,
+	}
+}

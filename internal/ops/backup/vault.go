@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+// Vault is the part of *l1.Contracts that a restore reads.
+type Vault interface {
+	GetVaultState(ctx context.Context) (l1.VaultState, error)
+	ListFinalizedDeposits(ctx context.Context, skipCount protocol.Uint64) ([]l1.Deposit, error)
+	ListCreditedPayouts(ctx context.Context, first, last protocol.Uint64) ([]protocol.Payout, error)
+}
+
+// RecordExtender appends to record what neither it nor the source's state has.
+type RecordExtender func(record *protocol.BridgeRecord, source tournament.Archive, summary protocol.Summary) error
+
+// NewVaultExtender returns an extender that adds the payouts which the vault has credited, and the deposits that fund
+// them. A cluster that lacked one would make other payouts in its place, and the vault would refuse them all for good.
+func NewVaultExtender(ctx context.Context, domain *protocol.Domain, vault Vault) RecordExtender {
+	return func(record *protocol.BridgeRecord, source tournament.Archive, summary protocol.Summary) error {
+		record.Deposits = appendRemainingItems(record.Deposits, source.GetDeposits)
+		record.Payouts = appendRemainingItems(record.Payouts, source.GetPayouts)
+		state, err := vault.GetVaultState(ctx)
+		if err != nil {
+			return err
+		}
+		firstLost := protocol.Uint64(len(record.Payouts) + 1)
+		payouts, payoutsError := vault.ListCreditedPayouts(ctx, firstLost, protocol.Uint64(state.PayoutCount))
+		deposits, depositsError := vault.ListFinalizedDeposits(ctx, protocol.Uint64(len(record.Deposits)))
+		err = errors.Join(payoutsError, depositsError)
+		if err == nil {
+			err = appendLostPayouts(domain, record, findLastSequence(record, summary), deposits, payouts)
+		}
+		if err != nil {
+			return err
+		}
+		var hash protocol.Hash
+		for _, payout := range record.Payouts[:state.PayoutCount] {
+			hash = protocol.ChainPayout(hash, payout)
+		}
+		if hash != state.PayoutHash {
+			return fmt.Errorf("the vault's %d payouts differ from those of the source or a bridge", state.PayoutCount)
+		}
+		return nil
+	}
+}
+
+// appendRemainingItems appends the items of a numbered list that follow those in items.
+func appendRemainingItems[T any](items []T, getPage func(protocol.Uint64, int) protocol.Page[T]) []T {
+	for {
+		page := getPage(protocol.Uint64(len(items)+1), protocol.MaxPageSize)
+		items = append(items, page.Items...)
+		if page.Next == nil {
+			return items
+		}
+	}
+}
+
+func findLastSequence(record *protocol.BridgeRecord, summary protocol.Summary) protocol.Uint64 {
+	sequence := summary.SubmissionCount
+	for _, deposit := range record.Deposits {
+		sequence = max(sequence, deposit.Sequence)
+	}
+	for _, payout := range record.Payouts {
+		sequence = max(sequence, payout.Sequence)
+	}
+	return sequence
+}
+
+// appendLostPayouts reconstructs an order of deposits and payouts, which L1 does not record. Each payout is a known
+// share of its source's balance, so the deposits that bring that share to its amount must precede it.
+func appendLostPayouts(
+	domain *protocol.Domain, record *protocol.BridgeRecord, sequence protocol.Uint64,
+	deposits []l1.Deposit, payouts []protocol.Payout,
+) error {
+	balances := sumBalances(record)
+	for index, payout := range payouts {
+		for !isFunded(domain, balances[payout.Source], payouts[index:]) {
+			if len(deposits) == 0 {
+				return fmt.Errorf("the L1 node has not finalized the deposits that fund payout %d", payout.Number)
+			}
+			deposit := deposits[0]
+			deposits = deposits[1:]
+			sequence++
+			entry := protocol.DepositRecord{Number: deposit.Number, Deposit: deposit.ToDeposit(), Sequence: sequence}
+			record.Deposits = append(record.Deposits, entry)
+			balances[deposit.Account], _ = balances[deposit.Account].Add(deposit.Amount)
+		}
+		switch count := len(record.Payouts); {
+		case payout.Kind == protocol.PayoutRefund: // It shares the sequence of its deposit.
+			payout.Sequence = record.Deposits[len(record.Deposits)-1].Sequence
+		case count > 0 && record.Payouts[count-1].Kind == protocol.PayoutReward: // It is the rest of that forfeit.
+			payout.Sequence = record.Payouts[count-1].Sequence
+		default:
+			sequence++
+			payout.Sequence = sequence
+		}
+		record.Payouts = append(record.Payouts, payout)
+		balances[payout.Source] = balances[payout.Source].Sub(payout.Amount)
+	}
+	return nil
+}
+
+// isFunded reports whether a balance is high enough to yield the first of the payouts.
+func isFunded(domain *protocol.Domain, balance protocol.Amount, payouts []protocol.Payout) bool {
+	required := payouts[0].Amount
+	switch {
+	case payouts[0].Kind != protocol.PayoutReward:
+	case len(payouts) > 1: // The treasury's part follows, and gives the exact balance.
+		required, _ = required.Add(payouts[1].Amount)
+	default:
+		balance = balance.Percent(uint64(domain.ProverSharePercent))
+	}
+	return balance.Cmp(required) >= 0
+}
+
+func sumBalances(record *protocol.BridgeRecord) map[protocol.Address]protocol.Amount {
+	balances := map[protocol.Address]protocol.Amount{}
+	for _, deposit := range record.Deposits {
+		balances[deposit.Account], _ = balances[deposit.Account].Add(deposit.Amount)
+	}
+	for _, payout := range record.Payouts {
+		balances[payout.Source] = balances[payout.Source].Sub(payout.Amount)
+	}
+	return balances
+}
