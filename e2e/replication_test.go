@@ -114,6 +114,8 @@ func (h *harness) startDepositWriters(ctx context.Context, writerCount int) <-ch
 			for ctx.Err() == nil {
 				if result, err := replica.SignAndSubmit(ctx, h.Custodian, newUniqueDeposit()); err == nil {
 					results <- result
+				} else {
+					time.Sleep(time.Millisecond)
 				}
 			}
 		})
