@@ -201,13 +201,14 @@ func (h *upgradeHarness) appointRoles() {
 			require.NoError(h.t, os.WriteFile(process.GetConfigPath(), text, 0o600))
 		})
 	}
-	parameters := h.waitForRules(func(rules protocol.Rules) bool { return len(rules.Parameters.Governors) > 0 }).Parameters
+	rules := h.waitForRules(func(rules protocol.Rules) bool { return len(rules.Parameters.Governors) > 0 })
+	parameters := rules.Parameters
 	for _, agent := range h.GetProcesses(deployment.Proposer, deployment.Prover) {
 		parameters.Vanguards = append(parameters.Vanguards, agent.Signer)
 	}
 	parameters.Bridges = []protocol.Address{upgraded.GetInstances(deployment.Bridge)[0].Signer}
 	parameters.FallbackWindowMs = protocol.Uint64(time.Hour.Milliseconds())
-	action := &protocol.Governance{Number: 1, Change: &parameters}
+	action := &protocol.Governance{Number: rules.GovernanceCount + 1, Change: &parameters}
 	action.Signatures = []protocol.Signature{governor.SignDigest(h.Domain.HashGovernance(action))}
 	_, err = h.Client.SignAndSubmit(h.ctx, governor, &protocol.Submission{Governance: action})
 	require.NoError(h.t, err)

@@ -16,7 +16,8 @@ func newCompareCommand() *cli.Command {
 		Name:  "compare",
 		Usage: "measure writes, reads and failover of arbiter and of etcd",
 		Flags: []cli.Flag{
-			&cli.StringFlag{Name: "etcd", Value: "etcd", TakesFile: true, Usage: "`PATH` of the etcd server"},
+			&cli.StringFlag{Name: "etcd", Value: "etcd", TakesFile: true, Usage: "`PATH` of the etcd server, or none"},
+			&cli.StringSliceFlag{Name: "phases", Value: compare.AllPhases, Usage: "comma-separated `NAMES` of the measurements"},
 			&cli.Uint64Flag{Name: "seed", Value: 1, Destination: &options.Seed, Usage: "seed of the payloads"},
 			&cli.IntFlag{Name: "clients", Value: 256, Destination: &options.Clients, Usage: "concurrent requests"},
 			&cli.IntFlag{Name: "connections", Value: 12, Destination: &options.Connections, Usage: "connections that the clients share"},
@@ -26,8 +27,12 @@ func newCompareCommand() *cli.Command {
 		},
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) (err error) {
 			options.ArbiterBinary, options.Directory, options.Logger = space.binary, space.directory, space.logger
-			if options.EtcdBinary, err = findProgram("etcd", command.String("etcd")); err != nil {
-				return err
+			options.Phases = command.StringSlice("phases")
+			if path := command.String("etcd"); path != "none" {
+				options.EtcdBinary, err = findProgram("etcd", path)
+				if err != nil {
+					return err
+				}
 			}
 			report, err := compare.Run(ctx, options)
 			if err != nil {

@@ -30,6 +30,8 @@ type AgeReport struct {
 	Violations []string  `json:"violations"`
 	Young      AgeSample `json:"young"`
 	Old        AgeSample `json:"old"`
+	// RunningRSSSeriesBytes holds the memory of the replica that is never restarted, after each tenth of the epochs.
+	RunningRSSSeriesBytes []uint64 `json:"runningRssSeriesBytes"`
 }
 
 // AgeSample describes a replica with a number of resolved epochs.
@@ -81,6 +83,9 @@ func MeasureAge(ctx context.Context, options cluster.Options, epochCount int) (*
 		for int(r.chain.LastEpoch) < sample.ResolvedEpochs {
 			if err := r.resolveEpochs(ctx, min(epochsPerBatch, sample.ResolvedEpochs-int(r.chain.LastEpoch))); err != nil {
 				return nil, err
+			}
+			if int(r.chain.LastEpoch) >= (len(report.RunningRSSSeriesBytes)+1)*epochCount/youngFraction {
+				report.RunningRSSSeriesBytes = append(report.RunningRSSSeriesBytes, readRSSBytes(ctx, replicas.Replicas[0]))
 			}
 		}
 		if err := r.measureReplica(ctx, sample); err != nil {

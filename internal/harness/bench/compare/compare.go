@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,12 +26,19 @@ const (
 	phaseTimeout          = 5 * time.Minute
 )
 
+// AllPhases names the measurements: 2 KB writes and reads, 115 KB writes, and two kinds of failover.
+var AllPhases = []string{"small", "large", "kill", "pause"}
+
 // Options configures a comparison. docs/benchmarks.md explains each field under the name of its flag.
 type Options struct {
-	ArbiterBinary, EtcdBinary string
-	Directory                 string
-	Logger                    *slog.Logger
-	Seed                      uint64
+	ArbiterBinary string
+	// EtcdBinary is empty if only arbiter is measured.
+	EtcdBinary string
+	// Phases is a subset of AllPhases.
+	Phases    []string
+	Directory string
+	Logger    *slog.Logger
+	Seed      uint64
 	// Clients is the number of concurrent requests, spread over Connections.
 	Clients, Connections int
 	Writes               int
@@ -89,30 +97,51 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	); err != nil {
 		return nil, err
 	}
+	for _, phase := range options.Phases {
+		if !slices.Contains(AllPhases, phase) {
+			return nil, fmt.Errorf("--phases has %q, expected some of %q", phase, AllPhases)
+		}
+	}
 	c := &comparison{Options: options}
 	report := &c.report
 	largeBytes := replicaCount * c.Writes / largeWriteFraction * largePayloadBytes
-	if report.DiskSyncedBytesPerSecond, err = measureDiskBandwidth(c.Directory, largeBytes); err != nil {
+	report.DiskSyncedBytesPerSecond, err = measureDiskBandwidth(c.Directory, largeBytes)
+	if err != nil {
 		return nil, fmt.Errorf("measure the disk: %w", err)
 	}
-	arbiter := contender{"arbiter", c.startArbiter}
-	etcd := contender{"etcd", c.newEtcdStarter(0)}
-	tunedEtcd := contender{"etcd with arbiter's timeouts", c.newEtcdStarter(replica.DefaultElectionTimeout)}
-	for _, phase := range []func() error{
-		func() error { return c.measureSmallPayloads(ctx, etcd, &report.Etcd) },
-		func() error { return c.measureSmallPayloads(ctx, arbiter, &report.Arbiter) },
-		func() error { return c.measureLargePayloads(ctx, etcd, &report.Etcd) },
-		func() error { return c.measureLargePayloads(ctx, arbiter, &report.Arbiter) },
-		func() error { return c.measureFailovers(ctx, etcd, &report.Etcd.Failovers) },
-		func() error { return c.measureFailovers(ctx, arbiter, &report.Arbiter.Failovers) },
-		func() error { return c.measureFailovers(ctx, tunedEtcd, &report.EtcdWithArbiterTimeouts) },
-	} {
-		if err := phase(); err != nil {
+	for _, phase := range c.Phases {
+		if err := c.runPhase(ctx, phase); err != nil {
 			return nil, err
 		}
 	}
 	report.Violations = c.violations.ListMessages()
 	return report, nil
+}
+
+func (c *comparison) runPhase(ctx context.Context, phase string) error {
+	report := &c.report
+	hasEtcd := c.EtcdBinary != ""
+	if hasEtcd {
+		if err := c.measurePhase(ctx, phase, contender{"etcd", c.newEtcdStarter(0)}, &report.Etcd); err != nil {
+			return err
+		}
+	}
+	err := c.measurePhase(ctx, phase, contender{"arbiter", c.startArbiter}, &report.Arbiter)
+	if err != nil || !hasEtcd {
+		return err
+	}
+	tunedEtcd := contender{"etcd with arbiter's timeouts", c.newEtcdStarter(replica.DefaultElectionTimeout)}
+	return c.measureFailovers(ctx, phase, tunedEtcd, &report.EtcdWithArbiterTimeouts)
+}
+
+func (c *comparison) measurePhase(ctx context.Context, phase string, contender contender, figures *Figures) error {
+	switch phase {
+	case "small":
+		return c.measureSmallPayloads(ctx, contender, figures)
+	case "large":
+		return c.measureLargePayloads(ctx, contender, figures)
+	}
+	return c.measureFailovers(ctx, phase, contender, &figures.Failovers)
 }
 
 // withSystem runs one phase on a new cluster, and then verifies every write that it acknowledged.

@@ -18,19 +18,22 @@ const (
 	reservedWriteCount = int(failoverTimeout / failoverProbeInterval)
 )
 
-func (c *comparison) measureFailovers(ctx context.Context, contender contender, figures *Failovers) (err error) {
-	if c.FailoverTrials == 0 {
-		return nil
+// measureFailovers does nothing in a phase without a failover.
+func (c *comparison) measureFailovers(ctx context.Context, phase string, contender contender, f *Failovers) (err error) {
+	switch {
+	case c.FailoverTrials == 0:
+	case phase == "kill":
+		f.FailoverMs, f.FailoverTrialsMs, err = c.runFailoverTrials(ctx, contender, syscall.SIGKILL)
+	case phase == "pause":
+		f.PausedFailoverMs, f.PausedFailoverTrialsMs, err = c.runFailoverTrials(ctx, contender, syscall.SIGSTOP)
 	}
-	c.Logger.Info("measuring failover", "system", contender.name)
-	if figures.FailoverMs, figures.FailoverTrialsMs, err = c.runFailoverTrials(ctx, contender, syscall.SIGKILL); err != nil {
-		return err
-	}
-	figures.PausedFailoverMs, figures.PausedFailoverTrialsMs, err = c.runFailoverTrials(ctx, contender, syscall.SIGSTOP)
 	return err
 }
 
-func (c *comparison) runFailoverTrials(ctx context.Context, contender contender, signal syscall.Signal) (medianMs float64, trialsMs []float64, err error) {
+func (c *comparison) runFailoverTrials(
+	ctx context.Context, contender contender, signal syscall.Signal,
+) (medianMs float64, trialsMs []float64, err error) {
+	c.Logger.Info("measuring failover", "system", contender.name, "signal", signal)
 	size := workloadSize{c.Writes/failoverWriteFraction + reservedWriteCount, smallSegmentCount}
 	for range c.FailoverTrials {
 		err := c.withSystem(ctx, contender, size, func(ctx context.Context, running system) error {
