@@ -83,6 +83,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	group.Go(func() error { return member.Run(ctx, peerListener) })
 	group.Go(func() error { return api.Serve(ctx, rpcListener, apiOptions) })
 	group.Go(func() error { return bonds.Run(ctx) })
+	group.Go(func() error { return limitGarbage(ctx) })
 	return group.Wait()
 }
 
