@@ -23,6 +23,9 @@ type checker struct {
 	acknowledged []*write
 	// operations holds the calls that the replay has yet to linearize.
 	operations []operation
+	// latestTimeMs is the arbiter time that the replay is advancing to, which the model's state can't outlast.
+	latestTimeMs protocol.Uint64
+	traces       map[protocol.Address]*withdrawalTrace
 	lists
 	// sessions holds the number of the last delivery of each session.
 	sessions  map[string]protocol.Uint64
@@ -34,10 +37,20 @@ type checker struct {
 
 func newChecker(header Header, domain *protocol.Domain) *checker {
 	return &checker{
-		header: header, domain: domain, model: newModel(domain), lists: newLists(),
-		report: Report{Violations: []Violation{}, FaultsInjected: map[string]int{}}, violationCounts: map[Promise]int{},
-		periods: map[PeriodKind][]Period{}, references: map[protocol.Uint64][]protocol.Hash{},
-		writes: map[protocol.Hash]*write{}, sessions: map[string]protocol.Uint64{}, certified: map[string]bool{},
+		header: header,
+		domain: domain,
+		model:  newModel(domain),
+		lists:  newLists(),
+		report: Report{
+			Violations: []Violation{}, FaultsInjected: map[string]int{}, Rejections: map[protocol.Reason]int{},
+		},
+		violationCounts: map[Promise]int{},
+		periods:         map[PeriodKind][]Period{},
+		references:      map[protocol.Uint64][]protocol.Hash{},
+		writes:          map[protocol.Hash]*write{},
+		traces:          map[protocol.Address]*withdrawalTrace{},
+		sessions:        map[string]protocol.Uint64{},
+		certified:       map[string]bool{},
 	}
 }
 
@@ -49,6 +62,7 @@ func Check(history *History) (Report, error) {
 	}
 	c := newChecker(history.Header, domain)
 	c.indexRecords(history.Records)
+	c.indexInternalCommands()
 	c.checkDurability()
 	c.checkMinorityRefusal()
 	c.checkResumption()
@@ -56,12 +70,20 @@ func Check(history *History) (Report, error) {
 		c.checkRoots()
 		c.checkLedgerLists()
 		c.checkEvents()
-		c.checkDelayBound()
+		c.checkReleases()
+		c.checkRuleVersion()
+		c.checkDelays()
 	}
+	c.checkServedRoots()
+	c.checkWithdrawals()
+	c.checkLoad()
 	c.checkWindows()
 	c.report.AcknowledgedWrites = len(c.acknowledged)
 	c.report.ResolvedEpochs = int(c.model.getResolvedEpoch())
 	c.report.Eliminations = len(c.model.eliminations)
+	c.report.RuleVersion = int(c.model.ruleVersion)
+	loadTime := max(time.Second, measureOverlap(c.periods[PeriodLoad], 0, never))
+	c.report.WritesPerSecond = int(float64(len(c.acknowledged)) / loadTime.Seconds())
 	return c.report, nil
 }
 
@@ -76,9 +98,13 @@ func (c *checker) indexRecords(records []Record) {
 		case record.Period != nil:
 			c.periods[record.Period.Kind] = append(c.periods[record.Period.Kind], *record.Period)
 		case record.Reference != nil:
-			c.references[record.Reference.Epoch] = record.Reference.Checkpoints
+			c.indexReference(record.Reference)
 		case record.Failure != "":
 			c.reportViolation(PromiseRecovery, "%s", record.Failure)
+		case record.Junk > 0:
+			c.report.JunkSentPerMinute = record.Junk
+		default:
+			c.indexWithdrawalRecord(record)
 		}
 	}
 	for _, period := range c.periods[PeriodFault] {

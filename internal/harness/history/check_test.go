@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,9 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.addCall(f.results[1], methodSubmit).Params = f.findCall(methodSubmit).Params
 		}},
 		"wrong sender is accepted": {PromiseRules, func(f *fixture) {
+			f.insertSubmission(protocol.Submission{BridgeControl: &protocol.BridgeControl{Action: protocol.BridgeResume}})
+		}},
+		"wrong sender gets another submission's result": {PromiseRules, func(f *fixture) {
 			f.addCall(f.results[0], methodSubmit, f.sign(f.attacker, protocol.Submission{Seal: &protocol.Seal{Epoch: 2}}).Submission)
 		}},
 		"withdrawal is wrongly refused": {PromiseWithdrawal, func(f *fixture) {
@@ -51,7 +55,8 @@ func TestCheckReportsEachViolation(t *testing.T) {
 		"window runs during an outage":   {PromiseWindow, func(f *fixture) { f.addPeriod(PeriodOutage, time.Second, 2100*time.Millisecond) }},
 		"root resolves before its deadline": {PromiseWindow, func(f *fixture) {
 			editItems(f, "arbiter_getEvents", func(events []protocol.Event) []protocol.Event {
-				events[len(events)-2].TimeMs = events[len(events)-2].DeadlineMs - 1
+				index := slices.IndexFunc(events, func(event protocol.Event) bool { return event.Kind == protocol.EventResolved })
+				events[index].TimeMs = events[index].DeadlineMs - 1
 				return events
 			})
 		}},
@@ -75,11 +80,11 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.addCall(protocol.Account{Address: f.attacker.Address()}, "arbiter_getAccount", f.attacker.Address())
 		}},
 		"faulty claim is pending": {PromiseLinearizability, func(f *fixture) {
-			f.addCall(protocol.Claim{Status: protocol.StatusPending}, "arbiter_getClaim", f.model.removedIDs[0])
+			f.addCall(protocol.Claim{Status: protocol.StatusPending}, "arbiter_getClaim", f.results[4].ClaimID)
 		}},
 		"read shows a write that was not sent yet": {PromiseLinearizability, func(f *fixture) {
 			f.now = 0
-			f.addCall(f.model.describeLedger(), "arbiter_getLedger")
+			f.addCall(f.model.ledger, "arbiter_getLedger")
 		}},
 		"reads go backward during a write": {PromiseLinearizability, func(f *fixture) { addReadsDuringFirstDeposit(f, 10, 0) }},
 		"replica ignores the seen epoch":   {PromiseMonotonicReads, func(f *fixture) { f.addCall(f.getRoot(0), methodGetRoot, "latest", protocol.Uint64(1)) }},
@@ -99,6 +104,38 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			})
 		}},
 		"epoch resolves late": {PromiseDelayBound, func(f *fixture) { f.Header.ProofTime = time.Millisecond }},
+		"a fault that stops no commit delays an epoch": {PromiseDelayBound, func(f *fixture) {
+			f.Header.ProofTime = 100 * time.Millisecond
+			f.addPeriod(PeriodFault, 0, f.now)
+		}},
+		"honest proposal is late": {PromiseHonestProposal, func(f *fixture) { f.Header.ProofTime = callDuration }},
+		"parameters are wrong": {PromiseRules, func(f *fixture) {
+			rules := f.Header.Genesis.GetInitialRules()
+			rules.Parameters.Vanguards = nil
+			f.addCall(protocol.Config{Rules: rules}, "arbiter_getConfig")
+		}},
+		"rollup node loses a withdrawal": {PromiseRollupDurability, func(f *fixture) { f.addInclusion(0) }},
+		"rollup nodes differ":            {PromiseRollupDurability, func(f *fixture) { f.addInclusion(2) }},
+		"rollup minority acknowledges":   {PromiseRollupDurability, func(f *fixture) { f.addPeriod(PeriodIsolated, 0, 1) }},
+		"withdrawal is paid twice":       {PromiseReleasedOnce, func(f *fixture) { f.addBalance(14, false) }},
+		"bridge forgets a payment":       {PromiseReleasedOnce, func(f *fixture) { f.addBalance(0, true) }},
+		"two claims succeed": {PromiseReleasedOnce, func(f *fixture) {
+			f.addRecord(Record{BridgeClaim: &BridgeClaim{Target: testWithdrawal.Target, ReleaseNumber: 1}})
+		}},
+		"release has no withdrawal": {PromiseReleasedOnce, func(f *fixture) {
+			f.insertSubmission(protocol.Submission{Release: &protocol.Release{WithdrawalHash: hashName("false"), Epoch: 1}})
+		}},
+		"bridge pauses itself": {PromiseNoFalsePause, func(f *fixture) {
+			f.insertSubmission(protocol.Submission{BridgeControl: &protocol.BridgeControl{Action: protocol.BridgePause}})
+		}},
+		"rule version rises early": {PromiseRuleVersion, func(f *fixture) {
+			f.addPeriod(PeriodOldReplica, 0, time.Minute)
+			editItems(f, "arbiter_getEvents", func(events []protocol.Event) []protocol.Event {
+				events[0].RuleVersion = protocol.RuleVersion2
+				return events
+			})
+		}},
+		"attack is too small": {PromiseCompleteHistory, func(f *fixture) { f.Header.Load.MaxPendingClaims = 3 }},
 		"state hashes differ": {PromiseStateHash, func(f *fixture) {
 			f.addCall(protocol.Status{AppliedIndex: 7, StateHash: hashName("a")}, "arbiter_getStatus")
 			f.addCall(protocol.Status{AppliedIndex: 7, StateHash: hashName("b")}, "arbiter_getStatus")

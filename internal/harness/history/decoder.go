@@ -76,8 +76,10 @@ func (d *decoder) decodeResponse(messageType int, data []byte) {
 			continue
 		}
 		delete(d.pending, string(response.ID))
-		call.End, call.Result = d.recorder.Now(), response.Result
-		call.Reason, call.Error = response.Error.Data.Reason, response.Error.Message
+		call.End = d.recorder.Now()
+		call.Result = response.Result
+		call.Reason = response.Error.Data.Reason
+		call.Error = response.Error.Message
 		d.recorder.Add(Record{Call: call})
 		if call.Method == "arbiter_subscribe" && call.Result != nil {
 			d.subscriptions[string(call.Result)] = call

@@ -32,15 +32,17 @@ func Read(input io.Reader) (*History, error) {
 	if err := decoder.Decode(&history.Header); err != nil {
 		return nil, fmt.Errorf("read the history header: %w", err)
 	}
-	if history.Header.Version != Version {
-		return nil, fmt.Errorf("%w %d, expected %d", ErrUnsupportedVersion, history.Header.Version, Version)
+	if history.Header.Version < 1 || history.Header.Version > Version {
+		return nil, fmt.Errorf("%w %d, expected 1 to %d", ErrUnsupportedVersion, history.Header.Version, Version)
 	}
 	decoder.DisallowUnknownFields()
 	for {
 		var record Record
-		if err := decoder.Decode(&record); errors.Is(err, io.EOF) {
+		err := decoder.Decode(&record)
+		if errors.Is(err, io.EOF) {
 			return history, nil
-		} else if err != nil {
+		}
+		if err != nil {
 			return nil, fmt.Errorf("read history record %d: %w", len(history.Records)+1, err)
 		}
 		history.Records = append(history.Records, record)

@@ -2,7 +2,9 @@ package history
 
 import (
 	"bytes"
+	"compress/bzip2"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
@@ -25,8 +27,25 @@ func TestReadReversesWrite(t *testing.T) {
 
 	_, err = Read(bytes.NewReader(encoded[:len(encoded)-5]))
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	_, err = Read(strings.NewReader(`{"version":2}`))
+	_, err = Read(strings.NewReader(`{"version":3}`))
 	require.ErrorIs(t, err, ErrUnsupportedVersion)
+}
+
+// The file and the expected counts are from `arbiter-bench chaos --seed 5 --duration 1s --faults kill` at 41e9406.
+func TestVersion1HistoryGivesItsOriginalReport(t *testing.T) {
+	input, err := os.Open("testdata/version1.jsonl.bz2")
+	require.NoError(t, err)
+	defer input.Close()
+	history, err := Read(bzip2.NewReader(input))
+	require.NoError(t, err)
+	require.Equal(t, 1, history.Header.Version)
+	report, err := Check(history)
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Equal(t, []int{327, 4, 8, 2735}, []int{
+		report.AcknowledgedWrites, report.ResolvedEpochs, report.Eliminations, report.Deliveries,
+	})
+	require.GreaterOrEqual(t, report.LinearizedCalls, 1543)
 }
 
 func FuzzReadAndCheck(f *testing.F) {

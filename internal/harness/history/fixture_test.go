@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +16,8 @@ const (
 	testWindowMs = 3000
 )
 
-// fixture is the history of a correct one-replica cluster: one disputed epoch, a withdrawal and the final reads.
+// fixture is the history of a correct one-replica cluster: one disputed epoch, the withdrawal of a bond, a released
+// rollup withdrawal and the final reads.
 type fixture struct {
 	*History
 	t                *testing.T
@@ -23,6 +25,8 @@ type fixture struct {
 	honest, attacker *protocol.Signer
 	now              time.Duration
 	results          []protocol.Result
+	// beforeFinalReads holds the length of Records before addFinalReads.
+	beforeFinalReads int
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -31,6 +35,7 @@ func newFixture(t *testing.T) *fixture {
 	domain, err := protocol.NewDomain(protocol.Genesis{
 		ChainID: 1, BlocksPerEpoch: 1, BlocksPerSegment: 1, WindowMs: testWindowMs, Bond: protocol.NewAmount(10), ProverSharePercent: 50,
 		Sequencer: honest.Address(), Custodian: honest.Address(), Treasury: deriveAddress("treasury"), Executors: addresses,
+		RuleVersion: protocol.RuleVersion2, Vanguards: addresses, Bridges: addresses,
 	})
 	require.NoError(t, err)
 	header := Header{Version: Version, Genesis: domain.Genesis, Signers: addresses, HonestAccounts: addresses, ProofTime: time.Second}
@@ -51,8 +56,42 @@ func newFixture(t *testing.T) *fixture {
 	f.submit(honest, protocol.Submission{Withdraw: &protocol.Withdraw{Version: f.model.getAccount(honest.Address()).version}})
 	f.addPeriod(PeriodLoad, 0, f.now)
 	f.Records = append(f.Records, Record{Reference: &Reference{Epoch: 1, Checkpoints: correct}})
+	f.addReleasedWithdrawal()
+	f.beforeFinalReads = len(f.Records)
 	f.addFinalReads()
 	return f
+}
+
+var testWithdrawal = Withdrawal{Node: "replica", Target: deriveAddress("target"), Value: protocol.NewAmount(7)}
+
+func (f *fixture) addRecord(record Record) { f.Records = append(f.Records, record) }
+
+func (f *fixture) addBalance(wei uint64, isFinal bool) {
+	balance := BridgeBalance{Target: testWithdrawal.Target, Balance: protocol.NewAmount(wei), IsFinal: isFinal}
+	f.addRecord(Record{BridgeBalance: &balance})
+}
+
+func (f *fixture) addInclusion(block protocol.Uint64) {
+	inclusion := testWithdrawal
+	inclusion.IsFinal = true
+	inclusion.Block = block
+	f.addRecord(Record{Withdrawal: &inclusion})
+}
+
+func (f *fixture) addReleasedWithdrawal() {
+	release := protocol.Release{Epoch: 1, Target: testWithdrawal.Target, Value: testWithdrawal.Value}
+	f.submit(f.honest, protocol.Submission{Release: &release})
+	f.addRecord(Record{Withdrawal: &testWithdrawal})
+	f.addRecord(Record{BridgeClaim: &BridgeClaim{Target: testWithdrawal.Target, ReleaseNumber: 1}})
+	f.addInclusion(1)
+	f.addBalance(7, true)
+}
+
+// insertSubmission adds a submission by the honest account before the final reads.
+func (f *fixture) insertSubmission(submission protocol.Submission) {
+	f.Records = f.Records[:f.beforeFinalReads]
+	f.submit(f.honest, submission)
+	f.addFinalReads()
 }
 
 func (f *fixture) addPeriod(kind PeriodKind, start, end time.Duration) {
@@ -119,17 +158,19 @@ func (f *fixture) addFinalReads() {
 	addPage(f, "arbiter_getPayouts", f.model.payouts, func(item *protocol.Payout) *protocol.Uint64 { return &item.Number })
 	addPage(f, "arbiter_getEliminations", f.model.eliminations, func(item *protocol.Elimination) *protocol.Uint64 { return &item.Number })
 
-	indexed := newChecker(f.Header, f.model.domain)
-	indexed.indexRecords(f.Records)
-	indexed.model = f.model
-	events := append(indexed.listExpectedEvents(), protocol.Event{Kind: protocol.EventRemoved, ClaimIDs: f.model.removedIDs})
+	addPage(f, "arbiter_getReleases", f.model.releases, func(item *protocol.ReleaseRecord) *protocol.Uint64 { return &item.Number })
+
+	events := slices.Clone(f.model.events)
+	var payoutNumber protocol.Uint64
 	for index := range events {
 		events[index].TimeMs = f.model.nowMs
+		if events[index].Kind == protocol.EventPaid {
+			payoutNumber++
+			events[index].PayoutNumber = payoutNumber
+		}
 	}
 	addPage(f, "arbiter_getEvents", events, func(item *protocol.Event) *protocol.Uint64 { return &item.Number })
-	summary := f.model.describeSummary()
-	summary.NowMs, summary.EventCount = f.model.nowMs, protocol.Uint64(len(events))
-	f.addCall(summary, "arbiter_getSummary")
+	f.addCall(f.model.describeSummary(protocol.Summary{EventCount: protocol.Uint64(len(events))}), "arbiter_getSummary")
 }
 
 func (f *fixture) findCall(method string) *Call {

@@ -11,8 +11,9 @@ import (
 	"arbiter/protocol"
 )
 
-// Version is the version of the file format.
-const Version = 1
+// Version is the version of the file format that Write produces. Version 2 adds the record kinds Withdrawal,
+// BridgeClaim, BridgeBalance and Junk, and optional header fields. It changes nothing that version 1 has.
+const Version = 2
 
 // History is the record of one run. Times are nanoseconds of one monotonic clock since the start of the run.
 //
@@ -33,6 +34,18 @@ type Header struct {
 	HonestAccounts []protocol.Address `json:"honestAccounts"`
 	// ProofTime is P: the time to compute one proof and commit it while nothing fails.
 	ProofTime time.Duration `json:"proofTime"`
+	// FirstGovernors is what the replicas' configuration names, if the genesis has no governors.
+	FirstGovernors *protocol.FirstGovernors `json:"firstGovernors,omitempty"`
+	// Load is what the run set out to do. A history that falls short of it is incomplete.
+	Load Load `json:"load,omitzero"`
+}
+
+// Load measures the size of a workload.
+type Load struct {
+	ReleasedWithdrawals int `json:"releasedWithdrawals"`
+	MaxPendingEpochs    int `json:"maxPendingEpochs"`
+	MaxPendingClaims    int `json:"maxPendingClaims"`
+	JunkSentPerMinute   int `json:"junkSentPerMinute"`
 }
 
 // Record is one entry of a history. Exactly one field is set.
@@ -41,6 +54,13 @@ type Record struct {
 	Delivery  *Delivery  `json:"delivery,omitempty"`
 	Period    *Period    `json:"period,omitempty"`
 	Reference *Reference `json:"reference,omitempty"`
+
+	Withdrawal    *Withdrawal    `json:"withdrawal,omitempty"`
+	BridgeClaim   *BridgeClaim   `json:"bridgeClaim,omitempty"`
+	BridgeBalance *BridgeBalance `json:"bridgeBalance,omitempty"`
+	// Junk is the achieved number of junk messages a minute. The messages themselves are not recorded, so one that
+	// takes effect is reported as a submission that no client sent.
+	Junk int `json:"junk,omitempty"`
 	// Failure is a process that exited by itself, or a cluster that did not recover from a fault.
 	Failure string `json:"failure,omitempty"`
 }
@@ -83,10 +103,12 @@ const (
 	PeriodDegraded PeriodKind = "degraded"
 	// PeriodOutage: no such majority exists, so the cluster must not make progress.
 	PeriodOutage PeriodKind = "outage"
-	// PeriodIsolated: the Targets are a minority that exchanges no data with the other replicas.
+	// PeriodIsolated: the Targets are a minority that exchanges no data with the other replicas or rollup nodes.
 	PeriodIsolated PeriodKind = "isolated"
 	// PeriodNoProver: no honest prover need be running and in sync with the rollup.
 	PeriodNoProver PeriodKind = "no_prover"
+	// PeriodOldReplica: a member's release knows only rule version 1, so the rule version must not rise.
+	PeriodOldReplica PeriodKind = "old_replica"
 )
 
 // Period is an interval of a run.

@@ -33,6 +33,8 @@ type lists struct {
 	deposits     observedList[protocol.DepositRecord]
 	payouts      observedList[protocol.Payout]
 	eliminations observedList[protocol.Elimination]
+	releases     observedList[protocol.ReleaseRecord]
+	rules        observedList[protocol.Rules]
 	stateHashes  observedList[protocol.Hash]
 }
 
@@ -48,6 +50,8 @@ func newLists() lists {
 		deposits:     newObservedList[protocol.DepositRecord]("deposit", PromiseConservation),
 		payouts:      newObservedList[protocol.Payout]("payout", PromisePayouts),
 		eliminations: newObservedList[protocol.Elimination]("elimination", PromisePayouts),
+		releases:     newObservedList[protocol.ReleaseRecord]("release", PromiseReleasedOnce),
+		rules:        newObservedList[protocol.Rules]("configuration version", PromiseRules),
 		stateHashes:  newObservedList[protocol.Hash]("the state hash at index", PromiseStateHash),
 	}
 }
@@ -106,7 +110,19 @@ func (c *checker) checkCompleteness() bool {
 		c.deposits.checkNumbers(c, 1, last.DepositCount),
 		c.payouts.checkNumbers(c, 1, last.PayoutCount),
 		c.eliminations.checkNumbers(c, 1, last.Ledger.EliminatedCount),
+		c.releases.checkNumbers(c, 1, last.ReleaseCount),
 	}, false)
+}
+
+func (c *checker) checkLoad() {
+	achieved := c.report.Load
+	required := c.header.Load
+	if achieved.ReleasedWithdrawals < required.ReleasedWithdrawals ||
+		achieved.MaxPendingEpochs < required.MaxPendingEpochs ||
+		achieved.MaxPendingClaims < required.MaxPendingClaims ||
+		achieved.JunkSentPerMinute < required.JunkSentPerMinute {
+		c.reportViolation(PromiseCompleteHistory, "the load reached %+v, expected at least %+v", achieved, required)
+	}
 }
 
 // compareMultisets reports each item that occurs a different number of times in actual and in expected.

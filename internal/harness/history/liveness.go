@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"arbiter/protocol"
 )
 
 const (
@@ -58,51 +56,4 @@ func subtractPeriods(period Period, excluded []Period) (parts []Period) {
 		}
 	}
 	return append(parts, period)
-}
-
-// checkDelayBound requires every sealed epoch to reach a client within W + N x P of its seal, plus one P for the
-// honest proposal. Time does not count while the cluster commits nothing or no prover runs. A fault can also cut the
-// agents off from the majority, so an epoch that overlaps any fault gets ResumeLimit more, once.
-func (c *checker) checkDelayBound() {
-	excluded := slices.DeleteFunc(c.listStalls(), func(stall Period) bool {
-		return stall.End-stall.Start < minStallDuration || measureOverlap(c.periods[PeriodFault], stall.Start, stall.End) == 0
-	})
-	excluded = append(excluded, c.periods[PeriodNoProver]...)
-	slices.SortFunc(excluded, func(a, b Period) int { return cmp.Compare(a.Start, b.Start) })
-	results := c.results.listValues()
-	for _, seal := range results {
-		w := c.writes[seal.ID]
-		if w.Seal == nil {
-			continue
-		}
-		if w.Seal.Epoch > c.model.getResolvedEpoch() {
-			c.reportViolation(PromiseDelayBound, "epoch %d was sealed and never resolved", w.Seal.Epoch)
-			continue
-		}
-		start, end := w.firstSent, c.roots.items[w.Seal.Epoch].firstSeen
-		delay := measureOverlap(subtractPeriods(Period{Start: start, End: end}, excluded), start, end)
-		attackerCount := c.countAttackers(results, w.Seal.Epoch, seal.Sequence)
-		bound := c.domain.Window() + time.Duration(attackerCount+1)*c.header.ProofTime
-		if measureOverlap(c.periods[PeriodFault], start, end) > 0 {
-			bound += ResumeLimit
-		}
-		if delay > bound {
-			c.reportViolation(PromiseDelayBound, "epoch %d was sealed at %s and resolved at %s: %s outside outages, limit %s for %d attackers",
-				w.Seal.Epoch, start, end, delay, bound, attackerCount)
-		}
-	}
-}
-
-// countAttackers counts the identities with a wrong claim in epoch, or in an earlier one that was unresolved at its seal.
-func (c *checker) countAttackers(results []protocol.Result, epoch, sealSequence protocol.Uint64) int {
-	attackers := map[protocol.Address]bool{}
-	for _, result := range results {
-		if result.Kind != protocol.KindPropose || result.Epoch > epoch {
-			continue
-		}
-		if resolved := c.model.resolved[result.Epoch]; resolved.id != result.ClaimID && resolved.resolvedSequence >= sealSequence {
-			attackers[result.Sender] = true
-		}
-	}
-	return len(attackers)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // applySubmission applies a submission that findRejection accepts, and the resolutions that it causes.
-// The caller has applied the resolutions that timeMs alone causes.
+// The caller has applied the steps that timeMs alone causes.
 func (m *model) applySubmission(s protocol.Identified, timeMs protocol.Uint64) protocol.Result {
 	m.nowMs = timeMs
 	m.sequence++
@@ -15,64 +15,119 @@ func (m *model) applySubmission(s protocol.Identified, timeMs protocol.Uint64) p
 	switch {
 	case s.Seal != nil:
 		m.seals = append(m.seals, s.Seal.InputsRoot)
+		m.addEvent(protocol.Event{Kind: protocol.EventSealed, Epoch: s.Seal.Epoch, InputsRoot: s.Seal.InputsRoot})
 		result.Epoch = s.Seal.Epoch
 	case s.Deposit != nil:
 		m.applyDeposit(*s.Deposit)
 		result.Amount = s.Deposit.Amount
 	case s.Propose != nil:
 		backed := m.applyPropose(s)
-		result.Epoch, result.ClaimID, result.DeadlineMs = backed.epoch, backed.id, backed.deadlineMs
+		result.Epoch = backed.epoch
+		result.ClaimID = backed.id
+		result.DeadlineMs = backed.deadlineMs
 	case s.ProveFault != nil:
-		result.Epoch = s.ProveFault.Receipt.Epoch
-		result.ConvictedCount, result.EliminatedCount = m.convictClaims(m.listConvicted(s.ProveFault), s.ProveFault.Receipt)
+		m.convictClaims(m.listConvicted(s.ProveFault), s.ProveFault.Receipt, &result)
 	case s.ProveValidity != nil:
-		target := m.claims[s.ProveValidity.ClaimID]
-		target.proven = true
-		siblings := slices.DeleteFunc(m.listChildren(target.parent), func(c *claim) bool { return c == target })
-		result.Epoch, result.ClaimID = target.epoch, target.id
-		result.ConvictedCount, result.EliminatedCount = m.convictClaims(siblings, s.ProveValidity.Receipts[0])
+		m.applyValidity(s.ProveValidity, &result)
 	case s.Withdraw != nil:
-		sender := m.getAccount(s.Sender)
-		result.Amount, sender.balance = sender.balance, protocol.Amount{}
-		sender.version++
+		m.getAccount(s.Sender).version++
+		result.Amount = m.takeBalance(s.Sender)
 		m.addPayout(protocol.PayoutWithdrawal, s.Sender, s.Sender, result.Amount)
+	case s.Governance != nil:
+		result.Number = s.Governance.Number
+		result.EffectiveMs = m.applyGovernance(s.Governance)
+	case s.Release != nil:
+		m.applyRelease(*s.Release, &result)
+	case s.BridgeControl != nil:
+		m.applyBridgeControl(s, &result)
+	case s.Internal != nil:
+		m.applyInternal(s.Internal)
 	}
 	for m.resolveNext(timeMs) {
 		continue
 	}
+	m.results[s.ID] = result
 	return result
 }
 
+func (m *model) addEvent(event protocol.Event) { m.events = append(m.events, event) }
+
 func (m *model) applyDeposit(deposit protocol.Deposit) {
 	m.depositIDs[deposit.DepositID] = true
-	m.deposited, _ = m.deposited.Add(deposit.Amount)
-	m.deposits = append(m.deposits, protocol.DepositRecord{Number: protocol.Uint64(len(m.deposits) + 1), Deposit: deposit, Sequence: m.sequence})
+	m.ledger.Deposited, _ = m.ledger.Deposited.Add(deposit.Amount)
+	number := protocol.Uint64(len(m.deposits) + 1)
+	m.deposits = append(m.deposits, protocol.DepositRecord{Number: number, Deposit: deposit, Sequence: m.sequence})
+	m.addEvent(protocol.Event{Kind: protocol.EventDeposited, Account: deposit.Account, Amount: deposit.Amount})
 	recipient := m.getAccount(deposit.Account)
 	if recipient.eliminated {
 		m.addPayout(protocol.PayoutRefund, deposit.Account, deposit.Account, deposit.Amount)
 		return
 	}
+	m.ledger.Held, _ = m.ledger.Held.Add(deposit.Amount)
 	recipient.balance, _ = recipient.balance.Add(deposit.Amount)
 	recipient.version++
 }
 
-func (m *model) applyPropose(s protocol.Identified) *claim {
-	backed := m.claims[s.ClaimID]
-	if !backed.isPending() {
-		parent := m.claims[s.Propose.Parent]
-		backed = &claim{
-			id: s.ClaimID, parent: parent, epoch: parent.epoch + 1, checkpoints: s.Propose.Checkpoints,
-			status: protocol.StatusPending, deadlineMs: m.nowMs + m.domain.WindowMs,
-		}
-		m.claims[backed.id] = backed
-		m.pending = append(m.pending, backed)
+func (m *model) takeBalance(address protocol.Address) protocol.Amount {
+	balance := m.getAccount(address).balance
+	m.getAccount(address).balance = protocol.Amount{}
+	m.ledger.Held = m.ledger.Held.Sub(balance)
+	return balance
+}
+
+func (m *model) createClaim(s protocol.Identified) {
+	parent := m.claims[s.Propose.Parent]
+	created := &claim{
+		id: s.ClaimID, parent: parent, epoch: parent.epoch + 1, checkpoints: s.Propose.Checkpoints,
+		status: protocol.StatusPending, children: claimSet{}, markedChildren: claimSet{},
+		windowMs:   m.parameters.WindowMs,
+		deadlineMs: m.nowMs + m.parameters.WindowMs, fallbackDeadlineMs: m.nowMs + m.parameters.FallbackWindowMs,
 	}
+	if len(m.parameters.Vanguards) == 0 {
+		created.fallbackDeadlineMs = created.deadlineMs
+	}
+	m.claims[created.id] = created
+	m.pending[created] = true
+	parent.children[created] = true
+}
+
+func (m *model) applyPropose(s protocol.Identified) *claim {
+	if !m.claims[s.ClaimID].isPending() {
+		m.createClaim(s)
+	}
+	backed := m.claims[s.ClaimID]
 	backed.backers = append(backed.backers, s.Sender)
+	m.proposalCount++
+	m.getAccount(s.Sender).proposals[backed] = true
 	m.getAccount(s.Sender).version++
+	if m.isVanguard(s.Sender) {
+		backed.endorsed = true
+		backed.parent.markedChildren[backed] = true
+	}
+	event := protocol.Event{
+		Kind: protocol.EventProposed, Account: s.Sender, Epoch: backed.epoch, ClaimID: backed.id,
+		Parent: backed.parent.id, Root: backed.getRoot(), DeadlineMs: backed.deadlineMs, Endorsed: backed.endorsed,
+	}
+	if m.ruleVersion >= protocol.RuleVersion2 {
+		event.FallbackDeadlineMs = backed.fallbackDeadlineMs
+	}
+	m.addEvent(event)
 	return backed
 }
 
-func (m *model) convictClaims(convicted []*claim, receipt protocol.Receipt) (convictedCount, eliminatedCount protocol.Uint64) {
+func (m *model) applyValidity(proof *protocol.ProveValidity, result *protocol.Result) {
+	target := m.claims[proof.ClaimID]
+	target.proven = true
+	target.parent.markedChildren[target] = true
+	m.addEvent(protocol.Event{Kind: protocol.EventProven, Epoch: target.epoch, ClaimID: target.id})
+	result.ClaimID = target.id
+	siblings := target.parent.children.selectClaims(func(c *claim) bool { return c != target })
+	m.convictClaims(siblings, proof.Receipts[0], result)
+}
+
+func (m *model) convictClaims(convicted []*claim, receipt protocol.Receipt, result *protocol.Result) {
+	result.Epoch = receipt.Epoch
+	result.ConvictedCount = protocol.Uint64(len(convicted))
 	var backers []protocol.Address
 	for _, faulty := range convicted {
 		backers = append(backers, faulty.backers...)
@@ -81,24 +136,29 @@ func (m *model) convictClaims(convicted []*claim, receipt protocol.Receipt) (con
 	for _, backer := range backers {
 		if !m.getAccount(backer).eliminated {
 			m.eliminateAccount(backer, receipt)
-			eliminatedCount++
+			result.EliminatedCount++
 		}
 	}
-	return protocol.Uint64(len(convicted)), eliminatedCount
 }
 
 func (m *model) eliminateAccount(address protocol.Address, receipt protocol.Receipt) {
 	state := m.getAccount(address)
-	forfeited, reward := state.balance, state.balance.Percent(uint64(m.domain.ProverSharePercent))
-	state.eliminated, state.balance = true, protocol.Amount{}
+	state.eliminated = true
+	m.ledger.EliminatedCount++
+	forfeited := m.takeBalance(address)
+	reward := forfeited.Percent(uint64(m.domain.ProverSharePercent))
 	m.addPayout(protocol.PayoutReward, address, receipt.Beneficiary, reward)
-	m.addPayout(protocol.PayoutTreasury, address, m.domain.Treasury, forfeited.Sub(reward))
+	m.addPayout(protocol.PayoutTreasury, address, m.parameters.Treasury, forfeited.Sub(reward))
 	m.eliminations = append(m.eliminations, protocol.Elimination{
-		Account: address, Epoch: receipt.Epoch, Forfeited: forfeited, Beneficiary: receipt.Beneficiary, TimeMs: m.nowMs, Sequence: m.sequence,
+		Account: address, Epoch: receipt.Epoch, Forfeited: forfeited, Beneficiary: receipt.Beneficiary,
+		TimeMs: m.nowMs, Sequence: m.sequence,
 	})
-	for _, backed := range m.listProposals(address) {
+	m.addEvent(protocol.Event{Kind: protocol.EventEliminated, Account: address, Amount: forfeited, Epoch: receipt.Epoch})
+	for backed := range state.proposals {
 		backed.backers = slices.DeleteFunc(backed.backers, func(backer protocol.Address) bool { return backer == address })
-		if backed.isPending() && len(backed.backers) == 0 && !backed.proven {
+		backed.eliminatedBackers = append(backed.eliminatedBackers, address)
+		m.releaseProposal(address, backed)
+		if len(backed.backers) == 0 && !backed.proven {
 			m.removeClaim(backed, protocol.StatusCancelled)
 		}
 	}
@@ -106,48 +166,37 @@ func (m *model) eliminateAccount(address protocol.Address, receipt protocol.Rece
 
 // addPayout leaves Number unset, because the rules do not order the payouts of one submission.
 func (m *model) addPayout(kind protocol.PayoutKind, source, recipient protocol.Address, amount protocol.Amount) {
-	if !amount.IsZero() {
-		m.payouts = append(m.payouts, protocol.Payout{Kind: kind, Source: source, Recipient: recipient, Amount: amount, Sequence: m.sequence})
+	if amount.IsZero() {
+		return
 	}
+	m.ledger.Paid, _ = m.ledger.Paid.Add(amount)
+	payout := protocol.Payout{Kind: kind, Source: source, Recipient: recipient, Amount: amount, Sequence: m.sequence}
+	m.payouts = append(m.payouts, payout)
+	m.addEvent(protocol.Event{Kind: protocol.EventPaid, Account: recipient, Amount: amount})
+}
+
+func (m *model) releaseProposal(backer protocol.Address, backed *claim) {
+	m.proposalCount--
+	m.getAccount(backer).version++
+	delete(m.getAccount(backer).proposals, backed)
 }
 
 // closeClaim ends a pending claim and releases its backers.
 func (m *model) closeClaim(closed *claim, status protocol.ClaimStatus) {
 	for _, backer := range closed.backers {
-		m.getAccount(backer).version++
+		m.releaseProposal(backer, closed)
 	}
-	closed.status, closed.backers = status, nil
-	m.pending = m.selectPending((*claim).isPending)
+	closed.status = status
+	closed.backers = nil
+	delete(m.pending, closed)
+	delete(closed.parent.children, closed)
+	delete(closed.parent.markedChildren, closed)
 }
 
 func (m *model) removeClaim(removed *claim, status protocol.ClaimStatus) {
 	m.closeClaim(removed, status)
-	m.removedIDs = append(m.removedIDs, removed.id)
-	for _, child := range m.listChildren(removed) {
+	m.addEvent(protocol.Event{Kind: protocol.EventRemoved, ClaimID: removed.id, Status: normalizeStatus(status)})
+	for child := range removed.children {
 		m.removeClaim(child, protocol.StatusOrphaned)
 	}
-}
-
-// findResolvable returns the claim that resolves next at timeMs, or nil.
-func (m *model) findResolvable(timeMs protocol.Uint64) *claim {
-	children := m.listChildren(m.resolved[m.getResolvedEpoch()])
-	if len(children) == 1 && (children[0].proven || timeMs >= children[0].deadlineMs) {
-		return children[0]
-	}
-	return nil
-}
-
-// resolveNext resolves one epoch at the earliest possible time, and returns false if that is after timeMs.
-func (m *model) resolveNext(timeMs protocol.Uint64) bool {
-	next := m.findResolvable(timeMs)
-	if next == nil {
-		return false
-	}
-	if !next.proven {
-		m.nowMs = max(m.nowMs, next.deadlineMs)
-	}
-	next.resolvedMs, next.resolvedSequence = m.nowMs, m.sequence
-	m.closeClaim(next, protocol.StatusResolved)
-	m.resolved = append(m.resolved, next)
-	return true
 }

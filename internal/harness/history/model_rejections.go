@@ -7,19 +7,28 @@ import (
 )
 
 // findRejection returns the reason for which the present state rejects a new, correctly signed submission, or "".
-func (m *model) findRejection(s protocol.Identified) protocol.Reason {
-	for _, receipt := range listReceipts(s.Submission) {
-		if receipt.Epoch == 0 || receipt.Epoch > protocol.Uint64(len(m.seals)) || m.seals[receipt.Epoch-1] != receipt.InputsRoot {
-			return protocol.ReasonInvalidReceipt
-		}
-	}
+// The caller has set its Cosigners, and the state is current at timeMs.
+func (m *model) findRejection(s protocol.Identified, timeMs protocol.Uint64) protocol.Reason {
+	needsVersion2 := s.Governance != nil || s.Release != nil || s.BridgeControl != nil
 	switch {
+	case needsVersion2 && m.ruleVersion < protocol.RuleVersion2:
+		return protocol.ReasonRuleVersion
+	case !m.isAuthorized(s):
+		return protocol.ReasonUnauthorized
+	case isProof(s.Kind()) && !m.hasValidReceipts(s):
+		return protocol.ReasonInvalidReceipt
+	case s.Governance != nil:
+		return m.checkGovernance(s)
+	case s.Release != nil:
+		return m.checkRelease(s.Release)
+	case s.BridgeControl != nil:
+		return m.checkBridgeControl(s.BridgeControl)
 	case s.Seal != nil && s.Seal.Epoch != protocol.Uint64(len(m.seals)+1):
 		return protocol.ReasonSealOutOfOrder
 	case s.Deposit != nil:
 		return m.checkDeposit(s.Deposit)
 	case s.Propose != nil:
-		return m.checkPropose(s)
+		return m.checkPropose(s, timeMs)
 	case s.ProveFault != nil && len(m.listConvicted(s.ProveFault)) == 0:
 		return protocol.ReasonNoFault
 	case s.ProveValidity != nil:
@@ -28,6 +37,34 @@ func (m *model) findRejection(s protocol.Identified) protocol.Reason {
 		return m.checkWithdraw(s)
 	}
 	return ""
+}
+
+func (m *model) isAuthorized(s protocol.Identified) bool {
+	isBridge := slices.Contains(m.parameters.Bridges, s.Sender)
+	isGuardian := slices.Contains(m.parameters.Guardians, s.Sender)
+	switch {
+	case s.Seal != nil:
+		return s.Sender == m.parameters.Sequencer
+	case s.Deposit != nil:
+		return s.Sender == m.parameters.Custodian
+	case s.Release != nil:
+		return isBridge || s.Release.Imported && isGuardian
+	case s.BridgeControl == nil:
+		return true
+	case s.BridgeControl.Action == protocol.BridgePause:
+		return isGuardian || isBridge || slices.Contains(m.parameters.Monitors, s.Sender)
+	}
+	return isGuardian || s.BridgeControl.Action == protocol.BridgeOpen && isBridge
+}
+
+func (m *model) hasValidReceipts(s protocol.Identified) bool {
+	for _, receipt := range listReceipts(s.Submission) {
+		isSealed := receipt.Epoch > 0 && receipt.Epoch <= protocol.Uint64(len(m.seals))
+		if !isSealed || m.seals[receipt.Epoch-1] != receipt.InputsRoot {
+			return false
+		}
+	}
+	return len(subtractAddresses(s.Cosigners, m.parameters.Executors)) == 0
 }
 
 func listReceipts(s *protocol.Submission) []protocol.Receipt {
@@ -41,7 +78,7 @@ func listReceipts(s *protocol.Submission) []protocol.Receipt {
 }
 
 func (m *model) checkDeposit(deposit *protocol.Deposit) protocol.Reason {
-	if _, overflow := m.deposited.Add(deposit.Amount); overflow {
+	if _, overflow := m.ledger.Deposited.Add(deposit.Amount); overflow {
 		return protocol.ReasonMalformed
 	}
 	if m.depositIDs[deposit.DepositID] {
@@ -50,13 +87,16 @@ func (m *model) checkDeposit(deposit *protocol.Deposit) protocol.Reason {
 	return ""
 }
 
-func (m *model) checkPropose(s protocol.Identified) protocol.Reason {
-	sender, parent, existing := m.getAccount(s.Sender), m.claims[s.Propose.Parent], m.claims[s.ClaimID]
+func (m *model) checkPropose(s protocol.Identified, timeMs protocol.Uint64) protocol.Reason {
+	sender := m.getAccount(s.Sender)
+	parent := m.claims[s.Propose.Parent]
+	existing := m.claims[s.ClaimID]
 	isProvenSibling := func(c *claim) bool { return c.proven && c.id != s.ClaimID }
+	closesEntry := func(c *claim) bool { return c.endorsed && timeMs >= max(c.deadlineMs, m.frozenUntilMs) }
 	switch {
 	case sender.eliminated:
 		return protocol.ReasonEliminated
-	case sender.balance.Cmp(m.domain.Bond) < 0:
+	case sender.balance.Cmp(m.parameters.Bond) < 0:
 		return protocol.ReasonInsufficientBond
 	case parent == nil || !parent.isPending() && parent.status != protocol.StatusResolved:
 		return protocol.ReasonInvalidParent
@@ -64,22 +104,32 @@ func (m *model) checkPropose(s protocol.Identified) protocol.Reason {
 		return protocol.ReasonEpochResolved
 	case parent.epoch >= protocol.Uint64(len(m.seals)):
 		return protocol.ReasonEpochNotSealed
-	case existing != nil && existing.status == protocol.StatusFaulty, slices.ContainsFunc(m.listChildren(parent), isProvenSibling):
+	case existing != nil && existing.status == protocol.StatusFaulty,
+		len(parent.markedChildren.selectClaims(isProvenSibling)) > 0:
 		return protocol.ReasonClaimFaulty
 	case existing.isPending() && slices.Contains(existing.backers, s.Sender):
 		return protocol.ReasonAlreadyProposed
-	case m.exceedsProposalLimit(s.Sender, parent.epoch+1):
+	case m.exceedsProposalLimit(sender, parent):
 		return protocol.ReasonProposalLimit
+	case !existing.isPending() && !m.isVanguard(s.Sender) && len(parent.markedChildren.selectClaims(closesEntry)) > 0:
+		return protocol.ReasonEntryClosed
 	}
 	return ""
 }
 
-func (m *model) exceedsProposalLimit(sender protocol.Address, epoch protocol.Uint64) bool {
-	proposals, epochs := m.listProposals(sender), map[protocol.Uint64]bool{}
-	for _, proposal := range proposals {
+func (m *model) exceedsProposalLimit(sender *account, parent *claim) bool {
+	if m.ruleVersion >= protocol.RuleVersion2 && m.proposalCount >= min(100_000, 1<<23/m.domain.SegmentCount()) {
+		for ancestor := parent; ancestor.isPending(); ancestor = ancestor.parent {
+			if !sender.proposals[ancestor] {
+				return true
+			}
+		}
+	}
+	epochs := map[protocol.Uint64]bool{}
+	for proposal := range sender.proposals {
 		epochs[proposal.epoch] = true
 	}
-	return epochs[epoch] && protocol.Uint64(len(proposals)-len(epochs)) >= m.domain.MaxExtraProposals
+	return epochs[parent.epoch+1] && protocol.Uint64(len(sender.proposals)-len(epochs)) >= m.parameters.MaxExtraProposals
 }
 
 func (m *model) checkValidity(proof *protocol.ProveValidity) protocol.Reason {
@@ -101,14 +151,14 @@ func (m *model) checkValidity(proof *protocol.ProveValidity) protocol.Reason {
 }
 
 func (m *model) checkWithdraw(s protocol.Identified) protocol.Reason {
-	switch sender := m.describeAccount(s.Sender); {
-	case sender.Eliminated:
+	switch sender := m.getAccount(s.Sender); {
+	case sender.eliminated:
 		return protocol.ReasonEliminated
-	case sender.PendingProposals > 0:
+	case len(sender.proposals) > 0:
 		return protocol.ReasonProposalsPending
-	case sender.Balance.IsZero():
+	case sender.balance.IsZero():
 		return protocol.ReasonNoBalance
-	case sender.Version != s.Withdraw.Version:
+	case sender.version != s.Withdraw.Version:
 		return protocol.ReasonStaleVersion
 	}
 	return ""

@@ -43,6 +43,8 @@ func buildVectorSubmission(m *model, step vectorStep, claimIDs map[string]protoc
 		Epoch: protocol.Uint64(step.Epoch), Segment: protocol.Uint64(step.Segment),
 		PreRoot: hashName(step.PreRoot), PostRoot: hashName(step.PostRoot), Beneficiary: deriveAddress(step.Beneficiary),
 	}
+	m.parameters.Sequencer = submission.Sender
+	m.parameters.Custodian = submission.Sender
 	switch protocol.Kind(step.Op) {
 	case protocol.KindSeal:
 		submission.Seal = &protocol.Seal{Epoch: protocol.Uint64(len(m.seals) + 1)}
@@ -82,7 +84,7 @@ func runVectorStep(t *testing.T, m *model, step vectorStep, claimIDs map[string]
 	} else {
 		identified, err := m.domain.Identify(buildVectorSubmission(m, step, claimIDs))
 		require.NoError(t, err)
-		require.Equal(t, step.Error, m.findRejection(identified), "%+v", step)
+		require.Equal(t, step.Error, m.findRejection(identified, m.nowMs), "%+v", step)
 		if step.Error == "" {
 			m.applySubmission(identified, m.nowMs)
 		}

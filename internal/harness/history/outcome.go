@@ -6,6 +6,14 @@ import (
 	"arbiter/protocol"
 )
 
+func (c *checker) indexReference(reference *Reference) {
+	if earlier := c.references[reference.Epoch]; earlier != nil && !slices.Equal(earlier, reference.Checkpoints) {
+		c.reportViolation(PromiseRollupDurability, "the rollup served %s after the checkpoints %v",
+			formatJSON(reference), earlier)
+	}
+	c.references[reference.Epoch] = reference.Checkpoints
+}
+
 // checkRoots compares the roots that clients saw with the model's, and the model's claims with the rollup's.
 func (c *checker) checkRoots() {
 	var expected []protocol.Root
@@ -13,11 +21,58 @@ func (c *checker) checkRoots() {
 		expected = append(expected, protocol.Root{
 			Epoch: resolved.epoch, Root: resolved.getRoot(), ClaimID: resolved.id, L2BlockNumber: c.domain.EpochEndBlock(resolved.epoch),
 		})
-		if correct := c.references[resolved.epoch]; resolved.epoch > 0 && !slices.Equal(resolved.checkpoints, correct) {
-			c.reportViolation(PromiseCorrectRoot, "epoch %d resolved with checkpoints %v, but the rollup has %v", resolved.epoch, resolved.checkpoints, correct)
+		switch correct := c.references[resolved.epoch]; {
+		case resolved.epoch == 0:
+		case correct == nil:
+			c.reportViolation(PromiseCompleteHistory, "the rollup's checkpoints of epoch %d were not read", resolved.epoch)
+		case !slices.Equal(resolved.checkpoints, correct):
+			c.reportViolation(PromiseCorrectRoot, "epoch %d resolved with checkpoints %v, but the rollup has %v",
+				resolved.epoch, resolved.checkpoints, correct)
 		}
 	}
 	compareMultisets(c, PromiseOneRoot, c.roots.listValues(), expected)
+}
+
+// checkServedRoots compares the roots that clients saw with the rollup's, also if the model could not replay them.
+func (c *checker) checkServedRoots() {
+	for _, root := range c.roots.listValues() {
+		if correct := c.references[root.Epoch]; len(correct) > 0 && root.Root != correct[len(correct)-1] {
+			c.reportViolation(PromiseCorrectRoot, "a client got %s, but the rollup's root is %s",
+				formatJSON(root), correct[len(correct)-1])
+		}
+	}
+}
+
+// checkReleases compares the list of releases with the model's, and requires that only a guardian pauses the bridge.
+// The monitors and the bridges pause it for a wrong root or a lost entry, each of which is a violation too.
+func (c *checker) checkReleases() {
+	compareMultisets(c, PromiseReleasedOnce, c.releases.listValues(), c.model.releases)
+	releasedTargets := map[protocol.Address]bool{}
+	for _, release := range c.model.releases {
+		withdrawal := c.getTrace(release.Target).acknowledgement
+		if withdrawal == nil || withdrawal.Value != release.Value || releasedTargets[release.Target] {
+			c.reportViolation(PromiseReleasedOnce, "%s matches no unreleased withdrawal", formatJSON(release))
+		}
+		releasedTargets[release.Target] = true
+	}
+	for _, result := range c.results.listValues() {
+		control := c.writes[result.ID].BridgeControl
+		if control != nil && control.Action == protocol.BridgePause && !slices.Contains(c.domain.Guardians, result.Sender) {
+			c.reportViolation(PromiseNoFalsePause, "%s paused the bridge: %s", result.Sender, formatJSON(control))
+		}
+	}
+}
+
+// checkRuleVersion requires that no client sees version 2 in force while a member lacks it.
+func (c *checker) checkRuleVersion() {
+	for _, period := range c.periods[PeriodOldReplica] {
+		for _, event := range c.events.items {
+			if event.value.RuleVersion >= protocol.RuleVersion2 && event.firstSeen < period.End {
+				c.reportViolation(PromiseRuleVersion, "%s was seen at %s, but a member lacked that version until %s",
+					formatJSON(event.value), event.firstSeen, period.End)
+			}
+		}
+	}
 }
 
 // checkLedgerLists compares the deposits, payouts and eliminations with the model's. The rules do not order the
@@ -36,7 +91,8 @@ func (c *checker) checkLedgerLists() {
 		if slices.Contains(c.header.HonestAccounts, elimination.Account) {
 			c.reportViolation(PromiseHonestBond, "an honest account was eliminated: %s", formatJSON(elimination))
 		}
-		eliminations[index].Number, eliminations[index].ClaimID = 0, protocol.Hash{}
+		eliminations[index].Number = 0
+		eliminations[index].ClaimID = protocol.Hash{}
 	}
 	compareMultisets(c, PromisePayouts, eliminations, c.model.eliminations)
 }

@@ -3,6 +3,8 @@ package history
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
+	"slices"
 
 	"arbiter/protocol"
 )
@@ -37,6 +39,11 @@ var readIndexers = map[string]indexFunc{
 	"arbiter_getClaim":      decodeAndIndex((*checker).indexClaim),
 	"arbiter_getSubmission": decodeAndIndex((*checker).indexSubmission),
 	"arbiter_getRoots":      decodeAndIndex((*checker).indexRoots),
+	"arbiter_getConfig":     decodeAndIndex((*checker).indexConfig),
+	"arbiter_getReleases": func(c *checker, call *Call) error {
+		return c.releases.indexPage(c, call, func(item protocol.ReleaseRecord) protocol.Uint64 { return item.Number },
+			func() int { return len(c.model.releases) })
+	},
 	"arbiter_getEvents": func(c *checker, call *Call) error {
 		return c.events.indexPage(c, call, func(item protocol.Event) protocol.Uint64 { return item.Number }, nil)
 	},
@@ -136,31 +143,38 @@ func (c *checker) checkConservation(call *Call, ledger protocol.Ledger) {
 
 func (c *checker) indexLedger(call *Call, ledger protocol.Ledger) error {
 	c.checkConservation(call, ledger)
-	c.addRead(call, func() bool { return ledger == c.model.describeLedger() })
+	c.addRead(call, func() bool { return ledger == c.model.ledger })
 	return nil
 }
 
 func (c *checker) indexSummary(call *Call, summary protocol.Summary) error {
 	c.checkConservation(call, summary.Ledger)
-	c.lastSummary, c.lastSummaryStart = summary, call.Start
+	c.lastSummary = summary
+	c.lastSummaryStart = call.Start
 	c.addRead(call, func() bool {
-		expected := c.model.describeSummary()
-		expected.NowMs, expected.EventCount = max(summary.NowMs, c.model.nowMs), summary.EventCount
-		return summary == expected && c.model.findResolvable(summary.NowMs) == nil
+		return summary == c.model.describeSummary(summary) && c.model.isCurrentAt(summary.NowMs)
 	})
 	return nil
 }
 
+// indexConfig records a local read, which may be old.
+func (c *checker) indexConfig(call *Call, config protocol.Config) error {
+	c.rules.observeItem(c, config.ConfigVersion, config.Rules, call.Replica, call.End)
+	return nil
+}
+
+func (m *model) hasRules(rules protocol.Rules) bool {
+	isEqualChange := func(actual protocol.GovernanceRecord, expected pendingChange) bool {
+		return actual.Number == expected.number && actual.EffectiveMs == expected.effectiveMs
+	}
+	return rules.RuleVersion == m.ruleVersion && rules.GovernanceCount == m.governanceCount &&
+		slices.EqualFunc(rules.PendingChanges, m.pendingChanges, isEqualChange) &&
+		slices.Equal(rules.RevokedKeys, m.revokedKeys) && rules.Parameters.Hash() == m.parameters.Hash()
+}
+
 func (c *checker) indexAccount(call *Call, actual protocol.Account) error {
 	var address protocol.Address
-	c.addRead(call, func() bool {
-		expected := c.model.describeAccount(address)
-		if expected.Eliminated {
-			// The rules do not define the version of an account that can no longer withdraw.
-			expected.Version = actual.Version
-		}
-		return actual == expected
-	})
+	c.addRead(call, func() bool { return actual == c.model.describeAccount(address, actual) })
 	return call.decodeParams(&address)
 }
 
@@ -172,8 +186,7 @@ func (c *checker) indexClaim(call *Call, actual *protocol.Claim) error {
 		if actual == nil || actual.Status != protocol.StatusPending {
 			return !expected.isPending()
 		}
-		return expected.isPending() && actual.DeadlineMs == expected.deadlineMs && actual.Proven == expected.proven &&
-			int(actual.BackerCount) == len(expected.backers)
+		return expected.isPending() && reflect.DeepEqual(*actual, expected.describePending(*actual))
 	})
 	return call.decodeParams(&id)
 }
@@ -183,7 +196,7 @@ func (c *checker) indexSubmission(call *Call, result *protocol.Result) error {
 	if result != nil {
 		c.results.observeItem(c, result.Sequence, *result, call.Replica, call.End)
 	}
-	c.addRead(call, func() bool { return (result != nil) == (c.writes[id] != nil && c.writes[id].isReplayed) })
+	c.addRead(call, func() bool { return (result != nil) == (c.model.results[id].Sequence != 0) })
 	return call.decodeParams(&id)
 }
 

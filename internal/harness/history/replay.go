@@ -20,33 +20,60 @@ func (c *checker) addOperation(call *Call, promise Promise, matchesModel func() 
 	c.operations = append(c.operations, operation{call, promise, matchesModel})
 }
 
+func (o observation[T]) describeFirstRead() *Call {
+	return &Call{Method: "the first read", Replica: "any replica", End: o.firstSeen, Result: []byte(formatJSON(o.value))}
+}
+
 // replaySubmissions applies the final list of submissions to the model, and returns false if the two disagree.
 //
 // The list fixes the order of all states, so linearizability needs no search: each operation takes the earliest
 // state that explains it and that is not before the state of any operation that ended before it started.
 func (c *checker) replaySubmissions() bool {
+	// Streams and local reads can be late, but must show nothing before it exists.
 	for epoch, root := range c.roots.items {
-		// Streams and local reads can be late, but must not show a root before it has resolved.
-		firstDelivery := &Call{Method: "the first delivery of a root", End: root.firstSeen, Result: []byte(formatJSON(root.value))}
-		c.addOperation(firstDelivery, PromiseOneRoot, func() bool { return epoch <= c.model.getResolvedEpoch() })
+		c.addOperation(root.describeFirstRead(), PromiseOneRoot, func() bool { return epoch <= c.model.getResolvedEpoch() })
+	}
+	for _, rules := range c.rules.items {
+		c.addOperation(rules.describeFirstRead(), PromiseRules, func() bool { return c.model.hasRules(rules.value) })
 	}
 	slices.SortStableFunc(c.operations, func(a, b operation) int { return cmp.Compare(a.Start, b.Start) })
+	entryTimes := c.listEntryTimes()
+	advanceTime := func(timeMs protocol.Uint64) {
+		for len(entryTimes) > 0 && entryTimes[0] < timeMs {
+			c.applyEntryTime(entryTimes[0])
+			entryTimes = entryTimes[1:]
+		}
+		c.applyEntryTime(timeMs)
+	}
 	for _, result := range c.results.listValues() {
 		if result.TimeMs < c.model.nowMs {
 			c.reportViolation(PromiseWindow, "arbiter time falls from %d ms to %d ms at sequence %d", c.model.nowMs, result.TimeMs, result.Sequence)
 		}
-		c.advanceTime(result.TimeMs)
+		advanceTime(result.TimeMs)
 		if !c.replaySubmission(result) {
 			return false
 		}
 	}
-	c.advanceTime(c.lastSummary.NowMs)
+	advanceTime(c.lastSummary.NowMs)
 	c.failOperationsBefore(never)
 	return true
 }
 
-func (c *checker) advanceTime(timeMs protocol.Uint64) {
-	for c.linearizeOperations(); c.model.resolveNext(timeMs); {
+// listEntryTimes returns the times of the log entries that resolved an epoch. They decide whether a parameter change
+// that is due at about the same time came first.
+func (c *checker) listEntryTimes() (times []protocol.Uint64) {
+	for _, event := range c.events.listValues() {
+		if event.Kind == protocol.EventResolved {
+			times = append(times, event.TimeMs)
+		}
+	}
+	return times
+}
+
+func (c *checker) applyEntryTime(timeMs protocol.Uint64) {
+	c.latestTimeMs = timeMs
+	c.linearizeOperations()
+	for c.model.applyTimeStep(timeMs) {
 		c.linearizeOperations()
 	}
 }
@@ -57,11 +84,11 @@ func (c *checker) replaySubmission(result protocol.Result) bool {
 		c.reportViolation(PromiseRules, "no client sent the listed submission %s", formatJSON(result))
 		return false
 	}
-	if w.isReplayed {
+	if c.model.isRetry(w.ID) {
 		c.reportViolation(PromiseEqualRetries, "a submission took effect a second time: %s", formatJSON(result))
 		return false
 	}
-	if reason := c.model.findRejection(w.Identified); reason != "" {
+	if reason := c.model.findRejection(w.Identified, result.TimeMs); reason != "" {
 		c.reportViolation(getRulePromise(w), "%s was accepted, expected %s", formatJSON(result), reason)
 		return false
 	}
@@ -70,8 +97,10 @@ func (c *checker) replaySubmission(result protocol.Result) bool {
 	} else {
 		c.failOperationsBefore(w.earliestEffect)
 	}
-	w.isReplayed = true
-	if expected := c.model.applySubmission(w.Identified, result.TimeMs); result != expected {
+	expected := c.model.applySubmission(w.Identified, result.TimeMs)
+	c.report.MaxPendingClaims = max(c.report.MaxPendingClaims, len(c.model.pending))
+	c.report.MaxPendingEpochs = max(c.report.MaxPendingEpochs, len(c.model.seals)-int(c.model.getResolvedEpoch()))
+	if result != expected {
 		c.reportViolation(getRulePromise(w), "result is %s, expected %s", formatJSON(result), formatJSON(expected))
 	}
 	return true
@@ -80,12 +109,14 @@ func (c *checker) replaySubmission(result protocol.Result) bool {
 // linearizeOperations removes each operation that matches the model and follows no remaining one in real time.
 func (c *checker) linearizeOperations() {
 	var unmatched []operation
-	earliestEnd, index := never, 0
+	earliestEnd := never
+	index := 0
 	for ; index < len(c.operations) && c.operations[index].Start <= earliestEnd; index++ {
 		if next := c.operations[index]; next.matchesModel() {
 			c.report.LinearizedCalls++
 		} else {
-			unmatched, earliestEnd = append(unmatched, next), min(earliestEnd, next.End)
+			unmatched = append(unmatched, next)
+			earliestEnd = min(earliestEnd, next.End)
 		}
 	}
 	c.operations = c.operations[index-len(unmatched):]

@@ -41,56 +41,49 @@ func (c *checker) observeRoot(root protocol.Root, source string, seen time.Durat
 	c.roots.observeItem(c, root.Epoch, root, source, seen)
 }
 
-// checkEvents requires one event for each change that the model made. Removals may be grouped in any way.
+// checkEvents requires one event for each change that the model made.
 func (c *checker) checkEvents() {
-	var actual []protocol.Event
-	var removedIDs []protocol.Hash
-	for _, event := range c.events.listValues() {
-		if event.Kind == protocol.EventRemoved {
-			removedIDs = append(removedIDs, event.ClaimIDs...)
-			continue
-		}
+	events := c.events.listValues()
+	for _, event := range events {
 		if event.Kind == protocol.EventResolved && event.Epoch <= c.model.getResolvedEpoch() {
 			if earliestMs := c.model.resolved[event.Epoch].resolvedMs; event.TimeMs < earliestMs {
-				c.reportViolation(PromiseWindow, "epoch %d resolved at %d ms, expected at least %d ms", event.Epoch, event.TimeMs, earliestMs)
+				c.reportViolation(PromiseWindow, "epoch %d resolved at %d ms, expected at least %d ms",
+					event.Epoch, event.TimeMs, earliestMs)
 			}
 		}
-		if event.Kind == protocol.EventEliminated {
-			event.ClaimID = protocol.Hash{}
+		payout := c.payouts.items[event.PayoutNumber].value
+		if event.Kind == protocol.EventPaid && (event.Account != payout.Recipient || event.Amount != payout.Amount) {
+			c.reportViolation(PromiseStreams, "%s differs from %s", formatJSON(event), formatJSON(payout))
 		}
-		event.Number, event.TimeMs = 0, 0
-		actual = append(actual, event)
 	}
-	compareMultisets(c, PromiseStreams, actual, c.listExpectedEvents())
-	compareMultisets(c, PromiseStreams, removedIDs, c.model.removedIDs)
+	compareMultisets(c, PromiseStreams, normalizeEvents(events), c.model.events)
 }
 
-func (c *checker) listExpectedEvents() (events []protocol.Event) {
-	for _, result := range c.results.listValues() {
-		switch w := c.writes[result.ID]; {
-		case w.Seal != nil:
-			events = append(events, protocol.Event{Kind: protocol.EventSealed, Epoch: result.Epoch, InputsRoot: w.Seal.InputsRoot})
-		case w.Deposit != nil:
-			events = append(events, protocol.Event{Kind: protocol.EventDeposited, Account: w.Deposit.Account, Amount: result.Amount})
-		case w.Propose != nil:
-			events = append(events, protocol.Event{
-				Kind: protocol.EventProposed, Account: w.Sender, Epoch: result.Epoch, ClaimID: result.ClaimID,
-				Parent: w.Propose.Parent, Root: c.model.claims[w.ClaimID].getRoot(), DeadlineMs: result.DeadlineMs,
-			})
-		case w.ProveValidity != nil:
-			events = append(events, protocol.Event{Kind: protocol.EventProven, Epoch: result.Epoch, ClaimID: result.ClaimID})
+// normalizeEvents removes what the rules do not determine: numbers, times, and how claims are grouped into events.
+func normalizeEvents(events []protocol.Event) (normalized []protocol.Event) {
+	for _, event := range events {
+		claimIDs := event.ClaimIDs
+		if len(claimIDs) == 0 {
+			claimIDs = []protocol.Hash{event.ClaimID}
+		}
+		if event.Kind == protocol.EventEliminated {
+			claimIDs = []protocol.Hash{{}} // It may name any faulty claim of the identity.
+		}
+		event.Number, event.TimeMs, event.PayoutNumber, event.ConfigVersion = 0, 0, 0, 0
+		event.Status = normalizeStatus(event.Status)
+		event.ClaimIDs = nil
+		for _, id := range claimIDs {
+			event.ClaimID = id
+			normalized = append(normalized, event)
 		}
 	}
-	for _, entry := range c.model.eliminations {
-		events = append(events, protocol.Event{Kind: protocol.EventEliminated, Account: entry.Account, Amount: entry.Forfeited, Epoch: entry.Epoch})
+	return normalized
+}
+
+// normalizeStatus merges the two statuses of which one entry may give a claim either.
+func normalizeStatus(status protocol.ClaimStatus) protocol.ClaimStatus {
+	if status == protocol.StatusCancelled {
+		return protocol.StatusOrphaned
 	}
-	for _, payout := range c.payouts.listValues() {
-		events = append(events, protocol.Event{Kind: protocol.EventPaid, PayoutNumber: payout.Number, Account: payout.Recipient, Amount: payout.Amount})
-	}
-	for _, resolved := range c.model.resolved[1:] {
-		events = append(events, protocol.Event{
-			Kind: protocol.EventResolved, Epoch: resolved.epoch, ClaimID: resolved.id, Root: resolved.getRoot(), DeadlineMs: resolved.deadlineMs,
-		})
-	}
-	return events
+	return status
 }

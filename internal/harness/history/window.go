@@ -57,7 +57,8 @@ func (c *checker) checkWindows() {
 			earlier = nil
 		}
 		if lag := c.measureClockBudget(sample.earliest) - arbiterTime; earlier == nil || lag > largestLag {
-			earlier, largestLag = &sample, lag
+			earlier = &sample
+			largestLag = lag
 		}
 	}
 }

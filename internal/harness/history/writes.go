@@ -20,7 +20,6 @@ type write struct {
 	// acknowledgement is the first successful attempt, and result is its result.
 	acknowledgement *Call
 	result          protocol.Result
-	isReplayed      bool
 }
 
 // verifySubmission makes the checks that need no state.
@@ -33,12 +32,26 @@ func (c *checker) verifySubmission(call *Call) (protocol.Identified, error) {
 	if err != nil {
 		return identified, err
 	}
-	for _, receipt := range listReceipts(submission) {
-		if err := c.domain.VerifyReceipt(&receipt); err != nil {
-			return identified, err
-		}
+	identified.Cosigners, err = c.domain.RecoverCosigners(submission)
+	if err != nil {
+		return identified, err
 	}
-	return identified, c.domain.VerifySender(identified)
+	return identified, c.domain.VerifySignature(identified)
+}
+
+// indexInternalCommands adds the commands that the replicas may propose by themselves.
+func (c *checker) indexInternalCommands() {
+	var commands []*protocol.Internal
+	if c.domain.RuleVersion < protocol.RuleVersion2 {
+		commands = append(commands, &protocol.Internal{RuleVersion: protocol.RuleVersion2})
+	}
+	if c.header.FirstGovernors != nil {
+		commands = append(commands, &protocol.Internal{FirstGovernors: c.header.FirstGovernors})
+	}
+	for _, command := range commands {
+		identified := c.domain.ComputeHashes(&protocol.Submission{Internal: command})
+		c.writes[identified.ID] = &write{Identified: identified}
+	}
 }
 
 func (c *checker) indexSubmit(call *Call) error {
@@ -62,7 +75,11 @@ func (c *checker) indexSubmit(call *Call) error {
 		return c.indexAcknowledgement(call, w)
 	}
 	if call.Reason != "" && !call.Reason.IsRetryable() {
-		c.addOperation(call, getRulePromise(w), func() bool { return !w.isReplayed && c.model.findRejection(w.Identified) == call.Reason })
+		c.report.Rejections[call.Reason]++
+		c.addOperation(call, getRulePromise(w), func() bool {
+			// Only entry_closed depends on the time. It is checked last, so the latest time hides no other reason.
+			return !c.model.isRetry(w.ID) && c.model.findRejection(w.Identified, c.latestTimeMs) == call.Reason
+		})
 	}
 	return nil
 }
@@ -79,14 +96,22 @@ func (c *checker) indexAcknowledgement(call *Call, w *write) error {
 	if err := json.Unmarshal(call.Result, &result); err != nil {
 		return err
 	}
-	if w.acknowledgement == nil {
-		w.acknowledgement, w.result = call, result
+	switch {
+	case w.acknowledgement == nil && result.ID != w.ID:
+		c.reportViolation(PromiseRules, "%s has the result of another submission, expected ID %s", call, w.ID)
+		return nil
+	case w.acknowledgement == nil:
+		w.acknowledgement = call
+		w.result = result
 		c.acknowledged = append(c.acknowledged, w)
-		c.results.observeItem(c, result.Sequence, result, call.Replica, call.End)
-	} else if result != w.result {
+	case isProof(result.Kind) && result.Sequence != w.result.Sequence:
+		// The replay decides whether the proof could take effect again.
+	case result != w.result:
 		c.reportViolation(PromiseEqualRetries, "%s differs from the earlier %s", call, w.acknowledgement)
+		return nil
 	}
-	c.addOperation(call, PromiseLinearizability, func() bool { return w.isReplayed })
+	c.results.observeItem(c, result.Sequence, result, call.Replica, call.End)
+	c.addOperation(call, PromiseLinearizability, func() bool { return c.model.results[w.ID].Sequence == result.Sequence })
 	return nil
 }
 

@@ -1,0 +1,57 @@
+package history
+
+import "arbiter/protocol"
+
+func (m *model) checkRelease(release *protocol.Release) protocol.Reason {
+	switch {
+	case m.releasedHashes[release.WithdrawalHash]:
+		return protocol.ReasonAlreadyReleased
+	case release.Imported:
+		return ""
+	case !m.bridge.Open:
+		return protocol.ReasonRecordIncomplete
+	case m.bridge.DeniedEpoch != 0 && release.Epoch >= m.bridge.DeniedEpoch:
+		return protocol.ReasonRootDenied
+	case m.bridge.Paused:
+		return protocol.ReasonBridgePaused
+	case release.Epoch == 0 || release.Epoch > m.getResolvedEpoch():
+		return protocol.ReasonEpochUnresolved
+	}
+	return ""
+}
+
+func (m *model) applyRelease(release protocol.Release, result *protocol.Result) {
+	result.Number = protocol.Uint64(len(m.releases) + 1)
+	result.Epoch = release.Epoch
+	result.Amount = release.Value
+	m.releasedHashes[release.WithdrawalHash] = true
+	m.releases = append(m.releases, protocol.ReleaseRecord{Number: result.Number, Release: release})
+}
+
+func (m *model) checkBridgeControl(control *protocol.BridgeControl) protocol.Reason {
+	if control.Version != m.bridge.Version {
+		return protocol.ReasonStaleVersion
+	}
+	return ""
+}
+
+func (m *model) applyBridgeControl(s protocol.Identified, result *protocol.Result) {
+	control := s.BridgeControl
+	switch {
+	case control.Action == protocol.BridgeOpen:
+		m.bridge.Open = true
+	case control.Action == protocol.BridgeResume:
+		m.bridge = protocol.BridgeState{Version: m.bridge.Version, Open: m.bridge.Open, DeniedEpoch: m.bridge.DeniedEpoch}
+	case control.Action == protocol.BridgePause && !m.bridge.Paused:
+		m.bridge.Paused = true
+		m.bridge.PausedBy = s.Sender
+		m.bridge.PausedEpoch = control.Epoch
+		m.bridge.Note = control.Note
+	case control.Action == protocol.BridgeDeny && (m.bridge.DeniedEpoch == 0 || control.Epoch < m.bridge.DeniedEpoch):
+		m.bridge.DeniedEpoch = control.Epoch
+	}
+	m.bridge.Version++
+	result.Number = m.bridge.Version
+	result.Epoch = control.Epoch
+	m.addEvent(protocol.Event{Kind: protocol.EventBridgeControlled, Account: s.Sender})
+}
