@@ -19,30 +19,64 @@ import (
 const hostCommandName = "chaos-host"
 
 func newChaosCommand() *cli.Command {
+	var options chaos.Options
 	return &cli.Command{
 		Name:  "chaos",
 		Usage: "inject seeded faults under load, and check what clients saw against each promise",
-		Description: "The replicas run this program's copy of the node, on a simulated disk and wall clock. --arbiter runs the rollup and the agents.\n\n" +
-			"Fault kinds: " + strings.Join(chaos.ListFaultKinds(), ", "),
+		Description: "The replicas run this program's copy of the node, on a simulated disk and wall clock. " +
+			"--arbiter runs the other services.\n\nFault kinds: " + strings.Join(chaos.ListFaultKinds(), ", "),
 		Flags: []cli.Flag{
-			&cli.Uint64Flag{Name: "seed", Value: 1, Usage: "seed of the faults and the workload"},
-			&cli.IntFlag{Name: "replicas", Value: 3, Usage: "number of replicas, 3 or 5"},
-			&cli.DurationFlag{Name: "duration", Value: 30 * time.Second, Usage: "least time to inject faults; every kind is injected at least once"},
-			&cli.StringSliceFlag{Name: "faults", Usage: "inject only these `KINDS`", DefaultText: "all"},
-			&cli.StringFlag{Name: "history", Usage: "write the history to `FILE`", DefaultText: "in the work directory", TakesFile: true},
+			&cli.Uint64Flag{
+				Name: "seed", Value: 1, Destination: &options.Seed, Usage: "seed of the faults and the workload",
+			},
+			&cli.IntFlag{
+				Name: "replicas", Value: 3, Destination: &options.ReplicaCount, Usage: "number of voters, 3 or 5",
+			},
+			&cli.DurationFlag{
+				Name: "duration", Value: 30 * time.Second, Destination: &options.Duration,
+				Usage: "least time to inject faults; every kind is injected at least once",
+			},
+			&cli.StringSliceFlag{
+				Name: "faults", Destination: &options.FaultKinds, Usage: "inject only these `KINDS`", DefaultText: "all",
+			},
+			cliutil.NewTextFlag("vanguards",
+				"`ADDRESSES` whose backing endorses a claim, or none (default: the agents)", &options.Vanguards),
+			cliutil.NewTextFlag("fallback-window",
+				"window of a claim that no vanguard endorses, as a `DURATION` (default: 7d)", &options.FallbackWindow),
+			&cli.BoolFlag{
+				Name: "combined-attack", Destination: &options.HasCombinedAttack,
+				Usage: "add 50 identities with 20,000 roots, 200 pending epochs and 100,000 junk messages a minute",
+			},
+			&cli.StringFlag{
+				Name: "upgrade-from", Destination: &options.OldBinary, TakesFile: true,
+				Usage: "start with the previous release's arbiter `PROGRAM`, and upgrade one process at a time",
+			},
+			&cli.StringFlag{
+				Name: "history", Usage: "write the history to `FILE`", DefaultText: "in the work directory", TakesFile: true,
+			},
 		},
-		Action: withWorkspace(runChaos),
+		Action: withWorkspace(func(ctx context.Context, command *cli.Command, workspace workspace) error {
+			return runChaos(ctx, command, workspace, options)
+		}),
 	}
 }
 
 // newHostCommand returns the command with which chaos starts each replica.
 func newHostCommand() *cli.Command {
-	command := cliutil.NewServiceCommand(hostCommandName, "run a replica on a simulated disk", node.DefaultConfig, chaos.RunHost)
-	command.Hidden, command.Category = true, ""
+	command := cliutil.NewServiceCommand(
+		hostCommandName, "run a replica on a simulated disk", node.DefaultConfig, chaos.RunHost)
+	command.Hidden = true
+	command.Category = ""
 	return command
 }
 
-func runChaos(ctx context.Context, command *cli.Command, workspace workspace) (err error) {
+func runChaos(ctx context.Context, command *cli.Command, workspace workspace, options chaos.Options) (err error) {
+	if options.OldBinary != "" {
+		options.OldBinary, err = findProgram("upgrade-from", options.OldBinary)
+		if err != nil {
+			return err
+		}
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -57,11 +91,11 @@ func runChaos(ctx context.Context, command *cli.Command, workspace workspace) (e
 		return fmt.Errorf("--history: %w", err)
 	}
 	defer func() { err = errors.Join(err, output.Close()) }()
-	recorded, err := chaos.Run(ctx, chaos.Options{
-		Seed: command.Uint64("seed"), ReplicaCount: command.Int("replicas"), Duration: command.Duration("duration"),
-		FaultKinds: command.StringSlice("faults"), Binary: workspace.binary, HostCommand: []string{self, hostCommandName},
-		Directory: workspace.directory, Logger: workspace.logger,
-	})
+	options.Binary = workspace.binary
+	options.HostCommand = []string{self, hostCommandName}
+	options.Directory = workspace.directory
+	options.Logger = workspace.logger
+	recorded, err := chaos.Run(ctx, options)
 	if err != nil {
 		return err
 	}

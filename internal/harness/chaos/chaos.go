@@ -7,9 +7,6 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,62 +15,69 @@ import (
 	"arbiter/internal/ops/deployment"
 )
 
-// Options describes one run.
-type Options struct {
-	Seed uint64
-	// ReplicaCount is 3 or 5.
-	ReplicaCount int
-	// Duration is the least time for which faults are injected. A run also lasts until it has injected every kind.
-	Duration time.Duration
-	// FaultKinds is a subset of ListFaultKinds, or empty for all.
-	FaultKinds []string
-	// Binary is the arbiter program, which runs the rollup and the agents.
-	Binary string
-	// HostCommand, followed by "--config FILE", starts a process that calls RunHost.
-	HostCommand []string
-	// Directory is empty, and receives the processes' data and logs.
-	Directory string
-	Logger    *slog.Logger
-}
-
 // Run returns the history of one run. A cluster that crashes or does not recover is a failure in the history, and
 // no error.
 func Run(ctx context.Context, options Options) (*history.History, error) {
-	if options.ReplicaCount != 3 && options.ReplicaCount != 5 {
-		return nil, fmt.Errorf("replicas is %d, expected 3 or 5", options.ReplicaCount)
+	if err := options.validate(); err != nil {
+		return nil, err
 	}
-	selected, err := selectSchedules(options.FaultKinds)
+	selected, err := selectSchedules(&options)
 	if err != nil {
 		return nil, err
 	}
-	c, err := openCluster(options)
+	c, err := openCluster(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	startContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	if err := c.Start(startContext, deployment.Node, deployment.Rollup, deployment.Executor, deployment.Proposer, deployment.Prover); err != nil {
+	if err := c.startProcesses(ctx); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
-	c.recordFailure(c.runPhases(ctx, options, selected))
+	c.recordFailure(c.runPhases(ctx, selected))
+	c.recordFailure(c.readFinalStates(ctx))
 	c.recordFailure(c.close())
+	return c.recorder.BuildHistory(c.newHeader()), ctx.Err()
+}
 
-	header := history.Header{Seed: options.Seed, Genesis: c.Domain.Genesis, Signers: c.GetNetwork().Signers, ProofTime: proofTime}
-	for _, agent := range slices.Concat(c.proposers, c.provers) {
+func (c *cluster) startProcesses(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if c.options.isNewDeployment() {
+		if err := c.addNonVoter(ctx); err != nil {
+			return err
+		}
+	}
+	return c.Start(ctx, deployment.Services...)
+}
+
+func (c *cluster) newHeader() history.Header {
+	header := history.Header{Seed: c.options.Seed, Genesis: c.Domain.Genesis, ProofTime: proofTime}
+	for _, voter := range c.replicas {
+		header.Signers = append(header.Signers, voter.Signer)
+	}
+	for _, agent := range c.listBondedAgents() {
 		header.HonestAccounts = append(header.HonestAccounts, agent.Signer)
 	}
-	return c.recorder.BuildHistory(header), ctx.Err()
+	if c.options.HasCombinedAttack {
+		header.Load = combinedLoad
+	}
+	header.Load.ReleasedWithdrawals = 1
+	return header
 }
 
 // runPhases injects the faults under load, settles some epochs without faults, and reads the final state.
-func (c *cluster) runPhases(ctx context.Context, options Options, selected [][]fault) error {
+func (c *cluster) runPhases(ctx context.Context, selected [][]fault) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
+	w := c.newWorkload()
 	newInjector := func(label any) *injector {
-		return &injector{cluster: c, ctx: ctx, abort: abort, random: adversary.NewSeed(options.Seed).Derive("faults", label).NewRandom()}
+		random := adversary.NewSeed(c.options.Seed).Derive("faults", label).NewRandom()
+		return &injector{workload: w, ctx: ctx, abort: abort, random: random}
 	}
-	stopWorkload := c.startWorkload(ctx, options.Seed)
-	end := time.Now().Add(options.Duration)
+	stopWorkload := w.startClients(ctx)
+	end := time.Now().Add(c.options.Duration)
+	if !c.options.isNewDeployment() {
+		newInjector("upgrade").upgradeProcesses()
+	}
 	var injectors sync.WaitGroup
 	for index, faults := range selected {
 		injectors.Go(func() { newInjector(index).runSchedule(faults, end) })
@@ -81,11 +85,10 @@ func (c *cluster) runPhases(ctx context.Context, options Options, selected [][]f
 	injectors.Wait()
 
 	final := newInjector("final")
+	final.endWithdrawals()
 	final.settleLastEpochs()
+	final.readFinalWithdrawals()
 	stopWorkload()
 	final.withdrawHonestBonds()
-	for _, h := range c.replicas {
-		final.waitUntil(h.readFinalState)
-	}
 	return context.Cause(ctx)
 }

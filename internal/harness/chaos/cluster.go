@@ -5,168 +5,151 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"arbiter/client"
-	"arbiter/internal/agent/proposer"
-	"arbiter/internal/agent/prover"
 	"arbiter/internal/harness/history"
-	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/node"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
-	"arbiter/internal/opstack"
-	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
-	"arbiter/internal/rollup"
+	"arbiter/protocol"
 )
 
-const (
-	window        = 3 * time.Second
-	epochInterval = time.Second
-	retentionTime = 2 * time.Second
-	proofCost     = 20 * time.Millisecond
-	// proofTime is P in the delay bound. It includes fetching the segment and committing the proof.
-	proofTime       = 250 * time.Millisecond
-	anyLoopbackPort = deployment.Loopback + ":0"
-)
+const retentionTime = 2 * time.Second
 
 // shortRetention compacts the log continuously. The log must still outlast the installation of a snapshot.
 var shortRetention = storage.Retention{Interval: retentionTime / 20, PassCount: 20, EntryCount: 10}
 
-// cluster is a devnet in which every link between replicas is a proxy, and every client's traffic is recorded.
+// cluster is a devnet in which every link that can fail is a proxy, and every client's traffic to the replicas is
+// recorded.
 type cluster struct {
 	*devnet.Devnet
-	hasShortRetention bool
-
+	timing
+	options  Options
 	logger   *slog.Logger
 	recorder *history.Recorder
 
-	replicas                      []*host
-	rollup                        *devnet.Process
-	proposers, provers, executors []*devnet.Process
-	rollupClient                  *opstack.Client
-	admin                         replica.Admin
-	closers                       []func() error
+	// replicas are the voters. hosts holds them, followed by the non-voting replica if there is one.
+	replicas, hosts                         []*host
+	rollups                                 []*rollupNode
+	bridges                                 []*bridgeNode
+	proposers, provers, executors, monitors []*devnet.Process
 
-	// acknowledgedSendTime is the time at which a recently acknowledged submission was first sent.
-	acknowledgedSendTime atomic.Int64
+	// rollupIndex is the index in rollups of the node that answered last.
+	rollupIndex atomic.Int64
+
+	governors []*protocol.Signer
+	operator  *pki.Identity
+	admin     replica.Admin
+	closers   []func() error
+	// faultLock is held for reading by each fault, and for writing by one that affects several schedules' processes.
+	faultLock sync.RWMutex
 }
 
-func newDeploymentOptions(options Options) deployment.Options {
-	result := devnet.DefaultOptions()
-	result.Counts[deployment.Node], result.Counts[deployment.Prover], result.Counts[deployment.Executor] = options.ReplicaCount, 2, 2
-	result.Genesis.Window = config.Duration(window)
-	result.Genesis.BlocksPerEpoch, result.Genesis.BlocksPerSegment = 32, 4
-	result.Rollup.EpochInterval, result.Rollup.Chain.Seed = config.Duration(epochInterval), options.Seed
-	result.Executor.ProofCost = config.Duration(proofCost)
-	// Validity proofs resolve each epoch before its window ends, so only a few seeds use them.
-	result.Prover.Validity = options.Seed%5 == 0
-	return result
-}
-
-// openCluster starts no process. The caller must call close unless it returns an error.
-func openCluster(options Options) (*cluster, error) {
-	network, err := devnet.Open(options.Binary, options.Directory, newDeploymentOptions(options))
+// openCluster starts no service. The caller must call close unless it returns an error.
+func openCluster(ctx context.Context, options Options) (*cluster, error) {
+	binary := options.Binary
+	if !options.isNewDeployment() {
+		binary = options.OldBinary
+		if err := createOldDeployment(ctx, options); err != nil {
+			return nil, err
+		}
+	}
+	network, err := devnet.Open(binary, options.Directory, options.newDeploymentOptions())
 	if err != nil {
 		return nil, err
 	}
 	c := &cluster{
-		Devnet: network, logger: options.Logger, recorder: history.NewRecorder(), rollup: network.GetProcesses(deployment.Rollup)[0],
-		proposers: network.GetProcesses(deployment.Proposer), provers: network.GetProcesses(deployment.Prover),
+		Devnet:    network,
+		timing:    options.getTiming(),
+		options:   options,
+		logger:    options.Logger,
+		recorder:  history.NewRecorder(),
+		proposers: network.GetProcesses(deployment.Proposer),
+		provers:   network.GetProcesses(deployment.Prover),
 		executors: network.GetProcesses(deployment.Executor),
+		monitors:  network.GetProcesses(deployment.Monitor),
 	}
-	conditions := hostConditions{Disk: healthyDisk}
-	if c.hasShortRetention = options.Seed%3 != 0; c.hasShortRetention {
-		conditions.Retention = shortRetention
+	steps := []func() error{c.addHosts, c.addRollups, c.addBridges, c.redirectClients, c.createClients}
+	if options.isNewDeployment() {
+		steps = slices.Insert(steps, 0, c.prepareNewDeployment)
 	}
-	for _, process := range network.GetProcesses(deployment.Node) {
-		process.Command = append(slices.Clone(options.HostCommand), "--config", process.GetConfigPath())
-		err = errors.Join(err, c.addHost(process, conditions))
-	}
-	if err == nil {
-		err = errors.Join(c.redirectAgents(), c.createClients())
-	}
-	if err != nil {
-		return nil, errors.Join(err, c.close())
+	for _, prepare := range steps {
+		if err := prepare(); err != nil {
+			return nil, errors.Join(err, c.close())
+		}
 	}
 	return c, nil
 }
 
-func (c *cluster) addHost(process *devnet.Process, initial hostConditions) error {
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", anyLoopbackPort)
-	if err != nil {
-		return err
-	}
-	server := &http.Server{Handler: c.recorder.NewProxy(process.Name, process.RPCAddress), ReadHeaderTimeout: recoveryTimeout}
-	go server.Serve(listener) //nolint:errcheck // It returns when the server is closed.
-	h := &host{Process: process, url: "http://" + listener.Addr().String(), links: map[string]*tcpproxy.Proxy{}}
-	c.replicas, c.closers = append(c.replicas, h), append(c.closers, server.Close)
+func (c *cluster) hasShortRetention() bool { return c.options.Seed%3 != 0 }
 
-	peers := map[string]string{}
-	for _, peer := range c.GetInstances(deployment.Node) {
-		if peer == h.Instance {
-			continue
-		}
-		link, err := tcpproxy.Listen(anyLoopbackPort, peer.PeerAddress)
+// prepareNewDeployment loads the governors' keys, and generates a non-voting replica that each voter lists as a peer.
+func (c *cluster) prepareNewDeployment() error {
+	for index := range c.Domain.Governors {
+		governor, err := c.GetAdminKey(deployment.GetGovernorKeyName(index + 1)).Load()
 		if err != nil {
 			return err
 		}
-		h.links[peer.Name], peers[peer.Name], c.closers = link, link.Address(), append(c.closers, link.Close)
+		c.governors = append(c.governors, governor)
 	}
-	return errors.Join(
-		deployment.EditConfig(h.Instance, func(config *node.Config) { config.Peers = peers }),
-		h.updateConditions(func(conditions *hostConditions) { *conditions = initial }),
-	)
-}
-
-// listURLs returns the URL of each replica's recording proxy, starting at the replica with firstIndex.
-func (c *cluster) listURLs(firstIndex int) (urls []string) {
-	for offset := range c.replicas {
-		urls = append(urls, c.replicas[(firstIndex+offset)%len(c.replicas)].url)
+	voters := c.GetInstances(deployment.Node)
+	nonVoter, err := c.AddNonVotingNode(deployment.Loopback)
+	if err != nil {
+		return err
 	}
-	return urls
-}
-
-func (c *cluster) redirectAgents() error {
-	err := errors.Join(
-		deployment.EditConfig(c.rollup.Instance, func(config *rollup.Config) { config.Sequencer.Endpoints = c.listURLs(0) }),
-		deployment.EditConfig(c.proposers[0].Instance, func(config *proposer.Config) { config.ArbiterURLs = c.listURLs(0) }),
-	)
-	for index, process := range c.provers {
-		err = errors.Join(err, deployment.EditConfig(process.Instance, func(config *prover.Config) { config.ArbiterURLs = c.listURLs(index + 1) }))
+	c.Processes = append(c.Processes, devnet.NewProcess(nonVoter))
+	for _, process := range c.Processes {
+		process.Command = c.getCommand(process)
+	}
+	addPeer := func(config *node.Config) { config.Peers[nonVoter.Name] = nonVoter.PeerAddress }
+	for _, voter := range voters {
+		err = errors.Join(err, deployment.EditConfig(voter, addPeer))
 	}
 	return err
 }
 
+func (c *cluster) addHosts() error {
+	for _, process := range c.GetProcesses(deployment.Node) {
+		if err := c.addHost(process); err != nil {
+			return err
+		}
+	}
+	c.replicas = slices.Clip(c.hosts[:c.options.ReplicaCount])
+	return nil
+}
+
+// newRecordedClient returns a client, authenticated as the custodian, that uses the recording proxies of hosts.
+func (c *cluster) newRecordedClient(hosts ...*host) (*client.Client, error) {
+	signers := c.GetNetwork().Signers[:c.options.ReplicaCount]
+	return client.New(client.Options{Endpoints: listRecordedURLs(hosts), Signers: signers, Identity: c.Custodian})
+}
+
 func (c *cluster) createClients() error {
-	recorded, err := client.New(client.Options{Endpoints: c.listURLs(0), Signers: c.GetNetwork().Signers, Identity: c.Custodian})
+	recorded, err := c.newRecordedClient(c.replicas...)
 	if err != nil {
 		return err
 	}
 	c.Client.Close()
 	c.Client = recorded
-	operator, err := c.GetOperatorTLS().Load(pki.RoleOperator)
+	c.operator, err = c.GetOperatorTLS().Load(pki.RoleOperator)
 	if err != nil {
 		return err
 	}
-	c.admin.TLS = operator.NewClientConfig(pki.RoleReplica, "")
-	for index, h := range c.replicas {
-		h.client, c.admin.Addresses = recorded.SingleAttempt(index), append(c.admin.Addresses, h.PeerAddress)
+	c.admin.TLS = c.operator.NewClientConfig(pki.RoleReplica, "")
+	for _, voter := range c.replicas {
+		c.admin.Addresses = append(c.admin.Addresses, voter.PeerAddress)
 	}
-	c.rollupClient, err = opstack.NewClient(c.rollup.GetRPCURL(), &c.Domain.Genesis)
-	return err
+	return nil
 }
 
-func (c *cluster) listAgents() []*devnet.Process {
-	return slices.Concat([]*devnet.Process{c.rollup}, c.executors, c.proposers, c.provers)
-}
+func (c *cluster) listBondedAgents() []*devnet.Process { return slices.Concat(c.proposers, c.provers) }
 
 // findLeader returns nil unless a ready replica reports itself as the leader.
 func (c *cluster) findLeader(ctx context.Context) *host {
@@ -184,13 +167,18 @@ func (c *cluster) recordFailure(err error) {
 	}
 }
 
+// addCleanup makes close call a function that cannot fail.
+func (c *cluster) addCleanup(cleanUp func()) {
+	c.closers = append(c.closers, func() error {
+		cleanUp()
+		return nil
+	})
+}
+
 func (c *cluster) close() error {
 	err := c.Close()
-	if c.rollupClient != nil {
-		c.rollupClient.Close()
-	}
-	for _, closeProxy := range c.closers {
-		err = errors.Join(err, closeProxy())
+	for _, closeResource := range c.closers {
+		err = errors.Join(err, closeResource())
 	}
 	return err
 }

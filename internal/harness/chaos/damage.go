@@ -2,11 +2,13 @@ package chaos
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // damageRandomFile flips a bit of one file, zeroes its end, truncates it or deletes it. It changes only the bytes before
@@ -34,6 +36,26 @@ func damageRandomFile(directory string, random *rand.Rand) (description string, 
 		}
 	}
 	return "", fmt.Errorf("%s has no file to damage", directory)
+}
+
+// changeFileMetadata does to each file what one of chown -R, chmod -R, touch and cp -al does. No content changes.
+func changeFileMetadata(directory string, random *rand.Rand) error {
+	link := directory + "-link"
+	change := choose(random, []func(path string) error{
+		func(path string) error { return os.Chown(path, os.Getuid(), os.Getgid()) },
+		func(path string) error { return os.Chmod(path, 0o660) },
+		func(path string) error { return os.Chtimes(path, time.Now(), time.Now()) },
+		func(path string) error { return errors.Join(os.Link(path, link), os.Remove(link)) },
+	})
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			err = change(path)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // The running replica has deleted the file.
+		}
+		return err
+	})
 }
 
 func damageFile(path string, content []byte, offset int, random *rand.Rand) (method string, err error) {

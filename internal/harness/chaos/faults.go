@@ -9,65 +9,127 @@ import (
 type fault struct {
 	kind   string
 	inject func(*injector)
+	// appliesTo, if set, limits the fault to some runs.
+	appliesTo func(*Options) bool
+	// isExclusive suspends the other schedules, whose processes the fault also affects.
+	isExclusive bool
 }
 
-// schedules run concurrently, and the faults of each run one at a time. Only the first can cost the majority.
-var schedules = [][]fault{
-	{
-		{"kill", (*injector).killMinority},
-		{"terminate", (*injector).terminateMinority},
-		{"pause", (*injector).pauseMinority},
-		{"long_downtime", (*injector).outlastRetention},
-		{"partition", (*injector).partitionMinority},
-		{"one_way_partition", (*injector).partitionOneWay},
-		{"partial_partition", (*injector).partitionOnePair},
-		{"quorum_loss", (*injector).loseQuorum},
-		{"power_loss", (*injector).losePower},
-		{"overlapping_faults", (*injector).overlapFaults},
-		{"wiped_disk", (*injector).wipeMinority},
-		{"old_disk", (*injector).restoreMinority},
-		{"damaged_disk", (*injector).damageMinority},
-		{"full_disk", (*injector).fillDisks},
-		{"stalled_disk", (*injector).stallDisks},
-		{"wiped_after_acknowledging", (*injector).wipeAfterAcknowledging},
-		{"restored_after_acknowledging", (*injector).restoreAfterAcknowledging},
-		{"membership_change", (*injector).replaceMember},
-		{"leadership_transfer", (*injector).transferLeadership},
-	},
-	{
-		{"delay", (*injector).delayLinks},
-		{"clock_jump", (*injector).stepClocks},
-	},
-	{
-		{"proposer_crash", (*injector).crashProposer},
-		{"prover_crash", (*injector).crashProvers},
-		{"prover_data_loss", (*injector).wipeProvers},
-		{"executor_crash", (*injector).crashExecutor},
-		{"executor_hang", (*injector).pauseExecutor},
-		{"rollup_crash", (*injector).crashRollup},
-		{"rollup_lag", (*injector).pauseRollup},
-	},
+// Only replicaFaults can cost the arbiter its majority.
+var replicaFaults = []fault{
+	{kind: "kill", inject: (*injector).killMinority},
+	{kind: "terminate", inject: (*injector).terminateMinority},
+	{kind: "pause", inject: (*injector).pauseMinority},
+	{kind: "long_downtime", inject: (*injector).outlastRetention},
+	{kind: "partition", inject: (*injector).partitionMinority},
+	{kind: "one_way_partition", inject: (*injector).partitionOneWay},
+	{kind: "partial_partition", inject: (*injector).partitionOnePair},
+	{kind: "quorum_loss", inject: (*injector).loseQuorum},
+	{kind: "power_loss", inject: (*injector).losePower},
+	{kind: "overlapping_faults", inject: (*injector).overlapFaults},
+	{kind: "wiped_disk", inject: (*injector).wipeMinority},
+	{kind: "old_disk", inject: (*injector).restoreMinority},
+	{kind: "damaged_disk", inject: (*injector).damageMinority},
+	{kind: "full_disk", inject: (*injector).fillDisks},
+	{kind: "stalled_disk", inject: (*injector).stallDisks},
+	{kind: "slow_disk", inject: (*injector).slowDownDisks},
+	{kind: "slow_disk_election", inject: (*injector).electWithSlowDisk},
+	{kind: "metadata_change", inject: (*injector).changeMetadata},
+	{kind: "wiped_after_acknowledging", inject: (*injector).wipeAfterAcknowledging},
+	{kind: "restored_after_acknowledging", inject: (*injector).restoreAfterAcknowledging},
+	{kind: "membership_change", inject: (*injector).replaceMember},
+	{kind: "leadership_transfer", inject: (*injector).transferLeadership},
+	{kind: "non_voter_failure", inject: (*injector).failNonVoter, appliesTo: (*Options).isNewDeployment},
+}
+
+var environmentFaults = []fault{
+	{kind: "delay", inject: (*injector).delayLinks},
+	{kind: "clock_jump", inject: (*injector).stepClocks},
+}
+
+var agentFaults = []fault{
+	{kind: "proposer_crash", inject: (*injector).crashProposer},
+	{kind: "prover_crash", inject: (*injector).crashProvers},
+	{kind: "prover_data_loss", inject: (*injector).wipeProvers},
+	{kind: "executor_crash", inject: (*injector).crashExecutor},
+	{kind: "executor_hang", inject: (*injector).pauseExecutor},
+	{kind: floodKind, inject: (*injector).floodRoots, appliesTo: func(o *Options) bool { return o.HasCombinedAttack }},
+}
+
+var sourceFaults = []fault{
+	{kind: "agents_disconnected", inject: (*injector).disconnectAgents},
+	{kind: "rollup_unreachable", inject: (*injector).refuseAllRollupCalls},
+	{kind: "rollup_slow", inject: (*injector).slowDownRollupCalls},
+	{kind: "rollup_refusing", inject: (*injector).refuseRollupMethod},
+	{kind: "rollup_batch_limit", inject: (*injector).limitRollupBatches},
+	{kind: "rollup_pruned", inject: (*injector).pruneRollupState},
+	{kind: "rollup_reorganization", inject: (*injector).reorganizeRollup},
+}
+
+var rollupFaults = []fault{
+	{kind: "rollup_crash", inject: (*injector).crashRollup},
+	{kind: "rollup_lag", inject: (*injector).pauseRollup},
+	{kind: "rollup_wiped", inject: (*injector).wipeRollup, appliesTo: (*Options).isNewDeployment},
+	{kind: "rollup_old_disk", inject: (*injector).restoreRollup, appliesTo: (*Options).isNewDeployment},
+	{kind: "rollup_promotion", inject: (*injector).replaceIsolatedSequencer, appliesTo: (*Options).isNewDeployment},
+	{kind: "sequencer_loss", inject: (*injector).loseSequencer, appliesTo: (*Options).isNewDeployment},
+	{kind: "host_loss", inject: (*injector).loseHost, appliesTo: (*Options).isNewDeployment, isExclusive: true},
+}
+
+var bridgeFaults = []fault{
+	{kind: "bridge_crash", inject: (*injector).crashBridges},
+	{kind: "bridge_wiped", inject: (*injector).wipeBridges, appliesTo: (*Options).isNewDeployment},
+	{kind: "bridge_old_disk", inject: (*injector).restoreBridges, appliesTo: (*Options).isNewDeployment},
+	{kind: "bridge_pause", inject: (*injector).pauseBridges, appliesTo: (*Options).isNewDeployment},
+	{kind: "monitor_crash", inject: (*injector).crashMonitor},
+}
+
+var governanceFaults = []fault{
+	{kind: "parameter_change", inject: (*injector).changeParameters, appliesTo: (*Options).isNewDeployment},
+	{kind: "stolen_keys", inject: (*injector).revokeStolenKeys, appliesTo: (*Options).isNewDeployment},
+}
+
+var allSchedules = [][]fault{
+	replicaFaults, environmentFaults, agentFaults, sourceFaults, rollupFaults, bridgeFaults, governanceFaults,
 }
 
 // ListFaultKinds returns the kinds that Options.FaultKinds can select.
-func ListFaultKinds() (kinds []string) {
-	for _, known := range slices.Concat(schedules...) {
+func ListFaultKinds() []string { return listKinds(slices.Concat(allSchedules...)) }
+
+func listKinds(faults []fault) (kinds []string) {
+	for _, known := range faults {
 		kinds = append(kinds, known.kind)
 	}
 	return kinds
 }
 
-// selectSchedules keeps the faults of the given kinds, or all faults if kinds is empty.
-func selectSchedules(kinds []string) (selected [][]fault, err error) {
-	for _, kind := range kinds {
-		if !slices.Contains(ListFaultKinds(), kind) {
-			return nil, fmt.Errorf("unknown fault kind %q, expected one of %v", kind, ListFaultKinds())
+// selectFaults keeps the faults that apply to options and have one of the kinds. No kinds stands for all.
+func selectFaults(faults []fault, options *Options, kinds ...string) []fault {
+	return slices.DeleteFunc(slices.Clone(faults), func(candidate fault) bool {
+		if candidate.appliesTo != nil && !candidate.appliesTo(options) {
+			return true
+		}
+		return len(kinds) > 0 && !slices.Contains(kinds, candidate.kind) && candidate.kind != floodKind
+	})
+}
+
+// selectSchedules returns the lists of faults that run concurrently. The faults of one list run one at a time.
+func selectSchedules(options *Options) ([][]fault, error) {
+	available := listKinds(selectFaults(slices.Concat(allSchedules...), options))
+	for _, kind := range options.FaultKinds {
+		if !slices.Contains(available, kind) {
+			return nil, fmt.Errorf("fault kind %q is unknown or does not apply to this run, expected one of %v",
+				kind, available)
 		}
 	}
-	for _, faults := range schedules {
-		selected = append(selected, slices.DeleteFunc(slices.Clone(faults), func(candidate fault) bool {
-			return len(kinds) > 0 && !slices.Contains(kinds, candidate.kind)
-		}))
+	schedules := slices.Clone(allSchedules)
+	if !options.isNewDeployment() {
+		// The previous release has one rollup node, whose failure stops the agents too.
+		combined := slices.Concat(sourceFaults, rollupFaults)
+		schedules = [][]fault{replicaFaults, environmentFaults, agentFaults, combined, bridgeFaults}
 	}
-	return selected, nil
+	for index, faults := range schedules {
+		schedules[index] = selectFaults(faults, options, options.FaultKinds...)
+	}
+	return schedules, nil
 }

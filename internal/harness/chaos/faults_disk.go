@@ -12,8 +12,11 @@ import (
 
 	"arbiter/internal/harness/faultfs"
 	"arbiter/internal/harness/history"
+	"arbiter/internal/ops/devnet"
 	"arbiter/protocol"
 )
+
+const slowSyncLatency = 300 * time.Millisecond
 
 // healthyDisk has the fsync time of an SSD.
 var healthyDisk = faultfs.Conditions{SyncLatency: 500 * time.Microsecond}
@@ -54,23 +57,33 @@ func (i *injector) dropUnsyncedWrites(target *host) {
 func (i *injector) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(i.random.Uint64(), 0)) }
 
 func (i *injector) wipeDisk(target *host) {
-	i.abortOnError(errors.Join(os.RemoveAll(target.GetDataDirectory()), os.RemoveAll(getJournalDirectory(target.Directory))))
+	i.abortOnError(os.RemoveAll(target.GetDataDirectory()))
+	i.abortOnError(os.RemoveAll(getJournalDirectory(target.Directory)))
 }
 
-func getCopyDirectory(target *host) string { return target.GetDataDirectory() + "-copy" }
+// copySuffix turns the path of a data directory into that of its earlier copy.
+const copySuffix = "-copy"
 
-// copyDisk takes a consistent copy of a running replica's files, as a volume snapshot does.
-func (i *injector) copyDisk(target *host) {
-	target.Signal(syscall.SIGSTOP)
-	defer target.Signal(syscall.SIGCONT)
+// copyData takes a consistent copy of a running process's files, as a volume snapshot does.
+func (i *injector) copyData(process *devnet.Process) {
+	process.Signal(syscall.SIGSTOP)
+	defer process.Signal(syscall.SIGCONT)
+	directory := process.GetDataDirectory()
 	i.waitUntil(func(context.Context) error {
-		return errors.Join(os.RemoveAll(getCopyDirectory(target)), os.CopyFS(getCopyDirectory(target), os.DirFS(target.GetDataDirectory())))
+		return errors.Join(os.RemoveAll(directory+copySuffix), os.CopyFS(directory+copySuffix, os.DirFS(directory)))
 	})
 }
 
+// restoreData replaces a data directory with the result of copyData.
+func restoreData(directory string) error {
+	return errors.Join(os.RemoveAll(directory), os.Rename(directory+copySuffix, directory))
+}
+
+func (i *injector) copyDisk(target *host) { i.copyData(target.Process) }
+
 func (i *injector) restoreDisk(target *host) {
 	i.wipeDisk(target)
-	i.abortOnError(os.Rename(getCopyDirectory(target), target.GetDataDirectory()))
+	i.abortOnError(restoreData(target.GetDataDirectory()))
 }
 
 // restartWithChange restarts replicas with changed disks. Half of the time they also lose power while they recover.
@@ -121,6 +134,43 @@ func (i *injector) failDisks(disk faultfs.Conditions) {
 	})
 	i.holdFault()
 	i.setDisks(targets, healthyDisk)
+	i.waitForRecovery()
+}
+
+// slowDownDisks leaves a majority with healthy disks, which must keep its speed even if the leader is slow.
+func (i *injector) slowDownDisks() {
+	targets, _ := i.chooseMinority()
+	i.setDisks(targets, faultfs.Conditions{SyncLatency: i.chooseDuration(slowSyncLatency, 5*slowSyncLatency)})
+	i.sleepBetween(2*time.Second, 4*time.Second)
+	i.holdFault()
+	i.setDisks(targets, healthyDisk)
+	i.waitForRecovery()
+}
+
+// electWithSlowDisk kills the largest possible minority, so that each election and commit needs a slow replica.
+func (i *injector) electWithSlowDisk() {
+	targets, others := i.splitReplicas(len(i.replicas) / 2)
+	endDegraded := i.beginPeriod(history.PeriodDegraded)
+	i.setDisks(others[:1], faultfs.Conditions{SyncLatency: slowSyncLatency})
+	i.holdFault()
+	i.applyToEach(targets, (*injector).killReplica)
+	i.holdFault()
+	i.setDisks(others[:1], healthyDisk)
+	endDegraded()
+	i.applyToEach(targets, (*injector).startReplica)
+	i.waitForRecovery()
+}
+
+// changeMetadata changes the metadata of every running replica's files, and restarts all replicas at once. None may
+// take its directory for a copy, because no majority would remain to recover from.
+func (i *injector) changeMetadata() {
+	for _, target := range i.replicas {
+		i.abortOnError(changeFileMetadata(target.GetDataDirectory(), i.forkRandom()))
+	}
+	i.holdFault()
+	endDegraded := i.beginPeriod(history.PeriodDegraded)
+	i.applyToEach(i.replicas, (*injector).killReplica, (*injector).startReplica)
+	endDegraded()
 	i.waitForRecovery()
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -35,7 +36,8 @@ func (i *injector) replaceMember() {
 
 func (h *host) checkVoter(ctx context.Context, name string) error {
 	status, err := h.client.GetStatus(ctx)
-	if err == nil && !slices.ContainsFunc(status.Members, func(member protocol.Member) bool { return member.Name == name && member.Voter }) {
+	isVoter := func(member protocol.Member) bool { return member.Name == name && member.Voter }
+	if err == nil && !slices.ContainsFunc(status.Members, isVoter) {
 		return fmt.Errorf("%s does not list %s as a voter", h.Name, name)
 	}
 	return err
@@ -51,4 +53,31 @@ func (i *injector) transferLeadership() {
 		i.waitForProgress()
 	}
 	i.waitForRecovery()
+}
+
+// failNonVoter kills, wipes or isolates the non-voting replica, whose clients must get no stale answer.
+func (i *injector) failNonVoter() {
+	targets := i.hosts[len(i.replicas):]
+	switch i.random.IntN(3) {
+	case 0:
+		i.restartWithChange(targets, (*injector).dropUnsyncedWrites)
+	case 1:
+		i.restartWithChange(targets, (*injector).wipeDisk)
+	default:
+		i.isolateReplicas(targets, i.replicas)
+	}
+}
+
+// addNonVoter makes the last host a member, once the voters are running.
+func (c *cluster) addNonVoter(ctx context.Context) error {
+	for _, voter := range c.replicas {
+		if err := voter.Start(); err != nil {
+			return err
+		}
+	}
+	member := c.hosts[len(c.replicas)].GetMember()
+	member.IsNonVoting = true
+	return service.WaitUntil(ctx, retryInterval, func() error {
+		return discardResult(c.admin.Add(ctx, member))
+	})
 }

@@ -29,13 +29,14 @@ func (i *injector) disconnectReplica(target *host) { setPartitioned([]*host{targ
 func (i *injector) reconnectReplica(target *host)  { setPartitioned([]*host{target}, i.replicas, false) }
 
 func (i *injector) healPartitions() {
-	setBlocked(i.replicas, i.replicas, false)
+	setBlocked(i.hosts, i.hosts, false)
 	i.waitForRecovery()
 }
 
 // partitionMinority leaves the minority's clients connected, so agents must notice that their replica is cut off.
-func (i *injector) partitionMinority() {
-	targets, others := i.chooseMinority()
+func (i *injector) partitionMinority() { i.isolateReplicas(i.chooseMinority()) }
+
+func (i *injector) isolateReplicas(targets, others []*host) {
 	setPartitioned(targets, others, true)
 	endIsolated := i.beginPeriod(history.PeriodIsolated, targets...)
 	i.sleepBetween(time.Second, time.Second)
@@ -63,7 +64,7 @@ func (i *injector) partitionOnePair() {
 	i.healPartitions()
 }
 
-// delayLinks gives each link a delay of its own for a while.
+// delayLinks gives each link a delay of its own, usually for long enough that the replicas' estimates follow.
 func (i *injector) delayLinks() {
 	for _, maximum := range []time.Duration{maxLinkDelay, 0} {
 		for _, source := range i.replicas {
@@ -73,7 +74,7 @@ func (i *injector) delayLinks() {
 				}
 			}
 		}
-		i.sleepBetween(time.Second, 4*time.Second)
+		i.sleepBetween(time.Second, 8*time.Second)
 	}
 }
 

@@ -24,10 +24,50 @@ func (i *injector) killProcess(process *devnet.Process) {
 	process.Kill()
 }
 
-func (i *injector) waitUntilReady(process *devnet.Process) {
-	ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
-	defer cancel()
-	i.abortOnError(process.WaitUntilReady(ctx))
+func (i *injector) waitUntilReady(processes ...*devnet.Process) {
+	for _, process := range processes {
+		ctx, cancel := context.WithTimeout(i.ctx, i.getTimeout())
+		i.abortOnError(process.WaitUntilReady(ctx))
+		cancel()
+	}
+}
+
+// startAll starts the processes, and then waits until each is ready.
+func (i *injector) startAll(processes ...*devnet.Process) {
+	for _, process := range processes {
+		i.abortOnError(process.Start())
+	}
+	i.waitUntilReady(processes...)
+}
+
+// crashAll kills the processes for at most maxDowntime. It calls changeData, if set, on each data directory.
+func (i *injector) crashAll(processes []*devnet.Process, maxDowntime time.Duration, changeData func(string) error) {
+	for _, process := range processes {
+		i.killProcess(process)
+	}
+	i.sleepBetween(0, maxDowntime)
+	for _, process := range processes {
+		if changeData != nil {
+			i.abortOnError(changeData(process.GetDataDirectory()))
+		}
+	}
+}
+
+func (i *injector) restartAll(processes []*devnet.Process, maxDowntime time.Duration, changeData func(string) error) {
+	i.crashAll(processes, maxDowntime, changeData)
+	i.startAll(processes...)
+}
+
+func (i *injector) pauseProcess(process *devnet.Process, duration time.Duration) {
+	process.Signal(syscall.SIGSTOP)
+	i.sleepBetween(duration/2, duration)
+	process.Signal(syscall.SIGCONT)
+}
+
+func signalAll(processes []*devnet.Process, signal syscall.Signal) {
+	for _, process := range processes {
+		process.Signal(signal)
+	}
 }
 
 func (i *injector) killReplica(target *host)   { i.killProcess(target.Process) }
@@ -70,7 +110,7 @@ func (i *injector) outlastRetention() {
 		i.applyToEach(targets, (*injector).startReplica)
 		i.interruptWithPowerLoss(400 * time.Millisecond)
 		i.waitForRecovery()
-		if !i.hasShortRetention || !slices.Equal(listGenerations(targets), initial) {
+		if !i.hasShortRetention() || !slices.Equal(listGenerations(targets), initial) {
 			return
 		}
 		i.logger.Info("no target needed a snapshot", "at", i.recorder.Now(), "downtime", downtime)
@@ -100,7 +140,7 @@ func (i *injector) loseQuorum() {
 	// SIGSTOP takes effect some time after it is sent.
 	i.sleepBetween(pollInterval, pollInterval)
 	endOutage := i.beginPeriod(history.PeriodOutage)
-	i.sleepBetween(window+100*time.Millisecond, window+time.Second)
+	i.sleepBetween(i.window+100*time.Millisecond, i.window+time.Second)
 	endOutage()
 	i.applyToEach(targets, method.heal)
 	endDegraded()

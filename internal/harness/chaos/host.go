@@ -31,11 +31,13 @@ type hostConditions struct {
 // host is the injector's handle on one process that calls RunHost.
 type host struct {
 	*devnet.Process
-	// url is that of the replica's recording proxy, and client makes single attempts on it.
-	url    string
-	client *client.Client
+	// recordedAddress is that of the replica's recording proxy, and client makes single attempts on it.
+	recordedAddress string
+	client          *client.Client
 	// links maps each peer's name to the proxy through which this replica dials it.
 	links map[string]*tcpproxy.Proxy
+	// agentLinks holds the proxy through which each bonded agent dials recordedAddress.
+	agentLinks []*tcpproxy.Proxy
 
 	mutex      sync.Mutex
 	conditions hostConditions
@@ -54,6 +56,15 @@ func listNames(hosts []*host) (names []string) {
 		names = append(names, h.Name)
 	}
 	return names
+}
+
+func (h *host) getRecordedURL() string { return "http://" + h.recordedAddress }
+
+func listRecordedURLs(hosts []*host) (urls []string) {
+	for _, h := range hosts {
+		urls = append(urls, h.getRecordedURL())
+	}
+	return urls
 }
 
 // updateConditions replaces the file without an fsync, whose delay would shift the faults.
@@ -102,7 +113,8 @@ func RunHost(ctx context.Context, config node.Config, runtime *service.Runtime) 
 	})
 	group.Go(func() error {
 		readClock := func() time.Time { return time.Now().Round(0).Add(time.Duration(clockOffset.Load())) }
-		return node.RunWith(ctx, config, runtime, node.Environment{FS: disk, WallClock: readClock, Retention: initial.Retention})
+		environment := node.Environment{FS: disk, WallClock: readClock, Retention: initial.Retention}
+		return node.RunWith(ctx, config, runtime, environment)
 	})
 	return group.Wait()
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	pollInterval = 10 * time.Millisecond
+	pollInterval  = 10 * time.Millisecond
+	retryInterval = 100 * time.Millisecond
 	// recoveryTimeout ends a run that cannot continue. The checker applies the stricter history.ResumeLimit.
 	recoveryTimeout = 20 * time.Second
 )
@@ -26,7 +27,7 @@ var (
 // injector injects one fault at a time. A failed step ends the whole run, after which every wait returns at once,
 // so a fault is written as a plain sequence of steps.
 type injector struct {
-	*cluster
+	*workload
 	ctx    context.Context //nolint:containedctx // An injector lasts for one call of runSchedule.
 	abort  context.CancelCauseFunc
 	random *rand.Rand
@@ -39,12 +40,22 @@ func (i *injector) runSchedule(faults []fault, end time.Time) {
 			if i.ctx.Err() != nil || round > 0 && time.Now().After(end) {
 				return
 			}
-			i.logger.Info("injecting a fault", "at", i.recorder.Now(), "kind", next.kind)
-			endFault := i.recorder.BeginPeriod(history.Period{Kind: history.PeriodFault, Fault: next.kind})
-			next.inject(i)
-			endFault()
+			i.injectFault(next)
 		}
 	}
+}
+
+func (i *injector) injectFault(next fault) {
+	lock := i.faultLock.RLocker()
+	if next.isExclusive {
+		lock = &i.faultLock
+	}
+	lock.Lock()
+	defer lock.Unlock()
+	i.logger.Info("injecting a fault", "at", i.recorder.Now(), "kind", next.kind)
+	endFault := i.recorder.BeginPeriod(history.Period{Kind: history.PeriodFault, Fault: next.kind})
+	next.inject(i)
+	endFault()
 }
 
 func shuffle[T any](random *rand.Rand, items []T) []T {
@@ -73,16 +84,25 @@ func (i *injector) beginPeriod(kind history.PeriodKind, targets ...*host) (end f
 	return i.recorder.BeginPeriod(history.Period{Kind: kind, Targets: listNames(targets)})
 }
 
+// getTimeout returns the limit of one wait, which another schedule's loss of the quorum can extend by a window.
+func (i *injector) getTimeout() time.Duration { return max(recoveryTimeout, 4*i.window) }
+
 // waitUntil polls check until it returns nil.
 func (i *injector) waitUntil(check func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(i.ctx, recoveryTimeout)
+	ctx, cancel := context.WithTimeout(i.ctx, i.getTimeout())
 	defer cancel()
-	for err := check(ctx); err != nil; err = check(ctx) {
-		if !service.Sleep(ctx, pollInterval) {
-			i.abortOnError(fmt.Errorf("timeout after %s: %w", recoveryTimeout, err))
-			return
-		}
+	if err := service.WaitUntil(ctx, pollInterval, func() error { return check(ctx) }); err != nil {
+		i.abort(fmt.Errorf("timeout after %s: %w", i.getTimeout(), err))
 	}
+}
+
+// waitForResult polls get until it succeeds.
+func waitForResult[T any](i *injector, get func(context.Context) (T, error)) (result T) {
+	i.waitUntil(func(ctx context.Context) (err error) {
+		result, err = get(ctx)
+		return err
+	})
+	return result
 }
 
 // waitForProgress waits for the acknowledgement of a submission that is sent from now on. Calling it between any two
@@ -99,7 +119,7 @@ func (i *injector) waitForProgress() {
 
 // waitForRecovery waits until every replica is intact again.
 func (i *injector) waitForRecovery() {
-	for _, target := range i.replicas {
+	for _, target := range i.hosts {
 		i.waitUntilReady(target.Process)
 	}
 	i.waitForProgress()
@@ -108,7 +128,8 @@ func (i *injector) waitForRecovery() {
 // orderReplicas shuffles the replicas, and moves the leader to the front in two calls of three.
 func (i *injector) orderReplicas() []*host {
 	ordered := shuffle(i.random, i.replicas)
-	leaderIndex, newIndex := slices.Index(ordered, i.findLeader(i.ctx)), choose(i.random, []int{0, 0, len(ordered) - 1})
+	leaderIndex := slices.Index(ordered, i.findLeader(i.ctx))
+	newIndex := choose(i.random, []int{0, 0, len(ordered) - 1})
 	if leaderIndex >= 0 {
 		ordered[newIndex], ordered[leaderIndex] = ordered[leaderIndex], ordered[newIndex]
 	}

@@ -1,12 +1,13 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"arbiter/client"
 	"arbiter/internal/harness/adversary"
@@ -14,7 +15,7 @@ import (
 	"arbiter/protocol"
 )
 
-func (o *operation) chooseClient() *client.Client { return choose(o.random, o.replicas).client }
+func (o *operation) chooseClient() *client.Client { return choose(o.random, o.hosts).client }
 
 // chooseUser prefers the first users, whose deposits and withdrawals therefore race.
 func (o *operation) chooseUser() *protocol.Signer {
@@ -24,14 +25,18 @@ func (o *operation) chooseUser() *protocol.Signer {
 func (o *operation) newSeed() adversary.Seed { return adversary.NewSeed(o.random.Uint64()) }
 
 // submit makes one attempt on the target. Sometimes it also sends a concurrent copy, or a later one, to any replica.
-func (o *operation) submit(ctx context.Context, sender *protocol.Signer, submission protocol.Submission) (protocol.Result, error) {
-	signed := adversary.MustSign(o.Domain, sender, submission).Submission
-	if copyKind, other := o.random.IntN(8), o.chooseClient(); copyKind < 2 {
+func (o *operation) submit(
+	ctx context.Context, sender *protocol.Signer, submission protocol.Submission,
+) (protocol.Result, error) {
+	signed := o.signSubmission(sender, submission)
+	copyKind := o.random.IntN(8)
+	other := o.chooseClient()
+	if copyKind < 2 {
 		o.clients.Go(func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), o.getOperationTimeout())
 			defer cancel()
 			if copyKind == 0 {
-				service.Sleep(ctx, epochInterval)
+				service.Sleep(ctx, time.Second)
 			}
 			_, _ = other.Submit(ctx, signed)
 		})
@@ -45,7 +50,7 @@ func (o *operation) depositFunds(ctx context.Context) {
 	deposit.Amount, _ = o.Domain.Bond.Add(protocol.NewAmount(o.random.Uint64N(1000)))
 	switch o.random.IntN(30) {
 	case 0:
-		deposit.Account = o.getLastEvent(protocol.EventEliminated).Account
+		deposit.Account = cmp.Or(o.getLastEvent(protocol.EventEliminated).Account, deposit.Account)
 	case 1:
 		deposit.DepositID = protocol.Hash{} // All but the first of these conflict.
 	}
@@ -54,6 +59,16 @@ func (o *operation) depositFunds(ctx context.Context) {
 		o.acknowledgedSendTime.Store(int64(sendTime))
 		_, _ = o.chooseClient().GetSubmission(ctx, result.ID)
 	}
+}
+
+// depositBatch pipelines deposits, so that log entries hold many submissions.
+func (o *operation) depositBatch(ctx context.Context) {
+	var submissions []*protocol.Submission
+	for _, id := range o.newSeed().NewHashes(depositBatchSize) {
+		deposit := &protocol.Deposit{DepositID: id, Account: protocol.Address{1, id[0]}, Amount: protocol.NewAmount(1)}
+		submissions = append(submissions, o.signSubmission(o.Custodian, protocol.Submission{Deposit: deposit}))
+	}
+	o.target.client.SubmitAll(ctx, submissions)
 }
 
 func (o *operation) withdrawFunds(ctx context.Context) {
@@ -65,41 +80,18 @@ func (o *operation) withdrawFunds(ctx context.Context) {
 
 // backCorrectClaim locks a user's balance until the epoch resolves.
 func (o *operation) backCorrectClaim(ctx context.Context) {
-	if correct := o.latestCorrect.Load(); correct != nil {
-		proposal := *correct
-		proposal.Nonce = protocol.Uint64(o.random.Uint64())
-		_, _ = o.submit(ctx, o.chooseUser(), protocol.Submission{Propose: &proposal})
-	}
-}
-
-// attackWithBranch makes one proof convict, cancel and orphan. A new identity backs the correct claim, a wrong sibling
-// and, once the next epoch is sealed, a child of each, which a second new identity backs under the wrong parent.
-func (o *operation) attackWithBranch(ctx context.Context) {
-	correct, identities := o.latestCorrect.Load(), o.newSeed().NewIdentities(2)
-	if correct == nil || adversary.BondIdentities(ctx, o.target.client, o.Custodian, identities...) != nil || !service.Sleep(ctx, epochInterval) {
+	correct := o.getLatestCorrect()
+	if correct == nil || o.isLoneAttack.Load() {
 		return
 	}
-	wrong := &protocol.Propose{Parent: correct.Parent, Checkpoints: slices.Clone(correct.Checkpoints)}
-	wrong.Checkpoints[o.random.IntN(len(wrong.Checkpoints))][0] ^= 0x80
-	newChild := func(parent *protocol.Propose) *protocol.Propose {
-		return &protocol.Propose{Parent: protocol.ComputeClaimID(parent.Parent, parent.Checkpoints), Checkpoints: wrong.Checkpoints}
-	}
-	var submissions []*protocol.Submission
-	for index, proposals := range [][]*protocol.Propose{{correct, wrong, newChild(wrong), newChild(correct)}, {newChild(wrong)}} {
-		for _, proposal := range proposals {
-			submissions = append(submissions, adversary.MustSign(o.Domain, identities[index], protocol.Submission{Propose: proposal}).Submission)
-		}
-	}
-	o.target.client.SubmitAll(ctx, submissions)
-	for range 2 {
-		_ = withdrawBalance(ctx, o.chooseClient(), choose(o.random, identities))
-		service.Sleep(ctx, proofTime)
-	}
+	nonce := protocol.Uint64(o.random.Uint64())
+	proposal := &protocol.Propose{Parent: correct.Parent, Checkpoints: correct.Checkpoints, Nonce: nonce}
+	_, _ = o.submit(ctx, o.chooseUser(), protocol.Submission{Propose: proposal})
 }
 
 func (o *operation) readState(ctx context.Context) {
 	arbiter := o.target.client
-	switch o.random.IntN(7) {
+	switch o.random.IntN(8) {
 	case 0:
 		_, _ = arbiter.GetLatestRoot(ctx)
 	case 1:
@@ -112,6 +104,8 @@ func (o *operation) readState(ctx context.Context) {
 		_, _ = arbiter.GetAccount(ctx, o.getLastEvent(protocol.EventProposed).Account)
 	case 5:
 		_, _ = arbiter.GetClaim(ctx, o.getLastEvent(protocol.EventProposed).ClaimID)
+	case 6:
+		_, _ = arbiter.GetConfig(ctx)
 	default:
 		_, _ = arbiter.GetPayouts(ctx, o.getLastEvent(protocol.EventPaid).PayoutNumber, 0)
 	}
@@ -125,8 +119,9 @@ func (o *operation) readOverHTTP(ctx context.Context) {
 		method, path = http.MethodPost, "/"
 		body = fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"arbiter_getRoot","params":["latest",%q]}`, seenEpoch)
 	}
-	request, err := http.NewRequestWithContext(ctx, method, o.target.url+path, strings.NewReader(body))
-	if o.recordFailure(err); err != nil {
+	request, err := http.NewRequestWithContext(ctx, method, o.target.getRecordedURL()+path, strings.NewReader(body))
+	if err != nil {
+		o.recordFailure(err)
 		return
 	}
 	request.Header.Set("Content-Type", "application/json")
@@ -138,7 +133,7 @@ func (o *operation) readOverHTTP(ctx context.Context) {
 // readStateHashes asks all replicas at once, so that they often answer at the same index.
 func (o *operation) readStateHashes(ctx context.Context) {
 	var calls sync.WaitGroup
-	for _, h := range o.replicas {
+	for _, h := range o.hosts {
 		calls.Go(func() { _, _ = h.client.GetStatus(ctx) })
 	}
 	calls.Wait()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"arbiter/internal/agent"
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/harness/history"
 	"arbiter/internal/platform/service"
@@ -15,9 +16,8 @@ import (
 )
 
 const (
-	userCount = 8
-	// operationTimeout lets an operation outlast the longest pause, so that it is in flight when its replica resumes.
-	operationTimeout = 2 * window
+	userCount        = 8
+	depositBatchSize = 16
 )
 
 // workload is what the clients share. The proxies record each response, so the operations ignore most errors.
@@ -27,9 +27,14 @@ type workload struct {
 	users []*protocol.Signer
 	// lastEvents maps each event kind to its latest event.
 	lastEvents sync.Map
-	// latestCorrect is the correct claim of a recently sealed epoch.
-	latestCorrect atomic.Pointer[protocol.Propose]
-	clients       sync.WaitGroup
+	// correctChain holds the correct claim of each epoch up to a recently sealed one. It is never nil.
+	correctChain atomic.Pointer[agent.Chain]
+	// isLoneAttack limits each new epoch to one wrong claim, which nobody but the honest agents then opposes.
+	isLoneAttack atomic.Bool
+	// acknowledgedSendTime is the time at which a recently acknowledged submission was first sent.
+	acknowledgedSendTime atomic.Int64
+	withdrawals          withdrawals
+	clients              sync.WaitGroup
 }
 
 // operation is one client's short sequence of calls. It starts on target, and may continue on any replica.
@@ -39,13 +44,16 @@ type operation struct {
 	random *rand.Rand
 }
 
-// operations are open-loop: each starts at its interval, on each replica in turn, whether or not earlier ones have ended.
+// operations are open-loop: each starts at its interval, on each replica in turn, even if earlier ones have not ended.
 var operations = []struct {
 	interval time.Duration
 	run      func(*operation, context.Context)
 }{
 	{15 * time.Millisecond, (*operation).depositFunds},
+	{50 * time.Millisecond, (*operation).depositBatch},
 	{100 * time.Millisecond, (*operation).withdrawFunds},
+	{50 * time.Millisecond, (*operation).repeatClaim},
+	{700 * time.Millisecond, (*operation).attackOverdueEpoch},
 	{500 * time.Millisecond, (*operation).backCorrectClaim},
 	{1700 * time.Millisecond, (*operation).attackWithBranch},
 	{7 * time.Millisecond, (*operation).readState},
@@ -53,29 +61,28 @@ var operations = []struct {
 	{100 * time.Millisecond, (*operation).readStateHashes},
 }
 
-// startWorkload starts the clients and the attackers. stop ends them and waits for them.
-func (c *cluster) startWorkload(ctx context.Context, seed uint64) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	w := &workload{cluster: c, seed: adversary.NewSeed(seed).Derive("workload")}
+func (c *cluster) newWorkload() *workload {
+	w := &workload{cluster: c, seed: adversary.NewSeed(c.options.Seed).Derive("workload")}
 	w.users = w.seed.NewIdentities(userCount)
-	random := w.seed.NewRandom()
-	attack := adversary.SybilOptions{
-		Arbiter: c.Client, Custodian: c.Custodian, GetCheckpoints: c.getCheckpoints, Seed: seed,
-		IdentitiesPerEpoch: 1 + random.IntN(3), RootsPerIdentity: 1 + random.IntN(2),
+	w.correctChain.Store(new(agent.Chain))
+	return w
+}
+
+// startClients starts the users and the attackers. stop ends them and waits for them.
+func (w *workload) startClients(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	for index := range operations {
+		w.clients.Go(func() { w.repeatOperation(ctx, index) })
 	}
-	w.clients.Go(func() { adversary.RunSybil(ctx, attack) })
-	for index, kind := range operations {
-		w.clients.Go(func() { w.repeatOperation(ctx, w.seed.Derive("operation", index), kind.interval, kind.run) })
-	}
-	for _, follow := range []func(context.Context) error{w.followRoots, w.followEvents, w.pollRecentRoot} {
-		w.clients.Go(func() {
-			if err := follow(ctx); ctx.Err() == nil {
-				c.recordFailure(fmt.Errorf("a client with failover gave up: %w", err))
-			}
-		})
+	w.runClient(ctx, w.followRoots)
+	w.runClient(ctx, w.followEvents)
+	w.runClient(ctx, w.pollRecentRoot)
+	w.runClient(ctx, w.startWithdrawals)
+	if w.options.HasCombinedAttack {
+		w.runClient(ctx, w.sendJunk)
 	}
 	w.clients.Go(func() { w.trackCorrectChain(ctx) })
-	endLoad := c.recorder.BeginPeriod(history.Period{Kind: history.PeriodLoad})
+	endLoad := w.recorder.BeginPeriod(history.Period{Kind: history.PeriodLoad})
 	return func() {
 		endLoad()
 		cancel()
@@ -83,42 +90,38 @@ func (c *cluster) startWorkload(ctx context.Context, seed uint64) (stop func()) 
 	}
 }
 
+// runClient starts a client that fails over by itself, and so must return no error before ctx ends.
+func (w *workload) runClient(ctx context.Context, run func(context.Context) error) {
+	w.clients.Go(func() {
+		if err := run(ctx); err != nil && ctx.Err() == nil {
+			w.recordFailure(fmt.Errorf("a client with failover gave up: %w", err))
+		}
+	})
+}
+
+// getOperationTimeout lets an operation outlast the longest pause, so that it is in flight when its replica resumes.
+func (w *workload) getOperationTimeout() time.Duration { return 2 * w.window }
+
 // repeatOperation lets started operations finish after ctx ends, so that none commits during the final reads.
-func (w *workload) repeatOperation(ctx context.Context, seed adversary.Seed, interval time.Duration, run func(*operation, context.Context)) {
-	for count := 0; service.Sleep(ctx, interval); count++ {
+func (w *workload) repeatOperation(ctx context.Context, index int) {
+	seed := w.seed.Derive("operation", index)
+	for count := 0; service.Sleep(ctx, operations[index].interval); count++ {
 		w.clients.Go(func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), operationTimeout)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), w.getOperationTimeout())
 			defer cancel()
-			run(&operation{w, w.replicas[count%len(w.replicas)], seed.Derive(count).NewRandom()}, ctx)
+			operations[index].run(&operation{w, w.hosts[count%len(w.hosts)], seed.Derive(count).NewRandom()}, ctx)
 		})
 	}
 }
 
-func (c *cluster) getCheckpoints(ctx context.Context, epoch protocol.Uint64) ([]protocol.Hash, error) {
-	epochs, err := c.rollupClient.GetCheckpoints(ctx, epoch, 1)
-	if err != nil {
-		return nil, err
-	}
-	return epochs[0], nil
+func (w *workload) signSubmission(sender *protocol.Signer, submission protocol.Submission) *protocol.Submission {
+	return adversary.MustSign(w.Domain, sender, submission).Submission
 }
 
 func (w *workload) getLastEvent(kind protocol.EventKind) protocol.Event {
 	stored, _ := w.lastEvents.Load(kind)
 	event, _ := stored.(protocol.Event)
 	return event
-}
-
-func (w *workload) trackCorrectChain(ctx context.Context) {
-	parent, epoch := w.Domain.GenesisHash, protocol.Uint64(1)
-	for service.Sleep(ctx, pollInterval) {
-		if epoch > w.getLastEvent(protocol.EventSealed).Epoch {
-			continue
-		}
-		if checkpoints, err := w.getCheckpoints(ctx, epoch); err == nil {
-			w.latestCorrect.Store(&protocol.Propose{Parent: parent, Checkpoints: checkpoints})
-			parent, epoch = protocol.ComputeClaimID(parent, checkpoints), epoch+1
-		}
-	}
 }
 
 // The three functions below record what the Go client returns, which spans the replicas that it fails over between.

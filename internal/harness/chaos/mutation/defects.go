@@ -16,12 +16,12 @@ type substitution struct{ path, old, replacement string }
 var defects = []defect{
 	{"acknowledge-before-fsync", "power_loss", history.PromiseDurability, []substitution{
 		// Each batch is synced only when the next one is written. The peers do not report the lost batch.
-		{"internal/node/storage/log_append.go", "l.active.SyncData()", "error(nil)"},
-		{"internal/node/storage/log_append.go", "if _, err := l.active.Write(", "_ = l.active.SyncData(); $0"},
+		{"internal/node/storage/raftlog/append.go", "l.active.SyncData()", "error(nil)"},
+		{"internal/node/storage/raftlog/append.go", "if _, err := l.active.Write(", "_ = l.active.SyncData(); $0"},
 		ignoreRollbacks,
 	}},
 	{"stale-read", "partition", history.PromiseLinearizability, []substitution{
-		{"internal/node/replica/access.go", "func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {", "$0 return r.Ready();"},
+		{"internal/node/replica/access.go", "func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {", "$0 return r.CheckReady();"},
 	}},
 	{"double-payout", "kill", history.PromisePayouts, []substitution{
 		// The second reward takes the treasury's share, so the ledger stays balanced.
@@ -33,9 +33,22 @@ var defects = []defect{
 	}},
 	{"wiped-replica-votes", "wiped_after_acknowledging", history.PromiseDurability, []substitution{
 		// The wiped replica copies any peer, however far behind, and then votes.
-		{"internal/node/replica/snapshot.go", "snapshotRequest{NeedsCommit: true}", "snapshotRequest{MinIndex: 1}"},
-		{"internal/node/replica/snapshot.go", "!r.peers.isReady(donor.id)", "donor.report.Load() == nil"},
+		{"internal/node/replica/recovery.go", "{NeedsCommit: true}", "{MinIndex: 1}"},
+		{"internal/node/replica/recovery.go", "!shared.peers.IsReady(source.ID)", "shared.peers.GetStatus(source.ID) == nil"},
 		ignoreRollbacks,
+	}},
+	{"endorsement-ignored", "agents_disconnected", history.PromiseCorrectRoot, []substitution{
+		{"internal/tournament/resolve.go", "return c.fallbackDeadlineMs", "return c.deadlineMs"},
+	}},
+	{"bridge-pays-twice", "bridge_wiped", history.PromiseReleasedOnce, []substitution{
+		// The bridge pays a withdrawal that its own record lacked, although the arbiter refuses the release.
+		{"internal/bridge/release.go", "return *release, refusal", `
+			pay := func(t *transaction) error { t.creditBalance(release.Target, release.Value); return nil }
+			if refusal != nil { refusal = f.store.updateState(pay) }
+			$0`},
+	}},
+	{"rollup-acknowledges-early", "sequencer_loss", history.PromiseRollupDurability, []substitution{
+		{"internal/rollup/inputlog/leader.go", "(hasAcknowledged) < next.getMajority()", "(hasAcknowledged) < 1"},
 	}},
 }
 

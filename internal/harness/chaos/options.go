@@ -1,0 +1,95 @@
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/platform/config"
+)
+
+const (
+	proofCost = 20 * time.Millisecond
+	// proofTime is P in the delay bound. It includes fetching the segment and committing the proof.
+	proofTime    = 250 * time.Millisecond
+	segmentCount = 8
+	bridgeHold   = 200 * time.Millisecond
+)
+
+// Options describes one run.
+type Options struct {
+	Seed uint64
+	// ReplicaCount is the number of voters, 3 or 5.
+	ReplicaCount int
+	// Duration is the least time for which faults are injected. A run also lasts until it has injected every kind.
+	Duration time.Duration
+	// FaultKinds is a subset of ListFaultKinds, or empty for all that apply to the other options.
+	FaultKinds []string
+	// Vanguards and FallbackWindow are those of deployment.Options.
+	Vanguards      config.AddressList
+	FallbackWindow config.Duration
+	// HasCombinedAttack keeps 200 epochs pending, and adds junk and floods of wrong roots.
+	HasCombinedAttack bool
+	// Binary is the arbiter program, which runs every service but the replicas.
+	Binary string
+	// OldBinary, if set, is the arbiter program of the previous release. It creates the deployment and runs every
+	// process at first.
+	OldBinary string
+	// HostCommand, followed by "--config FILE", starts a process that calls RunHost.
+	HostCommand []string
+	// Directory is empty, and receives the processes' data and logs.
+	Directory string
+	Logger    *slog.Logger
+}
+
+// timing holds the parameters that determine how many epochs are pending.
+type timing struct {
+	window, epochInterval time.Duration
+	blocksPerSegment      uint64
+}
+
+func (o *Options) validate() error {
+	if o.ReplicaCount != 3 && o.ReplicaCount != 5 {
+		return fmt.Errorf("replicas is %d, expected 3 or 5", o.ReplicaCount)
+	}
+	hasVersion2Options := len(o.Vanguards.GetAddresses(nil)) > 0 || o.FallbackWindow != 0
+	if !o.isNewDeployment() && (hasVersion2Options || o.HasCombinedAttack) {
+		return errors.New("a run that starts with the previous release has no vanguards, fallback window or combined attack")
+	}
+	return nil
+}
+
+func (o *Options) isNewDeployment() bool { return o.OldBinary == "" }
+
+// provesValidity holds for only a few seeds, because validity proofs resolve each epoch before its window ends.
+func (o *Options) provesValidity() bool { return o.Seed%5 == 0 && !o.HasCombinedAttack }
+
+func (o *Options) getTiming() timing {
+	if o.HasCombinedAttack {
+		return timing{window: 10 * time.Second, epochInterval: 10 * time.Second / floodDepth, blocksPerSegment: 1}
+	}
+	return timing{window: 3 * time.Second, epochInterval: time.Second, blocksPerSegment: 4}
+}
+
+func (o *Options) newDeploymentOptions() deployment.Options {
+	timing := o.getTiming()
+	result := devnet.DefaultOptions()
+	result.Counts = map[deployment.Service]int{
+		deployment.Node: o.ReplicaCount, deployment.Rollup: 3, deployment.Executor: 2, deployment.Proposer: 1,
+		deployment.Prover: 2, deployment.Monitor: 1, deployment.Bridge: 2,
+	}
+	result.Vanguards = o.Vanguards
+	result.Genesis.FallbackWindow = o.FallbackWindow
+	result.Genesis.Window = config.Duration(timing.window)
+	result.Genesis.BlocksPerEpoch = segmentCount * timing.blocksPerSegment
+	result.Genesis.BlocksPerSegment = timing.blocksPerSegment
+	result.Rollup.EpochInterval = config.Duration(timing.epochInterval)
+	result.Rollup.Chain.Seed = o.Seed
+	result.Executor.ProofCost = config.Duration(proofCost)
+	result.Prover.Validity = o.provesValidity()
+	result.Bridge.Hold = config.Duration(bridgeHold)
+	return result
+}
