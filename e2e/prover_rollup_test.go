@@ -144,3 +144,13 @@ func TestProverDoesNotExtendAChainWithAnEarlierWrongRoot(t *testing.T) {
 	require.Zero(t, d.getSummary().PendingClaimCount)
 	require.EqualValues(t, 2, d.getSummary().ResolvedEpoch)
 }
+
+func TestProposeCommandRefusesANodeWithOtherInputs(t *testing.T) {
+	d := startDispute(t, withProofsOnly)
+	d.sealEpoch()
+	require.NoError(t, d.DepositBond(d.ctx, d.prover.Signer))
+	arguments := []string{"propose", "--network", d.Directory, "--keystore", string(d.prover.GetKey().Keystore)}
+	forked := d.startRollupProxy(rollupproxy.Faults{ForkBlock: 5, FinalizesFork: true})
+	require.Contains(t, runFailingArbiter(t, append(arguments, "--rollup-url", forked.URL)...), "inputsRoot")
+	require.Contains(t, runArbiter(t, arguments...), d.chain.Claims[0].ID.Hex())
+}

@@ -99,26 +99,27 @@ func (d *dispute) submitAction(action protocol.Governance) {
 
 func TestUnderfundedProverKeepsProvingAndResumesAfterADeposit(t *testing.T) {
 	d := startDispute(t)
-	topUp := func(account protocol.Address) {
-		deposit := &protocol.Deposit{Account: account, Amount: d.Domain.Bond}
-		copy(deposit.DepositID[:], account[:])
-		d.submit(d.Custodian, protocol.Submission{Deposit: deposit})
-	}
+	// The attackers enter at the old bond, while the prover can't judge the epoch.
+	rollup := d.routeRollup(rollupproxy.Faults{ForkBlock: 1})[0]
 	d.startServices(deployment.Executor, deployment.Prover)
+	d.sealEpoch()
+	d.postWrongClaims(1, 2, 6)
 	parameters := d.Domain.GetInitialParameters()
 	parameters.Bond, _ = parameters.Bond.Add(parameters.Bond)
 	d.submitAction(protocol.Governance{Change: &parameters})
 	d.waitForMetric("arbiter_agent_underfunded", 1)
-	d.waitForProverError(string(protocol.ReasonInsufficientBond))
+	d.waitUntil(func() bool { return d.getSummary().PendingChangeCount == 0 })
+	require.True(t, d.prover.IsRunning())
 
 	d.prover.Kill()
-	d.sealEpoch()
-	d.postWrongClaims(1, 2, 6)
+	rollup.SetFaults(rollupproxy.Faults{})
 	d.launchProver()
+	d.waitForProverError(string(protocol.ReasonInsufficientBond))
 	d.waitForMetric("arbiter_prover_eliminations_total", 2)
 	require.Zero(t, d.getSummary().PendingClaimCount)
 
-	topUp(d.prover.Signer)
+	deposit := &protocol.Deposit{DepositID: protocol.Hash{1}, Account: d.prover.Signer, Amount: d.Domain.Bond}
+	d.submit(d.Custodian, protocol.Submission{Deposit: deposit})
 	d.requireSettlement(2)
 	require.Zero(t, d.readMetric("arbiter_agent_underfunded"))
 }

@@ -28,9 +28,11 @@ func newProposeCommand() *cli.Command {
 				Name: "checkpoints", Usage: "`FILE` with the root after each segment, one per line or as a JSON array",
 				DefaultText: "read from the rollup node", TakesFile: true,
 			},
-			&cli.StringFlag{Name: "rollup-url", Usage: "`URL` of a rollup node that you trust; overrides that of --network"},
+			&cli.StringFlag{Name: "rollup-url", Usage: "`URL` of a rollup node that you trust; overrides --network"},
 		)...),
-		Action: cliutil.WithSigner(func(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+		Action: cliutil.WithSigner(func(
+			ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer,
+		) error {
 			summary, err := arbiter.GetSummary(ctx)
 			if err != nil {
 				return err
@@ -39,7 +41,8 @@ func newProposeCommand() *cli.Command {
 			if command.IsSet("parent") {
 				propose.Parent = parent
 			}
-			if propose.Checkpoints, err = loadCheckpoints(ctx, command, arbiter, propose.Parent); err != nil {
+			propose.Checkpoints, err = loadCheckpoints(ctx, command, arbiter, propose.Parent)
+			if err != nil {
 				return err
 			}
 			result, err := arbiter.SignAndSubmit(ctx, signer, &protocol.Submission{Propose: &propose})
@@ -56,36 +59,69 @@ func newProposeCommand() *cli.Command {
 	}
 }
 
-func loadCheckpoints(ctx context.Context, command *cli.Command, arbiter *client.Client, parentID protocol.Hash) ([]protocol.Hash, error) {
+func loadCheckpoints(
+	ctx context.Context, command *cli.Command, arbiter *client.Client, parentID protocol.Hash,
+) ([]protocol.Hash, error) {
 	if command.IsSet("checkpoints") {
 		return config.ReadHashes(command.String("checkpoints"))
 	}
 	network, networkError := cliutil.LoadNetwork(command)
 	domain, domainError := arbiter.GetDomain(ctx)
 	parent, parentError := arbiter.GetClaim(ctx, parentID)
-	url := cmp.Or(command.String("rollup-url"), network.RollupURL)
+	urls := network.GetRollupURLs()
+	if url := command.String("rollup-url"); url != "" {
+		urls = []string{url}
+	}
 	switch err := cmp.Or(networkError, domainError, parentError); {
 	case err != nil:
 		return nil, err
-	case url == "":
+	case len(urls) == 0:
 		return nil, errors.New("--checkpoints, --rollup-url or --network is required")
 	case parent == nil:
 		return nil, fmt.Errorf("parent claim %s is unknown", parentID)
 	}
-	rollup, err := opstack.NewClient(url, &domain.Genesis)
+	epoch, err := arbiter.GetEpoch(ctx, parent.Epoch+1)
+	if err != nil {
+		return nil, err
+	}
+	if epoch.InputsRoot == nil {
+		return nil, protocol.Errorf(protocol.ReasonEpochNotSealed, "epoch %d has no seal yet", epoch.Epoch)
+	}
+	rollup, err := opstack.NewFailoverClient(urls, &domain.Genesis)
 	if err != nil {
 		return nil, err
 	}
 	defer rollup.Close()
-	// A node of another chain would supply checkpoints that forfeit the bond.
-	if root, err := rollup.GetEpochRoot(ctx, parent.Epoch); err != nil {
-		return nil, err
-	} else if root != parent.Root {
-		return nil, fmt.Errorf("parent claim has root %s, but the rollup node has %s for epoch %d", parent.Root, root, parent.Epoch)
+	var errs []error
+	for _, node := range rollup.GetNodes() {
+		checkpoints, err := readSealedCheckpoints(ctx, node, parent, *epoch.InputsRoot)
+		if err == nil {
+			return checkpoints, nil
+		}
+		errs = append(errs, err)
 	}
-	epochs, err := rollup.GetCheckpoints(ctx, parent.Epoch+1, 1)
+	return nil, errors.Join(errs...)
+}
+
+// readSealedCheckpoints refuses a node of another chain, whose checkpoints would forfeit the bond.
+func readSealedCheckpoints(
+	ctx context.Context, node *opstack.Client, parent *protocol.Claim, seal protocol.Hash,
+) ([]protocol.Hash, error) {
+	epochs, err := node.GetEpochs(ctx, parent.Epoch+1, 1)
 	if err != nil {
 		return nil, err
 	}
-	return epochs[0], nil
+	root, err := node.GetEpochRoot(ctx, parent.Epoch)
+	inputsRoot := epochs[0].InputsRoot
+	switch {
+	case err != nil && !errors.Is(err, opstack.ErrPruned):
+		return nil, err
+	case err == nil && root != parent.Root:
+		return nil, fmt.Errorf("parent claim has root %s, but the rollup node has %s for epoch %d",
+			parent.Root, root, parent.Epoch)
+	case inputsRoot != nil && *inputsRoot != seal:
+		return nil, fmt.Errorf("the seal has inputsRoot %s, but the rollup node has %s for epoch %d",
+			seal, inputsRoot, parent.Epoch+1)
+	}
+	return epochs[0].Checkpoints, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"arbiter/protocol"
@@ -44,8 +45,15 @@ func (c *Client) Close() {
 	}
 }
 
-// GetNodes returns one Node per URL, for a caller that compares their answers.
-func (c *Client) GetNodes() []*Node { return c.nodes }
+// GetNodes returns one client per URL, for a caller that compares their answers or must read from one node only.
+// They share the connections of c.
+func (c *Client) GetNodes() []*Client {
+	var clients []*Client
+	for _, node := range c.nodes {
+		clients = append(clients, &Client{genesis: c.genesis, nodes: []*Node{node}})
+	}
+	return clients
+}
 
 // GetSyncStatus returns the heads of one node.
 func (c *Client) GetSyncStatus(ctx context.Context) (SyncStatus, error) {
@@ -131,4 +139,13 @@ func queryNodes[T any](ctx context.Context, c *Client, query func(*Node) (T, err
 		return result, errors.Join(others...)
 	}
 	return result, err
+}
+
+// String lists the nodes' URLs without their credentials.
+func (c *Client) String() string {
+	var urls []string
+	for _, node := range c.nodes {
+		urls = append(urls, node.String())
+	}
+	return strings.Join(urls, ", ")
 }

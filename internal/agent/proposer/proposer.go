@@ -97,6 +97,10 @@ func (p *Proposer) SubmitAll(ctx context.Context, submissions ...*protocol.Submi
 	startTime := time.Now()
 	submit := func(ctx context.Context, arbiter *client.Client) ([]client.Outcome, error) {
 		outcomes := arbiter.SubmitAll(ctx, submissions)
+		// A final rejection is an answer too.
+		if reason := protocol.GetReason(outcomes[0].Err); reason != "" && !reason.IsRetryable() {
+			return outcomes, nil
+		}
 		return outcomes, outcomes[0].Err
 	}
 	// The outcomes hold the error.

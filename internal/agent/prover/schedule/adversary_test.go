@@ -3,8 +3,8 @@ package schedule_test
 import (
 	"slices"
 
-	"arbiter/internal/agent/prover/mirror/mirrortest"
 	"arbiter/internal/agent/prover/schedule"
+	"arbiter/internal/tournament/tournamenttest"
 	"arbiter/protocol"
 )
 
@@ -24,7 +24,7 @@ func (s *simulation) proposeWrongChild(attacker protocol.Address, parent protoco
 	s.wrongClaimCount++
 	checkpoints := slices.Clone(s.chain.Claims[epoch-1].Checkpoints)
 	for index := segment; index < len(checkpoints); index++ {
-		checkpoints[index] = mirrortest.MakeHash(epoch, index, s.wrongClaimCount)
+		checkpoints[index] = tournamenttest.MakeHash(epoch, index, s.wrongClaimCount)
 	}
 	s.Propose(attacker, parent, checkpoints)
 	return wrongClaim{epoch, segment, protocol.ComputeClaimID(parent, checkpoints), parent, checkpoints}

@@ -9,9 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent"
-	"arbiter/internal/agent/prover/mirror/mirrortest"
 	"arbiter/internal/agent/prover/schedule"
-	"arbiter/internal/tournament"
+	"arbiter/internal/tournament/tournamenttest"
 	"arbiter/protocol"
 )
 
@@ -51,7 +50,7 @@ type parameters struct {
 
 // simulation runs provers and adversaries against the real state machine in simulated time.
 type simulation struct {
-	*mirrortest.Arbiter
+	*tournamenttest.Arbiter
 	parameters
 	tb     testing.TB
 	random *rand.Rand
@@ -77,62 +76,31 @@ func newSimulation(tb testing.TB, p parameters) *simulation {
 	p.slotCount = cmp.Or(p.slotCount, 8)
 	p.windowMs = cmp.Or(p.windowMs, 5000)
 	s := &simulation{
-		Arbiter: mirrortest.NewArbiter(tb, p.segmentCount, p.windowMs), parameters: p, tb: tb,
-		random: rand.New(rand.NewPCG(p.seed, 0)), timers: map[uint64][]func(){},
+		parameters: p, tb: tb, random: rand.New(rand.NewPCG(p.seed, 0)), timers: map[uint64][]func(){},
 		jobCounts: map[schedule.JobKind]int{}, onJobStart: func(*schedule.Job) {},
 	}
-	if p.role != version1Prover {
-		s.selectVersion2()
-	}
+	s.Arbiter = tournamenttest.NewArbiter(tb, p.segmentCount, p.windowMs, s.selectRules)
 	s.chain = agent.NewChain(s.Machine.Summary())
 	return s
 }
 
-func (s *simulation) selectVersion2() {
-	for index := range byte(vanguardCount) {
-		s.unusedVanguards = append(s.unusedVanguards, protocol.Address{0xff, 19: index})
+func (s *simulation) selectRules(genesis *protocol.Genesis) {
+	if s.role == version1Prover {
+		return
 	}
-	genesis := s.Domain.Genesis
+	for index := range byte(vanguardCount) {
+		s.unusedVanguards = append(s.unusedVanguards, protocol.Address{0xff, 19: 1 + index})
+	}
 	genesis.RuleVersion = protocol.RuleVersion2
 	genesis.Vanguards = s.unusedVanguards
-	domain, err := protocol.NewDomain(genesis)
-	require.NoError(s.tb, err)
-	store := tournament.NewMemoryStore()
-	s.Domain = domain
-	s.Machine = tournament.Open(domain, store)
-	s.Archive = tournament.NewArchive(domain, store)
-}
-
-// Submit adds the roles that rule version 2 checks.
-func (s *simulation) Submit(submission protocol.Submission) tournament.Outcome {
-	if submission.Propose == nil {
-		submission.Sender = s.Domain.Sequencer
-	}
-	identified := s.Domain.ComputeHashes(&submission)
-	identified.Cosigners = s.Domain.Executors
-	encoded, err := submission.AppendBinary(nil)
-	require.NoError(s.tb, err)
-	return s.Machine.Apply(s.NowMs, []tournament.Command{{Identified: identified, Encoded: encoded}})[0]
 }
 
 // takeVanguard bonds a vanguard that nobody uses yet.
 func (s *simulation) takeVanguard() protocol.Address {
 	vanguard := s.unusedVanguards[0]
 	s.unusedVanguards = s.unusedVanguards[1:]
-	return s.bondAddress(vanguard)
-}
-
-// BondIdentity returns a new identity with one bond.
-func (s *simulation) BondIdentity() protocol.Address {
-	id := mirrortest.MakeHash(int(s.Machine.Summary().SubmissionCount))
-	return s.bondAddress(protocol.Address(id[:]))
-}
-
-func (s *simulation) bondAddress(account protocol.Address) protocol.Address {
-	deposit := &protocol.Deposit{Account: account, Amount: s.Domain.Bond}
-	deposit.DepositID.SetBytes(account[:])
-	require.NoError(s.tb, s.Submit(protocol.Submission{Deposit: deposit}).Err)
-	return account
+	s.DepositBond(vanguard)
+	return vanguard
 }
 
 // runAfter runs action after a positive delay.
@@ -166,12 +134,11 @@ func (s *simulation) sealEpochs(count int) {
 	for range count {
 		checkpoints := make([]protocol.Hash, s.segmentCount)
 		for segment := range checkpoints {
-			checkpoints[segment] = mirrortest.MakeHash(len(s.chain.Claims), segment)
+			checkpoints[segment] = tournamenttest.MakeHash(len(s.chain.Claims), segment)
 		}
 		s.chain.AppendEpoch(checkpoints)
 		s.sealTimesMs = append(s.sealTimesMs, s.NowMs)
-		seal := &protocol.Seal{Epoch: s.chain.LastEpoch, InputsRoot: mirrortest.MakeHash(len(s.chain.Claims))}
-		require.NoError(s.tb, s.Submit(protocol.Submission{Seal: seal}).Err)
+		s.SealEpoch()
 	}
 }
 

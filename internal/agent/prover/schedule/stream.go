@@ -51,9 +51,13 @@ func (s *Schedule) ObserveSummary(summary protocol.Summary) {
 	}
 	s.stream.summary = summary
 	s.nowMs = max(s.nowMs, summary.NowMs)
-	if s.stream.eventCount >= previous.EventCount {
+	switch {
+	case len(s.disputes) == 0:
+		// A new dispute starts with a complete scan.
+		s.stream.coveredSequence = summary.SubmissionCount
+	case s.stream.eventCount >= previous.EventCount:
 		s.stream.coveredSequence = max(s.stream.coveredSequence, previous.SubmissionCount)
-	} else if s.stream.coveredSequence < summary.SubmissionCount {
+	case s.stream.coveredSequence < summary.SubmissionCount:
 		s.scanNewClaims()
 	}
 	for _, t := range s.stream.overdue {
