@@ -49,7 +49,7 @@ linters:
             - arbiter/internal/opstack
             - arbiter/internal/platform
         l1:
-          files: ["**/internal/l1/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/l1/**", "**/internal/relayer/**", "!$test", "!**/*test/*.go"]
           <<: *only-allowed
           allow:
             - arbiter/internal/wire

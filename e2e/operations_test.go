@@ -1,73 +1,171 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/client"
+	"arbiter/internal/bridge"
+	"arbiter/internal/bridge/withdrawal"
+	"arbiter/internal/harness/adversary"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
 )
 
-// TestOperationsGuide follows docs/operations.md, with a loopback address for each host.
-func TestOperationsGuide(t *testing.T) {
+// operator follows docs/operations.md, with a loopback address for each host. Its harness reflects the current manifest.
+type operator struct {
+	harness
+	directory string
+	running   map[string]*devnet.Process
+	// withdrawals were acknowledged by the rollup. Each pays one wei to operatorPayee.
+	withdrawals []protocol.Hash
+}
+
+var operatorPayee = protocol.Address{0xee}
+
+func TestEachHostIsLostAndReplacedUnderAttack(t *testing.T) {
+	o := installDeployment(t)
+	assert.Contains(t, o.runCommand("status --network ."), "https://127.0.0.4:")
+	assert.Contains(t, runFailingArbiter(t, "status", "--rpc-url", o.GetNetwork().ArbiterURLs[0]), "x509")
+
+	for lost, successor := range [3]string{"127.0.0.5", "127.0.0.3", "127.0.0.6"} {
+		host := fmt.Sprint("127.0.0.", lost+2)
+		stopAttack := o.startAttack()
+		o.claimWithdrawal(o.startWithdrawal())
+		acknowledged := o.startWithdrawal()
+		o.destroyHost(host)
+		o.claimWithdrawal(acknowledged)
+		o.claimWithdrawal(o.startWithdrawal())
+		o.followSteps(o.runCommand("init --dir . --replace-host " + host + "=" + successor))
+		stopAttack()
+		o.reloadManifest()
+	}
+
+	o.claimWithdrawal(o.startWithdrawal())
+	summary := o.getSummary()
+	o.requireSettled(summary.SealedEpoch)
+	assert.Positive(t, summary.Ledger.EliminatedCount)
+	o.requireEachReleasedOnce()
+	o.runCommand("audit --network .")
+}
+
+func TestDeploymentGrows(t *testing.T) {
+	o := installDeployment(t)
+	for _, flag := range []string{"--add-executor", "--add-prover", "--add-non-voting-node"} {
+		o.followSteps(o.runCommand("init --dir . " + flag + " 127.0.0.5"))
+	}
+	o.reloadManifest()
+	for _, process := range o.running {
+		isReplaced := slices.Contains(
+			[]deployment.Service{deployment.Executor, deployment.Prover, deployment.Proposer}, process.Service)
+		if isReplaced && process.Host != "127.0.0.5" {
+			require.NoError(t, process.Stop())
+		}
+	}
+	defer o.startAttack()()
+	o.waitUntil(func() bool { return o.getSummary().Ledger.EliminatedCount > 0 })
+	o.requireSettled(o.getSummary().SealedEpoch)
+	o.runCommand("roots latest --network . --rpc-url " + o.running["node-4"].GetRPCURL())
+	assert.Contains(t, o.runCommand("status --network . --rpc-url "+o.running["node-4"].GetRPCURL()), "non-voting")
+}
+
+func TestInitRefusesWhatItWouldIgnoreOrMisread(t *testing.T) {
+	t.Parallel()
+	const mistyped = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef2BeAed"
+	for arguments, expected := range map[string]string{
+		"--hosts a,b":                            "no majority",
+		"--add-node d --provers 3":               "--provers cannot be used with --add-node",
+		"--treasury " + mistyped:                 "checksum",
+		"--vanguards " + mistyped:                "checksum",
+		"--treasury " + protocol.Address{}.Hex(): "zero address",
+		"--anchor-block 3600":                    "--anchor-root",
+		"--window 7d --fallback-window 1d":       "fallback_window",
+		"--governor-threshold 4":                 "governor_threshold",
+	} {
+		output := runFailingArbiter(t, strings.Fields("init --dir prod "+arguments)...)
+		assert.Contains(t, output, expected)
+	}
+}
+
+func installDeployment(t *testing.T) *operator {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux routes all of 127.0.0.0/8")
 	}
-	portOwner, directory := startHarness(t, newQuickOptions()), t.TempDir()
-	ctx := portOwner.ctx
-	runArbiter(t, "init", "--dir", directory, "--hosts", "127.0.0.2,127.0.0.3,127.0.0.4", "--base-port", fmt.Sprint(portOwner.BasePort),
-		"--window", "1s", "--epoch-interval", "1s", "--blocks-per-epoch", "60")
-	created, err := deployment.Load(directory)
-	require.NoError(t, err)
-	var processes []*devnet.Process
-	for _, instance := range created.Instances {
-		if instance.Service == deployment.Proposer || instance.Service == deployment.Prover {
-			require.NoError(t, processes[0].WaitUntilReady(ctx))
-			runArbiter(t, "deposit", "--network", directory, "--keystore", filepath.Join(directory, "admin", "custodian.json"),
-				"--account", instance.Signer.Hex(), "--amount", "1ETH")
+	portOwner := startHarness(t, newQuickOptions())
+	ctx, cancel := context.WithTimeout(t.Context(), 3*hangTimeout)
+	t.Cleanup(cancel)
+	o := &operator{harness: harness{t: t, ctx: ctx}, directory: t.TempDir(), running: map[string]*devnet.Process{}}
+	o.runCommand(fmt.Sprint("init --dir . --hosts 127.0.0.2,127.0.0.3,127.0.0.4 --base-port ", portOwner.BasePort,
+		" --window 1s --epoch-interval 2s --blocks-per-epoch 20 --blocks-per-segment 5 --proof-cost 10ms --hold 0s"))
+	o.reloadManifest()
+	o.startInstances(func(instance *deployment.Instance) bool { return !isAgentInstance(instance) })
+	require.NoError(t, o.running["node-1"].WaitUntilReady(ctx))
+	for _, instance := range o.Instances {
+		if isAgentInstance(instance) {
+			o.runCommand("deposit --network . --keystore admin/custodian.json --amount 1ETH --account " + instance.Signer.Hex())
 		}
-		processes = append(processes, startInstance(t, instance))
 	}
-	for _, process := range processes {
-		require.NoError(t, process.WaitUntilReady(ctx))
+	o.startInstances(isAgentInstance)
+	o.waitUntilReady()
+	return o
+}
+
+func isAgentInstance(instance *deployment.Instance) bool {
+	return instance.Service == deployment.Proposer || instance.Service == deployment.Prover
+}
+
+// runCommand runs arbiter in the deployment's directory, and returns its standard output and standard error.
+func (o *operator) runCommand(line string) string {
+	o.t.Helper()
+	command := newArbiterCommand(o.t, strings.Fields(line)...)
+	command.Dir = o.directory
+	command.Env = append(os.Environ(), fmt.Sprint("ARBITER_TIMEOUT=", hangTimeout))
+	output, err := command.CombinedOutput()
+	require.NoError(o.t, err, "arbiter %s: %s", line, output)
+	return string(output)
+}
+
+func (o *operator) reloadManifest() {
+	attached, err := devnet.Attach(o.directory)
+	require.NoError(o.t, err)
+	o.t.Cleanup(attached.Client.Close)
+	o.Devnet = attached
+	o.rollup, err = opstack.NewFailoverClient(o.GetNetwork().GetRollupURLs(), &o.Domain.Genesis)
+	require.NoError(o.t, err)
+	o.t.Cleanup(o.rollup.Close)
+}
+
+// startInstances starts the selected instances that have never run.
+func (o *operator) startInstances(isSelected func(*deployment.Instance) bool) {
+	manifest, err := deployment.Load(o.directory)
+	require.NoError(o.t, err)
+	for _, instance := range manifest.Instances {
+		if o.running[instance.Name] == nil && isSelected(instance) {
+			o.running[instance.Name] = startInstance(o.t, instance)
+		}
 	}
-	assert.Contains(t, runArbiter(t, "status", "--network", directory), "https://127.0.0.4:")
-	assert.Contains(t, runFailingArbiter(t, "status", "--rpc-url", processes[0].GetRPCURL()), "x509")
-	waitForNextRoot(t, directory)
-
-	// Replace node-1, whose host is lost.
-	processes[0].Kill()
-	admin := []string{"--peer", processes[1].PeerAddress, "--tls-dir", filepath.Join(directory, "admin", "operator")}
-	runArbiter(t, "init", "--dir", directory, "--add-node", "127.0.0.5")
-	extended, err := deployment.Load(directory)
-	require.NoError(t, err)
-	added := startInstance(t, extended.GetInstances(deployment.Node)[3])
-	runArbiter(t, append([]string{"member", "add", "--name", added.Name, "--address", added.PeerAddress, "--signer", added.Signer.Hex()}, admin...)...)
-	require.NoError(t, added.WaitUntilReady(ctx))
-	require.Eventually(t, func() bool {
-		return !strings.Contains(runArbiter(t, append([]string{"member", "list"}, admin...)...), "learner")
-	}, hangTimeout, 100*time.Millisecond)
-	runArbiter(t, append([]string{"member", "remove", "--name", "node-1"}, admin...)...)
-
-	// The new replica's vote and signature now complete a majority.
-	require.NoError(t, processes[1].Stop())
-	network := extended.GetNetwork()
-	network.Signers, network.ArbiterURLs = network.Signers[1:], network.ArbiterURLs[1:]
-	require.NoError(t, config.Save(filepath.Join(directory, config.NetworkFileName), "Without node-1.", network))
-	waitForNextRoot(t, directory)
 }
 
 func startInstance(t *testing.T, instance *deployment.Instance) *devnet.Process {
-	process := devnet.NewProcess(instance, devnettest.GetBinary(t), string(instance.Service), "--config", instance.GetConfigPath())
+	binary := devnettest.GetBinary(t)
+	process := devnet.NewProcess(instance, binary, string(instance.Service), "--config", instance.GetConfigPath())
 	require.NoError(t, process.Start())
 	t.Cleanup(func() {
 		devnettest.CheckLogs(t, process)
@@ -76,11 +174,133 @@ func startInstance(t *testing.T, instance *deployment.Instance) *devnet.Process 
 	return process
 }
 
-// waitForNextRoot reads the latest root and its successor from arbiter roots --follow, which verifies them.
-func waitForNextRoot(t *testing.T, networkPath string) {
-	// The subtest ends the command, whose pinned signers become outdated later.
-	t.Run("next root", func(t *testing.T) {
-		readRoot := followRoots(t, networkPath)
-		require.Equal(t, readRoot().Epoch+1, readRoot().Epoch)
+func (o *operator) waitUntil(condition func() bool) {
+	o.t.Helper()
+	require.NoError(o.t, service.WaitUntil(o.ctx, 100*time.Millisecond, func() error {
+		if !condition() {
+			return errors.New("the condition does not hold")
+		}
+		return nil
+	}))
+}
+
+func (o *operator) waitUntilReady() {
+	for _, process := range o.running {
+		require.NoError(o.t, process.WaitUntilReady(o.ctx))
+	}
+}
+
+func (o *operator) destroyHost(host string) {
+	for name, process := range o.running {
+		if process.Host == host {
+			process.Kill()
+			devnettest.CheckLogs(o.t, process)
+			require.NoError(o.t, os.RemoveAll(process.GetDataDirectory()))
+			delete(o.running, name)
+		}
+	}
+}
+
+// followSteps does what the output of arbiter init tells an operator to do.
+func (o *operator) followSteps(output string) {
+	for line := range strings.Lines(output) {
+		command, isCommand := strings.CutPrefix(strings.TrimSpace(line), "arbiter ")
+		switch {
+		case isCommand:
+			o.runCommand(command)
+			o.waitForVoter(command)
+		case strings.Contains(line, deployment.StepInstall):
+			o.startInstances(func(*deployment.Instance) bool { return true })
+		case strings.Contains(line, deployment.StepUpdate):
+			o.restartUpdatedInstances(output)
+		}
+	}
+	o.waitUntilReady()
+}
+
+// waitForVoter returns once the member that a command has added, if any, votes.
+func (o *operator) waitForVoter(command string) {
+	prefix, flags, isAddition := strings.Cut(command, "member add")
+	_, peerFlags, _ := strings.Cut(flags, "--peer")
+	o.waitUntil(func() bool {
+		if !isAddition {
+			return true
+		}
+		members := o.runCommand(prefix + "member list --peer" + peerFlags)
+		isListed := func(role string) bool { return strings.Contains(members, role) }
+		return !slices.ContainsFunc([]string{"learner", "recovering", "non-member", "unreachable"}, isListed)
 	})
+}
+
+func (o *operator) restartUpdatedInstances(output string) {
+	for _, process := range o.running {
+		if !strings.Contains(output, filepath.Join(process.Name, "config.toml")) {
+			continue
+		}
+		require.NoError(o.t, process.Stop())
+		require.NoError(o.t, process.Start())
+		if process.Service == deployment.Node || process.Service == deployment.Rollup {
+			require.NoError(o.t, process.WaitUntilReady(o.ctx))
+		}
+	}
+}
+
+func (o *operator) startAttack() (stop func()) {
+	ctx, cancel := context.WithCancel(o.ctx)
+	rollup := o.rollup
+	options := adversary.SybilOptions{Arbiter: o.Client, Custodian: o.Custodian}
+	options.GetCheckpoints = func(ctx context.Context, epoch protocol.Uint64) ([]protocol.Hash, error) {
+		epochs, err := rollup.GetCheckpoints(ctx, epoch, 1)
+		return slices.Concat(epochs...), err
+	}
+	var attack sync.WaitGroup
+	attack.Go(func() { adversary.RunSybil(ctx, options) })
+	return func() {
+		cancel()
+		attack.Wait()
+	}
+}
+
+func (o *operator) connectUser() *withdrawal.Client {
+	network, err := config.LoadNetwork(o.directory)
+	require.NoError(o.t, err)
+	user, err := withdrawal.Connect(o.ctx, network)
+	require.NoError(o.t, err)
+	o.t.Cleanup(user.Close)
+	return user
+}
+
+func (o *operator) startWithdrawal() protocol.Hash {
+	o.t.Helper()
+	signer, err := o.GetAdminKey(deployment.UserKey).Load()
+	require.NoError(o.t, err)
+	status, err := o.connectUser().Start(o.ctx, signer, operatorPayee, protocol.NewAmount(1))
+	require.NoError(o.t, err)
+	require.NotContains(o.t, o.withdrawals, status.Hash)
+	o.withdrawals = append(o.withdrawals, status.Hash)
+	return status.Hash
+}
+
+func (o *operator) claimWithdrawal(hash protocol.Hash) {
+	o.t.Helper()
+	o.runCommand("withdrawal claim --network . --wait " + hash.Hex())
+}
+
+func (o *operator) requireEachReleasedOnce() {
+	releases, err := client.CollectItems(o.ctx, o.Client.GetReleases, 0)
+	require.NoError(o.t, err)
+	require.Len(o.t, releases, len(o.withdrawals))
+	for index, hash := range o.withdrawals {
+		assert.Equal(o.t, hash, releases[index].WithdrawalHash)
+		_, err := o.connectUser().Claim(o.ctx, hash)
+		assert.Equal(o.t, protocol.ReasonAlreadyReleased, protocol.GetReason(err), "%v", err)
+	}
+	for _, url := range o.GetNetwork().GetBridgeURLs() {
+		connection, err := bridge.NewClient(url)
+		require.NoError(o.t, err)
+		o.waitUntil(func() bool {
+			balance, err := connection.GetBalance(o.ctx, operatorPayee)
+			return err == nil && balance == protocol.NewAmount(uint64(len(o.withdrawals)))
+		})
+	}
 }

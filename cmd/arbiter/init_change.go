@@ -47,8 +47,16 @@ func changeDeployment(command *cli.Command, flagName string) error {
 			fmt.Fprintf(command.Root().ErrWriter, "\n%s:\n  %s\n", title, strings.Join(lines, "\n  "))
 		}
 	}
-	printList("Updated; copy each to its host and restart that service", change.Updated)
+	printList("Updated files", change.Updated)
 	printList("Not updated, because the file is absent or has your own value; edit by hand", change.Conflicts)
+	output := command.Root().ErrWriter
+	fmt.Fprintf(output, "\nNext steps, in the directory %s:\n", loaded.Directory)
+	for index, step := range loaded.ListSteps(change) {
+		fmt.Fprintf(output, "%d. %s.\n", index+1, step.Title)
+		for _, line := range step.Commands {
+			fmt.Fprintln(output, "    "+line)
+		}
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"arbiter/client"
+	"arbiter/internal/ops/audit"
 	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )
@@ -118,31 +119,30 @@ func (r *runner) verifyEliminations(ctx context.Context, wrongBackers map[protoc
 }
 
 func (r *runner) verifyLedger(ctx context.Context) error {
-	ledger, ledgerErr := r.custodian.GetLedger(ctx)
-	deposited, depositErr := sumAmounts(ctx, r.custodian.GetDeposits, func(deposit protocol.DepositRecord) protocol.Amount { return deposit.Amount })
-	held, accountErr := sumAmounts(ctx, r.custodian.GetAccounts, func(account protocol.Account) protocol.Amount { return account.Balance })
-	paid, payoutErr := sumAmounts(ctx, r.custodian.GetPayouts, func(payout protocol.Payout) protocol.Amount { return payout.Amount })
-	finalLedger, finalErr := r.custodian.GetLedger(ctx)
-	if err := errors.Join(ledgerErr, depositErr, accountErr, payoutErr, finalErr); err != nil {
+	summary, err := r.custodian.GetSummary(ctx)
+	if err != nil {
 		return err
 	}
-	if finalLedger != ledger {
+	imbalance, sumError := new(audit.LedgerSums).FindImbalance(ctx, r.custodian.Client, summary)
+	accounts, accountsError := client.CollectItems(ctx, r.custodian.GetAccounts, 0)
+	ledger, err := r.custodian.GetLedger(ctx)
+	if err := errors.Join(sumError, accountsError, err); err != nil {
+		return err
+	}
+	if ledger != summary.Ledger {
 		return r.verifyLedger(ctx) // A probe's cancelled deposit took effect between the reads.
 	}
+	if imbalance != "" {
+		r.violations.Addf("ledger imbalance: %s", imbalance)
+	}
+	var held protocol.Amount
+	for _, account := range accounts {
+		held, _ = held.Add(account.Balance)
+	}
 	eliminatedCount := r.initial.Ledger.EliminatedCount + protocol.Uint64(r.report.EliminatedIdentities)
-	computed := protocol.Ledger{Deposited: deposited, Held: held, Paid: paid, EliminatedCount: eliminatedCount}
-	if total, _ := held.Add(paid); total != deposited || computed != ledger {
-		r.violations.Addf("ledger imbalance: the totals are %+v, and the lists add up to %+v", ledger, computed)
+	if held != ledger.Held || eliminatedCount != ledger.EliminatedCount {
+		r.violations.Addf("ledger imbalance: the totals are %+v, but the accounts hold %s and %d are eliminated",
+			ledger, held, eliminatedCount)
 	}
 	return nil
-}
-
-func sumAmounts[T any](ctx context.Context, getPage client.PageFunc[T], getAmount func(T) protocol.Amount) (sum protocol.Amount, err error) {
-	for item, err := range client.IterateItems(ctx, getPage, 0) {
-		if err != nil {
-			return sum, err
-		}
-		sum, _ = sum.Add(getAmount(item))
-	}
-	return sum, nil
 }

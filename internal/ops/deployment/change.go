@@ -3,15 +3,24 @@ package deployment
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
 )
 
 // Change describes the files that an edit of a deployment wrote. No edit affects a running process.
 type Change struct {
 	// Added instances have a new directory, with an empty data directory.
 	Added []*Instance
+	// Removed instances have moved to the directory of retired instances.
+	Removed []*Instance
+	// Upgraded and Guardian need the roles that a genesis of rule version 1 could not give them.
+	Upgraded []*Instance
+	Guardian protocol.Address
 	// Updated lists the files whose addresses have changed, relative to the deployment's directory.
 	Updated []string
 	// Conflicts describes each setting that needs an update but was left alone, because an operator had changed it or
@@ -48,7 +57,7 @@ func (d *Deployment) AddInstance(service Service, host string) (*Change, error) 
 	return d.applyChange(previous, []*Instance{d.appendInstance(service, host)})
 }
 
-// RemoveInstance removes an instance from the configuration of all others. Its own directory stays.
+// RemoveInstance removes an instance from the configuration of all others.
 func (d *Deployment) RemoveInstance(name string) (*Change, error) {
 	previous := d.clone()
 	removed := d.retireInstances(func(instance *Instance) bool { return instance.Name == name })
@@ -83,30 +92,6 @@ func (d *Deployment) ReplaceHost(oldHost, newHost string) (*Change, error) {
 	return d.applyChange(previous, added)
 }
 
-// Upgrade gives each instance the listeners, keys and certificates that this release generates for its service.
-func (d *Deployment) Upgrade() (*Change, error) {
-	authority, err := pki.LoadAuthority(d.getAuthorityDirectory())
-	if err != nil {
-		return nil, err
-	}
-	previous := d.clone()
-	for index, instance := range d.Instances {
-		d.assignPorts(instance)
-		required := serviceResources[instance.Service]
-		if instance.PeerAddress != previous.Instances[index].PeerAddress {
-			_, issueError := authority.Issue(instance.Directory, instance.Name, required.role)
-			err = errors.Join(err, issueError)
-		}
-		if required.key && !instance.HasKey() {
-			err = errors.Join(err, d.generateInstanceKey(instance))
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return d.applyChange(previous, nil)
-}
-
 func (d *Deployment) clone() *Deployment {
 	cloned := *d
 	cloned.Instances = nil
@@ -119,7 +104,7 @@ func (d *Deployment) clone() *Deployment {
 func (d *Deployment) retireInstances(isSelected func(*Instance) bool) (retired []*Instance) {
 	for _, instance := range d.Instances {
 		if isSelected(instance) {
-			retired = append(retired, instance)
+			retired = append(retired, new(*instance))
 		}
 	}
 	d.Instances = slices.DeleteFunc(d.Instances, isSelected)
@@ -138,11 +123,29 @@ func (d *Deployment) applyChange(previous *Deployment, added []*Instance) (*Chan
 	if err := d.generateInstances(added); err != nil {
 		return nil, err
 	}
-	change := &Change{Added: added}
+	change := &Change{Added: added, Removed: d.RetiredInstances[len(previous.RetiredInstances):]}
 	if err := d.updateConfigs(previous, change); err != nil {
 		return nil, err
 	}
+	for _, instance := range change.Removed {
+		if err := d.moveRetiredDirectory(instance); err != nil {
+			return nil, err
+		}
+	}
 	return change, d.saveManifest()
+}
+
+// moveRetiredDirectory takes an instance out of its host's directory, so that it is never installed again.
+func (d *Deployment) moveRetiredDirectory(instance *Instance) error {
+	source := instance.Directory
+	instance.Directory = filepath.Join(d.Directory, retiredName, instance.Name)
+	if err := os.MkdirAll(filepath.Dir(instance.Directory), 0o700); err != nil {
+		return err
+	}
+	if err := os.Rename(source, instance.Directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // generateInstances writes the directories of instances that have just been appended.

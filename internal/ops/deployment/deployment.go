@@ -27,6 +27,8 @@ const (
 	manifestName  = "deployment.json"
 	// adminName is the directory of the secrets that no service needs.
 	adminName = "admin"
+	// retiredName is the directory of the instances that have been removed or replaced.
+	retiredName = "retired"
 )
 
 // The names of the keys in the admin directory.
@@ -151,7 +153,10 @@ func (d *Deployment) getAuthorityDirectory() string {
 
 func (d *Deployment) setDirectory(directory string) (err error) {
 	d.Directory, err = filepath.Abs(directory)
-	for _, instance := range slices.Concat(d.Instances, d.RetiredInstances) {
+	for _, instance := range d.RetiredInstances {
+		instance.Directory = filepath.Join(d.Directory, retiredName, instance.Name)
+	}
+	for _, instance := range d.Instances {
 		instance.setDirectory(d.Directory)
 	}
 	return err

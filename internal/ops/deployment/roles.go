@@ -10,7 +10,10 @@ import (
 	"arbiter/protocol"
 )
 
-const defaultGovernorCount = 3
+const (
+	defaultGovernorCount     = 3
+	defaultGovernorThreshold = defaultGovernorCount/2 + 1
+)
 
 // GetGovernorKeyName returns the name of a generated governor's key in the admin directory. Numbers start at 1.
 func GetGovernorKeyName(number int) string { return fmt.Sprintf("governor-%d", number) }

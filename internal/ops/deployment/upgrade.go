@@ -1,0 +1,96 @@
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+// Upgrade gives each instance the listeners, keys and certificates that this release generates for its service. A
+// deployment that began on rule version 1 also gets a guardian, and governors unless a replica's configuration names some.
+func (d *Deployment) Upgrade() (*Change, error) {
+	for _, instance := range d.Instances {
+		if _, err := loadTemplates(instance); err != nil {
+			return nil, fmt.Errorf("copy %s back from its host: %w", instance.GetConfigPath(), err)
+		}
+	}
+	previous := d.clone()
+	if err := d.generateMissingResources(); err != nil {
+		return nil, err
+	}
+	change, err := d.applyChange(previous, nil)
+	if err != nil || d.Domain.RuleVersion >= protocol.RuleVersion2 {
+		return change, err
+	}
+	isExecutor := func(instance *Instance) bool { return instance.Service == Executor }
+	change.Upgraded = slices.DeleteFunc(slices.Clone(d.Instances), isExecutor)
+	change.Guardian, err = d.ensureAdminKey(GuardianKey)
+	if err != nil {
+		return nil, err
+	}
+	return change, d.nameFirstGovernors()
+}
+
+func (d *Deployment) generateMissingResources() error {
+	authority, err := pki.LoadAuthority(d.getAuthorityDirectory())
+	if err != nil {
+		return err
+	}
+	for _, instance := range d.Instances {
+		required := serviceResources[instance.Service]
+		if required.peerListener && instance.PeerAddress == "" {
+			if _, err := authority.Issue(instance.Directory, instance.Name, required.role); err != nil {
+				return err
+			}
+		}
+		d.assignPorts(instance)
+		if required.key && !instance.HasKey() {
+			if err := d.generateInstanceKey(instance); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ensureAdminKey returns the address of a key in the admin directory, after generating the key if it is absent.
+func (d *Deployment) ensureAdminKey(name string) (address protocol.Address, err error) {
+	signer, err := d.GetAdminKey(name).Load()
+	if errors.Is(err, fs.ErrNotExist) {
+		err = generateKey(d.GetAdminKey(name), &address)
+		return address, err
+	}
+	if err != nil {
+		return address, err
+	}
+	return signer.Address(), nil
+}
+
+func (d *Deployment) nameFirstGovernors() (err error) {
+	replicas := d.GetInstances(Node)
+	configs := make([]Templates, len(replicas))
+	for index, instance := range replicas {
+		configs[index], err = loadTemplates(instance)
+		if err != nil || len(configs[index].Node.Governors) > 0 {
+			return err
+		}
+	}
+	governors := make([]protocol.Address, defaultGovernorCount)
+	for index := range governors {
+		governors[index], err = d.ensureAdminKey(GetGovernorKeyName(index + 1))
+		if err != nil {
+			return err
+		}
+	}
+	for index, instance := range replicas {
+		config := &configs[index].Node
+		config.Governors = governors
+		config.GovernorThreshold = defaultGovernorThreshold
+		err = errors.Join(err, instance.saveConfig(config))
+	}
+	return err
+}
