@@ -17,7 +17,7 @@ import (
 
 func newInitCommand() *cli.Command {
 	options := deployment.DefaultOptions()
-	creationFlags := slices.Concat(newCreationFlags(&options), newDeploymentFlags(&options))
+	creationFlags := slices.Concat(newCreationFlags(&options), newVaultFlags(), newDeploymentFlags(&options))
 	commonFlags := []cli.Flag{
 		&cli.StringFlag{Name: "dir", Usage: "`DIR` of the deployment", Required: true, TakesFile: true},
 		cliutil.NewJSONFlag(),
@@ -92,7 +92,8 @@ func createDeployment(command *cli.Command, options *deployment.Options) error {
 	options.SetHosts(options.Hosts)
 	options.Counts[deployment.Executor] = cmp.Or(len(options.ExecutorHosts), options.Counts[deployment.Executor])
 	readCountFlags(command, options)
-	if err := readAnchorFlags(command, options); err != nil {
+	err := cmp.Or(readAnchorFlags(command, options), readVaultFlags(command, options))
+	if err != nil {
 		return err
 	}
 	created, err := deployment.Create(command.String("dir"), *options)

@@ -92,7 +92,7 @@ func (d *Deployment) listAdditions(change *Change) (commands []string) {
 		peerFlags := d.formatPeerFlags(instance.Service, change)
 		flags := fmt.Sprintf("--name %s --address %s %s", instance.Name, instance.PeerAddress, peerFlags)
 		if instance.IsNonVoting {
-			flags += " --non-voting"
+			flags = "--non-voting " + flags
 		}
 		switch instance.Service {
 		case Node:
