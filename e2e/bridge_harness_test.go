@@ -23,10 +23,22 @@ type bridgeHarness struct {
 }
 
 func startBridgeHarness(t *testing.T, options deployment.Options, services ...deployment.Service) *bridgeHarness {
-	h := startHarness(t, options, services...)
-	client, err := bridge.NewClient(h.GetNetwork().BridgeURL)
-	require.NoError(t, err)
-	return &bridgeHarness{harness: h, process: h.GetProcesses(deployment.Bridge)[0], bridge: client}
+	return startHarness(t, options, services...).selectBridge(0)
+}
+
+func (h *harness) selectBridge(index int) *bridgeHarness {
+	process := h.GetProcesses(deployment.Bridge)[index]
+	client, err := bridge.NewClient(process.GetRPCURL())
+	require.NoError(h.t, err)
+	return &bridgeHarness{harness: h, process: process, bridge: client}
+}
+
+// requireClaimOutcome submits a claim. An empty reason means that it must be released.
+func (h *bridgeHarness) requireClaimOutcome(claim bridge.WithdrawalClaim, expected protocol.Reason) {
+	h.t.Helper()
+	_, err := h.bridge.ClaimWithdrawal(h.ctx, claim)
+	require.Equal(h.t, expected, protocol.GetReason(err), "%v", err)
+	require.Equal(h.t, expected == "", err == nil, "%v", err)
 }
 
 // restartBridge sends SIGKILL, applies the edits to the configuration, and waits until the new process answers.

@@ -76,20 +76,40 @@ func interceptPage[T any](ctx context.Context, s interceptedSource, getPage clie
 	return page, err
 }
 
-func (s interceptedSource) GetAccounts(ctx context.Context, cursor protocol.Uint64, _ int) (protocol.Page[protocol.Account], error) {
+func (s interceptedSource) GetAccounts(
+	ctx context.Context, cursor protocol.Uint64, _ int,
+) (protocol.Page[protocol.Account], error) {
 	return interceptPage(ctx, s, s.Client.GetAccounts, cursor)
 }
 
-func (s interceptedSource) GetRoots(ctx context.Context, cursor protocol.Uint64, _ int) (protocol.Page[protocol.Root], error) {
+func (s interceptedSource) GetRoots(
+	ctx context.Context, cursor protocol.Uint64, _ int,
+) (protocol.Page[protocol.Root], error) {
 	return interceptPage(ctx, s, s.Client.GetRoots, cursor)
 }
 
-func (s interceptedSource) GetDeposits(ctx context.Context, cursor protocol.Uint64, _ int) (protocol.Page[protocol.DepositRecord], error) {
+func (s interceptedSource) GetDeposits(
+	ctx context.Context, cursor protocol.Uint64, _ int,
+) (protocol.Page[protocol.DepositRecord], error) {
 	return interceptPage(ctx, s, s.Client.GetDeposits, cursor)
 }
 
-func (s interceptedSource) GetPayouts(ctx context.Context, cursor protocol.Uint64, _ int) (protocol.Page[protocol.Payout], error) {
+func (s interceptedSource) GetPayouts(
+	ctx context.Context, cursor protocol.Uint64, _ int,
+) (protocol.Page[protocol.Payout], error) {
 	return interceptPage(ctx, s, s.Client.GetPayouts, cursor)
+}
+
+func (s interceptedSource) GetReleases(
+	ctx context.Context, cursor protocol.Uint64, _ int,
+) (protocol.Page[protocol.ReleaseRecord], error) {
+	return interceptPage(ctx, s, s.Client.GetReleases, cursor)
+}
+
+func (s interceptedSource) GetGovernance(
+	ctx context.Context, cursor protocol.Uint64, _ int,
+) (protocol.Page[protocol.GovernanceRecord], error) {
+	return interceptPage(ctx, s, s.Client.GetGovernance, cursor)
 }
 
 func (s interceptedSource) GetEvidence(ctx context.Context, number protocol.Uint64) (*protocol.Evidence, error) {

@@ -54,7 +54,7 @@ func (a *auditor) verifyProposal(elimination protocol.Elimination, evidence *pro
 	if proposal.Propose == nil || proposal.Sender != elimination.Account || proposal.ClaimID != elimination.ClaimID {
 		return fmt.Errorf("the evidence is not a proposal of claim %s by account %s", elimination.ClaimID, elimination.Account)
 	}
-	return a.domain.VerifySender(proposal)
+	return a.domain.VerifySignature(proposal)
 }
 
 // verifyProof checks that the receipts convict the proposal. inputsRoot and parent are nil if the arbiter lacks them.

@@ -137,5 +137,5 @@ function createClaimNode(claim, state, { nowMs, windowMs }) {
 /** @param {Api.Claim} claim */
 function describeBacking(claim) {
   if (claim.endorsed) return createHighlight("ok", "endorsed");
-  return needsEndorsement(claim) ? "unendorsed" : formatCount(claim.backerCount, "backer");
+  return createElement("span", {}, needsEndorsement(claim) ? "unendorsed" : formatCount(claim.backerCount, "backer"));
 }
