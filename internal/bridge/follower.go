@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"arbiter/client"
 	"arbiter/internal/platform/service"
@@ -62,6 +63,8 @@ type follower struct {
 	// rules is nil until the control poller has read them.
 	rules   atomic.Pointer[protocol.Rules]
 	custody *custody
+	// claims holds the releases in progress, by withdrawal hash.
+	claims singleflight.Group
 
 	controlPoller *poller
 	releasePoller *poller

@@ -25,15 +25,32 @@ func (f *follower) releaseWithdrawal(ctx context.Context, claim WithdrawalClaim,
 	if err := f.checkClaim(ctx, claim, hold); err != nil {
 		return Release{}, err
 	}
-	refusal := f.commitRelease(ctx, protocol.Release{
+	release := protocol.Release{
 		WithdrawalHash: claim.Withdrawal.Hash(), Epoch: claim.Epoch,
 		Target: claim.Withdrawal.Target, Value: claim.Withdrawal.Value,
+	}
+	// Concurrent claims of one withdrawal share a submission, so that they can't exhaust the bridge's reserved capacity.
+	isFirst := false
+	result, err, _ := f.claims.Do(release.WithdrawalHash.Hex(), func() (any, error) {
+		isFirst = true
+		// The first caller must not be able to fail the others by disconnecting.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), waitTimeout)
+		defer cancel()
+		return f.recordRelease(ctx, release)
 	})
+	if err == nil && !isFirst {
+		err = newAlreadyReleasedError(result.(Release))
+	}
+	return result.(Release), err
+}
+
+func (f *follower) recordRelease(ctx context.Context, requested protocol.Release) (Release, error) {
+	refusal := f.commitRelease(ctx, requested)
 	if refusal != nil && protocol.GetReason(refusal) != ReasonAlreadyReleased {
 		return Release{}, refusal
 	}
 	_ = f.releasePoller.requestRun(ctx) // The record shows whether the run has succeeded.
-	release, _ := readValue[Release](f.store, makeReleaseKey(claim.Withdrawal.Hash()))
+	release, _ := readValue[Release](f.store, makeReleaseKey(requested.WithdrawalHash))
 	if release == nil {
 		return Release{}, protocol.Errorf(protocol.ReasonOutcomeUnknown, "the release is not in the bridge's record yet")
 	}
