@@ -1,4 +1,5 @@
 # Alert rules for every arbiter service. docs/monitoring.md says what to do about each.
+# keep_firing_for covers the restart of a monitor, during which its series are absent.
 groups:
   - name: arbiter-settlement
     rules:
@@ -10,21 +11,62 @@ groups:
           summary: "A wrong claim has no correct sibling and reaches its deadline in {{ $value | humanizeDuration }}."
       - alert: ArbiterWrongRootResolved
         expr: arbiter_monitor_alert{alert="wrong_root_resolved"} == 1
+        keep_firing_for: 1m
         labels: {severity: critical}
         annotations:
           summary: "A resolved claim differs from the monitor's rollup node."
+      - alert: ArbiterForgedProof
+        expr: arbiter_monitor_alert{alert="forged_proof"} == 1
+        keep_firing_for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A wrong claim is proven or a correct one convicted. An executor key may be stolen."
+      - alert: ArbiterWrongClaimEndorsed
+        expr: arbiter_monitor_alert{alert="wrong_claim_endorsed"} == 1
+        keep_firing_for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A vanguard backs a wrong claim, or has been eliminated and is not revoked."
+      - alert: ArbiterParameterChangePending
+        expr: arbiter_monitor_alert{alert="parameter_change_pending"} == 1
+        keep_firing_for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A parameter change takes effect unless the governors cancel it."
+      - alert: ArbiterAwaitingEndorsement
+        expr: arbiter_monitor_alert{alert="awaiting_endorsement"} == 1
+        for: 1m
+        keep_firing_for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The oldest epoch waits for an endorsement or a validity proof."
+      - alert: ArbiterHistoryUnverified
+        expr: arbiter_monitor_alert{alert="history_unverified"} == 1
+        keep_firing_for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The monitor's rollup nodes have pruned epochs that it has never compared."
+      - alert: ArbiterVanguardUnderfunded
+        expr: arbiter_monitor_alert{alert="vanguard_underfunded"} == 1
+        keep_firing_for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A vanguard's balance is below the current or the next bond."
       - alert: ArbiterEpochStalled
         expr: arbiter_monitor_alert{alert="epoch_stalled"} == 1
+        keep_firing_for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The oldest epoch is unresolved for longer than the window plus max_excess_delay."
       - alert: ArbiterLedgerImbalance
         expr: arbiter_monitor_alert{alert="ledger_imbalance"} == 1
+        keep_firing_for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The ledger's totals, deposits and payouts are inconsistent."
       - alert: ArbiterReplicasDisagree
         expr: arbiter_monitor_alert{alert="replicas_disagree"} == 1
+        keep_firing_for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Two replicas reported different state for one log index or epoch."
@@ -49,6 +91,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No prover is ready, so a wrong root can resolve."
+      - alert: ArbiterNoMonitorCanPause
+        expr: max(arbiter_monitor_can_pause) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No monitor has a key that can pause the bridge."
       - alert: ArbiterNoReadyMonitor
         expr: absent(arbiter_ready{job="arbiter-monitor"} == 1)
         for: 1m
@@ -65,15 +113,26 @@ groups:
         annotations:
           summary: "No majority of the replicas answers the monitor."
       - alert: ArbiterReplicaDiverged
-        expr: increase(arbiter_replica_divergences_total[1h]) > 0
+        expr: time() - (arbiter_replica_last_divergence_timestamp_seconds > 0) < 3600
         labels: {severity: critical}
         annotations:
           summary: "The state of replica {{ $labels.instance }} differed from that of a majority."
       - alert: ArbiterReplicaRecovered
-        expr: increase(arbiter_replica_recoveries_total[1h]) > 0
+        expr: time() - (arbiter_replica_last_recovery_timestamp_seconds > 0) < 3600
         labels: {severity: warning}
         annotations:
           summary: "Replica {{ $labels.instance }} replaced its data directory from its peers."
+      - alert: ArbiterSlowDisk
+        expr: histogram_quantile(0.99, rate(arbiter_replica_fsync_seconds_bucket[2m])) > 0.25
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of fsync on replica {{ $labels.instance }} exceeds 250 ms."
+      - alert: ArbiterDiskFull
+        expr: arbiter_replica_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of replica {{ $labels.instance }} is full."
       - alert: ArbiterFrequentElections
         expr: increase(arbiter_replica_leader_changes_total[10m]) > 3
         labels: {severity: warning}
@@ -86,8 +145,19 @@ groups:
         annotations:
           summary: "Replica {{ $labels.instance }} keeps refusing requests as overloaded."
 
-  - name: arbiter-provers
+  - name: arbiter-agents
     rules:
+      - alert: ArbiterAgentUnderfunded
+        expr: arbiter_agent_underfunded == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The balance of agent {{ $labels.instance }} is below the current or the next bond."
+      - alert: ArbiterRollupNodeUnusable
+        expr: arbiter_agent_unusable_rollup_nodes > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A rollup node of agent {{ $labels.instance }} fails, lags or is on another chain."
       - alert: ArbiterExecutorUnusable
         expr: arbiter_prover_unusable_executors > 0
         for: 1m
@@ -119,9 +189,41 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The arbiter contradicts the record of bridge {{ $labels.instance }}."
+      - alert: ArbiterBridgePaused
+        expr: arbiter_monitor_alert{alert="bridge_paused"} == 1
+        keep_firing_for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The bridge is paused, or a guardian has denied a root."
+      - alert: ArbiterReleasesUnreplicated
+        expr: arbiter_bridge_unreplicated_releases > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Bridge {{ $labels.instance }} has the only record of some releases."
       - alert: ArbiterBridgeBehind
         expr: arbiter_bridge_accepted_epoch < scalar(max(arbiter_replica_resolved_epoch offset 1m))
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "Bridge {{ $labels.instance }} lacks a root that resolved over a minute ago."
+
+  - name: arbiter-l1
+    rules:
+      - alert: ArbiterL1NodeStalled
+        expr: time() - arbiter_vault_finalized_timestamp_seconds > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The L1 node of replica {{ $labels.instance }} has finalized no block for an hour."
+      - alert: ArbiterRelayerBehind
+        expr: min(arbiter_relayer_waiting_epochs) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "No relayer has delivered the latest root to L1 for 10 minutes."
+      - alert: ArbiterRelayerLowBalance
+        expr: arbiter_relayer_balance_ether < 0.2
+        labels: {severity: warning}
+        annotations:
+          summary: "Relayer {{ $labels.instance }} has less than 0.2 ETH."

@@ -118,7 +118,7 @@ tests:
 
   - interval: 30s
     input_series:
-      - {series: 'arbiter_replica_divergences_total{instance="a"}', values: 0x9 1x20}
+      - {series: 'arbiter_replica_last_divergence_timestamp_seconds{instance="a"}', values: 0x9 300x20}
     alert_rule_test:
       - {alertname: ArbiterReplicaDiverged, eval_time: 4m}
       - alertname: ArbiterReplicaDiverged
@@ -129,11 +129,12 @@ tests:
 
   - interval: 30s
     input_series:
-      - {series: 'arbiter_replica_recoveries_total{instance="a"}', values: 0x9 1x20}
-    alert_rule_test:
+      - {series: 'arbiter_replica_last_recovery_timestamp_seconds{instance="a"}', values: 0x9 _x230 7200x200}
+    alert_rule_test: # The replica returns after two hours, and has recovered before its first scrape.
       - {alertname: ArbiterReplicaRecovered, eval_time: 4m}
+      - {alertname: ArbiterReplicaRecovered, eval_time: 3h1m}
       - alertname: ArbiterReplicaRecovered
-        eval_time: 14m
+        eval_time: 2h1m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "Replica a replaced its data directory from its peers."}
@@ -226,3 +227,181 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "Bridge a lacks a root that resolved over a minute ago."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="forged_proof"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterForgedProof, eval_time: 4m}
+      - alertname: ArbiterForgedProof
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, alert: forged_proof}
+            exp_annotations: {summary: "A wrong claim is proven or a correct one convicted. An executor key may be stolen."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="wrong_claim_endorsed"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterWrongClaimEndorsed, eval_time: 4m}
+      - alertname: ArbiterWrongClaimEndorsed
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, alert: wrong_claim_endorsed}
+            exp_annotations: {summary: "A vanguard backs a wrong claim, or has been eliminated and is not revoked."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="parameter_change_pending"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterParameterChangePending, eval_time: 4m}
+      - alertname: ArbiterParameterChangePending
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, alert: parameter_change_pending}
+            exp_annotations: {summary: "A parameter change takes effect unless the governors cancel it."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="awaiting_endorsement"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterAwaitingEndorsement, eval_time: 4m}
+      - alertname: ArbiterAwaitingEndorsement
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, alert: awaiting_endorsement}
+            exp_annotations: {summary: "The oldest epoch waits for an endorsement or a validity proof."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="history_unverified"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterHistoryUnverified, eval_time: 4m}
+      - alertname: ArbiterHistoryUnverified
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, alert: history_unverified}
+            exp_annotations: {summary: "The monitor's rollup nodes have pruned epochs that it has never compared."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="vanguard_underfunded"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterVanguardUnderfunded, eval_time: 4m}
+      - alertname: ArbiterVanguardUnderfunded
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, alert: vanguard_underfunded}
+            exp_annotations: {summary: "A vanguard's balance is below the current or the next bond."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_can_pause', values: 1x9 0x20}
+    alert_rule_test:
+      - {alertname: ArbiterNoMonitorCanPause, eval_time: 4m}
+      - alertname: ArbiterNoMonitorCanPause
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No monitor has a key that can pause the bridge."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_replica_fsync_seconds_bucket{instance="a",le="0.1"}', values: 0+10x9 90x20}
+      - {series: 'arbiter_replica_fsync_seconds_bucket{instance="a",le="1"}', values: 0+10x30}
+      - {series: 'arbiter_replica_fsync_seconds_bucket{instance="a",le="+Inf"}', values: 0+10x30}
+    alert_rule_test:
+      - {alertname: ArbiterSlowDisk, eval_time: 4m}
+      - alertname: ArbiterSlowDisk
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The 99th percentile of fsync on replica a exceeds 250 ms."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_replica_disk_full{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterDiskFull, eval_time: 4m}
+      - alertname: ArbiterDiskFull
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The disk of replica a is full."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_agent_underfunded{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterAgentUnderfunded, eval_time: 4m}
+      - alertname: ArbiterAgentUnderfunded
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The balance of agent a is below the current or the next bond."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_agent_unusable_rollup_nodes{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterRollupNodeUnusable, eval_time: 4m}
+      - alertname: ArbiterRollupNodeUnusable
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "A rollup node of agent a fails, lags or is on another chain."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_monitor_alert{alert="bridge_paused"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterBridgePaused, eval_time: 4m}
+      - alertname: ArbiterBridgePaused
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, alert: bridge_paused}
+            exp_annotations: {summary: "The bridge is paused, or a guardian has denied a root."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_bridge_unreplicated_releases{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterReleasesUnreplicated, eval_time: 4m}
+      - alertname: ArbiterReleasesUnreplicated
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Bridge a has the only record of some releases."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_vault_finalized_timestamp_seconds{instance="a"}', values: -3300x30}
+    alert_rule_test:
+      - {alertname: ArbiterL1NodeStalled, eval_time: 4m}
+      - alertname: ArbiterL1NodeStalled
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The L1 node of replica a has finalized no block for an hour."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_relayer_waiting_epochs', values: 0x9 1x30}
+    alert_rule_test:
+      - {alertname: ArbiterRelayerBehind, eval_time: 4m}
+      - alertname: ArbiterRelayerBehind
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No relayer has delivered the latest root to L1 for 10 minutes."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_relayer_balance_ether{instance="a"}', values: 1x9 0.1x20}
+    alert_rule_test:
+      - {alertname: ArbiterRelayerLowBalance, eval_time: 4m}
+      - alertname: ArbiterRelayerLowBalance
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Relayer a has less than 0.2 ETH."}

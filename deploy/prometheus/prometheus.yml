@@ -21,10 +21,13 @@ scrape_configs:
       - targets: ["executor1.example:9090", "executor2.example:9090"]
   - job_name: arbiter-monitor
     static_configs:
-      - targets: ["monitor1.example:9090"]
+      - targets: ["monitor1.example:9090", "monitor2.example:9090"]
   - job_name: arbiter-rollup
     static_configs:
-      - targets: ["rollup1.example:9090"]
+      - targets: ["rollup1.example:9090", "rollup2.example:9090", "rollup3.example:9090"]
   - job_name: arbiter-bridge
     static_configs:
-      - targets: ["bridge1.example:9090"]
+      - targets: ["bridge1.example:9090", "bridge2.example:9090"]
+  - job_name: arbiter-relayer
+    static_configs:
+      - targets: ["relayer1.example:9090", "relayer2.example:9090"]
