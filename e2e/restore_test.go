@@ -36,13 +36,13 @@ func (h *harness) withdrawBond(signer *protocol.Signer) error {
 }
 
 // proposeWrongSibling disputes the first epoch that is still open when the proposal arrives.
-func (h *harness) proposeWrongSibling(attacker *protocol.Signer) {
+func (h *harness) proposeWrongSibling(attacker *protocol.Signer) protocol.Result {
 	for epoch := protocol.Uint64(1); ; epoch++ {
 		wrong := &protocol.Propose{Parent: h.waitForEvent(protocol.EventProposed, epoch).Parent, Checkpoints: make([]protocol.Hash, h.Domain.SegmentCount())}
-		_, err := h.Client.SignAndSubmit(h.ctx, attacker, &protocol.Submission{Propose: wrong})
+		result, err := h.Client.SignAndSubmit(h.ctx, attacker, &protocol.Submission{Propose: wrong})
 		if protocol.GetReason(err) != protocol.ReasonEpochResolved {
 			require.NoError(h.t, err)
-			return
+			return result
 		}
 	}
 }
