@@ -43,3 +43,14 @@ that the majority replaced.
 A leader never advances arbiter time more than 1 s past the committed value, so every entry more than 1 s older than the
 last is committed. `--committed-only` stops there. It is not the default, because after the usual disaster, with all
 replicas failing together, it would drop a second of acknowledged submissions.
+
+## Governance
+
+A backup from before a revocation would give the stolen key its role back. The bridges therefore also keep the governance
+history. Copying the final parameters from their record would be simplest, but would let anyone who can edit a bridge's
+directory appoint executors, and would not orphan the claims that a revocation as compromised removed. The restore
+executes each lost action again instead, at its recorded time and with its signatures checked. Only the appointment of
+the first governors has none.
+
+A bridge can lag, or be lost with the replicas, so the signed files are a second source. They carry no time, so a change
+from a file waits for its notice period again. Applying it at once could enact a change that was about to be cancelled.

@@ -24,6 +24,7 @@ Shared receipts cap the proofs at the segment count. Escalation caps the delay, 
 An entry cutoff would stop the attacks in turn for free, but would also shut out a prover that comes back late. In the
 same simulation, a prover that only proved let a wrong root through in 160 of 10,000 runs, and one that also backed the
 correct claim in none. We took shared receipts, escalation, no cutoff, and a prover that proposes.
+[Rule version 2](rule-version-2.md) later added a cutoff for endorsed claims.
 
 ## Search for counterexamples
 

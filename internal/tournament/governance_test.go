@@ -113,7 +113,7 @@ func TestRevocationAsCompromisedUndoesAForgedProof(t *testing.T) {
 		revocation := h.makeAction(h.Machine, protocol.Governance{Revoke: &protocol.Revocation{
 			Keys: toAddresses("executor"), Compromised: true, Executors: toAddresses("e2"), Vanguards: toAddresses("alice"),
 		}})
-		commands := append(proposals, h.makeProposal("a0", wrong), forged)
+		commands := []Command{proposals[0], proposals[1], h.makeProposal("a0", wrong), forged}
 		if isCollected {
 			h.requireAccepted(commands...)
 			h.drainGarbage()
