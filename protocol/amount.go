@@ -29,9 +29,11 @@ func AmountFromBytes(word [32]byte) Amount { return Amount{*new(uint256.Int).Set
 func ParseAmount(text string) (Amount, error) {
 	match := amountPattern.FindStringSubmatch(strings.ToLower(strings.TrimSpace(text)))
 	if match == nil {
-		return Amount{}, fmt.Errorf(`amount %q: expected a decimal number and a unit (wei, gwei or ETH), such as "1.5 ETH"`, text)
+		return Amount{}, fmt.Errorf(
+			`amount %q: expected a decimal number and a unit (wei, gwei or ETH), such as "1.5 ETH"`, text)
 	}
-	fraction, decimals := strings.TrimRight(match[2], "0"), unitDecimals[match[3]]
+	fraction := strings.TrimRight(match[2], "0")
+	decimals := unitDecimals[match[3]]
 	if len(fraction) > decimals {
 		return Amount{}, fmt.Errorf("amount %q is not a whole number of wei", text)
 	}

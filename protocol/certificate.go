@@ -24,7 +24,8 @@ func Majority(memberCount int) int { return memberCount/2 + 1 }
 
 // VerifyCertificate checks offline that a majority of signers signed the root. Other signatures are ignored.
 func (d *Domain) VerifyCertificate(root Root, signers []Address) error {
-	digest, required := d.HashRoot(root), Majority(len(signers))
+	digest := d.HashRoot(root)
+	required := Majority(len(signers))
 	verified := make([]Address, 0, required)
 	for _, signature := range root.Signatures {
 		signer, err := signature.RecoverSigner(digest)

@@ -16,7 +16,8 @@ func (r *Receipt) Contradicts(parentRoot Hash, checkpoints []Hash) bool {
 // CheckChain returns an invalid_receipt error unless the receipts have one beneficiary and lead, segment by segment,
 // from parentRoot through the checkpoints of the claim. It checks neither signatures nor the seal.
 func (p *ProveValidity) CheckChain(epoch Uint64, parentID, parentRoot Hash) error {
-	checkpoints, preRoot := make([]Hash, len(p.Receipts)), parentRoot
+	checkpoints := make([]Hash, len(p.Receipts))
+	preRoot := parentRoot
 	for index := range p.Receipts {
 		switch receipt := &p.Receipts[index]; {
 		case receipt.Epoch != epoch || receipt.Segment != Uint64(index):
@@ -28,7 +29,8 @@ func (p *ProveValidity) CheckChain(epoch Uint64, parentID, parentRoot Hash) erro
 			return Errorf(ReasonInvalidReceipt, "receipt %d has beneficiary %s, expected %s as in receipt 0",
 				index, receipt.Beneficiary, p.Receipts[0].Beneficiary)
 		default:
-			checkpoints[index], preRoot = receipt.PostRoot, receipt.PostRoot
+			checkpoints[index] = receipt.PostRoot
+			preRoot = receipt.PostRoot
 		}
 	}
 	if provenID := ComputeClaimID(parentID, checkpoints); provenID != p.ClaimID {

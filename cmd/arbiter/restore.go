@@ -51,12 +51,20 @@ func newRestoreCommand() *cli.Command {
 				Name:  "committed-only",
 				Usage: "skip the last second of a data directory's log, which a majority may have replaced",
 			},
+			newL1URLFlag(),
 			cliutil.NewJSONFlag(),
 		},
-		Action: func(_ context.Context, command *cli.Command) error {
+		Action: func(ctx context.Context, command *cli.Command) error {
 			options, err := loadRestoreOptions(command)
 			if err != nil {
 				return err
+			}
+			if options.Domain.Vault != nil {
+				contracts, err := findVault(ctx, command, config.Network{}, options.Domain)
+				if err != nil {
+					return err
+				}
+				options.ExtendRecord = backup.NewVaultExtender(ctx, options.Domain, contracts)
 			}
 			report, err := backup.Restore(options)
 			if err != nil {

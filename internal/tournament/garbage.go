@@ -155,7 +155,9 @@ func (m *Machine) deleteTombstones(budget int) int {
 func (m *Machine) advanceRetention() {
 	switch r := &m.header.retention; {
 	case r.sequence == r.expiredSequence && m.results.count > r.sequence:
-		r.sequence, r.epoch, r.expiryMs = m.results.count, m.header.sealedEpoch, 0
+		r.sequence = m.results.count
+		r.epoch = m.header.sealedEpoch
+		r.expiryMs = 0
 	case r.sequence == r.expiredSequence:
 	case r.expiryMs == 0 && m.header.resolvedEpoch >= r.epoch:
 		r.expiryMs = m.nowMs + resultRetentionMs

@@ -26,7 +26,8 @@ func Save(ctx context.Context, admin replica.Admin, path string) (info Info, err
 		return atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error {
 			info = Info{}
 			snapshot, err := readSnapshot(io.TeeReader(stream, file), func(_, _ []byte) { info.KeyCount++ })
-			info.GenesisHash, info.Position = snapshot.GenesisHash, snapshot.Position
+			info.GenesisHash = snapshot.GenesisHash
+			info.Position = snapshot.Position
 			return err
 		})
 	})

@@ -29,6 +29,8 @@ type RestoreOptions struct {
 	Records []protocol.BridgeRecord
 	// Actions are signed governance actions that the old cluster accepted, in case neither the source nor a record has them.
 	Actions []protocol.Governance
+	// ExtendRecord adds what L1 has. It is required if the genesis has a vault; see NewVaultExtender.
+	ExtendRecord RecordExtender
 	// Signers is a further set whose majority may have certified a recorded root.
 	// The old and the new members always count.
 	Signers []protocol.Address
@@ -66,6 +68,12 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 	record, err := mergeRecords(options.Domain, options.Records)
 	if err != nil {
 		return RestoreReport{}, fmt.Errorf("%w: %w", ErrConflict, err)
+	}
+	if options.ExtendRecord != nil {
+		err := options.ExtendRecord(&record, tournament.NewArchive(options.Domain, old.state), report.Source)
+		if err != nil {
+			return RestoreReport{}, fmt.Errorf("add the vault's payouts: %w", err)
+		}
 	}
 	pauseIfIncomplete(&record, &options, machine.GetRules())
 	appendActions(&record, options.Actions)
