@@ -34,7 +34,8 @@ func (d *Domain) HashReceipt(receipt *Receipt) Hash { return d.computeDigest(rec
 
 // HashRoot returns the digest that a replica signs once the root has resolved.
 func (d *Domain) HashRoot(root Root) Hash {
-	return d.computeDigest(hashWords(rootType, encodeUint(root.Epoch), encodeUint(root.L2BlockNumber), root.Root, root.ClaimID))
+	return d.computeDigest(
+		hashWords(rootType, encodeUint(root.Epoch), encodeUint(root.L2BlockNumber), root.Root, root.ClaimID))
 }
 
 // HashChallenge returns the digest with which sender proves its identity on one connection.
@@ -148,7 +149,8 @@ func (d *Domain) RecoverGovernanceSigners(action *Governance) (signers []Address
 	for index, signature := range action.Signatures {
 		signer, err := signature.RecoverSigner(digest)
 		if err != nil {
-			return nil, Errorf(ReasonUnauthorized, "signature %d of governance action %d: %v", index, action.Number, err)
+			return nil, Errorf(ReasonUnauthorized, "signature %d of governance action %d: %v",
+				index, action.Number, err)
 		}
 		signers = AppendMissing(signers, signer)
 	}

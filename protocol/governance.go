@@ -162,7 +162,10 @@ func (g *Governance) Validate(genesis *Genesis) error {
 
 func (r *Revocation) validate() error {
 	err := cmp.Or(
-		checkAddresses("keys", r.Keys), checkAddresses("executors", r.Executors), checkAddresses("vanguards", r.Vanguards))
+		checkAddresses("keys", r.Keys),
+		checkAddresses("executors", r.Executors),
+		checkAddresses("vanguards", r.Vanguards),
+	)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,8 @@ func (p *ProveValidity) CheckChain(epoch Uint64, parentID, parentRoot Hash) erro
 			return Errorf(ReasonInvalidReceipt, "receipt %d is for epoch %d segment %d, expected epoch %d segment %d",
 				index, receipt.Epoch, receipt.Segment, epoch, index)
 		case receipt.PreRoot != preRoot:
-			return Errorf(ReasonInvalidReceipt, "receipt %d has preRoot %s, expected %s", index, receipt.PreRoot, preRoot)
+			return Errorf(ReasonInvalidReceipt, "receipt %d has preRoot %s, expected %s",
+				index, receipt.PreRoot, preRoot)
 		case receipt.Beneficiary != p.Receipts[0].Beneficiary:
 			return Errorf(ReasonInvalidReceipt, "receipt %d has beneficiary %s, expected %s as in receipt 0",
 				index, receipt.Beneficiary, p.Receipts[0].Beneficiary)
@@ -34,7 +35,8 @@ func (p *ProveValidity) CheckChain(epoch Uint64, parentID, parentRoot Hash) erro
 		}
 	}
 	if provenID := ComputeClaimID(parentID, checkpoints); provenID != p.ClaimID {
-		return Errorf(ReasonInvalidReceipt, "the receipts' post-roots prove claim %s, not claim %s", provenID, p.ClaimID)
+		return Errorf(ReasonInvalidReceipt, "the receipts' post-roots prove claim %s, not claim %s",
+			provenID, p.ClaimID)
 	}
 	return nil
 }

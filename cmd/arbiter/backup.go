@@ -15,7 +15,10 @@ func newBackupCommand() *cli.Command {
 		Name:  "backup",
 		Usage: "save the state of a running cluster to a file",
 		Flags: append(newAdminFlags(),
-			&cli.StringFlag{Name: "output", Usage: "`FILE` that the complete, verified backup replaces", Required: true, TakesFile: true},
+			&cli.StringFlag{
+				Name: "output", Usage: "`FILE` that the complete, verified backup replaces",
+				Required: true, TakesFile: true,
+			},
 			&cli.DurationFlag{Name: "timeout", Usage: "time limit for the command", Value: 30 * time.Minute},
 			cliutil.NewJSONFlag(),
 		),

@@ -39,7 +39,7 @@ func newCertificateCommand() *cli.Command {
 		Commands: []*cli.Command{
 			newAuthorityCommand("issue", "write a new key and its certificate", issueCertificate,
 				&cli.StringFlag{Name: "name", Usage: "`NAME` of the holder, such as alice or node-2", Required: true},
-				&cli.StringFlag{Name: "role", Usage: fmt.Sprintf("`ROLE` of the holder, one of %v", pki.Roles), Required: true},
+				&cli.StringFlag{Name: "role", Usage: fmt.Sprintf("`ROLE`, one of %v", pki.Roles), Required: true},
 				newDirectoryFlag("output", "`DIR` for tls.crt, tls.key and ca.crt")),
 			newAuthorityCommand("renew", "replace a holder's key and certificate; restart its service afterward",
 				func(command *cli.Command, authority *pki.Authority) ([]*x509.Certificate, error) {

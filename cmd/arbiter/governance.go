@@ -27,7 +27,7 @@ func newGovernanceCommand() *cli.Command {
 }
 
 func newGovernanceSignCommand() *cli.Command {
-	genesisFlag := &cli.StringFlag{Name: "genesis", Usage: "the deployment's genesis `FILE`", Required: true, TakesFile: true}
+	genesisFlag := &cli.StringFlag{Name: "genesis", Usage: "genesis `FILE`", Required: true, TakesFile: true}
 	return &cli.Command{
 		Name:      "sign",
 		Usage:     "add a governor's signature to a drafted file, without any network access",

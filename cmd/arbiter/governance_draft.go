@@ -63,10 +63,12 @@ func newParameterFlags() []parameterFlag {
 	type addresses = []protocol.Address
 	return slices.Concat(
 		[]parameterFlag{
-			newValueFlag("window", "challenge window, a `DURATION`", func(p *parameters) *config.Duration { return &p.Window }),
+			newValueFlag("window", "challenge window, a `DURATION`",
+				func(p *parameters) *config.Duration { return &p.Window }),
 			newValueFlag("fallback-window", "window of an unendorsed claim, a `DURATION`",
 				func(p *parameters) *config.Duration { return &p.FallbackWindow }),
-			newValueFlag("bond", "`AMOUNT` that a proposer needs", func(p *parameters) *config.Amount { return &p.Bond }),
+			newValueFlag("bond", "`AMOUNT` that a proposer needs",
+				func(p *parameters) *config.Amount { return &p.Bond }),
 			newCountFlag("max-extra-proposals", "`COUNT` of proposals beyond an identity's first in each epoch",
 				func(p *parameters) *uint64 { return p.MaxExtraProposals }),
 			newValueFlag("sequencer", "its `ADDRESS`", func(p *parameters) *protocol.Address { return &p.Sequencer }),
@@ -159,7 +161,8 @@ func newGovernanceCancelCommand() *cli.Command {
 		Action: newDraftAction(func(command *cli.Command, _ *protocol.Rules) (*protocol.Governance, error) {
 			number, err := strconv.ParseUint(command.Args().First(), 10, 64)
 			if err != nil || number == 0 || command.NArg() != 1 {
-				return nil, fmt.Errorf("got the arguments %q, expected the NUMBER of a pending change", command.Args().Slice())
+				return nil, fmt.Errorf("got the arguments %q, expected the NUMBER of a pending change",
+					command.Args().Slice())
 			}
 			return &protocol.Governance{Cancel: protocol.Uint64(number)}, nil
 		}),

@@ -33,10 +33,11 @@ func newRestoreCommand() *cli.Command {
 			},
 			&cli.StringSliceFlag{
 				Name: "bridge", TakesFile: true,
-				Usage: "`PATH` of a stopped bridge's data directory, or of its record as JSON; repeat it for each bridge",
+				Usage: "`PATH` of a stopped bridge's data directory, or of its record as JSON; one per bridge",
 			},
 			&cli.BoolFlag{
-				Name: "no-bridge", Usage: "confirm that the source has every root, payout and governance action that matters",
+				Name:  "no-bridge",
+				Usage: "confirm that the source has every root, payout and governance action that matters",
 			},
 			&cli.StringSliceFlag{
 				Name: "governance", Usage: "signed `FILE` of each governance action after the source", TakesFile: true,
@@ -45,7 +46,8 @@ func newRestoreCommand() *cli.Command {
 				Name: "member", Usage: "`NAME=SIGNER@HOST:PORT` of each new replica (default: the source's voters)",
 			},
 			&cli.StringSliceFlag{
-				Name: "signer", Usage: "`ADDRESS` of each signer of the bridge's roots, if the set changed after the source",
+				Name:  "signer",
+				Usage: "`ADDRESS` of each signer of the bridge's roots, if the set changed after the source",
 			},
 			&cli.BoolFlag{
 				Name:  "committed-only",

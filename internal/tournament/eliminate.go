@@ -101,7 +101,8 @@ func (m *Machine) eliminateAccount(a *account, record eliminationRecord, treasur
 	m.emitEvent(protocol.Event{
 		Kind: protocol.EventEliminated, Account: a.address, Amount: a.balance, Epoch: record.Epoch, ClaimID: record.ClaimID,
 	})
-	m.appendPayout(protocol.PayoutReward, a, record.Beneficiary, a.balance.Percent(uint64(m.domain.ProverSharePercent)))
+	reward := a.balance.Percent(uint64(m.domain.ProverSharePercent))
+	m.appendPayout(protocol.PayoutReward, a, record.Beneficiary, reward)
 	m.appendPayout(protocol.PayoutTreasury, a, treasury, a.balance)
 }
 

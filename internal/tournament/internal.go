@@ -14,7 +14,8 @@ func (m *Machine) checkInternal(command *Command) error {
 	case internal.RuleVersion != 0:
 		return m.checkRuleVersion(internal.RuleVersion)
 	case !m.hasVersion2():
-		return protocol.Errorf(protocol.ReasonRuleVersion, "the command requires rule version 2, but version 1 is in force")
+		return protocol.Errorf(protocol.ReasonRuleVersion,
+			"the command requires rule version 2, but version 1 is in force")
 	case internal.FirstGovernors != nil:
 		return m.checkFirstGovernors(internal.FirstGovernors)
 	case internal.VaultDeposit != nil:
@@ -102,7 +103,8 @@ func (m *Machine) checkVaultDeposit(deposit *protocol.VaultDeposit) error {
 	case deposit.Number < expected:
 		return errAlreadyInEffect
 	case deposit.Number > expected:
-		return protocol.Errorf(protocol.ReasonOutOfOrder, "vault deposit has number %d, expected %d", deposit.Number, expected)
+		return protocol.Errorf(protocol.ReasonOutOfOrder, "vault deposit has number %d, expected %d",
+			deposit.Number, expected)
 	}
 	return m.checkDepositAmount(deposit.Amount)
 }

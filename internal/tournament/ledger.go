@@ -75,7 +75,8 @@ func (m *Machine) checkWithdrawal(command *Command) error {
 	case a.balance.IsZero():
 		return protocol.Errorf(protocol.ReasonNoBalance, "account %s has no balance", a.address)
 	case withdraw.Version != m.getVersion(a):
-		return protocol.Errorf(protocol.ReasonStaleVersion, "withdrawal is for version %d, but account %s is at version %d",
+		return protocol.Errorf(protocol.ReasonStaleVersion,
+			"withdrawal is for version %d, but account %s is at version %d",
 			withdraw.Version, a.address, m.getVersion(a))
 	}
 	return nil

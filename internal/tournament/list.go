@@ -35,7 +35,8 @@ var (
 		tableDeposit, visitDeposit, func(d *protocol.DepositRecord) *protocol.Uint64 { return &d.Number },
 	}
 	eliminationList = list[eliminationRecord]{
-		tableElimination, (*eliminationRecord).visitFields, func(e *eliminationRecord) *protocol.Uint64 { return &e.Number },
+		tableElimination, (*eliminationRecord).visitFields,
+		func(e *eliminationRecord) *protocol.Uint64 { return &e.Number },
 	}
 	garbageList = list[endedClaim]{
 		tableGarbage, (*endedClaim).visitFields, func(e *endedClaim) *protocol.Uint64 { return &e.number },

@@ -27,7 +27,8 @@ func (m *Machine) checkProposal(command *Command) error {
 	}
 	if bond := m.rules.Parameters.Bond; proposer.balance.Cmp(bond) < 0 {
 		return protocol.Errorf(protocol.ReasonInsufficientBond,
-			"account %s has a balance of %s, expected at least the bond of %s", proposer.address, proposer.balance, bond)
+			"account %s has a balance of %s, expected at least the bond of %s",
+			proposer.address, proposer.balance, bond)
 	}
 	parent := m.findParent(command.Propose.Parent)
 	if parent == nil {

@@ -14,7 +14,8 @@ func (m *Machine) checkReceiptSeal(receipt *protocol.Receipt) error {
 		return protocol.Errorf(protocol.ReasonInvalidReceipt, "receipt is for epoch %d, which has no seal",
 			receipt.Epoch)
 	case *inputsRoot != receipt.InputsRoot:
-		return protocol.Errorf(protocol.ReasonInvalidReceipt, "receipt has inputsRoot %s, but epoch %d is sealed with %s",
+		return protocol.Errorf(protocol.ReasonInvalidReceipt,
+			"receipt has inputsRoot %s, but epoch %d is sealed with %s",
 			receipt.InputsRoot, receipt.Epoch, *inputsRoot)
 	}
 	return nil

@@ -141,7 +141,8 @@ func (m *Machine) GetTournaments(from protocol.Uint64, limit int) protocol.Page[
 			return
 		}
 		for _, parent := range candidates[:min(len(candidates), maxScannedClaims)] {
-			if parent.getChildren().count > 0 && parent.isPending() && !yield(parent.sequence, m.describeTournament(parent)) {
+			hasTournament := parent.getChildren().count > 0 && parent.isPending()
+			if hasTournament && !yield(parent.sequence, m.describeTournament(parent)) {
 				return
 			}
 		}

@@ -73,7 +73,7 @@ func (r *governanceReplay) replayAction(action *protocol.GovernanceRecord) error
 		return nil
 	}
 	r.advanceTime(action.TimeMs)
-	command := Command{Identified: protocol.Identified{Submission: &protocol.Submission{Governance: &action.Governance}}}
+	command := Command{Identified: m.domain.ComputeHashes(&protocol.Submission{Governance: &action.Governance})}
 	if len(m.rules.Parameters.Governors) == 0 && action.Number == 1 && action.Change != nil {
 		first := protocol.FirstGovernors{Governors: action.Change.Governors, Threshold: action.Change.GovernorThreshold}
 		command = NewInternalCommand(m.domain, protocol.Internal{FirstGovernors: &first})

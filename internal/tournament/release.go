@@ -65,7 +65,9 @@ func (m *Machine) applyBridgeControl(command *Command, result *protocol.Result) 
 			Paused: true, PausedBy: command.Sender, PausedEpoch: control.Epoch, Note: control.Note,
 		})
 	case protocol.BridgeResume:
-		m.bridge = protocol.BridgeState{Version: m.bridge.Version, Open: m.bridge.Open, DeniedEpoch: m.bridge.DeniedEpoch}
+		m.bridge = protocol.BridgeState{
+			Version: m.bridge.Version, Open: m.bridge.Open, DeniedEpoch: m.bridge.DeniedEpoch,
+		}
 	case protocol.BridgeDeny:
 		m.bridge = m.bridge.Merge(protocol.BridgeState{DeniedEpoch: control.Epoch})
 	case protocol.BridgeOpen:

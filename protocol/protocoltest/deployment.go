@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
@@ -111,7 +112,7 @@ func (d *Deployment) GetGenesisClaim() Claim {
 func (d *Deployment) ComputeChild(parent Claim) Claim {
 	child := Claim{Parent: parent.ID, ParentRoot: parent.GetRoot(), Epoch: parent.Epoch + 1}
 	for root := parent.GetRoot(); len(child.Checkpoints) < d.Domain.SegmentCount(); {
-		root = sha256.Sum256(root[:])
+		root = opstack.OutputRootProof{StateRoot: root}.Hash()
 		child.Checkpoints = append(child.Checkpoints, root)
 	}
 	child.ID = protocol.ComputeClaimID(child.Parent, child.Checkpoints)

@@ -27,7 +27,7 @@ type RestoreOptions struct {
 	CommittedOnly bool
 	// Records hold what each bridge and the custodian have acted on.
 	Records []protocol.BridgeRecord
-	// Actions are signed governance actions that the old cluster accepted, in case neither the source nor a record has them.
+	// Actions are signed governance actions that the old cluster accepted, in case no record has them.
 	Actions []protocol.Governance
 	// ExtendRecord adds what L1 has. It is required if the genesis has a vault; see NewVaultExtender.
 	ExtendRecord RecordExtender
@@ -103,7 +103,9 @@ func verifyRootsAfter(
 ) error {
 	signerSets := [][]protocol.Address{listSigners(oldVoters), listSigners(options.Members), options.Signers}
 	for _, root := range roots {
-		isCertifiedBy := func(signers []protocol.Address) bool { return options.Domain.VerifyCertificate(root, signers) == nil }
+		isCertifiedBy := func(signers []protocol.Address) bool {
+			return options.Domain.VerifyCertificate(root, signers) == nil
+		}
 		if root.Epoch > epoch && !slices.ContainsFunc(signerSets, isCertifiedBy) {
 			return fmt.Errorf("%w: epoch %d of the bridge's record is signed by no majority of the old members, "+
 				"the new members or the given signers", protocol.ErrInvalidCertificate, root.Epoch)

@@ -91,7 +91,7 @@ func listRevocationWarnings(revocation *protocol.Revocation, current *protocol.P
 		case key == current.Treasury:
 			warnings = append(warnings, fmt.Sprintf("%s stays the treasury until a change replaces it", key))
 		case slices.Contains(current.Executors, key) && !revocation.Compromised:
-			warnings = append(warnings, fmt.Sprintf("proofs by %s stand; if the key was stolen, add --compromised", key))
+			warnings = append(warnings, fmt.Sprintf("proofs by %s stand; if it was stolen, add --compromised", key))
 		}
 	}
 	return warnings
@@ -100,7 +100,8 @@ func listRevocationWarnings(revocation *protocol.Revocation, current *protocol.P
 func listCancellationWarnings(number protocol.Uint64, pending []protocol.GovernanceRecord) (warnings []string) {
 	for _, change := range pending {
 		if change.Number > number {
-			warnings = append(warnings, fmt.Sprintf("the later change %d stays pending, and may repeat this one", change.Number))
+			warnings = append(warnings,
+				fmt.Sprintf("the later change %d stays pending, and may repeat this one", change.Number))
 		}
 	}
 	return warnings

@@ -16,7 +16,7 @@ type Parameters struct {
 	Window            config.Duration `toml:"window" comment:"Challenge window of each claim."`
 	FallbackWindow    config.Duration `toml:"fallback_window" comment:"Window of a claim that no vanguard endorses."`
 	Bond              config.Amount   `toml:"bond" comment:"Balance that an identity needs in order to propose."`
-	MaxExtraProposals *uint64         `toml:"max_extra_proposals" comment:"Proposals beyond an identity's first per epoch."`
+	MaxExtraProposals *uint64         `toml:"max_extra_proposals" comment:"Proposals beyond one per epoch."`
 
 	Sequencer protocol.Address   `toml:"sequencer" comment:"Address that seals epochs."`
 	Custodian protocol.Address   `toml:"custodian" comment:"Address that reports deposits. Zero with a vault."`
@@ -25,7 +25,7 @@ type Parameters struct {
 	Vanguards []protocol.Address `toml:"vanguards,multiline" comment:"Addresses whose backing endorses a claim."`
 	Bridges   []protocol.Address `toml:"bridges,multiline" comment:"Addresses that record released withdrawals."`
 	Monitors  []protocol.Address `toml:"monitors,multiline" comment:"Addresses that can pause the bridge."`
-	Guardians []protocol.Address `toml:"guardians,multiline" comment:"Addresses that can also resume it and deny roots."`
+	Guardians []protocol.Address `toml:"guardians,multiline" comment:"Addresses that can resume it and deny roots."`
 	Governors []protocol.Address `toml:"governors,multiline" comment:"Addresses that sign actions such as this one."`
 
 	GovernorThreshold uint64 `toml:"governor_threshold" comment:"Governors that must sign an action."`

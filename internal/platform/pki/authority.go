@@ -1,7 +1,7 @@
 // Package pki issues and verifies the certificates of a deployment's mutual TLS links.
 //
-// A certificate holds a role in its organizational unit and a name as its DNS name. Peers are verified by role and name,
-// never by network address, so a host can move or sit behind a TCP proxy without a new certificate.
+// A certificate holds a role in its organizational unit and a name as its DNS name. Peers are verified by role and
+// name, never by network address, so a host can move or sit behind a TCP proxy without a new certificate.
 package pki
 
 import (
@@ -115,7 +115,8 @@ func savePair(pair tls.Certificate, certPath, keyPath string) error {
 	if err := errors.Join(err, os.MkdirAll(filepath.Dir(keyPath), 0o700)); err != nil {
 		return err
 	}
-	if err := atomicfile.Write(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600); err != nil {
+	encoded := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
+	if err := atomicfile.Write(keyPath, encoded, 0o600); err != nil {
 		return err
 	}
 	return saveCertificate(pair.Leaf, certPath)

@@ -88,7 +88,7 @@ func (i *Identity) NewClientConfig(serverRole Role, serverName string) *tls.Conf
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		Certificates:       []tls.Certificate{i.pair},
-		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection verifies the chain, by role and name instead of by address.
+		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection verifies the chain, the role and the name.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			return i.verifyCertificate(state.PeerCertificates[0], serverName, serverRole)
 		},

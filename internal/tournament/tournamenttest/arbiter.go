@@ -106,7 +106,8 @@ func (a *Arbiter) DepositBond(account protocol.Address) {
 func (a *Arbiter) SealEpoch() {
 	epoch := a.Machine.Summary().SealedEpoch + 1
 	seal := &protocol.Seal{Epoch: epoch, InputsRoot: MakeHash(int(epoch))}
-	require.NoError(a.tb, a.Submit(protocol.Submission{Sender: a.Machine.GetRules().Parameters.Sequencer, Seal: seal}).Err)
+	sequencer := a.Machine.GetRules().Parameters.Sequencer
+	require.NoError(a.tb, a.Submit(protocol.Submission{Sender: sequencer, Seal: seal}).Err)
 }
 
 // Propose backs a claim with a new nonce.
