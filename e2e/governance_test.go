@@ -49,7 +49,8 @@ func TestDrillRotateKeysAndDoubleTheBondUnderAttack(t *testing.T) {
 			"--amount", d.Domain.Bond.String(), "--keystore", string(d.GetAdminKey(deployment.CustodianKey).Keystore))
 	}
 	path := d.draftAndSign("draft", "--sequencer", sequencer.Hex(), "--executors", executor.Hex(), "--bond", bond.String())
-	require.Equal(t, d.submitFile(path).Sequence, d.submitFile(path).Sequence)
+	accepted := d.submitFile(path)
+	require.Equal(t, accepted.Sequence, d.submitFile(path).Sequence, "a second submission has no effect")
 	d.waitUntil("the change takes effect", func() bool { return d.getSummary().PendingChangeCount == 0 })
 
 	// The rules now accept only the new keys and the doubled bond, and no service has been restarted.

@@ -48,7 +48,7 @@ func newRoleFlags(role string, getField func(*governance.Parameters) *[]protocol
 	return []parameterFlag{{
 		Flag: cliutil.NewTextFlag(role, "comma-separated `ADDRESSES` of all "+role+", or none", &replacement),
 		applyTo: func(p *governance.Parameters) {
-			*getField(p) = append((*getField(p))[:0], replacement.GetAddresses(nil)...)
+			*getField(p) = append([]protocol.Address{}, replacement.GetAddresses(nil)...)
 		},
 	}, {
 		Flag: cliutil.NewTextFlag("add-"+role, "`ADDRESSES` to add to the "+role, &added),
