@@ -82,11 +82,23 @@ func (w *workload) startClients(ctx context.Context) (stop func()) {
 		w.runClient(ctx, w.sendJunk)
 	}
 	w.clients.Go(func() { w.trackCorrectChain(ctx) })
+	w.clients.Go(func() { w.recordStarvation(ctx) })
 	endLoad := w.recorder.BeginPeriod(history.Period{Kind: history.PeriodLoad})
 	return func() {
 		endLoad()
 		cancel()
 		w.clients.Wait()
+	}
+}
+
+// recordStarvation records each wake-up that is more than pollInterval late.
+func (w *workload) recordStarvation(ctx context.Context) {
+	for ctx.Err() == nil {
+		expected := w.recorder.Now() + pollInterval
+		time.Sleep(pollInterval)
+		if now := w.recorder.Now(); now > expected+pollInterval {
+			w.recorder.Add(history.Record{Period: &history.Period{Kind: history.PeriodStarved, Start: expected, End: now}})
+		}
 	}
 }
 

@@ -82,6 +82,7 @@ func Check(history *History) (Report, error) {
 	c.report.ResolvedEpochs = int(c.model.getResolvedEpoch())
 	c.report.Eliminations = len(c.model.eliminations)
 	c.report.RuleVersion = int(c.model.ruleVersion)
+	c.report.StarvedMs = measureOverlap(c.periods[PeriodStarved], 0, never).Milliseconds()
 	loadTime := max(time.Second, measureOverlap(c.periods[PeriodLoad], 0, never))
 	c.report.WritesPerSecond = int(float64(len(c.acknowledged)) / loadTime.Seconds())
 	return c.report, nil

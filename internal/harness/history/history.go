@@ -107,6 +107,8 @@ const (
 	PeriodIsolated PeriodKind = "isolated"
 	// PeriodNoProver: no honest prover need be running and in sync with the rollup.
 	PeriodNoProver PeriodKind = "no_prover"
+	// PeriodStarved: a timer of the recording process was overdue, so the machine lacked CPU. It affects no check.
+	PeriodStarved PeriodKind = "starved"
 	// PeriodOldReplica: a member's release knows only rule version 1, so the rule version must not rise.
 	PeriodOldReplica PeriodKind = "old_replica"
 )

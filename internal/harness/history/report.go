@@ -71,6 +71,8 @@ type Report struct {
 	MaxProposalDelayMs int64 `json:"maxProposalDelayMs"`
 	// WritesPerSecond is the mean rate of AcknowledgedWrites under load, outages included.
 	WritesPerSecond int `json:"writesPerSecond"`
+	// StarvedMs is the sum of the periods of kind PeriodStarved.
+	StarvedMs int64 `json:"starvedMs"`
 	// RuleVersion is the version in force at the end.
 	RuleVersion int `json:"ruleVersion"`
 	// Rejections counts the calls with each final rejection.
