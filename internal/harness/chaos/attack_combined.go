@@ -20,6 +20,7 @@ const (
 	floodIdentityCount    = 50
 	floodRootsPerIdentity = 400
 	floodDepth            = 200
+	maxFloodAttempts      = 5
 	spammerCount          = 16
 	// junkPerMinute exceeds the required rate, because a message is dropped while no replica accepts a connection.
 	junkPerMinute = 120_000
@@ -89,12 +90,25 @@ func (i *injector) waitForLatestCorrect() (correct *agent.Claim) {
 	return correct
 }
 
-// floodRoots posts all wrong roots of floodIdentityCount identities in one epoch, and extends one of each through the
-// epochs that are sealed meanwhile. The executors are paused until then: the first proof would end the flood early.
+// floodRoots repeats the flood until all its roots are pending at once. Another fault can prevent that, by keeping the
+// agents from proposing the parent or by orphaning every claim.
 func (i *injector) floodRoots() {
+	for range maxFloodAttempts {
+		pendingCount := i.sendFlood()
+		i.logger.Info("sent a flood", "at", i.recorder.Now(), "pendingClaims", pendingCount)
+		i.waitForAgents()
+		if pendingCount >= combinedLoad.MaxPendingClaims || i.ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// sendFlood posts all wrong roots of floodIdentityCount identities in one epoch, and extends one of each through the
+// epochs that are sealed meanwhile. The executors are paused until then: the first proof would end the flood early.
+func (i *injector) sendFlood() (pendingClaimCount int) {
 	correct := i.waitForLatestCorrect()
 	if correct == nil {
-		return
+		return 0
 	}
 	attackers := adversary.Plan{
 		Seed:         i.seed.Derive("flood"),
@@ -111,7 +125,7 @@ func (i *injector) floodRoots() {
 		connection, err := client.New(options)
 		if err != nil {
 			i.abort(err)
-			return
+			return 0
 		}
 		defer connection.Close()
 		connections = append(connections, connection)
@@ -121,7 +135,8 @@ func (i *injector) floodRoots() {
 	ctx, cancel := context.WithTimeout(i.ctx, i.getTimeout())
 	adversary.SendFlood(ctx, connections, attackers)
 	cancel()
+	summary := i.getSummary()
 	signalAll(i.executors, syscall.SIGCONT)
 	endNoProver()
-	i.waitForAgents()
+	return int(summary.PendingClaimCount)
 }

@@ -43,7 +43,11 @@ func (i *injector) waitForArbiterTime(timeMs protocol.Uint64) {
 
 func (i *injector) submitUntilAccepted(sender *protocol.Signer, submission protocol.Submission) protocol.Result {
 	return waitForResult(i, func(ctx context.Context) (protocol.Result, error) {
-		return i.Client.SignAndSubmit(ctx, sender, &submission)
+		result, err := i.Client.SignAndSubmit(ctx, sender, &submission)
+		if protocol.GetReason(err) == protocol.ReasonChangeNotPending {
+			return result, nil // A fault delayed a cancellation past the notice period. The checker verifies that.
+		}
+		return result, err
 	})
 }
 
@@ -66,13 +70,9 @@ func (i *injector) submitChange(edit func(*protocol.Parameters)) protocol.Result
 	return i.submitGovernance(protocol.Governance{Change: &parameters})
 }
 
-// changeParameters submits a change that would stop the sequencer and unbond the agents, and cancels it. Another change
-// takes effect under the pending claims.
+// changeParameters cancels one change, and lets another take effect under the pending claims.
 func (i *injector) changeParameters() {
-	cancelled := i.submitChange(func(parameters *protocol.Parameters) {
-		parameters.Bond, _ = i.Domain.Bond.Add(i.Domain.Bond)
-		parameters.Sequencer = parameters.Treasury
-	})
+	cancelled := i.submitChange(func(parameters *protocol.Parameters) { parameters.Treasury = i.newIdentity().Address() })
 	i.submitGovernance(protocol.Governance{Cancel: cancelled.Number})
 	change := i.submitChange(func(parameters *protocol.Parameters) {
 		parameters.WindowMs = protocol.Uint64((i.window + i.chooseDuration(0, maxWindowIncrease)).Milliseconds())
