@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
@@ -16,9 +17,33 @@ import (
 const verifiedRootCapacity = 1024
 
 // rootCache maps the exact encoding of a verified root, including its certificate, to the decoded value.
-type rootCache = lru.Cache[string, protocol.Root]
+type rootCache struct {
+	recent *lru.Cache[string, protocol.Root]
+	// newest lets concurrent readers of the latest root share no lock.
+	newest atomic.Pointer[encodedRoot]
+}
 
-func newRootCache() *rootCache { return lru.NewCache[string, protocol.Root](verifiedRootCapacity) }
+type encodedRoot struct {
+	encoded string
+	root    protocol.Root
+}
+
+func newRootCache() *rootCache {
+	return &rootCache{recent: lru.NewCache[string, protocol.Root](verifiedRootCapacity)}
+}
+
+func (c *rootCache) getRoot(data []byte) (protocol.Root, bool) {
+	if newest := c.newest.Load(); newest != nil && newest.encoded == string(data) {
+		return newest.root, true
+	}
+	return c.recent.Get(string(data))
+}
+
+func (c *rootCache) addRoot(data []byte, root protocol.Root) {
+	added := &encodedRoot{encoded: string(data), root: root}
+	c.recent.Add(added.encoded, root)
+	c.newest.Store(added)
+}
 
 // GetRoot returns the verified root of an epoch, or nil if the epoch has not resolved.
 func (c *Client) GetRoot(ctx context.Context, epoch protocol.Uint64) (*protocol.Root, error) {
@@ -97,8 +122,7 @@ func (c *Client) decodeRootOfEpoch(data []byte, epoch protocol.Uint64) (protocol
 
 // decodeRoot decodes and verifies a root, unless the same bytes have been verified before.
 func (c *Client) decodeRoot(data []byte) (protocol.Root, error) {
-	key := string(data)
-	root, isCached := c.verifiedRoots.Get(key)
+	root, isCached := c.verifiedRoots.getRoot(data)
 	if !isCached {
 		var decoded protocol.Root
 		if err := decodeResult(data, &decoded); err != nil {
@@ -108,7 +132,7 @@ func (c *Client) decodeRoot(data []byte) (protocol.Root, error) {
 			return protocol.Root{}, err
 		}
 		root = decoded
-		c.verifiedRoots.Add(key, root)
+		c.verifiedRoots.addRoot(data, root)
 	}
 	c.recordSeenEpoch(root.Epoch)
 	root.Signatures = slices.Clone(root.Signatures)

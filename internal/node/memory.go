@@ -14,17 +14,21 @@ const (
 	// minMemoryLimit leaves room below 512 MB for Pebble's cache and memtables, which are outside the Go heap.
 	minMemoryLimit = 300 << 20
 	// minGarbageBytes also covers the runtime's own structures.
-	minGarbageBytes     = 48 << 20
+	minGarbageBytes = 48 << 20
+	// gcPercent makes collections of a small heap rare. The limit takes over for a large one.
+	gcPercent           = 400
 	memoryLimitInterval = 100 * time.Millisecond
 )
 
 // limitGarbage keeps the collector from doubling a large heap, until ctx ends. The limit follows the live memory,
 // because a fixed one would make the collector run continuously once the state outgrew it.
-// It leaves an operator's GOMEMLIMIT as it is.
+// It leaves an operator's GOMEMLIMIT or GOGC as it is.
 func limitGarbage(ctx context.Context) error {
-	if os.Getenv("GOMEMLIMIT") != "" {
+	if os.Getenv("GOMEMLIMIT") != "" || os.Getenv("GOGC") != "" {
 		return nil
 	}
+	debug.SetMemoryLimit(minMemoryLimit)
+	debug.SetGCPercent(gcPercent)
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
 		{Name: "/memory/classes/heap/stacks:bytes"},
@@ -34,7 +38,7 @@ func limitGarbage(ctx context.Context) error {
 		metrics.Read(samples)
 		liveBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64()
 		fragmentedBytes := samples[2].Value.Uint64()
-		debug.SetMemoryLimit(int64(max(minMemoryLimit, liveBytes+liveBytes/4+fragmentedBytes+minGarbageBytes)))
+		debug.SetMemoryLimit(int64(max(minMemoryLimit, liveBytes+liveBytes/8+fragmentedBytes+minGarbageBytes)))
 	}
 	return nil
 }

@@ -18,6 +18,8 @@ const (
 	maxSessionBytes = 3 * sessionWindowBytes
 	// maxProtectedSessions is the number of connections up to which an identity with priority is evicted last.
 	maxProtectedSessions = 16
+	// connectionBytes is the stack, buffers and state of an idle connection without TLS.
+	connectionBytes = 14 << 10
 )
 
 // computeMemoryLimit returns the bytes of requests and responses that all sessions together may hold.
@@ -32,7 +34,9 @@ type sessionSet struct {
 	maxCount  int
 	maxBytes  int64
 	heldBytes atomic.Int64
-	evictions *prometheus.CounterVec
+	// footprintBytes is the memory that the connections need even while idle. Its limit is maxCount*connectionBytes.
+	footprintBytes atomic.Int64
+	evictions      *prometheus.CounterVec
 	// evictionMutex admits one eviction scan at a time.
 	evictionMutex sync.Mutex
 
@@ -63,6 +67,22 @@ func (s *Session) ReleaseMemory(byteCount int) {
 		s.wakeReader()
 	}
 }
+
+// GrowFootprint accounts for memory that the connection keeps until it closes. It can close this or other sessions.
+func (s *Session) GrowFootprint(byteCount int) {
+	set := s.controller.sessions
+	s.mutex.Lock()
+	if !s.isClosed() {
+		s.footprintBytes.Add(int64(byteCount))
+		set.footprintBytes.Add(int64(byteCount))
+	}
+	s.mutex.Unlock()
+	if set.footprintBytes.Load() > set.getFootprintLimit() {
+		set.evictIdleSessions()
+	}
+}
+
+func (set *sessionSet) getFootprintLimit() int64 { return int64(set.maxCount) * connectionBytes }
 
 // RecordProgress marks a session that waits for stream items as in use.
 func (s *Session) RecordProgress() { s.addHeldBytes(0) }
@@ -132,24 +152,27 @@ func (set *sessionSet) evictForMemory() {
 	set.closeCandidates("memory", candidates, func() bool { return set.heldBytes.Load() > set.maxBytes*7/8 })
 }
 
-// evictForCount closes the longest idle sessions, one in 64 to amortize the scan. Bonded identities are protected only
-// while they hold at most half of the connections, since every new connection starts as an anonymous one.
-func (set *sessionSet) evictForCount() {
-	set.evictionMutex.Lock()
+// evictIdleSessions closes the longest idle sessions, one in 64 to amortize the scan. A tier with priority is protected
+// only while it has at most half of the limit, since every new connection starts as an anonymous one.
+func (set *sessionSet) evictIdleSessions() {
+	if !set.evictionMutex.TryLock() {
+		return
+	}
 	defer set.evictionMutex.Unlock()
+	limit := set.getFootprintLimit()
 	candidates := set.listCandidates()
-	var tierSizes [tierCount]int
+	var tierFootprints [tierCount]int64
 	for _, candidate := range candidates {
-		tierSizes[candidate.tier]++
+		tierFootprints[candidate.tier] += candidate.session.footprintBytes.Load()
 	}
 	for index := range candidates {
 		candidate := &candidates[index]
-		if candidate.tier != tierPublic && tierSizes[candidate.tier] <= set.maxCount/2 {
+		if candidate.tier != tierPublic && tierFootprints[candidate.tier] <= limit/2 {
 			candidate.score = 0
 		}
 	}
-	isOverTarget := func() bool { return set.countSessions() >= set.maxCount-set.maxCount/64 }
-	set.closeCandidates("connections", candidates, isOverTarget)
+	target := limit - int64(set.maxCount/64)*connectionBytes
+	set.closeCandidates("connections", candidates, func() bool { return set.footprintBytes.Load() > target })
 }
 
 func (set *sessionSet) closeCandidates(cause string, candidates []evictionCandidate, isOverTarget func() bool) {
@@ -161,9 +184,6 @@ func (set *sessionSet) closeCandidates(cause string, candidates []evictionCandid
 }
 
 func (set *sessionSet) addSession(session *Session) {
-	if set.countSessions() >= set.maxCount {
-		set.evictForCount()
-	}
 	set.mutex.Lock()
 	set.open[session] = struct{}{}
 	isClosed := set.isClosed
@@ -171,10 +191,12 @@ func (set *sessionSet) addSession(session *Session) {
 	if isClosed {
 		session.Close()
 	}
+	session.GrowFootprint(connectionBytes)
 }
 
 func (set *sessionSet) removeSession(session *Session, heldBytes int) {
 	set.heldBytes.Add(-int64(heldBytes))
+	set.footprintBytes.Add(-session.footprintBytes.Load())
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	delete(set.open, session)

@@ -45,6 +45,8 @@ type Session struct {
 	mutex     sync.Mutex
 	backlogs  []sessionBacklog
 	heldBytes int
+	// footprintBytes changes under mutex.
+	footprintBytes atomic.Int64
 	// progressAt is when the session opened, began to hold memory, or last released some.
 	progressAt time.Time
 }

@@ -21,7 +21,9 @@ const (
 	// An update ends with the item that takes it to this size.
 	maxUpdateBytes       = 64 << 10
 	contendedUpdateBytes = 8 << 10
-	notificationCost     = cost.Request + cost.SocketCall
+	// notificationOverheadBytes is about the envelope of a notification, and about its entry in the send queue.
+	notificationOverheadBytes = 160
+	notificationCost          = cost.Request + cost.SocketCall
 )
 
 var errStateDiscarded = protocol.Errorf(protocol.ReasonRecovering,
@@ -174,9 +176,10 @@ func (s *subscription) sendNotifications(results []json.RawMessage, resume func(
 	}
 	session := s.socket.session
 	byteCount := sumLengths(results)
-	session.Charge(s.work, cost.Multiply(max(0, byteCount-callOverheadBytes), cost.RawByte), byteCount)
+	outputBytes := byteCount + (len(results)-1)*notificationOverheadBytes
+	session.Charge(s.work, cost.Multiply(max(0, outputBytes-callOverheadBytes), cost.RawByte), outputBytes)
 	// The writer holds a second copy.
-	heldBytes := 2*byteCount + callOverheadBytes
+	heldBytes := 2*byteCount + len(results)*notificationOverheadBytes
 	session.ReserveMemory(heldBytes)
 	messages := make([]wsconn.Message, len(results))
 	for index, result := range results {

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -55,7 +54,8 @@ func SplitMessage(data []byte) (requests []string, isBatch bool, err error) {
 	if !message.IsArray() {
 		return []string{message.Raw}, false, nil
 	}
-	if requests = splitArray(message, MaxBatchLength+1); len(requests) == 0 || len(requests) > MaxBatchLength {
+	requests = splitArray(message, MaxBatchLength+1)
+	if len(requests) == 0 || len(requests) > MaxBatchLength {
 		return nil, false, NewMalformedError(CodeInvalidRequest, "a batch must have 1 to %d requests", MaxBatchLength)
 	}
 	return requests, true, nil
@@ -110,11 +110,14 @@ func ParseRequest(text string) (Request, error) {
 	request := Request{ID: formatID(id), Method: method.Str}
 	switch {
 	case version.Str != "2.0" || method.Type != gjson.String:
-		return request, NewMalformedError(CodeInvalidRequest, `a request must be an object with "jsonrpc": "2.0" and a string "method"`)
+		return request, NewMalformedError(CodeInvalidRequest,
+			`a request must be an object with "jsonrpc": "2.0" and a string "method"`)
 	case id.Exists() && id.Raw != request.ID:
-		return request, NewMalformedError(CodeInvalidRequest, "id must be a number or a string of at most %d bytes", maxIDLength)
+		return request, NewMalformedError(CodeInvalidRequest,
+			"id must be a number or a string of at most %d bytes", maxIDLength)
 	}
-	if request.ID = id.Raw; params.IsArray() {
+	request.ID = id.Raw
+	if params.IsArray() {
 		request.Params = splitArray(params, maxParamCount+1)
 	} else if params.Type != gjson.Null {
 		return request, NewMalformedError(CodeInvalidParams, "params must be an array")
@@ -154,7 +157,8 @@ func (r Request) DecodeParams(requiredCount int, targets ...any) error {
 			continue
 		}
 		if err := unmarshalStrict(viewBytes(param), targets[index]); err != nil {
-			return protocol.Errorf(protocol.ReasonMalformed, "parameter %d of %s: %.300v", index+1, r.Method, describeDecodeError(err))
+			return protocol.Errorf(protocol.ReasonMalformed, "parameter %d of %s: %.300v",
+				index+1, r.Method, describeDecodeError(err))
 		}
 	}
 	return nil
@@ -162,16 +166,27 @@ func (r Request) DecodeParams(requiredCount int, targets ...any) error {
 
 // describeDecodeError explains the most common mistake in the API's terms instead of Go's.
 func describeDecodeError(err error) string {
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && (mismatch.Value == "number" || mismatch.Value == "non-string") {
-		return cmp.Or(mismatch.Field, "the value") + ` has the wrong JSON type: write quantities as hex strings, such as "0x1a"`
+	mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err)
+	if ok && (mismatch.Value == "number" || mismatch.Value == "non-string") {
+		return cmp.Or(mismatch.Field, "the value") +
+			` has the wrong JSON type: write quantities as hex strings, such as "0x1a"`
 	}
 	return err.Error()
 }
 
-// EncodeRequest returns a request with positional parameters.
+// EncodeRequest returns a request with positional parameters. method must need no JSON escapes.
 func EncodeRequest(id uint64, method string, params ...any) ([]byte, error) {
-	encoded, err := json.Marshal(append([]any{}, params...))
-	return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%d,"method":%q,"params":%s}`, id, method, encoded), err
+	const typicalSize = 160
+	request := append(make([]byte, 0, typicalSize), `{"jsonrpc":"2.0","id":`...)
+	request = strconv.AppendUint(request, id, 10)
+	request = append(request, `,"method":"`...)
+	request = append(request, method...)
+	request = append(request, `","params":`...)
+	if len(params) == 0 {
+		return append(request, "[]}"...), nil
+	}
+	encoded, err := json.Marshal(params)
+	return append(append(request, encoded...), '}'), err
 }
 
 // EncodeBinarySubmit returns the binary equivalent of an arbiter_submit request.

@@ -19,13 +19,15 @@ type Reply struct {
 
 // AppendReplies appends the response to one message. It appends nothing if all requests were notifications.
 func AppendReplies(buffer []byte, replies []Reply, isBatch bool) []byte {
-	start, separator := len(buffer), byte('[')
+	start := len(buffer)
+	separator := byte('[')
 	for _, reply := range replies {
 		if reply.ID == "" {
 			continue
 		}
 		if isBatch {
-			buffer, separator = append(buffer, separator), ','
+			buffer = append(buffer, separator)
+			separator = ','
 		}
 		buffer = append(append(buffer, `{"jsonrpc":"2.0","id":`...), reply.ID...)
 		buffer = appendOutcome(buffer, reply.Result, reply.Err)
