@@ -109,9 +109,11 @@ func TestProverBacksItsClaimsAgainAfterARestore(t *testing.T) {
 	tlsDirectory := filepath.Dir(string(d.GetOperatorTLS().Key))
 	runArbiter(t, "backup", "--peer", replica.PeerAddress, "--tls-dir", tlsDirectory, "--output", backupPath)
 	d.sealEpoch()
-	d.startServices(deployment.Executor, deployment.Prover)
-	d.waitForMetric("arbiter_prover_eliminations_total", 1)
+	d.startServices(deployment.Executor)
+	d.launchProver("--validity")
+	d.requireSettlement(1)
 
+	// The restore undoes both resolutions and the elimination, and leaves the wrong claim without a sibling.
 	replica.Kill()
 	output := filepath.Join(t.TempDir(), "restored")
 	runArbiter(t, "restore", "--genesis", d.GetGenesisPath(), "--source", backupPath, "--no-bridge", "--output", output)
@@ -119,11 +121,7 @@ func TestProverBacksItsClaimsAgainAfterARestore(t *testing.T) {
 	require.NoError(t, os.CopyFS(replica.GetDataDirectory(), os.DirFS(filepath.Join(output, replica.Name))))
 	d.startServices(deployment.Node)
 	d.sealEpoch()
-	d.waitUntil(func() bool {
-		account, err := d.Client.GetAccount(d.ctx, d.prover.Signer)
-		return err == nil && account.PendingProposals == 2 && d.getSummary().Ledger.EliminatedCount == 1
-	})
-	require.Equal(t, 1, d.readMetric(faultJobsMetric))
+	d.requireSettlement(1)
 }
 
 func TestProverDoesNotExtendAChainWithAnEarlierWrongRoot(t *testing.T) {
