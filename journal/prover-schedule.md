@@ -113,3 +113,52 @@ In the 2,000-deep run, one acknowledgement to an agent took 1,557 ms. I did not 
 The simulation plans after every input, and the real loop after a batch of them. If one batch held an epoch's resolution and then
 the end of its job, the plan cancelled a job that the prover had already forgotten, which calls a nil function. Reporting a job's
 end now withdraws its pending cancellation (`TestJobThatEndsBeforeThePlanIsNotCancelled`).
+
+## Removing the mirror
+
+The sections above describe a prover that copied every pending claim and then applied every event. Claims below a wrong
+parent forfeit nothing, so one bond could make that copy arbitrarily slow, and a stalled stream blinded the prover.
+
+The schedule now pages `arbiter_getClaims` under each correct parent and acts on each page. Events only save time. If a
+polled summary shows that the stream is more than one poll behind, or the stream has a gap, each tournament is read from
+the last sequence known to be covered. Nothing starts over.
+
+- A cursor lists new claims, not new backers of old ones. The oldest tournament is therefore read in full when it has no
+  work left and an identity was eliminated, and once a second. It is small by then.
+- A claim lists 16 backers. One synthetic identity stands for the rest, so no backers are paged.
+- The proposer's acknowledgement now opens a dispute, so the reordered batch above had to be caught at once. A child
+  counts as backed only if its sequence follows its parent's. After an accepted parent, `already_proposed` is asked again.
+
+In the simulation, 20,000 claims below a wrong parent cost fewer than 20 listed claims. With `--descendants 77000
+--restart-agents`, a real prover had its proposal acknowledged 345 ms after its start, and its first job at 356 ms, in
+60 MB (one run, load average 50 on 8 cores).
+
+A first run of that scenario resolved a wrong root. The benchmark kept the agents stopped until its flood had ended, which
+took longer than the 2 s window that it had derived, and there were no vanguards.
+
+## Rule version 2
+
+With the entry cutoff, 50 serial identities cost one job and 985 ms at P = 1 s (one run, load average 49). In the
+simulation, 500 identities over 60 segments cost one P with 60 slots.
+
+**"A refused prover submits its proofs at once" breaks promise 2.** Let E be endorsed and wrong, and U unendorsed and wrong,
+both past the deadline. A late outside prover gets `entry_closed`. If U's receipt is finished first, its proof resolves E.
+With two endorsed wrong claims, either proof resolves the other. An underfunded prover has the same problem. So a refused
+prover computes which claims each proof would leave, holds it if that is one resolvable wrong claim, and keeps one proof
+in flight. With two endorsed wrong claims at different segments it waits for an honest vanguard.
+
+**Escalation stays.** The cutoff refuses new claims, but not new backers. One identity can post a claim per segment, and
+a fresh identity can back another of them just before each proof. In an endorsed tournament a late identity counts toward
+escalation only if it needs a new job, so backing a claim that is already being proved starts nothing.
+
+**The fallback** starts at twice the estimated work before the deadline, summed over the unendorsed epochs before it, and
+at half the window at the latest. Starting at once would cost an outsider S proofs whenever a vanguard is a moment slower.
+
+## Sharing executors
+
+Two provers with 60 jobs each would fill 60 slots twice. Splitting the segments between them needs a failure detector,
+and losing one then costs another P. Instead the executors merge equal jobs, and every prover derives the same ring of
+executors for a segment. Ties between segments now depend on the reward address, not on the prover's key.
+
+`job_timeout` used to cancel a job that was merely slow, for ever. Executors now report work done. A job that shows none
+for 1 s is offered to the others without being cancelled.

@@ -18,7 +18,10 @@ func newProverCommand() *cli.Command {
 		}
 		return prover.Run(ctx, config, runtime)
 	}
-	command = cliutil.NewServiceCommand("prover", "back the correct claims and prove the wrong ones faulty", prover.DefaultConfig, run)
-	command.Flags = append(command.Flags, &cli.BoolFlag{Name: "validity", Usage: "prove every epoch, so that it resolves before its window ends"})
+	command = cliutil.NewServiceCommand("prover", "back the correct claims and prove the wrong ones faulty",
+		prover.DefaultConfig, run)
+	command.Flags = append(command.Flags, &cli.BoolFlag{
+		Name: "validity", Usage: "prove every epoch, so that it resolves before its window ends",
+	})
 	return command
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// RequestTimeout bounds one call to the arbiter, with its retries and failovers, where a caller must report a delay.
+	// RequestTimeout bounds one call to the arbiter where the caller must report a delay.
 	RequestTimeout = 10 * time.Second
 	// maxSilence is how old the last summary may be in a ready agent.
 	maxSilence = 2 * client.DefaultFailoverTimeout

@@ -24,7 +24,7 @@ type Config struct {
 
 	JobTimeout config.Duration `toml:"job_timeout" comment:"Time without progress after which a job is restarted."`
 
-	Validity bool `toml:"validity" comment:"Prove every segment of every epoch, so that it resolves before its deadline."`
+	Validity bool `toml:"validity" comment:"Prove every epoch, so that it resolves before its deadline."`
 
 	TLS pki.Files `toml:"tls" comment:"Certificate with the role prover. Omit it to use open executors as a guest."`
 }
