@@ -21,10 +21,14 @@ func (h *bridgeHarness) runExample(script string, arguments ...string) (string, 
 	return string(output), err
 }
 
-func TestNodeExamples(t *testing.T) {
+func skipWithoutViem(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(examplesDirectory, "node_modules")); err != nil && os.Getenv("CI") == "" {
 		t.Skip("viem is not installed: run npm ci in examples/")
 	}
+}
+
+func TestNodeExamples(t *testing.T) {
+	skipWithoutViem(t)
 	h := startBridgeHarness(t, newQuickOptions(), settlementServices...)
 	require.NoError(t, h.WriteDescriptor())
 

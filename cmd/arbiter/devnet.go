@@ -24,7 +24,7 @@ func newDevnetCommand() *cli.Command {
 			&cli.StringFlag{Name: "attack", Usage: "`KIND` of attack: sybil or none", Value: "sybil", Validator: checkAttack},
 			&cli.BoolFlag{Name: "l1", Usage: "settle to a local geth, with the OP Stack's portal and a bond vault"},
 			&cli.StringFlag{
-				Name: "geth", Usage: "`PATH` of the geth for --l1", DefaultText: "built from tools/geth", TakesFile: true,
+				Name: "geth", Usage: "`PATH` of the geth for --l1", DefaultText: "built once", TakesFile: true,
 			},
 		}, newDeploymentFlags(&options)...),
 		Action: func(ctx context.Context, command *cli.Command) error {

@@ -70,7 +70,7 @@ func newL1SignersCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "signers",
 		Usage: "move the contracts to the keys of a restored cluster",
-		Description: "A relayer follows `arbiter member` by itself. Only a restore with new keys needs this command.\n" +
+		Description: "A relayer follows `arbiter member` by itself. Only a restore needs this command.\n" +
 			"Each keystore's password is in NAME.password beside it. --keystore only pays for the transaction.",
 		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(
 			&cli.StringSliceFlag{

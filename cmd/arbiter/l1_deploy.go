@@ -96,7 +96,8 @@ func readClusterState(ctx context.Context, s *l1Session, options *l1.DeployOptio
 		return err
 	case len(changes) == 0:
 		return errors.New("the cluster has no signer history yet: upgrade every replica to rule version 2")
-	case !options.PortalBalance.IsZero() && summary.ReleaseCount > 0:
+	case s.domain.Vault == nil && options.Portal == (protocol.Address{}) && summary.ReleaseCount > 0:
+		// With a vault, no root resolves before the contracts exist.
 		return fmt.Errorf("a new portal would pay the %d withdrawals again that the bridge has released",
 			summary.ReleaseCount)
 	}

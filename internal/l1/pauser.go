@@ -89,15 +89,9 @@ func (p *Pauser) runRound(ctx context.Context, reason string) error {
 }
 
 func (p *Pauser) checkBalance(ctx context.Context, head *types.Header) error {
-	fees, feesError := p.wallet.client.SuggestFees(ctx, head)
-	balance, balanceError := p.wallet.client.BalanceAt(ctx, p.wallet.Address(), nil)
-	if err := errors.Join(feesError, balanceError); err != nil {
+	fees, err := p.wallet.client.SuggestFees(ctx, head)
+	if err != nil {
 		return err
 	}
-	reserve := new(big.Int).Mul(fees.Cap, big.NewInt(pauseGasReserve))
-	if balance.Cmp(reserve) < 0 {
-		return fmt.Errorf("%w: %s has %s, expected at least %s",
-			ErrInsufficientFunds, p.wallet.Address(), ToAmount(balance), ToAmount(reserve))
-	}
-	return nil
+	return p.wallet.checkBalance(ctx, "the reserve for a pause", new(big.Int).Mul(fees.Cap, big.NewInt(pauseGasReserve)))
 }

@@ -56,6 +56,11 @@ func (w *Wallet) Address() protocol.Address { return w.signer.Address() }
 
 // EstimateGas simulates the call and returns a gas limit for it. It fails if the call would revert.
 func (w *Wallet) EstimateGas(ctx context.Context, call Call) (uint64, error) {
+	if !call.Value.IsZero() {
+		if err := w.checkBalance(ctx, call.Description, ToWei(call.Value)); err != nil {
+			return 0, err
+		}
+	}
 	message := ethereum.CallMsg{From: w.Address(), To: &call.To, Data: call.Data, Value: ToWei(call.Value)}
 	gas, err := w.client.EstimateGas(ctx, message)
 	if err != nil {
@@ -80,19 +85,24 @@ func (w *Wallet) Broadcast(ctx context.Context, call Call, nonce, gas uint64, fe
 	if err != nil {
 		return protocol.Hash{}, err
 	}
-	balance, err := w.client.BalanceAt(ctx, w.Address(), nil)
-	if err != nil {
+	if err := w.checkBalance(ctx, call.Description, transaction.Cost()); err != nil {
 		return protocol.Hash{}, err
-	}
-	if balance.Cmp(transaction.Cost()) < 0 {
-		return protocol.Hash{}, fmt.Errorf("%w: %s has %s, and %s needs %s",
-			ErrInsufficientFunds, w.Address(), ToAmount(balance), call.Description, ToAmount(transaction.Cost()))
 	}
 	err = w.client.SendTransaction(ctx, transaction)
 	if err != nil {
 		return protocol.Hash{}, fmt.Errorf("send %s as transaction %s: %w", call.Description, transaction.Hash(), err)
 	}
 	return transaction.Hash(), nil
+}
+
+// checkBalance returns ErrInsufficientFunds unless the wallet has the wei that purpose needs.
+func (w *Wallet) checkBalance(ctx context.Context, purpose string, required *big.Int) error {
+	balance, err := w.client.BalanceAt(ctx, w.Address(), nil)
+	if err == nil && balance.Cmp(required) < 0 {
+		return fmt.Errorf("%w: %s has %s, and %s needs %s",
+			ErrInsufficientFunds, w.Address(), ToAmount(balance), purpose, ToAmount(required))
+	}
+	return err
 }
 
 // Submit broadcasts the call after the key's pending transactions, at the suggested fees.

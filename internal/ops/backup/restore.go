@@ -70,7 +70,8 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 		return RestoreReport{}, fmt.Errorf("%w: %w", ErrConflict, err)
 	}
 	if options.ExtendRecord != nil {
-		err := options.ExtendRecord(&record, tournament.NewArchive(options.Domain, old.state), report.Source)
+		archive := tournament.NewArchive(options.Domain, old.state)
+		err := options.ExtendRecord(&record, RestorePlan{archive, report.Source, oldVoters, options.Members})
 		if err != nil {
 			return RestoreReport{}, fmt.Errorf("add the vault's payouts: %w", err)
 		}

@@ -4,28 +4,54 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/node/replica"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
 // Vault is the part of *l1.Contracts that a restore reads.
 type Vault interface {
+	GetProgress(ctx context.Context, block *big.Int) (l1.Progress, error)
 	GetVaultState(ctx context.Context) (l1.VaultState, error)
 	ListFinalizedDeposits(ctx context.Context, skipCount protocol.Uint64) ([]l1.Deposit, error)
 	ListCreditedPayouts(ctx context.Context, first, last protocol.Uint64) ([]protocol.Payout, error)
 }
 
+// RestorePlan is what a restore knows before it reconciles the source with the record.
+type RestorePlan struct {
+	// Archive and Summary are the source's state.
+	Archive tournament.Archive
+	Summary protocol.Summary
+	// OldVoters are the source's, and NewVoters the restored cluster's.
+	OldVoters, NewVoters []replica.Member
+}
+
 // RecordExtender appends to record what neither it nor the source's state has.
-type RecordExtender func(record *protocol.BridgeRecord, source tournament.Archive, summary protocol.Summary) error
+type RecordExtender func(record *protocol.BridgeRecord, plan RestorePlan) error
 
 // NewVaultExtender returns an extender that adds the payouts which the vault has credited, and the deposits that fund
 // them. A cluster that lacked one would make other payouts in its place, and the vault would refuse them all for good.
 func NewVaultExtender(ctx context.Context, domain *protocol.Domain, vault Vault) RecordExtender {
-	return func(record *protocol.BridgeRecord, source tournament.Archive, summary protocol.Summary) error {
-		record.Deposits = appendRemainingItems(record.Deposits, source.GetDeposits)
-		record.Payouts = appendRemainingItems(record.Payouts, source.GetPayouts)
+	return func(record *protocol.BridgeRecord, plan RestorePlan) error {
+		if err := checkOldCertificatesAreVoid(ctx, vault, plan); err != nil {
+			return err
+		}
+		record.Deposits = appendRemainingItems(record.Deposits, plan.Archive.GetDeposits)
+		record.Payouts = appendRemainingItems(record.Payouts, plan.Archive.GetPayouts)
+		sequence := plan.Summary.SubmissionCount
+		if count := len(record.Payouts); count > 0 {
+			sequence = max(sequence, record.Payouts[count-1].Sequence)
+		}
+		// A lost payout can precede the deposits that a bridge recorded last, so those are taken from L1 as well.
+		isLater := func(deposit protocol.DepositRecord) bool { return deposit.Sequence > sequence }
+		record.Deposits = slices.DeleteFunc(record.Deposits, isLater)
+
 		state, err := vault.GetVaultState(ctx)
 		if err != nil {
 			return err
@@ -35,7 +61,7 @@ func NewVaultExtender(ctx context.Context, domain *protocol.Domain, vault Vault)
 		deposits, depositsError := vault.ListFinalizedDeposits(ctx, protocol.Uint64(len(record.Deposits)))
 		err = errors.Join(payoutsError, depositsError)
 		if err == nil {
-			err = appendLostPayouts(domain, record, findLastSequence(record, summary), deposits, payouts)
+			err = appendLostPayouts(domain, record, sequence, deposits, payouts)
 		}
 		if err != nil {
 			return err
@@ -51,6 +77,27 @@ func NewVaultExtender(ctx context.Context, domain *protocol.Domain, vault Vault)
 	}
 }
 
+// checkOldCertificatesAreVoid ensures that the vault's list of payouts is complete. Anyone can hold a certificate of the
+// lost cluster, and could otherwise deliver it after the restore.
+func checkOldCertificatesAreVoid(ctx context.Context, vault Vault, plan RestorePlan) error {
+	progress, err := vault.GetProgress(ctx, big.NewInt(rpc.FinalizedBlockNumber.Int64()))
+	if err != nil {
+		return err
+	}
+	oldSigners := listSigners(plan.OldVoters)
+	newSigners := listSigners(plan.NewVoters)
+	isOldSigner := func(signer protocol.Address) bool { return slices.Contains(oldSigners, signer) }
+	switch {
+	case slices.ContainsFunc(newSigners, isOldSigner):
+		return errors.New("the old keys' payout certificates are still valid: give each replica a new key, " +
+			"run `arbiter l1 signers`, and pass the new replicas as --member")
+	case !protocol.AreSignersEqual(progress.Signers, newSigners):
+		return fmt.Errorf("the finalized L1 block has the signers %v: run `arbiter l1 signers` with the new keys, "+
+			"and wait until its transaction is finalized", progress.Signers)
+	}
+	return nil
+}
+
 // appendRemainingItems appends the items of a numbered list that follow those in items.
 func appendRemainingItems[T any](items []T, getPage func(protocol.Uint64, int) protocol.Page[T]) []T {
 	for {
@@ -60,17 +107,6 @@ func appendRemainingItems[T any](items []T, getPage func(protocol.Uint64, int) p
 			return items
 		}
 	}
-}
-
-func findLastSequence(record *protocol.BridgeRecord, summary protocol.Summary) protocol.Uint64 {
-	sequence := summary.SubmissionCount
-	for _, deposit := range record.Deposits {
-		sequence = max(sequence, deposit.Sequence)
-	}
-	for _, payout := range record.Payouts {
-		sequence = max(sequence, payout.Sequence)
-	}
-	return sequence
 }
 
 // appendLostPayouts reconstructs an order of deposits and payouts, which L1 does not record. Each payout is a known

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/ops/deployment"
@@ -19,8 +20,8 @@ func (d *demo) startL1(ctx context.Context) (err error) {
 	if d.GethBinary == "" {
 		d.GethBinary, err = geth.BuildBinary(ctx, d.Output)
 	}
-	if errors.Is(err, geth.ErrNoSource) {
-		return fmt.Errorf("%w; run the command there, or pass --geth", err)
+	if errors.Is(err, exec.ErrNotFound) {
+		return fmt.Errorf("%w; install Go, or pass --geth", err)
 	} else if err != nil {
 		return err
 	}

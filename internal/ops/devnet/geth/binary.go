@@ -3,6 +3,8 @@ package geth
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
+	_ "embed"
 	"errors"
 	"fmt"
 	"io"
@@ -12,66 +14,82 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/time/rate"
 )
 
 const (
-	toolDirectory    = "tools/geth"
 	mainPackage      = "github.com/ethereum/go-ethereum/cmd/geth"
 	progressInterval = 5 * time.Second
+	lockInterval     = 100 * time.Millisecond
 )
 
-// ErrNoSource means that BuildBinary did not find the arbiter's source tree, which pins geth's version.
-var ErrNoSource = errors.New("building geth needs Go and the arbiter's source tree")
+// geth has a module of its own, which keeps its many dependencies out of the arbiter's.
+var (
+	//go:embed geth.mod
+	moduleFile []byte
+	//go:embed geth.sum
+	checksumFile []byte
+)
 
-// BuildBinary builds the unmodified geth that tools/geth pins into the source tree's bin directory, and returns its
-// path. It writes a line of progress every few seconds. With a current binary it takes under a second.
+// BuildBinary returns the path of the pinned, unmodified geth in the user's cache directory. The first call builds it
+// there, which needs Go, and writes a line of progress every few seconds.
 func BuildBinary(ctx context.Context, progress io.Writer) (string, error) {
-	root, err := findSourceTree()
+	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(root, "bin", "geth")
-	// The stamp of the arbiter's commit would be wrong for geth, and would force a new link after every commit.
-	build := exec.CommandContext(ctx, "go", "build", "-v", "-buildvcs=false", "-o", path, mainPackage)
-	build.Dir = filepath.Join(root, toolDirectory)
+	directory := filepath.Join(cacheDirectory, "arbiter", fmt.Sprintf("geth-%.6x", sha256.Sum256(moduleFile)))
+	path := filepath.Join(directory, "geth")
+	if isPresent(path) {
+		return path, nil
+	}
+	fmt.Fprintf(progress, "Building %s once, which takes a few minutes.\n", path)
+	err = os.MkdirAll(directory, 0o700)
+	if err != nil {
+		return "", err
+	}
+	lock := flock.New(path + ".lock")
+	defer lock.Close()
+	_, err = lock.TryLockContext(ctx, lockInterval)
+	if err != nil || isPresent(path) {
+		return path, err
+	}
+	err = runBuild(ctx, path+".tmp", progress)
+	if err != nil {
+		return "", fmt.Errorf("build geth: %w", err)
+	}
+	return path, os.Rename(path+".tmp", path)
+}
+
+func runBuild(ctx context.Context, outputPath string, progress io.Writer) error {
+	build := exec.CommandContext(ctx, "go", "build", "-v", "-buildvcs=false", "-o", outputPath, mainPackage)
+	build.Dir = filepath.Dir(outputPath)
 	output, err := build.StderrPipe()
+	err = errors.Join(err,
+		os.WriteFile(filepath.Join(build.Dir, "go.mod"), moduleFile, 0o600),
+		os.WriteFile(filepath.Join(build.Dir, "go.sum"), checksumFile, 0o600))
 	if err == nil {
 		err = build.Start()
 	}
 	if err != nil {
-		return "", fmt.Errorf("%w: %w", ErrNoSource, err)
+		return err
 	}
 	var lines []string
 	reporter := rate.Sometimes{Interval: progressInterval}
 	for scanner := bufio.NewScanner(output); scanner.Scan(); {
 		lines = append(lines, scanner.Text())
-		reporter.Do(func() {
-			fmt.Fprintf(progress, "building geth once, which takes a few minutes: step %d, %s\n",
-				len(lines), scanner.Text())
-		})
+		reporter.Do(func() { fmt.Fprintf(progress, "  step %d: %s\n", len(lines), scanner.Text()) })
 	}
 	err = build.Wait()
 	if err != nil {
 		const tailLength = 10
-		return "", fmt.Errorf("build geth: %w\n%s", err, strings.Join(lines[max(0, len(lines)-tailLength):], "\n"))
+		return fmt.Errorf("%w\n%s", err, strings.Join(lines[max(0, len(lines)-tailLength):], "\n"))
 	}
-	return path, nil
+	return nil
 }
 
-// findSourceTree returns the nearest ancestor of the working directory, or else of the executable, with toolDirectory.
-func findSourceTree() (string, error) {
-	workingDirectory, directoryError := os.Getwd()
-	executable, executableError := os.Executable()
-	if err := errors.Join(directoryError, executableError); err != nil {
-		return "", err
-	}
-	for _, directory := range []string{workingDirectory, executable} {
-		for ; directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
-			if _, err := os.Stat(filepath.Join(directory, toolDirectory, "go.mod")); err == nil {
-				return directory, nil
-			}
-		}
-	}
-	return "", ErrNoSource
+func isPresent(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }

@@ -37,7 +37,7 @@ func (n Node) GetURL() string { return fmt.Sprintf("http://127.0.0.1:%d", n.Port
 // Initialize creates the chain unless the directory already has one. Each of accounts starts with ample ETH.
 func (n Node) Initialize(ctx context.Context, accounts ...protocol.Address) error {
 	// The configuration file is written last, so it marks a complete directory.
-	if _, err := os.Stat(n.getConfigPath()); err == nil {
+	if isPresent(n.getConfigPath()) {
 		return nil
 	}
 	genesis, err := encodeGenesis(accounts)

@@ -1,4 +1,5 @@
-module arbiter/tools/geth
+// The module in which BuildBinary builds geth. Versions equal to those of go.mod let both share the build cache.
+module geth
 
 go 1.26.8
 
