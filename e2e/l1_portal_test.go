@@ -18,8 +18,10 @@ import (
 
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
+	"arbiter/internal/node"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
+	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/ops/devnet/geth"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/rollup"
@@ -150,7 +152,7 @@ func (h *l1Harness) waitUntilPortalIsPaused() {
 	})
 }
 
-func TestL1MonitorPausesThePortalAfterAWrongRoot(t *testing.T) {
+func TestL1MonitorPausesThePortalUntilASuccessorTakesItOver(t *testing.T) {
 	options := newQuickOptions()
 	options.Counts[deployment.Node] = 1
 	h := startL1Harness(t, options, deployment.Node, deployment.Rollup, deployment.Relayer)
@@ -181,6 +183,30 @@ func TestL1MonitorPausesThePortalAfterAWrongRoot(t *testing.T) {
 		return nil
 	})
 	h.requireCommandFails("the bridge is paused", unpause...)
+
+	// A new deployment takes over the portal, with its own L1 owner's key and then with the portal owner's.
+	devnet.EnableL1(&options)
+	successor := &l1Harness{harness: &harness{Devnet: devnettest.OpenDevnet(t, options), t: t, ctx: h.ctx}}
+	replica := successor.GetInstances(deployment.Node)[0]
+	require.NoError(t, deployment.EditConfig(replica, func(c *node.Config) { c.L1URL = h.L1.URL }))
+	require.NoError(t, successor.Start(h.ctx, deployment.Node))
+	newOwner, err := successor.GetAdminKey(deployment.L1OwnerKey).Load()
+	require.NoError(t, err)
+	h.sendAsUser(l1.Call{To: newOwner.Address(), Value: l1test.Ether})
+	deploy := []string{"l1", "deploy", "--l1-url", h.L1.URL, "--portal", h.contracts.Portal.Address.Hex()}
+	successor.requireCommandFails("need other keys", successor.withAdminKey(deployment.L1OwnerKey, deploy...)...)
+	runClientCommand[any](successor.harness, h.withAdminKey(deployment.L1OwnerKey, deploy...)...)
+	runClientCommand[any](successor.harness, append(unpause, "--l1-url", h.L1.URL)...)
+
+	h.requireCommandFails("the bridge is paused", h.withAdminKey(deployment.L1OwnerKey, deploy...)...)
+	h.waitUntilNoError(func() error {
+		err := h.GetProcesses(deployment.Monitor)[0].CheckReadiness(h.ctx)
+		if !strings.Contains(fmt.Sprint(err), "is not a pauser") {
+			return errors.Join(errors.New("the old monitor has not tried to pause the portal again"), err)
+		}
+		return nil
+	})
+	require.Zero(t, runClientCommand[struct{ Paused, Respected bool }](h.harness, "l1", "status"))
 }
 
 func TestL1FinalizeNeverLosesAWithdrawalToAnUnderfundedPortal(t *testing.T) {

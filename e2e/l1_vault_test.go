@@ -4,12 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math/big"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -31,44 +26,32 @@ type faultyL1Node struct {
 	isDown atomic.Bool
 	// finalizesAtOnce makes the node report its latest block as finalized.
 	finalizesAtOnce atomic.Bool
-	// redirectsDeposits makes the node report thief instead of victim.
+	// redirectsDeposits makes the node report attackerAccount instead of depositorAccount.
 	redirectsDeposits atomic.Bool
 	// readCount counts the replica's reads of the vault.
 	readCount atomic.Int64
 }
 
-var victim, thief = protocol.Address(bytes.Repeat([]byte{0x11}, 20)), protocol.Address(bytes.Repeat([]byte{0x22}, 20))
+var (
+	depositorAccount = protocol.Address(bytes.Repeat([]byte{0x11}, 20))
+	attackerAccount  = protocol.Address(bytes.Repeat([]byte{0x22}, 20))
+)
 
 func (h *l1Harness) startFaultyL1Node(replica *devnet.Process) *faultyL1Node {
 	faults := new(faultyL1Node)
-	target, err := url.Parse(h.L1.URL)
-	require.NoError(h.t, err)
-	replaceText := func(body io.Reader, old, replacement string) io.ReadCloser {
-		text, _ := io.ReadAll(body)
-		return io.NopCloser(bytes.NewReader(bytes.ReplaceAll(text, []byte(old), []byte(replacement))))
-	}
-	forwarder := httputil.NewSingleHostReverseProxy(target)
-	forwarder.ModifyResponse = func(response *http.Response) error {
-		if faults.redirectsDeposits.Load() {
-			defer response.Body.Close()
-			response.Body = replaceText(response.Body, victim.Hex()[2:], thief.Hex()[2:])
-		}
-		return nil
-	}
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	url := l1test.StartProxy(h.t, h.L1.URL, func(request []byte, forward l1test.Handler) []byte {
 		defer faults.readCount.Add(1)
-		if faults.isDown.Load() {
-			http.Error(writer, "unavailable", http.StatusBadGateway)
-			return
+		switch {
+		case faults.isDown.Load():
+			return nil
+		case faults.finalizesAtOnce.Load():
+			return forward(bytes.ReplaceAll(request, []byte("finalized"), []byte("latest")))
+		case faults.redirectsDeposits.Load():
+			return bytes.ReplaceAll(forward(request), []byte(depositorAccount.Hex()[2:]), []byte(attackerAccount.Hex()[2:]))
 		}
-		if faults.finalizesAtOnce.Load() {
-			request.Body = replaceText(request.Body, `"finalized"`, `"latest"   `)
-		}
-		request.Header.Del("Accept-Encoding")
-		forwarder.ServeHTTP(writer, request)
-	}))
-	h.t.Cleanup(server.Close)
-	require.NoError(h.t, deployment.EditConfig(replica.Instance, func(c *node.Config) { c.L1URL = server.URL }))
+		return forward(request)
+	})
+	require.NoError(h.t, deployment.EditConfig(replica.Instance, func(c *node.Config) { c.L1URL = url }))
 	return faults
 }
 
@@ -118,7 +101,7 @@ func TestL1DepositIsCreditedOnlyOnceAMajoritySawItFinalized(t *testing.T) {
 
 	// Only the leader's node takes the deposit for finalized. A reorganization then removes it.
 	leaderNode.finalizesAtOnce.Store(true)
-	block := includeDeposit(thief, 7)
+	block := includeDeposit(attackerAccount, 7)
 	require.NoError(t, h.L1.FinalizeBlock(h.ctx, block-1))
 	h.waitForL1Reads(leaderNode, followerNodes[0], followerNodes[1])
 	require.Zero(t, h.getSummary().DepositCount)
@@ -128,7 +111,7 @@ func TestL1DepositIsCreditedOnlyOnceAMajoritySawItFinalized(t *testing.T) {
 	// Another deposit gets the same number. One node is down and one alters it, so only one replica sees it finalized.
 	leaderNode.isDown.Store(true)
 	followerNodes[0].redirectsDeposits.Store(true)
-	require.NoError(t, h.L1.FinalizeBlock(h.ctx, includeDeposit(victim, 5)))
+	require.NoError(t, h.L1.FinalizeBlock(h.ctx, includeDeposit(depositorAccount, 5)))
 	h.waitForL1Reads(followerNodes...)
 	require.Zero(t, h.getSummary().DepositCount)
 
@@ -138,10 +121,10 @@ func TestL1DepositIsCreditedOnlyOnceAMajoritySawItFinalized(t *testing.T) {
 	deposits, err := client.CollectItems(h.ctx, h.Client.GetDeposits, 1)
 	require.NoError(t, err)
 	require.Len(t, deposits, 1)
-	require.Equal(t, victim, deposits[0].Account)
+	require.Equal(t, depositorAccount, deposits[0].Account)
 	require.Equal(t, protocol.NewAmount(5), h.getSummary().Ledger.Deposited)
 
-	forged := &protocol.Submission{Deposit: &protocol.Deposit{Account: thief, Amount: l1test.Ether}}
+	forged := &protocol.Submission{Deposit: &protocol.Deposit{Account: attackerAccount, Amount: l1test.Ether}}
 	_, err = h.Client.SignAndSubmit(h.ctx, h.user, forged)
 	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(err))
 	runClientCommand[any](h.harness, "audit")

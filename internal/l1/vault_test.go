@@ -7,7 +7,9 @@ import (
 	"os"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
@@ -193,6 +195,34 @@ func TestAuditComparesTheVaultWithTheLedger(t *testing.T) {
 		"the arbiter's 2 deposits differ from the vault's",
 		"the vault's 1 credited payouts differ from the arbiter's",
 	}, audit())
+}
+
+func TestPayoutsAreListedDespiteALimitOnLogRanges(t *testing.T) {
+	f := startVault(t)
+	f.chain.SendCall(f.recordDeposit(100))
+	for index := range 4 {
+		f.recordPayout(protocol.Address{0xaa}, 1)
+		f.recordPayout(protocol.Address{0xbb}, 2)
+		f.chain.SendCall(f.NewPayoutsCall(f.payouts[2*index:], f.certifyPayouts()))
+	}
+	client, err := l1.NewClient(l1test.StartProxy(t, f.chain.URL, func(request []byte, forward l1test.Handler) []byte {
+		getBlock := func(name string) uint64 {
+			number, _ := hexutil.DecodeUint64(gjson.GetBytes(request, "params.0."+name).String())
+			return number
+		}
+		if getBlock("toBlock")-getBlock("fromBlock") >= 3 {
+			return []byte(`{"jsonrpc": "2.0", "id": 1, "error": {"code": -32005, "message": "range too large"}}`)
+		}
+		return forward(request)
+	}))
+	require.NoError(t, err)
+	contracts, err := client.FindContracts(f.chain.Context, f.Domain, f.Portal.Address)
+	require.NoError(t, err)
+	payouts, err := contracts.ListCreditedPayouts(f.chain.Context, 2, 7)
+	require.NoError(t, err)
+	require.Equal(t, f.payouts[1:7], payouts)
+	_, err = contracts.ListCreditedPayouts(f.chain.Context, 8, 9)
+	require.ErrorContains(t, err, "no log of payout 9")
 }
 
 func TestVaultGas(t *testing.T) {

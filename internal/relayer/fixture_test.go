@@ -3,21 +3,16 @@ package relayer_test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
 	"log/slog"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
@@ -60,29 +55,16 @@ func startFixture(t *testing.T) *fixture {
 
 // startProxy serves L1 to the relayers. In every test, it fails on a log query, which providers limit.
 func (f *fixture) startProxy() {
-	target, err := url.Parse(f.chain.URL)
-	require.NoError(f.t, err)
-	forwarder := httputil.NewSingleHostReverseProxy(target)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body)
-		var call struct{ Method string }
-		_ = json.Unmarshal(body, &call)
-		if strings.Contains(call.Method, "Logs") || strings.Contains(call.Method, "Filter") {
-			f.t.Errorf("the relayer called %s", call.Method)
-		}
+	f.proxyURL = l1test.StartProxy(f.t, f.chain.URL, func(request []byte, forward l1test.Handler) []byte {
+		assert.NotRegexp(f.t, "Logs|Filter", gjson.GetBytes(request, "method").String())
 		if f.isDown.Load() {
-			http.Error(writer, "unavailable", http.StatusBadGateway)
-			return
+			return nil
 		}
 		if block := f.laggingBlock.Load(); block > 0 {
-			body = bytes.ReplaceAll(body, []byte("latest"), []byte(hexutil.EncodeUint64(block)))
+			request = bytes.ReplaceAll(request, []byte("latest"), []byte(hexutil.EncodeUint64(block)))
 		}
-		request.Body = io.NopCloser(bytes.NewReader(body))
-		request.ContentLength = int64(len(body))
-		forwarder.ServeHTTP(writer, request)
-	}))
-	f.t.Cleanup(server.Close)
-	f.proxyURL = server.URL
+		return forward(request)
+	})
 }
 
 func (f *fixture) newRelayer(key *protocol.Signer, edits ...func(*relayer.Config)) *relayer.Relayer {
