@@ -43,6 +43,7 @@ type Client struct {
 	connection *grpc.ClientConn
 	// heartbeatTimeout is a time.Duration. Its readers apply the bounds.
 	heartbeatTimeout atomic.Int64
+	minTimeout       time.Duration
 }
 
 // ProveOptions modifies a call of ProveWithOptions.
@@ -60,7 +61,7 @@ func NewClient(address string, identity *pki.Identity) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("executor address %q: %w", address, err)
 	}
-	return &Client{address: address, connection: connection}, nil
+	return &Client{address: address, connection: connection, minTimeout: minHeartbeatTimeout}, nil
 }
 
 // Close ends all calls.
@@ -139,7 +140,7 @@ func (c *Client) requestProof(
 func (c *Client) superviseCall(
 	ctx context.Context, onProgress func(Progress), call func(context.Context, func(Progress)) error,
 ) error {
-	timeout := min(max(time.Duration(c.heartbeatTimeout.Load()), minHeartbeatTimeout), maxHeartbeatTimeout)
+	timeout := min(max(time.Duration(c.heartbeatTimeout.Load()), c.minTimeout), maxHeartbeatTimeout)
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(timeout, cancel)

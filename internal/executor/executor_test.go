@@ -27,16 +27,20 @@ type fixture struct {
 	seal  protocol.Seal
 	roots []protocol.Hash
 
-	client  *Client
-	runtime *service.Runtime
-	stop    func()
+	client   *Client
+	runtime  *service.Runtime
+	stop     func()
+	stopNode func()
 }
 
 func newFixture(t testing.TB, changes ...func(*protocol.Genesis)) *fixture {
+	return attachFixture(t, rolluptest.NewNode(t, changes...))
+}
+
+func attachFixture(t testing.TB, node *rolluptest.Node) *fixture {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	f := &fixture{node: rolluptest.NewNode(t, changes...), authority: authority}
-	f.node.Start(t)
+	f := &fixture{node: node, authority: authority, stopNode: node.Start(t)}
 	f.seal, f.roots = f.node.GetEpoch(t, 2)
 	f.config = Config{
 		Genesis: f.node.Config.Genesis, Listen: rolluptest.FindFreeAddress(t), RollupURL: f.node.URL, Slots: 1,
@@ -52,12 +56,29 @@ func issueCertificate(t testing.TB, authority *pki.Authority, role pki.Role) pki
 }
 
 func openClient(t testing.TB, address string, authority *pki.Authority, role pki.Role) *Client {
-	identity, err := issueCertificate(t, authority, role).Load(role)
+	return connectClient(t, address, issueCertificate(t, authority, role), role)
+}
+
+func connectClient(t testing.TB, address string, files pki.Files, role pki.Role) *Client {
+	identity, err := files.Load(role)
 	require.NoError(t, err)
 	client, err := NewClient(address, identity)
 	require.NoError(t, err)
+	return keepClient(t, client)
+}
+
+// keepClient closes the client when the test ends, and lets its calls outlast a saturated machine's pauses.
+func keepClient(t testing.TB, client *Client) *Client {
+	client.minTimeout = maxHeartbeatTimeout
 	t.Cleanup(func() { require.NoError(t, client.Close()) })
 	return client
+}
+
+func waitForExecutor(t testing.TB, client *Client) {
+	require.Eventually(t, func() bool {
+		_, err := client.GetInfo(t.Context())
+		return err == nil
+	}, rolluptest.Timeout, rolluptest.PollInterval)
 }
 
 func (f *fixture) startExecutor(t testing.TB) *fixture {
@@ -66,10 +87,7 @@ func (f *fixture) startExecutor(t testing.TB) *fixture {
 	if f.client == nil {
 		f.client = openClient(t, f.config.Listen, f.authority, pki.RoleProver)
 	}
-	require.Eventually(t, func() bool {
-		_, err := f.client.GetInfo(t.Context())
-		return err == nil
-	}, rolluptest.Timeout, rolluptest.PollInterval)
+	waitForExecutor(t, f.client)
 	return f
 }
 

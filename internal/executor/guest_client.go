@@ -37,7 +37,7 @@ func NewGuestClient(address string, genesisHash protocol.Hash, signer *protocol.
 	if err != nil {
 		return nil, fmt.Errorf("executor address %q: %w", address, err)
 	}
-	return &Client{address: address, connection: connection}, nil
+	return &Client{address: address, connection: connection, minTimeout: minHeartbeatTimeout}, nil
 }
 
 func hashConnection(genesisHash protocol.Hash, authInfo credentials.AuthInfo) (protocol.Hash, error) {

@@ -15,11 +15,11 @@ import (
 	"arbiter/protocol"
 )
 
-func (f *fixture) waitForBusySlots(t *testing.T, expected float64) {
+func (f *fixture) waitForGauge(t *testing.T, name string, expected float64) {
 	require.Eventually(t, func() bool {
 		families, _ := f.runtime.Registry.Gather()
 		for _, family := range families {
-			if family.GetName() == "arbiter_executor_busy_slots" {
+			if family.GetName() == name {
 				return family.GetMetric()[0].GetGauge().GetValue() == expected
 			}
 		}
@@ -27,28 +27,32 @@ func (f *fixture) waitForBusySlots(t *testing.T, expected float64) {
 	}, rolluptest.Timeout, rolluptest.PollInterval)
 }
 
+const longJobTimeout = 4 * time.Second
+
 // startLongJob returns once a job that would run for a day occupies the only slot.
 func (f *fixture) startLongJob(ctx context.Context, t *testing.T) <-chan error {
 	f.config.ProofCost = maxProofCost
 	f.startExecutor(t)
+	f.client.minTimeout = longJobTimeout
 	result := make(chan error, 1)
 	go func() {
 		_, err := f.client.Prove(ctx, f.newJob(0))
 		result <- err
 	}()
-	f.waitForBusySlots(t, 1)
+	f.waitForGauge(t, "arbiter_executor_busy_slots", 1)
 	return result
 }
 
 func TestHeartbeatsSustainJobUntilCancellation(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	result := f.startLongJob(ctx, t)
 	_, err := f.client.GetInfo(t.Context())
 	require.NoError(t, err)
-	time.AfterFunc(minHeartbeatTimeout+2*heartbeatInterval, cancel)
+	time.AfterFunc(longJobTimeout+2*heartbeatInterval, cancel)
 	require.ErrorIs(t, <-result, context.Canceled)
-	f.waitForBusySlots(t, 0)
+	f.waitForGauge(t, "arbiter_executor_busy_slots", 0)
 }
 
 func TestClientSurvivesExecutorRestart(t *testing.T) {
@@ -76,8 +80,13 @@ func TestExecutorWithoutHeartbeatsIsUnavailable(t *testing.T) {
 		return err
 	})
 	go func() { _ = server.Serve(t.Context(), listener, identity.NewServerConfig(pki.RoleProver)) }()
-	_, err = openClient(t, listener.Addr().String(), authority, pki.RoleProver).Prove(t.Context(), Job{})
-	require.ErrorIs(t, err, ErrUnavailable)
+	client := openClient(t, listener.Addr().String(), authority, pki.RoleProver)
+	client.minTimeout = minHeartbeatTimeout
+	for _, expected := range []string{"no heartbeat for 1s", "no heartbeat for 2s"} {
+		_, err = client.Prove(t.Context(), Job{})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.ErrorContains(t, err, expected)
+	}
 }
 
 func TestCostCountsOnlyCPUTime(t *testing.T) {

@@ -2,13 +2,17 @@ package rollup_test
 
 import (
 	"net/http"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/nodetest"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/keys"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/rolluptest"
@@ -80,6 +84,29 @@ func TestOnlyResolvedEpochsArePruned(t *testing.T) {
 	require.ErrorIs(t, err, opstack.ErrUnknown)
 	requireProvable(t, node, resolvedEpoch+1)
 	require.NoError(t, verifyAtEpoch(t, node, included.Withdrawal, resolvedEpoch))
+}
+
+func TestSealerFollowsAChangeOfKey(t *testing.T) {
+	node := rolluptest.NewGovernedNode(t)
+	node.Config.EpochLimit = 0
+	node.Config.RetainedEpochs = 10_000
+	node.Config.EpochInterval = config.Duration(100 * time.Millisecond)
+	server := attachArbiter(t, node)
+	runtime, _ := rolluptest.StartService(t, rollup.Run, node.Config)
+	waitUntil(t, runtime.CheckReadiness)
+	successor := protocol.GenerateSigner()
+	server.Submit(t, node.SignChange(t, func(parameters *protocol.Parameters) { parameters.Sequencer = successor.Address() }))
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.ErrorContains(collect, runtime.CheckReadiness(), "the sequencer is "+successor.String())
+	}, rolluptest.Timeout, rolluptest.PollInterval)
+
+	before, _ := server.Replica.Watch()
+	directory := filepath.Dir(string(node.Config.Sequencer.Key.Keystore))
+	require.NoError(t, keys.NewFile(filepath.Join(directory, "next.json")).Create(successor))
+	require.Eventually(t, func() bool {
+		summary, _ := server.Replica.Watch()
+		return summary.SealedEpoch > before.SealedEpoch && runtime.CheckReadiness() == nil
+	}, rolluptest.Timeout, rolluptest.PollInterval)
 }
 
 func TestSealerStopsOnAnotherChain(t *testing.T) {

@@ -32,7 +32,7 @@ var (
 type downloader struct {
 	client *http.Client
 	urls   []string
-	// preferred is the index of the node that is asked first.
+	// preferred modulo len(urls) is the index of the node that is asked first.
 	preferred atomic.Int64
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	// retryInterval follows a failed prefetch, such as on a full disk.
-	retryInterval = 5 * time.Second
+	retryInterval = 2 * time.Second
 	// MinPrefetchSize is the witness size below which a download at the time of the job costs only milliseconds.
 	MinPrefetchSize = 256 << 10
 )
@@ -25,6 +25,7 @@ func (s *Source) prefetchEpochs(ctx context.Context) {
 		hasAdvanced, err := s.prefetchNext(ctx)
 		if err != nil && !errors.Is(err, errNotFound) && ctx.Err() == nil {
 			s.options.Logger.Warn("prefetching failed, so jobs may have to download their data", "error", err)
+			s.downloader.preferred.Add(1)
 			service.Sleep(ctx, retryInterval)
 		} else if !hasAdvanced {
 			service.Sleep(ctx, pollInterval)

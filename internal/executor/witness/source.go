@@ -99,7 +99,9 @@ func (s *Source) ListWitnesses(ctx context.Context, request Request) iter.Seq2[*
 			return
 		}
 		for _, n := range s.nodes {
-			if n.lastPoll.Load().err == nil && !yield(s.downloadWitness(ctx, n.downloader, request)) {
+			pollErr := n.lastPoll.Load().err
+			mayAnswer := pollErr == nil || errors.Is(pollErr, service.ErrStarting)
+			if mayAnswer && !yield(s.downloadWitness(ctx, n.downloader, request)) {
 				return
 			}
 		}

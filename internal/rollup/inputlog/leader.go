@@ -19,10 +19,10 @@ type Leader struct {
 	// queue holds the transactions that wait for a block.
 	queue chan *submission
 
-	// publishMutex is held from the creation of a state until its commit. It guards senders and additions to group.
-	publishMutex sync.Mutex
-	senders      map[string]bool
-	group        sync.WaitGroup
+	// publishLock holds an element from the creation of a state until its commit. It guards senders and group.
+	publishLock chan struct{}
+	senders     map[string]bool
+	group       sync.WaitGroup
 
 	// positionMutex guards positions, which holds what each trusted member has acknowledged in this term.
 	positionMutex sync.Mutex
@@ -35,7 +35,8 @@ func (l *Log) leadTerm(ctx context.Context, term Term) {
 	defer cancel()
 	leader := &Leader{
 		log: l, term: term, ctx: ctx, stop: cancel, queue: make(chan *submission, MaxQueuedTransactions),
-		senders: map[string]bool{l.name: true}, positions: map[string]Position{}, acknowledged: make(chan struct{}, 1),
+		publishLock: make(chan struct{}, 1), acknowledged: make(chan struct{}, 1),
+		senders: map[string]bool{l.name: true}, positions: map[string]Position{},
 	}
 	leader.group.Go(func() {
 		l.waitForLaterTerm(ctx, term)
@@ -60,9 +61,9 @@ func (l *Log) leadTerm(ctx context.Context, term Term) {
 		l.leader.Store(nil)
 	}
 	cancel()
-	leader.publishMutex.Lock()
-	defer leader.publishMutex.Unlock()
+	leader.publishLock <- struct{}{}
 	leader.group.Wait()
+	<-leader.publishLock
 }
 
 // waitForLaterTerm returns when the node has promised a term after term, or when ctx ends.
@@ -79,8 +80,8 @@ func (l *Log) waitForLaterTerm(ctx context.Context, term Term) {
 // publishState commits the successor of the accepted state, which modify completes. An error that is not modify's
 // ends the term, and the state may then still be committed by the next leader.
 func (s *Leader) publishState(modify func(next *State) error) error {
-	s.publishMutex.Lock()
-	defer s.publishMutex.Unlock()
+	s.publishLock <- struct{}{}
+	defer func() { <-s.publishLock }()
 	if s.ctx.Err() != nil {
 		return errNotLeader
 	}

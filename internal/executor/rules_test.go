@@ -1,0 +1,92 @@
+package executor
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/rollup/rolluptest"
+	"arbiter/protocol"
+)
+
+func startWithArbiter(t *testing.T) (*fixture, *nodetest.Server) {
+	t.Parallel()
+	f := attachFixture(t, rolluptest.NewGovernedNode(t))
+	server := nodetest.Start(t, f.node.Domain)
+	f.config.ArbiterURLs = []string{server.URL}
+	f.config.PublicListen = rolluptest.FindFreeAddress(t)
+	return f.startExecutor(t), server
+}
+
+func TestExecutorFollowsAChangeOfKey(t *testing.T) {
+	f, server := startWithArbiter(t)
+	f.requireProof(t, 0)
+	successor := protocol.GenerateSigner()
+	file := keys.NewFile(filepath.Join(filepath.Dir(string(f.config.Key.Keystore)), "next.json"))
+	require.NoError(t, file.Create(successor))
+	server.Submit(t, f.node.SignChange(t, func(parameters *protocol.Parameters) {
+		parameters.Executors = []protocol.Address{successor.Address()}
+	}))
+	require.Eventually(t, func() bool {
+		info, _ := f.client.GetInfo(t.Context())
+		return info.Address == successor.Address()
+	}, rolluptest.Timeout, rolluptest.PollInterval)
+	receipt, err := f.client.Prove(t.Context(), f.newJob(0))
+	require.NoError(t, err)
+	signer, err := f.node.Domain.RecoverReceiptSigner(&receipt)
+	require.NoError(t, err)
+	require.Equal(t, successor.Address(), signer)
+}
+
+func TestRevokedProverLosesItsOpenConnection(t *testing.T) {
+	f, server := startWithArbiter(t)
+	files := issueCertificate(t, f.authority, pki.RoleProver)
+	revoked := connectClient(t, f.config.Listen, files, pki.RoleProver)
+	_, err := revoked.Prove(t.Context(), f.newJob(0))
+	require.NoError(t, err)
+	certificate, err := pki.LoadCertificate(string(files.Cert))
+	require.NoError(t, err)
+	revocation := protocol.Internal{RevokeCertificate: pki.GetSerial(certificate)}
+	require.NoError(t, server.Replica.SubmitInternal(t.Context(), revocation))
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, err := revoked.Prove(t.Context(), f.newJob(0))
+		assert.ErrorContains(collect, err, pki.ErrRevoked.Error())
+	}, rolluptest.Timeout, rolluptest.PollInterval)
+	f.requireProof(t, 1)
+}
+
+func TestPublicListenerServesOnlyBondedIdentities(t *testing.T) {
+	f, server := startWithArbiter(t)
+	outsider := protocol.GenerateSigner()
+	connectGuest := func(genesisHash protocol.Hash) *Client {
+		guest, err := NewGuestClient(f.config.PublicListen, genesisHash, outsider)
+		require.NoError(t, err)
+		waitForExecutor(t, keepClient(t, guest))
+		return guest
+	}
+	f.client = connectGuest(f.node.Domain.GenesisHash)
+	_, err := f.client.Prove(t.Context(), f.newJob(0))
+	require.ErrorContains(t, err, outsider.String()+" is not bonded")
+
+	deposit := &protocol.Submission{Deposit: &protocol.Deposit{Account: outsider.Address(), Amount: f.node.Domain.Bond}}
+	_, err = server.Client.SignAndSubmit(t.Context(), f.node.User, deposit)
+	require.NoError(t, err)
+	f.requireProof(t, 0)
+	_, err = connectGuest(protocol.Hash{1}).Prove(t.Context(), f.newJob(0))
+	require.ErrorContains(t, err, "is not bonded")
+}
+
+func TestProverOfTheFirstReleaseIsServed(t *testing.T) {
+	f := newFixture(t).startExecutor(t)
+	info, err := callVersion1(t.Context(), f.client.connection, infoMethod, struct{}{}, func(Progress) {})
+	require.NoError(t, err)
+	require.Equal(t, f.node.Executor.Address(), info.Address)
+	receipt, err := callVersion1(t.Context(), f.client.connection, proveMethod, f.newJob(0), func(Progress) {})
+	require.NoError(t, err)
+	require.Equal(t, f.roots[1], receipt.PostRoot)
+}

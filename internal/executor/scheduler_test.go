@@ -1,0 +1,120 @@
+package executor
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/rollup/rolluptest"
+	"arbiter/protocol"
+)
+
+const proofTime = 20 * time.Second
+
+// sleepingSystem takes proofTime of the simulated clock for each proof.
+type sleepingSystem struct{}
+
+func (sleepingSystem) Prove(ctx context.Context, assignment Assignment) (protocol.Hash, error) {
+	assignment.ReportWork(StageProving, 1)
+	select {
+	case <-time.After(proofTime):
+	case <-ctx.Done():
+	}
+	return protocol.Hash{}, ctx.Err()
+}
+
+type simulation struct {
+	*scheduler
+	t     *testing.T
+	start time.Time
+	calls sync.WaitGroup
+}
+
+func simulateScheduler(t *testing.T, slotCount int, run func(*simulation)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &simulation{scheduler: newScheduler(sleepingSystem{}, slotCount, rolluptest.NewRuntime()), t: t, start: time.Now()}
+		defer s.close()
+		run(s)
+		s.calls.Wait()
+	})
+}
+
+// expectProof starts a call, and checks that it ends at expectedTime.
+func (s *simulation) expectProof(caller protocol.Address, segment protocol.Uint64, expectedTime time.Duration) {
+	joined, err := s.joinTask(Job{Segment: segment}, caller, false)
+	require.NoError(s.t, err)
+	s.calls.Go(func() {
+		defer s.leaveTask(joined, caller)
+		<-joined.finished
+		assert.NoError(s.t, joined.err)
+		assert.Equal(s.t, expectedTime, time.Since(s.start), "segment %d", segment)
+	})
+}
+
+var firstGuest, secondGuest = protocol.Address{1}, protocol.Address{2}
+
+func TestGuestsNeverDelayOwnProvers(t *testing.T) {
+	simulateScheduler(t, 2, func(s *simulation) {
+		s.expectProof(firstGuest, 0, proofTime)
+		s.expectProof(firstGuest, 1, 2*proofTime)
+		s.expectProof(firstGuest, 2, 2*proofTime+time.Second)
+		time.Sleep(time.Second)
+		s.expectProof(ownProvers, 3, proofTime+time.Second)
+	})
+}
+
+func TestGuestsTakeTurns(t *testing.T) {
+	simulateScheduler(t, 1, func(s *simulation) {
+		for segment, turn := range []time.Duration{1, 2, 4, 6, 7} {
+			s.expectProof(firstGuest, protocol.Uint64(segment), turn*proofTime)
+		}
+		s.expectProof(secondGuest, 10, 3*proofTime)
+		s.expectProof(secondGuest, 11, 5*proofTime)
+	})
+}
+
+func TestEqualJobsShareOneSlot(t *testing.T) {
+	simulateScheduler(t, 1, func(s *simulation) {
+		s.expectProof(firstGuest, 0, proofTime)
+		time.Sleep(time.Second)
+		s.expectProof(ownProvers, 0, proofTime)
+		_, err := s.joinTask(Job{Segment: 1}, ownProvers, true)
+		require.ErrorIs(t, classifyError(err), ErrBusy)
+		time.Sleep(2*proofTime - time.Second)
+		s.expectProof(ownProvers, 0, 2*proofTime)
+	})
+}
+
+func TestAbandonedJobContinuesOnlyBrieflyInAnIdleSlot(t *testing.T) {
+	simulateScheduler(t, 1, func(s *simulation) {
+		abandonJob := func(segment protocol.Uint64) {
+			abandoned, err := s.joinTask(Job{Segment: segment}, ownProvers, true)
+			require.NoError(t, err)
+			s.leaveTask(abandoned, ownProvers)
+		}
+		abandonJob(0)
+		abandonJob(1)
+		time.Sleep(time.Second)
+		s.expectProof(ownProvers, 1, proofTime)
+		s.calls.Wait()
+		abandonJob(2)
+		time.Sleep(2 * abandonTimeout)
+		s.expectProof(ownProvers, 2, 2*proofTime+2*abandonTimeout)
+	})
+}
+
+func TestGuestCallsAreLimited(t *testing.T) {
+	simulateScheduler(t, 1, func(s *simulation) {
+		for range maxCallsPerGuest {
+			s.expectProof(firstGuest, 0, proofTime)
+		}
+		_, err := s.joinTask(Job{}, firstGuest, false)
+		require.ErrorIs(t, classifyError(err), ErrBusy)
+		s.expectProof(secondGuest, 0, proofTime)
+	})
+}
