@@ -15,6 +15,7 @@ import (
 
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
+	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/opstack"
 	"arbiter/internal/rollup/inputlog"
 	"arbiter/protocol"
@@ -75,6 +76,33 @@ func TestPausedSequencerIsReplacedAndRejoins(t *testing.T) {
 	h.requireSettled(h.Domain.EpochOfBlock(third.BlockNumber))
 }
 
+func TestRollupNodeOfTheFirstReleaseGainsFollowers(t *testing.T) {
+	old := startUpgradeHarness(t)
+	first := old.withdrawAtRollupNode(old.GetProcesses(deployment.Rollup)[0])
+	old.requireSettled(old.Domain.EpochOfBlock(first.BlockNumber))
+	old.GetProcesses(deployment.Rollup)[0].Kill()
+	runArbiter(t, "init", "--dir", old.Directory, "--upgrade")
+	sequencer, err := old.GetInstances(deployment.Rollup)[0].GetKey().Load()
+	require.NoError(t, err)
+	require.NoError(t, old.GetAdminKey(deployment.SequencerKey).Create(sequencer))
+	for range 2 {
+		runArbiter(t, "init", "--dir", old.Directory, "--add-rollup", deployment.Loopback)
+	}
+	upgraded, err := devnet.Attach(old.Directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, upgraded.Close()) })
+	nodes := upgraded.GetProcesses(deployment.Rollup)
+	for _, node := range nodes {
+		node.Command[0] = devnettest.GetBinary(t)
+	}
+	require.NoError(t, upgraded.Start(old.ctx, deployment.Rollup))
+	second := old.withdrawAtRollupNode(nodes[0])
+	nodes[0].Kill()
+	third := old.withdrawAtRollupNode(nodes[1])
+	old.requireRollupHistory(nodes[1:], first, second, third)
+	old.waitForEvent(protocol.EventSealed, old.Domain.EpochOfBlock(third.BlockNumber))
+}
+
 func TestLargeBatchesDoNotExhaustTheRollupNode(t *testing.T) {
 	options := newQuickOptions()
 	options.Counts[deployment.Node] = 1
@@ -82,7 +110,7 @@ func TestLargeBatchesDoNotExhaustTheRollupNode(t *testing.T) {
 	options.Rollup.EpochInterval = 0
 	options.Rollup.EpochLimit = 100
 	h := startHarness(t, options, deployment.Node, deployment.Rollup)
-	h.waitForEvent(protocol.EventEpochSealed, 100)
+	h.waitForEvent(protocol.EventSealed, 100)
 	node := h.GetProcesses(deployment.Rollup)[0]
 	initialSize := node.GetUsage().PeakRSSBytes
 	const call = `{"jsonrpc":"2.0","id":1,"method":"rollup_getEpochs","params":["0x1","0x400"]}`
@@ -105,5 +133,6 @@ func TestLargeBatchesDoNotExhaustTheRollupNode(t *testing.T) {
 	seals, err := h.rollup.GetSeals(h.ctx, 1, 100)
 	require.NoError(t, err)
 	require.Len(t, seals, 100)
+	t.Logf("peak RSS: %d MiB", node.GetUsage().PeakRSSBytes>>20)
 	require.Less(t, node.GetUsage().PeakRSSBytes-initialSize, uint64(768<<20))
 }

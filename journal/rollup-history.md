@@ -28,6 +28,7 @@ compression ratio, and 51 GB, with none. On the small chain with 20 retained epo
 100 to epoch 400.
 
 Remaining limit: the node builds four full-size witnesses at a time, so the last of 24 simultaneous jobs starts about 7 s late.
+[rollup-witnesses.md](rollup-witnesses.md) removes it.
 
 ## Checkpoints
 

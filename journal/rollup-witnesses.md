@@ -48,3 +48,24 @@ Rejected without a build:
 | Verify during the prefetch, and skip the check in the job | It would move part of the proof's work ahead of the request |
 
 Two provers that dispute the same epoch would need 120 slots, so an executor runs equal jobs once.
+
+## Measurements
+
+`arbiter-bench rollup --blocks 900 --executor-slots 15 --proof-cost 3s` on a 32-core AMD EPYC VM, over loopback, with the two
+commits alternating, as the range of three runs. Accounts, blocks and segments are full-size.
+
+| | 41e9406 | With the cache |
+|---|---|---|
+| 15 proofs at once, each downloading its witness | 7.13-8.52 s | 7.28-7.82 s |
+| 15 proofs at once, prefetched | | 3.40-3.51 s |
+| Prefetching those 15 segments | | 2.9-3.1 s; 2.8-3.0 CPU-seconds on the executor and 1.2-1.5 on the node |
+| One proof of the last segment, downloading | 4.39-4.45 s | 4.40-4.67 s |
+| The executor's peak RSS | 1.75-2.37 GB | 2.64-2.92 GB |
+| The node's peak RSS | 1.33-1.47 GB | 1.54-1.70 GB |
+
+So a prefetched witness adds 0.4 to 0.5 s to the proof cost, against 4.1 to 5.5 s. The cold case has not improved, and on
+500 Mbit/s links the table above bounds it. It arises in the first minute after an executor starts, and for epochs beyond
+`cache_epochs`. The CPU time of a download used to count toward the proof cost, and no longer does.
+
+A test with one corrupting node and one honest node found that the prefetch asked the corrupting one forever. It now moves on
+after a failure. A node whose data is well-formed but wrong still spoils the cache unnoticed, and its jobs then run cold.

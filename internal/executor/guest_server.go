@@ -65,7 +65,10 @@ func serveGuests(ctx context.Context, settings *Config, handler *handler) error 
 	)
 	connections := gateway.LimitConnections(listener, maxGuestConnections)
 	executorpb.RegisterExecutorServer(server, &guestService{handler: handler, arbiter: arbiter, connections: connections})
-	defer context.AfterFunc(ctx, server.Stop)()
+	defer context.AfterFunc(ctx, func() {
+		connections.CloseConnections() // Stop waits for unfinished handshakes.
+		server.Stop()
+	})()
 	limited := &throttledListener{
 		Listener: connections,
 		limiter:  rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond),

@@ -19,10 +19,17 @@ func registerMetrics(registry *prometheus.Registry, store *store, log *inputlog.
 		func() uint64 { return uint64(store.getCompletedEpoch()) })
 	addGauge("arbiter_rollup_term", "Number of the latest election in which the node took part.",
 		func() uint64 { return log.GetView().Promised.Number })
-	addGauge("arbiter_rollup_sequencer", "1 if the node is the sequencer, otherwise 0.", func() uint64 {
-		if log.GetStatus().IsLeader {
-			return 1
-		}
-		return 0
+	addFlag := func(name, help string, isSet func() bool) {
+		addGauge(name, help, func() uint64 {
+			if isSet() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlag("arbiter_rollup_sequencer", "1 if the node is the sequencer.", func() bool { return log.GetStatus().IsLeader })
+	addFlag("arbiter_rollup_voting", "1 if the node is a member that counts toward a majority.", func() bool {
+		view := log.GetView()
+		return view.IsTrusted && view.Accepted.HasMember(view.Name)
 	})
 }

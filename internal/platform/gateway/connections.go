@@ -50,6 +50,15 @@ func LimitConnections(listener net.Listener, maxCount int) *Listener {
 	return &Listener{Listener: listener, table: newConnectionTable(maxCount, 0)}
 }
 
+// CloseConnections closes the connections that count toward the limit.
+func (l *Listener) CloseConnections() {
+	l.table.mutex.Lock()
+	defer l.table.mutex.Unlock()
+	for open := range l.table.public {
+		_ = open.Conn.Close()
+	}
+}
+
 // Retain exempts the connection from address from the limit, in place of any earlier one of the authenticated owner.
 func (l *Listener) Retain(address net.Addr, owner string) {
 	t := l.table

@@ -145,7 +145,7 @@ func (s *Leader) storeState(state State) bool {
 func (s *Leader) sendStates(name string) {
 	for s.ctx.Err() == nil {
 		view := s.log.GetView()
-		if view.Accepted.HasMember(name) {
+		if view.Accepted.HasMember(name) && !s.log.isDiskStalled.Load() {
 			s.sendState(name, &view.Accepted)
 		}
 		select {

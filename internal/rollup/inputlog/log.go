@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
+
+const minStallTimeout = 3 * time.Second
 
 // Options connects a Log to its node.
 type Options struct {
@@ -35,7 +38,12 @@ type Log struct {
 
 	// writeMutex serializes updateRecord. It is never held across a network call.
 	writeMutex sync.Mutex
-	view       atomic.Pointer[View]
+	// writeDuration is that of the last synced write. writeMutex guards it.
+	writeDuration time.Duration
+	// isDiskStalled is set while a write takes far longer than the last. A leader then sends nothing, so that the other
+	// members replace it.
+	isDiskStalled atomic.Bool
+	view          atomic.Pointer[View]
 	// leader is set from the commit of the term's first state until the term ends.
 	leader atomic.Pointer[Leader]
 	// promotion is an operator's pending request that this node lead.
@@ -132,7 +140,7 @@ func (l *Log) updateRecord(modify func(*update)) error {
 	if !mustSync && !hasCommitted {
 		return nil
 	}
-	if err := l.options.Storage.Save(after.Record, after.inputs, mustSync); err != nil {
+	if err := l.saveUpdate(&after, mustSync); err != nil {
 		select {
 		case l.failures <- fmt.Errorf("write the input log: %w", err):
 		default:
@@ -142,6 +150,25 @@ func (l *Log) updateRecord(modify func(*update)) error {
 	l.view.Store(&View{Record: after.Record, Changed: make(chan struct{})})
 	close(before.Changed)
 	return nil
+}
+
+func (l *Log) saveUpdate(u *update, mustSync bool) error {
+	start := time.Now()
+	stalled := make(chan struct{})
+	timer := time.AfterFunc(max(minStallTimeout, 4*l.writeDuration), func() {
+		l.options.Logger.Warn("a write to data_dir has stalled", "duration", time.Since(start))
+		l.isDiskStalled.Store(true)
+		close(stalled)
+	})
+	err := l.options.Storage.Save(u.Record, u.inputs, mustSync)
+	if !timer.Stop() {
+		<-stalled
+		l.isDiskStalled.Store(false)
+	}
+	if mustSync {
+		l.writeDuration = time.Since(start)
+	}
+	return err
 }
 
 // adoptState fetches the committed inputs before state from source, which holds state, and accepts state if it is

@@ -124,6 +124,19 @@ func TestElectionFinishesWhenCallsTakeLongerThanItsTimeout(t *testing.T) {
 	})
 }
 
+// It runs on the real clock, because the simulated one stops while a goroutine waits for a mutex.
+func TestLeaderWithAStalledDiskIsReplaced(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 3)
+	defer s.close()
+	s.requireRecovery(time.Minute)
+	stalled, other := s.names[0], s.names[1]
+	require.NoError(t, s.getProcess(stalled).log.Promote(t.Context(), Promotion{}))
+	s.disks[stalled].stall.Lock()
+	defer s.disks[stalled].stall.Unlock()
+	require.NoError(t, s.submitTransaction(other, "after the stall", time.Minute))
+}
+
 // A rollback of a whole volume leaves the marker intact, so only the other members' states reveal it.
 func TestRolledBackMemberIsRecognizedByTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

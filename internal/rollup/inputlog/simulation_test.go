@@ -53,6 +53,8 @@ type disk struct {
 	simulation      *simulation
 	written, synced content
 	isDetached      bool
+	// stall blocks writes while a test holds it.
+	stall sync.Mutex
 }
 
 func newSimulation(t *testing.T, seed uint64, size int) *simulation {
@@ -145,6 +147,8 @@ func (s *simulation) transmitMessage(from, to string) bool {
 }
 
 func (d *disk) Save(record Record, inputs []BlockInputs, mustSync bool) error {
+	d.stall.Lock()
+	defer d.stall.Unlock()
 	s := d.simulation
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
