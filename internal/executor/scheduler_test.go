@@ -70,8 +70,8 @@ func TestGuestsNeverDelayOwnProvers(t *testing.T) {
 
 func TestGuestsTakeTurns(t *testing.T) {
 	simulateScheduler(t, 1, func(s *simulation) {
-		for segment, turn := range []time.Duration{1, 2, 4, 6, 7} {
-			s.expectProof(firstGuest, protocol.Uint64(segment), turn*proofTime)
+		for segment, turn := range []int{1, 2, 4, 6, 7} {
+			s.expectProof(firstGuest, protocol.Uint64(segment), time.Duration(turn)*proofTime)
 		}
 		s.expectProof(secondGuest, 10, 3*proofTime)
 		s.expectProof(secondGuest, 11, 5*proofTime)
