@@ -1,12 +1,17 @@
 package replica
 
 import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/faultfs"
+	"arbiter/protocol"
 )
 
 func TestElectionFinishesWithASlowVoter(t *testing.T) {
@@ -59,4 +64,20 @@ func TestSlowFollowerDownloadsOneSnapshot(t *testing.T) {
 		return slow.CheckReady()
 	})
 	require.Len(t, generations, 2)
+}
+
+func TestFullDiskIsLogged(t *testing.T) {
+	cluster := newStoppedCluster(t, 1, protocol.LatestRuleVersion)
+	n := cluster.nodes[0]
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	n.settings.Logger = slog.New(slog.NewTextHandler(logFile, nil))
+	cluster.startNodes()
+	n.startDispute()
+	n.disk.SetConditions(faultfs.Conditions{Full: true})
+	require.Eventually(t, func() bool {
+		log, _ := os.ReadFile(logFile.Name())
+		return strings.Contains(string(log), "disk is full")
+	}, testTimeout, pollInterval)
 }

@@ -21,7 +21,10 @@ const (
 	maxDownloadTimeout = 5 * time.Minute
 )
 
-var errDownloadTimeout = errors.New("the source of the snapshot has stopped sending")
+var (
+	errDownloadTimeout = errors.New("the source of the snapshot has stopped sending")
+	errExportTimeout   = errors.New("the receiver of the snapshot has stopped reading")
+)
 
 // exportSnapshot writes the whole state to output.
 func (n *incarnation) exportSnapshot(ctx context.Context, request peerapi.SnapshotRequest, output io.Writer) error {
@@ -38,14 +41,29 @@ func (n *incarnation) exportSnapshot(ctx context.Context, request peerapi.Snapsh
 		return errCatchingUp
 	}
 	// Returning from the handler is what interrupts a write to a receiver that has stopped reading.
+	timer := time.NewTimer(maxDownloadTimeout)
+	defer timer.Stop()
 	result := make(chan error, 1)
-	go func() { result <- n.store.Export(output, n.resources.options.Domain.GenesisHash) }()
+	go func() { result <- n.store.Export(timeoutWriter{output, timer}, n.resources.options.Domain.GenesisHash) }()
 	select {
 	case err := <-result:
 		return err
+	case <-timer.C:
+		return errExportTimeout
 	case <-n.ctx.Done():
 		return errIncarnationEnded
 	}
+}
+
+// timeoutWriter restarts timer with each write. An export keeps the log from compaction, so it must not stall for good.
+type timeoutWriter struct {
+	writer io.Writer
+	timer  *time.Timer
+}
+
+func (w timeoutWriter) Write(data []byte) (int, error) {
+	w.timer.Reset(maxDownloadTimeout)
+	return w.writer.Write(data)
 }
 
 // downloadSnapshot passes install the source's snapshot. The peers keep their logs from that index on.

@@ -49,6 +49,18 @@ func TestStateHashDependsOnWritesAndNotOnLayout(t *testing.T) {
 		second.commit(nil, func(state *State) { state.Set([]byte("a"), []byte("bc")) }))
 }
 
+// Replicas of different releases compare this hash. The expected value is that of the first release.
+func TestStateHashOfEachKindOfWriteIsPinned(t *testing.T) {
+	data := []byte("a signed proposal")
+	position := newFixture(t).commit(data, func(state *State) {
+		state.Set([]byte("key"), []byte("value"))
+		state.SetBodyAt([]byte("body"), data[2:], 2)
+		state.Delete([]byte("key"))
+		state.SetCluster([]byte("members"))
+	})
+	require.Equal(t, "0x8ae69440d50b0a6932d64052dfd5327fca9b8c7e9b6cc36948280c1a8ea0dc94", position.StateHash.Hex())
+}
+
 func TestWritesAndPositionAreSavedAtomically(t *testing.T) {
 	f := newFixture(t)
 	flushed := f.commit(nil, func(state *State) { state.Set([]byte("flushed"), nil) })

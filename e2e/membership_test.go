@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/client"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/ops/devnet/devnettest"
+)
+
+// newMemberArguments addresses the first replica.
+func (h *harness) newMemberArguments(arguments ...string) []string {
+	operatorDirectory := filepath.Dir(string(h.GetOperatorTLS().Cert))
+	access := []string{"--peer", h.GetProcesses(deployment.Node)[0].PeerAddress, "--tls-dir", operatorDirectory}
+	return slices.Concat([]string{"member"}, arguments, access)
+}
+
+func TestNonVotingReplicaServesClientsAndDelaysNoVoter(t *testing.T) {
+	options := newQuickOptions()
+	options.Counts[deployment.Node] = 1
+	h := startHarness(t, options, deployment.Node, deployment.Rollup, deployment.Proposer)
+	h.requireSettled(1)
+	instance, err := h.AddNonVotingNode(deployment.Loopback)
+	require.NoError(t, err)
+	added := devnet.NewProcess(instance, devnettest.GetBinary(t), "node", "--config", instance.GetConfigPath())
+	require.NoError(t, added.Start())
+	t.Cleanup(func() {
+		devnettest.CheckLogs(t, added)
+		added.Kill()
+	})
+	table := runArbiter(t, h.newMemberArguments("add", "--non-voting", "--network", h.Directory,
+		"--name", added.Name, "--address", added.PeerAddress, "--signer", added.Signer.Hex())...)
+	require.Contains(t, table, "non-voting")
+	require.NoError(t, added.WaitUntilReady(h.ctx))
+
+	// The client verifies each root against the signers from before the addition.
+	outsider, err := client.New(client.Options{
+		Endpoints: []string{added.GetRPCURL()}, GenesisHash: h.Domain.GenesisHash, Signers: h.GetNetwork().Signers,
+	})
+	require.NoError(t, err)
+	defer outsider.Close()
+	_, err = outsider.SignAndSubmit(h.ctx, h.Custodian, newUniqueDeposit())
+	require.NoError(t, err)
+	lastEpoch := h.getSummary().ResolvedEpoch + 1
+	for root, err := range outsider.StreamRoots(h.ctx, 1) {
+		require.NoError(t, err)
+		require.Len(t, root.Signatures, 1)
+		if root.Epoch == lastEpoch {
+			break
+		}
+	}
+	added.Signal(syscall.SIGSTOP)
+	h.requireSettled(h.getSummary().SealedEpoch + 1)
+}
+
+func TestRemovalThatInvalidatesPinnedSignersNeedsConfirmation(t *testing.T) {
+	h := startHarness(t, newQuickOptions(), deployment.Node)
+	// An operator repeats a command that an election has interrupted.
+	remove := func(expected string, arguments ...string) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			command := newArbiterCommand(t, h.newMemberArguments(append([]string{"remove"}, arguments...)...)...)
+			output, _ := command.CombinedOutput()
+			assert.Regexp(collect, expected, string(output))
+		}, hangTimeout, 100*time.Millisecond)
+	}
+	const removed, refused = "SIGNER|has no member", "--confirm-signer-change"
+	remove(removed, "--name", "node-3", "--network", h.Directory)
+	remove(refused, "--name", "node-2", "--network", h.Directory)
+	remove(refused, "--name", "node-2")
+	remove(removed, "--name", "node-2", "--confirm-signer-change")
+}
