@@ -82,6 +82,31 @@ func TestPowerLossDropsUnsyncedWritesOfEarlierProcesses(t *testing.T) {
 	require.Equal(t, map[string]string{"initial": "INitial"}, disk.readAfterPowerLoss(nil))
 }
 
+func TestRemovedFileKeepsItsContentUntilItIsClosedAndItsDirectoryIsSynced(t *testing.T) {
+	disk := newTestDisk(t)
+	require.NoError(t, disk.MkdirAll("other", directoryMode))
+	require.NoError(t, os.WriteFile("open", []byte("open"), fileMode))
+	open, err := disk.Open("open")
+	require.NoError(t, err)
+	require.NoError(t, disk.Remove("open"))
+	require.NoError(t, disk.Remove("initial"))
+	readTrashAfterSync := func(directory string) (contents []string) {
+		disk.syncDirectory(directory)
+		paths, err := filepath.Glob(testJournal + "/trash-*")
+		require.NoError(t, err)
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			contents = append(contents, string(content))
+		}
+		return contents
+	}
+	require.ElementsMatch(t, []string{"initial", "open"}, readTrashAfterSync("other"))
+	require.ElementsMatch(t, []string{"", "open"}, readTrashAfterSync("."))
+	require.NoError(t, open.Close())
+	require.ElementsMatch(t, []string{"", ""}, readTrashAfterSync("."))
+}
+
 func TestDirectoryChangesNeedADirectorySync(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(testDisk) error

@@ -18,7 +18,10 @@ type file struct {
 	offset int64
 }
 
-func (f *FS) wrapFile(inner vfs.File, err error) (vfs.File, error) {
+func (f *FS) wrapFile(open func() (vfs.File, error)) (vfs.File, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	inner, err := open()
 	if err != nil {
 		return nil, err
 	}
@@ -27,12 +30,21 @@ func (f *FS) wrapFile(inner vfs.File, err error) (vfs.File, error) {
 		return nil, errors.Join(err, inner.Close())
 	}
 	inode := getInode(info)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	f.openCounts[inode]++
 	if f.inodeLocks[inode] == nil {
 		f.inodeLocks[inode] = new(sync.Mutex)
 	}
 	return &file{File: inner, fs: f, name: info.Name(), inode: inode, lock: f.inodeLocks[inode]}, nil
+}
+
+func (f *file) Close() error {
+	if err := f.File.Close(); err != nil {
+		return err
+	}
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	f.fs.openCounts[f.inode]--
+	return nil
 }
 
 func (f *file) Read(data []byte) (int, error) {
@@ -98,7 +110,10 @@ func (d *directory) Sync() error {
 	d.fs.waitForDisk()
 	d.fs.mutex.Lock()
 	defer d.fs.mutex.Unlock()
-	return d.fs.journal.saveListing(d.root.FS())
+	if err := d.fs.journal.saveListing(d.root.FS()); err != nil {
+		return err
+	}
+	return d.fs.reclaimTrash()
 }
 
 func (d *directory) SyncData() error { return d.Sync() }

@@ -29,6 +29,7 @@ type Conditions struct {
 // FS implements vfs.FS for the files under one root directory.
 type FS struct {
 	vfs.FS
+	root    string
 	journal journal
 
 	// mutex orders changes to directories and guards the fields below.
@@ -37,12 +38,23 @@ type FS struct {
 	conditionsChanged *sync.Cond
 	// inodeLocks keeps a write from overlapping a sync of the same file.
 	inodeLocks map[uint64]*sync.Mutex
+	// openCounts holds the number of open handles of each inode.
+	openCounts map[uint64]int
+	// trash holds the paths of the removed files whose content is still kept.
+	trash map[string]bool
 }
 
 // Open returns the file system for root, which it creates if needed. journalDirectory must be outside root, on the
 // same device. If it does not exist, the present content of root counts as synced.
 func Open(root, journalDirectory string) (*FS, error) {
-	f := &FS{FS: vfs.Default, journal: journal(journalDirectory), inodeLocks: map[uint64]*sync.Mutex{}}
+	f := &FS{
+		FS: vfs.Default, root: root, journal: journal(journalDirectory),
+		inodeLocks: map[uint64]*sync.Mutex{}, openCounts: map[uint64]int{}, trash: map[string]bool{},
+	}
+	names, _ := fs.Glob(os.DirFS(journalDirectory), "trash-*") // Only an invalid pattern is an error.
+	for _, name := range names {
+		f.trash[f.PathJoin(journalDirectory, name)] = true
+	}
 	f.conditionsChanged = sync.NewCond(&f.mutex)
 	if err := os.MkdirAll(root, directoryMode); err != nil {
 		return nil, err
@@ -82,20 +94,22 @@ func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, erro
 	if err := f.checkSpace("create", name); err != nil {
 		return nil, err
 	}
-	if err := f.journal.retainFile(name); err != nil {
-		return nil, err
-	}
-	return f.wrapFile(f.FS.Create(name, category))
+	return f.wrapFile(func() (vfs.File, error) {
+		if err := f.retainFile(name); err != nil {
+			return nil, err
+		}
+		return f.FS.Create(name, category)
+	})
 }
 
 // Open implements vfs.FS. A read-only handle can sync its file, as on Linux.
 func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrapFile(f.FS.Open(name, options...))
+	return f.wrapFile(func() (vfs.File, error) { return f.FS.Open(name, options...) })
 }
 
 // OpenReadWrite implements vfs.FS.
 func (f *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
+	return f.wrapFile(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
 }
 
 // OpenDir implements vfs.FS.
@@ -123,7 +137,7 @@ func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCatego
 func (f *FS) Rename(oldName, newName string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if err := f.journal.retainFile(newName); err != nil {
+	if err := f.retainFile(newName); err != nil {
 		return err
 	}
 	return f.FS.Rename(oldName, newName)
@@ -136,7 +150,7 @@ func (f *FS) Remove(name string) error {
 	if entries, _ := os.ReadDir(name); len(entries) > 0 {
 		return &fs.PathError{Op: "remove", Path: name, Err: syscall.ENOTEMPTY}
 	}
-	return os.Rename(name, f.journal.newTrashPath())
+	return os.Rename(name, f.newTrashPath())
 }
 
 // RemoveAll implements vfs.FS.

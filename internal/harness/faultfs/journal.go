@@ -68,14 +68,6 @@ func (j journal) initialize(root string) error {
 	return os.Rename(temporary, string(j))
 }
 
-// retainFile keeps the regular file at path, if there is one, before it is replaced.
-func (j journal) retainFile(path string) error {
-	if info, err := os.Lstat(path); err != nil || info.IsDir() {
-		return ignoreNotExist(err)
-	}
-	return os.Link(path, j.newTrashPath())
-}
-
 func readListing(directory fs.FS) (inode uint64, entries listing, err error) {
 	info, err := fs.Stat(directory, ".")
 	if err != nil {

@@ -33,7 +33,8 @@ func checkDefects(ctx context.Context, command *cli.Command) (err error) {
 	var selected []defect
 	var names []string
 	for _, candidate := range defects {
-		if names = append(names, candidate.name); command.NArg() == 0 || slices.Contains(command.Args().Slice(), candidate.name) {
+		names = append(names, candidate.name)
+		if command.NArg() == 0 || slices.Contains(command.Args().Slice(), candidate.name) {
 			selected = append(selected, candidate)
 		}
 	}
