@@ -49,6 +49,7 @@ var defects = []defect{
 	}},
 	{"rollup-acknowledges-early", "sequencer_loss", history.PromiseRollupDurability, []substitution{
 		{"internal/rollup/inputlog/leader.go", "(hasAcknowledged) < next.getMajority()", "(hasAcknowledged) < 1"},
+		{"internal/rollup/access.go", "waitUntilCurrent(ctx context.Context) error {", "$0 return nil;"},
 	}},
 }
 
