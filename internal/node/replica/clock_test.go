@@ -60,3 +60,16 @@ func TestEntryIsStampedAfterItsArrival(t *testing.T) {
 	expected := min(before.now+preemption, before.limit).Truncate(time.Millisecond)
 	require.GreaterOrEqual(t, fromMilliseconds(outcome.Result.TimeMs), expected)
 }
+
+func TestWindowStopsWhileTheLeadersDiskIsFull(t *testing.T) {
+	n := newTestCluster(t, 1).nodes[0]
+	n.startDispute()
+	n.isNearlyFull.Store(true)
+	defer n.isNearlyFull.Store(false)
+	require.Eventually(t, func() bool { return errors.Is(n.CheckReady(), errDiskFull) }, testTimeout, pollInterval)
+	start, _ := n.Watch()
+	require.Never(t, func() bool {
+		summary, _ := n.Watch()
+		return fromMilliseconds(summary.NowMs-start.NowMs) > maxTimeLead
+	}, 2*maxTimeLead, pollInterval)
+}

@@ -10,9 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
@@ -49,10 +52,24 @@ type testNode struct {
 	settings Options
 	disk     *faultfs.FS
 	// socket keeps the port while the replica is stopped.
-	socket *os.File
-	stop   func()
+	socket       *os.File
+	stop         func()
+	isNearlyFull atomic.Bool
 	// checkStatement is registered for the topic "test".
 	checkStatement certify.Check
+}
+
+// nearlyFullFS can still append to its files while it refuses to create one.
+type nearlyFullFS struct {
+	vfs.FS
+	isFull *atomic.Bool
+}
+
+func (f nearlyFullFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.isFull.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(name, category)
 }
 
 func newTestCluster(t *testing.T, size int) *testCluster {
@@ -136,7 +153,7 @@ func (n *testNode) start() {
 	require.NoError(c, err)
 	n.disk, err = faultfs.Open(n.settings.DataDir, filepath.Join(c.TempDir(), "journal"))
 	require.NoError(c, err)
-	n.settings.FS = n.disk
+	n.settings.FS = nearlyFullFS{n.disk, &n.isNearlyFull}
 	n.Replica, err = New(n.settings)
 	require.NoError(c, err)
 	n.RegisterStatement("test", n.checkStatement)

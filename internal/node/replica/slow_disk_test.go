@@ -50,7 +50,11 @@ func TestClusterCommitsWhileEveryDiskExceedsTheStallTimeout(t *testing.T) {
 
 // Opening the downloaded state takes several times as long as the leader retains its log.
 func TestSlowFollowerDownloadsOneSnapshot(t *testing.T) {
-	cluster := newTestCluster(t, 3)
+	cluster := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
+	for _, n := range cluster.nodes {
+		n.settings.Retention.PassCount = int(time.Second / n.settings.Retention.Interval)
+	}
+	cluster.startNodes()
 	leader, others := cluster.findLeader()
 	slow := others[0]
 	slow.stop()
