@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/crypto"
 )
@@ -72,17 +71,6 @@ func (d *Domain) Sign(submission *Submission, signer *Signer) (Identified, error
 	return identified, err
 }
 
-// VerifySender returns an unauthorized error unless the sender signed the submission and may send its kind.
-func (d *Domain) VerifySender(s Identified) error {
-	if s.Seal != nil && s.Sender != d.Sequencer {
-		return Errorf(ReasonUnauthorized, "sender %s is not the sequencer %s", s.Sender, d.Sequencer)
-	}
-	if s.Deposit != nil && s.Sender != d.Custodian {
-		return Errorf(ReasonUnauthorized, "sender %s is not the custodian %s", s.Sender, d.Custodian)
-	}
-	return d.VerifySignature(s)
-}
-
 // VerifySignature returns an unauthorized error unless the sender signed the submission. Roles depend on state:
 // see Parameters.CheckSender.
 func (d *Domain) VerifySignature(s Identified) error {
@@ -90,17 +78,6 @@ func (d *Domain) VerifySignature(s Identified) error {
 		return Errorf(ReasonUnauthorized, "signature is not by sender %s for genesis %s", s.Sender, d.GenesisHash)
 	}
 	return nil
-}
-
-// VerifyReceipt returns an invalid_receipt error unless the segment index is in range and a genesis executor
-// signed the receipt. The comparison with the epoch's seal depends on state and is not made here.
-func (d *Domain) VerifyReceipt(receipt *Receipt) error {
-	signer, err := d.RecoverReceiptSigner(receipt)
-	if err == nil && !slices.Contains(d.Executors, signer) {
-		return Errorf(ReasonInvalidReceipt, "receipt for epoch %d segment %d is not signed by a genesis executor",
-			receipt.Epoch, receipt.Segment)
-	}
-	return err
 }
 
 // RecoverReceiptSigner returns the address that signed a receipt, or an invalid_receipt error if the segment index or

@@ -48,12 +48,9 @@ func (r *replica) timeUpdate(update func(*storage.State)) time.Duration {
 // applyEntry returns the time that the entry takes to apply, without its append to the log.
 func (r *replica) applyEntry(nowMs uint64, commands ...tournament.Command) time.Duration {
 	data := []byte{0}
-	for _, command := range commands {
-		data = append(data, command.Encoded...)
-	}
-	rest := data[1:]
-	for index, command := range commands {
-		commands[index].Encoded, rest = rest[:len(command.Encoded)], rest[len(command.Encoded):]
+	for index := range commands {
+		commands[index].Offset = len(data)
+		data = append(data, commands[index].Encoded...)
 	}
 	r.index++
 	r.store.Log.Stage(raftlog.HardState{Term: 1, Commit: r.index}, []*raftpb.Entry{{Index: new(r.index), Term: new(uint64(1)), Data: data}})
