@@ -59,10 +59,13 @@ func TestProverRefusesToStartWithoutBondOrWithUnknownExecutor(t *testing.T) {
 
 func TestRestartedProverFindsOldWorkBehindAFlood(t *testing.T) {
 	d := startDispute(t)
-	d.startServices(deployment.Proposer)
-	for epoch := range protocol.Uint64(disputeEpochCount) {
+	// The backer is no vanguard, so its claims neither resolve nor close their tournaments before the prover starts.
+	backer := protocol.GenerateSigner()
+	require.NoError(t, d.DepositBond(d.ctx, backer.Address()))
+	for _, claim := range d.chain.Claims {
 		d.sealEpoch()
-		d.waitUntil(func() bool { return d.getSummary().PendingClaimCount == 3*epoch+1 })
+		propose := &protocol.Propose{Parent: claim.Parent, Checkpoints: claim.Checkpoints}
+		d.submit(backer, protocol.Submission{Propose: propose})
 		d.postWrongClaims(1, 0, 7)
 	}
 	d.postWrongClaims(600, 1, 2, 3, 4)
@@ -131,8 +134,16 @@ func TestTwoProversShareAnExecutorAndOneIsKilled(t *testing.T) {
 	d.requireSettlement(8)
 	require.True(t, d.prover.IsRunning())
 
+	// The provers pause until the wrong claims are in, so that the entry cutoff can't refuse those.
+	signalProvers := func(signal syscall.Signal) {
+		for _, process := range d.GetProcesses(deployment.Prover) {
+			process.Signal(signal)
+		}
+	}
+	signalProvers(syscall.SIGSTOP)
 	d.sealEpoch()
 	d.postWrongClaims(1, 3, 4)
+	signalProvers(syscall.SIGCONT)
 	d.prover.Kill()
 	d.requireSettlement(10)
 }

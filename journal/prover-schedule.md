@@ -125,6 +125,8 @@ the last sequence known to be covered. Nothing starts over.
 
 - A cursor lists new claims, not new backers of old ones. The oldest tournament is therefore read in full when it has no
   work left and an identity was eliminated, and once a second. It is small by then.
+- Acting on each page brought back the third counterexample above: two late identities on the first pages filled the
+  slots with validity work before the later pages showed their faults. An escalation now waits for the last page.
 - A claim lists 16 backers. One synthetic identity stands for the rest, so no backers are paged.
 - The proposer's acknowledgement now opens a dispute, so the reordered batch above had to be caught at once. A child
   counts as backed only if its sequence follows its parent's. After an accepted parent, `already_proposed` is asked again.
@@ -158,7 +160,8 @@ at half the window at the latest. Starting at once would cost an outsider S proo
 
 Two provers with 60 jobs each would fill 60 slots twice. Splitting the segments between them needs a failure detector,
 and losing one then costs another P. Instead the executors merge equal jobs, and every prover derives the same ring of
-executors for a segment. Ties between segments now depend on the reward address, not on the prover's key.
+executors for a segment. Ties between segments now depend on the reward address, not on the prover's key. In one run on
+real processes, two provers started 12 jobs each, and three executors with 4 slots computed 4 each.
 
 `job_timeout` used to cancel a job that was merely slow, for ever. Executors now report work done. A job that shows none
 for 1 s is offered to the others without being cancelled.

@@ -30,8 +30,8 @@ type ScanResult struct {
 // scanState is the progress of reading one tournament. At most one of its scans is in flight.
 type scanState struct {
 	// cursor is the sequence from which claims are still to be read, or nil.
-	cursor                   *protocol.Uint64
-	isInFlight, hasFirstPage bool
+	cursor                                *protocol.Uint64
+	isInFlight, hasFirstPage, hasLastPage bool
 	// requestMs is the arbiter time since which isActive is true.
 	requestMs protocol.Uint64
 	// rescanMs and eliminatedCount are the summary's values at the last request of a complete read.
@@ -123,6 +123,7 @@ func (s *Schedule) FinishScan(scan *Scan, result *ScanResult) {
 		return
 	}
 	d.scan.hasFirstPage = true
+	d.scan.hasLastPage = d.scan.hasLastPage || result.page.Next == nil
 	s.setRecord(d, result.record)
 	for index := range result.page.Items {
 		if claim := &result.page.Items[index]; claim.ID != d.claim.ID {

@@ -90,9 +90,12 @@ func (s *Schedule) chooseFaultSegment(d *dispute) *segment {
 	return best
 }
 
-// hasComparedInitialClaims reports whether the claims known at its first call have been compared. An escalation waits
-// for that, so that their faults get slots before arbitrary segments do.
+// hasComparedInitialClaims reports whether the claims known at its first call after a complete scan have been
+// compared. An escalation waits for that, so that their faults get slots before arbitrary segments do.
 func (d *dispute) hasComparedInitialClaims() bool {
+	if !d.scan.hasLastPage {
+		return false
+	}
 	d.initialCount = cmp.Or(d.initialCount, d.addedCount)
 	return d.comparedCount >= d.initialCount
 }
