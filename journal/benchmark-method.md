@@ -84,7 +84,7 @@ took 1,376, 2,259 and 4,847 ms with its defaults, and 499 to 598 ms with arbiter
 42 ms, because it campaigns when the leader's connections close. With a paused leader it has no such signal, and took
 520 to 783 ms.
 
-## Why there is no run on many machines
+## Why the first release had no run on many machines
 
 The largest cluster has five replicas, and fits 32 cores with its attackers. Proxies supply distance and partitions. The targets that are
 still missed (the readers' p99, large writes, 24 slots, a running replica's memory) all reproduce on one machine, so none needed more.

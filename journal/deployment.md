@@ -42,3 +42,27 @@ window account for 14 s of that. The figures below are single runs on 8 cores th
   operations guide found it.
 - **Pasted text.** Of 124 altered copies of six input files, none was misread as another value. A non-breaking space in
   an amount and a trailing space after a password were refused, and now work. An empty checkpoints file now names itself.
+
+## Changing a deployment
+
+The first layout put the only rollup node on the first host, so that host's loss was final. Now every service is spread,
+and a lost host takes seven instances with it. Replacing them by the old guide would have meant about twenty edits of
+address lists.
+
+| Option | Outcome |
+|---|---|
+| Generate every file again from the manifest | Not built: it would undo an operator's own settings, such as `hold` or an external `rollup_url` |
+| An overlay file with addresses, read after `config.toml` | Not built: an edit of `config.toml` would silently have no effect |
+| A list of the keys that hold addresses | Not built: each new key would have to be remembered there |
+| Generate the files before and after the change, and apply only the difference | Chosen. It needs no list, and a third value in the file is reported instead of overwritten |
+
+`init` prints the remaining commands, and the test of the guide runs exactly those lines. It loses and replaces all three
+hosts in 53 s on a busy machine. The old member leaves before the new one joins: the two survivors are then a majority of
+both the old and the new pinned signers, so no bridge has to be restarted in the middle.
+
+- **Wrong guess:** that `--add-node` could use the same path. A fourth pinned signer raises a bridge's majority to three
+  before the new replica votes. It still changes no other file. The first version then saw every file as edited by hand at
+  the next `--remove`, so the manifest now records that the replica is not listed yet.
+- **A sibling of the bare duration.** The check for unquoted values compared the file with an encoding of the defaults.
+  The new optional `fallback_window` is absent from that encoding, so `fallback_window = 7` would have meant 7 ns. The
+  check now walks the Go type.

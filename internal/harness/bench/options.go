@@ -145,6 +145,9 @@ func (s *Scenario) deriveDurations(floodTime time.Duration) {
 	}
 	s.ProofCost = cmp.Or(s.ProofCost, max(minProofCost, s.FloodLead+s.FloodLead/4))
 	catchUp := catchUpPerCheckpoint * time.Duration(s.Depth*s.Segments)
+	if s.RestartAgents { // No agent runs until the descendants are posted.
+		catchUp += uncalibratedCost * time.Duration(s.Descendants)
+	}
 	s.Window = cmp.Or(s.Window, (minWindow + s.FloodLead + catchUp).Round(time.Second))
 }
 

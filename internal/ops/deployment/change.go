@@ -42,6 +42,7 @@ func (d *Deployment) addNode(host string, isNonVoting bool) (*Instance, error) {
 	}
 	instance := d.appendInstance(Node, host)
 	instance.IsNonVoting = isNonVoting
+	instance.IsUnlisted = true
 	if err := d.generateInstances([]*Instance{instance}); err != nil {
 		return nil, err
 	}
@@ -126,6 +127,9 @@ func (d *Deployment) applyChange(previous *Deployment, added []*Instance) (*Chan
 	change := &Change{Added: added, Removed: d.RetiredInstances[len(previous.RetiredInstances):]}
 	if err := d.updateConfigs(previous, change); err != nil {
 		return nil, err
+	}
+	for _, instance := range d.Instances {
+		instance.IsUnlisted = false
 	}
 	for _, instance := range change.Removed {
 		if err := d.moveRetiredDirectory(instance); err != nil {

@@ -110,6 +110,19 @@ func TestAddedExecutorDoesNotOverwriteAnOperatorsList(t *testing.T) {
 	require.NoError(t, EditConfig(provers[1], func(c *prover.Config) { assert.Contains(t, c.Executors, added.PeerAddress) }))
 }
 
+func TestRemovingAReplicaListsItsSuccessor(t *testing.T) {
+	d := createOnThreeHosts(t)
+	added, err := d.AddNode("d.example")
+	require.NoError(t, err)
+	change, err := d.RemoveInstance("node-1")
+	require.NoError(t, err)
+	assert.Empty(t, change.Conflicts)
+	network, err := config.LoadNetwork(d.Directory)
+	require.NoError(t, err)
+	assert.Len(t, network.Signers, 3)
+	assert.Contains(t, network.Signers, added.Signer)
+}
+
 func TestNonVotingReplicaIsNoSigner(t *testing.T) {
 	d := createOnThreeHosts(t)
 	added, err := d.AddNonVotingNode("d.example")

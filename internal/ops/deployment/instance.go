@@ -51,6 +51,8 @@ type Instance struct {
 	Signer protocol.Address `json:"signer,omitzero"`
 	// IsNonVoting marks a replica that only serves public traffic.
 	IsNonVoting bool `json:"nonVoting,omitzero"`
+	// IsUnlisted marks a replica from AddNode that the other instances' files do not name yet.
+	IsUnlisted bool `json:"unlisted,omitzero"`
 	// Each address is host:port, or empty if the service has no such listener.
 	// RPCAddress serves the public, and PeerAddress serves gRPC with mutual TLS.
 	RPCAddress     string `json:"rpcAddress,omitzero"`

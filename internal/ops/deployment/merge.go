@@ -37,6 +37,8 @@ func loadTemplates(instance *Instance) (Templates, error) {
 
 // updateConfigs brings network.toml, and the configuration of each instance that previous also has, up to date.
 func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
+	listed := previous.clone()
+	listed.Instances = slices.DeleteFunc(listed.Instances, func(instance *Instance) bool { return instance.IsUnlisted })
 	for _, instance := range d.Instances {
 		index := slices.IndexFunc(previous.Instances, func(other *Instance) bool { return other.Name == instance.Name })
 		if index < 0 {
@@ -44,7 +46,11 @@ func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
 		}
 		templates := newTemplates()
 		merged := templates.getConfig(instance.Service)
-		before := previous.buildConfig(previous.Instances[index], newTemplates())
+		origin := listed
+		if instance.IsUnlisted {
+			origin = previous
+		}
+		before := origin.buildConfig(previous.Instances[index], newTemplates())
 		after := d.buildConfig(instance, newTemplates())
 		save := func() error { return instance.saveConfig(merged) }
 		if err := d.mergeFile(instance.GetConfigPath(), before, after, merged, save, change); err != nil {
@@ -53,7 +59,7 @@ func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
 	}
 	var merged config.Network
 	save := func() error { return d.saveNetwork(merged) }
-	return d.mergeFile(d.GetNetworkPath(), previous.GetNetwork(), d.GetNetwork(), &merged, save, change)
+	return d.mergeFile(d.GetNetworkPath(), listed.GetNetwork(), d.GetNetwork(), &merged, save, change)
 }
 
 // mergeFile applies the difference between two generated values to a file, so that an operator's own settings survive.
