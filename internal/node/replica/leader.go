@@ -56,9 +56,8 @@ func (l *leadership) appendLeaderEntries() {
 		l.clock = newClock(uptime, committed)
 		l.stamped = committed
 	}
-	if l.hashes.hasHashMismatch.Load() || l.resources.disk.checkDisk(uptime) != nil {
-		// Entries can still commit although no replica may be accepting submissions, so none may advance a window.
-		l.clock.skip(uptime)
+	if l.hashes.hasHashMismatch.Load() {
+		l.clock.skip(uptime) // No majority serves clients, so no entry may advance a challenge window.
 	} else {
 		l.clock.advance(uptime, committed)
 	}
