@@ -52,4 +52,7 @@ func (l *Log) ListCompactedSegments() ([]uint64, error) {
 }
 
 // RemoveSegment deletes a segment that ListCompactedSegments has returned.
-func (l *Log) RemoveSegment(number uint64) error { return l.fs.Remove(l.getSegmentPath(number)) }
+func (l *Log) RemoveSegment(number uint64) error {
+	l.replaceIdleReader(nil)
+	return l.fs.Remove(l.getSegmentPath(number))
+}

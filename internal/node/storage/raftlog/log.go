@@ -5,9 +5,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -43,6 +43,9 @@ type Log struct {
 	boundsMutex sync.Mutex
 	boundsFile  vfs.File
 	bounds      logBounds
+
+	// idleReader is the segment that was read last. A goroutine takes it out while it reads.
+	idleReader atomic.Pointer[segmentReader]
 
 	mutex               sync.Mutex
 	baseIndex, baseTerm uint64
@@ -163,21 +166,6 @@ func (l *Log) loadEntry(found location) (*raftpb.Entry, error) {
 	return decoded.toEntry(), err
 }
 
-// ReadExtent returns a byte range, which can be in a compacted segment.
-func (l *Log) ReadExtent(source Extent) ([]byte, error) {
-	file, err := l.fs.Open(l.getSegmentPath(source.Segment))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", record.ErrDamaged, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data := make([]byte, source.Size)
-	_, err = file.ReadAt(data, int64(source.Offset))
-	return data, record.ClassifyReadError(err)
-}
-
 // addLocation makes added the last entry of the log, at index.
 func (l *Log) addLocation(index uint64, added location) {
 	for l.getLastIndex() >= index {
@@ -205,6 +193,7 @@ func (l *Log) evict(position int) {
 
 // Close closes the files.
 func (l *Log) Close() (err error) {
+	l.replaceIdleReader(nil)
 	for _, file := range []vfs.File{l.active, l.boundsFile} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
