@@ -36,8 +36,11 @@ func (a *optimismAPI) OutputAtBlock(number protocol.Uint64) (*opstack.Output, er
 }
 
 func newBlockRef(block *chain.Block) (ref opstack.L2BlockRef) {
-	ref.Hash, ref.ParentHash = block.Hash, block.ParentHash
-	ref.Number, ref.SequenceNumber, ref.Timestamp = uint64(block.Number), uint64(block.Number), block.NewHeader().Time
+	ref.Hash = block.Hash
+	ref.ParentHash = block.ParentHash
+	ref.Number = uint64(block.Number)
+	ref.SequenceNumber = uint64(block.Number)
+	ref.Timestamp = block.NewHeader().Time
 	return ref
 }
 

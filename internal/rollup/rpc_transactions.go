@@ -66,8 +66,12 @@ func (i *inclusion) formatReceipt() (jsonObject, error) {
 	}
 	if i.Withdrawal != nil {
 		log := i.Withdrawal.NewLog()
-		log.BlockNumber, log.BlockTimestamp, log.BlockHash = uint64(i.BlockNumber), uint64(i.BlockNumber), i.BlockHash
-		log.TxHash, log.TxIndex, log.Index = receipt.TxHash, i.Index, i.LogIndex
+		log.BlockNumber = uint64(i.BlockNumber)
+		log.BlockTimestamp = uint64(i.BlockNumber)
+		log.BlockHash = i.BlockHash
+		log.TxHash = receipt.TxHash
+		log.TxIndex = i.Index
+		log.Index = i.LogIndex
 		receipt.Logs = append(receipt.Logs, log)
 	}
 	receipt.Bloom = types.CreateBloom(receipt)

@@ -20,7 +20,8 @@ func (c *ChainConfig) generateTransfers(buffer chain.Transfers, block protocol.U
 	accountCount := uint64(c.Accounts)
 	transfers := slices.Grow(buffer[:0], c.TransfersPerBlock*chain.TransferSize)
 	for range c.TransfersPerBlock {
-		sender, recipient := random.Uint64(), random.Uint64()
+		sender := random.Uint64()
+		recipient := random.Uint64()
 		transfers = transfers.Append(selectAccount(sender, accountCount), selectAccount(recipient, accountCount), uint32(sender>>48)+1)
 	}
 	return transfers

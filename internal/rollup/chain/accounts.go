@@ -39,7 +39,8 @@ func (s *nodeStore) updateAccount(root *protocol.Hash, address protocol.Address,
 
 // ProveAccount returns an account and some of its storage slots at block, with their Merkle proofs.
 func ProveAccount(load NodeLoader, block *Block, address protocol.Address, slots []protocol.Hash) (*opstack.AccountProof, error) {
-	nodes, stateRoot := newNodeStore(load), block.AccountsRoot
+	nodes := newNodeStore(load)
+	stateRoot := block.AccountsRoot
 	if err := nodes.setValue(&stateRoot, LedgerAddress[:], newLedgerAccount(block.LedgerRoot)); err != nil {
 		return nil, err
 	}

@@ -72,7 +72,8 @@ func (s *nodeStore) setValue(root *protocol.Hash, key []byte, value any) error {
 		return err
 	}
 	var changes *trienode.NodeSet
-	if *root, changes = tree.Commit(false); changes != nil {
+	*root, changes = tree.Commit(false)
+	if changes != nil {
 		for _, node := range changes.Nodes {
 			if !node.IsDeleted() {
 				s.added[node.Hash] = node.Blob

@@ -30,13 +30,16 @@ type State struct {
 
 // NewGenesisState returns the state at block 0: a ledger of accountCount accounts, and userBalance for each of users.
 func NewGenesisState(load NodeLoader, accountCount int, users []protocol.Address, userBalance protocol.Amount) (*State, error) {
-	nodes, accountsRoot := newNodeStore(load), types.EmptyRootHash
-	account, balance := types.NewEmptyStateAccount(), userBalance.Bytes()
+	nodes := newNodeStore(load)
+	accountsRoot := types.EmptyRootHash
+	account := types.NewEmptyStateAccount()
+	balance := userBalance.Bytes()
 	account.Balance.SetBytes(balance[:])
 	var supply protocol.Amount
 	for _, user := range users {
 		var overflow bool
-		if supply, overflow = supply.Add(userBalance); overflow {
+		supply, overflow = supply.Add(userBalance)
+		if overflow {
 			return nil, fmt.Errorf("%d balances of %s overflow a uint256", len(users), userBalance)
 		}
 		if err := nodes.setValue(&accountsRoot, user[:], account); err != nil {
@@ -116,7 +119,9 @@ func (s *State) setAccountsRoot(root protocol.Hash) error {
 	if err != nil {
 		return err
 	}
-	s.accountsRoot, s.withdrawalsRoot, s.stateTrie = root, messagePasser.Root, stateTrie
+	s.accountsRoot = root
+	s.withdrawalsRoot = messagePasser.Root
+	s.stateTrie = stateTrie
 	return nil
 }
 

@@ -59,7 +59,8 @@ func NewMessage(transaction *types.Transaction, chainID protocol.Uint64) (*Messa
 }
 
 func checkTransaction(transaction *types.Transaction) error {
-	recipient, value := transaction.To(), transaction.Value()
+	recipient := transaction.To()
+	value := transaction.Value()
 	switch {
 	case transaction.Size() > MaxTransactionSize:
 		return fmt.Errorf("size is %d bytes, limit %d", transaction.Size(), MaxTransactionSize)

@@ -53,7 +53,8 @@ func (w *Witness) CollectNodes(load NodeLoader, chainID protocol.Uint64) error {
 	nodes := newNodeStore(nil)
 	nodes.load = func(hash protocol.Hash) ([]byte, error) {
 		node, err := load(hash)
-		nodes.added[hash], w.Nodes = node, append(w.Nodes, node)
+		nodes.added[hash] = node
+		w.Nodes = append(w.Nodes, node)
 		return node, err
 	}
 	// Neither the ledger's content nor block boundaries affect which nodes are read.

@@ -79,6 +79,7 @@ func (s *simulation) injectFault(backups map[string]content) {
 		if !hasBackup || s.drawIndex(2) == 0 {
 			restored = s.newEmptyContent(name)
 		}
+		s.setNetwork(2, 20*time.Millisecond) // The node may now reach only members that have missed its last states.
 		s.startNode(name, restored)
 	case 5:
 		target := s.getProcess(name)

@@ -145,7 +145,8 @@ func (b *benchmark) measureWork(work func() error) (ProofReport, error) {
 // prepareJob returns the job for the segment that holds block, and the node's checkpoint after that segment.
 func (b *benchmark) prepareJob(ctx context.Context, block protocol.Uint64) (executor.Job, protocol.Hash, error) {
 	domain := b.network.Domain
-	epoch, segment := domain.EpochOfBlock(block), (block-1)%domain.BlocksPerEpoch/domain.BlocksPerSegment
+	epoch := domain.EpochOfBlock(block)
+	segment := (block-1)%domain.BlocksPerEpoch/domain.BlocksPerSegment
 	seals, sealErr := b.client.GetSeals(ctx, epoch, 1)
 	parentRoot, rootErr := b.client.GetEpochRoot(ctx, epoch-1)
 	checkpoints, checkpointErr := b.client.GetCheckpoints(ctx, epoch, 1)

@@ -81,7 +81,8 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	if err != nil {
 		return report, err
 	}
-	if b.client, err = opstack.NewClient(b.node.GetRPCURL(), &network.Domain.Genesis); err != nil {
+	b.client, err = opstack.NewClient(b.node.GetRPCURL(), &network.Domain.Genesis)
+	if err != nil {
 		return report, err
 	}
 	defer b.client.Close()
@@ -125,7 +126,8 @@ func (b *benchmark) measureNode(ctx context.Context, report *Report, transfersPe
 	start = time.Now()
 	b.node.Kill()
 	err := b.network.Start(ctx, deployment.Rollup)
-	report.RestartMs, report.DiskBytes = measure.ToMilliseconds(time.Since(start)), measure.ReadDiskBytes(b.node.GetDataDirectory())
+	report.RestartMs = measure.ToMilliseconds(time.Since(start))
+	report.DiskBytes = measure.ReadDiskBytes(b.node.GetDataDirectory())
 	return err
 }
 
