@@ -40,6 +40,11 @@ untrusted member now waits for all its configured peers.
 
 `TestRandomFaultsNeverChangeACommittedBlock` runs 3 to 5 logs on a simulated clock with partitions, delays, crashes that drop
 unsynced writes, wiped and restored disks, promotions and membership changes. 400 seeds (`-seeds 400`) passed.
+Its first version also passed 12 seeds with a build in which untrusted nodes vote, because a restored node nearly always reached a current
+member. A restore now comes with a partition, and that build fails 11 of 60 seeds.
+
+The fault harness found a delay that these tests missed. A node checked each seal with a call of its own, so with replicas 80 ms apart and
+20 epochs a second it never caught up, and sealing stood still for 16 s. It now reads a page of epochs in each round.
 
 Each batch now takes two syncs instead of one. One full-size node produced 1.69-1.80 million tx/s, against 1.47-1.55 million at
 41e9406, in the runs of [rollup-witnesses.md](rollup-witnesses.md). We expected a small loss, and did not look for the gain's cause.

@@ -2,12 +2,14 @@ package rollup_test
 
 import (
 	"context"
+	"net/url"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup"
@@ -52,6 +54,34 @@ func TestSealingContinuesAfterTheSequencerIsLost(t *testing.T) {
 	g.requireHistory(a, b, c)
 }
 
+// With one round trip for each epoch, the follower would need 200 s to check the backlog.
+func TestDistantFollowerChecksABacklogAndTakesOverSealing(t *testing.T) {
+	t.Parallel()
+	first := rolluptest.NewNode(t, setEpochShape(1, 1))
+	first.Config.EpochLimit = 1000
+	first.Config.RetainedEpochs = 2000
+	server := attachArbiter(t, first)
+	g := newGroup(t, first, 1)
+	g.startReady(g.members...)
+	waitForSeal(t, server, 1000)
+	address, err := url.Parse(server.URL)
+	require.NoError(t, err)
+	proxy, err := tcpproxy.Listen("127.0.0.1:0", address.Host)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = proxy.Close() })
+	proxy.SetDelay(100 * time.Millisecond)
+	address.Host = proxy.Address()
+	follower := g.addFollower()
+	follower.Config.EpochLimit = 1001
+	follower.Config.Sequencer = &rollup.SequencerConfig{Endpoints: []string{address.String()}, Key: first.Config.Sequencer.Key}
+	g.members[0].stop()
+	first.Config.Sequencer = nil
+	g.startReady(g.members...)
+	g.changeMembers(follower, inputlog.MemberChange{Name: follower.name, Address: follower.Config.Replication.Listen})
+	g.promoteNode(follower, inputlog.Promotion{})
+	waitForSeal(t, server, 1001)
+}
+
 func TestSequencerWithoutMajorityAcknowledgesAndFinalizesNothing(t *testing.T) {
 	g, a, b, c := startGroup(t)
 	g.promoteNode(a, inputlog.Promotion{})
@@ -70,6 +100,7 @@ func TestSequencerWithoutMajorityAcknowledgesAndFinalizesNothing(t *testing.T) {
 
 // Only a and b have the last withdrawal. If b counted after the loss of its directory, b and c would drop it.
 func TestEmptyOrOldDirectoryCountsTowardNoMajority(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"empty", "old"} {
 		t.Run(name, func(t *testing.T) {
 			g, a, b, c := startGroup(t)

@@ -22,8 +22,9 @@ const (
 	// A round that exceeds its timeout makes the node report that it is not ready, and doubles the next timeout.
 	minRoundTimeout = 5 * time.Second
 	maxRoundTimeout = time.Hour
-	// maxEpochsPerRound bounds the seals that one round sends or checks.
-	maxEpochsPerRound = 64
+	// A round sends its seals in one pipelined submission and checks one page, so its round trips don't grow with them.
+	maxSealsPerRound  = 64
+	maxChecksPerRound = 500
 )
 
 // sealer checks the store against the arbiter's seals, sends the missing seals, and limits production to the epochs
@@ -179,7 +180,7 @@ func (s *sealer) sendSeals(ctx context.Context, lastEpoch protocol.Uint64) error
 		return nil
 	}
 	var submissions []*protocol.Submission
-	for epoch := s.sealedEpoch + 1; epoch <= min(lastEpoch, s.sealedEpoch+maxEpochsPerRound); epoch++ {
+	for epoch := s.sealedEpoch + 1; epoch <= min(lastEpoch, s.sealedEpoch+maxSealsPerRound); epoch++ {
 		seal, err := s.store.getSeal(epoch)
 		if err != nil {
 			return err

@@ -10,7 +10,8 @@ import (
 // checkSeals returns an ErrChainMismatch if the chain contradicts a seal or ends before the last one. Such a chain was
 // wiped, rolled back or built apart, and would get different blocks for epochs that are already sealed.
 func (s *sealer) checkSeals(ctx context.Context) error {
-	if sealedBlock := s.domain.EpochEndBlock(s.sealedEpoch); s.sealedEpoch > 0 && s.log.GetView().CommittedBlock < sealedBlock {
+	sealedBlock := s.domain.EpochEndBlock(s.sealedEpoch)
+	if s.sealedEpoch > 0 && s.log.GetView().CommittedBlock < sealedBlock {
 		leader, err := s.log.FindLeader(ctx)
 		if err != nil {
 			return err
@@ -20,25 +21,30 @@ func (s *sealer) checkSeals(ctx context.Context) error {
 				ErrChainMismatch, s.sealedEpoch, sealedBlock, leader.CommittedBlock)
 		}
 	}
-	lastEpoch := min(s.sealedEpoch, s.store.getCompletedEpoch(), s.checkedEpoch+maxEpochsPerRound)
-	for ; s.checkedEpoch < lastEpoch; s.checkedEpoch++ {
-		if err := s.checkSeal(ctx, s.checkedEpoch+1); err != nil {
+	lastEpoch := min(s.sealedEpoch, s.store.getCompletedEpoch())
+	if s.checkedEpoch >= lastEpoch {
+		return nil
+	}
+	page, err := s.arbiter.GetEpochs(ctx, s.checkedEpoch+1, int(min(lastEpoch-s.checkedEpoch, maxChecksPerRound)))
+	if err != nil {
+		return err
+	}
+	for _, sealed := range page.Items {
+		if err := s.checkSeal(sealed); err != nil {
 			return err
 		}
+		s.checkedEpoch = sealed.Epoch
 	}
 	return nil
 }
 
-func (s *sealer) checkSeal(ctx context.Context, epoch protocol.Uint64) error {
+func (s *sealer) checkSeal(sealed protocol.Epoch) error {
+	epoch := sealed.Epoch
 	seal, err := s.store.getSeal(epoch)
 	if err != nil {
 		return err
 	}
 	block, err := s.store.getBlock(s.domain.EpochEndBlock(epoch))
-	if err != nil {
-		return err
-	}
-	sealed, err := s.arbiter.GetEpoch(ctx, epoch)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ func submitSigned(t *testing.T, server *nodetest.Server, signer *protocol.Signer
 }
 
 func TestSealerSendsBacklogAndResumes(t *testing.T) {
+	t.Parallel()
 	node := rolluptest.NewNode(t)
 	node.Config.EpochLimit = 100
 	server := attachArbiter(t, node)
@@ -58,6 +59,7 @@ func TestSealerSendsBacklogAndResumes(t *testing.T) {
 }
 
 func TestOnlyResolvedEpochsArePruned(t *testing.T) {
+	t.Parallel()
 	const retainedEpochs = 20
 	node := newPacedNode(t)
 	node.Config.RetainedEpochs = retainedEpochs
@@ -87,6 +89,7 @@ func TestOnlyResolvedEpochsArePruned(t *testing.T) {
 }
 
 func TestSealerFollowsAChangeOfKey(t *testing.T) {
+	t.Parallel()
 	node := rolluptest.NewGovernedNode(t)
 	node.Config.EpochLimit = 0
 	node.Config.RetainedEpochs = 10_000
@@ -110,6 +113,7 @@ func TestSealerFollowsAChangeOfKey(t *testing.T) {
 }
 
 func TestSealerStopsOnAnotherChain(t *testing.T) {
+	t.Parallel()
 	node := rolluptest.NewNode(t)
 	server := attachArbiter(t, node)
 	requireMismatch := func(settings rollup.Config) {

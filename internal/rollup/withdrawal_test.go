@@ -130,6 +130,7 @@ func TestOneOfConcurrentTransactionsWithEqualNoncesIsIncluded(t *testing.T) {
 
 // Each round drops the unsynced writes of a running node, which loses more than SIGKILL does.
 func TestPowerLossKeepsServedBlocksAndAcknowledgedWithdrawals(t *testing.T) {
+	t.Parallel()
 	node, fs, random := newPacedNode(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 	node.Run = func(ctx context.Context, settings rollup.Config, runtime *service.Runtime) error {
 		return rollup.RunNode(ctx, &settings, runtime, fs)
