@@ -16,7 +16,8 @@ type L1Certifier interface {
 
 func init() {
 	registerMethods(
-		newLocalQuery("arbiter_getSignerChanges", admission.KindLookup, getSignerChanges),
+		// A relayer reads the signer changes before every root, so they share the root's queue.
+		newLocalQuery("arbiter_getSignerChanges", admission.KindStatus, getSignerChanges),
 		newCertificateQuery("arbiter_getPayoutCertificate", getPayoutCertificate),
 	)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"arbiter/protocol"
@@ -17,9 +18,9 @@ import (
 // nodeConfig closes the peer-to-peer port, for which geth has no flag.
 const nodeConfig = "[Node.P2P]\nListenAddr = \"\"\n"
 
-// With stateScheme, an archive node writes the state of every block. Otherwise a killed geth returns to a much earlier
-// block, and loses finalized deposits.
-const stateScheme = "--state.scheme=hash"
+// storageFlags make geth hand each block and its state to the kernel at once. By default it keeps recent ones in
+// memory, and loses finalized deposits if it is killed.
+var storageFlags = []string{"--db.engine=leveldb", "--state.scheme=hash", "--gcmode=archive"}
 
 // Node describes one geth process. Its data directory survives restarts.
 type Node struct {
@@ -49,8 +50,8 @@ func (n Node) Initialize(ctx context.Context, accounts ...protocol.Address) erro
 	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, n.Binary, "init", stateScheme, "--datadir", n.getDataDirectory(), genesisPath)
-	output, err := command.CombinedOutput()
+	arguments := slices.Concat(storageFlags, []string{"--datadir", n.getDataDirectory(), "init", genesisPath})
+	output, err := exec.CommandContext(ctx, n.Binary, arguments...).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("geth init: %w\n%s", err, output)
 	}
@@ -59,13 +60,14 @@ func (n Node) Initialize(ctx context.Context, accounts ...protocol.Address) erro
 
 // GetCommand returns the command line. The process listens only on loopback, and contacts no other host.
 func (n Node) GetCommand() []string {
-	return []string{
+	command := []string{
 		n.Binary, "--config", n.getConfigPath(), "--datadir", n.getDataDirectory(), "--ipcpath", n.IPCPath,
-		"--networkid", strconv.Itoa(ChainID), "--syncmode", "full", "--cache", "64", stateScheme, "--gcmode=archive",
+		"--networkid", strconv.Itoa(ChainID), "--syncmode", "full", "--cache", "64",
 		"--nodiscover", "--maxpeers", "0", "--nat", "none", "--authrpc.port", "0",
 		"--http", "--http.addr", "127.0.0.1", "--http.port", strconv.Itoa(n.Port),
 		"--http.api", "eth,net,txpool,web3",
 	}
+	return append(command, storageFlags...)
 }
 
 func (n Node) getConfigPath() string { return filepath.Join(n.Directory, "config.toml") }
