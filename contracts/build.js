@@ -57,7 +57,8 @@ function* extractOpStackContracts() {
     yield [`${directory}/${name}.json`, encodeArtifact(abi, bytecode.object)];
   }
   // This is runtime code, for the genesis of the devnet's L1.
-  const [, multicall] = readText(`${opStackPackage}/src/libraries/Preinstalls.sol`).match(/MultiCall3Code =\s+hex"(\w+)"/);
+  const preinstalls = readText(`${opStackPackage}/src/libraries/Preinstalls.sol`);
+  const [, multicall] = preinstalls.match(/MultiCall3Code =\s+hex"(\w+)"/);
   yield [`${directory}/Multicall3.json`, encodeArtifact([], `0x${multicall}`)];
 }
 

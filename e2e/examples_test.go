@@ -34,7 +34,8 @@ func TestNodeExamples(t *testing.T) {
 
 	output, err := h.runExample("propose.js")
 	require.NoError(t, err, output)
-	require.Equal(t, h.Domain.Bond, h.waitForBridge(func(status bridge.Status) bool { return status.PayoutCount > 0 }).Paid)
+	require.Equal(t, h.Domain.Bond,
+		h.waitForBridge(func(status bridge.Status) bool { return status.PayoutCount > 0 }).Paid)
 
 	output, err = h.runExample("withdraw.js")
 	require.NoError(t, err, output)

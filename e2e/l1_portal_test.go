@@ -171,7 +171,8 @@ func TestL1MonitorPausesThePortalUntilASuccessorTakesItOver(t *testing.T) {
 	require.NoError(t, h.DepositBond(h.ctx, stolenKey.Address()))
 	require.False(t, runClientCommand[struct{ Paused bool }](h.harness, "l1", "status").Paused)
 	h.waitForEvent(protocol.EventSealed, 1)
-	wrong := &protocol.Propose{Parent: h.Domain.GenesisHash, Checkpoints: make([]protocol.Hash, h.Domain.SegmentCount())}
+	wrong := &protocol.Propose{Parent: h.Domain.GenesisHash,
+		Checkpoints: make([]protocol.Hash, h.Domain.SegmentCount())}
 	_, err = h.Client.SignAndSubmit(h.ctx, stolenKey, &protocol.Submission{Propose: wrong})
 	require.NoError(t, err)
 	h.waitUntilPortalIsPaused()

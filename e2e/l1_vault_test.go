@@ -47,7 +47,8 @@ func (h *l1Harness) startFaultyL1Node(replica *devnet.Process) *faultyL1Node {
 		case faults.finalizesAtOnce.Load():
 			return forward(bytes.ReplaceAll(request, []byte("finalized"), []byte("latest")))
 		case faults.redirectsDeposits.Load():
-			return bytes.ReplaceAll(forward(request), []byte(depositorAccount.Hex()[2:]), []byte(attackerAccount.Hex()[2:]))
+			return bytes.ReplaceAll(forward(request), []byte(depositorAccount.Hex()[2:]),
+				[]byte(attackerAccount.Hex()[2:]))
 		}
 		return forward(request)
 	})
@@ -172,7 +173,8 @@ func TestL1RestoreTakesLostPayoutsFromTheVault(t *testing.T) {
 	require.Zero(t, report.Source.PayoutCount)
 	require.EqualValues(t, 4, report.Restored.PayoutCount)
 
-	require.NoError(t, deployment.EditConfig(successor.Instance, func(c *node.Config) { c.RPCListen = lost.RPCAddress }))
+	require.NoError(t,
+		deployment.EditConfig(successor.Instance, func(c *node.Config) { c.RPCListen = lost.RPCAddress }))
 	require.NoError(t, successor.Start())
 	require.NoError(t, h.DepositBond(h.ctx, lateDepositor.Address()), "its deposit is read from L1 again")
 	require.Equal(t, protocol.ReasonNoBalance, protocol.GetReason(h.withdrawBond(withdrawer)))

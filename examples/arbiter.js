@@ -64,19 +64,24 @@ export class Arbiter {
   async verifyCertificate(root) {
     const recovered = await Promise.all(
       root.signatures.map((signature) =>
-        recoverTypedDataAddress({ domain: this.domain, types, primaryType: "Root", message: root, signature }).catch(() => null),
+        recoverTypedDataAddress({ domain: this.domain, types, primaryType: "Root", message: root, signature }).catch(
+          () => null,
+        ),
       ),
     );
     const signerCount = this.signers.filter((signer) => recovered.includes(signer)).length;
     if (2 * signerCount <= this.signers.length) {
-      throw new Error(`epoch ${BigInt(root.epoch)} is signed by ${signerCount} of ${this.signers.length} pinned signers`);
+      throw new Error(
+        `epoch ${BigInt(root.epoch)} is signed by ${signerCount} of ${this.signers.length} pinned signers`,
+      );
     }
   }
 
   /** Waits until the epoch has resolved, and returns its verified root. */
   async waitForRoot(epoch) {
     const root = await waitUntil(() => this.callMethod("getRoot", epoch));
-    if (BigInt(root.epoch) !== epoch) throw new Error(`received the root of epoch ${BigInt(root.epoch)}, expected ${epoch}`);
+    if (BigInt(root.epoch) !== epoch)
+      throw new Error(`received the root of epoch ${BigInt(root.epoch)}, expected ${epoch}`);
     await this.verifyCertificate(root);
     return root;
   }
@@ -97,7 +102,12 @@ export class Arbiter {
 
   async #signAndSubmit(account, primaryType, fields, body) {
     const sender = account.address;
-    const signature = await account.signTypedData({ domain: this.domain, types, primaryType, message: { sender, ...fields } });
+    const signature = await account.signTypedData({
+      domain: this.domain,
+      types,
+      primaryType,
+      message: { sender, ...fields },
+    });
     return this.callMethod("submit", { sender, signature, ...body });
   }
 }

@@ -16,7 +16,10 @@ const descriptor = JSON.parse(readFileSync(descriptorPath, "utf8"));
 const { l1 } = descriptor;
 
 export const arbiterUrl = descriptor.replicas[0].rpcUrl;
-export const { genesis, genesisHash } = await callMethod(createClient({ transport: http(arbiterUrl) }), "arbiter_getConfig");
+export const { genesis, genesisHash } = await callMethod(
+  createClient({ transport: http(arbiterUrl) }),
+  "arbiter_getConfig",
+);
 
 const chain = defineChain({
   ...chainConfig,
@@ -69,7 +72,8 @@ function loadAccount({ keystore, passwordFile }) {
   const password = readFileSync(passwordFile, "utf8").split("\n")[0];
   const key = scryptSync(password, Buffer.from(salt, "hex"), dklen, { N: n, r, p, maxmem: 256 * n * r });
   const encrypted = Buffer.from(ciphertext, "hex");
-  if (keccak256(concat([key.subarray(16), encrypted])) !== `0x${mac}`) throw new Error(`${passwordFile} does not decrypt ${keystore}`);
+  if (keccak256(concat([key.subarray(16), encrypted])) !== `0x${mac}`)
+    throw new Error(`${passwordFile} does not decrypt ${keystore}`);
   const decipher = createDecipheriv("aes-128-ctr", key.subarray(0, 16), Buffer.from(cipherparams.iv, "hex"));
   return privateKeyToAccount(toHex(decipher.update(encrypted)));
 }

@@ -8,7 +8,10 @@ import { arbiter, bridge, rollup, user } from "./devnet.js";
 
 const client = rollup.extend(publicActionsL2()).extend(walletActionsL2());
 
-const hash = await client.initiateWithdrawal({ account: user, request: { to: user.address, value: parseGwei("1000"), gas: 21_000n } });
+const hash = await client.initiateWithdrawal({
+  account: user,
+  request: { to: user.address, value: parseGwei("1000"), gas: 21_000n },
+});
 const receipt = await client.waitForTransactionReceipt({ hash });
 const [withdrawal] = getWithdrawals(receipt);
 const epoch = BigInt((await arbiter.callMethod("getRootForBlock", receipt.blockNumber)).epoch);

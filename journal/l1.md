@@ -67,4 +67,7 @@ The payout chain makes each payout happen once, but a cluster that forgets one c
 with `testing_commitBlockV1` and forkchoice updates, as the tests do. Timestamps start at 0, so the 20 deployment blocks
 need not take a second each. The devnet is ready 5 s after it starts geth.
 
+A killed geth must not lose a credited deposit. Archive mode seemed enough, but with Pebble, which geth doesn't sync, a test
+with three kills lost a block in 9 of 30 runs. With LevelDB it did in 0 of 40.
+
 The first version built geth from a module in `tools/`, which a released binary doesn't have. The module's two files are now embedded.

@@ -20,7 +20,9 @@ func newAuditCommand() *cli.Command {
 	flags := cliutil.NewClientFlags(
 		newRollupURLFlag(),
 		newL1URLFlag(),
-		&cli.BoolFlag{Name: "no-rollup", Usage: "report the roots as unverified instead of comparing them with the rollup"},
+		&cli.BoolFlag{
+			Name: "no-rollup", Usage: "report the roots as unverified instead of comparing them with the rollup",
+		},
 	)
 	return &cli.Command{
 		Name:        "audit",
@@ -34,7 +36,8 @@ func newAuditCommand() *cli.Command {
 			} else if err != nil {
 				return err
 			}
-			return errors.Join(err, cliutil.Print(command, report, func(table *cliutil.Table) { addAuditRows(table, &report) }))
+			return errors.Join(err,
+				cliutil.Print(command, report, func(table *cliutil.Table) { addAuditRows(table, &report) }))
 		}),
 	}
 }
@@ -50,7 +53,8 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 		network.Signers = reported.Signers
 	}
 	endpoints := connect.Endpoints{ArbiterURLs: network.ArbiterURLs, ArbiterCA: network.ArbiterCA}
-	source, err := endpoints.NewClient(client.Options{GenesisHash: domain.GenesisHash, SkipCertificateVerification: true})
+	source, err := endpoints.NewClient(client.Options{GenesisHash: domain.GenesisHash,
+		SkipCertificateVerification: true})
 	if err != nil {
 		return audit.Report{}, err
 	}

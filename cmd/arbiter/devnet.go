@@ -16,12 +16,17 @@ func newDevnetCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "devnet",
 		Usage: "run a whole deployment on this machine, under a small Sybil attack",
-		Description: "Starts every service as its own process on free loopback ports, and prints each elimination and resolved epoch.\n" +
+		Description: "Starts every service as its own process on free loopback ports, " +
+			"and prints each elimination and resolved epoch.\n" +
 			"DIR/devnet.json lists the processes once they are ready. A resumed DIR keeps its own parameters.",
 		Flags: append([]cli.Flag{
-			&cli.StringFlag{Name: "data-dir", Usage: "`DIR` to create or resume", DefaultText: "temporary", TakesFile: true},
+			&cli.StringFlag{
+				Name: "data-dir", Usage: "`DIR` to create or resume", DefaultText: "temporary", TakesFile: true,
+			},
 			&cli.Uint64Flag{Name: "epochs", Usage: "exit after `N` more epochs have resolved", DefaultText: "no limit"},
-			&cli.StringFlag{Name: "attack", Usage: "`KIND` of attack: sybil or none", Value: "sybil", Validator: checkAttack},
+			&cli.StringFlag{
+				Name: "attack", Usage: "`KIND` of attack: sybil or none", Value: "sybil", Validator: checkAttack,
+			},
 			&cli.BoolFlag{Name: "l1", Usage: "settle to a local geth, with the OP Stack's portal and a bond vault"},
 			&cli.StringFlag{
 				Name: "geth", Usage: "`PATH` of the geth for --l1", DefaultText: "built once", TakesFile: true,

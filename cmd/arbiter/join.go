@@ -21,7 +21,7 @@ func newJoinCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "join",
 		Usage: "write the configuration of an outside prover, from a deployment's network.toml",
-		Description: "The prover stakes its bond on the roots of its rollup nodes, so pass your own as --rollup-url.\n" +
+		Description: "The prover stakes its bond on its rollup nodes' roots, so pass your own as --rollup-url.\n" +
 			"Bond the key with `arbiter l1 deposit`, then run `arbiter prover --config DIR/config.toml`.",
 		Flags: cliutil.NewClientFlags(cliutil.NewKeyFlags(
 			&cli.StringFlag{Name: "dir", Usage: "new `DIR` for the prover", Required: true, TakesFile: true},

@@ -55,7 +55,8 @@ func newL1URLFlag() cli.Flag {
 func newL1Flags(timeout time.Duration, ownFlags ...cli.Flag) []cli.Flag {
 	return setDefaultTimeout(cliutil.NewClientFlags(append(ownFlags,
 		newL1URLFlag(),
-		cliutil.NewTextFlag("portal", "`ADDRESS` of an existing portal; overrides that of --network", new(protocol.Address)),
+		cliutil.NewTextFlag("portal", "`ADDRESS` of an existing portal; overrides that of --network",
+			new(protocol.Address)),
 		&cli.StringFlag{
 			Name: "genesis", Usage: "genesis `FILE`, for use while the replicas are down",
 			DefaultText: "ask a replica", TakesFile: true,
@@ -123,7 +124,8 @@ func (s *l1Session) loadDomain(ctx context.Context) (err error) {
 	if path := s.command.String("genesis"); path != "" {
 		s.domain, err = config.LoadGenesis(config.Path(path))
 		if err == nil && cmp.Or(s.network.GenesisHash, s.domain.GenesisHash) != s.domain.GenesisHash {
-			return fmt.Errorf("--genesis has hash %s, but --network has %s", s.domain.GenesisHash, s.network.GenesisHash)
+			return fmt.Errorf("--genesis has hash %s, but --network has %s", s.domain.GenesisHash,
+				s.network.GenesisHash)
 		}
 		return err
 	}

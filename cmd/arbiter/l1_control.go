@@ -61,7 +61,7 @@ func checkBridgeIsActive(summary protocol.Summary) error {
 		return fmt.Errorf("a guardian has denied the root of epoch %d, so the portal must move to a new deployment",
 			summary.Bridge.DeniedEpoch)
 	case summary.Bridge.Paused:
-		return errors.New("the bridge is paused: check the roots with `arbiter audit`, then run `arbiter bridge resume`")
+		return errors.New("the bridge is paused: run `arbiter audit`, and then `arbiter bridge resume`")
 	}
 	return nil
 }

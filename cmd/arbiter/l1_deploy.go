@@ -23,7 +23,7 @@ func newL1DeployCommand() *cli.Command {
 		Name:  "deploy",
 		Usage: "deploy the vault, the root relay and a portal, or attach them to --portal",
 		Description: "Start the replicas first, and pass admin/l1-owner.json as --keystore.\n" +
-			"Running it again resumes an interrupted run, and lets the current monitors and guardians pause the portal.",
+			"Running it again resumes an interrupted run, and updates who may pause the portal.",
 		Flags: newL1Flags(2*time.Hour, cliutil.NewKeyFlags(
 			cliutil.NewTextFlag("portal-balance",
 				"`AMOUNT` that --keystore pays into a new portal: all ETH that exists on the rollup",

@@ -43,7 +43,8 @@ func newL1DepositCommand() *cli.Command {
 		Description: "The arbiter credits the deposit once L1 has finalized it, about 15 minutes later on Ethereum.\n" +
 			"A wrong proposal forfeits the account's whole balance.",
 		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(
-			cliutil.NewRequiredTextFlag("amount", "`AMOUNT` with a unit, such as 1ETH", (*config.Amount)(&transfer.Amount)),
+			cliutil.NewRequiredTextFlag("amount", "`AMOUNT` with a unit, such as 1ETH",
+				(*config.Amount)(&transfer.Amount)),
 			cliutil.NewTextFlag("account", "`ADDRESS` to credit (default: that of --keystore)", &transfer.Account),
 			&cli.BoolFlag{Name: "wait", Usage: "return only once the arbiter has credited the deposit"},
 		)...),
@@ -162,7 +163,9 @@ func findVault(
 }
 
 // newVaultCheck returns the part of `arbiter audit` that compares the vault, if there is one, with the ledger.
-func newVaultCheck(command *cli.Command, network config.Network, domain *protocol.Domain, ledger l1.Ledger) audit.Check {
+func newVaultCheck(
+	command *cli.Command, network config.Network, domain *protocol.Domain, ledger l1.Ledger,
+) audit.Check {
 	return func(ctx context.Context, report *audit.Report) error {
 		if domain.Vault == nil {
 			return nil

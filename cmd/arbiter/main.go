@@ -25,10 +25,13 @@ func newRootCommand() *cli.Command {
 	addCommands(root, "Services", []*cli.Command{
 		cliutil.NewServiceCommand("node", "run a replica and its public API", node.DefaultConfig, node.Run),
 		newRollupCommand(),
-		cliutil.NewServiceCommand("executor", "re-execute segments and sign receipts for provers", executor.DefaultConfig, executor.Run),
-		cliutil.NewServiceCommand("proposer", "back the correct claim of every sealed epoch", proposer.DefaultConfig, proposer.Run),
+		cliutil.NewServiceCommand("executor", "re-execute segments and sign receipts for provers",
+			executor.DefaultConfig, executor.Run),
+		cliutil.NewServiceCommand("proposer", "back the correct claim of every sealed epoch", proposer.DefaultConfig,
+			proposer.Run),
 		newProverCommand(),
-		cliutil.NewServiceCommand("monitor", "check the arbiter against a rollup node and raise alerts", monitor.DefaultConfig, monitor.Run),
+		cliutil.NewServiceCommand("monitor", "check the arbiter against a rollup node and raise alerts",
+			monitor.DefaultConfig, monitor.Run),
 		newBridgeCommand(),
 		cliutil.NewServiceCommand("relayer", "send roots and payouts to L1", relayer.DefaultConfig, relayer.Run),
 	})

@@ -24,7 +24,7 @@ func CheckURL(field, text string) error {
 func parseURL(field, text string) (*url.URL, error) {
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return nil, fmt.Errorf(`%s: expected the http or https URL of an L1 node, such as "http://10.0.0.9:8545"`, field)
+		return nil, fmt.Errorf(`%s: expected an L1 node's http or https URL, such as "http://l1.example:8545"`, field)
 	}
 	return parsed, nil
 }

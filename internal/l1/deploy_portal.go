@@ -58,7 +58,8 @@ func (d *deployer) deployPortal(ctx context.Context) (protocol.Address, error) {
 
 	owner := d.wallet.Address()
 	pause := superchainConfig.NewCall("pause", "arbiter")
-	guardian, err := d.createContract(ctx, d.Domain.GenesisHash, guardianArtifact(), owner, pause.To, []byte(pause.Data))
+	guardian, err := d.createContract(ctx, d.Domain.GenesisHash, guardianArtifact(),
+		owner, pause.To, []byte(pause.Data))
 	if err != nil {
 		return protocol.Address{}, err
 	}

@@ -45,7 +45,8 @@ func NewPauser(
 		return nil, err
 	}
 	wallet := locator.Client.NewWallet(signer)
-	return &Pauser{locator: locator, wallet: wallet, sender: NewSender(wallet, pauseMaxFee, logger), logger: logger}, nil
+	sender := NewSender(wallet, pauseMaxFee, logger)
+	return &Pauser{locator: locator, wallet: wallet, sender: sender, logger: logger}, nil
 }
 
 // Run pauses the portal whenever getReason returns a non-empty text, until ctx ends. It needs no replica.
@@ -93,5 +94,6 @@ func (p *Pauser) checkBalance(ctx context.Context, head *types.Header) error {
 	if err != nil {
 		return err
 	}
-	return p.wallet.checkBalance(ctx, "the reserve for a pause", new(big.Int).Mul(fees.Cap, big.NewInt(pauseGasReserve)))
+	reserve := new(big.Int).Mul(fees.Cap, big.NewInt(pauseGasReserve))
+	return p.wallet.checkBalance(ctx, "the reserve for a pause", reserve)
 }

@@ -167,7 +167,7 @@ func TestGasPerRoot(t *testing.T) {
 		batched := chain.SendCall(d.NewRootsCall(roots...)).GasUsed / 10
 		t.Logf("%d replicas: first root %d, later root %d, in a batch of 10 %d", replicaCount, first, later, batched)
 		require.LessOrEqual(t, max(later, batched), uint64(250_000))
-		// The first game of a new factory also allocates the length of its list, which exceeds the limit with 7 replicas.
+		// A new factory's first game also allocates the length of its list. With 7 replicas it exceeds the limit.
 		const allocationGas = 17_100
 		require.InDelta(t, later+allocationGas, first, 200)
 		if replicaCount <= 5 {

@@ -144,7 +144,8 @@ func (w *Wallet) Send(ctx context.Context, call Call) (*types.Receipt, error) {
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%s was sent as transaction %s, which can still be included: %w", call.Description, hash, err)
+		return nil,
+			fmt.Errorf("%s was sent as transaction %s, which can still be included: %w", call.Description, hash, err)
 	}
 	w.nextNonce = 0
 	if receipt.Status != types.ReceiptStatusSuccessful {

@@ -73,7 +73,8 @@ func (f *fixture) newRelayer(key *protocol.Signer, edits ...func(*relayer.Config
 	for _, edit := range edits {
 		edit(&c)
 	}
-	r, err := relayer.NewRelayer(c, f.Domain, key, f, service.NewRuntime(slog.New(slog.NewTextHandler(f.t.Output(), nil))))
+	r, err := relayer.NewRelayer(c, f.Domain, key, f,
+		service.NewRuntime(slog.New(slog.NewTextHandler(f.t.Output(), nil))))
 	require.NoError(f.t, err)
 	return r
 }
@@ -143,7 +144,8 @@ func (f *fixture) addPayouts(count int) {
 	for range count {
 		f.summary.PayoutCount++
 		f.payouts = append(f.payouts, protocol.Payout{
-			Number: f.summary.PayoutCount, Kind: protocol.PayoutReward, Recipient: recipient, Amount: protocol.NewAmount(1),
+			Number: f.summary.PayoutCount, Kind: protocol.PayoutReward, Recipient: recipient,
+			Amount: protocol.NewAmount(1),
 		})
 	}
 }

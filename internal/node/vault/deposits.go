@@ -86,7 +86,9 @@ func (s *Service) checkDeposits(_ context.Context, statement finalizedDeposits) 
 		return digest, nil
 	}
 	var credited *protocol.Hash
-	err := s.replica.ReadArchive(func(archive tournament.Archive) { credited = archive.GetDepositHash(statement.Count) })
+	err := s.replica.ReadArchive(func(archive tournament.Archive) {
+		credited = archive.GetDepositHash(statement.Count)
+	})
 	if err == nil && (credited == nil || *credited != statement.Hash) {
 		err = fmt.Errorf("deposit %d with hash %s is not finalized on this replica's L1 node",
 			statement.Count, statement.Hash)

@@ -21,7 +21,9 @@ type certificateKey struct {
 
 // CertifyPayouts returns a majority's certificate for the first payoutCount payouts. It returns nil if there are fewer,
 // or if the deployment has no vault. The caller must not modify the result.
-func (s *Service) CertifyPayouts(ctx context.Context, payoutCount protocol.Uint64) (*protocol.PayoutCertificate, error) {
+func (s *Service) CertifyPayouts(
+	ctx context.Context, payoutCount protocol.Uint64,
+) (*protocol.PayoutCertificate, error) {
 	if s.domain.Vault == nil {
 		return nil, nil
 	}

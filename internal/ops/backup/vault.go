@@ -77,8 +77,8 @@ func NewVaultExtender(ctx context.Context, domain *protocol.Domain, vault Vault)
 	}
 }
 
-// checkOldCertificatesAreVoid ensures that the vault's list of payouts is complete. Anyone can hold a certificate of the
-// lost cluster, and could otherwise deliver it after the restore.
+// checkOldCertificatesAreVoid ensures that the vault's list of payouts is complete. Anyone can hold a certificate of
+// the lost cluster, and could otherwise deliver it after the restore.
 func checkOldCertificatesAreVoid(ctx context.Context, vault Vault, plan RestorePlan) error {
 	progress, err := vault.GetProgress(ctx, big.NewInt(rpc.FinalizedBlockNumber.Int64()))
 	if err != nil {

@@ -112,6 +112,7 @@ func TestRestoredLedgerHasEveryPayoutOfTheVault(t *testing.T) {
 		require.NoError(t, NewVaultExtender(t.Context(), domain, vault)(&record, plan), "seed %d", seed)
 		require.NoError(t, machine.Reconcile(&record, 1<<20), "seed %d", seed)
 		state, _ := vault.GetVaultState(t.Context())
-		require.Equal(t, &state.PayoutHash, plan.Archive.GetPayoutHash(protocol.Uint64(state.PayoutCount)), "seed %d", seed)
+		require.Equal(t, &state.PayoutHash, plan.Archive.GetPayoutHash(protocol.Uint64(state.PayoutCount)), "seed %d",
+			seed)
 	}
 }

@@ -1,7 +1,7 @@
 // Package devnet runs a deployment on the loopback interface, with every instance in its own process.
 //
-// Open generates the files and starts nothing. Before it starts a process, a caller may change the process's Command, or
-// its configuration with deployment.EditConfig.
+// Open generates the files and starts nothing. Before it starts a process, a caller may change the process's Command,
+// or its configuration with deployment.EditConfig.
 package devnet
 
 import (
@@ -80,13 +80,15 @@ func (d *Devnet) connectClient() (err error) {
 
 func (d *Devnet) openDeployment(directory string, options deployment.Options) (err error) {
 	d.Deployment, err = deployment.Load(directory)
-	if d.Resumed = err == nil; d.Resumed {
+	d.Resumed = err == nil
+	if d.Resumed {
 		return d.reserveOwnBlock()
 	} else if !errors.Is(err, deployment.ErrNotFound) {
 		return err
 	}
 	var lockPort int
-	if d.portLock, lockPort, err = reserveAnyBlock(); err != nil {
+	d.portLock, lockPort, err = reserveAnyBlock()
+	if err != nil {
 		return err
 	}
 	options.BasePort = lockPort + 1
@@ -109,7 +111,8 @@ func (d *Devnet) openDeployment(directory string, options deployment.Options) (e
 
 // GetProcesses returns the processes of the services, in the order of Processes.
 func (d *Devnet) GetProcesses(services ...deployment.Service) []*Process {
-	return slices.DeleteFunc(slices.Clone(d.Processes), func(p *Process) bool { return !slices.Contains(services, p.Service) })
+	isOther := func(p *Process) bool { return !slices.Contains(services, p.Service) }
+	return slices.DeleteFunc(slices.Clone(d.Processes), isOther)
 }
 
 // Start starts the stopped processes of each service in turn, and waits until they are ready.
@@ -162,7 +165,8 @@ func (d *Devnet) FindLeader(ctx context.Context) (*Process, error) {
 	defer arbiter.Close()
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		for index, process := range d.GetProcesses(deployment.Node) {
-			if status, err := arbiter.SingleAttempt(index).GetStatus(ctx); err == nil && status.Ready && status.Leader == process.Name {
+			status, err := arbiter.SingleAttempt(index).GetStatus(ctx)
+			if err == nil && status.Ready && status.Leader == process.Name {
 				return process, nil
 			}
 		}

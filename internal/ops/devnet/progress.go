@@ -23,7 +23,8 @@ func (d *demo) printBanner(summary protocol.Summary) {
 		d.printer.Printf("  portal             %s", d.L1.Contracts.Portal.Address)
 		d.printer.Printf("  bond vault         %s", d.L1.Contracts.Vault.Address)
 	}
-	d.printer.Printf("  client commands    export ARBITER_NETWORK='%s'\n\n", strings.ReplaceAll(d.Directory, "'", `'\''`))
+	d.printer.Printf("  client commands    export ARBITER_NETWORK='%s'\n\n",
+		strings.ReplaceAll(d.Directory, "'", `'\''`))
 }
 
 // followEvents reports the events after start. It returns once EpochCount epochs have resolved.
@@ -73,7 +74,8 @@ func (d *demo) checkResolution(ctx context.Context, epoch protocol.Uint64, isLas
 		return fmt.Errorf("get the ledger: %w", err)
 	}
 	if sum, overflow := ledger.Held.Add(ledger.Paid); overflow || sum != ledger.Deposited {
-		return fmt.Errorf("ledger imbalance: deposited %s, held %s, paid %s", ledger.Deposited, ledger.Held, ledger.Paid)
+		return fmt.Errorf("ledger imbalance: deposited %s, held %s, paid %s", ledger.Deposited, ledger.Held,
+			ledger.Paid)
 	}
 	if !isLast {
 		return nil

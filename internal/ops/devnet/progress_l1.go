@@ -13,7 +13,7 @@ import (
 	"arbiter/protocol"
 )
 
-// sybilLookahead is the number of epochs by which the attackers' deposits precede their attack, to be finalized in time.
+// sybilLookahead is the number of epochs by which the attackers' deposits precede their attack.
 const sybilLookahead = 2
 
 func (d *demo) startL1(ctx context.Context) (err error) {
