@@ -13,9 +13,9 @@ const (
 	maxBarrierWaits    = 256
 	sessionWindowBytes = 8 << 20
 	// While all sessions together have more than congestedPendingCount jobs and waits, a connection may have one.
-	// A client with priority may then have maxCongestedPending over all of its connections.
+	// A client with priority may then have maxCongestedPending, divided between its connections.
 	congestedPendingCount = 4096
-	maxCongestedPending   = 12
+	maxCongestedPending   = 16
 
 	// inputGrantBytes is what a new connection may read, and what one job of KindReceive adds for a metered one.
 	inputGrantBytes     = 16 << 10
@@ -25,9 +25,8 @@ const (
 	maxUnpaidReads = 32
 )
 
-// addPending changes one of the session's counters, and the sums of the client and of the controller.
-func (s *Session) addPending(counter *atomic.Int32, payer *client, delta int32) {
-	payer.pendingCount.Add(delta)
+// addPending changes one of the session's counters, and the controller's sum.
+func (s *Session) addPending(counter *atomic.Int32, delta int32) {
 	s.controller.pendingCount.Add(delta)
 	count := counter.Add(delta)
 	// Waking the reader at half of a limit lets it read many requests per wake-up.
@@ -79,7 +78,8 @@ func (s *Session) canStartCall() bool {
 		return true
 	}
 	owner := s.selectClass(KindSubmission)
-	return owner == classReserved || owner.hasPriority() && s.client.Load().pendingCount.Load() < maxCongestedPending
+	isBelowShare := (jobCount+waitCount)*s.client.Load().sessionCount.Load() < maxCongestedPending
+	return owner == classReserved || owner.hasPriority() && isBelowShare
 }
 
 // inputAllowance is what a connection may read without a job of KindReceive. Small requests and admitted submissions

@@ -36,11 +36,10 @@ func (s *Session) ScheduleAfterBarrier(scope Scope, kind Kind, estimate time.Dur
 
 // afterBarrier calls resume, which must not block.
 func (s *Session) afterBarrier(scope Scope, resume func(error)) {
-	payer := s.client.Load()
-	s.addPending(&s.barrierWaitCount, payer, 1)
+	s.addPending(&s.barrierWaitCount, 1)
 	s.controller.barriers[scope].addCallback(func(err error) {
 		resume(err)
-		s.addPending(&s.barrierWaitCount, payer, -1)
+		s.addPending(&s.barrierWaitCount, -1)
 	})
 }
 

@@ -27,8 +27,6 @@ type client struct {
 	address *protocol.Address
 	// sessionCount counts the references from sessions. It changes under clientRegistry.mutex.
 	sessionCount atomic.Int32
-	// pendingCount counts the queued jobs and the barrier waits of all sessions.
-	pendingCount atomic.Int32
 
 	mutex     sync.Mutex
 	flows     map[*fairqueue.Queue]*fairqueue.Flow

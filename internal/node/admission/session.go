@@ -86,7 +86,7 @@ func (s *Session) Close() {
 		s.mutex.Lock()
 		s.cancel()
 		for _, backlog := range s.backlogs {
-			s.addPending(&s.queuedJobCount, backlog.payer, -int32(backlog.Close()))
+			s.addPending(&s.queuedJobCount, -int32(backlog.Close()))
 		}
 		s.controller.clients.releaseClient(s.handshakeClient.Load())
 		s.controller.sessions.removeSession(s, s.heldBytes)
@@ -128,7 +128,7 @@ func (s *Session) getBacklog(kind Kind) sessionBacklog {
 	created := sessionBacklog{queue: queue, payer: payer}
 	created.Backlog = payer.getFlow(queue).NewBacklog(func(run func()) {
 		defer s.CloseOnPanic()
-		s.addPending(&s.queuedJobCount, payer, -1)
+		s.addPending(&s.queuedJobCount, -1)
 		s.refreshStanding()
 		run()
 	})
@@ -149,9 +149,9 @@ func (s *Session) addJob(kind Kind, job fairqueue.Job) {
 		job.ByteCount = 0
 	}
 	backlog := s.getBacklog(kind)
-	s.addPending(&s.queuedJobCount, backlog.payer, 1)
+	s.addPending(&s.queuedJobCount, 1)
 	if !backlog.AddJob(job) {
-		s.addPending(&s.queuedJobCount, backlog.payer, -1)
+		s.addPending(&s.queuedJobCount, -1)
 	}
 }
 
