@@ -37,7 +37,7 @@ func (s *Session) ScheduleAfterBarrier(scope Scope, kind Kind, estimate time.Dur
 // afterBarrier calls resume, which must not block.
 func (s *Session) afterBarrier(scope Scope, resume func(error)) {
 	s.addPending(&s.barrierWaitCount, 1)
-	s.controller.barriers[scope].addCallback(func(err error) {
+	s.controller.barriers[s.selectClass(KindStatus)][scope].addCallback(func(err error) {
 		resume(err)
 		s.addPending(&s.barrierWaitCount, -1)
 	})

@@ -16,6 +16,8 @@ const (
 	logWindowBytes = 4 << 20
 	// minCommandBytes is the least that a command counts against the window, since readers wait until it is applied.
 	minCommandBytes = 32 << 10
+	// urgentWeightFactor favors the kinds that are not capped, which are the small jobs that race a deadline.
+	urgentWeightFactor = 4
 )
 
 // capacity divides a replica's processors, bandwidth and log between the queues. Only inFlightBytes ever changes.
@@ -28,8 +30,19 @@ type capacity struct {
 
 type tierCapacity struct {
 	schedulers [dependencyCount]*fairqueue.Scheduler
-	// The budgets of tierReserved are nil, which is unlimited.
-	cpu, input, output *fairqueue.Budget
+	// tierReserved has no budgets.
+	cpu, output [dependencyCount]fairqueue.Budgets
+	input       fairqueue.Budgets
+}
+
+// divideBudget lets the jobs that need the store, and those that don't, each use two thirds of a rate. They run on
+// different schedulers, and with only a shared budget the one with the larger jobs would take nearly all of it.
+func divideBudget(newBudget func(float64) *fairqueue.Budget, rate float64) [dependencyCount]fairqueue.Budgets {
+	shared := newBudget(rate)
+	return [dependencyCount]fairqueue.Budgets{
+		dependsOnNothing: {shared, newBudget(rate * 2 / 3)},
+		dependsOnStore:   {shared, newBudget(rate * 2 / 3)},
+	}
 }
 
 func newCapacity(processorCount, bytesPerSecond int) *capacity {
@@ -43,9 +56,9 @@ func newCapacity(processorCount, bytesPerSecond int) *capacity {
 			dependsOnPeers:    fairqueue.NewScheduler(2),
 		}
 		if index != tierReserved {
-			created.cpu = fairqueue.NewCPUBudget(float64(processorCount) / 2)
-			created.input = fairqueue.NewBudget(float64(bytesPerSecond) / 2)
-			created.output = fairqueue.NewBudget(float64(bytesPerSecond) / 2)
+			created.cpu = divideBudget(fairqueue.NewCPUBudget, float64(processorCount)/2)
+			created.output = divideBudget(fairqueue.NewBudget, float64(bytesPerSecond)/2)
+			created.input = fairqueue.Budgets{fairqueue.NewBudget(float64(bytesPerSecond) / 2)}
 		}
 	}
 	for owner := range classCount {
@@ -60,18 +73,20 @@ func (c *capacity) newQueue(owner class, kind Kind) *fairqueue.Queue {
 	parameters := classParameters[owner]
 	shared := &c.tiers[parameters.tier]
 	options := fairqueue.QueueOptions{
-		Weight: parameters.weight, CPUBudgets: []*fairqueue.Budget{shared.cpu}, Bandwidth: shared.output,
+		Weight: parameters.weight, CPU: shared.cpu[kind.getDependency()], Bandwidth: shared.output[kind.getDependency()],
 	}
-	if owner.isDemoted() || kind.isCapped() && owner != classReserved {
-		options.CPUBudgets = append(options.CPUBudgets, fairqueue.NewCPUBudget(max(0.5, float64(c.processorCount)/8)))
+	if !owner.isDemoted() && !kind.isCapped() {
+		options.Weight *= urgentWeightFactor
+	} else if owner != classReserved {
+		queueBudget := fairqueue.NewCPUBudget(max(0.5, float64(c.processorCount)/8))
+		options.CPU = append(fairqueue.Budgets{queueBudget}, options.CPU...)
 	}
 	switch kind {
 	case KindCredential:
 		options.Order = fairqueue.NewestFirst
 		// This is the one job that an agent's new connection shares with anonymous clients. Its budget is its own,
 		// and suffices for every connection that the listener can accept.
-		options.CPUBudgets = []*fairqueue.Budget{fairqueue.NewCPUBudget(float64(c.processorCount) * 0.45)}
-		options.Bandwidth = nil
+		options.CPU = fairqueue.Budgets{fairqueue.NewCPUBudget(float64(c.processorCount) * 0.45)}
 	case KindTLSHandshake:
 		options.Order = fairqueue.NewestFirst
 	case KindReceive:

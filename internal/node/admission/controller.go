@@ -50,7 +50,7 @@ type Controller struct {
 
 	capacity *capacity
 	checker  *precheck.Checker
-	barriers [scopeCount]barrierQueue
+	barriers [classCount][scopeCount]barrierQueue
 	sessions *sessionSet
 	clients  *clientRegistry
 	// pendingCount counts the queued jobs and the barrier waits of all sessions.
@@ -68,8 +68,10 @@ func New(options Options) *Controller {
 		usedCredentials: lru.NewCache[usedCredential, struct{}](options.MaxSessions),
 	}
 	c.checker = precheck.NewChecker(windowedReplica{options.Replica, c.capacity})
-	c.barriers[ScopeState].waitForBarrier = options.Replica.WaitForReadIndex
-	c.barriers[ScopeRoots].waitForBarrier = options.Replica.WaitForRootIndex
+	for owner := range classCount {
+		c.barriers[owner][ScopeState].waitForBarrier = options.Replica.WaitForReadIndex
+		c.barriers[owner][ScopeRoots].waitForBarrier = options.Replica.WaitForRootIndex
+	}
 	c.rules.Store(&cachedRules{Rules: c.domain.GetInitialRules()})
 	c.sessions = newSessionSet(options.MaxSessions, computeMemoryLimit(c.domain))
 	c.metrics = newMetrics(options.Registerer, c)

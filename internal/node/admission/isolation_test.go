@@ -65,6 +65,26 @@ func TestPagesGetABoundedShareWhateverTheBondsAndConnections(t *testing.T) {
 	})
 }
 
+func TestLargeResultsLeaveBandwidthForRootReads(t *testing.T) {
+	runHarness(t, func(t *testing.T, h *harness) {
+		const rootBytes = 500
+		attacker := h.openSession()
+		attacker.EnableMetering()
+		go func() {
+			for t.Context().Err() == nil {
+				_ = attacker.WaitUntilScheduled(admission.KindPage, cost.Request, 256<<10)
+			}
+		}()
+		honest := h.openSession()
+		honest.EnableMetering()
+		readCount := 0
+		for start := time.Now(); time.Since(start) < 4*time.Second; readCount++ {
+			require.NoError(t, honest.WaitUntilScheduled(admission.KindStatus, cost.Request, rootBytes))
+		}
+		require.Greater(t, readCount*rootBytes/4, bytesPerSecond/2/8)
+	})
+}
+
 func TestBlockedTierTakesNoWorkerFromAnother(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		sessions := []*admission.Session{

@@ -30,6 +30,9 @@ func scoreTrial(mix Mix, result *bench.Report) *Trial {
 	}{
 		{"sealToProposalMs", result.MaxSealToProposalMs, 250},
 		{"agentAckMs", result.MaxAgentAckMs, 250},
+		{"honestAckMs", result.MaxHonestAckMs, 250},
+		{"honestConnectMs", result.MaxHonestConnectMs, 1000},
+		{"honestReadMs", result.MaxHonestReadMs, 1000},
 		{"proverRestartMs", max(result.ProverColdStartMs, result.ProverFirstJobMs), 1000},
 		{"bridgeRestartMs", result.BridgeRestartMs, 1000},
 		{"newClientMs", result.MaxNewClientMs, 1000},

@@ -25,9 +25,18 @@ func NewBudget(unitsPerSecond float64) *Budget {
 // NewCPUBudget returns a budget whose unit is a nanosecond of CPU time.
 func NewCPUBudget(coreCount float64) *Budget { return NewBudget(coreCount * float64(time.Second)) }
 
-// spend takes unitCount units, or returns them if it is negative. A nil budget is unlimited.
+// Budgets are limits that all apply. An empty list is unlimited.
+type Budgets []*Budget
+
+func (budgets Budgets) spend(now time.Time, unitCount int64) {
+	for _, budget := range budgets {
+		budget.spend(now, unitCount)
+	}
+}
+
+// spend takes unitCount units, or returns them if it is negative.
 func (b *Budget) spend(now time.Time, unitCount int64) {
-	for b != nil && unitCount != 0 {
+	for unitCount != 0 {
 		paidAt := b.paidAt.Load()
 		start := max(paidAt, int64(now.Sub(b.createdAt)-burstDuration))
 		if b.paidAt.CompareAndSwap(paidAt, start+int64(float64(unitCount)*b.nanosecondsPerUnit)) {
@@ -36,10 +45,10 @@ func (b *Budget) spend(now time.Time, unitCount int64) {
 	}
 }
 
-// getDelay returns the time until the budget has no debt.
-func (b *Budget) getDelay(now time.Time) time.Duration {
-	if b == nil {
-		return 0
+// getDelay returns the time until no budget has debt.
+func (budgets Budgets) getDelay(now time.Time) (delay time.Duration) {
+	for _, budget := range budgets {
+		delay = max(delay, time.Duration(budget.paidAt.Load())-now.Sub(budget.createdAt))
 	}
-	return max(0, time.Duration(b.paidAt.Load())-now.Sub(b.createdAt))
+	return delay
 }

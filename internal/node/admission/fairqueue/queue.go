@@ -26,9 +26,8 @@ const newestFirstAllowance = 10 * time.Millisecond
 type QueueOptions struct {
 	Weight int
 	Order  Order
-	// CPUBudgets are all charged Job.Cost, and Bandwidth is charged Job.ByteCount.
-	CPUBudgets []*Budget
-	Bandwidth  *Budget
+	// CPU is charged Job.Cost, and Bandwidth is charged Job.ByteCount.
+	CPU, Bandwidth Budgets
 	// IsOpen reports whether a job may start. It must take no lock. Call Scheduler.Wake when it becomes true.
 	IsOpen func() bool
 }
@@ -72,11 +71,7 @@ func (q *Queue) GetStatistics() Statistics {
 }
 
 func (q *Queue) getBudgetDelay(now time.Time) time.Duration {
-	delay := q.options.Bandwidth.getDelay(now)
-	for _, budget := range q.options.CPUBudgets {
-		delay = max(delay, budget.getDelay(now))
-	}
-	return delay
+	return max(q.options.CPU.getDelay(now), q.options.Bandwidth.getDelay(now))
 }
 
 func (q *Queue) chargeFlow(now time.Time, f *Flow, cost time.Duration, byteCount int) {
@@ -84,9 +79,7 @@ func (q *Queue) chargeFlow(now time.Time, f *Flow, cost time.Duration, byteCount
 	q.startTag += time.Duration(int64(cost) / int64(q.options.Weight))
 	q.totalCost += max(0, cost)
 	q.options.Bandwidth.spend(now, int64(byteCount))
-	for _, budget := range q.options.CPUBudgets {
-		budget.spend(now, int64(cost))
-	}
+	q.options.CPU.spend(now, int64(cost))
 }
 
 // takeJob removes and charges the next job. The queue must have one.
