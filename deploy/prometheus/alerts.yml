@@ -179,6 +179,18 @@ groups:
 
   - name: arbiter-rollup-and-bridge
     rules:
+      - alert: ArbiterNoSequencer
+        expr: sum(arbiter_rollup_sequencer) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No rollup node is the sequencer, so the chain has stopped."
+      - alert: ArbiterRollupNodeNotVoting
+        expr: arbiter_rollup_voting == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Rollup node {{ $labels.instance }} does not count toward a majority."
       - alert: ArbiterSealingStopped
         expr: max(arbiter_replica_sealed_epoch) == max(arbiter_replica_sealed_epoch offset 2h)
         labels: {severity: warning}

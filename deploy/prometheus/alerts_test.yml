@@ -405,3 +405,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "Relayer a has less than 0.2 ETH."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_rollup_sequencer{instance="a"}', values: 1x9 0x80}
+      - {series: 'arbiter_rollup_sequencer{instance="b"}', values: 0x90}
+      - {series: 'arbiter_rollup_voting{instance="a"}', values: 1x9 0x80}
+    alert_rule_test:
+      - {alertname: ArbiterNoSequencer, eval_time: 4m}
+      - {alertname: ArbiterRollupNodeNotVoting, eval_time: 14m}
+      - alertname: ArbiterNoSequencer
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No rollup node is the sequencer, so the chain has stopped."}
+      - alertname: ArbiterRollupNodeNotVoting
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Rollup node a does not count toward a majority."}
