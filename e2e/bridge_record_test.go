@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,9 +32,8 @@ func TestBridgePaysOnceFromAnOldCopyAnEmptyDirectoryOrTwoProcesses(t *testing.T)
 	require.NoError(t, os.CopyFS(dataDir+".old", os.DirFS(dataDir)))
 	require.NoError(t, h.Start(h.ctx, deployment.Bridge))
 
-	second, err := bridge.NewClient(h.GetProcesses(deployment.Bridge)[1].GetRPCURL())
-	require.NoError(t, err)
-	_, err = second.WaitForRoot(h.ctx, lastEpoch)
+	second := h.selectBridge(1).bridge
+	_, err := second.WaitForRoot(h.ctx, lastEpoch)
 	require.NoError(t, err)
 	var claimants sync.WaitGroup
 	var releaseCount atomic.Int32
@@ -64,6 +64,37 @@ func TestBridgePaysOnceFromAnOldCopyAnEmptyDirectoryOrTwoProcesses(t *testing.T)
 		}
 		h.requireBridgeBalance(target, protocol.NewAmount(claimCount))
 	}
+}
+
+func TestRestoreForgetsNoReleaseOfEitherBridge(t *testing.T) {
+	options := newQuickOptions()
+	options.Bridge.Hold = 0
+	options.Counts[deployment.Bridge] = 2
+	h := startBridgeHarness(t, options, settlementServices...)
+	second := h.selectBridge(1)
+	nodes := h.GetProcesses(deployment.Node)
+	backupPath := filepath.Join(t.TempDir(), "arbiter.backup")
+	runArbiter(t, "backup", "--peer", nodes[0].PeerAddress, "--output", backupPath,
+		"--tls-dir", filepath.Dir(string(h.GetOperatorTLS().CA)))
+	claims := h.prepareClaims(protocol.Address{1}, 3)
+	h.requireClaimOutcome(claims[0], "")
+	h.process.Kill()
+	_, err := second.bridge.WaitForRoot(h.ctx, claims[1].Epoch)
+	require.NoError(t, err)
+	second.requireClaimOutcome(claims[1], "")
+
+	h.restoreCluster(nodes, "--source", backupPath, "--bridge", h.process.GetDataDirectory())
+	require.NoError(t, os.RemoveAll(h.process.GetDataDirectory()))
+	require.NoError(t, h.Start(h.ctx, deployment.Node))
+	h.restartBridge()
+	require.NoError(t, h.process.WaitUntilReady(h.ctx))
+	h.requireClaimOutcome(claims[0], bridge.ReasonAlreadyReleased)
+	h.requireClaimOutcome(claims[1], protocol.ReasonBridgePaused)
+	runArbiter(t, h.appendGuardianFlags("bridge", "import", "--from-bridge", second.process.GetConfigPath())...)
+	runArbiter(t, h.appendGuardianFlags("bridge", "resume")...)
+	h.requireClaimOutcome(claims[1], bridge.ReasonAlreadyReleased)
+	h.requireClaimOutcome(claims[2], "")
+	h.requireBridgeBalance(protocol.Address{1}, protocol.NewAmount(3))
 }
 
 func TestWithdrawalCommandFailsOverAndUsesALaterRootOfAPrunedNode(t *testing.T) {

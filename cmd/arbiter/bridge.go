@@ -69,7 +69,8 @@ func newBridgeDenyCommand() *cli.Command {
 		if err != nil {
 			return err
 		}
-		return controlBridge(ctx, command, arbiter, signer, protocol.BridgeControl{Action: protocol.BridgeDeny, Epoch: epoch})
+		control := protocol.BridgeControl{Action: protocol.BridgeDeny, Epoch: epoch}
+		return controlBridge(ctx, command, arbiter, signer, control)
 	}
 	return &cli.Command{
 		Name:  "deny",

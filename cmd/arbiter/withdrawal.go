@@ -106,6 +106,9 @@ func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal
 			return err
 		}
 		defer withdrawals.Close()
+		if withdrawals.PaysOnL1() {
+			fmt.Fprintln(command.Root().ErrWriter, "This deployment pays on L1: run `arbiter l1 finalize HASH`.")
+		}
 		return action(ctx, command, withdrawals)
 	}
 }

@@ -73,13 +73,13 @@ func (c *custody) checkLists(ctx context.Context) (protocol.Summary, error) {
 		c.lastCompleteCheck = time.Now()
 	}
 	recorded := c.store.getHeader()
-	err = c.deposits.checkPrefix(ctx,
-		listHead{recorded.DepositCount, recorded.DepositHash}, listHead{summary.DepositCount, summary.DepositHash}, isComplete)
+	deposits := listHead{summary.DepositCount, summary.DepositHash}
+	err = c.deposits.checkPrefix(ctx, listHead{recorded.DepositCount, recorded.DepositHash}, deposits, isComplete)
 	if err != nil {
 		return summary, err
 	}
-	return summary, c.payouts.checkPrefix(ctx,
-		listHead{recorded.PayoutCount, recorded.PayoutHash}, listHead{summary.PayoutCount, summary.PayoutHash}, isComplete)
+	payouts := listHead{summary.PayoutCount, summary.PayoutHash}
+	return summary, c.payouts.checkPrefix(ctx, listHead{recorded.PayoutCount, recorded.PayoutHash}, payouts, isComplete)
 }
 
 func chainDeposit(previous protocol.Hash, deposit protocol.DepositRecord) protocol.Hash {

@@ -94,11 +94,7 @@ func (f *follower) checkReadiness() error {
 	if silence > holdLease {
 		return fmt.Errorf("no replica with a majority has answered for %s", silence.Round(time.Second))
 	}
-	custodyError := f.custodyPoller.getLastError()
-	if errors.Is(custodyError, service.ErrStarting) {
-		custodyError = nil // Withdrawals don't wait for the bond lists.
-	}
-	return cmp.Or(f.releasePoller.getLastError(), f.checkCanRelease(), custodyError)
+	return cmp.Or(f.releasePoller.getLastError(), f.checkCanRelease(), f.custodyPoller.getLastError())
 }
 
 // run follows the arbiter until ctx ends. A halted bridge keeps running, so that it can report the cause.

@@ -49,7 +49,8 @@ func (l *list[T]) checkPrefix(ctx context.Context, recorded, arbiter listHead, i
 	if err := l.visitPages(ctx, 1, recorded.count, l.compareItems); err != nil {
 		return err
 	}
-	return fmt.Errorf("the hash chain at %s %d is %s, but the summary has %s", l.itemName, arbiter.count, hash, arbiter.hash)
+	return fmt.Errorf("the hash chain at %s %d is %s, but the summary has %s",
+		l.itemName, arbiter.count, hash, arbiter.hash)
 }
 
 func (l *list[T]) compareItems(items []T) error {

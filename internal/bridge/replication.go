@@ -21,7 +21,9 @@ type replicatedRelease struct {
 
 func newReleaseSource(arbiter arbiterClient) source[Release] {
 	getNumber := func(release Release) protocol.Uint64 { return release.Number }
-	return source[Release]{itemName: "release", getPage: arbiter.GetReleases, getNumber: getNumber}
+	return source[Release]{
+		itemName: "release", getPage: arbiter.GetReleases, getNumber: getNumber, maxPageSize: protocol.MaxPageSize,
+	}
 }
 
 // synchronizeReleases makes the recorded releases and the arbiter's equal: each side gets those that it lacks.

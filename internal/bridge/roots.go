@@ -117,7 +117,8 @@ func (f *follower) checkLastRoot(ctx context.Context, summary protocol.Summary) 
 		return err
 	}
 	if epoch == summary.ResolvedEpoch {
-		return compareRoots(*recorded, protocol.Root{Epoch: epoch, Root: summary.ResolvedRoot, ClaimID: summary.ResolvedClaimID})
+		latest := protocol.Root{Epoch: epoch, Root: summary.ResolvedRoot, ClaimID: summary.ResolvedClaimID}
+		return compareRoots(*recorded, latest)
 	}
 	roots, err := f.getRootSource().fetchPage(ctx, epoch, epoch)
 	if err != nil {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,6 +33,8 @@ type source[T any] struct {
 	itemName  string
 	getPage   client.PageFunc[T]
 	getNumber func(T) protocol.Uint64
+	// maxPageSize defaults to pageSize.
+	maxPageSize protocol.Uint64
 }
 
 // visitPages passes the items from first to last, inclusive, to visit. No page is empty.
@@ -51,7 +54,7 @@ func (s source[T]) visitPages(ctx context.Context, first, last protocol.Uint64, 
 
 // fetchPage returns at least one of the consecutive items from first to last.
 func (s source[T]) fetchPage(ctx context.Context, first, last protocol.Uint64) ([]T, error) {
-	limit := int(min(last-first+1, pageSize))
+	limit := int(min(last-first+1, cmp.Or(s.maxPageSize, pageSize)))
 	page, err := s.getPage(ctx, first, limit)
 	if err != nil {
 		return nil, fmt.Errorf("read %s %d: %w", s.itemName, first, err)

@@ -17,7 +17,7 @@ type Config struct {
 	l1.Location
 	DataDir        config.Path     `toml:"data_dir" comment:"Directory of the alerts that outlast a restart."`
 	Interval       config.Duration `toml:"interval" comment:"Time between two runs of each check."`
-	MaxExcessDelay config.Duration `toml:"max_excess_delay" comment:"Time past the window after which an epoch is stalled."`
+	MaxExcessDelay config.Duration `toml:"max_excess_delay" comment:"Time past the window that counts as a stall."`
 	Key            keys.File       `toml:"key" comment:"Pauses the bridge. The parameter monitors must list its address."`
 }
 

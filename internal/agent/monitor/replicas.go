@@ -82,7 +82,8 @@ func (c *replicaCheck) observeReplica(ctx context.Context, replica *client.Clien
 	c.addObservation(observation{url, fmt.Sprintf("the state hash at index %d", status.AppliedIndex), status.StateHash})
 	summary, err := replica.GetSummary(ctx)
 	if err == nil {
-		c.addObservation(observation{url, fmt.Sprintf("the resolved claim of epoch %d", summary.ResolvedEpoch), summary.ResolvedClaimID})
+		subject := fmt.Sprintf("the resolved claim of epoch %d", summary.ResolvedEpoch)
+		c.addObservation(observation{url, subject, summary.ResolvedClaimID})
 	}
 	return err == nil
 }
@@ -93,6 +94,7 @@ func (c *replicaCheck) addObservation(latest observation) {
 	if first, exists := c.observations.Get(latest.subject); !exists {
 		c.observations.Add(latest.subject, latest)
 	} else if first.hash != latest.hash {
-		c.problem = fmt.Sprintf("%s is %s on %s, but %s on %s", latest.subject, first.hash, first.url, latest.hash, latest.url)
+		c.problem = fmt.Sprintf("%s is %s on %s, but %s on %s",
+			latest.subject, first.hash, first.url, latest.hash, latest.url)
 	}
 }

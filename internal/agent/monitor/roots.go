@@ -60,8 +60,8 @@ func (c *rootCursor) followRecentEpochs(ctx context.Context) error {
 	return c.wrong.recordComparison(1, audit.Comparison{})
 }
 
-// resetIfHistoryChanged returns the last resolved epoch. It moves the cursor to epoch 0 if the arbiter or the rollup has
-// replaced the last compared epoch, whose claim ID and root commit to all earlier ones.
+// resetIfHistoryChanged returns the last resolved epoch. It moves the cursor to epoch 0 if the arbiter or the rollup
+// has replaced the last compared epoch, whose claim ID and root commit to all earlier ones.
 func (c *rootCursor) resetIfHistoryChanged(ctx context.Context) (protocol.Uint64, error) {
 	summary, err := c.monitor.Arbiter.GetSummary(ctx)
 	if err != nil {

@@ -24,7 +24,7 @@ func (c *endorsementCheck) findProblem(ctx context.Context) (string, error) {
 		if !account.Eliminated {
 			return ""
 		}
-		return fmt.Sprintf("vanguard %s has been eliminated, and its endorsements stand until it is revoked", account.Address)
+		return fmt.Sprintf("vanguard %s has been eliminated and is not revoked", account.Address)
 	})
 	if problem != "" || err != nil || len(c.monitor.GetParameters().Vanguards) == 0 {
 		return problem, err
@@ -43,7 +43,7 @@ func (c *endorsementCheck) findProblem(ctx context.Context) (string, error) {
 			return "", err
 		}
 		if claim != nil && claim.Status == protocol.StatusPending && claim.Endorsed {
-			return fmt.Sprintf("claim %s of epoch %d is wrong and endorsed; its backers are %s", id, epoch, claim.Backers), nil
+			return fmt.Sprintf("claim %s of epoch %d is wrong, endorsed and backed by %s", id, epoch, claim.Backers), nil
 		}
 		delete(c.endorsed, id)
 	}

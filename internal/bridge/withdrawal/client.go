@@ -60,6 +60,9 @@ func (c *Client) Close() {
 	c.rollup.Close()
 }
 
+// PaysOnL1 reports whether the deployment's real payments are those of an L1 portal, and not the bridge's.
+func (c *Client) PaysOnL1() bool { return c.genesis.Vault != nil }
+
 func (c *Client) fetchGenesis(ctx context.Context, expectedHash protocol.Hash) (protocol.Genesis, error) {
 	readStatus := func(ctx context.Context, connection *bridge.Client) (bridge.Status, error) {
 		return fetchStatus(ctx, connection, expectedHash)

@@ -21,7 +21,12 @@ func TestOnlyAnUndisputedEpochHasTimeLeft(t *testing.T) {
 		require.Equal(t, expected, progress.State, epochState)
 		require.Nil(t, progress.TimeLeftMs, epochState)
 	}
-	progress := describeEpoch(protocol.Epoch{State: protocol.EpochPending, TimeLeftMs: new(protocol.Uint64(40))}, windowMs, holdMs)
-	require.Equal(t, StatePending, progress.State)
-	require.EqualValues(t, 40+holdMs, *progress.TimeLeftMs)
+	for awaitsEndorsement, expected := range map[bool]State{false: StatePending, true: StateUnendorsed} {
+		epoch := protocol.Epoch{
+			State: protocol.EpochPending, TimeLeftMs: new(protocol.Uint64(40)), AwaitsEndorsement: awaitsEndorsement,
+		}
+		progress := describeEpoch(epoch, windowMs, holdMs)
+		require.Equal(t, expected, progress.State)
+		require.EqualValues(t, 40+holdMs, *progress.TimeLeftMs)
+	}
 }

@@ -3,7 +3,7 @@ declare namespace Api {
   /** A hex quantity, hash or address. */
   type Hex = string;
   type Page<T> = { items: T[]; next: Hex | null };
-  type Genesis = Record<"chainId" | "blocksPerEpoch", Hex> & { anchorBlock?: Hex };
+  type Genesis = Record<"chainId" | "blocksPerEpoch", Hex> & { anchorBlock?: Hex; vault?: object };
   type Parameters = Record<"windowMs" | "fallbackWindowMs" | "bond" | "maxExtraProposals" | "governorThreshold", Hex> &
     Record<"sequencer" | "custodian" | "treasury", Hex> &
     Record<"executors" | "vanguards" | "governors" | "bridges" | "monitors" | "guardians", Hex[]>;

@@ -52,7 +52,8 @@ func (a *auditor) verifyProposal(elimination protocol.Elimination, evidence *pro
 		return err
 	}
 	if proposal.Propose == nil || proposal.Sender != elimination.Account || proposal.ClaimID != elimination.ClaimID {
-		return fmt.Errorf("the evidence is not a proposal of claim %s by account %s", elimination.ClaimID, elimination.Account)
+		return fmt.Errorf("the evidence is not a proposal of claim %s by account %s",
+			elimination.ClaimID, elimination.Account)
 	}
 	return a.domain.VerifySignature(proposal)
 }
@@ -109,9 +110,11 @@ func (a *auditor) verifyReceipt(
 		err = fmt.Errorf("a receipt names the beneficiary %s, but the reward went to %s",
 			receipt.Beneficiary, elimination.Beneficiary)
 	case inputsRoot == nil || receipt.InputsRoot != *inputsRoot:
-		err = fmt.Errorf("a receipt has inputsRoot %s, which is not the seal of epoch %d", receipt.InputsRoot, receipt.Epoch)
+		err = fmt.Errorf("a receipt has inputsRoot %s, which is not the seal of epoch %d",
+			receipt.InputsRoot, receipt.Epoch)
 	case !slices.Contains(a.getParameters(elimination.Sequence).Executors, signer):
-		err = fmt.Errorf("a receipt is signed by %s, which was not an executor at sequence %d", signer, elimination.Sequence)
+		err = fmt.Errorf("a receipt is signed by %s, which was not an executor at sequence %d",
+			signer, elimination.Sequence)
 	}
 	return signer, err
 }

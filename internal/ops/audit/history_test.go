@@ -20,8 +20,10 @@ func TestEveryRootIsComparedWithTheRollup(t *testing.T) {
 	wrong := e.GenerateFaultyChild(e.Claims[0])
 	correct := e.Claims[2]
 	correct.Parent = wrong.ID
-	e.RequireAccepted(e.SignSeal(1), e.SignSeal(2), e.SignProposal(proposer, wrong, 0), e.SignProposal(proposer, correct, 0))
-	for range e.Client.StreamRoots(t.Context(), 2) {
+	e.RequireAccepted(e.SignSeal(1), e.SignSeal(2))
+	e.RequireAccepted(e.SignProposal(proposer, wrong, 0), e.SignProposal(proposer, correct, 0))
+	for _, err := range e.Client.StreamRoots(t.Context(), 2) {
+		require.NoError(t, err)
 		break
 	}
 	endOfEpoch1 := e.Domain.EpochEndBlock(1)

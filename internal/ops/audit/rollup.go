@@ -78,7 +78,8 @@ func selectSealedEpoch(
 	ctx context.Context, source Source, rollup *opstack.Client, epoch protocol.Uint64, computed opstack.FinalizedEpoch,
 ) opstack.FinalizedEpoch {
 	sealed, err := source.GetEpoch(ctx, epoch)
-	if err != nil || sealed.InputsRoot == nil || computed.InputsRoot == nil || *computed.InputsRoot == *sealed.InputsRoot {
+	isComparable := err == nil && sealed.InputsRoot != nil && computed.InputsRoot != nil
+	if !isComparable || *computed.InputsRoot == *sealed.InputsRoot {
 		return computed
 	}
 	for _, node := range rollup.GetNodes() {

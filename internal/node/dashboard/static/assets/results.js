@@ -47,7 +47,7 @@ export async function loadTransactionResult(hash) {
   const release = (await lookUpValue("release", withdrawalHash)) ?? (await callMethod("getRelease", withdrawalHash));
   if (release) {
     const answer = createAnswer("ok", "Paid", `The bridge paid it as release ${formatInteger(release.number)}.`);
-    return createResult(describeWithdrawal(withdrawalHash, release), answer);
+    return createResult(describeWithdrawal(withdrawalHash, release), await addPortalHint(answer));
   }
   if (withdrawal === undefined || receipt === undefined) {
     return createResult(
@@ -62,7 +62,15 @@ export async function loadTransactionResult(hash) {
     ? describeWithdrawal(withdrawalHash, withdrawal.withdrawal)
     : [createLink(`transaction/${hash}`, `Transaction ${abbreviateHash(hash)}`)];
   const location = [` in block ${formatInteger(receipt.blockNumber)} of `, createEpochLink(epoch)];
-  return createResult([...subject, ...location], await loadSettlement(epoch));
+  const answer = await loadSettlement(epoch);
+  return createResult([...subject, ...location], withdrawal ? await addPortalHint(answer) : answer);
+}
+
+/** @param {Answer} answer */
+async function addPortalHint(answer) {
+  if (!(await loadConfig()).genesis.vault) return answer;
+  const hint = 'That is its state in the reference bridge. This deployment pays on L1: run "arbiter l1 finalize HASH".';
+  return { ...answer, explanation: `${answer.explanation} ${hint}` };
 }
 
 /** @param {Api.Hex} hash @param {Api.Payment} payment */

@@ -1,0 +1,61 @@
+package bridge
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+func TestImportOpensAnAnchoredDeploymentOnlyAfterAValidSource(t *testing.T) {
+	guardian := protocol.GenerateSigner()
+	chain := nodetest.StartChain(t, func(genesis *protocol.Genesis) {
+		genesis.RuleVersion = protocol.RuleVersion2
+		genesis.AnchorBlock = 400
+		genesis.Guardians = []protocol.Address{guardian.Address()}
+	})
+	requireList := func(releaseCount int, isOpen bool) {
+		summary, err := chain.Client.GetSummary(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, releaseCount, summary.ReleaseCount)
+		require.Equal(t, isOpen, summary.Bridge.Open)
+	}
+	importText := func(text string) error {
+		path := filepath.Join(t.TempDir(), "releases.json")
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		_, err := ImportReleases(t.Context(), chain.Client, guardian, NewFileSource(path))
+		return err
+	}
+	for _, text := range []string{"", "null", "{}", `[{"hash": "0x1"}]`, `[{"withdrawalHash": "0x1"}]`} {
+		require.ErrorContains(t, importText(text), "releases.json", text)
+	}
+
+	previous := nodetest.NewDeployment(t).Domain
+	dataDir := t.TempDir()
+	settings := Config{Genesis: config.Path(filepath.Join(t.TempDir(), "genesis.toml")), DataDir: config.Path(dataDir)}
+	require.NoError(t, config.SaveGenesis(string(settings.Genesis), previous.Genesis))
+	writeVersion1Record(t, filepath.Join(dataDir, storeDirectoryName), vfs.Default)
+	for _, signer := range []*protocol.Signer{chain.Prover, guardian} {
+		requireList(0, false)
+		_, err := ImportReleases(t.Context(), chain.Client, signer, NewBridgeSource(settings))
+		require.Equal(t, signer == guardian, err == nil, "%v", err)
+		require.NoError(t, withStore(dataDir, previous.GenesisHash, &pebble.Options{}, func(s *store) error {
+			require.Equal(t, signer != guardian, s.getHeader().IsAuthoritative)
+			return nil
+		}))
+	}
+	requireList(1, true)
+
+	claim := newClaim(t, 1, 1)
+	const format = "\ufeff[{\"withdrawalHash\": %q},\r\n{\"withdrawalHash\": %q}]\r\n"
+	require.NoError(t, importText(fmt.Sprintf(format, claim.Withdrawal.Hash().Hex(), protocol.Hash{1}.Hex())))
+	requireList(2, true)
+}
