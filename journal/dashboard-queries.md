@@ -17,8 +17,8 @@ The dashboard uses the second. Its cost is capped by 200 epochs of four claims e
 had 490 elements, and a reload showed the tree after 551-740 ms. The lists are read again only if the event count has
 changed.
 
-With 20,000 claims and a single chain of 200 epochs, at load average 12, the queries took 22-25 ms and drawing 9 ms:
-`go test ./internal/node/dashboard -run LargeTree -count 3 -v`.
+With 20,000 claims and a single chain of 200 epochs, at load average 12, the queries took 22-25 ms and drawing 9 ms
+(`go test ./internal/dashboard -run LargeTree -count 3 -v` at commit 41e9406).
 
 The price is that an attacker who proposes first can push the correct claim into the "+N more" node. That node lists
 the children of one parent, because the API has no query for the claims of an epoch. A subscription to events was not
@@ -32,3 +32,16 @@ The browser tests passed with each of these defects.
 - After a loss of quorum, the answer "Final" was replaced by an error.
 - Unreachable replicas showed applied index 0, which looks like a wiped disk.
 - A page opened during an outage had empty panels with no explanation.
+- At 320 px a claim's countdown was cut off by its backer count.
+
+## One search field
+
+A withdrawal's state needs the rollup and the bridge. Calling them from the page was rejected without being built: a page
+served over TLS can't call their plain HTTP ports, and a rollup URL can hold an API key. The replica relays five fixed
+read methods instead.
+
+An index of payouts by address would have changed the replicated state for one view. The page reads a bounded part of
+each list instead, and caches the pages, which never change.
+
+Staleness was first tied to request timeouts, so a paused replica looked live until a request failed. It now depends only
+on the age of the data, which let the timeout grow from 5 s to 15 s for slow replicas.
