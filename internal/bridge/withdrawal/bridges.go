@@ -20,12 +20,12 @@ const (
 	stragglerTimeout = time.Second
 )
 
-// withOutageTimeout allows a query a quarter of the time until ctx ends, so that the caller can still ask another
-// service or report the outage.
-func withOutageTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+// withTimeShare allows a query 1/divisor of the time until ctx ends, so that the caller can still ask another service
+// or report the outage.
+func withTimeShare(ctx context.Context, divisor int) (context.Context, context.CancelFunc) {
 	timeout := maxOutageTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/4)
+		timeout = min(timeout, time.Until(deadline)/time.Duration(divisor))
 	}
 	return context.WithTimeout(ctx, timeout)
 }
@@ -36,7 +36,7 @@ func queryBridges[T any](
 	ctx context.Context, bridges []*bridge.Client,
 	read func(context.Context, *bridge.Client) (T, error), isDecisive func(T) bool,
 ) ([]T, error) {
-	ctx, cancel := withOutageTimeout(ctx)
+	ctx, cancel := withTimeShare(ctx, 2)
 	defer cancel()
 	type result struct {
 		answer T

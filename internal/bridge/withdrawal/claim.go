@@ -106,7 +106,7 @@ func (a *claimant) submitClaim(ctx context.Context) (bridge.Release, error) {
 	if !isProvable || progress.State == StateHeld {
 		return bridge.Release{}, newRefusal(progress)
 	}
-	ctx, cancel := withOutageTimeout(ctx)
+	ctx, cancel := withTimeShare(ctx, len(a.client.bridges))
 	defer cancel()
 	release, err := view.connection.ClaimWithdrawal(ctx, a.claim)
 	if a.mayBeReleased && protocol.GetReason(err) == bridge.ReasonAlreadyReleased {
@@ -161,7 +161,7 @@ func (a *claimant) buildProofAt(ctx context.Context, epoch protocol.Uint64) erro
 // listLaterEpochs returns the last epoch whose hold has ended, the last accepted epoch and the last sealed epoch.
 // A node prunes its oldest states first, so no epoch before one of these is available if that one is not.
 func (a *claimant) listLaterEpochs(ctx context.Context, view *bridgeView) []protocol.Uint64 {
-	ctx, cancel := withOutageTimeout(ctx)
+	ctx, cancel := withTimeShare(ctx, 4)
 	defer cancel()
 	claimableCount := sort.Search(int(view.status.Epoch), func(index int) bool {
 		root, err := view.connection.GetRoot(ctx, protocol.Uint64(index+1))

@@ -74,7 +74,7 @@ func (c *Client) fetchGenesis(ctx context.Context, expectedHash protocol.Hash) (
 	if errors.Is(bridgeError, client.ErrGenesisMismatch) {
 		return protocol.Genesis{}, bridgeError
 	}
-	ctx, cancel := withOutageTimeout(ctx)
+	ctx, cancel := withTimeShare(ctx, 2)
 	defer cancel()
 	settings, err := c.arbiter.GetConfig(ctx)
 	if err != nil {

@@ -22,7 +22,7 @@ func (c *Client) readProgress(ctx context.Context, hash protocol.Hash, epoch pro
 	if progress, isKnown := describeView(view, epoch); isKnown {
 		return progress, view
 	}
-	ctx, cancel := withOutageTimeout(ctx)
+	ctx, cancel := withTimeShare(ctx, 4)
 	defer cancel()
 	description, err := c.arbiter.GetEpoch(ctx, epoch)
 	var settings protocol.Config
