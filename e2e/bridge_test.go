@@ -15,6 +15,7 @@ import (
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -86,12 +87,22 @@ func TestBridgeFollowsRootsWhileAMajorityOfSignersIsReplaced(t *testing.T) {
 		h.waitForBridge(func(status bridge.Status) bool { return status.Epoch > resolvedEpoch })
 	}
 
+	// An election makes a membership change fail with a retryable reason.
+	changeMembers := func(change func() (any, error)) {
+		require.NoError(t, service.WaitUntil(h.ctx, 100*time.Millisecond, func() error {
+			_, err := change()
+			if err != nil && !protocol.GetReason(err).IsRetryable() {
+				return service.MarkPermanent(err)
+			}
+			return err
+		}))
+	}
+
 	signers := slices.Clone(oldSigners)
 	for index := 1; index < len(oldReplicas); index++ {
 		added, err := h.AddNode()
 		require.NoError(t, err)
-		_, err = admin.Add(h.ctx, added.GetMember())
-		require.NoError(t, err)
+		changeMembers(func() (any, error) { return admin.Add(h.ctx, added.GetMember()) })
 		require.NoError(t, added.Start())
 		require.Eventually(t, func() bool {
 			settings, err := h.Client.GetConfig(h.ctx)
@@ -103,8 +114,7 @@ func TestBridgeFollowsRootsWhileAMajorityOfSignersIsReplaced(t *testing.T) {
 		h.restartBridge(func(c *bridge.Config) { c.Signers = signers })
 		requireNewRoot()
 
-		_, err = admin.Remove(h.ctx, oldReplicas[index].Name)
-		require.NoError(t, err)
+		changeMembers(func() (any, error) { return admin.Remove(h.ctx, oldReplicas[index].Name) })
 		oldReplicas[index].Kill()
 		requireNewRoot()
 	}
