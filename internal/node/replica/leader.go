@@ -63,7 +63,9 @@ func (l *leadership) appendLeaderEntries() {
 	}
 	for len(l.waiting) > 0 {
 		message := l.waiting[0]
-		if message.GetTerm() == term && !l.appendEntry(message.GetEntries()[0]) {
+		// A removed member keeps its certificate until that is revoked.
+		isAcceptable := message.GetTerm() == term && applied.members.FindMember(message.GetFrom()) != nil
+		if isAcceptable && !l.appendEntry(message.GetEntries()[0]) {
 			return
 		}
 		l.waiting[0] = nil

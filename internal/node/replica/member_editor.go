@@ -114,7 +114,8 @@ func (e memberEditor) certifySigners(
 	return signed, err
 }
 
-// checkSignerChange accepts only the successor of the current set.
+// checkSignerChange accepts only a possible successor of the current set. L1 follows a certificate even if the cluster
+// never commits its change, so the caller must not be able to choose the signers.
 func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protocol.Hash, error) {
 	var change protocol.SignerChange
 	if err := json.Unmarshal(payload, &change); err != nil {
@@ -123,8 +124,12 @@ func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protoc
 	if err := r.WaitForReadIndex(ctx); err != nil {
 		return protocol.Hash{}, err
 	}
-	if expected := r.resources.publisher.getState().members.GetNextSignerVersion(); change.Version != expected {
+	members := r.resources.publisher.getState().members
+	if expected := members.GetNextSignerVersion(); change.Version != expected {
 		return protocol.Hash{}, fmt.Errorf("signer version is %d, expected %d", change.Version, expected)
+	}
+	if !members.CanChangeSignersTo(change.Signers) {
+		return protocol.Hash{}, fmt.Errorf("no change of one member yields the signers %v", change.Signers)
 	}
 	return r.Domain().HashSigners(change.Version, change.Signers), nil
 }

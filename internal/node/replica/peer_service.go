@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"io"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/replica/membership"
@@ -131,8 +132,9 @@ func (s *peerService) receiveMessages(
 	current *incarnation, name string, request peerapi.HandshakeRequest, stream peerapi.RaftStream,
 ) error {
 	router := current.router
+	callerID := membership.ComputeID(name)
 	if request.IsControl {
-		defer router.inbox.push(func(l *loop) { l.elector.forgetLeader(membership.ComputeID(name)) })
+		defer router.inbox.push(func(l *loop) { l.elector.forgetLeader(callerID) })
 	}
 	for {
 		message, err := stream.Receive()
@@ -142,10 +144,15 @@ func (s *peerService) receiveMessages(
 		if err := s.resources.checkPeerVersion(name, request.MaxRuleVersion); err != nil {
 			return err
 		}
+		kind := message.GetType()
+		isForwardable := kind == raftpb.MsgReadIndex || kind == raftpb.MsgTransferLeader
+		if raft.IsLocalMsg(kind) || (message.GetFrom() != callerID && !isForwardable) {
+			return protocol.Errorf(protocol.ReasonUnauthorized, "%q sent %v with sender %x", name, kind, message.GetFrom())
+		}
 		if current.ctx.Err() != nil || !s.resources.progress.observeMessage(name, request.Start.Boot, message) {
 			return errIncarnationEnded
 		}
-		if message.GetType() == raftpb.MsgVoteResp {
+		if kind == raftpb.MsgVoteResp {
 			// The peers' votes alone can be a majority, and a leader must have its own term on disk.
 			router.receiveAfterSync(message)
 		} else {

@@ -39,6 +39,18 @@ func (r *Record) Preview(change Change) (*Record, error) {
 	return r.replaceMembers(members)
 }
 
+// CanChangeSignersTo reports whether promoting one learner or removing one voter yields signers.
+func (r *Record) CanChangeSignersTo(signers []protocol.Address) bool {
+	return slices.ContainsFunc(r.Members, func(member Member) bool {
+		change := Change{Kind: raftpb.ConfChangeRemoveNode, Member: member}
+		if member.IsLearner {
+			change.Kind = raftpb.ConfChangeAddNode
+		}
+		changed, err := r.Preview(change)
+		return err == nil && slices.Equal(changed.Signers, signers)
+	})
+}
+
 // Apply returns the record after a committed change, or the reason why the change has no effect.
 func (r *Record) Apply(change Change) (*Record, error) {
 	changed, err := r.Preview(change)
