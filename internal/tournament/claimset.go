@@ -2,7 +2,6 @@ package tournament
 
 import (
 	"cmp"
-	"hash/maphash"
 	"iter"
 	"slices"
 
@@ -61,50 +60,4 @@ func filterPending(claims []*claim) iter.Seq[*claim] {
 			}
 		}
 	}
-}
-
-// claimIndex finds claims by ID. Its keys are 8-byte hashes, which takes less than half the memory of whole IDs.
-// The seed is private to the process, so a proposer can't choose IDs that collide.
-type claimIndex struct {
-	seed   maphash.Seed
-	byHash map[uint64]*claim
-	// collisions holds each claim whose hash another ID had when it was added. No ID is in both maps.
-	collisions map[protocol.Hash]*claim
-}
-
-func newClaimIndex() claimIndex {
-	return claimIndex{seed: maphash.MakeSeed(), byHash: map[uint64]*claim{}, collisions: map[protocol.Hash]*claim{}}
-}
-
-func (x *claimIndex) hashID(id protocol.Hash) uint64 { return maphash.Bytes(x.seed, id[:]) }
-
-func (x *claimIndex) getClaim(id protocol.Hash) *claim {
-	if c := x.byHash[x.hashID(id)]; c != nil && c.id == id {
-		return c
-	}
-	return x.collisions[id]
-}
-
-// setClaim adds c, or replaces the claim with the same ID.
-func (x *claimIndex) setClaim(c *claim) {
-	hash := x.hashID(c.id)
-	if existing := x.byHash[hash]; existing != nil && existing.id != c.id {
-		x.collisions[c.id] = c
-		return
-	}
-	delete(x.collisions, c.id)
-	x.byHash[hash] = c
-}
-
-// deleteClaim removes c, and reports whether the index held that instance.
-func (x *claimIndex) deleteClaim(c *claim) bool {
-	switch hash := x.hashID(c.id); c {
-	case x.byHash[hash]:
-		delete(x.byHash, hash)
-	case x.collisions[c.id]:
-		delete(x.collisions, c.id)
-	default:
-		return false
-	}
-	return true
 }

@@ -148,20 +148,3 @@ func TestProposalsThatRiskNoBondAreBounded(t *testing.T) {
 	require.EqualValues(t, 2, h.Summary().Ledger.EliminatedCount)
 	require.Equal(t, 2, h.proposalCount)
 }
-
-func TestClaimIndexKeepsCollidingIDsApart(t *testing.T) {
-	index := newClaimIndex()
-	first := &claim{claimFields: claimFields{id: toHash("first")}}
-	second := &claim{claimFields: claimFields{id: toHash("second")}}
-	index.byHash[index.hashID(second.id)] = first
-	index.setClaim(second)
-	require.Same(t, second, index.getClaim(second.id))
-	require.Same(t, first, index.byHash[index.hashID(second.id)])
-
-	delete(index.byHash, index.hashID(second.id))
-	replacement := new(*second)
-	index.setClaim(replacement)
-	require.False(t, index.deleteClaim(second))
-	require.True(t, index.deleteClaim(replacement))
-	require.Nil(t, index.getClaim(second.id))
-}

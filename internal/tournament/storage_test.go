@@ -80,7 +80,7 @@ func TestFloodIsDeletedInBoundedSteps(t *testing.T) {
 	drainInSteps()
 	require.Nil(t, h.GetClaim(cancelled.id))
 	require.Zero(t, h.store.countKeys(tablePending)+h.store.countKeys(tableTombstone)+h.store.countKeys(tableExpiry))
-	require.Empty(t, h.claims.byHash)
+	require.Zero(t, h.claims.shards)
 	require.Empty(t, h.accounts)
 	checkNoLeakedKeys(h)
 }
