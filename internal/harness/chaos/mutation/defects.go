@@ -15,7 +15,9 @@ type substitution struct{ path, old, replacement string }
 
 var defects = []defect{
 	{"acknowledge-before-fsync", "power_loss", history.PromiseDurability, []substitution{
-		// Each batch is synced only when the next one is written. The peers do not report the lost batch.
+		// Each batch is synced only when the next one is written. Neither the log's bounds nor the peers reveal
+		// the lost batch.
+		{"internal/node/storage/raftlog/append.go", "change(&l.bounds)", "$0; l.bounds.syncedSize = 0"},
 		{"internal/node/storage/raftlog/append.go", "l.active.SyncData()", "error(nil)"},
 		{"internal/node/storage/raftlog/append.go", "if _, err := l.active.Write(", "_ = l.active.SyncData(); $0"},
 		ignoreRollbacks,
