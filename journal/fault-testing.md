@@ -108,3 +108,52 @@ We removed each condition of `canResolve` with a build overlay, and then also de
 
 With slow appliers, the unchanged logic also passed 46 kills, partitions, power losses and leadership transfers (seed 3).
 A property test now covers `EarliestResolutionMs`. A slow applier is not yet a fault kind.
+
+## Rule version 2 and the whole deployment
+
+Hundreds of clean seeds had missed that a slow rollup node resolves a wrong root, that a wiped bridge pays twice and that a
+`chown` stops the cluster. The runs had no such faults, no bridge, and 35 writes a second. The delay check also added one P and
+2 s to the promise.
+
+### The model against the state machine
+
+The model was extended from the specification and the wire types, without the state machine's source. Its author saw only three
+lines of that source, in a search for a place to plant a defect. A seeded test gives both the same log, and compares each outcome, event and summary.
+
+Reading the specification gave five candidate counterexamples, and the black-box test gave a sixth:
+
+| case | outcome |
+|---|---|
+| After a revocation as compromised, a wrong claim returns. The prover's identical proof counts as a retry and does nothing | Rule changed: such a proof is a new submission |
+| The first fix still returned the old success if the proof was now invalid, so a prover would never replace a revoked executor's receipt | Rule changed. `TestUndoneProofFromRevokedExecutorIsRejected` failed first |
+| A new vanguard can't endorse the claims that it already backs | Rule changed: the appointment endorses them |
+| Two wrong endorsed claims are past their deadline. A late prover is refused, and its first proof resolves the other claim | The promise's assumption now says "before the wrong claim's deadline" |
+| Revoking the last vanguard gives the rules of version 1 | Kept and documented |
+| Two changes that are valid alone are invalid together | A wrong guess: each change is a whole set |
+
+The other differences were the model's own guesses where the text was silent: the order of a release's checks, a release for
+epoch 0, and two fields of results. After those, 800 seeds of 400 entries agreed. The test runs 80. Random logs never reached the second
+case above, which needs five particular steps; it showed up as an odd condition that the model needed in order to agree.
+
+### Design choices
+
+| question | rejected | chosen |
+|---|---|---|
+| Where W + N x P starts | At the seal. With no attacker, no system can meet that, so the check would need an allowance again | At the honest proposal. The time from the seal to that proposal has its own limit, so neither part can borrow from the other |
+| Recording junk | Through the proxies, which would decode and store 100,000 messages a minute | Junk bypasses them. Any that commits is a listed submission that nobody sent |
+| 200 pending epochs | One burst, which would overlap few faults | An epoch every 50 ms with W = 10 s, for the whole run |
+| Mixed versions | New files with a version 1 genesis, which the old program can't read | The old program's own `init`. Proxies are inserted by replacing addresses in the files' text |
+| Saturated machines | Subtracting starved time from the limits | The report states it, and no check uses it |
+
+### What the first runs found
+
+These ran on 8 cores that other jobs kept at a load average of 30 to 80, so they say little about time limits.
+
+| finding | evidence | cause |
+|---|---|---|
+| A new replica diverged from two of the previous release | `state_hash`, at the first proposal | Two changes had landed apart: the state machine passed a body's offset that the replica did not set yet |
+| Sealing fell behind without end under the combined attack | 16 s with no seal; a follower unready for 40 s | One linearizable read per epoch, in sequence, before each seal |
+| `getConfig` returned old parameters | `linearizability` | The new check was wrong: the API documents the method as local. It now requires equal answers per version, and none early |
+| A run used 3.6 GB of disk | | The simulated disk kept every removed file. It now frees those that no power loss can restore |
+| The planted rollup defect was not caught as `rollup_durability` in three seeds | Only `recovery` was reported | A read barrier refused transactions before the missing majority mattered. The defect now removes both |
+| `acknowledge-before-fsync` was not caught as `durability` in three seeds | Two seeds reported a cluster that stayed down, and one no loss | Probably the log's bounds revealed the loss at the higher write rate. The defect now also clears them, and the first seed catches it |

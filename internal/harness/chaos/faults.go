@@ -85,8 +85,8 @@ var bridgeFaults = []fault{
 }
 
 var governanceFaults = []fault{
-	{kind: "parameter_change", inject: (*injector).changeParameters, appliesTo: (*Options).isNewDeployment},
-	{kind: "stolen_keys", inject: (*injector).revokeStolenKeys, appliesTo: (*Options).isNewDeployment},
+	{kind: "parameter_change", inject: (*injector).changeParameters},
+	{kind: "stolen_keys", inject: (*injector).revokeStolenKeys},
 }
 
 var allSchedules = [][]fault{
@@ -126,7 +126,7 @@ func selectSchedules(options *Options) ([][]fault, error) {
 	if !options.isNewDeployment() {
 		// The previous release has one rollup node, whose failure stops the agents too.
 		combined := slices.Concat(sourceFaults, rollupFaults)
-		schedules = [][]fault{replicaFaults, environmentFaults, agentFaults, combined, bridgeFaults}
+		schedules = [][]fault{replicaFaults, environmentFaults, agentFaults, combined, bridgeFaults, governanceFaults}
 	}
 	for index, faults := range schedules {
 		schedules[index] = selectFaults(faults, options, options.FaultKinds...)

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -57,38 +58,69 @@ func (c *cluster) getCommand(process *devnet.Process) []string {
 	return slices.Concat(program, []string{"--config", process.GetConfigPath()})
 }
 
-// upgradeProcesses moves one process at a time to this release, in a random order and with a fault after each.
+func (c *cluster) getFirstGovernors() *protocol.FirstGovernors {
+	first := &protocol.FirstGovernors{Threshold: 2}
+	for _, governor := range c.governors {
+		first.Governors = append(first.Governors, governor.Address())
+	}
+	slices.SortFunc(first.Governors, protocol.Address.Cmp)
+	return first
+}
+
+// upgradeProcesses moves one process at a time to this release, in a random order and with a fault before each. Once
+// the rule version has risen, the first governors appoint the agents as vanguards.
 func (i *injector) upgradeProcesses() {
+	i.governors = i.seed.Derive("governors").NewIdentities(3)
 	faults := selectFaults(replicaFaults, &i.options, mixedVersionKinds...)
-	endOldReplica := i.beginPeriod(history.PeriodOldReplica)
+	endOldReplica := map[*devnet.Process]func(){}
+	for _, voter := range i.replicas {
+		endOldReplica[voter.Process] = i.beginPeriod(history.PeriodOldReplica, voter)
+	}
 	// Under rule version 1, an upgraded bridge pays only if its record has a root.
 	i.waitForEpoch(2)
-	oldReplicaCount := len(i.replicas)
 	for _, process := range shuffle(i.random, i.Processes) {
 		i.injectFault(choose(i.random, faults))
 		i.injectFault(fault{kind: "upgrade", inject: func(i *injector) {
-			if process.Service == deployment.Rollup {
-				defer i.beginPeriod(history.PeriodNoProver)()
-			}
-			i.logger.Info("upgrading a process", "at", i.recorder.Now(), "name", process.Name)
-			i.abortOnError(process.Stop())
-			if process.Service == deployment.Node {
-				oldReplicaCount--
-			}
-			if oldReplicaCount == 0 {
-				endOldReplica()
-			}
-			process.Command = i.getCommand(process)
-			i.startAll(process)
-			i.waitForRecovery()
+			i.upgradeProcess(process, endOldReplica[process])
 		}})
 		i.sleepBetween(0, time.Second)
 	}
+	i.appointVanguards()
+}
+
+func (i *injector) upgradeProcess(process *devnet.Process, endOldReplica func()) {
+	i.logger.Info("upgrading a process", "at", i.recorder.Now(), "name", process.Name)
+	if process.Service == deployment.Rollup {
+		endNoProver := i.beginPeriod(history.PeriodNoProver)
+		defer endNoProver()
+	}
+	i.abortOnError(process.Stop())
+	if process.Service == deployment.Node {
+		endOldReplica()
+		first := i.getFirstGovernors()
+		addresses, err := json.Marshal(first.Governors)
+		const nextKey = "\nrpc_listen = "
+		settings := fmt.Sprintf("\ngovernors = %s\ngovernor_threshold = %d", addresses, first.Threshold)
+		i.abortOnError(errors.Join(err, replaceInConfig(process, nextKey, settings+nextKey)))
+	}
+	process.Command = i.getCommand(process)
+	i.startAll(process)
+	i.waitForRecovery()
+}
+
+func (i *injector) appointVanguards() {
 	i.waitUntil(func(ctx context.Context) error {
 		summary, err := i.Client.GetSummary(ctx)
-		if err == nil && summary.RuleVersion != protocol.LatestRuleVersion {
-			return fmt.Errorf("the rule version is %d, expected %d", summary.RuleVersion, protocol.LatestRuleVersion)
+		if err == nil && summary.GovernanceCount == 0 {
+			return fmt.Errorf("the upgraded cluster has rule version %d and no governors", summary.RuleVersion)
 		}
 		return err
 	})
+	change := i.submitChange(func(parameters *protocol.Parameters) {
+		for _, agent := range i.listBondedAgents() {
+			parameters.Vanguards = append(parameters.Vanguards, agent.Signer)
+		}
+		parameters.Vanguards = i.options.Vanguards.GetAddresses(parameters.Vanguards)
+	})
+	i.waitForArbiterTime(change.EffectiveMs)
 }
