@@ -32,7 +32,7 @@ type deployer struct {
 	DeployOptions
 	wallet *Wallet
 	client *Client
-	// remainingCalls need another key than the wallet's.
+	// remainingCalls start with the first call that needs another key than the wallet's.
 	remainingCalls []AuthorizedCall
 }
 
@@ -149,22 +149,27 @@ func (d *deployer) registerGame(ctx context.Context, contracts *Contracts) error
 	gameType := GetGameType(d.Domain)
 	registeredGame, gameError := Read[protocol.Address](ctx, contracts.Factory, "gameImpls", gameType)
 	owner, ownerError := Read[protocol.Address](ctx, contracts.Factory, "owner")
-	isRespected, typeError := contracts.IsRespected(ctx)
+	respectCalls, respectError := contracts.planRespectCalls(ctx, registry)
 	guardian, guardianError := contracts.getGuardian(ctx)
-	err = errors.Join(gameError, ownerError, typeError, guardianError)
-	if err == nil && !isRespected {
-		call := contracts.Portal.NewCall("setRespectedGameType", gameType)
-		err = d.sendIfAuthorized(ctx, guardian.authorizeCall(call))
+	if err := errors.Join(gameError, ownerError, respectError, guardianError); err != nil {
+		return err
 	}
-	if err == nil && registeredGame != game.Address {
+	for _, call := range respectCalls {
+		err = d.sendIfAuthorized(ctx, guardian.authorizeCall(call))
+		if err != nil {
+			return err
+		}
+	}
+	if registeredGame != game.Address {
 		call := contracts.Factory.NewCall("setImplementation", gameType, game.Address)
 		err = d.sendIfAuthorized(ctx, AuthorizedCall{From: owner, Call: call})
 	}
 	return err
 }
 
+// sendIfAuthorized keeps the order of the calls, because a game that precedes the guardian's calls is void.
 func (d *deployer) sendIfAuthorized(ctx context.Context, call AuthorizedCall) error {
-	if call.From != d.wallet.Address() {
+	if call.From != d.wallet.Address() || len(d.remainingCalls) > 0 {
 		d.remainingCalls = append(d.remainingCalls, call)
 		return nil
 	}

@@ -18,6 +18,8 @@ import (
 // ErrPaymentFails means that the portal would mark a withdrawal as finalized without paying it.
 var ErrPaymentFails = errors.New("the portal lacks the ETH or the target rejects it, so finalizing would lose it")
 
+var errVoidGame = errors.New("the portal's guardian has voided it, so the withdrawal needs the next root")
+
 // estimationAddress is the only sender for which the portal reverts if a withdrawal's payment fails.
 var estimationAddress = protocol.Address{19: 1}
 
@@ -37,6 +39,13 @@ type gameSearchResult struct {
 	ExtraData []byte
 }
 
+// factoryEntry is the result of DisputeGameFactory.gameAtIndex.
+type factoryEntry struct {
+	GameType  uint32
+	Timestamp uint64
+	Proxy     protocol.Address
+}
+
 // withdrawalTransaction is Types.WithdrawalTransaction.
 type withdrawalTransaction struct {
 	Nonce           *big.Int
@@ -45,7 +54,7 @@ type withdrawalTransaction struct {
 	Data            []byte
 }
 
-// FindGame returns the deployment's latest game, or an error if that does not cover an L2 block yet.
+// FindGame returns the deployment's latest game, or an error if that is void or does not cover an L2 block yet.
 func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64) (Game, error) {
 	nextEpoch, epochError := Read[uint64](ctx, c.Relay, "nextEpoch")
 	count, countError := Read[*big.Int](ctx, c.Factory, "gameCount")
@@ -63,8 +72,32 @@ func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64)
 	if len(games) == 0 {
 		return Game{}, errors.Join(fmt.Errorf("the root of epoch %d is not on L1 yet", epoch), err)
 	}
+	entry, err := Read[factoryEntry](ctx, c.Factory, "gameAtIndex", games[0].Index)
+	if err == nil {
+		_, err = c.checkGame(ctx, entry.Proxy)
+	}
+	if err != nil {
+		return Game{}, err
+	}
 	block := new(big.Int).SetBytes(games[0].ExtraData)
 	return Game{Index: games[0].Index, L2BlockNumber: protocol.Uint64(block.Uint64())}, nil
+}
+
+// checkGame returns a game's creation time, or errVoidGame if the portal finalizes no withdrawal against it.
+// Portal 3.10.0 still accepts proofs against such a game.
+func (c *Contracts) checkGame(ctx context.Context, address protocol.Address) (uint64, error) {
+	game := c.Client.BindContract(gameArtifact(), address)
+	gameType, typeError := Read[uint32](ctx, game, "gameType")
+	creationTime, creationError := Read[uint64](ctx, game, "createdAt")
+	retirementTime, retirementError := Read[uint64](ctx, c.Portal, "respectedGameTypeUpdatedAt")
+	isBlacklisted, blacklistError := Read[bool](ctx, c.Portal, "disputeGameBlacklist", address)
+	if err := errors.Join(typeError, creationError, retirementError, blacklistError); err != nil {
+		return 0, err
+	}
+	if gameType != GetGameType(c.Domain) || creationTime < retirementTime || isBlacklisted {
+		return 0, fmt.Errorf("game %s: %w", address, errVoidGame)
+	}
+	return creationTime, nil
 }
 
 // IsFinalized reports whether the portal has finalized a withdrawal.
@@ -72,7 +105,7 @@ func (c *Contracts) IsFinalized(ctx context.Context, withdrawal *opstack.Withdra
 	return Read[bool](ctx, c.Portal, "finalizedWithdrawals", withdrawal.Hash())
 }
 
-// IsProven reports whether submitter has proven a withdrawal against a game of this deployment.
+// IsProven reports whether submitter has a proof of a withdrawal that the portal will finalize after its delay.
 func (c *Contracts) IsProven(
 	ctx context.Context, withdrawal *opstack.Withdrawal, submitter protocol.Address,
 ) (bool, error) {
@@ -84,8 +117,12 @@ func (c *Contracts) IsProven(
 	if err != nil || proof.Timestamp == 0 {
 		return false, err
 	}
-	gameType, err := Read[uint32](ctx, c.Client.BindContract(gameArtifact(), proof.DisputeGameProxy), "gameType")
-	return gameType == GetGameType(c.Domain), err
+	creationTime, err := c.checkGame(ctx, proof.DisputeGameProxy)
+	if errors.Is(err, errVoidGame) {
+		return false, nil
+	}
+	// A reorganization can move a proof into the block of its game.
+	return err == nil && proof.Timestamp > creationTime, err
 }
 
 // NewProveCall returns the call that proves a withdrawal against a game.
