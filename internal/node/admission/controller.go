@@ -67,7 +67,7 @@ func New(options Options) *Controller {
 		clients:         newClientRegistry(options.MaxSessions),
 		usedCredentials: lru.NewCache[usedCredential, struct{}](options.MaxSessions),
 	}
-	c.checker = precheck.NewChecker(windowedReplica{options.Replica, c.capacity})
+	c.checker = precheck.NewChecker(windowedReplica{options.Replica, c.capacity}, c.GetRules)
 	for owner := range classCount {
 		c.barriers[owner][ScopeState].waitForBarrier = options.Replica.WaitForReadIndex
 		c.barriers[owner][ScopeRoots].waitForBarrier = options.Replica.WaitForRootIndex

@@ -51,15 +51,16 @@ type Admission struct {
 type Checker struct {
 	replica  Replica
 	domain   *protocol.Domain
+	getRules func() *protocol.Rules
 	inFlight *inFlightSet
 	// receiptSigners makes a copied receipt cost no signature recovery. Only executors' receipts enter it.
 	receiptSigners *lru.Cache[protocol.Receipt, protocol.Address]
 }
 
-// NewChecker returns a checker that replicates through replica.
-func NewChecker(replica Replica) *Checker {
+// NewChecker returns a checker that replicates through replica. getRules returns recent rules without a view.
+func NewChecker(replica Replica, getRules func() *protocol.Rules) *Checker {
 	return &Checker{
-		replica: replica, domain: replica.Domain(), inFlight: newInFlightSet(),
+		replica: replica, domain: replica.Domain(), getRules: getRules, inFlight: newInFlightSet(),
 		receiptSigners: lru.NewCache[protocol.Receipt, protocol.Address](receiptCacheCapacity),
 	}
 }

@@ -85,10 +85,10 @@ func (c *candidate) addReceiptSigner(signer protocol.Address) bool {
 		return true
 	}
 	c.Cosigners = append(c.Cosigners, signer)
+	if slices.Contains(c.checker.getRules().Parameters.Executors, signer) {
+		return true // checkState repeats this check.
+	}
 	return !c.answerEarly(func(machine *tournament.Machine) tournament.Outcome {
-		if slices.Contains(machine.GetRules().Parameters.Executors, signer) {
-			return tournament.Outcome{}
-		}
 		return machine.Check(c.Command) // A retry gets its first result even after its executor's revocation.
 	})
 }
