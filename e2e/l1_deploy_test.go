@@ -48,6 +48,8 @@ func TestL1DeploymentFromInit(t *testing.T) {
 	status := runClientCommand[struct{ BondVault, Portal protocol.Address }](h.harness, deploy...)
 	require.Equal(t, h.Domain.Vault.Address, status.BondVault)
 
+	h.requireCommandFails("already has a delay of 1h", append(deploy, "--withdrawal-delay", "7d")...)
+
 	proposer := h.GetProcesses(deployment.Proposer)[0]
 	runClientCommand[any](h.harness, h.withAdminKey(deployment.L1OwnerKey,
 		"l1", "deposit", "--l1-url", chain.URL, "--account", proposer.Signer.Hex(), "--amount", "1ETH", "--wait")...)

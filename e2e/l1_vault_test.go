@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
+	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/node"
 	"arbiter/internal/ops/deployment"
@@ -124,6 +125,21 @@ func TestL1DepositIsCreditedOnlyOnceAMajoritySawItFinalized(t *testing.T) {
 	require.Len(t, deposits, 1)
 	require.Equal(t, depositorAccount, deposits[0].Account)
 	require.Equal(t, protocol.NewAmount(5), h.getSummary().Ledger.Deposited)
+
+	// A flood that exceeds one read of the vault is credited in full.
+	wallet := h.L1.Client.NewWallet(h.user)
+	const floodCount = l1.DepositPageSize + 10
+	for range floodCount {
+		_, err := wallet.Submit(h.ctx, h.contracts.NewDepositCall(attackerAccount, protocol.NewAmount(1)))
+		require.NoError(t, err)
+	}
+	h.L1.SetSchedule(quickL1Schedule)
+	h.waitUntilNoError(func() error {
+		if deposited := h.getSummary().Ledger.Deposited; deposited != protocol.NewAmount(5+floodCount) {
+			return fmt.Errorf("the arbiter has credited %s", deposited)
+		}
+		return nil
+	})
 
 	forged := &protocol.Submission{Deposit: &protocol.Deposit{Account: attackerAccount, Amount: l1test.Ether}}
 	_, err = h.Client.SignAndSubmit(h.ctx, h.user, forged)

@@ -61,6 +61,14 @@ The payout chain makes each payout happen once, but a cluster that forgets one c
 - Certificates are public, so one of the lost cluster could arrive after the restore. `restore` therefore demands new keys,
   finalized on L1. Signing the signer version into each certificate would allow the same keys, but needs the same manual transaction.
 
+## What a second model's review found
+
+- The monitor compared only the arbiter with the rollup. A root that stolen keys posted straight to the relay would have been paid
+  with no alert. The monitor, `audit` and `l1 unpause` now read every game. A forged root can name a block that doesn't exist yet,
+  so a root that stays unverifiable also pauses the portal.
+- `creditPayouts` noticed a stale call only after writing every credit, so one front-run payout cost a relayer a whole batch's gas.
+  The call now names its first payout.
+
 ## The devnet's geth
 
 `geth --dev` enables Amsterdam, finalizes every 32 blocks and can't reorganize. The devnet instead drives an ordinary geth

@@ -45,14 +45,20 @@ func (d *Domain) HashSigners(version Uint64, signers []Address) Hash {
 // IsSignerChangeCertified reports whether a majority of the outgoing signers has signed the change.
 func (d *Domain) IsSignerChangeCertified(change SignerChange, outgoing []Address) bool {
 	digest := d.HashSigners(change.Version, change.Signers)
-	verified := map[Address]bool{}
-	for _, signature := range change.Signatures {
+	return len(SelectMajority(digest, change.Signatures, outgoing)) == Majority(len(outgoing))
+}
+
+// SelectMajority returns valid signatures of distinct signers, and no more than a majority needs.
+func SelectMajority(digest Hash, signatures []Signature, signers []Address) (selected []Signature) {
+	isCounted := map[Address]bool{}
+	for _, signature := range signatures {
 		signer, err := signature.RecoverSigner(digest)
-		if err == nil && slices.Contains(outgoing, signer) {
-			verified[signer] = true
+		if err == nil && slices.Contains(signers, signer) && !isCounted[signer] {
+			isCounted[signer] = true
+			selected = append(selected, signature)
 		}
 	}
-	return len(verified) >= Majority(len(outgoing))
+	return selected[:min(len(selected), Majority(len(signers)))]
 }
 
 // AreSignersEqual reports whether two lists have the same addresses, in any order.

@@ -67,7 +67,8 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 		}
 		defer rollup.Close()
 	}
-	checks := []audit.Check{audit.NewRollupCheck(source, rollup), newVaultCheck(command, network, domain, source)}
+	onL1 := l1Audit{command: command, network: network, domain: domain, arbiter: source, rollup: rollup}
+	checks := []audit.Check{audit.NewRollupCheck(source, rollup), onL1.checkContracts}
 	return audit.Run(ctx, source, domain, network.Signers, checks...)
 }
 

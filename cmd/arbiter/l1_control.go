@@ -35,7 +35,7 @@ func newL1UnpauseCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "unpause",
 		Usage: "let the portal process withdrawals again, with the key of its owner",
-		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags()...),
+		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(newRollupURLFlag())...),
 		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
 			// The portal's delay runs during a pause, so a false withdrawal would be paid right after this call.
 			summary, summaryError := s.getSummary(ctx)
@@ -46,12 +46,27 @@ func newL1UnpauseCommand() *cli.Command {
 				return err
 			case !isRespected:
 				return errors.New("the portal trusts the roots of another deployment; finish `arbiter l1 deploy` first")
-			case call.From != s.wallet.Address():
+			}
+			if err := verifyAllGames(ctx, s, contracts); err != nil {
+				return err
+			}
+			if call.From != s.wallet.Address() {
 				return reportRemainingCalls(s.command, call)
 			}
 			return s.sendAndPrint(ctx, call.Call)
 		}),
 	}
+}
+
+// verifyAllGames returns an error unless every root on L1 is known to be correct.
+func verifyAllGames(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+	rollup, err := s.newRollupClient()
+	if err != nil {
+		return err
+	}
+	defer rollup.Close()
+	findings, err := contracts.VerifyGames(ctx, l1.RootSources{Rollup: rollup, Arbiter: s.arbiter})
+	return errors.Join(append(findings, err)...)
 }
 
 // checkBridgeIsActive returns an error if a monitor or a guardian has called the deployment's roots into question.

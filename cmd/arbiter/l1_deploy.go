@@ -52,7 +52,11 @@ func newL1DeployCommand() *cli.Command {
 			case len(remainingCalls) > 0:
 				return reportRemainingCalls(s.command, remainingCalls...)
 			}
-			return printL1Status(ctx, s, contracts)
+			delay, err := contracts.GetWithdrawalDelay(ctx)
+			if err == nil && s.command.IsSet("withdrawal-delay") && delay != options.WithdrawalDelay {
+				err = fmt.Errorf("--withdrawal-delay had no effect: the portal already has a delay of %s", delay)
+			}
+			return errors.Join(printL1Status(ctx, s, contracts), err)
 		}),
 	}
 }

@@ -37,13 +37,12 @@ func newL1FinalizeCommand() *cli.Command {
 
 func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
 	var hash protocol.Hash
-	network, err := loadNetworkWithOverrides(s.command)
-	err = errors.Join(err, cliutil.ParseArgument(s.command, &hash))
+	err := cliutil.ParseArgument(s.command, &hash)
 	if err != nil {
 		return err
 	}
 	w := &portalWithdrawal{l1Session: s, contracts: contracts}
-	w.rollup, err = opstack.NewFailoverClient(network.GetRollupURLs(), &s.domain.Genesis)
+	w.rollup, err = s.newRollupClient()
 	if err != nil {
 		return err
 	}
@@ -71,6 +70,14 @@ func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contrac
 		return err
 	}
 	return s.sendAndPrint(ctx, call)
+}
+
+func (s *l1Session) newRollupClient() (*opstack.Client, error) {
+	network, err := loadNetworkWithOverrides(s.command)
+	if err != nil {
+		return nil, err
+	}
+	return opstack.NewFailoverClient(network.GetRollupURLs(), &s.domain.Genesis)
 }
 
 var errAlreadyFinalized = errors.New("the portal has already finalized the withdrawal")

@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/l1"
 	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 
@@ -22,6 +23,7 @@ type l1Status struct {
 	IsRespected        bool             `json:"respected"`
 	IsPaused           bool             `json:"paused"`
 	PortalBalance      protocol.Amount  `json:"portalBalance"`
+	WithdrawalDelay    config.Duration  `json:"withdrawalDelay"`
 	l1.Progress
 	Vault *l1.VaultState `json:"vault,omitempty"`
 }
@@ -43,6 +45,7 @@ func printL1Status(ctx context.Context, s *l1Session, contracts *l1.Contracts) e
 	return cliutil.Print(s.command, status, func(table *cliutil.Table) {
 		table.AddRow("portal", status.Portal)
 		table.AddRow("  balance", status.PortalBalance)
+		table.AddRow("  withdrawal delay", status.WithdrawalDelay)
 		table.AddRow("  paused", status.IsPaused)
 		table.AddRow("  trusts this deployment", status.IsRespected)
 		table.AddRow("dispute game factory", status.DisputeGameFactory)
@@ -65,14 +68,15 @@ func readL1Status(ctx context.Context, contracts *l1.Contracts) (l1Status, error
 	isPaused, pausedError := contracts.IsPaused(ctx)
 	isRespected, respectedError := contracts.IsRespected(ctx)
 	balance, balanceError := contracts.Client.BalanceAt(ctx, contracts.Portal.Address, nil)
-	if err := errors.Join(progressError, pausedError, respectedError, balanceError); err != nil {
+	delay, delayError := contracts.GetWithdrawalDelay(ctx)
+	if err := errors.Join(progressError, pausedError, respectedError, balanceError, delayError); err != nil {
 		return l1Status{}, err
 	}
 	status := l1Status{
 		Portal: contracts.Portal.Address, DisputeGameFactory: contracts.Factory.Address,
 		RootRelay: contracts.Relay.Address, BondVault: contracts.Vault.Address,
 		GameType: l1.GetGameType(contracts.Domain), IsRespected: isRespected, IsPaused: isPaused,
-		PortalBalance: l1.ToAmount(balance), Progress: progress,
+		PortalBalance: l1.ToAmount(balance), WithdrawalDelay: config.Duration(delay), Progress: progress,
 	}
 	if contracts.Domain.Vault == nil {
 		return status, nil

@@ -11,7 +11,6 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/l1"
-	"arbiter/internal/ops/audit"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/service"
@@ -151,35 +150,13 @@ func waitForPayouts(ctx context.Context, s *l1Session, contracts *l1.Contracts) 
 	})
 }
 
-// findVault returns the contracts of a deployment that has a vault, for a command with newL1URLFlag.
+// findVault returns the contracts of a deployment that has a vault or a portal, for a command with newL1URLFlag.
 func findVault(
 	ctx context.Context, command *cli.Command, network config.Network, domain *protocol.Domain,
 ) (*l1.Contracts, error) {
 	client, err := newL1Client(command, network)
 	if err != nil {
-		return nil, fmt.Errorf("the genesis has a vault: %w", err)
+		return nil, fmt.Errorf("the deployment has L1 contracts: %w", err)
 	}
 	return client.FindContracts(ctx, domain, network.Portal)
-}
-
-// newVaultCheck returns the part of `arbiter audit` that compares the vault, if there is one, with the ledger.
-func newVaultCheck(
-	command *cli.Command, network config.Network, domain *protocol.Domain, ledger l1.Ledger,
-) audit.Check {
-	return func(ctx context.Context, report *audit.Report) error {
-		if domain.Vault == nil {
-			return nil
-		}
-		contracts, err := findVault(ctx, command, network, domain)
-		if errors.Is(err, l1.ErrNotDeployed) && report.Summary.DepositCount == 0 {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		violations, err := contracts.AuditVault(ctx, ledger)
-		for _, detail := range violations {
-			report.Violations = append(report.Violations, audit.Finding{Subject: "vault", Detail: detail})
-		}
-		return err
-	}
 }

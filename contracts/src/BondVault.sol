@@ -57,6 +57,7 @@ contract BondVault {
     error NoCredit(address recipient);
     error NoPayouts();
     error PayoutsExceedDeposits();
+    error UnexpectedPayout(uint64 number, uint64 expectedNumber);
     error UnknownDeposit(uint256 number, uint256 depositCount);
     error ZeroAddress();
     error ZeroAmount();
@@ -88,10 +89,15 @@ contract BondVault {
     /// @notice Credits the payouts that follow number `payoutCount`. Anyone may call it.
     /// @dev The certificate covers hash chains from the first entry, so a repeated, omitted or altered payout
     /// invalidates it. So does a deposit that the arbiter has credited and this vault has not received.
+    /// @param firstNumber The number of `payouts[0]`. It makes a call that another has overtaken fail cheaply.
     /// @param certifiedDepositCount The number of deposits that the certificate covers.
-    function creditPayouts(Payout[] calldata payouts, uint64 certifiedDepositCount, bytes[] calldata signatures)
-        external
-    {
+    function creditPayouts(
+        uint64 firstNumber,
+        Payout[] calldata payouts,
+        uint64 certifiedDepositCount,
+        bytes[] calldata signatures
+    ) external {
+        require(firstNumber == payoutCount + 1, UnexpectedPayout(firstNumber, payoutCount + 1));
         require(payouts.length > 0, NoPayouts());
         for (uint256 i = 0; i < payouts.length; ++i) {
             Payout calldata payout = payouts[i];

@@ -18,6 +18,8 @@ const (
 	pauserPollInterval = 500 * time.Millisecond
 	// pauserCheckInterval is the time between checks that an idle pauser could pause.
 	pauserCheckInterval = time.Minute
+	// pauserStallTimeout is the time without a new block after which the L1 node counts as stalled.
+	pauserStallTimeout = 5 * time.Minute
 	// pauseGasReserve is the gas of about ten pauses, so that a rise of the fees does not prevent one.
 	pauseGasReserve = 1_000_000
 )
@@ -34,6 +36,9 @@ type Pauser struct {
 	logger  *slog.Logger
 	// nextCheck is the time of the next request while there is no reason to pause.
 	nextCheck time.Time
+	// headTime is when the node first reported headHash as its latest block.
+	headHash protocol.Hash
+	headTime time.Time
 }
 
 // NewPauser returns a pauser whose transactions signer pays for.
@@ -78,15 +83,23 @@ func (p *Pauser) runRound(ctx context.Context, reason string) error {
 	if err := errors.Join(headError, pausedError); err != nil || isPaused {
 		return err
 	}
+	if head.Hash() != p.headHash {
+		p.headHash = head.Hash()
+		p.headTime = time.Now()
+	}
 	call, err := contracts.NewPauseCall(ctx, p.wallet.Address(), reason)
 	switch {
 	case err != nil:
 		return err
 	case reason != "":
-		return p.sender.SendCalls(ctx, head, []Call{call})
+		err = p.sender.SendCalls(ctx, head, []Call{call})
 	default:
-		return p.checkBalance(ctx, head)
+		err = p.checkBalance(ctx, head)
 	}
+	if time.Since(p.headTime) > pauserStallTimeout {
+		return fmt.Errorf("the L1 node has been at block %d for more than %s", head.Number, pauserStallTimeout)
+	}
+	return err
 }
 
 func (p *Pauser) checkBalance(ctx context.Context, head *types.Header) error {

@@ -60,7 +60,8 @@ func (c *Contracts) NewPayoutsCall(payouts []protocol.Payout, certificate protoc
 		arguments[index] = vaultPayout{payout.Kind.Code(), payout.Source, payout.Recipient, ToWei(payout.Amount)}
 	}
 	signatures := encodeSignatures(certificate.Signatures)
-	return c.Vault.NewCall("creditPayouts", arguments, uint64(certificate.DepositCount), signatures)
+	firstNumber := uint64(certificate.PayoutCount) - uint64(len(payouts)) + 1
+	return c.Vault.NewCall("creditPayouts", firstNumber, arguments, uint64(certificate.DepositCount), signatures)
 }
 
 // NewClaimCall returns the call that sends the whole credit of recipient to that address.

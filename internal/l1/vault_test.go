@@ -87,8 +87,11 @@ func TestVaultPaysEachCertifiedPayoutOnce(t *testing.T) {
 	otherDeployment := certificate
 	otherDomain := f.chain.NewDeployment().Options.Domain
 	otherDeployment.Signatures = l1test.SignDigest(otherDomain.HashPayouts(certificate), f.Replicas...)
+	renumbered := certificate
+	renumbered.PayoutCount = 1
+	f.chain.RequireRevert(f.NewPayoutsCall(f.payouts[1:], certificate), "UnexpectedPayout[2 1]")
 	for _, call := range []l1.Call{
-		f.NewPayoutsCall(f.payouts[1:], certificate),
+		f.NewPayoutsCall(f.payouts[1:], renumbered),
 		f.NewPayoutsCall([]protocol.Payout{f.payouts[1], f.payouts[0]}, certificate),
 		f.NewPayoutsCall(redirected, certificate),
 		f.NewPayoutsCall(f.payouts, minority),
@@ -105,7 +108,9 @@ func TestVaultPaysEachCertifiedPayoutOnce(t *testing.T) {
 
 	f.chain.SendCall(f.recordDeposit(1)) // A later deposit does not invalidate a certificate.
 	f.chain.SendCall(f.NewPayoutsCall(f.payouts, certificate))
-	f.chain.RequireRevert(f.NewPayoutsCall(f.payouts, certificate), "InvalidCertificate")
+	f.chain.RequireRevert(f.NewPayoutsCall(f.payouts, certificate), "UnexpectedPayout[1 3]")
+	renumbered.PayoutCount = 4
+	f.chain.RequireRevert(f.NewPayoutsCall(f.payouts, renumbered), "InvalidCertificate")
 	f.chain.RequireRevert(f.NewPayoutsCall(nil, certificate), "NoPayouts")
 	f.chain.SendCall(f.NewClaimCall(recipient))
 	f.chain.RequireRevert(f.NewClaimCall(recipient), "NoCredit")

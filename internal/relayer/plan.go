@@ -88,6 +88,8 @@ func (r *relayer) planRoots(ctx context.Context, contracts *l1.Contracts, summar
 		if root == nil {
 			break
 		}
+		// Each further signature would cost gas.
+		root.Signatures = protocol.SelectMajority(contracts.Domain.HashRoot(*root), root.Signatures, r.progress.Signers)
 		roots = append(roots, *root)
 	}
 	if len(roots) == 0 {

@@ -37,14 +37,27 @@ func (s *Service) creditDeposits(ctx context.Context) error {
 		s.logger.Debug("no majority has seen the deposits finalized yet", "deposit_count", last.Number, "error", err)
 		return nil
 	}
+	return s.submitDeposits(ctx, deposits)
+}
+
+// submitDeposits proposes all deposits in one round trip, so that the replicas keep up with a flood of small ones.
+func (s *Service) submitDeposits(ctx context.Context, deposits []l1.Deposit) error {
+	summary, _ := s.replica.Watch()
+	isCredited := func(deposit l1.Deposit) bool { return deposit.Number <= summary.DepositCount }
+	deposits = slices.DeleteFunc(slices.Clone(deposits), isCredited)
+	results := make(chan error, len(deposits))
 	for _, deposit := range deposits {
-		summary, _ := s.replica.Watch()
-		if deposit.Number <= summary.DepositCount {
-			continue
-		}
-		err := s.replica.SubmitInternal(ctx, protocol.Internal{VaultDeposit: &deposit.VaultDeposit})
-		if err != nil {
-			return fmt.Errorf("credit deposit %d: %w", deposit.Number, err)
+		command := tournament.NewInternalCommand(s.domain, protocol.Internal{VaultDeposit: &deposit.VaultDeposit})
+		s.replica.Submit(command, func(outcome tournament.Outcome) { results <- outcome.Err })
+	}
+	for range deposits {
+		select {
+		case err := <-results:
+			if err != nil {
+				return fmt.Errorf("credit a deposit: %w", err)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	return nil

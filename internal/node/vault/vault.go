@@ -31,7 +31,7 @@ type Replica interface {
 	GetSignerChanges() []protocol.SignerChange
 	RegisterStatement(topic string, check func(ctx context.Context, payload []byte) (protocol.Hash, error))
 	CollectSignatures(ctx context.Context, topic string, payload []byte) ([]protocol.Signature, error)
-	SubmitInternal(ctx context.Context, command protocol.Internal) error
+	Submit(command tournament.Command, done func(tournament.Outcome))
 }
 
 // Service is safe for concurrent use.

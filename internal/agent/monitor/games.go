@@ -1,0 +1,15 @@
+package monitor
+
+import "arbiter/internal/l1"
+
+// AlertWrongRootOnL1 fires for a game on L1 whose root is wrong, or has been unverifiable for half the portal's delay.
+const AlertWrongRootOnL1 = "wrong_root_on_l1"
+
+func (m *monitor) addGameCheck() (*alert, error) {
+	locator, err := m.settings.NewLocator(m.Domain)
+	if err != nil {
+		return nil, err
+	}
+	watcher := l1.NewGameWatcher(locator, l1.RootSources{Rollup: m.Rollup, Arbiter: m.Arbiter})
+	return m.addAlertCheck(AlertWrongRootOnL1, watcher.FindProblem), nil
+}

@@ -1,0 +1,138 @@
+package l1
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+const (
+	// historyBatchSize is the number of old games that one call reads, so that they never delay a new one for long.
+	historyBatchSize = 32
+	// gameReadTimeout ends a request to L1 that hangs.
+	gameReadTimeout = 2 * time.Minute
+	// minVerificationTimeout keeps a brief lag of the rollup node from pausing a portal with a very short delay.
+	minVerificationTimeout = time.Minute
+)
+
+// GameWatcher compares each of the deployment's games with its sources, the newest first. It stores nothing, so a new
+// watcher reads all history again. It is not safe for concurrent use.
+type GameWatcher struct {
+	locator *Locator
+	sources RootSources
+	// verificationTimeout is how long a claim may stay undecided. It is 0 until the cursors are set.
+	verificationTimeout time.Duration
+	// The games in [oldIndex, newIndex) are finalized and have been read. A reorganization can replace any later one.
+	oldIndex, newIndex uint64
+	// undecided holds the time at which each claim was first read.
+	undecided map[gameClaim]time.Time
+	// recent holds the claims of the games from newIndex on, at the last complete read.
+	recent map[gameClaim]bool
+	// wrong describes the first wrong game. It is never cleared.
+	wrong string
+}
+
+// NewGameWatcher takes ownership of locator.
+func NewGameWatcher(locator *Locator, sources RootSources) *GameWatcher {
+	return &GameWatcher{locator: locator, sources: sources, undecided: map[gameClaim]time.Time{}}
+}
+
+// FindProblem returns a reason to pause the portal, or "": a game is wrong, or has been undecided for half of the
+// withdrawal delay. It keeps its progress after an error, and can return a reason together with one.
+func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
+	if w.wrong != "" {
+		return w.wrong, nil
+	}
+	readContext, cancelRead := context.WithTimeout(ctx, gameReadTimeout)
+	defer cancelRead()
+	contracts, err := w.locator.GetContracts(readContext)
+	if err != nil {
+		return "", err
+	}
+	err = w.readGames(readContext, contracts)
+
+	// A source that hangs must not keep a claim from becoming overdue.
+	deadline := time.Now().Add(w.verificationTimeout)
+	for _, readTime := range w.undecided {
+		if dueTime := readTime.Add(w.verificationTimeout); dueTime.Before(deadline) {
+			deadline = dueTime
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(time.Until(deadline), minVerificationTimeout))
+	defer cancel()
+	var overdue string
+	compareNewestFirst := func(a, b gameClaim) int { return cmp.Compare(b.l2BlockNumber, a.l2BlockNumber) }
+	for _, claim := range slices.SortedFunc(maps.Keys(w.undecided), compareNewestFirst) {
+		finding := w.sources.verifyClaim(ctx, contracts.Domain, claim)
+		switch {
+		case finding == nil:
+			delete(w.undecided, claim)
+		case errors.Is(finding, ErrWrongGame):
+			w.wrong = finding.Error()
+			return w.wrong, nil
+		case time.Since(w.undecided[claim]) > w.verificationTimeout:
+			overdue = fmt.Sprintf("the root of L2 block %d on L1 cannot be verified", claim.l2BlockNumber)
+		}
+		err = cmp.Or(err, finding)
+	}
+	return overdue, err
+}
+
+// readGames adds the claims of all new games, and of some old ones, to undecided.
+func (w *GameWatcher) readGames(ctx context.Context, contracts *Contracts) error {
+	finalizedCount, finalizedError := contracts.getGameCount(ctx, big.NewInt(rpc.FinalizedBlockNumber.Int64()))
+	count, countError := contracts.getGameCount(ctx, nil)
+	if err := errors.Join(finalizedError, countError); err != nil {
+		return err
+	}
+	finalizedCount = min(finalizedCount, count) // A load balancer can send the two reads to different nodes.
+	if w.verificationTimeout == 0 {
+		delay, err := contracts.GetWithdrawalDelay(ctx)
+		if err != nil {
+			return err
+		}
+		w.verificationTimeout = max(delay/2, minVerificationTimeout)
+		w.oldIndex = finalizedCount
+		w.newIndex = finalizedCount
+	}
+
+	recent := map[gameClaim]bool{}
+	for index := w.newIndex; index < count; index++ {
+		claim, err := w.readGame(ctx, contracts, index)
+		switch {
+		case err != nil:
+			return err
+		case index < finalizedCount:
+			w.newIndex++
+		case claim != nil:
+			recent[*claim] = true
+		}
+	}
+	w.recent = recent
+
+	for range min(historyBatchSize, w.oldIndex) {
+		if len(w.undecided) >= historyBatchSize {
+			break
+		}
+		if _, err := w.readGame(ctx, contracts, w.oldIndex-1); err != nil {
+			return err
+		}
+		w.oldIndex--
+	}
+	return nil
+}
+
+func (w *GameWatcher) readGame(ctx context.Context, contracts *Contracts, index uint64) (*gameClaim, error) {
+	claim, err := contracts.readGameClaim(ctx, index)
+	if claim != nil && !w.recent[*claim] && w.undecided[*claim].IsZero() {
+		w.undecided[*claim] = time.Now()
+	}
+	return claim, err
+}

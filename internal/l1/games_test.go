@@ -1,0 +1,141 @@
+package l1_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/l1/l1test"
+	"arbiter/internal/ops/devnet/geth"
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// gamesFixture is the rollup and the arbiter of a deployment whose correct roots are those of NewRoot.
+type gamesFixture struct {
+	*l1test.Deployment
+	t                         *testing.T
+	chain                     *l1test.Chain
+	resolvedEpoch             protocol.Uint64
+	rollupError, arbiterError error
+}
+
+func startGames(t *testing.T) *gamesFixture {
+	chain, d := startDeployment(t)
+	return &gamesFixture{Deployment: d, t: t, chain: chain}
+}
+
+func (f *gamesFixture) GetEpochRoot(_ context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	return f.NewRoot(epoch).Root, f.rollupError
+}
+
+func (f *gamesFixture) GetEpoch(_ context.Context, epoch protocol.Uint64) (state protocol.Epoch, _ error) {
+	if epoch <= f.resolvedEpoch {
+		state.Root = new(f.NewRoot(epoch).Root)
+	}
+	return state, f.arbiterError
+}
+
+func (f *gamesFixture) newWatcher() *l1.GameWatcher {
+	locator, err := l1.Location{L1URL: f.chain.URL}.NewLocator(f.Domain)
+	require.NoError(f.t, err)
+	return l1.NewGameWatcher(locator, l1.RootSources{Rollup: f, Arbiter: f})
+}
+
+func (f *gamesFixture) findProblem(watcher *l1.GameWatcher) string {
+	f.t.Helper()
+	problem, err := watcher.FindProblem(f.chain.Context)
+	require.NoError(f.t, err)
+	return problem
+}
+
+func (f *gamesFixture) relayForgedRoot(epoch protocol.Uint64) {
+	root := f.NewRoot(epoch)
+	root.Root[0]++
+	root.Signatures = l1test.SignDigest(f.Domain.HashRoot(root), f.Replicas...)
+	f.chain.SendCall(f.NewRootsCall(root))
+}
+
+func TestWatcherFindsAWrongGameThatAReorganizationSubstitutes(t *testing.T) {
+	f := startGames(t)
+	key := f.chain.NewFundedSigner()
+	unfinalized := geth.Schedule{Interval: l1test.QuickBlocks.Interval, FinalityDepth: 1 << 30}
+	f.chain.SetSchedule(geth.Schedule{})
+	hash, err := f.chain.NewWallet(key).Submit(f.chain.Context, f.NewRootsCall(f.NewRoot(1, f.Replicas...)))
+	require.NoError(t, err)
+	var block uint64
+	for receiptError := errors.New("pending"); receiptError != nil; {
+		block, err = f.chain.BuildBlock(f.chain.Context)
+		require.NoError(t, err)
+		_, receiptError = f.Client.TransactionReceipt(f.chain.Context, hash)
+	}
+	watcher := f.newWatcher()
+	require.Empty(t, f.findProblem(watcher))
+
+	require.NoError(t, f.chain.RewindToBlock(f.chain.Context, block-1))
+	l1test.ConsumeNonces(t, f.chain.L1Chain, key, 1)
+	f.chain.SetSchedule(unfinalized)
+	f.relayForgedRoot(1)
+	require.Contains(t, f.findProblem(watcher), "but the rollup has")
+}
+
+func TestNewWatcherFindsAWrongGameBehindManyCorrectOnes(t *testing.T) {
+	f := startGames(t)
+	f.relayForgedRoot(1)
+	var roots []protocol.Root
+	for epoch := range protocol.Uint64(40) {
+		roots = append(roots, f.NewRoot(epoch+2, f.Replicas...))
+	}
+	f.chain.SendCall(f.NewRootsCall(roots...))
+	f.chain.SetSchedule(geth.Schedule{})
+	watcher := f.newWatcher()
+	require.Empty(t, f.findProblem(watcher))
+	require.Contains(t, f.findProblem(watcher), "epoch 1 has")
+
+	findings, err := f.VerifyGames(f.chain.Context, l1.RootSources{Rollup: f, Arbiter: f})
+	require.NoError(t, err)
+	require.Len(t, findings, 1)
+	require.ErrorIs(t, findings[0], l1.ErrWrongGame)
+}
+
+func TestWatcherJudgesAGameThatTheRollupCannot(t *testing.T) {
+	f := startGames(t)
+	f.chain.SendCall(f.NewRootsCall(f.NewRoot(1, f.Replicas...)))
+	f.rollupError = opstack.ErrLagging
+	require.Contains(t, f.findProblem(f.newWatcher()), "which the arbiter has not resolved")
+
+	// Compromised replicas can confirm a root for a block that does not exist yet.
+	f.resolvedEpoch = 1
+	watcher := f.newWatcher()
+	problem, err := watcher.FindProblem(f.chain.Context)
+	require.ErrorIs(t, err, opstack.ErrLagging)
+	require.Empty(t, problem)
+	watcher.ExpireUndecidedClaims()
+	problem, _ = watcher.FindProblem(f.chain.Context)
+	require.Contains(t, problem, "cannot be verified")
+
+	f.rollupError = opstack.ErrPruned
+	require.Empty(t, f.findProblem(watcher))
+	f.rollupError = nil
+	f.arbiterError = errors.New("no quorum")
+	require.Empty(t, f.findProblem(f.newWatcher()))
+}
+
+func TestPauserIsNotReadyWithoutFundsOrOnAStalledNode(t *testing.T) {
+	chain := l1test.StartChain(t)
+	key := protocol.GenerateSigner()
+	d := chain.NewDeployment(l1test.NewSigners(1)...)
+	d.Options.Pausers = []protocol.Address{key.Address()}
+	pauser, err := l1.NewPauser(l1.Location{L1URL: chain.URL}, chain.Deploy(d).Domain, key, slog.Default())
+	require.NoError(t, err)
+	require.ErrorIs(t, pauser.RunIdleRound(chain.Context), l1.ErrInsufficientFunds)
+	chain.SendCall(l1.Call{To: key.Address(), Value: l1test.Ether})
+	chain.SetSchedule(geth.Schedule{})
+	require.NoError(t, pauser.RunIdleRound(chain.Context))
+	pauser.ExpireHeadTime()
+	require.ErrorContains(t, pauser.RunIdleRound(chain.Context), "the L1 node has been at block")
+}
