@@ -53,7 +53,8 @@ func TestRootStreamResumesWithoutGap(t *testing.T) {
 		var epochs []protocol.Uint64
 		for root, err := range c.StreamRoots(t.Context(), 1) {
 			require.NoError(t, err)
-			if epochs = append(epochs, root.Epoch); root.Epoch == 2 {
+			epochs = append(epochs, root.Epoch)
+			if root.Epoch == 2 {
 				injectFailure()
 				chain.ResolveEpochs(t, 2)
 			} else if root.Epoch == 4 {
@@ -70,7 +71,10 @@ func TestEventStreamYieldsHeartbeatsUntilClose(t *testing.T) {
 	for update, err := range chain.Client.StreamEvents(t.Context(), 0) {
 		if err != nil {
 			require.ErrorIs(t, err, client.ErrClosed)
-		} else if itemCounts = append(itemCounts, len(update.Items)); len(itemCounts) == 2 {
+			break
+		}
+		itemCounts = append(itemCounts, len(update.Items))
+		if len(itemCounts) == 2 {
 			require.EqualValues(t, 1, update.Head)
 			chain.Client.Close()
 		}

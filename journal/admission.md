@@ -1,5 +1,7 @@
 # Admission
 
+This is the first design. Its submission checks remain, and [isolation.md](isolation.md) describes the queues that replaced its scheduler.
+
 ## Problem
 
 Junk costs its sender a write and a replica at least one signature recovery, about 65 us. An attacker has any number of
@@ -49,5 +51,5 @@ attackers in the same process, one proposal took 11 ms and a chain of 200 took 3
 - Each replica knows only its own commands in flight. A valid submission that is sent to all replicas at once can enter
   the log once per replica. It still takes effect once.
 - A proposal that is in flight when its sender is eliminated is rejected in the log.
-- TLS handshakes, HTTP header parsing and the health routes run outside the scheduler.
+- TLS handshakes, HTTP header parsing and the health routes ran outside the scheduler.
 - An attacker that reconnects before it is demoted stays a newcomer, and competes with real ones on equal terms.

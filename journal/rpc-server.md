@@ -31,12 +31,26 @@ one-member cluster. In the proposal's profile the admission workers took 77 us, 
   connection, writes all of them and flushes once. An idle connection has no writer and no write buffer of ours.
 - Only submissions have a binary form. Their JSON results cost the client 6 us to decode, which did not justify a second
   response format.
-- A subscription holds a cursor and no queue. Each recent root or event is encoded once into a shared ring, so a slow
+- A subscription holds a cursor, and neither a queue nor a goroutine. Each recent root or event is encoded once into a shared ring, so a slow
   subscriber holds one update and delays nobody.
 - Each Go stream has its own connection. A slow consumer then causes TCP backpressure and cannot delay a call.
 - Heartbeats are opt-in, because go-ethereum's and viem's subscribers would take one for an item.
 - The client counts three silent checks instead of 750 ms of elapsed time, so that a client that was itself paused does
   not abandon a healthy replica.
+
+## Slow endpoints
+
+The client first gave DNS, TCP, TLS and the upgrade one timeout of 750 ms, and each later message another. A silent first
+nameserver costs 5 s per look-up, so a restarted prover never connected. A stream behind a slow link restarted forever too.
+
+| option | why not, or why |
+|---|---|
+| longer timeouts | any fixed value fails on some network, and failover from a paused replica needs a short one |
+| double the timeout after each failure | it converges, but discards all work so far at every step: about 6 s lost before a 5 s dial even starts |
+| keep the slow attempt and start the next beside it (chosen) | failover is as quick as before, and a slow attempt costs exactly its own time |
+
+Hedging can congest a slow link with copies. A call therefore has one attempt per connection, and beyond one per endpoint each
+waits twice as long. Only silence starts a hedge: a replica that answers probes gets 10 s, or every bulk write would enter the log twice.
 
 ## Mistakes
 

@@ -3,7 +3,7 @@
 // Each connection is a Session, and nothing is done for it without a job. A job waits in the queue of its Kind and of
 // its client's class. The class depends on what the client has proved, never on what a request claims. Classes belong
 // to tiers, which share no worker and no budget. Package fairqueue runs the jobs, and package precheck keeps invalid
-// submissions out of the log. See journal/admission.md.
+// submissions out of the log. See journal/isolation.md.
 //
 // The lock order is sessionSet.evictionMutex, Session.mutex, clientRegistry.mutex, client.mutex. The locks of the
 // schedulers, the barrier queues and the set of sessions are leaves.

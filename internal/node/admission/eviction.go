@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxSessionBytes is the memory beyond which a session is closed: its client requests results and does not read them.
+	// maxSessionBytes is the memory beyond which a session is closed: its client does not read its results.
 	maxSessionBytes = 3 * sessionWindowBytes
 	// maxProtectedSessions is the number of connections up to which an identity with priority is evicted last.
 	maxProtectedSessions = 16

@@ -136,7 +136,7 @@ func waitForJobs() {
 	synctest.Wait()
 }
 
-// commitEntry applies all that admission has proposed so far, requires that each command takes effect, and returns them.
+// commitEntry applies and returns the commands that admission has proposed so far. Each must take effect.
 func (h *harness) commitEntry() []tournament.Command {
 	waitForJobs()
 	commands, callbacks := h.replica.commands, h.replica.callbacks

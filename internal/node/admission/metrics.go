@@ -31,10 +31,12 @@ func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 	return &metrics{
 		submissions: submissions, accepted: submissions.WithLabelValues("accepted"),
 		evictions: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "arbiter_admission_evictions_total", Help: "Connections closed at the limit on connections or memory.",
+			Name: "arbiter_admission_evictions_total",
+			Help: "Connections closed at the limit on connections or memory.",
 		}, []string{"limit"}),
 		refusals: factory.NewCounter(prometheus.CounterOpts{
-			Name: "arbiter_admission_overloaded_total", Help: "Requests refused as overloaded before they were decoded.",
+			Name: "arbiter_admission_overloaded_total",
+			Help: "Requests refused as overloaded before they were decoded.",
 		}),
 	}
 }
@@ -49,10 +51,12 @@ func registerQueueMetrics(factory promauto.Factory, queues []*fairqueue.Queue, l
 		return sum
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "arbiter_admission_queued_seconds", Help: "Estimated CPU time of the queued client work.", ConstLabels: labels,
+		Name: "arbiter_admission_queued_seconds",
+		Help: "Estimated CPU time of the queued client work.", ConstLabels: labels,
 	}, func() float64 { return sumStatistics().QueuedCost.Seconds() })
 	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "arbiter_admission_work_seconds_total", Help: "Estimated CPU time of the finished client work.", ConstLabels: labels,
+		Name: "arbiter_admission_work_seconds_total",
+		Help: "Estimated CPU time of the finished client work.", ConstLabels: labels,
 	}, func() float64 { return sumStatistics().TotalCost.Seconds() })
 }
 

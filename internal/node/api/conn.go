@@ -53,7 +53,8 @@ type sessionConn struct {
 }
 
 func (c *sessionConn) Read(data []byte) (int, error) {
-	if c.usesTLS && len(data) > c.tlsBufferBytes { // crypto/tls grows its buffer for a large record, and never shrinks it.
+	// crypto/tls grows its buffer for a large record, and never shrinks it.
+	if c.usesTLS && len(data) > c.tlsBufferBytes {
 		c.session.GrowFootprint(len(data) - c.tlsBufferBytes)
 		c.tlsBufferBytes = len(data)
 	}

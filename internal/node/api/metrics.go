@@ -15,7 +15,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	return &metrics{
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "arbiter_api_request_duration_seconds", Help: "Time from reading a JSON-RPC request to its result or error.",
+			Name:    "arbiter_api_request_duration_seconds",
+			Help:    "Time from reading a JSON-RPC request to its result or error.",
 			Buckets: []float64{0.001, 0.0025, 0.01, 0.025, 0.1, 0.25, 1, 2.5},
 		}, []string{"method"}),
 		errors: factory.NewCounterVec(prometheus.CounterOpts{

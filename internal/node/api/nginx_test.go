@@ -69,11 +69,12 @@ func startNginx(t *testing.T, replicaURL string) (string, *http.Client) {
 	return "https://" + listener.Addr().String(), certificateSource.Client()
 }
 
-// sendJunkUntilCleanup posts forged submissions and malformed batches on 48 connections.
+// sendJunkUntilCleanup posts padded batches of forged and malformed requests on 48 connections.
 func sendJunkUntilCleanup(t *testing.T, chain *nodetest.Chain, httpClient *http.Client, url string) {
 	forged := chain.SignProposal(chain.Prover, chain.GenerateFaultyChild(chain.Head), 0)
 	forged.Sender = protocol.Address{9}
 	batch := formatBatch(slices.Repeat([]string{formatRequest("arbiter_submit", forged), "5"}, 20)...)
+	batch += strings.Repeat(" ", 512<<10)
 	var senders, firstAnswers sync.WaitGroup
 	t.Cleanup(senders.Wait)
 	post := func(ctx context.Context) { _, _, _, _ = exchangeHTTP(ctx, httpClient, http.MethodPost, url, batch) }

@@ -165,6 +165,6 @@ func (s *socket) removeAllSubscriptions() {
 // closeWithError sends the error's reason in a close frame.
 func (s *socket) closeWithError(err error) {
 	frame := websocket.FormatCloseMessage(websocket.CloseTryAgainLater, string(protocol.GetReason(err)))
-	_ = s.conn.WriteControl(websocket.CloseMessage, frame, time.Now().Add(transferTimeout)) // The connection closes anyway.
+	_ = s.conn.WriteControl(websocket.CloseMessage, frame, time.Now().Add(transferTimeout)) // It closes anyway.
 	s.session.Close()
 }

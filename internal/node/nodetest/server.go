@@ -73,7 +73,9 @@ func ServeAPI(t testing.TB, options api.Options) string {
 }
 
 func startReplica(t testing.TB, domain *protocol.Domain) *replica.Replica {
-	listener, signer, identity := listenOnLoopback(t), protocol.GenerateSigner(), issueIdentity(t)
+	listener := listenOnLoopback(t)
+	signer := protocol.GenerateSigner()
+	identity := issueIdentity(t)
 	dataDir := filepath.Join(t.TempDir(), "data")
 	require.NoError(t, replica.Bootstrap(dataDir, replica.BootstrapOptions{
 		Domain: domain, ClusterID: protocol.Hash{1}, Name: replicaName,

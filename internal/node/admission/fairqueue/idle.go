@@ -11,7 +11,7 @@ import (
 //
 // The runtime polls the network only when a processor has nothing to run, and otherwise every 10 ms. A goroutine that
 // waits for its own pipe therefore resumes after the runnable goroutines, and together with those whose sockets have
-// become readable. runtime.Gosched would resume it before any of the latter. See journal/admission.md.
+// become readable. runtime.Gosched would resume it before any of the latter. See journal/isolation.md.
 type idleWaiter struct {
 	reader, writer *os.File
 	rawReader      syscall.RawConn

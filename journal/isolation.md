@@ -1,0 +1,63 @@
+# Keeping settlement open under public load
+
+## Problem
+
+At 41e9406 the scheduler of [admission.md](admission.md) covered only decoding and checks. Pages were charged after they ran. TLS
+handshakes, notifications and socket reads were not charged at all. 700 anonymous page reads a second kept restarted agents from
+connecting, and one identity's 4,000 subscriptions hid a seal from them. Both let a wrong root resolve.
+
+Each load used a resource that settlement shared with it: a queue, a rate limiter, the Go run queue, or the link. So the goal was
+not to limit eight loads, but to leave no work outside a queue and no queue shared between settlement and other work.
+
+## Design
+
+A queue exists for each pair of a class (who) and a kind (what). Classes form three tiers with separate workers and budgets.
+[api.md](../docs/api.md#priority) has the tables. The alternatives below were rejected by reasoning unless they have numbers.
+
+| question | choice | alternatives |
+|---|---|---|
+| how does a handshake get priority before authentication? | a signed credential as an ALPN protocol: 60 us to check, against about 600 for the handshake | a private port helps no outside prover. Client certificates are checked after the expensive part. Session tickets don't survive a restart |
+| where do new connections wait? | in the process, after a quick accept | the kernel's backlog is FIFO, and overflow costs the client a retransmission of 1 s |
+| order of handshakes | newest first; the client redials in parallel | in FIFO order 5,000 clients make everybody wait 6 s on half a core |
+| order of requests | half least recently used, half longest waiting | the earlier virtual time forgot all debts whenever a backlog ended, so pulses were free. Least used alone lets 5,000 fresh identities starve a busy honest one |
+| long pages | jobs of 16, then 64 items; under contention the page ends after the first | interleaving 5,000 whole pages holds 1 GB of partial results |
+| output | charged to the job that produces it | a budget per connection would put an agent's acknowledgements behind its own pages |
+| input | an allowance below TLS, which small requests and admitted submissions restore | a plain rate limit would also cap the 115 KB writes at a thirtieth of their rate |
+| junk on a proxy's pooled connection | penalties slow submissions and input only | refusing by connection refused 74% of the honest root reads |
+
+## A priority that Go lacks
+
+Bounding the workers does not bound the goroutines that their jobs wake: a 2 us job causes a 25 us write. Go also polls the network
+only when a processor is idle, or every 10 ms. So after each millisecond of work a worker writes to its own pipe and waits for the
+poller to report it, which happens only once the runnable goroutines are done.
+
+`arbiter-bench search --mixes 0 --names bonded-settlement-calls --replica-processors 2`, 32 cores, one run each, in ms:
+
+| after each millisecond | seal to proposal | honest acknowledgement | resolution to bridge | bridge restart | prover restart |
+|---|---|---|---|---|---|
+| nothing | 119 | 361 | 240 | 349 | 1,140 |
+| `runtime.Gosched` | 60 | 98 | 35 | 340 | 428 |
+| wait on the pipe (chosen) | 38 | 82 | 15 | 123 | 271 |
+
+Yielding matters. One run does not show that the pipe beats `Gosched`, whose slowest root read was quicker (158 against 303 ms).
+On an idle cluster the wait cost nothing measurable: 115,000 and 123,000 reads a second with it, 120,000 without.
+
+## Mistakes
+
+- The two schedulers of a tier raced for one token bucket. Each wake-up starts one job, so the scheduler with the larger jobs took
+  nearly everything. Beside 4,000 bonded connections an honest root read took 1,392 ms and an acknowledgement 767 ms. Each scheduler
+  may now use two thirds, small urgent jobs have four times the weight, and each class has its own barrier queue: 303 and 82 ms. The
+  three changes were not timed separately.
+- Credentials were first checked by the public workers that read the store. That is the one job that an agent shares with
+  anonymous clients, and a slow page could hold it up. It has its own workers and budget.
+- Only requests and responses counted as memory, and 7,000 stalled TLS subscribers took a replica to 536 MB. A heap profile showed
+  about 22 KB per idle TLS connection, doubled by the collector. A soft limit that follows the live heap gave 435 MB. Connections now
+  also count by their size, since `crypto/tls` never shrinks a buffer that a large record has grown.
+
+## Limits
+
+- N bonded identities that imitate an honest agent, pending proposal included, are in its class and get N shares. Its latency is then
+  at most two rounds of small jobs, but a large dispute reads slowly. Vanguards don't have this limit.
+- A new anonymous client looks like a flood of handshakes. If they arrive faster than they are served, it needs several dials.
+- Budgets use estimates. An RSA certificate or a cold disk costs more than is charged, and then only the number of workers bounds it.
+- Bandwidth is limited by reading slowly, which TCP senders respect. Each new connection can still send one receive window.
