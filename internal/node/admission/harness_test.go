@@ -57,7 +57,11 @@ func (r *steppedReplica) WaitForRootIndex(ctx context.Context) error { return r.
 
 func (r *steppedReplica) GetStateGeneration() uint64 { return 0 }
 
-func (r *steppedReplica) Watch() (protocol.Summary, <-chan struct{}) { return r.machine.Summary(), nil }
+func (r *steppedReplica) Watch() (protocol.Summary, <-chan struct{}) {
+	r.machineMutex.RLock()
+	defer r.machineMutex.RUnlock()
+	return r.machine.Summary(), nil
+}
 
 func (r *steppedReplica) ViewMachine(query func(*tournament.Machine)) error {
 	r.machineMutex.RLock()
@@ -139,9 +143,16 @@ func waitForJobs() {
 // commitEntry applies and returns the commands that admission has proposed so far. Each must take effect.
 func (h *harness) commitEntry() []tournament.Command {
 	waitForJobs()
-	commands, callbacks := h.replica.commands, h.replica.callbacks
-	h.replica.commands, h.replica.callbacks = nil, nil
-	for index, outcome := range h.replica.machine.Apply(0, commands) {
+	h.replica.machineMutex.Lock()
+	h.replica.logMutex.Lock()
+	commands := h.replica.commands
+	callbacks := h.replica.callbacks
+	h.replica.commands = nil
+	h.replica.callbacks = nil
+	h.replica.logMutex.Unlock()
+	outcomes := h.replica.machine.Apply(0, commands)
+	h.replica.machineMutex.Unlock()
+	for index, outcome := range outcomes {
 		require.NoError(h.t, outcome.Err, "junk reached the log")
 		require.False(h.t, outcome.IsRetry, "a replay reached the log")
 		callbacks[index](outcome)
