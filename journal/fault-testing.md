@@ -154,6 +154,7 @@ These ran on 8 cores that other jobs kept at a load average of 30 to 80, so they
 | A new replica diverged from two of the previous release | `state_hash`, at the first proposal | Two changes had landed apart: the state machine passed a body's offset that the replica did not set yet |
 | Sealing fell behind without end under the combined attack | 16 s with no seal; a follower unready for 40 s | One linearizable read per epoch, in sequence, before each seal |
 | `getConfig` returned old parameters | `linearizability` | The new check was wrong: the API documents the method as local. It now requires equal answers per version, and none early |
+| A restarted prover was not ready within 40 s | `recovery`, under the combined attack | The test was wrong: two other faults had cut the prover off for all but 2 s of that time. The timeout now starts when such a fault ends, and the next one waits |
 | A run used 3.6 GB of disk | | The simulated disk kept every removed file. It now frees those that no power loss can restore |
 | The planted rollup defect was not caught as `rollup_durability` in three seeds | Only `recovery` was reported | A read barrier refused transactions before the missing majority mattered. The defect now removes both |
 | `acknowledge-before-fsync` was not caught as `durability` in three seeds | Two seeds reported a cluster that stayed down, and one no loss | Probably the log's bounds revealed the loss at the higher write rate. The defect now also clears them, and the first seed catches it |

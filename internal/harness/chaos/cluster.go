@@ -50,6 +50,8 @@ type cluster struct {
 	closers   []func() error
 	// faultLock is held for reading by each fault, and for writing by one that affects several schedules' processes.
 	faultLock sync.RWMutex
+	// sourceLock is held for writing while a fault impairs the agents' sources, and for reading by a wait for an agent.
+	sourceLock sync.RWMutex
 }
 
 // openCluster starts no service. The caller must call close unless it returns an error.

@@ -24,7 +24,13 @@ func (i *injector) killProcess(process *devnet.Process) {
 	process.Kill()
 }
 
+// waitUntilReady starts the timeout of an agent only when no fault impairs its sources.
 func (i *injector) waitUntilReady(processes ...*devnet.Process) {
+	agents := slices.Concat(i.listBondedAgents(), i.monitors)
+	if slices.ContainsFunc(processes, func(process *devnet.Process) bool { return slices.Contains(agents, process) }) {
+		i.sourceLock.RLock()
+		defer i.sourceLock.RUnlock()
+	}
 	for _, process := range processes {
 		ctx, cancel := context.WithTimeout(i.ctx, i.getTimeout())
 		i.abortOnError(process.WaitUntilReady(ctx))

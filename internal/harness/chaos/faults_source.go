@@ -51,6 +51,7 @@ func (i *injector) outlastLoneClaims() {
 // disableAgents makes every honest agent useless. If only an endorsement can resolve a claim soon, that lasts for
 // longer than the window. Otherwise safety assumes that an agent acts within the window, so it lasts for a part of it.
 func (i *injector) disableAgents(inject, heal func()) {
+	i.sourceLock.Lock()
 	endNoProver := i.beginPeriod(history.PeriodNoProver)
 	inject()
 	if i.requiresEndorsement() {
@@ -60,6 +61,7 @@ func (i *injector) disableAgents(inject, heal func()) {
 	}
 	heal()
 	endNoProver()
+	i.sourceLock.Unlock()
 	i.waitForAnyAgent()
 }
 
@@ -98,8 +100,14 @@ func (i *injector) reorganizeRollup() {
 }
 
 // degradeRollup applies faults that the agents must work around, for longer than the window even without vanguards.
-// It calls getFaults repeatedly.
-func (i *injector) degradeRollup(getFaults func() rollupproxy.Faults) {
+// It calls getFaults repeatedly. If mayDelayAgents is set, only the promises of safety apply meanwhile.
+func (i *injector) degradeRollup(mayDelayAgents bool, getFaults func() rollupproxy.Faults) {
+	i.sourceLock.Lock()
+	defer i.sourceLock.Unlock()
+	if mayDelayAgents {
+		endNoProver := i.beginPeriod(history.PeriodNoProver)
+		defer endNoProver()
+	}
 	ctx, cancel := context.WithCancel(i.ctx)
 	var updater sync.WaitGroup
 	updater.Go(func() {
@@ -117,29 +125,26 @@ func (i *injector) degradeRollup(getFaults func() rollupproxy.Faults) {
 // slowDownRollupCalls makes the outputs of one epoch take most of the epoch interval, so the agents lag.
 func (i *injector) slowDownRollupCalls() {
 	delay := i.chooseDuration(i.epochInterval/2, i.epochInterval) / segmentCount
-	endNoProver := i.beginPeriod(history.PeriodNoProver)
-	i.degradeRollup(func() rollupproxy.Faults { return rollupproxy.Faults{HidesEpochs: true, OutputDelay: delay} })
-	endNoProver()
+	faults := rollupproxy.Faults{HidesEpochs: true, OutputDelay: delay}
+	i.degradeRollup(true, func() rollupproxy.Faults { return faults })
 	i.waitForAnyAgent()
 }
 
 func (i *injector) refuseRollupMethod() {
-	i.degradeRollup(func() rollupproxy.Faults { return rollupproxy.Faults{ForbidsEpochs: true} })
+	i.degradeRollup(false, func() rollupproxy.Faults { return rollupproxy.Faults{ForbidsEpochs: true} })
 }
 
 func (i *injector) limitRollupBatches() {
-	size := 1 + i.random.IntN(segmentCount-1)
-	i.degradeRollup(func() rollupproxy.Faults { return rollupproxy.Faults{HidesEpochs: true, MaxBatchSize: size} })
+	faults := rollupproxy.Faults{HidesEpochs: true, MaxBatchSize: 1 + i.random.IntN(segmentCount-1)}
+	i.degradeRollup(false, func() rollupproxy.Faults { return faults })
 }
 
 // pruneRollupState retains fewer epochs than are pending. A prover that restarts meanwhile can't judge the older ones.
 func (i *injector) pruneRollupState() {
 	retainedCount := protocol.Uint64(i.window * 2 / 3 / i.epochInterval)
-	endNoProver := i.beginPeriod(history.PeriodNoProver)
-	i.degradeRollup(func() rollupproxy.Faults {
+	i.degradeRollup(true, func() rollupproxy.Faults {
 		lastPruned := max(i.getLastEvent(protocol.EventSealed).Epoch, retainedCount) - retainedCount
 		return rollupproxy.Faults{HidesEpochs: true, FirstRetainedBlock: i.Domain.EpochEndBlock(lastPruned)}
 	})
-	endNoProver()
 	i.waitForAnyAgent()
 }
