@@ -41,6 +41,9 @@ func Run(ctx context.Context, options Options) (*history.History, error) {
 func (c *cluster) startProcesses(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	// The rollup seals epochs before the agents have started.
+	endNoProver := c.recorder.BeginPeriod(history.Period{Kind: history.PeriodNoProver})
+	defer endNoProver()
 	if c.options.isNewDeployment() {
 		if err := c.addNonVoter(ctx); err != nil {
 			return err

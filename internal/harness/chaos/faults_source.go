@@ -27,8 +27,15 @@ func (i *injector) requiresEndorsement() bool {
 	return len(parameters.Vanguards) > 0 && int64(parameters.FallbackWindowMs) >= i.getTimeout().Milliseconds()
 }
 
-// waitForAnyAgent lets the agents work until the next fault. Another schedule may have stopped some of them.
-func (i *injector) waitForAnyAgent() {
+// waitForAnyAgent ends a period without a prover, and lets the agents work until the next fault. Another schedule may
+// have stopped some of them.
+//
+// The time limits assume an agent that is in sync. A backlog of a few epochs must fit within them. Under the combined
+// attack it has hundreds, so the period lasts until the first agent has read them.
+func (i *injector) waitForAnyAgent(endNoProver func()) {
+	if !i.options.HasCombinedAttack {
+		endNoProver()
+	}
 	i.waitUntil(func(ctx context.Context) error {
 		isReady := func(agent *devnet.Process) bool { return agent.CheckReadiness(ctx) == nil }
 		if !slices.ContainsFunc(i.listBondedAgents(), isReady) {
@@ -36,6 +43,7 @@ func (i *injector) waitForAnyAgent() {
 		}
 		return nil
 	})
+	endNoProver()
 	i.sleepBetween(time.Second, 2*time.Second)
 }
 
@@ -60,9 +68,8 @@ func (i *injector) disableAgents(inject, heal func()) {
 		i.sleepBetween(i.getSafeDowntime()/2, i.getSafeDowntime())
 	}
 	heal()
-	endNoProver()
 	i.sourceLock.Unlock()
-	i.waitForAnyAgent()
+	i.waitForAnyAgent(endNoProver)
 }
 
 func (i *injector) disconnectAgents() {
@@ -103,10 +110,9 @@ func (i *injector) reorganizeRollup() {
 // It calls getFaults repeatedly. If mayDelayAgents is set, only the promises of safety apply meanwhile.
 func (i *injector) degradeRollup(mayDelayAgents bool, getFaults func() rollupproxy.Faults) {
 	i.sourceLock.Lock()
-	defer i.sourceLock.Unlock()
 	if mayDelayAgents {
 		endNoProver := i.beginPeriod(history.PeriodNoProver)
-		defer endNoProver()
+		defer i.waitForAnyAgent(endNoProver)
 	}
 	ctx, cancel := context.WithCancel(i.ctx)
 	var updater sync.WaitGroup
@@ -120,6 +126,7 @@ func (i *injector) degradeRollup(mayDelayAgents bool, getFaults func() rolluppro
 	cancel()
 	updater.Wait()
 	i.clearRollupFaults()
+	i.sourceLock.Unlock()
 }
 
 // slowDownRollupCalls makes the outputs of one epoch take most of the epoch interval, so the agents lag.
@@ -127,7 +134,6 @@ func (i *injector) slowDownRollupCalls() {
 	delay := i.chooseDuration(i.epochInterval/2, i.epochInterval) / segmentCount
 	faults := rollupproxy.Faults{HidesEpochs: true, OutputDelay: delay}
 	i.degradeRollup(true, func() rollupproxy.Faults { return faults })
-	i.waitForAnyAgent()
 }
 
 func (i *injector) refuseRollupMethod() {
@@ -146,5 +152,4 @@ func (i *injector) pruneRollupState() {
 		lastPruned := max(i.getLastEvent(protocol.EventSealed).Epoch, retainedCount) - retainedCount
 		return rollupproxy.Faults{HidesEpochs: true, FirstRetainedBlock: i.Domain.EpochEndBlock(lastPruned)}
 	})
-	i.waitForAnyAgent()
 }
