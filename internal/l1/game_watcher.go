@@ -16,6 +16,8 @@ import (
 const (
 	// historyBatchSize is the number of old games that one call reads, so that they never delay a new one for long.
 	historyBatchSize = 32
+	// assumedUnfinalizedCount is the number of games that each call reads again if their finality is unknown.
+	assumedUnfinalizedCount = 256
 	// gameReadTimeout ends a request to L1 that hangs.
 	gameReadTimeout = 2 * time.Minute
 	// minVerificationTimeout keeps a brief lag of the rollup node from pausing a portal with a very short delay.
@@ -88,9 +90,12 @@ func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
 // readGames adds the claims of all new games, and of some old ones, to undecided.
 func (w *GameWatcher) readGames(ctx context.Context, contracts *Contracts) error {
 	finalizedCount, finalizedError := contracts.getGameCount(ctx, big.NewInt(rpc.FinalizedBlockNumber.Int64()))
-	count, countError := contracts.getGameCount(ctx, nil)
-	if err := errors.Join(finalizedError, countError); err != nil {
+	count, err := contracts.getGameCount(ctx, nil)
+	if err != nil {
 		return err
+	}
+	if finalizedError != nil { // While finality stalls, a full node prunes the finalized block's state.
+		finalizedCount = count - min(count, assumedUnfinalizedCount)
 	}
 	finalizedCount = min(finalizedCount, count) // A load balancer can send the two reads to different nodes.
 	if w.verificationTimeout == 0 {

@@ -80,26 +80,29 @@ func (p *Pauser) runRound(ctx context.Context, reason string) error {
 	}
 	head, headError := contracts.Client.HeaderByNumber(ctx, nil)
 	isPaused, pausedError := contracts.IsPaused(ctx)
-	if err := errors.Join(headError, pausedError); err != nil || isPaused {
+	if err := errors.Join(headError, pausedError); err != nil {
 		return err
 	}
 	if head.Hash() != p.headHash {
 		p.headHash = head.Hash()
 		p.headTime = time.Now()
 	}
+	var stallError error
+	if time.Since(p.headTime) > pauserStallTimeout {
+		stallError = fmt.Errorf("the L1 node has been at block %d for more than %s", head.Number, pauserStallTimeout)
+	}
+	if isPaused {
+		return stallError
+	}
 	call, err := contracts.NewPauseCall(ctx, p.wallet.Address(), reason)
 	switch {
 	case err != nil:
-		return err
 	case reason != "":
 		err = p.sender.SendCalls(ctx, head, []Call{call})
 	default:
 		err = p.checkBalance(ctx, head)
 	}
-	if time.Since(p.headTime) > pauserStallTimeout {
-		return fmt.Errorf("the L1 node has been at block %d for more than %s", head.Number, pauserStallTimeout)
-	}
-	return err
+	return errors.Join(stallError, err)
 }
 
 func (p *Pauser) checkBalance(ctx context.Context, head *types.Header) error {
