@@ -35,7 +35,9 @@ type exchange struct {
 	deliver func(*exchange)
 
 	// messageBytes is the expected size of the message until it has been read, and then its size.
-	messageBytes  int
+	messageBytes int
+	// declaredBytes is an HTTP request's Content-Length, if that is positive.
+	declaredBytes int
 	receivedAt    time.Time
 	isBatch       bool
 	replies       []jsonrpc.Reply
@@ -116,6 +118,9 @@ func (e *exchange) readMessage(reader io.Reader) (data []byte, err error) {
 	for err == nil && len(data) <= MaxMessageBytes {
 		if len(data) == cap(data) {
 			growth := max(2*len(data), e.messageBytes+1, minBufferBytes)
+			if e.declaredBytes > 0 {
+				growth = min(growth, e.declaredBytes+1-len(data))
+			}
 			data = slices.Grow(data, min(growth, MaxMessageBytes+1-len(data)))
 			e.reserveMemory(cap(data) - len(data))
 		}

@@ -136,7 +136,8 @@ func (r bodyReader) Read(data []byte) (int, error) {
 func (s *server) serveRPC(writer http.ResponseWriter, request *http.Request) {
 	e, waitForReplies := s.newHTTPExchange(request)
 	defer e.releaseMemory()
-	e.messageBytes = int(min(request.ContentLength, maxHeaderBytes))
+	e.declaredBytes = int(min(request.ContentLength, MaxMessageBytes))
+	e.messageBytes = min(e.declaredBytes, maxHeaderBytes)
 	if request.ContentLength > MaxMessageBytes {
 		e.newOnlyCall(jsonrpc.NullID).reject(errMessageTooLarge)
 	} else if e.receiveMessage(bodyReader{request.Body, getConn(request)}, false) != nil {

@@ -63,6 +63,7 @@ func TestSubscriptionLimit(t *testing.T) {
 }
 
 func TestSubscriptionsEndWhenReplicaIsNotReady(t *testing.T) {
+	t.Parallel()
 	endpoint := nodetest.StartChain(t).AddEndpoint(t)
 	plain, heartbeating := dialSocket(t, endpoint.URL), dialSocket(t, endpoint.URL)
 	plain.exchangeText(formatRequest("arbiter_subscribe", "roots"))
@@ -80,6 +81,7 @@ func TestSubscriptionsEndWhenReplicaIsNotReady(t *testing.T) {
 }
 
 func TestClientThatNeverReadsIsDisconnectedAndDelaysNobody(t *testing.T) {
+	t.Parallel()
 	chain := nodetest.StartChain(t)
 	chain.ResolveEpochs(t, 100)
 	stalled := dialSocket(t, chain.URL)
