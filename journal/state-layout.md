@@ -59,6 +59,35 @@ applied 119,000-145,000 proposals a second against 60,000-82,000, in alternating
 indexes in memory, behind the lock that blocks apply, and would write them later anyway. That is 4 to 8 us a proposal
 beside 70 us for its signature, so the hashed keys stayed.
 
+## A million claims
+
+At 41e9406, 1,000,000 pending claims took a replica to 1.4 GB. The target is 512 MB.
+
+| Change | Heap a claim | The proof's entry, 200,000 claims |
+|---|---|---|
+| Before | 341-343 B | 92-124 ms |
+| A 128-byte claim whose children and further backers are allocated on demand, and 8-byte index keys | 167-172 B | 88-103 ms |
+| Also: read the pending list instead of sorting, when a proof cancels an eighth of it | 167-170 B | 59-106 ms |
+
+These ran at a load average of 20, so the last gain is within the noise. A profile of 1,000,000 claims had shown the sort
+as 0.13 s of 0.33 s. That entry took 0.42 s in all, and causing one costs an attacker 250 bonds. Spreading a removal over
+several entries would bound it, but needs counts per subtree and deferred events, and was not built.
+
+The whole replica was then measured on a 32-core AMD EPYC VM, three runs a row, with `arbiter-bench run --identities 250
+--roots-per-identity 4000 --entry early --proof-cost 500ms --executor-slots 8`.
+
+| Build | Window | Peak RSS | Slowest honest acknowledgement |
+|---|---|---|---|
+| The above, with a soft limit on the Go heap | 70 s | 597-649 MB | 165-172 ms |
+| A tighter soft limit | 34 s | 544-594 MB | 169-250 ms |
+| Also one glibc arena, and memtables from mmap | 34 s | 523-544 MB | 178-226 ms |
+
+The rows with a 34 s window end before most of the garbage is collected.
+
+With 50,000 identities the cost is per target instead: about 28 us, of which 70% reads the claim's body and 13% extends
+the payout hash chain. Eight fault proofs of 833 targets that finish together took 247-436 ms to acknowledge. Opening
+the log segment for each body was 30% of that, and the log now keeps it open.
+
 ## What the tests found
 
 The test harness applies every entry to two machines and reopens one of them each time. The 60 vectors and the first
