@@ -15,6 +15,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A resolved claim differs from the monitor's rollup node."
+      - alert: ArbiterWrongRootOnL1
+        expr: arbiter_monitor_alert{alert="wrong_root_on_l1"} == 1
+        keep_firing_for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A root on L1 is wrong or cannot be verified."
       - alert: ArbiterForgedProof
         expr: arbiter_monitor_alert{alert="forged_proof"} == 1
         keep_firing_for: 1m

@@ -52,10 +52,17 @@ func (m *monitor) addPortalPause(roots *wrongRoots, bridgePaused *alert) (err er
 	if m.signer == nil {
 		return errors.New("key is required, because the monitor pauses the L1 portal")
 	}
+	wrongGame, err := m.addGameCheck()
+	if err != nil {
+		return err
+	}
 	m.portal, err = l1.NewPauser(m.settings.Location, m.Domain, m.signer, m.Logger)
 	getReason := func() string {
 		if wrong := roots.getWrongClaim(); wrong.HasWrongRoot {
 			return wrong.Detail
+		}
+		if wrongGame.isFiring.Load() {
+			return "a root on L1 is wrong or cannot be verified"
 		}
 		if bridgePaused.isFiring.Load() {
 			return "the arbiter's bridge is paused or a root is denied"
