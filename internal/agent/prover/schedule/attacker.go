@@ -36,6 +36,7 @@ func (s *Schedule) addTarget(g *segment, p proposal) {
 		g.dispute.addLateBacker(p.backer)
 	}
 	a.segments[g] = true
+	g.countLive(1)
 	t := target{attacker: a, segment: g, claimID: p.claimID}
 	g.targets = append(g.targets, t)
 	if a.coverCount == 0 {
@@ -65,7 +66,15 @@ func (s *Schedule) removeAttacker(address protocol.Address) {
 	delete(s.attackers, address)
 	a.isEliminated = true
 	s.changeCoverage(a, 1)
+	for g := range a.segments {
+		g.countLive(-1)
+	}
 	a.segments = nil
+}
+
+func (g *segment) countLive(delta int) {
+	g.liveCount += delta
+	g.dispute.liveCount += delta
 }
 
 // changeCoverage adds delta, which is 1 or -1, to an attacker's coverCount.

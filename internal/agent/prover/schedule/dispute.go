@@ -32,8 +32,8 @@ type dispute struct {
 	receiptCount int
 	// Every segment before nextSegment has a job or a receipt.
 	nextSegment protocol.Uint64
-	// uncoveredCount is the sum over segments.
-	uncoveredCount int
+	// liveCount and uncoveredCount are the sums over segments.
+	liveCount, uncoveredCount int
 
 	// isFallback is set while the claim gets a validity proof because no vanguard endorses it.
 	isFallback bool
@@ -55,6 +55,8 @@ type segment struct {
 	receipt *protocol.Receipt
 	// targets holds one claim per attacker: its elimination cancels the others.
 	targets []target
+	// liveCount counts the targets whose attacker is not eliminated.
+	liveCount int
 	// uncoveredCount counts the targets whose attacker no job or receipt covers.
 	uncoveredCount int
 }

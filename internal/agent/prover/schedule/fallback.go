@@ -40,7 +40,6 @@ func (s *Schedule) setRecord(d *dispute, record *protocol.Claim) {
 // of the window to make the work needless, which leaves room for an estimate of P that is too low.
 func (s *Schedule) startFallbacks() {
 	slotCount := max(s.capacity.SlotCount, 1)
-	proofMs := protocol.Uint64(s.capacity.ProofTime.Milliseconds())
 	segmentCount := 0
 	dueCount := 0
 	for index, d := range s.disputes {
@@ -48,7 +47,7 @@ func (s *Schedule) startFallbacks() {
 			continue
 		}
 		segmentCount += len(d.claim.Checkpoints) - d.receiptCount
-		workMs := protocol.Uint64((segmentCount+slotCount-1)/slotCount) * proofMs
+		workMs := protocol.Uint64((segmentCount+slotCount-1)/slotCount) * s.getProofMs()
 		leadMs := max(fallbackSafetyFactor*workMs+fallbackMarginMs, s.view.Rules.Parameters.WindowMs/2)
 		if s.nowMs+leadMs >= d.record.DeadlineMs {
 			dueCount = index + 1

@@ -62,6 +62,11 @@ func (s *Schedule) adoptJob(job *Job) {
 
 func (s *Schedule) cancelJob(job *Job) {
 	s.FinishJob(job, nil)
+	// The caller never learns of a job that starts and ends within one Plan.
+	if index := slices.Index(s.actions.StartedJobs, job); index >= 0 {
+		s.actions.StartedJobs = slices.Delete(s.actions.StartedJobs, index, index+1)
+		return
+	}
 	s.actions.CancelledJobs = append(s.actions.CancelledJobs, job)
 }
 

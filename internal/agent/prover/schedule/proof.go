@@ -80,8 +80,7 @@ func (s *Schedule) planValidityProofs(canSend func(*dispute) bool) {
 }
 
 func (s *Schedule) sendProof(proof *Proof) {
-	marginMs := protocol.Uint64(s.capacity.ProofTime.Milliseconds())
-	proof.guard = guard{chain: s.view.Chain, backedEpoch: s.view.BackedEpoch, marginMs: marginMs}
+	proof.guard = guard{chain: s.view.Chain, backedEpoch: s.view.BackedEpoch, marginMs: s.getProofMs()}
 	s.proofCount++
 	s.retriedTargetCount += proof.retriedCount
 	s.actions.Proofs = append(s.actions.Proofs, proof)

@@ -9,13 +9,15 @@ import (
 )
 
 // planJobs gives slots to, in this order: faults in the oldest epoch, its escalation or fallback, faults in later
-// epochs from the lowest, and their fallbacks and optional validity proofs from the lowest.
+// epochs from the lowest, and their fallbacks and optional validity proofs from the lowest. The oldest epoch's speculation
+// comes before the faults that can wait, and after the others.
 func (s *Schedule) planJobs() {
 	if len(s.disputes) == 0 {
 		return
 	}
 	oldest := s.disputes[0]
 	hasDeferredFaults := s.startFaultJobs(oldest)
+	s.startSpeculativeJobs(oldest)
 	if oldest.isEscalated() && !oldest.hasComparedInitialClaims() {
 		return
 	}
@@ -28,7 +30,7 @@ func (s *Schedule) planJobs() {
 		if d == nil || !d.hasUnstartedSegment() {
 			return
 		}
-		s.startJob(d.getSegment(d.nextSegment), JobValidity)
+		s.startJob(cmp.Or(d.findDisputedSegment(), d.getSegment(d.nextSegment)), JobValidity)
 	}
 }
 
@@ -46,7 +48,7 @@ func (s *Schedule) startFaultJobs(oldest *dispute) bool {
 		if d != nil && d != oldest && isOldestUrgent {
 			return true
 		}
-		if d == nil || !s.acquireFaultSlot(d) {
+		if d == nil || (s.canWait(d) && s.mayNeedSlots(oldest)) || !s.acquireFaultSlot(d) {
 			return false
 		}
 		s.startJob(s.chooseFaultSegment(d), JobFault)
@@ -55,15 +57,23 @@ func (s *Schedule) startFaultJobs(oldest *dispute) bool {
 
 func (s *Schedule) countFreeSlots() int { return s.capacity.SlotCount - len(s.runningJobs) }
 
-// acquireFaultSlot reports whether a slot is free, after cancelling the newest optional validity job if none was.
+// acquireFaultSlot reports whether a slot is free, after cancelling a less urgent job if none was.
 // Waiting for that job would add up to one proving time to the bound of W + N x P.
 // The fallback of the fault's own epoch or an earlier one is not optional.
 func (s *Schedule) acquireFaultSlot(d *dispute) bool {
+	isOptional := func(job *Job) bool {
+		other := job.segment.dispute
+		isNeeded := other.isEscalated() || (other.isFallback && other.claim.Epoch <= d.claim.Epoch)
+		return len(job.segment.targets) == 0 && s.needsValidity(other) && !isNeeded
+	}
+	return s.acquireSlot(isOptional) || s.acquireOverdueSlot(d) || (!s.canWait(d) && s.acquireSlot(s.isSpeculative))
+}
+
+// acquireSlot reports whether a slot is free, after cancelling the newest job that canCancel accepts if none was.
+func (s *Schedule) acquireSlot(canCancel func(*Job) bool) bool {
 	if s.countFreeSlots() == 0 {
 		for _, job := range slices.Backward(s.runningJobs) {
-			other := job.segment.dispute
-			isNeeded := other.isEscalated() || (other.isFallback && other.claim.Epoch <= d.claim.Epoch)
-			if len(job.segment.targets) == 0 && s.needsValidity(other) && !isNeeded {
+			if canCancel(job) {
 				s.cancelJob(job)
 				break
 			}
