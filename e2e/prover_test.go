@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -53,6 +54,7 @@ func TestProverRefusesToStartWithoutBondOrWithUnknownExecutor(t *testing.T) {
 		c.Genesis, c.Key = config.Path(genesisPath), other.GetKey()
 	}))
 	require.NoError(t, d.executor.Start())
+	d.waitUntil(func() bool { return strings.Contains(d.executor.ReadLogTail(), "executor is serving") })
 	require.NoError(t, d.DepositBond(d.ctx, d.prover.Signer))
 	d.requireProverFailure(other.Signer.Hex())
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"sync"
@@ -28,6 +29,10 @@ type nodeState struct {
 	forkEpoch   protocol.Uint64
 	hidesInputs bool
 	delay       time.Duration
+	// A read of an epoch before firstRecentEpoch takes archiveDelay longer, and fails with archiveErr if that is set.
+	firstRecentEpoch protocol.Uint64
+	archiveDelay     time.Duration
+	archiveErr       error
 }
 
 func (s nodeState) getRoot(epoch protocol.Uint64) (protocol.Hash, error) {
@@ -59,6 +64,10 @@ func (n modelNode) readState(ctx context.Context) (nodeState, error) {
 
 func (n modelNode) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
 	state, err := n.readState(ctx)
+	if epoch < state.firstRecentEpoch {
+		service.Sleep(ctx, state.archiveDelay)
+		err = cmp.Or(ctx.Err(), state.archiveErr)
+	}
 	if err != nil {
 		return protocol.Hash{}, err
 	}
@@ -93,6 +102,8 @@ type fixture struct {
 	// wrongEpoch, if positive, has resolved to a wrong root.
 	wrongEpoch protocol.Uint64
 	rules      protocol.Rules
+	// record is that of an earlier run.
+	record HistoryRecord
 }
 
 // newSummary returns a summary whose resolved claim has the correct root and an ID that no chain contains.
@@ -110,6 +121,7 @@ func (f *fixture) startTracker(t *testing.T, summary protocol.Summary) View {
 	}
 	genesis := &protocol.Genesis{BlocksPerEpoch: 1, BlocksPerSegment: 1, WindowMs: 5000}
 	f.tracker = newTracker(genesis, f, nodes, summary)
+	f.tracker.SetHistoryRecord(f.record)
 	go func() { _ = f.tracker.run(t.Context()) }()
 	return f.waitForView()
 }
@@ -143,6 +155,15 @@ func (f *fixture) getEpochs(_ context.Context, firstEpoch protocol.Uint64, limit
 		epochs = append(epochs, protocol.Epoch{Epoch: epoch, InputsRoot: new(computeSeal(epoch)), Root: &root})
 	}
 	return epochs, nil
+}
+
+// getClaim knows the resolved claims of newSummary.
+func (f *fixture) getClaim(_ context.Context, id protocol.Hash) (claim *protocol.Claim, _ error) {
+	epoch := protocol.Uint64(binary.BigEndian.Uint64(id[:]))
+	if id == computeRoot(epoch, 9) {
+		claim = &protocol.Claim{Epoch: epoch, Status: protocol.StatusResolved}
+	}
+	return claim, nil
 }
 
 func (f *fixture) getRules(context.Context) (protocol.Rules, error) {

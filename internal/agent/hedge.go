@@ -69,6 +69,12 @@ func (a *Agent) getEpochs(ctx context.Context, firstEpoch protocol.Uint64, limit
 	})
 }
 
+func (a *Agent) getClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error) {
+	return Hedge(ctx, a, 0, func(ctx context.Context, arbiter *client.Client) (*protocol.Claim, error) {
+		return arbiter.GetClaim(ctx, id)
+	})
+}
+
 func (a *Agent) getRules(ctx context.Context) (protocol.Rules, error) {
 	return Hedge(ctx, a, 0, func(ctx context.Context, arbiter *client.Client) (protocol.Rules, error) {
 		config, err := arbiter.GetConfig(ctx)

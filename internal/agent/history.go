@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"arbiter/internal/opstack"
-	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -21,6 +20,8 @@ const (
 	maxHistoryDelay = 250 * time.Millisecond
 	// historyPauseFactor is the ratio of idle to working time from then on.
 	historyPauseFactor = 9
+	// historyRetryInterval keeps the retries of a failing page from using up a node's rate limit.
+	historyRetryInterval = 5 * time.Second
 )
 
 // historyCheck compares every resolved root with the rollup, newest first, back to the genesis or to the first root
@@ -35,28 +36,54 @@ type historyCheck struct {
 	remainingCount protocol.Uint64
 	// compared has one bit for each epoch whose root is correct or pruned.
 	compared big.Int
-	// divergedEpoch is at or before a wrong root, or nil. The chain stays unverified until the check has passed it.
-	divergedEpoch *protocol.Uint64
+	// hasPrunedRoot is set if one of those bits is for a pruned root.
+	hasPrunedRoot bool
+	// hasUsedRecord is set once compared has the epochs that the tracker's record covers.
+	hasUsedRecord bool
 }
 
 // verifyRoots returns nil when the current generation has no root left to compare.
 func (h *historyCheck) verifyRoots(ctx context.Context) error {
 	for ctx.Err() == nil {
+		if err := h.recheckWrongRoot(ctx); err != nil {
+			h.recordResult(err)
+			return err
+		}
 		h.followGeneration()
 		if h.remainingCount == 0 {
 			return nil
 		}
 		pageStartTime := time.Now()
 		err := h.verifyPage(ctx)
-		isVerified := h.recordResult(err)
+		pause := min(historyPauseFactor*time.Since(pageStartTime), time.Second)
+		if err != nil && !errors.Is(err, ErrDiverged) {
+			pause = historyRetryInterval
+		}
+		if h.recordResult(err) {
+			h.tracker.waitForView(ctx, pause, func(view View) bool { return view.Generation != h.generation })
+		}
 		if err != nil {
 			return err
 		}
-		if isVerified {
-			service.Sleep(ctx, min(historyPauseFactor*time.Since(pageStartTime), time.Second))
-		}
 	}
 	return ctx.Err()
+}
+
+// recheckWrongRoot returns an error while the record has a wrong root. It removes one that a restore has undone or that
+// a node confirms.
+func (h *historyCheck) recheckWrongRoot(ctx context.Context) error {
+	record := h.tracker.GetHistoryRecord()
+	if !record.HasWrongRoot {
+		return nil
+	}
+	epochs, err := h.tracker.arbiter.getEpochs(ctx, record.WrongEpoch, 1)
+	if err == nil && len(epochs) == 1 && epochs[0].Root != nil && *epochs[0].Root == record.WrongRoot {
+		err = h.tracker.compareRoot(ctx, record.WrongEpoch, record.WrongRoot)
+	}
+	if err == nil {
+		h.tracker.SetHistoryRecord(HistoryRecord{})
+	}
+	return err
 }
 
 func (h *historyCheck) followGeneration() {
@@ -64,13 +91,16 @@ func (h *historyCheck) followGeneration() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if h.resetCount != t.resetCount {
-		h.resetCount = t.resetCount
-		h.compared.SetUint64(0)
+		*h = historyCheck{tracker: t, resetCount: t.resetCount}
 	}
 	if h.generation != t.view.Generation {
 		h.generation = t.view.Generation
 		h.remainingCount = t.view.ResolvedEpoch + 1
 		h.startTime = time.Now()
+	}
+	// Within a generation, only the agent's own claims resolve.
+	if h.remainingCount == 0 && !h.hasPrunedRoot {
+		t.record = HistoryRecord{VerifiedEpoch: t.resolved.LastEpoch, VerifiedClaimID: t.resolved.LastID}
 	}
 }
 
@@ -79,28 +109,42 @@ func (h *historyCheck) recordResult(err error) bool {
 	t := h.tracker
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if h.generation != t.view.Generation {
-		return false
+	t.historyErr = err
+	if divergence, isDiverged := errors.AsType[*divergenceError](err); isDiverged && divergence.isConfirmed {
+		t.record = HistoryRecord{HasWrongRoot: true, WrongEpoch: divergence.epoch, WrongRoot: divergence.resolvedRoot}
 	}
-	switch {
-	case errors.Is(err, ErrDiverged):
-		t.historyErr = err
-		if t.view.isVerified {
-			t.discardChain()
-		}
-	case h.divergedEpoch != nil:
-	case err != nil:
-		t.historyErr = err
-	case h.remainingCount == 0 || time.Since(h.startTime) >= maxHistoryDelay:
-		t.historyErr = nil
+	hasComparedEnough := h.remainingCount == 0 || time.Since(h.startTime) >= maxHistoryDelay
+	if err == nil && hasComparedEnough && h.generation == t.view.Generation {
 		t.view.isVerified = true
 	}
 	t.extendChain()
 	return t.view.isVerified
 }
 
+// skipRecordedRoots marks the epochs before the record's as compared. That one shows whether the rollup has changed.
+func (h *historyCheck) skipRecordedRoots(ctx context.Context) error {
+	record := h.tracker.GetHistoryRecord()
+	if h.hasUsedRecord || record.VerifiedEpoch == 0 {
+		return nil
+	}
+	claim, err := h.tracker.arbiter.getClaim(ctx, record.VerifiedClaimID)
+	if err != nil {
+		return err
+	}
+	h.hasUsedRecord = true
+	if claim != nil && claim.Status == protocol.StatusResolved {
+		one := big.NewInt(1)
+		mask := new(big.Int).Lsh(one, uint(claim.Epoch))
+		h.compared.Or(&h.compared, mask.Sub(mask, one))
+	}
+	return nil
+}
+
 // verifyPage lowers remainingCount by one page, or returns an error.
 func (h *historyCheck) verifyPage(ctx context.Context) error {
+	if err := h.skipRecordedRoots(ctx); err != nil {
+		return err
+	}
 	for h.remainingCount > 0 && h.compared.Bit(int(h.remainingCount-1)) == 1 {
 		h.remainingCount--
 	}
@@ -114,10 +158,10 @@ func (h *historyCheck) verifyPage(ctx context.Context) error {
 	for index, comparisonErr := range errs {
 		switch {
 		case errors.Is(comparisonErr, ErrDiverged):
-			h.divergedEpoch = &firstEpoch
 			return comparisonErr
 		case comparisonErr == nil || errors.Is(comparisonErr, opstack.ErrPruned):
 			isPruned = isPruned || comparisonErr != nil
+			h.hasPrunedRoot = h.hasPrunedRoot || isPruned
 			h.compared.SetBit(&h.compared, int(firstEpoch)+index, 1)
 		default:
 			err = comparisonErr
@@ -129,8 +173,6 @@ func (h *historyCheck) verifyPage(ctx context.Context) error {
 	h.remainingCount = firstEpoch
 	if isPruned {
 		h.remainingCount = 0
-	} else if h.divergedEpoch != nil && firstEpoch <= *h.divergedEpoch {
-		h.divergedEpoch = nil
 	}
 	return nil
 }
@@ -156,55 +198,4 @@ func (h *historyCheck) compareRoots(ctx context.Context, firstEpoch protocol.Uin
 	}
 	comparisons.Wait()
 	return errs, nil
-}
-
-// compareRoot returns nil as soon as one node confirms a resolved root. Otherwise it joins the nodes' errors.
-func (t *Tracker) compareRoot(ctx context.Context, epoch protocol.Uint64, resolvedRoot protocol.Hash) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	nodes, timeout := t.selectHistoryNodes()
-	results := make(chan error, len(nodes))
-	for _, node := range nodes {
-		go func() {
-			root, err := node.GetEpochRoot(ctx, epoch)
-			if err == nil && root != resolvedRoot {
-				err = fmt.Errorf("%w: epoch %d resolved to %s, but %s computes %s",
-					ErrDiverged, epoch, resolvedRoot, node, root)
-			}
-			results <- err
-		}()
-	}
-	var errs []error
-	for range nodes {
-		err := <-results
-		if err == nil {
-			return nil
-		}
-		if errors.Is(err, ErrDiverged) || errors.Is(err, opstack.ErrPruned) {
-			time.AfterFunc(timeout, cancel)
-		}
-		errs = append(errs, err)
-	}
-	return errors.Join(errs...)
-}
-
-// selectHistoryNodes omits the nodes that contradict the last resolved root, if another one confirms it.
-func (t *Tracker) selectHistoryNodes() (nodes []RollupNode, comparisonTimeout time.Duration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var contradicting []RollupNode
-	isConfirmed := false
-	for _, s := range t.sources {
-		root, isKnown := s.roots[t.resolved.LastEpoch]
-		if isKnown && root != t.resolved.LastRoot {
-			contradicting = append(contradicting, s.node)
-			continue
-		}
-		nodes = append(nodes, s.node)
-		isConfirmed = isConfirmed || isKnown
-	}
-	if !isConfirmed {
-		nodes = append(nodes, contradicting...)
-	}
-	return nodes, t.getComparisonTimeout()
 }

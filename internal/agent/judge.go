@@ -21,11 +21,10 @@ func (t *Tracker) getComparisonTimeout() time.Duration {
 // extendChain appends every epoch that can be judged, and records in view.Err why the next one can't.
 func (t *Tracker) extendChain() {
 	view := &t.view
+	view.Err = t.updateVerification()
 	if !view.isVerified {
-		view.Err = t.historyErr
 		return
 	}
-	view.Err = nil
 	startEpoch := view.Chain.LastEpoch
 	for view.Chain.LastEpoch < view.SealedEpoch {
 		epoch := view.Chain.LastEpoch + 1
@@ -56,12 +55,15 @@ func (t *Tracker) judgeEpoch(epoch protocol.Uint64, parentRoot protocol.Hash) ([
 	for _, s := range t.sources {
 		answer, hasAnswer := s.epochs[epoch]
 		parentErr := s.checkRoot(epoch-1, parentRoot)
+		refutesAnswer := func(r *protocol.Receipt) bool { return r.Contradicts(parentRoot, answer.Checkpoints) }
 		switch {
 		case parentErr != nil:
 			errs = append(errs, parentErr)
 		case !hasAnswer:
 			isComplete = false
 			errs = append(errs, s.err)
+		case slices.ContainsFunc(t.receipts[epoch], refutesAnswer):
+			errs = append(errs, fmt.Errorf("%w: %s contradicts a receipt for epoch %d", ErrOtherChain, s.node, epoch))
 		case answer.InputsRoot == nil:
 			unsealed = append(unsealed, answer)
 		case *answer.InputsRoot == seal:
@@ -71,12 +73,13 @@ func (t *Tracker) judgeEpoch(epoch protocol.Uint64, parentRoot protocol.Hash) ([
 				ErrOtherChain, s.node, answer.InputsRoot, epoch, seal))
 		}
 	}
+	undecided := Claim{Epoch: epoch, InputsRoot: seal, ParentRoot: parentRoot}
 	hasWaited := func(answer sourceEpoch) bool { return time.Since(answer.readTime) >= t.getComparisonTimeout() }
 	switch {
 	case len(sealed) > 0:
-		return findMajority(epoch, sealed)
+		return findMajority(undecided, sealed)
 	case len(unsealed) > 0 && (isComplete || slices.ContainsFunc(unsealed, hasWaited)):
-		return findMajority(epoch, unsealed)
+		return findMajority(undecided, unsealed)
 	}
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
@@ -84,7 +87,8 @@ func (t *Tracker) judgeEpoch(epoch protocol.Uint64, parentRoot protocol.Hash) ([
 	return nil, fmt.Errorf("the checkpoints of epoch %d are being read", epoch)
 }
 
-func findMajority(epoch protocol.Uint64, answers []sourceEpoch) ([]protocol.Hash, error) {
+// findMajority returns the checkpoints for a claim that lacks them, or a DisagreementError.
+func findMajority(claim Claim, answers []sourceEpoch) ([]protocol.Hash, error) {
 	var roots []protocol.Hash
 	for _, candidate := range answers {
 		voteCount := 0
@@ -98,5 +102,29 @@ func findMajority(epoch protocol.Uint64, answers []sourceEpoch) ([]protocol.Hash
 		}
 		roots = append(roots, candidate.GetRoot())
 	}
-	return nil, fmt.Errorf("%w: epoch %d has the roots %v", ErrNodesDisagree, epoch, roots)
+	claim.Checkpoints = answers[0].Checkpoints
+	var segment protocol.Uint64
+	differs := func(answer sourceEpoch) bool { return answer.Checkpoints[segment] != claim.Checkpoints[segment] }
+	for !slices.ContainsFunc(answers, differs) {
+		segment++
+	}
+	return nil, &DisagreementError{
+		Epoch: claim.Epoch, Segment: segment, InputsRoot: claim.InputsRoot, PreRoot: claim.GetPreRoot(segment),
+		roots: roots,
+	}
+}
+
+// DisagreementError is an ErrNodesDisagree. It names the first segment after which the nodes have different roots.
+type DisagreementError struct {
+	Epoch, Segment      protocol.Uint64
+	InputsRoot, PreRoot protocol.Hash
+
+	roots []protocol.Hash
+}
+
+// Unwrap returns ErrNodesDisagree.
+func (e *DisagreementError) Unwrap() error { return ErrNodesDisagree }
+
+func (e *DisagreementError) Error() string {
+	return fmt.Sprintf("%s: epoch %d has the roots %v", ErrNodesDisagree, e.Epoch, e.roots)
 }

@@ -95,6 +95,7 @@ func (t *Tracker) advanceResolution(resolved Chain) {
 	t.resolved = resolved
 	view.ResolvedEpoch = resolved.LastEpoch
 	deleteBefore(t.seals, resolved.LastEpoch+1)
+	deleteBefore(t.receipts, resolved.LastEpoch+1)
 	claim := view.Chain.FindClaim(resolved.LastEpoch)
 	if claim == nil || claim.ID != resolved.LastID {
 		t.discardChain()

@@ -69,19 +69,7 @@ func (t *Tracker) followSource(ctx context.Context, s *source) {
 			continue
 		}
 		backoff.Reset()
-		t.waitForSeal(ctx, s.lastEpoch+1)
-	}
-}
-
-// waitForSeal returns once epoch is sealed, or after idleReadInterval.
-func (t *Tracker) waitForSeal(ctx context.Context, epoch protocol.Uint64) {
-	ctx, cancel := context.WithTimeout(ctx, idleReadInterval)
-	defer cancel()
-	for {
-		view, changed := t.Watch()
-		if view.SealedEpoch >= epoch || !Receive(ctx, changed) {
-			return
-		}
+		t.waitForView(ctx, idleReadInterval, func(view View) bool { return view.SealedEpoch > s.lastEpoch })
 	}
 }
 

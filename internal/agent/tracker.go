@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"time"
 
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
@@ -20,6 +21,7 @@ type RollupNode interface {
 // arbiterReader is the queries that a Tracker makes itself.
 type arbiterReader interface {
 	getEpochs(ctx context.Context, firstEpoch protocol.Uint64, limit int) ([]protocol.Epoch, error)
+	getClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error)
 	getRules(ctx context.Context) (protocol.Rules, error)
 }
 
@@ -45,8 +47,14 @@ type Tracker struct {
 	configVersion protocol.Uint64
 	// seals holds inputs roots of unresolved epochs.
 	seals map[protocol.Uint64]protocol.Hash
-	// historyErr is why view.isVerified is false.
+	// receipts holds the receipts that decide between rollup nodes, by unresolved epoch.
+	receipts map[protocol.Uint64][]*protocol.Receipt
+	// historyErr is the result of the last comparison of resolved roots. Once the tracker runs, only the goroutine of
+	// that comparison writes it and record.
 	historyErr error
+	record     HistoryRecord
+	// historyDeadline is when the chain stops waiting for that comparison. It is zero unless the chain waits.
+	historyDeadline time.Time
 	// resetCount rises when the comparisons of resolved roots must be repeated.
 	resetCount uint64
 }
@@ -58,6 +66,7 @@ func newTracker(genesis *protocol.Genesis, arbiter arbiterReader, nodes []Rollup
 	}
 	t.view.Rules = new(genesis.GetInitialRules())
 	t.seals = map[protocol.Uint64]protocol.Hash{}
+	t.receipts = map[protocol.Uint64][]*protocol.Receipt{}
 	t.replaceHistory(start)
 	return t
 }
@@ -77,6 +86,16 @@ func (t *Tracker) RecordBacking(generation uint64, backedEpoch protocol.Uint64, 
 		t.view.BackedEpoch = max(t.view.BackedEpoch, backedEpoch)
 		t.view.Refusal = refusal
 		t.notifyWatchers()
+	}
+}
+
+// RecordReceipt takes the verified receipt for a DisagreementError. Nodes that contradict it no longer count.
+func (t *Tracker) RecordReceipt(receipt *protocol.Receipt) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.seals[receipt.Epoch] == receipt.InputsRoot {
+		t.receipts[receipt.Epoch] = append(t.receipts[receipt.Epoch], receipt)
+		t.extendChain()
 	}
 }
 
@@ -114,6 +133,18 @@ func (t *Tracker) repeatAfterChanges(ctx context.Context, step func(context.Cont
 	}
 }
 
+// waitForView returns once the view satisfies condition, or after timeout.
+func (t *Tracker) waitForView(ctx context.Context, timeout time.Duration, condition func(View) bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		view, changed := t.Watch()
+		if condition(view) || !Receive(ctx, changed) {
+			return
+		}
+	}
+}
+
 // The methods below require the mutex.
 
 func (t *Tracker) notifyWatchers() {
@@ -134,6 +165,7 @@ func (t *Tracker) discardChain() {
 func (t *Tracker) discardConclusions() {
 	t.resetCount++
 	clear(t.seals)
+	clear(t.receipts)
 	t.discardChain()
 }
 

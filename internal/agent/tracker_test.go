@@ -118,6 +118,22 @@ func TestNodesWithoutInputsNeedAMajority(t *testing.T) {
 	})
 }
 
+func TestReceiptDecidesBetweenNodesWithoutAMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		forked := nodeState{finalizedEpoch: 9, forkEpoch: 2, hidesInputs: true}
+		f := &fixture{nodes: []nodeState{forked, {finalizedEpoch: 9, hidesInputs: true}}}
+		var disagreement *DisagreementError
+		require.ErrorAs(t, f.startTracker(t, newSummary(1, 0, 4)).Err, &disagreement)
+		require.Equal(t, computeRoot(1, 0), disagreement.PreRoot)
+		f.tracker.RecordReceipt(&protocol.Receipt{
+			Epoch: disagreement.Epoch, Segment: disagreement.Segment, InputsRoot: disagreement.InputsRoot,
+			PreRoot: disagreement.PreRoot, PostRoot: computeRoot(2, 0),
+		})
+		requireCorrectChain(t, f.waitForView())
+		require.Len(t, f.tracker.listSourceErrors(), 1)
+	})
+}
+
 func TestReplacedFinalizedBlocksAreJudgedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{{finalizedEpoch: 9, forkEpoch: 1, hidesInputs: true}}}

@@ -31,7 +31,7 @@ type View struct {
 	Refusal error
 	// Err is why Chain ends before SealedEpoch, or why the resolved roots are not verified.
 	Err error
-	// isVerified is set once the newest resolved roots have been compared with the rollup.
+	// isVerified is set once the newest resolved roots have been compared with the rollup, or that has timed out.
 	isVerified bool
 }
 

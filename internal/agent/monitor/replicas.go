@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"arbiter/client"
+	"arbiter/internal/platform/atomicfile"
 	"arbiter/protocol"
 )
 
@@ -33,7 +34,7 @@ type replicaCheck struct {
 	urls    []string
 	isReady *prometheus.GaugeVec
 	// file holds a disagreement until an operator deletes it. The replicas may never be at an equal position again.
-	file stateFile[string]
+	file atomicfile.JSONFile[string]
 
 	mutex        sync.Mutex
 	observations lru.BasicLRU[string, observation]
@@ -65,9 +66,9 @@ func (c *replicaCheck) findProblem(ctx context.Context) (string, error) {
 		})
 	}
 	group.Wait()
-	saved, err := c.file.loadValue()
+	saved, err := c.file.LoadValue()
 	if saved == "" && c.problem != "" {
-		return c.problem, c.file.saveValue(c.problem)
+		return c.problem, c.file.SaveValue(c.problem)
 	}
 	c.problem = ""
 	return saved, err

@@ -7,6 +7,7 @@ import (
 
 	"arbiter/internal/ops/audit"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/atomicfile"
 	"arbiter/protocol"
 )
 
@@ -22,7 +23,7 @@ func (m *monitor) addRootChecks(historyRollup *opstack.Client) (*wrongRoots, err
 	}
 	history := &historyCheck{file: newStateFile[protocol.Root](m, "verified_root")}
 	history.cursor = rootCursor{monitor: m, rollup: historyRollup, wrong: wrong}
-	history.cursor.last, err = history.file.loadValue()
+	history.cursor.last, err = history.file.LoadValue()
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +112,7 @@ func (c *rootCursor) compareNextEpochs(ctx context.Context, lastEpoch protocol.U
 type historyCheck struct {
 	cursor rootCursor
 	// file holds the last root up to which every claim has been compared and is correct.
-	file    stateFile[protocol.Root]
+	file    atomicfile.JSONFile[protocol.Root]
 	problem string
 }
 
@@ -132,5 +133,5 @@ func (c *historyCheck) compareNextEpochs(ctx context.Context, lastEpoch protocol
 	if err != nil || c.problem != "" || c.cursor.wrong.getWrongClaim().Epoch != 0 {
 		return err
 	}
-	return c.file.saveValue(comparison.Last)
+	return c.file.SaveValue(comparison.Last)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"arbiter/internal/platform/atomicfile"
 	"arbiter/protocol"
 )
 
@@ -16,7 +17,7 @@ import (
 type stallCheck struct {
 	monitor     *monitor
 	excessDelay prometheus.Gauge
-	file        stateFile[[]observedSeal]
+	file        atomicfile.JSONFile[[]observedSeal]
 	// seals holds, in order, each unresolved epoch that was the last sealed one at some run.
 	seals []observedSeal
 }
@@ -32,7 +33,7 @@ func newStallCheck(m *monitor) (c *stallCheck, err error) {
 		Name: "arbiter_monitor_excess_delay_seconds",
 		Help: "Time since the oldest unresolved epoch was first seen sealed, beyond the window.",
 	})
-	c.seals, err = c.file.loadValue()
+	c.seals, err = c.file.LoadValue()
 	return c, err
 }
 
@@ -47,7 +48,7 @@ func (c *stallCheck) findProblem(context.Context) (problem string, err error) {
 	}
 	if len(c.seals) == 0 || c.seals[len(c.seals)-1].Epoch < view.SealedEpoch {
 		c.seals = append(c.seals, observedSeal{Epoch: view.SealedEpoch, Time: time.Now()})
-		err = c.file.saveValue(c.seals)
+		err = c.file.SaveValue(c.seals)
 	}
 	delay := max(0, time.Since(c.seals[0].Time)-view.Rules.Parameters.Window())
 	c.excessDelay.Set(delay.Seconds())

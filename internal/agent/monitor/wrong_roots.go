@@ -4,13 +4,14 @@ import (
 	"sync"
 
 	"arbiter/internal/ops/audit"
+	"arbiter/internal/platform/atomicfile"
 	"arbiter/protocol"
 )
 
 // wrongRoots holds the most severe wrong claim that has resolved: the first with a wrong root, or else the first.
 // It is safe for concurrent use.
 type wrongRoots struct {
-	file stateFile[audit.WrongClaim]
+	file atomicfile.JSONFile[audit.WrongClaim]
 
 	mutex sync.Mutex
 	alert *alert
@@ -28,7 +29,7 @@ func loadWrongRoots(m *monitor) (w *wrongRoots, err error) {
 		file:  newStateFile[audit.WrongClaim](m, AlertWrongRootResolved),
 		alert: m.newAlert(AlertWrongRootResolved), isLoaded: true, changed: make(chan struct{}),
 	}
-	w.saved, err = w.file.loadValue()
+	w.saved, err = w.file.LoadValue()
 	w.claim = w.saved
 	if w.claim.Epoch != 0 {
 		w.alert.setProblem(w.claim.Detail)
@@ -67,7 +68,7 @@ func (w *wrongRoots) recordComparison(firstEpoch protocol.Uint64, comparison aud
 	}
 	close(w.changed)
 	w.changed = make(chan struct{})
-	if err := w.file.saveValue(w.claim); err != nil {
+	if err := w.file.SaveValue(w.claim); err != nil {
 		return err
 	}
 	w.saved = w.claim

@@ -1,6 +1,7 @@
 package prover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -153,8 +154,13 @@ func (p *pool) releaseAttempt(a *attempt, err error) {
 	p.setStalled(a, false)
 }
 
+// verifyReceipt accepts any post-root if the job has none.
 func (p *pool) verifyReceipt(job *schedule.Job, receipt *protocol.Receipt) error {
-	if !job.IsProvenBy(receipt) || receipt.Beneficiary != p.config.RewardAddress {
+	expected := schedule.Job{
+		Epoch: job.Epoch, Segment: job.Segment, InputsRoot: job.InputsRoot, PreRoot: job.PreRoot,
+		PostRoot: cmp.Or(job.PostRoot, receipt.PostRoot),
+	}
+	if !expected.IsProvenBy(receipt) || receipt.Beneficiary != p.config.RewardAddress {
 		return fmt.Errorf("%w: it has postRoot %s, and the rollup node has %s",
 			errWrongReceipt, receipt.PostRoot, job.PostRoot)
 	}

@@ -28,16 +28,16 @@ func (p *pool) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// watchMember fails with ErrUnknownExecutor only while the prover starts. Later it just avoids that executor,
-// because a prover that exits stops blocking wrong claims.
+// watchMember fails with ErrUnknownExecutor only at the first check of the only executor. Otherwise it just avoids
+// that executor, because a prover that exits stops blocking wrong claims.
 func (p *pool) watchMember(ctx context.Context, m *member) error {
 	for isFirstCheck := true; ; isFirstCheck = false {
 		info, err := p.checkMember(ctx, m)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		wasUsable := p.recordHealth(m, info, err)
-		if (isFirstCheck || !wasUsable) && p.isMisconfigured(info, err) {
+		p.recordHealth(m, info, err)
+		if isFirstCheck && len(p.members) == 1 && p.isMisconfigured(info, err) {
 			return fmt.Errorf("executor %s: %w", m.address, err)
 		}
 		agent.Receive(ctx, time.After(healthCheckInterval))
@@ -46,8 +46,8 @@ func (p *pool) watchMember(ctx context.Context, m *member) error {
 
 // isMisconfigured tells a wrong configuration from a key that governance has revoked or has yet to appoint.
 func (p *pool) isMisconfigured(info executor.Info, err error) bool {
-	isOnlyInitialExecutor := len(p.members) == 1 && p.getRules().GovernanceCount == 0
-	return errors.Is(err, ErrUnknownExecutor) && (info.GenesisHash != p.domain.GenesisHash || isOnlyInitialExecutor)
+	hasInitialKeys := p.getRules().GovernanceCount == 0
+	return errors.Is(err, ErrUnknownExecutor) && (info.GenesisHash != p.domain.GenesisHash || hasInitialKeys)
 }
 
 func (p *pool) checkMember(ctx context.Context, m *member) (executor.Info, error) {
@@ -76,16 +76,13 @@ func (p *pool) checkKey(address protocol.Address) error {
 	return fmt.Errorf("%w: its receipt key has address %s, expected one of %v", ErrUnknownExecutor, address, executors)
 }
 
-// recordHealth returns whether any executor has ever passed.
-func (p *pool) recordHealth(m *member, info executor.Info, err error) bool {
+func (p *pool) recordHealth(m *member, info executor.Info, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil {
 		m.info = info
-		p.wasUsable = true
 	}
 	p.setError(m, err)
-	return p.wasUsable
 }
 
 // setError requires the mutex.

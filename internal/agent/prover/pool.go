@@ -59,8 +59,6 @@ type pool struct {
 	capacityChanged chan struct{}
 
 	mutex sync.Mutex
-	// wasUsable is set once any executor has passed a health check.
-	wasUsable bool
 }
 
 func newPool(config *Config, domain *protocol.Domain, getRules func() *protocol.Rules, logger *slog.Logger) *pool {

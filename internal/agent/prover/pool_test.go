@@ -157,3 +157,29 @@ func TestUnknownExecutorIsFatalOnlyAtStart(t *testing.T) {
 		})
 	}
 }
+
+func TestExecutorThatStartsLateInAnotherDeploymentDoesNotEndTheProver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		late := f.addExecutor(1)
+		late.info.Store(nil)
+		f.startPool(t)
+		f.info.GenesisHash[0]++
+		late.info.Store(&f.info)
+		waitForHealthChecks()
+		require.ErrorIs(t, f.checkReadiness(), ErrUnknownExecutor)
+		require.Empty(t, f.exited)
+	})
+}
+
+func TestRestartedProverUsesTheOthersBesideOneMisconfiguredExecutor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		f.addExecutor(1)
+		f.info.GenesisHash[0]++
+		f.addExecutor(1)
+		f.startPool(t)
+		require.Empty(t, f.exited)
+		require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool))
+	})
+}

@@ -65,7 +65,9 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 		return err
 	}
 	p.registerMetrics(runtime.Registry)
-	return p.Run(ctx, p.checkReadiness, p.ProposeClaims, p.AuditAccount, p.pool.run, p.runSchedule, p.pruneReceipts)
+	p.loadHistory()
+	return p.Run(ctx, p.checkReadiness, p.ProposeClaims, p.AuditAccount, p.pool.run, p.runSchedule,
+		p.decideDisagreements, p.pruneReceipts, p.saveHistory)
 }
 
 func (p *prover) getRules() *protocol.Rules {
