@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"arbiter/internal/node/replica/certify"
+	"arbiter/internal/node/replica/experiment"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -91,6 +92,8 @@ func (r *Replica) ViewMachine(query func(*tournament.Machine)) error {
 	if err != nil {
 		return err
 	}
+	start := getUptime()
+	defer func() { experiment.Record("view", getUptime()-start, 1) }()
 	return toRecovering(current.store.View(func(*storage.State) { query(current.applier.machine) }))
 }
 

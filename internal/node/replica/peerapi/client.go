@@ -24,6 +24,8 @@ type Client struct {
 	stub       peerpb.PeerClient
 	// isVersion1 is set from the refusal of version 2 until a ping shows that the replica has been upgraded.
 	isVersion1 atomic.Bool
+	address    string
+	config     *tls.Config
 }
 
 // Dial returns a client. It connects on first use.
@@ -32,7 +34,7 @@ func Dial(address string, tlsConfig *tls.Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{connection: connection, stub: peerpb.NewPeerClient(connection)}, nil
+	return &Client{address: address, config: tlsConfig, connection: connection, stub: peerpb.NewPeerClient(connection)}, nil
 }
 
 // Close ends the connection and its calls.
@@ -58,6 +60,9 @@ func (c *Client) Ping(ctx context.Context, own Status) (Status, error) {
 
 // OpenRaftStream makes the handshake of a stream, which ends with ctx.
 func (c *Client) OpenRaftStream(ctx context.Context, request HandshakeRequest) (RaftStream, HandshakeResponse, error) {
+	if IsRaw {
+		return c.openRaw(ctx, request)
+	}
 	stream, err := c.stub.StreamRaft(ctx)
 	if err != nil {
 		return RaftStream{}, HandshakeResponse{}, err
