@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"arbiter/internal/node/replica/certify"
-	"arbiter/internal/node/replica/experiment"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -92,8 +91,6 @@ func (r *Replica) ViewMachine(query func(*tournament.Machine)) error {
 	if err != nil {
 		return err
 	}
-	start := getUptime()
-	defer func() { experiment.Record("view", getUptime()-start, 1) }()
 	return toRecovering(current.store.View(func(*storage.State) { query(current.applier.machine) }))
 }
 

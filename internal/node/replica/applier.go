@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/node/replica/experiment"
 	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
@@ -74,7 +73,6 @@ func (a *applier) openMachine(state *storage.State) error {
 
 func (a *applier) run(ctx context.Context) error {
 	return a.router.commits.consume(ctx, func(messages []*raftpb.Message) error {
-		experiment.Record("applyq", a.router.commits.waited, len(messages))
 		for _, message := range messages {
 			if err := a.applyEntries(ctx, message.GetEntries()); err != nil {
 				return err
@@ -103,10 +101,7 @@ func (a *applier) applyEntries(ctx context.Context, entries []*raftpb.Entry) err
 func (a *applier) applyBatch(entries []*raftpb.Entry) error {
 	a.results = nil
 	var applied *appliedState
-	start := getUptime()
-	defer func() { experiment.Record("applyall", getUptime()-start, 1) }()
 	err := a.store.Update(func(state *storage.State) {
-		experiment.Record("lock", getUptime()-start, 1)
 		for _, committed := range entries {
 			// An entry that cannot be decoded fails the store, like one that cannot be read.
 			apply := func() { storage.Abort(a.applyEntry(state, committed)) }
@@ -117,7 +112,6 @@ func (a *applier) applyBatch(entries []*raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	experiment.Record("apply", getUptime()-start, 1)
 	a.publishState(applied)
 	for _, result := range a.results {
 		a.pending.finish(result.id, result.outcomes, result.err)

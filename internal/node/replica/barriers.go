@@ -119,7 +119,7 @@ func (b *barriers) takeRequest(now, minInterval time.Duration, isForced bool) ([
 	interval := probeInterval
 	if b.next != nil {
 		interval = readPipelineInterval
-		if len(b.sent) == 0 || b.sent[len(b.sent)-1].index != 0 || (isReadPipelined && len(b.sent) < 3) {
+		if len(b.sent) == 0 || b.sent[len(b.sent)-1].index != 0 {
 			interval = minInterval
 		}
 	}

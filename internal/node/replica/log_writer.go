@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/node/replica/experiment"
 	"arbiter/internal/node/storage/raftlog"
 )
 
@@ -40,8 +39,6 @@ func (w *logWriter) writeBatch(messages []*raftpb.Message) error {
 		if err := syncs.measure(w.log.Sync); err != nil {
 			return fmt.Errorf("write the log: %w", err)
 		}
-		experiment.Record("sync", syncs.getLast(), len(messages))
-		experiment.Record("syncq", w.router.appends.waited, len(messages))
 		w.resources.metrics.syncSeconds.Observe(syncs.getLast().Seconds())
 	}
 	for _, message := range messages {

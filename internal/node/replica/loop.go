@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/node/replica/experiment"
 	"arbiter/internal/node/storage"
 )
 
@@ -34,12 +33,6 @@ type loop struct {
 	// failure ends the loop before it sends another message.
 	failure error
 }
-
-var (
-	isEarly         = experiment.IsOn("early")
-	isUnbatched     = experiment.IsOn("nobatch")
-	isReadPipelined = experiment.IsOn("readpipe")
-)
 
 func newLoop(n *incarnation) (*loop, error) {
 	node, err := newRaftNode(n)
@@ -140,7 +133,7 @@ func (l *loop) tick() {
 	} else if !l.dropsPeerMessages {
 		l.elector.tick()
 	}
-	l.earlyCommit.isDistant = isEarly || l.elector.getRoundTrip() >= earlyCommitRoundTrip
+	l.earlyCommit.isDistant = l.elector.getRoundTrip() >= earlyCommitRoundTrip
 	l.store.RetainEntriesAfter(l.resources.peers.GetNeededIndex())
 	l.barriers.expire(now)
 	if errors.Is(l.barriers.checkRecent(now), errNoQuorum) || diskErr != nil {

@@ -9,7 +9,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/node/replica/experiment"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -59,7 +58,6 @@ type pendingEntries struct {
 	inFlight    []*proposal
 	pendingSize int
 	isClosed    bool
-	firstAt     time.Duration
 }
 
 func (p *pendingEntries) enqueue(command tournament.Command, done func(tournament.Outcome)) error {
@@ -74,7 +72,6 @@ func (p *pendingEntries) enqueue(command tournament.Command, done func(tournamen
 	p.commands = append(p.commands, command)
 	p.callbacks = append(p.callbacks, done)
 	if len(p.commands) == 1 {
-		p.firstAt = getUptime()
 		p.wakeLoop()
 	}
 	return nil
@@ -119,7 +116,7 @@ func (p *pendingEntries) add(entryType raftpb.EntryType, data []byte, complete f
 func (p *pendingEntries) closeBatches(now time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.commands) > 0 && len(p.inFlight) > 1 && !isUnbatched {
+	if len(p.commands) > 0 && len(p.inFlight) > 1 {
 		if delay := p.inFlight[len(p.inFlight)-1].createdAt + batchInterval - now; delay > 0 {
 			return delay
 		}
@@ -140,10 +137,7 @@ func (p *pendingEntries) closeBatch() {
 	batch := entry{id: p.lastID, commands: p.commands[:count]}
 	callbacks := p.callbacks[:count]
 	p.commands, p.callbacks = p.commands[count:], p.callbacks[count:]
-	closedAt := getUptime()
-	experiment.Record("open", closedAt-p.firstAt, count)
 	p.add(raftpb.EntryNormal, batch.encode(), func(outcomes []tournament.Outcome, err error) {
-		experiment.Record("entry", getUptime()-closedAt, count)
 		for index, done := range callbacks {
 			if err != nil {
 				done(tournament.Outcome{Err: err})

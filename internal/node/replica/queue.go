@@ -3,24 +3,19 @@ package replica
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // queue is an unbounded FIFO with one consumer, which takes everything at once. Raft's flow control bounds its size.
 type queue[T any] struct {
-	mutex           sync.Mutex
-	items           []T
-	firstAt, waited time.Duration
-	signal          chan struct{}
+	mutex  sync.Mutex
+	items  []T
+	signal chan struct{}
 }
 
 func newQueue[T any]() *queue[T] { return &queue[T]{signal: make(chan struct{}, 1)} }
 
 func (q *queue[T]) push(item T) {
 	q.mutex.Lock()
-	if len(q.items) == 0 {
-		q.firstAt = getUptime()
-	}
 	q.items = append(q.items, item)
 	q.mutex.Unlock()
 	q.wake()
@@ -37,7 +32,6 @@ func (q *queue[T]) wake() {
 func (q *queue[T]) drain() []T {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.waited = getUptime() - q.firstAt
 	items := q.items
 	q.items = nil
 	return items

@@ -71,7 +71,6 @@ type Replica struct {
 	roots      *certify.Roots
 	statements *certify.Statements
 	server     *transport.Server
-	handlers   peerapi.Handlers
 }
 
 // resources are the parts that outlive an incarnation. The fields never change, and each is safe for concurrent use.
@@ -122,7 +121,6 @@ func New(options Options) (*Replica, error) {
 		AnswerPing: service.answerPing, AcceptStream: service.acceptStream, SendSnapshot: service.sendSnapshot,
 		SignRoots: r.roots.SignRoots, AddSignatures: r.roots.AddSignatures, SignStatement: r.statements.Sign,
 	})
-	r.handlers.AcceptStream = service.acceptStream
 	r.registerAdmin()
 	return r, nil
 }
@@ -146,9 +144,6 @@ func (r *Replica) Run(ctx context.Context, listener net.Listener) error {
 	shared := r.resources
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	if peerapi.IsRaw {
-		go peerapi.ServeRaw(listener.Addr().String(), shared.options.ServerTLS, r.handlers)
-	}
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return r.server.Serve(running, listener, shared.options.ServerTLS) })
 	group.Go(func() error { return r.supervisor.run(running) })

@@ -24,8 +24,6 @@ type Client struct {
 	stub       peerpb.PeerClient
 	// isVersion1 is set from the refusal of version 2 until a ping shows that the replica has been upgraded.
 	isVersion1 atomic.Bool
-	address    string
-	config     *tls.Config
 }
 
 // Dial returns a client. It connects on first use.
@@ -34,7 +32,7 @@ func Dial(address string, tlsConfig *tls.Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{address: address, config: tlsConfig, connection: connection, stub: peerpb.NewPeerClient(connection)}, nil
+	return &Client{connection: connection, stub: peerpb.NewPeerClient(connection)}, nil
 }
 
 // Close ends the connection and its calls.
@@ -60,9 +58,6 @@ func (c *Client) Ping(ctx context.Context, own Status) (Status, error) {
 
 // OpenRaftStream makes the handshake of a stream, which ends with ctx.
 func (c *Client) OpenRaftStream(ctx context.Context, request HandshakeRequest) (RaftStream, HandshakeResponse, error) {
-	if IsRaw {
-		return c.openRaw(ctx, request)
-	}
 	stream, err := c.stub.StreamRaft(ctx)
 	if err != nil {
 		return RaftStream{}, HandshakeResponse{}, err

@@ -12,15 +12,10 @@ import (
 type RaftStream struct {
 	stream     transport.Stream
 	isVersion1 bool
-	raw        *rawStream
 }
 
 // Send takes ownership of message. It does not modify the entries, which other messages share.
 func (s RaftStream) Send(message *raftpb.Message) error {
-	if s.raw != nil {
-		s.raw.send(message)
-		return nil
-	}
 	if s.isVersion1 {
 		return s.stream.SendMsg(message)
 	}
@@ -41,9 +36,6 @@ func (s RaftStream) Send(message *raftpb.Message) error {
 
 // Receive returns the next message, on the server's end.
 func (s RaftStream) Receive() (*raftpb.Message, error) {
-	if s.raw != nil {
-		return s.raw.receive()
-	}
 	message := new(raftpb.Message)
 	if s.isVersion1 {
 		return message, s.stream.RecvMsg(message)
@@ -64,10 +56,4 @@ func (s RaftStream) Receive() (*raftpb.Message, error) {
 }
 
 // WaitForEnd returns why the server ended the stream, on the client's end.
-func (s RaftStream) WaitForEnd() error {
-	if s.raw != nil {
-		_, err := s.raw.read()
-		return err
-	}
-	return s.stream.RecvMsg(new(peerpb.HandshakeResponse))
-}
+func (s RaftStream) WaitForEnd() error { return s.stream.RecvMsg(new(peerpb.HandshakeResponse)) }

@@ -111,11 +111,6 @@ func (p *Peer) streamMessages(ctx context.Context, sender *Sender, client *peera
 			if err := stream.Send(next.message); err != nil {
 				return err
 			}
-			if len(messages) == 0 {
-				if err := stream.Flush(); err != nil {
-					return err
-				}
-			}
 		}
 	}
 }
