@@ -14,7 +14,8 @@ import (
 const (
 	// probeInterval is the longest time between two ReadIndex requests. Their answers keep the replica ready.
 	probeInterval = 100 * time.Millisecond
-	// readPipelineInterval is how long readers wait for an unanswered request before theirs is sent too.
+	// While maxUnansweredCount requests are unanswered, the next one waits for up to readPipelineInterval.
+	maxUnansweredCount   = 3
 	readPipelineInterval = 5 * time.Millisecond
 	// nonVoterReadInterval bounds the requests of a non-voting replica, each of which costs every voter a heartbeat.
 	nonVoterReadInterval = readPipelineInterval
@@ -119,7 +120,7 @@ func (b *barriers) takeRequest(now, minInterval time.Duration, isForced bool) ([
 	interval := probeInterval
 	if b.next != nil {
 		interval = readPipelineInterval
-		if len(b.sent) == 0 || b.sent[len(b.sent)-1].index != 0 {
+		if len(b.sent) < maxUnansweredCount || b.sent[len(b.sent)-maxUnansweredCount].index != 0 {
 			interval = minInterval
 		}
 	}
