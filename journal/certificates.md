@@ -22,3 +22,22 @@ The answer goes out with the first majority. The first version went on asking fo
 which still pinned {A, B, C} could verify after D had replaced C. That never worked, because the API caches a root as first
 encoded, and it is not needed: while all four are voters, every majority verifies against both sets. So a bridge changes its
 signers between the addition and the removal, and the extra requests were deleted.
+
+## Pushing as well
+
+The round trip of a request was 80 ms of excess delay between distant replicas. Voters now also push the signature of each new root. Requests
+remain for old roots and lost pushes, so still nothing is stored (distant-replicas.md).
+
+## The signatures of a change of signers
+
+L1 follows a change only with the outgoing majority's signatures, and those voters may be gone when L1 is next reachable.
+
+| option | why not |
+|---|---|
+| sign on demand, like roots | two replacements leave no majority of the first set |
+| commit the change, then its certificate | going from two voters to one, or losing a disk in between, loses the certificate for good |
+| **sign first, and put the certificate in the change's entry** | chosen: neither exists in the state without the other |
+
+The price is that a signature can exist for a change that never commits. The first version signed any list with the next version number, and a
+review showed that one member could then obtain a certificate for keys of its choice. A voter now signs only a set that promoting one learner or
+removing one voter yields.

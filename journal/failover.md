@@ -33,3 +33,13 @@ ends one election timeout after it last knew a leader, so a replica that cannot 
 To reproduce it, an overlay blocked one replica's outgoing links and delayed all links by 35 ms from 150 ms later. Of 38 changes of leader,
 4 had a split vote before the fix and 0 after it. The slowest resumptions were 1.37 and 1.31 s: three splits in a row did not recur.
 No other option was tried.
+
+## One timeout instead of one to two
+
+Raft draws each follower's timeout from 500 to 1,000 ms, so even a clean election could miss a target of 700 ms, and one trial in three had
+taken 1.54 s. The cause of that tail was not isolated. Now only a leader ticks Raft. A follower counts the silence itself, and after exactly
+one timeout does what it does for a closed connection. The fixed order of the campaigns replaces the randomness.
+
+Thirty trials with a paused leader at peak load, on 32 cores, took 513-586 ms with a median of 533 ms
+(`arbiter-bench compare --etcd none --phases pause`). A cut-off leader was not timed; its followers see the same silence. An election still needs a
+majority that has heard nothing for 500 ms. But a pause of 500-700 ms, which the old timeout often sat out, now always causes one.

@@ -31,10 +31,14 @@ could never resume, because the commit would wait for that follower.
 | inode of a file | `cp -a` over the old files keeps inodes, and ext4 reuses numbers after `rm -r` |
 | inode and birth time | the same overwrite |
 | inode and change time of one marker | `rsync` skips the marker, which never changes |
-| **the same, with a new marker every 500 ms** | block-level snapshots, which the peers' records cover |
+| the same, with a new marker every 500 ms | block-level snapshots, which the peers' records cover |
+| **inode and birth time of that marker, and the birth time of the data's subdirectory** | those snapshots, and a copy from the last 500 ms before a crash that is written over the original |
 
-The price is that `chown` and `chmod` also set the change time. A false suspicion costs one download; a missed one can
-lose a root.
+The first release compared change times, on the argument that a false suspicion costs only one download. That was wrong: `chown` and new hard
+links also set the change time, a container runtime does it to every replica, and suspects then wait for each other for good. The birth time
+was rejected above for the overwrite, but with a rotating marker an older copy has to create its marker again. A tree of hard links shares the
+marker, which is why a directory's birth time is compared too. A marker of the first release passes if its file was born no later than the
+change time that it recorded.
 
 ## Torn tail or damage
 

@@ -68,3 +68,38 @@ Nothing helped. Writes a second, three runs:
 A data directory in memory gave only 3,651, so the benchmark's burst of 1.4 GB is not bound by the disk. In a profile, the leader's busiest
 goroutines copy and encrypt entries for gRPC; a transport that does neither per 16 KiB frame is the next thing to try. A run four times as
 long was bound by the disk: 1,646 a second, at 96% of its bandwidth as sampled in that run.
+
+## Against etcd 3.7.5
+
+The targets are 3x for small writes, 2x for large ones and 2.5x for reads. **All three are missed.** Three alternating runs on 32 cores:
+
+| a second | first release | now | etcd | ratio now |
+|---|---|---|---|---|
+| 2 KB writes | 41,000-43,700 | 42,100-45,400 | 18,100-19,900 | 2.28-2.35x |
+| 115 KB writes | 3,860-4,110 | 3,920-4,040 | 2,160-2,310 | 1.75-1.81x |
+| reads | 137,000-139,000 | 142,000-152,000 | 69,000-74,000 | 2.06x |
+
+With 256 closed-loop clients, 3x is a latency of 4.5 ms against the present 5.8 ms. The commit "Try Raft messages without gRPC, and time each
+stage of a write" has the timers and the switches below. On a follower at 44,000 writes a second, as means:
+
+| stage | ms | floor |
+|---|---|---|
+| the first command of an entry waits for it to close | 0.9 | 0 |
+| the first entry of a batch waits for the running fsync | 0.8 | 0 |
+| write and fsync | 1.0 | 0.3, for a 4 KiB write |
+| waiting for the applier, and applying | 0.45 | 0.3 |
+| the rest of an entry's 3.8 ms: four messages and their hand-offs | 1.5 | not measured |
+
+The state lock, which was the first suspect, costs 20 us to take and 50 us to read under. Each row below has three runs, in thousands a second:
+
+| change | 2 KB writes | 115 KB writes | reads | kept |
+|---|---|---|---|---|
+| none | 36.5, 40.5, 38.9 | 3.4, 3.4, 3.6 | 115, 127, 120 | |
+| a gRPC buffer for each power of two | 42.5, 41.5, 43.3 | 3.8, 3.5, 3.6 | 128, 124, 135 | yes |
+| that, and Raft messages on bare TLS | 43.5, 43.7, 43.2 | 3.9, 3.8, 3.9 | 146, 142, 136 | no: a second transport without a schema |
+| bare TLS, and no batch interval | 44.8, 46.0, 42.1 | 3.7, 4.3, 3.5 | 146, 151, 146 | no: 14% more CPU |
+| bare TLS, commits on followers, three read requests in flight | 46.1, 45.3, 45.3 | 3.7, 3.9, 3.8 | 155, 164, 161 | only the read requests |
+
+Bare TLS saved a quarter of a large write's CPU and gained only 7%, so the earlier guess that gRPC's copies bound large writes was wrong.
+The largest remaining part is the fsync with its queue. Direct writes into zero-filled segments should remove about 1 ms of it, at twice
+the bytes written. That was not tried.
