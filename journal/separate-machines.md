@@ -10,3 +10,26 @@ One 32-core machine cannot answer these.
 2. What does the silent loss of a machine cost? A killed process closes its sockets; a lost machine does not.
 3. Does junk delay settlement when it shares a 500 Mbit/s link with Raft?
 4. Can each host be destroyed and replaced by following the guide, with real names, certificates and disks?
+
+## Answers
+
+Every machine had 8 cores and a link capped at 500 Mbit/s, and the load came from a further machine.
+[performance.md](../docs/performance.md) has the current figures; these are the first ones.
+
+| Question | Machines | Result |
+|---|---|---|
+| 1 | 3 hosts, 10 executors with 6 slots | 21.34 and 20.97 s. The jobs started 0.3 s before the deadline and took 20.6 to 21.3 s each |
+| 2 | the same; the leader's host, which also ran the sequencer, a prover and a bridge, and one executor were cut off | 41.46 s |
+| 3 | 3 hosts, 3 non-voting replicas | honest acknowledgements of 19 ms, and 179 to 189 ms at 80 ms distance, whether voters or non-voters got the junk |
+| 4 | 3 hosts 80 ms apart, 3 spares | 63 of 63 acknowledged withdrawals released once |
+
+What only these runs showed:
+
+- **Old pins stalled for 7 to 11 s during a host replacement.** Once the new replica voted, the nearest majority included
+  it, and a bridge or client that still pinned the old signers refused such certificates. On loopback the reconfiguration
+  followed too quickly to notice. See [certificates.md](certificates.md).
+- **Witness transfers fill the hosts' links.** To keep the runs short, an epoch took 130 s instead of an hour, so ten
+  executors fetched data at 28 times the real rate. Honest acknowledgements then took up to 350 ms.
+- **The benchmark called the operator's governance submissions junk**, because it knew neither their senders nor the new
+  services' keys. A count of all submissions by kind and sender found no junk.
+- The machines had no systemd, so the install script ran with a stand-in for `systemctl`.

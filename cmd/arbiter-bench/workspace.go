@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 
 	"github.com/urfave/cli/v3"
+
+	"arbiter/internal/ops/devnet"
 )
 
 // workspace is what a command needs to start clusters.
@@ -65,9 +67,9 @@ func resolveBinary(ctx context.Context, path, directory string) (string, error) 
 	if path != "" {
 		return findProgram("arbiter", path)
 	}
-	binary := filepath.Join(directory, "arbiter")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "arbiter/cmd/arbiter").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build the arbiter binary (run inside a checkout, or pass --arbiter): %w\n%s", err, output)
+	binary, err := devnet.BuildBinary(ctx, directory)
+	if err != nil {
+		return "", fmt.Errorf("run inside a checkout, or pass --arbiter: %w", err)
 	}
 	return binary, nil
 }

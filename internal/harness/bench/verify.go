@@ -72,7 +72,8 @@ func (r *runner) verifySubmissions(ctx context.Context) error {
 		if unlisted[result.ID] == result.Sequence {
 			delete(unlisted, result.ID)
 		}
-		if !r.recorder.senders[result.Sender] && !r.isService(result.Sender) {
+		isByOperator := r.isRemote() && (result.Kind == protocol.KindGovernance || result.Kind == protocol.KindInternal)
+		if !r.recorder.senders[result.Sender] && !r.isService(result.Sender) && !isByOperator {
 			r.report.JunkCommitted++
 		}
 		if result.Kind == protocol.KindPropose {

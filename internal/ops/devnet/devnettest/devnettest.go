@@ -2,12 +2,8 @@
 package devnettest
 
 import (
-	"fmt"
+	"context"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -23,16 +19,11 @@ import (
 var binaryDirectory string
 
 var buildBinary = sync.OnceValues(func() (path string, err error) {
-	if binaryDirectory, err = os.MkdirTemp("", "arbiter-test-"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "arbiter-test-")
+	if err != nil {
 		return "", err
 	}
-	path = filepath.Join(binaryDirectory, "arbiter")
-	info, _ := debug.ReadBuildInfo()
-	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	if output, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "arbiter/cmd/arbiter").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build the arbiter binary: %w\n%s", err, output)
-	}
-	return path, nil
+	return devnet.BuildBinary(context.Background(), binaryDirectory)
 })
 
 // RunTests is the TestMain of a package that uses this one. It deletes the binary after the tests.
