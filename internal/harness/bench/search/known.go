@@ -15,7 +15,8 @@ type Mix struct {
 	Descendants int `json:"descendants,omitzero"`
 }
 
-// listKnownMixes returns the mixes that have stalled settlement or exhausted memory in an earlier release.
+// listKnownMixes returns the mixes that have stalled settlement or exhausted memory in an earlier release, and those
+// that attack the queues of the honest agents.
 func listKnownMixes() []Mix {
 	newLoad := func(request, variant string, class load.IdentityClass, pattern load.Pattern, count int) load.Load {
 		return load.Load{
@@ -61,6 +62,13 @@ func listKnownMixes() []Mix {
 		{Name: "rollup-batches", Loads: []load.Load{rollupBatches}},
 		{Name: "large-junk", Loads: []load.Load{largeJunk}},
 		{Name: "handshakes", Loads: []load.Load{newHandshakes(load.IdentityBonded), newHandshakes(load.IdentityUnbonded)}},
+		// These identities have pending proposals, so they share the class of the honest agents.
+		{Name: "competing-proposers", Loads: []load.Load{
+			newLoad("arbiter_submit", load.VariantCorrectClaim, load.IdentityBonded, load.PatternLoop, 1000),
+			newLoad("arbiter_getEpochs", "", load.IdentityBonded, load.PatternLoop, 1000),
+			newLoad("arbiter_getAccount", "", load.IdentityBonded, load.PatternLoop, 1000),
+			newLoad("arbiter_getSummary", "", load.IdentityBonded, load.PatternLoop, 1000),
+		}},
 		{Name: "bonded-settlement-calls", Loads: []load.Load{
 			newLoad("arbiter_getSummary", "", load.IdentityBonded, load.PatternPipeline, 1000),
 			newLoad("arbiter_getDivergences", "", load.IdentityBonded, load.PatternLoop, 1000),
