@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,12 +61,21 @@ func (d *deployment) acceptConfig(config *protocol.Config) error {
 	return nil
 }
 
+// readBuffers lets a message of unknown length be read with one allocation of its exact size.
+var readBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 func readResponse(conn *wsconn.Conn) (jsonrpc.Response, error) {
-	_, data, err := conn.ReadMessage()
+	_, reader, err := conn.NextReader()
 	if err != nil {
 		return jsonrpc.Response{}, err
 	}
-	return jsonrpc.DecodeResponse(data)
+	buffer := readBuffers.Get().(*bytes.Buffer)
+	defer readBuffers.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(reader); err != nil {
+		return jsonrpc.Response{}, err
+	}
+	return jsonrpc.DecodeResponse(bytes.Clone(buffer.Bytes()))
 }
 
 func decodeResult(data []byte, result any) error {
