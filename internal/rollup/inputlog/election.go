@@ -55,6 +55,7 @@ func (l *Log) runElections(ctx context.Context) {
 	for ctx.Err() == nil {
 		if term, isCandidate := l.waitForCandidacy(ctx); isCandidate {
 			err := l.collectPromises(ctx, term)
+			l.candidacy.recordResult(err == nil || !l.mustWinElection())
 			if err == nil {
 				l.leadTerm(ctx, term)
 			} else {
@@ -66,9 +67,10 @@ func (l *Log) runElections(ctx context.Context) {
 }
 
 // isFollowing reports whether the node has no reason to poll the others.
-func (l *Log) isFollowing() bool {
-	return !l.timer.isExpired() && l.GetView().IsTrusted && l.promotion.Load() == nil
-}
+func (l *Log) isFollowing() bool { return !l.timer.isExpired() && !l.mustWinElection() }
+
+// mustWinElection reports whether the node needs an election even if the others have a leader.
+func (l *Log) mustWinElection() bool { return !l.GetView().IsTrusted || l.promotion.Load() != nil }
 
 // waitForCandidacy polls the other nodes and adopts their states, until this node could win an election. It changes
 // no other node, so a node that was cut off does not depose a working leader. A non-member follows in this way.
@@ -99,8 +101,8 @@ func (l *Log) waitForCandidacy(ctx context.Context) (term Term, isCandidate bool
 
 func (l *Log) checkCandidacy(latest answers) error {
 	own := latest[l.name]
-	if leaderHead := own.Accepted.LeaderHead.Number; uint64(own.ExecutedBlock) < leaderHead {
-		return fmt.Errorf("the node has executed %d of %d blocks", own.ExecutedBlock, leaderHead)
+	if err := l.candidacy.checkExecution(own, latest.findConfirmedLeader()); err != nil {
+		return err
 	}
 	if own.HasLeader && own.Promised != own.Accepted.Term && l.promotion.Load() == nil {
 		return errors.New("an election is in progress")
@@ -156,11 +158,16 @@ func (l *Log) checkQuorum(voters answers) (grantsTrust bool, err error) {
 // collectPromises returns nil once the node may lead term. The second round shows that the voters held their promises
 // at the same time, so a voter that later loses its directory learns of term from the others.
 func (l *Log) collectPromises(ctx context.Context, term Term) error {
-	voters, grantsTrust, err := l.runRound(ctx, l.listNames(&l.GetView().Accepted), Request{Term: term})
+	request := Request{Term: term}
+	if l.mustWinElection() {
+		request.MinTimeout = l.candidacy.computeTimeout(l.getWriteDuration())
+	}
+	voters, grantsTrust, err := l.runRound(ctx, l.listNames(&l.GetView().Accepted), request)
 	if err != nil {
 		return err
 	}
-	request := Request{Term: term, State: &l.GetView().Accepted, GrantsTrust: grantsTrust}
+	request.State = &l.GetView().Accepted
+	request.GrantsTrust = grantsTrust
 	if _, _, err := l.runRound(ctx, voters, request); err != nil {
 		return err
 	}
@@ -171,7 +178,7 @@ func (l *Log) collectPromises(ctx context.Context, term Term) error {
 // if the timer expires, so that the next attempt can use other voters.
 func (l *Log) runRound(ctx context.Context, names []string, request Request) ([]string, bool, error) {
 	l.timer.suspend()
-	l.timer.resume(false)
+	l.timer.resume(request)
 	var voters answers
 	var grantsTrust bool
 	var roundErr error

@@ -29,6 +29,8 @@ type Request struct {
 	IsElected bool `json:"isElected"`
 	// GrantsTrust makes the receiver trusted once it has State.
 	GrantsTrust bool `json:"grantsTrust"`
+	// MinTimeout is the least time for which the receiver leaves the election to the sender.
+	MinTimeout time.Duration `json:"minTimeoutNs,omitzero"`
 }
 
 // HandleExchange applies a request, unless the node has promised a later term.
@@ -39,7 +41,7 @@ func (l *Log) HandleExchange(ctx context.Context, request Request) (Status, erro
 	}
 	if request.Term.Leader != l.name && (order > 0 || request.IsElected) {
 		l.timer.suspend()
-		defer l.timer.resume(request.IsElected)
+		defer l.timer.resume(request)
 	}
 	err := l.updateRecord(func(u *update) { u.raisePromise(request.Term) })
 	if err == nil && request.State != nil {

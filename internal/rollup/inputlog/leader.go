@@ -9,6 +9,10 @@ import (
 	"arbiter/protocol"
 )
 
+// minCommitTimeout ends the term of a leader without a majority. Until then that leader, and each member that it still
+// reaches, refuses to take part in an election.
+const minCommitTimeout = 5 * time.Second
+
 // Leader publishes the states of one term.
 type Leader struct {
 	log  *Log
@@ -54,7 +58,7 @@ func (l *Log) leadTerm(ctx context.Context, term Term) {
 	if err == nil {
 		l.options.Logger.Info("the node is the sequencer", "term", term.Number, "block", uint64(l.GetView().CommittedBlock))
 		l.timer.suspend()
-		l.timer.resume(true)
+		l.timer.resume(Request{IsElected: true})
 		l.leader.Store(leader)
 		l.promotion.Store(nil)
 		l.options.Produce(ctx, leader)
@@ -118,16 +122,35 @@ func (s *Leader) commitState(next State) bool {
 		return false
 	}
 	s.setPosition(s.log.name, next.Position)
-	hasAcknowledged := func(member Member) bool { return s.getPosition(member.Name) == next.Position }
-	for next.countMembers(hasAcknowledged) < next.getMajority() {
+	if !s.waitForMajority(&next) {
+		return false
+	}
+	next.IsCommitted = true
+	return s.storeState(next)
+}
+
+// waitForMajority reports whether a majority has acknowledged state in time. Each timeout doubles the next, so a slow
+// majority still commits.
+func (s *Leader) waitForMajority(state *State) bool {
+	start := time.Now()
+	timer := time.NewTimer(minCommitTimeout << s.log.commitBackoffCount)
+	defer timer.Stop()
+	hasAcknowledged := func(member Member) bool { return s.getPosition(member.Name) == state.Position }
+	for state.countMembers(hasAcknowledged) < state.getMajority() {
 		select {
 		case <-s.acknowledged:
+		case <-timer.C:
+			s.log.options.Logger.Warn("the sequencer has no majority and steps down", "term", s.term.Number)
+			s.log.commitBackoffCount = min(s.log.commitBackoffCount+1, maxBackoffCount)
+			return false
 		case <-s.ctx.Done():
 			return false
 		}
 	}
-	next.IsCommitted = true
-	return s.storeState(next)
+	if time.Since(start) < electionTimeout {
+		s.log.commitBackoffCount = 0
+	}
+	return true
 }
 
 func (s *Leader) storeState(state State) bool {

@@ -36,10 +36,11 @@ type Log struct {
 	// failures receives the first storage error, which ends Run.
 	failures chan error
 
-	// writeMutex serializes updateRecord. It is never held across a network call.
-	writeMutex sync.Mutex
-	// writeDuration is that of the last synced write. writeMutex guards it.
-	writeDuration time.Duration
+	// writeLock holds an element during updateRecord, and never across a network call. Unlike a mutex, it lets a
+	// simulated clock advance during a slow write.
+	writeLock chan struct{}
+	// writeDurationNs is that of the last synced write.
+	writeDurationNs atomic.Int64
 	// isDiskStalled is set while a write takes far longer than the last. A leader then sends nothing, so that the other
 	// members replace it.
 	isDiskStalled atomic.Bool
@@ -52,6 +53,9 @@ type Log struct {
 	electionErr atomic.Pointer[error]
 	timer       electionTimer
 	barrier     barrier
+	candidacy   candidacy
+	// commitBackoffCount doubles the commit timeout. The leader's publishLock guards it.
+	commitBackoffCount int
 }
 
 // View is an immutable copy of the record. Changed is closed when a newer view exists.
@@ -63,6 +67,7 @@ type View struct {
 // New returns a log that takes no part in elections until Run is called.
 func New(options Options) *Log {
 	l := &Log{options: options, name: options.Record.Name, failures: make(chan error, 1)}
+	l.writeLock = make(chan struct{}, 1)
 	l.barrier.lock = make(chan struct{}, 1)
 	l.view.Store(&View{Record: options.Record, Changed: make(chan struct{})})
 	return l
@@ -125,8 +130,8 @@ func (u *update) raisePromise(term Term) {
 // updateRecord stores and then publishes a modification. Knowledge of a commit can be learned again, so it alone
 // needs no sync.
 func (l *Log) updateRecord(modify func(*update)) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
+	l.writeLock <- struct{}{}
+	defer func() { <-l.writeLock }()
 	before := l.GetView()
 	after := update{Record: before.Record}
 	modify(&after)
@@ -155,7 +160,7 @@ func (l *Log) updateRecord(modify func(*update)) error {
 func (l *Log) saveUpdate(u *update, mustSync bool) error {
 	start := time.Now()
 	stalled := make(chan struct{})
-	timer := time.AfterFunc(max(minStallTimeout, 4*l.writeDuration), func() {
+	timer := time.AfterFunc(max(minStallTimeout, 4*l.getWriteDuration()), func() {
 		l.options.Logger.Warn("a write to data_dir has stalled", "duration", time.Since(start))
 		l.isDiskStalled.Store(true)
 		close(stalled)
@@ -166,10 +171,12 @@ func (l *Log) saveUpdate(u *update, mustSync bool) error {
 		l.isDiskStalled.Store(false)
 	}
 	if mustSync {
-		l.writeDuration = time.Since(start)
+		l.writeDurationNs.Store(int64(time.Since(start)))
 	}
 	return err
 }
+
+func (l *Log) getWriteDuration() time.Duration { return time.Duration(l.writeDurationNs.Load()) }
 
 // adoptState fetches the committed inputs before state from source, which holds state, and accepts state if it is
 // newer. Accepting a state of a term below the promise is safe, because its leader gets no acknowledgement.

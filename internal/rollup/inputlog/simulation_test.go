@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,12 +36,17 @@ type simulation struct {
 	processes map[string]*process
 	disks     map[string]*disk
 	committed map[protocol.Uint64][][]byte
+	// syncDelays and executionDelays are by node name.
+	syncDelays, executionDelays map[string]time.Duration
+	// canCall, unless it is nil, reports whether one node can connect to another.
+	canCall func(from, to string) bool
 }
 
 type process struct {
 	log  *Log
 	ctx  context.Context
 	stop context.CancelFunc
+	head atomic.Uint64
 }
 
 type content struct {
@@ -61,6 +67,7 @@ func newSimulation(t *testing.T, seed uint64, size int) *simulation {
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), maxDelay: 20 * time.Millisecond, sides: map[string]int{},
 		processes: map[string]*process{}, disks: map[string]*disk{}, committed: map[protocol.Uint64][][]byte{},
+		syncDelays: map[string]time.Duration{}, executionDelays: map[string]time.Duration{},
 	}
 	for index := range size {
 		s.names = append(s.names, fmt.Sprint("node-", index))
@@ -87,7 +94,7 @@ func (s *simulation) startNode(name string, stored content) {
 	s.disks[name] = &disk{simulation: s, written: stored, synced: stored}
 	started.log = New(Options{
 		Record: stored.record, Storage: s.disks[name], Network: endpoint{s, name}, Logger: slog.New(slog.DiscardHandler),
-		GetHead: func() opstack.BlockID { return opstack.BlockID{Number: uint64(started.log.GetView().CommittedBlock)} },
+		GetHead: func() opstack.BlockID { return opstack.BlockID{Number: started.head.Load()} },
 		Produce: func(ctx context.Context, leader *Leader) {
 			for service.Sleep(ctx, 200*time.Millisecond) {
 				_ = leader.AppendBlocks(started.log.GetView().CommittedBlock + 2) // A failure ends ctx.
@@ -96,6 +103,43 @@ func (s *simulation) startNode(name string, stored content) {
 	})
 	s.processes[name] = started
 	s.group.Go(func() { _ = started.log.Run(started.ctx) })
+	s.group.Go(func() { s.executeBlocks(name, started) })
+}
+
+func (s *simulation) executeBlocks(name string, p *process) {
+	for p.ctx.Err() == nil {
+		view := p.log.GetView()
+		time.Sleep(s.getDelay(s.executionDelays, name))
+		p.head.Store(uint64(view.CommittedBlock))
+		select {
+		case <-view.Changed:
+		case <-p.ctx.Done():
+		}
+	}
+}
+
+func (s *simulation) getDelay(delays map[string]time.Duration, name string) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return delays[name]
+}
+
+func (s *simulation) setDelay(delays map[string]time.Duration, name string, delay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delays[name] = delay
+}
+
+func (s *simulation) restrictCalls(canCall func(from, to string) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.canCall = canCall
+}
+
+func (s *simulation) isCallBlocked(from, to string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.canCall != nil && !s.canCall(from, to)
 }
 
 // crashNode returns what the node had synced.
@@ -150,6 +194,9 @@ func (d *disk) Save(record Record, inputs []BlockInputs, mustSync bool) error {
 	d.stall.Lock()
 	defer d.stall.Unlock()
 	s := d.simulation
+	if mustSync {
+		time.Sleep(s.getDelay(s.syncDelays, record.Name))
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if d.isDetached {
@@ -195,6 +242,9 @@ func callNode[T any](ctx context.Context, from endpoint, to Member, handle func(
 	var zero T
 	if ctx.Err() != nil {
 		return zero, ctx.Err()
+	}
+	if s.isCallBlocked(from.name, to.Name) {
+		return zero, errUnreachable
 	}
 	results := make(chan T, 1)
 	s.group.Go(func() {

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	electionTimeout = time.Second
-	maxBackoffCount = 6
+	electionTimeout    = time.Second
+	maxBackoffCount    = 6
+	maxElectionTimeout = electionTimeout << maxBackoffCount
 )
 
 // electionTimer expires when a node has not heard from a leader or a candidate for a timeout. It starts expired.
@@ -28,15 +29,16 @@ func (t *electionTimer) suspend() {
 	t.requestCount++
 }
 
-func (t *electionTimer) resume(isFromLeader bool) {
+// resume restarts the timeout at the end of a request.
+func (t *electionTimer) resume(request Request) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.requestCount--
 	timeout := electionTimeout
-	if isFromLeader {
+	if request.IsElected {
 		t.backoffCount = 0
 	} else {
-		timeout <<= t.backoffCount
+		timeout = max(timeout<<t.backoffCount, request.MinTimeout)
 		t.backoffCount = min(t.backoffCount+1, maxBackoffCount)
 	}
 	t.deadline = time.Now().Add(timeout + rand.N(timeout/4))
