@@ -51,5 +51,10 @@ func checkContinuation(fs vfs.FS, settings *Config, genesis *protocol.Genesis) (
 	if err != nil {
 		return fmt.Errorf("anchor block %d: %w", genesis.AnchorBlock, err)
 	}
-	return checkAnchor(genesis, anchor)
+	_, err = store.readBytes(store.makeLedgerKey(genesis.AnchorBlock, 0))
+	if errors.Is(err, errNotFound) {
+		return fmt.Errorf("the epoch after anchor block %d is pruned, so no agent could settle it: "+
+			"use the data_dir of another node, or a later anchor", genesis.AnchorBlock)
+	}
+	return errors.Join(err, checkAnchor(genesis, anchor))
 }

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,11 +13,20 @@ import (
 )
 
 // applyLog executes the log's committed blocks until ctx ends. Every node runs it, the sequencer too.
-func (w *writer) applyLog(ctx context.Context, log *inputlog.Log) error {
+// snapshots may be nil.
+func (w *writer) applyLog(ctx context.Context, log *inputlog.Log, snapshots *snapshotLoader) error {
+	// A node that always trails the sequencer never has its newest head, so it keeps one until it has executed it.
+	leaderHead := log.GetView().Accepted.LeaderHead
 	for ctx.Err() == nil {
 		view := log.GetView()
-		if err := w.checkLeaderHead(view.Accepted.LeaderHead); err != nil {
+		if err := cmp.Or(w.checkLeaderHead(leaderHead), w.checkLeaderHead(view.Accepted.LeaderHead)); err != nil {
 			return err
+		}
+		if leaderHead.Number <= w.store.getHeadID().Number {
+			leaderHead = view.Accepted.LeaderHead
+		}
+		if snapshots != nil {
+			snapshots.skipBacklog(ctx, view)
 		}
 		if view.CommittedBlock > w.store.head.Load().Number {
 			if err := w.applyBatch(view.CommittedBlock); err != nil {
@@ -32,26 +42,30 @@ func (w *writer) applyLog(ctx context.Context, log *inputlog.Log) error {
 	return nil
 }
 
-// applyBatch commits the blocks up to lastBlock, or as many of them as commitInterval permits.
+// applyBatch commits the blocks up to lastBlock, or as many of them as fit in one batch.
 func (w *writer) applyBatch(lastBlock protocol.Uint64) error {
 	head := w.store.head.Load().Number
 	page, err := w.store.ReadInputs(head, lastBlock)
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(commitInterval)
+	deadline := time.Now().Add(computeBatchDuration(w.commitDuration))
 	for number := head + 1; number <= page.LastBlock && time.Now().Before(deadline); number++ {
 		var transactions [][]byte
 		if len(page.Inputs) > 0 && page.Inputs[0].Block == number {
 			transactions = page.Inputs[0].Transactions
 			page.Inputs = page.Inputs[1:]
-			w.batchErr = errors.Join(w.batchErr, w.batch.Delete(makeKey(prefixInputs, number), nil))
+			w.deleteInputs(number)
 		}
 		if err := w.appendBlock(transactions); err != nil {
 			return err
 		}
 	}
 	return w.commitBatch()
+}
+
+func (w *writer) deleteInputs(block protocol.Uint64) {
+	w.batchErr = errors.Join(w.batchErr, w.batch.Delete(makeKey(prefixInputs, block), nil))
 }
 
 // checkLeaderHead detects a directory that holds another history than the sequencer's, such as that of a node that once

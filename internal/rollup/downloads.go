@@ -46,7 +46,7 @@ func registerDownloads(server *gateway.Server, s *store) {
 		_ = json.NewEncoder(writer).Encode(chain.Availability{
 			GenesisHash:   genesisHash,
 			HeadBlock:     s.head.Load().Number,
-			ResolvedEpoch: protocol.Uint64(s.resolvedEpoch.Load()),
+			ResolvedEpoch: s.getResolvedEpoch(),
 			WitnessSize:   protocol.Uint64(witnessSize),
 		})
 	}))
@@ -101,4 +101,12 @@ func (s *store) encodeWitness(ctx context.Context, epoch, segment protocol.Uint6
 	}
 	prefix, err := witness.EncodePrefix()
 	return slices.Concat(prefix, ledger), err
+}
+
+// getResolvedEpoch returns 0 until the arbiter has answered.
+func (s *store) getResolvedEpoch() protocol.Uint64 {
+	if resolved := s.resolved.Load(); resolved != nil {
+		return s.genesis.EpochOfBlock(resolved.block)
+	}
+	return 0
 }

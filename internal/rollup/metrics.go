@@ -17,6 +17,8 @@ func registerMetrics(registry *prometheus.Registry, store *store, log *inputlog.
 		func() uint64 { return uint64(log.GetView().CommittedBlock) })
 	addGauge("arbiter_rollup_completed_epoch", "Last epoch whose blocks are all executed.",
 		func() uint64 { return uint64(store.getCompletedEpoch()) })
+	addGauge("arbiter_rollup_skipped_blocks", "Blocks that snapshots have covered since the node started.",
+		store.skippedBlockCount.Load)
 	addGauge("arbiter_rollup_term", "Number of the latest election in which the node took part.",
 		func() uint64 { return log.GetView().Promised.Number })
 	addFlag := func(name, help string, isSet func() bool) {

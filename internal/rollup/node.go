@@ -95,8 +95,14 @@ func (n *node) serveChain(ctx context.Context) error {
 	n.syncErr.Store(&service.ErrStarting)
 	n.runtime.SetReadiness(n.checkReadiness)
 	registerMetrics(n.runtime.Registry, n.store, n.log)
+	var snapshots *snapshotLoader
+	if n.sealer != nil && n.network != nil {
+		snapshots = &snapshotLoader{
+			writer: writer, log: n.log, network: n.network, logger: n.runtime.Logger, startTime: time.Now(),
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return writer.applyLog(ctx, n.log) })
+	group.Go(func() error { return writer.applyLog(ctx, n.log, snapshots) })
 	for _, task := range append(n.tasks, n.log.Run, n.watchSync) {
 		group.Go(func() error { return task(ctx) })
 	}
@@ -178,7 +184,7 @@ func (n *node) listenToPeers(ctx context.Context) error {
 		getRevokedSerials = func() []protocol.Hash { return n.sealer.rules.Load().RevokedCertificates }
 	}
 	return n.addListener(ctx, n.settings.Replication.Listen, func(ctx context.Context, listener net.Listener) error {
-		return n.network.Serve(ctx, listener, n.log, getRevokedSerials)
+		return n.network.Serve(ctx, listener, n.log, n.store.readValues, getRevokedSerials)
 	})
 }
 

@@ -128,7 +128,8 @@ func (s *sealer) runRound(ctx context.Context, dueEpoch protocol.Uint64) error {
 	if s.settings.EpochLimit > 0 {
 		limit = min(limit, s.settings.EpochLimit)
 	}
-	s.store.resolvedEpoch.Store(uint64(summary.ResolvedEpoch))
+	resolved := resolvedOutput{block: s.domain.EpochEndBlock(summary.ResolvedEpoch), root: summary.ResolvedRoot}
+	s.store.resolved.Store(&resolved)
 	s.producer.epochLimit.Store(limit)
 	if err := s.followRules(ctx, summary.ConfigVersion); err != nil {
 		return err

@@ -77,8 +77,10 @@ type store struct {
 	head atomic.Pointer[chain.Block]
 	// headChanged is closed and replaced after each change of head.
 	headChanged atomic.Pointer[chan struct{}]
-	// resolvedEpoch is the arbiter's last resolved epoch, as far as the node knows. No later epoch is pruned.
-	resolvedEpoch atomic.Uint64
+	// resolved is nil until the arbiter has answered. No later block is pruned.
+	resolved atomic.Pointer[resolvedOutput]
+	// skippedBlockCount is the number of blocks that snapshots have covered since the start.
+	skippedBlockCount atomic.Uint64
 	// closeMutex keeps a request that outlives the HTTP server's shutdown from reading a closed database.
 	closeMutex sync.RWMutex
 	isClosed   bool

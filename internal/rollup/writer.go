@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -27,8 +28,10 @@ type writer struct {
 
 	batch *pebble.Batch
 	// batchErr holds the errors of the writes to batch. commitBatch returns it.
-	batchErr  error
-	transfers chain.Transfers
+	batchErr error
+	// commitDuration is that of the last commitBatch.
+	commitDuration time.Duration
+	transfers      chain.Transfers
 	// bodyHashes covers the unfinished segment. segmentHashes and checkpoints cover the unfinished epoch.
 	bodyHashes, segmentHashes, checkpoints []protocol.Hash
 }
@@ -102,13 +105,13 @@ func (w *writer) resumeChain(ctx context.Context, head *chain.Block) error {
 	return nil
 }
 
-// applyTransactions applies the valid transactions to the unfinished block, and returns them.
-func (w *writer) applyTransactions(transactions [][]byte) ([]*chain.Message, error) {
+// applyTransactions passes the transactions to apply, and returns the valid ones.
+func (w *writer) applyTransactions(apply func(*chain.Message) error, transactions [][]byte) ([]*chain.Message, error) {
 	var messages []*chain.Message
 	for _, encoded := range transactions {
 		message, err := chain.DecodeMessage(encoded, w.store.genesis.ChainID)
 		if err == nil {
-			err = w.state.ApplyMessage(message)
+			err = apply(message)
 		}
 		if err == nil {
 			messages = append(messages, message)
@@ -121,7 +124,7 @@ func (w *writer) applyTransactions(transactions [][]byte) ([]*chain.Message, err
 
 // appendBlock executes the next block, to which the sequencer has offered the transactions.
 func (w *writer) appendBlock(transactions [][]byte) error {
-	messages, err := w.applyTransactions(transactions)
+	messages, err := w.applyTransactions(w.state.ApplyMessage, transactions)
 	if err != nil {
 		return err
 	}
@@ -149,9 +152,8 @@ func (w *writer) appendBlock(transactions [][]byte) error {
 
 // commitBatch makes the appended blocks durable, and then visible.
 func (w *writer) commitBatch() error {
-	for hash, node := range w.state.TakeNodes() {
-		w.putValue(makeHashKey(prefixNode, hash), node)
-	}
+	start := time.Now()
+	w.putNodes(w.state.TakeNodes())
 	head := w.state.GetHead()
 	w.putEncoded([]byte{prefixHead}, rlp.EncodeToBytes, head)
 	if w.batchErr == nil {
@@ -161,8 +163,15 @@ func (w *writer) commitBatch() error {
 		return fmt.Errorf("write block %d: %w", head.Number, w.batchErr)
 	}
 	w.batch = w.store.db.NewBatch()
+	w.commitDuration = time.Since(start)
 	w.store.setHead(head)
 	return nil
+}
+
+func (w *writer) putNodes(nodes map[protocol.Hash][]byte) {
+	for hash, node := range nodes {
+		w.putValue(makeHashKey(prefixNode, hash), node)
+	}
 }
 
 func (w *writer) accumulateHashes(block *chain.Block) {
@@ -180,9 +189,8 @@ func (w *writer) finishEpoch(epoch protocol.Uint64) {
 	w.putValue(makeEpochKey(epoch, kindSegmentHashes, 0), protocol.HashesToBytes(w.segmentHashes))
 	w.segmentHashes = w.segmentHashes[:0]
 	w.checkpoints = w.checkpoints[:0]
-	if w.retainedEpochs > 0 && epoch > w.retainedEpochs {
-		resolvedEpoch := w.store.getKeyEpoch(protocol.Uint64(w.store.resolvedEpoch.Load()))
-		w.pruneEpochs(min(epoch-w.retainedEpochs, resolvedEpoch))
+	if resolved := w.store.resolved.Load(); resolved != nil && w.retainedEpochs > 0 && epoch > w.retainedEpochs {
+		w.pruneEpochs(min(epoch-w.retainedEpochs, w.store.layout.EpochOfBlock(resolved.block)))
 	}
 }
 

@@ -27,6 +27,12 @@ func newNodeStore(load NodeLoader) *nodeStore {
 	return &nodeStore{load: load, added: map[protocol.Hash][]byte{}}
 }
 
+func (s *nodeStore) takeAdded() map[protocol.Hash][]byte {
+	added := s.added
+	s.added = map[protocol.Hash][]byte{}
+	return added
+}
+
 // NodeReader implements database.NodeDatabase.
 func (s *nodeStore) NodeReader(protocol.Hash) (database.NodeReader, error) { return s, nil }
 

@@ -81,11 +81,7 @@ func (s *State) GetLedger() Ledger { return s.ledger.getData() }
 
 // TakeNodes returns the trie nodes created since the last call.
 // The state's NodeLoader must supply them before the state is used again.
-func (s *State) TakeNodes() map[protocol.Hash][]byte {
-	added := s.nodes.added
-	s.nodes.added = map[protocol.Hash][]byte{}
-	return added
-}
+func (s *State) TakeNodes() map[protocol.Hash][]byte { return s.nodes.takeAdded() }
 
 // ApplyMessage adds message to the unfinished block. An error leaves the state unchanged.
 func (s *State) ApplyMessage(message *Message) error {

@@ -77,7 +77,8 @@ func (n *Network) Submit(ctx context.Context, peer inputlog.Member, transaction 
 
 // Serve answers other nodes and operators until ctx ends.
 func (n *Network) Serve(
-	ctx context.Context, listener net.Listener, log *inputlog.Log, getRevokedSerials func() []protocol.Hash,
+	ctx context.Context, listener net.Listener, log *inputlog.Log, readValues ValueReader,
+	getRevokedSerials func() []protocol.Hash,
 ) error {
 	defer n.closeLinks()
 	server := transport.NewServer()
@@ -89,6 +90,7 @@ func (n *Network) Serve(
 	handlePeerCall(n, server, fetchMethod, func(_ context.Context, afterBlock protocol.Uint64) (inputlog.Page, error) {
 		return log.HandleFetch(afterBlock)
 	})
+	handlePeerCall(n, server, valuesMethod, readValues)
 	n.registerAdmin(server, log)
 	return server.Serve(ctx, listener, n.identity.NewServerConfig(pki.RoleRollup, pki.RoleOperator))
 }

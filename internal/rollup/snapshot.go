@@ -1,0 +1,88 @@
+package rollup
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"arbiter/internal/platform/service"
+	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/peer"
+	"arbiter/protocol"
+)
+
+const (
+	// minSkippedCost is the work, in transfers, that takes about two minutes to execute.
+	minSkippedCost = 200_000_000
+	// resolvedRootTimeout is the time after its start for which a node with a long backlog waits for the arbiter.
+	resolvedRootTimeout      = 30 * time.Second
+	minSnapshotRetryInterval = 5 * time.Second
+)
+
+// resolvedOutput is the arbiter's last resolved root, and its block.
+type resolvedOutput struct {
+	block protocol.Uint64
+	root  protocol.Hash
+}
+
+// snapshotLoader decides when a node skips to the last resolved epoch instead of executing its backlog.
+type snapshotLoader struct {
+	writer  *writer
+	log     *inputlog.Log
+	network *peer.Network
+	logger  *slog.Logger
+	// The goroutine of applyLog owns the times.
+	startTime, retryTime time.Time
+}
+
+// isFarBehind reports whether the blocks up to block take long to execute, or would be pruned afterward.
+func (l *snapshotLoader) isFarBehind(block protocol.Uint64) bool {
+	store := l.writer.store
+	backlog := block - min(block, store.head.Load().Number)
+	return backlog > l.writer.retainedEpochs*store.genesis.BlocksPerEpoch ||
+		backlog > protocol.Uint64(minSkippedCost/(store.config.TransfersPerBlock+blockCost))
+}
+
+// skipBacklog installs a snapshot if one is due. After a failure the node executes blocks until the next attempt.
+func (l *snapshotLoader) skipBacklog(ctx context.Context, view *inputlog.View) {
+	if !l.isFarBehind(view.CommittedBlock) || time.Now().Before(l.retryTime) {
+		return
+	}
+	resolved := &l.writer.store.resolved
+	for resolved.Load() == nil && time.Since(l.startTime) < resolvedRootTimeout && ctx.Err() == nil {
+		service.Sleep(ctx, commitInterval)
+	}
+	target := resolved.Load()
+	if target == nil || target.block > view.CommittedBlock || !l.isFarBehind(target.block) {
+		return
+	}
+	start := time.Now()
+	for _, member := range view.Accepted.Members {
+		if member.Name == view.Name {
+			continue
+		}
+		logger := l.logger.With("peer", member.Name, "block", uint64(target.block))
+		logger.Info("loading a snapshot")
+		source := l.network.NewValueReader(l.log.LocatePeer(member.Name, &view.Accepted))
+		err := l.writer.installSnapshot(ctx, source, *target)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		logger.Warn("the snapshot was not installed", "error", err)
+	}
+	// Attempts that keep failing, as they do after a wrong root, take at most a fifth of the node's time.
+	l.retryTime = time.Now().Add(max(minSnapshotRetryInterval, 4*time.Since(start)))
+}
+
+// readValues is the store's peer.ValueReader.
+func (s *store) readValues(_ context.Context, keys [][]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	for index, key := range keys {
+		var err error
+		values[index], err = s.readBytes(key)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}

@@ -1,0 +1,171 @@
+package rollup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"arbiter/internal/rollup/chain"
+	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/peer"
+	"arbiter/protocol"
+)
+
+// These limits keep a response at a few MiB.
+const (
+	ledgerChunksPerCall = 16
+	epochsPerCall       = 4096
+)
+
+// installSnapshot moves the head to target, the end of an epoch whose inputs the store has.
+//
+// The ledger and each epoch's last block and seal come from source. The node executes the signed transactions itself,
+// and checks the resulting state against the resolved root. The head moves last, and what precedes it is invisible and
+// equal to what execution writes, so the node can continue from its former head after an error or a crash.
+func (w *writer) installSnapshot(ctx context.Context, source peer.ValueReader, target resolvedOutput) error {
+	defer func() { w.batch.Reset() }()
+	block, err := w.fetchResolvedBlock(ctx, source, target)
+	if err != nil {
+		return err
+	}
+	ledger, err := w.fetchLedger(ctx, source, target.block)
+	if err != nil {
+		return err
+	}
+	if err := w.replayTransactions(ctx, source, block); err != nil {
+		return err
+	}
+	state, err := chain.OpenState(w.store.getNode, block, ledger)
+	if err != nil {
+		return err
+	}
+	lastEpoch := w.store.layout.EpochOfBlock(target.block)
+	if err := w.copyEpochs(ctx, source, lastEpoch); err != nil {
+		return err
+	}
+	w.store.skippedBlockCount.Add(uint64(target.block - w.state.GetHead().Number))
+	w.state = state
+	w.bodyHashes = nil
+	w.segmentHashes = nil
+	w.checkpoints = nil
+	w.pruneEpochs(lastEpoch)
+	w.putLedger(target.block)
+	return w.commitBatch()
+}
+
+func (w *writer) fetchResolvedBlock(
+	ctx context.Context, source peer.ValueReader, target resolvedOutput,
+) (*chain.Block, error) {
+	values, err := source(ctx, [][]byte{w.store.makeBlockKey(target.block)})
+	if err != nil {
+		return nil, err
+	}
+	block := new(chain.Block)
+	if err := rlp.DecodeBytes(values[0], block); err != nil {
+		return nil, err
+	}
+	if block.Number != target.block || block.ComputeOutputRoot() != target.root {
+		return nil, fmt.Errorf("block %d has output root %s, and block %d resolved to %s",
+			block.Number, block.ComputeOutputRoot(), target.block, target.root)
+	}
+	return block, nil
+}
+
+func (w *writer) fetchLedger(
+	ctx context.Context, source peer.ValueReader, block protocol.Uint64,
+) (chain.Ledger, error) {
+	ledger := make(chain.Ledger, 0, w.store.config.Accounts*chain.AccountSize)
+	var keys [][]byte
+	for offset := 0; offset < cap(ledger); offset += ledgerChunkSize {
+		keys = append(keys, w.store.makeLedgerKey(block, offset))
+	}
+	for page := range slices.Chunk(keys, ledgerChunksPerCall) {
+		chunks, err := source(ctx, page)
+		if err != nil {
+			return nil, err
+		}
+		ledger = append(ledger, slices.Concat(chunks...)...)
+	}
+	return ledger, nil
+}
+
+// replayTransactions stores the inclusions and the trie nodes of the blocks from the head to last.
+func (w *writer) replayTransactions(ctx context.Context, source peer.ValueReader, last *chain.Block) error {
+	head := w.state.GetHead()
+	replay := chain.NewAccountsReplay(w.store.getNode, head)
+	for block := head.Number; block < last.Number; {
+		page, err := w.store.ReadInputs(block, last.Number)
+		if err != nil {
+			return err
+		}
+		if err := w.replayPage(ctx, source, replay, page); err != nil {
+			return err
+		}
+		block = page.LastBlock
+	}
+	if replay.GetRoot() != last.AccountsRoot {
+		return fmt.Errorf("%w: the transactions up to block %d give accounts root %s, expected %s",
+			chain.ErrStateMismatch, last.Number, replay.GetRoot(), last.AccountsRoot)
+	}
+	return nil
+}
+
+func (w *writer) replayPage(
+	ctx context.Context, source peer.ValueReader, replay *chain.AccountsReplay, page inputlog.Page,
+) error {
+	var keys [][]byte
+	var blocks []*chain.Block
+	messagesByBlock := map[protocol.Uint64][]*chain.Message{}
+	for _, inputs := range page.Inputs {
+		messages, err := w.applyTransactions(replay.ApplyMessage, inputs.Transactions)
+		if err != nil {
+			return err
+		}
+		w.deleteInputs(inputs.Block)
+		if len(messages) > 0 {
+			keys = append(keys, makeKey(prefixMessages, inputs.Block))
+			blocks = append(blocks, &chain.Block{Number: inputs.Block})
+			messagesByBlock[inputs.Block] = messages
+		}
+	}
+	// The hash of a skipped block depends on its ledger, and remains only in the source's inclusions.
+	values, err := source(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for index, block := range blocks {
+		var inclusions [1]inclusion
+		if err := json.Unmarshal(values[index], &inclusions); err != nil {
+			return err
+		}
+		block.Hash = inclusions[0].BlockHash
+		w.putMessages(block, messagesByBlock[block.Number])
+	}
+	w.putNodes(replay.TakeNodes())
+	return w.commitBatch()
+}
+
+// copyEpochs stores the last block and the inputs root of each unfinished epoch up to lastEpoch. The sealer later
+// compares the inputs roots with the arbiter's seals.
+func (w *writer) copyEpochs(ctx context.Context, source peer.ValueReader, lastEpoch protocol.Uint64) error {
+	var keys [][]byte
+	for epoch := w.store.layout.EpochOfBlock(w.state.GetHead().Number + 1); epoch <= lastEpoch; epoch++ {
+		keys = append(keys, makeKey(prefixLastBlock, epoch), makeKey(prefixInputsRoot, epoch))
+	}
+	for page := range slices.Chunk(keys, 2*epochsPerCall) {
+		values, err := source(ctx, page)
+		if err != nil {
+			return err
+		}
+		for index, key := range page {
+			w.putValue(key, values[index])
+		}
+		if err := w.commitBatch(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

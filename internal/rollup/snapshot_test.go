@@ -1,0 +1,159 @@
+package rollup_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/nodetest"
+	"arbiter/internal/opstack"
+	"arbiter/internal/platform/service"
+	"arbiter/internal/rollup"
+	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/rolluptest"
+	"arbiter/protocol"
+)
+
+// resolveEpochs resolves the epochs up to lastEpoch, after editLast has changed the checkpoints of that one.
+func resolveEpochs(
+	t *testing.T, server *nodetest.Server, node *rolluptest.Node, lastEpoch protocol.Uint64,
+	editLast func([]protocol.Hash),
+) {
+	deposit := &protocol.Deposit{Account: node.User.Address(), Amount: node.Domain.Bond}
+	submitSigned(t, server, node.User, protocol.Submission{Deposit: deposit})
+	waitForSummary := func(condition func(protocol.Summary) bool) {
+		require.Eventually(t, func() bool {
+			summary, err := server.Client.GetSummary(t.Context())
+			return err == nil && condition(summary)
+		}, rolluptest.Timeout, rolluptest.PollInterval)
+	}
+	parent := node.Domain.GenesisHash
+	for epoch := protocol.Uint64(1); epoch <= lastEpoch; epoch++ {
+		_, roots := node.GetEpoch(t, epoch)
+		if epoch == lastEpoch {
+			editLast(roots[1:])
+		}
+		waitForSummary(func(summary protocol.Summary) bool { return summary.SealedEpoch >= epoch })
+		proposal := &protocol.Propose{Parent: parent, Checkpoints: roots[1:]}
+		submitSigned(t, server, node.User, protocol.Submission{Propose: proposal})
+		parent = protocol.ComputeClaimID(parent, roots[1:])
+	}
+	waitForSummary(func(summary protocol.Summary) bool { return summary.ResolvedEpoch == lastEpoch })
+}
+
+// startOldChain returns one running node with two withdrawals, and the last resolved epoch, which is long after them.
+func startOldChain(t *testing.T, editLast func([]protocol.Hash)) (*group, protocol.Uint64) {
+	t.Parallel()
+	first := newPacedNode(t)
+	server := attachArbiter(t, first)
+	g := newGroup(t, first, 1)
+	g.startReady(g.members...)
+	g.withdrawAt(g.members[0], g.members[0])
+	resolvedEpoch := first.Domain.EpochOfBlock(g.acknowledged[1].BlockNumber) + 12
+	resolveEpochs(t, server, first, resolvedEpoch, editLast)
+	return g, resolvedEpoch
+}
+
+func addPruningFollower(g *group) *member {
+	follower := g.addFollower()
+	follower.Config.RetainedEpochs = 5
+	return follower
+}
+
+func countSkippedBlocks(t *testing.T, m *member) float64 {
+	families, err := m.runtime.Registry.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == "arbiter_rollup_skipped_blocks" {
+			return family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	return 0
+}
+
+func TestEmptyNodeStartsAtTheResolvedEpochAndReplacesItsSource(t *testing.T) {
+	g, resolvedEpoch := startOldChain(t, func([]protocol.Hash) {})
+	source, successor := g.members[0], addPruningFollower(g)
+	g.startReady(successor)
+	require.Positive(t, countSkippedBlocks(t, successor))
+	_, err := successor.Client.GetCheckpoints(t.Context(), resolvedEpoch, 1)
+	require.ErrorIs(t, err, opstack.ErrUnknown)
+
+	successor.stop()
+	successor.Config.RetainedEpochs = successor.Config.EpochLimit
+	g.startReady(successor)
+	requireProvable(t, successor.Node, resolvedEpoch+1)
+	g.changeMembers(successor, inputlog.MemberChange{Name: successor.name, Address: successor.Config.Replication.Listen})
+	g.promoteNode(successor, inputlog.Promotion{})
+	g.changeMembers(successor, inputlog.MemberChange{Name: source.name})
+	early := g.acknowledged[0]
+	getReceipt := func(m *member) any {
+		return callMethod[any](t, dialNode(t, m.Node), "eth_getTransactionReceipt", early.TransactionHash)
+	}
+	require.Equal(t, getReceipt(source), getReceipt(successor))
+	source.stop()
+	require.NoError(t, verifyAtEpoch(t, successor.Node, early.Withdrawal, source.Domain.EpochOfBlock(early.BlockNumber)))
+
+	executing := g.addNode(successor.Clone(t), map[string]string{successor.name: successor.Config.Replication.Listen})
+	g.startReady(executing)
+	require.Zero(t, countSkippedBlocks(t, executing))
+	g.withdrawAt(successor)
+	g.requireHistory(successor, executing)
+}
+
+func TestSnapshotThatContradictsTheResolvedRootIsNotInstalled(t *testing.T) {
+	g, _ := startOldChain(t, func(checkpoints []protocol.Hash) { checkpoints[len(checkpoints)-1][0]++ })
+	follower := addPruningFollower(g)
+	g.startReady(follower)
+	require.Zero(t, countSkippedBlocks(t, follower))
+	g.withdrawAt(follower)
+	g.requireHistory(g.members...)
+}
+
+func TestAnchorBeforePrunedEpochsIsRefused(t *testing.T) {
+	t.Parallel()
+	node := rolluptest.NewNode(t)
+	node.Config.EpochLimit = 6
+	node.Config.RetainedEpochs = 2
+	server := attachArbiter(t, node)
+	stop := node.Start(t)
+	_, roots := node.GetEpoch(t, 2)
+	resolveEpochs(t, server, node, 5, func([]protocol.Hash) {})
+	stop()
+	genesis := node.Domain.Genesis
+	genesis.RuleVersion = protocol.RuleVersion2
+	genesis.AnchorBlock = genesis.BlocksPerEpoch
+	genesis.GenesisRoot = roots[0]
+	node.SetGenesis(t, genesis)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	require.ErrorContains(t, rollup.Run(ctx, node.Config, rolluptest.NewRuntime()), "pruned")
+}
+
+// With batches of a fixed size, each of these blocks needs two syncs.
+func TestBatchesGrowWithTheDurationOfASync(t *testing.T) {
+	t.Parallel()
+	node := rolluptest.NewNode(t)
+	node.Config.Chain.TransfersPerBlock = 60_000
+	node.Config.EpochLimit = 8
+	var syncCount atomic.Uint64
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			syncCount.Add(1)
+			time.Sleep(200 * time.Millisecond)
+		}
+		return nil
+	}))
+	node.Run = func(ctx context.Context, settings rollup.Config, runtime *service.Runtime) error {
+		return rollup.RunNode(ctx, &settings, runtime, fs)
+	}
+	node.Start(t)
+	node.WaitForEpoch(t, 8)
+	require.Positive(t, syncCount.Load())
+	require.Less(t, syncCount.Load(), uint64(node.Domain.EpochEndBlock(8)))
+}
