@@ -21,23 +21,23 @@ type custody struct {
 	lastCompleteCheck time.Time
 }
 
-func newCustody(options followerOptions, fetchSummary func(context.Context) (protocol.Summary, error)) *custody {
-	c := &custody{store: options.store, fetchSummary: fetchSummary}
+func newCustody(f *follower) *custody {
+	c := &custody{store: f.store, fetchSummary: f.fetchSummary}
 	c.deposits = list[protocol.DepositRecord]{
 		source: source[protocol.DepositRecord]{
-			itemName: "deposit", getPage: options.arbiter.GetDeposits,
+			itemName: "deposit", getPage: f.arbiter.GetDeposits, getPageSize: f.getPageSize,
 			getNumber: func(deposit protocol.DepositRecord) protocol.Uint64 { return deposit.Number },
 		},
 		store: c.store, table: tableDeposits, extendHash: chainDeposit, saveItem: (*transaction).recordDeposit,
 	}
 	c.payouts = list[protocol.Payout]{
 		source: source[protocol.Payout]{
-			itemName: "payout", getPage: options.arbiter.GetPayouts,
+			itemName: "payout", getPage: f.arbiter.GetPayouts, getPageSize: f.getPageSize,
 			getNumber: func(payout protocol.Payout) protocol.Uint64 { return payout.Number },
 		},
 		store: c.store, table: tablePayouts, extendHash: protocol.ChainPayout, saveItem: (*transaction).executePayout,
 	}
-	if options.domain.Vault != nil {
+	if f.domain.Vault != nil {
 		c.payouts.saveItem = (*transaction).recordPayout // The vault pays on L1.
 	}
 	return c

@@ -27,13 +27,12 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 		return err
 	}
 	defer lock.Close()
-	storeDirectory := filepath.Join(dataDir, storeDirectoryName)
-	s, err := openStore(storeDirectory, options)
+	s, err := openStore(filepath.Join(dataDir, storeDirectoryName), options)
 	if err != nil {
 		return err
 	}
 	if !options.ReadOnly {
-		err = errors.Join(s.updateState((*transaction).migrateRecord), revokeAuthorityOfCopy(s, storeDirectory))
+		err = errors.Join(s.updateState((*transaction).migrateRecord), s.checkAuthority())
 	}
 	if err == nil {
 		err = action(s)

@@ -137,3 +137,51 @@ func TestOnlyTheOriginalVersion1DirectoryIsAuthoritative(t *testing.T) {
 	_, err = datadir.Open(original, version1Pin)
 	require.ErrorIs(t, err, datadir.ErrMismatch, "the first release refuses a migrated directory")
 }
+
+// overwriteInPlace makes target equal to source and keeps the inodes of common files, as rsync --inplace --delete does.
+func overwriteInPlace(t *testing.T, source, target string) {
+	visitFiles := func(root string, visit func(name string) error) {
+		require.NoError(t, fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			return visit(name)
+		}))
+	}
+	visitFiles(target, func(name string) error {
+		if _, err := os.Stat(filepath.Join(source, name)); err == nil {
+			return nil
+		}
+		return os.Remove(filepath.Join(target, name))
+	})
+	visitFiles(source, func(name string) error {
+		content, err := os.ReadFile(filepath.Join(source, name))
+		return errors.Join(err, os.WriteFile(filepath.Join(target, name), content, 0o600))
+	})
+}
+
+func TestAuthoritativeRecordThatIsRolledBackInPlacePaysNothing(t *testing.T) {
+	for _, isBackupMigrated := range []bool{false, true} {
+		t.Run(fmt.Sprint("isBackupMigrated=", isBackupMigrated), func(t *testing.T) {
+			dataDir, backup := t.TempDir(), t.TempDir()
+			lock, err := datadir.Open(dataDir, version1Pin)
+			require.NoError(t, err)
+			writeVersion1Record(t, filepath.Join(dataDir, storeDirectoryName), vfs.Default)
+			require.NoError(t, lock.Close())
+			time.Sleep(50 * time.Millisecond) // Birth times come from the kernel's coarse clock.
+			payWithdrawal := func(hash protocol.Hash) error {
+				return withStore(dataDir, version1Pin.GenesisHash, &pebble.Options{}, func(s *store) error {
+					return s.releaseLocally(protocol.Release{WithdrawalHash: hash})
+				})
+			}
+			if isBackupMigrated {
+				require.NoError(t, payWithdrawal(protocol.Hash{1}))
+			}
+			require.NoError(t, os.CopyFS(backup, os.DirFS(dataDir)))
+			require.NoError(t, payWithdrawal(protocol.Hash{2}))
+			time.Sleep(50 * time.Millisecond)
+			overwriteInPlace(t, backup, dataDir)
+			require.Error(t, payWithdrawal(protocol.Hash{2}))
+		})
+	}
+}

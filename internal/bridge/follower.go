@@ -74,7 +74,7 @@ type follower struct {
 func newFollower(options followerOptions) *follower {
 	f := &follower{followerOptions: options}
 	f.clock.elapsed = options.store.getHeader().HoldTime
-	f.custody = newCustody(options, f.fetchSummary)
+	f.custody = newCustody(f)
 	f.controlPoller = newPoller(f.synchronizeControl)
 	f.releasePoller = newPoller(f.synchronizeReleases)
 	f.custodyPoller = newPoller(f.custody.synchronizeLists)

@@ -101,10 +101,11 @@ func NewBridgeSource(settings Config) ReleaseSource {
 			if s.getHeader().Control.Open && domain.GenesisHash != target.GenesisHash {
 				return errors.New("other bridges may have later releases: import from this bridge's deployment")
 			}
-			return s.updateState(func(t *transaction) (err error) {
-				releases, err = scanTable[Release](t.batch, tableReleases.makeKey(), math.MaxInt)
-				return errors.Join(err, t.revokeAuthority())
+			readErr := s.viewState(func(reader pebble.Reader) (err error) {
+				releases, err = scanTable[Release](reader, tableReleases.makeKey(), math.MaxInt)
+				return err
 			})
+			return errors.Join(readErr, s.revokeAuthority())
 		})
 		if err != nil {
 			return err

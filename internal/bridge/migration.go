@@ -3,9 +3,6 @@ package bridge
 import (
 	"cmp"
 	"math"
-	"path/filepath"
-
-	"github.com/djherbis/times"
 
 	"arbiter/protocol"
 )
@@ -37,30 +34,4 @@ func (t *transaction) migrateRecord() error {
 		t.markUnreplicated(release)
 	}
 	return cmp.Or(rootsError, depositsError, payoutsError, releasesError)
-}
-
-// revokeAuthorityOfCopy clears IsAuthoritative unless the store's files are the ones that accepted its first root.
-// A copy may lack releases that the original made later, and both may be running.
-func revokeAuthorityOfCopy(s *store, directory string) error {
-	if !s.getHeader().IsAuthoritative {
-		return nil
-	}
-	firstRoot, err := readValue[acceptedRoot](s, tableRoots.makeNumberKey(1))
-	if err != nil {
-		return err
-	}
-	// Pebble creates LOCK with the store and never replaces it. No rename, chown or touch changes a birth time.
-	lockTimes, err := times.Stat(filepath.Join(directory, "LOCK"))
-	if err != nil {
-		return err
-	}
-	if firstRoot != nil && lockTimes.HasBirthTime() && lockTimes.BirthTime().Before(firstRoot.AcceptedAt) {
-		return nil
-	}
-	return s.updateState((*transaction).revokeAuthority)
-}
-
-func (t *transaction) revokeAuthority() error {
-	t.header.IsAuthoritative = false
-	return nil
 }

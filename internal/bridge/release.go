@@ -61,7 +61,7 @@ func (f *follower) recordRelease(ctx context.Context, requested protocol.Release
 func (f *follower) commitRelease(ctx context.Context, release protocol.Release) error {
 	switch {
 	case f.store.getHeader().IsAuthoritative:
-		return f.store.updateState(func(t *transaction) error { return t.releaseLocally(release) })
+		return f.store.releaseLocally(release)
 	case f.signer == nil:
 		return errNoKey
 	default:

@@ -22,7 +22,8 @@ type replicatedRelease struct {
 func newReleaseSource(arbiter arbiterClient) source[Release] {
 	getNumber := func(release Release) protocol.Uint64 { return release.Number }
 	return source[Release]{
-		itemName: "release", getPage: arbiter.GetReleases, getNumber: getNumber, maxPageSize: protocol.MaxPageSize,
+		itemName: "release", getPage: arbiter.GetReleases, getNumber: getNumber,
+		getPageSize: func() protocol.Uint64 { return protocol.MaxPageSize },
 	}
 }
 

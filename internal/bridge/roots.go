@@ -82,7 +82,10 @@ func (f *follower) fetchRoots(ctx context.Context, lastEpoch protocol.Uint64) er
 
 func (f *follower) getRootSource() source[protocol.Root] {
 	getEpoch := func(root protocol.Root) protocol.Uint64 { return root.Epoch }
-	return source[protocol.Root]{itemName: "root", getPage: f.arbiter.GetRoots, getNumber: getEpoch}
+	return source[protocol.Root]{
+		itemName: "root", getPage: f.arbiter.GetRoots, getNumber: getEpoch,
+		getPageSize: func() protocol.Uint64 { return pageSize },
+	}
 }
 
 // acceptRoots saves the roots that follow the last recorded one, and compares those that are recorded.

@@ -21,6 +21,14 @@ func (f *follower) hasRole() bool {
 	return rules != nil && f.signer != nil && slices.Contains(rules.Parameters.Bridges, f.signer.Address())
 }
 
+// getPageSize returns the largest page of deposits or payouts for which no replica demotes this bridge.
+func (f *follower) getPageSize() protocol.Uint64 {
+	if f.hasRole() {
+		return protocol.MaxPageSize
+	}
+	return pageSize
+}
+
 // synchronizeRules reads and records the rules, unless those that it read last have configVersion.
 func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.Uint64) error {
 	if known := f.rules.Load(); known != nil && known.ConfigVersion == configVersion {

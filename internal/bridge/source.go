@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,11 +29,10 @@ func newDifferenceError[T any](itemName string, number protocol.Uint64, recorded
 
 // source is one of the arbiter's append-only lists, which are numbered from 1.
 type source[T any] struct {
-	itemName  string
-	getPage   client.PageFunc[T]
-	getNumber func(T) protocol.Uint64
-	// maxPageSize defaults to pageSize.
-	maxPageSize protocol.Uint64
+	itemName    string
+	getPage     client.PageFunc[T]
+	getNumber   func(T) protocol.Uint64
+	getPageSize func() protocol.Uint64
 }
 
 // visitPages passes the items from first to last, inclusive, to visit. No page is empty.
@@ -54,7 +52,7 @@ func (s source[T]) visitPages(ctx context.Context, first, last protocol.Uint64, 
 
 // fetchPage returns at least one of the consecutive items from first to last.
 func (s source[T]) fetchPage(ctx context.Context, first, last protocol.Uint64) ([]T, error) {
-	limit := int(min(last-first+1, cmp.Or(s.maxPageSize, pageSize)))
+	limit := int(min(last-first+1, s.getPageSize()))
 	page, err := s.getPage(ctx, first, limit)
 	if err != nil {
 		return nil, fmt.Errorf("read %s %d: %w", s.itemName, first, err)

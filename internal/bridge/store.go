@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/pebblelog"
 	"arbiter/protocol"
 )
@@ -29,6 +30,8 @@ type header struct {
 	// IsAuthoritative is set while this record, and not the arbiter's list, decides which withdrawals have been paid.
 	// Only the migration of a version 1 record sets it, and a copy of the directory loses it.
 	IsAuthoritative bool `json:"isAuthoritative"`
+	// Marker identifies the directory of an authoritative record. Each local release replaces it.
+	Marker datadir.Marker `json:"marker,omitzero"`
 	// IsTransferring is set before an authoritative record opens the arbiter's list. It then pays nothing by itself.
 	IsTransferring bool `json:"isTransferring"`
 }
@@ -43,6 +46,9 @@ func (h header) getReplicatedCount() protocol.Uint64 {
 
 // store is the bridge's durable record.
 type store struct {
+	directory string
+	// markerMutex serializes updateAuthority.
+	markerMutex sync.Mutex
 	// mutex also covers reads, because Pebble makes a batch visible before it is synced.
 	mutex     sync.RWMutex
 	db        *pebble.DB
@@ -70,7 +76,7 @@ func openStore(directory string, options *pebble.Options) (*store, error) {
 	if !exists {
 		stored.FormatVersion = formatVersion
 	}
-	s := &store{db: db}
+	s := &store{directory: directory, db: db}
 	s.committed.Store(&commit{header: stored, epochChanged: make(chan struct{})})
 	return s, nil
 }
