@@ -27,15 +27,8 @@ func (i *injector) requiresEndorsement() bool {
 	return len(parameters.Vanguards) > 0 && int64(parameters.FallbackWindowMs) >= i.getTimeout().Milliseconds()
 }
 
-// waitForAnyAgent ends a period without a prover, and lets the agents work until the next fault. Another schedule may
-// have stopped some of them.
-//
-// The time limits assume an agent that is in sync. A backlog of a few epochs must fit within them. Under the combined
-// attack it has hundreds, so the period lasts until the first agent has read them.
-func (i *injector) waitForAnyAgent(endNoProver func()) {
-	if !i.options.HasCombinedAttack {
-		endNoProver()
-	}
+// waitForAnyAgent lets the agents work until the next fault. Another schedule may have stopped some of them.
+func (i *injector) waitForAnyAgent() {
 	i.waitUntil(func(ctx context.Context) error {
 		isReady := func(agent *devnet.Process) bool { return agent.CheckReadiness(ctx) == nil }
 		if !slices.ContainsFunc(i.listBondedAgents(), isReady) {
@@ -43,7 +36,6 @@ func (i *injector) waitForAnyAgent(endNoProver func()) {
 		}
 		return nil
 	})
-	endNoProver()
 	i.sleepBetween(time.Second, 2*time.Second)
 }
 
@@ -68,8 +60,9 @@ func (i *injector) disableAgents(inject, heal func()) {
 		i.sleepBetween(i.getSafeDowntime()/2, i.getSafeDowntime())
 	}
 	heal()
+	endNoProver()
 	i.sourceLock.Unlock()
-	i.waitForAnyAgent(endNoProver)
+	i.waitForAnyAgent()
 }
 
 func (i *injector) disconnectAgents() {
@@ -112,7 +105,8 @@ func (i *injector) degradeRollup(mayDelayAgents bool, getFaults func() rolluppro
 	i.sourceLock.Lock()
 	if mayDelayAgents {
 		endNoProver := i.beginPeriod(history.PeriodNoProver)
-		defer i.waitForAnyAgent(endNoProver)
+		defer i.waitForAnyAgent()
+		defer endNoProver()
 	}
 	ctx, cancel := context.WithCancel(i.ctx)
 	var updater sync.WaitGroup

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -78,10 +79,14 @@ func (i *injector) waitForEpoch(epoch protocol.Uint64) {
 // readFinalWithdrawals asks every rollup node and every bridge about each acknowledged withdrawal.
 func (i *injector) readFinalWithdrawals() {
 	acknowledged, _ := i.withdrawals.getLists()
+	var readers sync.WaitGroup
+	defer readers.Wait()
 	for _, node := range i.rollups {
-		for _, withdrawal := range acknowledged {
-			i.waitUntil(func(ctx context.Context) error { return i.readInclusion(ctx, node, withdrawal) })
-		}
+		readers.Go(func() {
+			for _, withdrawal := range acknowledged {
+				i.waitUntil(func(ctx context.Context) error { return i.readInclusion(ctx, node, withdrawal) })
+			}
+		})
 	}
 	for _, source := range i.bridges {
 		i.waitUntil(func(ctx context.Context) error {
