@@ -154,13 +154,14 @@ These ran on 8 cores that other jobs kept at a load average of 30 to 80, so they
 | A new replica diverged from two of the previous release | `state_hash`, at the first proposal | Two changes had landed apart: the state machine passed a body's offset that the replica did not set yet |
 | Sealing fell behind without end under the combined attack | 16 s with no seal; a follower unready for 40 s | One linearizable read per epoch, in sequence, before each seal |
 | A restarted bridge was unready for 40 s under the combined attack | It read 200 deposits a second, on a starved machine | Pages of 100, one round trip each |
+| Resumption took 2.05 s on a machine that was not starved | Seed 11: a partition began 0.8 s before another replica's last slow sync ended, and that replica needed a snapshot | The test was wrong: no majority was intact. `slow_disk` now lasts until its targets have caught up |
 | `getConfig` returned old parameters | `linearizability` | The new check was wrong: the API documents the method as local. It now requires equal answers per version, and none early |
 | A restarted prover was not ready within 40 s | `recovery`, under the combined attack | The test was wrong: two other faults had cut the prover off for all but 2 s of that time. The timeout now starts when such a fault ends, and the next one waits |
 | A run used 3.6 GB of disk | | The simulated disk kept every removed file. It now frees those that no power loss can restore |
 | The planted rollup defect was not caught as `rollup_durability` in three seeds | Only `recovery` was reported | A read barrier refused transactions before the missing majority mattered. The defect now removes both |
 | `acknowledge-before-fsync` was not caught as `durability` in three seeds | Two seeds reported a cluster that stayed down, and one no loss | Probably the log's bounds revealed the loss at the higher write rate. The defect now also clears them, and the first seed catches it |
 
-Six of these runs broke a time limit, and no limit changed for them. Seed 1, with and without an upgrade, proposed epochs after 257 to
+Six other runs broke a time limit, and no limit changed for them. Seed 1, with and without an upgrade, proposed epochs after 257 to
 293 ms with no fault, while an ordinary commit took 100 to 200 ms. Seed 6 resumed after 2.24 s, during about half of which the recorder's
 own timers were overdue. Three runs under the combined attack were starved for 41 to 43 s each. We attribute those to the machine.
 

@@ -140,10 +140,16 @@ func (i *injector) failDisks(disk faultfs.Conditions) {
 // slowDownDisks leaves a majority with healthy disks, which must keep its speed even if the leader is slow.
 func (i *injector) slowDownDisks() {
 	targets, _ := i.chooseMinority()
-	i.setDisks(targets, faultfs.Conditions{SyncLatency: i.chooseDuration(slowSyncLatency, 5*slowSyncLatency)})
+	latency := i.chooseDuration(slowSyncLatency, 5*slowSyncLatency)
+	i.setDisks(targets, faultfs.Conditions{SyncLatency: latency})
 	i.sleepBetween(2*time.Second, 4*time.Second)
 	i.holdFault()
 	i.setDisks(targets, healthyDisk)
+	// A slow replica stays ready. It is intact again once its last slow sync has ended and it has caught up.
+	i.sleepBetween(latency, latency)
+	for _, target := range targets {
+		waitForResult(i, target.client.GetSummary)
+	}
 	i.waitForRecovery()
 }
 

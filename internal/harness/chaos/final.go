@@ -171,7 +171,7 @@ func (h *host) readFinalState(ctx context.Context) error {
 		return fmt.Errorf("read the final state of %s: %w", h.Name, err)
 	}
 	firstEvent := 1 + summary.EventCount - min(summary.EventCount, finalEventCount)
-	return errors.Join(
+	err = errors.Join(
 		discardResult(client.CollectItems(ctx, h.client.GetRoots, 0)),
 		discardResult(client.CollectItems(ctx, h.client.GetEvents, firstEvent)),
 		discardResult(client.CollectItems(ctx, h.client.GetSubmissions, 1)),
@@ -181,8 +181,16 @@ func (h *host) readFinalState(ctx context.Context) error {
 		discardResult(client.CollectItems(ctx, h.client.GetReleases, 1)),
 		discardResult(h.client.GetConfig(ctx)),
 		discardResult(h.client.GetStatus(ctx)),
-		discardResult(h.client.GetSummary(ctx)),
 	)
+	if err != nil {
+		return err
+	}
+	// After a failed step, pending epochs can still resolve.
+	last, err := h.client.GetSummary(ctx)
+	if err == nil && last.EventCount != summary.EventCount {
+		return fmt.Errorf("the state of %s changed while it was read", h.Name)
+	}
+	return err
 }
 
 func discardResult[T any](_ T, err error) error { return err }
