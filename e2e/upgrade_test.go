@@ -187,20 +187,12 @@ func (h *upgradeHarness) requireOldReleaseRefused(process *devnet.Process) {
 	h.upgradeProcess(process)
 }
 
-// appointRoles names a governor in each replica's configuration, who then appoints the roles of rule version 2.
+// appointRoles names governors in each replica's configuration, who then appoint the roles of rule version 2.
 func (h *upgradeHarness) appointRoles() {
 	runArbiter(h.t, "init", "--dir", h.Directory, "--upgrade")
 	upgraded, err := deployment.Load(h.Directory)
 	require.NoError(h.t, err)
-	governor := protocol.GenerateSigner()
-	for _, process := range h.GetProcesses(deployment.Node) {
-		h.restartProcess(process, devnettest.GetBinary(h.t), func() {
-			text, err := os.ReadFile(process.GetConfigPath())
-			require.NoError(h.t, err)
-			text = fmt.Appendf(nil, "governors = [%q]\ngovernor_threshold = 1\n%s", governor.Address().Hex(), text)
-			require.NoError(h.t, os.WriteFile(process.GetConfigPath(), text, 0o600))
-		})
-	}
+	h.upgradeServices(deployment.Node)
 	rules := h.waitForRules(func(rules protocol.Rules) bool { return len(rules.Parameters.Governors) > 0 })
 	parameters := rules.Parameters
 	for _, agent := range h.GetProcesses(deployment.Proposer, deployment.Prover) {
@@ -209,7 +201,12 @@ func (h *upgradeHarness) appointRoles() {
 	parameters.Bridges = []protocol.Address{upgraded.GetInstances(deployment.Bridge)[0].Signer}
 	parameters.FallbackWindowMs = protocol.Uint64(time.Hour.Milliseconds())
 	action := &protocol.Governance{Number: rules.GovernanceCount + 1, Change: &parameters}
-	action.Signatures = []protocol.Signature{governor.SignDigest(h.Domain.HashGovernance(action))}
+	var governor *protocol.Signer
+	for number := range int(parameters.GovernorThreshold) {
+		governor, err = h.GetAdminKey(deployment.GetGovernorKeyName(number + 1)).Load()
+		require.NoError(h.t, err)
+		action.Signatures = append(action.Signatures, governor.SignDigest(h.Domain.HashGovernance(action)))
+	}
 	_, err = h.Client.SignAndSubmit(h.ctx, governor, &protocol.Submission{Governance: action})
 	require.NoError(h.t, err)
 	h.waitForRules(func(rules protocol.Rules) bool { return len(rules.Parameters.Bridges) > 0 })
