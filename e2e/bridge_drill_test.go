@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"arbiter/internal/bridge/withdrawal"
 	"arbiter/internal/ops/audit"
 	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
@@ -60,6 +62,26 @@ func (h *bridgeHarness) appendGuardianFlags(arguments ...string) []string {
 	return append(arguments, "--network", h.Directory, "--keystore", string(h.GetAdminKey(deployment.GuardianKey).Keystore))
 }
 
+// createSuccessor runs the runbook's init command, and starts nothing.
+func (h *bridgeHarness) createSuccessor(anchor protocol.Root, chainConfig string) *bridgeHarness {
+	portOwner := devnettest.OpenDevnet(h.t, newQuickOptions())
+	directory := h.t.TempDir()
+	flags := fmt.Sprintf("init --base-port %d --anchor-block %d --anchor-root %s --chain-id %d --blocks-per-epoch %d "+
+		"--blocks-per-segment %d --window 2s --epoch-interval 1s --hold 0s", portOwner.BasePort, anchor.L2BlockNumber,
+		anchor.Root, h.Domain.ChainID, h.Domain.BlocksPerEpoch, h.Domain.BlocksPerSegment)
+	runArbiter(h.t, append(strings.Fields(flags), "--dir", directory, "--chain-config", chainConfig)...)
+	network, err := devnet.Attach(directory)
+	require.NoError(h.t, err)
+	for _, process := range network.Processes {
+		process.Command[0] = devnettest.GetBinary(h.t)
+	}
+	h.t.Cleanup(func() {
+		devnettest.CheckLogs(h.t, network.Processes...)
+		require.NoError(h.t, network.Close())
+	})
+	return (&harness{Devnet: network, t: h.t, ctx: h.ctx}).selectBridge(0)
+}
+
 // The steps are those of "Recover from a wrong root" in docs/bridge.md.
 func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testing.T) {
 	options := newQuickOptions()
@@ -96,10 +118,7 @@ func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testin
 
 	oldRollup := old.GetProcesses(deployment.Rollup)[0]
 	require.NoError(t, oldRollup.Stop())
-	require.NoError(t, config.Decode(oldRollup.GetConfigPath(), &options.Rollup))
-	options.Genesis.AnchorBlock = uint64(anchor.L2BlockNumber)
-	options.Genesis.GenesisRoot = anchor.Root
-	next := (&harness{Devnet: devnettest.OpenDevnet(t, options), t: t, ctx: old.ctx}).selectBridge(0)
+	next := old.createSuccessor(anchor, oldRollup.GetConfigPath())
 	require.NoError(t, os.Rename(oldRollup.GetDataDirectory(), next.GetProcesses(deployment.Rollup)[0].GetDataDirectory()))
 	require.NoError(t, next.Start(next.ctx, deployment.Node, deployment.Rollup, deployment.Proposer, deployment.Monitor))
 	next.restartBridge()

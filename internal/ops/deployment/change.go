@@ -26,6 +26,8 @@ type Change struct {
 	// Conflicts describes each setting that needs an update but was left alone, because an operator had changed it or
 	// its file is absent.
 	Conflicts []string
+
+	isUpgrade bool
 }
 
 // AddNode generates the directory of a further replica. Its data directory is empty, so the replica takes its state
@@ -55,7 +57,7 @@ func (d *Deployment) AddInstance(service Service, host string) (*Change, error) 
 		return nil, err
 	}
 	previous := d.clone()
-	return d.applyChange(previous, []*Instance{d.appendInstance(service, host)})
+	return d.applyChange(previous, &Change{Added: []*Instance{d.appendInstance(service, host)}})
 }
 
 // RemoveInstance removes an instance from the configuration of all others.
@@ -69,7 +71,7 @@ func (d *Deployment) RemoveInstance(name string) (*Change, error) {
 	if len(d.GetInstances(service)) == 0 && slices.Contains([]Service{Node, Rollup, Executor}, service) {
 		return nil, fmt.Errorf("%s is the last %s instance, which the deployment needs", name, service)
 	}
-	return d.applyChange(previous, nil)
+	return d.applyChange(previous, &Change{})
 }
 
 // ReplaceHost generates a successor on newHost, with new keys, for each instance on oldHost. The two may be equal.
@@ -90,7 +92,7 @@ func (d *Deployment) ReplaceHost(oldHost, newHost string) (*Change, error) {
 	if err := d.checkMajorities(); err != nil && previous.checkMajorities() == nil {
 		return nil, err
 	}
-	return d.applyChange(previous, added)
+	return d.applyChange(previous, &Change{Added: added})
 }
 
 func (d *Deployment) clone() *Deployment {
@@ -113,18 +115,19 @@ func (d *Deployment) retireInstances(isSelected func(*Instance) bool) (retired [
 	return retired
 }
 
-// applyChange writes the files for the difference between previous and d. The manifest is written last.
-func (d *Deployment) applyChange(previous *Deployment, added []*Instance) (*Change, error) {
+// applyChange writes the files for the difference between previous and d, and completes change.
+// The manifest is written last.
+func (d *Deployment) applyChange(previous *Deployment, change *Change) (*Change, error) {
 	// A file that cannot be read must fail the change before anything is written.
 	for _, instance := range previous.Instances {
 		if _, err := loadTemplates(instance); err != nil && !errors.Is(err, errConfigAbsent) {
 			return nil, err
 		}
 	}
-	if err := d.generateInstances(added); err != nil {
+	if err := d.generateInstances(change.Added); err != nil {
 		return nil, err
 	}
-	change := &Change{Added: added, Removed: d.RetiredInstances[len(previous.RetiredInstances):]}
+	change.Removed = d.RetiredInstances[len(previous.RetiredInstances):]
 	if err := d.updateConfigs(previous, change); err != nil {
 		return nil, err
 	}
@@ -181,6 +184,9 @@ func (d *Deployment) generateInstances(added []*Instance) error {
 // findTemplates returns the settings of the newest instance of a service whose configuration file is present.
 func (d *Deployment) findTemplates(service Service) (Templates, error) {
 	if service == Rollup {
+		if first := d.GetInstances(Rollup)[0]; first.PeerAddress == "" {
+			return Templates{}, fmt.Errorf("%s has no replication address: run arbiter init --upgrade first", first.Name)
+		}
 		if _, err := d.GetAdminKey(SequencerKey).Load(); err != nil {
 			return Templates{}, fmt.Errorf("copy a rollup node's key.json and key.password to %s/%s.json and "+
 				".password: %w", adminName, SequencerKey, err)

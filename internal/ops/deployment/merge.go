@@ -50,7 +50,13 @@ func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
 		if instance.IsUnlisted {
 			origin = previous
 		}
-		before := origin.buildConfig(previous.Instances[index], newTemplates())
+		var before table
+		if err := convertTOML(origin.buildConfig(previous.Instances[index], newTemplates()), &before); err != nil {
+			return err
+		}
+		if change.isUpgrade {
+			maps.DeleteFunc(before, func(key string, _ any) bool { return slices.Contains(addedKeys[instance.Service], key) })
+		}
 		after := d.buildConfig(instance, newTemplates())
 		save := func() error { return instance.saveConfig(merged) }
 		if err := d.mergeFile(instance.GetConfigPath(), before, after, merged, save, change); err != nil {
@@ -80,10 +86,11 @@ func (d *Deployment) mergeFile(path string, before, after, merged any, save func
 	if err != nil && !errors.Is(err, errConfigAbsent) {
 		return err
 	}
+	original := fmt.Sprint(actual) // Maps are printed in key order.
 	for _, conflict := range mergeTables("", beforeTable, afterTable, actual) {
 		change.Conflicts = append(change.Conflicts, name+": "+conflict)
 	}
-	if actual == nil {
+	if fmt.Sprint(actual) == original {
 		return nil
 	}
 	if err := convertTOML(actual, merged); err != nil {
@@ -107,8 +114,6 @@ func mergeTables(prefix string, before, after, actual table) (conflicts []string
 		case reflect.DeepEqual(actual[key], after[key]):
 		case isTable && hasTable:
 			conflicts = append(conflicts, mergeTables(prefix+key+".", beforeTable, afterTable, actualTable)...)
-		case isTable && actual != nil && !isPresent:
-			actual[key] = after[key] // An earlier release did not write this table.
 		case reflect.DeepEqual(before[key], after[key]):
 		case actual == nil || isPresent && !reflect.DeepEqual(actual[key], before[key]):
 			conflicts = append(conflicts, fmt.Sprintf("change %s from %v to %v", prefix+key, before[key], after[key]))

@@ -41,9 +41,7 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 		}
 	}
 	if len(change.Upgraded) > 0 {
-		steps = append(steps, Step{Title: StepUpdate})
-		addStep("Once arbiter status shows rule version 2, give the keys their roles", d.listAppointment(change))
-		return steps
+		return d.listUpgradeSteps(change)
 	}
 	addStep("Remove the old members", d.listRemovals(change))
 	addStep("Revoke the old certificates", d.listCertificateRevocations(change))
@@ -56,6 +54,27 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 	addStep("Add the new members, and wait until each member list shows them as voters", d.listAdditions(change))
 	if len(change.Updated) > 0 {
 		steps = append(steps, Step{Title: StepUpdate})
+	}
+	return steps
+}
+
+// listUpgradeSteps starts with the rollup node's host, because the other hosts' new files use its priority token.
+func (d *Deployment) listUpgradeSteps(change *Change) []Step {
+	rollups := d.GetInstances(Rollup)
+	var hosts []string
+	for _, instance := range slices.Concat(rollups, d.Instances) {
+		if !slices.Contains(hosts, instance.Host) {
+			hosts = append(hosts, instance.Host)
+		}
+	}
+	steps := []Step{
+		{Title: "Install this release together with the instances' directories, and restart every service, " +
+			"one host at a time in this order: " + strings.Join(hosts, ", ")},
+		{Title: "Once arbiter status shows rule version 2, give the keys their roles", Commands: d.listAppointment(change)},
+	}
+	if len(rollups) == 1 && len(hosts) > 2 {
+		steps = append(steps, Step{Title: "To survive the loss of a host, run init with --add-rollup for two other hosts, " +
+			"and with --add-prover, --add-executor, --add-monitor and --add-bridge for a second host each"})
 	}
 	return steps
 }

@@ -10,19 +10,28 @@ import (
 	"arbiter/protocol"
 )
 
+// addedKeys lists the top-level configuration keys that this release generates and the first release did not.
+var addedKeys = map[Service][]string{
+	Node:     {"dashboard"},
+	Executor: {"arbiter_urls", "arbiter_ca", "cache_dir"},
+	Monitor:  {"data_dir", "key"},
+	Bridge:   {"key"},
+}
+
 // Upgrade gives each instance the listeners, keys and certificates that this release generates for its service. A
 // deployment that began on rule version 1 also gets a guardian, and governors unless a replica's configuration names some.
 func (d *Deployment) Upgrade() (*Change, error) {
-	for _, instance := range d.Instances {
-		if _, err := loadTemplates(instance); err != nil {
-			return nil, fmt.Errorf("copy %s back from its host: %w", instance.GetConfigPath(), err)
-		}
+	if err := d.checkConfigsPresent(); err != nil {
+		return nil, err
+	}
+	if err := d.copySequencerKey(); err != nil {
+		return nil, err
 	}
 	previous := d.clone()
 	if err := d.generateMissingResources(); err != nil {
 		return nil, err
 	}
-	change, err := d.applyChange(previous, nil)
+	change, err := d.applyChange(previous, &Change{isUpgrade: true})
 	if err != nil || d.Domain.RuleVersion >= protocol.RuleVersion2 {
 		return change, err
 	}
@@ -33,6 +42,34 @@ func (d *Deployment) Upgrade() (*Change, error) {
 		return nil, err
 	}
 	return change, d.nameFirstGovernors()
+}
+
+func (d *Deployment) checkConfigsPresent() error {
+	var failures []error
+	for _, instance := range d.Instances {
+		_, err := loadTemplates(instance)
+		if errors.Is(err, errConfigAbsent) {
+			err = fmt.Errorf("%s is absent: copy it back from %s", instance.GetConfigPath(), instance.Host)
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+// copySequencerKey puts the first rollup node's key into the admin directory, unless that already has one or the node's
+// key is only on its host.
+func (d *Deployment) copySequencerKey() error {
+	if _, err := d.GetAdminKey(SequencerKey).Load(); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	sequencer, err := d.GetInstances(Rollup)[0].GetKey().Load()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return d.GetAdminKey(SequencerKey).Create(sequencer)
 }
 
 func (d *Deployment) generateMissingResources() error {
