@@ -19,7 +19,8 @@ func (w *writer) applyLog(ctx context.Context, log *inputlog.Log, snapshots *sna
 	leaderHead := log.GetView().Accepted.LeaderHead
 	for ctx.Err() == nil {
 		view := log.GetView()
-		if err := cmp.Or(w.checkLeaderHead(leaderHead), w.checkLeaderHead(view.Accepted.LeaderHead)); err != nil {
+		err := cmp.Or(w.store.checkLeaderHead(leaderHead), w.store.checkLeaderHead(view.Accepted.LeaderHead))
+		if err != nil {
 			return err
 		}
 		if leaderHead.Number <= w.store.getHeadID().Number {
@@ -70,13 +71,13 @@ func (w *writer) deleteInputs(block protocol.Uint64) {
 
 // checkLeaderHead detects a directory that holds another history than the sequencer's, such as that of a node that once
 // ran alone.
-func (w *writer) checkLeaderHead(expected opstack.BlockID) error {
-	block, err := w.store.getBlock(protocol.Uint64(expected.Number))
+func (s *store) checkLeaderHead(expected opstack.BlockID) error {
+	block, err := s.getBlock(protocol.Uint64(expected.Number))
 	if errors.Is(err, errNotFound) {
 		return nil
 	}
 	if err == nil && block.Hash != expected.Hash {
-		return fmt.Errorf("%w: block %d has hash %s, and %s at the sequencer; start this node with an empty data_dir",
+		return fmt.Errorf("%w: block %d has hash %s, and %s at the sequencer; move data_dir aside and start this node again",
 			ErrChainMismatch, block.Number, block.Hash, expected.Hash)
 	}
 	return err

@@ -113,7 +113,7 @@ func (n *node) openLog(context.Context) error {
 	n.producer = &producer{store: n.store, epochInterval: time.Duration(n.settings.EpochInterval)}
 	options := inputlog.Options{
 		Storage: n.store, Logger: n.runtime.Logger, Peers: map[string]string{"": ""},
-		GetHead: n.store.getHeadID, Produce: n.producer.produceBlocks,
+		GetHead: n.store.getHeadID, CheckBlock: n.store.checkLeaderHead, Produce: n.producer.produceBlocks,
 	}
 	var name string
 	if replication := n.settings.Replication; replication != nil {

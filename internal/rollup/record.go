@@ -31,10 +31,9 @@ func (s *store) getHeadID() opstack.BlockID {
 // loadRecord returns the input log's record for the named node. A node without [replication] has the name "", and
 // peers then lists only that name.
 func (s *store) loadRecord(name string, peers map[string]string) (inputlog.Record, error) {
-	// These defaults describe an empty store or one of format version 1. A longer chain has a later position.
+	// These defaults describe an empty store or one of format version 1.
 	head := s.head.Load().Number
 	stored := storedRecord{Record: inputlog.Record{CommittedBlock: head, Accepted: inputlog.State{
-		Position:  inputlog.Position{Version: uint64(head)},
 		Page:      inputlog.Page{LastBlock: head},
 		BaseBlock: head,
 	}}}
@@ -47,6 +46,10 @@ func (s *store) loadRecord(name string, peers map[string]string) (inputlog.Recor
 	if name == "" && isInGroup && !isAlone {
 		return record, fmt.Errorf("%w: data_dir belongs to %s of a group of nodes, and [replication] is missing",
 			ErrChainMismatch, record.Name)
+	}
+	if record.Name == "" {
+		// The terms of a node that ran alone only count its starts. A longer chain gets a later position.
+		record.Accepted.Position = inputlog.Position{Version: uint64(record.Accepted.LastBlock)}
 	}
 	if name == "" || !isInGroup {
 		record.IsTrusted = false

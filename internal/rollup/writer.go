@@ -11,12 +11,13 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"arbiter/internal/rollup/chain"
+	"arbiter/internal/rollup/inputlog"
 	"arbiter/protocol"
 )
 
 // ErrChainMismatch means that the configuration, the genesis, the data directory and the arbiter's seals
 // do not all describe one chain.
-var ErrChainMismatch = errors.New("chain mismatch")
+var ErrChainMismatch = inputlog.ErrChainMismatch
 
 // writer executes blocks and appends them to a store, in batches that are atomic.
 type writer struct {

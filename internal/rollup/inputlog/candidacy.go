@@ -1,10 +1,9 @@
 package inputlog
 
 import (
-	"fmt"
 	"time"
 
-	"arbiter/protocol"
+	"arbiter/internal/opstack"
 )
 
 const (
@@ -19,7 +18,7 @@ type candidacy struct {
 	// failureCount is the number of consecutive lost elections that the node had to win.
 	failureCount int
 	// targetBlock is the last block that the leader had executed at targetTime.
-	targetBlock protocol.Uint64
+	targetBlock opstack.BlockID
 	targetTime  time.Time
 }
 
@@ -36,19 +35,15 @@ func (c *candidacy) computeTimeout(writeDuration time.Duration) time.Duration {
 	return min(max(electionTimeout, electionSyncCount*writeDuration)<<c.failureCount, maxElectionTimeout)
 }
 
-// checkExecution returns an error if the node's backlog would stop the chain once it leads. leader may be nil. The head
-// of a working leader moves, so a node with a constant lag is compared with an earlier head.
-func (c *candidacy) checkExecution(own, leader *Status) error {
+// getRequiredBlock returns the block that the node must have executed, so that its backlog does not stop the chain once
+// it leads. leader may be nil. The head of a working leader moves, so a node with a constant lag gets an earlier head.
+func (c *candidacy) getRequiredBlock(own, leader *Status) opstack.BlockID {
 	if leader != nil && time.Since(c.targetTime) > maxExecutionLag {
-		c.targetBlock = leader.ExecutedBlock
+		c.targetBlock = leader.Accepted.LeaderHead
 		c.targetTime = time.Now()
 	}
-	requiredBlock := protocol.Uint64(own.Accepted.LeaderHead.Number)
-	if time.Since(c.targetTime) <= maxExecutionLag {
-		requiredBlock = min(requiredBlock, c.targetBlock)
+	if time.Since(c.targetTime) <= maxExecutionLag && c.targetBlock.Number < own.Accepted.LeaderHead.Number {
+		return c.targetBlock
 	}
-	if own.ExecutedBlock < requiredBlock {
-		return fmt.Errorf("the node has executed %d of %d blocks", own.ExecutedBlock, requiredBlock)
-	}
-	return nil
+	return own.Accepted.LeaderHead
 }

@@ -10,6 +10,10 @@ import (
 	"arbiter/internal/platform/service"
 )
 
+// dataLossTermStep puts the term after an accepted data loss above those of the absent members. If one of them returns,
+// its state then replaces nothing that the others have acknowledged since.
+const dataLossTermStep = 1_000_000_000
+
 var errSuperseded = errors.New("a node has promised a later term")
 
 // Promotion is an operator's request that a node become the leader.
@@ -93,6 +97,9 @@ func (l *Log) waitForCandidacy(ctx context.Context) (term Term, isCandidate bool
 		for _, status := range latest {
 			term = Term{Number: max(term.Number, status.Promised.Number+1), Leader: l.name}
 		}
+		if promotion := l.promotion.Load(); promotion != nil && promotion.AcceptsDataLoss {
+			term.Number += dataLossTermStep
+		}
 		isCandidate = err == nil
 		return isCandidate
 	})
@@ -101,7 +108,11 @@ func (l *Log) waitForCandidacy(ctx context.Context) (term Term, isCandidate bool
 
 func (l *Log) checkCandidacy(latest answers) error {
 	own := latest[l.name]
-	if err := l.candidacy.checkExecution(own, latest.findConfirmedLeader()); err != nil {
+	required := l.candidacy.getRequiredBlock(own, latest.findConfirmedLeader())
+	if uint64(own.ExecutedBlock) < required.Number {
+		return fmt.Errorf("the node has executed %d of %d blocks", own.ExecutedBlock, required.Number)
+	}
+	if err := l.options.CheckBlock(required); err != nil {
 		return err
 	}
 	if own.HasLeader && own.Promised != own.Accepted.Term && l.promotion.Load() == nil {

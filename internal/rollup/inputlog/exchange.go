@@ -90,7 +90,7 @@ func (a answers) findNewest() *Status {
 	for _, status := range a {
 		order := 1
 		if newest != nil {
-			order = status.Accepted.compare(newest.Accepted.Position)
+			order = status.Accepted.compareState(&newest.Accepted)
 		}
 		if order > 0 || (order == 0 && status.Accepted.IsCommitted) {
 			newest = status

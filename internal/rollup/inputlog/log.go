@@ -2,6 +2,7 @@ package inputlog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -14,6 +15,9 @@ import (
 
 const minStallTimeout = 3 * time.Second
 
+// ErrChainMismatch means that the node's blocks are not those of the chain.
+var ErrChainMismatch = errors.New("chain mismatch")
+
 // Options connects a Log to its node.
 type Options struct {
 	// Record is the stored record.
@@ -25,6 +29,8 @@ type Options struct {
 	Peers map[string]string
 	// GetHead returns the last executed block.
 	GetHead func() opstack.BlockID
+	// CheckBlock returns an error if the node has executed another block with that number.
+	CheckBlock func(opstack.BlockID) error
 	// Produce runs while the node leads, and returns when ctx ends.
 	Produce func(ctx context.Context, leader *Leader)
 }
@@ -33,7 +39,7 @@ type Options struct {
 type Log struct {
 	options Options
 	name    string
-	// failures receives the first storage error, which ends Run.
+	// failures receives the first storage error or ErrChainMismatch, which ends Run.
 	failures chan error
 
 	// writeLock holds an element during updateRecord, and never across a network call. Unlike a mutex, it lets a
@@ -146,15 +152,20 @@ func (l *Log) updateRecord(modify func(*update)) error {
 		return nil
 	}
 	if err := l.saveUpdate(&after, mustSync); err != nil {
-		select {
-		case l.failures <- fmt.Errorf("write the input log: %w", err):
-		default:
-		}
-		return err
+		return l.reportFailure(fmt.Errorf("write the input log: %w", err))
 	}
 	l.view.Store(&View{Record: after.Record, Changed: make(chan struct{})})
 	close(before.Changed)
 	return nil
+}
+
+// reportFailure ends Run, and returns err.
+func (l *Log) reportFailure(err error) error {
+	select {
+	case l.failures <- err:
+	default:
+	}
+	return err
 }
 
 func (l *Log) saveUpdate(u *update, mustSync bool) error {
@@ -181,11 +192,21 @@ func (l *Log) getWriteDuration() time.Duration { return time.Duration(l.writeDur
 // adoptState fetches the committed inputs before state from source, which holds state, and accepts state if it is
 // newer. Accepting a state of a term below the promise is safe, because its leader gets no acknowledgement.
 func (l *Log) adoptState(ctx context.Context, source string, state *State) error {
+	own := l.GetView()
+	if state.IsInitial && !own.Accepted.IsInitial {
+		return nil
+	}
+	// A group starts with the longest chain of its first members, so a longer one was built apart.
+	if own.Accepted.IsInitial && !state.IsInitial && own.CommittedBlock > state.LastBlock {
+		return l.reportFailure(fmt.Errorf("%w: data_dir has %d blocks that were built outside the group, which has %d",
+			ErrChainMismatch, own.CommittedBlock, state.LastBlock))
+	}
 	for {
 		view := l.GetView()
 		// A leader's later state proves that its earlier ones are committed.
 		page := view.Accepted.Page
-		isSuccessor := !state.IsInitial && state.Term == view.Accepted.Term && state.Version > view.Accepted.Version
+		isSuccessor := !state.IsInitial && !view.Accepted.IsInitial &&
+			state.Term == view.Accepted.Term && state.Version > view.Accepted.Version
 		if view.CommittedBlock >= state.BaseBlock {
 			break
 		}
@@ -207,7 +228,7 @@ func (l *Log) adoptState(ctx context.Context, source string, state *State) error
 }
 
 func (l *Log) acceptState(u *update, state *State) {
-	order := state.compare(u.Accepted.Position)
+	order := state.compareState(&u.Accepted)
 	if order == 0 && state.IsCommitted {
 		u.Accepted.IsCommitted = true
 	}

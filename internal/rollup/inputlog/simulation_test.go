@@ -94,7 +94,8 @@ func (s *simulation) startNode(name string, stored content) {
 	s.disks[name] = &disk{simulation: s, written: stored, synced: stored}
 	started.log = New(Options{
 		Record: stored.record, Storage: s.disks[name], Network: endpoint{s, name}, Logger: slog.New(slog.DiscardHandler),
-		GetHead: func() opstack.BlockID { return opstack.BlockID{Number: started.head.Load()} },
+		GetHead:    func() opstack.BlockID { return opstack.BlockID{Number: started.head.Load()} },
+		CheckBlock: func(opstack.BlockID) error { return nil },
 		Produce: func(ctx context.Context, leader *Leader) {
 			for service.Sleep(ctx, 200*time.Millisecond) {
 				_ = leader.AppendBlocks(started.log.GetView().CommittedBlock + 2) // A failure ends ctx.

@@ -72,6 +72,17 @@ type State struct {
 	IsCommitted bool `json:"isCommitted"`
 }
 
+// compareState orders every published state after every initial one, whose position comes from another history.
+func (s *State) compareState(other *State) int {
+	switch {
+	case s.IsInitial == other.IsInitial:
+		return s.compare(other.Position)
+	case s.IsInitial:
+		return -1
+	}
+	return 1
+}
+
 // HasMember reports whether the named node votes.
 func (s *State) HasMember(name string) bool {
 	return slices.ContainsFunc(s.Members, func(member Member) bool { return member.Name == name })
