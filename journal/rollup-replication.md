@@ -51,6 +51,6 @@ Each batch now takes two syncs instead of one. One full-size node produced 1.69-
 
 ## Not built
 
-An empty node executes from block 0, which for a year of full-size blocks takes about a week. A copy of another node's directory avoids
-that, but there is no snapshot transfer. There is also no follower for outsiders, which would have to verify each epoch's inputs against its
+Snapshot transfer and several corrections came later: see [durability-review.md](durability-review.md).
+There is no follower for outsiders, which would have to verify each epoch's inputs against its
 seal before executing them.
