@@ -81,12 +81,17 @@ The whole replica was then measured on a 32-core AMD EPYC VM, three runs a row, 
 | The above, with a soft limit on the Go heap | 70 s | 597-649 MB | 165-172 ms |
 | A tighter soft limit | 34 s | 544-594 MB | 169-250 ms |
 | Also one glibc arena, and memtables from mmap | 34 s | 523-544 MB | 178-226 ms |
+| Also an index of pointers without keys | 60 s | 495-515 MB | 162-208 ms |
 
 The rows with a 34 s window end before most of the garbage is collected.
 
 With 50,000 identities the cost is per target instead: about 28 us, of which 70% reads the claim's body and 13% extends
 the payout hash chain. Eight fault proofs of 833 targets that finish together took 247-436 ms to acknowledge. Opening
-the log segment for each body was 30% of that, and the log now keeps it open.
+the log segment for each body was 30% of that, and the log now keeps it open: 213-250 ms, at 430-434 MB.
+
+The target is still missed when those identities flood at the deadline (`--entry last`), so that proofs and proposals
+compete: 984-1,122 ms, with 25,000 to 28,000 of them admitted before the cutoff. The cause was not profiled. Smaller,
+paced proofs are the next thing to try.
 
 ## What the tests found
 
