@@ -25,7 +25,9 @@ type standing struct{ hasRole, isBonded, hasProposal, isEliminated bool }
 type client struct {
 	// address is nil for an anonymous client.
 	address *protocol.Address
-	// sessionCount counts the references from sessions. It changes under clientRegistry.mutex.
+	// referenceCount counts the sessions that have it as their handshakeClient. clientRegistry.mutex guards it.
+	referenceCount int
+	// sessionCount counts the authenticated sessions, so that a replayed credential does not change it.
 	sessionCount atomic.Int32
 
 	mutex     sync.Mutex
@@ -143,7 +145,7 @@ func (r *clientRegistry) acquireClient(address protocol.Address) *client {
 		acquired = &client{address: &address}
 	}
 	r.connected[address] = acquired
-	acquired.sessionCount.Add(1)
+	acquired.referenceCount++
 	return acquired
 }
 
@@ -154,7 +156,8 @@ func (r *clientRegistry) releaseClient(released *client) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if released.sessionCount.Add(-1) > 0 {
+	released.referenceCount--
+	if released.referenceCount > 0 {
 		return
 	}
 	delete(r.connected, *released.address)

@@ -78,7 +78,16 @@ type usedCredential struct {
 	prefix [32]byte
 }
 
-// Authenticate binds the session to an identity, once. It must be called from a job of KindCredential.
+// StartAuthentication returns the kind of the job that may call Authenticate. Only a connection's first attempt is
+// KindCredential, so that the rate of new connections bounds the work in that queue.
+func (s *Session) StartAuthentication() Kind {
+	if s.hasStartedAuthentication.Swap(true) {
+		return KindLookup
+	}
+	return KindCredential
+}
+
+// Authenticate binds the session to an identity, once. It must be called from a job.
 func (s *Session) Authenticate(address protocol.Address, signature protocol.Signature) error {
 	signer, err := signature.RecoverSigner(s.controller.domain.HashChallenge(address, s.challenge))
 	if err != nil || signer != address {
@@ -107,6 +116,7 @@ func (s *Session) bindIdentity(address protocol.Address, isAuthenticated bool) b
 	clients.releaseClient(s.handshakeClient.Swap(identity))
 	if isAuthenticated {
 		s.client.Store(identity)
+		identity.sessionCount.Add(1)
 	}
 	return true
 }

@@ -126,6 +126,15 @@ func TestCredentialGivesOneHandshakePriorityAndNothingElse(t *testing.T) {
 			require.Equal(t, index == 0, measureWait(t, session, admission.KindTLSHandshake) == 0, "credential %d", index)
 			time.Sleep(time.Second)
 		}
+
+		for range 16 {
+			measureWait(t, sessions[0], admission.KindSetup)
+		}
+		h.openSession().Schedule(admission.KindTLSHandshake, time.Second, func() {})
+		synctest.Wait()
+		require.NotZero(t, measureWait(t, sessions[0], admission.KindTLSHandshake), "the credential is used up")
+		require.Equal(t, admission.KindCredential, sessions[0].StartAuthentication())
+		require.Equal(t, admission.KindLookup, sessions[0].StartAuthentication())
 	})
 }
 

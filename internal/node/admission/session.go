@@ -19,6 +19,8 @@ const (
 	replyOverheadBytes = 200
 	// contendedFlowCount is the number of waiting clients from which a queue counts as contended.
 	contendedFlowCount = 16
+	// maxHandshakeJobs is twice what a handshake needs. It bounds what a copied credential can charge to its signer.
+	maxHandshakeJobs = 16
 )
 
 // Session is the admission state of one connection. It is safe for concurrent use.
@@ -34,11 +36,13 @@ type Session struct {
 
 	// client is anonymous until Authenticate. handshakeClient pays for the handshake. It equals client except between
 	// PresentCredential and Authenticate, and holds the session's reference in the registry. Both change under mutex.
-	client, handshakeClient atomic.Pointer[client]
-	isMetered               atomic.Bool
-	input                   inputAllowance
-	queuedJobCount          atomic.Int32
-	barrierWaitCount        atomic.Int32
+	client, handshakeClient  atomic.Pointer[client]
+	handshakeJobCount        atomic.Int64
+	hasStartedAuthentication atomic.Bool
+	isMetered                atomic.Bool
+	input                    inputAllowance
+	queuedJobCount           atomic.Int32
+	barrierWaitCount         atomic.Int32
 	// capacityFreed wakes the goroutine that reads the connection.
 	capacityFreed chan struct{}
 
@@ -88,6 +92,9 @@ func (s *Session) Close() {
 		for _, backlog := range s.backlogs {
 			s.addPending(&s.queuedJobCount, -int32(backlog.Close()))
 		}
+		if s.IsAuthenticated() {
+			s.client.Load().sessionCount.Add(-1)
+		}
 		s.controller.clients.releaseClient(s.handshakeClient.Load())
 		s.controller.sessions.removeSession(s, s.heldBytes)
 		s.mutex.Unlock()
@@ -104,7 +111,7 @@ func (s *Session) CloseOnPanic() {
 }
 
 func (s *Session) getPayer(kind Kind) *client {
-	if kind.isHandshake() {
+	if kind.isHandshake() && s.handshakeJobCount.Load() <= maxHandshakeJobs {
 		return s.handshakeClient.Load()
 	}
 	return s.client.Load()
@@ -147,6 +154,9 @@ func (s *Session) Schedule(kind Kind, estimate time.Duration, run func()) {
 func (s *Session) addJob(kind Kind, job fairqueue.Job) {
 	if !s.isMetered.Load() {
 		job.ByteCount = 0
+	}
+	if kind.isHandshake() {
+		s.handshakeJobCount.Add(1)
 	}
 	backlog := s.getBacklog(kind)
 	s.addPending(&s.queuedJobCount, 1)

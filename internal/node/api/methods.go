@@ -95,6 +95,7 @@ type authenticateParams struct {
 }
 
 func authenticateSession(c *call, params *authenticateParams) error {
+	c.work = c.session.StartAuthentication()
 	c.answerLocally(lookupCost+cost.Signature, func() (any, error) {
 		return true, c.session.Authenticate(params.Sender, params.Signature)
 	})

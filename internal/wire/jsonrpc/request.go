@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"iter"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -66,21 +67,36 @@ func exceedsNestingDepth(data []byte) bool {
 	if bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) <= MaxNestingDepth {
 		return false
 	}
-	depth, isInString := 0, false
-	for index := 0; index < len(data) && depth <= MaxNestingDepth; index++ {
-		switch character := data[index]; {
-		case character == '"':
-			isInString = !isInString
-		case character == '\\':
-			index++
-		case isInString:
-		case character == '[' || character == '{':
+	depth := 0
+	for character := range scanOutsideStrings(data) {
+		switch character {
+		case '[', '{':
 			depth++
-		case character == ']' || character == '}':
+		case ']', '}':
 			depth--
 		}
+		if depth > MaxNestingDepth {
+			return true
+		}
 	}
-	return depth > MaxNestingDepth
+	return false
+}
+
+// scanOutsideStrings yields the bytes of JSON text that belong to no string.
+func scanOutsideStrings(data []byte) iter.Seq[byte] {
+	return func(yield func(byte) bool) {
+		isInString := false
+		for index := 0; index < len(data); index++ {
+			switch character := data[index]; {
+			case character == '"':
+				isInString = !isInString
+			case character == '\\':
+				index++
+			case !isInString && !yield(character):
+				return
+			}
+		}
+	}
 }
 
 func splitArray(array gjson.Result, limit int) (elements []string) {
@@ -201,7 +217,26 @@ func GetBinarySubmission(data []byte) []byte { return data[min(len(data), binary
 // Unmarshal decodes a result.
 func Unmarshal(data []byte, value any) error { return json.Unmarshal(data, value) }
 
+// hasTooManyValues bounds the memory that decoding allocates per byte of input: "0," can become a receipt of 200 bytes.
+// Every list in a valid parameter has elements at least as long as an address.
+func hasTooManyValues(data []byte) bool {
+	const fixedValueCount, minValueBytes = 32, 40
+	remainingCount := fixedValueCount + len(data)/minValueBytes
+	if bytes.Count(data, []byte(",")) <= remainingCount {
+		return false
+	}
+	for character := range scanOutsideStrings(data) {
+		if character == ',' {
+			remainingCount--
+		}
+	}
+	return remainingCount < 0
+}
+
 func unmarshalStrict(data []byte, value any) error {
+	if hasTooManyValues(data) {
+		return errors.New("it has more values than a valid parameter of its size")
+	}
 	if !bytes.HasPrefix(data, []byte("{")) {
 		return json.Unmarshal(data, value)
 	}

@@ -87,6 +87,7 @@ func (p *Pipeline) Submit(submission *protocol.Submission, encoded []byte, done 
 		c.Encoded, err = submission.AppendBinary(nil)
 	}
 	if err != nil {
+		c.Submission = &protocol.Submission{Sender: submission.Sender} // Its decoded form can exceed its message.
 		c.schedule(cost.Request, func() { c.fail(err) })
 		return
 	}
