@@ -27,7 +27,7 @@ type Config struct {
 	PublicListen string          `toml:"public_listen" comment:"host:port at which any bonded identity may use idle slots. An empty value disables it."`
 	RollupURL    string          `toml:"rollup_url" comment:"HTTP URL of a rollup node. It need not be trusted: its data is verified."`
 	RollupURLs   []string        `toml:"rollup_urls" comment:"Further rollup nodes, for failover."`
-	CacheDir     config.Path     `toml:"cache_dir" comment:"Directory for prefetched data, which is disposable. An empty value selects the system's temporary directory."`
+	CacheDir     config.Path     `toml:"cache_dir" comment:"Directory for prefetched data and the last known rules. An empty value disables both."`
 	CacheEpochs  int             `toml:"cache_epochs" comment:"Unresolved epochs to prefetch, the oldest first. One takes 2.6 GB at full size."`
 	Slots        int             `toml:"slots" comment:"Proofs computed at once. Each uses one core."`
 	ProofCost    config.Duration `toml:"proof_cost" comment:"CPU time of one proof, re-execution included."`
@@ -37,7 +37,10 @@ type Config struct {
 
 // DefaultConfig returns the values of omitted keys.
 func DefaultConfig() Config {
-	return Config{Listen: "127.0.0.1:9600", CacheEpochs: 3, Slots: 1, ProofCost: config.Duration(20 * time.Second)}
+	return Config{
+		Listen: "127.0.0.1:9600", CacheDir: "data", CacheEpochs: 3, Slots: 1,
+		ProofCost: config.Duration(20 * time.Second),
+	}
 }
 
 func (c *Config) getRollupURLs() []string { return config.JoinURLs(c.RollupURL, c.RollupURLs) }

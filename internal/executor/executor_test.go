@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
@@ -45,6 +46,7 @@ func attachFixture(t testing.TB, node *rolluptest.Node) *fixture {
 	f.config = Config{
 		Genesis: f.node.Config.Genesis, Listen: rolluptest.FindFreeAddress(t), RollupURL: f.node.URL, Slots: 1,
 		Key: rolluptest.SaveKey(t, f.node.Executor), TLS: issueCertificate(t, authority, pki.RoleExecutor),
+		CacheDir: config.Path(t.TempDir()),
 	}
 	return f
 }

@@ -38,7 +38,7 @@ const (
 // guestService serves bonded identities that have no certificate.
 type guestService struct {
 	*handler
-	arbiter     *client.Client
+	accounts    *client.Client
 	connections *gateway.Listener
 }
 
@@ -64,7 +64,8 @@ func serveGuests(ctx context.Context, settings *Config, handler *handler) error 
 		grpc.MaxConcurrentStreams(maxCallsPerGuest+1),
 	)
 	connections := gateway.LimitConnections(listener, maxGuestConnections)
-	executorpb.RegisterExecutorServer(server, &guestService{handler: handler, arbiter: arbiter, connections: connections})
+	guests := &guestService{handler: handler, accounts: arbiter, connections: connections}
+	executorpb.RegisterExecutorServer(server, guests)
 	defer context.AfterFunc(ctx, func() {
 		connections.CloseConnections() // Stop waits for unfinished handshakes.
 		server.Stop()
@@ -79,26 +80,43 @@ func serveGuests(ctx context.Context, settings *Config, handler *handler) error 
 	return nil
 }
 
+// GetInfo implements executorpb.ExecutorServer. It answers anyone. A bonded caller's health check also retains its
+// connection, which a flood of new connections would otherwise close before the first job.
+func (g *guestService) GetInfo(
+	ctx context.Context, request *executorpb.GetInfoRequest,
+) (*executorpb.GetInfoResponse, error) {
+	_, _ = g.admitCaller(ctx)
+	return g.handler.GetInfo(ctx, request)
+}
+
 // Prove implements executorpb.ExecutorServer.
 func (g *guestService) Prove(request *executorpb.ProveRequest, stream executorpb.Executor_ProveServer) error {
-	ctx := stream.Context()
+	guest, err := g.admitCaller(stream.Context())
+	if err != nil {
+		return err
+	}
+	return g.proveFor(guest, request, stream)
+}
+
+// admitCaller returns an error unless the caller is bonded, and exempts its connection from the limit.
+func (g *guestService) admitCaller(ctx context.Context) (protocol.Address, error) {
 	guest, err := g.recoverCaller(ctx)
 	if err != nil {
-		return status.Error(codes.Unauthenticated, err.Error())
+		return guest, status.Error(codes.Unauthenticated, err.Error())
 	}
-	account, err := g.arbiter.GetAccount(ctx, guest)
+	account, err := g.accounts.GetAccount(ctx, guest)
 	if err != nil {
-		return status.Errorf(codes.Unavailable, "read the account of %s: %v", guest, err)
+		return guest, status.Errorf(codes.Unavailable, "read the account of %s: %v", guest, err)
 	}
 	// An identity that backs a pending claim stays bonded after a rise of the bond, and may need a proof.
 	bond := g.rules.rules.Load().Parameters.Bond
 	if account.Eliminated || (account.Balance.Cmp(bond) < 0 && account.PendingProposals == 0) {
-		return status.Errorf(codes.PermissionDenied, "%s is not bonded: its balance is %s, expected at least %s",
+		return guest, status.Errorf(codes.PermissionDenied, "%s is not bonded: its balance is %s, expected at least %s",
 			guest, account.Balance, bond)
 	}
 	caller, _ := peer.FromContext(ctx)
 	g.connections.Retain(caller.Addr, guest.Hex())
-	return g.proveFor(guest, request, stream)
+	return guest, nil
 }
 
 func (g *guestService) recoverCaller(ctx context.Context) (protocol.Address, error) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"arbiter/client"
 	"arbiter/internal/executor/executorpb"
 	"arbiter/internal/executor/witness"
 	"arbiter/protocol"
@@ -23,6 +24,8 @@ type handler struct {
 	rules     *ruleFollower
 	source    *witness.Source
 	scheduler *scheduler
+	// arbiter is nil without arbiter_urls.
+	arbiter *client.Client
 }
 
 func (h *handler) checkReadiness() error {

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"net/http"
 	"path/filepath"
 	"testing"
 
@@ -45,6 +46,12 @@ func TestExecutorFollowsAChangeOfKey(t *testing.T) {
 
 func TestRevokedProverLosesItsOpenConnection(t *testing.T) {
 	f, server := startWithArbiter(t)
+	f.revokeNewProver(t, server)
+	f.requireProof(t, 1)
+}
+
+// revokeNewProver returns a client that has proved a segment, and that the executor has refused since.
+func (f *fixture) revokeNewProver(t *testing.T, server *nodetest.Server) *Client {
 	files := issueCertificate(t, f.authority, pki.RoleProver)
 	revoked := connectClient(t, f.config.Listen, files, pki.RoleProver)
 	_, err := revoked.Prove(t.Context(), f.newJob(0))
@@ -53,11 +60,15 @@ func TestRevokedProverLosesItsOpenConnection(t *testing.T) {
 	require.NoError(t, err)
 	revocation := protocol.Internal{RevokeCertificate: pki.GetSerial(certificate)}
 	require.NoError(t, server.Replica.SubmitInternal(t.Context(), revocation))
+	requireRevocation(t, f, revoked)
+	return revoked
+}
+
+func requireRevocation(t *testing.T, f *fixture, revoked *Client) {
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		_, err := revoked.Prove(t.Context(), f.newJob(0))
 		assert.ErrorContains(collect, err, pki.ErrRevoked.Error())
 	}, rolluptest.Timeout, rolluptest.PollInterval)
-	f.requireProof(t, 1)
 }
 
 func TestPublicListenerServesOnlyBondedIdentities(t *testing.T) {
@@ -89,4 +100,13 @@ func TestProverOfTheFirstReleaseIsServed(t *testing.T) {
 	receipt, err := callVersion1(t.Context(), f.client.connection, proveMethod, f.newJob(0), func(Progress) {})
 	require.NoError(t, err)
 	require.Equal(t, f.roots[1], receipt.PostRoot)
+}
+
+func TestRestartedExecutorRefusesARevokedProverWithoutAnyReplica(t *testing.T) {
+	f, server := startWithArbiter(t)
+	revoked := f.revokeNewProver(t, server)
+	f.stop()
+	f.config.ArbiterURLs = []string{startServer(t, http.NotFound)}
+	f.startExecutor(t).requireProof(t, 1)
+	requireRevocation(t, f, revoked)
 }

@@ -3,7 +3,6 @@ package executor
 import (
 	"context"
 	"crypto/x509"
-	"fmt"
 	"net"
 	"os"
 	goruntime "runtime"
@@ -34,17 +33,12 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	defer handler.scheduler.close()
 	goruntime.GOMAXPROCS(max(goruntime.GOMAXPROCS(0), settings.Slots+spareThreadCount))
 	group, ctx := errgroup.WithContext(ctx)
-	if len(settings.ArbiterURLs) == 0 {
+	if handler.arbiter == nil {
 		runtime.Logger.Warn("arbiter_urls is empty, so key changes and revoked certificates are not followed")
 	} else {
-		options := client.Options{GenesisHash: handler.domain.GenesisHash, Identity: handler.rules.keys.Configured}
-		arbiter, err := settings.NewClient(options)
-		if err != nil {
-			return err
-		}
-		defer arbiter.Close()
+		defer handler.arbiter.Close()
 		group.Go(func() error {
-			handler.rules.run(ctx, arbiter)
+			handler.rules.run(ctx, handler.arbiter)
 			return nil
 		})
 	}
@@ -68,23 +62,37 @@ func newHandler(settings *Config, runtime *service.Runtime) (*handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	if settings.CacheDir != "" {
-		if err := os.MkdirAll(string(settings.CacheDir), 0o700); err != nil {
-			return nil, fmt.Errorf("cache_dir: %w", err)
-		}
-	}
 	rules := &ruleFollower{keys: ring, logger: runtime.Logger}
 	rules.rules.Store(new(domain.GetInitialRules()))
-	source := witness.NewSource(witness.Options{
-		Domain: domain, URLs: settings.getRollupURLs(), Logger: runtime.Logger,
-		CacheDirectory: string(settings.CacheDir), CacheEpochs: settings.CacheEpochs,
-	})
-	runtime.Registry.MustRegister(prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "arbiter_executor_cached_segments", Help: "Segments that need no download."},
-		func() float64 { return float64(source.CountCachedSegments()) }))
+	options := witness.Options{Domain: domain, URLs: settings.getRollupURLs(), Logger: runtime.Logger}
+	directory := string(settings.CacheDir)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		runtime.Logger.Warn("cache_dir is unusable, so every job downloads its data", "error", err)
+	} else {
+		rules.loadRules(directory, domain.GenesisHash)
+		options.CacheDirectory = directory
+		options.CacheEpochs = settings.CacheEpochs
+	}
+	var arbiter *client.Client
+	if len(settings.ArbiterURLs) > 0 {
+		arbiter, err = settings.NewClient(client.Options{GenesisHash: domain.GenesisHash, Identity: ring.Configured})
+		if err != nil {
+			return nil, err
+		}
+		options.Arbiter = arbiter
+	}
+	source := witness.NewSource(options)
+	runtime.Registry.MustRegister(
+		prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "arbiter_executor_cached_segments", Help: "Segments that need no download."},
+			func() float64 { return float64(source.CountCachedSegments()) }),
+		prometheus.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "arbiter_executor_verified_segments", Help: "Cached segments that are correct."},
+			func() float64 { return float64(source.CountVerifiedSegments()) }),
+	)
 	system := &reexecution{genesis: &domain.Genesis, source: source, cost: time.Duration(settings.ProofCost)}
 	return &handler{
-		settings: settings, domain: domain, rules: rules, source: source,
+		settings: settings, domain: domain, rules: rules, source: source, arbiter: arbiter,
 		scheduler: newScheduler(system, settings.Slots, runtime),
 	}, nil
 }

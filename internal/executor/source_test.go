@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/platform/config"
+	"arbiter/internal/node/nodetest"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -79,7 +79,6 @@ func (f *fixture) requireProof(t *testing.T, segment protocol.Uint64) {
 func TestPrefetchedEpochsAreProvedWithoutARollupNode(t *testing.T) {
 	f := newLargeFixture(t)
 	f.config.CacheEpochs = 2
-	f.config.CacheDir = config.Path(t.TempDir())
 	f.startExecutor(t).waitForGauge(t, "arbiter_executor_cached_segments", 16)
 	f.requireProof(t, 0) // It loads the epoch's segment hashes, unless the prefetch has.
 	f.stopNode()
@@ -96,7 +95,8 @@ func TestPrefetchedEpochsAreProvedWithoutARollupNode(t *testing.T) {
 	}
 }
 
-func TestOneHonestNodeOutweighsAWrongCacheAndAWrongNode(t *testing.T) {
+// newWrongNodeFixture returns a fixture whose first rollup node corrupts every large object.
+func newWrongNodeFixture(t *testing.T) *fixture {
 	f := newLargeFixture(t)
 	f.config.CacheEpochs = 2
 	f.config.RollupURL = f.startProxy(t, "/", func(response *http.Response) io.Reader {
@@ -106,6 +106,25 @@ func TestOneHonestNodeOutweighsAWrongCacheAndAWrongNode(t *testing.T) {
 		return corruptBody(response)
 	})
 	f.config.RollupURLs = []string{f.node.URL}
+	return f
+}
+
+func TestWrongCacheIsReplacedBeforeAnyJob(t *testing.T) {
+	f := newWrongNodeFixture(t)
+	server := nodetest.Start(t, f.node.Domain)
+	firstSeal, _ := f.node.GetEpoch(t, 1)
+	for _, seal := range []protocol.Seal{firstSeal, f.seal} {
+		_, err := server.Client.SignAndSubmit(t.Context(), f.node.Sequencer, &protocol.Submission{Seal: &seal})
+		require.NoError(t, err)
+	}
+	f.config.ArbiterURLs = []string{server.URL}
+	f.startExecutor(t).waitForGauge(t, "arbiter_executor_verified_segments", 16)
+	f.stopNode()
+	f.requireProof(t, 4)
+}
+
+func TestOneHonestNodeOutweighsAWrongCacheAndAWrongNode(t *testing.T) {
+	f := newWrongNodeFixture(t)
 	f.startExecutor(t).waitForGauge(t, "arbiter_executor_cached_segments", 16)
 	f.requireProof(t, 4)
 }

@@ -75,13 +75,17 @@ func (s *Source) CheckReadiness() error {
 	return fmt.Errorf("no rollup node is usable: %w", errors.Join(errs...))
 }
 
-// getAvailability returns the answer of the node with the longest chain, or the zero value.
-func (s *Source) getAvailability() chain.Availability {
-	var longest chain.Availability
+// getAvailability returns the highest value of each field that a node reports, so that a node which is behind the
+// chain or cut off from the arbiter has no effect. The arbiter's own resolved epoch overrules the nodes'.
+func (s *Source) getAvailability() (highest chain.Availability) {
 	for _, n := range s.nodes {
-		if availability := n.lastPoll.Load().availability; availability.HeadBlock > longest.HeadBlock {
-			longest = availability
-		}
+		reported := n.lastPoll.Load().availability
+		highest.HeadBlock = max(highest.HeadBlock, reported.HeadBlock)
+		highest.ResolvedEpoch = max(highest.ResolvedEpoch, reported.ResolvedEpoch)
+		highest.WitnessSize = max(highest.WitnessSize, reported.WitnessSize)
 	}
-	return longest
+	if settlement := *s.settlement.Load(); len(settlement) > 0 {
+		highest.ResolvedEpoch = settlement[0].Epoch
+	}
+	return highest
 }

@@ -33,6 +33,8 @@ type epochCache struct {
 	epoch         protocol.Uint64
 	file          *os.File
 	segmentHashes atomic.Pointer[[]protocol.Hash]
+	// verifiedCount is the number of leading segments that have been executed against the seal.
+	verifiedCount atomic.Int64
 	// mutex guards the slice segments, whose elements never change.
 	mutex    sync.Mutex
 	segments []cachedSegment
@@ -42,6 +44,8 @@ type epochCache struct {
 	fileSize int64
 	// replaySize is the size of the segments since the last stored ledger.
 	replaySize int
+	// verifiedRoot is the root after the verified segments.
+	verifiedRoot protocol.Hash
 }
 
 func newEpochCache(directory string, epoch protocol.Uint64, ledger chain.Ledger) (*epochCache, error) {

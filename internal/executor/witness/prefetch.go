@@ -14,21 +14,33 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// retryInterval follows a failed prefetch, such as on a full disk.
 	retryInterval = 2 * time.Second
+	// maxWrongCacheDelay limits the repeated downloads if no node has the correct data.
+	maxWrongCacheDelay = time.Minute
 	// MinPrefetchSize is the witness size below which a download at the time of the job costs only milliseconds.
 	MinPrefetchSize = 256 << 10
 )
 
 func (s *Source) prefetchEpochs(ctx context.Context) {
 	defer s.dropEpochs(func(protocol.Uint64) bool { return true })
+	var wrongCacheCount int64
 	for ctx.Err() == nil {
 		s.waitForUrgentDownloads(ctx)
 		hasAdvanced, err := s.prefetchNext(ctx)
+		if !hasAdvanced && (err == nil || errors.Is(err, errNotFound)) {
+			hasAdvanced, err = s.verifyNext(ctx)
+		}
 		if err != nil && !errors.Is(err, errNotFound) && ctx.Err() == nil {
 			s.options.Logger.Warn("prefetching failed, so jobs may have to download their data", "error", err)
 			s.downloader.preferred.Add(1)
 			service.Sleep(ctx, retryInterval)
 		} else if !hasAdvanced {
 			service.Sleep(ctx, pollInterval)
+		}
+		if errors.Is(err, errWrongCache) {
+			service.Sleep(ctx, min(time.Duration(wrongCacheCount)*retryInterval, maxWrongCacheDelay))
+			// The cache may have had several origins, so the nodes take turns regardless of the current preference.
+			wrongCacheCount++
+			s.downloader.preferred.Store(wrongCacheCount)
 		}
 	}
 }

@@ -23,11 +23,13 @@ type Options struct {
 	Domain *protocol.Domain
 	// URLs are those of the rollup nodes, the preferred one first.
 	URLs []string
-	// CacheDirectory holds the cache's unlinked files. If it is empty, the system's temporary directory does.
+	// CacheDirectory holds the cache's unlinked files.
 	CacheDirectory string
 	// CacheEpochs is the number of unresolved epochs to prefetch, the oldest first.
 	CacheEpochs int
-	Logger      *slog.Logger
+	// Arbiter is optional. Without it the cache is verified only by the jobs that use it.
+	Arbiter Arbiter
+	Logger  *slog.Logger
 }
 
 // Request names the witness of one job.
@@ -49,6 +51,10 @@ type Source struct {
 	// urgentCount is the number of running downloads for foreground requests. No other starts while it is positive.
 	urgentCount    atomic.Int64
 	backgroundSlot *semaphore.Weighted
+	// requestCount is the number of foreground requests whose caller still uses a witness.
+	requestCount atomic.Int64
+	// settlement is the last result of readSettlement.
+	settlement atomic.Pointer[[]protocol.Epoch]
 }
 
 // NewSource returns a source that prefetches nothing until Run is called.
@@ -58,6 +64,7 @@ func NewSource(options Options) *Source {
 		options: options, downloader: &downloader{client: client, urls: options.URLs},
 		backgroundSlot: semaphore.NewWeighted(1),
 	}
+	s.settlement.Store(new([]protocol.Epoch))
 	for _, url := range options.URLs {
 		added := &node{downloader: &downloader{client: client, urls: []string{url}}}
 		added.lastPoll.Store(&pollResult{err: service.ErrStarting})
@@ -71,6 +78,9 @@ func (s *Source) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, n := range s.nodes {
 		group.Go(func() { n.pollAvailability(ctx, s.options.Domain.GenesisHash) })
+	}
+	if s.options.Arbiter != nil && s.options.CacheEpochs > 0 {
+		group.Go(func() { s.pollSettlement(ctx) })
 	}
 	s.prefetchEpochs(ctx)
 	group.Wait()
@@ -90,6 +100,10 @@ func (s *Source) CountCachedSegments() int {
 // node alone. The caller stops at the first that it can verify, so one honest node suffices.
 func (s *Source) ListWitnesses(ctx context.Context, request Request) iter.Seq2[*chain.Witness, error] {
 	return func(yield func(*chain.Witness, error) bool) {
+		if !request.IsBackground {
+			s.requestCount.Add(1)
+			defer s.requestCount.Add(-1)
+		}
 		cached, err := s.readCache(ctx, request)
 		if !errors.Is(err, errNotCached) && !yield(cached, err) {
 			return
