@@ -139,6 +139,7 @@ func newAttackFlags(s *bench.Scenario) []cli.Flag {
 		newCountFlag("decoys", &s.Decoys, 0, "further attackers, with one wrong root each in the later epochs"),
 		newCountFlag("descendants", &s.Descendants, 0, "claims below one wrong root, whose backers forfeit nothing"),
 		newSwitchFlag("self-eliminate", &s.SelfEliminate, "serial attackers convict themselves before the prover does"),
+		newSwitchFlag("back-claims", &s.BackClaims, "the first serial attacker posts all roots, and the others back them"),
 		newCountFlag("junk-per-minute", &s.JunkPerMinute, 0, "open-loop rate of junk messages"),
 		&cli.StringFlag{Name: "mix", TakesFile: true, Usage: "JSON `FILE` with loads, as search reports them"},
 		&cli.StringSliceFlag{

@@ -104,7 +104,11 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 		scheduleBeforeDeadline(r.FloodLead, r.sendFlood)
 	}
 	if r.Entry == EntrySerial {
-		scheduleBeforeDeadline(2*r.getSubmitLatency(), r.enterSerially)
+		lead := 2 * r.getSubmitLatency()
+		if r.BackClaims {
+			lead += 2*r.getSubmitLatency() + uncalibratedCost*time.Duration(r.countFloodProposals())
+		}
+		scheduleBeforeDeadline(lead, r.enterSerially)
 	}
 	if r.Decoys > 0 {
 		// The decoys occupy every slot just before the first attacker enters.
@@ -144,6 +148,10 @@ func (r *round) enterSerially(ctx context.Context) {
 	attack, overlap := adversary.SerialAttack{Attackers: r.flood, Connections: r.getRecordedConnections()}, r.getSubmitLatency()/2
 	if r.SelfEliminate {
 		attack.SelfElimination, overlap = r.newReceiptSigner(), r.getSubmitLatency()
+	}
+	if r.BackClaims {
+		attack.Admitted = adversary.SignAllClaims(r.flood)
+		attack.AdmissionDelay = r.getSubmitLatency()
 	}
 	attack.Interval = max(r.ProofCost/2, r.ProofCost-overlap)
 	attack.Run(ctx)

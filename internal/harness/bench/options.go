@@ -52,7 +52,7 @@ type Scenario struct {
 	Entry                        Entry
 	FloodLead                    time.Duration
 	Decoys                       int
-	SelfEliminate                bool
+	SelfEliminate, BackClaims    bool
 	JunkPerMinute                int
 	JunkURLs                     []string
 	Descendants                  int
@@ -96,6 +96,9 @@ func (s *Scenario) Validate() error {
 	}
 	if s.SelfEliminate && s.Entry != EntrySerial {
 		problems = append(problems, errors.New("--self-eliminate requires --entry serial"))
+	}
+	if s.BackClaims && (s.Entry != EntrySerial || s.Identities < 2) {
+		problems = append(problems, errors.New("--back-claims requires --entry serial and at least 2 --identities"))
 	}
 	if s.Rounds > 1 && (s.Entry == EntryEarly || s.KillLeader) {
 		problems = append(problems, errors.New("--entry early and --kill-leader happen once, so they require --rounds 1"))
