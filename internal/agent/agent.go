@@ -45,8 +45,8 @@ type Agent struct {
 	pollLatency atomic.Int64
 }
 
-// Connect waits for a majority of the replicas. identity may be nil. The caller calls Agent.Close.
-func Connect(ctx context.Context, c Config, identity *protocol.Signer, runtime *service.Runtime) (*Agent, error) {
+// New makes no request. identity may be nil. The caller calls Agent.Connect before Agent.Run, and Agent.Close.
+func New(c Config, identity *protocol.Signer, runtime *service.Runtime) (*Agent, error) {
 	domain, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
 		return nil, err
@@ -63,11 +63,13 @@ func Connect(ctx context.Context, c Config, identity *protocol.Signer, runtime *
 	for index := range c.ArbiterURLs {
 		a.replicas = append(a.replicas, a.Arbiter.SingleAttempt(index))
 	}
-	if err := a.startTracker(ctx, c.GetRollupURLs()); err != nil {
-		a.Close()
-		return nil, fmt.Errorf("connect to the arbiter: %w", err)
+	var nodes []RollupNode
+	for _, url := range c.GetRollupURLs() {
+		node := opstack.NewNode(url, &domain.Genesis)
+		a.trackerNodes = append(a.trackerNodes, node)
+		nodes = append(nodes, node)
 	}
-	a.registerMetrics()
+	a.Tracker = newTracker(&domain.Genesis, a, nodes, protocol.Summary{})
 	return a, nil
 }
 
@@ -80,20 +82,17 @@ func (a *Agent) Close() {
 	}
 }
 
-// startTracker creates a tracker that has the current summary and rules.
-func (a *Agent) startTracker(ctx context.Context, rollupURLs []string) error {
+// Connect waits for a majority of the replicas, and gives the tracker the current summary and rules.
+func (a *Agent) Connect(ctx context.Context) error {
 	summary, err := a.waitForSummary(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("connect to the arbiter: %w", err)
 	}
 	a.lastSummaryTime.Store(new(time.Now()))
-	var nodes []RollupNode
-	for _, url := range rollupURLs {
-		node := opstack.NewNode(url, &a.Domain.Genesis)
-		a.trackerNodes = append(a.trackerNodes, node)
-		nodes = append(nodes, node)
-	}
-	a.Tracker = newTracker(&a.Domain.Genesis, a, nodes, summary)
+	a.Tracker.mutex.Lock()
+	a.Tracker.replaceHistory(summary)
+	a.Tracker.mutex.Unlock()
+	a.registerMetrics()
 	return service.WaitUntil(ctx, maxBackoff, func() error { return a.Tracker.loadRules(ctx) })
 }
 

@@ -11,5 +11,7 @@ func (m *monitor) addGameCheck() (*alert, error) {
 		return nil, err
 	}
 	watcher := l1.NewGameWatcher(locator, l1.RootSources{Rollup: m.Rollup, Arbiter: m.Arbiter})
-	return m.addAlertCheck(AlertWrongRootOnL1, watcher.FindProblem), nil
+	state := m.newAlert(AlertWrongRootOnL1)
+	m.portalTasks = append(m.portalTasks, m.newCheck(AlertWrongRootOnL1, state.newStep(watcher.FindProblem)).run)
+	return state, nil
 }

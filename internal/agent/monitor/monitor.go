@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/agent"
 	"arbiter/internal/l1"
@@ -47,7 +48,8 @@ type monitor struct {
 	checks []*check
 	// portal is nil if the deployment has no L1 portal.
 	portal *l1.Pauser
-	tasks  []func(context.Context) error
+	// tasks start once a majority of the replicas has answered, and portalTasks at once.
+	tasks, portalTasks []func(context.Context) error
 }
 
 // Run runs a monitor until ctx ends.
@@ -59,7 +61,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) (err er
 			return err
 		}
 	}
-	m.Agent, err = agent.Connect(ctx, settings.Config, m.signer, runtime)
+	m.Agent, err = agent.New(settings.Config, m.signer, runtime)
 	if err != nil {
 		return err
 	}
@@ -79,7 +81,17 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) (err er
 	if err := m.addChecks(historyRollup); err != nil {
 		return err
 	}
-	return m.Run(ctx, m.checkReadiness, m.tasks...)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, task := range m.portalTasks {
+		group.Go(func() error { return task(ctx) })
+	}
+	group.Go(func() error {
+		if err := m.Connect(ctx); err != nil {
+			return err
+		}
+		return m.Run(ctx, m.checkReadiness, m.tasks...)
+	})
+	return group.Wait()
 }
 
 func (m *monitor) addChecks(historyRollup *opstack.Client) error {
@@ -120,9 +132,15 @@ func (m *monitor) newLedgerCheck() problemFinder {
 }
 
 func (m *monitor) addCheck(name string, step func(context.Context) error) *check {
+	added := m.newCheck(name, step)
+	m.tasks = append(m.tasks, added.run)
+	return added
+}
+
+// newCheck returns a check on which readiness depends. The caller runs it.
+func (m *monitor) newCheck(name string, step func(context.Context) error) *check {
 	added := &check{name: name, step: step, interval: time.Duration(m.settings.Interval)}
 	m.checks = append(m.checks, added)
-	m.tasks = append(m.tasks, added.run)
 	return added
 }
 
@@ -131,17 +149,22 @@ type problemFinder func(context.Context) (string, error)
 
 func (m *monitor) addAlertCheck(name string, findProblem problemFinder) *alert {
 	state := m.newAlert(name)
-	m.addCheck(name, func(ctx context.Context) error {
+	m.addCheck(name, state.newStep(findProblem))
+	return state
+}
+
+// newStep returns the step of a check that keeps the alert current.
+func (a *alert) newStep(findProblem problemFinder) func(context.Context) error {
+	return func(ctx context.Context) error {
 		problem, err := findProblem(ctx)
 		if problem != "" || err == nil {
-			state.setProblem(problem)
+			a.setProblem(problem)
 		}
 		if errors.Is(err, errUnjudged) {
 			return nil
 		}
 		return err
-	})
-	return state
+	}
 }
 
 // checkReadiness returns nil if every alert's state is current, whether or not it fires.

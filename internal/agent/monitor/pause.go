@@ -69,7 +69,7 @@ func (m *monitor) addPortalPause(roots *wrongRoots, bridgePaused *alert) (err er
 		}
 		return ""
 	}
-	m.tasks = append(m.tasks, func(ctx context.Context) error {
+	m.portalTasks = append(m.portalTasks, func(ctx context.Context) error {
 		m.portal.Run(ctx, getReason)
 		return ctx.Err()
 	})

@@ -49,12 +49,16 @@ func Connect(ctx context.Context, config Config, runtime *service.Runtime) (*Pro
 	if err != nil {
 		return nil, err
 	}
-	connection, err := agent.Connect(ctx, config.Config, signer, runtime)
+	connection, err := agent.New(config.Config, signer, runtime)
 	if err != nil {
 		return nil, err
 	}
 	p := &Proposer{Agent: connection, Signer: signer}
-	if err := p.checkInitialBond(ctx); err != nil {
+	err = p.Agent.Connect(ctx)
+	if err == nil {
+		err = p.checkInitialBond(ctx)
+	}
+	if err != nil {
 		p.Close()
 		return nil, err
 	}
