@@ -51,6 +51,8 @@ type epochReader struct {
 	isHeadStale      bool
 	bulkFailureCount int
 	bulkRetryTime    time.Time
+	// hasServedBulk is set from an answer of rollup_getEpochs until timeouts disable that method.
+	hasServedBulk bool
 }
 
 func (r *epochReader) readEpochs(ctx context.Context, firstEpoch, count protocol.Uint64) ([]FinalizedEpoch, error) {
@@ -76,6 +78,14 @@ func (r *epochReader) readEpochs(ctx context.Context, firstEpoch, count protocol
 	if !isAvailable {
 		epochs, err = r.readOutputs(ctx, firstEpoch, count, finalizedBlock)
 	}
+	// The refusal may have been a proxy's during an outage, which has ended now that outputs arrive.
+	if !isAvailable && r.hasServedBulk && len(epochs) > 0 {
+		r.bulkRetryTime = time.Time{}
+		withInputs, _, _ := r.readBulk(ctx, firstEpoch, count)
+		if len(withInputs) > 0 {
+			epochs = withInputs
+		}
+	}
 	r.isHeadStale = err == nil || isDataError(err)
 	if err == nil && len(epochs) == 0 {
 		return nil, newLaggingError(firstEpoch, finalizedBlock)
@@ -95,6 +105,7 @@ func (r *epochReader) readBulk(
 	switch {
 	case err == nil:
 		r.bulkFailureCount = 0
+		r.hasServedBulk = true
 	case isRateLimited(err) || ctx.Err() != nil:
 		return nil, true, err
 	default:
@@ -102,6 +113,7 @@ func (r *epochReader) readBulk(
 		isAvailable = !isMethodRefused(err) && r.bulkFailureCount < maxBulkFailures
 		if isMethodRefused(err) || (!isAvailable && errors.Is(err, errTimeout)) {
 			r.bulkRetryTime = time.Now().Add(bulkRetryInterval + 20*time.Since(startTime))
+			r.hasServedBulk = r.hasServedBulk && isMethodRefused(err)
 		}
 		return nil, isAvailable, err
 	}

@@ -10,6 +10,7 @@ import (
 	"arbiter/internal/harness/rollupproxy"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
 
@@ -154,5 +155,25 @@ func TestErrorsHideTheAPIKey(t *testing.T) {
 		_, err := newClient(t, proxy).GetCheckpoints(t.Context(), 1, 1)
 		require.ErrorContains(t, err, proxy.URL)
 		require.NotContains(t, err.Error(), apiKey)
+	}
+}
+
+func TestInputsAreReportedAgainAsSoonAsAGatewayStopsRefusingThem(t *testing.T) {
+	rollup := rolluptest.NewNode(t)
+	rollup.Start(t)
+	rollup.WaitForEpoch(t, 1)
+	proxy, err := rollupproxy.Listen(rollup.URL, &rollup.Domain.Genesis)
+	require.NoError(t, err)
+	t.Cleanup(proxy.Close)
+	node := opstack.NewNode(proxy.URL, &rollup.Domain.Genesis)
+	t.Cleanup(node.Close)
+	for _, isRefused := range []bool{false, true, false} {
+		proxy.SetFaults(rollupproxy.Faults{ForbidsEpochs: isRefused})
+		var epochs []opstack.FinalizedEpoch
+		require.Eventually(t, func() bool {
+			epochs, err = node.GetEpochs(t.Context(), 1, 1)
+			return err == nil
+		}, rolluptest.Timeout, rolluptest.PollInterval)
+		require.Equal(t, isRefused, epochs[0].InputsRoot == nil)
 	}
 }
