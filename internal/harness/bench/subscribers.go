@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -30,6 +31,8 @@ type delivery struct {
 	// firstTime and lastTime cover the bridge and all subscribers, as does receiverCount.
 	bridgeTime, firstTime, lastTime time.Time
 	receiverCount                   int
+	// acceptedTime is when a bridge first reported that it had the root.
+	acceptedTime time.Time
 }
 
 // deliveries is safe for concurrent use.
@@ -48,14 +51,28 @@ func (d *deliveries) recordDelivery(epoch protocol.Uint64, isBridge bool) {
 	if isBridge && !delivery.bridgeTime.IsZero() {
 		return // Of several bridges, the first to accept a root can release its withdrawals.
 	}
-	delivery.lastTime = time.Now()
-	delivery.receiverCount++
-	if delivery.receiverCount == 1 {
-		delivery.firstTime = delivery.lastTime
-		d.resolvedEpoch.Store(max(d.resolvedEpoch.Load(), uint64(epoch)))
-	}
+	receivedTime := time.Now()
 	if isBridge {
-		delivery.bridgeTime = delivery.lastTime
+		receivedTime = cmp.Or(delivery.acceptedTime, receivedTime)
+		delivery.bridgeTime = receivedTime
+	}
+	delivery.receiverCount++
+	if delivery.receiverCount == 1 || receivedTime.Before(delivery.firstTime) {
+		delivery.firstTime = receivedTime
+	}
+	if receivedTime.After(delivery.lastTime) {
+		delivery.lastTime = receivedTime
+	}
+	d.resolvedEpoch.Store(max(d.resolvedEpoch.Load(), uint64(epoch)))
+}
+
+// recordAcceptance notes that a bridge has every root up to lastEpoch on its disk.
+func (d *deliveries) recordAcceptance(lastEpoch protocol.Uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	for epoch := min(int(lastEpoch), len(d.epochs)-1); epoch > 0 && d.epochs[epoch].acceptedTime.IsZero(); epoch-- {
+		d.epochs[epoch].acceptedTime = now
 	}
 }
 
@@ -90,6 +107,7 @@ func (r *runner) startSubscribers(ctx context.Context, background *cluster.Backg
 			return err
 		}
 		background.Go(func(ctx context.Context) { r.followBridge(ctx, bridgeClient) })
+		background.Go(func(ctx context.Context) { r.timeBridge(ctx, bridgeClient) })
 	}
 	// Each stream has its own connection, and the streams of one client share its cache of verified certificates.
 	clients := make([]*client.Client, min(r.Replicas, r.Subscribers))
@@ -107,7 +125,22 @@ func (r *runner) startSubscribers(ctx context.Context, background *cluster.Backg
 	return r.deliveries.waitForReceivers(ctx, 0, r.Subscribers)
 }
 
-// followBridge records when a running bridge has each measured root on its disk.
+// timeBridge follows only the bridge's last epoch. followBridge makes a call for each root, so after a burst its own
+// times would mostly measure those calls.
+func (r *runner) timeBridge(ctx context.Context, bridgeClient *bridge.Client) {
+	for epoch := r.firstEpoch; epoch <= r.getLastEpoch() && ctx.Err() == nil; {
+		_, _ = bridgeClient.WaitForRoot(ctx, epoch) // The status shows whether it has succeeded.
+		status, err := bridgeClient.GetStatus(ctx)
+		if err != nil || status.Epoch < epoch {
+			service.Sleep(ctx, bridgeRetryInterval)
+			continue
+		}
+		r.deliveries.recordAcceptance(status.Epoch)
+		epoch = status.Epoch + 1
+	}
+}
+
+// followBridge verifies each measured root that a running bridge has on its disk, and records its delivery.
 func (r *runner) followBridge(ctx context.Context, bridgeClient *bridge.Client) {
 	for epoch := r.firstEpoch; epoch <= r.getLastEpoch(); epoch++ {
 		var held bridge.HeldRoot
