@@ -13,10 +13,14 @@ import (
 	"arbiter/protocol"
 )
 
-// The variants of a method that takes a submission, and of one that subscribes.
+// The variants of a method that takes a submission, waits or subscribes.
 const (
 	// VariantJunk submits Plan.Junk.
 	VariantJunk = "junk"
+	// VariantBinaryJunk submits Plan.Junk in binary messages, if the load uses a WebSocket.
+	VariantBinaryJunk = "binary-junk"
+	// VariantFuture makes a long poll wait for an epoch that never resolves.
+	VariantFuture = "future"
 	// VariantCorrectClaim backs Plan.CorrectClaims, which succeeds once per bonded identity and epoch.
 	VariantCorrectClaim = "correct-claim"
 	// heartbeatSuffix follows a topic, and requests the most frequent heartbeats.
@@ -82,7 +86,9 @@ func listVariants(name string, params []api.Param) []string {
 	}
 	switch {
 	case slices.ContainsFunc(params, takesSubmission):
-		return []string{VariantJunk, VariantCorrectClaim}
+		return []string{VariantJunk, VariantBinaryJunk, VariantCorrectClaim}
+	case strings.Contains(name, "_waitFor"):
+		return []string{"", VariantFuture}
 	case strings.HasSuffix(name, "_subscribe"):
 		return []string{
 			protocol.TopicRoots, protocol.TopicRoots + heartbeatSuffix,

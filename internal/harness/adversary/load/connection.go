@@ -36,6 +36,8 @@ type meteredConn struct {
 	counters *counters
 	// pattern is set once the handshakes are done, and before another goroutine uses the connection.
 	pattern Pattern
+	// writeCount restarts after the TLS handshake. crypto/tls then writes one record per call.
+	writeCount int
 }
 
 func (c *meteredConn) Read(buffer []byte) (int, error) {
@@ -49,6 +51,7 @@ func (c *meteredConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *meteredConn) Write(data []byte) (int, error) {
+	c.writeCount++
 	prefixSize := len(data)
 	if c.pattern == PatternSlowWrite {
 		prefixSize = max(0, len(data)-slowWriteSuffixSize)
@@ -114,7 +117,7 @@ func (h httpExchanger) readAnswer() ([]byte, error) {
 	return readPrefix(response.Body)
 }
 
-// socketExchanger sends WebSocket text messages.
+// socketExchanger sends WebSocket messages.
 type socketExchanger struct{ conn *websocket.Conn }
 
 // upgradeConnection starts a WebSocket on conn, which has completed its TLS handshake if it needs one.
@@ -125,6 +128,9 @@ func upgradeConnection(ctx context.Context, conn net.Conn, header http.Header) (
 }
 
 func (s socketExchanger) sendRequest(request []byte) error {
+	if request[0] == 0 { // The first byte of a binary submission's ID.
+		return s.conn.WriteMessage(websocket.BinaryMessage, request)
+	}
 	return s.conn.WriteMessage(websocket.TextMessage, request)
 }
 

@@ -51,6 +51,10 @@ const (
 	SizeBatch Size = "batch"
 	// SizePadded adds whitespace, or a header, to a minimal request.
 	SizePadded Size = "padded"
+	// SizeManyHeaders fills the HTTP header of a maximal request with the shortest distinct fields.
+	SizeManyHeaders Size = "many-headers"
+	// SizeEmptyItems fills each list with empty objects, which are much larger once decoded.
+	SizeEmptyItems Size = "empty-items"
 )
 
 // Pattern is how a load uses each of its connections.
@@ -77,17 +81,27 @@ const (
 	PatternHandshake Pattern = "handshake"
 	// PatternIdle opens a TCP connection and sends nothing.
 	PatternIdle Pattern = "idle"
+	// These send only WebSocket pings, empty fragments of one message, or TLS key updates. Without a WebSocket they
+	// send a few requests and keep reading.
+	PatternPing      Pattern = "ping"
+	PatternFragments Pattern = "fragments"
+	PatternKeyUpdate Pattern = "key-update"
 )
+
+func (p Pattern) sendsOnlyFrames() bool {
+	return p == PatternPing || p == PatternFragments || p == PatternKeyUpdate
+}
 
 var (
 	services        = []Service{ServiceReplica, ServiceRollup, ServiceBridge}
-	sizes           = []Size{SizeMinimal, SizeMaximal, SizeBatch, SizePadded}
+	sizes           = []Size{SizeMinimal, SizeMaximal, SizeBatch, SizePadded, SizeManyHeaders, SizeEmptyItems}
 	identityClasses = []IdentityClass{
 		IdentityAnonymous, IdentityUnbonded, IdentityOneBonded, IdentityBonded, IdentityFormerProver,
 	}
 	patterns = []Pattern{
 		PatternLoop, PatternPipeline, PatternReconnect, PatternDisconnect, PatternHold,
 		PatternSlowRead, PatternNoRead, PatternSlowWrite, PatternHandshake, PatternIdle,
+		PatternPing, PatternFragments, PatternKeyUpdate,
 	}
 )
 
@@ -106,12 +120,14 @@ type Load struct {
 	Variant     string        `json:"variant,omitzero"`
 	Identity    IdentityClass `json:"identity"`
 	IsWebSocket bool          `json:"webSocket"`
+	// HTTPMethod replaces POST in a JSON-RPC request over HTTP.
+	HTTPMethod string `json:"httpMethod,omitzero"`
 	// IsForwarded adds the header with which a reverse proxy marks a request.
 	IsForwarded bool `json:"forwarded,omitzero"`
 	// HasCredential adds a new connection credential to each handshake. That of an unbonded key is as a forged one.
 	HasCredential bool `json:"credential,omitzero"`
 	Size          Size `json:"size"`
-	// Length is the number of requests for SizeBatch, and of bytes for SizePadded.
+	// Length is the number of requests for SizeBatch, and of bytes for SizePadded and SizeEmptyItems.
 	Length  int     `json:"length,omitzero"`
 	Pattern Pattern `json:"pattern"`
 	// ConnectionCount is the number of concurrent connections to each instance of the service.

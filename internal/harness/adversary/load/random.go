@@ -50,6 +50,7 @@ func drawLoad(random *rand.Rand, maxConnections int) Load {
 		Identity:        drawElement(random, identityClasses),
 		Size:            drawElement(random, sizes),
 		Pattern:         drawElement(random, patterns),
+		HTTPMethod:      drawElement(random, []string{"", "", "", "GET"}),
 		IsForwarded:     random.IntN(2) == 0,
 		HasCredential:   random.IntN(2) == 0,
 		ConnectionCount: drawMagnitude(random, maxConnections),
@@ -65,7 +66,7 @@ func drawLoad(random *rand.Rand, maxConnections int) Load {
 	switch drawn.Size {
 	case SizeBatch:
 		drawn.Length = drawMagnitude(random, maxRandomBatchLength)
-	case SizePadded:
+	case SizePadded, SizeEmptyItems:
 		drawn.Length = drawMagnitude(random, maxRandomPaddingBytes)
 	}
 	return drawn

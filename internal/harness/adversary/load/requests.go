@@ -2,10 +2,13 @@ package load
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -24,6 +27,9 @@ const (
 	// maxBatchBytes keeps a batch of large requests within the replicas' limit on messages.
 	maxBatchBytes  = 4 << 20
 	minHeartbeatMs = 50
+	// manyHeadersBytes is just below what the servers read of a header.
+	manyHeadersBytes = 11 << 10
+	futureEpoch      = 1 << 40
 )
 
 var pathValuePattern = regexp.MustCompile(`\{\w+\}`)
@@ -78,8 +84,17 @@ func (b *requestBuilder) encodeRequest(params []api.Param) []byte {
 	if b.load.IsForwarded {
 		headers += "X-Forwarded-For: 127.0.0.1\r\n"
 	}
+	for index := int64(0); b.load.Size == SizeManyHeaders && len(headers) < manyHeadersBytes; index++ {
+		headers += strconv.FormatInt(index, 36) + ":\n"
+	}
 	if b.load.isRoute() {
 		return fmt.Appendf(nil, "%s HTTP/1.1\r\n%sX-Padding: x%sx\r\n\r\n", b.buildRoute(), headers, padding)
+	}
+	if b.load.Variant == VariantBinaryJunk && b.load.IsWebSocket {
+		// Junk that has no binary form is sent as JSON.
+		if encoded, err := jsonrpc.EncodeBinarySubmit(1, b.buildSubmission()); err == nil {
+			return encoded
+		}
 	}
 	arguments := make([]any, len(params))
 	for index, param := range params {
@@ -93,8 +108,8 @@ func (b *requestBuilder) encodeRequest(params []api.Param) []byte {
 	if b.load.IsWebSocket {
 		return body
 	}
-	const format = "POST / HTTP/1.1\r\n%sContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
-	return fmt.Appendf(nil, format, headers, len(body), body)
+	const format = "%s / HTTP/1.1\r\n%sContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+	return fmt.Appendf(nil, format, cmp.Or(b.load.HTTPMethod, "POST"), headers, len(body), body)
 }
 
 // buildRoute fills in a route's path values. One of unknown type alternates between a number and a hash.
@@ -121,7 +136,7 @@ func (b *requestBuilder) chooseHash() protocol.Hash {
 }
 
 func (b *requestBuilder) getItemCount() int {
-	if b.load.Size == SizeMaximal || b.load.Size == SizeBatch {
+	if b.load.Size == SizeMaximal || b.load.Size == SizeBatch || b.load.Size == SizeManyHeaders {
 		return protocol.MaxPageSize
 	}
 	return 1
@@ -133,6 +148,9 @@ func (b *requestBuilder) buildArgument(position int, param api.Param) any {
 	zero := reflect.New(dereferenceType(param.Type)).Interface()
 	switch zero.(type) {
 	case *hexutil.Uint64:
+		if b.load.Variant == VariantFuture {
+			return protocol.Uint64(futureEpoch)
+		}
 		if param.Name == "Limit" || param.Name == "" && position > 0 {
 			return protocol.Uint64(b.getItemCount())
 		}
@@ -145,12 +163,18 @@ func (b *requestBuilder) buildArgument(position int, param api.Param) any {
 		}
 		return b.chooseHash()
 	case *[]protocol.Hash, *[]string:
+		if b.load.Size == SizeEmptyItems {
+			return b.buildEmptyItems()
+		}
 		return slices.Repeat(b.plan.Hashes, b.getItemCount()/len(b.plan.Hashes)+1)[:b.getItemCount()]
 	case *protocol.Address:
 		return b.identity.Address()
 	case *protocol.Signature:
 		return b.identity.SignDigest(b.chooseHash())
 	case *protocol.Submission:
+		if b.load.Size == SizeEmptyItems {
+			return map[string]any{"proveValidity": map[string]any{"receipts": b.buildEmptyItems()}}
+		}
 		return b.buildSubmission()
 	case *protocol.StreamOptions:
 		if hasHeartbeats {
@@ -163,6 +187,11 @@ func (b *requestBuilder) buildArgument(position int, param api.Param) any {
 		return true
 	}
 	return zero
+}
+
+func (b *requestBuilder) buildEmptyItems() json.RawMessage {
+	const item = "{},"
+	return json.RawMessage("[" + strings.Repeat(item, b.load.Length/len(item)) + "{}]")
 }
 
 func (b *requestBuilder) buildSubmission() *protocol.Submission {

@@ -34,7 +34,9 @@ type sender struct {
 	// tlsConfig and clientHello are used only if the target's scheme is https.
 	tlsConfig   *tls.Config
 	clientHello []byte
-	identity    *protocol.Signer
+	// keyLog holds the secrets of the current connection for PatternKeyUpdate.
+	keyLog   bytes.Buffer
+	identity *protocol.Signer
 	// requests are shared with other senders, and sent cyclically from nextIndex on.
 	requests  [][]byte
 	nextIndex int
@@ -78,16 +80,26 @@ func (s *sender) useConnection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if socket, isSocket := link.(socketExchanger); isSocket && s.Pattern.sendsOnlyFrames() {
+		return s.sendFrames(socket.conn.NetConn(), conn)
+	}
 	conn.pattern = s.Pattern
 	return s.followPattern(ctx, link, cancel)
 }
 
-func (s *sender) openExchanger(ctx context.Context, conn net.Conn, credential string) (exchanger, error) {
+func (s *sender) openExchanger(ctx context.Context, transport *meteredConn, credential string) (exchanger, error) {
+	var conn net.Conn = transport
 	if s.target.Scheme == "https" {
-		encrypted := tls.Client(conn, addCredential(s.tlsConfig, credential))
+		tlsConfig := addCredential(s.tlsConfig, credential)
+		if s.Pattern == PatternKeyUpdate {
+			s.keyLog.Reset()
+			tlsConfig.KeyLogWriter = &s.keyLog
+		}
+		encrypted := tls.Client(conn, tlsConfig)
 		if err := encrypted.HandshakeContext(ctx); err != nil {
 			return nil, err
 		}
+		transport.writeCount = 0
 		conn = encrypted
 	}
 	if !s.IsWebSocket {

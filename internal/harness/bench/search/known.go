@@ -43,7 +43,7 @@ func listKnownMixes() []Mix {
 		handshakes.HasCredential = true
 		return handshakes
 	}
-	return []Mix{
+	return append([]Mix{
 		{Name: "reconnecting-readers", Loads: newReaders(load.IdentityAnonymous, load.PatternReconnect, 5000)},
 		{Name: "slow-subscribers", Replicas: 1, Loads: append(
 			newSubscribers(load.IdentityOneBonded, load.PatternSlowRead, 500),
@@ -75,5 +75,5 @@ func listKnownMixes() []Mix {
 			newLoad("arbiter_getEpochs", "", load.IdentityBonded, load.PatternLoop, 1000),
 			newLoad("arbiter_submit", load.VariantJunk, load.IdentityBonded, load.PatternLoop, 1000),
 		}},
-	}
+	}, listUnchargedMixes()...)
 }
