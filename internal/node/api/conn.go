@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -13,6 +12,7 @@ import (
 
 	"arbiter/internal/node/admission"
 	"arbiter/internal/node/admission/cost"
+	"arbiter/internal/platform/headerlimit"
 	"arbiter/protocol"
 )
 
@@ -47,9 +47,11 @@ type sessionConn struct {
 	phase   atomic.Int32
 	usesTLS bool
 	// The goroutine that reads the connection owns these.
-	tlsBufferBytes   int
-	clientHelloBytes int
-	hasCredential    bool
+	tlsBufferBytes    int
+	clientHelloBytes  int
+	hasCredential     bool
+	records           recordCounter
+	unpaidRecordCount int
 }
 
 func (c *sessionConn) Read(data []byte) (int, error) {
@@ -67,6 +69,9 @@ func (c *sessionConn) Read(data []byte) (int, error) {
 		return 0, err
 	}
 	c.session.RecordInput(byteCount)
+	if c.usesTLS && c.payForRecords(data[:byteCount]) != nil {
+		return 0, net.ErrClosed
+	}
 	switch c.phase.Load() {
 	case phaseClientHello:
 		c.clientHelloBytes += byteCount
@@ -130,7 +135,8 @@ func (c *sessionConn) admitHandshake(offeredProtocols []string) error {
 type connKey struct{}
 
 func attachConn(ctx context.Context, conn net.Conn) context.Context {
-	if encrypted, ok := conn.(*tls.Conn); ok {
+	conn = conn.(*headerlimit.Conn).Conn
+	if encrypted, ok := conn.(encryptedConn); ok {
 		conn = encrypted.NetConn()
 	}
 	return context.WithValue(ctx, connKey{}, conn)

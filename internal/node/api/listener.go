@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"arbiter/internal/node/admission"
+	"arbiter/internal/platform/headerlimit"
 )
 
 const (
@@ -27,22 +28,23 @@ type sessionListener struct {
 	net.Listener
 	admission *admission.Controller
 	accepts   *rate.Limiter
-	usesTLS   bool
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig *tls.Config
 }
 
 // newListener returns a listener whose connections do all of their I/O and handshakes under admission.
 func newListener(listener net.Listener, controller *admission.Controller, tlsConfig *tls.Config) net.Listener {
 	accepts := rate.NewLimiter(rate.Limit(acceptsPerProcessor*runtime.GOMAXPROCS(0)), acceptBurst)
-	listener = sessionListener{Listener: listener, admission: controller, accepts: accepts, usesTLS: tlsConfig != nil}
-	if tlsConfig == nil {
-		return listener
+	if tlsConfig != nil {
+		tlsConfig = tlsConfig.Clone()
+		tlsConfig.NextProtos = []string{"http/1.1"} // HTTP/2 would let one connection hold many blocked handlers.
+		tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return nil, hello.Conn.(*sessionConn).admitHandshake(hello.SupportedProtos)
+		}
 	}
-	tlsConfig = tlsConfig.Clone()
-	tlsConfig.NextProtos = []string{"http/1.1"} // HTTP/2 would let one connection hold many blocked handlers.
-	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, hello.Conn.(*sessionConn).admitHandshake(hello.SupportedProtos)
+	return headerlimit.Listener{
+		Listener: sessionListener{Listener: listener, admission: controller, accepts: accepts, tlsConfig: tlsConfig},
 	}
-	return tls.NewListener(listener, tlsConfig)
 }
 
 func (l sessionListener) Accept() (net.Conn, error) {
@@ -52,16 +54,17 @@ func (l sessionListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	limitUnsentBytes(conn)
-	accepted := &sessionConn{Conn: conn, usesTLS: l.usesTLS}
+	accepted := &sessionConn{Conn: conn, usesTLS: l.tlsConfig != nil}
 	accepted.session = l.admission.OpenSession(func() { _ = conn.Close() })
 	if address, isTCP := conn.RemoteAddr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() {
 		accepted.session.EnableMetering()
 	}
-	if l.usesTLS {
-		accepted.phase.Store(phaseClientHello)
-		accepted.session.GrowFootprint(tlsStateBytes)
+	if !accepted.usesTLS {
+		return accepted, nil
 	}
-	return accepted, nil
+	accepted.phase.Store(phaseClientHello)
+	accepted.session.GrowFootprint(tlsStateBytes)
+	return encryptedConn{tls.Server(accepted, l.tlsConfig)}, nil
 }
 
 // limitUnsentBytes keeps clients from exhausting the host's TCP memory, which Raft's connections need too.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/node/admission"
+	"arbiter/internal/platform/headerlimit"
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/protocol"
 )
@@ -67,6 +68,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	s := newServer(options)
 	httpServer := &http.Server{
 		Handler: s.newRouter(), ConnContext: attachConn, MaxHeaderBytes: maxHeaderBytes,
+		ConnState:                    headerlimit.ExemptHijacked,
 		DisableGeneralOptionsHandler: true, // It would answer "OPTIONS *" without admission.
 		ReadTimeout:                  transferTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net"
 	"slices"
 	"sync"
@@ -32,9 +33,11 @@ type connection struct {
 	net.Conn
 	table *connectionTable
 
-	isClosed  bool
-	heldBytes int
-	owner     string
+	isClosed bool
+	// cancelRequests is called when isClosed is set.
+	cancelRequests func()
+	heldBytes      int
+	owner          string
 	// activeTime is the start of the last request, or else the time of acceptance.
 	activeTime time.Time
 }
@@ -90,9 +93,18 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &connection{Conn: socket, table: l.table}
+	accepted := &connection{Conn: socket, table: l.table, cancelRequests: func() {}}
 	l.table.startRequest(accepted, false)
 	return accepted, nil
+}
+
+// bindContext returns a context that ends when the connection is closed or evicted. net/http's own does not if the
+// client has sent a byte of its next request, so an evicted call would keep its memory after leaving the table.
+func (c *connection) bindContext(ctx context.Context) context.Context {
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	ctx, c.cancelRequests = context.WithCancel(ctx)
+	return ctx
 }
 
 func (c *connection) Write(data []byte) (int, error) {
@@ -121,6 +133,7 @@ func (c *connection) CloseWrite() error {
 func (c *connection) Close() error {
 	c.table.mutex.Lock()
 	c.isClosed = true
+	c.cancelRequests()
 	c.table.removeConnection(c)
 	c.table.mutex.Unlock()
 	return c.Conn.Close()
@@ -136,8 +149,10 @@ func (c *connection) addMemory(size int) {
 	}
 	c.heldBytes += size
 	t.memory += size
+	// A connection within an equal share of half of the memory is spared, however long its call has waited.
+	sparedBytes := t.maxMemory / 2 / t.maxCount
 	for t.memory > t.maxMemory {
-		t.evictConnection(func(other *connection) int { return other.heldBytes })
+		t.evictConnection(func(other *connection) int { return max(0, other.heldBytes-sparedBytes) })
 	}
 }
 
@@ -168,6 +183,7 @@ func (t *connectionTable) evictConnection(getWeight func(*connection) int) {
 		}
 	}
 	selected.isClosed = true
+	selected.cancelRequests()
 	t.removeConnection(selected)
 	_ = selected.Conn.Close()
 }

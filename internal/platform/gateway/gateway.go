@@ -19,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"arbiter/internal/platform/headerlimit"
 	"arbiter/internal/platform/service"
 )
 
@@ -106,12 +107,14 @@ func (s *Server) HandleDownload(pattern string, handler http.Handler) {
 
 // Serve accepts plain HTTP connections until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	return service.ServeHTTP(ctx, &Listener{Listener: listener, table: s.connections}, &http.Server{
+	limited := headerlimit.Listener{Listener: &Listener{Listener: listener, table: s.connections}}
+	return service.ServeHTTP(ctx, limited, &http.Server{
 		Handler:        http.HandlerFunc(s.serveRequest),
 		MaxHeaderBytes: maxHeaderSize,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
-			return context.WithValue(ctx, exchangeKey{}, &exchange{connection: accepted.(*connection)})
+			opened := accepted.(*headerlimit.Conn).Conn.(*connection)
+			return context.WithValue(opened.bindContext(ctx), exchangeKey{}, &exchange{connection: opened})
 		},
 	})
 }
@@ -130,5 +133,10 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		current.lane = s.priority
 	}
 	s.connections.startRequest(current.connection, current.lane == s.priority)
+	// Any other route would read the body inside its CPU slot, and without the limits on requests and batches.
+	if request.ContentLength != 0 && request.Method != http.MethodPost {
+		http.Error(writer, "a request with a body must use POST", http.StatusMethodNotAllowed)
+		return
+	}
 	s.mux.ServeHTTP(writer, request)
 }

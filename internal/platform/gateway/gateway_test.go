@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const requestFormat = "POST / HTTP/1.1\r\nHost: test\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+
 type testAPI struct {
 	// permits lets one call of Block or Wait return.
 	permits   chan struct{}
@@ -78,8 +80,7 @@ func (f *fixture) sendWithoutReading(t *testing.T, body string) {
 	socket, err := net.Dial("tcp", f.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
-	const header = "POST / HTTP/1.1\r\nHost: test\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
-	_, err = fmt.Fprintf(socket, header, len(body), body)
+	_, err = fmt.Fprintf(socket, requestFormat, len(body), body)
 	require.NoError(t, err)
 }
 

@@ -17,6 +17,8 @@ const (
 	invalidRequestCode = -32600
 	// batchQueueName is the method queue in which batches are validated.
 	batchQueueName = "batch"
+	// requestCopyCount covers a request's body, the call taken from it, and the handler's buffer, which grows by doubling.
+	requestCopyCount = 4
 )
 
 // HandleRPC serves JSON-RPC at "/". handler, such as go-ethereum's rpc.Server, gets each call of a batch as a request
@@ -57,8 +59,8 @@ type accountingReader struct {
 
 func (r *accountingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
-	r.size += count
-	r.connection.addMemory(count)
+	r.size += count * requestCopyCount
+	r.connection.addMemory(count * requestCopyCount)
 	return count, err
 }
 
