@@ -54,7 +54,7 @@ func Connect(ctx context.Context, config Config, runtime *service.Runtime) (*Pro
 		return nil, err
 	}
 	p := &Proposer{Agent: connection, Signer: signer}
-	err = p.Agent.Connect(ctx)
+	err = p.Connect(ctx)
 	if err == nil {
 		err = p.checkInitialBond(ctx)
 	}
