@@ -41,3 +41,10 @@ L1 follows a change only with the outgoing majority's signatures, and those vote
 The price is that a signature can exist for a change that never commits. The first version signed any list with the next version number, and a
 review showed that one member could then obtain a certificate for keys of its choice. A voter now signs only a set that promoting one learner or
 removing one voter yields.
+
+## Pins from before a replacement
+
+The argument above, that a bridge changes its pins between the addition and the removal, failed on real machines: after a lost host was
+replaced, clients with the old pins got no root for 7-11 s, until they were reconfigured. A certificate now waits up to 300 ms for the
+majority of each earlier set that the reachable voters can still form. A voter that is slower than that is left out, and such a client
+then gets the root from that voter itself.

@@ -38,6 +38,9 @@ func newAdminHandler[T any](
 	r *Replica, operate func(memberEditor, context.Context, T) error,
 ) func(context.Context, T) (Membership, error) {
 	return func(ctx context.Context, request T) (Membership, error) {
+		if r.resources.isNonVoting(r.resources.id) {
+			return Membership{}, errNonVoting
+		}
 		current, err := r.supervisor.getReadyIncarnation()
 		if err != nil {
 			return Membership{}, err

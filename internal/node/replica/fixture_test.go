@@ -239,9 +239,9 @@ func (n *testNode) getIncarnation() *incarnation { return n.supervisor.current.L
 
 // addMember adds a running replica to the cluster.
 func (c *testCluster) addMember(isNonVoting bool) *testNode {
+	admin := c.newAdmin(pki.RoleOperator)
 	n := c.addNode()
 	n.member.IsNonVoting = isNonVoting
-	admin := c.newAdmin(pki.RoleOperator)
 	c.waitUntil(func() error {
 		_, err := admin.Add(c.Context(), n.member)
 		return err

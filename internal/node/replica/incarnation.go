@@ -166,6 +166,9 @@ func (n *incarnation) isLeader() bool { return n.view.leaderID.Load() == n.resou
 
 // submitCommand keeps a command out of the log while a member may be unable to decode it.
 func (n *incarnation) submitCommand(command tournament.Command, done func(tournament.Outcome)) error {
+	if command.Internal != nil && n.resources.isNonVoting(n.resources.id) {
+		return errNonVoting
+	}
 	version := n.applier.getState().rules.RuleVersion
 	if version < protocol.LatestRuleVersion && version < getRequiredVersion(command) {
 		return newUpgradeError("this request", version)

@@ -21,6 +21,7 @@ type peerService struct {
 	resources     *resources
 	supervisor    *supervisor
 	governorsHash protocol.Hash
+	nonVoters     *nonVoterFilter
 }
 
 // checkCertificate refuses a TLS certificate that the cluster has revoked.
@@ -148,6 +149,11 @@ func (s *peerService) receiveMessages(
 		isForwardable := kind == raftpb.MsgReadIndex || kind == raftpb.MsgTransferLeader
 		if raft.IsLocalMsg(kind) || (message.GetFrom() != callerID && !isForwardable) {
 			return protocol.Errorf(protocol.ReasonUnauthorized, "%q sent %v with sender %x", name, kind, message.GetFrom())
+		}
+		if s.resources.isNonVoting(callerID) {
+			if err := s.nonVoters.checkMessage(callerID, current.view.term.Load(), message); err != nil {
+				return protocol.Errorf(protocol.ReasonUnauthorized, "%q: %v", name, err)
+			}
 		}
 		if current.ctx.Err() != nil || !s.resources.progress.observeMessage(name, request.Start.Boot, message) {
 			return errIncarnationEnded

@@ -3,12 +3,14 @@ package replica
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/node/replica/peerapi"
 	"arbiter/internal/platform/pki"
@@ -64,4 +66,36 @@ func TestLeaderRefusesProposalsOfANonMemberAndForgedSenders(t *testing.T) {
 	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(stream.WaitForEnd()))
 	leader.commit(cluster.newDeposit())
 	require.EqualValues(t, 1, leader.readSummary().DepositCount)
+}
+
+func TestCertificateSatisfiesThePinsFromBeforeAReplacement(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	leader, others := cluster.findLeader()
+	pinned, late := leader.GetSigners(), others[1]
+	added := cluster.addMember(false)
+	require.Eventually(t, func() bool { return len(leader.GetSigners()) == 4 }, testTimeout, pollInterval)
+	admin := cluster.newAdmin(pki.RoleOperator)
+	require.Eventually(t, func() bool {
+		_, _ = admin.Remove(t.Context(), others[0].member.Name)
+		return len(added.GetSignerChanges()) == 3
+	}, testTimeout, pollInterval)
+	leader.settleEpoch()
+	require.Eventually(t, func() bool {
+		return added.resources.peers.IsReady(leader.resources.id) && added.resources.peers.IsReady(late.resources.id)
+	}, testTimeout, pollInterval)
+
+	// This collector has received only the pushes of one majority, which includes the new voter.
+	collector := certify.NewRoots(certify.Options{
+		Name: added.member.Name, Signer: added.settings.Signer, State: added.Replica, Peers: added.resources.peers,
+		GetMembers: func() *membership.Record { return added.resources.publisher.getState().members },
+	})
+	roots := added.readCertifiedRoots()[1:]
+	key := peerapi.RootKey{Epoch: 1, Root: roots[0].Root, ClaimID: roots[0].ClaimID}
+	for _, n := range []*testNode{leader, added} {
+		signature := n.settings.Signer.SignDigest(cluster.domain.HashRoot(roots[0]))
+		collector.AddSignatures(n.member.Name, []peerapi.SignedRoot{{RootKey: key, Signature: signature}})
+	}
+	cluster.waitUntil(func() error {
+		return errors.Join(collector.Certify(t.Context(), roots), cluster.domain.VerifyCertificate(roots[0], pinned))
+	})
 }

@@ -2,6 +2,7 @@ package certify
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	requestTimeout = 30 * time.Second
 	// retryInterval is the time between requests to a voter that has failed to sign.
 	retryInterval = 300 * time.Millisecond
+	// earlierSetTimeout is how long a certificate with a majority waits for those of the earlier sets of signers.
+	earlierSetTimeout = retryInterval
 )
 
 // ErrUncertified means that a root has no certificate yet.
@@ -60,21 +63,58 @@ func toKey(root protocol.Root) peerapi.RootKey {
 	return peerapi.RootKey{Epoch: root.Epoch, Root: root.Root, ClaimID: root.ClaimID}
 }
 
-// Certify sets the signatures of resolved roots to those of at least a majority of the voters.
+// Certify sets the signatures of resolved roots to those of at least a majority of the voters. Clients can pin an
+// earlier set of signers for days, so it also waits briefly for the majority of each set that the voters can still form.
 func (r *Roots) Certify(ctx context.Context, roots []protocol.Root) error {
-	for deadline := time.Now().Add(certifyTimeout); time.Now().Before(deadline); {
-		changed := r.fillSignatures(roots)
+	start := time.Now()
+	for time.Since(start) < certifyTimeout {
+		members := r.options.GetMembers()
+		signerSets := [][]protocol.Address{members.Signers}
+		delay := retryInterval
+		if remaining := earlierSetTimeout - time.Since(start); remaining > 0 {
+			signerSets = append(signerSets, r.listAttainableSets(members)...)
+			delay = remaining
+		}
+		changed := r.fillSignatures(roots, members, signerSets)
 		if changed == nil {
 			return nil
 		}
 		select {
 		case <-changed:
-		case <-time.After(retryInterval):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 	return ErrUncertified
+}
+
+// listAttainableSets returns the sets in the history of which a majority is among the reachable voters.
+func (r *Roots) listAttainableSets(members *membership.Record) (signerSets [][]protocol.Address) {
+	reachable := map[protocol.Address]bool{}
+	for index, signer := range members.Signers {
+		status := r.options.Peers.GetStatus(members.VoterIDs[index])
+		if signer == r.options.Signer.Address() || (status != nil && status.Index != 0) {
+			reachable[signer] = true
+		}
+	}
+	for _, change := range members.SignerChanges {
+		if hasMajority(reachable, change.Signers) {
+			signerSets = append(signerSets, change.Signers)
+		}
+	}
+	return signerSets
+}
+
+// hasMajority reports whether a majority of signers are keys of present.
+func hasMajority[T any](present map[protocol.Address]T, signers []protocol.Address) bool {
+	count := 0
+	for _, signer := range signers {
+		if _, ok := present[signer]; ok {
+			count++
+		}
+	}
+	return count >= protocol.Majority(len(signers))
 }
 
 // getCertificate requires the mutex.
@@ -88,9 +128,10 @@ func (r *Roots) getCertificate(key peerapi.RootKey) *certificate {
 }
 
 // fillSignatures copies the known signatures and requests the missing ones. It returns nil if every root has a
-// majority, and otherwise a channel that is closed when more signatures have arrived.
-func (r *Roots) fillSignatures(roots []protocol.Root) (changed <-chan struct{}) {
-	members := r.options.GetMembers()
+// majority of each set, and otherwise a channel that is closed when more signatures have arrived.
+func (r *Roots) fillSignatures(
+	roots []protocol.Root, members *membership.Record, signerSets [][]protocol.Address,
+) (changed <-chan struct{}) {
 	missingKeys := make([][]peerapi.RootKey, len(members.Signers))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -103,7 +144,8 @@ func (r *Roots) fillSignatures(roots []protocol.Root) (changed <-chan struct{}) 
 				root.Signatures = append(root.Signatures, signature)
 			}
 		}
-		if len(root.Signatures) >= members.GetMajority() {
+		lacksMajority := func(signers []protocol.Address) bool { return !hasMajority(entry.signatures, signers) }
+		if !slices.ContainsFunc(signerSets, lacksMajority) {
 			continue
 		}
 		changed = r.changed
