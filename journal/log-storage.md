@@ -34,3 +34,18 @@ synced stream only 213 MB/s, and Pebble's extra writes ran beside it. CPU time a
   flipped bit convict a correct claim.
 - The project owns about 500 lines of log code. In return the log records how much of it was synced, which is what tells a
   torn tail from damage (see recovery.md).
+
+## Memory as a replica ages
+
+`arbiter-bench age` samples the replica that is never restarted after each tenth of the epochs. One run each, on a busy 8-core machine:
+
+| configuration | epochs | MB after each tenth |
+|---|---|---|
+| glibc's defaults | 200,000 | 227, 298, 287, 308, 317, 311, 318, 314, 314, 312 |
+| a fixed mmap threshold | 200,000 | 203, 255, 282, 291, 292, 312, 313, 349, 339, 336 |
+| that, and one malloc arena | 200,000 | 223, 252, 233, 248, 252, 264, 263, 233, 253, 255 |
+| the present defaults, with one arena and GOGC=400 under the soft limit | 400,000 | 394, 442, 449, 449, 449, 443, 448, 449, 449, 468 |
+
+Pebble's cache and memtables are bounded, but come from malloc, whose per-thread arenas each keep their own peak. The first guess was the
+memtables and glibc's moving mmap threshold, and fixing that threshold alone gained nothing. The higher level of the last row is probably
+garbage that the collector now leaves, since this benchmark writes without a pause. The cause of its last step was not examined.
