@@ -27,7 +27,9 @@ type Change struct {
 	// its file is absent.
 	Conflicts []string
 
-	isUpgrade bool
+	// retiredKeys holds the addresses that the governors must revoke.
+	retiredKeys []string
+	isUpgrade   bool
 }
 
 // AddNode generates the directory of a further replica. Its data directory is empty, so the replica takes its state
@@ -124,10 +126,15 @@ func (d *Deployment) applyChange(previous *Deployment, change *Change) (*Change,
 			return nil, err
 		}
 	}
+	change.Removed = d.RetiredInstances[len(previous.RetiredInstances):]
+	retiredKeys, err := d.listRetiredKeys(change.Removed)
+	if err != nil {
+		return nil, err
+	}
+	change.retiredKeys = retiredKeys
 	if err := d.generateInstances(change.Added); err != nil {
 		return nil, err
 	}
-	change.Removed = d.RetiredInstances[len(previous.RetiredInstances):]
 	if err := d.updateConfigs(previous, change); err != nil {
 		return nil, err
 	}

@@ -134,13 +134,21 @@ func (d *Deployment) listCertificateRevocations(change *Change) (commands []stri
 	return commands
 }
 
+// getGovernedRole returns the parameter that must list the instance's key, or "" if there is none.
+func (d *Deployment) getGovernedRole(instance *Instance) string {
+	wasCreatedWithoutVanguards := d.Domain.RuleVersion >= protocol.RuleVersion2 && len(d.Domain.Vanguards) == 0
+	role := governedRoles[instance.Service]
+	if !instance.HasKey() || (role == "vanguards" && wasCreatedWithoutVanguards) {
+		return ""
+	}
+	return role
+}
+
 // groupKeysByRole returns the addresses of the instances that have a governed role.
 func (d *Deployment) groupKeysByRole(instances []*Instance) map[string][]string {
-	wasCreatedWithoutVanguards := d.Domain.RuleVersion >= protocol.RuleVersion2 && len(d.Domain.Vanguards) == 0
 	addresses := map[string][]string{}
 	for _, instance := range instances {
-		role := governedRoles[instance.Service]
-		if role != "" && (role != "vanguards" || !wasCreatedWithoutVanguards) && instance.HasKey() {
+		if role := d.getGovernedRole(instance); role != "" {
 			addresses[role] = append(addresses[role], instance.Signer.Hex())
 		}
 	}
@@ -148,12 +156,10 @@ func (d *Deployment) groupKeysByRole(instances []*Instance) map[string][]string 
 }
 
 func (d *Deployment) listKeyRevocation(change *Change) []string {
-	keys := slices.Concat(slices.Collect(maps.Values(d.groupKeysByRole(change.Removed)))...)
-	if len(keys) == 0 {
+	if len(change.retiredKeys) == 0 {
 		return nil
 	}
-	slices.Sort(keys)
-	return d.listGovernanceCommands("revoke-"+change.Removed[0].Name, "--revoke "+strings.Join(keys, ","))
+	return d.listGovernanceCommands("revoke-"+change.Removed[0].Name, "--revoke "+strings.Join(change.retiredKeys, ","))
 }
 
 func (d *Deployment) listAppointment(change *Change) []string {
