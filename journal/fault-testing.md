@@ -178,3 +178,8 @@ resumption was 1.46 s, and their slowest honest proposal 1.91 s. Both seeds unde
 
 Another model reviewed these changes. It rejected the first fix for seed 3082, which counted the time until an agent's `/readyz` as
 time without a prover: that let the product set its own limit, and relaxed W + N x P too. The limit in the table is its proposal.
+
+One whole run under the combined attack followed on the shared machine (seed 3085, no vanguards), starved for 164 of its 350 s. It had
+127,577 acknowledged writes, up to 31,326 pending claims and 1,303 pending epochs, and broke no promise of safety. It broke `resumption` and
+`honest_proposal`. In its longest stall, 8.6 s, a returning majority included a replica that first needed a snapshot. That case may exceed
+2 s on an idle machine too, once the state is large.

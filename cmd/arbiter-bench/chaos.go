@@ -37,7 +37,10 @@ func newChaosCommand() *cli.Command {
 				Usage: "least time to inject faults; every kind is injected at least once",
 			},
 			&cli.StringSliceFlag{
-				Name: "faults", Destination: &options.FaultKinds, Usage: "inject only these `KINDS`", DefaultText: "all",
+				Name:        "faults",
+				Destination: &options.FaultKinds,
+				Usage:       "inject only these `KINDS`",
+				DefaultText: "all",
 			},
 			cliutil.NewTextFlag("vanguards",
 				"`ADDRESSES` whose backing endorses a claim, or none (default: the agents)", &options.Vanguards),
@@ -52,7 +55,10 @@ func newChaosCommand() *cli.Command {
 				Usage: "start with the previous release's arbiter `PROGRAM`, and upgrade one process at a time",
 			},
 			&cli.StringFlag{
-				Name: "history", Usage: "write the history to `FILE`", DefaultText: "in the work directory", TakesFile: true,
+				Name:        "history",
+				Usage:       "write the history to `FILE`",
+				DefaultText: "in the work directory",
+				TakesFile:   true,
 			},
 		},
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, workspace workspace) error {

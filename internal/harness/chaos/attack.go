@@ -27,7 +27,9 @@ func (w *workload) trackCorrectChain(ctx context.Context) {
 		epochs, _ := w.getCheckpoints(ctx, chain.LastEpoch+1, sealedEpoch) // A failed call returns no epoch.
 		for _, checkpoints := range epochs {
 			chain.AppendEpoch(checkpoints)
-			w.recorder.Add(history.Record{Reference: &history.Reference{Epoch: chain.LastEpoch, Checkpoints: checkpoints}})
+			w.recorder.Add(
+				history.Record{Reference: &history.Reference{Epoch: chain.LastEpoch, Checkpoints: checkpoints}},
+			)
 			if correct := chain.FindClaim(chain.LastEpoch); correct.Epoch%stride == 0 {
 				w.clients.Go(func() { w.attackEpoch(ctx, correct) })
 			}

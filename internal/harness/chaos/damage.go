@@ -11,8 +11,8 @@ import (
 	"time"
 )
 
-// damageRandomFile flips a bit of one file, zeroes its end, truncates it or deletes it. It changes only the bytes before
-// a file's trailing zeros, so that it never picks unused, preallocated space.
+// damageRandomFile flips a bit of one file, zeroes its end, truncates it or deletes it. It changes only the bytes
+// before a file's trailing zeros, so that it never picks unused, preallocated space.
 func damageRandomFile(directory string, random *rand.Rand) (description string, err error) {
 	var paths []string
 	err = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {

@@ -128,7 +128,11 @@ func (i *injector) failDisks(disk faultfs.Conditions) {
 	i.waitUntil(func(ctx context.Context) error {
 		isReady := func(target *host) bool { return target.CheckReadiness(ctx) == nil }
 		if slices.ContainsFunc(targets, isReady) || !slices.Contains(others, i.findLeader(ctx)) {
-			return fmt.Errorf("one of %v is still ready or no other replica leads, with disk conditions %+v", listNames(targets), disk)
+			return fmt.Errorf(
+				"one of %v is still ready or no other replica leads, with disk conditions %+v",
+				listNames(targets),
+				disk,
+			)
 		}
 		return nil
 	})

@@ -72,7 +72,9 @@ func (i *injector) submitChange(edit func(*protocol.Parameters)) protocol.Result
 
 // changeParameters cancels one change, and lets another take effect under the pending claims.
 func (i *injector) changeParameters() {
-	cancelled := i.submitChange(func(parameters *protocol.Parameters) { parameters.Treasury = i.newIdentity().Address() })
+	cancelled := i.submitChange(
+		func(parameters *protocol.Parameters) { parameters.Treasury = i.newIdentity().Address() },
+	)
 	i.submitGovernance(protocol.Governance{Cancel: cancelled.Number})
 	change := i.submitChange(func(parameters *protocol.Parameters) {
 		parameters.WindowMs = protocol.Uint64((i.window + i.chooseDuration(0, maxWindowIncrease)).Milliseconds())

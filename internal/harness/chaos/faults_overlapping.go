@@ -35,6 +35,12 @@ func (i *injector) interruptWithPowerLoss(maxDelay time.Duration) {
 	}
 	i.sleepBetween(0, maxDelay)
 	endDegraded := i.beginPeriod(history.PeriodDegraded)
-	i.applyToEach(i.replicas, (*injector).pauseReplica, (*injector).killReplica, (*injector).dropUnsyncedWrites, (*injector).startReplica)
+	i.applyToEach(
+		i.replicas,
+		(*injector).pauseReplica,
+		(*injector).killReplica,
+		(*injector).dropUnsyncedWrites,
+		(*injector).startReplica,
+	)
 	endDegraded()
 }

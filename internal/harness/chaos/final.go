@@ -92,7 +92,12 @@ func (i *injector) readFinalWithdrawals() {
 		i.waitUntil(func(ctx context.Context) error {
 			status, err := source.client.GetStatus(ctx)
 			if err == nil && int(status.ReleaseCount) < len(acknowledged) {
-				return fmt.Errorf("%s has %d releases, expected %d", source.Name, status.ReleaseCount, len(acknowledged))
+				return fmt.Errorf(
+					"%s has %d releases, expected %d",
+					source.Name,
+					status.ReleaseCount,
+					len(acknowledged),
+				)
 			}
 			return err
 		})

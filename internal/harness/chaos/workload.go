@@ -97,7 +97,9 @@ func (w *workload) recordStarvation(ctx context.Context) {
 		expected := w.recorder.Now() + pollInterval
 		time.Sleep(pollInterval)
 		if now := w.recorder.Now(); now > expected+pollInterval {
-			w.recorder.Add(history.Record{Period: &history.Period{Kind: history.PeriodStarved, Start: expected, End: now}})
+			w.recorder.Add(
+				history.Record{Period: &history.Period{Kind: history.PeriodStarved, Start: expected, End: now}},
+			)
 		}
 	}
 }

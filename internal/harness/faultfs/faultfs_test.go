@@ -112,7 +112,10 @@ func TestDirectoryChangesNeedADirectorySync(t *testing.T) {
 		change   func(testDisk) error
 		expected map[string]string
 	}{
-		"create": {func(d testDisk) error { return d.writeAt("new", "new", 0).Sync() }, map[string]string{"initial": "initial", "new": "new"}},
+		"create": {
+			func(d testDisk) error { return d.writeAt("new", "new", 0).Sync() },
+			map[string]string{"initial": "initial", "new": "new"},
+		},
 		"remove": {func(d testDisk) error { return d.RemoveAll("initial") }, map[string]string{}},
 		"rename": {func(d testDisk) error { return d.Rename("initial", "new") }, map[string]string{"new": "initial"}},
 		"replace with an unsynced file": {func(d testDisk) error {

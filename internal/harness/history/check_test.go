@@ -24,8 +24,12 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.submitDeposit(f.honest)
 			f.addCall(summary, "arbiter_getSummary")
 		}},
-		"write during an outage":       {PromiseMinorityRefusal, func(f *fixture) { f.addPeriod(PeriodOutage, 0, callDuration) }},
-		"write on an isolated replica": {PromiseMinorityRefusal, func(f *fixture) { f.addPeriod(PeriodIsolated, 0, callDuration) }},
+		"write during an outage": {PromiseMinorityRefusal, func(f *fixture) {
+			f.addPeriod(PeriodOutage, 0, callDuration)
+		}},
+		"write on an isolated replica": {PromiseMinorityRefusal, func(f *fixture) {
+			f.addPeriod(PeriodIsolated, 0, callDuration)
+		}},
 		"refused write takes effect": {PromiseRefusalIsFinal, func(f *fixture) {
 			call := f.findCall(methodSubmit)
 			call.Result, call.Reason = nil, protocol.ReasonNoQuorum
@@ -37,13 +41,17 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.insertSubmission(protocol.Submission{BridgeControl: &protocol.BridgeControl{Action: protocol.BridgeResume}})
 		}},
 		"wrong sender gets another submission's result": {PromiseRules, func(f *fixture) {
-			f.addCall(f.results[0], methodSubmit, f.sign(f.attacker, protocol.Submission{Seal: &protocol.Seal{Epoch: 2}}).Submission)
+			seal := f.sign(f.attacker, protocol.Submission{Seal: &protocol.Seal{Epoch: 2}})
+			f.addCall(f.results[0], methodSubmit, seal.Submission)
 		}},
 		"withdrawal is wrongly refused": {PromiseWithdrawal, func(f *fixture) {
-			call := f.addCall(nil, methodSubmit, f.sign(f.honest, protocol.Submission{Withdraw: new(protocol.Withdraw)}).Submission)
+			withdrawal := f.sign(f.honest, protocol.Submission{Withdraw: new(protocol.Withdraw)})
+			call := f.addCall(nil, methodSubmit, withdrawal.Submission)
 			call.Result, call.Reason = nil, protocol.ReasonProposalsPending
 		}},
-		"root is reversed": {PromiseOneRoot, func(f *fixture) { f.addCall(f.certifyRoot(protocol.Root{Epoch: 1}), methodGetRoot, "latest") }},
+		"root is reversed": {PromiseOneRoot, func(f *fixture) {
+			f.addCall(f.certifyRoot(protocol.Root{Epoch: 1}), methodGetRoot, "latest")
+		}},
 		"root is delivered before it resolves": {PromiseOneRoot, func(f *fixture) {
 			f.now = time.Second
 			f.addDelivery(nil, 1)
@@ -51,8 +59,12 @@ func TestCheckReportsEachViolation(t *testing.T) {
 		"root differs from the rollup's": {PromiseCorrectRoot, func(f *fixture) {
 			f.Records = append(f.Records, Record{Reference: &Reference{Epoch: 1, Checkpoints: []protocol.Hash{{}}}})
 		}},
-		"certificate has another signer": {PromiseCertificate, func(f *fixture) { f.Header.Signers = []protocol.Address{f.attacker.Address()} }},
-		"window runs during an outage":   {PromiseWindow, func(f *fixture) { f.addPeriod(PeriodOutage, time.Second, 2100*time.Millisecond) }},
+		"certificate has another signer": {PromiseCertificate, func(f *fixture) {
+			f.Header.Signers = []protocol.Address{f.attacker.Address()}
+		}},
+		"window runs during an outage": {PromiseWindow, func(f *fixture) {
+			f.addPeriod(PeriodOutage, time.Second, 2100*time.Millisecond)
+		}},
 		"root resolves before its deadline": {PromiseWindow, func(f *fixture) {
 			editItems(f, "arbiter_getEvents", func(events []protocol.Event) []protocol.Event {
 				index := slices.IndexFunc(events, func(event protocol.Event) bool { return event.Kind == protocol.EventResolved })
@@ -60,7 +72,9 @@ func TestCheckReportsEachViolation(t *testing.T) {
 				return events
 			})
 		}},
-		"ledger is not balanced": {PromiseConservation, func(f *fixture) { f.addCall(protocol.Ledger{Paid: protocol.NewAmount(1)}, "arbiter_getLedger") }},
+		"ledger is not balanced": {PromiseConservation, func(f *fixture) {
+			f.addCall(protocol.Ledger{Paid: protocol.NewAmount(1)}, "arbiter_getLedger")
+		}},
 		"reward is paid twice": {PromisePayouts, func(f *fixture) {
 			editItems(f, "arbiter_getPayouts", func(payouts []protocol.Payout) []protocol.Payout {
 				payouts[1] = payouts[0]
@@ -71,11 +85,21 @@ func TestCheckReportsEachViolation(t *testing.T) {
 		"payout list has a gap": {PromisePayouts, func(f *fixture) {
 			editItems(f, "arbiter_getPayouts", func(payouts []protocol.Payout) []protocol.Payout { return payouts[1:] })
 		}},
-		"honest account is eliminated": {PromiseHonestBond, func(f *fixture) { f.Header.HonestAccounts = []protocol.Address{f.attacker.Address()} }},
-		"latest root is stale":         {PromiseLinearizability, func(f *fixture) { f.addCall(f.getRoot(0), methodGetRoot, "latest") }},
-		"resolved root is null":        {PromiseLinearizability, func(f *fixture) { f.addCall(nil, methodGetRoot, protocol.Uint64(1)) }},
-		"submission is not found":      {PromiseLinearizability, func(f *fixture) { f.addCall(nil, "arbiter_getSubmission", f.results[0].ID) }},
-		"payout list is stale":         {PromiseLinearizability, func(f *fixture) { f.addCall(protocol.Page[protocol.Payout]{}, "arbiter_getPayouts") }},
+		"honest account is eliminated": {PromiseHonestBond, func(f *fixture) {
+			f.Header.HonestAccounts = []protocol.Address{f.attacker.Address()}
+		}},
+		"latest root is stale": {PromiseLinearizability, func(f *fixture) {
+			f.addCall(f.getRoot(0), methodGetRoot, "latest")
+		}},
+		"resolved root is null": {PromiseLinearizability, func(f *fixture) {
+			f.addCall(nil, methodGetRoot, protocol.Uint64(1))
+		}},
+		"submission is not found": {PromiseLinearizability, func(f *fixture) {
+			f.addCall(nil, "arbiter_getSubmission", f.results[0].ID)
+		}},
+		"payout list is stale": {PromiseLinearizability, func(f *fixture) {
+			f.addCall(protocol.Page[protocol.Payout]{}, "arbiter_getPayouts")
+		}},
 		"account is stale": {PromiseLinearizability, func(f *fixture) {
 			f.addCall(protocol.Account{Address: f.attacker.Address()}, "arbiter_getAccount", f.attacker.Address())
 		}},
@@ -86,8 +110,12 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.now = 0
 			f.addCall(f.model.ledger, "arbiter_getLedger")
 		}},
-		"reads go backward during a write": {PromiseLinearizability, func(f *fixture) { addReadsDuringFirstDeposit(f, 10, 0) }},
-		"replica ignores the seen epoch":   {PromiseMonotonicReads, func(f *fixture) { f.addCall(f.getRoot(0), methodGetRoot, "latest", protocol.Uint64(1)) }},
+		"reads go backward during a write": {PromiseLinearizability, func(f *fixture) {
+			addReadsDuringFirstDeposit(f, 10, 0)
+		}},
+		"replica ignores the seen epoch": {PromiseMonotonicReads, func(f *fixture) {
+			f.addCall(f.getRoot(0), methodGetRoot, "latest", protocol.Uint64(1))
+		}},
 		"client reads backward": {PromiseMonotonicReads, func(f *fixture) {
 			f.addDelivery(nil, 1)
 			f.addDelivery(nil, 0)
@@ -108,7 +136,9 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.Header.ProofTime = 100 * time.Millisecond
 			f.addPeriod(PeriodFault, 0, f.now)
 		}},
-		"honest proposal is late": {PromiseHonestProposal, func(f *fixture) { f.Header.ProofTime = callDuration }},
+		"honest proposal is late": {PromiseHonestProposal, func(f *fixture) {
+			f.Header.ProofTime = callDuration
+		}},
 		"parameters are wrong": {PromiseRules, func(f *fixture) {
 			rules := f.Header.Genesis.GetInitialRules()
 			rules.Parameters.Vanguards = nil
@@ -116,9 +146,11 @@ func TestCheckReportsEachViolation(t *testing.T) {
 		}},
 		"rollup node loses a withdrawal": {PromiseRollupDurability, func(f *fixture) { f.addInclusion(0) }},
 		"rollup nodes differ":            {PromiseRollupDurability, func(f *fixture) { f.addInclusion(2) }},
-		"rollup minority acknowledges":   {PromiseRollupDurability, func(f *fixture) { f.addPeriod(PeriodIsolated, 0, 1) }},
-		"withdrawal is paid twice":       {PromiseReleasedOnce, func(f *fixture) { f.addBalance(14, false) }},
-		"bridge forgets a payment":       {PromiseReleasedOnce, func(f *fixture) { f.addBalance(0, true) }},
+		"rollup minority acknowledges": {PromiseRollupDurability, func(f *fixture) {
+			f.addPeriod(PeriodIsolated, 0, 1)
+		}},
+		"withdrawal is paid twice": {PromiseReleasedOnce, func(f *fixture) { f.addBalance(14, false) }},
+		"bridge forgets a payment": {PromiseReleasedOnce, func(f *fixture) { f.addBalance(0, true) }},
 		"two claims succeed": {PromiseReleasedOnce, func(f *fixture) {
 			f.addRecord(Record{BridgeClaim: &BridgeClaim{Target: testWithdrawal.Target, ReleaseNumber: 1}})
 		}},
@@ -140,10 +172,18 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.addCall(protocol.Status{AppliedIndex: 7, StateHash: hashName("a")}, "arbiter_getStatus")
 			f.addCall(protocol.Status{AppliedIndex: 7, StateHash: hashName("b")}, "arbiter_getStatus")
 		}},
-		"majority resumes late":      {PromiseResumption, func(f *fixture) { addOutageAndSilence(f, ResumeLimit+1) }},
-		"process exits":              {PromiseRecovery, func(f *fixture) { f.Records = append(f.Records, Record{Failure: "replica exited"}) }},
-		"submissions are not listed": {PromiseCompleteHistory, func(f *fixture) { f.findCall("arbiter_getSubmissions").Result = nil }},
-		"final summary is not read":  {PromiseCompleteHistory, func(f *fixture) { f.findCall("arbiter_getSummary").Result = nil }},
+		"majority resumes late": {PromiseResumption, func(f *fixture) {
+			addOutageAndSilence(f, ResumeLimit+1)
+		}},
+		"process exits": {PromiseRecovery, func(f *fixture) {
+			f.Records = append(f.Records, Record{Failure: "replica exited"})
+		}},
+		"submissions are not listed": {PromiseCompleteHistory, func(f *fixture) {
+			f.findCall("arbiter_getSubmissions").Result = nil
+		}},
+		"final summary is not read": {PromiseCompleteHistory, func(f *fixture) {
+			f.findCall("arbiter_getSummary").Result = nil
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -155,12 +195,16 @@ func TestCheckReportsEachViolation(t *testing.T) {
 
 func TestCheckAcceptsCorrectHistories(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
-		"unchanged":                       func(*fixture) {},
-		"retry":                           func(f *fixture) { f.addCall(f.results[0], methodSubmit).Params = f.findCall(methodSubmit).Params },
+		"unchanged": func(*fixture) {},
+		"retry": func(f *fixture) {
+			f.addCall(f.results[0], methodSubmit).Params = f.findCall(methodSubmit).Params
+		},
 		"reads go forward during a write": func(f *fixture) { addReadsDuringFirstDeposit(f, 0, 10) },
-		"local read is stale":             func(f *fixture) { f.addCall(f.getRoot(0), methodGetRoot, "latest", protocol.Uint64(0)) },
-		"majority resumes at the limit":   func(f *fixture) { addOutageAndSilence(f, ResumeLimit) },
-		"response is lost":                func(f *fixture) { f.findCall(methodSubmit).Result = nil },
+		"local read is stale": func(f *fixture) {
+			f.addCall(f.getRoot(0), methodGetRoot, "latest", protocol.Uint64(0))
+		},
+		"majority resumes at the limit": func(f *fixture) { addOutageAndSilence(f, ResumeLimit) },
+		"response is lost":              func(f *fixture) { f.findCall(methodSubmit).Result = nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -172,7 +216,10 @@ func TestCheckAcceptsCorrectHistories(t *testing.T) {
 
 func addReadsDuringFirstDeposit(f *fixture, totals ...uint64) {
 	for index, total := range totals {
-		call := f.addCall(protocol.Ledger{Deposited: protocol.NewAmount(total), Held: protocol.NewAmount(total)}, "arbiter_getLedger")
+		call := f.addCall(
+			protocol.Ledger{Deposited: protocol.NewAmount(total), Held: protocol.NewAmount(total)},
+			"arbiter_getLedger",
+		)
 		call.Start, call.End = time.Duration(2*index+1), time.Duration(2*index+2)
 	}
 }

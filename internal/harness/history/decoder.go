@@ -38,7 +38,13 @@ type message struct {
 }
 
 func newDecoder(recorder *Recorder, replica, client string) *decoder {
-	return &decoder{recorder: recorder, replica: replica, client: client, pending: map[string]*Call{}, subscriptions: map[string]*Call{}}
+	return &decoder{
+		recorder:      recorder,
+		replica:       replica,
+		client:        client,
+		pending:       map[string]*Call{},
+		subscriptions: map[string]*Call{},
+	}
 }
 
 // decodeMessages decodes a binary submission, one JSON message or a batch.
@@ -62,7 +68,12 @@ func (d *decoder) decodeRequest(messageType int, data []byte) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, request := range decodeMessages(messageType, data) {
-		d.pending[string(request.ID)] = &Call{Replica: d.replica, Start: d.recorder.Now(), Method: request.Method, Params: request.Params}
+		d.pending[string(request.ID)] = &Call{
+			Replica: d.replica,
+			Start:   d.recorder.Now(),
+			Method:  request.Method,
+			Params:  request.Params,
+		}
 	}
 }
 
@@ -115,7 +126,13 @@ func (d *decoder) recordDeliveries(subscribe *Call, payload json.RawMessage) err
 		return err
 	}
 	for _, item := range update.Items {
-		session := fmt.Sprintf("subscription %s of %s to %s at %s", subscribe.Result, d.client, d.replica, subscribe.Start)
+		session := fmt.Sprintf(
+			"subscription %s of %s to %s at %s",
+			subscribe.Result,
+			d.client,
+			d.replica,
+			subscribe.Start,
+		)
 		delivery := &Delivery{Session: session, Time: d.recorder.Now(), Cursor: cursor}
 		target := any(&delivery.Event)
 		if topic == protocol.TopicRoots {
@@ -132,7 +149,8 @@ func (d *decoder) recordDeliveries(subscribe *Call, payload json.RawMessage) err
 // recordUnanswered records the pending calls once the connection has closed.
 func (d *decoder) recordUnanswered() {
 	for _, call := range d.pending {
-		call.End, call.Error = d.recorder.Now(), "the connection closed before a response"
+		call.End = d.recorder.Now()
+		call.Error = "the connection closed before a response"
 		d.recorder.Add(Record{Call: call})
 	}
 }

@@ -58,7 +58,8 @@ func (c *checker) checkDelays() {
 		// A revocation as compromised orphans the claim, which the agents must then propose again.
 		opening := seal
 		for _, revocation := range revocations {
-			if seal.Sequence < revocation.Sequence && revocation.Sequence <= c.model.resolved[seal.Epoch].resolvedSequence {
+			if seal.Sequence < revocation.Sequence &&
+				revocation.Sequence <= c.model.resolved[seal.Epoch].resolvedSequence {
 				opening = revocation
 			}
 		}

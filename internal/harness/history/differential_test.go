@@ -200,7 +200,11 @@ func TestUndoneProofFromRevokedExecutorIsRejected(t *testing.T) {
 	r := newDifferentialRun(t, 0, map[string]int{})
 	wrong := protocol.Propose{Parent: r.model.domain.GenesisHash, Checkpoints: []protocol.Hash{{1}, {2}}}
 	proposeWrongClaim := func(attacker protocol.Address) {
-		deposit := &protocol.Deposit{DepositID: hashName(attacker.Hex()), Account: attacker, Amount: protocol.NewAmount(10)}
+		deposit := &protocol.Deposit{
+			DepositID: hashName(attacker.Hex()),
+			Account:   attacker,
+			Amount:    protocol.NewAmount(10),
+		}
 		require.Empty(t, r.submit(protocol.Submission{Sender: operator, Deposit: deposit}, nil))
 		require.Empty(t, r.submit(protocol.Submission{Sender: attacker, Propose: &wrong}, nil))
 	}

@@ -28,7 +28,8 @@ func (h *History) Write(output io.Writer) error {
 
 // Read decodes the output of Write.
 func Read(input io.Reader) (*History, error) {
-	decoder, history := json.NewDecoder(input), new(History)
+	decoder := json.NewDecoder(input)
+	history := new(History)
 	if err := decoder.Decode(&history.Header); err != nil {
 		return nil, fmt.Errorf("read the history header: %w", err)
 	}

@@ -53,7 +53,9 @@ func FuzzReadAndCheck(f *testing.F) {
 	f.Add(`{"call":{"method":"arbiter_getSubmissions","end":9000000000,"result":{"items":[{"sequence":"0x1"}]}}}`)
 	f.Add(`{"delivery":{"event":{"number":"0x1","kind":"resolved","epoch":"0x9"}}}`)
 	f.Fuzz(func(t *testing.T, records string) {
-		if history, err := Read(bytes.NewReader(append(encodeHistory(t, newFixture(t).History), records...))); err == nil {
+		if history, err := Read(
+			bytes.NewReader(append(encodeHistory(t, newFixture(t).History), records...)),
+		); err == nil {
 			_, err = Check(history)
 			require.NoError(t, err)
 		}

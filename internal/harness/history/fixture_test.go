@@ -33,27 +33,60 @@ func newFixture(t *testing.T) *fixture {
 	honest := protocol.GenerateSigner()
 	addresses := []protocol.Address{honest.Address()}
 	domain, err := protocol.NewDomain(protocol.Genesis{
-		ChainID: 1, BlocksPerEpoch: 1, BlocksPerSegment: 1, WindowMs: testWindowMs, Bond: protocol.NewAmount(10), ProverSharePercent: 50,
-		Sequencer: honest.Address(), Custodian: honest.Address(), Treasury: deriveAddress("treasury"), Executors: addresses,
-		RuleVersion: protocol.RuleVersion2, Vanguards: addresses, Bridges: addresses,
+		ChainID:            1,
+		BlocksPerEpoch:     1,
+		BlocksPerSegment:   1,
+		WindowMs:           testWindowMs,
+		Bond:               protocol.NewAmount(10),
+		ProverSharePercent: 50,
+		Sequencer:          honest.Address(),
+		Custodian:          honest.Address(),
+		Treasury:           deriveAddress("treasury"),
+		Executors:          addresses,
+		RuleVersion:        protocol.RuleVersion2,
+		Vanguards:          addresses,
+		Bridges:            addresses,
 	})
 	require.NoError(t, err)
-	header := Header{Version: Version, Genesis: domain.Genesis, Signers: addresses, HonestAccounts: addresses, ProofTime: time.Second}
-	f := &fixture{History: &History{Header: header}, t: t, model: newModel(domain), honest: honest, attacker: protocol.GenerateSigner()}
+	header := Header{
+		Version:        Version,
+		Genesis:        domain.Genesis,
+		Signers:        addresses,
+		HonestAccounts: addresses,
+		ProofTime:      time.Second,
+	}
+	f := &fixture{
+		History:  &History{Header: header},
+		t:        t,
+		model:    newModel(domain),
+		honest:   honest,
+		attacker: protocol.GenerateSigner(),
+	}
 
 	correct, wrong := []protocol.Hash{hashName("correct")}, []protocol.Hash{hashName("wrong")}
 	f.submitDeposit(honest)
 	f.submitDeposit(f.attacker)
 	f.submit(honest, protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
 	f.submit(honest, protocol.Submission{Propose: &protocol.Propose{Parent: domain.GenesisHash, Checkpoints: correct}})
-	target := f.submit(f.attacker, protocol.Submission{Propose: &protocol.Propose{Parent: domain.GenesisHash, Checkpoints: wrong}})
+	target := f.submit(
+		f.attacker,
+		protocol.Submission{Propose: &protocol.Propose{Parent: domain.GenesisHash, Checkpoints: wrong}},
+	)
 	receipt := protocol.Receipt{Epoch: 1, PostRoot: correct[0], Beneficiary: honest.Address()}
 	receipt.Signature = honest.SignDigest(domain.HashReceipt(&receipt))
-	f.submit(honest, protocol.Submission{ProveFault: &protocol.ProveFault{Receipt: receipt, Targets: []protocol.Hash{target.ClaimID}}})
+	f.submit(
+		honest,
+		protocol.Submission{
+			ProveFault: &protocol.ProveFault{Receipt: receipt, Targets: []protocol.Hash{target.ClaimID}},
+		},
+	)
 	for ; f.model.getResolvedEpoch() == 0; f.now += 10 * callDuration {
 		f.submitDeposit(honest)
 	}
-	f.submit(honest, protocol.Submission{Withdraw: &protocol.Withdraw{Version: f.model.getAccount(honest.Address()).version}})
+	f.submit(
+		honest,
+		protocol.Submission{Withdraw: &protocol.Withdraw{Version: f.model.getAccount(honest.Address()).version}},
+	)
 	f.addPeriod(PeriodLoad, 0, f.now)
 	f.Records = append(f.Records, Record{Reference: &Reference{Epoch: 1, Checkpoints: correct}})
 	f.addReleasedWithdrawal()
@@ -95,7 +128,10 @@ func (f *fixture) insertSubmission(submission protocol.Submission) {
 }
 
 func (f *fixture) addPeriod(kind PeriodKind, start, end time.Duration) {
-	f.Records = append(f.Records, Record{Period: &Period{Kind: kind, Targets: []string{"replica"}, Start: start, End: end}})
+	f.Records = append(
+		f.Records,
+		Record{Period: &Period{Kind: kind, Targets: []string{"replica"}, Start: start, End: end}},
+	)
 }
 
 func (f *fixture) addDelivery(cursor *protocol.Uint64, epoch protocol.Uint64) {
@@ -127,13 +163,19 @@ func (f *fixture) submit(signer *protocol.Signer, submission protocol.Submission
 }
 
 func (f *fixture) submitDeposit(recipient *protocol.Signer) {
-	deposit := protocol.Deposit{DepositID: hashName(f.now.String()), Account: recipient.Address(), Amount: f.model.domain.Bond}
+	deposit := protocol.Deposit{
+		DepositID: hashName(f.now.String()),
+		Account:   recipient.Address(),
+		Amount:    f.model.domain.Bond,
+	}
 	f.submit(f.honest, protocol.Submission{Deposit: &deposit})
 }
 
 func (f *fixture) getRoot(epoch protocol.Uint64) protocol.Root {
 	resolved := f.model.resolved[epoch]
-	return f.certifyRoot(protocol.Root{Epoch: epoch, Root: resolved.getRoot(), ClaimID: resolved.id, L2BlockNumber: epoch})
+	return f.certifyRoot(
+		protocol.Root{Epoch: epoch, Root: resolved.getRoot(), ClaimID: resolved.id, L2BlockNumber: epoch},
+	)
 }
 
 func (f *fixture) certifyRoot(root protocol.Root) protocol.Root {
@@ -153,12 +195,37 @@ func addPage[T any](f *fixture, method string, items []T, getNumber func(*T) *pr
 func (f *fixture) addFinalReads() {
 	f.addCall(f.getRoot(0), methodGetRoot, protocol.Uint64(0))
 	f.addCall(f.getRoot(1), methodGetRoot, "latest")
-	addPage(f, "arbiter_getSubmissions", f.results, func(item *protocol.Result) *protocol.Uint64 { return &item.Sequence })
-	addPage(f, "arbiter_getDeposits", f.model.deposits, func(item *protocol.DepositRecord) *protocol.Uint64 { return &item.Number })
-	addPage(f, "arbiter_getPayouts", f.model.payouts, func(item *protocol.Payout) *protocol.Uint64 { return &item.Number })
-	addPage(f, "arbiter_getEliminations", f.model.eliminations, func(item *protocol.Elimination) *protocol.Uint64 { return &item.Number })
+	addPage(
+		f,
+		"arbiter_getSubmissions",
+		f.results,
+		func(item *protocol.Result) *protocol.Uint64 { return &item.Sequence },
+	)
+	addPage(
+		f,
+		"arbiter_getDeposits",
+		f.model.deposits,
+		func(item *protocol.DepositRecord) *protocol.Uint64 { return &item.Number },
+	)
+	addPage(
+		f,
+		"arbiter_getPayouts",
+		f.model.payouts,
+		func(item *protocol.Payout) *protocol.Uint64 { return &item.Number },
+	)
+	addPage(
+		f,
+		"arbiter_getEliminations",
+		f.model.eliminations,
+		func(item *protocol.Elimination) *protocol.Uint64 { return &item.Number },
+	)
 
-	addPage(f, "arbiter_getReleases", f.model.releases, func(item *protocol.ReleaseRecord) *protocol.Uint64 { return &item.Number })
+	addPage(
+		f,
+		"arbiter_getReleases",
+		f.model.releases,
+		func(item *protocol.ReleaseRecord) *protocol.Uint64 { return &item.Number },
+	)
 
 	events := slices.Clone(f.model.events)
 	var payoutNumber protocol.Uint64

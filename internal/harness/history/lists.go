@@ -80,13 +80,26 @@ func (l observedList[T]) listValues() []T {
 func (l observedList[T]) checkNumbers(c *checker, first, last protocol.Uint64) bool {
 	for number := first; number <= last; number++ {
 		if _, ok := l.items[number]; !ok {
-			c.reportViolation(PromiseCompleteHistory, "no client read %s %d of a list that ends at %d", l.itemName, number, last)
+			c.reportViolation(
+				PromiseCompleteHistory,
+				"no client read %s %d of a list that ends at %d",
+				l.itemName,
+				number,
+				last,
+			)
 			return false
 		}
 	}
 	for number, item := range l.items {
 		if number < first || number > last {
-			c.reportViolation(PromiseCompleteHistory, "%s %d was seen at %s, but the last summary ends at %d", l.itemName, number, item.firstSeen, last)
+			c.reportViolation(
+				PromiseCompleteHistory,
+				"%s %d was seen at %s, but the last summary ends at %d",
+				l.itemName,
+				number,
+				item.firstSeen,
+				last,
+			)
 			return false
 		}
 	}
@@ -96,12 +109,20 @@ func (l observedList[T]) checkNumbers(c *checker, first, last protocol.Uint64) b
 func (c *checker) checkCompleteness() bool {
 	last := c.lastSummary
 	if len(c.acknowledged) == 0 || last.ResolvedEpoch == 0 || len(c.periods[PeriodLoad]) == 0 {
-		c.reportViolation(PromiseCompleteHistory, "expected a load period, an acknowledged write, and a summary with a resolved epoch")
+		c.reportViolation(
+			PromiseCompleteHistory,
+			"expected a load period, an acknowledged write, and a summary with a resolved epoch",
+		)
 		return false
 	}
 	// Acknowledgements alone can fill c.results, but do not show that the cluster kept the submissions.
 	if pagedCount := protocol.Uint64(len(c.results.paged)); pagedCount < last.SubmissionCount {
-		c.reportViolation(PromiseCompleteHistory, "pages of the list of submissions held %d items, expected %d", pagedCount, last.SubmissionCount)
+		c.reportViolation(
+			PromiseCompleteHistory,
+			"pages of the list of submissions held %d items, expected %d",
+			pagedCount,
+			last.SubmissionCount,
+		)
 	}
 	return !slices.Contains([]bool{
 		c.roots.checkNumbers(c, 0, last.ResolvedEpoch),

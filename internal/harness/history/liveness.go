@@ -18,15 +18,24 @@ const (
 func (c *checker) checkResumption() {
 	degraded := c.periods[PeriodDegraded]
 	slices.SortFunc(degraded, func(a, b Period) int { return cmp.Compare(a.Start, b.Start) })
+	// The stalls of writes that were in flight together overlap, and are reported once.
+	var reportedUntil time.Duration
 	for _, stall := range c.listStalls() {
 		for _, part := range subtractPeriods(stall, degraded) {
 			duration := measureOverlap(c.periods[PeriodLoad], part.Start, part.End)
 			if duration.Milliseconds() > c.report.MaxResumeMs {
-				c.report.MaxResumeMs, c.report.MaxResumeStartMs = duration.Milliseconds(), part.Start.Milliseconds()
+				c.report.MaxResumeMs = duration.Milliseconds()
+				c.report.MaxResumeStartMs = part.Start.Milliseconds()
 			}
-			if duration > ResumeLimit {
-				c.reportViolation(PromiseResumption, "an intact majority acknowledged no new submission for %s from %s, limit %s",
-					duration, part.Start, ResumeLimit)
+			if duration > ResumeLimit && part.Start >= reportedUntil {
+				reportedUntil = part.End
+				c.reportViolation(
+					PromiseResumption,
+					"an intact majority acknowledged no new submission for %s from %s, limit %s",
+					duration,
+					part.Start,
+					ResumeLimit,
+				)
 			}
 		}
 	}

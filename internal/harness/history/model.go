@@ -85,17 +85,22 @@ func newModel(domain *protocol.Domain) *model {
 		children: claimSet{}, markedChildren: claimSet{},
 	}
 	return &model{
-		domain:          domain,
-		results:         map[protocol.Hash]protocol.Result{},
-		undoneProofs:    map[protocol.Uint64]bool{},
-		accounts:        map[protocol.Address]*account{},
-		claims:          map[protocol.Hash]*claim{genesis.id: genesis},
-		pending:         claimSet{},
-		resolved:        []*claim{genesis},
-		depositIDs:      map[protocol.Hash]bool{},
-		governanceState: governanceState{ruleVersion: max(1, domain.RuleVersion), parameters: domain.GetInitialParameters()},
-		bridge:          protocol.BridgeState{Open: domain.RuleVersion >= protocol.RuleVersion2 && domain.AnchorBlock == 0},
-		releasedHashes:  map[protocol.Hash]bool{},
+		domain:       domain,
+		results:      map[protocol.Hash]protocol.Result{},
+		undoneProofs: map[protocol.Uint64]bool{},
+		accounts:     map[protocol.Address]*account{},
+		claims:       map[protocol.Hash]*claim{genesis.id: genesis},
+		pending:      claimSet{},
+		resolved:     []*claim{genesis},
+		depositIDs:   map[protocol.Hash]bool{},
+		governanceState: governanceState{
+			ruleVersion: max(1, domain.RuleVersion),
+			parameters:  domain.GetInitialParameters(),
+		},
+		bridge: protocol.BridgeState{
+			Open: domain.RuleVersion >= protocol.RuleVersion2 && domain.AnchorBlock == 0,
+		},
+		releasedHashes: map[protocol.Hash]bool{},
 	}
 }
 

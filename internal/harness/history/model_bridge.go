@@ -41,7 +41,11 @@ func (m *model) applyBridgeControl(s protocol.Identified, result *protocol.Resul
 	case control.Action == protocol.BridgeOpen:
 		m.bridge.Open = true
 	case control.Action == protocol.BridgeResume:
-		m.bridge = protocol.BridgeState{Version: m.bridge.Version, Open: m.bridge.Open, DeniedEpoch: m.bridge.DeniedEpoch}
+		m.bridge = protocol.BridgeState{
+			Version:     m.bridge.Version,
+			Open:        m.bridge.Open,
+			DeniedEpoch: m.bridge.DeniedEpoch,
+		}
 	case control.Action == protocol.BridgePause && !m.bridge.Paused:
 		m.bridge.Paused = true
 		m.bridge.PausedBy = s.Sender

@@ -153,9 +153,14 @@ func (m *model) eliminateAccount(address protocol.Address, receipt protocol.Rece
 		Account: address, Epoch: receipt.Epoch, Forfeited: forfeited, Beneficiary: receipt.Beneficiary,
 		TimeMs: m.nowMs, Sequence: m.sequence,
 	})
-	m.addEvent(protocol.Event{Kind: protocol.EventEliminated, Account: address, Amount: forfeited, Epoch: receipt.Epoch})
+	m.addEvent(
+		protocol.Event{Kind: protocol.EventEliminated, Account: address, Amount: forfeited, Epoch: receipt.Epoch},
+	)
 	for backed := range state.proposals {
-		backed.backers = slices.DeleteFunc(backed.backers, func(backer protocol.Address) bool { return backer == address })
+		backed.backers = slices.DeleteFunc(
+			backed.backers,
+			func(backer protocol.Address) bool { return backer == address },
+		)
 		backed.eliminatedBackers = append(backed.eliminatedBackers, address)
 		m.releaseProposal(address, backed)
 		if len(backed.backers) == 0 && !backed.proven {

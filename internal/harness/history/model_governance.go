@@ -65,7 +65,9 @@ func (m *model) checkGovernance(s protocol.Identified) protocol.Reason {
 }
 
 func (m *model) addConfigEvent() {
-	m.addEvent(protocol.Event{Kind: protocol.EventConfigChanged, RuleVersion: m.ruleVersion, FromSequence: m.sequence + 1})
+	m.addEvent(
+		protocol.Event{Kind: protocol.EventConfigChanged, RuleVersion: m.ruleVersion, FromSequence: m.sequence + 1},
+	)
 }
 
 func (m *model) applyGovernance(action *protocol.Governance) (effectiveMs protocol.Uint64) {

@@ -129,7 +129,8 @@ func (m *model) exceedsProposalLimit(sender *account, parent *claim) bool {
 	for proposal := range sender.proposals {
 		epochs[proposal.epoch] = true
 	}
-	return epochs[parent.epoch+1] && protocol.Uint64(len(sender.proposals)-len(epochs)) >= m.parameters.MaxExtraProposals
+	return epochs[parent.epoch+1] &&
+		protocol.Uint64(len(sender.proposals)-len(epochs)) >= m.parameters.MaxExtraProposals
 }
 
 func (m *model) checkValidity(proof *protocol.ProveValidity) protocol.Reason {
@@ -143,7 +144,8 @@ func (m *model) checkValidity(proof *protocol.ProveValidity) protocol.Reason {
 	for index, receipt := range proof.Receipts {
 		segment := protocol.Uint64(index)
 		if receipt.Epoch != target.epoch || receipt.Segment != segment || receipt.PreRoot != target.getPreRoot(segment) ||
-			receipt.PostRoot != target.checkpoints[segment] || receipt.Beneficiary != proof.Receipts[0].Beneficiary {
+			receipt.PostRoot != target.checkpoints[segment] ||
+			receipt.Beneficiary != proof.Receipts[0].Beneficiary {
 			return protocol.ReasonInvalidReceipt
 		}
 	}

@@ -40,8 +40,13 @@ func deriveAddress(name string) protocol.Address { return common.BytesToAddress(
 func buildVectorSubmission(m *model, step vectorStep, claimIDs map[string]protocol.Hash) *protocol.Submission {
 	submission := &protocol.Submission{Sender: deriveAddress(step.Address)}
 	receipt := protocol.Receipt{
-		Epoch: protocol.Uint64(step.Epoch), Segment: protocol.Uint64(step.Segment),
-		PreRoot: hashName(step.PreRoot), PostRoot: hashName(step.PostRoot), Beneficiary: deriveAddress(step.Beneficiary),
+		Epoch:   protocol.Uint64(step.Epoch),
+		Segment: protocol.Uint64(step.Segment),
+		PreRoot: hashName(
+			step.PreRoot,
+		),
+		PostRoot:    hashName(step.PostRoot),
+		Beneficiary: deriveAddress(step.Beneficiary),
 	}
 	m.parameters.Sequencer = submission.Sender
 	m.parameters.Custodian = submission.Sender
@@ -49,7 +54,11 @@ func buildVectorSubmission(m *model, step vectorStep, claimIDs map[string]protoc
 	case protocol.KindSeal:
 		submission.Seal = &protocol.Seal{Epoch: protocol.Uint64(len(m.seals) + 1)}
 	case protocol.KindDeposit:
-		submission.Deposit = &protocol.Deposit{DepositID: hashName(m.sequence.String()), Account: submission.Sender, Amount: protocol.NewAmount(step.Amount)}
+		submission.Deposit = &protocol.Deposit{
+			DepositID: hashName(m.sequence.String()),
+			Account:   submission.Sender,
+			Amount:    protocol.NewAmount(step.Amount),
+		}
 	case protocol.KindPropose:
 		submission.Propose = &protocol.Propose{Parent: claimIDs[step.Parent]}
 		for _, name := range step.Checkpoints {
@@ -65,7 +74,9 @@ func buildVectorSubmission(m *model, step vectorStep, claimIDs map[string]protoc
 		submission.ProveValidity = &protocol.ProveValidity{ClaimID: claimIDs[step.Claim]}
 		for receipt.Segment = range protocol.Uint64(m.domain.SegmentCount()) {
 			if target := m.claims[claimIDs[step.Claim]]; target != nil {
-				receipt.Epoch, receipt.PreRoot, receipt.PostRoot = target.epoch, target.getPreRoot(receipt.Segment), target.checkpoints[receipt.Segment]
+				receipt.Epoch, receipt.PreRoot, receipt.PostRoot = target.epoch, target.getPreRoot(
+					receipt.Segment,
+				), target.checkpoints[receipt.Segment]
 			}
 			submission.ProveValidity.Receipts = append(submission.ProveValidity.Receipts, receipt)
 		}
@@ -107,9 +118,16 @@ func TestModelPassesProtocolVectors(t *testing.T) {
 		var v vector
 		require.NoError(t, decoder.Decode(&v))
 		m := newModel(&protocol.Domain{GenesisHash: hashName("genesis"), Genesis: protocol.Genesis{
-			GenesisRoot: hashName(v.Config.GenesisRoot), BlocksPerEpoch: protocol.Uint64(v.Config.SegmentCount), BlocksPerSegment: 1,
-			WindowMs: protocol.Uint64(v.Config.Window), Bond: protocol.NewAmount(v.Config.Bond), ProverSharePercent: 50,
-			MaxExtraProposals: protocol.Uint64(v.Config.MaxExtraProposals), Treasury: deriveAddress("treasury"),
+			GenesisRoot: hashName(
+				v.Config.GenesisRoot,
+			),
+			BlocksPerEpoch:     protocol.Uint64(v.Config.SegmentCount),
+			BlocksPerSegment:   1,
+			WindowMs:           protocol.Uint64(v.Config.Window),
+			Bond:               protocol.NewAmount(v.Config.Bond),
+			ProverSharePercent: 50,
+			MaxExtraProposals:  protocol.Uint64(v.Config.MaxExtraProposals),
+			Treasury:           deriveAddress("treasury"),
 		}})
 		claimIDs := map[string]protocol.Hash{"genesis": hashName("genesis")}
 		for _, step := range v.Steps {
@@ -119,14 +137,28 @@ func TestModelPassesProtocolVectors(t *testing.T) {
 		require.Len(t, m.resolved[1:], len(v.Expected.Resolved))
 		require.Len(t, m.eliminations, len(v.Expected.Eliminated))
 		for name, held := range v.Expected.Held {
-			require.Equal(t, protocol.NewAmount(held), m.getAccount(deriveAddress(name)).balance, "seed %d, account %s", v.Seed, name)
+			require.Equal(
+				t,
+				protocol.NewAmount(held),
+				m.getAccount(deriveAddress(name)).balance,
+				"seed %d, account %s",
+				v.Seed,
+				name,
+			)
 		}
 		paid := map[protocol.Address]protocol.Amount{}
 		for _, payout := range m.payouts {
 			paid[payout.Recipient], _ = paid[payout.Recipient].Add(payout.Amount)
 		}
 		for name, expected := range v.Expected.Paid {
-			require.Equal(t, protocol.NewAmount(expected), paid[deriveAddress(name)], "seed %d, account %s", v.Seed, name)
+			require.Equal(
+				t,
+				protocol.NewAmount(expected),
+				paid[deriveAddress(name)],
+				"seed %d, account %s",
+				v.Seed,
+				name,
+			)
 		}
 	}
 	require.Equal(t, 60, vectorCount)

@@ -49,7 +49,11 @@ func (m *model) resolveNext(timeMs protocol.Uint64) bool {
 	m.closeClaim(next, protocol.StatusResolved)
 	m.resolved = append(m.resolved, next)
 	m.addEvent(protocol.Event{
-		Kind: protocol.EventResolved, Epoch: next.epoch, ClaimID: next.id, Root: next.getRoot(), DeadlineMs: next.deadlineMs,
+		Kind:       protocol.EventResolved,
+		Epoch:      next.epoch,
+		ClaimID:    next.id,
+		Root:       next.getRoot(),
+		DeadlineMs: next.deadlineMs,
 	})
 	return true
 }

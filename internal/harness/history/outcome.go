@@ -19,12 +19,19 @@ func (c *checker) checkRoots() {
 	var expected []protocol.Root
 	for _, resolved := range c.model.resolved {
 		expected = append(expected, protocol.Root{
-			Epoch: resolved.epoch, Root: resolved.getRoot(), ClaimID: resolved.id, L2BlockNumber: c.domain.EpochEndBlock(resolved.epoch),
+			Epoch:         resolved.epoch,
+			Root:          resolved.getRoot(),
+			ClaimID:       resolved.id,
+			L2BlockNumber: c.domain.EpochEndBlock(resolved.epoch),
 		})
 		switch correct := c.references[resolved.epoch]; {
 		case resolved.epoch == 0:
 		case correct == nil:
-			c.reportViolation(PromiseCompleteHistory, "the rollup's checkpoints of epoch %d were not read", resolved.epoch)
+			c.reportViolation(
+				PromiseCompleteHistory,
+				"the rollup's checkpoints of epoch %d were not read",
+				resolved.epoch,
+			)
 		case !slices.Equal(resolved.checkpoints, correct):
 			c.reportViolation(PromiseCorrectRoot, "epoch %d resolved with checkpoints %v, but the rollup has %v",
 				resolved.epoch, resolved.checkpoints, correct)
@@ -57,7 +64,8 @@ func (c *checker) checkReleases() {
 	}
 	for _, result := range c.results.listValues() {
 		control := c.writes[result.ID].BridgeControl
-		if control != nil && control.Action == protocol.BridgePause && !slices.Contains(c.domain.Guardians, result.Sender) {
+		if control != nil && control.Action == protocol.BridgePause &&
+			!slices.Contains(c.domain.Guardians, result.Sender) {
 			c.reportViolation(PromiseNoFalsePause, "%s paused the bridge: %s", result.Sender, formatJSON(control))
 		}
 	}

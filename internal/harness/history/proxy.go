@@ -54,7 +54,8 @@ func (p *proxy) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if body, err = copyBody(&response.Body); err != nil {
+	body, err = copyBody(&response.Body)
+	if err != nil {
 		return nil, err
 	}
 	if isRootRequest && response.StatusCode == http.StatusOK {
@@ -76,7 +77,8 @@ func copyBody(body *io.ReadCloser) ([]byte, error) {
 }
 
 func (p *proxy) relayWebSocket(writer http.ResponseWriter, request *http.Request) {
-	server, _, err := new(websocket.Dialer).DialContext(request.Context(), "ws://"+p.address, nil) //nolint:bodyclose // Dial has read the body.
+	//nolint:bodyclose // Dial has read the body.
+	server, _, err := new(websocket.Dialer).DialContext(request.Context(), "ws://"+p.address, nil)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadGateway)
 		return

@@ -15,11 +15,23 @@ import (
 
 func TestProxyRecordsEachCallOfABatch(t *testing.T) {
 	const responses = `[{"id":2,"error":{"message":"no leader","data":{"reason":"no_quorum"}}},{"id":"a","result":null}]`
-	replica := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, responses) }))
+	replica := httptest.NewServer(
+		http.HandlerFunc(
+			func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, responses) },
+		),
+	)
 	defer replica.Close()
 	recorder, response := NewRecorder(), httptest.NewRecorder()
-	requests := strings.NewReader(`[{"id":"a","method":"answered"},{"id":2,"method":"refused"},{"id":3,"method":"unanswered"}]`)
-	recorder.NewProxy("replica", replica.Listener.Addr().String()).ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", requests))
+	requests := strings.NewReader(
+		`[{"id":"a","method":"answered"},{"id":2,"method":"refused"},{"id":3,"method":"unanswered"}]`,
+	)
+	recorder.NewProxy(
+		"replica",
+		replica.Listener.Addr().String(),
+	).ServeHTTP(
+		response,
+		httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", requests),
+	)
 
 	require.JSONEq(t, responses, response.Body.String())
 	var outcomes []string
@@ -55,7 +67,11 @@ func TestDecoderRecordsEachStreamedItem(t *testing.T) {
 
 	require.Len(t, d.recorder.records, 4)
 	root, event := d.recorder.records[2].Delivery, d.recorder.records[3].Delivery
-	require.Equal(t, []protocol.Uint64{4, 5, 7, 7}, []protocol.Uint64{*root.Cursor, root.Root.Epoch, *event.Cursor, event.Event.Number})
+	require.Equal(
+		t,
+		[]protocol.Uint64{4, 5, 7, 7},
+		[]protocol.Uint64{*root.Cursor, root.Root.Epoch, *event.Cursor, event.Event.Number},
+	)
 	require.NotEqual(t, root.Session, event.Session)
 }
 
@@ -69,7 +85,10 @@ func TestDecoderReportsANotificationWithoutResultOrError(t *testing.T) {
 }
 
 func FuzzDecoder(f *testing.F) {
-	f.Add([]byte(`{"id":1,"method":"arbiter_subscribe","params":[]}`), []byte(`[{"id":1,"result":1},{"params":{"subscription":1,"result":2}}]`))
+	f.Add(
+		[]byte(`{"id":1,"method":"arbiter_subscribe","params":[]}`),
+		[]byte(`[{"id":1,"result":1},{"params":{"subscription":1,"result":2}}]`),
+	)
 	f.Fuzz(func(t *testing.T, request, response []byte) {
 		d := newDecoder(NewRecorder(), "replica", "client")
 		d.decodeRequest(websocket.BinaryMessage, request)

@@ -16,7 +16,16 @@ const (
 )
 
 func (call *Call) String() string {
-	return fmt.Sprintf("%s%.200s on %s from %s to %s, answered %.600s%s", call.Method, call.Params, call.Replica, call.Start, call.End, call.Result, call.Reason)
+	return fmt.Sprintf(
+		"%s%.200s on %s from %s to %s, answered %.600s%s",
+		call.Method,
+		call.Params,
+		call.Replica,
+		call.Start,
+		call.End,
+		call.Result,
+		call.Reason,
+	)
 }
 
 // decodeParams decodes the positional parameters, and leaves the targets of missing ones unchanged.
@@ -202,7 +211,12 @@ func (c *checker) indexSubmission(call *Call, result *protocol.Result) error {
 
 // indexPage requires consecutive numbers from the cursor. If getModelLength is set, the end of the list is a
 // linearizable read of its length.
-func (l observedList[T]) indexPage(c *checker, call *Call, getNumber func(T) protocol.Uint64, getModelLength func() int) error {
+func (l observedList[T]) indexPage(
+	c *checker,
+	call *Call,
+	getNumber func(T) protocol.Uint64,
+	getModelLength func() int,
+) error {
 	var cursor protocol.Uint64
 	var page protocol.Page[T]
 	if err := call.decodeParams(&cursor); err != nil {

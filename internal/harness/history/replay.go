@@ -21,7 +21,12 @@ func (c *checker) addOperation(call *Call, promise Promise, matchesModel func() 
 }
 
 func (o observation[T]) describeFirstRead() *Call {
-	return &Call{Method: "the first read", Replica: "any replica", End: o.firstSeen, Result: []byte(formatJSON(o.value))}
+	return &Call{
+		Method:  "the first read",
+		Replica: "any replica",
+		End:     o.firstSeen,
+		Result:  []byte(formatJSON(o.value)),
+	}
 }
 
 // replaySubmissions applies the final list of submissions to the model, and returns false if the two disagree.
@@ -31,7 +36,11 @@ func (o observation[T]) describeFirstRead() *Call {
 func (c *checker) replaySubmissions() bool {
 	// Streams and local reads can be late, but must show nothing before it exists.
 	for epoch, root := range c.roots.items {
-		c.addOperation(root.describeFirstRead(), PromiseOneRoot, func() bool { return epoch <= c.model.getResolvedEpoch() })
+		c.addOperation(
+			root.describeFirstRead(),
+			PromiseOneRoot,
+			func() bool { return epoch <= c.model.getResolvedEpoch() },
+		)
 	}
 	for _, rules := range c.rules.items {
 		c.addOperation(rules.describeFirstRead(), PromiseRules, func() bool { return c.model.hasRules(rules.value) })
@@ -47,7 +56,13 @@ func (c *checker) replaySubmissions() bool {
 	}
 	for _, result := range c.results.listValues() {
 		if result.TimeMs < c.model.nowMs {
-			c.reportViolation(PromiseWindow, "arbiter time falls from %d ms to %d ms at sequence %d", c.model.nowMs, result.TimeMs, result.Sequence)
+			c.reportViolation(
+				PromiseWindow,
+				"arbiter time falls from %d ms to %d ms at sequence %d",
+				c.model.nowMs,
+				result.TimeMs,
+				result.Sequence,
+			)
 		}
 		advanceTime(result.TimeMs)
 		if !c.replaySubmission(result) {
@@ -131,8 +146,13 @@ func (c *checker) failOperationsBefore(limit time.Duration) {
 			index++
 			continue
 		}
-		c.reportViolation(failed.promise, "%s matches no state during the call; the last such state has sequence %d and epoch %d",
-			failed.Call, c.model.sequence, c.model.getResolvedEpoch())
+		c.reportViolation(
+			failed.promise,
+			"%s matches no state during the call; the last such state has sequence %d and epoch %d",
+			failed.Call,
+			c.model.sequence,
+			c.model.getResolvedEpoch(),
+		)
 		c.operations = slices.Delete(c.operations, index, index+1)
 		c.linearizeOperations()
 		index = 0

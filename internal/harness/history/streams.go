@@ -21,11 +21,31 @@ func (c *checker) indexDelivery(delivery *Delivery) {
 	c.report.Deliveries++
 	switch {
 	case delivery.Cursor == nil && number < last:
-		c.reportViolation(PromiseMonotonicReads, "%s read epoch %d at %s, after epoch %d", delivery.Session, number, delivery.Time, last)
+		c.reportViolation(
+			PromiseMonotonicReads,
+			"%s read epoch %d at %s, after epoch %d",
+			delivery.Session,
+			number,
+			delivery.Time,
+			last,
+		)
 	case delivery.Cursor != nil && hasLast && number != last+1:
-		c.reportViolation(PromiseStreams, "%s delivered number %d at %s, expected %d", delivery.Session, number, delivery.Time, last+1)
+		c.reportViolation(
+			PromiseStreams,
+			"%s delivered number %d at %s, expected %d",
+			delivery.Session,
+			number,
+			delivery.Time,
+			last+1,
+		)
 	case delivery.Cursor != nil && !hasLast && number != *delivery.Cursor:
-		c.reportViolation(PromiseStreams, "%s started at number %d, expected its cursor %d", delivery.Session, number, *delivery.Cursor)
+		c.reportViolation(
+			PromiseStreams,
+			"%s started at number %d, expected its cursor %d",
+			delivery.Session,
+			number,
+			*delivery.Cursor,
+		)
 	}
 }
 

@@ -24,7 +24,10 @@ type clockSample struct {
 // listClockSamples returns the acknowledged writes and the resolutions, in the order in which they took effect.
 func (c *checker) listClockSamples() (samples []clockSample) {
 	for _, w := range c.acknowledged {
-		samples = append(samples, clockSample{w.result.Sequence, w.result.TimeMs, w.earliestEffect, w.acknowledgement.End})
+		samples = append(
+			samples,
+			clockSample{w.result.Sequence, w.result.TimeMs, w.earliestEffect, w.acknowledgement.End},
+		)
 	}
 	for _, resolved := range c.model.resolved[1:] {
 		if root, ok := c.roots.items[resolved.epoch]; ok {
@@ -51,9 +54,19 @@ func (c *checker) checkWindows() {
 	var largestLag time.Duration
 	for _, sample := range c.listClockSamples() {
 		arbiterTime := time.Duration(sample.timeMs) * time.Millisecond
-		if excess := arbiterTime + largestLag - c.measureClockBudget(sample.latest); earlier != nil && excess > clockResolution {
-			c.reportViolation(PromiseWindow, "arbiter time went from %d ms to %d ms between %s and %s, which is %s more than the outages permit",
-				earlier.timeMs, sample.timeMs, earlier.earliest, sample.latest, excess)
+		if excess := arbiterTime + largestLag - c.measureClockBudget(
+			sample.latest,
+		); earlier != nil &&
+			excess > clockResolution {
+			c.reportViolation(
+				PromiseWindow,
+				"arbiter time went from %d ms to %d ms between %s and %s, which is %s more than the outages permit",
+				earlier.timeMs,
+				sample.timeMs,
+				earlier.earliest,
+				sample.latest,
+				excess,
+			)
 			earlier = nil
 		}
 		if lag := c.measureClockBudget(sample.earliest) - arbiterTime; earlier == nil || lag > largestLag {

@@ -122,7 +122,13 @@ func (c *checker) checkPayment(trace *withdrawalTrace) {
 	for _, read := range trace.balances {
 		hasFinalBalance = hasFinalBalance || read.IsFinal
 		if read.Balance != value && (read.IsFinal || !read.Balance.IsZero()) {
-			c.reportViolation(PromiseReleasedOnce, "the balance is %s, expected %s: %s", read.Balance, value, formatJSON(read))
+			c.reportViolation(
+				PromiseReleasedOnce,
+				"the balance is %s, expected %s: %s",
+				read.Balance,
+				value,
+				formatJSON(read),
+			)
 		}
 	}
 	if hasFinalBalance {

@@ -111,7 +111,11 @@ func (c *checker) indexAcknowledgement(call *Call, w *write) error {
 		return nil
 	}
 	c.results.observeItem(c, result.Sequence, result, call.Replica, call.End)
-	c.addOperation(call, PromiseLinearizability, func() bool { return c.model.results[w.ID].Sequence == result.Sequence })
+	c.addOperation(
+		call,
+		PromiseLinearizability,
+		func() bool { return c.model.results[w.ID].Sequence == result.Sequence },
+	)
 	return nil
 }
 
@@ -120,7 +124,12 @@ func (c *checker) indexAcknowledgement(call *Call, w *write) error {
 func (c *checker) checkDurability() {
 	for _, w := range c.acknowledged {
 		if w.acknowledgement.End < c.lastSummaryStart && w.result.Sequence > c.lastSummary.SubmissionCount {
-			c.reportViolation(PromiseDurability, "%s was lost: the last summary has %d submissions", w.acknowledgement, c.lastSummary.SubmissionCount)
+			c.reportViolation(
+				PromiseDurability,
+				"%s was lost: the last summary has %d submissions",
+				w.acknowledgement,
+				c.lastSummary.SubmissionCount,
+			)
 		}
 	}
 }

@@ -22,23 +22,50 @@ var defects = []defect{
 		{"internal/node/storage/raftlog/append.go", "if _, err := l.active.Write(", "_ = l.active.SyncData(); $0"},
 		ignoreRollbacks,
 	}},
-	{"stale-read", "partition", history.PromiseLinearizability, []substitution{
-		{"internal/node/replica/access.go", "func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {", "$0 return r.CheckReady();"},
-	}},
-	{"double-payout", "kill", history.PromisePayouts, []substitution{
-		// The second reward takes the treasury's share, so the ledger stays balanced.
-		{"internal/tournament/eliminate.go", "m.appendPayout(protocol.PayoutTreasury,", "m.appendPayout(protocol.PayoutReward, a, record.Beneficiary, a.balance); $0"},
-	}},
+	{
+		"stale-read",
+		"partition",
+		history.PromiseLinearizability,
+		[]substitution{
+			{
+				"internal/node/replica/access.go",
+				"func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {",
+				"$0 return r.CheckReady();",
+			},
+		},
+	},
+	{
+		"double-payout",
+		"kill",
+		history.PromisePayouts,
+		[]substitution{
+			// The second reward takes the treasury's share, so the ledger stays balanced.
+			{
+				"internal/tournament/eliminate.go",
+				"m.appendPayout(protocol.PayoutTreasury,",
+				"m.appendPayout(protocol.PayoutReward, a, record.Beneficiary, a.balance); $0",
+			},
+		},
+	},
 	{"window-runs-during-outage", "quorum_loss", history.PromiseWindow, []substitution{
 		{"internal/node/replica/clock.go", "func (c *clock) advance(uptime, committed time.Duration) {",
 			"$0 c.now = time.Duration(time.Now().UnixNano()); c.limit = c.now + maxTimeLead; return;"},
 	}},
-	{"wiped-replica-votes", "wiped_after_acknowledging", history.PromiseDurability, []substitution{
-		// The wiped replica copies any peer, however far behind, and then votes.
-		{"internal/node/replica/recovery.go", "{NeedsCommit: true}", "{MinIndex: 1}"},
-		{"internal/node/replica/recovery.go", "!shared.peers.IsReady(source.ID)", "shared.peers.GetStatus(source.ID) == nil"},
-		ignoreRollbacks,
-	}},
+	{
+		"wiped-replica-votes",
+		"wiped_after_acknowledging",
+		history.PromiseDurability,
+		[]substitution{
+			// The wiped replica copies any peer, however far behind, and then votes.
+			{"internal/node/replica/recovery.go", "{NeedsCommit: true}", "{MinIndex: 1}"},
+			{
+				"internal/node/replica/recovery.go",
+				"!shared.peers.IsReady(source.ID)",
+				"shared.peers.GetStatus(source.ID) == nil",
+			},
+			ignoreRollbacks,
+		},
+	},
 	{"endorsement-ignored", "agents_disconnected", history.PromiseCorrectRoot, []substitution{
 		{"internal/tournament/resolve.go", "return c.fallbackDeadlineMs", "return c.deadlineMs"},
 	}},
@@ -50,9 +77,13 @@ var defects = []defect{
 			$0`},
 	}},
 	{"rollup-acknowledges-early", "sequencer_loss", history.PromiseRollupDurability, []substitution{
-		{"internal/rollup/inputlog/leader.go", "(hasAcknowledged) < next.getMajority()", "(hasAcknowledged) < 1"},
+		{"internal/rollup/inputlog/leader.go", "(hasAcknowledged) < state.getMajority()", "(hasAcknowledged) < 1"},
 		{"internal/rollup/access.go", "waitUntilCurrent(ctx context.Context) error {", "$0 return nil;"},
 	}},
 }
 
-var ignoreRollbacks = substitution{"internal/node/replica/rollback.go", "func findRollback(start, recorded storage.Progress) string {", `$0 return "";`}
+var ignoreRollbacks = substitution{
+	"internal/node/replica/rollback.go",
+	"func findRollback(start, recorded storage.Progress) string {",
+	`$0 return "";`,
+}

@@ -26,7 +26,14 @@ import (
 const maxSeed = 3
 
 func main() {
-	cliutil.Main(&cli.Command{Name: "mutation", Usage: "check that chaos catches each planted defect", ArgsUsage: "[DEFECT...]", Action: checkDefects})
+	cliutil.Main(
+		&cli.Command{
+			Name:      "mutation",
+			Usage:     "check that chaos catches each planted defect",
+			ArgsUsage: "[DEFECT...]",
+			Action:    checkDefects,
+		},
+	)
 }
 
 func checkDefects(ctx context.Context, command *cli.Command) (err error) {
@@ -85,9 +92,19 @@ func (d defect) applySubstitutions() (map[string]string, error) {
 			sources[change.path] = string(content)
 		}
 		if count := strings.Count(sources[change.path], change.old); count != 1 {
-			return nil, fmt.Errorf("%s contains %q %d times, expected once: update internal/harness/chaos/mutation/defects.go", change.path, change.old, count)
+			return nil, fmt.Errorf(
+				"%s contains %q %d times, expected once: update internal/harness/chaos/mutation/defects.go",
+				change.path,
+				change.old,
+				count,
+			)
 		}
-		sources[change.path] = strings.Replace(sources[change.path], change.old, strings.ReplaceAll(change.replacement, "$0", change.old), 1)
+		sources[change.path] = strings.Replace(
+			sources[change.path],
+			change.old,
+			strings.ReplaceAll(change.replacement, "$0", change.old),
+			1,
+		)
 	}
 	return sources, nil
 }
@@ -104,7 +121,17 @@ func (d defect) build(ctx context.Context, directory string) error {
 	if err := errors.Join(err, encodeErr, os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-o", directory, "./cmd/arbiter", "./cmd/arbiter-bench")
+	build := exec.CommandContext(
+		ctx,
+		"go",
+		"build",
+		"-overlay",
+		overlayPath,
+		"-o",
+		directory,
+		"./cmd/arbiter",
+		"./cmd/arbiter-bench",
+	)
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}
@@ -113,8 +140,20 @@ func (d defect) build(ctx context.Context, directory string) error {
 
 func (d defect) runChaos(ctx context.Context, directory string, seed int) ([]history.Violation, error) {
 	var log strings.Builder
-	run := exec.CommandContext(ctx, filepath.Join(directory, "arbiter-bench"), "--json", "--arbiter", filepath.Join(directory, "arbiter"),
-		"chaos", "--seed", strconv.Itoa(seed), "--duration", "8s", "--faults", d.faultKind)
+	run := exec.CommandContext(
+		ctx,
+		filepath.Join(directory, "arbiter-bench"),
+		"--json",
+		"--arbiter",
+		filepath.Join(directory, "arbiter"),
+		"chaos",
+		"--seed",
+		strconv.Itoa(seed),
+		"--duration",
+		"8s",
+		"--faults",
+		d.faultKind,
+	)
 	run.Stderr = &log
 	output, runErr := run.Output()
 	var report history.Report
