@@ -39,7 +39,8 @@ func TestLoneWrongRootLosesWithOnlyTheProver(t *testing.T) {
 	pending := runClientCommand[protocol.Page[protocol.Claim]](h, "claims").Items
 	require.Len(t, pending, 1)
 	require.Equal(t, wrong.ClaimID, pending[0].ID)
-	assert.Contains(t, runFailingArbiter(t, "withdraw", "--network", h.Directory, "--keystore", keystore), protocol.ReasonProposalsPending)
+	assert.Contains(t, runFailingArbiter(t, "withdraw", "--network", h.Directory, "--keystore", keystore),
+		protocol.ReasonProposalsPending)
 
 	require.NoError(t, h.Start(h.ctx, deployment.Prover))
 	h.requireSettled(1)
@@ -50,7 +51,8 @@ func TestLoneWrongRootLosesWithOnlyTheProver(t *testing.T) {
 		received[payout.Recipient] += payout.Amount.String()
 	}
 	assert.Equal(t, map[protocol.Address]string{h.RewardAddress: "1.5 ETH", h.Domain.Treasury: "1.5 ETH"}, received)
-	assert.Contains(t, runFailingArbiter(t, "withdraw", "--network", h.Directory, "--keystore", keystore), protocol.ReasonEliminated)
+	assert.Contains(t, runFailingArbiter(t, "withdraw", "--network", h.Directory, "--keystore", keystore),
+		protocol.ReasonEliminated)
 }
 
 func TestHonestProposerWithdrawsItsBond(t *testing.T) {
@@ -63,8 +65,10 @@ func TestHonestProposerWithdrawsItsBond(t *testing.T) {
 
 	keystore := string(proposer.GetKey().Keystore)
 	assert.Equal(t, h.Domain.Bond, runClientCommand[protocol.Result](h, "withdraw", "--keystore", keystore).Amount)
-	assert.Contains(t, runFailingArbiter(t, "withdraw", "--network", h.Directory, "--keystore", keystore), protocol.ReasonNoBalance)
-	assert.Equal(t, protocol.Ledger{Deposited: h.Domain.Bond, Paid: h.Domain.Bond}, runClientCommand[protocol.Ledger](h, "ledger"))
+	assert.Contains(t, runFailingArbiter(t, "withdraw", "--network", h.Directory, "--keystore", keystore),
+		protocol.ReasonNoBalance)
+	assert.Equal(t, protocol.Ledger{Deposited: h.Domain.Bond, Paid: h.Domain.Bond},
+		runClientCommand[protocol.Ledger](h, "ledger"))
 	payouts := runClientCommand[protocol.Page[protocol.Payout]](h, "ledger", "payouts").Items
 	require.Len(t, payouts, 1)
 	assert.Equal(t, proposer.Signer, payouts[0].Recipient)

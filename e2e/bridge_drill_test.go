@@ -59,7 +59,13 @@ func (h *bridgeHarness) resolveWithProposerKey(root protocol.Hash) protocol.Root
 }
 
 func (h *bridgeHarness) appendGuardianFlags(arguments ...string) []string {
-	return append(arguments, "--network", h.Directory, "--keystore", string(h.GetAdminKey(deployment.GuardianKey).Keystore))
+	return append(
+		arguments,
+		"--network",
+		h.Directory,
+		"--keystore",
+		string(h.GetAdminKey(deployment.GuardianKey).Keystore),
+	)
 }
 
 // createSuccessor runs the runbook's init command, and starts nothing.

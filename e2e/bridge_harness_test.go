@@ -13,7 +13,12 @@ import (
 )
 
 // settlementServices are the services that a withdrawal needs.
-var settlementServices = []deployment.Service{deployment.Node, deployment.Rollup, deployment.Proposer, deployment.Bridge}
+var settlementServices = []deployment.Service{
+	deployment.Node,
+	deployment.Rollup,
+	deployment.Proposer,
+	deployment.Bridge,
+}
 
 // bridgeHarness is a devnet with access to its bridge.
 type bridgeHarness struct {
@@ -82,6 +87,10 @@ func (h *bridgeHarness) createPayout(identity *protocol.Signer, amount protocol.
 	require.NoError(h.t, err)
 	account, err := h.Client.GetAccount(h.ctx, identity.Address())
 	require.NoError(h.t, err)
-	_, err = h.Client.SignAndSubmit(h.ctx, identity, &protocol.Submission{Withdraw: &protocol.Withdraw{Version: account.Version}})
+	_, err = h.Client.SignAndSubmit(
+		h.ctx,
+		identity,
+		&protocol.Submission{Withdraw: &protocol.Withdraw{Version: account.Version}},
+	)
 	require.NoError(h.t, err)
 }

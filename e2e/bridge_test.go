@@ -27,7 +27,10 @@ func (h *bridgeHarness) prepareClaims(target protocol.Address, count int) []brid
 	for index := range claims {
 		included, err := h.rollup.StartWithdrawal(h.ctx, user, target, protocol.NewAmount(1))
 		require.NoError(h.t, err)
-		claims[index] = bridge.WithdrawalClaim{Epoch: h.Domain.EpochOfBlock(included.BlockNumber), Withdrawal: included.Withdrawal}
+		claims[index] = bridge.WithdrawalClaim{
+			Epoch:      h.Domain.EpochOfBlock(included.BlockNumber),
+			Withdrawal: included.Withdrawal,
+		}
 	}
 	h.waitForBridge(func(status bridge.Status) bool { return status.Epoch >= claims[count-1].Epoch })
 	for index, claim := range claims {
@@ -81,7 +84,10 @@ func TestBridgeFollowsRootsWhileAMajorityOfSignersIsReplaced(t *testing.T) {
 	oldReplicas, oldSigners := h.GetProcesses(deployment.Node), h.GetNetwork().Signers
 	operator, err := h.GetOperatorTLS().Load(pki.RoleOperator)
 	require.NoError(t, err)
-	admin := replica.Admin{Addresses: []string{oldReplicas[0].PeerAddress}, TLS: operator.NewClientConfig(pki.RoleReplica, "")}
+	admin := replica.Admin{
+		Addresses: []string{oldReplicas[0].PeerAddress},
+		TLS:       operator.NewClientConfig(pki.RoleReplica, ""),
+	}
 	requireNewRoot := func() {
 		resolvedEpoch := h.getSummary().ResolvedEpoch
 		h.waitForBridge(func(status bridge.Status) bool { return status.Epoch > resolvedEpoch })

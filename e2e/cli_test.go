@@ -40,9 +40,11 @@ func TestClientCommandsSettleAnEpochWithoutAgents(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"roots"}, {"roots", "1"}, {"roots", "latest"}, {"roots", "--block", "7"}, {"claims", root.ClaimID.Hex()}, {"status"},
 	} {
-		assert.Contains(t, runArbiter(t, append(arguments, "--network", h.Directory)...), root.Root.Hex(), "arbiter %q", arguments)
+		assert.Contains(t, runArbiter(t, append(arguments, "--network", h.Directory)...), root.Root.Hex(), "arbiter %q",
+			arguments)
 	}
-	assert.Regexp(t, proposer.Signer.Hex()+` +1 ETH +0 +false`, runArbiter(t, "account", "--rpc-url", h.Processes[1].GetRPCURL()))
+	assert.Regexp(t, proposer.Signer.Hex()+` +1 ETH +0 +false`,
+		runArbiter(t, "account", "--rpc-url", h.Processes[1].GetRPCURL()))
 }
 
 func TestClientCommandNamesUnreachableReplicas(t *testing.T) {

@@ -25,7 +25,8 @@ func TestDevnetSettlesUnderAttackAndResumes(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "a user's devnet")
 	output := runArbiter(t, "devnet", "--epochs", "3", "--data-dir", directory, "--blocks-per-epoch", "600")
-	assert.Equal(t, []string{"epoch 1 resolved", "epoch 2 resolved", "epoch 3 resolved"}, resolvedLine.FindAllString(output, -1))
+	assert.Equal(t, []string{"epoch 1 resolved", "epoch 2 resolved", "epoch 3 resolved"},
+		resolvedLine.FindAllString(output, -1))
 	assert.Len(t, regexp.MustCompile(`(?m)^epoch 2 eliminated`).FindAllString(output, -1), 3, output)
 
 	resumed := resolvedLine.FindAllString(runArbiter(t, "devnet", "--epochs", "1", "--data-dir", directory), -1)
@@ -36,7 +37,8 @@ func TestDevnetSettlesUnderAttackAndResumes(t *testing.T) {
 func TestDevnetDescriptorRestartsAReplica(t *testing.T) {
 	t.Parallel()
 	parent, descriptor := startDevnetCommand(t)
-	assert.Contains(t, runFailingArbiter(t, "devnet", "--data-dir", filepath.Dir(descriptor.Genesis)), filepath.Dir(descriptor.Genesis))
+	assert.Contains(t, runFailingArbiter(t, "devnet", "--data-dir", filepath.Dir(descriptor.Genesis)),
+		filepath.Dir(descriptor.Genesis))
 
 	replica := descriptor.Replicas[0]
 	require.NoError(t, syscall.Kill(replica.PID, syscall.SIGKILL))

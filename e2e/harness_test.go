@@ -127,6 +127,7 @@ func runFailingArbiter(t *testing.T, arguments ...string) string {
 // runClientCommand runs a client command against the devnet and decodes its JSON output.
 func runClientCommand[T any](h *harness, arguments ...string) (output T) {
 	h.t.Helper()
-	require.NoError(h.t, json.Unmarshal([]byte(runArbiter(h.t, append(arguments, "--json", "--network", h.Directory)...)), &output))
+	require.NoError(h.t,
+		json.Unmarshal([]byte(runArbiter(h.t, append(arguments, "--json", "--network", h.Directory)...)), &output))
 	return output
 }

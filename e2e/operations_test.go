@@ -29,7 +29,8 @@ import (
 	"arbiter/protocol"
 )
 
-// operator follows docs/operations.md, with a loopback address for each host. Its harness reflects the current manifest.
+// operator follows docs/operations.md, with a loopback address for each host. Its harness reflects the current
+// manifest.
 type operator struct {
 	harness
 	directory string

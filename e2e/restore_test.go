@@ -31,14 +31,21 @@ func (h *harness) bondSigner() *protocol.Signer {
 func (h *harness) withdrawBond(signer *protocol.Signer) error {
 	account, err := h.Client.GetAccount(h.ctx, signer.Address())
 	require.NoError(h.t, err)
-	_, err = h.Client.SignAndSubmit(h.ctx, signer, &protocol.Submission{Withdraw: &protocol.Withdraw{Version: account.Version}})
+	_, err = h.Client.SignAndSubmit(
+		h.ctx,
+		signer,
+		&protocol.Submission{Withdraw: &protocol.Withdraw{Version: account.Version}},
+	)
 	return err
 }
 
 // proposeWrongSibling disputes the first epoch that is still open when the proposal arrives.
 func (h *harness) proposeWrongSibling(attacker *protocol.Signer) protocol.Result {
 	for epoch := protocol.Uint64(1); ; epoch++ {
-		wrong := &protocol.Propose{Parent: h.waitForEvent(protocol.EventProposed, epoch).Parent, Checkpoints: make([]protocol.Hash, h.Domain.SegmentCount())}
+		wrong := &protocol.Propose{
+			Parent:      h.waitForEvent(protocol.EventProposed, epoch).Parent,
+			Checkpoints: make([]protocol.Hash, h.Domain.SegmentCount()),
+		}
 		result, err := h.Client.SignAndSubmit(h.ctx, attacker, &protocol.Submission{Propose: wrong})
 		if protocol.GetReason(err) != protocol.ReasonEpochResolved {
 			require.NoError(h.t, err)
@@ -64,7 +71,9 @@ func (h *harness) restoreCluster(nodes []*devnet.Process, arguments ...string) (
 		process.Kill()
 	}
 	output := filepath.Join(h.t.TempDir(), "restored")
-	stdout := runArbiter(h.t, append([]string{"restore", "--json", "--genesis", h.GetGenesisPath(), "--output", output}, arguments...)...)
+	stdout := runArbiter(
+		h.t,
+		append([]string{"restore", "--json", "--genesis", h.GetGenesisPath(), "--output", output}, arguments...)...)
 	require.NoError(h.t, json.Unmarshal([]byte(stdout), &report))
 	for _, process := range nodes {
 		require.NoError(h.t, os.RemoveAll(process.GetDataDirectory()))
@@ -74,11 +83,26 @@ func (h *harness) restoreCluster(nodes []*devnet.Process, arguments ...string) (
 }
 
 func TestRestoreFromStaleBackupAgreesWithTheBridge(t *testing.T) {
-	services := []deployment.Service{deployment.Node, deployment.Rollup, deployment.Executor, deployment.Prover, deployment.Bridge}
+	services := []deployment.Service{
+		deployment.Node,
+		deployment.Rollup,
+		deployment.Executor,
+		deployment.Prover,
+		deployment.Bridge,
+	}
 	h := startHarness(t, newQuickOptions(), services...)
 	nodes, backupPath := h.GetProcesses(deployment.Node), filepath.Join(t.TempDir(), "arbiter.backup")
 	withdrawer, attacker := h.bondSigner(), h.bondSigner()
-	runArbiter(t, "backup", "--peer", nodes[1].PeerAddress, "--tls-dir", filepath.Dir(string(h.GetOperatorTLS().Key)), "--output", backupPath)
+	runArbiter(
+		t,
+		"backup",
+		"--peer",
+		nodes[1].PeerAddress,
+		"--tls-dir",
+		filepath.Dir(string(h.GetOperatorTLS().Key)),
+		"--output",
+		backupPath,
+	)
 
 	h.proposeWrongSibling(attacker)
 	require.NoError(t, h.withdrawBond(withdrawer))
@@ -86,7 +110,13 @@ func TestRestoreFromStaleBackupAgreesWithTheBridge(t *testing.T) {
 	h.requireSettled(h.getSummary().SealedEpoch + 1)
 	before := h.stopBridge()
 
-	report := h.restoreCluster(nodes, "--source", backupPath, "--bridge", h.GetProcesses(deployment.Bridge)[0].GetDataDirectory())
+	report := h.restoreCluster(
+		nodes,
+		"--source",
+		backupPath,
+		"--bridge",
+		h.GetProcesses(deployment.Bridge)[0].GetDataDirectory(),
+	)
 	require.Zero(t, report.Source.PayoutCount)
 	require.Less(t, report.Source.SealedEpoch, report.Restored.ResolvedEpoch)
 	require.NoError(t, h.Start(h.ctx, services...))
@@ -116,7 +146,9 @@ func TestRestoreFromSurvivorKeepsItsAcknowledgedSubmissions(t *testing.T) {
 	}, time.Minute, 20*time.Millisecond)
 	nodes := h.GetProcesses(deployment.Node)
 	source := []string{"--source", nodes[0].GetDataDirectory()}
-	refused := append([]string{"restore", "--genesis", h.GetGenesisPath(), "--output", filepath.Join(t.TempDir(), "unused")}, source...)
+	refused := append(
+		[]string{"restore", "--genesis", h.GetGenesisPath(), "--output", filepath.Join(t.TempDir(), "unused")},
+		source...)
 	runFailingArbiter(t, append(refused, "--no-bridge")...) // the replica is still running
 	nodes[0].Kill()
 	runFailingArbiter(t, refused...) // neither --bridge nor --no-bridge
@@ -165,7 +197,8 @@ func TestNodeOpensReleasedDataDirectories(t *testing.T) {
 		require.NoError(t, process.WaitUntilReady(newHangContext(t)))
 
 		var report audit.Report
-		require.NoError(t, json.Unmarshal([]byte(runArbiter(t, "audit", "--json", "--rpc-url", process.GetRPCURL())), &report))
+		require.NoError(t,
+			json.Unmarshal([]byte(runArbiter(t, "audit", "--json", "--rpc-url", process.GetRPCURL())), &report))
 		require.EqualValues(t, 2, report.Summary.ResolvedEpoch)
 	}
 }

@@ -36,19 +36,32 @@ func TestWithdrawalCommandReportsEachDelayAndClaimsOnce(t *testing.T) {
 	options.Prover.Validity, options.Executor.ProofCost = true, config.Duration(time.Millisecond)
 	h := startBridgeHarness(t, options, deployment.Node, deployment.Rollup, deployment.Bridge)
 	target := protocol.Address{1}
-	hash := runClientCommand[withdrawal.Status](h.harness, "withdrawal", "start", "--amount", "5 gwei", "--target", target.Hex(),
-		"--keystore", string(h.GetAdminKey(deployment.UserKey).Keystore)).Hash.Hex()
+	hash := runClientCommand[withdrawal.Status](
+		h.harness,
+		"withdrawal",
+		"start",
+		"--amount",
+		"5 gwei",
+		"--target",
+		target.Hex(),
+		"--keystore",
+		string(h.GetAdminKey(deployment.UserKey).Keystore),
+	).Hash.Hex()
 	unknownHash := protocol.Hash{1}.Hex()
 	require.Contains(t, runFailingArbiter(t, "withdrawal", "status", unknownHash, "--network", h.Directory), unknownHash)
 	h.waitForWithdrawal(hash, withdrawal.StateUnproposed)
 
 	require.NoError(t, h.Start(h.ctx, deployment.Proposer))
-	require.Greater(t, *h.waitForWithdrawal(hash, withdrawal.StatePending).TimeLeftMs, h.Domain.WindowMs, "the time left includes the hold")
+	require.Greater(t, *h.waitForWithdrawal(hash, withdrawal.StatePending).TimeLeftMs, h.Domain.WindowMs,
+		"the time left includes the hold")
 	h.requireClaimRefusal(hash, bridge.ReasonEpochUnresolved)
 
 	attacker := protocol.GenerateSigner()
 	require.NoError(t, h.DepositBond(h.ctx, attacker.Address()))
-	wrongClaim := &protocol.Propose{Parent: h.Domain.GenesisHash, Checkpoints: make([]protocol.Hash, h.Domain.SegmentCount())}
+	wrongClaim := &protocol.Propose{
+		Parent:      h.Domain.GenesisHash,
+		Checkpoints: make([]protocol.Hash, h.Domain.SegmentCount()),
+	}
 	_, err := h.Client.SignAndSubmit(h.ctx, attacker, &protocol.Submission{Propose: wrongClaim})
 	require.NoError(t, err)
 	require.Nil(t, h.waitForWithdrawal(hash, withdrawal.StateDisputed).TimeLeftMs)

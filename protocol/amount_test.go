@@ -20,7 +20,18 @@ func TestParseAmount(t *testing.T) {
 		require.NoError(t, err, text)
 		require.Equal(t, protocol.NewAmount(wei), amount, text)
 	}
-	for _, text := range []string{"", "1", "-1 wei", "0.5 wei", "1e3 wei", "0x10 wei", ".5 ETH", "1 BTC", strings.Repeat("9", 60) + " ETH"} {
+	invalidTexts := []string{
+		"",
+		"1",
+		"-1 wei",
+		"0.5 wei",
+		"1e3 wei",
+		"0x10 wei",
+		".5 ETH",
+		"1 BTC",
+		strings.Repeat("9", 60) + " ETH",
+	}
+	for _, text := range invalidTexts {
 		_, err := protocol.ParseAmount(text)
 		require.Error(t, err, text)
 	}
@@ -49,7 +60,8 @@ func TestAmountArithmeticMatchesBigIntegers(t *testing.T) {
 
 		expectedSum := new(big.Int).Add(a, b)
 		sum, overflow := toAmount(a).Add(toAmount(b))
-		if require.Equal(t, expectedSum.BitLen() > 256, overflow); !overflow {
+		require.Equal(t, expectedSum.BitLen() > 256, overflow)
+		if !overflow {
 			require.Equal(t, toAmount(expectedSum), sum)
 			require.Equal(t, toAmount(a), sum.Sub(toAmount(b)))
 		}
@@ -57,7 +69,8 @@ func TestAmountArithmeticMatchesBigIntegers(t *testing.T) {
 }
 
 func FuzzParseAmount(f *testing.F) {
-	for _, text := range []string{"1.5 ETH", "0 wei", "999999999 wei", "1 gwei", "100 ETH", strings.Repeat("9", 77) + " wei"} {
+	texts := []string{"1.5 ETH", "0 wei", "999999999 wei", "1 gwei", "100 ETH", strings.Repeat("9", 77) + " wei"}
+	for _, text := range texts {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

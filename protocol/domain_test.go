@@ -24,7 +24,12 @@ func TestCheckShapeRejectsMalformedSubmissions(t *testing.T) {
 		_, err := domain.Identify(&submission)
 		require.Equal(t, protocol.ReasonMalformed, protocol.GetReason(err), name)
 	}
-	require.NoError(t, domain.CheckShape(&protocol.Submission{ProveFault: &protocol.ProveFault{Targets: make([]protocol.Hash, protocol.MaxTargets)}}))
+	require.NoError(
+		t,
+		domain.CheckShape(
+			&protocol.Submission{ProveFault: &protocol.ProveFault{Targets: make([]protocol.Hash, protocol.MaxTargets)}},
+		),
+	)
 }
 
 func TestSenderNeedsItsSignatureAndRole(t *testing.T) {
@@ -67,13 +72,15 @@ func TestFailureCaseChangedOrOutOfRangeReceipt(t *testing.T) {
 	domain := newDomain(t, newGenesis())
 	require.True(t, isFromTestSigner(domain, newReceipt(domain, 1)))
 	for name, change := range map[string]func(*protocol.Receipt){
-		"epoch":           func(r *protocol.Receipt) { r.Epoch++ },
-		"segment":         func(r *protocol.Receipt) { r.Segment-- },
-		"seal":            func(r *protocol.Receipt) { r.InputsRoot[0] ^= 0x80 },
-		"pre-root":        func(r *protocol.Receipt) { r.PreRoot[0] ^= 0x80 },
-		"post-root":       func(r *protocol.Receipt) { r.PostRoot[0] ^= 0x80 },
-		"beneficiary":     func(r *protocol.Receipt) { r.Beneficiary[0]++ },
-		"other executor":  func(r *protocol.Receipt) { r.Signature = protocol.GenerateSigner().SignDigest(domain.HashReceipt(r)) },
+		"epoch":       func(r *protocol.Receipt) { r.Epoch++ },
+		"segment":     func(r *protocol.Receipt) { r.Segment-- },
+		"seal":        func(r *protocol.Receipt) { r.InputsRoot[0] ^= 0x80 },
+		"pre-root":    func(r *protocol.Receipt) { r.PreRoot[0] ^= 0x80 },
+		"post-root":   func(r *protocol.Receipt) { r.PostRoot[0] ^= 0x80 },
+		"beneficiary": func(r *protocol.Receipt) { r.Beneficiary[0]++ },
+		"other executor": func(r *protocol.Receipt) {
+			r.Signature = protocol.GenerateSigner().SignDigest(domain.HashReceipt(r))
+		},
 		"segment index S": func(r *protocol.Receipt) { *r = newReceipt(domain, 2) },
 	} {
 		receipt := newReceipt(domain, 1)
@@ -99,7 +106,8 @@ func TestVerifyCertificateNeedsAMajorityOfDistinctSigners(t *testing.T) {
 
 	require.NoError(t, verifySignatures(protocol.Signature{}, signatures[3], signatures[2], signatures[0]))
 	require.ErrorIs(t, verifySignatures(), protocol.ErrInvalidCertificate)
-	require.ErrorIs(t, verifySignatures(signatures[0], reencoded, signatures[0], signatures[3]), protocol.ErrInvalidCertificate)
+	require.ErrorIs(t, verifySignatures(signatures[0], reencoded, signatures[0], signatures[3]),
+		protocol.ErrInvalidCertificate)
 	require.ErrorIs(t, domain.VerifyCertificate(root, nil), protocol.ErrInvalidCertificate)
 	root.Root[31]++
 	require.ErrorIs(t, verifySignatures(signatures...), protocol.ErrInvalidCertificate)
@@ -131,7 +139,8 @@ func TestNewDomainRejectsInvalidGenesis(t *testing.T) {
 
 func TestBlockNumbersAtEpochBoundaries(t *testing.T) {
 	genesis := newGenesis()
-	for block, expected := range map[protocol.Uint64]protocol.Uint64{0: 0, 1: 1, 10: 1, 11: 2, math.MaxUint64: math.MaxUint64/10 + 1} {
+	expectedEpochs := map[protocol.Uint64]protocol.Uint64{0: 0, 1: 1, 10: 1, 11: 2, math.MaxUint64: math.MaxUint64/10 + 1}
+	for block, expected := range expectedEpochs {
 		require.Equal(t, expected, genesis.EpochOfBlock(block), "block %d", block)
 	}
 	require.EqualValues(t, 15, genesis.SegmentEndBlock(2, 0))

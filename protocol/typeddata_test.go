@@ -15,14 +15,15 @@ import (
 )
 
 var typeDefinitions = map[string]string{
-	"EIP712Domain":     "string name,string version,uint256 chainId,bytes32 salt",
-	"Seal":             "address sender,uint64 epoch,bytes32 inputsRoot",
-	"Deposit":          "address sender,bytes32 depositId,address account,uint256 amount",
-	"Propose":          "address sender,bytes32 claimId,uint64 nonce",
-	"ProveFault":       "address sender,Receipt receipt,bytes32[] targets",
-	"ProveValidity":    "address sender,bytes32 claimId,Receipt[] receipts",
-	"Withdraw":         "address sender,uint64 version",
-	"Receipt":          "uint64 epoch,uint64 segment,bytes32 inputsRoot,bytes32 preRoot,bytes32 postRoot,address beneficiary",
+	"EIP712Domain":  "string name,string version,uint256 chainId,bytes32 salt",
+	"Seal":          "address sender,uint64 epoch,bytes32 inputsRoot",
+	"Deposit":       "address sender,bytes32 depositId,address account,uint256 amount",
+	"Propose":       "address sender,bytes32 claimId,uint64 nonce",
+	"ProveFault":    "address sender,Receipt receipt,bytes32[] targets",
+	"ProveValidity": "address sender,bytes32 claimId,Receipt[] receipts",
+	"Withdraw":      "address sender,uint64 version",
+	"Receipt": "uint64 epoch,uint64 segment,bytes32 inputsRoot,bytes32 preRoot," +
+		"bytes32 postRoot,address beneficiary",
 	"Root":             "uint64 epoch,uint64 l2BlockNumber,bytes32 root,bytes32 claimId",
 	"Challenge":        "address sender,bytes32 challenge",
 	"Governance":       "address sender,bytes32 action",
@@ -35,8 +36,10 @@ var typeDefinitions = map[string]string{
 	"Parameters": "uint64 windowMs,uint64 fallbackWindowMs,uint256 bond,uint64 maxExtraProposals,address sequencer," +
 		"address custodian,address treasury,uint64 governorThreshold,address[] executors,address[] vanguards," +
 		"address[] governors,address[] bridges,address[] monitors,address[] guardians",
-	"Genesis": "uint64 chainId,bytes32 genesisRoot,uint64 blocksPerEpoch,uint64 blocksPerSegment,uint64 windowMs,uint256 bond," +
-		"uint64 proverSharePercent,uint64 maxExtraProposals,address sequencer,address custodian,address treasury,address[] executors",
+	"Genesis": "uint64 chainId,bytes32 genesisRoot,uint64 blocksPerEpoch,uint64 blocksPerSegment," +
+		"uint64 windowMs,uint256 bond," +
+		"uint64 proverSharePercent,uint64 maxExtraProposals," +
+		"address sequencer,address custodian,address treasury,address[] executors",
 }
 
 // newTypedData returns the definitions for go-ethereum's generic EIP-712 implementation.
@@ -49,7 +52,8 @@ func newTypedData(domain *protocol.Domain) apitypes.TypedData {
 		}
 	}
 	return apitypes.TypedData{Types: types, Domain: apitypes.TypedDataDomain{
-		Name: "Arbiter", Version: "1", ChainId: math.NewHexOrDecimal256(int64(domain.ChainID)), Salt: domain.GenesisHash.Hex(),
+		Name: "Arbiter", Version: "1", ChainId: math.NewHexOrDecimal256(int64(domain.ChainID)),
+		Salt: domain.GenesisHash.Hex(),
 	}}
 }
 
@@ -91,17 +95,31 @@ func TestSubmissionIDsMatchGenericEIP712(t *testing.T) {
 			body = map[string]any{"action": structHash}
 		}
 		primaryType := strings.ToUpper(string(kind[:1])) + string(kind[1:])
-		require.Equal(t, hashTypedData(t, domain, primaryType, map[string]any{"sender": example.Sender}, body), example.ID, kind)
+		require.Equal(t, hashTypedData(t, domain, primaryType, map[string]any{"sender": example.Sender}, body), example.ID,
+			kind)
 	}
 }
 
 func TestOtherDigestsMatchGenericEIP712(t *testing.T) {
 	domain := newDomain(t, newGenesis())
-	receipt, root := newReceipt(domain, 1), protocol.Root{Epoch: 3, L2BlockNumber: 30, Root: protocol.Hash{1}, ClaimID: protocol.Hash{2}}
-	require.Equal(t, hashTypedData(t, domain, "Receipt", mergeMessage(t, protocol.ProveFault{Receipt: receipt})["receipt"]), domain.HashReceipt(&receipt))
+	receipt, root := newReceipt(
+		domain,
+		1,
+	), protocol.Root{
+		Epoch:         3,
+		L2BlockNumber: 30,
+		Root:          protocol.Hash{1},
+		ClaimID:       protocol.Hash{2},
+	}
+	require.Equal(t,
+		hashTypedData(t, domain, "Receipt", mergeMessage(t, protocol.ProveFault{Receipt: receipt})["receipt"]),
+		domain.HashReceipt(&receipt))
 	require.Equal(t, hashTypedData(t, domain, "Root", root), domain.HashRoot(root))
-	require.Equal(t, hashTypedData(t, domain, "Challenge", map[string]any{"sender": protocol.Address{1}, "challenge": protocol.Hash{2}}),
-		domain.HashChallenge(protocol.Address{1}, protocol.Hash{2}))
+	require.Equal(
+		t,
+		hashTypedData(t, domain, "Challenge", map[string]any{"sender": protocol.Address{1}, "challenge": protocol.Hash{2}}),
+		domain.HashChallenge(protocol.Address{1}, protocol.Hash{2}),
+	)
 
 	typedData := newTypedData(domain)
 	genesisHash, err := typedData.HashStruct("Genesis", mergeMessage(t, domain.Genesis))

@@ -30,7 +30,8 @@ func newVersion2Genesis() protocol.Genesis {
 
 func newRevocation() *protocol.Revocation {
 	return &protocol.Revocation{
-		Keys: []protocol.Address{{1}}, Compromised: true, Executors: []protocol.Address{{2}}, Vanguards: []protocol.Address{{3}},
+		Keys: []protocol.Address{{1}}, Compromised: true, Executors: []protocol.Address{{2}},
+		Vanguards: []protocol.Address{{3}},
 	}
 }
 

@@ -12,7 +12,12 @@ func newRootCommand() *cli.Command {
 		Name:  "arbiter-bench",
 		Usage: "measure and check an arbiter cluster under attack and failure",
 		Flags: []cli.Flag{
-			&cli.StringFlag{Name: "arbiter", Usage: "`PATH` of the arbiter binary", DefaultText: "built from the current checkout", TakesFile: true},
+			&cli.StringFlag{
+				Name:        "arbiter",
+				Usage:       "`PATH` of the arbiter binary",
+				DefaultText: "built from the current checkout",
+				TakesFile:   true,
+			},
 			cliutil.NewJSONFlag(),
 			&cli.StringFlag{
 				Name: "work-dir", Usage: "keep data and logs in a new directory under `DIR`",

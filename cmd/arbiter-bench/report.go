@@ -25,7 +25,8 @@ func addFields(table *cliutil.Table, prefix string, object []byte) {
 	for _, _ = decoder.Token(); decoder.More(); {
 		var value json.RawMessage
 		name, _ := decoder.Token()
-		if _ = decoder.Decode(&value); value[0] == '{' {
+		_ = decoder.Decode(&value)
+		if value[0] == '{' {
 			addFields(table, fmt.Sprint(prefix, name, "."), value)
 		} else {
 			table.AddRow(fmt.Sprint(prefix, name), string(value))

@@ -28,7 +28,8 @@ type workspace struct {
 // withWorkspace returns an action that runs in a workspace prepared from --arbiter and --work-dir.
 func withWorkspace(action func(context.Context, *cli.Command, workspace) error) cli.ActionFunc {
 	return func(ctx context.Context, command *cli.Command) (err error) {
-		logger, parent := slog.New(slog.NewTextHandler(command.Root().ErrWriter, nil)), command.String("work-dir")
+		logger := slog.New(slog.NewTextHandler(command.Root().ErrWriter, nil))
+		parent := command.String("work-dir")
 		root, err := createDirectory(parent)
 		if err != nil {
 			return fmt.Errorf("create the work directory: %w", err)

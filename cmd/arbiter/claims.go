@@ -47,7 +47,8 @@ func newClaimsCommand() *cli.Command {
 
 func showClaim(ctx context.Context, command *cli.Command, arbiter *client.Client, nowMs protocol.Uint64) error {
 	var id protocol.Hash
-	if err := cmp.Or(cliutil.ParseArgument(command, &id), cliutil.RejectFlags(command, "CLAIM_ID", "parent", "cursor")); err != nil {
+	parseErr := cliutil.ParseArgument(command, &id)
+	if err := cmp.Or(parseErr, cliutil.RejectFlags(command, "CLAIM_ID", "parent", "cursor")); err != nil {
 		return err
 	}
 	claim, err := arbiter.GetClaim(ctx, id)

@@ -39,7 +39,8 @@ func newDevnetCommand() *cli.Command {
 			}
 			directory := command.String("data-dir")
 			if directory == "" {
-				if directory, err = os.MkdirTemp("", "arbiter-devnet-"); err != nil {
+				directory, err = os.MkdirTemp("", "arbiter-devnet-")
+				if err != nil {
 					return err
 				}
 				defer os.RemoveAll(directory)

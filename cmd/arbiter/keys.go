@@ -30,7 +30,8 @@ func newKeysCommand() *cli.Command {
 			Name:  "import",
 			Usage: "create a keystore from an unencrypted private key",
 			Flags: newCreateFlags(&cli.StringFlag{
-				Name: "private-key-file", Usage: "`FILE` with the key as 64 hex digits, or /dev/stdin", Required: true, TakesFile: true,
+				Name: "private-key-file", Usage: "`FILE` with the key as 64 hex digits, or /dev/stdin", Required: true,
+				TakesFile: true,
 			}),
 			Action: func(_ context.Context, command *cli.Command) error {
 				signer, err := keys.ReadPrivateKey(command.String("private-key-file"))
@@ -84,5 +85,6 @@ func encryptWithUserPassword(command *cli.Command, signer *protocol.Signer) erro
 }
 
 func printAddress(command *cli.Command, signer *protocol.Signer) error {
-	return cliutil.Print(command, map[string]any{"address": signer.Address()}, func(table *cliutil.Table) { table.AddRow(signer.Address()) })
+	result := map[string]any{"address": signer.Address()}
+	return cliutil.Print(command, result, func(table *cliutil.Table) { table.AddRow(signer.Address()) })
 }

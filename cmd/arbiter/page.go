@@ -24,7 +24,9 @@ func newCursorFlag() cli.Flag {
 }
 
 // listPage prints the page that --cursor and --limit select.
-func listPage[T any](ctx context.Context, command *cli.Command, getPage client.PageFunc[T], header []any, getRow func(T) []any) error {
+func listPage[T any](
+	ctx context.Context, command *cli.Command, getPage client.PageFunc[T], header []any, getRow func(T) []any,
+) error {
 	page, err := getPage(ctx, protocol.Uint64(command.Uint64("cursor")), command.Int("limit"))
 	if err != nil {
 		return err
@@ -32,7 +34,9 @@ func listPage[T any](ctx context.Context, command *cli.Command, getPage client.P
 	return printPage(command, page, "cursor", header, getRow)
 }
 
-func printPage[T any](command *cli.Command, page protocol.Page[T], cursorFlag string, header []any, getRow func(T) []any) error {
+func printPage[T any](
+	command *cli.Command, page protocol.Page[T], cursorFlag string, header []any, getRow func(T) []any,
+) error {
 	return cliutil.Print(command, page, func(table *cliutil.Table) {
 		table.AddRow(header...)
 		for _, item := range page.Items {

@@ -54,7 +54,9 @@ func listRoots(ctx context.Context, command *cli.Command, arbiter *client.Client
 }
 
 // getFirstEpoch returns --from, or else the first of the latest rootCount epochs.
-func getFirstEpoch(ctx context.Context, command *cli.Command, arbiter *client.Client, rootCount protocol.Uint64) (protocol.Uint64, error) {
+func getFirstEpoch(
+	ctx context.Context, command *cli.Command, arbiter *client.Client, rootCount protocol.Uint64,
+) (protocol.Uint64, error) {
 	if command.IsSet("from") {
 		return protocol.Uint64(command.Uint64("from")), nil
 	}

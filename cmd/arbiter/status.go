@@ -144,7 +144,8 @@ func (s clusterStatus) addRows(table *cliutil.Table) {
 		if replica.Status == nil {
 			table.AddRow(replica.RPCURL, "-", "-", "-", "-", replica.Error)
 		} else {
-			table.AddRow(replica.RPCURL, replica.Name, replica.Term, replica.AppliedIndex, replica.Version, replica.describeState())
+			state := replica.describeState()
+			table.AddRow(replica.RPCURL, replica.Name, replica.Term, replica.AppliedIndex, replica.Version, state)
 		}
 	}
 	if s.Summary != nil {

@@ -21,9 +21,12 @@ func newDepositCommand() *cli.Command {
 		Flags: cliutil.NewClientFlags(cliutil.NewKeyFlags(
 			cliutil.NewRequiredTextFlag("account", "`ADDRESS` to credit", &deposit.Account),
 			cliutil.NewRequiredTextFlag("amount", "`AMOUNT` with a unit, such as 1.5ETH", (*config.Amount)(&deposit.Amount)),
-			cliutil.NewTextFlag("deposit-id", "unique 32-byte `ID`, such as the L1 transaction hash (default: random)", &deposit.DepositID),
+			cliutil.NewTextFlag("deposit-id", "unique 32-byte `ID`, such as the L1 transaction hash (default: random)",
+				&deposit.DepositID),
 		)...),
-		Action: cliutil.WithSigner(func(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+		Action: cliutil.WithSigner(func(
+			ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer,
+		) error {
 			if !command.IsSet("deposit-id") {
 				rand.Read(deposit.DepositID[:])
 			}
@@ -47,12 +50,15 @@ func newWithdrawCommand() *cli.Command {
 		Name:  "withdraw",
 		Usage: "pay out the whole balance of an account that has no pending proposal",
 		Flags: cliutil.NewClientFlags(cliutil.NewKeyFlags()...),
-		Action: cliutil.WithSigner(func(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+		Action: cliutil.WithSigner(func(
+			ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer,
+		) error {
 			account, err := arbiter.GetAccount(ctx, signer.Address())
 			if err != nil {
 				return err
 			}
-			result, err := arbiter.SignAndSubmit(ctx, signer, &protocol.Submission{Withdraw: &protocol.Withdraw{Version: account.Version}})
+			submission := &protocol.Submission{Withdraw: &protocol.Withdraw{Version: account.Version}}
+			result, err := arbiter.SignAndSubmit(ctx, signer, submission)
 			if err != nil {
 				return err
 			}

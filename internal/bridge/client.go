@@ -61,7 +61,8 @@ func (c *Client) ClaimWithdrawal(ctx context.Context, claim WithdrawalClaim) (Re
 }
 
 func callMethod[T any](ctx context.Context, c *Client, method string, params ...any) (result T, err error) {
-	if err = c.rpc.CallContext(ctx, &result, method, params...); err == nil {
+	err = c.rpc.CallContext(ctx, &result, method, params...)
+	if err == nil {
 		return result, nil
 	}
 	if dataError, ok := errors.AsType[rpc.DataError](err); ok {

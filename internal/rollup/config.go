@@ -63,8 +63,15 @@ type SequencerConfig struct {
 // DefaultConfig returns the values of omitted keys, which describe a small chain.
 func DefaultConfig() Config {
 	return Config{
-		RPCListen: "127.0.0.1:9545", EpochInterval: config.Duration(time.Hour), RetainedEpochs: 256,
-		Chain: ChainConfig{Accounts: 256, TransfersPerBlock: 4, BlocksPerSnapshot: 900, UserBalance: config.Amount(protocol.NewAmount(10e18))},
+		RPCListen:      "127.0.0.1:9545",
+		EpochInterval:  config.Duration(time.Hour),
+		RetainedEpochs: 256,
+		Chain: ChainConfig{
+			Accounts:          256,
+			TransfersPerBlock: 4,
+			BlocksPerSnapshot: 900,
+			UserBalance:       config.Amount(protocol.NewAmount(10e18)),
+		},
 	}
 }
 
@@ -90,7 +97,8 @@ func (c *Config) Validate() error {
 		return errors.Join(err, endpointsErr, c.Sequencer.Key.Validate("sequencer.key"))
 	}
 	if c.EpochLimit == 0 {
-		return errors.Join(err, errors.New("epoch_limit is required without [sequencer], because nothing else bounds disk use"))
+		limitErr := errors.New("epoch_limit is required without [sequencer], because nothing else bounds disk use")
+		return errors.Join(err, limitErr)
 	}
 	return err
 }
@@ -130,5 +138,11 @@ func (c *ChainConfig) newGenesisState(load chain.NodeLoader) (*chain.State, erro
 
 // GetBulkWitnessSize returns the size of the ledger and of one segment's transfers, in bytes.
 func (c *ChainConfig) GetBulkWitnessSize(genesis *protocol.Genesis) int64 {
-	return int64(c.Accounts)*chain.AccountSize + int64(genesis.BlocksPerSegment)*int64(c.TransfersPerBlock)*chain.TransferSize
+	return int64(
+		c.Accounts,
+	)*chain.AccountSize + int64(
+		genesis.BlocksPerSegment,
+	)*int64(
+		c.TransfersPerBlock,
+	)*chain.TransferSize
 }

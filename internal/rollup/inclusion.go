@@ -38,7 +38,8 @@ func (w *writer) putMessages(block *chain.Block, messages []*chain.Message) {
 		encoded, err := message.Transaction.MarshalBinary()
 		w.batchErr = errors.Join(w.batchErr, err)
 		included := inclusion{
-			Message: *message, Encoded: encoded, BlockNumber: block.Number, BlockHash: block.Hash, Index: uint(index), LogIndex: logCount,
+			Message: *message, Encoded: encoded, BlockNumber: block.Number, BlockHash: block.Hash, Index: uint(index),
+			LogIndex: logCount,
 		}
 		inclusions = append(inclusions, included)
 		w.putEncoded(makeHashKey(prefixTransaction, message.Transaction.Hash()), json.Marshal, included)
@@ -67,7 +68,8 @@ func (s *store) findInclusion(hash protocol.Hash) (found *inclusion, err error) 
 
 // readJSON leaves target unchanged if key is absent.
 func (s *store) readJSON(key []byte, target any) error {
-	if err := s.readValue(key, func(value []byte) error { return json.Unmarshal(value, target) }); !errors.Is(err, errNotFound) {
+	decode := func(value []byte) error { return json.Unmarshal(value, target) }
+	if err := s.readValue(key, decode); !errors.Is(err, errNotFound) {
 		return err
 	}
 	return nil

@@ -35,7 +35,17 @@ func requireProvable(t *testing.T, node *rolluptest.Node, epoch protocol.Uint64)
 	t.Helper()
 	seal, roots := node.GetEpoch(t, epoch)
 	for segment := range protocol.Uint64(node.Domain.SegmentCount()) {
-		postRoot, err := node.GetWitness(t, epoch, segment).Execute(t.Context(), &node.Domain.Genesis, seal, segment, roots[segment])
+		postRoot, err := node.GetWitness(
+			t,
+			epoch,
+			segment,
+		).Execute(
+			t.Context(),
+			&node.Domain.Genesis,
+			seal,
+			segment,
+			roots[segment],
+		)
 		require.NoError(t, err)
 		require.Equal(t, roots[segment+1], postRoot)
 	}
@@ -100,7 +110,8 @@ func TestStartRejectsAnotherChain(t *testing.T) {
 	require.ErrorIs(t, runChanged(func(*rollup.Config) {}), datadir.ErrLocked)
 	stop()
 	require.ErrorIs(t, runChanged(func(c *rollup.Config) { c.Chain.Seed++ }), rollup.ErrChainMismatch)
-	require.ErrorIs(t, runChanged(func(c *rollup.Config) { c.Genesis = rolluptest.NewNode(t).Config.Genesis }), datadir.ErrMismatch)
+	require.ErrorIs(t, runChanged(func(c *rollup.Config) { c.Genesis = rolluptest.NewNode(t).Config.Genesis }),
+		datadir.ErrMismatch)
 	node.Start(t)
 	requireProvable(t, node, 3)
 }
@@ -139,7 +150,11 @@ func BenchmarkGetCheckpoints(b *testing.B) {
 		b.Run(fmt.Sprintf("segments=%d/epochs=%d/outputAtBlock", segmentCount, epochCount), func(b *testing.B) {
 			connection, batch := dialNode(b, node), make([]rpc.BatchElem, segmentCount)
 			for index := range batch {
-				batch[index] = rpc.BatchElem{Method: "optimism_outputAtBlock", Args: []any{protocol.Uint64(index)}, Result: new(opstack.Output)}
+				batch[index] = rpc.BatchElem{
+					Method: "optimism_outputAtBlock",
+					Args:   []any{protocol.Uint64(index)},
+					Result: new(opstack.Output),
+				}
 			}
 			for b.Loop() {
 				for range epochCount {

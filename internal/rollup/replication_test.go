@@ -73,7 +73,10 @@ func TestDistantFollowerChecksABacklogAndTakesOverSealing(t *testing.T) {
 	address.Host = proxy.Address()
 	follower := g.addFollower()
 	follower.Config.EpochLimit = 1001
-	follower.Config.Sequencer = &rollup.SequencerConfig{Endpoints: []string{address.String()}, Key: first.Config.Sequencer.Key}
+	follower.Config.Sequencer = &rollup.SequencerConfig{
+		Endpoints: []string{address.String()},
+		Key:       first.Config.Sequencer.Key,
+	}
 	g.members[0].stop()
 	first.Config.Sequencer = nil
 	g.startReady(g.members...)
@@ -151,7 +154,10 @@ func TestEachLostNodeIsReplacedAtANewAddress(t *testing.T) {
 		lost.stop()
 		successor := g.addNode(survivor.Clone(t), map[string]string{survivor.name: survivor.Config.Replication.Listen})
 		g.startReady(successor)
-		changes := []inputlog.MemberChange{{Name: lost.name}, {Name: successor.name, Address: successor.Config.Replication.Listen}}
+		changes := []inputlog.MemberChange{
+			{Name: lost.name},
+			{Name: successor.name, Address: successor.Config.Replication.Listen},
+		}
 		g.changeMembers(survivor, changes[index%2])
 		g.changeMembers(successor, changes[1-index%2])
 		g.waitUntilReady(successor)

@@ -70,5 +70,9 @@ func (a *rollupAPI) GetWithdrawal(ctx context.Context, hash protocol.Hash) (*ops
 	if found == nil || found.Withdrawal == nil {
 		return nil, err
 	}
-	return &opstack.IncludedWithdrawal{Withdrawal: *found.Withdrawal, BlockNumber: found.BlockNumber, TransactionHash: found.Transaction.Hash()}, nil
+	return &opstack.IncludedWithdrawal{
+		Withdrawal:      *found.Withdrawal,
+		BlockNumber:     found.BlockNumber,
+		TransactionHash: found.Transaction.Hash(),
+	}, nil
 }

@@ -37,7 +37,9 @@ func extendObject(value any, fields jsonObject) (jsonObject, error) {
 }
 
 // ChainId returns the chain ID that transactions sign.
-func (a *ethAPI) ChainId() protocol.Uint64 { return a.store.genesis.ChainID } //nolint:revive,staticcheck // The name is that of the RPC method.
+//
+//nolint:revive,staticcheck // The name is that of the RPC method.
+func (a *ethAPI) ChainId() protocol.Uint64 { return a.store.genesis.ChainID }
 
 // BlockNumber returns the number of the head.
 func (a *ethAPI) BlockNumber() protocol.Uint64 { return a.store.head.Load().Number }
@@ -59,15 +61,21 @@ func (a *ethAPI) GetBlockByNumber(number rpc.BlockNumber, hasFullTransactions bo
 	for index, included := range inclusions {
 		if !hasFullTransactions {
 			transactions[index] = included.Transaction.Hash()
-		} else if transactions[index], err = included.formatTransaction(); err != nil {
+			continue
+		}
+		transactions[index], err = included.formatTransaction()
+		if err != nil {
 			return nil, err
 		}
 	}
-	return extendObject(block.NewHeader(), jsonObject{"transactions": transactions, "uncles": []any{}, "withdrawals": []any{}})
+	bodyFields := jsonObject{"transactions": transactions, "uncles": []any{}, "withdrawals": []any{}}
+	return extendObject(block.NewHeader(), bodyFields)
 }
 
 // GetProof returns an account and some of its storage slots with their Merkle proofs.
-func (a *ethAPI) GetProof(address protocol.Address, slots []protocol.Hash, number rpc.BlockNumber) (*opstack.AccountProof, error) {
+func (a *ethAPI) GetProof(
+	address protocol.Address, slots []protocol.Hash, number rpc.BlockNumber,
+) (*opstack.AccountProof, error) {
 	if len(slots) > maxProofSlots {
 		return nil, fmt.Errorf("storageKeys has %d entries, limit %d", len(slots), maxProofSlots)
 	}

@@ -61,8 +61,9 @@ func (i *inclusion) formatTransaction() (jsonObject, error) {
 
 func (i *inclusion) formatReceipt() (jsonObject, error) {
 	receipt := &types.Receipt{
-		Status: types.ReceiptStatusSuccessful, Logs: []*types.Log{}, TxHash: i.Transaction.Hash(), EffectiveGasPrice: new(big.Int),
-		BlockHash: i.BlockHash, BlockNumber: new(big.Int).SetUint64(uint64(i.BlockNumber)), TransactionIndex: i.Index,
+		Status: types.ReceiptStatusSuccessful, Logs: []*types.Log{}, TxHash: i.Transaction.Hash(),
+		EffectiveGasPrice: new(big.Int),
+		BlockHash:         i.BlockHash, BlockNumber: new(big.Int).SetUint64(uint64(i.BlockNumber)), TransactionIndex: i.Index,
 	}
 	if i.Withdrawal != nil {
 		log := i.Withdrawal.NewLog()

@@ -22,7 +22,10 @@ import (
 // attachArbiter starts a replica and configures node to seal there.
 func attachArbiter(t *testing.T, node *rolluptest.Node) *nodetest.Server {
 	server := nodetest.Start(t, node.Domain)
-	node.Config.Sequencer = &rollup.SequencerConfig{Endpoints: []string{server.URL}, Key: rolluptest.SaveKey(t, node.Sequencer)}
+	node.Config.Sequencer = &rollup.SequencerConfig{
+		Endpoints: []string{server.URL},
+		Key:       rolluptest.SaveKey(t, node.Sequencer),
+	}
 	return server
 }
 
@@ -72,11 +75,21 @@ func TestOnlyResolvedEpochsArePruned(t *testing.T) {
 	require.Error(t, err, "production is paused")
 	requireProvable(t, node, 1)
 
-	submitSigned(t, server, node.User, protocol.Submission{Deposit: &protocol.Deposit{Account: node.User.Address(), Amount: node.Domain.Bond}})
+	submitSigned(
+		t,
+		server,
+		node.User,
+		protocol.Submission{Deposit: &protocol.Deposit{Account: node.User.Address(), Amount: node.Domain.Bond}},
+	)
 	parent, resolvedEpoch := node.Domain.GenesisHash, node.Domain.EpochOfBlock(included.BlockNumber)
 	for epoch := range resolvedEpoch {
 		_, roots := node.GetEpoch(t, epoch+1)
-		submitSigned(t, server, node.User, protocol.Submission{Propose: &protocol.Propose{Parent: parent, Checkpoints: roots[1:]}})
+		submitSigned(
+			t,
+			server,
+			node.User,
+			protocol.Submission{Propose: &protocol.Propose{Parent: parent, Checkpoints: roots[1:]}},
+		)
 		parent = protocol.ComputeClaimID(parent, roots[1:])
 	}
 	waitForSeal(t, server, resolvedEpoch+retainedEpochs)
@@ -98,7 +111,10 @@ func TestSealerFollowsAChangeOfKey(t *testing.T) {
 	runtime, _ := rolluptest.StartService(t, rollup.Run, node.Config)
 	waitUntil(t, runtime.CheckReadiness)
 	successor := protocol.GenerateSigner()
-	server.Submit(t, node.SignChange(t, func(parameters *protocol.Parameters) { parameters.Sequencer = successor.Address() }))
+	server.Submit(
+		t,
+		node.SignChange(t, func(parameters *protocol.Parameters) { parameters.Sequencer = successor.Address() }),
+	)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		assert.ErrorContains(collect, runtime.CheckReadiness(), "the sequencer is "+successor.String())
 	}, rolluptest.Timeout, rolluptest.PollInterval)
@@ -125,7 +141,12 @@ func TestSealerStopsOnAnotherChain(t *testing.T) {
 	node.WaitForEpoch(t, 3)
 	stop()
 
-	submitSigned(t, server, node.Sequencer, protocol.Submission{Seal: &protocol.Seal{Epoch: 1, InputsRoot: protocol.Hash{1}}})
+	submitSigned(
+		t,
+		server,
+		node.Sequencer,
+		protocol.Submission{Seal: &protocol.Seal{Epoch: 1, InputsRoot: protocol.Hash{1}}},
+	)
 	requireMismatch(sealing)
 
 	wiped := sealing

@@ -65,7 +65,8 @@ func markPruned(err error) error {
 	return err
 }
 
-// store is the durable chain. One goroutine writes blocks, the input log writes its own keys, and any goroutine may read.
+// store is the durable chain. One goroutine writes blocks, the input log writes its own keys, and any goroutine may
+// read.
 type store struct {
 	db      *pebble.DB
 	genesis *protocol.Genesis

@@ -22,7 +22,8 @@ func (c *ChainConfig) generateTransfers(buffer chain.Transfers, block protocol.U
 	for range c.TransfersPerBlock {
 		sender := random.Uint64()
 		recipient := random.Uint64()
-		transfers = transfers.Append(selectAccount(sender, accountCount), selectAccount(recipient, accountCount), uint32(sender>>48)+1)
+		amount := uint32(sender>>48) + 1
+		transfers = transfers.Append(selectAccount(sender, accountCount), selectAccount(recipient, accountCount), amount)
 	}
 	return transfers
 }

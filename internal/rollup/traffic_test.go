@@ -24,7 +24,8 @@ func TestTrafficIsUneven(t *testing.T) {
 	require.Greater(t, len(countBySender), fullSize.TransfersPerBlock/3)
 }
 
-// Data directories depend on the generator and on the state transition function. If this root changes, so must formatVersion.
+// Data directories depend on the generator and on the state transition function. If this root changes, so must
+// formatVersion.
 func TestChainMatchesFormatVersion(t *testing.T) {
 	settings := DefaultConfig().Chain
 	settings.FundedUsers = []protocol.Address{{1}}

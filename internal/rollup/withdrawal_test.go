@@ -80,7 +80,8 @@ func TestRepeatedTransactionTakesEffectOnce(t *testing.T) {
 	require.Nil(t, callMethod[*types.Receipt](t, connection, "eth_getTransactionReceipt", transaction.Hash()))
 	require.NoError(t, sendTransaction(t, connection, transaction))
 	require.NoError(t, sendTransaction(t, connection, transaction))
-	require.Error(t, sendTransaction(t, connection, opstack.SignWithdrawal(node.User, node.Domain.ChainID, 0, protocol.Address{}, value)))
+	require.Error(t,
+		sendTransaction(t, connection, opstack.SignWithdrawal(node.User, node.Domain.ChainID, 0, protocol.Address{}, value)))
 	require.Error(t, connection.Call(nil, "eth_sendRawTransaction", "0x02c0"))
 
 	require.Equal(t, protocol.Amount(node.Config.Chain.UserBalance).Sub(value),
@@ -90,14 +91,27 @@ func TestRepeatedTransactionTakesEffectOnce(t *testing.T) {
 	require.Len(t, receipt.Logs, 1)
 	header := callMethod[types.Header](t, connection, "eth_getBlockByNumber", (*hexutil.Big)(receipt.BlockNumber), false)
 	require.Equal(t, receipt.BlockHash, header.Hash())
-	block := callMethod[struct{ Transactions types.Transactions }](t, connection, "eth_getBlockByNumber", (*hexutil.Big)(receipt.BlockNumber), true)
+	block := callMethod[struct{ Transactions types.Transactions }](
+		t,
+		connection,
+		"eth_getBlockByNumber",
+		(*hexutil.Big)(receipt.BlockNumber),
+		true,
+	)
 	require.Equal(t, transaction.Hash(), block.Transactions[0].Hash())
 }
 
 func TestUnusualTransactionsStayProvable(t *testing.T) {
 	node := newPacedNode(t)
 	node.Start(t)
-	connection, signer, value := dialNode(t, node), types.NewLondonSigner(big.NewInt(int64(node.Domain.ChainID))), big.NewInt(1)
+	connection, signer, value := dialNode(
+		t,
+		node,
+	), types.NewLondonSigner(
+		big.NewInt(int64(node.Domain.ChainID)),
+	), big.NewInt(
+		1,
+	)
 	for _, content := range []types.TxData{
 		&types.LegacyTx{Nonce: 0, To: &opstack.MessagePasser, Value: value},
 		&types.AccessListTx{Nonce: 1, To: &target, Value: value, AccessList: types.AccessList{{}}},
@@ -118,7 +132,13 @@ func TestOneOfConcurrentTransactionsWithEqualNoncesIsIncluded(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range byte(8) {
 		group.Go(func() {
-			transaction := opstack.SignWithdrawal(node.User, node.Domain.ChainID, 0, protocol.Address{index}, protocol.NewAmount(1))
+			transaction := opstack.SignWithdrawal(
+				node.User,
+				node.Domain.ChainID,
+				0,
+				protocol.Address{index},
+				protocol.NewAmount(1),
+			)
 			if sendTransaction(t, connection, transaction) == nil {
 				includedCount.Add(1)
 			}

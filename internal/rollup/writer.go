@@ -40,7 +40,8 @@ type writer struct {
 // openWriter writes block 0 to an empty store, or rebuilds and checks the state at the store's head.
 func openWriter(ctx context.Context, store *store, retainedEpochs protocol.Uint64) (*writer, error) {
 	if size := store.config.GetBulkWitnessSize(store.genesis); size > maxBulkWitnessSize {
-		return nil, fmt.Errorf("chain.accounts and chain.transfers_per_block give %d bytes per segment, limit %d", size, maxBulkWitnessSize)
+		return nil, fmt.Errorf("chain.accounts and chain.transfers_per_block give %d bytes per segment, limit %d",
+			size, maxBulkWitnessSize)
 	}
 	if genesis := store.genesis; genesis.AnchorBlock%genesis.BlocksPerEpoch != 0 {
 		return nil, fmt.Errorf("%w: the genesis has anchor block %d, expected the last block of an epoch: a multiple of %d",
@@ -59,8 +60,10 @@ func openWriter(ctx context.Context, store *store, retainedEpochs protocol.Uint6
 
 // formatChainConfig returns the text that pins a store to its configuration.
 func formatChainConfig(c *ChainConfig) []byte {
-	return fmt.Appendf(nil, "seed=%d accounts=%d transfers_per_block=%d blocks_per_snapshot=%d funded_users=%v user_balance=%s",
-		c.Seed, c.Accounts, c.TransfersPerBlock, c.BlocksPerSnapshot, c.FundedUsers, protocol.Hash(protocol.Amount(c.UserBalance).Bytes()).Big())
+	userBalance := protocol.Hash(protocol.Amount(c.UserBalance).Bytes()).Big()
+	return fmt.Appendf(nil,
+		"seed=%d accounts=%d transfers_per_block=%d blocks_per_snapshot=%d funded_users=%v user_balance=%s",
+		c.Seed, c.Accounts, c.TransfersPerBlock, c.BlocksPerSnapshot, c.FundedUsers, userBalance)
 }
 
 func (w *writer) writeGenesis() error {

@@ -19,7 +19,8 @@ func bondAttackers(t *testing.T, arbiter *adversarytest.Arbiter, plan adversary.
 	t.Helper()
 	plan.Correct = arbiter.Chain.Claims[0]
 	attackers := plan.SignAttackers(arbiter.Domain)
-	require.NoError(t, adversary.BondIdentities(t.Context(), arbiter, arbiter.Operator, adversary.ListIdentities(attackers)...))
+	require.NoError(t,
+		adversary.BondIdentities(t.Context(), arbiter, arbiter.Operator, adversary.ListIdentities(attackers)...))
 	return attackers
 }
 
@@ -31,7 +32,8 @@ func TestFloodAddsDistinctClaimsThatOneProofPerIdentityRemoves(t *testing.T) {
 	require.EqualValues(t, 3+160+3*2, arbiter.Machine.Summary().PendingClaimCount)
 
 	for _, attacker := range attackers {
-		require.NoError(t, arbiter.Submit(arbiter.NewReceiptSigner().SignFaultProof(arbiter.Operator, &attacker.Proposals[0])).Err)
+		require.NoError(t,
+			arbiter.Submit(arbiter.NewReceiptSigner().SignFaultProof(arbiter.Operator, &attacker.Proposals[0])).Err)
 	}
 	require.EqualValues(t, 3, arbiter.Machine.Summary().PendingClaimCount)
 }
@@ -71,9 +73,15 @@ func TestSerialAttackStopsOnceTheEpochHasResolved(t *testing.T) {
 func TestSybilAttackRetriesAndRepeatsNoEffectAfterRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		arbiter, callCount := adversarytest.NewArbiter(t, 3), 0
-		options := adversary.SybilOptions{Arbiter: arbiter, Custodian: arbiter.Operator, IdentitiesPerEpoch: 2, RootsPerIdentity: 4}
+		options := adversary.SybilOptions{
+			Arbiter:            arbiter,
+			Custodian:          arbiter.Operator,
+			IdentitiesPerEpoch: 2,
+			RootsPerIdentity:   4,
+		}
 		options.GetCheckpoints = func(_ context.Context, epoch protocol.Uint64) ([]protocol.Hash, error) {
-			if callCount++; callCount%2 == 1 {
+			callCount++
+			if callCount%2 == 1 {
 				return nil, errors.New("rollup node is unavailable")
 			}
 			return arbiter.Chain.FindClaim(epoch).Checkpoints, nil

@@ -40,7 +40,8 @@ func (a *Attacker) BuildSubmission(proposal *Proposal) *protocol.Submission {
 func (a *Attacker) addProposal(seed Seed, parent protocol.Hash, correctPrefix []protocol.Hash) protocol.Hash {
 	proposal := Proposal{parent: parent, correctPrefix: correctPrefix, seed: seed.Derive(len(a.Proposals))}
 	signed := MustSign(a.domain, a.Identity, *a.BuildSubmission(&proposal))
-	proposal.ClaimID, proposal.signature = signed.ClaimID, signed.Signature
+	proposal.ClaimID = signed.ClaimID
+	proposal.signature = signed.Signature
 	a.Proposals = append(a.Proposals, proposal)
 	return proposal.ClaimID
 }
@@ -61,7 +62,8 @@ type Plan struct {
 func (p Plan) SignAttackers(domain *protocol.Domain) []*Attacker {
 	return GenerateInParallel(len(p.RootCounts), func(index int) *Attacker {
 		seed := p.Seed.deriveAttacker(p.Correct.Epoch, index)
-		attacker, random := &Attacker{Identity: seed.NewIdentity(), domain: domain}, seed.NewRandom()
+		attacker := &Attacker{Identity: seed.NewIdentity(), domain: domain}
+		random := seed.NewRandom()
 		var tip protocol.Hash
 		for range p.RootCounts[index] {
 			segment := random.IntN(domain.SegmentCount())

@@ -32,12 +32,14 @@ func sendProposals(ctx context.Context, arbiter Arbiter, attackers ...*Attacker)
 		if outcomes := arbiter.SubmitAll(ctx, batch); isFirstBatch {
 			reason = protocol.GetReason(outcomes[0].Err)
 		}
-		batch, isFirstBatch = nil, false
+		batch = nil
+		isFirstBatch = false
 	}
 	for _, attacker := range attackers {
 		batchSize := min(pipelineDepth, maxCheckpointsInFlight/attacker.domain.SegmentCount())
 		for index := 0; index < len(attacker.Proposals) && ctx.Err() == nil; index++ {
-			if batch = append(batch, attacker.BuildSubmission(&attacker.Proposals[index])); len(batch) == batchSize {
+			batch = append(batch, attacker.BuildSubmission(&attacker.Proposals[index]))
+			if len(batch) == batchSize {
 				flushBatch()
 			}
 		}

@@ -60,7 +60,8 @@ func (s Seed) NewIdentities(count int) []*protocol.Signer {
 
 // GenerateInParallel returns generate(0) to generate(count - 1), computed on all cores.
 func GenerateInParallel[T any](count int, generate func(index int) T) []T {
-	values, workerCount := make([]T, count), min(count, runtime.GOMAXPROCS(0))
+	values := make([]T, count)
+	workerCount := min(count, runtime.GOMAXPROCS(0))
 	var workers sync.WaitGroup
 	for first := range workerCount {
 		workers.Go(func() {
@@ -74,7 +75,9 @@ func GenerateInParallel[T any](count int, generate func(index int) T) []T {
 }
 
 // BondIdentities deposits one bond for each identity. Repeating the call deposits nothing more.
-func BondIdentities(ctx context.Context, arbiter Arbiter, custodian *protocol.Signer, identities ...*protocol.Signer) error {
+func BondIdentities(
+	ctx context.Context, arbiter Arbiter, custodian *protocol.Signer, identities ...*protocol.Signer,
+) error {
 	domain, err := arbiter.GetDomain(ctx)
 	if err != nil {
 		return err
@@ -94,7 +97,8 @@ func BondIdentities(ctx context.Context, arbiter Arbiter, custodian *protocol.Si
 
 // SignBond returns the deposit of one bond, with a deposit ID that depends only on the account.
 func SignBond(domain *protocol.Domain, custodian *protocol.Signer, account protocol.Address) *protocol.Submission {
-	deposit := &protocol.Deposit{DepositID: protocol.Hash(Seed{}.Derive("bond", account)), Account: account, Amount: domain.Bond}
+	depositID := protocol.Hash(Seed{}.Derive("bond", account))
+	deposit := &protocol.Deposit{DepositID: depositID, Account: account, Amount: domain.Bond}
 	return MustSign(domain, custodian, protocol.Submission{Deposit: deposit}).Submission
 }
 

@@ -18,7 +18,8 @@ type ReceiptSigner struct {
 func (s *ReceiptSigner) SignReceipt(segment int, beneficiary protocol.Address) protocol.Receipt {
 	receipt := protocol.Receipt{
 		Epoch: s.Correct.Epoch, Segment: protocol.Uint64(segment), InputsRoot: s.InputsRoot,
-		PreRoot: s.Correct.GetPreRoot(protocol.Uint64(segment)), PostRoot: s.Correct.Checkpoints[segment], Beneficiary: beneficiary,
+		PreRoot: s.Correct.GetPreRoot(protocol.Uint64(segment)), PostRoot: s.Correct.Checkpoints[segment],
+		Beneficiary: beneficiary,
 	}
 	receipt.Signature = s.Executor.SignDigest(s.Domain.HashReceipt(&receipt))
 	return receipt
@@ -26,7 +27,8 @@ func (s *ReceiptSigner) SignReceipt(segment int, beneficiary protocol.Address) p
 
 // SignAllReceipts returns the receipt of each segment.
 func (s *ReceiptSigner) SignAllReceipts(beneficiary protocol.Address) []protocol.Receipt {
-	return GenerateInParallel(s.Domain.SegmentCount(), func(segment int) protocol.Receipt { return s.SignReceipt(segment, beneficiary) })
+	signSegment := func(segment int) protocol.Receipt { return s.SignReceipt(segment, beneficiary) }
+	return GenerateInParallel(s.Domain.SegmentCount(), signSegment)
 }
 
 // SignFaultProof returns a proof that convicts a proposal and rewards the sender.

@@ -86,7 +86,8 @@ func (s *sybilAttack) attackNextEpoch(ctx context.Context, domain *protocol.Doma
 	extended := s.chain
 	extended.Claims = nil
 	extended.AppendEpoch(checkpoints)
-	rootCounts := slices.Repeat([]int{cmp.Or(s.RootsPerIdentity, defaultRootsPerIdentity)}, cmp.Or(s.IdentitiesPerEpoch, defaultIdentitiesPerEpoch))
+	identityCount := cmp.Or(s.IdentitiesPerEpoch, defaultIdentitiesPerEpoch)
+	rootCounts := slices.Repeat([]int{cmp.Or(s.RootsPerIdentity, defaultRootsPerIdentity)}, identityCount)
 	attackers := Plan{Seed: NewSeed(s.Seed), Correct: extended.Claims[0], RootCounts: rootCounts}.SignAttackers(domain)
 	if s.BondEpoch != nil {
 		err = s.BondEpoch(ctx, extended.LastEpoch)
@@ -96,7 +97,8 @@ func (s *sybilAttack) attackNextEpoch(ctx context.Context, domain *protocol.Doma
 	if err != nil {
 		return err
 	}
-	if reason := sendProposals(ctx, s.Arbiter, attackers...); reason == protocol.ReasonInvalidParent || reason.IsRetryable() {
+	reason := sendProposals(ctx, s.Arbiter, attackers...)
+	if reason == protocol.ReasonInvalidParent || reason.IsRetryable() {
 		return protocol.Errorf(reason, "the first wrong child of claim %s was not accepted", s.chain.LastID)
 	}
 	if ctx.Err() == nil {

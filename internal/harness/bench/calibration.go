@@ -31,7 +31,8 @@ func estimateFloodTime(ctx context.Context, s Scenario) (time.Duration, error) {
 	}
 	for s.countFloodProposals() > min(maxSampleCount, maxSampleCheckpoints/s.Segments) {
 		if s.RootsPerIdentity+s.Depth > 2 {
-			s.RootsPerIdentity, s.Depth = (s.RootsPerIdentity+1)/2, (s.Depth+1)/2
+			s.RootsPerIdentity = (s.RootsPerIdentity + 1) / 2
+			s.Depth = (s.Depth + 1) / 2
 		} else {
 			s.Identities /= 2
 		}
@@ -42,7 +43,8 @@ func estimateFloodTime(ctx context.Context, s Scenario) (time.Duration, error) {
 }
 
 func timeFlood(ctx context.Context, s Scenario) (time.Duration, error) {
-	s.Directory, s.Window = filepath.Join(s.Directory, "calibration"), calibrationWindow
+	s.Directory = filepath.Join(s.Directory, "calibration")
+	s.Window = calibrationWindow
 	scratch, err := cluster.Start(ctx, s.Options)
 	if err != nil {
 		return 0, err

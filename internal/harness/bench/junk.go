@@ -25,7 +25,8 @@ func (r *round) updateJunk(ctx context.Context) error {
 	spammers := seed.NewIdentities(spammerCount)
 	target := r.describeJunkTarget()
 	for _, spammer := range spammers {
-		target.Accepted = append(target.Accepted, adversary.SignBond(r.cluster.Domain, r.cluster.Custodian, spammer.Address()))
+		deposit := adversary.SignBond(r.cluster.Domain, r.cluster.Custodian, spammer.Address())
+		target.Accepted = append(target.Accepted, deposit)
 	}
 	if r.junk != nil {
 		r.junk.SetTarget(target)
@@ -56,7 +57,8 @@ func (r *runner) getJunkURLs() []string {
 func (r *runner) stopJunk() {
 	if r.junk != nil {
 		statistics := r.junk.Stop()
-		r.report.JunkSentPerMinute, r.report.JunkAnsweredPerMinute = statistics.SentPerMinute, statistics.AnsweredPerMinute
+		r.report.JunkSentPerMinute = statistics.SentPerMinute
+		r.report.JunkAnsweredPerMinute = statistics.AnsweredPerMinute
 		r.report.JunkAnswers = statistics.Answers
 	}
 }

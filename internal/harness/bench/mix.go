@@ -74,7 +74,8 @@ func (r *round) encodeLoadPlan() ([]byte, error) {
 		Junk:   junk.BuildSubmissions(r.describeJunkTarget(), r.seed.Derive("mix")),
 	}
 	for _, claim := range r.chain.Claims {
-		plan.CorrectClaims = append(plan.CorrectClaims, protocol.Propose{Parent: claim.Parent, Checkpoints: claim.Checkpoints})
+		proposal := protocol.Propose{Parent: claim.Parent, Checkpoints: claim.Checkpoints}
+		plan.CorrectClaims = append(plan.CorrectClaims, proposal)
 		plan.Hashes = append(plan.Hashes, claim.ID)
 	}
 	for _, attacker := range r.flood {

@@ -28,7 +28,8 @@ func (r *runner) probeReads(ctx context.Context) {
 }
 
 func (r *runner) bondHonestly(ctx context.Context, identity *protocol.Signer) error {
-	return r.submitHonestly(ctx, r.custodian, adversary.SignBond(r.cluster.Domain, r.cluster.Custodian, identity.Address()))
+	deposit := adversary.SignBond(r.cluster.Domain, r.cluster.Custodian, identity.Address())
+	return r.submitHonestly(ctx, r.custodian, deposit)
 }
 
 // probeWrites bonds one honest identity after another. Each backs the round's last correct claim, but only after an
@@ -53,7 +54,8 @@ func (r *round) probeWrites(ctx context.Context) error {
 }
 
 func (r *round) backCorrectClaim(ctx context.Context, replicaIndex int, identity *protocol.Signer) error {
-	proposer, start := r.connectClient(replicaIndex, identity), time.Now()
+	proposer := r.connectClient(replicaIndex, identity)
+	start := time.Now()
 	defer proposer.Close()
 	err := proposer.Connect(ctx)
 	r.honestConnects.RecordSince(start)
@@ -67,7 +69,8 @@ func (r *round) backCorrectClaim(ctx context.Context, replicaIndex int, identity
 func (r *round) sendUnbondedProof(ctx context.Context) error {
 	proof := r.newReceiptSigner().SignFaultProof(r.seed.Derive("unbonded").NewIdentity(), &r.proofTargets[0].Proposals[0])
 	adversary.SendFlood(ctx, r.getRecordedConnections(), r.proofTargets)
-	sender, start := r.connectClient(0, nil), time.Now()
+	sender := r.connectClient(0, nil)
+	start := time.Now()
 	defer sender.Close()
 	err := r.submitHonestly(ctx, sender, proof)
 	r.report.UnbondedProofAckMs = max(r.report.UnbondedProofAckMs, measure.ToMilliseconds(time.Since(start)))

@@ -40,11 +40,14 @@ func (r *runner) verifyRoot(root *protocol.Root) error {
 	if r.isRemote() && r.chain.FindClaim(root.Epoch) == nil {
 		return nil // The epoch is outside the run.
 	}
-	expectedRoot, expectedID := r.cluster.Domain.GenesisRoot, r.cluster.Domain.GenesisHash
+	expectedRoot := r.cluster.Domain.GenesisRoot
+	expectedID := r.cluster.Domain.GenesisHash
 	if claim := r.chain.FindClaim(root.Epoch); claim != nil {
-		expectedRoot, expectedID = claim.Checkpoints[len(claim.Checkpoints)-1], claim.ID
+		expectedRoot = claim.Checkpoints[len(claim.Checkpoints)-1]
+		expectedID = claim.ID
 	}
-	if root.Root != expectedRoot || root.ClaimID != expectedID || root.L2BlockNumber != r.cluster.Domain.EpochEndBlock(root.Epoch) {
+	expectedBlock := r.cluster.Domain.EpochEndBlock(root.Epoch)
+	if root.Root != expectedRoot || root.ClaimID != expectedID || root.L2BlockNumber != expectedBlock {
 		return fmt.Errorf("wrong root: epoch %d has root %s of claim %s at block %d, expected root %s of claim %s",
 			root.Epoch, root.Root, root.ClaimID, root.L2BlockNumber, expectedRoot, expectedID)
 	}
@@ -85,10 +88,12 @@ func (r *runner) sendReads(ctx context.Context) {
 	ages := rand.NewZipf(r.seed.Derive("reads").NewRandom(), epochZipfExponent, 1, uint64(r.epochCount))
 	var reads sync.WaitGroup
 	var answeredCount atomic.Int64
-	start, interval := time.Now(), time.Second/time.Duration(r.ReadsPerSecond)
+	start := time.Now()
+	interval := time.Second / time.Duration(r.ReadsPerSecond)
 	for count, due := 0, start; service.Sleep(ctx, readPacerInterval); {
 		for now := time.Now(); due.Before(now); count, due = count+1, due.Add(interval) {
-			reader, scheduledTime := r.loadReaders[count/2%len(r.loadReaders)], due
+			reader := r.loadReaders[count/2%len(r.loadReaders)]
+			scheduledTime := due
 			newestEpoch := r.deliveries.getResolvedEpoch() + 1
 			epoch := newestEpoch - min(newestEpoch, protocol.Uint64(ages.Uint64()))
 			sendRead := func() error { return r.readEpochRoot(ctx, reader, epoch) }

@@ -33,7 +33,8 @@ type clockSample struct {
 
 func newRecorder() *recorder {
 	return &recorder{
-		senders: map[protocol.Address]bool{}, acknowledged: map[protocol.Hash]protocol.Uint64{}, rejectionCounts: map[protocol.Address]int{},
+		senders: map[protocol.Address]bool{}, acknowledged: map[protocol.Hash]protocol.Uint64{},
+		rejectionCounts: map[protocol.Address]int{},
 	}
 }
 

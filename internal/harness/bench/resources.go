@@ -14,17 +14,20 @@ const diskSampleInterval = 250 * time.Millisecond
 // measureResources reports what the replicas and the prover consume until ctx ends.
 func (r *runner) measureResources(ctx context.Context) {
 	report := &r.report
-	initialReplicas, initialProver := cluster.CombineUsage(r.cluster.Replicas), r.cluster.Prover.GetUsage()
+	initialReplicas := cluster.CombineUsage(r.cluster.Replicas)
+	initialProver := r.cluster.Prover.GetUsage()
 	report.InitialDiskBytes = r.cluster.ReadDiskBytes()
 	for ctx.Err() == nil {
 		service.Sleep(ctx, diskSampleInterval)
 		report.FinalDiskBytes = r.cluster.ReadDiskBytes()
 		report.PeakDiskBytes = max(report.PeakDiskBytes, report.FinalDiskBytes)
 	}
-	replicas, prover := cluster.CombineUsage(r.cluster.Replicas), r.cluster.Prover.GetUsage()
+	replicas := cluster.CombineUsage(r.cluster.Replicas)
+	prover := r.cluster.Prover.GetUsage()
 	report.RollupPeakRSSBytes = cluster.CombineUsage(r.cluster.GetProcesses(deployment.Rollup)).PeakRSSBytes
 	report.BridgePeakRSSBytes = cluster.CombineUsage(r.cluster.GetProcesses(deployment.Bridge)).PeakRSSBytes
 	report.ReplicaCPUSeconds = float64((replicas.CPUTime - initialReplicas.CPUTime).Milliseconds()) / 1000
 	report.ProverCPUSeconds = float64((prover.CPUTime - initialProver.CPUTime).Milliseconds()) / 1000
-	report.ReplicaPeakRSSBytes, report.ProverPeakRSSBytes = replicas.PeakRSSBytes, prover.PeakRSSBytes
+	report.ReplicaPeakRSSBytes = replicas.PeakRSSBytes
+	report.ProverPeakRSSBytes = prover.PeakRSSBytes
 }

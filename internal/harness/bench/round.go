@@ -34,7 +34,12 @@ func (r *round) getLastClaim() *agent.Claim { return r.claims[len(r.claims)-1] }
 
 func (r *round) newReceiptSigner() *adversary.ReceiptSigner {
 	first := r.claims[0]
-	return &adversary.ReceiptSigner{Domain: r.cluster.Domain, Executor: r.cluster.Executor, Correct: first, InputsRoot: r.seals[first.Epoch].InputsRoot}
+	return &adversary.ReceiptSigner{
+		Domain:     r.cluster.Domain,
+		Executor:   r.cluster.Executor,
+		Correct:    first,
+		InputsRoot: r.seals[first.Epoch].InputsRoot,
+	}
 }
 
 func (r *round) runRound(ctx context.Context) error {
@@ -120,8 +125,8 @@ func (r *round) recordDelays(ctx context.Context, sealTime time.Time) {
 	}
 }
 
-// recordReleaseDelay measures from the last claim's deadline, or from the last proof if that was later, until the bridge
-// has accepted the last root.
+// recordReleaseDelay measures from the last claim's deadline, or from the last proof if that was later, until the
+// bridge has accepted the last root.
 func (r *round) recordReleaseDelay(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, timeoutSlack)
 	defer cancel()

@@ -183,8 +183,10 @@ func (r *runner) fillReport(ctx context.Context) {
 	report.MaxSealToProposalMs = r.firstProposals.GetMaxMs()
 	report.MaxNewClientMs = r.newClients.GetMaxMs()
 	report.MaxHonestAckMs = max(report.MaxAgentAckMs, r.honestAcks.GetMaxMs())
-	report.MaxHonestReadMs, report.MaxHonestConnectMs = r.honestReads.GetMaxMs(), r.honestConnects.GetMaxMs()
+	report.MaxHonestReadMs = r.honestReads.GetMaxMs()
+	report.MaxHonestConnectMs = r.honestConnects.GetMaxMs()
 	report.ReadP99Ms = r.loadReads.GetQuantileMs(0.99)
-	report.WindowMs, report.ProofCostMs = measure.ToMilliseconds(r.Window), measure.ToMilliseconds(r.ProofCost)
+	report.WindowMs = measure.ToMilliseconds(r.Window)
+	report.ProofCostMs = measure.ToMilliseconds(r.ProofCost)
 	report.ExecutorSlots = r.ExecutorSlots
 }

@@ -176,5 +176,6 @@ func (r *runner) recordSubscriberDelay(epoch protocol.Uint64, delivery delivery)
 	if missingCount := r.deliveries.receiverCount - delivery.receiverCount; missingCount > 0 {
 		r.violations.Addf("%d subscribers did not receive epoch %d", missingCount, epoch)
 	}
-	r.report.MaxSubscriberDelayMs = max(r.report.MaxSubscriberDelayMs, measure.ToMilliseconds(delivery.lastTime.Sub(delivery.firstTime)))
+	delayMs := measure.ToMilliseconds(delivery.lastTime.Sub(delivery.firstTime))
+	r.report.MaxSubscriberDelayMs = max(r.report.MaxSubscriberDelayMs, delayMs)
 }

@@ -64,7 +64,8 @@ func (r *runner) isService(address protocol.Address) bool {
 // verifySubmissions checks that every acknowledged submission is listed, that nothing else took effect, and that
 // exactly the identities with an accepted wrong proposal are eliminated.
 func (r *runner) verifySubmissions(ctx context.Context) error {
-	unlisted, wrongBackers := r.recorder.acknowledged, map[protocol.Address]bool{}
+	unlisted := r.recorder.acknowledged
+	wrongBackers := map[protocol.Address]bool{}
 	for result, err := range client.IterateItems(ctx, r.custodian.GetSubmissions, r.initial.SubmissionCount+1) {
 		if err != nil {
 			return err
@@ -81,7 +82,8 @@ func (r *runner) verifySubmissions(ctx context.Context) error {
 		}
 	}
 	for id, sequence := range unlisted {
-		r.violations.Addf("lost write: submission %s was acknowledged with sequence %d, but is not listed there", id, sequence)
+		r.violations.Addf("lost write: submission %s was acknowledged with sequence %d, but is not listed there",
+			id, sequence)
 	}
 	return r.verifyEliminations(ctx, wrongBackers)
 }
@@ -103,7 +105,8 @@ func (r *runner) countProposal(result protocol.Result, wrongBackers map[protocol
 }
 
 func (r *runner) verifyEliminations(ctx context.Context, wrongBackers map[protocol.Address]bool) error {
-	for elimination, err := range client.IterateItems(ctx, r.custodian.GetEliminations, r.initial.Ledger.EliminatedCount+1) {
+	firstElimination := r.initial.Ledger.EliminatedCount + 1
+	for elimination, err := range client.IterateItems(ctx, r.custodian.GetEliminations, firstElimination) {
 		if err != nil {
 			return err
 		}

@@ -36,7 +36,15 @@ func TestVerificationDetectsEachViolation(t *testing.T) {
 	require.Len(t, verifyRecord(func(r *runner) { delete(r.recorder.senders, identity.Address()) }), 1, "committed junk")
 	require.Len(t, verifyRecord(func(r *runner) { r.attackers[identity.Address()] = 1 }), 1, "surviving attacker")
 
-	r, root := &runner{cluster: replicas, chain: chain}, protocol.Root{Epoch: 1, Root: chain.LastRoot, ClaimID: chain.LastID, L2BlockNumber: 4}
+	r, root := &runner{
+		cluster: replicas,
+		chain:   chain,
+	}, protocol.Root{
+		Epoch:         1,
+		Root:          chain.LastRoot,
+		ClaimID:       chain.LastID,
+		L2BlockNumber: 4,
+	}
 	require.NoError(t, r.verifyRoot(&root))
 	root.Root[0]++
 	require.Error(t, r.verifyRoot(&root))

@@ -15,7 +15,12 @@ func getResponse(t *testing.T, path string) *httptest.ResponseRecorder {
 }
 
 func TestFilesHaveContentTypeAndSecurityPolicy(t *testing.T) {
-	for path, contentType := range map[string]string{"/": "text/html", "/assets/main.js": "javascript", "/assets/icon.svg": "image/svg+xml"} {
+	contentTypes := map[string]string{
+		"/":                "text/html",
+		"/assets/main.js":  "javascript",
+		"/assets/icon.svg": "image/svg+xml",
+	}
+	for path, contentType := range contentTypes {
 		response := getResponse(t, path)
 		require.Equal(t, http.StatusOK, response.Code, path)
 		require.Contains(t, response.Header().Get("Content-Type"), contentType)

@@ -112,7 +112,11 @@ func (f *fixture) writeHistory(t *testing.T, d *protocoltest.Deployment, dataDir
 	h.submitAll(t, d.SignProposal(bondSigner(), d.GenerateFaultyChild(first), 0), d.SignValidityProof(honest, second),
 		d.SignBond(attacker.Address()), d.Sign(bondSigner(), protocol.Submission{Withdraw: &protocol.Withdraw{Version: 1}}),
 		d.SignProposal(bondSigner(), rival, 0), d.SignProposal(bondSigner(), rival, 1))
-	writeJSON(t, f.getPath(continuationFile), []*protocol.Submission{d.SignFaultProof(honest, third, rival.ID), d.SignValidityProof(honest, third)})
+	writeJSON(
+		t,
+		f.getPath(continuationFile),
+		[]*protocol.Submission{d.SignFaultProof(honest, third, rival.ID), d.SignValidityProof(honest, third)},
+	)
 	return h
 }
 
@@ -134,7 +138,13 @@ func TestWriteFixture(t *testing.T) {
 	d, dataDir := protocoltest.NewDeployment(t, protocoltest.WithLatestRules, appointVanguard), t.TempDir()
 	f := &fixture{path: t.TempDir(), domain: d.Domain}
 	members := []replica.Member{{Name: replicaName, Address: "127.0.0.1:7545", Signer: backuptest.ReplicaSigner.Address()}}
-	require.NoError(t, replica.Bootstrap(dataDir, replica.BootstrapOptions{Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: members}))
+	require.NoError(
+		t,
+		replica.Bootstrap(
+			dataDir,
+			replica.BootstrapOptions{Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: members},
+		),
+	)
 	h := f.writeHistory(t, d, dataDir)
 	_, err := backup.Save(t.Context(), h.admin, f.getPath(currentBackup))
 	require.NoError(t, err)
@@ -172,7 +182,8 @@ func checkFixture(t *testing.T, path string) {
 		t.Run("restore "+source, func(t *testing.T) {
 			f := copyFixture(t, path)
 			h := f.restoreAndStart(t, f.newOptions(source))
-			require.Equal(t, readJSON[answers](t, f.getPath(answersFile)).clearRestoredFields(), h.readAnswers(t).clearRestoredFields())
+			require.Equal(t, readJSON[answers](t, f.getPath(answersFile)).clearRestoredFields(),
+				h.readAnswers(t).clearRestoredFields())
 			f.checkContinuation(t, h)
 		})
 	}

@@ -42,14 +42,25 @@ func issueIdentity(t *testing.T, authority *pki.Authority, name string, role pki
 func startHost(t *testing.T, domain *protocol.Domain, dataDir string) *host {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	identity, operator := issueIdentity(t, authority, replicaName, pki.RoleReplica), issueIdentity(t, authority, "operator", pki.RoleOperator)
+	identity, operator := issueIdentity(
+		t,
+		authority,
+		replicaName,
+		pki.RoleReplica,
+	), issueIdentity(
+		t,
+		authority,
+		"operator",
+		pki.RoleOperator,
+	)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	member, err := replica.New(replica.Options{
 		Name: replicaName, Domain: domain, DataDir: dataDir, FS: vfs.Default, Signer: backuptest.ReplicaSigner,
 		ServerTLS:       identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator),
 		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
-		ElectionTimeout: replica.DefaultElectionTimeout, Retention: storage.DefaultRetention, Logger: slog.New(slog.DiscardHandler),
+		ElectionTimeout: replica.DefaultElectionTimeout, Retention: storage.DefaultRetention,
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -60,11 +71,18 @@ func startHost(t *testing.T, domain *protocol.Domain, dataDir string) *host {
 		require.NoError(t, <-result)
 	})
 	t.Cleanup(stop)
-	require.Eventually(t, func() bool { return member.CheckReady() == nil }, time.Minute, 2*time.Millisecond, "the replica is not ready")
+	require.Eventually(t, func() bool { return member.CheckReady() == nil }, time.Minute, 2*time.Millisecond,
+		"the replica is not ready")
 	return &host{
-		Client: nodetest.OpenClient(t, client.Options{Endpoints: []string{nodetest.ServeAPI(t, api.Options{Replica: member})}}),
-		admin:  replica.Admin{Addresses: []string{listener.Addr().String()}, TLS: operator.NewClientConfig(pki.RoleReplica, "")},
-		stop:   stop,
+		Client: nodetest.OpenClient(
+			t,
+			client.Options{Endpoints: []string{nodetest.ServeAPI(t, api.Options{Replica: member})}},
+		),
+		admin: replica.Admin{
+			Addresses: []string{listener.Addr().String()},
+			TLS:       operator.NewClientConfig(pki.RoleReplica, ""),
+		},
+		stop: stop,
 	}
 }
 
@@ -95,7 +113,8 @@ func (h *host) readAnswers(t *testing.T) answers {
 	roots := collectItems(t, h.GetRoots)
 	a := answers{
 		Record: protocol.BridgeRecord{
-			GenesisHash: roots[0].ClaimID, Roots: roots[1:], Deposits: collectItems(t, h.GetDeposits), Payouts: collectItems(t, h.GetPayouts),
+			GenesisHash: roots[0].ClaimID, Roots: roots[1:], Deposits: collectItems(t, h.GetDeposits),
+			Payouts: collectItems(t, h.GetPayouts),
 		},
 		Results: collectItems(t, h.GetSubmissions), Claims: collectItems(t, h.GetClaims),
 		Accounts: collectItems(t, h.GetAccounts), Events: collectItems(t, h.GetEvents),

@@ -45,7 +45,10 @@ func TestEachRestoreIsANewClusterWithTheGivenMembers(t *testing.T) {
 	laterSigner := protocol.GenerateSigner()
 	options.Records[0].Roots[1].Signatures[0] = laterSigner.SignDigest(f.domain.HashRoot(options.Records[0].Roots[1]))
 	options.OutputPath, options.Signers = f.getPath("second"), []protocol.Address{laterSigner.Address()}
-	options.Members = []replica.Member{{Name: "a", Address: "a:1", Signer: protocol.Address{1}}, {Name: "b", Address: "b:1", Signer: protocol.Address{2}}}
+	options.Members = []replica.Member{
+		{Name: "a", Address: "a:1", Signer: protocol.Address{1}},
+		{Name: "b", Address: "b:1", Signer: protocol.Address{2}},
+	}
 	second, err := backup.Restore(options)
 	require.NoError(t, err)
 	require.NotEqual(t, first.ClusterID, second.ClusterID)
@@ -111,7 +114,9 @@ func TestRestoreRefusesBadInputAndWritesNothing(t *testing.T) {
 			o.Records = nil
 		}},
 		{"forged root", protocol.ErrInvalidCertificate, func(_ *fixture, o *options) { o.Records[0].Roots[1].Root[0]++ }},
-		{"other history", backup.ErrConflict, func(_ *fixture, o *options) { o.Records[0].Payouts[0].Amount = protocol.NewAmount(1) }},
+		{"other history", backup.ErrConflict, func(_ *fixture, o *options) {
+			o.Records[0].Payouts[0].Amount = protocol.NewAmount(1)
+		}},
 		{"path as member name", nil, func(_ *fixture, o *options) {
 			o.Members = []replica.Member{{Name: "../escaped", Address: "a:1", Signer: protocol.Address{1}}}
 		}},
@@ -121,7 +126,8 @@ func TestRestoreRefusesBadInputAndWritesNothing(t *testing.T) {
 		test.change(f, &changed)
 		before, _ := filepath.Glob(f.getPath("*"))
 		_, err := backup.Restore(changed)
-		if require.Error(t, err, test.name); test.expected != nil {
+		require.Error(t, err, test.name)
+		if test.expected != nil {
 			require.ErrorIs(t, err, test.expected, test.name)
 		}
 		after, _ := filepath.Glob(f.getPath("*"))

@@ -29,7 +29,8 @@ func createOnThreeHosts(t *testing.T) *Deployment {
 
 func TestNoHostIsASinglePointOfFailure(t *testing.T) {
 	d := createOnThreeHosts(t)
-	for service, expectedCount := range map[Service]int{Node: 3, Rollup: 3, Executor: 3, Prover: 2, Monitor: 2, Bridge: 2} {
+	expectedCounts := map[Service]int{Node: 3, Rollup: 3, Executor: 3, Prover: 2, Monitor: 2, Bridge: 2}
+	for service, expectedCount := range expectedCounts {
 		hosts := map[string]bool{}
 		for _, instance := range d.GetInstances(service) {
 			hosts[instance.Host] = true
@@ -107,7 +108,8 @@ func TestAddedExecutorDoesNotOverwriteAnOperatorsList(t *testing.T) {
 	assert.Contains(t, change.Conflicts[0], added.PeerAddress)
 	require.NoError(t, EditConfig(added, func(c *executor.Config) { assert.Equal(t, 7, c.Slots) }))
 	require.NoError(t, EditConfig(provers[0], func(c *prover.Config) { assert.Equal(t, ownList, c.Executors) }))
-	require.NoError(t, EditConfig(provers[1], func(c *prover.Config) { assert.Contains(t, c.Executors, added.PeerAddress) }))
+	require.NoError(t,
+		EditConfig(provers[1], func(c *prover.Config) { assert.Contains(t, c.Executors, added.PeerAddress) }))
 }
 
 func TestRemovingAReplicaListsItsSuccessor(t *testing.T) {

@@ -25,7 +25,11 @@ func (d *Deployment) configureRollup(instance *Instance, c *rollup.Config) *roll
 	for _, peer := range d.GetInstances(Rollup) {
 		peers[peer.Name] = peer.PeerAddress
 	}
-	c.Replication = &rollup.ReplicationConfig{Listen: getListenAddress(instance.PeerAddress), Peers: peers, TLS: relativeTLS}
+	c.Replication = &rollup.ReplicationConfig{
+		Listen: getListenAddress(instance.PeerAddress),
+		Peers:  peers,
+		TLS:    relativeTLS,
+	}
 	return c
 }
 

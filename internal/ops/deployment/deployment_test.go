@@ -31,7 +31,8 @@ func TestCreateWritesRelocatableInstances(t *testing.T) {
 
 	var network config.Network
 	require.NoError(t, config.Load(filepath.Join(moved, config.NetworkFileName), &network))
-	assert.Equal(t, []string{"https://a.example:7400", "https://[2001:db8::1]:7400", "http://127.0.0.1:7400"}, network.ArbiterURLs)
+	assert.Equal(t, []string{"https://a.example:7400", "https://[2001:db8::1]:7400", "http://127.0.0.1:7400"},
+		network.ArbiterURLs)
 	assert.FileExists(t, string(network.ArbiterCA))
 	for index, expectedListen := range []string{":7400", "[2001:db8::1]:7400", "127.0.0.1:7400"} {
 		loaded := loadNode(t, d, d.GetInstances(Node)[index])
@@ -45,7 +46,8 @@ func TestCreateWritesRelocatableInstances(t *testing.T) {
 	assert.NoFileExists(t, string(d.GetAdminKey(TreasuryKey).Keystore))
 	reward, err := d.GetAdminKey(RewardKey).Load()
 	require.NoError(t, err)
-	require.NoError(t, EditConfig(d.GetInstances(Prover)[0], func(c *prover.Config) { assert.Equal(t, reward.Address(), c.RewardAddress) }))
+	require.NoError(t,
+		EditConfig(d.GetInstances(Prover)[0], func(c *prover.Config) { assert.Equal(t, reward.Address(), c.RewardAddress) }))
 
 	added, err := d.AddNode("d.example")
 	require.NoError(t, err)
@@ -104,7 +106,8 @@ func TestLoadDistinguishesAMissingManifestFromAnInvalidOne(t *testing.T) {
 	directory := t.TempDir()
 	_, err := Load(directory)
 	assert.ErrorIs(t, err, ErrNotFound)
-	for _, manifest := range []string{`{"formatVersion": 3}`, `{"formatVersion": 1, "instances": [null]}`, `{"formatVersion": 1}`, `{`} {
+	manifests := []string{`{"formatVersion": 3}`, `{"formatVersion": 1, "instances": [null]}`, `{"formatVersion": 1}`, `{`}
+	for _, manifest := range manifests {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(manifest), 0o600))
 		_, err = Load(directory)
 		assert.Error(t, err, manifest)

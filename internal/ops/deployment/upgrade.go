@@ -19,7 +19,8 @@ var addedKeys = map[Service][]string{
 }
 
 // Upgrade gives each instance the listeners, keys and certificates that this release generates for its service. A
-// deployment that began on rule version 1 also gets a guardian, and governors unless a replica's configuration names some.
+// deployment that began on rule version 1 also gets a guardian, and governors unless a replica's configuration names
+// some.
 func (d *Deployment) Upgrade() (*Change, error) {
 	if err := d.checkConfigsPresent(); err != nil {
 		return nil, err

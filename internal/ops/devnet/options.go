@@ -13,6 +13,7 @@ func DefaultOptions() deployment.Options {
 	options.Genesis.Window = config.Duration(5 * time.Second)
 	options.Bridge.Hold = config.Duration(time.Second)
 	options.Rollup.EpochInterval = config.Duration(3 * time.Second)
-	options.Executor.Slots, options.Executor.ProofCost = 2, config.Duration(200*time.Millisecond)
+	options.Executor.Slots = 2
+	options.Executor.ProofCost = config.Duration(200 * time.Millisecond)
 	return options
 }

@@ -9,7 +9,8 @@ import (
 	"arbiter/internal/platform/config"
 )
 
-// A devnet owns one block of consecutive ports. The blocks lie below the ephemeral range, so that no outgoing connection
+// A devnet owns one block of consecutive ports. The blocks lie below the ephemeral range, so that no outgoing
+// connection
 // takes the port of a stopped process. A listener on a block's first port is the lock that excludes other devnets.
 const (
 	firstBlockPort = 10000
@@ -25,7 +26,8 @@ const portReleaseTimeout = time.Second
 func reserveAnyBlock() (lock net.Listener, lockPort int, err error) {
 	for _, index := range rand.Perm(blockCount) {
 		lockPort = firstBlockPort + index*portsPerBlock
-		if lock, err = reserveBlock(lockPort); err == nil {
+		lock, err = reserveBlock(lockPort)
+		if err == nil {
 			return lock, lockPort, nil
 		}
 	}
@@ -59,7 +61,8 @@ func (d *Devnet) reserveOwnBlock() (err error) {
 		return err
 	}
 	for start := time.Now(); time.Since(start) < portReleaseTimeout; time.Sleep(pollInterval) {
-		if d.portLock, err = reserveBlock(d.BasePort - 1); err == nil {
+		d.portLock, err = reserveBlock(d.BasePort - 1)
+		if err == nil {
 			return nil
 		}
 	}

@@ -46,7 +46,12 @@ type Usage struct {
 // NewProcess returns a stopped process that runs command and logs to the instance's directory.
 // The command need not be a service of arbiter.
 func NewProcess(instance *deployment.Instance, command ...string) *Process {
-	process := &Process{Instance: instance, Command: command, LogPath: filepath.Join(instance.Directory, "output.log"), exited: make(chan struct{})}
+	process := &Process{
+		Instance: instance,
+		Command:  command,
+		LogPath:  filepath.Join(instance.Directory, "output.log"),
+		exited:   make(chan struct{}),
+	}
 	close(process.exited)
 	return process
 }
@@ -65,13 +70,18 @@ func (p *Process) Start() error {
 	defer log.Close()
 	command := exec.Command(p.Command[0], p.Command[1:]...)
 	command.Env = append(os.Environ(), p.Environment...)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, NewChildAttributes()
-	started, exited := make(chan error), make(chan struct{})
+	command.Stdout = log
+	command.Stderr = log
+	command.SysProcAttr = NewChildAttributes()
+	started := make(chan error)
+	exited := make(chan struct{})
 	go p.runCommand(command, started, exited)
 	if err := <-started; err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
-	p.child, p.exited, p.exitError = command.Process, exited, nil
+	p.child = command.Process
+	p.exited = exited
+	p.exitError = nil
 	return nil
 }
 
@@ -80,7 +90,8 @@ func (p *Process) runCommand(command *exec.Cmd, started chan<- error, exited cha
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	err := command.Start()
-	if started <- err; err != nil {
+	started <- err
+	if err != nil {
 		return
 	}
 	err = command.Wait()

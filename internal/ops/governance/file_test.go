@@ -21,7 +21,9 @@ func newChange(d *protocoltest.Deployment) *protocol.Governance {
 	return &protocol.Governance{Number: 1, Change: &parameters}
 }
 
-func createSignedFile(t *testing.T, domain *protocol.Domain, action *protocol.Governance, governors ...*protocol.Signer) string {
+func createSignedFile(
+	t *testing.T, domain *protocol.Domain, action *protocol.Governance, governors ...*protocol.Signer,
+) string {
 	path := filepath.Join(t.TempDir(), "action.toml")
 	require.NoError(t, governance.CreateFile(path, domain, action))
 	for _, governor := range governors {
@@ -34,7 +36,11 @@ func createSignedFile(t *testing.T, domain *protocol.Domain, action *protocol.Go
 
 func TestSignaturesOfSeveralCopiesAreMerged(t *testing.T) {
 	d := protocoltest.NewDeployment(t, protocoltest.WithLatestRules)
-	revocation := &protocol.Revocation{Keys: []protocol.Address{{1}}, Compromised: true, Vanguards: []protocol.Address{{2}}}
+	revocation := &protocol.Revocation{
+		Keys:        []protocol.Address{{1}},
+		Compromised: true,
+		Vanguards:   []protocol.Address{{2}},
+	}
 	other := createSignedFile(t, d.Domain, &protocol.Governance{Number: 9, Cancel: 8})
 	for _, action := range []*protocol.Governance{newChange(d), {Number: 2, Cancel: 1}, {Number: 3, Revoke: revocation}} {
 		first := createSignedFile(t, d.Domain, action, d.Governor, d.Governor)
@@ -43,7 +49,8 @@ func TestSignaturesOfSeveralCopiesAreMerged(t *testing.T) {
 		require.NoError(t, err)
 		digest := d.Domain.HashGovernance(action)
 		require.Equal(t, digest, d.Domain.HashGovernance(merged))
-		require.Equal(t, []protocol.Signature{d.Governor.SignDigest(digest), d.Guardian.SignDigest(digest)}, merged.Signatures)
+		require.Equal(t, []protocol.Signature{d.Governor.SignDigest(digest), d.Guardian.SignDigest(digest)},
+			merged.Signatures)
 
 		_, err = governance.LoadCopies([]string{first, other}, d.Domain)
 		require.ErrorContains(t, err, "different actions")
@@ -65,7 +72,8 @@ func TestEditedFileIsRefusedWithItsCause(t *testing.T) {
 		path := createSignedFile(t, d.Domain, newChange(d), d.Governor)
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, regexp.MustCompile(test.pattern).ReplaceAll(text, []byte(test.replacement)), 0o600))
+		require.NoError(t,
+			os.WriteFile(path, regexp.MustCompile(test.pattern).ReplaceAll(text, []byte(test.replacement)), 0o600))
 		_, err = governance.LoadFile(path, d.Domain)
 		require.ErrorContains(t, err, test.expected)
 	}
@@ -76,7 +84,8 @@ func TestDescriptionShowsDifferencesAndRisks(t *testing.T) {
 		genesis.Vanguards = []protocol.Address{{7}}
 	})
 	rules := d.Domain.GetInitialRules()
-	require.Equal(t, []governance.Row{{"bond", "1000 wei -> 2000 wei"}}, governance.DescribeAction(newChange(d), &rules.Parameters))
+	require.Equal(t, []governance.Row{{"bond", "1000 wei -> 2000 wei"}},
+		governance.DescribeAction(newChange(d), &rules.Parameters))
 
 	revocation := &protocol.Revocation{Keys: []protocol.Address{{7}, {8}, d.Executor.Address(), d.Sequencer.Address()}}
 	warnings := strings.Join(governance.ListWarnings(&protocol.Governance{Revoke: revocation}, &rules), "\n")

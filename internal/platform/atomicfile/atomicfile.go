@@ -45,7 +45,9 @@ func writeBytes(data []byte) func(io.Writer) error {
 	}
 }
 
-func writeFile(path string, mode fs.FileMode, write func(io.Writer) error, publish func(source, target string) error) error {
+func writeFile(
+	path string, mode fs.FileMode, write func(io.Writer) error, publish func(source, target string) error,
+) error {
 	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.tmp")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)

@@ -17,8 +17,13 @@ import (
 
 // NewClientFlags returns --network, --rpc-url, --timeout and --json after the command's own flags.
 func NewClientFlags(ownFlags ...cli.Flag) []cli.Flag {
-	return append(ownFlags,
-		&cli.StringFlag{Name: "network", Usage: "`PATH` of network.toml, or of the devnet or init directory that holds it", TakesFile: true},
+	return append(
+		ownFlags,
+		&cli.StringFlag{
+			Name:      "network",
+			Usage:     "`PATH` of network.toml, or of the devnet or init directory that holds it",
+			TakesFile: true,
+		},
 		&cli.StringSliceFlag{Name: "rpc-url", Usage: "`URL` of a replica; overrides the URLs of --network"},
 		&cli.DurationFlag{Name: "timeout", Usage: "time limit for the command, retries included", Value: 10 * time.Second},
 		NewJSONFlag(),
@@ -34,7 +39,8 @@ func LoadNetwork(command *cli.Command) (network config.Network, err error) {
 		}
 	}
 	if urls := command.StringSlice("rpc-url"); len(urls) > 0 {
-		network.ArbiterURLs, err = urls, config.CheckURLs("--rpc-url", urls...)
+		network.ArbiterURLs = urls
+		err = config.CheckURLs("--rpc-url", urls...)
 	}
 	return network, err
 }
@@ -86,7 +92,9 @@ func WithSigner(action func(context.Context, *cli.Command, *client.Client, *prot
 	}
 }
 
-func useClient(ctx context.Context, command *cli.Command, identity *protocol.Signer, use func(context.Context, *client.Client) error) error {
+func useClient(
+	ctx context.Context, command *cli.Command, identity *protocol.Signer, use func(context.Context, *client.Client) error,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 	defer cancel()
 	arbiter, err := connectAs(ctx, command, identity)
@@ -94,7 +102,8 @@ func useClient(ctx context.Context, command *cli.Command, identity *protocol.Sig
 		return err
 	}
 	defer arbiter.Close()
-	if err = use(ctx, arbiter); err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	err = use(ctx, arbiter)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("no result within --timeout %s: %w", command.Duration("timeout"), err)
 	}
 	return err

@@ -18,18 +18,25 @@ func runSample(t *testing.T, arguments ...string) (string, error) {
 		output strings.Builder
 		amount config.Amount
 	)
-	err := Run(t.Context(), &cli.Command{Name: "sample", Writer: &output, Commands: []*cli.Command{{
-		Name:  "show",
-		Flags: []cli.Flag{NewRequiredTextFlag("max-amount", "", &amount), &cli.StringFlag{Name: "label"}, &cli.BoolFlag{Name: "excluded"}, NewJSONFlag()},
-		Action: func(_ context.Context, command *cli.Command) error {
-			if err := RejectFlags(command, "show", "excluded"); err != nil {
-				return err
-			}
-			return Print(command, protocol.Amount(amount), func(table *Table) {
-				table.AddRow(protocol.Uint64(16), amount, command.String("label"))
-			})
+	err := Run(t.Context(), &cli.Command{Name: "sample", Writer: &output, Commands: []*cli.Command{
+		{
+			Name: "show",
+			Flags: []cli.Flag{
+				NewRequiredTextFlag("max-amount", "", &amount),
+				&cli.StringFlag{Name: "label"},
+				&cli.BoolFlag{Name: "excluded"},
+				NewJSONFlag(),
+			},
+			Action: func(_ context.Context, command *cli.Command) error {
+				if err := RejectFlags(command, "show", "excluded"); err != nil {
+					return err
+				}
+				return Print(command, protocol.Amount(amount), func(table *Table) {
+					table.AddRow(protocol.Uint64(16), amount, command.String("label"))
+				})
+			},
 		},
-	}}}, append([]string{"sample"}, arguments...))
+	}}, append([]string{"sample"}, arguments...))
 	return output.String(), err
 }
 
@@ -47,7 +54,8 @@ func TestFlagsReadTheEnvironmentUnlessGiven(t *testing.T) {
 
 func TestUsageErrorsPrintNothingToStandardOutput(t *testing.T) {
 	for _, arguments := range [][]string{
-		{"shwo"}, {"show"}, {"show", "--max-amount", "1"}, {"show", "--max-amount", "1wei", "extra"}, {"show", "--unknown"}, {"help", "shwo"},
+		{"shwo"}, {"show"}, {"show", "--max-amount", "1"}, {"show", "--max-amount", "1wei", "extra"},
+		{"show", "--unknown"}, {"help", "shwo"},
 		{"show", "--max-amount", "1wei", "--excluded"},
 	} {
 		output, err := runSample(t, arguments...)

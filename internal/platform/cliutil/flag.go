@@ -16,7 +16,8 @@ import (
 // NewTextFlag returns a flag that decodes into target, such as an address or a config.Amount.
 // The initial value of target is the default.
 func NewTextFlag(name, usage string, target encoding.TextUnmarshaler) *cli.GenericFlag {
-	return &cli.GenericFlag{Name: name, Usage: usage, Value: textValue{target}, HideDefault: reflect.ValueOf(target).Elem().IsZero()}
+	isZero := reflect.ValueOf(target).Elem().IsZero()
+	return &cli.GenericFlag{Name: name, Usage: usage, Value: textValue{target}, HideDefault: isZero}
 }
 
 // NewRequiredTextFlag is like NewTextFlag for a flag without a default.
@@ -37,7 +38,8 @@ func ParseArgument(command *cli.Command, target encoding.TextUnmarshaler) error 
 	return nil
 }
 
-// RejectFlags returns a usage error if one of the named flags is set. selector is the argument or flag that excludes them.
+// RejectFlags returns a usage error if one of the named flags is set. selector is the argument or flag that excludes
+// them.
 func RejectFlags(command *cli.Command, selector string, names ...string) error {
 	if index := slices.IndexFunc(names, command.IsSet); index >= 0 {
 		return newUsageError(command, fmt.Errorf("--%s cannot be used with %s", names[index], selector))

@@ -55,7 +55,8 @@ func applyConventions(command *cli.Command) {
 		case action == nil && extra == "":
 			return showHelp(command)
 		case action == nil:
-			return newUsageError(command, fmt.Errorf("unknown command %q; the most similar is %q", extra, cli.SuggestCommand(command.Commands, extra)))
+			suggestion := cli.SuggestCommand(command.Commands, extra)
+			return newUsageError(command, fmt.Errorf("unknown command %q; the most similar is %q", extra, suggestion))
 		case extra != "" && command.ArgsUsage == "":
 			return newUsageError(command, fmt.Errorf("unexpected argument %q", extra))
 		}

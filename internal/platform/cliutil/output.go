@@ -26,7 +26,8 @@ type Table struct{ text strings.Builder }
 func (t *Table) AddRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		if texts[index] = fmt.Sprint(cell); strings.ContainsFunc(texts[index], unicode.IsControl) {
+		texts[index] = fmt.Sprint(cell)
+		if strings.ContainsFunc(texts[index], unicode.IsControl) {
 			texts[index] = strconv.Quote(texts[index])
 		}
 		if number, ok := cell.(protocol.Uint64); ok {

@@ -32,7 +32,8 @@ func NewServiceCommand[Config any, Pointer ServiceConfig[Config]](
 			if err := config.Load(command.String("config"), Pointer(&loaded)); err != nil {
 				return err
 			}
-			return service.Run(ctx, name, *Pointer(&loaded).GetSettings(), func(ctx context.Context, runtime *service.Runtime) error {
+			settings := *Pointer(&loaded).GetSettings()
+			return service.Run(ctx, name, settings, func(ctx context.Context, runtime *service.Runtime) error {
 				return run(ctx, loaded, runtime)
 			})
 		},

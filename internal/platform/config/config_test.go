@@ -32,7 +32,10 @@ func writeFile(t *testing.T, content string) string {
 }
 
 func TestLoadAppliesUnitsDefaultsAndRelativePaths(t *testing.T) {
-	path := writeFile(t, "\ufeffname = 'a'\r\ntimeout = '1m30s'\r\nbond = '1.5\u00a0gwei'\r\n[table]\r\nfiles = ['key', '/etc/key', '']")
+	path := writeFile(
+		t,
+		"\ufeffname = 'a'\r\ntimeout = '1m30s'\r\nbond = '1.5\u00a0gwei'\r\n[table]\r\nfiles = ['key', '/etc/key', '']",
+	)
 	loaded := sampleConfig{Count: 7}
 	require.NoError(t, Load(path, &loaded))
 	assert.Equal(t, Duration(90*time.Second), loaded.Timeout)
@@ -64,7 +67,8 @@ func TestGenesisSurvivesSaveAndLoad(t *testing.T) {
 	genesis := protocol.Genesis{
 		ChainID: 10, GenesisRoot: protocol.Hash{1}, BlocksPerEpoch: 12, BlocksPerSegment: 3, WindowMs: 1501,
 		Bond: protocol.AmountFromBytes([32]byte{0: 0xff, 31: 1}), ProverSharePercent: 40, MaxExtraProposals: 9,
-		Sequencer: protocol.Address{2}, Custodian: protocol.Address{3}, Treasury: protocol.Address{4}, Executors: []protocol.Address{{5}, {6}},
+		Sequencer: protocol.Address{2}, Custodian: protocol.Address{3}, Treasury: protocol.Address{4},
+		Executors: []protocol.Address{{5}, {6}},
 	}
 	path := filepath.Join(t.TempDir(), "genesis.toml")
 	require.NoError(t, SaveGenesis(path, genesis))
@@ -79,10 +83,19 @@ func TestGenesisSurvivesSaveAndLoad(t *testing.T) {
 }
 
 func TestChecksRejectInvalidAddressesAndURLs(t *testing.T) {
-	for address, isValid := range map[string]bool{"127.0.0.1:80": true, "[::1]:0": true, ":80": true, "80": false, "a:65536": false, "http://a:80": false} {
+	addresses := map[string]bool{
+		"127.0.0.1:80": true,
+		"[::1]:0":      true,
+		":80":          true,
+		"80":           false,
+		"a:65536":      false,
+		"http://a:80":  false,
+	}
+	for address, isValid := range addresses {
 		assert.Equal(t, isValid, CheckAddress("listen", address) == nil, address)
 	}
-	for url, isValid := range map[string]bool{"http://a": true, "wss://a:1/b": true, "a:80": false, "/run/a.ipc": false, "ftp://a": false} {
+	urls := map[string]bool{"http://a": true, "wss://a:1/b": true, "a:80": false, "/run/a.ipc": false, "ftp://a": false}
+	for url, isValid := range urls {
 		assert.Equal(t, isValid, CheckURLs("url", url) == nil, url)
 	}
 	assert.Error(t, CheckURLs("urls"))
@@ -90,7 +103,8 @@ func TestChecksRejectInvalidAddressesAndURLs(t *testing.T) {
 
 func TestReadHashesAcceptsLinesAndJSON(t *testing.T) {
 	first, second := protocol.Hash{1}, protocol.Hash{2}
-	for _, content := range []string{first.Hex() + "\r\n\r\n" + second.Hex(), `["` + first.Hex() + `", "` + second.Hex() + `"]`} {
+	contents := []string{first.Hex() + "\r\n\r\n" + second.Hex(), `["` + first.Hex() + `", "` + second.Hex() + `"]`}
+	for _, content := range contents {
 		hashes, err := ReadHashes(writeFile(t, content))
 		require.NoError(t, err)
 		assert.Equal(t, []protocol.Hash{first, second}, hashes)

@@ -138,7 +138,8 @@ func (g *Genesis) Validate() error {
 	err := genesis.Validate()
 	if err != nil {
 		// The protocol names fields as JSON does.
-		err = errors.New(upperCaseLetter.ReplaceAllStringFunc(err.Error(), func(letter string) string { return "_" + strings.ToLower(letter) }))
+		toSnakeCase := func(letter string) string { return "_" + strings.ToLower(letter) }
+		err = errors.New(upperCaseLetter.ReplaceAllStringFunc(err.Error(), toSnakeCase))
 	}
 	return cmp.Or(
 		CheckRequired("genesis_root", g.GenesisRoot),

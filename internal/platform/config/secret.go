@@ -20,7 +20,8 @@ func ReadSecret(path string) ([]byte, error) {
 		return nil, err
 	}
 	if mode := info.Mode(); mode.IsRegular() && mode&readWriteByOthers != 0 && !hasPrivateAncestor(path) {
-		return nil, fmt.Errorf("%w: %s has mode %#o, expected 0600; change the mode, and replace the secret if it may have been read",
+		return nil, fmt.Errorf("%w: %s has mode %#o, expected 0600; "+
+			"change the mode, and replace the secret if it may have been read",
 			ErrExposedSecret, path, mode.Perm())
 	}
 	return ReadText(path)

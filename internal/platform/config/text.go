@@ -28,7 +28,8 @@ func ReadHashes(path string) ([]protocol.Hash, error) {
 	if err != nil {
 		return nil, err
 	}
-	fields := strings.FieldsFunc(string(text), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`[]",`, r) })
+	isSeparator := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`[]",`, r) }
+	fields := strings.FieldsFunc(string(text), isSeparator)
 	if len(fields) == 0 {
 		return nil, fmt.Errorf("%s holds no values", path)
 	}

@@ -36,7 +36,8 @@ func TestLoadReadsTheFirstLineOfThePasswordFile(t *testing.T) {
 	file := NewFile(filepath.Join(t.TempDir(), "key.json"))
 	require.NoError(t, createKeystore(string(file.Keystore), protocol.GenerateSigner(), "pass wörd", 2))
 	for content, isValid := range map[string]bool{
-		"pass wörd": true, "\ufeffpass wörd\r\nnote\r\n": true, "pass wörd  \n": true, "passwörd": false, "\npass wörd": false,
+		"pass wörd": true, "\ufeffpass wörd\r\nnote\r\n": true, "pass wörd  \n": true,
+		"passwörd": false, "\npass wörd": false,
 	} {
 		require.NoError(t, os.WriteFile(string(file.PasswordFile), []byte(content), 0o600))
 		_, err := file.Load()
@@ -49,7 +50,8 @@ func TestLoadRejectsAnIncompleteKeystore(t *testing.T) {
 		file, _ := createFile(t)
 		content, err := os.ReadFile(string(file.Keystore))
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(string(file.Keystore), bytes.Replace(content, []byte(field), []byte(`"other"`), 1), 0o600))
+		require.NoError(t,
+			os.WriteFile(string(file.Keystore), bytes.Replace(content, []byte(field), []byte(`"other"`), 1), 0o600))
 		_, err = file.Load()
 		assert.Error(t, err, field)
 	}

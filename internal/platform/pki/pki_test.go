@@ -52,7 +52,17 @@ func runHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) error {
 
 func TestHandshakeRequiresAuthorityRoleAndName(t *testing.T) {
 	authority := newTestAuthority(t)
-	replica, operator := issueIdentity(t, authority, "node-1", RoleReplica), issueIdentity(t, authority, "operator", RoleOperator)
+	replica, operator := issueIdentity(
+		t,
+		authority,
+		"node-1",
+		RoleReplica,
+	), issueIdentity(
+		t,
+		authority,
+		"operator",
+		RoleOperator,
+	)
 	foreign := issueIdentity(t, newTestAuthority(t), "node-1", RoleReplica)
 	foreign.roots = replica.roots
 	server := replica.NewServerConfig(RoleReplica, RoleOperator)
@@ -61,10 +71,13 @@ func TestHandshakeRequiresAuthorityRoleAndName(t *testing.T) {
 	assert.NoError(t, runHandshake(t, server, operator.NewClientConfig(RoleReplica, "")))
 	assert.Error(t, runHandshake(t, server, operator.NewClientConfig(RoleReplica, "node-2")), "server name")
 	assert.ErrorIs(t, runHandshake(t, server, operator.NewClientConfig(RoleExecutor, "")), ErrWrongRole)
-	assert.ErrorIs(t, runHandshake(t, replica.NewServerConfig(RoleReplica), operator.NewClientConfig(RoleReplica, "")), ErrWrongRole)
+	assert.ErrorIs(t, runHandshake(t, replica.NewServerConfig(RoleReplica), operator.NewClientConfig(RoleReplica, "")),
+		ErrWrongRole)
 	assert.Error(t, runHandshake(t, server, foreign.NewClientConfig(RoleReplica, "")), "client of another authority")
-	assert.Error(t, runHandshake(t, foreign.NewServerConfig(RoleOperator), operator.NewClientConfig(RoleReplica, "")), "server of another authority")
-	assert.Error(t, runHandshake(t, server, &tls.Config{RootCAs: replica.roots, ServerName: "node-1"}), "no client certificate")
+	assert.Error(t, runHandshake(t, foreign.NewServerConfig(RoleOperator), operator.NewClientConfig(RoleReplica, "")),
+		"server of another authority")
+	assert.Error(t, runHandshake(t, server, &tls.Config{RootCAs: replica.roots, ServerName: "node-1"}),
+		"no client certificate")
 }
 
 func TestPublicCertificateIsVerifiedByAddressAndHasNoRole(t *testing.T) {

@@ -35,7 +35,8 @@ func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server) 
 	return nil
 }
 
-// HandleHealth registers /healthz, which always succeeds, and /readyz, which answers 503 with the error of checkReadiness.
+// HandleHealth registers /healthz, which always succeeds, and /readyz, which answers 503 with the error of
+// checkReadiness.
 func HandleHealth(mux *http.ServeMux, checkReadiness func() error) {
 	mux.Handle("GET /healthz", newCheckHandler(func() error { return nil }))
 	mux.Handle("GET /readyz", newCheckHandler(checkReadiness))

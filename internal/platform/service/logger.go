@@ -74,6 +74,7 @@ func (l *logLimits) admitRecord(programCounter uintptr) (allowed bool, suppresse
 		statement.suppressedCount++
 		return false, 0
 	}
-	suppressedCount, statement.suppressedCount = statement.suppressedCount, 0
+	suppressedCount = statement.suppressedCount
+	statement.suppressedCount = 0
 	return true, suppressedCount
 }

@@ -106,5 +106,6 @@ func (r *Runtime) registerProcessMetrics(name string) {
 		}
 		return 1
 	})
-	r.Registry.MustRegister(ready, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	processCollector := collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})
+	r.Registry.MustRegister(ready, collectors.NewGoCollector(), processCollector)
 }

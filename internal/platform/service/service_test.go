@@ -47,13 +47,16 @@ func TestHandlerFollowsReadiness(t *testing.T) {
 
 func TestProfilesAreServedOnlyOnLoopback(t *testing.T) {
 	runtime := NewRuntime(slog.New(slog.DiscardHandler))
-	assert.HTTPSuccess(t, runtime.newHandler(&net.TCPAddr{IP: net.IPv6loopback}).ServeHTTP, http.MethodGet, "/debug/pprof/heap", nil)
-	assert.HTTPError(t, runtime.newHandler(&net.TCPAddr{IP: net.IPv6zero}).ServeHTTP, http.MethodGet, "/debug/pprof/heap", nil)
+	assert.HTTPSuccess(t, runtime.newHandler(&net.TCPAddr{IP: net.IPv6loopback}).ServeHTTP, http.MethodGet,
+		"/debug/pprof/heap", nil)
+	assert.HTTPError(t, runtime.newHandler(&net.TCPAddr{IP: net.IPv6zero}).ServeHTTP, http.MethodGet, "/debug/pprof/heap",
+		nil)
 }
 
 func TestRunReturnsFailuresButNotCancellation(t *testing.T) {
 	settings, failure := Settings{MetricsListen: "127.0.0.1:0", LogLevel: slog.LevelError}, errors.New("failure")
-	assert.ErrorIs(t, Run(t.Context(), "test", settings, func(context.Context, *Runtime) error { return failure }), failure)
+	assert.ErrorIs(t, Run(t.Context(), "test", settings, func(context.Context, *Runtime) error { return failure }),
+		failure)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	assert.NoError(t, Run(ctx, "test", settings, func(ctx context.Context, _ *Runtime) error {
@@ -68,7 +71,9 @@ func TestServeHTTPEndsARequestThatOutlastsShutdown(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error)
 	go func() {
-		served <- ServeHTTP(ctx, listener, &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		served <- ServeHTTP(ctx, listener, &http.Server{Handler: http.HandlerFunc(func(
+			_ http.ResponseWriter, request *http.Request,
+		) {
 			cancel()
 			<-request.Context().Done()
 		})})

@@ -26,7 +26,9 @@ func (s *nodeStore) getAccount(root protocol.Hash, address protocol.Address) (*t
 }
 
 // updateAccount replaces *root with the root of a state trie in which update has modified the account.
-func (s *nodeStore) updateAccount(root *protocol.Hash, address protocol.Address, update func(*types.StateAccount) error) error {
+func (s *nodeStore) updateAccount(
+	root *protocol.Hash, address protocol.Address, update func(*types.StateAccount) error,
+) error {
 	account, err := s.getAccount(*root, address)
 	if err != nil {
 		return err
@@ -38,7 +40,9 @@ func (s *nodeStore) updateAccount(root *protocol.Hash, address protocol.Address,
 }
 
 // ProveAccount returns an account and some of its storage slots at block, with their Merkle proofs.
-func ProveAccount(load NodeLoader, block *Block, address protocol.Address, slots []protocol.Hash) (*opstack.AccountProof, error) {
+func ProveAccount(
+	load NodeLoader, block *Block, address protocol.Address, slots []protocol.Hash,
+) (*opstack.AccountProof, error) {
 	nodes := newNodeStore(load)
 	stateRoot := block.AccountsRoot
 	if err := nodes.setValue(&stateRoot, LedgerAddress[:], newLedgerAccount(block.LedgerRoot)); err != nil {

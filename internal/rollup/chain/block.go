@@ -48,7 +48,11 @@ func (b *Block) NewHeader() *types.Header {
 
 // ComputeOutputRoot returns the block's version 0 output root.
 func (b *Block) ComputeOutputRoot() protocol.Hash {
-	return opstack.OutputRootProof{StateRoot: b.StateRoot, MessagePasserStorageRoot: b.WithdrawalsRoot, LatestBlockhash: b.Hash}.Hash()
+	return opstack.OutputRootProof{
+		StateRoot:                b.StateRoot,
+		MessagePasserStorageRoot: b.WithdrawalsRoot,
+		LatestBlockhash:          b.Hash,
+	}.Hash()
 }
 
 // Hash returns SHA-256(transaction count || transaction hashes || transfers).

@@ -31,7 +31,8 @@ func NewLedger(accountCount int) Ledger {
 
 // Append adds one transfer.
 func (t Transfers) Append(sender, recipient, amount uint32) Transfers {
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(t, uint64(sender)|uint64(recipient)<<32), amount)
+	accounts := uint64(sender) | uint64(recipient)<<32
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(t, accounts), amount)
 }
 
 // Apply executes transfers in order. One that names no account or exceeds the sender's balance has no effect.

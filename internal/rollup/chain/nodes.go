@@ -16,7 +16,8 @@ import (
 // NodeLoader returns the trie node with the hash.
 type NodeLoader func(hash protocol.Hash) ([]byte, error)
 
-// nodeStore holds immutable Merkle Patricia tries, addressed by root. As in Ethereum, keys are hashed and values are RLP.
+// nodeStore holds immutable Merkle Patricia tries, addressed by root. As in Ethereum, keys are hashed and values are
+// RLP.
 type nodeStore struct {
 	// load, unless it is nil, supplies the nodes that are not in added.
 	load  NodeLoader

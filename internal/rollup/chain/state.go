@@ -29,7 +29,9 @@ type State struct {
 }
 
 // NewGenesisState returns the state at block 0: a ledger of accountCount accounts, and userBalance for each of users.
-func NewGenesisState(load NodeLoader, accountCount int, users []protocol.Address, userBalance protocol.Amount) (*State, error) {
+func NewGenesisState(
+	load NodeLoader, accountCount int, users []protocol.Address, userBalance protocol.Amount,
+) (*State, error) {
 	nodes := newNodeStore(load)
 	accountsRoot := types.EmptyRootHash
 	account := types.NewEmptyStateAccount()

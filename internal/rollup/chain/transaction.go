@@ -50,7 +50,8 @@ func NewMessage(transaction *types.Transaction, chainID protocol.Uint64) (*Messa
 	}
 	if err == nil && *transaction.To() == opstack.MessagePasser {
 		message.Withdrawal = new(opstack.Withdrawal)
-		*message.Withdrawal, err = opstack.DecodeCall(message.Sender, protocol.AmountFromBytes(message.getValue().Bytes32()), transaction.Data())
+		value := protocol.AmountFromBytes(message.getValue().Bytes32())
+		*message.Withdrawal, err = opstack.DecodeCall(message.Sender, value, transaction.Data())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidTransaction, err)
@@ -94,7 +95,8 @@ func (m *Message) debitSender(account *types.StateAccount) error {
 	}
 	value := m.getValue()
 	if account.Balance.Lt(value) {
-		return fmt.Errorf("%w: insufficient funds: value is %s wei, sender %s has %s wei", ErrInvalidTransaction, value, m.Sender, account.Balance)
+		return fmt.Errorf("%w: insufficient funds: value is %s wei, sender %s has %s wei",
+			ErrInvalidTransaction, value, m.Sender, account.Balance)
 	}
 	account.Nonce++
 	account.Balance.Sub(account.Balance, value)

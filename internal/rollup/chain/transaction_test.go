@@ -53,9 +53,12 @@ func executeBlock(t testing.TB, state *State, body Body) *Block {
 func TestInvalidTransactionChangesNothing(t *testing.T) {
 	expected := executeBlock(t, newTestState(t), Body{})
 	for name, transaction := range map[string]*types.Transaction{
-		"other chain":       signPayment(testChainID+1, func(*types.DynamicFeeTx) {}),
-		"no chain ID":       types.MustSignNewTx(user.PrivateKey(), types.HomesteadSigner{}, &types.LegacyTx{To: &recipient, Value: common.Big1}),
-		"unsigned":          types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(testChainID), To: &recipient, Value: common.Big1}),
+		"other chain": signPayment(testChainID+1, func(*types.DynamicFeeTx) {}),
+		"no chain ID": types.MustSignNewTx(user.PrivateKey(), types.HomesteadSigner{},
+			&types.LegacyTx{To: &recipient, Value: common.Big1}),
+		"unsigned": types.NewTx(&types.DynamicFeeTx{
+			ChainID: big.NewInt(testChainID), To: &recipient, Value: common.Big1,
+		}),
 		"future nonce":      signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Nonce = 1 }),
 		"overdraft":         signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Value = big.NewInt(userBalance + 1) }),
 		"zero value":        signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Value = common.Big0 }),
@@ -63,13 +66,17 @@ func TestInvalidTransactionChangesNothing(t *testing.T) {
 		"contract creation": signPayment(testChainID, func(c *types.DynamicFeeTx) { c.To = nil }),
 		"to the ledger":     signPayment(testChainID, func(c *types.DynamicFeeTx) { c.To = &LedgerAddress }),
 		"contract call":     signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Data = []byte{1} }),
-		"unknown function":  signPayment(testChainID, func(c *types.DynamicFeeTx) { c.To, c.Data = &opstack.MessagePasser, []byte{1} }),
+		"unknown function": signPayment(testChainID, func(c *types.DynamicFeeTx) {
+			c.To = &opstack.MessagePasser
+			c.Data = []byte{1}
+		}),
 		"oversized": signPayment(testChainID, func(c *types.DynamicFeeTx) {
 			c.To, c.Data = &opstack.MessagePasser, opstack.Withdrawal{Data: make([]byte, MaxTransactionSize)}.EncodeCall()
 		}),
 	} {
 		state := newTestState(t)
-		require.ErrorIs(t, state.applyTransactions(Body{Transactions: types.Transactions{transaction}}, testChainID), ErrInvalidTransaction, name)
+		require.ErrorIs(t, state.applyTransactions(Body{Transactions: types.Transactions{transaction}}, testChainID),
+			ErrInvalidTransaction, name)
 		require.Equal(t, expected, executeBlock(t, state, Body{}), name)
 	}
 }
@@ -78,10 +85,19 @@ func TestAccountProofsVerifyAgainstStateRoot(t *testing.T) {
 	state := newTestState(t)
 	block := executeBlock(t, state, Body{Transactions: types.Transactions{
 		signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Value = big.NewInt(100) }),
-		signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Nonce, c.To, c.Value = 1, new(user.Address()), big.NewInt(5) }),
+		signPayment(
+			testChainID,
+			func(c *types.DynamicFeeTx) { c.Nonce, c.To, c.Value = 1, new(user.Address()), big.NewInt(5) },
+		),
 		opstack.SignWithdrawal(user, testChainID, 2, recipient, protocol.NewAmount(30)),
 	}})
-	for address, expectedBalance := range map[protocol.Address]uint64{user.Address(): 870, recipient: 100, opstack.MessagePasser: 30, LedgerAddress: 0} {
+	expectedBalances := map[protocol.Address]uint64{
+		user.Address():        870,
+		recipient:             100,
+		opstack.MessagePasser: 30,
+		LedgerAddress:         0,
+	}
+	for address, expectedBalance := range expectedBalances {
 		proof, err := ProveAccount(state.nodes.getNode, block, address, nil)
 		require.NoError(t, err)
 		var nodes trienode.ProofList

@@ -103,8 +103,10 @@ func (w *Witness) checkInputs(genesis *protocol.Genesis, seal protocol.Seal, seg
 	for index, body := range w.Bodies {
 		bodyHashes[index] = body.Hash()
 	}
-	if actual := HashSegment(genesis.SegmentEndBlock(seal.Epoch, segment), bodyHashes); actual != w.SegmentHashes[segment] {
-		return fmt.Errorf("%w: segment %d has hash %s, expected %s", ErrInputsMismatch, segment, actual, w.SegmentHashes[segment])
+	actual := HashSegment(genesis.SegmentEndBlock(seal.Epoch, segment), bodyHashes)
+	if actual != w.SegmentHashes[segment] {
+		return fmt.Errorf("%w: segment %d has hash %s, expected %s",
+			ErrInputsMismatch, segment, actual, w.SegmentHashes[segment])
 	}
 	return nil
 }

@@ -37,7 +37,8 @@ func newSegmentFixture(t testing.TB) segmentFixture {
 	require.NoError(t, err)
 	return segmentFixture{
 		seal:    protocol.Seal{Epoch: 1, InputsRoot: ComputeInputsRoot(witness.SegmentHashes)},
-		preRoot: witness.Parent.ComputeOutputRoot(), postRoot: state.head.ComputeOutputRoot(), encoded: append(prefix, witness.Ledger...),
+		preRoot: witness.Parent.ComputeOutputRoot(), postRoot: state.head.ComputeOutputRoot(),
+		encoded: append(prefix, witness.Ledger...),
 	}
 }
 
@@ -47,7 +48,13 @@ func (f *segmentFixture) executeWitness(ctx context.Context, change func(*Witnes
 		return protocol.Hash{}, err
 	}
 	change(witness)
-	return witness.Execute(ctx, &protocol.Genesis{ChainID: testChainID, BlocksPerEpoch: 4, BlocksPerSegment: 2}, f.seal, 1, f.preRoot)
+	return witness.Execute(
+		ctx,
+		&protocol.Genesis{ChainID: testChainID, BlocksPerEpoch: 4, BlocksPerSegment: 2},
+		f.seal,
+		1,
+		f.preRoot,
+	)
 }
 
 func TestExecuteReproducesPostRoot(t *testing.T) {

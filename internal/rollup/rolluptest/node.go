@@ -62,7 +62,8 @@ func NewNode(t testing.TB, changes ...func(*protocol.Genesis)) *Node {
 	require.NoError(t, err)
 	genesis := protocol.Genesis{
 		ChainID: 901, GenesisRoot: root, BlocksPerEpoch: 12, BlocksPerSegment: 4, WindowMs: 1, Bond: protocol.NewAmount(1),
-		Sequencer: n.Sequencer.Address(), Custodian: n.User.Address(), Treasury: n.User.Address(), Executors: []protocol.Address{n.Executor.Address()},
+		Sequencer: n.Sequencer.Address(), Custodian: n.User.Address(), Treasury: n.User.Address(),
+		Executors: []protocol.Address{n.Executor.Address()},
 	}
 	for _, change := range changes {
 		change(&genesis)
@@ -109,7 +110,10 @@ func FindFreeAddress(t testing.TB) string {
 func SaveKey(t testing.TB, signer *protocol.Signer) keys.File {
 	t.Helper()
 	directory := t.TempDir()
-	file := keys.File{Keystore: config.Path(filepath.Join(directory, "key.json")), PasswordFile: config.Path(filepath.Join(directory, "password"))}
+	file := keys.File{
+		Keystore:     config.Path(filepath.Join(directory, "key.json")),
+		PasswordFile: config.Path(filepath.Join(directory, "password")),
+	}
 	require.NoError(t, file.Create(signer))
 	return file
 }

@@ -51,9 +51,11 @@ func NewArbiter(t *testing.T, epochCount int) *Arbiter {
 	a.Chain = agent.NewChain(a.Machine.Summary())
 	require.NoError(t, adversary.BondIdentities(t.Context(), a, operator, operator))
 	for range epochCount {
-		propose := &protocol.Propose{Parent: a.Chain.LastID, Checkpoints: adversary.Seed(a.Chain.LastID).NewHashes(SegmentCount)}
+		checkpoints := adversary.Seed(a.Chain.LastID).NewHashes(SegmentCount)
+		propose := &protocol.Propose{Parent: a.Chain.LastID, Checkpoints: checkpoints}
 		a.Chain.AppendEpoch(propose.Checkpoints)
-		for _, submission := range []protocol.Submission{{Seal: &protocol.Seal{Epoch: a.Chain.LastEpoch}}, {Propose: propose}} {
+		seal := &protocol.Seal{Epoch: a.Chain.LastEpoch}
+		for _, submission := range []protocol.Submission{{Seal: seal}, {Propose: propose}} {
 			require.NoError(t, a.Submit(adversary.MustSign(domain, operator, submission).Submission).Err)
 		}
 	}

@@ -42,7 +42,11 @@ func TestEveryGeneratedQueryIsWellFormed(t *testing.T) {
 	defer cancel()
 	require.NoError(t, network.Start(ctx, deployment.Node))
 	domain := network.Domain
-	withdrawal := adversary.MustSign(domain, protocol.GenerateSigner(), protocol.Submission{Withdraw: &protocol.Withdraw{}})
+	withdrawal := adversary.MustSign(
+		domain,
+		protocol.GenerateSigner(),
+		protocol.Submission{Withdraw: &protocol.Withdraw{}},
+	)
 	plan := Plan{
 		Genesis: domain.Genesis, URLs: map[Service][]string{ServiceReplica: network.GetNetwork().ArbiterURLs},
 		Hashes: []protocol.Hash{{1}}, Junk: []*protocol.Submission{withdrawal.Submission},

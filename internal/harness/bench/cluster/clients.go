@@ -50,7 +50,9 @@ func (c Connections) Close() {
 }
 
 // ConnectIdentities authenticates a connection for each of the first identities, spread evenly over the replicas.
-func (c *Cluster) ConnectIdentities(ctx context.Context, identities []*protocol.Signer) (connections Connections, err error) {
+func (c *Cluster) ConnectIdentities(
+	ctx context.Context, identities []*protocol.Signer,
+) (connections Connections, err error) {
 	for index := 0; index < min(len(identities), maxAttackConnections) && err == nil; index++ {
 		connections = append(connections, c.NewClient(index, identities[index]))
 		err = connections[index].Connect(ctx)

@@ -38,7 +38,8 @@ func (c *Cluster) StartRollup(ctx context.Context, seed uint64, epochCount proto
 	return c.StartServices(ctx, deployment.Rollup, deployment.Executor)
 }
 
-// ExtendChain waits until the rollup has produced lastEpoch, appends the correct claims up to it, and returns their seals.
+// ExtendChain waits until the rollup has produced lastEpoch, appends the correct claims up to it, and returns their
+// seals.
 func (c *Cluster) ExtendChain(ctx context.Context, chain *agent.Chain, lastEpoch protocol.Uint64) (Seals, error) {
 	node, err := opstack.NewFailoverClient(c.GetNetwork().GetRollupURLs(), &c.Domain.Genesis)
 	if err != nil {
@@ -94,7 +95,8 @@ func (c *Cluster) ReadAgentMetrics(ctx context.Context) (metrics AgentMetrics, f
 	const maxAckName = "arbiter_agent_max_ack_seconds"
 	metrics.FaultProofCount = int(readMetric(c.Prover, FaultProofsMetric))
 	metrics.ValiditySegmentCount = int(readMetric(c.Prover, "arbiter_prover_validity_segments_started_total"))
-	metrics.MaxAck = time.Duration(max(readMetric(c.Prover, maxAckName), readMetric(c.Proposer, maxAckName)) * float64(time.Second))
+	maxAckSeconds := max(readMetric(c.Prover, maxAckName), readMetric(c.Proposer, maxAckName))
+	metrics.MaxAck = time.Duration(maxAckSeconds * float64(time.Second))
 	return metrics, failures
 }
 

@@ -18,7 +18,8 @@ func TestQuantilesUseTheNearestRank(t *testing.T) {
 		for milliseconds := 200; milliseconds > 0; milliseconds-- {
 			latencies.RecordSince(time.Now().Add(-time.Duration(milliseconds) * time.Millisecond))
 		}
-		require.Equal(t, []float64{100, 198, 200}, []float64{latencies.GetQuantileMs(0.5), latencies.GetQuantileMs(0.99), latencies.GetMaxMs()})
+		require.Equal(t, []float64{100, 198, 200},
+			[]float64{latencies.GetQuantileMs(0.5), latencies.GetQuantileMs(0.99), latencies.GetMaxMs()})
 	})
 }
 

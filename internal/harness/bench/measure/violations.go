@@ -18,7 +18,8 @@ type Violations struct {
 func (v *Violations) Addf(format string, args ...any) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.count++; v.count <= maxListedViolations {
+	v.count++
+	if v.count <= maxListedViolations {
 		v.messages = append(v.messages, fmt.Sprintf(format, args...))
 	}
 }

@@ -146,7 +146,7 @@ func (b *benchmark) measureWork(work func() error) (ProofReport, error) {
 func (b *benchmark) prepareJob(ctx context.Context, block protocol.Uint64) (executor.Job, protocol.Hash, error) {
 	domain := b.network.Domain
 	epoch := domain.EpochOfBlock(block)
-	segment := (block-1)%domain.BlocksPerEpoch/domain.BlocksPerSegment
+	segment := (block - 1) % domain.BlocksPerEpoch / domain.BlocksPerSegment
 	seals, sealErr := b.client.GetSeals(ctx, epoch, 1)
 	parentRoot, rootErr := b.client.GetEpochRoot(ctx, epoch-1)
 	checkpoints, checkpointErr := b.client.GetCheckpoints(ctx, epoch, 1)
@@ -154,5 +154,6 @@ func (b *benchmark) prepareJob(ctx context.Context, block protocol.Uint64) (exec
 		return executor.Job{}, protocol.Hash{}, err
 	}
 	roots := append([]protocol.Hash{parentRoot}, checkpoints[0]...)
-	return executor.Job{Epoch: epoch, Segment: segment, InputsRoot: seals[0].InputsRoot, PreRoot: roots[segment]}, roots[segment+1], nil
+	job := executor.Job{Epoch: epoch, Segment: segment, InputsRoot: seals[0].InputsRoot, PreRoot: roots[segment]}
+	return job, roots[segment+1], nil
 }

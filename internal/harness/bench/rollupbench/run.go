@@ -35,7 +35,8 @@ type Report struct {
 	DiskBytes    int64  `json:"diskBytes"`
 	// RestartMs is the time from SIGKILL to readiness.
 	RestartMs float64 `json:"restartMs"`
-	// LastSegment is one proof of the last segment of the first epoch. By default, none needs a longer replay in a full epoch.
+	// LastSegment is one proof of the last segment of the first epoch. By default, none needs a longer replay in a full
+	// epoch.
 	LastSegment ProofReport `json:"lastSegment"`
 	// AllSlots is one proof per executor slot, all at once, of segments spread over the chain.
 	AllSlots ProofReport `json:"allSlots"`
@@ -74,10 +75,15 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	}
 	defer func() { err = errors.Join(err, network.Close()) }()
 	b := &benchmark{
-		network: network, node: network.GetProcesses(deployment.Rollup)[0], executor: network.GetProcesses(deployment.Executor)[0],
+		network: network, node: network.GetProcesses(deployment.Rollup)[0],
+		executor:  network.GetProcesses(deployment.Executor)[0],
 		lastBlock: network.Domain.EpochEndBlock(protocol.Uint64(epochCount)), logger: options.Logger,
 	}
-	err = deployment.EditConfig(b.node.Instance, func(c *rollup.Config) { c.Sequencer, c.EpochInterval, c.EpochLimit = nil, 0, epochCount })
+	err = deployment.EditConfig(b.node.Instance, func(c *rollup.Config) {
+		c.Sequencer = nil
+		c.EpochInterval = 0
+		c.EpochLimit = epochCount
+	})
 	if err != nil {
 		return report, err
 	}

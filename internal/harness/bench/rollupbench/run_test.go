@@ -14,7 +14,8 @@ func TestMain(m *testing.M) { devnettest.RunTests(m) }
 
 func TestRunProvesSegmentsAfterSIGKILL(t *testing.T) {
 	options := Options{
-		Binary: devnettest.GetBinary(t), Directory: t.TempDir(), Deployment: devnet.DefaultOptions(), Logger: slog.New(slog.DiscardHandler),
+		Binary: devnettest.GetBinary(t), Directory: t.TempDir(), Deployment: devnet.DefaultOptions(),
+		Logger: slog.New(slog.DiscardHandler),
 	}
 	_, err := Run(t.Context(), options)
 	require.Error(t, err, "BlockCount is 0")

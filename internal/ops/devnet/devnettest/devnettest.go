@@ -53,7 +53,8 @@ func OpenDevnet(t testing.TB, options deployment.Options) *devnet.Devnet {
 	return network
 }
 
-// CheckLogs fails the test if a process has reported a data race. If the test has failed, it prints the end of each log.
+// CheckLogs fails the test if a process has reported a data race. If the test has failed, it prints the end of each
+// log.
 func CheckLogs(t testing.TB, processes ...*devnet.Process) {
 	for _, process := range processes {
 		log, err := os.ReadFile(process.LogPath)
