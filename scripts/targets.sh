@@ -4,7 +4,7 @@
 #   scripts/targets.sh [PATTERN]
 #
 # PATTERN is a regular expression over the row names. Without it, every row runs except those named long-*.
-# SLOTS (default: half the cores, at most 8), SEED, ETCD (default: etcd on PATH) and ARBITER (default: built here)
+# SLOTS (default: half the cores, at most 8), SEED, ETCD and ARBITER (default: both built here)
 # configure the runs. REPORTS names a directory that keeps each row's full report.
 # The exit status is 1 if a row fails or reports a violation. A missed target is only marked.
 set -euo pipefail
@@ -79,15 +79,28 @@ for identities in 50 5000; do
 	check_field maxExcessDelayMs '<=' "1.1 * $(divide_up $proof_count "$slots") * 500 + 250"
 done
 
-serial_proof_count=$(($(divide_up 60 "$slots") + 3))
-serial_limit="1.1 * $((serial_proof_count < 50 ? serial_proof_count : 50)) * 500 + 250"
-run_row serial run --identities 50 --entry serial --proof-cost 500ms
-check_field maxExcessDelayMs '<=' "$serial_limit"
+check_serial() {
+	check_field maxExcessDelayMs '<=' "1.1 * $1 * 500 + 250"
+	check_field faultProofsStarted '<=' "$(read_field "$row" eliminatedIdentities)"
+	check_field validitySegmentsStarted == 0
+}
+
+for identities in 8 50; do
+	run_row "serial-$identities" run --identities $identities --entry serial --proof-cost 500ms
+	check_serial 1
+done
 run_row serial-decoys run --identities 50 --entry serial --proof-cost 500ms --depth 4 --decoys $((3 * slots))
-check_field firstEpochExcessDelayMs '<=' "$serial_limit"
-check_field maxExcessDelayMs '<=' "$serial_limit"
+check_serial 4
+check_field firstEpochExcessDelayMs
 run_row serial-self-elimination run --identities 50 --entry serial --proof-cost 500ms --self-eliminate
-check_field maxExcessDelayMs '<=' "$serial_limit"
+check_serial 1
+run_row serial-backers run --identities 50 --entry serial --proof-cost 500ms --back-claims
+check_field maxExcessDelayMs '<=' "1.1 * ($(divide_up 60 "$slots") + 3) * 500 + 250"
+run_row serial-backers-all-slots run --identities 50 --entry serial --proof-cost 500ms --back-claims --segments "$slots"
+check_field maxExcessDelayMs '<=' "1.1 * 500 + 250"
+
+run_row distant run --replica-rtt 80ms --rounds 3
+check_field maxExcessDelayMs '<=' "3 * 80 + 20"
 
 run_row backlog run --identities 60 --no-proposer --window 1s --proof-cost 200ms --executor-slots 1
 check_field resolvedEpochs == 1
@@ -157,15 +170,26 @@ for slot_count in 1 2 4 8 16 24; do
 	check_field maxExcessDelayMs '<=' "1.1 * ($one_slot_ms) / $slot_count - $(read_field "$row" floodLeadMs)"
 done
 
-run_row etcd compare --etcd "${ETCD:-etcd}"
-for field in writesPerSecond largeWritesPerSecond readsPerSecond; do
-	check_field "arbiter.$field" '>=' "2 * $(read_field etcd "etcd.$field")"
+if [[ -z ${ETCD:-} && etcd =~ $pattern ]]; then
+	ETCD=$temporary_directory/etcd
+	go build -C tools/etcd -o "$ETCD" go.etcd.io/etcd/server/v3
+fi
+run_row etcd compare --etcd "${ETCD:-}"
+for field_and_ratio in writesPerSecond:3 largeWritesPerSecond:2 readsPerSecond:2.5; do
+	field=${field_and_ratio%:*}
+	check_field "arbiter.$field" '>=' "${field_and_ratio#*:} * $(read_field etcd "etcd.$field")"
 done
 check_field arbiter.largeWriteDiskPercent
 check_field arbiter.writeP99Ms '<=' "$(read_field etcd etcd.writeP99Ms)"
 check_field arbiter.failoverMs '<=' "$(read_field etcd etcd.failoverMs) / 2"
 for field in etcdWithArbiterTimeouts.failoverMs {arbiter,etcd,etcdWithArbiterTimeouts}.pausedFailoverMs; do check_field "$field"; done
 
+run_row long-identities run --identities 50000 --proof-cost 500ms
+check_field maxHonestAckMs '<=' 250
+check_field replicaPeakRssBytes '<=' 512e6
+run_row long-roots run --identities 250 --roots-per-identity 4000 --entry early --flood-lead 1s --window 60s --proof-cost 500ms
+check_field maxHonestAckMs '<=' 250
+check_field replicaPeakRssBytes '<=' 512e6
 run_row long-full-cost run "${combined[@]}" --kill-leader --proof-cost 20s
 check_flood 1250 512e6
 run_row long-3600-segments run "${flood[@]}" --segments 3600
