@@ -94,7 +94,13 @@ func (f *fixture) startExecutor(t testing.TB) *fixture {
 }
 
 func (f *fixture) newJob(segment protocol.Uint64) Job {
-	return Job{Epoch: f.seal.Epoch, Segment: segment, InputsRoot: f.seal.InputsRoot, PreRoot: f.roots[segment], Beneficiary: protocol.Address{0xbe}}
+	return Job{
+		Epoch:       f.seal.Epoch,
+		Segment:     segment,
+		InputsRoot:  f.seal.InputsRoot,
+		PreRoot:     f.roots[segment],
+		Beneficiary: protocol.Address{0xbe},
+	}
 }
 
 func TestQueuedJobsGetVerifiableReceipts(t *testing.T) {
@@ -179,7 +185,9 @@ func TestOnlyProversOfTheDeploymentAreServed(t *testing.T) {
 	f := newFixture(t).startExecutor(t)
 	otherAuthority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	for authority, role := range map[*pki.Authority]pki.Role{f.authority: pki.RoleReplica, otherAuthority: pki.RoleProver} {
+	for authority, role := range map[*pki.Authority]pki.Role{
+		f.authority: pki.RoleReplica, otherAuthority: pki.RoleProver,
+	} {
 		_, err := openClient(t, f.config.Listen, authority, role).Prove(t.Context(), f.newJob(0))
 		require.ErrorIs(t, err, ErrUnavailable, role)
 	}

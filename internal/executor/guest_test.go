@@ -40,7 +40,9 @@ func TestConnectionFloodDisplacesNeitherProversNorAnIdleGuest(t *testing.T) {
 	defer senders.Wait()
 	defer cancel()
 	var handshakeCount atomic.Int64
-	dialer := tls.Dialer{NetDialer: new(net.Dialer), Config: &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}}}
+	dialer := tls.Dialer{
+		NetDialer: new(net.Dialer), Config: &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}},
+	}
 	for range 16 {
 		senders.Go(func() {
 			for ctx.Err() == nil {

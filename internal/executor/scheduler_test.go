@@ -37,7 +37,9 @@ type simulation struct {
 
 func simulateScheduler(t *testing.T, slotCount int, run func(*simulation)) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &simulation{scheduler: newScheduler(sleepingSystem{}, slotCount, rolluptest.NewRuntime()), t: t, start: time.Now()}
+		s := &simulation{
+			scheduler: newScheduler(sleepingSystem{}, slotCount, rolluptest.NewRuntime()), t: t, start: time.Now(),
+		}
 		defer s.close()
 		run(s)
 		s.calls.Wait()

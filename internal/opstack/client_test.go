@@ -22,7 +22,11 @@ type fakeOpNode struct {
 }
 
 func computeFakeOutput(block protocol.Uint64) OutputRootProof {
-	return OutputRootProof{StateRoot: protocol.Hash{1}, MessagePasserStorageRoot: protocol.Hash{2}, LatestBlockhash: crypto.Keccak256Hash([]byte(block.String()))}
+	return OutputRootProof{
+		StateRoot:                protocol.Hash{1},
+		MessagePasserStorageRoot: protocol.Hash{2},
+		LatestBlockhash:          crypto.Keccak256Hash([]byte(block.String())),
+	}
 }
 
 func (n *fakeOpNode) SyncStatus() json.RawMessage {
@@ -35,8 +39,10 @@ func (n *fakeOpNode) OutputAtBlock(block protocol.Uint64) (json.RawMessage, erro
 		return n.intercept(block)
 	}
 	output := computeFakeOutput(block)
-	return fmt.Appendf(nil, `{"version":%q,"outputRoot":%q,"blockRef":{"hash":%q,"number":%d},"withdrawalStorageRoot":%q,"stateRoot":%q,"syncStatus":%s}`,
-		output.Version, output.Hash(), output.LatestBlockhash, block, output.MessagePasserStorageRoot, output.StateRoot, n.SyncStatus()), nil
+	return fmt.Appendf(nil, `{"version":%q,"outputRoot":%q,"blockRef":{"hash":%q,"number":%d},`+
+		`"withdrawalStorageRoot":%q,"stateRoot":%q,"syncStatus":%s}`,
+		output.Version, output.Hash(), output.LatestBlockhash, block,
+		output.MessagePasserStorageRoot, output.StateRoot, n.SyncStatus()), nil
 }
 
 type fakeBulkNode struct{ epochs []Epoch }
@@ -86,9 +92,13 @@ func requireUnknown(t *testing.T, client *Client, name string) {
 func TestUnusableOutputIsUnknown(t *testing.T) {
 	healthy := &fakeOpNode{finalizedBlock: 100}
 	for name, intercept := range map[string]func(protocol.Uint64) (json.RawMessage, error){
-		"error":                     func(protocol.Uint64) (json.RawMessage, error) { return nil, errors.New("header not found") },
-		"null":                      func(protocol.Uint64) (json.RawMessage, error) { return nil, nil },
-		"other block":               func(block protocol.Uint64) (json.RawMessage, error) { return healthy.OutputAtBlock(block - 1) },
+		"error": func(protocol.Uint64) (json.RawMessage, error) {
+			return nil, errors.New("header not found")
+		},
+		"null": func(protocol.Uint64) (json.RawMessage, error) { return nil, nil },
+		"other block": func(block protocol.Uint64) (json.RawMessage, error) {
+			return healthy.OutputAtBlock(block - 1)
+		},
 		"finalized head moved back": (&fakeOpNode{finalizedBlock: 5}).OutputAtBlock,
 		"zero root": func(block protocol.Uint64) (json.RawMessage, error) {
 			return fmt.Appendf(nil, `{"blockRef":{"number":%d},"syncStatus":%s}`, block, healthy.SyncStatus()), nil

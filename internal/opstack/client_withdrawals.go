@@ -113,7 +113,9 @@ func (c *Client) BuildProof(ctx context.Context, withdrawalHash protocol.Hash, b
 		return Proof{}, fmt.Errorf("%w: no header or storage proof for block %d", ErrUnknown, block)
 	}
 	return Proof{
-		OutputRootProof: OutputRootProof{StateRoot: header.StateRoot, MessagePasserStorageRoot: account.StorageHash, LatestBlockhash: header.Hash},
+		OutputRootProof: OutputRootProof{
+			StateRoot: header.StateRoot, MessagePasserStorageRoot: account.StorageHash, LatestBlockhash: header.Hash,
+		},
 		WithdrawalProof: account.StorageProof[0].Proof,
 	}, nil
 }

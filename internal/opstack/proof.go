@@ -40,7 +40,9 @@ func VerifyWithdrawal(outputRoot protocol.Hash, withdrawal Withdrawal, proof Pro
 		nodes[index] = []byte(node)
 	}
 	hash := withdrawal.Hash()
-	value, err := trie.VerifyProof(preimage.MessagePasserStorageRoot, crypto.Keccak256(GetStorageSlot(hash).Bytes()), nodes.Set())
+	value, err := trie.VerifyProof(
+		preimage.MessagePasserStorageRoot, crypto.Keccak256(GetStorageSlot(hash).Bytes()), nodes.Set(),
+	)
 	if err != nil {
 		return fmt.Errorf("%w for withdrawal %s: %w", ErrInvalidWithdrawalProof, hash, err)
 	}

@@ -15,7 +15,9 @@ import (
 	"arbiter/protocol"
 )
 
-var proofPath = flag.String("proof", "", "JSON file: the result of viem's buildProveWithdrawal, with hex quantities and an outputRoot field")
+var proofPath = flag.String(
+	"proof", "", "JSON file: the result of viem's buildProveWithdrawal, with hex quantities and an outputRoot field",
+)
 
 type provenWithdrawal struct {
 	Proof

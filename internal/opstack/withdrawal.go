@@ -33,8 +33,10 @@ var (
 	initiateSelector    = crypto.Keccak256([]byte(initiateSignature))[:4]
 	initiateArguments   = newArguments("address", "uint256", "bytes")
 	withdrawalArguments = newArguments("uint256", "address", "address", "uint256", "uint256", "bytes")
-	logTopic            = crypto.Keccak256Hash([]byte("MessagePassed(uint256,address,address,uint256,uint256,bytes,bytes32)"))
-	logArguments        = newArguments("uint256", "uint256", "bytes", "bytes32")
+	logTopic            = crypto.Keccak256Hash(
+		[]byte("MessagePassed(uint256,address,address,uint256,uint256,bytes,bytes32)"),
+	)
+	logArguments = newArguments("uint256", "uint256", "bytes", "bytes32")
 )
 
 // Withdrawal is a message from L2 to L1. Its JSON field names are viem's.
@@ -66,8 +68,13 @@ func GetStorageSlot(withdrawalHash protocol.Hash) protocol.Hash {
 func (w Withdrawal) NewLog() *types.Log {
 	return &types.Log{
 		Address: MessagePasser,
-		Topics:  []protocol.Hash{logTopic, common.BigToHash(toBig(w.Nonce)), common.BytesToHash(w.Sender[:]), common.BytesToHash(w.Target[:])},
-		Data:    packValues(logArguments, w.getValue(), toBig(w.GasLimit), []byte(w.Data), w.Hash()),
+		Topics: []protocol.Hash{
+			logTopic,
+			common.BigToHash(toBig(w.Nonce)),
+			common.BytesToHash(w.Sender[:]),
+			common.BytesToHash(w.Target[:]),
+		},
+		Data: packValues(logArguments, w.getValue(), toBig(w.GasLimit), []byte(w.Data), w.Hash()),
 	}
 }
 

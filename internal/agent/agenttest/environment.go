@@ -43,7 +43,8 @@ type Environment struct {
 // NewEnvironment starts a replica and a rollup node, which stop when the test ends.
 func NewEnvironment(t *testing.T, window time.Duration) *Environment {
 	deployment := nodetest.NewDeployment(t, func(genesis *protocol.Genesis) {
-		genesis.WindowMs, genesis.GenesisRoot = protocol.Uint64(window.Milliseconds()), opstack.OutputRootProof{}.Hash()
+		genesis.WindowMs = protocol.Uint64(window.Milliseconds())
+		genesis.GenesisRoot = opstack.OutputRootProof{}.Hash()
 	})
 	e := &Environment{Deployment: deployment, Server: nodetest.Start(t, deployment.Domain), t: t}
 	e.Claims = append(e.Claims, e.GetGenesisClaim())
@@ -116,7 +117,8 @@ func (e *Environment) BondIdentity() *protocol.Signer {
 
 // StartService calls run until the test ends.
 func (e *Environment) StartService(run func(context.Context, *service.Runtime) error) *service.Runtime {
-	runtime, exited := service.NewRuntime(slog.New(slog.NewTextHandler(e.t.Output(), nil))), make(chan error)
+	runtime := service.NewRuntime(slog.New(slog.NewTextHandler(e.t.Output(), nil)))
+	exited := make(chan error)
 	go func() { exited <- run(e.t.Context(), runtime) }()
 	e.t.Cleanup(func() { assert.ErrorIs(e.t, <-exited, context.Canceled) })
 	return runtime

@@ -89,7 +89,9 @@ func TestAuditRestoresLostProposals(t *testing.T) {
 func TestProposerRefusesToStartWithoutABond(t *testing.T) {
 	e := agenttest.NewEnvironment(t, time.Hour)
 	eliminated, wrong := e.BondIdentity(), e.GenerateFaultyChild(e.Claims[0])
-	e.RequireAccepted(e.SignSeal(1), e.SignProposal(eliminated, wrong, 0), e.SignFaultProof(eliminated, e.Claims[1], wrong.ID))
+	e.RequireAccepted(
+		e.SignSeal(1), e.SignProposal(eliminated, wrong, 0), e.SignFaultProof(eliminated, e.Claims[1], wrong.ID),
+	)
 	for expected, signer := range map[protocol.Reason]*protocol.Signer{
 		protocol.ReasonInsufficientBond: protocol.GenerateSigner(), protocol.ReasonEliminated: eliminated,
 	} {

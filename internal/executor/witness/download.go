@@ -92,7 +92,8 @@ func (d *downloader) openAny(ctx context.Context, path string, offset int) (repl
 	delay := hedgeDelay
 	next := time.NewTimer(0)
 	defer next.Stop()
-	for startedCount, failedCount := 0, 0; failedCount < max(startedCount, len(d.urls)); {
+	var startedCount, failedCount int
+	for failedCount < max(startedCount, len(d.urls)) {
 		select {
 		case <-next.C:
 			go d.sendRequest(ctx, decided, (first+startedCount)%len(d.urls), path, offset, replies)

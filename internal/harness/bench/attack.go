@@ -34,7 +34,8 @@ func (s *Scenario) planFlood(correct *agent.Claim) adversary.Plan {
 	return plan
 }
 
-// signDecoys spreads one wrong root per decoy over the later epochs and their segments, so that each needs its own proof.
+// signDecoys spreads one wrong root per decoy over the later epochs and their segments, so that each needs its own
+// proof.
 func (r *round) signDecoys() []*adversary.Attacker {
 	later := r.claims[1:]
 	return adversary.GenerateInParallel(r.Decoys, func(index int) *adversary.Attacker {
@@ -47,9 +48,12 @@ func (r *round) signDecoys() []*adversary.Attacker {
 
 // prepareAttack signs, bonds and connects everything before the seal, so that none of it is timed.
 func (r *round) prepareAttack(ctx context.Context) (err error) {
-	r.flood, r.decoys = r.planFlood(r.claims[0]).SignAttackers(r.cluster.Domain), r.signDecoys()
+	r.flood = r.planFlood(r.claims[0]).SignAttackers(r.cluster.Domain)
+	r.decoys = r.signDecoys()
 	if r.UnbondedProof {
-		r.proofTargets = adversary.Plan{Seed: r.seed.Derive("victim"), Correct: r.claims[0], RootCounts: []int{1}}.SignAttackers(r.cluster.Domain)
+		r.proofTargets = adversary.Plan{
+			Seed: r.seed.Derive("victim"), Correct: r.claims[0], RootCounts: []int{1},
+		}.SignAttackers(r.cluster.Domain)
 	}
 	identities := adversary.ListIdentities(slices.Concat(r.flood, r.decoys, r.proofTargets))
 	for _, identity := range identities {
@@ -65,7 +69,8 @@ func (r *round) prepareAttack(ctx context.Context) (err error) {
 	if err := adversary.BondIdentities(preparation, r.custodian, r.cluster.Custodian, identities...); err != nil {
 		return err
 	}
-	if r.connections, err = r.cluster.ConnectIdentities(preparation, identities); err != nil {
+	r.connections, err = r.cluster.ConnectIdentities(preparation, identities)
+	if err != nil {
 		return err
 	}
 	return errors.Join(r.updateJunk(ctx), r.startMix(ctx))
@@ -145,9 +150,11 @@ func (r *round) sendFlood(ctx context.Context) {
 }
 
 func (r *round) enterSerially(ctx context.Context) {
-	attack, overlap := adversary.SerialAttack{Attackers: r.flood, Connections: r.getRecordedConnections()}, r.getSubmitLatency()/2
+	attack := adversary.SerialAttack{Attackers: r.flood, Connections: r.getRecordedConnections()}
+	overlap := r.getSubmitLatency() / 2
 	if r.SelfEliminate {
-		attack.SelfElimination, overlap = r.newReceiptSigner(), r.getSubmitLatency()
+		attack.SelfElimination = r.newReceiptSigner()
+		overlap = r.getSubmitLatency()
 	}
 	if r.BackClaims {
 		attack.Admitted = adversary.SignAllClaims(r.flood)

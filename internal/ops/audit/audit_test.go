@@ -45,8 +45,11 @@ func newFixture(t *testing.T) *fixture {
 	f.submitAll(t, f.SignSeal(1), f.SignSeal(2), f.SignProposal(f.honest, first, 0), f.SignProposal(f.honest, f.tip, 0),
 		f.SignProposal(attacker, wrong, 1), f.SignProposal(f.bondSigner(t), wrong, 2),
 		f.SignProposal(f.bondSigner(t), f.GenerateFaultyChild(first), 3),
-		f.SignFaultProof(f.honest, first, wrong.ID), f.SignValidityProof(f.honest, f.tip), f.SignValidityProof(f.honest, first),
-		f.SignBond(attacker.Address()), f.Sign(f.bondSigner(t), protocol.Submission{Withdraw: &protocol.Withdraw{Version: 1}}))
+		f.SignFaultProof(f.honest, first, wrong.ID),
+		f.SignValidityProof(f.honest, f.tip),
+		f.SignValidityProof(f.honest, first),
+		f.SignBond(attacker.Address()),
+		f.Sign(f.bondSigner(t), protocol.Submission{Withdraw: &protocol.Withdraw{Version: 1}}))
 	return f
 }
 
@@ -60,7 +63,9 @@ type interceptedSource struct {
 	intercept func(result any) error
 }
 
-func interceptCall[T, A any](ctx context.Context, s interceptedSource, call func(context.Context, A) (T, error), argument A) (T, error) {
+func interceptCall[T, A any](
+	ctx context.Context, s interceptedSource, call func(context.Context, A) (T, error), argument A,
+) (T, error) {
 	result, err := call(ctx, argument)
 	if err == nil {
 		err = s.intercept(&result)
@@ -68,7 +73,9 @@ func interceptCall[T, A any](ctx context.Context, s interceptedSource, call func
 	return result, err
 }
 
-func interceptPage[T any](ctx context.Context, s interceptedSource, getPage client.PageFunc[T], cursor protocol.Uint64) (protocol.Page[T], error) {
+func interceptPage[T any](
+	ctx context.Context, s interceptedSource, getPage client.PageFunc[T], cursor protocol.Uint64,
+) (protocol.Page[T], error) {
 	page, err := getPage(ctx, cursor, 0)
 	if err == nil {
 		err = s.intercept(&page.Items)
@@ -194,25 +201,53 @@ func TestEachFalsifiedRecordIsAViolation(t *testing.T) {
 		{"evidence of another", "elimination 1", changeEvidence(1, func(e *protocol.Evidence) { e.Account[0]++ })},
 		{"unsigned proposal", "elimination 2", changeEvidence(2, func(e *protocol.Evidence) { e.Proposal.Propose.Nonce++ })},
 		{"empty proposal", "elimination 2", changeEvidence(2, func(e *protocol.Evidence) { e.Proposal.Propose = nil })},
-		{"other proposal", "elimination 2", changeEvidence(2, func(e *protocol.Evidence) { e.Proposal = *f.SignProposal(f.honest, first, 0) })},
+		{
+			"other proposal",
+			"elimination 2",
+			changeEvidence(2, func(e *protocol.Evidence) { e.Proposal = *f.SignProposal(f.honest, first, 0) }),
+		},
 		{"no receipt", "elimination 1", changeEvidence(1, func(e *protocol.Evidence) { e.Receipt = nil })},
 		{"forged receipt", "elimination 2", changeEvidence(2, func(e *protocol.Evidence) { e.Receipt.PostRoot[0]++ })},
-		{"agreeing receipt", "elimination 1", changeEvidence(1, func(e *protocol.Evidence) { e.Receipt = &f.SignReceipts(first, e.Beneficiary)[0] })},
-		{"other epoch", "elimination 1", changeEvidence(1, func(e *protocol.Evidence) { e.Receipt = &f.SignReceipts(f.tip, e.Beneficiary)[3] })},
-		{"other beneficiary", "elimination 1", changeEvidence(1, func(e *protocol.Evidence) { e.Receipt = &f.SignReceipts(first, e.Account)[3] })},
+		{
+			"agreeing receipt",
+			"elimination 1",
+			changeEvidence(1, func(e *protocol.Evidence) { e.Receipt = &f.SignReceipts(first, e.Beneficiary)[0] }),
+		},
+		{
+			"other epoch",
+			"elimination 1",
+			changeEvidence(1, func(e *protocol.Evidence) { e.Receipt = &f.SignReceipts(f.tip, e.Beneficiary)[3] }),
+		},
+		{
+			"other beneficiary",
+			"elimination 1",
+			changeEvidence(1, func(e *protocol.Evidence) { e.Receipt = &f.SignReceipts(first, e.Account)[3] }),
+		},
 		{"other seal", "elimination 3", changeResults(func(e *protocol.Epoch) { e.InputsRoot[0]++ })},
 		{"other parent root", "elimination 3", changeResults(func(c **protocol.Claim) { (*c).Root[0]++ })},
 		{"other parent epoch", "elimination 1", changeResults(func(c **protocol.Claim) { (*c).Epoch++ })},
-		{"validity of itself", "elimination 3", changeEvidence(3, func(e *protocol.Evidence) { e.Validity.ClaimID = e.ClaimID })},
+		{
+			"validity of itself",
+			"elimination 3",
+			changeEvidence(3, func(e *protocol.Evidence) { e.Validity.ClaimID = e.ClaimID }),
+		},
 		{"missing deposit", "deposit 2", dropItem[protocol.DepositRecord](1)},
-		{"repeated deposit ID", "deposit 2", changeResults(func(d *[]protocol.DepositRecord) { (*d)[1].DepositID = (*d)[0].DepositID })},
+		{
+			"repeated deposit ID",
+			"deposit 2",
+			changeResults(func(d *[]protocol.DepositRecord) { (*d)[1].DepositID = (*d)[0].DepositID }),
+		},
 		{"deposit amount", "ledger 0", changeItem(0, func(d *protocol.DepositRecord) { d.Amount = oneWei })},
 		{"forfeit without funds", "elimination 1", changeItem(1, func(d *protocol.DepositRecord) { d.Amount = oneWei })},
 		{"reward recipient", "payout 1", changeItem(0, func(p *protocol.Payout) { p.Recipient[0]++ })},
 		{"treasury amount", "payout 2", changeItem(1, func(p *protocol.Payout) { p.Amount = oneWei })},
 		{"missing refund", "payout 7", dropItem[protocol.Payout](6)},
 		{"withdrawal recipient", "payout 8", changeItem(7, func(p *protocol.Payout) { p.Recipient[0]++ })},
-		{"reward without elimination", "payout 8", changeItem(7, func(p *protocol.Payout) { p.Kind = protocol.PayoutReward })},
+		{
+			"reward without elimination",
+			"payout 8",
+			changeItem(7, func(p *protocol.Payout) { p.Kind = protocol.PayoutReward }),
+		},
 		{"balance", "account 0", changeItem(0, func(a *protocol.Account) { a.Balance = oneWei })},
 		{"missing account", "account 0", dropItem[protocol.Account](0)},
 	} {
@@ -238,7 +273,11 @@ func TestMissingContextIsUnverifiedAndNoViolation(t *testing.T) {
 func TestFailedReadFailsTheAudit(t *testing.T) {
 	f := newFixture(t)
 	for _, failing := range []any{
-		new([]protocol.Account), new([]protocol.DepositRecord), new([]protocol.Payout), new([]protocol.Root), new([]protocol.Hash),
+		new([]protocol.Account),
+		new([]protocol.DepositRecord),
+		new([]protocol.Payout),
+		new([]protocol.Root),
+		new([]protocol.Hash),
 		new(*protocol.Evidence), new(*protocol.Claim), new(protocol.Epoch),
 	} {
 		_, err := f.runAudit(t, func(result any) error {

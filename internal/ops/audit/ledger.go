@@ -18,13 +18,16 @@ type ledgerLists struct {
 }
 
 func readLists(ctx context.Context, source Source) (lists ledgerLists, err error) {
-	if lists.accounts, err = client.CollectItems(ctx, source.GetAccounts, 0); err != nil {
+	lists.accounts, err = client.CollectItems(ctx, source.GetAccounts, 0)
+	if err != nil {
 		return lists, err
 	}
-	if lists.deposits, err = client.CollectItems(ctx, source.GetDeposits, 0); err != nil {
+	lists.deposits, err = client.CollectItems(ctx, source.GetDeposits, 0)
+	if err != nil {
 		return lists, err
 	}
-	if lists.eliminations, err = client.CollectItems(ctx, source.GetEliminations, 0); err != nil {
+	lists.eliminations, err = client.CollectItems(ctx, source.GetEliminations, 0)
+	if err != nil {
 		return lists, err
 	}
 	lists.payouts, err = client.CollectItems(ctx, source.GetPayouts, 0)

@@ -84,7 +84,8 @@ func (s *simulation) startSerialAttack(attack serialAttack) {
 	var current wrongClaim
 	entryCount, hasJob := 0, make([]bool, s.segmentCount)
 	scheduleEntry := func(delayMs uint64) {
-		if entryCount++; entryCount <= attack.decoyRounds {
+		entryCount++
+		if entryCount <= attack.decoyRounds {
 			s.runAfter(delayMs-decoyLeadMs, func() { s.postSpreadFaults(s.slotCount, 1+entryCount) })
 		}
 		s.runAfter(delayMs, func() {

@@ -35,6 +35,8 @@ func (r reader) GetCheckpoints(_ context.Context, id protocol.Hash) ([]protocol.
 	return r.sim.Archive.GetCheckpoints(id), nil
 }
 
-func (r reader) GetDivergences(_ context.Context, id protocol.Hash, ids []protocol.Hash) ([]protocol.Divergence, error) {
+func (r reader) GetDivergences(
+	_ context.Context, id protocol.Hash, ids []protocol.Hash,
+) ([]protocol.Divergence, error) {
 	return r.sim.Archive.GetDivergences(id, ids), nil
 }

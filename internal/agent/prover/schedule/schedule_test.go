@@ -94,7 +94,9 @@ func TestSerialEntry(t *testing.T) {
 	}
 	for name, attack := range attacks {
 		t.Run(name, func(t *testing.T) {
-			for _, p := range []parameters{{}, {slotCount: 1, segmentCount: 12}, {slotCount: 4}, {slotCount: 20}, {slotCount: 64}} {
+			for _, p := range []parameters{
+				{}, {slotCount: 1, segmentCount: 12}, {slotCount: 4}, {slotCount: 20}, {slotCount: 64},
+			} {
 				for _, attack.identityCount = range []int{2, 5, 8, 500} {
 					s, _ := startSimulation(t, p, 1+attack.decoyRounds)
 					s.startSerialAttack(attack)

@@ -155,7 +155,9 @@ func (s *simulation) checkResolvedRoots() {
 func (s *simulation) settleEpochs() []int {
 	s.tb.Helper()
 	for len(s.excessDelaysMs) < len(s.chain.Claims) {
-		require.Less(s.tb, s.NowMs, uint64(5000*jobMs), "epoch %d is unresolved with %+v", s.getResolvedEpoch()+1, s.parameters)
+		require.Less(
+			s.tb, s.NowMs, uint64(5000*jobMs), "epoch %d is unresolved with %+v", s.getResolvedEpoch()+1, s.parameters,
+		)
 		s.advanceTime(heartbeatMs)
 	}
 	return s.excessDelaysMs
@@ -164,7 +166,9 @@ func (s *simulation) settleEpochs() []int {
 // requireSettlement settles all epochs and checks the bounds on the delay and on the number of fault proofs.
 func (s *simulation) requireSettlement(maxProvingTimes, maxFaultJobs int) {
 	s.tb.Helper()
-	require.LessOrEqual(s.tb, slices.Max(s.settleEpochs()), startupMs+maxProvingTimes*provingMs, "excess delay with %+v", s.parameters)
+	require.LessOrEqual(
+		s.tb, slices.Max(s.settleEpochs()), startupMs+maxProvingTimes*provingMs, "excess delay with %+v", s.parameters,
+	)
 	require.LessOrEqual(s.tb, s.jobCounts[schedule.JobFault], maxFaultJobs, "fault jobs with %+v", s.parameters)
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 // planJobs gives slots to, in this order: faults in the oldest epoch, its escalation or fallback, faults in later
-// epochs from the lowest, and their fallbacks and optional validity proofs from the lowest. The oldest epoch's speculation
-// comes before the faults that can wait, and after the others.
+// epochs from the lowest, and their fallbacks and optional validity proofs from the lowest. The oldest epoch's
+// speculation comes before the faults that can wait, and after the others.
 func (s *Schedule) planJobs() {
 	if len(s.disputes) == 0 {
 		return
