@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -40,7 +41,7 @@ func Decode(path string, target any) error {
 	}
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
 	if err := cmp.Or(checkSpelling(text, target), err); err != nil {
-		return describeDecodeError(path, err)
+		return describeDecodeError(path, text, err)
 	}
 	return nil
 }
@@ -51,15 +52,16 @@ func Save(path, title string, value any) error {
 	if err := toml.NewEncoder(&encoded).Encode(value); err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	text, previous := "# "+title+"\n\n", "\n"
+	text := bytes.NewBufferString("# " + title + "\n\n")
+	previous := "\n"
 	for line := range strings.Lines(encoded.String()) {
 		if line[0] == '#' && !strings.ContainsAny(previous[:1], "#[\n") {
-			text += "\n"
+			text.WriteString("\n")
 		}
-		text += line
+		text.WriteString(line)
 		previous = line
 	}
-	return atomicfile.Write(path, []byte(text), 0o644)
+	return atomicfile.Write(path, text.Bytes(), 0o644)
 }
 
 // checkSpelling rejects what the decoder would misread silently: an address with a wrong checksum, and a bare value
@@ -78,7 +80,12 @@ func checkQuoting(key []string, actual any, expected reflect.Type) (err error) {
 		expected = expected.Elem()
 	}
 	isText := reflect.PointerTo(expected).Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
-	if _, isString := actual.(string); !isString && (isText || expected.Kind() == reflect.String) {
+	_, isString := actual.(string)
+	isBare := expected.Kind() == reflect.Bool || expected.ConvertibleTo(reflect.TypeFor[int]())
+	if isString && isBare && !isText {
+		return fmt.Errorf("%s is %q, expected a value without quotes", strings.Join(key, "."), actual)
+	}
+	if !isString && (isText || expected.Kind() == reflect.String) {
 		return fmt.Errorf("%s is %v, expected a quoted string, with a unit for a duration or an amount",
 			strings.Join(key, "."), actual)
 	}
@@ -97,20 +104,36 @@ func checkQuoting(key []string, actual any, expected reflect.Type) (err error) {
 	return err
 }
 
-func describeDecodeError(path string, err error) error {
+func describeDecodeError(path string, text []byte, err error) error {
 	if strictError, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		unknown := strictError.Errors[0]
 		line, _ := unknown.Position()
 		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Key(), "."))
 	}
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := decodeError.Position()
+		line, column := decodeError.Position()
+		// The decoder would report only the first byte of a multibyte character, such as a pasted no-break space.
+		if character := findMultibyteCharacter(text, line, column); character != "" {
+			return fmt.Errorf("%s:%d: unexpected character %+q, expected ASCII outside quotes", path, line, character)
+		}
 		if key := decodeError.Key(); len(key) > 0 {
 			return fmt.Errorf("%s:%d: %s: %w", path, line, strings.Join(key, "."), err)
 		}
 		return fmt.Errorf("%s:%d: %w", path, line, err)
 	}
 	return fmt.Errorf("%s: %w", path, err)
+}
+
+// findMultibyteCharacter returns the character at a 1-based line and byte column, or "" unless it has several bytes.
+func findMultibyteCharacter(text []byte, line, column int) string {
+	for range line - 1 {
+		_, text, _ = bytes.Cut(text, []byte("\n"))
+	}
+	character, size := utf8.DecodeRune(text[min(max(column-1, 0), len(text)):])
+	if size < 2 {
+		return ""
+	}
+	return string(character)
 }
 
 func resolvePaths(value reflect.Value, directory string) {
