@@ -49,11 +49,17 @@ func newProposeCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
+			windowLeft := getTimeLeft(result.DeadlineMs, result.TimeMs).String()
+			// The proposal is saved, so a failure to read its endorsement must not fail the command.
+			claim, err := arbiter.GetClaim(ctx, result.ClaimID)
+			if err == nil && claim != nil && claim.Status == protocol.StatusPending {
+				windowLeft = describeWindow(claim, result.TimeMs)
+			}
 			return cliutil.Print(command, result, func(table *cliutil.Table) {
 				table.AddRow("epoch", result.Epoch)
 				table.AddRow("claim", result.ClaimID)
 				table.AddRow("root", propose.Checkpoints[len(propose.Checkpoints)-1])
-				table.AddRow("window left", getTimeLeft(result.DeadlineMs, result.TimeMs))
+				table.AddRow("window left", windowLeft)
 			})
 		}),
 	}
