@@ -53,7 +53,9 @@ func TestMinorityRefusesWrites(t *testing.T) {
 
 	// Until the leader has noticed the loss, a write may enter its log, but is never acknowledged.
 	_, err = minority.SignAndSubmit(h.ctx, h.Custodian, newUniqueDeposit())
-	require.Contains(t, []protocol.Reason{protocol.ReasonOutcomeUnknown, protocol.ReasonNoQuorum}, protocol.GetReason(err), "%v", err)
+	require.Contains(t, []protocol.Reason{
+		protocol.ReasonOutcomeUnknown, protocol.ReasonNoQuorum,
+	}, protocol.GetReason(err), "%v", err)
 	require.Eventually(t, func() bool { return leader.CheckReadiness(h.ctx) != nil }, hangTimeout, 10*time.Millisecond)
 	refused, err := h.Domain.Sign(newUniqueDeposit(), h.Custodian)
 	require.NoError(t, err)
@@ -76,7 +78,8 @@ func TestKillingAllReplicasKeepsEveryAcknowledgedSubmission(t *testing.T) {
 	for round := 1; round <= 3; round++ {
 		ctx, stopWriters := context.WithCancel(h.ctx)
 		for result := range h.startDepositWriters(ctx, writerCount) {
-			if acknowledged = append(acknowledged, result); len(acknowledged) == round*resultsPerRound {
+			acknowledged = append(acknowledged, result)
+			if len(acknowledged) == round*resultsPerRound {
 				h.killAllReplicas()
 				stopWriters()
 			}

@@ -43,3 +43,4 @@ one timeout does what it does for a closed connection. The fixed order of the ca
 Thirty trials with a paused leader at peak load, on 32 cores, took 513-586 ms with a median of 533 ms
 (`arbiter-bench compare --etcd none --phases pause`). A cut-off leader was not timed; its followers see the same silence. An election still needs a
 majority that has heard nothing for 500 ms. But a pause of 500-700 ms, which the old timeout often sat out, now always causes one.
+Six runs of the combined attack, about 35 s each and half of them 80 ms apart, had no election. The 11-minute runs were not repeated.

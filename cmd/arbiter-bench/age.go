@@ -17,7 +17,9 @@ func newAgeCommand() *cli.Command {
 		Usage: "measure a replica's restart, rejoin and memory after many resolved epochs",
 		Flags: append(newClusterFlags(&options), &cli.IntFlag{Name: "epochs", Value: 88_000, Usage: "epochs to resolve"}),
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) error {
-			options.Binary, options.Directory, options.Logger = space.binary, space.directory, space.logger
+			options.Binary = space.binary
+			options.Directory = space.directory
+			options.Logger = space.logger
 			report, err := bench.MeasureAge(ctx, options, command.Int("epochs"))
 			if err != nil {
 				return err

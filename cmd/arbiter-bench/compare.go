@@ -20,13 +20,26 @@ func newCompareCommand() *cli.Command {
 			&cli.StringSliceFlag{Name: "phases", Value: compare.AllPhases, Usage: "comma-separated `NAMES` of the measurements"},
 			&cli.Uint64Flag{Name: "seed", Value: 1, Destination: &options.Seed, Usage: "seed of the payloads"},
 			&cli.IntFlag{Name: "clients", Value: 256, Destination: &options.Clients, Usage: "concurrent requests"},
-			&cli.IntFlag{Name: "connections", Value: 12, Destination: &options.Connections, Usage: "connections that the clients share"},
-			&cli.IntFlag{Name: "writes", Value: 100_000, Destination: &options.Writes, Usage: "writes of 60 checkpoints; the other phases scale with it"},
-			&cli.DurationFlag{Name: "read-duration", Value: 3 * time.Second, Destination: &options.ReadDuration, Usage: "length of the read phase"},
-			&cli.IntFlag{Name: "failover-trials", Value: 3, Destination: &options.FailoverTrials, Usage: "trials per system and kind of failure"},
+			&cli.IntFlag{
+				Name: "connections", Value: 12, Destination: &options.Connections, Usage: "connections that the clients share",
+			},
+			&cli.IntFlag{
+				Name: "writes", Value: 100_000, Destination: &options.Writes,
+				Usage: "writes of 60 checkpoints; the other phases scale with it",
+			},
+			&cli.DurationFlag{
+				Name: "read-duration", Value: 3 * time.Second, Destination: &options.ReadDuration,
+				Usage: "length of the read phase",
+			},
+			&cli.IntFlag{
+				Name: "failover-trials", Value: 3, Destination: &options.FailoverTrials,
+				Usage: "trials per system and kind of failure",
+			},
 		},
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) (err error) {
-			options.ArbiterBinary, options.Directory, options.Logger = space.binary, space.directory, space.logger
+			options.ArbiterBinary = space.binary
+			options.Directory = space.directory
+			options.Logger = space.logger
 			options.Phases = command.StringSlice("phases")
 			if path := command.String("etcd"); path != "none" {
 				options.EtcdBinary, err = findProgram("etcd", path)

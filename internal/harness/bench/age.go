@@ -77,7 +77,9 @@ func MeasureAge(ctx context.Context, options cluster.Options, epochCount int) (*
 	if err := replicas.BondIdentities(ctx, identity); err != nil {
 		return nil, err
 	}
-	report := &AgeReport{Young: AgeSample{ResolvedEpochs: epochCount / youngFraction}, Old: AgeSample{ResolvedEpochs: epochCount}}
+	report := &AgeReport{
+		Young: AgeSample{ResolvedEpochs: epochCount / youngFraction}, Old: AgeSample{ResolvedEpochs: epochCount},
+	}
 	for _, sample := range []*AgeSample{&report.Young, &report.Old} {
 		options.Logger.Info("resolving epochs", "last_epoch", sample.ResolvedEpochs)
 		for int(r.chain.LastEpoch) < sample.ResolvedEpochs {
@@ -123,7 +125,8 @@ func (r *ageRunner) waitForLastRoot(ctx context.Context, reader *client.Client) 
 }
 
 func readRSSBytes(ctx context.Context, process *devnet.Process) uint64 {
-	value, _ := measure.ReadMetric(ctx, process.GetMetricsURL(), "process_resident_memory_bytes") // Not every system has it.
+	// Not every system has it.
+	value, _ := measure.ReadMetric(ctx, process.GetMetricsURL(), "process_resident_memory_bytes")
 	return uint64(value)
 }
 
@@ -131,10 +134,13 @@ func (r *ageRunner) measureReplica(ctx context.Context, sample *AgeSample) (err 
 	ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
 	defer cancel()
 	// Replica 0 is never restarted, so its memory shows any growth over the whole history.
-	sample.RunningRSSBytes, sample.DiskBytes = readRSSBytes(ctx, r.cluster.Replicas[0]), r.cluster.ReadDiskBytes()
-	restarted, reader := r.cluster.Replicas[1], r.proposer.SingleAttempt(1)
+	sample.RunningRSSBytes = readRSSBytes(ctx, r.cluster.Replicas[0])
+	sample.DiskBytes = r.cluster.ReadDiskBytes()
+	restarted := r.cluster.Replicas[1]
+	reader := r.proposer.SingleAttempt(1)
 	restarted.Kill()
-	if sample.RestartMs, err = r.timeRecovery(ctx, reader); err != nil {
+	sample.RestartMs, err = r.timeRecovery(ctx, reader)
+	if err != nil {
 		return fmt.Errorf("restart after SIGKILL: %w", err)
 	}
 	sample.RestartedRSSBytes = readRSSBytes(ctx, restarted)
@@ -142,7 +148,8 @@ func (r *ageRunner) measureReplica(ctx context.Context, sample *AgeSample) (err 
 	if err := os.RemoveAll(restarted.GetDataDirectory()); err != nil {
 		return err
 	}
-	if sample.RejoinMs, err = r.timeRecovery(ctx, reader); err != nil {
+	sample.RejoinMs, err = r.timeRecovery(ctx, reader)
+	if err != nil {
 		return fmt.Errorf("rejoin with an empty data directory: %w", err)
 	}
 	return nil
@@ -166,7 +173,8 @@ func (r *ageRunner) timeRecovery(ctx context.Context, reader *client.Client) (el
 func (r *ageRunner) verifyHistory(ctx context.Context, reader *client.Client) {
 	for epoch := len(r.claimIDs) - 1; epoch >= 0; epoch -= 1 + len(r.claimIDs)/100 {
 		if root, err := reader.GetRoot(ctx, protocol.Uint64(epoch)); root == nil || root.ClaimID != r.claimIDs[epoch] {
-			r.violations.Addf("the recovered replica returned root %+v and error %v for epoch %d, expected claim %s", root, err, epoch, r.claimIDs[epoch])
+			r.violations.Addf("the recovered replica returned root %+v and error %v for epoch %d, expected claim %s",
+				root, err, epoch, r.claimIDs[epoch])
 		}
 	}
 }

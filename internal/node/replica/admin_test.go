@@ -68,7 +68,8 @@ func TestTransfersUnderLoadApplyEachCommandOnce(t *testing.T) {
 		group.Go(func() {
 			for ctx.Err() == nil {
 				outcome := n.submit(cluster.newDeposit())
-				if assert.False(t, outcome.IsRetry); outcome.Err == nil {
+				assert.False(t, outcome.IsRetry)
+				if outcome.Err == nil {
 					acknowledgedCount.Add(1)
 				} else if protocol.GetReason(outcome.Err) == protocol.ReasonOutcomeUnknown {
 					unknownCount.Add(1)

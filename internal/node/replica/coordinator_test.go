@@ -35,8 +35,11 @@ func TestRuleVersionRisesOnlyWhenEveryMemberSupportsIt(t *testing.T) {
 
 	admin := cluster.newAdmin(pki.RoleOperator)
 	cluster.waitUntilReady(first)
-	require.Equal(t, protocol.ReasonRuleVersion, protocol.GetReason(admin.RevokeCertificate(t.Context(), protocol.Hash{1})))
-	_, err := admin.Add(t.Context(), Member{Name: "a", Address: "127.0.0.1:0", Signer: protocol.Address{1}, IsNonVoting: true})
+	require.Equal(t, protocol.ReasonRuleVersion, protocol.GetReason(admin.RevokeCertificate(t.Context(),
+		protocol.Hash{1})))
+	_, err := admin.Add(t.Context(), Member{
+		Name: "a", Address: "127.0.0.1:0", Signer: protocol.Address{1}, IsNonVoting: true,
+	})
 	require.Equal(t, protocol.ReasonRuleVersion, protocol.GetReason(err))
 
 	last.restartWith(setLatestVersion)

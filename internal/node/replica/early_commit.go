@@ -89,7 +89,8 @@ func (c *earlyCommit) discardReadRequests() {
 // advanceCommit announces this replica's progress, and commits what a majority has announced.
 func (c *earlyCommit) advanceCommit() {
 	node := c.node
-	term, leaderID := node.status.GetTerm(), node.status.Lead
+	term := node.status.GetTerm()
+	leaderID := node.status.Lead
 	c.advanceTerm(term)
 	isEnabled := c.durableIndexes[leaderID] != 0
 	if node.isLeader() {

@@ -110,7 +110,9 @@ func newStoppedCluster(t *testing.T, size int, ruleVersion protocol.Uint64) *tes
 		members = append(members, c.addNode().member)
 	}
 	for _, n := range c.nodes {
-		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{Domain: c.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, Members: members}))
+		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{
+			Domain: c.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, Members: members,
+		}))
 	}
 	return c
 }
@@ -120,7 +122,9 @@ func (c *testCluster) addNode() *testNode {
 	require.NoError(c, err)
 	defer listener.Close()
 	name, signer := fmt.Sprint("replica-", len(c.nodes)), protocol.GenerateSigner()
-	n := &testNode{cluster: c, member: Member{Name: name, Address: listener.Addr().String(), Signer: signer.Address()}, stop: func() {}}
+	n := &testNode{
+		cluster: c, member: Member{Name: name, Address: listener.Addr().String(), Signer: signer.Address()}, stop: func() {},
+	}
 	n.socket, err = listener.File()
 	require.NoError(c, err)
 	identity := c.issueIdentity(name, pki.RoleReplica)
@@ -209,7 +213,8 @@ func (n *testNode) readSummary() protocol.Summary {
 
 func (c *testCluster) waitUntil(check func() error) {
 	c.Helper()
-	require.EventuallyWithT(c, func(collect *assert.CollectT) { assert.NoError(collect, check()) }, testTimeout, pollInterval)
+	require.EventuallyWithT(c, func(collect *assert.CollectT) { assert.NoError(collect, check()) }, testTimeout,
+		pollInterval)
 }
 
 func (c *testCluster) waitUntilReady(nodes ...*testNode) {

@@ -46,9 +46,11 @@ func TestNonVotingReplicaCanSendOnlyWhatAClientCould(t *testing.T) {
 		"internal command":  proposeDeposit(func(e *entry) { e.commands[0] = revocation }),
 		"wrong ID":          proposeDeposit(func(e *entry) { e.commands[0].ID[0]++ }),
 		"wrong signature":   proposeDeposit(func(e *entry) { e.commands[0].Encoded[1+len(protocol.Address{})]++ }),
-		"foreign request":   proposeDeposit(func(e *entry) { e.id.Origin = leader.resources.directory.Manifest().Boot.Nonce }),
-		"append":            {Type: raftpb.MsgApp.Enum()},
-		"transfer":          {Type: raftpb.MsgTransferLeader.Enum()},
+		"foreign request": proposeDeposit(func(e *entry) {
+			e.id.Origin = leader.resources.directory.Manifest().Boot.Nonce
+		}),
+		"append":   {Type: raftpb.MsgApp.Enum()},
+		"transfer": {Type: raftpb.MsgTransferLeader.Enum()},
 	} {
 		stream, _, err := client.OpenRaftStream(ctx, handshake)
 		require.NoError(t, err)

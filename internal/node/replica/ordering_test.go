@@ -36,7 +36,9 @@ func TestCandidateLeadsOnlyOnceItsTermIsDurable(t *testing.T) {
 		candidate.router.inbox.push(func(l *loop) { l.node.raw.TransferLeader(l.node.id) })
 		return candidate.view.term.Load() > term
 	}, testTimeout, pollInterval)
-	require.Never(t, func() bool { return candidate.view.leaderID.Load() == candidate.resources.id }, time.Second, pollInterval)
+	require.Never(t, func() bool {
+		return candidate.view.leaderID.Load() == candidate.resources.id
+	}, time.Second, pollInterval)
 }
 
 // The applier publishes a new term's first entry before it has completed the proposals that precede that entry.
@@ -51,9 +53,13 @@ func TestAppliedEntryIsNotSentToTheNextLeader(t *testing.T) {
 	for index := range uint64(entryCount) {
 		// The delay stands for a preemption of the applier.
 		sender.Submit(command, func(tournament.Outcome) { service.Sleep(t.Context(), 100*time.Millisecond) })
-		require.Eventually(t, func() bool { return leader.resources.metrics.logRejectionCount.Load() > index }, testTimeout, pollInterval)
+		require.Eventually(t, func() bool {
+			return leader.resources.metrics.logRejectionCount.Load() > index
+		}, testTimeout, pollInterval)
 	}
-	cluster.waitUntil(func() error { return successor.getIncarnation().transferLeadership(t.Context(), successor.member.Name) })
+	cluster.waitUntil(func() error {
+		return successor.getIncarnation().transferLeadership(t.Context(), successor.member.Name)
+	})
 	successor.commit(cluster.newDeposit())
 	successor.readSummary()
 	sender.disk.SetConditions(faultfs.Conditions{})

@@ -55,7 +55,9 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 			b.stop()
 			copyPath := b.copyData()
 			b.start()
-			require.Eventually(t, func() bool { return c.resources.directory.Manifest().Peers[b.member.Name].Boot.Count >= 2 }, testTimeout, pollInterval)
+			require.Eventually(t, func() bool {
+				return c.resources.directory.Manifest().Peers[b.member.Name].Boot.Count >= 2
+			}, testTimeout, pollInterval)
 			c.stop()
 			a.commit(cluster.newDeposit())
 			a.stop()
@@ -107,7 +109,9 @@ func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
 	s := diverged.getIncarnation()
 	require.NoError(t, s.store.Update(func(*storage.State) { s.applier.machine.Apply(1<<30, nil) }))
 	others[0].commit(cluster.newDeposit())
-	require.Eventually(t, func() bool { return diverged.resources.metrics.recoveryCount.Load() == 1 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		return diverged.resources.metrics.recoveryCount.Load() == 1
+	}, testTimeout, pollInterval)
 	require.Equal(t, others[0].readSummary(), diverged.readSummary())
 	require.EqualValues(t, 1, diverged.resources.metrics.divergenceCount.Load())
 	require.NotZero(t, diverged.GetStateGeneration())
@@ -124,13 +128,17 @@ func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	survivor, restored := cluster.nodes[0], cluster.nodes[1:]
 	members := survivor.resources.publisher.getState().members.Members
-	require.Eventually(t, func() bool { return len(survivor.resources.directory.Manifest().Peers) == 2 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		return len(survivor.resources.directory.Manifest().Peers) == 2
+	}, testTimeout, pollInterval)
 	for _, n := range cluster.nodes {
 		n.stop()
 	}
 	for _, n := range restored {
 		n.wipeData("")
-		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{Domain: cluster.domain, ClusterID: protocol.Hash{2}, Name: n.member.Name, Members: members}))
+		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{
+			Domain: cluster.domain, ClusterID: protocol.Hash{2}, Name: n.member.Name, Members: members,
+		}))
 		n.start()
 	}
 	survivor.restoreData(survivor.copyData())
@@ -174,7 +182,9 @@ func TestDataDirectoryIsPinnedToItsNameAndGenesis(t *testing.T) {
 
 func TestFindRollback(t *testing.T) {
 	newProgress := func(recoveryIndex, count, nonce, term, index uint64) storage.Progress {
-		return storage.Progress{Boot: storage.Boot{RecoveryIndex: recoveryIndex, Count: count, Nonce: nonce}, Term: term, Index: index}
+		return storage.Progress{
+			Boot: storage.Boot{RecoveryIndex: recoveryIndex, Count: count, Nonce: nonce}, Term: term, Index: index,
+		}
 	}
 	recorded := newProgress(10, 4, 1, 7, 100)
 	for name, test := range map[string]struct {

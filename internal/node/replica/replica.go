@@ -101,7 +101,9 @@ func New(options Options) (*Replica, error) {
 		progress: newProgressRecords(manifest.Peers), publisher: newPublisher(), metrics: newMetrics(),
 	}
 	r := &Replica{resources: shared, supervisor: newSupervisor(shared), server: transport.NewServer()}
-	service := &peerService{shared, r.supervisor, hashGovernors(options.FirstGovernors), &nonVoterFilter{resources: shared}}
+	service := &peerService{
+		shared, r.supervisor, hashGovernors(options.FirstGovernors), &nonVoterFilter{resources: shared},
+	}
 	shared.peers = peers.NewSet(peers.Options{
 		Name: options.Name, Addresses: options.Peers, ClientTLS: options.ClientTLS,
 		PingTimeout: 3 * options.ElectionTimeout, Logger: options.Logger,

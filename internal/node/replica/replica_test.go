@@ -18,7 +18,9 @@ import (
 func (n *testNode) settleEpoch() {
 	n.commit(n.cluster.newDeposit())
 	n.commit(protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
-	n.commit(protocol.Submission{Propose: &protocol.Propose{Parent: n.Domain().GenesisHash, Checkpoints: []protocol.Hash{{1}, {2}}}})
+	n.commit(protocol.Submission{
+		Propose: &protocol.Propose{Parent: n.Domain().GenesisHash, Checkpoints: []protocol.Hash{{1}, {2}}},
+	})
 	require.Eventually(n.cluster, func() bool { return n.readSummary().ResolvedEpoch == 1 }, testTimeout, pollInterval)
 }
 
@@ -63,7 +65,8 @@ func TestRootBarrierSkipsOnlyEntriesThatCannotResolveAnEpoch(t *testing.T) {
 			leader.commit(cluster.newDeposit())
 			follower.readSummary()
 			require.NoError(t, follower.ViewMachine(func(*tournament.Machine) { // The follower applies nothing meanwhile.
-				if result := leader.commit(cluster.newDeposit()); uint64(result.TimeMs) < follower.resources.publisher.getState().earliestResolutionMs {
+				result := leader.commit(cluster.newDeposit())
+				if uint64(result.TimeMs) < follower.resources.publisher.getState().earliestResolutionMs {
 					require.NoError(t, follower.WaitForRootIndex(t.Context()))
 				}
 				if isProof {

@@ -24,7 +24,9 @@ type database struct {
 
 func openDatabase(path string, options *pebble.Options, fail func(error)) (*database, error) {
 	db, err := pebble.Open(path, options)
-	return &database{pebble: db, options: options, path: path, fail: fail, slots: make(chan struct{}, maxQueuedCommits)}, err
+	return &database{
+		pebble: db, options: options, path: path, fail: fail, slots: make(chan struct{}, maxQueuedCommits),
+	}, err
 }
 
 // queueCommit takes ownership of batch. Calls never overlap.

@@ -46,14 +46,18 @@ func TestDirectoryRecognizesUntrustedContent(t *testing.T) {
 			f.updateManifest()
 			copyTree(f, backup, f.path)
 		}, ErrCopied},
-		"chown":                {func(f *fixture, _ string) { runCommand(f, "chown", "-R", strconv.Itoa(os.Getuid()), f.path) }, nil},
+		"chown": {
+			func(f *fixture, _ string) { runCommand(f, "chown", "-R", strconv.Itoa(os.Getuid()), f.path) }, nil,
+		},
 		"chmod":                {func(f *fixture, _ string) { runCommand(f, "chmod", "-R", "g+rw", f.path) }, nil},
 		"source of hard links": {func(f *fixture, _ string) { runCommand(f, "cp", "-al", f.path, f.path+"-links") }, nil},
 		"copy of hard links": {func(f *fixture, _ string) {
 			runCommand(f, "cp", "-al", f.path, f.path+"-links")
 			f.path += "-links"
 		}, ErrCopied},
-		"truncated": {func(f *fixture, _ string) { require.NoError(f, os.Truncate(filepath.Join(f.path, manifestName), 40)) }, ErrDamaged},
+		"truncated": {
+			func(f *fixture, _ string) { require.NoError(f, os.Truncate(filepath.Join(f.path, manifestName), 40)) }, ErrDamaged,
+		},
 	} {
 		for _, hasBirthTime := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s/recorded birth time %t", name, hasBirthTime), func(t *testing.T) {
@@ -93,7 +97,8 @@ func TestDirectoryRefusesSecondOwnerAndUnknownVersion(t *testing.T) {
 	_, err := OpenDirectory(vfs.Default, f.path)
 	require.Error(t, err)
 	f.close()
-	require.NoError(t, os.WriteFile(filepath.Join(f.path, manifestName), record.Append(nil, []byte(`{"version":3}`)), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(f.path, manifestName), record.Append(nil, []byte(`{"version":3}`)),
+		0o600))
 	_, err = OpenDirectory(vfs.Default, f.path)
 	require.Error(t, err)
 	require.False(t, IsUntrusted(err), "a later format must not be replaced")

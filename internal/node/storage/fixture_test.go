@@ -23,7 +23,9 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t, path: filepath.Join(t.TempDir(), "data")}
 	f.openDirectory()
-	empty := Snapshot{Position: Position{Index: 1, Term: 1}, Cluster: []byte("members"), Pairs: func(func([]byte, []byte) bool) {}}
+	empty := Snapshot{
+		Position: Position{Index: 1, Term: 1}, Cluster: []byte("members"), Pairs: func(func([]byte, []byte) bool) {},
+	}
 	require.NoError(t, f.directory.Initialize("a", empty))
 	f.openStore()
 	t.Cleanup(f.close)
@@ -50,7 +52,8 @@ func (f *fixture) closeStore() {
 }
 
 func (f *fixture) close() {
-	if f.closeStore(); f.directory != nil {
+	f.closeStore()
+	if f.directory != nil {
 		require.NoError(f, f.directory.Close())
 		f.directory = nil
 	}
@@ -63,7 +66,9 @@ func (f *fixture) commit(data []byte, write func(*State)) (position Position) {
 	entry := &raftpb.Entry{Index: &index, Term: new(uint64(1)), Data: data}
 	f.store.Log.Stage(raftlog.HardState{Term: 1, Commit: index}, []*raftpb.Entry{entry})
 	require.NoError(f, f.store.Log.Sync())
-	require.NoError(f, f.store.Update(func(state *State) { position = state.ApplyEntry(index, data, func() { write(state) }) }))
+	require.NoError(f, f.store.Update(func(state *State) {
+		position = state.ApplyEntry(index, data, func() { write(state) })
+	}))
 	return position
 }
 

@@ -79,7 +79,8 @@ func (m *maintainer) runPass(ctx context.Context) {
 
 	if isFlushDue {
 		Abort(flushDatabase(ctx, m.db.waitForCommits()))
-		m.flushedAt, m.flushedIndex = time.Now(), index
+		m.flushedAt = time.Now()
+		m.flushedIndex = index
 	}
 	m.compactLog()
 	m.reclaimSegments(ctx)

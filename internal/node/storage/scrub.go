@@ -36,7 +36,8 @@ func (m *maintainer) scrub() {
 	if !m.scrubAt.IsZero() { // OpenStore has verified the tables for the first cycle.
 		Abort(m.db.verifyTables())
 	}
-	m.scrubKey, m.scrubAt = nil, time.Now().Add(scrubInterval)
+	m.scrubKey = nil
+	m.scrubAt = time.Now().Add(scrubInterval)
 }
 
 // verifyTables checks the newest tables on disk. A scan can find their blocks in the cache instead.

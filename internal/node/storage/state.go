@@ -124,12 +124,14 @@ func (s *State) Position() Position { return s.position }
 
 func setTagged(batch *pebble.Batch, key []byte, tag byte, value []byte) {
 	operation := batch.SetDeferred(1+len(key), 1+len(value))
-	operation.Key[0], operation.Value[0] = prefixState, tag
+	operation.Key[0] = prefixState
+	operation.Value[0] = tag
 	copy(operation.Key[1:], key)
 	copy(operation.Value[1:], value)
 	Abort(operation.Finish())
 }
 
 func setPosition(batch *pebble.Batch, position Position) {
-	Abort(batch.Set(positionKey, append(position.StateHash[:], record.EncodeIntegers(position.Index, position.Term)...), nil))
+	Abort(batch.Set(positionKey, append(position.StateHash[:],
+		record.EncodeIntegers(position.Index, position.Term)...), nil))
 }

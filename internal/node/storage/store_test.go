@@ -136,7 +136,8 @@ func TestInstallReplacesTheStateOnlyWithACompleteSnapshot(t *testing.T) {
 func FuzzReadSnapshot(f *testing.F) {
 	f.Add([]byte(`{"version":1}`), []byte("\x03keyvalue"))
 	f.Fuzz(func(t *testing.T, header, pair []byte) {
-		snapshot, err := ReadSnapshot(bytes.NewReader(record.Append(record.Append(record.Append([]byte(snapshotMagic), header), pair))))
+		snapshot, err := ReadSnapshot(bytes.NewReader(record.Append(record.Append(record.Append([]byte(snapshotMagic),
+			header), pair))))
 		if err != nil {
 			return
 		}

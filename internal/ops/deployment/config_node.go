@@ -9,8 +9,13 @@ import (
 )
 
 func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Config {
-	c.Name, c.Genesis, c.DataDir, c.Key, c.TLS = instance.Name, genesisName, dataName, relativeKey, relativeTLS
-	c.RPCListen, c.PeerListen = getListenAddress(instance.RPCAddress), getListenAddress(instance.PeerAddress)
+	c.Name = instance.Name
+	c.Genesis = genesisName
+	c.DataDir = dataName
+	c.Key = relativeKey
+	c.TLS = relativeTLS
+	c.RPCListen = getListenAddress(instance.RPCAddress)
+	c.PeerListen = getListenAddress(instance.PeerAddress)
 	if instance.hasPublicTLS() {
 		c.RPCTLS = node.PublicTLS{Cert: publicCertName, Key: publicKeyName}
 	}

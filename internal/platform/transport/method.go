@@ -27,7 +27,9 @@ type Stream interface {
 }
 
 // Open starts the stream, which ends with ctx.
-func (m Method[Request, Response]) Open(ctx context.Context, connection *grpc.ClientConn, request Request) (Stream, error) {
+func (m Method[Request, Response]) Open(
+	ctx context.Context, connection *grpc.ClientConn, request Request,
+) (Stream, error) {
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
 	stream, err := connection.NewStream(ctx, description, m.Name, grpc.ForceCodecV2(codec{}))
 	if err != nil {
@@ -41,7 +43,9 @@ func (m Method[Request, Response]) Open(ctx context.Context, connection *grpc.Cl
 }
 
 // Call sends the request and returns the response.
-func (m Method[Request, Response]) Call(ctx context.Context, connection *grpc.ClientConn, request Request) (Response, error) {
+func (m Method[Request, Response]) Call(
+	ctx context.Context, connection *grpc.ClientConn, request Request,
+) (Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var response Response

@@ -43,7 +43,8 @@ func (s *arbiterSystem) prepareWorkload(ctx context.Context, options Options, si
 	if err := s.cluster.SealSyntheticEpochs(ctx, &chain, 2); err != nil {
 		return err
 	}
-	s.resolved, s.workload = chain.Claims[0], newWorkload(options.Seed, s.cluster.Domain, chain.Claims[1], size.writeCount)
+	s.resolved = chain.Claims[0]
+	s.workload = newWorkload(options.Seed, s.cluster.Domain, chain.Claims[1], size.writeCount)
 	identities := s.workload.identities
 	if err := s.cluster.BondIdentities(ctx, identities...); err != nil {
 		return err
@@ -57,7 +58,9 @@ func (s *arbiterSystem) prepareWorkload(ctx context.Context, options Options, si
 	if err := cluster.SubmitAll(ctx, s.cluster.Client, s.cluster.SignProposal(identities[0], s.resolved)); err != nil {
 		return err
 	}
-	receipts := adversary.ReceiptSigner{Domain: s.cluster.Domain, Executor: s.cluster.Executor, Correct: s.resolved, InputsRoot: s.resolved.ID}
+	receipts := adversary.ReceiptSigner{
+		Domain: s.cluster.Domain, Executor: s.cluster.Executor, Correct: s.resolved, InputsRoot: s.resolved.ID,
+	}
 	proof := &protocol.ProveValidity{ClaimID: s.resolved.ID, Receipts: receipts.SignAllReceipts(identities[0].Address())}
 	_, err := s.cluster.Client.SignAndSubmit(ctx, identities[0], &protocol.Submission{ProveValidity: proof})
 	return err
@@ -92,7 +95,9 @@ func (s *arbiterSystem) listKeys(ctx context.Context, connection int) (map[proto
 	return keys, nil
 }
 
-func (s *arbiterSystem) readCheckpoints(ctx context.Context, connection int, key protocol.Hash) ([]protocol.Hash, error) {
+func (s *arbiterSystem) readCheckpoints(
+	ctx context.Context, connection int, key protocol.Hash,
+) ([]protocol.Hash, error) {
 	return s.connections[connection].GetCheckpoints(ctx, key)
 }
 

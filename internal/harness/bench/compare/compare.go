@@ -145,7 +145,9 @@ func (c *comparison) measurePhase(ctx context.Context, phase string, contender c
 }
 
 // withSystem runs one phase on a new cluster, and then verifies every write that it acknowledged.
-func (c *comparison) withSystem(ctx context.Context, contender contender, size workloadSize, phase func(context.Context, system) error) error {
+func (c *comparison) withSystem(
+	ctx context.Context, contender contender, size workloadSize, phase func(context.Context, system) error,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
 	c.clusterCount++

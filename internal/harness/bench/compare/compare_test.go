@@ -15,7 +15,11 @@ import (
 func TestMain(m *testing.M) { devnettest.RunTests(m) }
 
 func newComparison() *comparison {
-	return &comparison{Options: Options{Logger: slog.New(slog.DiscardHandler), Clients: 4, Connections: replicaCount, ReadDuration: 100 * time.Millisecond}}
+	return &comparison{
+		Options: Options{
+			Logger: slog.New(slog.DiscardHandler), Clients: 4, Connections: replicaCount, ReadDuration: 100 * time.Millisecond,
+		},
+	}
 }
 
 func checkSystem(t *testing.T, c *comparison, start startFunc) {

@@ -37,7 +37,8 @@ func appendChunks(directory string, chunk []byte, count int) error {
 		return err
 	}
 	for ; count > 0 && err == nil; count-- {
-		if _, err = file.Write(chunk); err == nil {
+		_, err = file.Write(chunk)
+		if err == nil {
 			err = file.Sync()
 		}
 	}

@@ -38,11 +38,14 @@ type etcdSystem struct {
 func (c *comparison) newEtcdStarter(electionTimeout time.Duration) startFunc {
 	command := []string{c.EtcdBinary, fmt.Sprint("--quota-backend-bytes=", etcdQuotaBytes)}
 	if timeoutMs := electionTimeout.Milliseconds(); timeoutMs > 0 {
-		command = append(command, fmt.Sprint("--election-timeout=", timeoutMs), fmt.Sprint("--heartbeat-interval=", timeoutMs/etcdHeartbeatsPerTimeout))
+		command = append(command, fmt.Sprint("--election-timeout=", timeoutMs),
+			fmt.Sprint("--heartbeat-interval=", timeoutMs/etcdHeartbeatsPerTimeout))
 	}
 	return func(ctx context.Context, directory string, size workloadSize) (system, error) {
 		// Only the size of etcd's values depends on the domain.
-		domain := &protocol.Domain{Genesis: protocol.Genesis{BlocksPerEpoch: protocol.Uint64(size.segmentCount), BlocksPerSegment: 1}}
+		domain := &protocol.Domain{
+			Genesis: protocol.Genesis{BlocksPerEpoch: protocol.Uint64(size.segmentCount), BlocksPerSegment: 1},
+		}
 		s := &etcdSystem{directory: directory, workload: newWorkload(c.Seed, domain, new(agent.Claim), size.writeCount)}
 		err := s.startProcesses(command)
 		if err == nil {
@@ -77,14 +80,19 @@ func (s *etcdSystem) startProcesses(command []string) error {
 	var members []string
 	for index := range replicaCount {
 		name := fmt.Sprint("etcd-", index+1)
-		instance := &deployment.Instance{Name: name, Directory: filepath.Join(s.directory, name), RPCAddress: addresses[2*index], PeerAddress: addresses[2*index+1]}
-		s.processes, members = append(s.processes, devnet.NewProcess(instance)), append(members, name+"=http://"+instance.PeerAddress)
+		instance := &deployment.Instance{
+			Name: name, Directory: filepath.Join(s.directory, name), RPCAddress: addresses[2*index],
+			PeerAddress: addresses[2*index+1],
+		}
+		s.processes = append(s.processes, devnet.NewProcess(instance))
+		members = append(members, name+"=http://"+instance.PeerAddress)
 	}
 	for _, process := range s.processes {
 		peerURL := "http://" + process.PeerAddress
 		process.Command = append(slices.Clone(command), "--name", process.Name, "--data-dir", process.GetDataDirectory(),
 			"--listen-client-urls", process.GetRPCURL(), "--advertise-client-urls", process.GetRPCURL(),
-			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", strings.Join(members, ","))
+			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster",
+			strings.Join(members, ","))
 		err = errors.Join(err, os.MkdirAll(process.Directory, 0o700), process.Start())
 	}
 	return err

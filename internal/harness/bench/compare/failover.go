@@ -19,7 +19,9 @@ const (
 )
 
 // measureFailovers does nothing in a phase without a failover.
-func (c *comparison) measureFailovers(ctx context.Context, phase string, contender contender, f *Failovers) (err error) {
+func (c *comparison) measureFailovers(
+	ctx context.Context, phase string, contender contender, f *Failovers,
+) (err error) {
 	switch {
 	case c.FailoverTrials == 0:
 	case phase == "kill":
@@ -49,8 +51,11 @@ func (c *comparison) runFailoverTrials(
 }
 
 // runFailoverTrial signals the leader halfway through a closed-loop write phase.
-func (c *comparison) runFailoverTrial(ctx context.Context, running system, signal syscall.Signal) (time.Duration, error) {
-	workload, writers := running.getWorkload(), cluster.NewBackground(ctx)
+func (c *comparison) runFailoverTrial(
+	ctx context.Context, running system, signal syscall.Signal,
+) (time.Duration, error) {
+	workload := running.getWorkload()
+	writers := cluster.NewBackground(ctx)
 	defer writers.Stop()
 	for client := range c.Clients {
 		writers.Go(func(ctx context.Context) {
@@ -80,7 +85,8 @@ func (c *comparison) runFailoverTrial(ctx context.Context, running system, signa
 func waitForNextWrite(ctx context.Context, running system, failedReplica int, start time.Time) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, failoverTimeout)
 	defer cancel()
-	probes, acknowledgements := cluster.NewBackground(ctx), make(chan time.Duration, reservedWriteCount)
+	probes := cluster.NewBackground(ctx)
+	acknowledgements := make(chan time.Duration, reservedWriteCount)
 	defer probes.Stop()
 	for count := 0; ; count++ {
 		select {

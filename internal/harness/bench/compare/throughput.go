@@ -25,10 +25,13 @@ type loadResult struct {
 }
 
 // runClosedLoop has each client repeat request until it returns errExhausted. Any other error ends the phase.
-func runClosedLoop(ctx context.Context, running system, clientCount int, request func(ctx context.Context, client int) error) (loadResult, error) {
+func runClosedLoop(
+	ctx context.Context, running system, clientCount int, request func(ctx context.Context, client int) error,
+) (loadResult, error) {
 	var latencies measure.Latencies
 	group, ctx := errgroup.WithContext(ctx)
-	initialUsage, start := cluster.CombineUsage(running.getReplicas()), time.Now()
+	initialUsage := cluster.CombineUsage(running.getReplicas())
+	start := time.Now()
 	for client := range clientCount {
 		group.Go(func() error {
 			for {
@@ -43,7 +46,8 @@ func runClosedLoop(ctx context.Context, running system, clientCount int, request
 		})
 	}
 	err := group.Wait()
-	elapsed, count := time.Since(start), float64(max(1, latencies.GetCount()))
+	elapsed := time.Since(start)
+	count := float64(max(1, latencies.GetCount()))
 	cpuTime := cluster.CombineUsage(running.getReplicas()).CPUTime - initialUsage.CPUTime
 	return loadResult{
 		perSecond: int(count / elapsed.Seconds()), cpuMicros: int(float64(cpuTime.Microseconds()) / count),
@@ -60,7 +64,8 @@ func (c *comparison) measureWrites(ctx context.Context, running system) (loadRes
 func (c *comparison) measureSingleWrites(ctx context.Context, running system) (loadResult, error) {
 	count := 0
 	return runClosedLoop(ctx, running, 1, func(ctx context.Context, _ int) error {
-		if count++; count > singleWriteCount {
+		count++
+		if count > singleWriteCount {
 			return errExhausted
 		}
 		return sendNextWrite(ctx, running, count%c.Connections)
@@ -79,23 +84,34 @@ func (c *comparison) measureReads(ctx context.Context, running system) (loadResu
 
 func (c *comparison) measureSmallPayloads(ctx context.Context, contender contender, figures *Figures) error {
 	c.Logger.Info("measuring reads and writes", "system", contender.name)
-	return c.withSystem(ctx, contender, workloadSize{c.Writes + singleWriteCount, smallSegmentCount}, func(ctx context.Context, running system) error {
+	return c.withSystem(ctx, contender, workloadSize{
+		c.Writes + singleWriteCount, smallSegmentCount,
+	}, func(ctx context.Context, running system) error {
 		single, singleErr := c.measureSingleWrites(ctx, running)
 		reads, readErr := c.measureReads(ctx, running)
 		writes, writeErr := c.measureWrites(ctx, running)
 		figures.SingleWriteMs = single.medianMs
-		figures.ReadsPerSecond, figures.ReadP99Ms, figures.ReadCPUMicros = reads.perSecond, reads.p99Ms, reads.cpuMicros
-		figures.WritesPerSecond, figures.WriteP99Ms, figures.WriteCPUMicros = writes.perSecond, writes.p99Ms, writes.cpuMicros
+		figures.ReadsPerSecond = reads.perSecond
+		figures.ReadP99Ms = reads.p99Ms
+		figures.ReadCPUMicros = reads.cpuMicros
+		figures.WritesPerSecond = writes.perSecond
+		figures.WriteP99Ms = writes.p99Ms
+		figures.WriteCPUMicros = writes.cpuMicros
 		return errors.Join(singleErr, readErr, writeErr)
 	})
 }
 
 func (c *comparison) measureLargePayloads(ctx context.Context, contender contender, figures *Figures) error {
 	c.Logger.Info("measuring large writes", "system", contender.name)
-	return c.withSystem(ctx, contender, workloadSize{c.Writes / largeWriteFraction, largeSegmentCount}, func(ctx context.Context, running system) error {
+	return c.withSystem(ctx, contender, workloadSize{
+		c.Writes / largeWriteFraction, largeSegmentCount,
+	}, func(ctx context.Context, running system) error {
 		writes, err := c.measureWrites(ctx, running)
-		figures.LargeWritesPerSecond, figures.LargeWriteP99Ms, figures.LargeWriteCPUMicros = writes.perSecond, writes.p99Ms, writes.cpuMicros
-		figures.LargeWriteDiskPercent = 100 * replicaCount * writes.perSecond * largePayloadBytes / c.report.DiskSyncedBytesPerSecond
+		figures.LargeWritesPerSecond = writes.perSecond
+		figures.LargeWriteP99Ms = writes.p99Ms
+		figures.LargeWriteCPUMicros = writes.cpuMicros
+		figures.LargeWriteDiskPercent = 100 * replicaCount * writes.perSecond * largePayloadBytes /
+			c.report.DiskSyncedBytesPerSecond
 		return err
 	})
 }

@@ -64,7 +64,8 @@ func toKey(root protocol.Root) peerapi.RootKey {
 }
 
 // Certify sets the signatures of resolved roots to those of at least a majority of the voters. Clients can pin an
-// earlier set of signers for days, so it also waits briefly for the majority of each set that the voters can still form.
+// earlier set of signers for days, so it also waits briefly for the majority of each set that the voters can
+// still form.
 func (r *Roots) Certify(ctx context.Context, roots []protocol.Root) error {
 	start := time.Now()
 	for time.Since(start) < certifyTimeout {

@@ -30,8 +30,8 @@ func TestEncodingUnderRuleVersion1IsUnchanged(t *testing.T) {
 	require.NoError(t, err)
 	encoded, err := changed.Encode()
 	require.NoError(t, err)
-	expected := fmt.Sprintf(`{"id":"0x%064d","members":[{"name":"a","address":"a:1","signer":"0x61%038d","learner":false}]}`, 0, 0)
-	require.Equal(t, expected, string(encoded))
+	const format = `{"id":"0x%064d","members":[{"name":"a","address":"a:1","signer":"0x61%038d","learner":false}]}`
+	require.Equal(t, fmt.Sprintf(format, 0, 0), string(encoded))
 }
 
 func TestChangeOfVotersNeedsTheCertificateOfExactlyThatChange(t *testing.T) {

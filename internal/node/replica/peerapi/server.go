@@ -57,7 +57,9 @@ func (s server) StreamRaft(stream peerpb.Peer_StreamRaftServer) error {
 
 func (s server) DownloadSnapshot(request *peerpb.SnapshotRequest, stream peerpb.Peer_DownloadSnapshotServer) error {
 	ctx := stream.Context()
-	decoded := SnapshotRequest{request.GetNeedsCommit(), request.GetMinIndex(), MaxRuleVersion(request.GetMaxRuleVersion())}
+	decoded := SnapshotRequest{
+		request.GetNeedsCommit(), request.GetMinIndex(), MaxRuleVersion(request.GetMaxRuleVersion()),
+	}
 	// A byte stream's messages have the encoding of SnapshotChunk.
 	return s.handlers.SendSnapshot(ctx, getCaller(ctx), decoded, transport.NewByteStream(stream))
 }

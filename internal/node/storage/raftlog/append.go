@@ -48,7 +48,8 @@ func (l *Log) Sync() error {
 		return err
 	}
 	l.activeSize += uint64(len(l.buffer))
-	if err := l.updateBounds(func(b *logBounds) { b.syncedSegment, b.syncedSize = l.activeNumber, l.activeSize }); err != nil {
+	err := l.updateBounds(func(b *logBounds) { b.syncedSegment, b.syncedSize = l.activeNumber, l.activeSize })
+	if err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -56,7 +57,8 @@ func (l *Log) Sync() error {
 		l.addLocation(added.cached.GetIndex(), added)
 	}
 	l.mutex.Unlock()
-	l.buffer, l.staged = l.buffer[:0], nil
+	l.buffer = l.buffer[:0]
+	l.staged = nil
 	if l.activeSize >= SegmentSize {
 		return l.startSegment()
 	}

@@ -61,7 +61,8 @@ type logBounds struct {
 }
 
 func (b *logBounds) encode() []byte {
-	return record.Append(nil, record.EncodeIntegers(b.firstSegment, b.baseIndex, b.baseTerm, b.syncedSegment, b.syncedSize))
+	return record.Append(nil, record.EncodeIntegers(b.firstSegment, b.baseIndex, b.baseTerm, b.syncedSegment,
+		b.syncedSize))
 }
 
 func (b *logBounds) decode(payload []byte) error {

@@ -86,7 +86,8 @@ func (l *Log) replayRecord(payload []byte, source Extent) error {
 	switch fields := decoded.fields; decoded.kind {
 	case kindSegmentStart:
 		if source.Segment > l.bounds.firstSegment && fields[0] != l.activeSize {
-			return fmt.Errorf("%w: the previous segment has %d valid bytes, expected %d", record.ErrDamaged, l.activeSize, fields[0])
+			return fmt.Errorf("%w: the previous segment has %d valid bytes, expected %d", record.ErrDamaged,
+				l.activeSize, fields[0])
 		}
 	case kindHardState:
 		l.hardState = HardState{fields[0], fields[1], fields[2]}

@@ -29,7 +29,8 @@ func (l *Log) ReadExtent(source Extent) ([]byte, error) {
 
 // takeReader avoids an open for consecutive reads, such as those of a fault proof's targets.
 func (l *Log) takeReader(number uint64) (*segmentReader, error) {
-	if reader := l.idleReader.Load(); reader != nil && reader.number == number && l.idleReader.CompareAndSwap(reader, nil) {
+	reader := l.idleReader.Load()
+	if reader != nil && reader.number == number && l.idleReader.CompareAndSwap(reader, nil) {
 		return reader, nil
 	}
 	file, err := l.fs.Open(l.getSegmentPath(number))
