@@ -5,7 +5,7 @@ bond is lost, or settlement stalls while an honest prover runs.
 
 **Read in full:** `internal/agent` with the proposer, the prover and its schedule; `internal/executor`; the root-reading
 part of `internal/opstack`; and proposal, endorsement, proof, elimination, resolution and governance in
-`internal/tournament`. **Read in part:** the monitor (root comparison and pausing). **Not read:** `ops/audit`, and the
+`internal/tournament`. **Read in part:** the monitor and `ops/audit` (root comparison and pausing). **Not read:** the
 restore, ledger and bridge rules.
 
 ## Findings
@@ -23,6 +23,7 @@ claim would resolve.
 | One executor of another deployment ends a prover at each start, beside working ones. | Only a sole executor's first answer is fatal. | `TestRestartedProverUsesTheOthersBesideOneMisconfiguredExecutor` |
 | One HTTP 4xx from a proxy turns off the comparison with the seal for 10 s, so a node on another chain can cost the bond. | A node that has reported inputs is always asked again. | `TestInputsAreReportedAgainAsSoonAsAGatewayStopsRefusingThem` |
 | A monitor that starts without replicas doesn't watch L1. | The portal's checks start first. | `TestMonitorThatStartsWithoutAnyReplicaPausesThePortal` |
+| A first-listed node that forked in an earlier epoch makes the monitor and `audit` report a correct root as wrong, which pauses the bridge. | Nodes with the parent's root overrule it. | `TestNodeThatForkedInAnEarlierEpochMakesNoCorrectRootWrong` |
 | A restarted executor serves a revoked prover. | It saves the rules, and never drops a revocation. | `TestRestartedExecutorRefusesARevokedProverWithoutAnyReplica` |
 | 200 anonymous connections close an idle guest's connection to an executor. | A health check retains it. | `TestConnectionFloodDisplacesNeitherProversNorAnIdleGuest` |
 | A wrong cache is found only by the job that needs it. | Idle executors execute it against the seals. | `TestWrongCacheIsReplacedBeforeAnyJob` |

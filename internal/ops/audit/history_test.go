@@ -57,6 +57,28 @@ func TestEveryRootIsComparedWithTheRollup(t *testing.T) {
 	}
 }
 
+func TestNodeThatForkedInAnEarlierEpochMakesNoCorrectRootWrong(t *testing.T) {
+	e := agenttest.NewEnvironment(t, 20*time.Millisecond)
+	proposer := e.BondIdentity()
+	e.RequireAccepted(e.SignSeal(1), e.SignSeal(2))
+	e.RequireAccepted(e.SignProposal(proposer, e.Claims[1], 0), e.SignProposal(proposer, e.Claims[2], 0))
+	e.WaitUntil(func() bool {
+		summary, _ := e.Client.GetSummary(t.Context())
+		return summary.ResolvedEpoch == 2
+	})
+	forked, err := rollupproxy.Listen(e.Config.RollupURL, &e.Domain.Genesis)
+	require.NoError(t, err)
+	t.Cleanup(forked.Close)
+	forked.SetFaults(rollupproxy.Faults{ForkBlock: 1, FinalizesFork: true})
+	rollup, err := opstack.NewFailoverClient([]string{forked.URL, e.Config.RollupURL}, &e.Domain.Genesis)
+	require.NoError(t, err)
+	t.Cleanup(rollup.Close)
+	comparison, err := audit.CompareRoots(t.Context(), e.Client, rollup, 1, 2)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, comparison.Last.Epoch)
+	require.Empty(t, comparison.Wrong)
+}
+
 func TestEvidenceIsVerifiedAgainstTheParametersOfItsTime(t *testing.T) {
 	governor := protocol.GenerateSigner()
 	f := &fixture{Deployment: nodetest.NewDeployment(t, func(genesis *protocol.Genesis) {

@@ -59,13 +59,16 @@ func CompareRoots(
 		return Comparison{}, err
 	}
 	comparison := Comparison{Last: roots[len(epochs)]}
+	forkCtx, cancel := context.WithTimeout(ctx, forkCheckTimeout)
+	defer cancel()
 	for index, computed := range epochs {
 		parentID := roots[index].ClaimID
 		resolved := roots[index+1]
 		if protocol.ComputeClaimID(parentID, computed.Checkpoints) != resolved.ClaimID {
 			computed = selectSealedEpoch(ctx, source, rollup, resolved.Epoch, computed)
 		}
-		if correctID := protocol.ComputeClaimID(parentID, computed.Checkpoints); correctID != resolved.ClaimID {
+		isDifferent := protocol.ComputeClaimID(parentID, computed.Checkpoints) != resolved.ClaimID
+		if isDifferent && !isFromEarlierFork(forkCtx, rollup, roots[index], resolved, computed.Checkpoints) {
 			comparison.Wrong = append(comparison.Wrong, newWrongClaim(resolved, computed.GetRoot()))
 		}
 	}
