@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/pebblelog"
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
 )
@@ -87,13 +88,9 @@ type store struct {
 	isClosed   bool
 }
 
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
 func openStore(fs vfs.FS, directory string, genesis *protocol.Genesis, config *ChainConfig) (*store, error) {
 	options := &pebble.Options{
-		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: quietLogger{pebble.DefaultLogger},
+		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebblelog.Logger{},
 		CacheSize: 32 << 20, MemTableSize: 8 << 20,
 	}
 	db, err := pebble.Open(filepath.Join(directory, databaseName), options)
