@@ -117,6 +117,10 @@ linters:
             - arbiter/internal/executor
             - arbiter/internal/agent
             - arbiter/internal/ops/audit$ # The monitor runs the audit's checks continuously.
+        unlisted:
+          files: ["**/internal/**", "!**/internal/{wire,tournament,opstack,platform,l1,relayer,node}/**",
+            "!**/internal/{rollup,bridge,executor,agent,ops,harness}/**"]
+          deny: [{ pkg: arbiter/, desc: "a new directory under internal/ needs a rule in .golangci.yml" }]
         no-harness:
           files: ["**/internal/ops/**", "**/cmd/arbiter/**", "!**/internal/ops/devnet/**", "!$test"]
           deny: [{ pkg: arbiter/internal/harness, desc: "the release binary has no fault injection" }]
