@@ -90,10 +90,13 @@ func (r *runner) sendReads(ctx context.Context) {
 	var answeredCount atomic.Int64
 	start := time.Now()
 	interval := time.Second / time.Duration(r.ReadsPerSecond)
-	for count, due := 0, start; service.Sleep(ctx, readPacerInterval); {
-		for now := time.Now(); due.Before(now); count, due = count+1, due.Add(interval) {
+	count := 0
+	due := start
+	for service.Sleep(ctx, readPacerInterval) {
+		for now := time.Now(); due.Before(now); count++ {
 			reader := r.loadReaders[count/2%len(r.loadReaders)]
 			scheduledTime := due
+			due = due.Add(interval)
 			newestEpoch := r.deliveries.getResolvedEpoch() + 1
 			epoch := newestEpoch - min(newestEpoch, protocol.Uint64(ages.Uint64()))
 			sendRead := func() error { return r.readEpochRoot(ctx, reader, epoch) }
