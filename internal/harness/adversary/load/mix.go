@@ -79,6 +79,8 @@ const (
 	PatternSlowWrite Pattern = "slow-write"
 	// PatternHandshake replays a TLS ClientHello and disconnects at the reply, which costs the sender no cryptography.
 	PatternHandshake Pattern = "handshake"
+	// PatternAbandon is PatternHandshake at a fixed rate, so that a slow server does not slow the arrivals.
+	PatternAbandon Pattern = "abandon"
 	// PatternIdle opens a TCP connection and sends nothing.
 	PatternIdle Pattern = "idle"
 	// These send only WebSocket pings, empty fragments of one message, or TLS key updates. Without a WebSocket they
@@ -101,7 +103,7 @@ var (
 	patterns = []Pattern{
 		PatternLoop, PatternPipeline, PatternReconnect, PatternDisconnect, PatternHold,
 		PatternSlowRead, PatternNoRead, PatternSlowWrite, PatternHandshake, PatternIdle,
-		PatternPing, PatternFragments, PatternKeyUpdate,
+		PatternAbandon, PatternPing, PatternFragments, PatternKeyUpdate,
 	}
 )
 

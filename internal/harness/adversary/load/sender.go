@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -66,11 +67,15 @@ func (s *sender) useConnection(ctx context.Context) error {
 	if s.HasCredential {
 		credential = protocol.SignCredential(s.identity, s.domain.GenesisHash, time.Now())
 	}
-	if s.Pattern == PatternHandshake {
+	if s.Pattern == PatternHandshake || s.Pattern == PatternAbandon {
 		clientHello := bytes.Replace(s.clientHello, []byte(credentialPlaceholder), []byte(credential), 1)
 		if _, err := conn.Write(clientHello); err != nil {
 			return err
 		}
+	}
+	if s.Pattern == PatternAbandon {
+		service.Sleep(ctx, rand.N(2*slowInterval)) // Equal pauses would make the arrivals come in bursts.
+		return nil
 	}
 	if s.Pattern == PatternHandshake || s.Pattern == PatternIdle {
 		_, err := conn.Read(make([]byte, 1))

@@ -56,6 +56,7 @@ func listUnchargedMixes() []Mix {
 	emptyReceipts := submissions.withVariant(load.VariantJunk).withSize(load.SizeEmptyItems, 188_000)
 	authentications := newSocketLoad("arbiter_authenticate", load.PatternReconnect, 3000).withSize(load.SizeBatch, 100)
 	idle := newSocketLoad("arbiter_ping", load.PatternIdle, 9000)
+	abandoned := newSocketLoad("arbiter_ping", load.PatternAbandon, 3000)
 	return []Mix{
 		newMix("empty-receipts", 1, emptyReceipts, emptyReceipts.withBonds()),
 		newMix("binary-junk", 1, submissions.withVariant(load.VariantBinaryJunk).withBonds()),
@@ -66,6 +67,8 @@ func listUnchargedMixes() []Mix {
 			newSocketLoad("arbiter_ping", load.PatternPing, 200)),
 		newMix("authentications", 1, authentications, authentications.withBonds()),
 		newMix("connection-limit", 1, idle, newSocketLoad("arbiter_ping", load.PatternHold, 9000).withBonds()),
+		newMix("abandoned-bonded-handshakes", 1, abandoned.withBonds()),
+		newMix("abandoned-handshakes", 1, abandoned),
 		newMix("many-headers", 1,
 			newHTTPLoad(load.ServiceReplica, "arbiter_getAccounts", load.PatternLoop, 7000).
 				withSize(load.SizeManyHeaders, 0),
