@@ -31,7 +31,8 @@ func getStatusCode(t *testing.T, request *http.Request) int {
 }
 
 func TestRequestWithManyHeaderFieldsIsRefused(t *testing.T) {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+startServer(t, Options{}).address, nil)
+	url := "http://" + startServer(t, Options{}).address
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, getStatusCode(t, request))
 	for index := range 200 {

@@ -30,7 +30,8 @@ func TestFieldsAreCountedPerHeader(t *testing.T) {
 		"pipelined header":         {fields + "\r\n" + fields + "a:\n", errTooManyFields},
 		"continuation line":        {fields + " \r\na:\n", errTooManyFields},
 	} {
-		for _, input := range []io.Reader{strings.NewReader(test.stream), iotest.OneByteReader(strings.NewReader(test.stream))} {
+		fragmented := iotest.OneByteReader(strings.NewReader(test.stream))
+		for _, input := range []io.Reader{strings.NewReader(test.stream), fragmented} {
 			_, err := io.ReadAll(&Conn{Conn: readerConn{input: input}})
 			assert.Equal(t, test.expected, err, name)
 		}
