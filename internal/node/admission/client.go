@@ -30,8 +30,10 @@ type client struct {
 	// sessionCount counts the authenticated sessions, so that a replayed credential does not change it.
 	sessionCount atomic.Int32
 
-	mutex     sync.Mutex
-	flows     map[*fairqueue.Queue]*fairqueue.Flow
+	mutex sync.Mutex
+	flows map[*fairqueue.Queue]*fairqueue.Flow
+	// The flows of one kind share their usage, so that a change of class does not clear it.
+	usages    [kindCount]*fairqueue.Usage
 	standing  standing
 	checkedAt time.Time
 	hasProved bool
@@ -41,14 +43,17 @@ type client struct {
 	isLastPenaltyJunk bool
 }
 
-func (c *client) getFlow(queue *fairqueue.Queue) *fairqueue.Flow {
+func (c *client) getFlow(kind Kind, queue *fairqueue.Queue) *fairqueue.Flow {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.flows == nil {
 		c.flows = map[*fairqueue.Queue]*fairqueue.Flow{}
 	}
+	if c.usages[kind] == nil {
+		c.usages[kind] = new(fairqueue.Usage)
+	}
 	if c.flows[queue] == nil {
-		c.flows[queue] = queue.NewFlow()
+		c.flows[queue] = queue.NewFlow(c.usages[kind])
 	}
 	return c.flows[queue]
 }

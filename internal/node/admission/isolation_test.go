@@ -52,6 +52,30 @@ func TestBondedFloodOfEveryKindDoesNotDelayAnotherBondedClient(t *testing.T) {
 	})
 }
 
+func TestChangeOfClassDoesNotClearUsage(t *testing.T) {
+	runHarness(t, func(t *testing.T, h *harness) {
+		var attackers []*admission.Session
+		for range maxSessions / 2 {
+			attacker := h.authenticateSession(h.bondIdentity())
+			demoteSession(attacker)
+			attacker.Schedule(admission.KindSubmission, 10*time.Millisecond, func() {})
+			attackers = append(attackers, attacker)
+		}
+		time.Sleep(20 * time.Second) // The demotions end.
+		honest := h.authenticateSession(h.bondIdentity())
+		attackers[0].Charge(admission.KindSubmission, time.Second, 0) // The debt holds back the following jobs.
+		var runCount, honestPosition atomic.Int64
+		honest.Schedule(admission.KindSubmission, 2*cost.MaxJob, func() {})
+		honest.Schedule(admission.KindSubmission, 2*cost.MaxJob, func() { honestPosition.Store(runCount.Add(1)) })
+		for _, attacker := range attackers {
+			attacker.Schedule(admission.KindSubmission, cost.MaxJob, func() { runCount.Add(1) })
+		}
+		time.Sleep(10 * time.Second)
+		require.Positive(t, honestPosition.Load())
+		require.Less(t, int(honestPosition.Load()), len(attackers)/2)
+	})
+}
+
 func TestPagesGetABoundedShareWhateverTheBondsAndConnections(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		var runCount atomic.Int64

@@ -133,7 +133,7 @@ func (s *Session) getBacklog(kind Kind) sessionBacklog {
 		}
 	}
 	created := sessionBacklog{queue: queue, payer: payer}
-	created.Backlog = payer.getFlow(queue).NewBacklog(func(run func()) {
+	created.Backlog = payer.getFlow(kind, queue).NewBacklog(func(run func()) {
 		defer s.CloseOnPanic()
 		s.addPending(&s.queuedJobCount, -1)
 		s.refreshStanding()

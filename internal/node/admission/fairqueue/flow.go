@@ -3,22 +3,16 @@ package fairqueue
 import (
 	"container/heap"
 	"container/list"
-	"math"
 	"slices"
 	"time"
 )
-
-// usageHalfLife is the time in which the recorded usage of a flow halves.
-const usageHalfLife = 10 * time.Second
 
 // Flow is one client's share of a queue, however many connections the client has.
 type Flow struct {
 	queue *Queue
 	// backlogs holds the backlogs that have a job, in the order in which they are served.
 	backlogs list.List
-	// usage is the decayed cost of the flow's jobs as of usageAt.
-	usage   time.Duration
-	usageAt time.Time
+	usage    *Usage
 
 	// These fields locate the flow in its queue. arrival is nil while the flow has no job.
 	arrival       *list.Element
@@ -27,16 +21,8 @@ type Flow struct {
 	heapIndex     int
 }
 
-// NewFlow returns a flow without usage. An idle flow needs no clean-up.
-func (q *Queue) NewFlow() *Flow { return &Flow{queue: q, usageAt: time.Now()} }
-
-func (f *Flow) addUsage(now time.Time, cost time.Duration) {
-	if elapsed := now.Sub(f.usageAt); elapsed > usageHalfLife/100 {
-		f.usage = time.Duration(float64(f.usage) * math.Exp2(-elapsed.Seconds()/usageHalfLife.Seconds()))
-		f.usageAt = now
-	}
-	f.usage = max(0, f.usage+cost)
-}
+// NewFlow returns a flow that is ranked by usage, and adds its jobs to it. An idle flow needs no clean-up.
+func (q *Queue) NewFlow(usage *Usage) *Flow { return &Flow{queue: q, usage: usage} }
 
 func (f *Flow) getNextBacklog() *Backlog { return f.backlogs.Front().Value.(*Backlog) }
 
@@ -113,10 +99,9 @@ func (b *Backlog) RefundUsage(cost time.Duration) {
 	f := b.flow
 	f.queue.scheduler.mutex.Lock()
 	defer f.queue.scheduler.mutex.Unlock()
-	refund := min(cost, f.usage)
-	f.usage -= refund
+	f.usage.add(time.Now(), -cost)
 	if f.arrival != nil {
-		f.rank -= refund
+		f.rank = max(0, f.rank-cost)
 		heap.Fix(&f.queue.byUsage, f.heapIndex)
 	}
 }

@@ -75,7 +75,7 @@ func (q *Queue) getBudgetDelay(now time.Time) time.Duration {
 }
 
 func (q *Queue) chargeFlow(now time.Time, f *Flow, cost time.Duration, byteCount int) {
-	f.addUsage(now, cost)
+	f.usage.add(now, cost)
 	q.startTag += time.Duration(int64(cost) / int64(q.options.Weight))
 	q.totalCost += max(0, cost)
 	q.options.Bandwidth.spend(now, int64(byteCount))
@@ -109,10 +109,10 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 
 // requeueFlow makes a flow that has a job the newest arrival.
 func (q *Queue) requeueFlow(now time.Time, f *Flow) {
-	f.addUsage(now, 0)
-	f.rank = f.usage + f.getNextBacklog().jobs[0].Cost
+	usage := f.usage.add(now, 0)
+	f.rank = usage + f.getNextBacklog().jobs[0].Cost
 	if q.options.Order == NewestFirst {
-		f.rank = max(0, f.usage-newestFirstAllowance)
+		f.rank = max(0, usage-newestFirstAllowance)
 	}
 	q.arrivalCount++
 	f.arrivalNumber = q.arrivalCount

@@ -37,39 +37,39 @@ func newBusyQueue(order Order, flowCount int) (*Scheduler, *Queue) {
 	s := NewScheduler(1)
 	queue := s.NewQueue(QueueOptions{Weight: 1, Order: order})
 	for range flowCount {
-		addBacklog(queue.NewFlow(), 20, smallCost)
+		addBacklog(queue.NewFlow(new(Usage)), 20, smallCost)
 	}
 	return s, queue
 }
 
 func TestFlowsGetSimilarTimeWhateverTheirJobsCost(t *testing.T) {
 	s, queue := newBusyQueue(LeastUsedFirst, 0)
-	cheap := addBacklog(queue.NewFlow(), 10_000, smallCost)
-	costly := addBacklog(queue.NewFlow(), 10_000, largeCost)
+	cheap := addBacklog(queue.NewFlow(new(Usage)), 10_000, smallCost)
+	costly := addBacklog(queue.NewFlow(new(Usage)), 10_000, largeCost)
 	service := measureService(s, 5000)
 	require.InEpsilon(t, service[cheap], service[costly], 0.1)
 }
 
 func TestQueuesShareByWeightWhateverTheirSize(t *testing.T) {
 	s, _ := newBusyQueue(LeastUsedFirst, 5000)
-	favored := addBacklog(s.NewQueue(QueueOptions{Weight: 4}).NewFlow(), 2000, smallCost)
+	favored := addBacklog(s.NewQueue(QueueOptions{Weight: 4}).NewFlow(new(Usage)), 2000, smallCost)
 	require.InDelta(t, 800, int(measureService(s, 1000)[favored]/smallCost), 4)
 }
 
 func TestConnectionsOfOneClientShareOneFlow(t *testing.T) {
 	s, queue := newBusyQueue(LeastUsedFirst, 0)
-	attacker := queue.NewFlow()
+	attacker := queue.NewFlow(new(Usage))
 	for range 4000 {
 		addBacklog(attacker, 1, smallCost)
 	}
-	honest := addBacklog(queue.NewFlow(), 100, smallCost)
+	honest := addBacklog(queue.NewFlow(new(Usage)), 100, smallCost)
 	require.InDelta(t, 50, int(measureService(s, 100)[honest]/smallCost), 2)
 }
 
 func TestLightFlowOvertakesFiveThousandHeavyOnes(t *testing.T) {
 	s, queue := newBusyQueue(LeastUsedFirst, 5000)
 	measureService(s, 4*5000)
-	honest := addBacklog(queue.NewFlow(), 200, smallCost)
+	honest := addBacklog(queue.NewFlow(new(Usage)), 200, smallCost)
 	for range 200 {
 		require.NotZero(t, measureService(s, 2)[honest])
 		honest.RefundUsage(smallCost)
@@ -78,11 +78,11 @@ func TestLightFlowOvertakesFiveThousandHeavyOnes(t *testing.T) {
 
 func TestNewFlowsDoNotStarveAHeavyOne(t *testing.T) {
 	s, queue := newBusyQueue(LeastUsedFirst, 100)
-	heavy := addBacklog(queue.NewFlow(), 0, 0)
+	heavy := addBacklog(queue.NewFlow(new(Usage)), 0, 0)
 	heavy.Charge(time.Hour, 0)
 	heavy.AddJob(Job{Cost: smallCost})
 	for range 2*100 + 2 {
-		addBacklog(queue.NewFlow(), 1, smallCost)
+		addBacklog(queue.NewFlow(new(Usage)), 1, smallCost)
 		measureService(s, 1)
 	}
 	require.Empty(t, heavy.jobs)
@@ -91,7 +91,7 @@ func TestNewFlowsDoNotStarveAHeavyOne(t *testing.T) {
 func TestPositionOfANewFlow(t *testing.T) {
 	for order, expectedPosition := range map[Order]int{RoundRobin: 100, NewestFirst: 0} {
 		s, queue := newBusyQueue(order, 100)
-		newcomer := addBacklog(queue.NewFlow(), 1, smallCost)
+		newcomer := addBacklog(queue.NewFlow(new(Usage)), 1, smallCost)
 		require.Zero(t, measureService(s, expectedPosition)[newcomer])
 		require.NotZero(t, measureService(s, 1)[newcomer])
 	}
@@ -99,7 +99,7 @@ func TestPositionOfANewFlow(t *testing.T) {
 
 func TestClosedBacklogLeavesNothing(t *testing.T) {
 	s, queue := newBusyQueue(LeastUsedFirst, 0)
-	backlog := addBacklog(queue.NewFlow(), 3, smallCost)
+	backlog := addBacklog(queue.NewFlow(new(Usage)), 3, smallCost)
 	require.Equal(t, 3, backlog.Close())
 	require.False(t, backlog.AddJob(Job{Cost: smallCost}))
 	require.Zero(t, queue.GetStatistics())
@@ -112,7 +112,7 @@ func TestJobsCannotPileUpRunnableGoroutines(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	s, queue := newBusyQueue(LeastUsedFirst, 0)
-	backlog := addBacklog(queue.NewFlow(), 0, 0)
+	backlog := addBacklog(queue.NewFlow(new(Usage)), 0, 0)
 	var runnableCount atomic.Int64
 	var maxRunnableCount int64
 	for range jobCount {

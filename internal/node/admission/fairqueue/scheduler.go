@@ -1,8 +1,8 @@
 // Package fairqueue runs short jobs on a fixed number of low-priority workers, within budgets of CPU time and bytes.
 //
 // A Scheduler shares its workers between Queues by weight. A Queue shares its service between Flows, one per client.
-// A Flow shares its service between Backlogs, one per connection. Scheduler.mutex guards all four, and no other lock
-// is taken while it is held.
+// A Flow shares its service between Backlogs, one per connection. Scheduler.mutex guards all four, and only the lock
+// of a Usage is taken while it is held.
 package fairqueue
 
 import (
