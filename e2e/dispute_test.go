@@ -2,10 +2,6 @@ package e2e
 
 import (
 	"context"
-	"io"
-	"net/http"
-	"regexp"
-	"strconv"
 	"testing"
 	"time"
 
@@ -13,6 +9,7 @@ import (
 
 	"arbiter/internal/agent"
 	"arbiter/internal/harness/adversary"
+	"arbiter/internal/harness/bench/measure"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
@@ -30,9 +27,7 @@ const (
 
 // dispute is a devnet in which the test seals the epochs, and in which no agent has been started.
 type dispute struct {
-	*devnet.Devnet
-	t         *testing.T
-	ctx       context.Context
+	harness
 	sequencer *protocol.Signer
 	seals     []protocol.Seal
 	chain     agent.Chain
@@ -54,7 +49,7 @@ func startDispute(t *testing.T, changes ...func(*deployment.Options)) *dispute {
 	for _, change := range changes {
 		change(&options)
 	}
-	d := &dispute{Devnet: devnettest.OpenDevnet(t, options), t: t}
+	d := &dispute{harness: harness{Devnet: devnettest.OpenDevnet(t, options), t: t}}
 	var cancel context.CancelFunc
 	d.ctx, cancel = context.WithTimeout(t.Context(), 2*disputeTimeout)
 	t.Cleanup(cancel)
@@ -98,12 +93,6 @@ func (d *dispute) waitUntil(condition func() bool) {
 	require.Eventually(d.t, condition, disputeTimeout, 10*time.Millisecond)
 }
 
-func (d *dispute) getSummary() protocol.Summary {
-	summary, err := d.Client.GetSummary(d.ctx)
-	require.NoError(d.t, err)
-	return summary
-}
-
 func (d *dispute) submit(sender *protocol.Signer, submission protocol.Submission) protocol.Result {
 	d.t.Helper()
 	result, err := d.Client.SignAndSubmit(d.ctx, sender, &submission)
@@ -144,18 +133,11 @@ func (d *dispute) requireSettlement(eliminatedCount int) {
 
 // readMetric returns an integer metric of the first prover, or -1 while it is not served.
 func (d *dispute) readMetric(name string) int {
-	response, err := http.Get(d.prover.GetMetricsURL())
+	value, err := measure.ReadMetric(d.ctx, d.prover.GetMetricsURL(), name)
 	if err != nil {
 		return -1
 	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
-	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(name) + ` (\d+)$`).FindSubmatch(text)
-	if match == nil {
-		return -1
-	}
-	value, _ := strconv.Atoi(string(match[1]))
-	return value
+	return int(value)
 }
 
 func (d *dispute) waitForMetric(name string, minimum int) {
