@@ -175,7 +175,7 @@ func (s *supervisor) saveUntrustedReason() error {
 		return nil
 	}
 	err := s.resources.directory.Update(func(manifest *storage.Manifest) {
-		manifest.Suspicion = reason.Error()
+		manifest.UntrustedReason = reason.Error()
 		if errors.Is(reason, errDiverged) {
 			manifest.DivergedAt = time.Now()
 		}

@@ -47,9 +47,9 @@ type Manifest struct {
 	Generation string `json:"generation"`
 	// Marker is zero until the first start, so that a new directory can be copied to its host.
 	Marker datadir.Marker `json:"marker"`
-	// Suspicion is why the generation must not be used again, or "".
-	Suspicion string `json:"suspicion"`
-	Boot      Boot   `json:"boot"`
+	// UntrustedReason is why the generation must not be used again, or "".
+	UntrustedReason string `json:"suspicion"`
+	Boot            Boot   `json:"boot"`
 	// Peers holds the latest progress that each other replica of the cluster ClusterID has shown to this one.
 	ClusterID protocol.Hash       `json:"clusterId"`
 	Peers     map[string]Progress `json:"peers"`
@@ -149,8 +149,8 @@ func decodeVersioned(payload []byte, maxVersion int, target any) error {
 func (d *Directory) Verify() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.loadErr == nil && d.manifest.Suspicion != "" {
-		return errors.New(d.manifest.Suspicion)
+	if d.loadErr == nil && d.manifest.UntrustedReason != "" {
+		return errors.New(d.manifest.UntrustedReason)
 	}
 	return d.loadErr
 }

@@ -46,7 +46,7 @@ func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change f
 	if err := d.Update(func(manifest *Manifest) {
 		manifest.GenesisHash = snapshot.GenesisHash
 		manifest.Generation = generation
-		manifest.Suspicion = ""
+		manifest.UntrustedReason = ""
 		change(manifest)
 	}); err != nil {
 		return err

@@ -102,7 +102,8 @@ func TestRestoreRefusesBadInputAndWritesNothing(t *testing.T) {
 		}},
 		{"diverged replica", nil, func(f *fixture, o *options) {
 			directory := openDirectory(t, f, o)
-			require.NoError(t, directory.Update(func(manifest *storage.Manifest) { manifest.Suspicion = "diverged" }))
+			markUntrusted := func(manifest *storage.Manifest) { manifest.UntrustedReason = "diverged" }
+			require.NoError(t, directory.Update(markUntrusted))
 			require.NoError(t, directory.Close())
 		}},
 		{"running replica", nil, func(f *fixture, o *options) {

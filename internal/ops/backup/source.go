@@ -73,8 +73,8 @@ func (s *source) loadDirectory(path string, committedOnly bool) error {
 	}
 	defer directory.Close()
 	manifest := directory.Manifest()
-	if manifest.Suspicion != "" {
-		return fmt.Errorf("its replica has rejected it: %s", manifest.Suspicion)
+	if manifest.UntrustedReason != "" {
+		return fmt.Errorf("its replica has rejected it: %s", manifest.UntrustedReason)
 	}
 	// A copy is as good a source as a backup of its age.
 	if err := directory.Verify(); err != nil && !errors.Is(err, storage.ErrCopied) {
