@@ -138,13 +138,8 @@ func TestWriteFixture(t *testing.T) {
 	d, dataDir := protocoltest.NewDeployment(t, protocoltest.WithLatestRules, appointVanguard), t.TempDir()
 	f := &fixture{path: t.TempDir(), domain: d.Domain}
 	members := []replica.Member{{Name: replicaName, Address: "127.0.0.1:7545", Signer: backuptest.ReplicaSigner.Address()}}
-	require.NoError(
-		t,
-		replica.Bootstrap(
-			dataDir,
-			replica.BootstrapOptions{Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: members},
-		),
-	)
+	options := replica.BootstrapOptions{Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: members}
+	require.NoError(t, replica.Bootstrap(dataDir, options))
 	h := f.writeHistory(t, d, dataDir)
 	_, err := backup.Save(t.Context(), h.admin, f.getPath(currentBackup))
 	require.NoError(t, err)

@@ -109,6 +109,9 @@ func (s *source) replayLog(entries iter.Seq[decodedEntry], clusterRecord []byte,
 		if entry.GetType() == raftpb.EntryConfChange {
 			memberChanges = append(memberChanges, entry.Entry)
 		}
+		for index := range entry.commands {
+			storage.Abort(entry.commands[index].CheckSupported())
+		}
 		machine.Apply(entry.nowMs, entry.commands)
 	}
 	storage.Abort(s.loadMembership(clusterRecord, memberChanges))

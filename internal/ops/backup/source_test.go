@@ -1,0 +1,22 @@
+package backup
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/storage"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+	"arbiter/protocol/protocoltest"
+)
+
+func TestReplayRefusesAFutureRuleVersion(t *testing.T) {
+	domain := protocoltest.NewDeployment(t, protocoltest.WithLatestRules).Domain
+	upgrade := tournament.NewInternalCommand(domain, protocol.Internal{RuleVersion: protocol.LatestRuleVersion + 1})
+	entries := []decodedEntry{{nowMs: 1, commands: []tournament.Command{upgrade}}}
+	s := &source{domain: domain, state: tournament.NewMemoryStore()}
+	err := storage.Catch(func() { s.replayLog(slices.Values(entries), []byte("{}"), false) })
+	require.ErrorContains(t, err, "this release supports at most")
+}
