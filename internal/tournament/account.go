@@ -96,6 +96,22 @@ func (m *Machine) findAccount(address protocol.Address) *account {
 	return loaded
 }
 
+// cacheAccount returns an account that stays cached until evictIfIdle.
+func (m *Machine) cacheAccount(address protocol.Address) *account {
+	a := m.accounts[address]
+	if a == nil {
+		a = m.findAccount(address)
+		m.accounts[address] = a
+	}
+	return a
+}
+
+func (m *Machine) evictIfIdle(a *account) {
+	if !a.isDirty && a.proposals.count == 0 {
+		delete(m.accounts, a.address)
+	}
+}
+
 // markDirty caches the account and schedules one write of it for the end of the log entry.
 func (m *Machine) markDirty(a *account) {
 	if !a.isDirty {
@@ -114,9 +130,7 @@ func (m *Machine) flushAccounts() {
 	for _, a := range m.dirtyAccounts {
 		writeRecord(m, makeAccountKey(a.address), (*accountRecord).visitFields, &a.accountRecord)
 		a.isDirty = false
-		if a.proposals.count == 0 {
-			delete(m.accounts, a.address)
-		}
+		m.evictIfIdle(a)
 	}
 	m.dirtyAccounts = nil
 }

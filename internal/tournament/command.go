@@ -74,6 +74,10 @@ func (m *Machine) Check(command Command) Outcome {
 }
 
 func (m *Machine) applyCommand(command *Command) Outcome {
+	if command.Propose != nil {
+		// The check and the execution share one read of the account.
+		defer m.evictIfIdle(m.cacheAccount(command.Sender))
+	}
 	// Roles never change under version 1, so the authorization that Check found still holds.
 	needsAuthorization := m.hasVersion2() || command.Kind().GetRuleVersion() > protocol.RuleVersion1
 	err := m.checkRules(command, needsAuthorization)
@@ -111,10 +115,9 @@ func (m *Machine) acceptCommand(command *Command) protocol.Result {
 }
 
 // findRetry returns the sequence at which the command took effect before, or 0. ruleError is the result of
-// checkRules. The rules reject every repetition unless a claim was removed and proposed again, so a command that
-// passes them needs no read while no unresolved epoch has had a removal.
+// checkRules.
 func (m *Machine) findRetry(command *Command, ruleError error) protocol.Uint64 {
-	if ruleError == nil && m.header.maxRemovalEpoch <= m.header.resolvedEpoch {
+	if ruleError == nil && !m.canRepetitionPassRules(command) {
 		return 0
 	}
 	sequence := m.archive.findSequence(command.ID)
@@ -123,6 +126,17 @@ func (m *Machine) findRetry(command *Command, ruleError error) protocol.Uint64 {
 		return 0
 	}
 	return sequence
+}
+
+// canRepetitionPassRules returns false if checkRules would reject the command had it taken effect before.
+// A repetition passes only after a removal in an unresolved epoch. A repeated proposal also needs the release of the
+// first one, which has raised its sender's baseVersion.
+func (m *Machine) canRepetitionPassRules(command *Command) bool {
+	if m.header.maxRemovalEpoch <= m.header.resolvedEpoch {
+		return false
+	}
+	sender := m.accounts[command.Sender]
+	return command.Propose == nil || sender == nil || sender.baseVersion >= versionsPerProposal
 }
 
 // getProofEpoch returns 0 unless the command is a proof.

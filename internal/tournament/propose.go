@@ -181,8 +181,7 @@ func (m *Machine) linkClaim(c, parent *claim) {
 }
 
 func (m *Machine) linkBacker(c *claim, address protocol.Address) {
-	backer := m.findAccount(address)
-	m.accounts[address] = backer
+	backer := m.cacheAccount(address)
 	c.addBacker(backer)
 	if !backer.isEliminated {
 		c.backerCount++
