@@ -59,6 +59,8 @@ type segment struct {
 	liveCount int
 	// uncoveredCount counts the targets whose attacker no job or receipt covers.
 	uncoveredCount int
+	// proofCount counts the fault proofs in flight.
+	proofCount int
 }
 
 func (g *segment) isCovering() bool { return g.job != nil || g.receipt != nil }

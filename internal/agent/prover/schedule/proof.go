@@ -53,8 +53,13 @@ func (s *Schedule) planProofs() {
 	// A held validity proof goes after the fault proofs, and a held fault proof after both, so that each gets a turn.
 	s.planValidityProofs(func(d *dispute) bool { return canSend() && (!d.isProofHeld || isBacked || len(groups) == 0) })
 	for _, targets := range groups {
+		// A replica admits one proof of a segment per commit. Further ones would queue there, so their targets wait
+		// here and share the next proof.
+		g := targets[0].segment
+		isSegmentIdle := g.proofCount == 0
 		for batch := range slices.Chunk(targets, protocol.MaxTargets) {
-			if canSend() {
+			if isSegmentIdle && canSend() {
+				g.proofCount++
 				s.sendProof(buildFaultProof(batch))
 			} else {
 				s.targets = append(s.targets, batch...)
@@ -142,6 +147,9 @@ func (s *Schedule) FinishProof(proof *Proof, outcome ProofOutcome) {
 			s.refreshRecord(d)
 		}
 		s.completeQueue.addDispute(d)
+	}
+	if len(proof.targets) > 0 {
+		proof.targets[0].segment.proofCount--
 	}
 	for _, t := range proof.targets {
 		t.isHeld = outcome == ProofHeld
