@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -71,15 +72,17 @@ func (d drill) getClaim(id protocol.Hash) *protocol.Claim {
 	return claim
 }
 
-// forgeValidityProof proves the child of the genesis claim whose checkpoints are all zero.
-func (d drill) forgeValidityProof(executor *protocol.Signer) error {
-	proof := &protocol.ProveValidity{
-		ClaimID: protocol.ComputeClaimID(d.Domain.GenesisHash, make([]protocol.Hash, d.Domain.SegmentCount())),
-	}
+// forgeValidityProof proves the child of the genesis claim whose checkpoints all equal root.
+func (d drill) forgeValidityProof(executor *protocol.Signer, root protocol.Hash) error {
+	checkpoints := slices.Repeat([]protocol.Hash{root}, d.Domain.SegmentCount())
+	proof := &protocol.ProveValidity{ClaimID: protocol.ComputeClaimID(d.Domain.GenesisHash, checkpoints)}
 	epoch, err := d.Client.GetEpoch(d.ctx, 1)
 	require.NoError(d.t, err)
 	for segment := range protocol.Uint64(d.Domain.SegmentCount()) {
-		receipt := protocol.Receipt{Epoch: 1, Segment: segment, InputsRoot: *epoch.InputsRoot, Beneficiary: executor.Address()}
+		receipt := protocol.Receipt{
+			Epoch: 1, Segment: segment, InputsRoot: *epoch.InputsRoot, PreRoot: root, PostRoot: root,
+			Beneficiary: executor.Address(),
+		}
 		if segment == 0 {
 			receipt.PreRoot = d.Domain.GenesisRoot
 		}
@@ -108,6 +111,42 @@ func (d drill) waitForAlert(name string) {
 func (d drill) requireCorrectHistory(lastEpoch protocol.Uint64) {
 	d.requireSettled(lastEpoch)
 	runArbiter(d.t, "audit", "--network", d.Directory)
+}
+
+// requireNoLateEpoch checks the order of the log, which does not depend on the machine's speed. Each epoch must resolve
+// the first claim that a vanguard backed, within that claim's first window or as soon as its last rival and its parent
+// allow: no earlier log entry from that time on may have an event.
+func (d drill) requireNoLateEpoch() {
+	events, err := client.CollectItems(d.ctx, d.Client.GetEvents, 0)
+	require.NoError(d.t, err)
+	firstProposals := map[protocol.Hash]protocol.Event{}
+	firstEndorsed := map[protocol.Uint64]protocol.Hash{}
+	unblockedMs := map[protocol.Uint64]protocol.Uint64{}
+	for _, event := range events {
+		switch event.Kind {
+		case protocol.EventProposed:
+			if _, exists := firstProposals[event.ClaimID]; !exists {
+				firstProposals[event.ClaimID] = event
+			}
+			if _, exists := firstEndorsed[event.Epoch]; event.Endorsed && !exists {
+				firstEndorsed[event.Epoch] = event.ClaimID
+			}
+		case protocol.EventRemoved:
+			for _, id := range event.ClaimIDs {
+				unblockedMs[firstProposals[id].Epoch] = event.TimeMs
+			}
+		case protocol.EventResolved:
+			require.Equal(d.t, firstEndorsed[event.Epoch], event.ClaimID, "claim of epoch %d", event.Epoch)
+			deadlineMs := firstProposals[event.ClaimID].TimeMs + d.Domain.WindowMs
+			require.Equal(d.t, deadlineMs, event.DeadlineMs, "deadline of epoch %d", event.Epoch)
+			dueMs := max(deadlineMs, unblockedMs[event.Epoch])
+			dueIndex := slices.IndexFunc(events, func(other protocol.Event) bool { return other.TimeMs >= dueMs })
+			require.GreaterOrEqual(d.t, event.TimeMs, dueMs, "resolution time of epoch %d", event.Epoch)
+			require.Equal(d.t, events[dueIndex].TimeMs, event.TimeMs, "resolution time of epoch %d", event.Epoch)
+			unblockedMs[event.Epoch+1] = event.TimeMs
+		default:
+		}
+	}
 }
 
 // bondedArbiter makes the adversary deposit another bond than that of the genesis.

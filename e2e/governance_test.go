@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/client"
 	"arbiter/internal/agent/prover"
+	"arbiter/internal/bridge"
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/config"
@@ -63,68 +63,64 @@ func TestDrillRotateKeysAndDoubleTheBondUnderAttack(t *testing.T) {
 	require.Equal(t, []any{sequencer, []protocol.Address{executor}, bond},
 		[]any{rules.Parameters.Sequencer, rules.Parameters.Executors, rules.Parameters.Bond})
 	require.Contains(t, runArbiter(t, "governance", "list", "--network", d.Directory), "-> "+bond.String())
-
-	events, err := client.CollectItems(d.ctx, d.Client.GetEvents, 0)
-	require.NoError(t, err)
-	sealedMs := map[protocol.Uint64]int{}
-	for _, event := range events {
-		if event.Kind == protocol.EventSealed {
-			sealedMs[event.Epoch] = int(event.TimeMs)
-		}
-		if event.Kind == protocol.EventResolved {
-			require.True(t, d.getClaim(event.ClaimID).Endorsed, "epoch %d", event.Epoch)
-			excessMs := int(event.TimeMs) - sealedMs[event.Epoch] - int(d.Domain.WindowMs)
-			t.Logf("epoch %d: sealed at %d ms, excess delay %d ms", event.Epoch, sealedMs[event.Epoch], excessMs)
-		}
-	}
+	d.requireNoLateEpoch()
 }
 
 func TestDrillStolenExecutorKeyForgesAValidityProof(t *testing.T) {
 	options := newQuickOptions()
 	options.Genesis.Window = config.Duration(time.Hour)
 	options.Genesis.NoticePeriod = config.Duration(2 * time.Second)
-	options.Rollup.EpochLimit = 2
+	options.Bridge.Hold = 0
 	d := drill{startHarness(t, options, drillServices...)}
-	require.NoError(t, d.Start(d.ctx, deployment.Monitor))
+	require.NoError(t, d.Start(d.ctx, deployment.Monitor, deployment.Bridge))
 	correctID := d.waitForEvent(protocol.EventProposed, 1).ClaimID
 	d.waitUntil("both agents back the correct claim", func() bool { return d.getClaim(correctID).BackerCount == 2 })
 	stolen := d.loadKey(deployment.Executor)
-	d.proposeWrongSibling(d.bondSigner())
-	require.NoError(t, d.forgeValidityProof(stolen))
+	forged := d.proposeFalseWithdrawal(d.bondSigner())
+	require.NoError(t, d.forgeValidityProof(stolen, forged.root))
 	require.Equal(t, protocol.StatusFaulty, d.getClaim(correctID).Status)
 	d.waitForAlert("forged_proof")
+	forged.requireRefusal(bridge.ReasonEpochUnresolved)
 
 	executor := d.createKey(d.GetProcesses(deployment.Executor)[0], "key-2.json")
 	vanguards := d.replaceIdentity(deployment.Proposer) + "," + d.replaceIdentity(deployment.Prover)
 	d.submitFile(d.draftAndSign("draft", "--revoke", stolen.String(), "--compromised",
 		"--add-executors", executor.Hex(), "--add-vanguards", vanguards))
 	require.Zero(t, d.getSummary().ResolvedEpoch)
-	d.proposeWrongSibling(d.bondSigner())
-	require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(d.forgeValidityProof(stolen)))
+	forged = d.proposeFalseWithdrawal(d.bondSigner())
+	require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(d.forgeValidityProof(stolen, forged.root)))
+	forged.requireRefusal(bridge.ReasonEpochUnresolved)
 
 	// Validity proofs spare the test the one-hour window.
 	proveValidity := func(c *prover.Config) { c.Validity = true }
 	require.NoError(t, deployment.EditConfig(d.GetInstances(deployment.Prover)[0], proveValidity))
 	require.NoError(t, d.Start(d.ctx, drillServices...))
 	d.requireCorrectHistory(2)
+	forged.requireOnlyHonestWithdrawalPaid()
 }
 
 func TestDrillStolenVanguardKeyBacksAWrongRoot(t *testing.T) {
-	d := drill{startHarness(t, newQuickOptions(), drillServices...)}
+	options := newQuickOptions()
+	options.Bridge.Hold = 0
+	d := drill{startHarness(t, options, drillServices...)}
+	require.NoError(t, d.Start(d.ctx, deployment.Bridge))
 	// Without an executor the dispute lasts until the governors have acted.
 	d.GetProcesses(deployment.Executor)[0].Kill()
 	stolen := d.loadKey(deployment.Proposer)
-	wrongID := d.proposeWrongSibling(stolen).ClaimID
-	wrong := d.getClaim(wrongID)
+	forged := d.proposeFalseWithdrawal(stolen)
+	wrong := d.getClaim(forged.claimID)
 	require.True(t, wrong.Endorsed)
 	d.waitUntil("its deadline passes", func() bool { return d.getSummary().NowMs > wrong.DeadlineMs })
+	forged.requireRefusal(bridge.ReasonEpochUnresolved)
 
 	d.submitFile(d.draftAndSign("draft", "--revoke", stolen.String()))
-	require.True(t, d.getClaim(wrongID).NeedsEndorsement())
+	require.True(t, d.getClaim(forged.claimID).NeedsEndorsement())
+	forged.requireRefusal(bridge.ReasonEpochUnresolved)
 	d.submitFile(d.draftAndSign("draft", "--add-vanguards", d.replaceIdentity(deployment.Proposer)))
 	require.NoError(t, d.Start(d.ctx, drillServices...))
 	d.requireSettled(wrong.Epoch)
-	require.Equal(t, protocol.StatusFaulty, d.getClaim(wrongID).Status)
+	require.Equal(t, protocol.StatusFaulty, d.getClaim(forged.claimID).Status)
+	forged.requireOnlyHonestWithdrawalPaid()
 
 	d.GetProcesses(deployment.Prover)[0].Kill()
 	d.requireCorrectHistory(d.getSummary().SealedEpoch + 1)
@@ -153,7 +149,7 @@ func TestDrillRestoreFromBeforeARevocation(t *testing.T) {
 	report := d.restoreCluster(nodes, "--source", backupPath, "--bridge", bridgeDirectory)
 	require.Zero(t, report.Source.GovernanceCount)
 	require.NoError(t, d.Start(d.ctx, settlementServices...))
-	require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(d.forgeValidityProof(stolen)))
+	require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(d.forgeValidityProof(stolen, protocol.Hash{})))
 	require.Contains(t, runFailingArbiter(t, withCertificate(directory, "member", "list")...), "certificate")
 	runArbiter(t, withCertificate(operatorDirectory, "member", "list")...)
 	d.requireCorrectHistory(report.Restored.ResolvedEpoch + 1)
@@ -161,7 +157,7 @@ func TestDrillRestoreFromBeforeARevocation(t *testing.T) {
 	// If the bridge is lost too, the signed file carries the revocation.
 	d.restoreCluster(nodes, "--source", backupPath, "--no-bridge", "--governance", revocationPath)
 	require.NoError(t, d.Start(d.ctx, deployment.Node))
-	require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(d.forgeValidityProof(stolen)))
+	require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(d.forgeValidityProof(stolen, protocol.Hash{})))
 }
 
 func TestGovernorsCancelAPendingChange(t *testing.T) {
