@@ -46,7 +46,7 @@ func TestStoreOperationsPerEntry(t *testing.T) {
 	}
 
 	readCount, writeCount := countOperations(1, f.proposals)
-	require.Equal(t, 2*5, readCount, "only the check and the execution of an account's first proposal read")
+	require.Equal(t, 5, readCount, "only an account's first proposal reads, once")
 	require.LessOrEqual(t, writeCount, 3*claimCount+10)
 	readCount, writeCount = countOperations(2, nil)
 	require.Equal(t, []int{0, 1}, []int{readCount, writeCount})

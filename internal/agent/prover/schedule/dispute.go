@@ -59,8 +59,9 @@ type segment struct {
 	liveCount int
 	// uncoveredCount counts the targets whose attacker no job or receipt covers.
 	uncoveredCount int
-	// proofCount counts the fault proofs in flight.
-	proofCount int
+	// proofCount counts the fault proofs in flight, and queuedTargets wait for their end.
+	proofCount    int
+	queuedTargets []target
 }
 
 func (g *segment) isCovering() bool { return g.job != nil || g.receipt != nil }

@@ -56,9 +56,12 @@ func (s *Schedule) planProofs() {
 		// A replica admits one proof of a segment per commit. Further ones would queue there, so their targets wait
 		// here and share the next proof.
 		g := targets[0].segment
-		isSegmentIdle := g.proofCount == 0
+		if g.proofCount > 0 {
+			g.queuedTargets = append(g.queuedTargets, targets...)
+			continue
+		}
 		for batch := range slices.Chunk(targets, protocol.MaxTargets) {
-			if isSegmentIdle && canSend() {
+			if canSend() {
 				g.proofCount++
 				s.sendProof(buildFaultProof(batch))
 			} else {
@@ -149,7 +152,10 @@ func (s *Schedule) FinishProof(proof *Proof, outcome ProofOutcome) {
 		s.completeQueue.addDispute(d)
 	}
 	if len(proof.targets) > 0 {
-		proof.targets[0].segment.proofCount--
+		g := proof.targets[0].segment
+		g.proofCount--
+		s.targets = append(s.targets, g.queuedTargets...)
+		g.queuedTargets = nil
 	}
 	for _, t := range proof.targets {
 		t.isHeld = outcome == ProofHeld

@@ -1,0 +1,42 @@
+# Acknowledgements during a flood of 50,000 identities
+
+`arbiter-bench run --identities 50000 --proof-cost 500ms` on 32 cores delayed the prover's proofs by over 1 s. The target
+is 250 ms. The first guess was the cost of eight proofs that each eliminate about 400 identities.
+
+## Where the time went
+
+A CPU profile on a busy 8-core machine put 64% of the applier's time in point reads of the store. Fault proofs took 28%
+of the applier's time, mostly for their targets' bodies, and garbage collection 27%. The eliminations themselves took
+under 7%, so the guess was wrong.
+
+A temporary log of each proof showed the cause. Once the prover had a segment's receipt, it sent a new proof for every
+few claims that arrived, and had up to 12 proofs of one segment in flight. A replica admits one proof of a segment per
+commit, because the first can turn the next into junk. The last of 12 therefore waited for 12 commits of a saturated log.
+
+## Changes
+
+1. While a segment has a proof in flight, its new targets wait in the prover and share the next proof.
+2. The applier reads a first proposer's account once instead of twice, and looks for no retry if the account has never
+   had a proposal released. No write changes.
+
+Three alternating runs of each, with no violation:
+
+| | Before | Both changes |
+|---|---|---|
+| Agents' longest acknowledgement, ms | 1,182; 1,135; 1,004 | 230; 216; 241 |
+| Other honest clients' longest acknowledgement, ms | 495; 259; 269 | 239; 211; 196 |
+| Duration of the flood, ms | 4,882; 4,773; 4,970 | 4,480; 4,439; 4,458 |
+| Start of the flood before the deadline, ms | 4,227; 3,925; 4,282 | 3,636; 3,431; 3,908 |
+| Excess delay, ms | 340; 508; 291 | 605; 832; 356 |
+| Replica's peak memory, MB | 420; 431; 423 | 419; 420; 420 |
+
+The excess delay rose because the benchmark calibrates the flood's start, and a faster replica lets it start later. From
+that start to the root took 4,433 to 4,573 ms before, and 4,241 to 4,264 ms after; eight rounds of proofs need 4,000.
+
+The two changes were not timed separately. The timed build kept the waiting targets in the schedule's common list. They
+moved to their segment afterwards, so that they don't count as held proofs.
+
+## Not tried
+
+The margin is only 9 ms. The next candidate is to read the targets' bodies outside the applier's lock. The peak of 495 to
+515 MB with 1,000,000 roots is unchanged by this work and was not measured again.
