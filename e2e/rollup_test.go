@@ -82,9 +82,6 @@ func TestRollupNodeOfTheFirstReleaseGainsFollowers(t *testing.T) {
 	old.requireSettled(old.Domain.EpochOfBlock(first.BlockNumber))
 	old.GetProcesses(deployment.Rollup)[0].Kill()
 	runArbiter(t, "init", "--dir", old.Directory, "--upgrade")
-	sequencer, err := old.GetInstances(deployment.Rollup)[0].GetKey().Load()
-	require.NoError(t, err)
-	require.NoError(t, old.GetAdminKey(deployment.SequencerKey).Create(sequencer))
 	for range 2 {
 		runArbiter(t, "init", "--dir", old.Directory, "--add-rollup", deployment.Loopback)
 	}
