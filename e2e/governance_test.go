@@ -141,7 +141,9 @@ func TestDrillRestoreFromBeforeARevocation(t *testing.T) {
 	stolen := d.loadKey(deployment.Executor)
 	revocationPath := d.draftAndSign("draft", "--revoke", stolen.String())
 	d.submitFile(revocationPath)
-	runArbiter(t, withCertificate(operatorDirectory, "certificate", "revoke", "--cert", filepath.Join(directory, "tls.crt"))...)
+	runArbiter(
+		t,
+		withCertificate(operatorDirectory, "certificate", "revoke", "--cert", filepath.Join(directory, "tls.crt"))...)
 	d.requireSettled(2)
 	d.stopBridge()
 

@@ -28,7 +28,10 @@ type replica struct {
 func newReplica(b *testing.B) *replica {
 	directory, err := storage.OpenDirectory(vfs.Default, b.TempDir())
 	require.NoError(b, err)
-	empty := storage.Snapshot{Position: storage.Position{Index: 1, Term: 1}, Pairs: tournament.NewMemoryStore().Scan(nil, nil)}
+	empty := storage.Snapshot{
+		Position: storage.Position{Index: 1, Term: 1},
+		Pairs:    tournament.NewMemoryStore().Scan(nil, nil),
+	}
 	require.NoError(b, directory.Initialize("replica", empty))
 	store, err := directory.OpenStore()
 	require.NoError(b, err)
@@ -53,7 +56,10 @@ func (r *replica) applyEntry(nowMs uint64, commands ...tournament.Command) time.
 		data = append(data, commands[index].Encoded...)
 	}
 	r.index++
-	r.store.Log.Stage(raftlog.HardState{Term: 1, Commit: r.index}, []*raftpb.Entry{{Index: new(r.index), Term: new(uint64(1)), Data: data}})
+	r.store.Log.Stage(
+		raftlog.HardState{Term: 1, Commit: r.index},
+		[]*raftpb.Entry{{Index: new(r.index), Term: new(uint64(1)), Data: data}},
+	)
 	require.NoError(r, r.store.Log.Sync())
 	var outcomes []tournament.Outcome
 	elapsed := r.timeUpdate(func(state *storage.State) {

@@ -135,7 +135,10 @@ func TestFailureCaseLargestEpochAndAmount(t *testing.T) {
 	correct, wrong := h.makeCorrect(h.genesis), h.makeWrong(h.genesis, 0, "x")
 	maxAmount := protocol.AmountFromBytes([32]byte(bytes.Repeat([]byte{0xff}, 32)))
 	h.requireRejected(protocol.ReasonSealOutOfOrder, h.makeSeal(math.MaxUint64))
-	h.requireRejected(protocol.ReasonInvalidReceipt, h.makeFaultProof(makeReceipt(math.MaxUint64, 0, "g", "prover"), correct))
+	h.requireRejected(
+		protocol.ReasonInvalidReceipt,
+		h.makeFaultProof(makeReceipt(math.MaxUint64, 0, "g", "prover"), correct),
+	)
 	h.requireRejected(protocol.ReasonMalformed, h.makeDepositWithID("overflow", "mallory", maxAmount))
 	require.Equal(t, protocol.EpochUnsealed, h.GetEpoch(math.MaxUint64).State)
 	require.Empty(t, h.GetRoots(math.MaxUint64, 0).Items)

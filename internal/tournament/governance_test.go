@@ -96,8 +96,16 @@ func TestPendingChangeIsCancelledByGovernorsOrByARevocation(t *testing.T) {
 
 func TestRevocationAppliesToTheNextCommandOfItsEntry(t *testing.T) {
 	h := newVersion2Harness(t)
-	outcomes := h.applyEntry(h.makeRevocation("sequencer", "custodian", "guardian", "bridge"), h.makeSeal(4),
-		h.makeDeposit("a0", 1), h.makeControl(h.Machine, "guardian", protocol.BridgeDeny, 1), h.makeRelease("bridge", "w", 0, true))
+	outcomes := h.applyEntry(
+		h.makeRevocation("sequencer", "custodian", "guardian", "bridge"),
+		h.makeSeal(4),
+		h.makeDeposit(
+			"a0",
+			1,
+		),
+		h.makeControl(h.Machine, "guardian", protocol.BridgeDeny, 1),
+		h.makeRelease("bridge", "w", 0, true),
+	)
 	require.NoError(t, outcomes[0].Err)
 	for _, outcome := range outcomes[1:] {
 		require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(outcome.Err))

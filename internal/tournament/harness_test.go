@@ -41,7 +41,8 @@ func newTestDomain(t testingT, segmentCount, maxExtraProposals int) *protocol.Do
 		ChainID: 1, GenesisRoot: toHash("g"), BlocksPerEpoch: protocol.Uint64(segmentCount), BlocksPerSegment: 1,
 		WindowMs: testWindowMs, Bond: protocol.NewAmount(testBond), ProverSharePercent: 50,
 		MaxExtraProposals: protocol.Uint64(maxExtraProposals), Sequencer: toAddress("sequencer"),
-		Custodian: toAddress("custodian"), Treasury: toAddress("treasury"), Executors: []protocol.Address{toAddress("executor")},
+		Custodian: toAddress("custodian"), Treasury: toAddress("treasury"),
+		Executors: []protocol.Address{toAddress("executor")},
 	})
 	require.NoError(t, err)
 	return domain
@@ -91,7 +92,8 @@ func newBuilder(t testingT, domain *protocol.Domain) *builder {
 func (b *builder) makeWrong(parent *testClaim, segment int, wrongRoot string) *testClaim {
 	checkpoints, root := make([]string, b.domain.SegmentCount()), parent.getRoot()
 	for index := range checkpoints {
-		if root += "."; index == segment {
+		root += "."
+		if index == segment {
 			root = wrongRoot
 		}
 		checkpoints[index] = root
@@ -120,7 +122,10 @@ func (b *builder) makeUniqueName() string {
 }
 
 func (b *builder) makeSeal(epoch protocol.Uint64) Command {
-	return b.makeCommand("sequencer", protocol.Submission{Seal: &protocol.Seal{Epoch: epoch, InputsRoot: toInputsRoot(epoch)}})
+	return b.makeCommand(
+		"sequencer",
+		protocol.Submission{Seal: &protocol.Seal{Epoch: epoch, InputsRoot: toInputsRoot(epoch)}},
+	)
 }
 
 func (b *builder) makeDepositWithID(id, account string, amount protocol.Amount) Command {
@@ -172,7 +177,10 @@ func makeReceipts(c *testClaim, beneficiary string) []protocol.Receipt {
 }
 
 func (b *builder) makeValidityProof(c *testClaim, receipts []protocol.Receipt) Command {
-	return b.makeCommand(b.makeUniqueName(), protocol.Submission{ProveValidity: &protocol.ProveValidity{ClaimID: c.id, Receipts: receipts}})
+	return b.makeCommand(
+		b.makeUniqueName(),
+		protocol.Submission{ProveValidity: &protocol.ProveValidity{ClaimID: c.id, Receipts: receipts}},
+	)
 }
 
 // recordingStore counts operations and hashes the sequence of writes.

@@ -66,7 +66,11 @@ func (h *harness) makeRevocation(names ...string) Command {
 
 // replaceStolenExecutor revokes the executor as compromised, and signs later receipts with its replacement.
 func (h *harness) replaceStolenExecutor(vanguards ...string) {
-	revocation := &protocol.Revocation{Keys: toAddresses(h.executor), Compromised: true, Vanguards: toAddresses(vanguards...)}
+	revocation := &protocol.Revocation{
+		Keys:        toAddresses(h.executor),
+		Compromised: true,
+		Vanguards:   toAddresses(vanguards...),
+	}
 	h.executor = h.makeUniqueName()
 	revocation.Executors = toAddresses(h.executor)
 	h.requireAccepted(h.makeAction(h.Machine, protocol.Governance{Revoke: revocation}))

@@ -51,7 +51,8 @@ func checkChains(t testingT, m *Machine) {
 		}
 	}
 	s := m.Summary()
-	require.Equal(t, [3]protocol.Hash{deposits, payouts, releases}, [3]protocol.Hash{s.DepositHash, s.PayoutHash, s.ReleaseHash})
+	require.Equal(t, [3]protocol.Hash{deposits, payouts, releases},
+		[3]protocol.Hash{s.DepositHash, s.PayoutHash, s.ReleaseHash})
 }
 
 func readPendingClaims(m *Machine) []protocol.Claim {
@@ -68,7 +69,11 @@ type treeCounts struct {
 }
 
 func newTreeCounts() treeCounts {
-	return treeCounts{map[protocol.Hash]protocol.Uint64{}, map[protocol.Uint64]protocol.Uint64{}, map[protocol.Address]protocol.Uint64{}}
+	return treeCounts{
+		map[protocol.Hash]protocol.Uint64{},
+		map[protocol.Uint64]protocol.Uint64{},
+		map[protocol.Address]protocol.Uint64{},
+	}
 }
 
 // checkTree verifies that the pending claims form a tree under the resolved claim, and that all queries agree on it.

@@ -20,8 +20,15 @@ type commandGenerator struct {
 }
 
 func newCommandGenerator(t *rapid.T) *commandGenerator {
-	h := newHarness(t, newTestDomain(t, rapid.IntRange(1, 3).Draw(t, "segmentCount"), rapid.IntRange(0, 4).Draw(t, "maxExtra")))
-	g := &commandGenerator{h: h, claims: []*testClaim{h.makeCorrect(h.genesis)}, sent: []Command{h.makeSeal(1), h.makeSeal(2)}}
+	h := newHarness(
+		t,
+		newTestDomain(t, rapid.IntRange(1, 3).Draw(t, "segmentCount"), rapid.IntRange(0, 4).Draw(t, "maxExtra")),
+	)
+	g := &commandGenerator{
+		h:      h,
+		claims: []*testClaim{h.makeCorrect(h.genesis)},
+		sent:   []Command{h.makeSeal(1), h.makeSeal(2)},
+	}
 	for _, name := range attackerNames {
 		g.sent = append(g.sent, h.makeDeposit(name, testBond))
 	}
@@ -67,7 +74,10 @@ func TestRandomCommandsKeepInvariantsAndTakeEffectOnce(t *testing.T) {
 		checkOutcome := func(command Command, outcome Outcome) {
 			if first, found := firstResults[command.ID]; found {
 				require.Equal(t, Outcome{Result: first, IsRetry: true}, outcome)
-			} else if require.False(t, outcome.IsRetry); outcome.Err == nil {
+				return
+			}
+			require.False(t, outcome.IsRetry)
+			if outcome.Err == nil {
 				firstResults[command.ID] = outcome.Result
 			}
 		}
@@ -132,7 +142,9 @@ func TestOneHonestBackerPreventsWrongRoots(t *testing.T) {
 			h.advanceTo(h.timeMs + testWindowMs - 1)
 			for len(chain) <= int(h.Summary().SealedEpoch) {
 				correct := h.makeCorrect(chain[len(chain)-1])
-				if chain, g.claims = append(chain, correct), append(g.claims, correct); correct.epoch > h.Summary().ResolvedEpoch {
+				chain = append(chain, correct)
+				g.claims = append(g.claims, correct)
+				if correct.epoch > h.Summary().ResolvedEpoch {
 					h.requireAccepted(h.makeProposal("honest", correct))
 				}
 			}

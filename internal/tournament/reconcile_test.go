@@ -57,13 +57,15 @@ func TestReconcileAgreesWithAnyBridgeRecordAfterAnyBackup(t *testing.T) {
 			backups, records = append(backups, copyStore(g.h.store)), append(records, g.h.readBridgeRecord())
 		}
 		record := records[len(records)-1-rapid.IntRange(0, len(records)-1).Draw(t, "recordAge")]
-		record.Payouts = record.Payouts[:len(record.Payouts)-rapid.IntRange(0, len(record.Payouts)).Draw(t, "unexecutedCount")]
+		unexecutedCount := rapid.IntRange(0, len(record.Payouts)).Draw(t, "unexecutedCount")
+		record.Payouts = record.Payouts[:len(record.Payouts)-unexecutedCount]
 		restored, err := g.h.restoreBackup(backups[rapid.IntRange(0, len(backups)-1).Draw(t, "backup")], record)
 		require.NoError(t, err)
 
 		// Anyone can send the whole lost history again.
 		for index, outcome := range restored.applyEntry(g.sent...) {
-			require.False(t, g.sent[index].Withdraw != nil && outcome.Err == nil && !outcome.IsRetry, "an old withdrawal took effect")
+			require.False(t, g.sent[index].Withdraw != nil && outcome.Err == nil && !outcome.IsRetry,
+				"an old withdrawal took effect")
 		}
 		restored.advanceTo(restored.timeMs + testWindowMs)
 		actual := restored.readBridgeRecord()
@@ -77,7 +79,12 @@ func TestReconcileAgreesWithAnyBridgeRecordAfterAnyBackup(t *testing.T) {
 func newLostHistory(t testingT) (*harness, Reader) {
 	h := newHarness(t, newTestDomain(t, 3, 0))
 	first, wrong := h.makeCorrect(h.genesis), h.makeWrong(h.genesis, 0, "x")
-	h.requireAccepted(h.makeSeal(1), h.makeDeposit("alice", testBond), h.makeDeposit("mallory", testBond), h.makeProposal("mallory", wrong))
+	h.requireAccepted(
+		h.makeSeal(1),
+		h.makeDeposit("alice", testBond),
+		h.makeDeposit("mallory", testBond),
+		h.makeProposal("mallory", wrong),
+	)
 	h.advanceTo(testWindowMs - 1)
 	backup := copyStore(h.store)
 	h.requireAccepted(h.makeSeal(2), h.makeDeposit("alice", 7), h.makeProposal("alice", first),

@@ -17,8 +17,16 @@ func TestRetryReturnsFirstResultForEveryKind(t *testing.T) {
 	h := newBondedHarness(t, "alice", "bob", "mallory")
 	correct, wrong := h.makeCorrect(h.genesis), h.makeWrong(h.genesis, 1, "x")
 	commands := []Command{
-		h.makeSeal(4), h.makeDeposit("carol", 5), h.makeProposal("alice", correct), h.makeProposal("mallory", wrong),
-		h.makeConviction(1, wrong), h.makeValidityProof(correct, makeReceipts(correct, "prover")), h.makeCurrentWithdrawal("bob"),
+		h.makeSeal(4),
+		h.makeDeposit("carol", 5),
+		h.makeProposal("alice", correct),
+		h.makeProposal("mallory", wrong),
+		h.makeConviction(
+			1,
+			wrong,
+		),
+		h.makeValidityProof(correct, makeReceipts(correct, "prover")),
+		h.makeCurrentWithdrawal("bob"),
 	}
 	var results []protocol.Result
 	for _, command := range commands {
@@ -44,7 +52,8 @@ func TestReplayedProposalDoesNotReviveOrphan(t *testing.T) {
 
 	h.requireRetry(first, proposal)
 	require.Equal(t, protocol.StatusOrphaned, h.getStatus(child))
-	require.Equal(t, parent.getCheckpoints(), h.GetCheckpoints(parent.id), "collecting the first instance deleted the second's body")
+	require.Equal(t, parent.getCheckpoints(), h.GetCheckpoints(parent.id),
+		"collecting the first instance deleted the second's body")
 }
 
 func TestResultsOutliveTheirEpochByADayAndDepositsNeverExpire(t *testing.T) {
@@ -101,7 +110,11 @@ func TestValidityProofRejectsEachWrongReceiptField(t *testing.T) {
 func TestEvidenceHasEachBackersOwnProposalAndTheProof(t *testing.T) {
 	h := newBondedHarness(t, "alice", "a0", "a1", "a2")
 	correct, shared := h.makeCorrect(h.genesis), h.makeWrong(h.genesis, 1, "x")
-	proposals := []Command{h.makeProposal("a0", shared), h.makeProposal("a1", shared), h.makeProposal("a2", h.makeWrong(h.genesis, 2, "y"))}
+	proposals := []Command{
+		h.makeProposal("a0", shared),
+		h.makeProposal("a1", shared),
+		h.makeProposal("a2", h.makeWrong(h.genesis, 2, "y")),
+	}
 	fault, validity := h.makeConviction(1, shared), h.makeValidityProof(correct, makeReceipts(correct, "prover"))
 	h.requireAccepted(append(proposals, h.makeProposal("alice", correct), fault, validity)...)
 	for _, proposal := range proposals {

@@ -80,7 +80,9 @@ func (s script) parseCommand(verb string, args []string) Command {
 		}
 		return s.makeProposal(args[0], s.findClaims(args[1:2])[0])
 	case "prove-fault":
-		return s.makeFaultProof(makeReceipt(s.parseNumber(args[0]), int(s.parseNumber(args[1])), args[2], "prover"), s.findClaims(args[3:])...)
+		return s.makeFaultProof(
+			makeReceipt(s.parseNumber(args[0]), int(s.parseNumber(args[1])), args[2], "prover"),
+			s.findClaims(args[3:])...)
 	case "prove-validity":
 		c := s.findClaims(args)[0]
 		return s.makeValidityProof(c, makeReceipts(c, "prover"))

@@ -116,7 +116,11 @@ func (h *history) runFlood() {
 		wrong = append(wrong, h.makeWrong(h.genesis, 0, fmt.Sprint("x", index)))
 		commands = append(commands, h.makeProposal(name, wrong[index]), h.makeProposal(name, h.makeCorrect(wrong[index])))
 	}
-	commands = append(commands, h.makeConviction(0, wrong[:700]...), h.makeValidityProof(correct, makeReceipts(correct, "p")))
+	commands = append(
+		commands,
+		h.makeConviction(0, wrong[:700]...),
+		h.makeValidityProof(correct, makeReceipts(correct, "p")),
+	)
 	for entry := range slices.Chunk(commands, 97) {
 		for _, outcome := range h.Apply(1, entry) {
 			require.NoError(h.t, outcome.Err)

@@ -120,7 +120,14 @@ func TestPagesOfALargeTreeAreBoundedAndComplete(t *testing.T) {
 	h := newHarness(t, newTestDomain(t, 1, claimCount))
 	f := h.makeFlood(1, claimCount)
 	last := h.makeWrong(h.genesis, 0, "last")
-	h.Apply(0, slices.Concat(f.setup, f.proposals, []Command{h.makeSeal(2), h.makeProposal("a0", last), h.makeProposal("a0", h.makeCorrect(last))}))
+	h.Apply(
+		0,
+		slices.Concat(
+			f.setup,
+			f.proposals,
+			[]Command{h.makeSeal(2), h.makeProposal("a0", last), h.makeProposal("a0", h.makeCorrect(last))},
+		),
+	)
 	require.Len(t, h.GetTournaments(0, 0).Items, 1)
 	require.Equal(t, last.id, readAll(h.GetTournaments)[1].Parent)
 
@@ -158,7 +165,8 @@ func TestQueriesByParent(t *testing.T) {
 		DeadlineMs: testWindowMs, BackerCount: 1, Backers: []protocol.Address{toAddress("alice")},
 	}}
 	require.Equal(t, expected, h.GetClaims(&parent.id, 0, 0).Items)
-	require.Equal(t, &protocol.Tournament{Parent: parent.id, Epoch: 2, ClaimCount: 1, Claims: expected}, h.GetTournament(parent.id))
+	require.Equal(t, &protocol.Tournament{Parent: parent.id, Epoch: 2, ClaimCount: 1, Claims: expected},
+		h.GetTournament(parent.id))
 	require.Equal(t, []protocol.Uint64{2, 0}, []protocol.Uint64{h.GetChildEpoch(parent.id), h.GetChildEpoch(unknown)})
 	require.Empty(t, h.GetClaims(&unknown, 0, 0).Items)
 	require.Empty(t, h.GetBackers(unknown, 0, 0).Items)
