@@ -10,6 +10,7 @@ linters:
     - gocognit
     - gocritic
     - intrange
+    - lll
     - misspell
     - modernize
     - nilnesserr
@@ -138,6 +139,9 @@ linters:
         - crypto/rand.Read
     gocognit:
       min-complexity: 30
+    lll:
+      line-length: 120
+      tab-width: 1
     misspell:
       ignore-rules: [cancelled]
     testifylint:
@@ -145,6 +149,11 @@ linters:
   exclusions:
     presets: [common-false-positives, std-error-handling]
     paths: [node_modules]
+    rules:
+      - linters: [lll]
+        source: 'comment:"' # A struct tag cannot be wrapped.
+      - linters: [lll] # These packages still have long lines.
+        path: '^(client|internal/harness/adversary/junk|internal/node/admission|internal/node/api|internal/node/nodetest|internal/wire/jsonrpc)/[^/]+$'
 
 formatters:
   enable: [gofmt, goimports]
