@@ -31,7 +31,7 @@ func TestEncodingUnderRuleVersion1IsUnchanged(t *testing.T) {
 	encoded, err := changed.Encode()
 	require.NoError(t, err)
 	const format = `{"id":"0x%064d","members":[{"name":"a","address":"a:1","signer":"0x61%038d","learner":false}]}`
-	require.Equal(t, fmt.Sprintf(format, 0, 0), string(encoded))
+	require.Equal(t, fmt.Sprintf(format, 0, 0), string(encoded)) //nolint:testifylint // The exact bytes matter.
 }
 
 func TestChangeOfVotersNeedsTheCertificateOfExactlyThatChange(t *testing.T) {
