@@ -152,8 +152,6 @@ linters:
     rules:
       - linters: [lll]
         source: 'comment:"' # A struct tag cannot be wrapped.
-      - linters: [lll] # These packages still have long lines.
-        path: '^(client|internal/harness/adversary/junk|internal/node/admission|internal/node/api|internal/node/nodetest|internal/wire/jsonrpc)/[^/]+$'
 
 formatters:
   enable: [gofmt, goimports]

@@ -112,7 +112,10 @@ func TestCertificatesAreVerified(t *testing.T) {
 	_, err := c.SingleAttempt(0).GetRoot(ctx, 0)
 	require.ErrorIs(t, err, protocol.ErrInvalidCertificate)
 
-	wronglyPinned := nodetest.OpenClient(t, client.Options{Endpoints: []string{chain.URL}, Signers: []protocol.Address{{1}}})
+	wronglyPinned := nodetest.OpenClient(
+		t,
+		client.Options{Endpoints: []string{chain.URL}, Signers: []protocol.Address{{1}}},
+	)
 	for _, err := range wronglyPinned.StreamRoots(ctx, 0) {
 		require.ErrorIs(t, err, protocol.ErrInvalidCertificate)
 	}
@@ -121,7 +124,10 @@ func TestCertificatesAreVerified(t *testing.T) {
 }
 
 func TestPinnedGenesisRejectsOtherDeployment(t *testing.T) {
-	c := nodetest.OpenClient(t, client.Options{Endpoints: []string{nodetest.StartChain(t).URL}, GenesisHash: protocol.Hash{1}})
+	c := nodetest.OpenClient(
+		t,
+		client.Options{Endpoints: []string{nodetest.StartChain(t).URL}, GenesisHash: protocol.Hash{1}},
+	)
 	_, err := c.GetDomain(t.Context())
 	require.ErrorIs(t, err, client.ErrGenesisMismatch)
 }
@@ -144,7 +150,10 @@ func TestReadsNeverGoBackward(t *testing.T) {
 	chain, ctx := nodetest.StartChain(t), t.Context()
 	chain.ResolveEpochs(t, 2)
 	regressing := &regressingReplica{Replica: chain.Replica}
-	c := nodetest.OpenClient(t, client.Options{Endpoints: []string{nodetest.ServeAPI(t, api.Options{Replica: regressing}), chain.URL}})
+	c := nodetest.OpenClient(
+		t,
+		client.Options{Endpoints: []string{nodetest.ServeAPI(t, api.Options{Replica: regressing}), chain.URL}},
+	)
 	require.EqualValues(t, 2, requireValue(c.GetLatestRoot(ctx)).Epoch)
 	regressing.isStale.Store(true)
 	require.EqualValues(t, 0, requireValue(c.SingleAttempt(0).GetLatestRoot(ctx)).Epoch, "a single attempt hides nothing")

@@ -17,7 +17,9 @@ import (
 )
 
 // runWithEachFailure gives the test a connected client, and a function that makes the endpoint in use fail.
-func runWithEachFailure(t *testing.T, test func(t *testing.T, chain *nodetest.Chain, c *client.Client, injectFailure func())) {
+func runWithEachFailure(
+	t *testing.T, test func(t *testing.T, chain *nodetest.Chain, c *client.Client, injectFailure func()),
+) {
 	for name, inject := range map[string]func(*tcpproxy.Proxy, *nodetest.Endpoint){
 		"closed":      func(proxy *tcpproxy.Proxy, _ *nodetest.Endpoint) { _ = proxy.Close() },
 		"silent":      func(proxy *tcpproxy.Proxy, _ *nodetest.Endpoint) { proxy.SetBlocked(true) },
@@ -29,7 +31,10 @@ func runWithEachFailure(t *testing.T, test func(t *testing.T, chain *nodetest.Ch
 			proxy, err := tcpproxy.Listen("127.0.0.1:0", strings.TrimPrefix(endpoint.URL, "http://"))
 			require.NoError(t, err)
 			defer proxy.Close()
-			c := nodetest.OpenClient(t, client.Options{Endpoints: []string{"http://" + proxy.Address(), chain.URL}, Identity: chain.Prover})
+			c := nodetest.OpenClient(
+				t,
+				client.Options{Endpoints: []string{"http://" + proxy.Address(), chain.URL}, Identity: chain.Prover},
+			)
 			require.NoError(t, c.Connect(t.Context()))
 			test(t, chain, c, func() { inject(proxy, endpoint) })
 		})
@@ -39,7 +44,10 @@ func runWithEachFailure(t *testing.T, test func(t *testing.T, chain *nodetest.Ch
 func TestCallsFailOver(t *testing.T) {
 	runWithEachFailure(t, func(t *testing.T, chain *nodetest.Chain, c *client.Client, injectFailure func()) {
 		injectFailure()
-		outcomes := c.SubmitAll(t.Context(), []*protocol.Submission{chain.SignSeal(1), chain.SignSeal(9), chain.SignSeal(2), {}})
+		outcomes := c.SubmitAll(
+			t.Context(),
+			[]*protocol.Submission{chain.SignSeal(1), chain.SignSeal(9), chain.SignSeal(2), {}},
+		)
 		for index, expected := range []protocol.Reason{"", protocol.ReasonSealOutOfOrder, "", protocol.ReasonMalformed} {
 			require.Equal(t, expected, protocol.GetReason(outcomes[index].Err))
 		}
@@ -111,7 +119,10 @@ func TestErrorTellsWhetherSubmissionMayBeSaved(t *testing.T) {
 	require.NoError(t, err)
 	defer silent.Close()
 	silent.SetBlocked(true)
-	c := nodetest.OpenClient(t, client.Options{Endpoints: []string{lossy, "http://" + silent.Address()}, FailoverTimeout: time.Minute})
+	c := nodetest.OpenClient(
+		t,
+		client.Options{Endpoints: []string{lossy, "http://" + silent.Address()}, FailoverTimeout: time.Minute},
+	)
 	require.NoError(t, c.Connect(t.Context()))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)

@@ -35,7 +35,9 @@ func (c *Client) GetEpoch(ctx context.Context, epoch protocol.Uint64) (protocol.
 }
 
 // GetEpochs returns consecutive epochs up to the last sealed one. The cursor is an epoch.
-func (c *Client) GetEpochs(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Epoch], error) {
+func (c *Client) GetEpochs(
+	ctx context.Context, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Epoch], error) {
 	return query[protocol.Page[protocol.Epoch]](ctx, c, "arbiter_getEpochs", cursor, encodeLimit(limit))
 }
 
@@ -50,17 +52,23 @@ func (c *Client) GetClaim(ctx context.Context, id protocol.Hash) (*protocol.Clai
 }
 
 // GetClaims returns the pending claims.
-func (c *Client) GetClaims(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Claim], error) {
+func (c *Client) GetClaims(
+	ctx context.Context, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Claim], error) {
 	return query[protocol.Page[protocol.Claim]](ctx, c, "arbiter_getClaims", cursor, encodeLimit(limit))
 }
 
 // GetChildClaims returns the pending children of a claim.
-func (c *Client) GetChildClaims(ctx context.Context, parent protocol.Hash, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Claim], error) {
+func (c *Client) GetChildClaims(
+	ctx context.Context, parent protocol.Hash, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Claim], error) {
 	return query[protocol.Page[protocol.Claim]](ctx, c, "arbiter_getClaims", cursor, encodeLimit(limit), parent)
 }
 
 // GetBackers returns the backers of a pending claim.
-func (c *Client) GetBackers(ctx context.Context, claimID protocol.Hash, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Address], error) {
+func (c *Client) GetBackers(
+	ctx context.Context, claimID protocol.Hash, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Address], error) {
 	return query[protocol.Page[protocol.Address]](ctx, c, "arbiter_getBackers", claimID, cursor, encodeLimit(limit))
 }
 
@@ -70,8 +78,16 @@ func (c *Client) GetCheckpoints(ctx context.Context, claimID protocol.Hash) ([]p
 }
 
 // GetDivergences compares at most protocol.MaxTargets claims with the reference claim.
-func (c *Client) GetDivergences(ctx context.Context, reference protocol.Hash, claimIDs []protocol.Hash) ([]protocol.Divergence, error) {
-	return query[[]protocol.Divergence](ctx, c, "arbiter_getDivergences", reference, append([]protocol.Hash{}, claimIDs...))
+func (c *Client) GetDivergences(
+	ctx context.Context, reference protocol.Hash, claimIDs []protocol.Hash,
+) ([]protocol.Divergence, error) {
+	return query[[]protocol.Divergence](
+		ctx,
+		c,
+		"arbiter_getDivergences",
+		reference,
+		append([]protocol.Hash{}, claimIDs...),
+	)
 }
 
 // GetTournament summarizes the pending children of a claim, or returns nil if the claim cannot have any.
@@ -80,7 +96,9 @@ func (c *Client) GetTournament(ctx context.Context, parent protocol.Hash) (*prot
 }
 
 // GetTournaments returns the tournaments that have a pending claim.
-func (c *Client) GetTournaments(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Tournament], error) {
+func (c *Client) GetTournaments(
+	ctx context.Context, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Tournament], error) {
 	return query[protocol.Page[protocol.Tournament]](ctx, c, "arbiter_getTournaments", cursor, encodeLimit(limit))
 }
 
@@ -90,22 +108,30 @@ func (c *Client) GetAccount(ctx context.Context, address protocol.Address) (prot
 }
 
 // GetAccounts returns the known identities.
-func (c *Client) GetAccounts(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Account], error) {
+func (c *Client) GetAccounts(
+	ctx context.Context, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Account], error) {
 	return query[protocol.Page[protocol.Account]](ctx, c, "arbiter_getAccounts", cursor, encodeLimit(limit))
 }
 
 // GetDeposits returns the accepted deposits.
-func (c *Client) GetDeposits(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error) {
+func (c *Client) GetDeposits(
+	ctx context.Context, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.DepositRecord], error) {
 	return query[protocol.Page[protocol.DepositRecord]](ctx, c, "arbiter_getDeposits", cursor, encodeLimit(limit))
 }
 
 // GetPayouts returns the payouts.
-func (c *Client) GetPayouts(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error) {
+func (c *Client) GetPayouts(
+	ctx context.Context, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Payout], error) {
 	return query[protocol.Page[protocol.Payout]](ctx, c, "arbiter_getPayouts", cursor, encodeLimit(limit))
 }
 
 // GetEliminations returns the eliminations.
-func (c *Client) GetEliminations(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Elimination], error) {
+func (c *Client) GetEliminations(
+	ctx context.Context, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Elimination], error) {
 	return query[protocol.Page[protocol.Elimination]](ctx, c, "arbiter_getEliminations", cursor, encodeLimit(limit))
 }
 
@@ -120,11 +146,15 @@ func (c *Client) GetSubmission(ctx context.Context, id protocol.Hash) (*protocol
 }
 
 // GetSubmissions returns the results of accepted submissions. The cursor is a Result.Sequence.
-func (c *Client) GetSubmissions(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Result], error) {
+func (c *Client) GetSubmissions(
+	ctx context.Context, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Result], error) {
 	return query[protocol.Page[protocol.Result]](ctx, c, "arbiter_getSubmissions", cursor, encodeLimit(limit))
 }
 
 // GetEvents returns the retained events. The cursor is an event number.
-func (c *Client) GetEvents(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Event], error) {
+func (c *Client) GetEvents(
+	ctx context.Context, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Event], error) {
 	return query[protocol.Page[protocol.Event]](ctx, c, "arbiter_getEvents", cursor, encodeLimit(limit))
 }

@@ -26,7 +26,9 @@ func (c *Client) Submit(ctx context.Context, submission *protocol.Submission) (p
 }
 
 // SignAndSubmit sets the submission's sender and signature, and calls Submit.
-func (c *Client) SignAndSubmit(ctx context.Context, signer *protocol.Signer, submission *protocol.Submission) (protocol.Result, error) {
+func (c *Client) SignAndSubmit(
+	ctx context.Context, signer *protocol.Signer, submission *protocol.Submission,
+) (protocol.Result, error) {
 	domain, err := c.GetDomain(ctx)
 	if err != nil {
 		return protocol.Result{}, err

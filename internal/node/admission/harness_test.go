@@ -208,7 +208,9 @@ func (h *harness) submitConcurrently(submissions ...*protocol.Submission) counts
 	return outcomes.counts
 }
 
-func generateSubmissions(count int, generate func(index protocol.Uint64) *protocol.Submission) (submissions []*protocol.Submission) {
+func generateSubmissions(
+	count int, generate func(index protocol.Uint64) *protocol.Submission,
+) (submissions []*protocol.Submission) {
 	for index := range protocol.Uint64(count) {
 		submissions = append(submissions, generate(index))
 	}

@@ -28,7 +28,10 @@ func TestConcurrentReplaysReachTheLogOnce(t *testing.T) {
 func TestOneClaimWithManyNoncesReachesTheLogOnce(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		proposer := h.bondIdentity()
-		proposals := generateSubmissions(50, func(nonce protocol.Uint64) *protocol.Submission { return h.SignProposal(proposer, h.correct, nonce) })
+		proposals := generateSubmissions(
+			50,
+			func(nonce protocol.Uint64) *protocol.Submission { return h.SignProposal(proposer, h.correct, nonce) },
+		)
 		require.Equal(t, counts{"accepted": 1, protocol.ReasonAlreadyProposed: 49}, h.submitConcurrently(proposals...))
 	})
 }
@@ -59,7 +62,10 @@ func TestWithdrawalAndProposalOfOneSenderExcludeEachOther(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		for _, expected := range []protocol.Reason{protocol.ReasonProposalsPending, protocol.ReasonInsufficientBond} {
 			sender := h.bondIdentity()
-			pair := []*protocol.Submission{h.SignProposal(sender, h.correct, 0), h.Sign(sender, protocol.Submission{Withdraw: &protocol.Withdraw{Version: 1}})}
+			pair := []*protocol.Submission{
+				h.SignProposal(sender, h.correct, 0),
+				h.Sign(sender, protocol.Submission{Withdraw: &protocol.Withdraw{Version: 1}}),
+			}
 			if expected == protocol.ReasonInsufficientBond {
 				slices.Reverse(pair)
 			}
@@ -118,7 +124,11 @@ func TestPaddedTargetsAreAllChecked(t *testing.T) {
 		prover, faulty := protocol.GenerateSigner(), h.GenerateFaultyChild(h.genesis)
 		h.applySubmissions(h.SignProposal(h.bondIdentity(), faulty, 0), h.SignProposal(h.bondIdentity(), h.correct, 0))
 		targets := slices.Repeat([]protocol.Hash{h.correct.ID}, protocol.MaxTargets)
-		require.Equal(t, counts{protocol.ReasonNoFault: 1}, h.submitConcurrently(h.SignFaultProof(prover, h.correct, targets...)))
+		require.Equal(
+			t,
+			counts{protocol.ReasonNoFault: 1},
+			h.submitConcurrently(h.SignFaultProof(prover, h.correct, targets...)),
+		)
 		targets[len(targets)-1] = faulty.ID
 		require.Equal(t, counts{"accepted": 1}, h.submitConcurrently(h.SignFaultProof(prover, h.correct, targets...)))
 	})

@@ -15,9 +15,15 @@ import (
 
 func (s rawSocket) authenticateAs(domain *protocol.Domain, identity *protocol.Signer) {
 	var challenge protocol.Hash
-	require.NoError(s.t, challenge.UnmarshalText([]byte(s.exchangeText(formatRequest("arbiter_getChallenge")).Get("result").Str)))
+	require.NoError(
+		s.t,
+		challenge.UnmarshalText([]byte(s.exchangeText(formatRequest("arbiter_getChallenge")).Get("result").Str)),
+	)
 	signature := identity.SignDigest(domain.HashChallenge(identity.Address(), challenge))
-	require.True(s.t, s.exchangeText(formatRequest("arbiter_authenticate", identity.Address(), signature)).Get("result").Bool())
+	require.True(
+		s.t,
+		s.exchangeText(formatRequest("arbiter_authenticate", identity.Address(), signature)).Get("result").Bool(),
+	)
 }
 
 // repeatMessage keeps four copies of a binary message unanswered, at most 16 a second, until the connection closes.
@@ -40,7 +46,13 @@ func BenchmarkBondedAttackers(b *testing.B) {
 	chain := nodetest.StartChain(b)
 	var seals, proposals []*protocol.Submission
 	for claim := chain.ComputeChild(chain.Head); claim.Epoch <= 1+depth; claim = chain.ComputeChild(claim) {
-		seals, proposals = append(seals, chain.SignSeal(claim.Epoch)), append(proposals, chain.SignProposal(chain.Prover, claim, 0))
+		seals, proposals = append(
+			seals,
+			chain.SignSeal(claim.Epoch),
+		), append(
+			proposals,
+			chain.SignProposal(chain.Prover, claim, 0),
+		)
 	}
 	chain.Submit(b, seals...)
 	honest := chain.NewClient(b, chain.Prover)
@@ -53,7 +65,10 @@ func BenchmarkBondedAttackers(b *testing.B) {
 		identity, socket := protocol.GenerateSigner(), dialSocket(b, chain.URL)
 		chain.Submit(b, chain.SignBond(identity.Address()))
 		socket.authenticateAs(chain.Domain, identity)
-		message, err := jsonrpc.EncodeBinarySubmit(1, chain.Sign(identity, protocol.Submission{Withdraw: new(protocol.Withdraw)}))
+		message, err := jsonrpc.EncodeBinarySubmit(
+			1,
+			chain.Sign(identity, protocol.Submission{Withdraw: new(protocol.Withdraw)}),
+		)
 		require.NoError(b, err)
 		attacks = append(attacks, func() { socket.repeatMessage(message) })
 	}

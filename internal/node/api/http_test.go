@@ -27,11 +27,19 @@ func TestDocumentedResultShapes(t *testing.T) {
 	getResult := func(method string, params ...any) gjson.Result {
 		return postMessage(t, chain.URL, formatRequest(method, params...)).Get("result")
 	}
-	expected := fmt.Sprintf(`{"epoch":"0x1","root":"%s","claimId":"%s","l2BlockNumber":"0x28"}`, chain.Head.GetRoot(), chain.Head.ID)
+	expected := fmt.Sprintf(
+		`{"epoch":"0x1","root":"%s","claimId":"%s","l2BlockNumber":"0x28"}`,
+		chain.Head.GetRoot(),
+		chain.Head.ID,
+	)
 	require.JSONEq(t, expected, getResult("arbiter_getRoot", "latest").Get("{epoch,root,claimId,l2BlockNumber}").Raw)
 	require.Equal(t, chain.Domain.GenesisRoot.Hex(), getResult("arbiter_getRoot", "0x0").Get("root").Str)
 	require.Equal(t, "null", getResult("arbiter_getRoot", "0x2").Raw)
-	require.JSONEq(t, `{"deposited":"0x3e8","held":"0x3e8","paid":"0x0","eliminatedCount":"0x0"}`, getResult("arbiter_getLedger").Raw)
+	require.JSONEq(
+		t,
+		`{"deposited":"0x3e8","held":"0x3e8","paid":"0x0","eliminatedCount":"0x0"}`,
+		getResult("arbiter_getLedger").Raw,
+	)
 	require.Equal(t, "resolved", getResult("arbiter_getRootForBlock", "0x28").Get("state").Str)
 	require.Equal(t, "unsealed", getResult("arbiter_getRootForBlock", "0x29").Get("state").Str)
 	upperCaseAddress := "0x" + strings.ToUpper(chain.Prover.Address().Hex()[2:])
@@ -104,11 +112,18 @@ func TestBatchKeepsOrderAndOmitsNotifications(t *testing.T) {
 }
 
 func TestBatchResultsAreBounded(t *testing.T) {
-	chain := nodetest.StartChain(t, func(genesis *protocol.Genesis) { genesis.BlocksPerEpoch, genesis.BlocksPerSegment = 3600, 1 })
+	chain := nodetest.StartChain(
+		t,
+		func(genesis *protocol.Genesis) { genesis.BlocksPerEpoch, genesis.BlocksPerSegment = 3600, 1 },
+	)
 	claim := chain.ComputeChild(chain.Head)
 	chain.Submit(t, chain.SignSeal(1))
 	chain.Submit(t, chain.SignProposal(chain.Prover, claim, 0))
-	response := postMessage(t, chain.URL, formatBatch(slices.Repeat([]string{formatRequest("arbiter_getCheckpoints", claim.ID)}, 1000)...))
+	response := postMessage(
+		t,
+		chain.URL,
+		formatBatch(slices.Repeat([]string{formatRequest("arbiter_getCheckpoints", claim.ID)}, 1000)...),
+	)
 	require.Less(t, len(response.Raw), 2*api.MaxBatchResultBytes)
 	require.EqualValues(t, 3600, response.Get("0.result.#").Int())
 	require.Equal(t, protocol.ReasonOverloaded, getReason(response.Get("999")))
@@ -179,7 +194,9 @@ func TestTLS(t *testing.T) {
 	defer certificateSource.Close()
 	url := nodetest.ServeAPI(t, api.Options{Replica: chain.Replica, TLS: certificateSource.TLS})
 	trust := certificateSource.Client().Transport.(*http.Transport).TLSClientConfig
-	_, err := nodetest.OpenClient(t, client.Options{Endpoints: []string{url}, TLS: trust}).SingleAttempt(0).Submit(t.Context(), chain.SignSeal(1))
+	_, err := nodetest.OpenClient(t, client.Options{Endpoints: []string{url}, TLS: trust}).
+		SingleAttempt(0).
+		Submit(t.Context(), chain.SignSeal(1))
 	require.NoError(t, err)
 	_, err = nodetest.OpenClient(t, client.Options{Endpoints: []string{url}}).SingleAttempt(0).GetLedger(t.Context())
 	require.ErrorIs(t, err, client.ErrUnreachable)

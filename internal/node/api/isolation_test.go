@@ -152,7 +152,10 @@ func TestProxiedOutputIsLimited(t *testing.T) {
 	dashboard := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = writer.Write(make([]byte, fileBytes))
 	})
-	url := nodetest.ServeAPI(t, api.Options{Replica: nodetest.StartChain(t).Replica, Dashboard: dashboard, BandwidthMbps: 8})
+	url := nodetest.ServeAPI(
+		t,
+		api.Options{Replica: nodetest.StartChain(t).Replica, Dashboard: dashboard, BandwidthMbps: 8},
+	)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 	require.NoError(t, err)
 	request.Header.Set("X-Forwarded-For", "192.0.2.1")

@@ -46,12 +46,20 @@ func TestSubscriptionWithoutCursorStartsAtNextItem(t *testing.T) {
 	socket := dialSocket(t, chain.URL)
 	id := socket.exchangeText(formatRequest("eth_subscribe", "roots")).Get("result").Str
 	chain.ResolveEpochs(t, 1)
-	require.JSONEq(t, `["eth_subscription","`+id+`","0x2"]`, socket.readJSON().Get("[method,params.subscription,params.result.epoch]").Raw)
+	require.JSONEq(
+		t,
+		`["eth_subscription","`+id+`","0x2"]`,
+		socket.readJSON().Get("[method,params.subscription,params.result.epoch]").Raw,
+	)
 }
 
 func TestSubscriptionLimit(t *testing.T) {
 	socket, request := dialSocket(t, nodetest.StartChain(t).URL), formatRequest("arbiter_subscribe", "roots")
-	require.Equal(t, protocol.ReasonMalformed, getReason(socket.exchangeText(formatRequest("arbiter_subscribe", "blocks"))))
+	require.Equal(
+		t,
+		protocol.ReasonMalformed,
+		getReason(socket.exchangeText(formatRequest("arbiter_subscribe", "blocks"))),
+	)
 	var id string
 	for range api.MaxSubscriptions {
 		id = socket.exchangeText(request).Get("result").Str

@@ -46,7 +46,12 @@ func Start(t testing.TB, domain *protocol.Domain) *Server {
 func (s *Server) NewClient(t testing.TB, identity *protocol.Signer) *client.Client {
 	t.Helper()
 	return OpenClient(t, client.Options{
-		Endpoints: []string{s.URL}, GenesisHash: s.Replica.Domain().GenesisHash, Signers: s.Replica.GetSigners(), Identity: identity,
+		Endpoints: []string{
+			s.URL,
+		},
+		GenesisHash:     s.Replica.Domain().GenesisHash,
+		Signers:         s.Replica.GetSigners(),
+		Identity:        identity,
 		FailoverTimeout: 3 * time.Second, // A busy test machine is not a failed replica.
 	})
 }
@@ -82,14 +87,27 @@ func startReplica(t testing.TB, domain *protocol.Domain) *replica.Replica {
 		Members: []replica.Member{{Name: replicaName, Address: listener.Addr().String(), Signer: signer.Address()}},
 	}))
 	started, err := replica.New(replica.Options{
-		Name: replicaName, Domain: domain, DataDir: dataDir, FS: vfs.Default, Signer: signer,
+		Name:            replicaName,
+		Domain:          domain,
+		DataDir:         dataDir,
+		FS:              vfs.Default,
+		Signer:          signer,
 		ServerTLS:       identity.NewServerConfig(pki.RoleReplica),
 		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
-		ElectionTimeout: replica.DefaultElectionTimeout, Retention: storage.DefaultRetention, Logger: newLogger(t), Version: "test",
+		ElectionTimeout: replica.DefaultElectionTimeout,
+		Retention:       storage.DefaultRetention,
+		Logger:          newLogger(t),
+		Version:         "test",
 	})
 	require.NoError(t, err)
 	runUntilCleanup(t, func(ctx context.Context) error { return started.Run(ctx, listener) })
-	require.Eventually(t, func() bool { return started.CheckReady() == nil }, time.Minute, 2*time.Millisecond, "replica is not ready")
+	require.Eventually(
+		t,
+		func() bool { return started.CheckReady() == nil },
+		time.Minute,
+		2*time.Millisecond,
+		"replica is not ready",
+	)
 	return started
 }
 

@@ -111,7 +111,8 @@ var pagedMethods = []string{
 }
 
 func (b *builder) buildExpensiveQuery(_ *protocol.Signer, _ adversary.Seed, index int) wsconn.Message {
-	if index %= len(pagedMethods) + 1; index < len(pagedMethods) {
+	index %= len(pagedMethods) + 1
+	if index < len(pagedMethods) {
 		return encodeRequest(pagedMethods[index], protocol.Uint64(0), protocol.Uint64(protocol.MaxPageSize))
 	}
 	return encodeRequest("arbiter_getDivergences", b.Receipts.Correct.ID, b.paddedTargets)

@@ -30,7 +30,13 @@ func decodeSubmission(message wsconn.Message) *protocol.Submission {
 
 func TestJunkReachesLateChecksAndNeverTakesEffect(t *testing.T) {
 	arbiter, spammer := adversarytest.NewArbiter(t, 2), protocol.GenerateSigner()
-	attackers := adversary.Plan{Correct: arbiter.Chain.Claims[0], RootCounts: []int{100}, BranchLength: 1}.SignAttackers(arbiter.Domain)
+	attackers := adversary.Plan{
+		Correct:      arbiter.Chain.Claims[0],
+		RootCounts:   []int{100},
+		BranchLength: 1,
+	}.SignAttackers(
+		arbiter.Domain,
+	)
 	require.NoError(t, adversary.BondIdentities(t.Context(), arbiter, arbiter.Operator, spammer, attackers[0].Identity))
 	adversary.SendFlood(t.Context(), []adversary.Arbiter{arbiter}, attackers)
 	builder := newBuilder(Target{
@@ -50,7 +56,12 @@ func TestJunkReachesLateChecksAndNeverTakesEffect(t *testing.T) {
 
 	const replayed protocol.Reason = ""
 	require.ElementsMatch(t, collectReasons(anonymousKinds, nil), []protocol.Reason{
-		replayed, protocol.ReasonMalformed, protocol.ReasonUnauthorized, protocol.ReasonInvalidReceipt, protocol.ReasonInsufficientBond, protocol.ReasonNoFault,
+		replayed,
+		protocol.ReasonMalformed,
+		protocol.ReasonUnauthorized,
+		protocol.ReasonInvalidReceipt,
+		protocol.ReasonInsufficientBond,
+		protocol.ReasonNoFault,
 	})
 	require.ElementsMatch(t, collectReasons(bondedKinds, spammer), []protocol.Reason{
 		protocol.ReasonInvalidParent, protocol.ReasonStaleVersion, protocol.ReasonInvalidReceipt, protocol.ReasonNoFault,

@@ -111,7 +111,9 @@ func (g *Generator) chooseEndpoint(connectionIndex int) Endpoint {
 	return Endpoint{URL: g.options.URLs[index], TLS: g.options.TLS}
 }
 
-func (g *Generator) startSocket(ctx context.Context, index int, domain *protocol.Domain, identity *protocol.Signer) *socket {
+func (g *Generator) startSocket(
+	ctx context.Context, index int, domain *protocol.Domain, identity *protocol.Signer,
+) *socket {
 	s := &socket{endpoint: g.chooseEndpoint(index), domain: domain, identity: identity, counters: &g.counters}
 	if identity == nil && index%newcomerStride == 0 {
 		s.maxAnswerCount = newcomerAnswerCount
@@ -136,8 +138,13 @@ func (g *Generator) sendBurst(random *rand.Rand, socketIndex, length int) {
 	corpora, percentile := g.corpora.Load(), random.IntN(100)
 	sockets, corpus := g.anonymous, corpora.anonymous
 	if index := findWritable(g.bonded, socketIndex); percentile < bondedPercent && index >= 0 {
-		sockets, corpus, socketIndex = g.bonded, corpora.bonded[index], index
-	} else if socketIndex = findWritable(sockets, socketIndex); socketIndex < 0 {
+		sockets = g.bonded
+		corpus = corpora.bonded[index]
+		socketIndex = index
+	} else {
+		socketIndex = findWritable(sockets, socketIndex)
+	}
+	if socketIndex < 0 {
 		return
 	}
 	for range length {

@@ -18,7 +18,10 @@ const (
 var stallKinds = []func(ctx context.Context, endpoint Endpoint){
 	sendSlowly("", ""),
 	sendSlowly("POST / HTTP/1.1\r\nHost: arbiter\r\nX-Padding: ", "x"),
-	sendSlowly("POST / HTTP/1.1\r\nHost: arbiter\r\nContent-Type: application/json\r\nContent-Length: 100000\r\n\r\n", " "),
+	sendSlowly(
+		"POST / HTTP/1.1\r\nHost: arbiter\r\nContent-Type: application/json\r\nContent-Length: 100000\r\n\r\n",
+		" ",
+	),
 	SubscribeWithoutReading,
 }
 

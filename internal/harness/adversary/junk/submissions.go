@@ -83,7 +83,9 @@ func (b *builder) signAs(sender *protocol.Signer, submission protocol.Submission
 }
 
 // forgeSender returns a submission whose signature is well-formed, so that only a key recovery exposes it.
-func (b *builder) forgeSender(claimedSender protocol.Address, sender *protocol.Signer, submission protocol.Submission) *protocol.Submission {
+func (b *builder) forgeSender(
+	claimedSender protocol.Address, sender *protocol.Signer, submission protocol.Submission,
+) *protocol.Submission {
 	forged := b.signAs(sender, submission)
 	forged.Sender = claimedSender
 	return forged
@@ -117,7 +119,9 @@ func (b *builder) buildPaddedProof(sender *protocol.Signer, _ adversary.Seed) *p
 	return b.signFaultProof(sender, b.getLastReceipt(), b.paddedTargets...)
 }
 
-func (b *builder) signFaultProof(sender *protocol.Signer, receipt protocol.Receipt, targets ...protocol.Hash) *protocol.Submission {
+func (b *builder) signFaultProof(
+	sender *protocol.Signer, receipt protocol.Receipt, targets ...protocol.Hash,
+) *protocol.Submission {
 	return b.signAs(sender, protocol.Submission{ProveFault: &protocol.ProveFault{Receipt: receipt, Targets: targets}})
 }
 
@@ -125,7 +129,10 @@ func (b *builder) signFaultProof(sender *protocol.Signer, receipt protocol.Recei
 func (b *builder) buildBadValidityProof(sender *protocol.Signer, seed adversary.Seed) *protocol.Submission {
 	receipts := slices.Clone(b.receipts)
 	receipts[len(receipts)-1].Signature = sender.SignDigest(protocol.Hash(seed))
-	return b.signAs(sender, protocol.Submission{ProveValidity: &protocol.ProveValidity{ClaimID: b.Receipts.Correct.ID, Receipts: receipts}})
+	return b.signAs(
+		sender,
+		protocol.Submission{ProveValidity: &protocol.ProveValidity{ClaimID: b.Receipts.Correct.ID, Receipts: receipts}},
+	)
 }
 
 func (b *builder) buildUnbondedProposal(sender *protocol.Signer, seed adversary.Seed) *protocol.Submission {
@@ -136,12 +143,20 @@ func (b *builder) buildOrphanProposal(sender *protocol.Signer, seed adversary.Se
 	return b.signProposal(sender, seed, protocol.Hash(seed))
 }
 
-func (b *builder) signProposal(sender *protocol.Signer, seed adversary.Seed, parent protocol.Hash) *protocol.Submission {
-	return b.signAs(sender, protocol.Submission{Propose: &protocol.Propose{Parent: parent, Checkpoints: seed.NewHashes(len(b.receipts))}})
+func (b *builder) signProposal(
+	sender *protocol.Signer, seed adversary.Seed, parent protocol.Hash,
+) *protocol.Submission {
+	return b.signAs(
+		sender,
+		protocol.Submission{Propose: &protocol.Propose{Parent: parent, Checkpoints: seed.NewHashes(len(b.receipts))}},
+	)
 }
 
 func (b *builder) buildStaleWithdrawal(sender *protocol.Signer, seed adversary.Seed) *protocol.Submission {
-	return b.signAs(sender, protocol.Submission{Withdraw: &protocol.Withdraw{Version: math.MaxUint64 - protocol.Uint64(seed[0])}})
+	return b.signAs(
+		sender,
+		protocol.Submission{Withdraw: &protocol.Withdraw{Version: math.MaxUint64 - protocol.Uint64(seed[0])}},
+	)
 }
 
 func (b *builder) buildReplay(_ *protocol.Signer, seed adversary.Seed) *protocol.Submission {
