@@ -142,9 +142,12 @@ func TestErrorOrder(t *testing.T) {
 			proof.ProveValidity.Receipts[39].PostRoot = nodetest.GenerateHash()
 		}
 		for expected, corrupt := range map[protocol.Reason]func(*protocol.Submission){
-			protocol.ReasonMalformed:       func(proof *protocol.Submission) { proof.ProveValidity.Receipts = nil },
-			protocol.ReasonUnauthorized:    corruptReceipt,
-			protocol.ReasonInvalidReceipt:  func(proof *protocol.Submission) { corruptReceipt(proof); *proof = *h.Sign(prover, *proof) },
+			protocol.ReasonMalformed:    func(proof *protocol.Submission) { proof.ProveValidity.Receipts = nil },
+			protocol.ReasonUnauthorized: corruptReceipt,
+			protocol.ReasonInvalidReceipt: func(proof *protocol.Submission) {
+				corruptReceipt(proof)
+				*proof = *h.Sign(prover, *proof)
+			},
 			protocol.ReasonClaimNotPending: func(*protocol.Submission) {},
 		} {
 			proof := h.SignValidityProof(prover, h.correct)

@@ -52,7 +52,8 @@ func TestDocumentedResultShapes(t *testing.T) {
 
 func TestLargestQuantityOverflowsNothing(t *testing.T) {
 	chain, largest := nodetest.StartChain(t), protocol.Uint64(math.MaxUint64)
-	for name := range strings.FieldsSeq("Roots Epochs Claims Tournaments Accounts Deposits Payouts Eliminations Submissions Events") {
+	const listNames = "Roots Epochs Claims Tournaments Accounts Deposits Payouts Eliminations Submissions Events"
+	for name := range strings.FieldsSeq(listNames) {
 		response := postMessage(t, chain.URL, formatRequest("arbiter_get"+name, largest, largest))
 		require.JSONEq(t, `{"items":[],"next":null}`, response.Get("result").Raw, name)
 	}
@@ -70,13 +71,15 @@ func TestMalformedMessagesGetStableErrors(t *testing.T) {
 		message string
 		code    int64
 	}{
-		"empty":              {"", -32700},
-		"truncated":          {`{"jsonrpc":"2.0"`, -32700},
-		"scalar":             {"1", -32600},
-		"no version":         {`{"id":1,"method":"arbiter_ping"}`, -32600},
-		"object ID":          {`{"jsonrpc":"2.0","id":{},"method":"arbiter_ping"}`, -32600},
-		"empty batch":        {"[]", -32600},
-		"long batch":         {formatBatch(slices.Repeat([]string{formatRequest("arbiter_ping")}, api.MaxBatchLength+1)...), -32600},
+		"empty":       {"", -32700},
+		"truncated":   {`{"jsonrpc":"2.0"`, -32700},
+		"scalar":      {"1", -32600},
+		"no version":  {`{"id":1,"method":"arbiter_ping"}`, -32600},
+		"object ID":   {`{"jsonrpc":"2.0","id":{},"method":"arbiter_ping"}`, -32600},
+		"empty batch": {"[]", -32600},
+		"long batch": {
+			formatBatch(slices.Repeat([]string{formatRequest("arbiter_ping")}, api.MaxBatchLength+1)...), -32600,
+		},
 		"deep nesting":       {strings.Repeat("[", 1<<20), -32600},
 		"oversized message":  {strings.Repeat(" ", api.MaxMessageBytes+1), -32600},
 		"unknown method":     {formatRequest("arbiter_<script>"), -32601},
@@ -87,8 +90,10 @@ func TestMalformedMessagesGetStableErrors(t *testing.T) {
 		"decimal quantity":   {formatRequest("arbiter_getRoot", "12"), -32602},
 		"oversized quantity": {formatRequest("arbiter_getRoot", "0x10000000000000000"), -32602},
 		"no body":            {formatRequest("arbiter_submit", struct{}{}), -32602},
-		"unknown field":      {formatRequest("arbiter_submit", map[string]any{"withdraw": map[string]any{"amount": "0x1"}}), -32602},
-		"oversized request":  {formatRequest("arbiter_submit", strings.Repeat("a", 1<<20)), -32602},
+		"unknown field": {
+			formatRequest("arbiter_submit", map[string]any{"withdraw": map[string]any{"amount": "0x1"}}), -32602,
+		},
+		"oversized request": {formatRequest("arbiter_submit", strings.Repeat("a", 1<<20)), -32602},
 	} {
 		for _, response := range []gjson.Result{postMessage(t, chain.URL, test.message), socket.exchangeText(test.message)} {
 			require.Equal(t, test.code, response.Get("error.code").Int(), "%s: %s", name, response.Raw)
@@ -166,8 +171,10 @@ func TestPartitionedReplicaServesOnlyResolvedRoots(t *testing.T) {
 	endpoint.IsPartitioned.Store(true)
 	require.Equal(t, expected, postMessage(t, endpoint.URL, formatRequest("arbiter_getRoot", "0x0")).Raw)
 	for _, request := range []string{
-		formatRequest("arbiter_getRoot", "0x1"), formatRequest("arbiter_getRoot", "latest"), formatRequest("arbiter_getRoot", "latest", "0x0"),
-		formatRequest("arbiter_getRoots"), formatRequest("arbiter_getLedger"), formatRequest("arbiter_getPayouts"), formatRequest("arbiter_ping"),
+		formatRequest("arbiter_getRoot", "0x1"), formatRequest("arbiter_getRoot", "latest"),
+		formatRequest("arbiter_getRoot", "latest", "0x0"),
+		formatRequest("arbiter_getRoots"), formatRequest("arbiter_getLedger"), formatRequest("arbiter_getPayouts"),
+		formatRequest("arbiter_ping"),
 	} {
 		require.Equal(t, protocol.ReasonNoQuorum, getReason(postMessage(t, endpoint.URL, request)), request)
 	}

@@ -13,7 +13,8 @@ import (
 func FuzzServerDecoding(f *testing.F) {
 	for _, seed := range []string{
 		`{"jsonrpc":"2.0","id":"\"[","method":"arbiter_submit","params":[{"withdraw":{"version":"0x1"}}]}`,
-		`[{"jsonrpc":"2.0","id":-1e3,"method":"m","params":null},1,[]]`, `{"id":1e`, `{"id":"\`, `[[[[[[[[[[[[[[[[[[]]]]]]]]]]]]]]]]]]`,
+		`[{"jsonrpc":"2.0","id":-1e3,"method":"m","params":null},1,[]]`, `{"id":1e`, `{"id":"\`,
+		`[[[[[[[[[[[[[[[[[[]]]]]]]]]]]]]]]]]]`,
 	} {
 		f.Add([]byte(seed))
 	}
@@ -46,7 +47,8 @@ func FuzzClientDecoding(f *testing.F) {
 			return
 		}
 		reply := Reply{ID: "12", Result: json.RawMessage(compact)}
-		for expectedID, message := range map[uint64][]byte{12: AppendReplies(nil, []Reply{reply}, false), 0: AppendNotification(nil, "m", reply)} {
+		messages := map[uint64][]byte{12: AppendReplies(nil, []Reply{reply}, false), 0: AppendNotification(nil, "m", reply)}
+		for expectedID, message := range messages {
 			response, err = DecodeResponse(message)
 			require.NoError(t, err)
 			require.Equal(t, Response{ID: expectedID, Result: compact}, response)
