@@ -15,6 +15,9 @@ const (
 	garbageEntryInterval = 10 * time.Millisecond
 	// slowLeaderTimeout is how long a leader's disk may be much slower than that of another voter.
 	slowLeaderTimeout = time.Second
+	// stalledLeaderTimeout is how long one fsync of a leader may run while another voter's disk is much faster. It
+	// leaves time for a transfer before the clock reaches maxTimeLead.
+	stalledLeaderTimeout = maxTimeLead / 2
 )
 
 // leadership is the part of the Raft loop that keeps arbiter time, and that only a leader uses.
@@ -113,20 +116,31 @@ func (l *leadership) appendEntry(proposed *raftpb.Entry) bool {
 func (l *leadership) checkDisk(diskErr error) {
 	now := l.node.now
 	fastest := l.getFastestLatency()
+	running := l.resources.disk.syncs.getRunning(now)
 	switch {
 	case diskErr != nil:
 		l.transferToBestVoter()
+	case fastest != 0 && running >= stalledLeaderTimeout && isMuchSlower(running, fastest):
+		l.transferToFasterDisk(running, fastest)
 	case fastest == 0 || !isMuchSlower(l.resources.disk.syncs.getSustained(now), fastest):
 		l.slowSince = 0
 	case l.slowSince == 0:
 		l.slowSince = now
 	case now-l.slowSince >= slowLeaderTimeout:
-		l.slowSince = 0
-		l.resources.metrics.slowLeaderTransferCount.Add(1)
-		l.resources.options.Logger.Warn("transferring the leadership to a voter with a much faster disk",
-			"own_fsync", l.resources.disk.syncs.getLast(), "fastest_fsync", fastest)
-		l.transferToBestVoter()
+		l.transferToFasterDisk(l.resources.disk.syncs.getLast(), fastest)
 	}
+}
+
+// transferToFasterDisk counts, logs and starts a transfer, unless one is running.
+func (l *leadership) transferToFasterDisk(ownLatency, fastestLatency time.Duration) {
+	l.slowSince = 0
+	if l.node.status.LeadTransferee != raft.None {
+		return
+	}
+	l.resources.metrics.slowLeaderTransferCount.Add(1)
+	l.resources.options.Logger.Warn("transferring the leadership to a voter with a much faster disk",
+		"own_fsync", ownLatency, "fastest_fsync", fastestLatency)
+	l.transferToBestVoter()
 }
 
 // getFastestLatency returns the lowest fsync latency that another ready voter reports, or 0.

@@ -40,6 +40,19 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 	}, testTimeout, pollInterval)
 }
 
+// Arbiter time stops maxTimeLead after the stall begins, so the transfer must not wait for stallTimeout.
+func TestStalledLeaderHandsOverBeforeTheStallTimeout(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	cluster.nodes[0].startDispute()
+	stalled, others := cluster.findLeader()
+	stalled.disk.SetConditions(faultfs.Conditions{Stalled: true})
+	require.Eventually(t, func() bool {
+		leader := others[0].GetStatus().Leader
+		return leader != "" && leader != stalled.member.Name
+	}, testTimeout, pollInterval)
+	require.NotZero(t, stalled.resources.metrics.slowLeaderTransferCount.Load())
+}
+
 func TestClusterCommitsWhileEveryDiskExceedsTheStallTimeout(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	for _, n := range cluster.nodes {
