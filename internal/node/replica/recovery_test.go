@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -74,6 +75,34 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 			require.EqualValues(t, 1, b.resources.metrics.recoveryCount.Load())
 		})
 	}
+}
+
+// Overwriting keeps the identity of existing files, so only a replaced marker reveals the copy. A sole voter has no
+// peer that could report the rollback instead.
+func TestCopyOfARunningReplicaIsRecognizedWhenWrittenOverItsFiles(t *testing.T) {
+	n := newTestCluster(t, 1).nodes[0]
+	directory := n.resources.directory
+	var manifest []byte
+	var markerName string
+	n.cluster.waitUntil(func() (err error) {
+		markerName = directory.Manifest().Marker.Name
+		manifest, err = os.ReadFile(filepath.Join(n.settings.DataDir, "manifest"))
+		if err == nil && !bytes.Contains(manifest, []byte(markerName)) {
+			return errors.New("the marker was replaced during the copy")
+		}
+		return err
+	})
+	n.commit(n.cluster.newDeposit())
+	n.stop()
+	root, err := os.OpenRoot(n.settings.DataDir)
+	require.NoError(t, err)
+	defer root.Close()
+	require.NoError(t, root.WriteFile("manifest", manifest, 0o600))
+	require.NoError(t, root.WriteFile(markerName, nil, 0o600))
+	directory, err = storage.OpenDirectory(vfs.Default, n.settings.DataDir)
+	require.NoError(t, err)
+	defer directory.Close()
+	require.ErrorIs(t, directory.Verify(), storage.ErrCopied)
 }
 
 func TestLaggingReplicaTakesASnapshotWithoutAThirdReplica(t *testing.T) {
