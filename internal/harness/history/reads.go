@@ -161,6 +161,11 @@ func (c *checker) indexSummary(call *Call, summary protocol.Summary) error {
 	c.lastSummary = summary
 	c.lastSummaryStart = call.Start
 	c.addRead(call, func() bool {
+		// Clients treat a configuration as current if it has the summary's version.
+		rules, wasRead := c.rules.items[summary.ConfigVersion]
+		if wasRead && !c.model.hasRules(rules.value) {
+			return false
+		}
 		return summary == c.model.describeSummary(summary) && c.model.isCurrentAt(summary.NowMs)
 	})
 	return nil
