@@ -183,3 +183,37 @@ One whole run under the combined attack followed on the shared machine (seed 308
 127,577 acknowledged writes, up to 31,326 pending claims and 1,303 pending epochs, and broke no promise of safety. It broke `resumption` and
 `honest_proposal`. In its longest stall, 8.6 s, a returning majority included a replica that first needed a snapshot. That case may exceed
 2 s on an idle machine too, once the state is large.
+
+## Last independent check
+
+A model that wrote neither the product nor the checker ran this one, and then made the fix below.
+
+| run | result |
+|---|---|
+| Seed 3083, combined attack, 8 cores, d3776ab | Passed: 102,642 writes, slowest resumption 1.39 s, starved for 23 s. An earlier run of this seed had five violations, whose report was lost. They remain unexplained |
+| Seed 3084, combined attack, 8 cores, an earlier run | `honest_proposal`, 254 ms against 250 ms, starved for 18.6 s. Not diagnosed |
+| Seeds 4081-4086, combined attack, 32 cores | Five passed. Seed 4082 broke `delay_bound`: 10.32 s against 10.25 s |
+| Seed 1, before and after the fix; seed 3101 with an upgrade, after it | Passed |
+
+### A stalled leader stopped the clock
+
+In seed 4082, `stalled_disk` hit the leader at 6.47 s. The followers went on committing, but every result from about 7.5 s to
+8.5 s has the arbiter time 6,580 ms. The leader's clock may lead its own applied entries by 1 s, and it gave up the leadership only
+at the stall timeout of 2 s. The rule for slow disks did not apply, because it needs one completed slow sync.
+
+We rejected capping the clock by the commit index: windows would then run while no replica applies entries or answers a prover.
+The leader now hands over once one sync has run for 500 ms and another voter is much faster.
+`TestStalledLeaderHandsOverBeforeTheStallTimeout` failed first. No limit changed. The report lists only five violations of a
+promise, and only the start of that history was examined, so the run may have had others.
+
+### Review of three changes to checks
+
+| change | as strict? | correction |
+|---|---|---|
+| `getConfig` is checked as a local read | Right, because the first release already documented it as local, but too weak. Outdated rules under the current `configVersion` passed, and clients rely on that number | A summary matches the model only if the rules read under its version do. `TestSummaryMatchesOnlyWithTheRulesOfItsConfigVersion` failed first |
+| `slow_disk` lasts until its targets have caught up | Yes for the promise, which assumes healthy disks. No time is excluded from `resumption`, and the wait has the recovery timeout. But runs no longer reach by this path a majority that needs a snapshot | Listed as a gap in the manual |
+| The "overwritten" case restores an older copy | No. The first release detected any `cp -a` over its files by the change time. Birth times miss a copy with the current marker, which after a crash can lack 500 ms of writes. That is documented, and is the cost of surviving a `chown`. The new case also replaced the marker by hand, so it did not show that a replica does | `TestCopyOfARunningReplicaIsRecognizedWhenWrittenOverItsFiles` |
+
+The 8.6 s stall of seed 3085 did not recur, and is not fixed. A snapshot is the whole state, so its installation has no constant
+bound. The assumption "majority" excuses a wiped, old or damaged replica, but does not clearly excuse one that was only down for
+longer than the log's retention.
