@@ -206,6 +206,13 @@ The leader now hands over once one sync has run for 500 ms and another voter is 
 `TestStalledLeaderHandsOverBeforeTheStallTimeout` failed first. No limit changed. The report lists only five violations of a
 promise, and only the start of that history was examined, so the run may have had others.
 
+Seed 4082 with `--faults stalled_disk,delay --duration 30s` reproduces the defect on 8 cores. One run of each build had 11 stalls:
+
+| build | violations | longest delay past W | slowest resumption |
+|---|---|---|---|
+| before | `delay_bound` | 2.13 s | 0.30 s |
+| after | none | 0.73 s | 0.80 s |
+
 ### Review of three changes to checks
 
 | change | as strict? | correction |
