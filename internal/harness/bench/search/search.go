@@ -22,6 +22,8 @@ const (
 	roundCount = 3
 	// The last 1/mutationDivisor of the mixes vary the worst one so far.
 	mutationDivisor = 4
+	// trialTimeout ends a trial in which a client cannot connect.
+	trialTimeout = 3 * time.Minute
 )
 
 // Options configures a search.
@@ -114,9 +116,17 @@ func runTrial(ctx context.Context, scenario bench.Scenario, mix Mix) (*Trial, er
 		scenario.Entry = bench.EntryEarly
 		scenario.RestartAgents = false
 	}
-	result, err := bench.Run(ctx, scenario)
+	trialContext, cancel := context.WithTimeout(ctx, trialTimeout)
+	defer cancel()
+	result, err := bench.Run(trialContext, scenario)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if trialContext.Err() != nil {
+		err = fmt.Errorf("it did not finish in %s", trialTimeout)
+	}
 	if err != nil {
-		return nil, err
+		result = &bench.Report{Violations: []string{fmt.Sprint("the trial failed: ", err)}}
 	}
 	trial := scoreTrial(mix, result)
 	if trial.Score > 1 {

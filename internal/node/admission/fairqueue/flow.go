@@ -66,6 +66,9 @@ func (b *Backlog) AddJob(job Job) bool {
 	}
 	b.jobs = append(b.jobs, job)
 	queue.queuedCost += job.Cost
+	if queue.options.Order == NewestFirst {
+		b.flow.usage.add(now, job.Cost)
+	}
 	switch {
 	case len(b.jobs) > 1:
 	case queue.options.Order == NewestFirst:

@@ -17,6 +17,7 @@ const (
 	RoundRobin
 	// NewestFirst serves the last arrival among the flows whose usage is below newestFirstAllowance. It suits
 	// handshakes: under overload each is quick or never runs, instead of all running after their clients have left.
+	// A job counts as usage when it arrives, because each arrival delays the earlier ones even if it never runs.
 	NewestFirst
 )
 
@@ -75,7 +76,9 @@ func (q *Queue) getBudgetDelay(now time.Time) time.Duration {
 }
 
 func (q *Queue) chargeFlow(now time.Time, f *Flow, cost time.Duration, byteCount int) {
-	f.usage.add(now, cost)
+	if q.options.Order != NewestFirst {
+		f.usage.add(now, cost)
+	}
 	q.startTag += time.Duration(int64(cost) / int64(q.options.Weight))
 	q.totalCost += max(0, cost)
 	q.options.Bandwidth.spend(now, int64(byteCount))
