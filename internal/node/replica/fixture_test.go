@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -266,10 +267,23 @@ func (n *testNode) crash() {
 func (n *testNode) startDispute() {
 	n.commit(n.cluster.newDeposit())
 	n.commit(protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
+	var commands []tournament.Command
 	for root := range byte(2) {
 		propose := &protocol.Propose{Parent: n.Domain().GenesisHash, Checkpoints: []protocol.Hash{{1}, {root}}}
-		n.commit(protocol.Submission{Propose: propose})
+		command, err := n.newCommand(protocol.Submission{Propose: propose})
+		require.NoError(n.cluster, err)
+		commands = append(commands, command)
 	}
+	n.cluster.waitUntil(func() error {
+		results := make(chan error, len(commands))
+		// Submitted on the Raft loop, both share one entry, so the first claim's window cannot end before the second.
+		n.getIncarnation().router.inbox.push(func(*loop) {
+			for _, command := range commands {
+				n.Submit(command, func(outcome tournament.Outcome) { results <- outcome.Err })
+			}
+		})
+		return errors.Join(<-results, <-results)
+	})
 }
 
 // startLoad submits deposits until the returned function is called.
