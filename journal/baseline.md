@@ -87,6 +87,13 @@ They were not timed separately, so the causes below are inferred.
 - The last of 200 roots arrives about 23 ms later, but the figure now includes the bridge's verification and disk.
 - An honest write or read costs no more CPU.
 
+### Left open
+
+The final load search ran with handshakes counted as usage on arrival. That was not enough: with two processors,
+`abandoned-bonded-handshakes` was still unfinished after 55 s. `competing-proposers` missed with two processors and
+passed without the limit, and three mixes of readers or subscribers did the opposite. Each ran once on a busy host, and
+no cause was isolated. [performance.md](../docs/performance.md#public-load) has the figures.
+
 ## The first release's figures
 
 These were published with 41e9406. Each is one run on a quiet 32-core AMD EPYC VM with 3 replicas, 8 slots and 60 segments,
