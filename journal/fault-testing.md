@@ -167,7 +167,7 @@ own timers were overdue. Three runs under the combined attack were starved for 4
 
 ### The first series on 32 cores
 
-Commit 9a49d04, 14 runs at once. Seeds 3001-3010 and the upgrades 3101-3102 passed, at 250 to 303 writes a second. Their slowest
+14 runs ran at once. Seeds 3001-3010 and the upgrades 3101-3102 passed, at 250 to 303 writes a second. Their slowest
 resumption was 1.46 s, and their slowest honest proposal 1.91 s. Both seeds under the combined attack failed, and the test changed each time:
 
 | seed | violation | change | as strict? |
@@ -224,3 +224,18 @@ Seed 4082 with `--faults stalled_disk,delay --duration 30s` reproduces the defec
 The 8.6 s stall of seed 3085 did not recur, and is not fixed. A snapshot is the whole state, so its installation has no constant
 bound. The assumption "majority" excuses a wiped, old or damaged replica, but does not clearly excuse one that was only down for
 longer than the log's retention.
+
+## The series 5001 to 5100
+
+Seeds 5081-5100 ran under the combined attack, three at a time on 32 cores, and 5001-5072 eight at a time there. Seeds
+5073-5080 ran two at a time on 8 cores. Seed 4082, which had found the stalled leader, passed in full after that fix.
+94 seeds passed. No limit was changed, and no failed seed was run again.
+
+| seeds | violation | what preceded it |
+|---|---|---|
+| 5003, 5026, 5031, 5034 | `honest_proposal`: 261 to 289 ms against 250 | Each came 1.3 to 3.0 s after `rollup_restart`. In 5003 the proposer and both provers were late. The guess is a retry delay, or a follower's late finalized head; it is not diagnosed |
+| 5049 | `delay_bound`: 3.845 s against 3.795 s | `slow_disk`, `executor_crash`, `rollup_refusing` and `delay` overlapped. Not diagnosed |
+| 5099 | `honest_proposal`: 3.262 s against 3.25 s | After `quorum_loss` and `rollup_batch_limit`, the proposer worked through a backlog at 16 epochs per 0.3 s |
+
+An earlier attempt ran four attack seeds on one 8-core machine each. That is too little CPU for them, and the report of
+seed 3083, with five violations, was lost unread.

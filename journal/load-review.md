@@ -43,7 +43,8 @@ identities, which forfeit nothing, so without vanguards this can threaten a shor
 I tried counting a handshake as usage when it arrives, with the allowance lowered from 10 to 3 ms. One bonded run then
 finished (seal to proposal 4.7 s, prover restart 2.7 s), and a second was cut off unfinished. `connection-limit` gave
 2.7 s once, and once did not finish in 75 s, which had not happened before. My guess is that an honest client's own
-repeated dials exceed 3 ms. I rejected the lower allowance. Counting on arrival with 10 ms has not been measured.
+repeated dials exceed 3 ms. I rejected the lower allowance. Counting on arrival with 10 ms is on main, and did not
+suffice: `abandoned-bonded-handshakes` was still unfinished after 55 s with two processors.
 
 Anonymous clients cannot be told apart, so no order of the queue helps them. What should help, none of it measured:
 voters on private addresses for the agents, a limit on each address's connection rate in front of public replicas, and
