@@ -18,7 +18,7 @@ import (
 	"arbiter/protocol"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) { goleak.VerifyTestMain(lingeringTests{m}) }
 
 func sendHTTP(t *testing.T, method, url, body string) (status int, header http.Header, responseBody string) {
 	t.Helper()
@@ -90,4 +90,16 @@ func (s rawSocket) sendText(message string) {
 func (s rawSocket) exchangeText(message string) gjson.Result {
 	s.sendText(message)
 	return s.readJSON()
+}
+
+// httpCloseDelay is how long a goroutine of net/http sleeps after it has closed a connection with unread input.
+const httpCloseDelay = 500 * time.Millisecond
+
+// lingeringTests starts the leak check after httpCloseDelay, which is longer than goleak's own retries.
+type lingeringTests struct{ *testing.M }
+
+func (l lingeringTests) Run() int {
+	exitCode := l.M.Run()
+	time.Sleep(httpCloseDelay)
+	return exitCode
 }
