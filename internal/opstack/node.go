@@ -72,6 +72,19 @@ func (n *Node) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protoco
 	return root, err
 }
 
+// GetExecutedRoot returns the output root of a sealed epoch, if the node has finalized and itself executed the block.
+func (n *Node) GetExecutedRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	block := n.genesis.EpochEndBlock(epoch)
+	var output Output
+	if err := n.callMethod(ctx, &output, outputMethod, block); err != nil {
+		return protocol.Hash{}, err
+	}
+	if output.Copied {
+		return protocol.Hash{}, fmt.Errorf("%w: it has copied block %d from a snapshot", ErrPruned, block)
+	}
+	return output.OutputRoot, checkOutput(&output, block)
+}
+
 // GetEpochs returns 1 to count consecutive finalized epochs from firstEpoch, or an ErrUnknown.
 //
 // If the node lacks rollup_getEpochs, as op-node does, each checkpoint costs a call. The results of those calls

@@ -63,6 +63,8 @@ type Output struct {
 	WithdrawalStorageRoot protocol.Hash `json:"withdrawalStorageRoot"`
 	StateRoot             protocol.Hash `json:"stateRoot"`
 	SyncStatus            *SyncStatus   `json:"syncStatus"`
+	// Copied is set by a node of the reference rollup that has the block from a snapshot, and has not executed it.
+	Copied bool `json:"copied,omitzero"`
 }
 
 // GetProof returns the preimage that the node reports for OutputRoot.
