@@ -58,8 +58,40 @@ func newVersion2History(t *testing.T, seed int) *history {
 	return newHistory(t, domains[seed%len(domains)], uint64(seed))
 }
 
+// drawRoleCommand adds revocations of the roles that drawVersion2Command leaves alone, and backers that are vanguards.
+func (h *history) drawRoleCommand() Command {
+	roles := []string{"v1", "v2", "v1", "v2", "g3", "bridge", "sequencer", "executor"}
+	switch h.drawIndex(100) {
+	case 0:
+		keys := toAddresses(roles[h.drawIndex(len(roles))])
+		revocation := &protocol.Revocation{Keys: keys, Compromised: h.drawIndex(2) == 0}
+		return h.makeAction(h.Machine, protocol.Governance{Revoke: revocation})
+	case 1, 2:
+		return h.makeRelease("guardian", fmt.Sprint("w", h.drawIndex(20)), 0, true)
+	case 3, 4:
+		return h.makeDeposit(roles[h.drawIndex(2)], testBond)
+	case 5, 6, 7, 8, 9:
+		return h.makeProposal(roles[h.drawIndex(2)], h.drawClaim())
+	default:
+		return h.drawVersion2Command()
+	}
+}
+
+// The expected digests were computed by the machine of release dae5c98.
 func TestVersion2WritesArePinned(t *testing.T) {
 	t.Parallel()
+	t.Run("roles", func(t *testing.T) {
+		var digest protocol.Hash
+		for seed := range 30 {
+			h := newHistory(t, newVersion2Domain(t), uint64(seed))
+			h.runEntries(300, h.drawRoleCommand)
+			digest = chainDigests(digest, h.store.digest)
+			for _, command := range h.sent { // Log entries hold this encoding.
+				digest = chainDigests(digest, toHash(string(command.Encoded)))
+			}
+		}
+		require.Equal(t, "0x611e532ee739bd769969a9409b22fd76d7a8fad11a9fa80c191b089e797fc2d5", digest.Hex())
+	})
 	t.Run("random", func(t *testing.T) {
 		var digest protocol.Hash
 		keyCounts := map[table]int{}
