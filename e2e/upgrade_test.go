@@ -79,7 +79,7 @@ func TestRollingUpgradeFromTheFirstRelease(t *testing.T) {
 	require.Less(t, h.getSummary().RuleVersion, protocol.Uint64(protocol.RuleVersion2))
 
 	h.upgradeProcess(nodes[2])
-	h.waitForRules(func(rules protocol.Rules) bool { return rules.RuleVersion == protocol.RuleVersion2 })
+	h.waitForRules(func(rules protocol.Rules) bool { return rules.RuleVersion == protocol.LatestRuleVersion })
 	h.requireOldReleaseRefused(nodes[2])
 	h.upgradeServices(deployment.Rollup, deployment.Executor, deployment.Proposer)
 	h.appointRoles()

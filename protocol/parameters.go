@@ -14,8 +14,10 @@ const (
 	RuleVersion1 = 1
 	// RuleVersion2 adds vanguards, governance, the bridge's record and the vault.
 	RuleVersion2 = 2
+	// RuleVersion3 lets no single key move funds or change the signers, and extends the entry cutoff to backers.
+	RuleVersion3 = 3
 	// LatestRuleVersion is the highest version that this release applies, and that of a new deployment.
-	LatestRuleVersion = RuleVersion2
+	LatestRuleVersion = RuleVersion3
 )
 
 const (

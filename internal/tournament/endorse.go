@@ -28,18 +28,21 @@ func (l *claimLinks) trimEndorsedChildren() {
 	l.endorsedChildren = nil
 }
 
-// checkEntryOpen applies the entry cutoff to a new child of parent. The cutoff is suspended while resolution is
-// frozen, because honest agents may need that time to replace identities that forged proofs have eliminated.
-func (m *Machine) checkEntryOpen(parent *claim, sender protocol.Address) error {
+// checkEntryOpen applies the entry cutoff to a proposal of a child of parent. The cutoff is suspended while resolution
+// is frozen, because honest agents may need that time to replace identities that forged proofs have eliminated.
+func (m *Machine) checkEntryOpen(parent *claim, command *Command) error {
 	endorsed := parent.getLinks().endorsedChildren
 	if len(endorsed) == 0 || m.nowMs < max(endorsed[0].deadlineMs, m.header.frozenUntilMs) {
 		return nil
 	}
-	if m.rules.Parameters.IsVanguard(sender) {
+	if m.rules.Parameters.IsVanguard(command.Sender) {
+		return nil
+	}
+	if existing := m.findPending(command.ClaimID); existing != nil && (existing.isEndorsed || !m.hasVersion3()) {
 		return nil
 	}
 	return protocol.Errorf(protocol.ReasonEntryClosed,
-		"the tournament admits no new claim: the endorsed claim %s reached its deadline at %d ms",
+		"the tournament is closed to this proposal: the endorsed claim %s reached its deadline at %d ms",
 		endorsed[0].id, endorsed[0].deadlineMs)
 }
 

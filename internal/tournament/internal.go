@@ -31,7 +31,7 @@ func (m *Machine) checkInternal(command *Command) error {
 func (m *Machine) applyInternal(command *Command, result *protocol.Result) {
 	switch internal := command.Internal; {
 	case internal.RuleVersion != 0:
-		m.upgradeToVersion2()
+		m.raiseRuleVersion(internal.RuleVersion)
 		m.saveRules(result.Sequence + 1)
 	case internal.FirstGovernors != nil:
 		m.appointFirstGovernors(internal.FirstGovernors, result.Sequence)
@@ -61,10 +61,18 @@ func checkVersionSupported(version protocol.Uint64) error {
 	return nil
 }
 
-// upgradeToVersion2 rewrites no record. It reads the deposits and payouts once, to start their hash chains.
-func (m *Machine) upgradeToVersion2() {
-	m.rules.RuleVersion = protocol.RuleVersion2
-	m.header.version = protocol.RuleVersion2
+// raiseRuleVersion rewrites no record. version must exceed the version in force.
+func (m *Machine) raiseRuleVersion(version protocol.Uint64) {
+	hadVersion2 := m.hasVersion2()
+	m.rules.RuleVersion = version
+	m.header.version = version
+	if !hadVersion2 {
+		m.startHashChains()
+	}
+}
+
+// startHashChains reads the deposits and payouts of version 1 once.
+func (m *Machine) startHashChains() {
 	m.flushLists()
 	for _, deposit := range depositList.scanItems(m.store, 0) {
 		m.extendDepositChain(&deposit.Deposit)

@@ -50,10 +50,7 @@ func (m *Machine) checkProposal(command *Command) error {
 	if err := m.checkAncestorsBacked(parent, proposer); err != nil {
 		return err
 	}
-	if err := m.checkEntryOpen(parent, command.Sender); err != nil && m.findPending(command.ClaimID) == nil {
-		return err
-	}
-	return nil
+	return m.checkEntryOpen(parent, command)
 }
 
 // checkAncestorsBacked bounds the proposals that risk no bond. Provers convict only the children of correct claims, so

@@ -14,9 +14,12 @@ func (m *Machine) replayRules(record *protocol.BridgeRecord) (lastSequence proto
 	if err := checkVersionSupported(record.RuleVersion); err != nil {
 		return 0, err
 	}
-	hasVersion2Items := len(record.Governance)+len(record.RevokedCertificates)+len(record.Releases) > 0
-	if !m.hasVersion2() && (record.RuleVersion >= protocol.RuleVersion2 || hasVersion2Items) {
-		m.upgradeToVersion2()
+	version := record.RuleVersion
+	if len(record.Governance)+len(record.RevokedCertificates)+len(record.Releases) > 0 {
+		version = max(version, protocol.RuleVersion2)
+	}
+	if version > m.rules.RuleVersion {
+		m.raiseRuleVersion(version)
 	}
 	replay := governanceReplay{machine: m, recorded: map[protocol.Uint64]*protocol.GovernanceRecord{}}
 	replay.lastSequence = m.results.count

@@ -12,6 +12,8 @@ func (m *Machine) GetRules() protocol.Rules { return m.rules }
 
 func (m *Machine) hasVersion2() bool { return m.rules.RuleVersion >= protocol.RuleVersion2 }
 
+func (m *Machine) hasVersion3() bool { return m.rules.RuleVersion >= protocol.RuleVersion3 }
+
 func visitRules(r *protocol.Rules, c *codec.Codec) {
 	visitNumbers(c, &r.RuleVersion, &r.ConfigVersion, &r.GovernanceCount)
 	r.Parameters.VisitFields(c)

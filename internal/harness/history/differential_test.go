@@ -119,7 +119,10 @@ func (r *differentialRun) applyRandomEntry() {
 	isUpgrade := r.IntN(50) == 0
 	switch {
 	case isUpgrade && r.model.ruleVersion == protocol.RuleVersion1:
-		r.submit(protocol.Submission{Internal: &protocol.Internal{RuleVersion: protocol.RuleVersion2}}, nil)
+		version := protocol.RuleVersion2 + r.drawNumber(2)
+		r.submit(protocol.Submission{Internal: &protocol.Internal{RuleVersion: version}}, nil)
+	case isUpgrade && r.model.ruleVersion == protocol.RuleVersion2 && r.IntN(6) == 0:
+		r.submit(protocol.Submission{Internal: &protocol.Internal{RuleVersion: protocol.RuleVersion3}}, nil)
 	case isUpgrade && len(r.model.parameters.Governors) == 0:
 		first := &protocol.FirstGovernors{Governors: governors[:3], Threshold: 2}
 		r.submit(protocol.Submission{Internal: &protocol.Internal{FirstGovernors: first}}, nil)

@@ -67,7 +67,7 @@ func (g *generator) drawGenesis() protocol.Genesis {
 	if g.IntN(4) == 0 {
 		return genesis
 	}
-	genesis.RuleVersion = protocol.RuleVersion2
+	genesis.RuleVersion = protocol.RuleVersion2 + g.drawNumber(2)
 	genesis.AnchorBlock = g.drawNumber(2)
 	genesis.NoticePeriodMs = g.drawNumber(2 * generatedWindowMs)
 	genesis.FallbackWindowMs = generatedWindowMs + g.drawNumber(4*generatedWindowMs)

@@ -93,6 +93,8 @@ func (m *model) checkPropose(s protocol.Identified, timeMs protocol.Uint64) prot
 	existing := m.claims[s.ClaimID]
 	isProvenSibling := func(c *claim) bool { return c.proven && c.id != s.ClaimID }
 	closesEntry := func(c *claim) bool { return c.endorsed && timeMs >= max(c.deadlineMs, m.frozenUntilMs) }
+	isExempt := m.isVanguard(s.Sender) ||
+		existing.isPending() && (existing.endorsed || m.ruleVersion < protocol.RuleVersion3)
 	switch {
 	case sender.eliminated:
 		return protocol.ReasonEliminated
@@ -111,7 +113,7 @@ func (m *model) checkPropose(s protocol.Identified, timeMs protocol.Uint64) prot
 		return protocol.ReasonAlreadyProposed
 	case m.exceedsProposalLimit(sender, parent):
 		return protocol.ReasonProposalLimit
-	case !existing.isPending() && !m.isVanguard(s.Sender) && len(parent.markedChildren.selectClaims(closesEntry)) > 0:
+	case !isExempt && len(parent.markedChildren.selectClaims(closesEntry)) > 0:
 		return protocol.ReasonEntryClosed
 	}
 	return ""

@@ -42,8 +42,8 @@ func (c *checker) verifySubmission(call *Call) (protocol.Identified, error) {
 // indexInternalCommands adds the commands that the replicas may propose by themselves.
 func (c *checker) indexInternalCommands() {
 	var commands []*protocol.Internal
-	if c.domain.RuleVersion < protocol.RuleVersion2 {
-		commands = append(commands, &protocol.Internal{RuleVersion: protocol.RuleVersion2})
+	for version := max(c.domain.RuleVersion, 1) + 1; version <= protocol.LatestRuleVersion; version++ {
+		commands = append(commands, &protocol.Internal{RuleVersion: version})
 	}
 	if c.header.FirstGovernors != nil {
 		commands = append(commands, &protocol.Internal{FirstGovernors: c.header.FirstGovernors})

@@ -13,18 +13,27 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// release1Commit is the last commit with only rule version 1.
-const release1Commit = "41e94065d2bcac246f1d788608aeee897b72df12"
-
-// GetRelease1Binary returns the arbiter binary of the first release. Unless ARBITER_RELEASE_1_BINARY names it, it is
-// built from the repository's history, once, into the user's cache directory.
+// GetRelease1Binary returns the arbiter binary of the first release, which has only rule version 1.
 func GetRelease1Binary(t testing.TB) string {
 	t.Helper()
-	if path := os.Getenv("ARBITER_RELEASE_1_BINARY"); path != "" {
+	return getReleaseBinary(t, "41e94065d2bcac246f1d788608aeee897b72df12", "ARBITER_RELEASE_1_BINARY")
+}
+
+// GetRelease2Binary returns the arbiter binary of the second release, which has rule versions 1 and 2.
+func GetRelease2Binary(t testing.TB) string {
+	t.Helper()
+	return getReleaseBinary(t, "dae5c980bfa0bc5af52ac4b479e18f430f5fdf2a", "ARBITER_RELEASE_2_BINARY")
+}
+
+// getReleaseBinary returns the path in the environment variable. If that is unset, it builds commit from the
+// repository's history, once, into the user's cache directory.
+func getReleaseBinary(t testing.TB, commit, variable string) string {
+	t.Helper()
+	if path := os.Getenv(variable); path != "" {
 		return path
 	}
-	path, err := buildRelease(t.Context(), release1Commit)
-	require.NoError(t, err, "this test needs a clone with the full history, or ARBITER_RELEASE_1_BINARY")
+	path, err := buildRelease(t.Context(), commit)
+	require.NoError(t, err, "this test needs a clone with the full history, or %s", variable)
 	return path
 }
 
