@@ -90,17 +90,6 @@ func TestProverStakesNothingOnReplaceableBlocksOrOtherInputs(t *testing.T) {
 	}
 }
 
-func TestExecutorDecidesBetweenTwoRollupNodesWithoutInputs(t *testing.T) {
-	d := startDispute(t, withProofsOnly)
-	forked := rollupproxy.Faults{HidesEpochs: true, ForkBlock: 5, FinalizesFork: true, OutputDelay: 20 * time.Millisecond}
-	d.routeRollup(forked, rollupproxy.Faults{HidesEpochs: true})
-	d.sealEpoch()
-	d.postWrongClaims(1, 3)
-	d.startServices(deployment.Executor)
-	d.launchProver("--validity")
-	d.requireSettlement(1)
-}
-
 func TestProverWithoutARollupNodeIsNotReadyAndHidesItsAPIKey(t *testing.T) {
 	d := startDispute(t, withProofsOnly)
 	proxy := d.routeRollup(rollupproxy.Faults{})[0]

@@ -48,8 +48,10 @@ type Client struct {
 
 // ProveOptions modifies a call of ProveWithOptions.
 type ProveOptions struct {
-	// NoWait fails with ErrBusy if the job would have to wait for a slot. An executor of the first release ignores it.
+	// NoWait fails with ErrBusy if the job would have to wait for a slot.
 	NoWait bool
+	// IsBackup gives a job before the seal the lowest priority among the deployment's jobs.
+	IsBackup bool
 	// OnProgress, unless it is nil, receives each heartbeat on the caller's goroutine.
 	OnProgress func(Progress)
 }
@@ -70,18 +72,15 @@ func (c *Client) Close() error { return c.connection.Close() }
 // GetInfo describes the executor. It needs no free slot.
 func (c *Client) GetInfo(ctx context.Context) (Info, error) {
 	var info Info
-	err := c.superviseCall(ctx, nil, func(ctx context.Context, onHeartbeat func(Progress)) error {
+	err := c.superviseCall(ctx, nil, func(ctx context.Context, _ func(Progress)) error {
 		reply, err := executorpb.NewExecutorClient(c.connection).GetInfo(ctx, &executorpb.GetInfoRequest{})
-		if status.Code(err) == codes.Unimplemented {
-			info, err = callVersion1(ctx, c.connection, infoMethod, struct{}{}, onHeartbeat)
-			return err
-		}
 		if err != nil {
 			return err
 		}
 		info.Slots = int(reply.GetSlots())
 		info.ProofCost = time.Duration(reply.GetProofCostNs())
 		info.NotReadyReason = reply.GetNotReadyReason()
+		info.InstanceID = reply.GetInstanceId()
 		return errors.Join(
 			copyField("address", info.Address[:], reply.GetAddress()),
 			copyField("genesis_hash", info.GenesisHash[:], reply.GetGenesisHash()),
@@ -100,21 +99,19 @@ func (c *Client) Prove(ctx context.Context, job Job) (protocol.Receipt, error) {
 func (c *Client) ProveWithOptions(ctx context.Context, job Job, options ProveOptions) (protocol.Receipt, error) {
 	var receipt protocol.Receipt
 	err := c.superviseCall(ctx, options.OnProgress, func(ctx context.Context, onHeartbeat func(Progress)) (err error) {
-		receipt, err = c.requestProof(ctx, job, options.NoWait, onHeartbeat)
-		if status.Code(err) == codes.Unimplemented {
-			receipt, err = callVersion1(ctx, c.connection, proveMethod, job, onHeartbeat)
-		}
+		receipt, err = c.requestProof(ctx, job, options, onHeartbeat)
 		return err
 	})
 	return receipt, err
 }
 
 func (c *Client) requestProof(
-	ctx context.Context, job Job, noWait bool, onHeartbeat func(Progress),
+	ctx context.Context, job Job, options ProveOptions, onHeartbeat func(Progress),
 ) (protocol.Receipt, error) {
 	stream, err := executorpb.NewExecutorClient(c.connection).Prove(ctx, &executorpb.ProveRequest{
 		Epoch: uint64(job.Epoch), Segment: uint64(job.Segment), InputsRoot: job.InputsRoot[:], PreRoot: job.PreRoot[:],
-		Beneficiary: job.Beneficiary[:], NoWait: noWait,
+		Beneficiary: job.Beneficiary[:], BeforeSeal: job.IsBeforeSeal,
+		NoWait: options.NoWait, IsBackup: options.IsBackup,
 	})
 	if err != nil {
 		return protocol.Receipt{}, err

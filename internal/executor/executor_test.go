@@ -118,7 +118,7 @@ func TestQueuedJobsGetVerifiableReceipts(t *testing.T) {
 		signer, err := f.node.Domain.RecoverReceiptSigner(&receipt)
 		require.NoError(t, err)
 		require.Equal(t, f.node.Executor.Address(), signer)
-		actual := Job{receipt.Epoch, receipt.Segment, receipt.InputsRoot, receipt.PreRoot, receipt.Beneficiary}
+		actual := Job{receipt.Epoch, receipt.Segment, receipt.InputsRoot, receipt.PreRoot, receipt.Beneficiary, false}
 		require.Equal(t, f.newJob(protocol.Uint64(segment)), actual)
 		require.Equal(t, f.roots[segment+1], receipt.PostRoot)
 	}

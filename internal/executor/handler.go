@@ -12,7 +12,6 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/executor/executorpb"
-	"arbiter/internal/executor/witness"
 	"arbiter/protocol"
 )
 
@@ -22,39 +21,34 @@ type handler struct {
 	settings  *Config
 	domain    *protocol.Domain
 	rules     *ruleFollower
-	source    *witness.Source
+	system    ProofSystem
 	scheduler *scheduler
+	// instanceID is Info.InstanceID.
+	instanceID uint64
 	// arbiter is nil without arbiter_urls.
 	arbiter *client.Client
 }
 
 func (h *handler) checkReadiness() error {
 	_, keyErr := h.rules.selectSigner()
-	return cmp.Or(keyErr, h.source.CheckReadiness())
-}
-
-func (h *handler) describeExecutor() Info {
-	signer, err := h.rules.selectSigner()
-	if err == nil && h.source.CountCachedSegments() == 0 {
-		err = h.source.CheckReadiness() // Cached segments stay provable without any rollup node.
-	}
-	info := Info{
-		Address: signer.Address(), GenesisHash: h.domain.GenesisHash,
-		Slots: h.settings.Slots, ProofCost: time.Duration(h.settings.ProofCost),
-	}
-	if err != nil {
-		info.NotReadyReason = err.Error()
-	}
-	return info
+	_, systemErr := h.system.CheckHealth()
+	return cmp.Or(keyErr, systemErr)
 }
 
 // GetInfo implements executorpb.ExecutorServer.
 func (h *handler) GetInfo(context.Context, *executorpb.GetInfoRequest) (*executorpb.GetInfoResponse, error) {
-	info := h.describeExecutor()
-	return &executorpb.GetInfoResponse{
-		Address: info.Address[:], GenesisHash: info.GenesisHash[:], Slots: uint32(info.Slots),
-		ProofCostNs: int64(info.ProofCost), NotReadyReason: info.NotReadyReason,
-	}, nil
+	signer, err := h.rules.selectSigner()
+	if canProve, systemErr := h.system.CheckHealth(); !canProve {
+		err = cmp.Or(err, systemErr)
+	}
+	response := &executorpb.GetInfoResponse{
+		Address: signer.Address().Bytes(), GenesisHash: h.domain.GenesisHash[:], Slots: uint32(h.settings.Slots),
+		ProofCostNs: int64(h.settings.ProofCost), InstanceId: h.instanceID,
+	}
+	if err != nil {
+		response.NotReadyReason = err.Error()
+	}
+	return response, nil
 }
 
 // Prove implements executorpb.ExecutorServer.
@@ -74,11 +68,14 @@ func (h *handler) proveFor(
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
+	if request.GetBeforeSeal() {
+		job = job.RemoveSeal()
+	}
 	sendProgress := func(current Progress) error {
 		progress := &executorpb.Progress{Stage: current.Stage, Work: current.Work}
 		return stream.Send(&executorpb.ProveResponse{Content: &executorpb.ProveResponse_Progress{Progress: progress}})
 	}
-	receipt, err := h.computeReceipt(stream.Context(), caller, job, request.GetNoWait(), sendProgress)
+	receipt, err := h.computeReceipt(stream.Context(), describeCall(caller, request), job, sendProgress)
 	if err != nil {
 		return err
 	}
@@ -87,7 +84,7 @@ func (h *handler) proveFor(
 }
 
 func (h *handler) computeReceipt(
-	ctx context.Context, caller protocol.Address, job Job, noWait bool, sendProgress func(Progress) error,
+	ctx context.Context, c call, job Job, sendProgress func(Progress) error,
 ) (*protocol.Receipt, error) {
 	maxEpoch := (math.MaxUint64 - h.domain.AnchorBlock) / h.domain.BlocksPerEpoch
 	segmentCount := protocol.Uint64(h.domain.SegmentCount())
@@ -95,32 +92,81 @@ func (h *handler) computeReceipt(
 		return nil, status.Errorf(codes.InvalidArgument, "job has epoch %d and segment %d, expected 1 to %d and 0 to %d",
 			job.Epoch, job.Segment, maxEpoch, segmentCount-1)
 	}
-	task, err := h.scheduler.joinTask(job, caller, noWait)
+	transition, err := h.proveTransition(ctx, c, job, sendProgress)
 	if err != nil {
 		return nil, err
 	}
-	defer h.scheduler.leaveTask(task, caller)
-	for {
-		select {
-		case <-task.finished:
-			return h.signResult(task)
-		case <-time.After(heartbeatInterval):
-			if err := sendProgress(task.getProgress()); err != nil {
-				return nil, err
-			}
-		case <-ctx.Done():
-			return nil, status.FromContextError(ctx.Err()).Err()
-		}
+	receipt := job.newReceipt(transition.PostRoot)
+	if !job.IsBeforeSeal {
+		// The key is selected at the end of the job, so a change of key loses no work. The caller may know newer rules,
+		// under which the configured key is valid.
+		signer, _ := h.rules.selectSigner()
+		receipt.Signature = signer.SignDigest(h.domain.HashReceipt(&receipt))
 	}
+	return &receipt, nil
 }
 
-// signResult uses the key in force at the end of the job, so a change of key loses no work.
-func (h *handler) signResult(task *task) (*protocol.Receipt, error) {
-	if task.err != nil {
-		return nil, task.err
+func describeCall(caller protocol.Address, request *executorpb.ProveRequest) call {
+	c := call{caller: caller, priority: priorityOwn, noWait: request.GetNoWait()}
+	switch {
+	case caller != ownProvers:
+		c.priority = priorityGuest
+	case request.GetBeforeSeal() && request.GetIsBackup():
+		c.priority = priorityBackup
+	case request.GetBeforeSeal():
+		c.priority = priorityBeforeSeal
 	}
-	signer, _ := h.rules.selectSigner() // The caller may know newer rules, under which the configured key is valid.
-	receipt := task.job.newReceipt(task.postRoot)
-	receipt.Signature = signer.SignDigest(h.domain.HashReceipt(&receipt))
-	return &receipt, nil
+	return c
+}
+
+// proveTransition uses the task that was started for the segment before the seal, if it executed the sealed inputs.
+func (h *handler) proveTransition(
+	ctx context.Context, c call, job Job, sendProgress func(Progress) error,
+) (Transition, error) {
+	if job.IsBeforeSeal || !h.scheduler.hasTask(job.RemoveSeal()) {
+		return h.runTask(ctx, c, job, sendProgress)
+	}
+	transition, err := h.runTask(ctx, c, job.RemoveSeal(), sendProgress)
+	if err == nil {
+		// The check is a task without a slot, so that the caller gets heartbeats while a rollup node is slow.
+		check := &task{finished: make(chan struct{})}
+		check.stage.Store(int32(StageFetching))
+		go func() {
+			check.err = h.system.CheckSeal(ctx, job, transition)
+			close(check.finished)
+		}()
+		err = waitForTask(ctx, check, sendProgress)
+	}
+	if status.Code(err) == codes.InvalidArgument {
+		return h.runTask(ctx, c, job, sendProgress)
+	}
+	return transition, err
+}
+
+func (h *handler) runTask(ctx context.Context, c call, job Job, sendProgress func(Progress) error) (Transition, error) {
+	joined, err := h.scheduler.joinTask(job, c)
+	if err != nil {
+		return Transition{}, err
+	}
+	defer h.scheduler.leaveTask(joined, c)
+	if err := waitForTask(ctx, joined, sendProgress); err != nil {
+		return Transition{}, err
+	}
+	return joined.transition, nil
+}
+
+// waitForTask sends heartbeats until the task has finished, and returns its error.
+func waitForTask(ctx context.Context, t *task, sendProgress func(Progress) error) error {
+	for {
+		select {
+		case <-t.finished:
+			return t.err
+		case <-time.After(heartbeatInterval):
+			if err := sendProgress(t.getProgress()); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
 }

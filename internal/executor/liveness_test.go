@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/executor/executorpb"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
 	"arbiter/internal/rollup/rolluptest"
-	"arbiter/protocol"
 )
 
 func (f *fixture) waitForGauge(t *testing.T, name string, expected float64) {
@@ -66,6 +66,17 @@ func TestClientSurvivesExecutorRestart(t *testing.T) {
 	require.Equal(t, f.roots[1], receipt.PostRoot)
 }
 
+// hungServer sends one heartbeat for each job, and nothing after it.
+type hungServer struct {
+	executorpb.UnimplementedExecutorServer
+}
+
+func (hungServer) Prove(_ *executorpb.ProveRequest, stream executorpb.Executor_ProveServer) error {
+	err := stream.Send(&executorpb.ProveResponse{})
+	<-stream.Context().Done()
+	return err
+}
+
 func TestExecutorWithoutHeartbeatsIsUnavailable(t *testing.T) {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
@@ -74,11 +85,7 @@ func TestExecutorWithoutHeartbeatsIsUnavailable(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := transport.NewServer()
-	proveMethod.HandleStream(server, func(_ Job, stream transport.Stream) error {
-		err := stream.SendMsg(response[protocol.Receipt]{})
-		<-stream.Context().Done()
-		return err
-	})
+	executorpb.RegisterExecutorServer(server.ForRole(pki.RoleProver), hungServer{})
 	go func() { _ = server.Serve(t.Context(), listener, identity.NewServerConfig(pki.RoleProver)) }()
 	client := openClient(t, listener.Addr().String(), authority, pki.RoleProver)
 	client.minTimeout = minHeartbeatTimeout

@@ -92,16 +92,6 @@ func TestPublicListenerServesOnlyBondedIdentities(t *testing.T) {
 	require.ErrorContains(t, err, "is not bonded")
 }
 
-func TestProverOfTheFirstReleaseIsServed(t *testing.T) {
-	f := newFixture(t).startExecutor(t)
-	info, err := callVersion1(t.Context(), f.client.connection, infoMethod, struct{}{}, func(Progress) {})
-	require.NoError(t, err)
-	require.Equal(t, f.node.Executor.Address(), info.Address)
-	receipt, err := callVersion1(t.Context(), f.client.connection, proveMethod, f.newJob(0), func(Progress) {})
-	require.NoError(t, err)
-	require.Equal(t, f.roots[1], receipt.PostRoot)
-}
-
 func TestRestartedExecutorRefusesARevokedProverWithoutAnyReplica(t *testing.T) {
 	f, server := startWithArbiter(t)
 	revoked := f.revokeNewProver(t, server)

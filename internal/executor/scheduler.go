@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -17,16 +18,20 @@ import (
 	"arbiter/protocol"
 )
 
-const retainedResultCount = 512
+// retainedResultCount holds two of the longest epochs, because a result from before the seal must last until the seal.
+const retainedResultCount = 2 * protocol.MaxSegmentCount
 
-// scheduler assigns a fixed number of slots to tasks. The deployment's own provers are served in order of arrival, and
-// preempt guests. Guests share the remaining slots equally by identity.
+// scheduler assigns a fixed number of slots to tasks. The deployment's own provers are served by priority and then in
+// order of arrival, and preempt guests. Guests share the remaining slots equally by identity.
 type scheduler struct {
 	system    ProofSystem
 	slotCount int
 	logger    *slog.Logger
 	jobCount  *prometheus.CounterVec
 	attempts  sync.WaitGroup
+	// guestAttempts bounds the memory of guests. A cancelled attempt frees its slot at once, so that no prover waits
+	// for it, but it holds one of these until it has returned.
+	guestAttempts *semaphore.Weighted
 
 	// mutex guards the following fields.
 	mutex sync.Mutex
@@ -50,7 +55,7 @@ func newScheduler(system ProofSystem, slotCount int, runtime *service.Runtime) *
 	s := &scheduler{
 		system: system, slotCount: slotCount, logger: runtime.Logger,
 		tasks: map[Job]*task{}, results: lru.NewBasicLRU[Job, *task](retainedResultCount),
-		shares: map[protocol.Address]*share{},
+		shares: map[protocol.Address]*share{}, guestAttempts: semaphore.NewWeighted(int64(slotCount)),
 		jobCount: metrics.NewCounterVec(
 			prometheus.CounterOpts{Name: "arbiter_executor_jobs_total", Help: "Ended jobs, by gRPC status code."},
 			[]string{"code"}),
@@ -122,7 +127,7 @@ func (s *scheduler) selectQueued() *task {
 
 func (s *scheduler) startAttempt(t *task) {
 	ctx, cancel := context.WithCancel(context.Background())
-	current := &attempt{cancel: cancel, start: s.nextSequence(), isBackground: t.getPriority() != priorityOwn}
+	current := &attempt{cancel: cancel, start: s.nextSequence(), isBackground: t.getPriority() <= priorityGuest}
 	t.attempt = current
 	t.stage.Store(int32(StageFetching))
 	s.running = append(s.running, t)
@@ -136,12 +141,22 @@ func (s *scheduler) startAttempt(t *task) {
 		}
 	}}
 	s.attempts.Go(func() {
-		postRoot, err := s.system.Prove(ctx, assignment)
-		s.finishAttempt(t, current, postRoot, err)
+		transition, err := s.runAttempt(ctx, assignment)
+		s.finishAttempt(t, current, transition, err)
 	})
 }
 
-func (s *scheduler) finishAttempt(t *task, finished *attempt, postRoot protocol.Hash, err error) {
+func (s *scheduler) runAttempt(ctx context.Context, assignment Assignment) (Transition, error) {
+	if assignment.IsBackground {
+		if err := s.guestAttempts.Acquire(ctx, 1); err != nil {
+			return Transition{}, err
+		}
+		defer s.guestAttempts.Release(1)
+	}
+	return s.system.Prove(ctx, assignment)
+}
+
+func (s *scheduler) finishAttempt(t *task, finished *attempt, transition Transition, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if t.attempt != finished {
@@ -154,12 +169,12 @@ func (s *scheduler) finishAttempt(t *task, finished *attempt, postRoot protocol.
 	s.jobCount.WithLabelValues(status.Code(err).String()).Inc()
 	logger := s.logger.With("epoch", uint64(t.job.Epoch), "segment", uint64(t.job.Segment))
 	if err == nil {
-		logger.Info("proved a segment")
+		logger.Info("proved a segment", "before_seal", t.job.IsBeforeSeal)
 		s.results.Add(t.job, t)
 	} else {
 		logger.Warn("job failed", "error", err)
 	}
-	t.postRoot = postRoot
+	t.transition = transition
 	t.err = err
 	close(t.finished)
 	s.releaseSlot(t)

@@ -17,15 +17,15 @@ import (
 const proofTime = 20 * time.Second
 
 // sleepingSystem takes proofTime of the simulated clock for each proof.
-type sleepingSystem struct{}
+type sleepingSystem struct{ ProofSystem }
 
-func (sleepingSystem) Prove(ctx context.Context, assignment Assignment) (protocol.Hash, error) {
+func (sleepingSystem) Prove(ctx context.Context, assignment Assignment) (Transition, error) {
 	assignment.ReportWork(StageProving, 1)
 	select {
 	case <-time.After(proofTime):
 	case <-ctx.Done():
 	}
-	return protocol.Hash{}, ctx.Err()
+	return Transition{}, ctx.Err()
 }
 
 type simulation struct {
@@ -47,8 +47,8 @@ func simulateScheduler(t *testing.T, slotCount int, run func(*simulation)) {
 }
 
 // expectProof starts a call, and checks that it ends at expectedTime.
-func (s *simulation) expectProof(caller protocol.Address, segment protocol.Uint64, expectedTime time.Duration) {
-	joined, err := s.joinTask(Job{Segment: segment}, caller, false)
+func (s *simulation) expectProof(caller call, segment protocol.Uint64, expectedTime time.Duration) {
+	joined, err := s.joinTask(Job{Segment: segment}, caller)
 	require.NoError(s.t, err)
 	s.calls.Go(func() {
 		defer s.leaveTask(joined, caller)
@@ -58,7 +58,12 @@ func (s *simulation) expectProof(caller protocol.Address, segment protocol.Uint6
 	})
 }
 
-var firstGuest, secondGuest = protocol.Address{1}, protocol.Address{2}
+var (
+	firstGuest  = call{caller: protocol.Address{1}, priority: priorityGuest}
+	secondGuest = call{caller: protocol.Address{2}, priority: priorityGuest}
+	ownCall     = call{priority: priorityOwn}
+	noWaitCall  = call{priority: priorityOwn, noWait: true}
+)
 
 func TestGuestsNeverDelayOwnProvers(t *testing.T) {
 	simulateScheduler(t, 2, func(s *simulation) {
@@ -66,7 +71,7 @@ func TestGuestsNeverDelayOwnProvers(t *testing.T) {
 		s.expectProof(firstGuest, 1, 2*proofTime)
 		s.expectProof(firstGuest, 2, 2*proofTime+time.Second)
 		time.Sleep(time.Second)
-		s.expectProof(ownProvers, 3, proofTime+time.Second)
+		s.expectProof(ownCall, 3, proofTime+time.Second)
 	})
 }
 
@@ -84,29 +89,29 @@ func TestEqualJobsShareOneSlot(t *testing.T) {
 	simulateScheduler(t, 1, func(s *simulation) {
 		s.expectProof(firstGuest, 0, proofTime)
 		time.Sleep(time.Second)
-		s.expectProof(ownProvers, 0, proofTime)
-		_, err := s.joinTask(Job{Segment: 1}, ownProvers, true)
+		s.expectProof(ownCall, 0, proofTime)
+		_, err := s.joinTask(Job{Segment: 1}, noWaitCall)
 		require.ErrorIs(t, classifyError(err), ErrBusy)
 		time.Sleep(2*proofTime - time.Second)
-		s.expectProof(ownProvers, 0, 2*proofTime)
+		s.expectProof(ownCall, 0, 2*proofTime)
 	})
 }
 
 func TestAbandonedJobContinuesOnlyBrieflyInAnIdleSlot(t *testing.T) {
 	simulateScheduler(t, 1, func(s *simulation) {
 		abandonJob := func(segment protocol.Uint64) {
-			abandoned, err := s.joinTask(Job{Segment: segment}, ownProvers, true)
+			abandoned, err := s.joinTask(Job{Segment: segment}, noWaitCall)
 			require.NoError(t, err)
-			s.leaveTask(abandoned, ownProvers)
+			s.leaveTask(abandoned, ownCall)
 		}
 		abandonJob(0)
 		abandonJob(1)
 		time.Sleep(time.Second)
-		s.expectProof(ownProvers, 1, proofTime)
+		s.expectProof(ownCall, 1, proofTime)
 		s.calls.Wait()
 		abandonJob(2)
 		time.Sleep(2 * abandonTimeout)
-		s.expectProof(ownProvers, 2, 2*proofTime+2*abandonTimeout)
+		s.expectProof(ownCall, 2, 2*proofTime+2*abandonTimeout)
 	})
 }
 
@@ -115,7 +120,7 @@ func TestGuestCallsAreLimited(t *testing.T) {
 		for range maxCallsPerGuest {
 			s.expectProof(firstGuest, 0, proofTime)
 		}
-		_, err := s.joinTask(Job{}, firstGuest, false)
+		_, err := s.joinTask(Job{}, firstGuest)
 		require.ErrorIs(t, classifyError(err), ErrBusy)
 		s.expectProof(secondGuest, 0, proofTime)
 	})

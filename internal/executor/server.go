@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"crypto/x509"
+	"math/rand/v2"
 	"net"
 	"os"
 	goruntime "runtime"
@@ -46,7 +47,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 		group.Go(func() error { return serveGuests(ctx, &settings, handler) })
 	}
 	group.Go(func() error {
-		handler.source.Run(ctx)
+		handler.system.Run(ctx)
 		return nil
 	})
 	group.Go(func() error { return serveProvers(ctx, &settings, handler, runtime) })
@@ -81,6 +82,14 @@ func newHandler(settings *Config, runtime *service.Runtime) (*handler, error) {
 		}
 		options.Arbiter = arbiter
 	}
+	system := newProofSystem(settings, options, runtime)
+	return &handler{
+		settings: settings, domain: domain, rules: rules, system: system, arbiter: arbiter,
+		scheduler: newScheduler(system, settings.Slots, runtime), instanceID: rand.Uint64() | 1,
+	}, nil
+}
+
+func newProofSystem(settings *Config, options witness.Options, runtime *service.Runtime) ProofSystem {
 	source := witness.NewSource(options)
 	runtime.Registry.MustRegister(
 		prometheus.NewGaugeFunc(
@@ -90,11 +99,7 @@ func newHandler(settings *Config, runtime *service.Runtime) (*handler, error) {
 			prometheus.GaugeOpts{Name: "arbiter_executor_verified_segments", Help: "Cached segments that are correct."},
 			func() float64 { return float64(source.CountVerifiedSegments()) }),
 	)
-	system := &reexecution{genesis: &domain.Genesis, source: source, cost: time.Duration(settings.ProofCost)}
-	return &handler{
-		settings: settings, domain: domain, rules: rules, source: source, arbiter: arbiter,
-		scheduler: newScheduler(system, settings.Slots, runtime),
-	}, nil
+	return &reexecution{genesis: &options.Domain.Genesis, source: source, cost: time.Duration(settings.ProofCost)}
 }
 
 func serveProvers(ctx context.Context, settings *Config, handler *handler, runtime *service.Runtime) error {
@@ -111,7 +116,6 @@ func serveProvers(ctx context.Context, settings *Config, handler *handler, runti
 		return pki.CheckNotRevoked(certificate, handler.rules.rules.Load().RevokedCertificates)
 	})
 	executorpb.RegisterExecutorServer(server.ForRole(pki.RoleProver), handler)
-	registerVersion1(server, handler)
 	runtime.SetReadiness(handler.checkReadiness)
 	runtime.Logger.Info("executor is serving",
 		"address", listener.Addr(), "slots", settings.Slots, "proof_cost", settings.ProofCost)

@@ -29,24 +29,34 @@ type priority int
 const (
 	priorityAbandoned priority = iota
 	priorityGuest
+	priorityBackup
+	priorityBeforeSeal
 	priorityOwn
 )
+
+// call is one open request for a task.
+type call struct {
+	caller   protocol.Address
+	priority priority
+	noWait   bool
+}
 
 // task is one computation, which all calls for an equal job share.
 type task struct {
 	job   Job
 	stage atomic.Int32
 	work  atomic.Uint64
-	// finished is closed once postRoot and err are set.
-	finished chan struct{}
-	postRoot protocol.Hash
-	err      error
+	// finished is closed once transition and err are set.
+	finished   chan struct{}
+	transition Transition
+	err        error
 
 	// The scheduler's mutex guards the remaining fields. owner is the caller whose share the task uses.
-	owner        protocol.Address
-	arrival      uint64
-	callCount    int
-	ownCallCount int
+	owner     protocol.Address
+	arrival   uint64
+	callCount int
+	// callCounts divides callCount by priority.
+	callCounts [priorityOwn + 1]int
 	// attempt is nil unless the task has a slot.
 	attempt      *attempt
 	abandonTimer *time.Timer
@@ -60,22 +70,27 @@ type attempt struct {
 }
 
 func (t *task) getPriority() priority {
-	switch {
-	case t.ownCallCount > 0:
-		return priorityOwn
-	case t.callCount > 0:
-		return priorityGuest
-	default:
-		return priorityAbandoned
+	highest := priorityOwn
+	for highest > priorityAbandoned && t.callCounts[highest] == 0 {
+		highest--
 	}
+	return highest
 }
 
 func (t *task) getProgress() Progress {
 	return Progress{Stage: Stage(t.stage.Load()), Work: t.work.Load()}
 }
 
+// hasTask reports whether a job is queued, is running or has a stored result.
+func (s *scheduler) hasTask(job Job) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.tasks[job] != nil || s.results.Contains(job)
+}
+
 // joinTask returns the job's task. Unless it fails, the caller must call leaveTask.
-func (s *scheduler) joinTask(job Job, caller protocol.Address, noWait bool) (*task, error) {
+func (s *scheduler) joinTask(job Job, c call) (*task, error) {
+	caller := c.caller
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.shares[caller] == nil {
@@ -100,29 +115,27 @@ func (s *scheduler) joinTask(job Job, caller protocol.Address, noWait bool) (*ta
 	if caller == ownProvers && t.attempt != nil && t.attempt.isBackground && t.getProgress().Stage != StageProving {
 		s.releaseSlot(t) // A background download may be waiting for others.
 	}
-	s.countCall(t, caller, 1)
-	if noWait && !isFinished && t.attempt == nil {
-		s.countCall(t, caller, -1)
+	s.countCall(t, c, 1)
+	if c.noWait && !isFinished && t.attempt == nil {
+		s.countCall(t, c, -1)
 		return nil, status.Errorf(codes.ResourceExhausted, "all %d slots are in use", s.slotCount)
 	}
 	return t, nil
 }
 
-func (s *scheduler) leaveTask(t *task, caller protocol.Address) {
+func (s *scheduler) leaveTask(t *task, c call) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.countCall(t, caller, -1)
+	s.countCall(t, c, -1)
 }
 
 // countCall records the start (1) or the end (-1) of a call, and reassigns the slots.
-func (s *scheduler) countCall(t *task, caller protocol.Address, change int) {
+func (s *scheduler) countCall(t *task, c call, change int) {
 	t.callCount += change
-	if caller == ownProvers {
-		t.ownCallCount += change
-	}
-	s.shares[caller].callCount += change
-	if s.shares[caller].callCount == 0 {
-		delete(s.shares, caller)
+	t.callCounts[c.priority] += change
+	s.shares[c.caller].callCount += change
+	if s.shares[c.caller].callCount == 0 {
+		delete(s.shares, c.caller)
 	}
 	if t.callCount == 0 && t.attempt == nil {
 		s.removeTask(t)

@@ -1,4 +1,4 @@
-// Package executor proves sealed segments and signs receipts for them. It holds the service and its client.
+// Package executor proves segments and signs receipts for the sealed ones. It holds the service and its client.
 package executor
 
 import (
@@ -15,30 +15,40 @@ const heartbeatInterval = 200 * time.Millisecond
 // Info describes an executor.
 type Info struct {
 	// Address signs the receipts. It follows a governed change of key.
-	Address     protocol.Address `json:"address"`
-	GenesisHash protocol.Hash    `json:"genesisHash"`
+	Address     protocol.Address
+	GenesisHash protocol.Hash
 	// Slots is the number of jobs that run at once.
-	Slots int `json:"slots"`
+	Slots int
 	// ProofCost is the minimum CPU time of a job.
-	ProofCost time.Duration `json:"proofCostNs"`
+	ProofCost time.Duration
 	// NotReadyReason is why jobs would fail at present, or "".
-	NotReadyReason string `json:"notReadyReason,omitzero"`
+	NotReadyReason string
+	// InstanceID changes when the executor loses its stored results. It is 0 if Job.IsBeforeSeal is not supported.
+	InstanceID uint64
 }
 
-// Job asks for the receipt of one segment.
+// Job asks for the proof of one segment.
 type Job struct {
-	Epoch   protocol.Uint64 `json:"epoch"`
-	Segment protocol.Uint64 `json:"segment"`
-	// InputsRoot is the epoch's seal.
-	InputsRoot  protocol.Hash    `json:"inputsRoot"`
-	PreRoot     protocol.Hash    `json:"preRoot"`
-	Beneficiary protocol.Address `json:"beneficiary"`
+	Epoch, Segment protocol.Uint64
+	// InputsRoot is the epoch's seal. It is zero if IsBeforeSeal is set.
+	InputsRoot  protocol.Hash
+	PreRoot     protocol.Hash
+	Beneficiary protocol.Address
+	// IsBeforeSeal stores the result for the job with the seal, and leaves the receipt unsigned.
+	IsBeforeSeal bool
+}
+
+// RemoveSeal returns the job that can prove the same segment before the seal.
+func (j Job) RemoveSeal() Job {
+	j.InputsRoot = protocol.Hash{}
+	j.IsBeforeSeal = true
+	return j
 }
 
 // Stage is what a job is doing.
 type Stage = executorpb.Stage
 
-// The stages. An executor of the first release reports only StageUnknown.
+// The stages. A call has StageUnknown until its first heartbeat.
 const (
 	StageUnknown  = executorpb.Stage_STAGE_UNSPECIFIED
 	StageQueued   = executorpb.Stage_STAGE_QUEUED

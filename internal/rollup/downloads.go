@@ -85,16 +85,19 @@ func (s *store) encodeSegment(_ context.Context, epoch, segment protocol.Uint64)
 	return witness.EncodePrefix()
 }
 
+// encodeWitness omits the segment hashes while the epoch is incomplete.
 func (s *store) encodeWitness(ctx context.Context, epoch, segment protocol.Uint64) ([]byte, error) {
-	segmentHashes, err := s.getSegmentHashes(epoch)
-	if err != nil {
-		return nil, err
-	}
 	witness, err := s.buildSegment(epoch, segment)
 	if err != nil {
 		return nil, err
 	}
-	witness.SegmentHashes = protocol.BytesToHashes(segmentHashes)
+	if epoch <= s.getCompletedEpoch() {
+		segmentHashes, err := s.getSegmentHashes(epoch)
+		if err != nil {
+			return nil, err
+		}
+		witness.SegmentHashes = protocol.BytesToHashes(segmentHashes)
+	}
 	ledger, err := s.rebuildLedger(ctx, witness.Parent.Number)
 	if err != nil {
 		return nil, err

@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	p.registerMetrics(runtime.Registry)
 	p.loadHistory()
 	return p.Run(ctx, p.checkReadiness, p.ProposeClaims, p.AuditAccount, p.pool.run, p.runSchedule,
-		p.decideDisagreements, p.pruneReceipts, p.saveHistory)
+		p.pruneReceipts, p.saveHistory)
 }
 
 func (p *prover) getRules() *protocol.Rules {

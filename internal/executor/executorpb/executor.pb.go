@@ -124,8 +124,10 @@ type GetInfoResponse struct {
 	ProofCostNs int64 `protobuf:"varint,4,opt,name=proof_cost_ns,json=proofCostNs,proto3" json:"proof_cost_ns,omitempty"`
 	// Why jobs would fail at present, or empty.
 	NotReadyReason string `protobuf:"bytes,5,opt,name=not_ready_reason,json=notReadyReason,proto3" json:"not_ready_reason,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A random number that changes when the executor loses its stored results. It is 0 if before_seal is not supported.
+	InstanceId    uint64 `protobuf:"varint,6,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInfoResponse) Reset() {
@@ -193,18 +195,30 @@ func (x *GetInfoResponse) GetNotReadyReason() string {
 	return ""
 }
 
+func (x *GetInfoResponse) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
 type ProveRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Segment uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
-	// The epoch's seal.
+	// The epoch's seal, or 32 zero bytes with before_seal.
 	InputsRoot []byte `protobuf:"bytes,3,opt,name=inputs_root,json=inputsRoot,proto3" json:"inputs_root,omitempty"`
 	// The output root before the segment.
 	PreRoot []byte `protobuf:"bytes,4,opt,name=pre_root,json=preRoot,proto3" json:"pre_root,omitempty"`
 	// The address that receives the reward.
 	Beneficiary []byte `protobuf:"bytes,5,opt,name=beneficiary,proto3" json:"beneficiary,omitempty"`
 	// Fail instead of waiting for a slot.
-	NoWait        bool `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	NoWait bool `protobuf:"varint,6,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	// Prove a segment whose blocks are final, store the result and sign nothing. The job that differs only in its seal
+	// then checks that result against the seal, and signs it. Jobs with a seal preempt this one.
+	BeforeSeal bool `protobuf:"varint,7,opt,name=before_seal,json=beforeSeal,proto3" json:"before_seal,omitempty"`
+	// With before_seal: another executor has the same job, so every other job of the deployment preempts this one.
+	IsBackup      bool `protobuf:"varint,8,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +291,20 @@ func (x *ProveRequest) GetBeneficiary() []byte {
 func (x *ProveRequest) GetNoWait() bool {
 	if x != nil {
 		return x.NoWait
+	}
+	return false
+}
+
+func (x *ProveRequest) GetBeforeSeal() bool {
+	if x != nil {
+		return x.BeforeSeal
+	}
+	return false
+}
+
+func (x *ProveRequest) GetIsBackup() bool {
+	if x != nil {
+		return x.IsBackup
 	}
 	return false
 }
@@ -421,7 +449,7 @@ type Proof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The output root after the segment.
 	PostRoot []byte `protobuf:"bytes,1,opt,name=post_root,json=postRoot,proto3" json:"post_root,omitempty"`
-	// The secp256k1 signature r || s || v of the receipt's EIP-712 digest.
+	// The secp256k1 signature r || s || v of the receipt's EIP-712 digest, or 65 zero bytes with before_seal.
 	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,13 +504,15 @@ var File_executor_executorpb_executor_proto protoreflect.FileDescriptor
 const file_executor_executorpb_executor_proto_rawDesc = "" +
 	"\n" +
 	"\"executor/executorpb/executor.proto\x12\x13arbiter.executor.v2\"\x10\n" +
-	"\x0eGetInfoRequest\"\xb2\x01\n" +
+	"\x0eGetInfoRequest\"\xd3\x01\n" +
 	"\x0fGetInfoResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12!\n" +
 	"\fgenesis_hash\x18\x02 \x01(\fR\vgenesisHash\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\"\n" +
 	"\rproof_cost_ns\x18\x04 \x01(\x03R\vproofCostNs\x12(\n" +
-	"\x10not_ready_reason\x18\x05 \x01(\tR\x0enotReadyReason\"\xb5\x01\n" +
+	"\x10not_ready_reason\x18\x05 \x01(\tR\x0enotReadyReason\x12\x1f\n" +
+	"\vinstance_id\x18\x06 \x01(\x04R\n" +
+	"instanceId\"\xf3\x01\n" +
 	"\fProveRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x1f\n" +
@@ -490,7 +520,10 @@ const file_executor_executorpb_executor_proto_rawDesc = "" +
 	"inputsRoot\x12\x19\n" +
 	"\bpre_root\x18\x04 \x01(\fR\apreRoot\x12 \n" +
 	"\vbeneficiary\x18\x05 \x01(\fR\vbeneficiary\x12\x17\n" +
-	"\ano_wait\x18\x06 \x01(\bR\x06noWait\"\x8b\x01\n" +
+	"\ano_wait\x18\x06 \x01(\bR\x06noWait\x12\x1f\n" +
+	"\vbefore_seal\x18\a \x01(\bR\n" +
+	"beforeSeal\x12\x1b\n" +
+	"\tis_backup\x18\b \x01(\bR\bisBackup\"\x8b\x01\n" +
 	"\rProveResponse\x12;\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1d.arbiter.executor.v2.ProgressH\x00R\bprogress\x122\n" +
 	"\x05proof\x18\x02 \x01(\v2\x1a.arbiter.executor.v2.ProofH\x00R\x05proofB\t\n" +

@@ -29,7 +29,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Executor proves the state transitions of sealed segments.
+// Executor proves the state transitions of segments.
 type ExecutorClient interface {
 	// GetInfo describes the executor. It needs no free slot.
 	GetInfo(ctx context.Context, in *GetInfoRequest, opts ...grpc.CallOption) (*GetInfoResponse, error)
@@ -81,7 +81,7 @@ type Executor_ProveClient = grpc.ServerStreamingClient[ProveResponse]
 // All implementations must embed UnimplementedExecutorServer
 // for forward compatibility.
 //
-// Executor proves the state transitions of sealed segments.
+// Executor proves the state transitions of segments.
 type ExecutorServer interface {
 	// GetInfo describes the executor. It needs no free slot.
 	GetInfo(context.Context, *GetInfoRequest) (*GetInfoResponse, error)

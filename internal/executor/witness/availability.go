@@ -13,8 +13,8 @@ import (
 	"arbiter/protocol"
 )
 
-// silenceTimeout is the time after which a node that has not answered counts as failed. The request continues.
-const silenceTimeout = 5 * time.Second
+// idleTimeout is the time after which a node that has not answered counts as failed. The request continues.
+const idleTimeout = 5 * time.Second
 
 // node is one rollup node, and the result of its last poll.
 type node struct {
@@ -28,12 +28,12 @@ type pollResult struct {
 }
 
 func (n *node) pollAvailability(ctx context.Context, genesisHash protocol.Hash) {
-	silence := &pollResult{err: n.downloader.describeError(0, fmt.Errorf("no answer for %s", silenceTimeout))}
+	timedOut := &pollResult{err: n.downloader.describeError(0, fmt.Errorf("no answer for %s", idleTimeout))}
 	var lastDuration time.Duration
 	for ctx.Err() == nil {
 		start := time.Now()
-		timer := time.AfterFunc(silenceTimeout+lastDuration, func() { n.lastPoll.Store(silence) })
-		pollContext, cancel := context.WithTimeout(ctx, 2*(silenceTimeout+lastDuration))
+		timer := time.AfterFunc(idleTimeout+lastDuration, func() { n.lastPoll.Store(timedOut) })
+		pollContext, cancel := context.WithTimeout(ctx, 2*(idleTimeout+lastDuration))
 		availability, err := n.readAvailability(pollContext, genesisHash)
 		cancel()
 		timer.Stop()
@@ -46,9 +46,6 @@ func (n *node) pollAvailability(ctx context.Context, genesisHash protocol.Hash) 
 func (n *node) readAvailability(ctx context.Context, genesisHash protocol.Hash) (chain.Availability, error) {
 	var availability chain.Availability
 	data, err := n.downloader.download(ctx, chain.AvailabilityPath, func(int) {})
-	if errors.Is(err, errNotFound) {
-		return availability, nil // A node of the first release serves only complete witnesses.
-	}
 	if err != nil {
 		return availability, err
 	}

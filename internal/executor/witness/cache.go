@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -97,7 +98,7 @@ func (c *epochCache) appendSegment(encoding []byte) error {
 }
 
 // buildWitness returns a witness without SegmentHashes.
-func (c *epochCache) buildWitness(index int, addWork func(int)) (*chain.Witness, error) {
+func (c *epochCache) buildWitness(ctx context.Context, index int, addWork func(int)) (*chain.Witness, error) {
 	segments := c.listSegments()
 	if index >= len(segments) {
 		return nil, errNotCached
@@ -113,6 +114,9 @@ func (c *epochCache) buildWitness(index int, addWork func(int)) (*chain.Witness,
 	var buffer []byte
 	witness := new(chain.Witness)
 	for _, segment := range segments[first : index+1] {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		applyTransfers(ledger, witness)
 		buffer = slices.Grow(buffer[:0], segment.encoding.size)[:segment.encoding.size]
 		_, err := c.file.ReadAt(buffer, segment.encoding.offset)

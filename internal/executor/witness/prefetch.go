@@ -16,6 +16,10 @@ const (
 	retryInterval = 2 * time.Second
 	// maxWrongCacheDelay limits the repeated downloads if no node has the correct data.
 	maxWrongCacheDelay = time.Minute
+	// A request waits for the prefetch if that lacks at most maxAwaitedSegments, which are smaller than one witness, and
+	// has received data within prefetchIdleTimeout.
+	maxAwaitedSegments  = 3
+	prefetchIdleTimeout = 800 * time.Millisecond
 	// MinPrefetchSize is the witness size below which a download at the time of the job costs only milliseconds.
 	MinPrefetchSize = 256 << 10
 )
@@ -93,11 +97,32 @@ func (s *Source) startEpoch(ctx context.Context, epoch protocol.Uint64) error {
 
 func (s *Source) extendEpoch(ctx context.Context, cache *epochCache) error {
 	path := chain.FormatSegmentPath(cache.epoch, protocol.Uint64(cache.countSegments()))
-	encoding, err := s.downloader.download(ctx, path, func(int) {})
+	encoding, err := s.downloader.download(ctx, path, func(size int) { s.prefetchedSize.Add(int64(size)) })
 	if err != nil {
 		return err
 	}
 	return cache.appendSegment(encoding)
+}
+
+// waitForPrefetch returns once a segment that is about to be cached is cached, or the prefetch has stopped.
+func (s *Source) waitForPrefetch(ctx context.Context, request Request) {
+	stored, isStarted := s.epochs.Load(request.Epoch)
+	if !isStarted {
+		return
+	}
+	lastSize := s.prefetchedSize.Load()
+	progressTime := time.Now()
+	for time.Since(progressTime) < prefetchIdleTimeout {
+		missingCount := int(request.Segment) + 1 - stored.(*epochCache).countSegments()
+		if missingCount <= 0 || missingCount > maxAwaitedSegments || !service.Sleep(ctx, pollInterval/10) {
+			return
+		}
+		if size := s.prefetchedSize.Load(); size > lastSize {
+			request.AddWork(int(size - lastSize))
+			lastSize = size
+			progressTime = time.Now()
+		}
+	}
 }
 
 // dropEpochs deletes the selected epochs. A job that is reading one gets an error, and downloads its witness.

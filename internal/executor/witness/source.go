@@ -5,6 +5,7 @@ package witness
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
 	"net/http"
@@ -35,6 +36,8 @@ type Options struct {
 // Request names the witness of one job.
 type Request struct {
 	Epoch, Segment protocol.Uint64
+	// IsBeforeSeal omits the segment hashes, which exist only once the epoch is complete.
+	IsBeforeSeal bool
 	// IsBackground limits the request to the bandwidth that other requests leave.
 	IsBackground bool
 	// AddWork receives the size of each piece of data that the request obtains.
@@ -53,6 +56,10 @@ type Source struct {
 	backgroundSlot *semaphore.Weighted
 	// requestCount is the number of foreground requests whose caller still uses a witness.
 	requestCount atomic.Int64
+	// prefetchedSize counts the bytes of segments that the prefetch has received.
+	prefetchedSize atomic.Int64
+	// lastSealed is the last result of GetSealedHashes.
+	lastSealed atomic.Pointer[sealedHashes]
 	// settlement is the last result of readSettlement.
 	settlement atomic.Pointer[[]protocol.Epoch]
 }
@@ -104,6 +111,7 @@ func (s *Source) ListWitnesses(ctx context.Context, request Request) iter.Seq2[*
 			s.requestCount.Add(1)
 			defer s.requestCount.Add(-1)
 		}
+		s.waitForPrefetch(ctx, request)
 		cached, err := s.readCache(ctx, request)
 		if !errors.Is(err, errNotCached) && !yield(cached, err) {
 			return
@@ -128,9 +136,9 @@ func (s *Source) readCache(ctx context.Context, request Request) (*chain.Witness
 		return nil, errNotCached
 	}
 	cache := stored.(*epochCache)
-	witness, err := cache.buildWitness(int(request.Segment), request.AddWork)
-	if err != nil {
-		return nil, err
+	witness, err := cache.buildWitness(ctx, int(request.Segment), request.AddWork)
+	if err != nil || request.IsBeforeSeal {
+		return witness, err
 	}
 	witness.SegmentHashes, err = s.loadSegmentHashes(ctx, cache)
 	return witness, err
@@ -138,16 +146,65 @@ func (s *Source) readCache(ctx context.Context, request Request) (*chain.Witness
 
 func (s *Source) loadSegmentHashes(ctx context.Context, cache *epochCache) ([]protocol.Hash, error) {
 	if cache.segmentHashes.Load() == nil {
-		data, err := s.downloader.download(ctx, chain.FormatSegmentHashesPath(cache.epoch), func(int) {})
+		hashes, err := s.downloadSegmentHashes(ctx, s.downloader, cache.epoch)
 		if err != nil {
 			return nil, err
 		}
-		if len(data) != s.options.Domain.SegmentCount()*len(protocol.Hash{}) {
-			return nil, errors.New("the rollup node's segment hashes have the wrong size")
-		}
-		cache.segmentHashes.Store(new(protocol.BytesToHashes(data)))
+		cache.segmentHashes.Store(&hashes)
 	}
 	return *cache.segmentHashes.Load(), nil
+}
+
+func (s *Source) downloadSegmentHashes(
+	ctx context.Context, nodes *downloader, epoch protocol.Uint64,
+) ([]protocol.Hash, error) {
+	data, err := nodes.download(ctx, chain.FormatSegmentHashesPath(epoch), func(int) {})
+	if err != nil {
+		return nil, err
+	}
+	if len(data) != s.options.Domain.SegmentCount()*len(protocol.Hash{}) {
+		return nil, errors.New("the rollup node's segment hashes have the wrong size")
+	}
+	return protocol.BytesToHashes(data), nil
+}
+
+// sealedHashes are segment hashes that have been checked against a seal.
+type sealedHashes struct {
+	seal   protocol.Seal
+	hashes []protocol.Hash
+}
+
+// GetSealedHashes returns the segment hashes to which a seal commits. They are small, so it asks all nodes at once.
+func (s *Source) GetSealedHashes(ctx context.Context, seal protocol.Seal) ([]protocol.Hash, error) {
+	if last := s.lastSealed.Load(); last != nil && last.seal == seal {
+		return last.hashes, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var found atomic.Pointer[sealedHashes]
+	results := make(chan error, len(s.nodes))
+	for _, n := range s.nodes {
+		go func() {
+			hashes, err := s.downloadSegmentHashes(ctx, n.downloader, seal.Epoch)
+			if err == nil && chain.ComputeInputsRoot(hashes) != seal.InputsRoot {
+				err = n.downloader.describeError(0, chain.ErrInputsMismatch)
+			}
+			if err == nil {
+				found.Store(&sealedHashes{seal: seal, hashes: hashes})
+			}
+			results <- err
+		}()
+	}
+	var errs []error
+	for range s.nodes {
+		err := <-results
+		if err == nil {
+			s.lastSealed.Store(found.Load())
+			return found.Load().hashes, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, fmt.Errorf("segment hashes of epoch %d: %w", seal.Epoch, errors.Join(errs...))
 }
 
 func (s *Source) downloadWitness(ctx context.Context, nodes *downloader, request Request) (*chain.Witness, error) {

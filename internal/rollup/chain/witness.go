@@ -73,7 +73,21 @@ func (w *Witness) Execute(
 	if err := w.checkInputs(genesis, seal, segment); err != nil {
 		return protocol.Hash{}, err
 	}
-	state, err := w.openState(genesis.SegmentEndBlock(seal.Epoch, segment)-genesis.BlocksPerSegment, preRoot)
+	return w.ExecuteWithoutSeal(ctx, genesis, seal.Epoch, segment, preRoot)
+}
+
+// ExecuteWithoutSeal is Execute for a caller that compares HashInputs with the seal later.
+func (w *Witness) ExecuteWithoutSeal(
+	ctx context.Context, genesis *protocol.Genesis, epoch, segment protocol.Uint64, preRoot protocol.Hash,
+) (protocol.Hash, error) {
+	if err := ctx.Err(); err != nil {
+		return protocol.Hash{}, err
+	}
+	if len(w.Bodies) != int(genesis.BlocksPerSegment) {
+		return protocol.Hash{}, fmt.Errorf("%w: %d blocks, expected %d",
+			ErrInputsMismatch, len(w.Bodies), genesis.BlocksPerSegment)
+	}
+	state, err := w.openState(genesis.SegmentEndBlock(epoch, segment)-genesis.BlocksPerSegment, preRoot)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
@@ -91,19 +105,24 @@ func (w *Witness) Execute(
 	return state.head.ComputeOutputRoot(), nil
 }
 
-func (w *Witness) checkInputs(genesis *protocol.Genesis, seal protocol.Seal, segment protocol.Uint64) error {
-	if len(w.Bodies) != int(genesis.BlocksPerSegment) || len(w.SegmentHashes) != genesis.SegmentCount() {
-		return fmt.Errorf("%w: %d blocks and %d segment hashes, expected %d and %d",
-			ErrInputsMismatch, len(w.Bodies), len(w.SegmentHashes), genesis.BlocksPerSegment, genesis.SegmentCount())
-	}
-	if actual := ComputeInputsRoot(w.SegmentHashes); actual != seal.InputsRoot {
-		return fmt.Errorf("%w: inputs root is %s, expected %s", ErrInputsMismatch, actual, seal.InputsRoot)
-	}
+// HashInputs returns the leaf of the epoch's inputs tree for Bodies, as the segment that ends at lastBlock.
+func (w *Witness) HashInputs(lastBlock protocol.Uint64) protocol.Hash {
 	bodyHashes := make([]protocol.Hash, len(w.Bodies))
 	for index, body := range w.Bodies {
 		bodyHashes[index] = body.Hash()
 	}
-	actual := HashSegment(genesis.SegmentEndBlock(seal.Epoch, segment), bodyHashes)
+	return HashSegment(lastBlock, bodyHashes)
+}
+
+func (w *Witness) checkInputs(genesis *protocol.Genesis, seal protocol.Seal, segment protocol.Uint64) error {
+	if len(w.SegmentHashes) != genesis.SegmentCount() {
+		return fmt.Errorf("%w: %d segment hashes, expected %d",
+			ErrInputsMismatch, len(w.SegmentHashes), genesis.SegmentCount())
+	}
+	if actual := ComputeInputsRoot(w.SegmentHashes); actual != seal.InputsRoot {
+		return fmt.Errorf("%w: inputs root is %s, expected %s", ErrInputsMismatch, actual, seal.InputsRoot)
+	}
+	actual := w.HashInputs(genesis.SegmentEndBlock(seal.Epoch, segment))
 	if actual != w.SegmentHashes[segment] {
 		return fmt.Errorf("%w: segment %d has hash %s, expected %s",
 			ErrInputsMismatch, segment, actual, w.SegmentHashes[segment])
