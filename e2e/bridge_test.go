@@ -108,6 +108,7 @@ func TestBridgeFollowsRootsWhileAMajorityOfSignersIsReplaced(t *testing.T) {
 	for index := 1; index < len(oldReplicas); index++ {
 		added, err := h.AddNode()
 		require.NoError(t, err)
+		h.approveSigners(append(slices.Clone(signers), added.Signer)...)
 		changeMembers(func() (any, error) { return admin.Add(h.ctx, added.GetMember()) })
 		require.NoError(t, added.Start())
 		require.Eventually(t, func() bool {
@@ -120,6 +121,7 @@ func TestBridgeFollowsRootsWhileAMajorityOfSignersIsReplaced(t *testing.T) {
 		h.restartBridge(func(c *bridge.Config) { c.Signers = signers })
 		requireNewRoot()
 
+		h.approveSigners(signers...)
 		changeMembers(func() (any, error) { return admin.Remove(h.ctx, oldReplicas[index].Name) })
 		oldReplicas[index].Kill()
 		requireNewRoot()

@@ -76,6 +76,13 @@ func (h *l1Harness) replaceVoter(old, survivor *devnet.Process) *devnet.Process 
 		tlsDirectory := filepath.Dir(string(h.GetOperatorTLS().Key))
 		runArbiter(h.t, append(arguments, "--peer", survivor.PeerAddress, "--tls-dir", tlsDirectory)...)
 	}
+	before, err := h.Client.GetSignerChanges(h.ctx)
+	require.NoError(h.t, err)
+	signers := before[len(before)-1].Signers
+	signers[slices.Index(signers, old.Signer)] = added.Signer
+	h.approveSigners(signers...)
+	changeMembers("member", "remove", "--name", old.Name)
+	old.Kill()
 	changeMembers("member", "add", "--name", added.Name, "--address", added.PeerAddress, "--signer", added.Signer.Hex())
 	require.NoError(h.t, added.Start())
 	h.waitUntilNoError(func() error {
@@ -85,8 +92,6 @@ func (h *l1Harness) replaceVoter(old, survivor *devnet.Process) *devnet.Process 
 		}
 		return err
 	})
-	changeMembers("member", "remove", "--name", old.Name)
-	old.Kill()
 	return added
 }
 

@@ -5,15 +5,15 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
 )
 
 // newMemberArguments addresses the first replica.
@@ -61,19 +61,21 @@ func TestNonVotingReplicaServesClientsAndDelaysNoVoter(t *testing.T) {
 	h.requireSettled(h.getSummary().SealedEpoch + 1)
 }
 
-func TestRemovalThatInvalidatesPinnedSignersNeedsConfirmation(t *testing.T) {
+// approveSigners has the governors approve the path to a set of signers.
+func (h *harness) approveSigners(signers ...protocol.Address) {
+	d := drill{h}
+	d.submitFile(d.draftAndSign("draft", "--signers", config.NewAddressList(signers...).String()))
+}
+
+func TestRemovalOfAVoterNeedsTheGovernorsAndRespectsPinnedSigners(t *testing.T) {
 	h := startHarness(t, newQuickOptions(), deployment.Node)
-	// An operator repeats a command that an election has interrupted.
-	remove := func(expected string, arguments ...string) {
-		require.EventuallyWithT(t, func(collect *assert.CollectT) {
-			command := newArbiterCommand(t, h.newMemberArguments(append([]string{"remove"}, arguments...)...)...)
-			output, _ := command.CombinedOutput()
-			assert.Regexp(collect, expected, string(output))
-		}, hangTimeout, 100*time.Millisecond)
+	newRemoval := func(arguments ...string) []string {
+		return h.newMemberArguments(append([]string{"remove", "--network", h.Directory, "--name"}, arguments...)...)
 	}
-	const removed, refused = "SIGNER|has no member", "--confirm-signer-change"
-	remove(removed, "--name", "node-3", "--network", h.Directory)
-	remove(refused, "--name", "node-2", "--network", h.Directory)
-	remove(refused, "--name", "node-2")
-	remove(removed, "--name", "node-2", "--confirm-signer-change")
+	confirmed := newRemoval("node-3", "--confirm-signer-change")
+	require.Contains(t, runFailingArbiter(t, confirmed...), "governors have not approved")
+	h.approveSigners(h.GetNetwork().Signers[0])
+	runArbiter(t, newRemoval("node-2")...)
+	require.Contains(t, runFailingArbiter(t, newRemoval("node-3")...), "--confirm-signer-change")
+	runArbiter(t, confirmed...)
 }

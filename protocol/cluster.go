@@ -54,4 +54,6 @@ type Status struct {
 	LogRejectionCount Uint64   `json:"logRejectionCount"`
 	Members           []Member `json:"members"`
 	RuleVersion       Uint64   `json:"ruleVersion,omitzero"`
+	// NextSignerVersion is the lowest version that the next set of signers can have.
+	NextSignerVersion Uint64 `json:"nextSignerVersion,omitzero"`
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Governance is an action that governors sign offline. Anyone may submit it.
-// Exactly one of Change, Cancel and Revoke is set.
+// Cancel excludes every other part. Under rule version 2, so do Change and Revoke, and no further part exists.
 type Governance struct {
 	// Number is one more than that of the last accepted action, so each number takes effect once.
 	Number Uint64 `json:"number"`
@@ -19,6 +19,12 @@ type Governance struct {
 	// Cancel is the number of the pending change to cancel.
 	Cancel Uint64      `json:"cancel,omitzero"`
 	Revoke *Revocation `json:"revoke,omitempty"`
+	// WithoutVanguards makes a Change that lists no vanguards end the need for endorsements.
+	WithoutVanguards bool `json:"withoutVanguards,omitzero"`
+	// SignerSets are the only sets to which the voters may change from now on, in the order of their versions.
+	SignerSets []SignerSet `json:"signerSets,omitempty"`
+	// RevokeCertificates are the serial numbers of TLS certificates to revoke at once.
+	RevokeCertificates []Hash `json:"revokeCertificates,omitempty"`
 	// Signatures are the governors' signatures over Domain.HashGovernance.
 	Signatures []Signature `json:"signatures"`
 }
@@ -64,7 +70,7 @@ func AppendMissing(list []Address, addresses ...Address) []Address {
 // GovernanceStatus is the state of an accepted action.
 type GovernanceStatus string
 
-// The states of an action. Only a change is ever pending or cancelled.
+// The states of an action. Only its change is ever pending or cancelled: all other parts take effect at once.
 const (
 	GovernancePending   GovernanceStatus = "pending"
 	GovernanceApplied   GovernanceStatus = "applied"
@@ -83,6 +89,8 @@ type GovernanceRecord struct {
 	EffectiveMs Uint64 `json:"effectiveMs"`
 	// Effect is set once a change or a revocation is applied.
 	Effect *GovernanceEffect `json:"effect,omitempty"`
+	// RevocationEffect is the effect of the revocation in an action that also has a change.
+	RevocationEffect *GovernanceEffect `json:"revocationEffect,omitempty"`
 }
 
 // GovernanceEffect describes the parameters that an action put in force.
@@ -99,20 +107,23 @@ type GovernanceEffect struct {
 func (g *Genesis) FindParametersAt(history []GovernanceRecord, sequence Uint64) Parameters {
 	latest := &GovernanceEffect{Parameters: g.GetInitialParameters()}
 	for index := range history {
-		effect := history[index].Effect
-		if effect != nil && effect.FromSequence <= sequence && effect.ConfigVersion > latest.ConfigVersion {
-			latest = effect
+		for _, effect := range []*GovernanceEffect{history[index].RevocationEffect, history[index].Effect} {
+			if effect != nil && effect.FromSequence <= sequence && effect.ConfigVersion > latest.ConfigVersion {
+				latest = effect
+			}
 		}
 	}
 	return latest.Parameters
 }
 
+const revokeDefinition = "RevokeKeys(uint64 number,address[] keys,bool compromised,address[] executors," +
+	"address[] vanguards)"
+
 var (
 	governanceType = hashText("Governance(address sender,bytes32 action)")
 	changeType     = hashText("ChangeParameters(uint64 number,Parameters parameters)" + parametersDefinition)
 	cancelType     = hashText("CancelChange(uint64 number,uint64 changeNumber)")
-	revokeType     = hashText(
-		"RevokeKeys(uint64 number,address[] keys,bool compromised,address[] executors,address[] vanguards)")
+	revokeType     = hashText(revokeDefinition)
 )
 
 // HashGovernance returns the digest that a governor signs.
@@ -121,14 +132,20 @@ func (d *Domain) HashGovernance(action *Governance) Hash { return d.computeDiges
 func (g *Governance) hashAction() Hash {
 	number := encodeUint(g.Number)
 	switch {
+	case g.IsCombined():
+		return g.hashCombined()
 	case g.Change != nil:
 		return hashWords(changeType, number, g.Change.Hash())
 	case g.Revoke != nil:
-		return hashWords(revokeType, number, hashAddresses(g.Revoke.Keys), encodeBool(g.Revoke.Compromised),
-			hashAddresses(g.Revoke.Executors), hashAddresses(g.Revoke.Vanguards))
+		return g.Revoke.hashStruct(g.Number)
 	default:
 		return hashWords(cancelType, number, encodeUint(g.Cancel))
 	}
+}
+
+func (r *Revocation) hashStruct(number Uint64) Hash {
+	return hashWords(revokeType, encodeUint(number), hashAddresses(r.Keys), encodeBool(r.Compromised),
+		hashAddresses(r.Executors), hashAddresses(r.Vanguards))
 }
 
 func (g *Governance) hashStruct(sender, _ Hash) Hash {
@@ -144,20 +161,23 @@ func (g *Governance) checkShape(genesis *Genesis) error {
 
 // Validate returns an error if no state of a deployment with this genesis accepts the action.
 func (g *Governance) Validate(genesis *Genesis) error {
+	hasOtherParts := g.Change != nil || g.Revoke != nil || g.IsCombined()
 	switch {
 	case len(g.Signatures) > MaxRoleSize:
 		return fmt.Errorf("signatures has %d entries, limit %d", len(g.Signatures), MaxRoleSize)
-	case g.Change != nil && g.Cancel == 0 && g.Revoke == nil:
-		if len(g.Change.Governors) == 0 {
-			return errors.New("governors must list at least one address")
-		}
-		return cmp.Or(g.Change.checkRoles(), g.Change.Validate(genesis))
-	case g.Change == nil && g.Cancel == 0 && g.Revoke != nil:
-		return g.Revoke.validate()
-	case g.Change == nil && g.Cancel != 0 && g.Revoke == nil:
-		return nil
+	case (g.Cancel != 0) == hasOtherParts:
+		return errors.New("expected either cancel, or any of change, revoke, signerSets and revokeCertificates")
+	case g.Change != nil && len(g.Change.Governors) == 0:
+		return errors.New("governors must list at least one address")
 	}
-	return errors.New("expected exactly one of change, cancel and revoke")
+	var changeError, revocationError error
+	if g.Change != nil {
+		changeError = cmp.Or(g.Change.checkRoles(), g.Change.Validate(genesis))
+	}
+	if g.Revoke != nil {
+		revocationError = g.Revoke.validate()
+	}
+	return cmp.Or(changeError, revocationError, g.validateCombined())
 }
 
 func (r *Revocation) validate() error {
@@ -185,15 +205,42 @@ func (r *Revocation) validate() error {
 
 func (g *Governance) visitFields(c *codec.Codec) { g.VisitFields(c) }
 
+// The bits of the byte that follows an action's number. Rule version 2 has only flagChange.
+const (
+	flagChange = 1 << iota
+	flagCombined
+)
+
+func (g *Governance) getFlags() (flags byte) {
+	if g.Change != nil {
+		flags |= flagChange
+	}
+	if g.IsCombined() {
+		flags |= flagCombined
+	}
+	return flags
+}
+
 // VisitFields defines the binary encoding, which submissions and the stored state share.
 func (g *Governance) VisitFields(c *codec.Codec) {
 	codec.Uint64(c, &g.Number)
-	codec.Optional(c, &g.Change, (*Parameters).VisitFields)
+	flags := [1]byte{g.getFlags()}
+	c.Fixed(flags[:])
+	if flags[0]&flagChange != 0 {
+		ensureAllocated(&g.Change).VisitFields(c)
+	}
 	codec.Uint64(c, &g.Cancel)
 	codec.Optional(c, &g.Revoke, (*Revocation).visitFields)
 	codec.Length(c, &g.Signatures, len(Signature{}))
 	for index := range g.Signatures {
 		c.Fixed(g.Signatures[index][:])
+	}
+	if flags[0]&flagCombined != 0 {
+		g.visitCombinedFields(c)
+	}
+	// A submission's bytes enter the log as they are, so an action of version 2 must have that version's encoding.
+	if expected := g.getFlags(); flags[0] != expected {
+		c.StopDecoding(fmt.Errorf("governance action has flags %d, expected %d", flags[0], expected))
 	}
 }
 

@@ -2,8 +2,10 @@ package protocol
 
 import "slices"
 
+const signersDefinition = "Signers(uint64 version,address[] signers)"
+
 var (
-	signersType = hashText("Signers(uint64 version,address[] signers)")
+	signersType = hashText(signersDefinition)
 	payoutsType = hashText("Payouts(uint64 l1ChainId,address vault,uint64 payoutCount,bytes32 payoutHash," +
 		"uint64 depositCount,bytes32 depositHash)")
 
@@ -35,11 +37,7 @@ type PayoutCertificate struct {
 
 // HashSigners returns the digest with which the outgoing voters approve a new signer set.
 func (d *Domain) HashSigners(version Uint64, signers []Address) Hash {
-	words := make([]Hash, len(signers))
-	for index, signer := range signers {
-		words[index] = encodeAddress(signer)
-	}
-	return d.computeDigest(hashWords(signersType, encodeUint(version), hashWords(words...)))
+	return d.computeDigest(SignerSet{version, signers}.hashStruct())
 }
 
 // IsSignerChangeCertified reports whether a majority of the outgoing signers has signed the change.

@@ -17,6 +17,13 @@ type Rules struct {
 	RevokedKeys []Address `json:"revokedKeys"`
 	// RevokedCertificates are the serial numbers of revoked TLS certificates, as big-endian words.
 	RevokedCertificates []Hash `json:"revokedCertificates"`
+	// AwaitsVanguards is set from rule version 3, while the last vanguard has gone without WithoutVanguards.
+	AwaitsVanguards bool `json:"awaitsVanguards,omitzero"`
+}
+
+// RequiresEndorsement reports whether a claim that no vanguard backs has the longer of the two windows.
+func (r *Rules) RequiresEndorsement() bool {
+	return len(r.Parameters.Vanguards) > 0 || r.AwaitsVanguards
 }
 
 // CheckGovernors returns an unauthorized error unless signers, which are distinct, include enough governors.
@@ -39,17 +46,23 @@ func (p *Parameters) CheckGovernors(signers []Address) error {
 
 // CheckAction returns the rejection of a well-formed action under these rules, apart from its signatures.
 func (r *Rules) CheckAction(action *Governance) error {
+	if action.IsCombined() && r.RuleVersion < RuleVersion3 {
+		return Errorf(ReasonRuleVersion, "the action requires rule version 3, but version %d is in force: "+
+			"upgrade every replica first", r.RuleVersion)
+	}
 	if expected := r.GovernanceCount + 1; action.Number != expected {
 		return Errorf(ReasonOutOfOrder, "governance action has number %d, expected %d", action.Number, expected)
 	}
-	switch {
-	case action.Change != nil:
-		return r.checkNotRevoked(action.Change.HasAddress)
-	case action.Revoke != nil:
+	if action.Change != nil {
+		if err := r.checkNotRevoked(action.Change.HasAddress); err != nil {
+			return err
+		}
+	}
+	if action.Revoke != nil {
 		return r.checkRevocation(action.Revoke)
 	}
 	isTarget := func(change GovernanceRecord) bool { return change.Number == action.Cancel }
-	if !slices.ContainsFunc(r.PendingChanges, isTarget) {
+	if action.Cancel != 0 && !slices.ContainsFunc(r.PendingChanges, isTarget) {
 		return Errorf(ReasonChangeNotPending, "action %d is not a pending change", action.Cancel)
 	}
 	return nil

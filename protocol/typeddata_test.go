@@ -30,9 +30,12 @@ var typeDefinitions = map[string]string{
 	"ChangeParameters": "uint64 number,Parameters parameters",
 	"CancelChange":     "uint64 number,uint64 changeNumber",
 	"RevokeKeys":       "uint64 number,address[] keys,bool compromised,address[] executors,address[] vanguards",
+	"Signers":          "uint64 version,address[] signers",
 	"BridgeControl":    "address sender,string action,uint64 version,uint64 epoch,string note",
 	"Release": "address sender,bytes32 withdrawalHash,uint64 epoch,address target,uint256 value," +
 		"bool imported,uint64 nonce",
+	"CombinedAction": "uint64 number,RevokeKeys[] revoke,Parameters[] change,bool withoutVanguards," +
+		"Signers[] signerSets,bytes32[] revokeCertificates",
 	"Parameters": "uint64 windowMs,uint64 fallbackWindowMs,uint256 bond,uint64 maxExtraProposals,address sequencer," +
 		"address custodian,address treasury,uint64 governorThreshold,address[] executors,address[] vanguards," +
 		"address[] governors,address[] bridges,address[] monitors,address[] guardians",

@@ -107,7 +107,7 @@ func TestCheckShapeRejectsMalformedVersion2Submissions(t *testing.T) {
 		return protocol.Submission{Governance: &protocol.Governance{Revoke: revocation}}
 	}
 	for expected, submission := range map[string]protocol.Submission{
-		"exactly one of change": {Governance: &protocol.Governance{Cancel: 1, Revoke: newRevocation()}},
+		"either cancel, or any": {Governance: &protocol.Governance{Cancel: 1, Revoke: newRevocation()}},
 		"windowMs is 3999":      newChange(func(p *protocol.Parameters) { p.WindowMs = 3999 }),
 		"fallbackWindowMs":      newChange(func(p *protocol.Parameters) { p.FallbackWindowMs = p.WindowMs - 1 }),
 		"governorThreshold":     newChange(func(p *protocol.Parameters) { p.GovernorThreshold = 3 }),

@@ -17,7 +17,7 @@ import (
 func newGovernanceCommand() *cli.Command {
 	return &cli.Command{
 		Name:        "governance",
-		Usage:       "change parameters and revoke keys, with the governors' offline signatures",
+		Usage:       "change parameters and signers, and revoke keys, with the governors' offline signatures",
 		Description: "Draft a file, have the governors sign it, and submit it. docs/governance.md has the procedures.",
 		Commands: []*cli.Command{
 			newGovernanceDraftCommand(), newGovernanceSignCommand(), newGovernanceSubmitCommand(),
@@ -88,50 +88,42 @@ func newGovernanceSubmitCommand() *cli.Command {
 }
 
 func submitAction(ctx context.Context, command *cli.Command, arbiter *client.Client, sender *protocol.Signer) error {
-	domain, _, err := fetchGovernedRules(ctx, arbiter)
+	record, err := submitActionFiles(ctx, arbiter, sender, command.Args().Slice())
 	if err != nil {
 		return err
-	}
-	action, err := governance.LoadCopies(command.Args().Slice(), domain)
-	if err != nil {
-		return err
-	}
-	// An earlier run may have submitted the action from another sender, so the history decides the outcome.
-	_, submitError := arbiter.SignAndSubmit(ctx, sender, &protocol.Submission{Governance: action})
-	page, err := arbiter.GetGovernance(ctx, action.Number, 1)
-	if err != nil {
-		return fmt.Errorf("%w; it is safe to run the command again", errors.Join(submitError, err))
-	}
-	if len(page.Items) == 0 || domain.HashGovernance(&page.Items[0].Governance) != domain.HashGovernance(action) {
-		return fmt.Errorf("action %d was not accepted: %w", action.Number, submitError)
 	}
 	summary, err := arbiter.GetSummary(ctx)
 	if err != nil {
-		return fmt.Errorf("action %d was accepted, but reading its status failed: %w", action.Number, err)
+		return fmt.Errorf("action %d was accepted, but reading its status failed: %w", record.Number, err)
 	}
-	record := &page.Items[0]
 	return cliutil.Print(command, record, func(table *cliutil.Table) {
 		table.AddRow("action", record.Number)
 		table.AddRow("status", describeActionStatus(record, summary.NowMs))
 	})
 }
 
-// fetchGovernedRules returns rules that include every action that was acknowledged before the call.
-func fetchGovernedRules(ctx context.Context, arbiter *client.Client) (*protocol.Domain, protocol.Rules, error) {
+// submitActionFiles returns the record of the action whose signed copies are at paths, once it has been accepted.
+func submitActionFiles(
+	ctx context.Context, arbiter *client.Client, sender *protocol.Signer, paths []string,
+) (*protocol.GovernanceRecord, error) {
 	domain, err := arbiter.GetDomain(ctx)
 	if err != nil {
-		return nil, protocol.Rules{}, err
+		return nil, err
 	}
-	// arbiter_getConfig is a local read, so a linearizable one goes first.
-	summary, err := arbiter.GetSummary(ctx)
+	action, err := governance.LoadCopies(paths, domain)
 	if err != nil {
-		return nil, protocol.Rules{}, err
+		return nil, err
 	}
-	if summary.RuleVersion < protocol.RuleVersion2 {
-		return nil, protocol.Rules{}, errors.New("governance requires rule version 2: upgrade every replica first")
+	// An earlier run may have submitted the action from another sender, so the history decides the outcome.
+	_, submitError := arbiter.SignAndSubmit(ctx, sender, &protocol.Submission{Governance: action})
+	page, err := arbiter.GetGovernance(ctx, action.Number, 1)
+	if err != nil {
+		return nil, fmt.Errorf("%w; it is safe to run the command again", errors.Join(submitError, err))
 	}
-	current, err := arbiter.GetConfig(ctx)
-	return domain, current.Rules, err
+	if len(page.Items) == 0 || domain.HashGovernance(&page.Items[0].Governance) != domain.HashGovernance(action) {
+		return nil, fmt.Errorf("action %d was not accepted: %w", action.Number, submitError)
+	}
+	return &page.Items[0], nil
 }
 
 func addActionRows(table *cliutil.Table, action *protocol.Governance, current *protocol.Parameters) {
@@ -158,28 +150,24 @@ func newGovernanceListCommand() *cli.Command {
 }
 
 func listActions(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
-	domain, rules, err := fetchGovernedRules(ctx, arbiter)
+	cluster, err := governance.FetchCluster(ctx, arbiter)
 	if err != nil {
 		return err
 	}
-	records, listError := client.CollectItems(ctx, arbiter.GetGovernance, 0)
-	summary, summaryError := arbiter.GetSummary(ctx)
-	if err := errors.Join(listError, summaryError); err != nil {
-		return err
-	}
+	records := cluster.History
 	output := struct {
 		protocol.Rules
 		Actions []protocol.GovernanceRecord `json:"actions"`
-	}{rules, records}
+	}{cluster.Rules, records}
 	return cliutil.Print(command, output, func(table *cliutil.Table) {
-		for _, row := range governance.DescribeParameters(&rules.Parameters) {
+		for _, row := range governance.DescribeParameters(&cluster.Rules.Parameters) {
 			table.AddRow(row.Key, row.Value)
 		}
 		for index := range records {
 			record := &records[index]
 			table.AddRow()
-			addActionRows(table, &record.Governance, new(domain.FindParametersAt(records, record.Sequence)))
-			table.AddRow("status", describeActionStatus(record, summary.NowMs))
+			addActionRows(table, &record.Governance, new(cluster.Domain.FindParametersAt(records, record.Sequence)))
+			table.AddRow("status", describeActionStatus(record, cluster.NowMs))
 		}
 	})
 }

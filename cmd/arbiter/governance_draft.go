@@ -90,6 +90,7 @@ func newParameterFlags() []parameterFlag {
 type actionDraft struct {
 	parameterFlags []parameterFlag
 	revokedKeys    config.AddressList
+	signers        config.AddressList
 }
 
 func newGovernanceDraftCommand() *cli.Command {
@@ -99,7 +100,11 @@ func newGovernanceDraftCommand() *cli.Command {
 		cliutil.NewTextFlag("revoke", "comma-separated `ADDRESSES` that lose every role at once", &draft.revokedKeys),
 		&cli.BoolFlag{
 			Name:  "compromised",
-			Usage: "with --revoke: undo all proofs in unresolved epochs, and allow --add-executors and --add-vanguards",
+			Usage: "with --revoke: undo all proofs in unresolved epochs, and add executors and vanguards at once",
+		},
+		cliutil.NewTextFlag("signers", "comma-separated `ADDRESSES` of all future voters", &draft.signers),
+		&cli.BoolFlag{
+			Name: "without-vanguards", Usage: "remove all vanguards, and let any lone claim resolve after one window",
 		},
 	}
 	for _, flag := range draft.parameterFlags {
@@ -107,49 +112,75 @@ func newGovernanceDraftCommand() *cli.Command {
 	}
 	return &cli.Command{
 		Name:        "draft",
-		Usage:       "write a parameter change or a revocation to a file for the governors to sign",
+		Usage:       "write new parameters, new signers or a revocation to a file for the governors to sign",
 		Description: "A change keeps every parameter that no flag names, including what pending changes will set.",
 		Flags:       cliutil.NewClientFlags(flags...),
 		Action:      newDraftAction(draft.buildAction),
 	}
 }
 
-func (d *actionDraft) buildAction(command *cli.Command, rules *protocol.Rules) (*protocol.Governance, error) {
-	if command.IsSet("revoke") {
-		return d.buildRevocation(command)
+func (d *actionDraft) buildAction(command *cli.Command, cluster *governance.Cluster) (*protocol.Governance, error) {
+	signerSets, err := d.planSignerSets(command, cluster)
+	if err != nil {
+		return nil, err
 	}
-	if command.IsSet("compromised") {
+	action := &protocol.Governance{SignerSets: signerSets, WithoutVanguards: command.Bool("without-vanguards")}
+	isUnset := func(flag parameterFlag) bool { return !command.IsSet(flag.Names()[0]) }
+	edits := slices.DeleteFunc(slices.Clone(d.parameterFlags), isUnset)
+	base := cluster.GetFutureParameters()
+	switch {
+	case command.IsSet("revoke"):
+		action.Revoke, edits = d.buildRevocation(command.Bool("compromised"), edits)
+		base = action.Revoke.ApplyTo(&base)
+	case command.IsSet("compromised"):
 		return nil, errors.New("--compromised requires --revoke")
 	}
-	base := &rules.Parameters
-	if count := len(rules.PendingChanges); count > 0 {
-		base = rules.PendingChanges[count-1].Change
+	hasOtherParts := action.Revoke != nil || len(action.SignerSets) > 0
+	if action.WithoutVanguards {
+		base.Vanguards = nil
+	} else if len(edits) == 0 && hasOtherParts {
+		return action, nil
 	}
-	parameters, err := d.editParameters(command, base)
-	return &protocol.Governance{Change: &parameters}, err
+	edited := governance.NewParameters(&base)
+	for _, edit := range edits {
+		edit.applyTo(&edited)
+	}
+	parameters, err := edited.ToProtocol()
+	action.Change = &parameters
+	return action, err
 }
 
-func (d *actionDraft) editParameters(command *cli.Command, base *protocol.Parameters) (protocol.Parameters, error) {
-	edited := governance.NewParameters(base)
-	for _, flag := range d.parameterFlags {
-		if command.IsSet(flag.Names()[0]) {
-			flag.applyTo(&edited)
-		}
+func (d *actionDraft) planSignerSets(command *cli.Command, cluster *governance.Cluster) ([]protocol.SignerSet, error) {
+	if !command.IsSet("signers") {
+		return nil, nil
 	}
-	return edited.ToProtocol()
+	target := d.signers.GetAddresses(nil)
+	if protocol.AreSignersEqual(target, cluster.ListSigners()) {
+		return nil, errors.New("--signers lists the current signers")
+	}
+	network, err := cliutil.LoadNetwork(command)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.PlanSignerSets(target, network.Signers)
 }
 
-func (d *actionDraft) buildRevocation(command *cli.Command) (*protocol.Governance, error) {
-	for _, flag := range d.parameterFlags {
-		if name := flag.Names()[0]; name != "add-executors" && name != "add-vanguards" && command.IsSet(name) {
-			return nil, cliutil.RejectFlags(command, "--revoke", name)
+// buildRevocation also returns the edits that the revocation cannot make at once.
+func (d *actionDraft) buildRevocation(
+	isCompromised bool, edits []parameterFlag,
+) (revocation *protocol.Revocation, remaining []parameterFlag) {
+	var appointed governance.Parameters
+	for _, edit := range edits {
+		if name := edit.Names()[0]; isCompromised && (name == "add-executors" || name == "add-vanguards") {
+			edit.applyTo(&appointed)
+		} else {
+			remaining = append(remaining, edit)
 		}
 	}
-	appointed, err := d.editParameters(command, &protocol.Parameters{})
-	return &protocol.Governance{Revoke: &protocol.Revocation{
-		Keys: d.revokedKeys.GetAddresses(nil), Compromised: command.Bool("compromised"),
+	return &protocol.Revocation{
+		Keys: d.revokedKeys.GetAddresses(nil), Compromised: isCompromised,
 		Executors: appointed.Executors, Vanguards: appointed.Vanguards,
-	}}, err
+	}, remaining
 }
 
 func newGovernanceCancelCommand() *cli.Command {
@@ -158,7 +189,7 @@ func newGovernanceCancelCommand() *cli.Command {
 		Usage:     "write the cancellation of a pending change to a file for the governors to sign",
 		ArgsUsage: "NUMBER",
 		Flags:     cliutil.NewClientFlags(newActionOutputFlag()),
-		Action: newDraftAction(func(command *cli.Command, _ *protocol.Rules) (*protocol.Governance, error) {
+		Action: newDraftAction(func(command *cli.Command, _ *governance.Cluster) (*protocol.Governance, error) {
 			number, err := strconv.ParseUint(command.Args().First(), 10, 64)
 			if err != nil || number == 0 || command.NArg() != 1 {
 				return nil, fmt.Errorf("got the arguments %q, expected the NUMBER of a pending change",
@@ -174,16 +205,18 @@ func newActionOutputFlag() cli.Flag {
 }
 
 // newDraftAction returns a command's action that numbers the result of build, checks it and writes it to --output.
-func newDraftAction(build func(*cli.Command, *protocol.Rules) (*protocol.Governance, error)) cli.ActionFunc {
+func newDraftAction(build func(*cli.Command, *governance.Cluster) (*protocol.Governance, error)) cli.ActionFunc {
 	return cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
-		domain, rules, err := fetchGovernedRules(ctx, arbiter)
+		cluster, err := governance.FetchCluster(ctx, arbiter)
 		if err != nil {
 			return err
 		}
+		domain := cluster.Domain
+		rules := cluster.Rules
 		if len(rules.Parameters.Governors) == 0 {
 			return errors.New("the deployment has no governors yet: name them in every replica's configuration")
 		}
-		action, err := build(command, &rules)
+		action, err := build(command, cluster)
 		if err != nil {
 			return err
 		}

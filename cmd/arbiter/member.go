@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/urfave/cli/v3"
 
@@ -9,10 +11,14 @@ import (
 	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
-const confirmFlagName = "confirm-signer-change"
+const (
+	confirmFlagName     = "confirm-signer-change"
+	memberRetryInterval = 200 * time.Millisecond
+)
 
 type memberOperation func(context.Context, *cli.Command, replica.Admin) (replica.Membership, error)
 
@@ -29,7 +35,7 @@ func newMemberCommand() *cli.Command {
 				cliutil.NewRequiredTextFlag("signer", "`ADDRESS` of the replica's key", new(protocol.Address)),
 				&cli.BoolFlag{Name: "non-voting", Usage: "add a replica that serves clients and never becomes a voter"},
 			)...),
-		newMemberSubcommand("remove", "remove a member", removeMember, appendPinFlags(newNameFlag())...),
+		newMemberSubcommand("remove", "remove a member and revoke its certificate", removeMember, appendPinFlags(newNameFlag())...),
 		newMemberSubcommand("transfer", "make a voter the leader",
 			func(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
 				return admin.TransferLeadership(ctx, command.String("name"))
@@ -53,13 +59,24 @@ func newMemberSubcommand(name, usage string, operate memberOperation, flags ...c
 		if err != nil {
 			return err
 		}
-		result, err := operate(ctx, command, admin)
+		ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
+		defer cancel()
+		var result replica.Membership
+		err = service.WaitUntil(ctx, memberRetryInterval, func() (err error) {
+			result, err = operate(ctx, command, admin)
+			if err != nil && !protocol.GetReason(err).IsRetryable() {
+				return service.MarkPermanent(err)
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
 		return cliutil.Print(command, result, func(table *cliutil.Table) { addMemberRows(table, result) })
 	}
-	flags = append(append(flags, newAdminFlags()...), cliutil.NewJSONFlag())
+	flags = append(append(flags, newAdminFlags()...), cliutil.NewJSONFlag(), &cli.DurationFlag{
+		Name: "timeout", Usage: "time limit, within which a request without a quorum is repeated", Value: time.Minute,
+	})
 	return &cli.Command{Name: name, Usage: usage, Flags: flags, Action: action}
 }
 
@@ -69,7 +86,7 @@ func addMember(ctx context.Context, command *cli.Command, admin replica.Admin) (
 		Signer: *command.Generic("signer").Get().(*protocol.Address), IsNonVoting: command.Bool("non-voting"),
 	}
 	if !member.IsNonVoting {
-		if _, err := confirmVoterChange(ctx, command, admin, member.Signer); err != nil {
+		if err := checkPinnedSigners(ctx, command, admin, member.Signer); err != nil {
 			return replica.Membership{}, err
 		}
 	}
@@ -77,48 +94,44 @@ func addMember(ctx context.Context, command *cli.Command, admin replica.Admin) (
 }
 
 func removeMember(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
-	isConfirmed, err := confirmVoterChange(ctx, command, admin)
-	switch {
-	case err != nil:
+	if err := checkPinnedSigners(ctx, command, admin); err != nil {
 		return replica.Membership{}, err
-	case isConfirmed:
-		return admin.RemoveConfirmed(ctx, command.String("name"))
 	}
 	return admin.Remove(ctx, command.String("name"))
 }
 
-// confirmVoterChange checks the replacement of the signer of --name by added against the signers of --network.
-// It returns false if there is neither that flag nor a confirmation. The cluster then assumes the usual pins.
-func confirmVoterChange(
+// checkPinnedSigners checks the replacement of the signer of --name by added against the signers of --network, if any.
+func checkPinnedSigners(
 	ctx context.Context, command *cli.Command, admin replica.Admin, added ...protocol.Address,
-) (bool, error) {
+) error {
 	if command.Bool(confirmFlagName) {
-		return true, nil
+		return nil
 	}
 	network, err := cliutil.LoadNetwork(command)
 	if err != nil || len(network.Signers) == 0 {
-		return false, err
+		return err
 	}
 	current, err := admin.List(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
 	signers := added
 	for _, member := range current.Members {
 		switch {
 		case member.Name == command.String("name"):
 			if !member.Voter {
-				return false, nil
+				return nil
 			}
 		case member.Voter, len(added) > 0 && !member.NonVoting: // Earlier learners become voters too.
 			signers = append(signers, member.Signer)
 		}
 	}
 	if !membership.SatisfiesPins(signers, network.Signers) {
-		return false, replica.ErrUnconfirmed
+		return errors.New("after this change, a majority of the voters is no longer a majority of the signers in " +
+			"--network, so bridges and clients would refuse new roots; update their signers, or pass --" +
+			confirmFlagName)
 	}
-	// A replica of the first release, which reports no rule version, has no confirmed removal and needs none.
-	return current.RuleVersion != 0, nil
+	return nil
 }
 
 func addMemberRows(table *cliutil.Table, result replica.Membership) {

@@ -21,16 +21,20 @@ func (m *Machine) applyGovernance(command *Command, result *protocol.Result) {
 	for _, signature := range command.Governance.Signatures {
 		record.Signatures = append(record.Signatures, signature.Normalize())
 	}
-	switch {
-	case record.Change != nil:
+	if record.Cancel != 0 {
+		m.cancelChanges(func(change *protocol.GovernanceRecord) bool { return change.Number == record.Cancel })
+	}
+	if record.Revoke != nil {
+		m.revokeKeys(&record)
+	}
+	m.revokeCertificates(record.RevokeCertificates...)
+	if record.Change != nil {
+		record.RevocationEffect = record.Effect
+		record.Effect = nil
 		record.Change = new(record.Change.Clone())
 		record.Status = protocol.GovernancePending
 		record.EffectiveMs += m.domain.GetNoticePeriodMs()
 		m.rules.PendingChanges = append(slices.Clip(m.rules.PendingChanges), record)
-	case record.Revoke != nil:
-		m.revokeKeys(&record)
-	default:
-		m.cancelChanges(func(change *protocol.GovernanceRecord) bool { return change.Number == record.Cancel })
 	}
 	m.appendGovernance(&record)
 	result.Number = record.Number
@@ -60,6 +64,14 @@ func (m *Machine) cancelChanges(shouldCancel func(*protocol.GovernanceRecord) bo
 	m.rules.PendingChanges = remaining
 }
 
+func (m *Machine) revokeCertificates(serials ...protocol.Hash) {
+	for _, serial := range serials {
+		if !slices.Contains(m.rules.RevokedCertificates, serial) {
+			m.rules.RevokedCertificates = append(slices.Clip(m.rules.RevokedCertificates), serial)
+		}
+	}
+}
+
 func (m *Machine) revokeKeys(record *protocol.GovernanceRecord) {
 	revocation := record.Revoke
 	m.rules.RevokedKeys = protocol.AppendMissing(slices.Clip(m.rules.RevokedKeys), revocation.Keys...)
@@ -79,6 +91,7 @@ func (m *Machine) revokeKeys(record *protocol.GovernanceRecord) {
 func (m *Machine) setParameters(
 	record *protocol.GovernanceRecord, parameters protocol.Parameters, fromSequence protocol.Uint64,
 ) {
+	m.rules.AwaitsVanguards = m.hasVersion3() && m.rules.RequiresEndorsement() && len(parameters.Vanguards) == 0
 	m.rules.Parameters = parameters
 	record.Status = protocol.GovernanceApplied
 	record.Effect = &protocol.GovernanceEffect{
@@ -96,6 +109,9 @@ func (m *Machine) activateChange(fromSequence protocol.Uint64) {
 	record := m.rules.PendingChanges[0]
 	m.rules.PendingChanges = m.rules.PendingChanges[1:]
 	m.setParameters(&record, *record.Change, fromSequence)
+	if record.WithoutVanguards {
+		m.rules.AwaitsVanguards = false
+	}
 	m.saveGovernance(&record)
 	m.saveRules(fromSequence)
 }

@@ -37,10 +37,15 @@ func visitGovernance(r *protocol.GovernanceRecord, c *codec.Codec) {
 	r.VisitFields(c)
 	visitEnum(c, &r.Status, protocol.GovernancePending, protocol.GovernanceApplied, protocol.GovernanceCancelled)
 	visitNumbers(c, &r.Sequence, &r.TimeMs, &r.EffectiveMs)
-	codec.Optional(c, &r.Effect, func(effect *protocol.GovernanceEffect, c *codec.Codec) {
-		effect.Parameters.VisitFields(c)
-		visitNumbers(c, &effect.FromSequence, &effect.ConfigVersion)
-	})
+	codec.Optional(c, &r.Effect, visitGovernanceEffect)
+	if r.IsCombined() {
+		codec.Optional(c, &r.RevocationEffect, visitGovernanceEffect)
+	}
+}
+
+func visitGovernanceEffect(effect *protocol.GovernanceEffect, c *codec.Codec) {
+	effect.Parameters.VisitFields(c)
+	visitNumbers(c, &effect.FromSequence, &effect.ConfigVersion)
 }
 
 // GetGovernance returns the accepted governance actions by number.

@@ -139,7 +139,7 @@ func (m *Machine) startWindows(c *claim) {
 	parameters := &m.rules.Parameters
 	c.deadlineMs = m.nowMs + parameters.WindowMs
 	c.fallbackDeadlineMs = c.deadlineMs
-	if len(parameters.Vanguards) > 0 {
+	if m.rules.RequiresEndorsement() {
 		c.fallbackDeadlineMs = m.nowMs + parameters.FallbackWindowMs
 	}
 }

@@ -13,7 +13,7 @@ func (m *Machine) getResolutionMs(c *claim) protocol.Uint64 {
 
 func (m *Machine) getWindowEndMs(c *claim, isEndorsed bool) protocol.Uint64 {
 	switch {
-	case c.isProven && (isEndorsed || len(m.rules.Parameters.Vanguards) == 0):
+	case c.isProven && (isEndorsed || !m.rules.RequiresEndorsement()):
 		return 0
 	case c.isProven || isEndorsed:
 		return c.deadlineMs

@@ -26,6 +26,9 @@ func visitRules(r *protocol.Rules, c *codec.Codec) {
 		visitBytes(c, r.RevokedKeys[index][:])
 	}
 	visitHashes(c, &r.RevokedCertificates)
+	if r.RuleVersion >= protocol.RuleVersion3 {
+		c.Bool(&r.AwaitsVanguards)
+	}
 }
 
 // saveRules must follow each change to m.rules.

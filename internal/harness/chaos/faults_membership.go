@@ -3,17 +3,21 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"arbiter/internal/ops/governance"
+	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
-// replaceMember removes a running replica, wipes it, and adds it again as a learner.
+// replaceMember revokes the certificate of a running replica, removes and wipes it, and adds it again as a learner.
 func (i *injector) replaceMember() {
 	targets, _ := i.splitReplicas(1)
 	target := targets[0]
+	i.approveReplacement(target)
 	i.waitUntil(func(ctx context.Context) error {
 		_, err := i.admin.Remove(ctx, target.Name)
 		return err
@@ -22,6 +26,13 @@ func (i *injector) replaceMember() {
 	i.holdFault()
 	i.killReplica(target)
 	i.wipeDisk(target)
+	i.waitUntil(func(context.Context) error {
+		authority, err := pki.LoadAuthority(filepath.Join(i.Directory, "admin", "ca"))
+		if err != nil {
+			return err
+		}
+		return discardResult(authority.Renew(target.Directory))
+	})
 	i.waitUntil(func(ctx context.Context) error {
 		_, err := i.admin.Add(ctx, target.GetMember())
 		return err
@@ -32,6 +43,25 @@ func (i *injector) replaceMember() {
 		i.waitUntil(func(ctx context.Context) error { return observer.checkVoter(ctx, target.Name) })
 	}
 	i.waitForRecovery()
+}
+
+// approveReplacement has the governors, if there are any yet, approve the signers without the target and with it.
+func (i *injector) approveReplacement(target *host) {
+	rules := i.getRules()
+	certificate, err := pki.LoadCertificate(string(target.GetTLS().Cert))
+	if err != nil || len(rules.Parameters.Governors) == 0 {
+		i.abortOnError(err)
+		return
+	}
+	signers := i.GetNetwork().Signers
+	lastVersion := 2 * rules.GovernanceCount // No action approves more than two versions.
+	i.submitGovernance(protocol.Governance{
+		RevokeCertificates: []protocol.Hash{pki.GetSerial(certificate)},
+		SignerSets: []protocol.SignerSet{
+			{Version: lastVersion + 1, Signers: governance.Subtract(signers, []protocol.Address{target.Signer})},
+			{Version: lastVersion + 2, Signers: signers},
+		},
+	})
 }
 
 func (h *host) checkVoter(ctx context.Context, name string) error {

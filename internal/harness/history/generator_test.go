@@ -2,6 +2,7 @@ package history
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"arbiter/protocol"
 )
@@ -131,7 +132,8 @@ func (g *generator) drawGovernance() *protocol.Governance {
 			Keys: []protocol.Address{pickItem(g, executors[:2])}, Compromised: true,
 			Executors: g.drawSubset(executors[2:], 50), Vanguards: g.drawSubset(vanguards, 20),
 		}
-	default:
+	}
+	if action.Cancel == 0 && (action.Revoke == nil || g.IntN(3) == 0) {
 		change := g.model.parameters.Clone()
 		change.WindowMs = generatedWindowMs + g.drawNumber(generatedWindowMs)
 		change.FallbackWindowMs = change.WindowMs + g.drawNumber(3*generatedWindowMs)
@@ -143,7 +145,13 @@ func (g *generator) drawGovernance() *protocol.Governance {
 		change.GovernorThreshold = min(2, protocol.Uint64(len(change.Governors)))
 		change.Bridges = g.drawSubset(bridgeKeys, 50)
 		change.Guardians = g.drawSubset(bridgeKeys, 50)
-		action.Change = &change
+		if action.Revoke == nil || !slices.ContainsFunc(action.Revoke.Keys, change.HasAddress) {
+			action.Change = &change
+			action.WithoutVanguards = len(change.Vanguards) == 0 && g.IntN(2) == 0
+		}
+	}
+	if action.Cancel == 0 && g.IntN(10) == 0 {
+		action.SignerSets = []protocol.SignerSet{{Version: 1, Signers: []protocol.Address{operator}}}
 	}
 	return action
 }

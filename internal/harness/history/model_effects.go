@@ -83,7 +83,7 @@ func (m *model) createClaim(s protocol.Identified) {
 		windowMs:   m.parameters.WindowMs,
 		deadlineMs: m.nowMs + m.parameters.WindowMs, fallbackDeadlineMs: m.nowMs + m.parameters.FallbackWindowMs,
 	}
-	if len(m.parameters.Vanguards) == 0 {
+	if !m.hasTwoWindows() {
 		created.fallbackDeadlineMs = created.deadlineMs
 	}
 	m.claims[created.id] = created

@@ -15,12 +15,17 @@ type governanceState struct {
 	pendingChanges []pendingChange
 	revokedKeys    []protocol.Address
 	frozenUntilMs  protocol.Uint64
+	// hasLostVanguards is set once the last vanguard has gone under version 3, until a change gives them up.
+	hasLostVanguards bool
 }
 
 type pendingChange struct {
 	number, effectiveMs protocol.Uint64
 	parameters          protocol.Parameters
+	givesUpVanguards    bool
 }
+
+func (m *model) hasTwoWindows() bool { return len(m.parameters.Vanguards) > 0 || m.hasLostVanguards }
 
 func (m *model) isVanguard(address protocol.Address) bool {
 	return slices.Contains(m.parameters.Vanguards, address)
@@ -48,6 +53,8 @@ func (m *model) checkGovernance(s protocol.Identified) protocol.Reason {
 	switch {
 	case countShared(m.parameters.Governors, s.Cosigners) < threshold:
 		return protocol.ReasonUnauthorized
+	case needsVersion3(action) && m.ruleVersion < protocol.RuleVersion3:
+		return protocol.ReasonRuleVersion
 	case action.Number != m.governanceCount+1:
 		return protocol.ReasonOutOfOrder
 	case action.Change != nil && countShared(listAddresses(*action.Change), m.revokedKeys) > 0:
@@ -64,6 +71,11 @@ func (m *model) checkGovernance(s protocol.Identified) protocol.Reason {
 	return ""
 }
 
+func needsVersion3(action *protocol.Governance) bool {
+	hasNewPart := len(action.SignerSets)+len(action.RevokeCertificates) > 0 || action.WithoutVanguards
+	return hasNewPart || action.Change != nil && action.Revoke != nil
+}
+
 func (m *model) addConfigEvent() {
 	m.addEvent(
 		protocol.Event{Kind: protocol.EventConfigChanged, RuleVersion: m.ruleVersion, FromSequence: m.sequence + 1},
@@ -73,18 +85,18 @@ func (m *model) addConfigEvent() {
 func (m *model) applyGovernance(action *protocol.Governance) (effectiveMs protocol.Uint64) {
 	m.governanceCount++
 	m.addConfigEvent()
-	switch {
-	case action.Change != nil:
-		effectiveMs = m.nowMs + m.domain.GetNoticePeriodMs()
-		m.pendingChanges = append(m.pendingChanges, pendingChange{action.Number, effectiveMs, *action.Change})
-		return effectiveMs
-	case action.Revoke != nil:
+	isCancelled := func(change pendingChange) bool { return change.number == action.Cancel }
+	m.pendingChanges = slices.DeleteFunc(m.pendingChanges, isCancelled)
+	if action.Revoke != nil {
 		m.applyRevocation(action.Revoke)
-	default:
-		isCancelled := func(change pendingChange) bool { return change.number == action.Cancel }
-		m.pendingChanges = slices.DeleteFunc(m.pendingChanges, isCancelled)
 	}
-	return m.nowMs
+	if action.Change == nil {
+		return m.nowMs
+	}
+	effectiveMs = m.nowMs + m.domain.GetNoticePeriodMs()
+	change := pendingChange{action.Number, effectiveMs, *action.Change, action.WithoutVanguards}
+	m.pendingChanges = append(m.pendingChanges, change)
+	return effectiveMs
 }
 
 func (m *model) applyRevocation(revocation *protocol.Revocation) {
@@ -133,7 +145,15 @@ func (m *model) discardUnresolvedClaims() {
 	}
 }
 
+func (m *model) activateChange(change pendingChange) {
+	m.setParameters(change.parameters)
+	m.hasLostVanguards = m.hasLostVanguards && !change.givesUpVanguards
+}
+
 func (m *model) setParameters(parameters protocol.Parameters) {
+	if len(m.parameters.Vanguards) > 0 && len(parameters.Vanguards) == 0 {
+		m.hasLostVanguards = m.ruleVersion >= protocol.RuleVersion3
+	}
 	m.parameters = parameters
 	for c := range m.pending {
 		if slices.ContainsFunc(c.backers, m.isVanguard) {

@@ -13,7 +13,7 @@ func (m *model) findCandidate() (candidate *claim, timeMs protocol.Uint64) {
 		candidate = child
 	}
 	switch {
-	case candidate.proven && (candidate.endorsed || len(m.parameters.Vanguards) == 0):
+	case candidate.proven && (candidate.endorsed || !m.hasTwoWindows()):
 		timeMs = m.nowMs
 	case candidate.proven || candidate.endorsed:
 		timeMs = candidate.deadlineMs
@@ -67,7 +67,7 @@ func (m *model) applyTimeStep(timeMs protocol.Uint64) bool {
 	change := m.pendingChanges[0]
 	m.pendingChanges = m.pendingChanges[1:]
 	m.nowMs = max(m.nowMs, change.effectiveMs)
-	m.setParameters(change.parameters)
+	m.activateChange(change)
 	m.addConfigEvent()
 	return true
 }

@@ -182,6 +182,7 @@ func (m *model) hasRules(rules protocol.Rules) bool {
 		return actual.Number == expected.number && actual.EffectiveMs == expected.effectiveMs
 	}
 	return rules.RuleVersion == m.ruleVersion && rules.GovernanceCount == m.governanceCount &&
+		rules.RequiresEndorsement() == m.hasTwoWindows() &&
 		slices.EqualFunc(rules.PendingChanges, m.pendingChanges, isEqualChange) &&
 		slices.Equal(rules.RevokedKeys, m.revokedKeys) && rules.Parameters.Hash() == m.parameters.Hash()
 }

@@ -14,7 +14,6 @@ func (r *Replica) registerAdmin() {
 	addMethod.HandleCall(server, newAdminHandler(r, memberEditor.addMember))
 	addNonVotingMethod.HandleCall(server, newAdminHandler(r, memberEditor.addMember))
 	removeMethod.HandleCall(server, newAdminHandler(r, memberEditor.removeMember))
-	removeConfirmedMethod.HandleCall(server, newAdminHandler(r, memberEditor.removeConfirmed))
 	transferMethod.HandleCall(server, newAdminHandler(r, func(e memberEditor, ctx context.Context, name string) error {
 		return e.incarnation.transferLeadership(ctx, name)
 	}))
@@ -48,7 +47,7 @@ func newAdminHandler[T any](
 		if err := current.barriers.wait(ctx, scopeState); err != nil {
 			return Membership{}, err
 		}
-		err = operate(memberEditor{current, r.statements}, ctx, request)
+		err = operate(memberEditor{current, r}, ctx, request)
 		return r.getMembership(), err
 	}
 }

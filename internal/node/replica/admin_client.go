@@ -25,14 +25,13 @@ const (
 
 // A variant has its own method, so that a release which lacks it refuses the call instead of ignoring a field.
 var (
-	listMethod            = newAdminMethod[struct{}]("List")
-	addMethod             = newAdminMethod[Member]("Add")
-	addNonVotingMethod    = newAdminMethod[Member]("AddNonVoting")
-	removeMethod          = newAdminMethod[string]("Remove")
-	removeConfirmedMethod = newAdminMethod[string]("RemoveConfirmed")
-	transferMethod        = newAdminMethod[string]("Transfer")
-	revokeMethod          = newAdminMethod[protocol.Hash]("RevokeCertificate")
-	backupMethod          = newAdminMethod[peerapi.SnapshotRequest]("Backup")
+	listMethod         = newAdminMethod[struct{}]("List")
+	addMethod          = newAdminMethod[Member]("Add")
+	addNonVotingMethod = newAdminMethod[Member]("AddNonVoting")
+	removeMethod       = newAdminMethod[string]("Remove")
+	transferMethod     = newAdminMethod[string]("Transfer")
+	revokeMethod       = newAdminMethod[protocol.Hash]("RevokeCertificate")
+	backupMethod       = newAdminMethod[peerapi.SnapshotRequest]("Backup")
 )
 
 func newAdminMethod[Request any](name string) transport.Method[Request, Membership] {
@@ -66,14 +65,9 @@ func (a Admin) Add(ctx context.Context, member Member) (Membership, error) {
 	return callAdmin(ctx, a, addMethod, member)
 }
 
-// Remove is RemoveConfirmed, unless the remaining voters would be too few for the signers that clients usually pin.
+// Remove removes a member and revokes its TLS certificate. The governors must have approved the removal of a voter.
 func (a Admin) Remove(ctx context.Context, name string) (Membership, error) {
 	return callAdmin(ctx, a, removeMethod, name)
-}
-
-// RemoveConfirmed removes a member, unless the remaining ready voters would be no majority.
-func (a Admin) RemoveConfirmed(ctx context.Context, name string) (Membership, error) {
-	return callAdmin(ctx, a, removeConfirmedMethod, name)
 }
 
 // RevokeCertificate makes the deployment refuse the TLS certificate with the serial number, for good.

@@ -109,24 +109,6 @@ func TestAdminRefusesOtherRolesAndUnsafeChanges(t *testing.T) {
 	require.Len(t, cluster.nodes[0].GetSigners(), 3)
 }
 
-func TestRemovalThatInvalidatesPinnedSignersNeedsConfirmation(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	admin := cluster.newAdmin(pki.RoleOperator)
-	admin.Addresses = admin.Addresses[:1]
-	remove := func(call func(context.Context, string) (Membership, error), n *testNode) (err error) {
-		require.Eventually(t, func() bool {
-			_, err = call(t.Context(), n.member.Name)
-			return !protocol.GetReason(err).IsRetryable()
-		}, testTimeout, pollInterval)
-		return err
-	}
-	require.NoError(t, remove(admin.Remove, cluster.nodes[2]))
-	require.ErrorContains(t, remove(admin.Remove, cluster.nodes[1]), "--confirm-signer-change")
-	require.Len(t, cluster.nodes[0].GetSigners(), 2)
-	require.NoError(t, remove(admin.RemoveConfirmed, cluster.nodes[1]))
-	require.Len(t, cluster.nodes[0].GetSignerChanges()[2].Signatures, 2, "the removed voter has signed")
-}
-
 func TestRevokedCertificatesAreRefused(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	admin, stolen := cluster.newAdmin(pki.RoleOperator), cluster.newAdmin(pki.RoleOperator)

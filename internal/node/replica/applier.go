@@ -11,6 +11,7 @@ import (
 	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
+	"arbiter/protocol"
 )
 
 // applyBatchSize is the amount of entry data after which the applier lets readers in.
@@ -157,7 +158,12 @@ func (a *applier) applyMemberChange(state *storage.State, data []byte) error {
 	if err != nil {
 		return err
 	}
+	domain := a.resources.options.Domain
+	isVersion3 := a.machine.GetRules().RuleVersion >= protocol.RuleVersion3
 	changed, refusal := a.members.Apply(change.Change)
+	if refusal == nil && isVersion3 {
+		refusal = a.members.CheckCertified(domain, change.Change, changed)
+	}
 	a.results = append(a.results, entryResult{id: change.ID, err: refusal})
 	if refusal != nil {
 		return nil
@@ -167,6 +173,10 @@ func (a *applier) applyMemberChange(state *storage.State, data []byte) error {
 		return err
 	}
 	state.SetCluster(encoded)
+	if isVersion3 && change.Certificate != (protocol.Hash{}) {
+		revocation := tournament.NewInternalCommand(domain, protocol.Internal{RevokeCertificate: change.Certificate})
+		a.machine.Apply(0, []tournament.Command{revocation}) // Arbiter time never decreases, so it stays unchanged.
+	}
 	a.members = changed
 	a.resources.peers.SetMembers(changed)
 	a.router.inbox.push(func(l *loop) { l.node.raw.ApplyConfChange(confChange) })

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/node/replica/peerapi"
 	"arbiter/internal/platform/service"
@@ -24,7 +23,7 @@ const coordinationInterval = 100 * time.Millisecond
 type coordinator struct {
 	resources  *resources
 	supervisor *supervisor
-	statements *certify.Statements
+	replica    *Replica
 }
 
 func (c *coordinator) run(ctx context.Context) {
@@ -34,7 +33,7 @@ func (c *coordinator) run(ctx context.Context) {
 		if err != nil || !current.isLeader() {
 			continue
 		}
-		err = errors.Join(c.raiseRuleVersion(current), c.appointGovernors(current), c.promoteLearner(current))
+		err = errors.Join(c.raiseRuleVersion(current), c.appointGovernors(current), c.promoteLearners(current))
 		if err != nil && err.Error() != logged {
 			logged = err.Error()
 			c.resources.options.Logger.Warn("cannot change the cluster yet", "cause", err)
@@ -91,16 +90,17 @@ func (c *coordinator) appointGovernors(current *incarnation) error {
 	return nil
 }
 
-// promoteLearner gives a vote to a learner that has caught up.
-func (c *coordinator) promoteLearner(current *incarnation) error {
+// promoteLearners gives a vote to each learner that has caught up, has its key and has the governors' approval.
+func (c *coordinator) promoteLearners(current *incarnation) (refusals error) {
 	members := current.applier.getState().members
 	for index, member := range members.Members {
-		if member.IsLearner && !member.IsNonVoting && c.resources.peers.IsReady(members.IDs[index]) {
+		id := members.IDs[index]
+		if member.IsLearner && !c.resources.isNonVoting(id) && c.resources.peers.IsReady(id) {
 			change := membership.Change{Kind: raftpb.ConfChangeAddNode, Member: member}
-			return memberEditor{current, c.statements}.commitChange(current.ctx, change)
+			refusals = errors.Join(refusals, memberEditor{current, c.replica}.commitChange(current.ctx, change))
 		}
 	}
-	return nil
+	return refusals
 }
 
 // hashGovernors does not depend on the order of the governors. It is zero if there are none.

@@ -14,8 +14,12 @@ import (
 var errNonVoting = protocol.Errorf(protocol.ReasonNoQuorum,
 	"a non-voting replica cannot change the cluster: send the request to a voter")
 
-// isNonVoting reports whether the member with the ID never gets a vote.
+// isNonVoting reports whether the replica with the ID never gets a vote. Its certificate says so even while it is no
+// member, or while this replica has no state. The membership covers certificates from before rule version 3.
 func (r *resources) isNonVoting(id uint64) bool {
+	if _, ok := r.nonVotingIDs.Load(id); ok {
+		return true
+	}
 	member := r.publisher.getState().members.FindMember(id)
 	return member != nil && member.IsNonVoting
 }

@@ -24,8 +24,12 @@ type peerService struct {
 	nonVoters     *nonVoterFilter
 }
 
-// checkCertificate refuses a TLS certificate that the cluster has revoked.
+// checkCertificate refuses a TLS certificate that the cluster has revoked. It runs before any other use of a
+// connection, in either direction.
 func (s *peerService) checkCertificate(certificate *x509.Certificate) error {
+	if pki.IsNonVoting(certificate) {
+		s.resources.nonVotingIDs.LoadOrStore(membership.ComputeID(pki.GetName(certificate)), struct{}{})
+	}
 	revoked := s.resources.publisher.getState().rules.RevokedCertificates
 	if len(revoked) == 0 {
 		return nil

@@ -48,7 +48,8 @@ func (s *supervisor) recoverFromMajority(ctx context.Context, reason error) erro
 	}
 	err := errNoSnapshotSource
 	for _, source := range shared.peers.List() {
-		if !shared.peers.IsReady(source.ID) {
+		// A non-voting replica faces the public, and its key must not suffice to forge a voter's state.
+		if !shared.peers.IsReady(source.ID) || shared.isNonVoting(source.ID) {
 			continue
 		}
 		err = s.downloadSnapshot(ctx, source, peerapi.SnapshotRequest{NeedsCommit: true}, install)

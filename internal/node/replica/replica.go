@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +60,7 @@ type Options struct {
 	Logger          *slog.Logger
 	Version         string
 	// FirstGovernors are appointed if the deployment has none, and every member names the same ones.
+	// They remain the start of the chain of actions that this replica verifies.
 	FirstGovernors protocol.FirstGovernors
 	// MaxRuleVersion is the version up to which the cluster may rise. It defaults to that of the genesis.
 	MaxRuleVersion peerapi.MaxRuleVersion
@@ -83,6 +85,8 @@ type resources struct {
 	publisher *publisher
 	disk      *diskMonitor
 	metrics   *metrics
+	// nonVotingIDs holds the ID of each peer that has presented the certificate of a non-voting replica.
+	nonVotingIDs sync.Map
 }
 
 // New locks the data directory. The caller must call Run, which releases it.
@@ -149,7 +153,7 @@ func (r *Replica) Run(ctx context.Context, listener net.Listener) error {
 	group, running := errgroup.WithContext(running)
 	group.Go(func() error { return r.server.Serve(running, listener, shared.options.ServerTLS) })
 	group.Go(func() error { return r.supervisor.run(running) })
-	leaderTasks := &coordinator{resources: shared, supervisor: r.supervisor, statements: r.statements}
+	leaderTasks := &coordinator{resources: shared, supervisor: r.supervisor, replica: r}
 	for _, run := range []func(context.Context){r.roots.PushNewRoots, leaderTasks.run, shared.disk.logProblems} {
 		group.Go(func() error {
 			run(running)

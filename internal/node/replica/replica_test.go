@@ -139,11 +139,11 @@ func TestStatementNeedsAMajorityOfChecks(t *testing.T) {
 		}
 	}
 	cluster.startNodes()
-	_, err := cluster.nodes[2].CollectSignatures(t.Context(), "test", []byte{1})
+	_, err := cluster.nodes[0].CollectSignatures(t.Context(), "test", []byte{1})
 	require.ErrorContains(t, err, "not observed")
 	var signatures []protocol.Signature
 	cluster.waitUntil(func() error {
-		signatures, err = cluster.nodes[2].CollectSignatures(t.Context(), "test", []byte{2})
+		signatures, err = cluster.nodes[0].CollectSignatures(t.Context(), "test", []byte{2})
 		return err
 	})
 	sign := func(n *testNode) protocol.Signature { return n.settings.Signer.SignDigest(protocol.Hash{2}) }

@@ -13,6 +13,7 @@ func (r *Replica) GetStatus() protocol.Status {
 		Name: shared.options.Name, Version: shared.options.Version, Ready: true, Members: []protocol.Member{},
 		AppliedIndex: protocol.Uint64(state.Index), StateHash: state.StateHash, RuleVersion: state.rules.RuleVersion,
 		LogRejectionCount: protocol.Uint64(shared.metrics.logRejectionCount.Load()),
+		NextSignerVersion: state.members.GetNextSignerVersion(),
 	}
 	if err := r.CheckReady(); err != nil {
 		status.Ready = false

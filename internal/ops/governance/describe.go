@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -32,24 +33,46 @@ func DescribeParameters(parameters *protocol.Parameters) (rows []Row) {
 }
 
 // DescribeAction returns what an action does. If current is set, a change lists only what differs from it.
-func DescribeAction(action *protocol.Governance, current *protocol.Parameters) []Row {
-	switch {
-	case action.Revoke != nil && action.Revoke.Compromised:
-		return []Row{
-			{"revoke as compromised", formatAddresses(action.Revoke.Keys)},
-			{"appoint executors", formatAddresses(action.Revoke.Executors)},
-			{"appoint vanguards", formatAddresses(action.Revoke.Vanguards)},
-		}
-	case action.Revoke != nil:
-		return []Row{{"revoke", formatAddresses(action.Revoke.Keys)}}
-	case action.Change == nil:
+func DescribeAction(action *protocol.Governance, current *protocol.Parameters) (rows []Row) {
+	if action.Cancel != 0 {
 		return []Row{{"cancel change", fmt.Sprint(uint64(action.Cancel))}}
-	case current == nil:
-		return DescribeParameters(action.Change)
 	}
-	var rows []Row
+	for _, set := range action.SignerSets {
+		rows = append(rows, Row{fmt.Sprintf("signers, version %d", set.Version), formatAddresses(set.Signers)})
+	}
+	if action.Revoke != nil {
+		rows = append(rows, describeRevocation(action.Revoke)...)
+	}
+	for _, serial := range action.RevokeCertificates {
+		rows = append(rows, Row{"revoke certificate", serial.Hex()})
+	}
+	if action.Change != nil {
+		rows = append(rows, describeChange(action.Change, current)...)
+	}
+	if action.WithoutVanguards {
+		rows = append(rows, Row{"without_vanguards", "true"})
+	}
+	return rows
+}
+
+func describeRevocation(revocation *protocol.Revocation) []Row {
+	if !revocation.Compromised {
+		return []Row{{"revoke", formatAddresses(revocation.Keys)}}
+	}
+	return []Row{
+		{"revoke as compromised", formatAddresses(revocation.Keys)},
+		{"appoint executors", formatAddresses(revocation.Executors)},
+		{"appoint vanguards", formatAddresses(revocation.Vanguards)},
+	}
+}
+
+// describeChange returns the parameters that differ from current, or all of them if current is nil.
+func describeChange(changed, current *protocol.Parameters) (rows []Row) {
+	if current == nil {
+		return DescribeParameters(changed)
+	}
 	before := DescribeParameters(current)
-	for index, after := range DescribeParameters(action.Change) {
+	for index, after := range DescribeParameters(changed) {
 		if after != before[index] {
 			rows = append(rows, Row{after.Key, before[index].Value + " -> " + after.Value})
 		}
@@ -59,17 +82,22 @@ func DescribeAction(action *protocol.Governance, current *protocol.Parameters) [
 
 // ListWarnings returns the consequences of an action that its author may not expect.
 func ListWarnings(action *protocol.Governance, rules *protocol.Rules) (warnings []string) {
+	if action.Cancel != 0 {
+		return listCancellationWarnings(action.Cancel, rules.PendingChanges)
+	}
 	current := &rules.Parameters
-	result := action.Change
+	result := current
 	if action.Revoke != nil {
 		result = new(action.Revoke.ApplyTo(current))
 		warnings = listRevocationWarnings(action.Revoke, current)
 	}
-	if result == nil {
-		return listCancellationWarnings(action.Cancel, rules.PendingChanges)
-	}
-	if len(current.Vanguards) > 0 && len(result.Vanguards) == 0 {
+	result = cmp.Or(action.Change, result)
+	switch {
+	case len(result.Vanguards) > 0 || !rules.RequiresEndorsement():
+	case action.WithoutVanguards || rules.RuleVersion < protocol.RuleVersion3:
 		warnings = append(warnings, "no vanguard remains, so a lone wrong claim will resolve after one window")
+	default:
+		warnings = append(warnings, "no vanguard remains, so each epoch needs a validity proof or the fallback window")
 	}
 	if len(result.Executors) == 0 {
 		warnings = append(warnings, "no executor remains, so no dispute can end until a change appoints one")

@@ -15,6 +15,7 @@ import (
 	"arbiter/protocol"
 )
 
+// formatVersion stays 1 while keys are only added, because every release refuses a key that it does not know.
 const formatVersion = 1
 
 // file is the TOML form of a protocol.Governance.
@@ -23,9 +24,19 @@ type file struct {
 	GenesisHash protocol.Hash `toml:"genesis_hash" comment:"The only deployment that accepts this action."`
 	Number      uint64        `toml:"number" comment:"One more than the number of the last accepted action."`
 	Cancel      uint64        `toml:"cancel,omitempty" comment:"Number of the pending change to cancel."`
-	Change      *Parameters   `toml:"change,omitempty" comment:"Replaces all parameters after the notice period."`
-	Revoke      *revocation   `toml:"revoke,omitempty" comment:"Takes effect at once, and can't be undone."`
-	Signatures  []signature   `toml:"signatures,omitempty"`
+
+	WithoutVanguards   bool            `toml:"without_vanguards,omitempty" comment:"With the change, any lone claim resolves after one window."`
+	RevokeCertificates []protocol.Hash `toml:"revoke_certificates,omitempty,multiline" comment:"Serial numbers of TLS certificates to revoke at once."`
+
+	SignerSets []signerSet `toml:"signer_sets,omitempty" comment:"A majority of each of these sets can certify any root and empty the vault."`
+	Change     *Parameters `toml:"change,omitempty" comment:"Replaces all parameters after the notice period."`
+	Revoke     *revocation `toml:"revoke,omitempty" comment:"Takes effect at once, and can't be undone."`
+	Signatures []signature `toml:"signatures,omitempty"`
+}
+
+type signerSet struct {
+	Version uint64             `toml:"version"`
+	Signers []protocol.Address `toml:"signers,multiline"`
 }
 
 type revocation struct {
@@ -49,6 +60,10 @@ func CreateFile(path string, domain *protocol.Domain, action *protocol.Governanc
 	content := file{
 		Version: formatVersion, GenesisHash: domain.GenesisHash,
 		Number: uint64(action.Number), Cancel: uint64(action.Cancel), Revoke: (*revocation)(action.Revoke),
+		WithoutVanguards: action.WithoutVanguards, RevokeCertificates: action.RevokeCertificates,
+	}
+	for _, set := range action.SignerSets {
+		content.SignerSets = append(content.SignerSets, signerSet{uint64(set.Version), set.Signers})
 	}
 	if action.Change != nil {
 		content.Change = new(NewParameters(action.Change))
@@ -80,7 +95,12 @@ func (f *file) toAction(domain *protocol.Domain) (*protocol.Governance, error) {
 	}
 	action := &protocol.Governance{
 		Number: protocol.Uint64(f.Number), Cancel: protocol.Uint64(f.Cancel), Revoke: (*protocol.Revocation)(f.Revoke),
+		WithoutVanguards: f.WithoutVanguards, RevokeCertificates: f.RevokeCertificates,
 		Signatures: []protocol.Signature{},
+	}
+	for _, set := range f.SignerSets {
+		approved := protocol.SignerSet{Version: protocol.Uint64(set.Version), Signers: set.Signers}
+		action.SignerSets = append(action.SignerSets, approved)
 	}
 	if f.Change != nil {
 		parameters, err := f.Change.ToProtocol()

@@ -62,9 +62,24 @@ func (a *Authority) Save(directory string) error {
 
 // Issue writes a new certificate for name and role to directory, with its key and the authority's certificate.
 func (a *Authority) Issue(directory, name string, role Role) (Files, error) {
+	return a.issueForSubject(directory, newSubject(name, role))
+}
+
+// IssueNonVoting is Issue for a replica that the others never accept as a voter.
+func (a *Authority) IssueNonVoting(directory, name string) (Files, error) {
+	subject := newSubject(name, RoleReplica)
+	subject.Organization = []string{nonVotingMark}
+	return a.issueForSubject(directory, subject)
+}
+
+func newSubject(name string, role Role) pkix.Name {
+	return pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}}
+}
+
+func (a *Authority) issueForSubject(directory string, subject pkix.Name) (Files, error) {
 	pair, err := generatePair(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
-		DNSNames:    []string{name},
+		Subject:     subject,
+		DNSNames:    []string{subject.CommonName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}, &a.pair)
@@ -96,12 +111,17 @@ func generatePair(template *x509.Certificate, issuer *tls.Certificate) (tls.Cert
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	if issuer == nil {
-		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
-	}
 	// Validity starts in 1970, so that a wall clock that jumps back does not disconnect a replica.
 	template.NotBefore = time.Unix(0, 0)
 	template.NotAfter = time.Now().AddDate(validityYears, 0, 0)
+	switch {
+	case issuer == nil:
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	case issuer.Leaf.NotAfter.Before(time.Now()):
+		return tls.Certificate{}, fmt.Errorf("the authority expired at %s", issuer.Leaf.NotAfter.Format(time.RFC3339))
+	case issuer.Leaf.NotAfter.Before(template.NotAfter):
+		template.NotAfter = issuer.Leaf.NotAfter // No verifier accepts the certificate for longer.
+	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("issue certificate for %q: %w", template.Subject.CommonName, err)

@@ -25,6 +25,10 @@ const (
 // Roles lists every role.
 var Roles = []Role{RoleOperator, RoleReplica, RoleProver, RoleExecutor, RoleRollup}
 
+// nonVotingMark is the organization in a non-voting replica's certificate. It is no role, which the releases before
+// rule version 3 would refuse.
+const nonVotingMark = "non-voting"
+
 // ErrWrongRole means that a valid certificate has a role other than the required ones.
 var ErrWrongRole = errors.New("wrong certificate role")
 
@@ -104,6 +108,11 @@ func GetRole(certificate *x509.Certificate) Role {
 		return Role(units[0])
 	}
 	return ""
+}
+
+// IsNonVoting reports whether a certificate is from Authority.IssueNonVoting.
+func IsNonVoting(certificate *x509.Certificate) bool {
+	return slices.Contains(certificate.Subject.Organization, nonVotingMark)
 }
 
 func (i *Identity) verifyCertificate(certificate *x509.Certificate, name string, role Role) error {

@@ -64,5 +64,5 @@ func (a *Authority) Renew(directory string) (Files, error) {
 	if err := a.recordIssued(old); err != nil {
 		return Files{}, err
 	}
-	return a.Issue(directory, GetName(old), GetRole(old))
+	return a.issueForSubject(directory, old.Subject)
 }

@@ -43,14 +43,15 @@ func (c *Codec) Finish() error {
 	return nil
 }
 
-func (c *Codec) stopDecoding(err error) {
+// StopDecoding makes a decoder fail with err, unless it has already failed.
+func (c *Codec) StopDecoding(err error) {
 	c.buffer = nil
 	c.err = cmp.Or(c.err, err)
 }
 
 func (c *Codec) consume(size int) []byte {
 	if size > len(c.buffer) {
-		c.stopDecoding(io.ErrUnexpectedEOF)
+		c.StopDecoding(io.ErrUnexpectedEOF)
 		return nil
 	}
 	consumed := c.buffer[:size:size]
@@ -84,7 +85,7 @@ func (c *Codec) visitCount(count, elementSize int) int {
 	c.Fixed(word[:])
 	visited := binary.BigEndian.Uint32(word[:])
 	if c.isDecoding && uint64(visited) > uint64(len(c.buffer)/elementSize) {
-		c.stopDecoding(io.ErrUnexpectedEOF)
+		c.StopDecoding(io.ErrUnexpectedEOF)
 		return 0
 	}
 	return int(visited)
@@ -117,7 +118,7 @@ func (c *Codec) Bool(field *bool) {
 	}
 	c.Fixed(value[:])
 	if value[0] > 1 {
-		c.stopDecoding(fmt.Errorf("boolean is %d, expected 0 or 1", value[0]))
+		c.StopDecoding(fmt.Errorf("boolean is %d, expected 0 or 1", value[0]))
 	}
 	if c.isDecoding {
 		*field = value[0] == 1

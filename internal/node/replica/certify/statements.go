@@ -50,22 +50,30 @@ func (s *Statements) Register(topic string, check Check) { s.checks[topic] = che
 
 // Sign returns this replica's signature if the statement passes its topic's check.
 func (s *Statements) Sign(ctx context.Context, topic string, payload []byte) (protocol.Signature, error) {
-	check, ok := s.checks[topic]
-	if !ok {
-		return protocol.Signature{}, fmt.Errorf("the replica is not configured to sign statements of topic %q", topic)
-	}
-	digest, err := check(ctx, payload)
+	digest, err := s.checkStatement(ctx, topic, payload)
 	if err != nil {
 		return protocol.Signature{}, err
 	}
 	return s.options.Signer.SignDigest(digest), nil
 }
 
-// Collect asks each voter of members once, and returns as soon as a majority has signed. Otherwise it returns
-// no_quorum with each refusal, once all voters have answered or ctx has ended.
+func (s *Statements) checkStatement(ctx context.Context, topic string, payload []byte) (protocol.Hash, error) {
+	check, ok := s.checks[topic]
+	if !ok {
+		return protocol.Hash{}, fmt.Errorf("the replica is not configured to sign statements of topic %q", topic)
+	}
+	return check(ctx, payload)
+}
+
+// Collect checks a statement and asks each voter of members once. It returns as soon as it has verified a majority's
+// signatures. Otherwise it returns no_quorum with each refusal, once all voters have answered or ctx has ended.
 func (s *Statements) Collect(
 	ctx context.Context, members *membership.Record, topic string, payload []byte,
 ) ([]protocol.Signature, error) {
+	digest, err := s.checkStatement(ctx, topic, payload)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -75,12 +83,15 @@ func (s *Statements) Collect(
 	answers := make(chan answer, len(members.VoterIDs))
 	for _, id := range members.VoterIDs {
 		go func() {
-			name := members.FindMember(id).Name
-			signature, err := s.requestSignature(ctx, name, topic, payload)
-			if err != nil {
-				err = fmt.Errorf("%s: %w", name, err)
+			voter := members.FindMember(id)
+			signature, err := s.RequestSignature(ctx, voter.Name, topic, payload)
+			if err == nil {
+				err = checkSignedBy(voter.Signer, digest, signature)
 			}
-			answers <- answer{signature, err}
+			if err != nil {
+				err = fmt.Errorf("%s: %w", voter.Name, err)
+			}
+			answers <- answer{signature.Normalize(), err}
 		}()
 	}
 	var signatures []protocol.Signature
@@ -100,7 +111,16 @@ func (s *Statements) Collect(
 		len(signatures), len(members.VoterIDs), topic, refusals)
 }
 
-func (s *Statements) requestSignature(
+func checkSignedBy(expected protocol.Address, digest protocol.Hash, signature protocol.Signature) error {
+	signer, err := signature.RecoverSigner(digest)
+	if err == nil && signer != expected {
+		return fmt.Errorf("the signature is from %s, expected %s", signer, expected)
+	}
+	return err
+}
+
+// RequestSignature returns one member's signature, unverified.
+func (s *Statements) RequestSignature(
 	ctx context.Context, name, topic string, payload []byte,
 ) (protocol.Signature, error) {
 	if name == s.options.Name {

@@ -17,6 +17,8 @@ type Change struct {
 	// Signers is the outgoing majority's certificate for a change of the voters. It is part of the log entry, so no
 	// change takes effect without it. It is nil under rule version 1.
 	Signers *protocol.SignerChange `json:"signers,omitempty"`
+	// Certificate is the serial number of a TLS certificate that the same log entry revokes, from rule version 3.
+	Certificate protocol.Hash `json:"certificate,omitzero"`
 }
 
 // Preview returns the members after a change, and leaves the history of the signers as it is.
@@ -61,11 +63,22 @@ func (r *Record) Apply(change Change) (*Record, error) {
 		return changed, nil
 	}
 	signed := change.Signers
-	if signed == nil || signed.Version != r.GetNextSignerVersion() || !slices.Equal(signed.Signers, changed.Signers) {
+	if signed == nil || signed.Version < r.GetNextSignerVersion() || !slices.Equal(signed.Signers, changed.Signers) {
 		return nil, errStaleSigners
 	}
 	changed.SignerChanges = append(slices.Clone(r.GetSignerChanges()), *signed)
 	return changed, nil
+}
+
+// CheckCertified returns an error if changed, the result of change, has signers that no majority of r has signed.
+func (r *Record) CheckCertified(domain *protocol.Domain, change Change, changed *Record) error {
+	if slices.Equal(changed.Signers, r.Signers) {
+		return nil
+	}
+	if change.Signers == nil || !domain.IsSignerChangeCertified(*change.Signers, r.Signers) {
+		return protocol.Errorf(protocol.ReasonUnauthorized, "no majority of the voters has signed the new signers")
+	}
+	return nil
 }
 
 // GetSignerChanges returns each set of signers, oldest first. The last is the current one. The result is read-only.
@@ -76,7 +89,7 @@ func (r *Record) GetSignerChanges() []protocol.SignerChange {
 	return r.SignerChanges
 }
 
-// GetNextSignerVersion returns the version that the next change of the voters must have.
+// GetNextSignerVersion returns the lowest version that the next change of the voters can have.
 func (r *Record) GetNextSignerVersion() protocol.Uint64 {
 	history := r.GetSignerChanges()
 	return max(history[len(history)-1].Version+1, r.MinSignerVersion)
@@ -94,18 +107,6 @@ func (r *Record) InheritSigners(history []protocol.SignerChange, minVersion prot
 		restored.SignerChanges = append(restored.SignerChanges, unsigned)
 	}
 	return &restored
-}
-
-// KeepsUsualPins reports whether signers can still certify a root for clients that pin the last odd-sized set.
-// An even-sized set is a step of a replacement or a resizing, which clients need not pin.
-func (r *Record) KeepsUsualPins(signers []protocol.Address) bool {
-	pinned := r.Signers
-	for _, change := range r.GetSignerChanges() {
-		if len(change.Signers)%2 == 1 {
-			pinned = change.Signers
-		}
-	}
-	return min(countCommon(pinned, signers), protocol.Majority(len(signers))) >= protocol.Majority(len(pinned))
 }
 
 // SatisfiesPins reports whether every majority of signers includes a majority of pinned.

@@ -52,6 +52,14 @@ func (p *Peer) Dial() (*peerapi.Client, error) {
 	return peerapi.Dial(p.address, config)
 }
 
+// GetCertificate returns the certificate that a peer has presented last, or nil.
+func (s *Set) GetCertificate(id uint64) *x509.Certificate {
+	if known := s.Find(id); known != nil {
+		return known.certificate.Load()
+	}
+	return nil
+}
+
 func (p *Peer) checkCertificate() error { return p.set.options.CheckCertificate(p.certificate.Load()) }
 
 func (p *Peer) run(ctx context.Context) {

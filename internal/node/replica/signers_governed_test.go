@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+// governedCluster has one governor, whom the replicas' configurations name.
+type governedCluster struct {
+	*testCluster
+	governor *protocol.Signer
+}
+
+func newStoppedGovernedCluster(t *testing.T, size int) governedCluster {
+	cluster := governedCluster{newStoppedCluster(t, size, protocol.LatestRuleVersion), protocol.GenerateSigner()}
+	for _, n := range cluster.nodes {
+		n.settings.FirstGovernors = newSoleGovernor(cluster.governor)
+	}
+	return cluster
+}
+
+func newGovernedCluster(t *testing.T, size int) governedCluster {
+	cluster := newStoppedGovernedCluster(t, size)
+	cluster.startNodes()
+	hasGovernors := func() bool { return cluster.nodes[0].readSummary().GovernanceCount == 1 }
+	require.Eventually(t, hasGovernors, testTimeout, pollInterval)
+	return cluster
+}
+
+func newSoleGovernor(governor *protocol.Signer) protocol.FirstGovernors {
+	return protocol.FirstGovernors{Governors: []protocol.Address{governor.Address()}, Threshold: 1}
+}
+
+// signApproval numbers the sets from version 1.
+func (c governedCluster) signApproval(governor *protocol.Signer, sets ...[]protocol.Address) protocol.Submission {
+	action := &protocol.Governance{Number: 2}
+	for index, signers := range sets {
+		set := protocol.SignerSet{Version: protocol.Uint64(index + 1), Signers: signers}
+		action.SignerSets = append(action.SignerSets, set)
+	}
+	action.Signatures = append(action.Signatures, governor.SignDigest(c.domain.HashGovernance(action)))
+	return protocol.Submission{Governance: action}
+}
+
+// getDefiniteResult repeats a call that an election has interrupted.
+func (c *testCluster) getDefiniteResult(call func() error) (err error) {
+	require.Eventually(c, func() bool {
+		err = call()
+		return !protocol.GetReason(err).IsRetryable()
+	}, testTimeout, pollInterval)
+	return err
+}
+
+func (n *testNode) signSigners(version protocol.Uint64, signers []protocol.Address) error {
+	payload := encodeSignerChange(&protocol.SignerChange{Version: version, Signers: signers})
+	return n.cluster.getDefiniteResult(func() error {
+		_, err := n.statements.Sign(n.cluster.Context(), signersTopic, payload)
+		return err
+	})
+}
+
+func TestOnlyAnApprovedSetAndVersionChangesTheSigners(t *testing.T) {
+	cluster := newGovernedCluster(t, 3)
+	admin := cluster.newAdmin(pki.RoleOperator)
+	admin.Addresses = admin.Addresses[:1]
+	first, removed := cluster.nodes[0], cluster.nodes[2]
+	voters := first.GetSigners()
+	added := cluster.addNode()
+	added.settings.FirstGovernors = first.settings.FirstGovernors
+	add := func() error { _, err := admin.Add(t.Context(), added.member); return err }
+	remove := func() error { _, err := admin.Remove(t.Context(), removed.member.Name); return err }
+	require.ErrorContains(t, cluster.getDefiniteResult(add), "governors have not approved")
+	require.ErrorContains(t, cluster.getDefiniteResult(remove), "governors have not approved")
+	require.ErrorContains(t, first.signSigners(1, voters[:2]), "governors have not approved")
+
+	replaced := []protocol.Address{voters[0], voters[1], added.member.Signer}
+	first.commit(cluster.signApproval(cluster.governor, voters[:2], replaced))
+	require.ErrorContains(t, first.signSigners(1, voters[1:]), "governors have not approved")
+	require.ErrorContains(t, first.signSigners(9, voters[:2]), "signer version is 9, expected 1")
+
+	_ = cluster.getDefiniteResult(remove) // After an unknown outcome, the repetition finds no such member.
+	require.Len(t, first.GetSigners(), 2)
+	serial := pki.GetSerial(removed.settings.ServerTLS.Certificates[0].Leaf)
+	require.Equal(t, []protocol.Hash{serial}, first.resources.publisher.getState().rules.RevokedCertificates)
+	require.NoError(t, cluster.getDefiniteResult(add))
+	require.ErrorContains(t, first.signSigners(2, replaced), "has not proved that it has the key")
+	added.start()
+	require.Eventually(t, func() bool { return slices.Equal(replaced, first.GetSigners()) }, testTimeout, pollInterval)
+}
+
+// A snapshot from a modified replica can hold any state.
+func TestVoterVerifiesTheGovernanceHistoryOfItsState(t *testing.T) {
+	for expected, replacesGovernors := range map[string]bool{"0 governors have signed": false, "differ from": true} {
+		t.Run(expected, func(t *testing.T) {
+			cluster := newStoppedGovernedCluster(t, 2)
+			thief := protocol.GenerateSigner()
+			appointed := newSoleGovernor(cluster.governor)
+			if replacesGovernors {
+				appointed = newSoleGovernor(thief)
+			}
+			voter := cluster.nodes[0]
+			signers := []protocol.Address{cluster.nodes[1].member.Signer}
+			approval, err := voter.newCommand(cluster.signApproval(thief, signers))
+			require.NoError(t, err)
+			approval.Cosigners = appointed.Governors
+			forged := tournament.NewMemoryStore()
+			appointment := tournament.NewInternalCommand(cluster.domain, protocol.Internal{FirstGovernors: &appointed})
+			outcomes := tournament.Open(cluster.domain, forged).Apply(0, []tournament.Command{appointment, approval})
+			require.NoError(t, outcomes[1].Err)
+			for _, n := range cluster.nodes {
+				n.settings.DataDir += "-forged"
+				require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{
+					Domain: cluster.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, State: forged,
+					Members: []Member{voter.member, cluster.nodes[1].member},
+				}))
+			}
+			cluster.startNodes()
+			require.ErrorContains(t, voter.signSigners(1, signers), expected)
+		})
+	}
+}
+
+func TestLogEntryWithoutAMajoritysSignaturesChangesNoVoter(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	proposer := cluster.nodes[0]
+	signed := &protocol.SignerChange{Version: 1, Signers: proposer.GetSigners()[:2]}
+	signature := proposer.settings.Signer.SignDigest(cluster.domain.HashSigners(signed.Version, signed.Signers))
+	signed.Signatures = []protocol.Signature{signature, signature}
+	for _, certificate := range []*protocol.SignerChange{nil, signed} {
+		change := membership.Change{
+			Kind: raftpb.ConfChangeRemoveNode, Member: cluster.nodes[2].member, Signers: certificate,
+		}
+		err := cluster.getDefiniteResult(func() error {
+			return memberEditor{proposer.getIncarnation(), proposer.Replica}.proposeChange(t.Context(), change)
+		})
+		require.ErrorContains(t, err, "no majority of the voters has signed")
+	}
+	require.Len(t, proposer.GetSigners(), 3)
+}
+
+func TestLearnerWithAnotherKeyIsNotPromoted(t *testing.T) {
+	cluster := newTestCluster(t, 1)
+	admin := cluster.newAdmin(pki.RoleOperator)
+	leader, added := cluster.nodes[0], cluster.addNode()
+	// A replica compares its key with its member's only when it loads its state, which here precedes the addition.
+	added.settings.Peers = map[string]string{leader.member.Name: leader.member.Address}
+	added.start()
+	require.Eventually(t, func() bool { return added.getIncarnation() != nil }, testTimeout, pollInterval)
+	added.member.Signer = protocol.GenerateSigner().Address()
+	cluster.waitUntil(func() error { _, err := admin.Add(t.Context(), added.member); return err })
+	cluster.waitUntilReady(added)
+	require.Never(t, func() bool { return len(leader.GetSigners()) == 2 }, 15*coordinationInterval, pollInterval)
+}
+
+func TestCollectorCountsNoInvalidSignature(t *testing.T) {
+	cluster := newStoppedCluster(t, 2, protocol.LatestRuleVersion)
+	for index, n := range cluster.nodes {
+		digest := protocol.Hash{byte(index)}
+		n.checkStatement = func(context.Context, []byte) (protocol.Hash, error) { return digest, nil }
+	}
+	cluster.startNodes()
+	_, err := cluster.nodes[0].CollectSignatures(t.Context(), "test", nil)
+	require.ErrorContains(t, err, "1 of 2 voters signed")
+}
+
+func TestNonVotingCertificateOfANonMemberCannotAppendEntries(t *testing.T) {
+	cluster := newTestCluster(t, 1)
+	voter := cluster.nodes[0]
+	files, err := cluster.authority.IssueNonVoting(t.TempDir(), "unadded")
+	require.NoError(t, err)
+	identity, err := files.Load(pki.RoleReplica)
+	require.NoError(t, err)
+	client, err := peerapi.Dial(voter.member.Address, identity.NewClientConfig(pki.RoleReplica, ""))
+	require.NoError(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	stream, _, err := client.OpenRaftStream(ctx, voter.getIncarnation().router.sender.Handshake)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(membership.ComputeID("unadded")), To: &voter.resources.id,
+		Term: new(uint64(voter.GetStatus().Term + 1)),
+	}))
+	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(stream.WaitForEnd()))
+}

@@ -1,0 +1,48 @@
+package governance
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/protocol"
+)
+
+func toSigners(letters string) (signers []protocol.Address) {
+	for _, letter := range []byte(letters) {
+		signers = append(signers, protocol.Address{letter})
+	}
+	return signers
+}
+
+func toVoters(letters string) (members []protocol.Member) {
+	for _, signer := range toSigners(letters) {
+		members = append(members, protocol.Member{Signer: signer, Voter: true})
+	}
+	return members
+}
+
+func TestPlanChangesOneVoterAtATimeAboveEveryApprovedVersion(t *testing.T) {
+	superseded := protocol.Governance{SignerSets: []protocol.SignerSet{{Version: 6}}}
+	for _, path := range [][]string{
+		{"abc", "bc", "bcd"}, {"a", "ab", "b"}, {"abc", "abcd", "abcde"}, {"abc", "ac", "a"},
+		{"abcde", "bcde", "bcdef", "cdef", "cdefg"}, {"abc"},
+	} {
+		cluster := Cluster{NextSignerVersion: 3, History: []protocol.GovernanceRecord{{Governance: superseded}}}
+		cluster.Members = toVoters(path[0])
+		var expected []protocol.SignerSet
+		for index, letters := range path[1:] {
+			set := protocol.SignerSet{Version: protocol.Uint64(7 + index), Signers: toSigners(letters)}
+			expected = append(expected, set)
+		}
+		sets, err := cluster.PlanSignerSets(toSigners(path[len(path)-1]), toSigners(path[0]))
+		require.NoError(t, err)
+		require.Equal(t, expected, sets, path)
+	}
+}
+
+func TestPlanApprovesNoSignerThatOnlyAReplicaNames(t *testing.T) {
+	cluster := Cluster{Members: toVoters("axyz")}
+	_, err := cluster.PlanSignerSets(toSigners("abd"), toSigners("abc"))
+	require.ErrorContains(t, err, "which no local file names")
+}
