@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/node"
 	"arbiter/internal/ops/deployment"
@@ -231,7 +232,7 @@ func TestL1FinalizeNeverLosesAWithdrawalToAnUnderfundedPortal(t *testing.T) {
 	finalize := h.withAdminKey(deployment.UserKey, "l1", "finalize", included.TransactionHash.Hex())
 	h.requireCommandFails("finalizing would lose it", finalize...)
 
-	donation := h.contracts.Portal.NewCall("donateETH")
+	donation := h.contracts.Portal.NewCall(bindings.Portal.PackDonateETH())
 	donation.Value = l1test.Ether
 	h.sendAsUser(donation)
 	runClientCommand[any](h.harness, finalize...)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -109,6 +110,8 @@ func newL1Session(command *cli.Command) (*l1Session, error) {
 		return nil, err
 	}
 	s.wallet = s.client.NewWallet(signer)
+	warningsOnly := &slog.HandlerOptions{Level: slog.LevelWarn}
+	s.wallet.Logger = slog.New(slog.NewTextHandler(command.Root().ErrWriter, warningsOnly))
 	return s, nil
 }
 

@@ -3,66 +3,47 @@
 package l1
 
 import (
-	"embed"
-	"encoding/json"
-	"fmt"
-	"path"
-	"sync"
-
 	"github.com/ethereum/go-ethereum/accounts/abi"
-	"github.com/ethereum/go-ethereum/common/hexutil"
-)
+	"github.com/ethereum/go-ethereum/common"
 
-// contracts/build.js writes the artifacts.
-//
-//go:embed artifacts
-var artifactFiles embed.FS
+	"arbiter/internal/l1/bindings"
+)
 
 // Artifact is a compiled contract.
 type Artifact struct {
-	Name     string        `json:"-"`
-	ABI      abi.ABI       `json:"abi"`
-	Bytecode hexutil.Bytes `json:"bytecode"`
+	Name string  `json:"-"`
+	ABI  abi.ABI `json:"abi"`
+	// Bytecode is the creation code in hexadecimal. An interface has none.
+	Bytecode string `json:"bytecode"`
 }
 
-// Each artifact is decoded at its first use, so that a process without an L1 pays nothing for it.
 var (
-	relayArtifact    = loadArtifact("RootRelay")
-	gameArtifact     = loadArtifact("ArbiterGame")
-	vaultArtifact    = loadArtifact("BondVault")
-	guardianArtifact = loadArtifact("PortalGuardian")
+	relayArtifact    = &Artifact{"RootRelay", bindings.Relay.GetABI(), bindings.RootRelayMetaData.Bin}
+	gameArtifact     = &Artifact{"ArbiterGame", bindings.Game.GetABI(), bindings.ArbiterGameMetaData.Bin}
+	vaultArtifact    = &Artifact{"BondVault", bindings.Vault.GetABI(), bindings.BondVaultMetaData.Bin}
+	guardianArtifact = &Artifact{"PortalGuardian", bindings.Guardian.GetABI(), bindings.PortalGuardianMetaData.Bin}
 
-	portalArtifact           = loadArtifact("opstack/OptimismPortal2")
-	factoryArtifact          = loadArtifact("opstack/DisputeGameFactory")
-	proxyArtifact            = loadArtifact("opstack/Proxy")
-	superchainConfigArtifact = loadArtifact("opstack/SuperchainConfig")
-	systemConfigArtifact     = loadArtifact("opstack/SystemConfig")
-	multicallArtifact        = loadArtifact("opstack/Multicall3")
+	portalArtifact  = &Artifact{"OptimismPortal2", bindings.Portal.GetABI(), bindings.OptimismPortal2MetaData.Bin}
+	factoryArtifact = &Artifact{
+		"DisputeGameFactory", bindings.Factory.GetABI(), bindings.DisputeGameFactoryMetaData.Bin,
+	}
+	proxyArtifact            = &Artifact{"Proxy", bindings.AdminProxy.GetABI(), bindings.ProxyMetaData.Bin}
+	superchainConfigArtifact = &Artifact{
+		"SuperchainConfig", bindings.Superchain.GetABI(), bindings.SuperchainConfigMetaData.Bin,
+	}
+	systemConfigArtifact = &Artifact{"SystemConfig", bindings.System.GetABI(), bindings.SystemConfigMetaData.Bin}
+
+	registryArtifact = &Artifact{Name: "AnchorStateRegistry", ABI: bindings.Registry.GetABI()}
 )
 
-func loadArtifact(name string) func() *Artifact {
-	return sync.OnceValue(func() *Artifact {
-		artifact := &Artifact{Name: path.Base(name)}
-		encoded, err := artifactFiles.ReadFile("artifacts/" + name + ".json")
-		if err == nil {
-			err = json.Unmarshal(encoded, artifact)
-		}
-		if err != nil {
-			panic(fmt.Sprintf("load the embedded artifact %s: %v", name, err))
-		}
-		return artifact
-	})
-}
-
 // GetMulticallCode returns the runtime code of Multicall3, which viem expects on every L1.
-func GetMulticallCode() []byte { return multicallArtifact().Bytecode }
+func GetMulticallCode() []byte { return common.FromHex(bindings.Multicall3MetaData.Bin) }
 
-// encodeCall returns the calldata of a method, or the constructor's arguments if method is empty. It panics if the
-// argument types do not match the ABI, which is a programming error.
-func (a *Artifact) encodeCall(method string, arguments ...any) []byte {
-	data, err := a.ABI.Pack(method, arguments...)
+// describeCall returns the names of the contract and of the method that calldata selects.
+func (a *Artifact) describeCall(calldata []byte) string {
+	method, err := a.ABI.MethodById(calldata)
 	if err != nil {
-		panic(fmt.Sprintf("encode %s.%s: %v", a.Name, method, err))
+		return a.Name
 	}
-	return data
+	return a.Name + "." + method.RawName
 }

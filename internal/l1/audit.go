@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"arbiter/client"
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
@@ -35,7 +36,8 @@ func (c *Contracts) AuditVault(ctx context.Context, arbiter Ledger) (violations 
 		violations = append(violations, fmt.Sprintf("the arbiter has credited %d deposits, but the L1 node knows %d",
 			summary.DepositCount, state.DepositCount))
 	} else {
-		depositHash, err := Read[[32]byte](ctx, c.Vault, "getDepositHash", toBig(summary.DepositCount))
+		depositHash, err := Read(ctx, c.Vault,
+			bindings.Vault.PackGetDepositHash(toBig(summary.DepositCount)), bindings.Vault.UnpackGetDepositHash)
 		if err != nil {
 			return nil, err
 		}

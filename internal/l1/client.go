@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 )
@@ -57,28 +60,49 @@ func (t secretURLTransport) RoundTrip(request *http.Request) (*http.Response, er
 	return http.DefaultTransport.RoundTrip(request)
 }
 
-// isRejection reports whether the node answered with a JSON-RPC error, as opposed to not answering.
-func isRejection(err error) bool {
-	var rejection rpc.Error
-	return errors.As(err, &rejection)
+// Nodes report these cases with one error code, and each implementation has its own words for them.
+var (
+	revertMessages = []string{
+		"revert", "vm execution error", "invalid opcode", "out of gas", "gas required exceeds",
+	}
+	underpricedMessages = []string{
+		"underpriced", "below minimum", "fee too low", "feetoolow", "replacementnotallowed", "could not replace",
+	}
+	alreadyKnownMessages = []string{"already known", "alreadyknown", "already imported"}
+	feeLimitMessages     = []string{"exceeds the configured cap", "fee cap exceeded"}
+)
+
+// isRejectedAs reports whether the node answered with a JSON-RPC error that contains one of the lowercase messages.
+func isRejectedAs(err error, messages []string) bool {
+	rejection, ok := errors.AsType[rpc.Error](err)
+	return ok && slices.ContainsFunc(messages, func(message string) bool {
+		return strings.Contains(strings.ToLower(rejection.Error()), message)
+	})
 }
 
-// isRevert reports whether the node executed a call, and the call reverted.
-func isRevert(err error) bool {
-	const executionRevertedCode = 3
-	rejection, ok := errors.AsType[rpc.Error](err)
-	return ok && rejection.ErrorCode() == executionRevertedCode
+// isRevert reports whether the node executed a call, and the call failed.
+func isRevert(err error) bool { return isRejectedAs(err, revertMessages) }
+
+// getRevertData returns the output of a reverted call, or nil. Unlike ethclient's, it accepts any error code.
+func getRevertData(err error) []byte {
+	rejection, ok := errors.AsType[rpc.DataError](err)
+	if !ok {
+		return nil
+	}
+	text, _ := rejection.ErrorData().(string)
+	data, _ := hexutil.Decode(text)
+	return data
 }
 
 // explainRevert adds the name and the arguments of a known contract's custom error to err.
 func explainRevert(err error) error {
 	const selectorLength = 4
-	data, _ := ethclient.RevertErrorData(err)
+	data := getRevertData(err)
 	if len(data) < selectorLength {
 		return err
 	}
 	for _, artifact := range []*Artifact{
-		relayArtifact(), vaultArtifact(), gameArtifact(), guardianArtifact(), factoryArtifact(), portalArtifact(),
+		relayArtifact, vaultArtifact, gameArtifact, guardianArtifact, factoryArtifact, portalArtifact,
 	} {
 		definition, lookupError := artifact.ABI.ErrorByID([selectorLength]byte(data))
 		if lookupError != nil {

@@ -33,6 +33,8 @@ type Call struct {
 	Value       protocol.Amount  `json:"value"`
 	// MinimumGas replaces a lower estimate.
 	MinimumGas uint64 `json:"-"`
+	// IsUrgent makes Wallet.Send replace a pending transaction of the key at once.
+	IsUrgent bool `json:"-"`
 }
 
 // BindContract returns the contract at address.
@@ -46,41 +48,41 @@ func (c Contract) AtBlock(number *big.Int) Contract {
 	return c
 }
 
-// NewCall encodes a call of a method.
-func (c Contract) NewCall(method string, arguments ...any) Call {
-	return Call{
-		Description: c.artifact.Name + "." + method,
-		To:          c.Address,
-		Data:        c.artifact.encodeCall(method, arguments...),
-	}
+// NewCall returns the call with calldata, which a Pack method of the contract's binding returns.
+func (c Contract) NewCall(calldata []byte) Call {
+	return Call{Description: c.artifact.describeCall(calldata), To: c.Address, Data: calldata}
 }
 
-// Read returns the result of a view method. T is the Go type of its only output, or a struct of its named outputs.
-func Read[T any](ctx context.Context, contract Contract, method string, arguments ...any) (T, error) {
+// UnpackFunc is an Unpack method of a contract's binding.
+type UnpackFunc[T any] func(output []byte) (T, error)
+
+// Read returns the result of a view method.
+func Read[T any](ctx context.Context, contract Contract, calldata []byte, unpack UnpackFunc[T]) (T, error) {
 	var result T
-	call := contract.NewCall(method, arguments...)
-	output, err := contract.client.CallContract(ctx, ethereum.CallMsg{To: &call.To, Data: call.Data}, contract.block)
+	message := ethereum.CallMsg{To: &contract.Address, Data: calldata}
+	output, err := contract.client.CallContract(ctx, message, contract.block)
 	switch {
 	case err != nil:
 		err = explainRevert(err)
 	case len(output) == 0:
 		err = ErrNotDeployed
 	default:
-		err = contract.artifact.ABI.UnpackIntoInterface(&result, method, output)
+		result, err = unpack(output)
 	}
 	if err != nil {
-		return result, fmt.Errorf("read %s at %s: %w", call.Description, call.To, err)
+		return result, fmt.Errorf("read %s at %s: %w", contract.artifact.describeCall(calldata), contract.Address, err)
 	}
 	return result, nil
 }
 
-// readAmount returns the result of a view method whose output is a uint256 of wei.
-func (c Contract) readAmount(ctx context.Context, method string, arguments ...any) (protocol.Amount, error) {
-	wei, err := Read[*big.Int](ctx, c, method, arguments...)
-	if err != nil {
-		return protocol.Amount{}, err
+// newReadTask returns a function that stores the result of Read in target.
+func newReadTask[T any](
+	ctx context.Context, target *T, contract Contract, calldata []byte, unpack UnpackFunc[T],
+) func() error {
+	return func() (err error) {
+		*target, err = Read(ctx, contract, calldata, unpack)
+		return err
 	}
-	return ToAmount(wei), nil
 }
 
 // ToAmount converts a number of wei that fits a uint256.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
@@ -40,7 +41,8 @@ func (c *Client) FindContracts(
 	var relay protocol.Address
 	var err error
 	if domain.Vault != nil {
-		relay, err = readDeployedAddress(ctx, c.bindVault(domain), "relay")
+		relay, err = readDeployedAddress(ctx, c.bindVault(domain),
+			bindings.Vault.PackRelay(), bindings.Vault.UnpackRelay)
 	} else {
 		relay, err = c.findRegisteredRelay(ctx, domain, portal)
 	}
@@ -68,33 +70,37 @@ func (c *Client) CheckChainID(ctx context.Context, domain *protocol.Domain) erro
 
 func (c *Client) bindVault(domain *protocol.Domain) Contract {
 	if domain.Vault == nil {
-		return c.BindContract(vaultArtifact(), protocol.Address{})
+		return c.BindContract(vaultArtifact, protocol.Address{})
 	}
-	return c.BindContract(vaultArtifact(), domain.Vault.Address)
+	return c.BindContract(vaultArtifact, domain.Vault.Address)
 }
 
 // findRegisteredRelay returns the relay of the game that the portal's factory has for the deployment's game type.
 func (c *Client) findRegisteredRelay(
 	ctx context.Context, domain *protocol.Domain, portal protocol.Address,
 ) (protocol.Address, error) {
-	factory, err := readDeployedAddress(ctx, c.BindContract(portalArtifact(), portal), "disputeGameFactory")
+	factory, err := readDeployedAddress(ctx, c.BindContract(portalArtifact, portal),
+		bindings.Portal.PackDisputeGameFactory(), bindings.Portal.UnpackDisputeGameFactory)
 	if err != nil {
 		return protocol.Address{}, err
 	}
-	game, err := readDeployedAddress(ctx, c.BindContract(factoryArtifact(), factory), "gameImpls", GetGameType(domain))
+	game, err := readDeployedAddress(ctx, c.BindContract(factoryArtifact, factory),
+		bindings.Factory.PackGameImpls(GetGameType(domain)), bindings.Factory.UnpackGameImpls)
 	if err != nil {
 		return protocol.Address{}, err
 	}
-	return readDeployedAddress(ctx, c.BindContract(gameArtifact(), game), "relay")
+	return readDeployedAddress(ctx, c.BindContract(gameArtifact, game),
+		bindings.Game.PackRelay(), bindings.Game.UnpackRelay)
 }
 
 func (c *Client) bindContracts(
 	ctx context.Context, domain *protocol.Domain, relayAddress protocol.Address,
 ) (*Contracts, error) {
-	relay := c.BindContract(relayArtifact(), relayAddress)
-	genesisHash, hashError := Read[[32]byte](ctx, relay, "genesisHash")
-	portal, portalError := Read[protocol.Address](ctx, relay, "portal")
-	factory, factoryError := Read[protocol.Address](ctx, relay, "disputeGameFactory")
+	relay := c.BindContract(relayArtifact, relayAddress)
+	genesisHash, hashError := Read(ctx, relay, bindings.Relay.PackGenesisHash(), bindings.Relay.UnpackGenesisHash)
+	portal, portalError := Read(ctx, relay, bindings.Relay.PackPortal(), bindings.Relay.UnpackPortal)
+	factory, factoryError := Read(ctx, relay,
+		bindings.Relay.PackDisputeGameFactory(), bindings.Relay.UnpackDisputeGameFactory)
 	if err := errors.Join(hashError, portalError, factoryError); err != nil {
 		return nil, err
 	}
@@ -104,17 +110,18 @@ func (c *Client) bindContracts(
 	}
 	return &Contracts{
 		Client: c, Domain: domain, Relay: relay, Vault: c.bindVault(domain),
-		Portal: c.BindContract(portalArtifact(), portal), Factory: c.BindContract(factoryArtifact(), factory),
+		Portal: c.BindContract(portalArtifact, portal), Factory: c.BindContract(factoryArtifact, factory),
 	}, nil
 }
 
 // readDeployedAddress reads an address that is zero until a step of the deployment sets it.
 func readDeployedAddress(
-	ctx context.Context, contract Contract, method string, arguments ...any,
+	ctx context.Context, contract Contract, calldata []byte, unpack UnpackFunc[protocol.Address],
 ) (protocol.Address, error) {
-	address, err := Read[protocol.Address](ctx, contract, method, arguments...)
+	address, err := Read(ctx, contract, calldata, unpack)
 	if err == nil && address == (protocol.Address{}) {
-		err = fmt.Errorf("%s.%s at %s is zero: %w", contract.artifact.Name, method, contract.Address, ErrNotDeployed)
+		err = fmt.Errorf("%s at %s is zero: %w",
+			contract.artifact.describeCall(calldata), contract.Address, ErrNotDeployed)
 	}
 	return address, err
 }

@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
 // ComputeVaultAddress returns the address at which Deploy creates the vault, which only owner can then initialize.
 // It depends on the whole genesis except genesis.Vault.Address, and on no nonce.
 func ComputeVaultAddress(genesis protocol.Genesis, owner protocol.Address) protocol.Address {
-	return computeAddress(computeVaultSalt(genesis), encodeCreation(vaultArtifact(), owner))
+	creationCode := encodeCreation(vaultArtifact, bindings.Vault.PackConstructor(owner))
+	return computeAddress(computeVaultSalt(genesis), creationCode)
 }
 
 func computeVaultSalt(genesis protocol.Genesis) protocol.Hash {
@@ -22,8 +25,8 @@ func computeVaultSalt(genesis protocol.Genesis) protocol.Hash {
 	return genesis.Hash()
 }
 
-func encodeCreation(artifact *Artifact, arguments ...any) []byte {
-	return slices.Concat(artifact.Bytecode, artifact.encodeCall("", arguments...))
+func encodeCreation(artifact *Artifact, arguments []byte) []byte {
+	return slices.Concat(common.FromHex(artifact.Bytecode), arguments)
 }
 
 func computeAddress(salt protocol.Hash, creationCode []byte) protocol.Address {
@@ -32,8 +35,8 @@ func computeAddress(salt protocol.Hash, creationCode []byte) protocol.Address {
 
 // NewCreationCall returns a call of the chain's CREATE2 factory (EIP-7997), and the address of the contract that it
 // creates. That address commits to the code and the arguments, so it does not matter who makes the call.
-func NewCreationCall(salt protocol.Hash, artifact *Artifact, arguments ...any) (Call, protocol.Address) {
-	creationCode := encodeCreation(artifact, arguments...)
+func NewCreationCall(salt protocol.Hash, artifact *Artifact, arguments []byte) (Call, protocol.Address) {
+	creationCode := encodeCreation(artifact, arguments)
 	call := Call{
 		Description: "new " + artifact.Name,
 		To:          params.DeterministicFactoryAddress,
@@ -44,9 +47,9 @@ func NewCreationCall(salt protocol.Hash, artifact *Artifact, arguments ...any) (
 
 // createContract creates a contract unless it exists.
 func (d *deployer) createContract(
-	ctx context.Context, salt protocol.Hash, artifact *Artifact, arguments ...any,
+	ctx context.Context, salt protocol.Hash, artifact *Artifact, arguments []byte,
 ) (Contract, error) {
-	call, address := NewCreationCall(salt, artifact, arguments...)
+	call, address := NewCreationCall(salt, artifact, arguments)
 	contract := d.client.BindContract(artifact, address)
 	code, err := d.client.CodeAt(ctx, address, nil)
 	if err != nil || len(code) > 0 {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
@@ -23,6 +24,8 @@ type DeployOptions struct {
 	PortalBalance protocol.Amount
 	// WithdrawalDelay is the time from a withdrawal's proof to its finalization. It applies to a new portal.
 	WithdrawalDelay time.Duration
+	// AcceptsDeposits is for a rollup that reads deposits from L1. It applies to a new portal.
+	AcceptsDeposits bool
 	// ReportCall is called before each transaction.
 	ReportCall func(Call)
 }
@@ -32,6 +35,8 @@ type deployer struct {
 	DeployOptions
 	wallet *Wallet
 	client *Client
+	// nonce is that of the next transaction.
+	nonce uint64
 	// remainingCalls start with the first call that needs another key than the wallet's.
 	remainingCalls []AuthorizedCall
 }
@@ -45,8 +50,9 @@ func Deploy(ctx context.Context, wallet *Wallet, options DeployOptions) (*Contra
 	if err := d.client.CheckChainID(ctx, d.Domain); err != nil {
 		return nil, nil, err
 	}
-	// A pending transaction of an interrupted run is not in the state yet, and would be repeated.
-	err := wallet.waitUntilIdle(ctx)
+	// A stuck transaction of an interrupted run is not in the state. Its repetition gets the same nonce.
+	var err error
+	d.nonce, err = wallet.waitForNonce(ctx, false)
 	if err == nil && d.Domain.Vault != nil {
 		err = d.deployVault(ctx)
 	}
@@ -76,7 +82,8 @@ func (d *deployer) deployVault(ctx context.Context) error {
 		return fmt.Errorf("key %s cannot create the genesis's vault %s: "+
 			"use the L1 owner key and the arbiter release with which `arbiter init` ran", d.wallet.Address(), address)
 	}
-	_, err = d.createContract(ctx, computeVaultSalt(d.Domain.Genesis), vaultArtifact(), d.wallet.Address())
+	_, err = d.createContract(ctx, computeVaultSalt(d.Domain.Genesis), vaultArtifact,
+		bindings.Vault.PackConstructor(d.wallet.Address()))
 	return err
 }
 
@@ -93,7 +100,8 @@ func (d *deployer) deployRelay(ctx context.Context) (*Contracts, error) {
 	if portal == (protocol.Address{}) {
 		portal, err = d.deployPortal(ctx)
 	} else {
-		_, err = readDeployedAddress(ctx, d.client.BindContract(portalArtifact(), portal), "disputeGameFactory")
+		_, err = readDeployedAddress(ctx, d.client.BindContract(portalArtifact, portal),
+			bindings.Portal.PackDisputeGameFactory(), bindings.Portal.UnpackDisputeGameFactory)
 	}
 	if err != nil {
 		return nil, err
@@ -101,8 +109,8 @@ func (d *deployer) deployRelay(ctx context.Context) (*Contracts, error) {
 	address, err := d.client.findRegisteredRelay(ctx, d.Domain, portal)
 	if errors.Is(err, ErrNotDeployed) {
 		var relay Contract
-		relay, err = d.createContract(ctx, d.Domain.GenesisHash, relayArtifact(),
-			uint64(d.Domain.ChainID), d.Domain.GenesisHash, uint64(d.Signers.Version), d.Signers.Signers, portal)
+		relay, err = d.createContract(ctx, d.Domain.GenesisHash, relayArtifact, bindings.Relay.PackConstructor(
+			uint64(d.Domain.ChainID), d.Domain.GenesisHash, uint64(d.Signers.Version), d.Signers.Signers, portal))
 		address = relay.Address
 	}
 	if err != nil {
@@ -115,12 +123,13 @@ func (d *deployer) initializeVault(ctx context.Context, contracts *Contracts) er
 	if d.Domain.Vault == nil {
 		return nil
 	}
-	relay, relayError := Read[protocol.Address](ctx, contracts.Vault, "relay")
-	initializer, initializerError := Read[protocol.Address](ctx, contracts.Vault, "initializer")
+	relay, relayError := Read(ctx, contracts.Vault, bindings.Vault.PackRelay(), bindings.Vault.UnpackRelay)
+	initializer, initializerError := Read(ctx, contracts.Vault,
+		bindings.Vault.PackInitializer(), bindings.Vault.UnpackInitializer)
 	if err := errors.Join(relayError, initializerError); err != nil || relay == contracts.Relay.Address {
 		return err
 	}
-	call := contracts.Vault.NewCall("initialize", contracts.Relay.Address)
+	call := contracts.Vault.NewCall(bindings.Vault.PackInitialize(contracts.Relay.Address))
 	return d.sendIfAuthorized(ctx, AuthorizedCall{From: initializer, Call: call})
 }
 
@@ -130,25 +139,26 @@ func (d *deployer) setPausers(ctx context.Context, contracts *Contracts) error {
 	if err != nil || guardian.owner == (protocol.Address{}) || slices.Equal(guardian.pausers, d.Pausers) {
 		return err
 	}
-	call := guardian.NewCall("setPausers", d.Pausers)
-	return d.sendIfAuthorized(ctx, AuthorizedCall{From: guardian.owner, Call: call})
+	return d.sendIfAuthorized(ctx, guardian.newSetPausersCall(d.Pausers))
 }
 
 // registerGame lets the relay create games, and makes the portal trust them. Withdrawals are possible only after it.
 func (d *deployer) registerGame(ctx context.Context, contracts *Contracts) error {
 	// A portal older than version 4 has no registry, and reverts.
-	registry, err := Read[protocol.Address](ctx, d.client.BindContract(gameArtifact(), contracts.Portal.Address),
-		"anchorStateRegistry")
+	registry, err := Read(ctx, d.client.BindContract(gameArtifact, contracts.Portal.Address),
+		bindings.Game.PackAnchorStateRegistry(), bindings.Game.UnpackAnchorStateRegistry)
 	if err != nil && !isRevert(err) {
 		return err
 	}
-	game, err := d.createContract(ctx, d.Domain.GenesisHash, gameArtifact(), contracts.Relay.Address, registry)
+	game, err := d.createContract(ctx, d.Domain.GenesisHash, gameArtifact,
+		bindings.Game.PackConstructor(contracts.Relay.Address, registry))
 	if err != nil {
 		return err
 	}
 	gameType := GetGameType(d.Domain)
-	registeredGame, gameError := Read[protocol.Address](ctx, contracts.Factory, "gameImpls", gameType)
-	owner, ownerError := Read[protocol.Address](ctx, contracts.Factory, "owner")
+	registeredGame, gameError := Read(ctx, contracts.Factory,
+		bindings.Factory.PackGameImpls(gameType), bindings.Factory.UnpackGameImpls)
+	owner, ownerError := Read(ctx, contracts.Factory, bindings.Factory.PackOwner(), bindings.Factory.UnpackOwner)
 	respectCalls, respectError := contracts.planRespectCalls(ctx, registry)
 	guardian, guardianError := contracts.getGuardian(ctx)
 	if err := errors.Join(gameError, ownerError, respectError, guardianError); err != nil {
@@ -161,7 +171,7 @@ func (d *deployer) registerGame(ctx context.Context, contracts *Contracts) error
 		}
 	}
 	if registeredGame != game.Address {
-		call := contracts.Factory.NewCall("setImplementation", gameType, game.Address)
+		call := contracts.Factory.NewCall(bindings.Factory.PackSetImplementation(gameType, game.Address))
 		err = d.sendIfAuthorized(ctx, AuthorizedCall{From: owner, Call: call})
 	}
 	return err
@@ -178,6 +188,7 @@ func (d *deployer) sendIfAuthorized(ctx context.Context, call AuthorizedCall) er
 
 func (d *deployer) sendCall(ctx context.Context, call Call) error {
 	d.ReportCall(call)
-	_, err := d.wallet.Send(ctx, call)
+	_, err := d.wallet.sendWithNonce(ctx, call, d.nonce)
+	d.nonce++
 	return err
 }

@@ -1,6 +1,7 @@
 package l1
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
@@ -16,26 +19,16 @@ import (
 var ErrNoPortalBalance = errors.New("a new portal needs a balance of all ETH that exists on the rollup, " +
 	"because it marks a withdrawal that it cannot pay as finalized")
 
-// resourceConfig is ResourceMetering.ResourceConfig.
-type resourceConfig struct {
-	MaxResourceLimit            uint32
-	ElasticityMultiplier        uint8
-	BaseFeeMaxChangeDenominator uint8
-	MinimumBaseFee              uint32
-	SystemTxMaxGas              uint32
-	MaximumBaseFee              *big.Int
-}
-
-// systemAddresses is SystemConfig.Addresses.
-type systemAddresses struct {
-	L1CrossDomainMessenger, L1ERC721Bridge, L1StandardBridge, DisputeGameFactory protocol.Address
-	OptimismPortal, OptimismMintableERC20Factory, GasPayingToken                 protocol.Address
-}
-
 // noDeposits leaves less L2 gas than any deposit needs, so the portal rejects deposits and plain transfers. The
 // reference rollup does not read them from L1, and their ETH would be lost.
-var noDeposits = resourceConfig{
+var noDeposits = bindings.ResourceMeteringResourceConfig{
 	MaxResourceLimit: 1, ElasticityMultiplier: 1, BaseFeeMaxChangeDenominator: 2, MaximumBaseFee: new(big.Int),
+}
+
+// standardDeposits is the resource configuration of OP Mainnet.
+var standardDeposits = bindings.ResourceMeteringResourceConfig{
+	MaxResourceLimit: 20_000_000, ElasticityMultiplier: 10, BaseFeeMaxChangeDenominator: 8, MinimumBaseFee: params.GWei,
+	SystemTxMaxGas: 1_000_000, MaximumBaseFee: new(big.Int).SetBytes(bytes.Repeat([]byte{0xff}, 16)),
 }
 
 // deployPortal creates and funds an OptimismPortal2 and the contracts that it needs. The wallet owns them all.
@@ -43,12 +36,13 @@ func (d *deployer) deployPortal(ctx context.Context) (protocol.Address, error) {
 	if err := d.checkPortalOptions(); err != nil {
 		return protocol.Address{}, err
 	}
+	owner := d.wallet.Address()
 	var proxies []Contract
 	for _, artifact := range []*Artifact{
-		superchainConfigArtifact(), systemConfigArtifact(), factoryArtifact(), portalArtifact(),
+		superchainConfigArtifact, systemConfigArtifact, factoryArtifact, portalArtifact,
 	} {
 		salt := crypto.Keccak256Hash(d.Domain.GenesisHash[:], []byte(artifact.Name))
-		proxy, err := d.createContract(ctx, salt, proxyArtifact(), d.wallet.Address())
+		proxy, err := d.createContract(ctx, salt, proxyArtifact, bindings.AdminProxy.PackConstructor(owner))
 		if err != nil {
 			return protocol.Address{}, err
 		}
@@ -56,30 +50,32 @@ func (d *deployer) deployPortal(ctx context.Context) (protocol.Address, error) {
 	}
 	superchainConfig, systemConfig, factory, portal := proxies[0], proxies[1], proxies[2], proxies[3]
 
-	owner := d.wallet.Address()
-	pause := superchainConfig.NewCall("pause", "arbiter")
-	guardian, err := d.createContract(ctx, d.Domain.GenesisHash, guardianArtifact(),
-		owner, pause.To, []byte(pause.Data))
+	pause := superchainConfig.NewCall(bindings.Superchain.PackPause("arbiter"))
+	guardian, err := d.createContract(ctx, d.Domain.GenesisHash, guardianArtifact,
+		bindings.Guardian.PackConstructor(owner, pause.To, pause.Data))
 	if err != nil {
 		return protocol.Address{}, err
 	}
 	const l2GasLimit = uint64(30_000_000)
-	addresses := systemAddresses{DisputeGameFactory: factory.Address, OptimismPortal: portal.Address}
+	addresses := bindings.SystemConfigAddresses{DisputeGameFactory: factory.Address, OptimismPortal: portal.Address}
 	// A game is older than every proof against it, so a finality delay would add nothing to the proof maturity delay.
-	delays := []any{big.NewInt(int64(d.WithdrawalDelay / time.Second)), new(big.Int)}
+	delays := bindings.Portal.PackConstructor(big.NewInt(int64(d.WithdrawalDelay/time.Second)), new(big.Int))
+	deposits := noDeposits
+	if d.AcceptsDeposits {
+		deposits = standardDeposits
+	}
 	for _, step := range []struct {
-		proxy                                     Contract
-		constructorArguments, initializeArguments []any
+		proxy                            Contract
+		constructorArguments, initialize []byte
 	}{
-		{superchainConfig, nil, []any{guardian.Address, false}},
-		{systemConfig, nil, []any{
-			owner, uint32(0), uint32(0), protocol.Hash{}, l2GasLimit, protocol.Address{}, noDeposits,
-			protocol.Address{}, addresses,
-		}},
-		{factory, nil, []any{owner}},
-		{portal, delays, []any{factory.Address, systemConfig.Address, superchainConfig.Address, GetGameType(d.Domain)}},
+		{superchainConfig, nil, bindings.Superchain.PackInitialize(guardian.Address, false)},
+		{systemConfig, nil, bindings.System.PackInitialize(
+			owner, 0, 0, protocol.Hash{}, l2GasLimit, protocol.Address{}, deposits, protocol.Address{}, addresses)},
+		{factory, nil, bindings.Factory.PackInitialize(owner)},
+		{portal, delays, bindings.Portal.PackInitialize(
+			factory.Address, systemConfig.Address, superchainConfig.Address, GetGameType(d.Domain))},
 	} {
-		err := d.initializeProxy(ctx, step.proxy, step.constructorArguments, step.initializeArguments)
+		err := d.initializeProxy(ctx, step.proxy, step.constructorArguments, step.initialize)
 		if err != nil {
 			return protocol.Address{}, err
 		}
@@ -103,20 +99,19 @@ func (d *deployer) checkPortalOptions() error {
 // initializeProxy gives a proxy its first implementation. The upgrade and the initialization are one transaction, so
 // nobody else can initialize it.
 func (d *deployer) initializeProxy(
-	ctx context.Context, contract Contract, constructorArguments, initializeArguments []any,
+	ctx context.Context, contract Contract, constructorArguments, initialize []byte,
 ) error {
-	proxy := d.client.BindContract(proxyArtifact(), contract.Address)
-	current, err := Read[protocol.Address](ctx, proxy, "implementation")
+	proxy := d.client.BindContract(proxyArtifact, contract.Address)
+	current, err := Read(ctx, proxy, bindings.AdminProxy.PackImplementation(), bindings.AdminProxy.UnpackImplementation)
 	if err != nil || current != (protocol.Address{}) {
 		return err
 	}
-	implementation, err := d.createContract(ctx, protocol.Hash{}, contract.artifact, constructorArguments...)
+	implementation, err := d.createContract(ctx, protocol.Hash{}, contract.artifact, constructorArguments)
 	if err != nil {
 		return err
 	}
-	initialize := contract.NewCall("initialize", initializeArguments...)
-	call := proxy.NewCall("upgradeToAndCall", implementation.Address, []byte(initialize.Data))
-	call.Description = initialize.Description
+	call := proxy.NewCall(bindings.AdminProxy.PackUpgradeToAndCall(implementation.Address, initialize))
+	call.Description = contract.artifact.describeCall(initialize)
 	return d.sendCall(ctx, call)
 }
 
@@ -130,7 +125,7 @@ func (d *deployer) fundPortal(ctx context.Context, portal Contract) error {
 	if err != nil || ToAmount(balance).Cmp(d.PortalBalance) >= 0 {
 		return err
 	}
-	call := portal.NewCall("donateETH")
+	call := portal.NewCall(bindings.Portal.PackDonateETH())
 	call.Value = d.PortalBalance.Sub(ToAmount(balance))
 	return d.sendCall(ctx, call)
 }

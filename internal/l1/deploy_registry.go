@@ -5,8 +5,7 @@ import (
 	"errors"
 	"math/big"
 
-	"github.com/ethereum/go-ethereum/crypto"
-
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
@@ -18,18 +17,13 @@ func (c *Contracts) planRespectCalls(ctx context.Context, registry protocol.Addr
 	if err != nil || (isRespected && !hasRegistry) {
 		return nil, err
 	}
-	selectType := c.Portal.NewCall("setRespectedGameType", GetGameType(c.Domain))
 	if !hasRegistry {
-		return []Call{selectType}, nil
+		return []Call{c.Portal.NewCall(bindings.Portal.PackSetRespectedGameType(GetGameType(c.Domain)))}, nil
 	}
-	selectType.Description = "AnchorStateRegistry.setRespectedGameType"
-	selectType.To = registry
+	contract := c.Client.BindContract(registryArtifact, registry)
+	selectType := contract.NewCall(bindings.Registry.PackSetRespectedGameType(GetGameType(c.Domain)))
 	// A registry keeps trusting the games of the previous type, and so a predecessor's wrong root, until this call.
-	retireGames := Call{
-		Description: "AnchorStateRegistry.updateRetirementTimestamp",
-		To:          registry,
-		Data:        crypto.Keccak256([]byte("updateRetirementTimestamp()"))[:4],
-	}
+	retireGames := contract.NewCall(bindings.Registry.PackUpdateRetirementTimestamp())
 	if !isRespected {
 		return []Call{selectType, retireGames}, nil
 	}
@@ -43,18 +37,21 @@ func (c *Contracts) planRespectCalls(ctx context.Context, registry protocol.Addr
 // trustsEarlierGameType reports whether a registry still accepts a game of another type. The search ends at a game of
 // this deployment, whose type is registered only after the retirement.
 func (c *Contracts) trustsEarlierGameType(ctx context.Context) (bool, error) {
-	count, countError := Read[*big.Int](ctx, c.Factory, "gameCount")
-	retirementTime, timeError := Read[uint64](ctx, c.Portal, "respectedGameTypeUpdatedAt")
+	count, countError := Read(ctx, c.Factory, bindings.Factory.PackGameCount(), bindings.Factory.UnpackGameCount)
+	retirementTime, timeError := Read(ctx, c.Portal,
+		bindings.Portal.PackRespectedGameTypeUpdatedAt(), bindings.Portal.UnpackRespectedGameTypeUpdatedAt)
 	if err := errors.Join(countError, timeError); err != nil {
 		return false, err
 	}
 	for index := count.Int64() - 1; index >= 0; index-- {
-		game, err := Read[factoryEntry](ctx, c.Factory, "gameAtIndex", big.NewInt(index))
+		game, err := Read(ctx, c.Factory,
+			bindings.Factory.PackGameAtIndex(big.NewInt(index)), bindings.Factory.UnpackGameAtIndex)
 		if err != nil || game.GameType == GetGameType(c.Domain) || game.Timestamp <= retirementTime {
 			return false, err
 		}
-		contract := c.Client.BindContract(gameArtifact(), game.Proxy)
-		wasRespected, err := Read[bool](ctx, contract, "wasRespectedGameTypeWhenCreated")
+		contract := c.Client.BindContract(gameArtifact, game.Proxy)
+		wasRespected, err := Read(ctx, contract,
+			bindings.Game.PackWasRespectedGameTypeWhenCreated(), bindings.Game.UnpackWasRespectedGameTypeWhenCreated)
 		if err != nil || wasRespected {
 			return wasRespected, err
 		}

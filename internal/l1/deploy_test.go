@@ -20,7 +20,7 @@ import (
 )
 
 func bindGuardian(t *testing.T, d *l1test.Deployment) l1.Contract {
-	return d.Client.BindContract(l1.GuardianArtifact(), readValue[protocol.Address](t, d.Portal, "guardian"))
+	return d.Client.BindContract(l1.GuardianArtifact, readValue[protocol.Address](t, d.Portal, "guardian"))
 }
 
 func TestDeployResumesAfterEveryTransaction(t *testing.T) {
@@ -167,8 +167,8 @@ func TestPausersCanOnlyPause(t *testing.T) {
 	guardian := bindGuardian(t, d)
 	for _, call := range []l1.Call{
 		unpause.Call,
-		guardian.NewCall("setPausers", []protocol.Address{}),
-		guardian.NewCall("setPauseCall", d.Portal.Address, []byte{}),
+		guardian.NewNamedCall("setPausers", []protocol.Address{}),
+		guardian.NewNamedCall("setPauseCall", d.Portal.Address, []byte{}),
 	} {
 		_, err = pauser.Send(chain.Context, call)
 		require.ErrorContains(t, err, "OwnableUnauthorizedAccount")

@@ -16,3 +16,25 @@ var (
 	GuardianArtifact = guardianArtifact
 	VaultArtifact    = vaultArtifact
 )
+
+// NewNamedCall encodes a call by the name of its method. The contracts in testdata have no bindings.
+func (c Contract) NewNamedCall(method string, arguments ...any) Call {
+	return c.NewCall(c.artifact.PackNamed(method, arguments...))
+}
+
+// PackNamed returns the calldata of a method, or the constructor's arguments if method is empty.
+func (a *Artifact) PackNamed(method string, arguments ...any) []byte {
+	data, err := a.ABI.Pack(method, arguments...)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+func ReadNamed[T any](ctx context.Context, contract Contract, method string, arguments ...any) (T, error) {
+	unpack := func(output []byte) (result T, err error) {
+		err = contract.artifact.ABI.UnpackIntoInterface(&result, method, output)
+		return result, err
+	}
+	return Read(ctx, contract, contract.artifact.PackNamed(method, arguments...), unpack)
+}

@@ -33,8 +33,7 @@ func TestFrontRunPayoutBatchRevertsCheaply(t *testing.T) {
 	require.NoError(t, err)
 
 	f.chain.SendCall(firstPayout)
-	hash, err := relayer.Broadcast(ctx, batch, 0, gasLimit, fees)
-	require.NoError(t, err)
+	hash := f.chain.Broadcast(relayer, batch, 0, gasLimit, fees)
 	var receipt *types.Receipt
 	require.NoError(t, service.WaitUntil(ctx, l1test.QuickBlocks.Interval, func() (err error) {
 		receipt, err = f.Client.TransactionReceipt(ctx, hash)
@@ -69,8 +68,8 @@ func TestFrontRunningEveryCreationGainsNoRight(t *testing.T) {
 	require.Equal(t, chain.Owner.Address(), readValue[protocol.Address](t, d.Factory, "owner"))
 	require.Equal(t, chain.Owner.Address(), readValue[protocol.Address](t, bindGuardian(t, d), "owner"))
 	for _, call := range []l1.Call{
-		d.Factory.NewCall("initialize", attacker.Address()),
-		d.Portal.NewCall("initialize", attacker.Address(), attacker.Address(), attacker.Address(), uint32(0)),
+		d.Factory.NewNamedCall("initialize", attacker.Address()),
+		d.Portal.NewNamedCall("initialize", attacker.Address(), attacker.Address(), attacker.Address(), uint32(0)),
 	} {
 		_, err := attacker.Send(chain.Context, call)
 		require.ErrorContains(t, err, "already initialized")

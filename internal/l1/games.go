@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"time"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
@@ -36,7 +37,8 @@ type gameClaim struct {
 
 // getGameCount returns the length of the factory's list after a block, or after the latest one if block is nil.
 func (c *Contracts) getGameCount(ctx context.Context, block *big.Int) (uint64, error) {
-	count, err := Read[*big.Int](ctx, c.Factory.AtBlock(block), "gameCount")
+	count, err := Read(ctx, c.Factory.AtBlock(block), bindings.Factory.PackGameCount(),
+		bindings.Factory.UnpackGameCount)
 	if errors.Is(err, ErrNotDeployed) {
 		return 0, nil
 	} else if err != nil {
@@ -47,18 +49,14 @@ func (c *Contracts) getGameCount(ctx context.Context, block *big.Int) (uint64, e
 
 // readGameClaim returns an entry of the factory's list, or nil if it has another game type.
 func (c *Contracts) readGameClaim(ctx context.Context, index uint64) (*gameClaim, error) {
-	type entry struct {
-		GameType  uint32
-		Timestamp uint64
-		Proxy     protocol.Address
-	}
-	found, err := Read[entry](ctx, c.Factory, "gameAtIndex", new(big.Int).SetUint64(index))
+	found, err := Read(ctx, c.Factory,
+		bindings.Factory.PackGameAtIndex(new(big.Int).SetUint64(index)), bindings.Factory.UnpackGameAtIndex)
 	if err != nil || found.GameType != GetGameType(c.Domain) {
 		return nil, err
 	}
-	game := c.Client.BindContract(gameArtifact(), found.Proxy)
-	root, rootError := Read[[32]byte](ctx, game, "rootClaim")
-	block, blockError := Read[*big.Int](ctx, game, "l2BlockNumber")
+	game := c.Client.BindContract(gameArtifact, found.Proxy)
+	root, rootError := Read(ctx, game, bindings.Game.PackRootClaim(), bindings.Game.UnpackRootClaim)
+	block, blockError := Read(ctx, game, bindings.Game.PackL2BlockNumber(), bindings.Game.UnpackL2BlockNumber)
 	if err := errors.Join(rootError, blockError); err != nil {
 		return nil, err
 	}
@@ -108,7 +106,8 @@ func (c *Contracts) VerifyGames(ctx context.Context, sources RootSources) (findi
 
 // GetWithdrawalDelay returns the time from a withdrawal's proof to its earliest payment.
 func (c *Contracts) GetWithdrawalDelay(ctx context.Context) (time.Duration, error) {
-	seconds, err := Read[*big.Int](ctx, c.Portal, "proofMaturityDelaySeconds")
+	seconds, err := Read(ctx, c.Portal,
+		bindings.Portal.PackProofMaturityDelaySeconds(), bindings.Portal.UnpackProofMaturityDelaySeconds)
 	if err != nil {
 		return 0, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
@@ -24,17 +25,18 @@ type guardian struct {
 }
 
 func (c *Contracts) getGuardian(ctx context.Context) (guardian, error) {
-	address, err := Read[protocol.Address](ctx, c.Portal, "guardian")
+	address, err := Read(ctx, c.Portal, bindings.Portal.PackGuardian(), bindings.Portal.UnpackGuardian)
 	if err != nil {
 		return guardian{}, err
 	}
-	result := guardian{Contract: c.Client.BindContract(guardianArtifact(), address)}
-	result.pausers, err = Read[[]protocol.Address](ctx, result.Contract, "getPausers")
+	result := guardian{Contract: c.Client.BindContract(guardianArtifact, address)}
+	result.pausers, err = Read(ctx, result.Contract,
+		bindings.Guardian.PackGetPausers(), bindings.Guardian.UnpackGetPausers)
 	if errors.Is(err, ErrNotDeployed) || isRevert(err) {
 		return result, nil
 	}
 	if err == nil {
-		result.owner, err = Read[protocol.Address](ctx, result.Contract, "owner")
+		result.owner, err = Read(ctx, result.Contract, bindings.Guardian.PackOwner(), bindings.Guardian.UnpackOwner)
 	}
 	return result, err
 }
@@ -44,19 +46,42 @@ func (g guardian) authorizeCall(call Call) AuthorizedCall {
 	if g.owner == (protocol.Address{}) {
 		return AuthorizedCall{From: g.Address, Call: call}
 	}
-	wrapped := g.NewCall("execute", call.To, []byte(call.Data))
+	wrapped := g.NewCall(bindings.Guardian.PackExecute(call.To, call.Data))
 	wrapped.Description = call.Description
 	return AuthorizedCall{From: g.owner, Call: wrapped}
 }
 
+func (g guardian) newSetPausersCall(pausers []protocol.Address) AuthorizedCall {
+	return AuthorizedCall{From: g.owner, Call: g.NewCall(bindings.Guardian.PackSetPausers(pausers))}
+}
+
+// GetPausers returns who may pause the portal, or nil if its guardian is no PortalGuardian.
+func (c *Contracts) GetPausers(ctx context.Context) ([]protocol.Address, error) {
+	guardian, err := c.getGuardian(ctx)
+	return guardian.pausers, err
+}
+
+// NewSetPausersCall returns the call that replaces all pausers.
+func (c *Contracts) NewSetPausersCall(ctx context.Context, pausers []protocol.Address) (AuthorizedCall, error) {
+	guardian, err := c.getGuardian(ctx)
+	if err != nil {
+		return AuthorizedCall{}, err
+	}
+	if guardian.owner == (protocol.Address{}) {
+		return AuthorizedCall{}, fmt.Errorf("the portal's guardian %s is no PortalGuardian", guardian.Address)
+	}
+	return guardian.newSetPausersCall(pausers), nil
+}
+
 // IsPaused reports whether the portal refuses to prove and to finalize withdrawals.
 func (c *Contracts) IsPaused(ctx context.Context) (bool, error) {
-	return Read[bool](ctx, c.Portal, "paused")
+	return Read(ctx, c.Portal, bindings.Portal.PackPaused(), bindings.Portal.UnpackPaused)
 }
 
 // IsRespected reports whether the portal trusts the deployment's games.
 func (c *Contracts) IsRespected(ctx context.Context) (bool, error) {
-	gameType, err := Read[uint32](ctx, c.Portal, "respectedGameType")
+	gameType, err := Read(ctx, c.Portal,
+		bindings.Portal.PackRespectedGameType(), bindings.Portal.UnpackRespectedGameType)
 	return gameType == GetGameType(c.Domain), err
 }
 
@@ -69,15 +94,19 @@ func (c *Contracts) NewPauseCall(ctx context.Context, pauser protocol.Address, r
 	if !slices.Contains(guardian.pausers, pauser) {
 		return Call{}, fmt.Errorf("%s is not a pauser of the portal's guardian %s", pauser, guardian.Address)
 	}
-	return guardian.NewCall("pause", reason), nil
+	call := guardian.NewCall(bindings.Guardian.PackPause(reason))
+	call.IsUrgent = true
+	return call, nil
 }
 
 // NewUnpauseCall returns the call that lets the portal process withdrawals again.
 func (c *Contracts) NewUnpauseCall(ctx context.Context) (AuthorizedCall, error) {
 	guardian, guardianError := c.getGuardian(ctx)
-	address, addressError := Read[protocol.Address](ctx, c.Portal, "superchainConfig")
+	address, addressError := Read(ctx, c.Portal,
+		bindings.Portal.PackSuperchainConfig(), bindings.Portal.UnpackSuperchainConfig)
 	if err := errors.Join(guardianError, addressError); err != nil {
 		return AuthorizedCall{}, err
 	}
-	return guardian.authorizeCall(c.Client.BindContract(superchainConfigArtifact(), address).NewCall("unpause")), nil
+	return guardian.authorizeCall(c.Client.BindContract(superchainConfigArtifact,
+		address).NewCall(bindings.Superchain.PackUnpause())), nil
 }

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum"
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
@@ -22,9 +22,18 @@ const (
 
 // ListFinalizedDeposits returns all finalized deposits that follow the first skipCount.
 func (c *Contracts) ListFinalizedDeposits(ctx context.Context, skipCount protocol.Uint64) ([]Deposit, error) {
+	return listDeposits(ctx, c.Vault.AtBlock(finalizedBlock), skipCount)
+}
+
+// ListLatestDeposits is ListFinalizedDeposits, and includes the deposits that a reorganization can still remove.
+func (c *Contracts) ListLatestDeposits(ctx context.Context, skipCount protocol.Uint64) ([]Deposit, error) {
+	return listDeposits(ctx, c.Vault, skipCount)
+}
+
+func listDeposits(ctx context.Context, vault Contract, skipCount protocol.Uint64) ([]Deposit, error) {
 	var deposits []Deposit
 	for {
-		page, err := c.GetFinalizedDeposits(ctx, skipCount+protocol.Uint64(len(deposits)), DepositPageSize)
+		page, err := getDeposits(ctx, vault, skipCount+protocol.Uint64(len(deposits)), DepositPageSize)
 		deposits = append(deposits, page...)
 		if len(page) < DepositPageSize {
 			return deposits, err
@@ -49,7 +58,7 @@ func (c *Contracts) ListCreditedPayouts(ctx context.Context, first, last protoco
 		logs, err := c.Client.FilterLogs(ctx, ethereum.FilterQuery{
 			FromBlock: new(big.Int).SetUint64(start), ToBlock: new(big.Int).SetUint64(end - 1),
 			Addresses: []protocol.Address{c.Vault.Address},
-			Topics:    [][]protocol.Hash{{vaultArtifact().ABI.Events["Credited"].ID}},
+			Topics:    [][]protocol.Hash{{vaultArtifact.ABI.Events[bindings.BondVaultCreditedEventName].ID}},
 		})
 		if err != nil && blockCount == 1 {
 			return nil, fmt.Errorf("read the logs of L1 block %d: %w", start, err)
@@ -74,15 +83,12 @@ func (c *Contracts) ListCreditedPayouts(ctx context.Context, first, last protoco
 }
 
 func decodePayout(log types.Log) (protocol.Payout, error) {
-	const topicCount = 3
-	var fields vaultPayout
-	err := vaultArtifact().ABI.UnpackIntoInterface(&fields, "Credited", log.Data)
-	kind := protocol.GetPayoutKind(fields.Kind)
-	if err != nil || len(log.Topics) != topicCount || kind == "" {
+	event, err := bindings.Vault.UnpackCreditedEvent(&log)
+	if err != nil || event.Amount == nil || protocol.GetPayoutKind(event.Kind) == "" {
 		return protocol.Payout{}, fmt.Errorf("transaction %s has a malformed log of a payout", log.TxHash)
 	}
 	return protocol.Payout{
-		Number: protocol.Uint64(log.Topics[1].Big().Uint64()), Kind: kind, Source: fields.Source,
-		Recipient: common.BytesToAddress(log.Topics[2][:]), Amount: ToAmount(fields.Amount),
+		Number: protocol.Uint64(event.Number.Uint64()), Kind: protocol.GetPayoutKind(event.Kind), Source: event.Source,
+		Recipient: event.Recipient, Amount: ToAmount(event.Amount),
 	}, nil
 }

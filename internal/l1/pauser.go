@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/params"
 
 	"arbiter/protocol"
 )
@@ -20,12 +18,9 @@ const (
 	pauserCheckInterval = time.Minute
 	// pauserStallTimeout is the time without a new block after which the L1 node counts as stalled.
 	pauserStallTimeout = 5 * time.Minute
-	// pauseGasReserve is the gas of about ten pauses, so that a rise of the fees does not prevent one.
-	pauseGasReserve = 1_000_000
+	// pauseReserveFactor is the rise of the fees after which an idle pauser must still be able to pay for a pause.
+	pauseReserveFactor = 10
 )
-
-// pauseMaxFee is far above any fee seen so far, because a pause protects all of the portal's funds.
-var pauseMaxFee = protocol.NewAmount(100_000 * params.GWei)
 
 // Pauser keeps the portal paused for as long as there is a reason. It never unpauses.
 type Pauser struct {
@@ -50,7 +45,8 @@ func NewPauser(
 		return nil, err
 	}
 	wallet := locator.Client.NewWallet(signer)
-	sender := NewSender(wallet, pauseMaxFee, logger)
+	wallet.Logger = logger
+	sender := NewSender(wallet, unlimitedFee)
 	return &Pauser{locator: locator, wallet: wallet, sender: sender, logger: logger}, nil
 }
 
@@ -98,18 +94,18 @@ func (p *Pauser) runRound(ctx context.Context, reason string) error {
 	switch {
 	case err != nil:
 	case reason != "":
-		err = p.sender.SendCalls(ctx, head, []Call{call})
+		err = p.sender.SendBatches(ctx, head, NewSingleBatch(call))
 	default:
-		err = p.checkBalance(ctx, head)
+		err = p.checkPause(ctx, head, call)
 	}
 	return errors.Join(stallError, err)
 }
 
-func (p *Pauser) checkBalance(ctx context.Context, head *types.Header) error {
-	fees, err := p.wallet.client.SuggestFees(ctx, head)
+// checkPause returns an error if the call would revert, or if the wallet has too little reserve for it.
+func (p *Pauser) checkPause(ctx context.Context, head *types.Header, call Call) error {
+	gas, err := p.wallet.EstimateGas(ctx, call)
 	if err != nil {
 		return err
 	}
-	reserve := new(big.Int).Mul(fees.Cap, big.NewInt(pauseGasReserve))
-	return p.wallet.checkBalance(ctx, "the reserve for a pause", reserve)
+	return p.sender.CheckFunds(ctx, head, "the reserve for a pause", pauseReserveFactor*gas)
 }

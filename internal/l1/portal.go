@@ -1,16 +1,16 @@
 package l1
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/ethereum/go-ethereum"
-	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/holiman/uint256"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
@@ -30,49 +30,27 @@ type Game struct {
 	L2BlockNumber protocol.Uint64
 }
 
-// gameSearchResult is IDisputeGameFactory.GameSearchResult.
-type gameSearchResult struct {
-	Index     *big.Int
-	Metadata  [32]byte
-	Timestamp uint64
-	RootClaim [32]byte
-	ExtraData []byte
-}
-
-// factoryEntry is the result of DisputeGameFactory.gameAtIndex.
-type factoryEntry struct {
-	GameType  uint32
-	Timestamp uint64
-	Proxy     protocol.Address
-}
-
-// withdrawalTransaction is Types.WithdrawalTransaction.
-type withdrawalTransaction struct {
-	Nonce           *big.Int
-	Sender, Target  protocol.Address
-	Value, GasLimit *big.Int
-	Data            []byte
-}
-
 // FindGame returns the deployment's latest game, or an error if that is void or does not cover an L2 block yet.
 func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64) (Game, error) {
-	nextEpoch, epochError := Read[uint64](ctx, c.Relay, "nextEpoch")
-	count, countError := Read[*big.Int](ctx, c.Factory, "gameCount")
+	nextEpoch, epochError := Read(ctx, c.Relay, bindings.Relay.PackNextEpoch(), bindings.Relay.UnpackNextEpoch)
+	count, countError := Read(ctx, c.Factory, bindings.Factory.PackGameCount(), bindings.Factory.UnpackGameCount)
 	if err := errors.Join(epochError, countError); err != nil {
 		return Game{}, err
 	}
 	epoch := max(1, c.Domain.EpochOfBlock(l2BlockNumber))
-	var games []gameSearchResult
+	var games []bindings.IDisputeGameFactoryGameSearchResult
 	var err error
 	if uint64(epoch) < nextEpoch && count.Sign() > 0 {
 		one := big.NewInt(1)
-		games, err = Read[[]gameSearchResult](ctx, c.Factory, "findLatestGames",
-			GetGameType(c.Domain), count.Sub(count, one), one)
+		games, err = Read(ctx, c.Factory,
+			bindings.Factory.PackFindLatestGames(GetGameType(c.Domain), count.Sub(count, one), one),
+			bindings.Factory.UnpackFindLatestGames)
 	}
 	if len(games) == 0 {
 		return Game{}, errors.Join(fmt.Errorf("the root of epoch %d is not on L1 yet", epoch), err)
 	}
-	entry, err := Read[factoryEntry](ctx, c.Factory, "gameAtIndex", games[0].Index)
+	entry, err := Read(ctx, c.Factory,
+		bindings.Factory.PackGameAtIndex(games[0].Index), bindings.Factory.UnpackGameAtIndex)
 	if err == nil {
 		_, err = c.checkGame(ctx, entry.Proxy)
 	}
@@ -86,11 +64,13 @@ func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64)
 // checkGame returns a game's creation time, or errVoidGame if the portal finalizes no withdrawal against it.
 // Portal 3.10.0 still accepts proofs against such a game.
 func (c *Contracts) checkGame(ctx context.Context, address protocol.Address) (uint64, error) {
-	game := c.Client.BindContract(gameArtifact(), address)
-	gameType, typeError := Read[uint32](ctx, game, "gameType")
-	creationTime, creationError := Read[uint64](ctx, game, "createdAt")
-	retirementTime, retirementError := Read[uint64](ctx, c.Portal, "respectedGameTypeUpdatedAt")
-	isBlacklisted, blacklistError := Read[bool](ctx, c.Portal, "disputeGameBlacklist", address)
+	game := c.Client.BindContract(gameArtifact, address)
+	gameType, typeError := Read(ctx, game, bindings.Game.PackGameType(), bindings.Game.UnpackGameType)
+	creationTime, creationError := Read(ctx, game, bindings.Game.PackCreatedAt(), bindings.Game.UnpackCreatedAt)
+	retirementTime, retirementError := Read(ctx, c.Portal,
+		bindings.Portal.PackRespectedGameTypeUpdatedAt(), bindings.Portal.UnpackRespectedGameTypeUpdatedAt)
+	isBlacklisted, blacklistError := Read(ctx, c.Portal,
+		bindings.Portal.PackDisputeGameBlacklist(address), bindings.Portal.UnpackDisputeGameBlacklist)
 	if err := errors.Join(typeError, creationError, retirementError, blacklistError); err != nil {
 		return 0, err
 	}
@@ -102,18 +82,16 @@ func (c *Contracts) checkGame(ctx context.Context, address protocol.Address) (ui
 
 // IsFinalized reports whether the portal has finalized a withdrawal.
 func (c *Contracts) IsFinalized(ctx context.Context, withdrawal *opstack.Withdrawal) (bool, error) {
-	return Read[bool](ctx, c.Portal, "finalizedWithdrawals", withdrawal.Hash())
+	return Read(ctx, c.Portal,
+		bindings.Portal.PackFinalizedWithdrawals(withdrawal.Hash()), bindings.Portal.UnpackFinalizedWithdrawals)
 }
 
 // IsProven reports whether submitter has a proof of a withdrawal that the portal will finalize after its delay.
 func (c *Contracts) IsProven(
 	ctx context.Context, withdrawal *opstack.Withdrawal, submitter protocol.Address,
 ) (bool, error) {
-	type provenWithdrawal struct {
-		DisputeGameProxy protocol.Address
-		Timestamp        uint64
-	}
-	proof, err := Read[provenWithdrawal](ctx, c.Portal, "provenWithdrawals", withdrawal.Hash(), submitter)
+	proof, err := Read(ctx, c.Portal, bindings.Portal.PackProvenWithdrawals(withdrawal.Hash(), submitter),
+		bindings.Portal.UnpackProvenWithdrawals)
 	if err != nil || proof.Timestamp == 0 {
 		return false, err
 	}
@@ -131,8 +109,13 @@ func (c *Contracts) NewProveCall(withdrawal *opstack.Withdrawal, game Game, proo
 	for _, node := range proof.WithdrawalProof {
 		nodes = append(nodes, node)
 	}
-	return c.Portal.NewCall("proveWithdrawalTransaction",
-		encodeWithdrawal(withdrawal), game.Index, proof.OutputRootProof, nodes)
+	output := proof.OutputRootProof
+	outputRootProof := bindings.TypesOutputRootProof{
+		Version: output.Version, StateRoot: output.StateRoot, MessagePasserStorageRoot: output.MessagePasserStorageRoot,
+		LatestBlockhash: output.LatestBlockhash,
+	}
+	return c.Portal.NewCall(bindings.Portal.PackProveWithdrawalTransaction(
+		encodeWithdrawal(withdrawal), game.Index, outputRootProof, nodes))
 }
 
 // NewFinalizeCall returns the call that pays a withdrawal which submitter has proven. It fails unless the portal would
@@ -140,19 +123,19 @@ func (c *Contracts) NewProveCall(withdrawal *opstack.Withdrawal, game Game, proo
 func (c *Contracts) NewFinalizeCall(
 	ctx context.Context, withdrawal *opstack.Withdrawal, submitter protocol.Address,
 ) (Call, error) {
-	call := c.Portal.NewCall("finalizeWithdrawalTransactionExternalProof", encodeWithdrawal(withdrawal), submitter)
+	call := c.Portal.NewCall(bindings.Portal.PackFinalizeWithdrawalTransactionExternalProof(
+		encodeWithdrawal(withdrawal), submitter))
 	// Only this estimate includes the target's gas: for another sender, the call also succeeds if the target fails.
 	gas, err := c.Client.EstimateGas(ctx, ethereum.CallMsg{From: estimationAddress, To: &call.To, Data: call.Data})
-	data, _ := ethclient.RevertErrorData(err)
-	if slices.Equal(data, portalArtifact().ABI.Errors["GasEstimation"].ID.Bytes()[:4]) {
+	if bytes.Equal(getRevertData(err), bindings.OptimismPortal2GasEstimationErrorID().Bytes()[:4]) {
 		return Call{}, ErrPaymentFails
 	}
 	call.MinimumGas = gas
 	return call, explainRevert(err)
 }
 
-func encodeWithdrawal(w *opstack.Withdrawal) withdrawalTransaction {
-	return withdrawalTransaction{
+func encodeWithdrawal(w *opstack.Withdrawal) bindings.TypesWithdrawalTransaction {
+	return bindings.TypesWithdrawalTransaction{
 		Nonce: (*uint256.Int)(&w.Nonce).ToBig(), Sender: w.Sender, Target: w.Target,
 		Value: ToWei(w.Value), GasLimit: (*uint256.Int)(&w.GasLimit).ToBig(), Data: w.Data,
 	}

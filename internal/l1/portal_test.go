@@ -53,15 +53,15 @@ func TestWithdrawalIsProvenAgainOnceItsGameIsVoid(t *testing.T) {
 		return receipt.Logs[0].Address
 	}
 	voidGame := func(call l1.Call) {
-		chain.SendCall(bindGuardian(t, d).NewCall("execute", call.To, []byte(call.Data)))
+		chain.SendCall(bindGuardian(t, d).NewNamedCall("execute", call.To, []byte(call.Data)))
 		assert.False(t, isProven(), call.Description)
 		_, err := d.FindGame(chain.Context, 1)
 		assert.ErrorContains(t, err, "void", call.Description)
 	}
 
-	voidGame(d.Portal.NewCall("blacklistDisputeGame", proveAtEpoch(1)))
+	voidGame(d.Portal.NewNamedCall("blacklistDisputeGame", proveAtEpoch(1)))
 	proveAtEpoch(2)
-	voidGame(d.Portal.NewCall("setRespectedGameType", l1.GetGameType(d.Domain)))
+	voidGame(d.Portal.NewNamedCall("setRespectedGameType", l1.GetGameType(d.Domain)))
 	proveAtEpoch(3)
 
 	var call l1.Call
@@ -76,8 +76,8 @@ func TestWithdrawalIsProvenAgainOnceItsGameIsVoid(t *testing.T) {
 func TestFactoryBondDelaysRootsAndLosesNone(t *testing.T) {
 	chain, d := startDeployment(t)
 	call := d.NewRootsCall(d.NewRoot(1, d.Replicas...))
-	chain.SendCall(d.Factory.NewCall("setInitBond", l1.GetGameType(d.Domain), big.NewInt(1)))
+	chain.SendCall(d.Factory.NewNamedCall("setInitBond", l1.GetGameType(d.Domain), big.NewInt(1)))
 	chain.RequireRevert(call, "IncorrectBondAmount")
-	chain.SendCall(d.Factory.NewCall("setInitBond", l1.GetGameType(d.Domain), new(big.Int)))
+	chain.SendCall(d.Factory.NewNamedCall("setInitBond", l1.GetGameType(d.Domain), new(big.Int)))
 	chain.SendCall(call)
 }

@@ -29,7 +29,7 @@ func relayFirstRoot(chain *l1test.Chain, d *l1test.Deployment) protocol.Address 
 func TestGameIsNotRegisteredBeforeThePortalRespectsIt(t *testing.T) {
 	chain, predecessor := startDeployment(t)
 	factoryOwner := chain.NewWallet(chain.NewFundedSigner())
-	chain.SendCall(predecessor.Factory.NewCall("transferOwnership", factoryOwner.Address()))
+	chain.SendCall(predecessor.Factory.NewNamedCall("transferOwnership", factoryOwner.Address()))
 	d := chain.NewDeployment(predecessor.Replicas...)
 	d.Options.Domain.Vault = nil
 	d.Options.Portal = predecessor.Portal.Address
@@ -49,7 +49,8 @@ func TestGameIsNotRegisteredBeforeThePortalRespectsIt(t *testing.T) {
 func TestSuccessorVoidsEarlierGamesAtAPortalWithARegistry(t *testing.T) {
 	chain, stock := startDeployment(t)
 	portalArtifact := loadTestArtifact(t, "RegistryPortal")
-	creation, portal := l1.NewCreationCall(protocol.Hash{}, portalArtifact, chain.Owner.Address(), stock.Factory.Address)
+	creation, portal := l1.NewCreationCall(protocol.Hash{}, portalArtifact,
+		portalArtifact.PackNamed("", chain.Owner.Address(), stock.Factory.Address))
 	chain.SendCall(creation)
 	registry := chain.Client.BindContract(loadTestArtifact(t, "GameRegistry"),
 		readValue[protocol.Address](t, chain.Client.BindContract(portalArtifact, portal), "anchorStateRegistry"))
@@ -63,7 +64,7 @@ func TestSuccessorVoidsEarlierGamesAtAPortalWithARegistry(t *testing.T) {
 	for _, isResumed := range []bool{false, true} {
 		successor := newDeployment()
 		if isResumed {
-			chain.SendCall(registry.NewCall("setRespectedGameType", l1.GetGameType(successor.Options.Domain)))
+			chain.SendCall(registry.NewNamedCall("setRespectedGameType", l1.GetGameType(successor.Options.Domain)))
 		}
 		require.True(t, readValue[bool](t, registry, "isGameClaimValid", wrongGame))
 		game := relayFirstRoot(chain, chain.Deploy(successor))
@@ -71,8 +72,8 @@ func TestSuccessorVoidsEarlierGamesAtAPortalWithARegistry(t *testing.T) {
 
 		// A later game of a type that the portal does not respect is no reason to void the successor's games.
 		if !isResumed {
-			chain.SendCall(bindGuardian(t, stock).NewCall("execute", stock.Portal.Address,
-				[]byte(stock.Portal.NewCall("setRespectedGameType", uint32(0)).Data)))
+			chain.SendCall(bindGuardian(t, stock).NewNamedCall("execute", stock.Portal.Address,
+				[]byte(stock.Portal.NewNamedCall("setRespectedGameType", uint32(0)).Data)))
 			relayFirstRoot(chain, stock)
 		}
 		successor.Options.ReportCall = func(call l1.Call) { t.Errorf("unexpected call %s", call.Description) }

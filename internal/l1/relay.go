@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
@@ -19,25 +20,20 @@ type Progress struct {
 	PayoutCount uint64 `json:"payoutCount"`
 }
 
-// certifiedRoot is RootRelay.CertifiedRoot. The ABI encoder matches fields by their tags or names.
-type certifiedRoot struct {
-	Epoch         uint64
-	L2BlockNumber uint64
-	Root          protocol.Hash
-	ClaimID       protocol.Hash `abi:"claimId"`
-	Signatures    [][]byte
-}
-
 // GetProgress reads the progress after an L1 block, or after the latest one if block is nil.
 func (c *Contracts) GetProgress(ctx context.Context, block *big.Int) (Progress, error) {
 	var progress Progress
 	relay := c.Relay.AtBlock(block)
 	var group errgroup.Group
-	group.Go(newReadTask(ctx, &progress.NextEpoch, relay, "nextEpoch"))
-	group.Go(newReadTask(ctx, &progress.SignerVersion, relay, "signerVersion"))
-	group.Go(newReadTask(ctx, &progress.Signers, relay, "getSigners"))
+	group.Go(newReadTask(ctx, &progress.NextEpoch, relay,
+		bindings.Relay.PackNextEpoch(), bindings.Relay.UnpackNextEpoch))
+	group.Go(newReadTask(ctx, &progress.SignerVersion, relay,
+		bindings.Relay.PackSignerVersion(), bindings.Relay.UnpackSignerVersion))
+	group.Go(newReadTask(ctx, &progress.Signers, relay,
+		bindings.Relay.PackGetSigners(), bindings.Relay.UnpackGetSigners))
 	if c.Domain.Vault != nil {
-		group.Go(newReadTask(ctx, &progress.PayoutCount, c.Vault.AtBlock(block), "payoutCount"))
+		group.Go(newReadTask(ctx, &progress.PayoutCount, c.Vault.AtBlock(block),
+			bindings.Vault.PackPayoutCount(), bindings.Vault.UnpackPayoutCount))
 	}
 	err := group.Wait()
 	return progress, err
@@ -45,28 +41,20 @@ func (c *Contracts) GetProgress(ctx context.Context, block *big.Int) (Progress, 
 
 // NewRootsCall returns the call that creates a game for each of the consecutive, certified roots.
 func (c *Contracts) NewRootsCall(roots ...protocol.Root) Call {
-	arguments := make([]certifiedRoot, len(roots))
+	arguments := make([]bindings.RootRelayCertifiedRoot, len(roots))
 	for index, root := range roots {
-		arguments[index] = certifiedRoot{
+		arguments[index] = bindings.RootRelayCertifiedRoot{
 			Epoch: uint64(root.Epoch), L2BlockNumber: uint64(root.L2BlockNumber), Root: root.Root,
-			ClaimID: root.ClaimID, Signatures: encodeSignatures(root.Signatures),
+			ClaimId: root.ClaimID, Signatures: encodeSignatures(root.Signatures),
 		}
 	}
-	return c.Relay.NewCall("relayRoots", arguments)
+	return c.Relay.NewCall(bindings.Relay.PackRelayRoots(arguments))
 }
 
 // NewSignersCall returns the call that applies a certified signer change.
 func (c *Contracts) NewSignersCall(change protocol.SignerChange) Call {
 	signatures := encodeSignatures(change.Signatures)
-	return c.Relay.NewCall("changeSigners", uint64(change.Version), change.Signers, signatures)
-}
-
-// newReadTask returns a function that stores the result of Read in target.
-func newReadTask[T any](ctx context.Context, target *T, contract Contract, method string) func() error {
-	return func() (err error) {
-		*target, err = Read[T](ctx, contract, method)
-		return err
-	}
+	return c.Relay.NewCall(bindings.Relay.PackChangeSigners(uint64(change.Version), change.Signers, signatures))
 }
 
 func encodeSignatures(signatures []protocol.Signature) [][]byte {

@@ -21,7 +21,7 @@ func startDeployment(t *testing.T) (*l1test.Chain, *l1test.Deployment) {
 
 func readValue[T any](t *testing.T, contract l1.Contract, method string, arguments ...any) T {
 	t.Helper()
-	value, err := l1.Read[T](t.Context(), contract, method, arguments...)
+	value, err := l1.ReadNamed[T](t.Context(), contract, method, arguments...)
 	require.NoError(t, err)
 	return value
 }
@@ -106,15 +106,15 @@ func TestOnlyTheRelayCreatesGames(t *testing.T) {
 	gameType := l1.GetGameType(d.Domain)
 	forgedRoot := protocol.Hash{1}
 	block := common.BigToHash(big.NewInt(60)).Bytes()
-	chain.RequireRevert(d.Factory.NewCall("create", gameType, forgedRoot, block), "UnauthorizedCreator")
+	chain.RequireRevert(d.Factory.NewNamedCall("create", gameType, forgedRoot, block), "UnauthorizedCreator")
 
 	// This extra data ends like the arguments of a game that the relay created.
 	imitation := slices.Concat(d.Relay.Address[:], forgedRoot[:], make([]byte, 32), block)
-	chain.RequireRevert(d.Factory.NewCall("create", gameType, forgedRoot, imitation), "UnexpectedCloneArguments")
+	chain.RequireRevert(d.Factory.NewNamedCall("create", gameType, forgedRoot, imitation), "UnexpectedCloneArguments")
 
 	address := readValue[protocol.Address](t, d.Factory, "gameImpls", gameType)
-	implementation := chain.Client.BindContract(l1.GameArtifact(), address)
-	initialize := implementation.NewCall("initialize")
+	implementation := chain.Client.BindContract(l1.GameArtifact, address)
+	initialize := implementation.NewNamedCall("initialize")
 	initialize.Data = slices.Concat(initialize.Data, imitation, []byte{0, 0})
 	chain.RequireRevert(initialize, "UnauthorizedCreator")
 	require.Zero(t, readValue[uint8](t, implementation, "status"))
@@ -126,7 +126,7 @@ func TestGameHasWhatNewerPortalsRead(t *testing.T) {
 	gameType := l1.GetGameType(d.Domain)
 	relayRoot := func(root protocol.Root) (l1.Contract, *big.Int) {
 		receipt := chain.SendCall(d.NewRootsCall(root))
-		return chain.Client.BindContract(l1.GameArtifact(), receipt.Logs[0].Address), receipt.BlockNumber
+		return chain.Client.BindContract(l1.GameArtifact, receipt.Logs[0].Address), receipt.BlockNumber
 	}
 	root := d.NewRoot(1, d.Replicas...)
 	game, blockNumber := relayRoot(root)
@@ -144,11 +144,11 @@ func TestGameHasWhatNewerPortalsRead(t *testing.T) {
 	} {
 		require.Equal(t, expected, readValue[any](t, game, method), method)
 	}
-	chain.RequireRevert(game.NewCall("initialize"), "UnauthorizedCreator")
-	chain.RequireRevert(game.NewCall("resolve"), "GameNotInProgress")
+	chain.RequireRevert(game.NewNamedCall("initialize"), "UnauthorizedCreator")
+	chain.RequireRevert(game.NewNamedCall("resolve"), "GameNotInProgress")
 
-	respectOtherType := d.Portal.NewCall("setRespectedGameType", uint32(0))
-	chain.SendCall(bindGuardian(t, d).NewCall("execute", d.Portal.Address, []byte(respectOtherType.Data)))
+	respectOtherType := d.Portal.NewNamedCall("setRespectedGameType", uint32(0))
+	chain.SendCall(bindGuardian(t, d).NewNamedCall("execute", d.Portal.Address, []byte(respectOtherType.Data)))
 	game, _ = relayRoot(d.NewRoot(2, d.Replicas...))
 	require.False(t, readValue[bool](t, game, "wasRespectedGameTypeWhenCreated"))
 }

@@ -4,174 +4,310 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"maps"
 	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/protocol"
 )
 
-const (
-	// resubmitBlockCount is the number of blocks after which a transaction that is still pending gets higher fees.
-	// Counting blocks instead of time keeps a halted chain or a lagging node from raising them.
-	resubmitBlockCount = 2
-	// Nodes require 10% more to replace a transaction, and the base fee rises by at most 12.5% a block.
-	stuckFeeIncreasePercent = 25
-	// unknownFeeIncreasePercent applies while a transaction with unknown fees occupies the nonce.
-	unknownFeeIncreasePercent = 100
-)
+// unlimitedFee is far above any fee seen so far. Pauses and commands are limited by their funds instead.
+var unlimitedFee = protocol.NewAmount(100_000 * params.GWei)
 
-// Sender keeps transactions pending for the calls that the L1 state still requires. It stores nothing and tracks no
-// receipts: its caller derives the calls from the contracts' state in every block, and a repeated call only reverts.
-// So a crash, a reorganization and a second sender are all the same case. It is not safe for concurrent use.
+// Sender keeps one transaction pending for each batch that the L1 state still requires. It stores nothing: its caller
+// derives the batches from the contracts' state in every block, and a repeated call only reverts. So a crash, a
+// reorganization and a second sender are all the same case. It is not safe for concurrent use.
+//
+// A transaction offers the suggested fees unless there is evidence that they are too low: the node holds a transaction
+// that must be replaced, or a block has preferred higher tips. Dropped transactions, rate limits and outages are no
+// such evidence, so they never raise a fee. journal/l1-sender.md has the alternatives.
 type Sender struct {
 	wallet *Wallet
 	maxFee *big.Int
-	logger *slog.Logger
-	// attempts[i] has the nonce firstNonce + i.
-	attempts   []attempt
-	firstNonce uint64
+	// attempts has no nonce that the latest head has used.
+	attempts map[uint64]*attempt
+	// nodeFeeLimit is below a fee that the node has refused as too high, or nil.
+	nodeFeeLimit *big.Int
+	// batchGas falls when a block has no room for a batch, and rises with each included transaction.
+	batchGas uint64
 }
 
-// attempt is the latest transaction for one nonce.
+// attempt is the state of one nonce.
 type attempt struct {
-	description string
-	// minimumFees is what the next transaction must pay to replace the pending one.
+	nonce uint64
+	// hashes lists every transaction that can have reached the node.
+	hashes []protocol.Hash
+	// accepted is the last transaction that the node accepted, or nil. It has itemCount items of batchID.
+	accepted  *types.Transaction
+	batchID   string
+	itemCount int
+	// nextCheck is the first head at which accepted is compared with the batches and the fees again.
+	nextCheck uint64
+	// minimumFees is a guess at what replaces an unknown transaction, such as one of an earlier process.
 	minimumFees Fees
-	// resubmitBlock is the first head at which the nonce gets another transaction. It is 0 until one is accepted.
-	resubmitBlock uint64
+	// nextRaise is the first head at which minimumFees may rise again.
+	nextRaise uint64
+}
+
+// accountState is the wallet's state after head, and the fees that the node suggests.
+type accountState struct {
+	head    *types.Header
+	nonce   uint64
+	balance *big.Int
+	fees    Fees
 }
 
 // NewSender returns a sender that never pays more than maxFee per unit of gas.
-func NewSender(wallet *Wallet, maxFee protocol.Amount, logger *slog.Logger) *Sender {
-	return &Sender{wallet: wallet, maxFee: ToWei(maxFee), logger: logger}
+func NewSender(wallet *Wallet, maxFee protocol.Amount) *Sender {
+	return &Sender{
+		wallet: wallet, maxFee: ToWei(maxFee), attempts: map[uint64]*attempt{}, batchGas: params.MaxTxTotalGas,
+	}
 }
 
-// SendCalls broadcasts each call that has no pending transaction, and replaces stuck transactions. calls are all that
-// the state after head requires. They are independent of each other and have distinct descriptions.
-func (s *Sender) SendCalls(ctx context.Context, head *types.Header, calls []Call) error {
-	nonce, err := s.wallet.client.NonceAt(ctx, s.wallet.Address(), head.Number)
-	if err != nil {
-		return fmt.Errorf("read the nonce: %w", err)
+// SendBatches gives each batch a pending transaction. batches are what the state after head requires, the most urgent
+// first, and are independent of each other.
+//
+// At a new head, the batches take the nonces in their order, and replace what those hold. Until the next head a new
+// batch only takes a later nonce, so a less urgent one delays it by one block at most. An obsolete transaction after
+// the last batch blocks nothing, and is left to revert.
+func (s *Sender) SendBatches(ctx context.Context, head *types.Header, batches ...Batch) error {
+	batches = slices.DeleteFunc(slices.Clone(batches), func(batch Batch) bool { return s.isCurrent(head, batch) })
+	if len(batches) == 0 {
+		return nil
 	}
-	s.removeIncludedAttempts(nonce)
-	s.removeUnsentAttempts(calls)
+	state, err := s.readAccount(ctx, head)
+	if err != nil {
+		return err
+	}
+	s.removeIncludedAttempts(state.nonce)
 
 	var failures []error
-	for index := range s.attempts {
-		if head.Number.Uint64() >= s.attempts[index].resubmitBlock {
-			failures = append(failures, s.resubmitAttempt(ctx, head, index, calls))
+	for _, batch := range batches {
+		nonce := state.nonce
+		for s.getAttempt(nonce).nextCheck > head.Number.Uint64() {
+			nonce++
 		}
-	}
-	for _, call := range calls {
-		if slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.description == call.Description }) {
-			continue
-		}
-		gas, err := s.wallet.EstimateGas(ctx, call)
-		if err == nil {
-			noFees := Fees{Tip: new(big.Int), Cap: new(big.Int)}
-			s.attempts = append(s.attempts, attempt{description: call.Description, minimumFees: noFees})
-			err = s.broadcastAttempt(ctx, head, len(s.attempts)-1, call, gas)
+		err := s.updateAttempt(ctx, state, s.getAttempt(nonce), batch)
+		if errors.Is(err, ErrInsufficientFunds) && s.cancelLaterAttempts(ctx, state, nonce) {
+			err = s.updateAttempt(ctx, state, s.getAttempt(nonce), batch)
 		}
 		failures = append(failures, err)
+		if err != nil && !isRevert(err) {
+			break // The nonce stays free for this batch.
+		}
 	}
 	return errors.Join(failures...)
 }
 
-// removeIncludedAttempts keeps the attempts from nonce on. If a reorganization has lowered the nonce, it keeps none.
-func (s *Sender) removeIncludedAttempts(nonce uint64) {
-	removedCount := uint64(len(s.attempts))
-	if nonce >= s.firstNonce {
-		removedCount = min(removedCount, nonce-s.firstNonce)
-	}
-	s.attempts = s.attempts[removedCount:]
-	s.firstNonce = nonce
-}
-
-// removeUnsentAttempts removes the last attempts if they are obsolete and no node has accepted them.
-func (s *Sender) removeUnsentAttempts(calls []Call) {
-	for index, last := range slices.Backward(s.attempts) {
-		isRequired := slices.ContainsFunc(calls, func(call Call) bool { return call.Description == last.description })
-		if isRequired || last.resubmitBlock > 0 {
-			return
-		}
-		s.attempts = s.attempts[:index]
-	}
-}
-
-// resubmitAttempt sends the current form of the attempt's call. If that is obsolete or would revert, it sends an empty
-// transaction instead, because the nonce blocks all later ones.
-func (s *Sender) resubmitAttempt(ctx context.Context, head *types.Header, index int, calls []Call) error {
-	var estimateError error
-	for _, call := range calls {
-		if call.Description != s.attempts[index].description {
-			continue
-		}
-		var gas uint64
-		gas, estimateError = s.wallet.EstimateGas(ctx, call)
-		if estimateError == nil {
-			return s.broadcastAttempt(ctx, head, index, call, gas)
-		}
-		if !isRevert(estimateError) {
-			return estimateError
-		}
-	}
-	cancellation := Call{Description: "a cancellation", To: s.wallet.Address()}
-	gas, err := s.wallet.EstimateGas(ctx, cancellation)
-	if err == nil {
-		err = s.broadcastAttempt(ctx, head, index, cancellation, gas)
-	}
-	return errors.Join(estimateError, err)
-}
-
-func (s *Sender) broadcastAttempt(ctx context.Context, head *types.Header, index int, call Call, gas uint64) error {
-	attempt := &s.attempts[index]
-	nonce := s.firstNonce + uint64(index)
-	if head.BaseFee != nil && head.BaseFee.Cmp(s.maxFee) > 0 {
-		return fmt.Errorf("%s waits, because the L1 base fee of %s exceeds the maximum fee of %s",
-			call.Description, ToAmount(head.BaseFee), ToAmount(s.maxFee))
-	}
-	fees, err := s.wallet.client.SuggestFees(ctx, head)
+// CheckFunds returns an error unless the sender could pay for gas in the block after head.
+func (s *Sender) CheckFunds(ctx context.Context, head *types.Header, purpose string, gas uint64) error {
+	state, err := s.readAccount(ctx, head)
 	if err != nil {
 		return err
 	}
-	fees.Cap = clampFee(fees.Cap, attempt.minimumFees.Cap, s.maxFee)
-	fees.Tip = clampFee(fees.Tip, attempt.minimumFees.Tip, fees.Cap)
-
-	hash, err := s.wallet.Broadcast(ctx, call, nonce, gas, fees)
+	price, err := budget{head: head, fees: state.fees, maxFee: s.maxFee}.getPrice()
 	if err != nil {
-		// Nodes word their rejections differently, so the pending nonce tells whether this was a replacement.
-		if isRejection(err) && s.isNonceOccupied(ctx, nonce) {
-			attempt.minimumFees = increaseFees(fees, unknownFeeIncreasePercent)
-		}
 		return err
 	}
-	attempt.minimumFees = increaseFees(fees, stuckFeeIncreasePercent)
-	attempt.resubmitBlock = head.Number.Uint64() + resubmitBlockCount
-	s.logger.Info("sent an L1 transaction",
-		"call", call.Description, "hash", hash, "nonce", nonce, "tip_wei", fees.Tip, "fee_cap_wei", fees.Cap)
+	if required := scaleWei(price, gas, 1); state.balance.Cmp(required) < 0 {
+		return s.wallet.newFundsError(state.balance, purpose, required)
+	}
 	return nil
 }
 
-func (s *Sender) isNonceOccupied(ctx context.Context, nonce uint64) bool {
-	pendingNonce, err := s.wallet.client.PendingNonceAt(ctx, s.wallet.Address())
-	return err == nil && pendingNonce > nonce
-}
-
-// increaseFees rounds up, so that even a fee of zero rises.
-func increaseFees(fees Fees, percent int64) Fees {
-	increase := func(fee *big.Int) *big.Int {
-		scaled := new(big.Int).Mul(fee, big.NewInt(100+percent))
-		scaled.Div(scaled, big.NewInt(100))
-		return scaled.Add(scaled, big.NewInt(1))
+func (s *Sender) isCurrent(head *types.Header, batch Batch) bool {
+	for _, a := range s.attempts {
+		if a.batchID == batch.ID && a.nextCheck > head.Number.Uint64() {
+			return true
+		}
 	}
-	return Fees{Tip: increase(fees.Tip), Cap: increase(fees.Cap)}
+	return false
 }
 
-// clampFee returns fee, raised to minimum and then lowered to maximum.
-func clampFee(fee, minimum, maximum *big.Int) *big.Int {
-	raised := slices.MaxFunc([]*big.Int{fee, minimum}, (*big.Int).Cmp)
-	return slices.MinFunc([]*big.Int{raised, maximum}, (*big.Int).Cmp)
+func (s *Sender) readAccount(ctx context.Context, head *types.Header) (accountState, error) {
+	state := accountState{head: head}
+	client := s.wallet.client
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		state.nonce, err = client.NonceAt(ctx, s.wallet.Address(), head.Number)
+		return err
+	})
+	group.Go(func() (err error) {
+		state.balance, err = client.BalanceAt(ctx, s.wallet.Address(), head.Number)
+		return err
+	})
+	group.Go(func() (err error) {
+		state.fees, err = client.SuggestFees(ctx, head)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return accountState{}, fmt.Errorf("read the L1 account %s: %w", s.wallet.Address(), err)
+	}
+	return state, nil
+}
+
+func (s *Sender) removeIncludedAttempts(nonce uint64) {
+	count := len(s.attempts)
+	maps.DeleteFunc(s.attempts, func(_ uint64, a *attempt) bool { return a.nonce < nonce })
+	if len(s.attempts) < count {
+		s.batchGas = min(s.batchGas+s.batchGas/4, params.MaxTxTotalGas)
+	}
+}
+
+func (s *Sender) getAttempt(nonce uint64) *attempt {
+	if s.attempts[nonce] == nil {
+		s.attempts[nonce] = &attempt{nonce: nonce}
+	}
+	return s.attempts[nonce]
+}
+
+// isHeld reports whether the node still has the attempt's transaction. A wrong false costs one refused replacement.
+func (s *Sender) isHeld(ctx context.Context, a *attempt) bool {
+	if a.accepted == nil {
+		return false
+	}
+	_, _, err := s.wallet.client.TransactionByHash(ctx, a.accepted.Hash())
+	return err == nil
+}
+
+// updateAttempt makes the node hold a transaction of batch at the attempt's nonce, with fees for the next block.
+func (s *Sender) updateAttempt(ctx context.Context, state accountState, a *attempt, batch Batch) error {
+	headNumber := state.head.Number.Uint64()
+	var replacementFees Fees
+	if s.isHeld(ctx, a) {
+		competingTip, err := s.wallet.client.readCompetingTip(ctx, state.head)
+		if err != nil {
+			return err
+		}
+		// One block's builder chooses its tips, so they can at most raise the tip to the former cap.
+		state.fees = state.fees.raiseTo(newFees(state.head, minWei(competingTip, a.accepted.GasFeeCap())))
+		isTooLarge := s.shrinkBatches(state.head, a)
+		if a.batchID == batch.ID && !isTooLarge && !isUnderpriced(a.accepted, state) {
+			a.nextCheck = headNumber + 1
+			return nil
+		}
+		replacementFees = getReplacementFees(a.accepted)
+	} else {
+		a.accepted = nil
+	}
+
+	fees, err := s.sendBatch(ctx, state, a, batch, replacementFees)
+	if isRejectedAs(err, underpricedMessages) && headNumber >= a.nextRaise {
+		a.nextRaise = headNumber + 1
+		a.minimumFees = guessReplacementFees(fees, state)
+		_, err = s.sendBatch(ctx, state, a, batch, replacementFees)
+	}
+	return err
+}
+
+// isUnderpriced reports whether the transaction would pay the next block less than nine tenths of the usual tip.
+func isUnderpriced(transaction *types.Transaction, state accountState) bool {
+	headroom := new(big.Int).Sub(transaction.GasFeeCap(), getNextBaseFee(state.head))
+	return minWei(transaction.GasTipCap(), headroom).Cmp(scaleWei(state.fees.Tip, 9, 10)) < 0
+}
+
+func getReplacementFees(transaction *types.Transaction) Fees {
+	return Fees{Tip: raiseFee(transaction.GasTipCap()), Cap: raiseFee(transaction.GasFeeCap())}
+}
+
+// guessReplacementFees returns the next offer after the node has refused one as underpriced. The cap doubles, because
+// it is not paid. The tip stops near the base fee: a transaction with a higher tip has a higher cap, and so is not
+// stuck.
+func guessReplacementFees(refused Fees, state accountState) Fees {
+	baseFee := getNextBaseFee(state.head)
+	tip := addWei(raiseFee(refused.Tip), scaleWei(baseFee, 1, 16))
+	maxTip := addWei(raiseFee(baseFee), scaleWei(state.fees.Tip, 4, 1))
+	return Fees{Tip: minWei(tip, maxTip), Cap: scaleWei(refused.Cap, 2, 1)}
+}
+
+// shrinkBatches lowers batchGas and returns true if head had no room for the attempt's transaction of several items.
+func (s *Sender) shrinkBatches(head *types.Header, a *attempt) bool {
+	freeGas := head.GasLimit - head.GasUsed
+	if a.itemCount == 1 || a.accepted.Gas() <= freeGas {
+		return false
+	}
+	s.batchGas = max(freeGas, a.accepted.Gas()/2)
+	return true
+}
+
+// sendBatch broadcasts a new transaction for the attempt's nonce, and returns its fees. replacementFees is the zero
+// value unless the node holds a.accepted.
+func (s *Sender) sendBatch(
+	ctx context.Context, state accountState, a *attempt, batch Batch, replacementFees Fees,
+) (Fees, error) {
+	minimumFees := Fees{Tip: new(big.Int), Cap: new(big.Int)}.raiseTo(replacementFees).raiseTo(a.minimumFees)
+	funds := s.getFunds(state, a.nonce, batch.Reserve)
+	next, err := s.wallet.draftTransaction(ctx, batch, budget{
+		head: state.head, fees: state.fees.raiseTo(minimumFees), replacementCap: minimumFees.Cap, maxFee: s.maxFee,
+		funds: funds, nodeFeeLimit: s.nodeFeeLimit, gas: s.batchGas,
+	})
+	switch {
+	case err != nil:
+		return Fees{}, err
+	case a.accepted == nil || next.fees.Cap.Cmp(replacementFees.Cap) >= 0:
+		return next.fees, s.broadcastDraft(ctx, state, a, batch.ID, next)
+	case replacementFees.Cap.Cmp(s.maxFee) > 0:
+		return Fees{}, fmt.Errorf("replacing transaction %s exceeds the maximum fee of %s",
+			a.accepted.Hash(), ToAmount(s.maxFee))
+	default:
+		purpose := fmt.Sprintf("replacing transaction %s", a.accepted.Hash())
+		return Fees{}, s.wallet.newFundsError(funds, purpose, scaleWei(replacementFees.Cap, next.gas, 1))
+	}
+}
+
+// getFunds returns what the transaction at nonce may cost. Nodes demand that the balance covers all pending ones.
+func (s *Sender) getFunds(state accountState, nonce uint64, reserve protocol.Amount) *big.Int {
+	funds := new(big.Int).Sub(state.balance, ToWei(reserve))
+	for _, other := range s.attempts {
+		if other.nonce != nonce && other.accepted != nil {
+			funds.Sub(funds, other.accepted.Cost())
+		}
+	}
+	return maxWei(funds, new(big.Int))
+}
+
+// cancelLaterAttempts replaces the transactions after nonce with empty ones, and reports whether that has freed funds.
+func (s *Sender) cancelLaterAttempts(ctx context.Context, state accountState, nonce uint64) (hasFreedFunds bool) {
+	cancellation := Call{Description: "a cancellation", To: s.wallet.Address()}
+	for _, a := range s.attempts {
+		if a.nonce <= nonce || a.accepted == nil || a.batchID == cancellation.Description {
+			continue
+		}
+		empty := draft{call: cancellation, itemCount: 1, gas: params.TxGas, fees: getReplacementFees(a.accepted)}
+		if s.broadcastDraft(ctx, state, a, cancellation.Description, empty) == nil {
+			hasFreedFunds = true
+		}
+	}
+	return hasFreedFunds
+}
+
+func (s *Sender) broadcastDraft(ctx context.Context, state accountState, a *attempt, batchID string, next draft) error {
+	transaction, err := s.wallet.SignTransaction(ctx, next.call, a.nonce, next.gas, next.fees)
+	if err != nil {
+		return err
+	}
+	// A proxy can pass a transaction on and still answer with an error.
+	if !slices.Contains(a.hashes, transaction.Hash()) {
+		a.hashes = append(a.hashes, transaction.Hash())
+	}
+	err = s.wallet.client.SendTransaction(ctx, transaction)
+	if isRejectedAs(err, feeLimitMessages) {
+		// 1 ETH is the default limit of geth.
+		s.nodeFeeLimit = minWei(scaleWei(next.fees.Cap, next.gas, 2), big.NewInt(params.Ether))
+	}
+	if err != nil && !isRejectedAs(err, alreadyKnownMessages) {
+		return fmt.Errorf("send %s: %w", next.call.Description, err)
+	}
+	a.accepted = transaction
+	a.batchID = batchID
+	a.itemCount = next.itemCount
+	a.nextCheck = state.head.Number.Uint64() + 1
+	a.minimumFees = Fees{}
+	s.wallet.Logger.Info("sent an L1 transaction", "call", next.call.Description, "item_count", next.itemCount,
+		"hash", transaction.Hash(), "nonce", a.nonce, "tip_wei", next.fees.Tip, "fee_cap_wei", next.fees.Cap)
+	return nil
 }

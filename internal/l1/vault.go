@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
 )
 
@@ -31,42 +31,32 @@ type VaultState struct {
 	PayoutHash   protocol.Hash   `json:"payoutHash"`
 }
 
-// vaultDeposit is BondVault.Deposit.
-type vaultDeposit struct {
-	Account   protocol.Address
-	Amount    *big.Int
-	ChainHash [32]byte
-}
-
-// vaultPayout is BondVault.Payout.
-type vaultPayout struct {
-	Kind      uint8
-	Source    protocol.Address
-	Recipient protocol.Address
-	Amount    *big.Int
-}
+var finalizedBlock = big.NewInt(rpc.FinalizedBlockNumber.Int64())
 
 // NewDepositCall returns the call that adds amount to the arbiter balance of account.
 func (c *Contracts) NewDepositCall(account protocol.Address, amount protocol.Amount) Call {
-	call := c.Vault.NewCall("deposit", account)
+	call := c.Vault.NewCall(bindings.Vault.PackDeposit(account))
 	call.Value = amount
 	return call
 }
 
 // NewPayoutsCall returns the call that credits payouts, of which the last is number certificate.PayoutCount.
 func (c *Contracts) NewPayoutsCall(payouts []protocol.Payout, certificate protocol.PayoutCertificate) Call {
-	arguments := make([]vaultPayout, len(payouts))
+	arguments := make([]bindings.BondVaultPayout, len(payouts))
 	for index, payout := range payouts {
-		arguments[index] = vaultPayout{payout.Kind.Code(), payout.Source, payout.Recipient, ToWei(payout.Amount)}
+		arguments[index] = bindings.BondVaultPayout{
+			Kind: payout.Kind.Code(), Source: payout.Source, Recipient: payout.Recipient, Amount: ToWei(payout.Amount),
+		}
 	}
 	signatures := encodeSignatures(certificate.Signatures)
 	firstNumber := uint64(certificate.PayoutCount) - uint64(len(payouts)) + 1
-	return c.Vault.NewCall("creditPayouts", firstNumber, arguments, uint64(certificate.DepositCount), signatures)
+	return c.Vault.NewCall(bindings.Vault.PackCreditPayouts(
+		firstNumber, arguments, uint64(certificate.DepositCount), signatures))
 }
 
 // NewClaimCall returns the call that sends the whole credit of recipient to that address.
 func (c *Contracts) NewClaimCall(recipient protocol.Address) Call {
-	return c.Vault.NewCall("claim", recipient)
+	return c.Vault.NewCall(bindings.Vault.PackClaim(recipient))
 }
 
 // GetDepositNumber returns the number of the deposit that a transaction of NewDepositCall currently has.
@@ -75,35 +65,46 @@ func (c *Client) GetDepositNumber(ctx context.Context, transactionHash protocol.
 	if err != nil {
 		return 0, fmt.Errorf("read the receipt of transaction %s: %w", transactionHash, err)
 	}
-	if len(receipt.Logs) == 0 {
+	event := findEvent(receipt, bindings.Vault.UnpackDepositedEvent)
+	if event == nil {
 		return 0, fmt.Errorf("transaction %s made no deposit", transactionHash)
 	}
-	return protocol.Uint64(findVaultEvent(receipt, "Deposited").Topics[1].Big().Uint64()), nil
+	return protocol.Uint64(event.Number.Uint64()), nil
 }
 
 // GetClaimedAmount returns what a successful transaction of NewClaimCall has sent.
 func GetClaimedAmount(receipt *types.Receipt) protocol.Amount {
-	const amountOffset = 32
-	return protocol.AmountFromBytes([32]byte(findVaultEvent(receipt, "Claimed").Data[amountOffset:]))
+	return ToAmount(findEvent(receipt, bindings.Vault.UnpackClaimedEvent).Amount)
 }
 
-// findVaultEvent returns the first log of an event that the receipt must have.
-func findVaultEvent(receipt *types.Receipt, name string) *types.Log {
-	id := vaultArtifact().ABI.Events[name].ID
-	isEvent := func(log *types.Log) bool { return len(log.Topics) > 0 && log.Topics[0] == id }
-	return receipt.Logs[slices.IndexFunc(receipt.Logs, isEvent)]
+// findEvent returns the first log of the receipt that unpack accepts, or nil.
+func findEvent[T any](receipt *types.Receipt, unpack func(*types.Log) (*T, error)) *T {
+	for _, log := range receipt.Logs {
+		if event, err := unpack(log); err == nil {
+			return event
+		}
+	}
+	return nil
 }
 
 // GetCredit returns the amount that recipient can claim.
 func (c *Contracts) GetCredit(ctx context.Context, recipient protocol.Address) (protocol.Amount, error) {
-	return c.Vault.readAmount(ctx, "credits", recipient)
+	wei, err := Read(ctx, c.Vault, bindings.Vault.PackCredits(recipient), bindings.Vault.UnpackCredits)
+	if err != nil {
+		return protocol.Amount{}, err
+	}
+	return ToAmount(wei), nil
 }
 
 // GetFinalizedDeposits returns at most limit finalized deposits that follow the first skipCount. It is one request,
 // in which the node itself selects its finalized block, so no reorganization can fall between two reads.
 func (c *Contracts) GetFinalizedDeposits(ctx context.Context, skipCount protocol.Uint64, limit int) ([]Deposit, error) {
-	vault := c.Vault.AtBlock(big.NewInt(rpc.FinalizedBlockNumber.Int64()))
-	page, err := Read[[]vaultDeposit](ctx, vault, "getDeposits", toBig(skipCount), big.NewInt(int64(limit)))
+	return getDeposits(ctx, c.Vault.AtBlock(finalizedBlock), skipCount, limit)
+}
+
+func getDeposits(ctx context.Context, vault Contract, skipCount protocol.Uint64, limit int) ([]Deposit, error) {
+	page, err := Read(ctx, vault, bindings.Vault.PackGetDeposits(toBig(skipCount), big.NewInt(int64(limit))),
+		bindings.Vault.UnpackGetDeposits)
 	if err != nil {
 		return nil, err
 	}
@@ -132,12 +133,16 @@ func (c *Contracts) GetVaultState(ctx context.Context) (VaultState, error) {
 		balance, err = c.Client.BalanceAt(ctx, vault.Address, head.Number)
 		return err
 	})
-	group.Go(newReadTask(ctx, &deposited, vault, "totalDeposited"))
-	group.Go(newReadTask(ctx, &credited, vault, "totalCredited"))
-	group.Go(newReadTask(ctx, &claimed, vault, "totalClaimed"))
-	group.Go(newReadTask(ctx, &depositCount, vault, "depositCount"))
-	group.Go(newReadTask(ctx, &state.PayoutCount, vault, "payoutCount"))
-	group.Go(newReadTask(ctx, (*[32]byte)(&state.PayoutHash), vault, "payoutHash"))
+	group.Go(newReadTask(ctx, &deposited, vault,
+		bindings.Vault.PackTotalDeposited(), bindings.Vault.UnpackTotalDeposited))
+	group.Go(newReadTask(ctx, &credited, vault, bindings.Vault.PackTotalCredited(), bindings.Vault.UnpackTotalCredited))
+	group.Go(newReadTask(ctx, &claimed, vault, bindings.Vault.PackTotalClaimed(), bindings.Vault.UnpackTotalClaimed))
+	group.Go(newReadTask(ctx, &depositCount, vault,
+		bindings.Vault.PackDepositCount(), bindings.Vault.UnpackDepositCount))
+	group.Go(newReadTask(ctx, &state.PayoutCount, vault,
+		bindings.Vault.PackPayoutCount(), bindings.Vault.UnpackPayoutCount))
+	group.Go(newReadTask(ctx, (*[32]byte)(&state.PayoutHash), vault,
+		bindings.Vault.PackPayoutHash(), bindings.Vault.UnpackPayoutHash))
 	err = group.Wait()
 	if err != nil {
 		return VaultState{}, err

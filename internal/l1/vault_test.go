@@ -135,7 +135,8 @@ func TestHostilePayeesHarmNobody(t *testing.T) {
 	var artifact l1.Artifact
 	require.NoError(t, json.Unmarshal(encoded, &artifact))
 	createPayee := func(isReentrant bool) l1.Contract {
-		call, address := l1.NewCreationCall(protocol.Hash{}, &artifact, f.Vault.Address, isReentrant)
+		call, address := l1.NewCreationCall(protocol.Hash{}, &artifact,
+			artifact.PackNamed("", f.Vault.Address, isReentrant))
 		f.chain.SendCall(call)
 		return f.Client.BindContract(&artifact, address)
 	}
@@ -153,8 +154,8 @@ func TestHostilePayeesHarmNobody(t *testing.T) {
 	require.EqualValues(t, 1, readValue[*big.Int](t, reentrant, "refusedReentryCount").Int64())
 	f.chain.SendCall(f.NewClaimCall(honest))
 	destination := protocol.Address{0xbb}
-	f.chain.RequireRevert(f.Vault.NewCall("claimTo", destination), "NoCredit")
-	f.chain.SendCall(reverting.NewCall("claimTo", destination))
+	f.chain.RequireRevert(f.Vault.NewNamedCall("claimTo", destination), "NoCredit")
+	f.chain.SendCall(reverting.NewNamedCall("claimTo", destination))
 
 	for address, expected := range map[protocol.Address]uint64{
 		destination: 10, reentrant.Address: 20, honest: 30, f.Vault.Address: 40,
@@ -165,12 +166,13 @@ func TestHostilePayeesHarmNobody(t *testing.T) {
 
 func TestOnlyTheInitializerBindsTheVaultOnce(t *testing.T) {
 	f := startVault(t)
-	f.chain.RequireRevert(f.Vault.NewCall("initialize", protocol.Address{1}), "AlreadyInitialized")
+	f.chain.RequireRevert(f.Vault.NewNamedCall("initialize", protocol.Address{1}), "AlreadyInitialized")
 
-	call, address := l1.NewCreationCall(protocol.Hash{}, l1.VaultArtifact(), protocol.Address{1})
+	call, address := l1.NewCreationCall(protocol.Hash{}, l1.VaultArtifact,
+		l1.VaultArtifact.PackNamed("", protocol.Address{1}))
 	f.chain.SendCall(call)
-	f.Vault = f.Client.BindContract(l1.VaultArtifact(), address)
-	f.chain.RequireRevert(f.Vault.NewCall("initialize", f.Relay.Address), "NotInitializer")
+	f.Vault = f.Client.BindContract(l1.VaultArtifact, address)
+	f.chain.RequireRevert(f.Vault.NewNamedCall("initialize", f.Relay.Address), "NotInitializer")
 	f.chain.RequireRevert(f.recordDeposit(1), "NotInitialized")
 }
 

@@ -1,10 +1,13 @@
 package l1
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -14,108 +17,86 @@ import (
 	"arbiter/protocol"
 )
 
-const pollInterval = 200 * time.Millisecond
+const (
+	pollInterval = 200 * time.Millisecond
+	// stuckBlockCount is the number of blocks after which Send replaces an earlier transaction that is still pending.
+	stuckBlockCount = 3
+	// receiptTimeout is how long a node may lack the receipt of a transaction whose nonce it reports as used.
+	receiptTimeout = 30 * time.Second
+)
 
 // ErrInsufficientFunds means that a wallet cannot pay for a transaction.
 var ErrInsufficientFunds = errors.New("insufficient funds on L1")
+
+var errPending = errors.New("the transaction is pending")
 
 // Wallet sends the transactions of one key. Transactions of the same key must not be sent concurrently.
 type Wallet struct {
 	// PollInterval is the time between queries for a pending transaction.
 	PollInterval time.Duration
+	// Logger gets each transaction at level Info, and each reason for which Send waits at level Warn.
+	Logger *slog.Logger
 
 	client *Client
 	signer *protocol.Signer
-	// nextNonce follows the last transaction of Submit, or is 0 once Send has seen that transaction included.
+	// chainID is nil until the first transaction.
+	chainID *big.Int
+	// nextNonce follows the last transaction of Submit, or is 0 once Send has seen a later one included.
 	nextNonce uint64
 }
 
-// Fees are the EIP-1559 prices of a transaction, in wei per unit of gas.
-type Fees struct{ Tip, Cap *big.Int }
-
 // NewWallet returns the wallet of a key.
 func (c *Client) NewWallet(signer *protocol.Signer) *Wallet {
-	return &Wallet{PollInterval: pollInterval, client: c, signer: signer}
-}
-
-// SuggestFees returns the node's suggested tip, and a cap that allows the base fee of head to double.
-func (c *Client) SuggestFees(ctx context.Context, head *types.Header) (Fees, error) {
-	if head.BaseFee == nil {
-		return Fees{}, fmt.Errorf("L1 block %d has no base fee", head.Number)
-	}
-	tip, err := c.SuggestGasTipCap(ctx)
-	if err != nil {
-		return Fees{}, fmt.Errorf("read the suggested tip: %w", err)
-	}
-	feeCap := new(big.Int).Lsh(head.BaseFee, 1)
-	return Fees{Tip: tip, Cap: feeCap.Add(feeCap, tip)}, nil
+	return &Wallet{PollInterval: pollInterval, Logger: slog.New(slog.DiscardHandler), client: c, signer: signer}
 }
 
 // Address returns the address that pays for the transactions.
 func (w *Wallet) Address() protocol.Address { return w.signer.Address() }
 
-// EstimateGas simulates the call and returns a gas limit for it. It fails if the call would revert.
+// EstimateGas simulates the call, and returns its gas without a margin. It fails if the call would revert.
 func (w *Wallet) EstimateGas(ctx context.Context, call Call) (uint64, error) {
+	message := ethereum.CallMsg{From: w.Address(), To: &call.To, Data: call.Data, Value: ToWei(call.Value)}
 	if !call.Value.IsZero() {
-		if err := w.checkBalance(ctx, call.Description, ToWei(call.Value)); err != nil {
+		balance, err := w.client.BalanceAt(ctx, w.Address(), nil)
+		if err != nil {
 			return 0, err
 		}
+		if balance.Cmp(message.Value) < 0 {
+			return 0, w.newFundsError(balance, call.Description, message.Value)
+		}
 	}
-	message := ethereum.CallMsg{From: w.Address(), To: &call.To, Data: call.Data, Value: ToWei(call.Value)}
 	gas, err := w.client.EstimateGas(ctx, message)
 	if err != nil {
 		return 0, fmt.Errorf("simulate %s: %w", call.Description, explainRevert(err))
 	}
-	gas = max(gas, call.MinimumGas)
-	// The margin covers state that changes before inclusion. Unused gas costs nothing.
-	return gas + gas/4, nil
+	return max(gas, call.MinimumGas, 1), nil
 }
 
-// Broadcast signs a transaction and gives it to the node.
-func (w *Wallet) Broadcast(ctx context.Context, call Call, nonce, gas uint64, fees Fees) (protocol.Hash, error) {
-	chainID, err := w.client.ChainID(ctx)
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	transaction, err := types.SignNewTx(w.signer.PrivateKey(), types.LatestSignerForChainID(chainID),
-		&types.DynamicFeeTx{
-			Nonce: nonce, Gas: gas, GasTipCap: fees.Tip, GasFeeCap: fees.Cap,
-			To: &call.To, Data: call.Data, Value: ToWei(call.Value),
-		})
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	if err := w.checkBalance(ctx, call.Description, transaction.Cost()); err != nil {
-		return protocol.Hash{}, err
-	}
-	err = w.client.SendTransaction(ctx, transaction)
-	if err != nil {
-		return protocol.Hash{}, fmt.Errorf("send %s as transaction %s: %w", call.Description, transaction.Hash(), err)
-	}
-	return transaction.Hash(), nil
+func (w *Wallet) newFundsError(funds *big.Int, purpose string, required *big.Int) error {
+	return fmt.Errorf("%w: %s has %s available, and %s needs %s",
+		ErrInsufficientFunds, w.Address(), ToAmount(funds), purpose, ToAmount(required))
 }
 
-// checkBalance returns ErrInsufficientFunds unless the wallet has the wei that purpose needs.
-func (w *Wallet) checkBalance(ctx context.Context, purpose string, required *big.Int) error {
-	balance, err := w.client.BalanceAt(ctx, w.Address(), nil)
-	if err == nil && balance.Cmp(required) < 0 {
-		return fmt.Errorf("%w: %s has %s, and %s needs %s",
-			ErrInsufficientFunds, w.Address(), ToAmount(balance), purpose, ToAmount(required))
+// SignTransaction returns the transaction that makes call.
+func (w *Wallet) SignTransaction(
+	ctx context.Context, call Call, nonce, gas uint64, fees Fees,
+) (_ *types.Transaction, err error) {
+	if w.chainID == nil {
+		w.chainID, err = w.client.ChainID(ctx)
+		if err != nil {
+			return nil, err
+		}
 	}
-	return err
+	return types.SignNewTx(w.signer.PrivateKey(), types.LatestSignerForChainID(w.chainID), &types.DynamicFeeTx{
+		Nonce: nonce, Gas: gas, GasTipCap: fees.Tip, GasFeeCap: fees.Cap,
+		To: &call.To, Data: call.Data, Value: ToWei(call.Value),
+	})
 }
 
-// Submit broadcasts the call after the key's pending transactions, at the suggested fees.
+// Submit broadcasts the call once, after the key's pending transactions, and does not wait for a block.
 func (w *Wallet) Submit(ctx context.Context, call Call) (protocol.Hash, error) {
-	gas, err := w.EstimateGas(ctx, call)
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	head, err := w.client.HeaderByNumber(ctx, nil)
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	fees, err := w.client.SuggestFees(ctx, head)
+	sender := NewSender(w, unlimitedFee)
+	state, err := sender.readLatestAccount(ctx)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
@@ -124,47 +105,129 @@ func (w *Wallet) Submit(ctx context.Context, call Call) (protocol.Hash, error) {
 		return protocol.Hash{}, err
 	}
 	// The node updates its pending nonce asynchronously, so it can still lack this wallet's last transaction.
-	nonce = max(nonce, w.nextNonce)
-	hash, err := w.Broadcast(ctx, call, nonce, gas, fees)
-	if err == nil {
-		w.nextNonce = nonce + 1
+	a := sender.getAttempt(max(nonce, w.nextNonce))
+	_, err = sender.sendBatch(ctx, state, a, NewSingleBatch(call), Fees{})
+	if err != nil {
+		return protocol.Hash{}, err
 	}
-	return hash, err
+	w.nextNonce = a.nonce + 1
+	return a.accepted.Hash(), nil
 }
 
-// Send submits the call, and waits until a block includes it. It fails if the transaction reverts.
+// Send makes the call at most once, and returns when the node's latest block includes it. It fails if the call reverts.
+// It first waits for the key's pending transactions, unless call.IsUrgent, and replaces the first one that is stuck.
 func (w *Wallet) Send(ctx context.Context, call Call) (*types.Receipt, error) {
-	hash, err := w.Submit(ctx, call)
+	nonce, err := w.waitForNonce(ctx, call.IsUrgent)
 	if err != nil {
 		return nil, err
 	}
-	var receipt *types.Receipt
-	err = service.WaitUntil(ctx, w.PollInterval, func() (err error) {
-		receipt, err = w.client.TransactionReceipt(ctx, hash)
-		return err
+	return w.sendWithNonce(ctx, call, nonce)
+}
+
+// waitForNonce returns the key's first unused nonce, once that has no pending transaction or a stuck one.
+func (w *Wallet) waitForNonce(ctx context.Context, isUrgent bool) (nonce uint64, err error) {
+	// firstHeads has the head at which each nonce was first seen to be the next one.
+	firstHeads := map[uint64]uint64{}
+	err = w.pollWithWarnings(ctx, func() error {
+		head, headError := w.client.BlockNumber(ctx)
+		pending, pendingError := w.client.PendingNonceAt(ctx, w.Address())
+		included, includedError := w.client.NonceAt(ctx, w.Address(), nil)
+		if err := errors.Join(headError, pendingError, includedError); err != nil {
+			return err
+		}
+		nonce = included
+		if max(pending, w.nextNonce) <= nonce {
+			return nil
+		}
+		if _, isKnown := firstHeads[nonce]; !isKnown {
+			firstHeads[nonce] = head
+		}
+		if !isUrgent && head < firstHeads[nonce]+stuckBlockCount {
+			return fmt.Errorf("wait for nonce %d of %s: %w", nonce, w.Address(), errPending)
+		}
+		w.Logger.Warn("replacing a pending L1 transaction of this key", "nonce", nonce)
+		return nil
 	})
-	if err != nil {
-		return nil,
-			fmt.Errorf("%s was sent as transaction %s, which can still be included: %w", call.Description, hash, err)
+	return nonce, err
+}
+
+// sendWithNonce uses no other nonce, so at most one of its transactions can be included.
+func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*types.Receipt, error) {
+	sender := NewSender(w, unlimitedFee)
+	a := sender.getAttempt(nonce)
+	var hasFailed bool
+	err := w.pollWithWarnings(ctx, func() error {
+		state, err := sender.readLatestAccount(ctx)
+		if err != nil || state.nonce > nonce {
+			return err
+		}
+		if a.nextCheck > state.head.Number.Uint64() {
+			return errPending
+		}
+		err = sender.updateAttempt(ctx, state, a, NewSingleBatch(call))
+		// A first failure can mean that a block has just included an earlier transaction of this call.
+		isFailure := a.accepted == nil && (isRevert(err) || errors.Is(err, ErrInsufficientFunds))
+		if isFailure && (hasFailed || len(a.hashes) == 0) {
+			return service.MarkPermanent(err)
+		}
+		hasFailed = isFailure
+		return cmp.Or(err, errPending)
+	})
+	if err != nil && len(a.hashes) > 0 {
+		return nil, fmt.Errorf("%s was sent as transaction %s, which can still be included: %w",
+			call.Description, a.hashes[len(a.hashes)-1], err)
+	} else if err != nil {
+		return nil, err
 	}
 	w.nextNonce = 0
+	receipt, err := w.waitForReceipt(ctx, a.hashes)
+	if err != nil {
+		return nil, fmt.Errorf("nonce %d of %s is used, but the L1 node has no receipt of %s, sent as %v: %w",
+			nonce, w.Address(), call.Description, a.hashes, err)
+	}
 	if receipt.Status != types.ReceiptStatusSuccessful {
-		return nil, fmt.Errorf("%s reverted in transaction %s", call.Description, hash)
+		return nil, fmt.Errorf("%s reverted in transaction %s", call.Description, receipt.TxHash)
 	}
 	return receipt, nil
 }
 
-// waitUntilIdle returns once the node has no pending transaction of the key.
-func (w *Wallet) waitUntilIdle(ctx context.Context) error {
-	return service.WaitUntil(ctx, w.PollInterval, func() error {
-		pending, pendingError := w.client.PendingNonceAt(ctx, w.Address())
-		included, includedError := w.client.NonceAt(ctx, w.Address(), nil)
-		if err := errors.Join(pendingError, includedError); err != nil {
-			return service.MarkPermanent(err)
+// waitForReceipt returns the receipt of any of the transactions.
+func (w *Wallet) waitForReceipt(ctx context.Context, hashes []protocol.Hash) (receipt *types.Receipt, err error) {
+	if len(hashes) == 0 {
+		return nil, ethereum.NotFound
+	}
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	err = service.WaitUntil(ctx, w.PollInterval, func() (err error) {
+		for _, hash := range slices.Backward(hashes) {
+			receipt, err = w.client.TransactionReceipt(ctx, hash)
+			if err == nil {
+				break
+			}
 		}
-		if pending > included {
-			return fmt.Errorf("%s has %d pending L1 transactions", w.Address(), pending-included)
-		}
-		return nil
+		return err
 	})
+	return receipt, err
+}
+
+// pollWithWarnings is service.WaitUntil, and logs each new error of check except errPending.
+func (w *Wallet) pollWithWarnings(ctx context.Context, check func() error) error {
+	var lastError error
+	var lastWarning string
+	return service.WaitUntil(ctx, w.PollInterval, func() error {
+		if lastError != nil && !errors.Is(lastError, errPending) && lastError.Error() != lastWarning {
+			lastWarning = lastError.Error()
+			w.Logger.Warn("retrying on L1", "error", lastError)
+		}
+		lastError = check()
+		return lastError
+	})
+}
+
+func (s *Sender) readLatestAccount(ctx context.Context) (accountState, error) {
+	head, err := s.wallet.client.HeaderByNumber(ctx, nil)
+	if err != nil {
+		return accountState{}, fmt.Errorf("read the latest L1 block: %w", err)
+	}
+	return s.readAccount(ctx, head)
 }

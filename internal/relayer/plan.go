@@ -2,7 +2,6 @@ package relayer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,14 +10,14 @@ import (
 	"arbiter/protocol"
 )
 
-// Either batch takes less than 3,000,000 gas.
+// The sender takes as many items of a batch as gas and funds allow. These limits bound only what a round reads.
 const (
-	rootBatchSize   = 16
-	payoutBatchSize = 100
+	maxRootCount   = 128
+	maxPayoutCount = 100
 )
 
-// payoutReadTimeout applies only in a round that also has a root to send.
-const payoutReadTimeout = time.Second
+// payoutReadTimeout keeps a root from waiting for the end of a round. Replicas under load serve pages last.
+const payoutReadTimeout = 3 * time.Second
 
 // source is the part of *client.Client that the relayer reads.
 type source interface {
@@ -29,8 +28,8 @@ type source interface {
 	GetPayoutCertificate(ctx context.Context, payoutCount protocol.Uint64) (*protocol.PayoutCertificate, error)
 }
 
-// planCalls returns the calls that bring L1 closer to the arbiter. It can return calls together with an error.
-func (r *relayer) planCalls(ctx context.Context, contracts *l1.Contracts) ([]l1.Call, error) {
+// planBatches returns the batches that bring L1 closer to the arbiter. It can return some together with an error.
+func (r *relayer) planBatches(ctx context.Context, contracts *l1.Contracts) ([]l1.Batch, error) {
 	changes, err := r.arbiter.GetSignerChanges(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the signer changes: %w", err)
@@ -38,7 +37,7 @@ func (r *relayer) planCalls(ctx context.Context, contracts *l1.Contracts) ([]l1.
 	// A signer change goes alone, because it decides which certificates are valid.
 	change, signersError := selectSignerChange(contracts.Domain, r.progress, changes)
 	if change != nil {
-		return []l1.Call{contracts.NewSignersCall(*change)}, nil
+		return []l1.Batch{l1.NewSingleBatch(contracts.NewSignersCall(*change))}, nil
 	}
 
 	summary, err := r.arbiter.GetSummary(ctx)
@@ -50,9 +49,14 @@ func (r *relayer) planCalls(ctx context.Context, contracts *l1.Contracts) ([]l1.
 		return nil, fmt.Errorf("the arbiter was rolled back: it has %d epochs and %d payouts, but L1 has %d and %d",
 			summary.ResolvedEpoch, summary.PayoutCount, r.progress.NextEpoch-1, r.progress.PayoutCount)
 	}
-	rootCalls, rootsError := r.planRoots(ctx, contracts, summary)
-	payoutCalls, payoutsError := r.planPayouts(ctx, contracts, summary, len(rootCalls) > 0)
-	return slices.Concat(rootCalls, payoutCalls), errors.Join(signersError, rootsError, payoutsError)
+	var batches []l1.Batch
+	if r.progress.NextEpoch <= uint64(summary.ResolvedEpoch) {
+		batches = append(batches, r.newRootBatch(contracts, summary))
+	}
+	if contracts.Domain.Vault != nil && r.progress.PayoutCount < uint64(summary.PayoutCount) {
+		batches = append(batches, r.newPayoutBatch(contracts, summary))
+	}
+	return batches, signersError
 }
 
 // selectSignerChange returns the newest change that the relay contract accepts, or nil. It returns an error if the
@@ -76,53 +80,54 @@ func selectSignerChange(
 	return nil, err
 }
 
-// planRoots reads single roots instead of a page, because replicas serve those first under load.
-func (r *relayer) planRoots(ctx context.Context, contracts *l1.Contracts, summary protocol.Summary) ([]l1.Call, error) {
-	var roots []protocol.Root
+// newRootBatch reads single roots instead of a page, because replicas serve those first under load.
+func (r *relayer) newRootBatch(contracts *l1.Contracts, summary protocol.Summary) l1.Batch {
 	first := protocol.Uint64(r.progress.NextEpoch)
-	for epoch := first; epoch <= summary.ResolvedEpoch && len(roots) < rootBatchSize; epoch++ {
-		root, err := r.arbiter.GetRoot(ctx, epoch)
-		if err != nil {
-			return nil, fmt.Errorf("read the root of epoch %d: %w", epoch, err)
+	var roots []protocol.Root
+	newCall := func(ctx context.Context, count int) (l1.Call, error) {
+		for len(roots) < count {
+			epoch := first + protocol.Uint64(len(roots))
+			root, err := r.arbiter.GetRoot(ctx, epoch)
+			if err != nil {
+				return l1.Call{}, fmt.Errorf("read the root of epoch %d: %w", epoch, err)
+			}
+			if root == nil {
+				return l1.Call{}, fmt.Errorf("the arbiter serves no root of the resolved epoch %d", epoch)
+			}
+			// Each further signature would cost gas.
+			digest := contracts.Domain.HashRoot(*root)
+			root.Signatures = protocol.SelectMajority(digest, root.Signatures, r.progress.Signers)
+			roots = append(roots, *root)
 		}
-		if root == nil {
-			break
-		}
-		// Each further signature would cost gas.
-		root.Signatures = protocol.SelectMajority(contracts.Domain.HashRoot(*root), root.Signatures, r.progress.Signers)
-		roots = append(roots, *root)
+		return contracts.NewRootsCall(roots[:count]...), nil
 	}
-	if len(roots) == 0 {
-		return nil, nil
-	}
-	return []l1.Call{contracts.NewRootsCall(roots...)}, nil
+	count := min(summary.ResolvedEpoch+1-first, maxRootCount)
+	return l1.Batch{ID: fmt.Sprintf("roots from %d", first), Count: int(count), NewCall: newCall}
 }
 
-func (r *relayer) planPayouts(
-	ctx context.Context, contracts *l1.Contracts, summary protocol.Summary, isRootWaiting bool,
-) ([]l1.Call, error) {
+func (r *relayer) newPayoutBatch(contracts *l1.Contracts, summary protocol.Summary) l1.Batch {
 	creditedCount := protocol.Uint64(r.progress.PayoutCount)
-	// Anyone can cause payouts at about their cost in gas, so they must not take the ETH that roots need.
-	if contracts.Domain.Vault == nil || creditedCount == summary.PayoutCount || r.checkReserve() != nil {
-		return nil, nil
-	}
-	if isRootWaiting {
-		// Replicas under load serve pages last, and the root must not wait for that.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, payoutReadTimeout)
+	newCall := func(ctx context.Context, count int) (l1.Call, error) {
+		ctx, cancel := context.WithTimeout(ctx, payoutReadTimeout)
 		defer cancel()
+		page, err := r.arbiter.GetPayouts(ctx, creditedCount+1, count)
+		if err != nil {
+			return l1.Call{}, fmt.Errorf("read the payouts: %w", err)
+		}
+		payoutCount := creditedCount + protocol.Uint64(len(page.Items))
+		certificate, err := r.arbiter.GetPayoutCertificate(ctx, payoutCount)
+		if err != nil {
+			return l1.Call{}, fmt.Errorf("read the certificate of %d payouts: %w", payoutCount, err)
+		}
+		if certificate == nil {
+			return l1.Call{}, fmt.Errorf("the arbiter has no certificate of %d payouts", payoutCount)
+		}
+		return contracts.NewPayoutsCall(page.Items, *certificate), nil
 	}
-	page, err := r.arbiter.GetPayouts(ctx, creditedCount+1, payoutBatchSize)
-	if err != nil {
-		return nil, fmt.Errorf("read the payouts: %w", err)
+	return l1.Batch{
+		ID:    fmt.Sprintf("payouts from %d", creditedCount+1),
+		Count: int(min(summary.PayoutCount-creditedCount, maxPayoutCount)), NewCall: newCall,
+		// Anyone can cause payouts at about their cost in gas, so they must not take the ETH that roots need.
+		Reserve: protocol.Amount(r.config.RootReserve),
 	}
-	payoutCount := creditedCount + protocol.Uint64(len(page.Items))
-	certificate, err := r.arbiter.GetPayoutCertificate(ctx, payoutCount)
-	if err != nil {
-		return nil, fmt.Errorf("read the certificate of %d payouts: %w", payoutCount, err)
-	}
-	if certificate == nil {
-		return nil, fmt.Errorf("the arbiter has no certificate of %d payouts", payoutCount)
-	}
-	return []l1.Call{contracts.NewPayoutsCall(page.Items, *certificate)}, nil
 }

@@ -71,9 +71,10 @@ func newRelayer(
 		return nil, err
 	}
 	wallet := locator.Client.NewWallet(signer)
+	wallet.Logger = runtime.Logger
 	return &relayer{
 		config: c, arbiter: arbiter, locator: locator, wallet: wallet, metrics: newMetrics(runtime.Registry),
-		sender: l1.NewSender(wallet, protocol.Amount(c.MaxFeePerGas), runtime.Logger),
+		sender: l1.NewSender(wallet, protocol.Amount(c.MaxFeePerGas)),
 	}, nil
 }
 
@@ -87,14 +88,11 @@ func (r *relayer) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	calls, planError := r.planCalls(ctx, contracts)
-	if len(calls) == 0 && planError != nil {
-		return planError // The sender would take its pending calls for obsolete.
-	}
-	if len(calls) == 0 {
+	batches, planError := r.planBatches(ctx, contracts)
+	if len(batches) == 0 && planError == nil {
 		r.progressTime = time.Now()
 	}
-	sendError := r.sender.SendCalls(ctx, r.head, calls)
+	sendError := r.sender.SendBatches(ctx, r.head, batches...)
 	return errors.Join(planError, sendError, r.checkReserve(), r.checkStall())
 }
 

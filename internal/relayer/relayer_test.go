@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/relayer"
@@ -46,7 +47,7 @@ func TestTwoRelayersDeliverABacklogOnce(t *testing.T) {
 	f.addPayouts(250)
 	require.Equal(t, 3, f.relayUntilCurrent(relayers...))
 	f.requirePayoutsCreditedOnce()
-	gameCount, err := l1.Read[*big.Int](f.ctx, f.Factory, "gameCount")
+	gameCount, err := l1.Read(f.ctx, f.Factory, bindings.Factory.PackGameCount(), bindings.Factory.UnpackGameCount)
 	require.NoError(t, err)
 	require.EqualValues(t, 40, gameCount.Int64())
 
@@ -73,26 +74,20 @@ func (f *fixture) getLatestTransactions() types.Transactions {
 	return block.Transactions()
 }
 
-func TestStuckTransactionGetsHigherFeesUpToTheMaximum(t *testing.T) {
+func TestEmptyBlocksRaiseNoFee(t *testing.T) {
 	f := startFixture(t)
-	head, err := f.Client.HeaderByNumber(f.ctx, nil)
+	suggestedTip, err := f.Client.SuggestGasTipCap(f.ctx)
 	require.NoError(t, err)
-	suggested, err := f.Client.SuggestFees(f.ctx, head)
-	require.NoError(t, err)
-	maxFee := 30 * suggested.Cap.Uint64()
-	r := f.newRelayer(f.keys[0], func(c *relayer.Config) { c.MaxFeePerGas = config.Amount(protocol.NewAmount(maxFee)) })
+	r := f.newRelayer(f.keys[0])
 	f.summary.ResolvedEpoch++
-	for range 60 {
-		_ = r.RunRound(f.ctx)
+	for range 20 {
+		require.NoError(t, r.RunRound(f.ctx))
 		f.buildEmptyBlock()
 	}
 	r.ExpireProgressTime()
 	require.ErrorContains(t, r.RunRound(f.ctx), "L1 has included none of the waiting calls")
 	require.Equal(t, 1, f.relayUntilCurrent(r))
-	included := f.getLatestTransactions()[0]
-	require.Greater(t, included.GasTipCap().Int64(), 10*suggested.Tip.Int64())
-	require.Greater(t, included.GasFeeCap().Uint64(), maxFee*9/10)
-	require.LessOrEqual(t, included.GasFeeCap().Uint64(), maxFee)
+	require.Equal(t, suggestedTip, f.getLatestTransactions()[0].GasTipCap())
 	require.NoError(t, r.RunRound(f.ctx))
 }
 
@@ -100,8 +95,7 @@ func TestUnderpricedTransactionOfAnEarlierRunIsReplaced(t *testing.T) {
 	f := startFixture(t)
 	// No block includes this tip, and the node demands more than this cap for a replacement.
 	fees := l1.Fees{Tip: big.NewInt(1), Cap: big.NewInt(50 * params.GWei)}
-	_, err := f.chain.NewWallet(f.keys[0]).Broadcast(f.ctx, l1.Call{To: recipient}, 0, params.TxGas, fees)
-	require.NoError(t, err)
+	f.chain.Broadcast(f.chain.NewWallet(f.keys[0]), l1.Call{To: recipient}, 0, params.TxGas, fees)
 	f.buildBlock()
 	require.Zero(t, f.getNonce(f.keys[0]))
 
@@ -121,7 +115,7 @@ func TestRelayerWaitsWhileTheBaseFeeExceedsItsMaximum(t *testing.T) {
 	require.NoError(t, r.RunRound(f.ctx))
 }
 
-func TestObsoleteStuckTransactionIsCancelled(t *testing.T) {
+func TestRootReplacesAnObsoleteTransaction(t *testing.T) {
 	f := startFixture(t)
 	r := f.newRelayer(f.keys[0])
 	f.addPayouts(1)
@@ -131,7 +125,7 @@ func TestObsoleteStuckTransactionIsCancelled(t *testing.T) {
 	f.buildEmptyBlock()
 	f.buildEmptyBlock()
 	require.Equal(t, 1, f.relayUntilCurrent(r))
-	require.Equal(t, f.keys[0].Address(), *f.getLatestTransactions()[0].To())
+	require.Len(t, f.getLatestTransactions(), 1)
 }
 
 func TestReorganizedCallsAreSentAgain(t *testing.T) {
@@ -167,7 +161,7 @@ func TestLaggingOrUnavailableNodeCostsOnlyTime(t *testing.T) {
 	f.laggingBlock.Store(oldBlock)
 	f.summary.ResolvedEpoch++
 	for range 5 {
-		require.Error(t, r.RunRound(f.ctx))
+		require.NoError(t, r.RunRound(f.ctx), "the node has the transaction for the state that it reports")
 		f.buildBlock()
 	}
 	r.ExpireHeadTime()

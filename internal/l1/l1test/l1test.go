@@ -90,6 +90,15 @@ func (c *Chain) SendCall(call l1.Call) *types.Receipt {
 	return receipt
 }
 
+// Broadcast gives the node a transaction with exactly these parameters, and returns its hash.
+func (c *Chain) Broadcast(wallet *l1.Wallet, call l1.Call, nonce, gas uint64, fees l1.Fees) protocol.Hash {
+	c.t.Helper()
+	transaction, err := wallet.SignTransaction(c.Context, call, nonce, gas, fees)
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Client.SendTransaction(c.Context, transaction))
+	return transaction.Hash()
+}
+
 // RequireRevert requires that the node refuses a call of Owner with an error that contains name.
 func (c *Chain) RequireRevert(call l1.Call, name string) {
 	c.t.Helper()

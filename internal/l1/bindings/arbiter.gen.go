@@ -1,0 +1,3429 @@
+// Code generated via abigen V2 - DO NOT EDIT.
+// This file is a generated binding and any manual changes will be lost.
+
+package bindings
+
+import (
+	"bytes"
+	"errors"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+)
+
+// Reference imports to suppress errors if they are not otherwise used.
+var (
+	_ = bytes.Equal
+	_ = errors.New
+	_ = big.NewInt
+	_ = common.Big1
+	_ = types.BloomLookup
+	_ = abi.ConvertType
+)
+
+// BondVaultDeposit is an auto generated low-level Go binding around an user-defined struct.
+type BondVaultDeposit struct {
+	Account   common.Address
+	Amount    *big.Int
+	ChainHash [32]byte
+}
+
+// BondVaultPayout is an auto generated low-level Go binding around an user-defined struct.
+type BondVaultPayout struct {
+	Kind      uint8
+	Source    common.Address
+	Recipient common.Address
+	Amount    *big.Int
+}
+
+// RootRelayCertifiedRoot is an auto generated low-level Go binding around an user-defined struct.
+type RootRelayCertifiedRoot struct {
+	Epoch         uint64
+	L2BlockNumber uint64
+	Root          [32]byte
+	ClaimId       [32]byte
+	Signatures    [][]byte
+}
+
+// ArbiterGameMetaData contains all meta data concerning the ArbiterGame contract.
+var ArbiterGameMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"contractRootRelay\",\"name\":\"relay_\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"anchorStateRegistry_\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"AlreadyInitialized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"GameNotInProgress\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"UnauthorizedCreator\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"UnexpectedCloneArguments\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"enumArbiterGame.GameStatus\",\"name\":\"status\",\"type\":\"uint8\"}],\"name\":\"Resolved\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"anchorStateRegistry\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"createdAt\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"extraData\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"gameCreator\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"gameData\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"},{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"},{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"gameType\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"initialize\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"l1Head\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"l2BlockNumber\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"l2SequenceNumber\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"relay\",\"outputs\":[{\"internalType\":\"contractRootRelay\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"resolve\",\"outputs\":[{\"internalType\":\"enumArbiterGame.GameStatus\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"resolvedAt\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"rootClaim\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"pure\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"status\",\"outputs\":[{\"internalType\":\"enumArbiterGame.GameStatus\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"wasRespectedGameTypeWhenCreated\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "96cafd7cc7ddac04c47e14a4b7f7a90dc8",
+	Bin: "0x610120806040523461016a57604081610ae280380380916100208285610203565b83398101031261016a5780516001600160a01b0381169182820361016a5760200151906001600160a01b038216820361016a5760805260405163bbdc02db60e01b8152602081600481865afa908115610176575f916101c4575b5060a05260c05260405163f2b4e61760e01b8152602081600481855afa908115610176575f91610181575b506001600160a01b031660e052604051636425666b60e01b815290602090829060049082905afa908115610176575f91610130575b50610100526040516108a7908161023b82396080518181816101f00152610469015260a05181818160fc015281816101a00152610321015260c051816105b6015260e0518161025d015261010051816102de0152f35b90506020813d60201161016e575b8161014b60209383610203565b8101031261016a57516001600160a01b038116810361016a575f6100da565b5f80fd5b3d915061013e565b6040513d5f823e3d90fd5b90506020813d6020116101bc575b8161019c60209383610203565b8101031261016a57516001600160a01b038116810361016a5760046100a5565b3d915061018f565b90506020813d6020116101fb575b816101df60209383610203565b8101031261016a575163ffffffff8116810361016a575f61007a565b3d91506101d2565b601f909101601f19168101906001600160401b0382119082101761022657604052565b634e487b7160e01b5f52604160045260245ffdfe60808060405260033611610011575f80fd5b5f3560e01c90816319effeb4146106c457508063200d2ed21461065b578063250e69bd146106375780632810e1d6146105ff57806337b1b229146105da5780635c0cba331461058a578063609d33341461055b5780636361506d146104b75780638129fc1c1461022e5780638b85902b1461021457806399735e3214610214578063b59589d1146101c4578063bbdc02db14610184578063bcef3b5514610162578063cf09e0d01461013c5763fa24f743146100cb575f80fd5b34610138575f600319360112610138576100e3610848565b6100eb610798565b9061013460405192839263ffffffff7f000000000000000000000000000000000000000000000000000000000000000016845260208401526060604084015260608301906106e7565b0390f35b5f80fd5b34610138575f60031936011261013857602067ffffffffffffffff5f5416604051908152f35b34610138575f60031936011261013857602061017c610848565b604051908152f35b34610138575f60031936011261013857602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b34610138575f60031936011261013857602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b34610138575f60031936011261013857602061017c6107e9565b34610138575f60031936011261013857607a360361048f5773ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016331480610446575b1561041e575f5467ffffffffffffffff81166103f6576040517f3c9f397c00000000000000000000000000000000000000000000000000000000815260208160048173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa80156103eb575f906103a3575b68ff0000000000000000915063ffffffff807f00000000000000000000000000000000000000000000000000000000000000001691161460401b16907fffffffffffffffffffffffffffffffffffffffffffffff00000000000000000067ffffffffffffffff4216911617175f5560027f5e186f09b9c93491f14e277eea7faa5de6a2d4bda75a79af7a3684fbfb42da605f80a2005b506020813d6020116103e3575b816103bd6020938361072a565b81010312610138575163ffffffff811681036101385768ff00000000000000009061030d565b3d91506103b0565b6040513d5f823e3d90fd5b7f0dc149f0000000000000000000000000000000000000000000000000000000005f5260045ffd5b7f8ef0dd5d000000000000000000000000000000000000000000000000000000005f5260045ffd5b5061044f6107bb565b60601c73ffffffffffffffffffffffffffffffffffffffff7f00000000000000000000000000000000000000000000000000000000000000001614610285565b7fcead084f000000000000000000000000000000000000000000000000000000005f5260045ffd5b34610138575f600319360112610138577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8a360136811161052e577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffbe360180911161052e573681116101385760209035604051908152f35b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b34610138575f60031936011261013857610134610576610798565b6040519182916020835260208301906106e7565b34610138575f60031936011261013857602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b34610138575f6003193601126101385760206105f46107bb565b60601c604051908152f35b34610138575f600319360112610138577f67fe1950000000000000000000000000000000000000000000000000000000005f5260045ffd5b34610138575f60031936011261013857602060ff5f5460401c166040519015158152f35b34610138575f600319360112610138575f5467ffffffffffffffff166106bd575f5b6040516003821015610690576020918152f35b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602160045260245ffd5b600261067d565b34610138575f6003193601126101385760209067ffffffffffffffff5f54168152f35b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f602080948051918291828752018686015e5f8582860101520116010190565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff82111761076b57604052565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b6107a06107e9565b604051906020820152602081526107b860408261072a565b90565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8a360136811161052e573590565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8a360136811161052e577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffde360180911161052e57368111610138573590565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8a360136811161052e577fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff9e360180911161052e5736811161013857359056",
+}
+
+// ArbiterGame is an auto generated Go binding around an Ethereum contract.
+type ArbiterGame struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *ArbiterGame) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewArbiterGame creates a new instance of ArbiterGame.
+func NewArbiterGame() *ArbiterGame {
+	parsed, err := ArbiterGameMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &ArbiterGame{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *ArbiterGame) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address relay_, address anchorStateRegistry_) returns()
+func (arbiterGame *ArbiterGame) PackConstructor(relay_ common.Address, anchorStateRegistry_ common.Address) []byte {
+	enc, err := arbiterGame.abi.Pack("", relay_, anchorStateRegistry_)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackAnchorStateRegistry is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5c0cba33.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function anchorStateRegistry() view returns(address)
+func (arbiterGame *ArbiterGame) PackAnchorStateRegistry() []byte {
+	enc, err := arbiterGame.abi.Pack("anchorStateRegistry")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAnchorStateRegistry is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x5c0cba33.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function anchorStateRegistry() view returns(address)
+func (arbiterGame *ArbiterGame) TryPackAnchorStateRegistry() ([]byte, error) {
+	return arbiterGame.abi.Pack("anchorStateRegistry")
+}
+
+// UnpackAnchorStateRegistry is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x5c0cba33.
+//
+// Solidity: function anchorStateRegistry() view returns(address)
+func (arbiterGame *ArbiterGame) UnpackAnchorStateRegistry(data []byte) (common.Address, error) {
+	out, err := arbiterGame.abi.Unpack("anchorStateRegistry", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackCreatedAt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xcf09e0d0.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function createdAt() view returns(uint64)
+func (arbiterGame *ArbiterGame) PackCreatedAt() []byte {
+	enc, err := arbiterGame.abi.Pack("createdAt")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCreatedAt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xcf09e0d0.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function createdAt() view returns(uint64)
+func (arbiterGame *ArbiterGame) TryPackCreatedAt() ([]byte, error) {
+	return arbiterGame.abi.Pack("createdAt")
+}
+
+// UnpackCreatedAt is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xcf09e0d0.
+//
+// Solidity: function createdAt() view returns(uint64)
+func (arbiterGame *ArbiterGame) UnpackCreatedAt(data []byte) (uint64, error) {
+	out, err := arbiterGame.abi.Unpack("createdAt", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackExtraData is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x609d3334.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function extraData() pure returns(bytes)
+func (arbiterGame *ArbiterGame) PackExtraData() []byte {
+	enc, err := arbiterGame.abi.Pack("extraData")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackExtraData is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x609d3334.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function extraData() pure returns(bytes)
+func (arbiterGame *ArbiterGame) TryPackExtraData() ([]byte, error) {
+	return arbiterGame.abi.Pack("extraData")
+}
+
+// UnpackExtraData is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x609d3334.
+//
+// Solidity: function extraData() pure returns(bytes)
+func (arbiterGame *ArbiterGame) UnpackExtraData(data []byte) ([]byte, error) {
+	out, err := arbiterGame.abi.Unpack("extraData", data)
+	if err != nil {
+		return *new([]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]byte)).(*[]byte)
+	return out0, nil
+}
+
+// PackGameCreator is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x37b1b229.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function gameCreator() pure returns(address)
+func (arbiterGame *ArbiterGame) PackGameCreator() []byte {
+	enc, err := arbiterGame.abi.Pack("gameCreator")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGameCreator is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x37b1b229.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function gameCreator() pure returns(address)
+func (arbiterGame *ArbiterGame) TryPackGameCreator() ([]byte, error) {
+	return arbiterGame.abi.Pack("gameCreator")
+}
+
+// UnpackGameCreator is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x37b1b229.
+//
+// Solidity: function gameCreator() pure returns(address)
+func (arbiterGame *ArbiterGame) UnpackGameCreator(data []byte) (common.Address, error) {
+	out, err := arbiterGame.abi.Unpack("gameCreator", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackGameData is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfa24f743.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function gameData() view returns(uint32, bytes32, bytes)
+func (arbiterGame *ArbiterGame) PackGameData() []byte {
+	enc, err := arbiterGame.abi.Pack("gameData")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGameData is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfa24f743.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function gameData() view returns(uint32, bytes32, bytes)
+func (arbiterGame *ArbiterGame) TryPackGameData() ([]byte, error) {
+	return arbiterGame.abi.Pack("gameData")
+}
+
+// GameDataOutput serves as a container for the return parameters of contract
+// method GameData.
+type GameDataOutput struct {
+	Arg0 uint32
+	Arg1 [32]byte
+	Arg2 []byte
+}
+
+// UnpackGameData is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xfa24f743.
+//
+// Solidity: function gameData() view returns(uint32, bytes32, bytes)
+func (arbiterGame *ArbiterGame) UnpackGameData(data []byte) (GameDataOutput, error) {
+	out, err := arbiterGame.abi.Unpack("gameData", data)
+	outstruct := new(GameDataOutput)
+	if err != nil {
+		return *outstruct, err
+	}
+	outstruct.Arg0 = *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	outstruct.Arg1 = *abi.ConvertType(out[1], new([32]byte)).(*[32]byte)
+	outstruct.Arg2 = *abi.ConvertType(out[2], new([]byte)).(*[]byte)
+	return *outstruct, nil
+}
+
+// PackGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbbdc02db.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function gameType() view returns(uint32)
+func (arbiterGame *ArbiterGame) PackGameType() []byte {
+	enc, err := arbiterGame.abi.Pack("gameType")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbbdc02db.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function gameType() view returns(uint32)
+func (arbiterGame *ArbiterGame) TryPackGameType() ([]byte, error) {
+	return arbiterGame.abi.Pack("gameType")
+}
+
+// UnpackGameType is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbbdc02db.
+//
+// Solidity: function gameType() view returns(uint32)
+func (arbiterGame *ArbiterGame) UnpackGameType(data []byte) (uint32, error) {
+	out, err := arbiterGame.abi.Unpack("gameType", data)
+	if err != nil {
+		return *new(uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	return out0, nil
+}
+
+// PackInitialize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8129fc1c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function initialize() returns()
+func (arbiterGame *ArbiterGame) PackInitialize() []byte {
+	enc, err := arbiterGame.abi.Pack("initialize")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackInitialize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8129fc1c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function initialize() returns()
+func (arbiterGame *ArbiterGame) TryPackInitialize() ([]byte, error) {
+	return arbiterGame.abi.Pack("initialize")
+}
+
+// PackL1Head is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6361506d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function l1Head() pure returns(bytes32)
+func (arbiterGame *ArbiterGame) PackL1Head() []byte {
+	enc, err := arbiterGame.abi.Pack("l1Head")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackL1Head is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6361506d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function l1Head() pure returns(bytes32)
+func (arbiterGame *ArbiterGame) TryPackL1Head() ([]byte, error) {
+	return arbiterGame.abi.Pack("l1Head")
+}
+
+// UnpackL1Head is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x6361506d.
+//
+// Solidity: function l1Head() pure returns(bytes32)
+func (arbiterGame *ArbiterGame) UnpackL1Head(data []byte) ([32]byte, error) {
+	out, err := arbiterGame.abi.Unpack("l1Head", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackL2BlockNumber is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8b85902b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function l2BlockNumber() pure returns(uint256)
+func (arbiterGame *ArbiterGame) PackL2BlockNumber() []byte {
+	enc, err := arbiterGame.abi.Pack("l2BlockNumber")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackL2BlockNumber is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8b85902b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function l2BlockNumber() pure returns(uint256)
+func (arbiterGame *ArbiterGame) TryPackL2BlockNumber() ([]byte, error) {
+	return arbiterGame.abi.Pack("l2BlockNumber")
+}
+
+// UnpackL2BlockNumber is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x8b85902b.
+//
+// Solidity: function l2BlockNumber() pure returns(uint256)
+func (arbiterGame *ArbiterGame) UnpackL2BlockNumber(data []byte) (*big.Int, error) {
+	out, err := arbiterGame.abi.Unpack("l2BlockNumber", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackL2SequenceNumber is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x99735e32.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function l2SequenceNumber() pure returns(uint256)
+func (arbiterGame *ArbiterGame) PackL2SequenceNumber() []byte {
+	enc, err := arbiterGame.abi.Pack("l2SequenceNumber")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackL2SequenceNumber is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x99735e32.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function l2SequenceNumber() pure returns(uint256)
+func (arbiterGame *ArbiterGame) TryPackL2SequenceNumber() ([]byte, error) {
+	return arbiterGame.abi.Pack("l2SequenceNumber")
+}
+
+// UnpackL2SequenceNumber is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x99735e32.
+//
+// Solidity: function l2SequenceNumber() pure returns(uint256)
+func (arbiterGame *ArbiterGame) UnpackL2SequenceNumber(data []byte) (*big.Int, error) {
+	out, err := arbiterGame.abi.Unpack("l2SequenceNumber", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackRelay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb59589d1.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function relay() view returns(address)
+func (arbiterGame *ArbiterGame) PackRelay() []byte {
+	enc, err := arbiterGame.abi.Pack("relay")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRelay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb59589d1.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function relay() view returns(address)
+func (arbiterGame *ArbiterGame) TryPackRelay() ([]byte, error) {
+	return arbiterGame.abi.Pack("relay")
+}
+
+// UnpackRelay is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xb59589d1.
+//
+// Solidity: function relay() view returns(address)
+func (arbiterGame *ArbiterGame) UnpackRelay(data []byte) (common.Address, error) {
+	out, err := arbiterGame.abi.Unpack("relay", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackResolve is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x2810e1d6.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function resolve() pure returns(uint8)
+func (arbiterGame *ArbiterGame) PackResolve() []byte {
+	enc, err := arbiterGame.abi.Pack("resolve")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackResolve is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x2810e1d6.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function resolve() pure returns(uint8)
+func (arbiterGame *ArbiterGame) TryPackResolve() ([]byte, error) {
+	return arbiterGame.abi.Pack("resolve")
+}
+
+// UnpackResolve is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x2810e1d6.
+//
+// Solidity: function resolve() pure returns(uint8)
+func (arbiterGame *ArbiterGame) UnpackResolve(data []byte) (uint8, error) {
+	out, err := arbiterGame.abi.Unpack("resolve", data)
+	if err != nil {
+		return *new(uint8), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint8)).(*uint8)
+	return out0, nil
+}
+
+// PackResolvedAt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x19effeb4.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function resolvedAt() view returns(uint64)
+func (arbiterGame *ArbiterGame) PackResolvedAt() []byte {
+	enc, err := arbiterGame.abi.Pack("resolvedAt")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackResolvedAt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x19effeb4.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function resolvedAt() view returns(uint64)
+func (arbiterGame *ArbiterGame) TryPackResolvedAt() ([]byte, error) {
+	return arbiterGame.abi.Pack("resolvedAt")
+}
+
+// UnpackResolvedAt is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x19effeb4.
+//
+// Solidity: function resolvedAt() view returns(uint64)
+func (arbiterGame *ArbiterGame) UnpackResolvedAt(data []byte) (uint64, error) {
+	out, err := arbiterGame.abi.Unpack("resolvedAt", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackRootClaim is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbcef3b55.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function rootClaim() pure returns(bytes32)
+func (arbiterGame *ArbiterGame) PackRootClaim() []byte {
+	enc, err := arbiterGame.abi.Pack("rootClaim")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRootClaim is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbcef3b55.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function rootClaim() pure returns(bytes32)
+func (arbiterGame *ArbiterGame) TryPackRootClaim() ([]byte, error) {
+	return arbiterGame.abi.Pack("rootClaim")
+}
+
+// UnpackRootClaim is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbcef3b55.
+//
+// Solidity: function rootClaim() pure returns(bytes32)
+func (arbiterGame *ArbiterGame) UnpackRootClaim(data []byte) ([32]byte, error) {
+	out, err := arbiterGame.abi.Unpack("rootClaim", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackStatus is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x200d2ed2.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function status() view returns(uint8)
+func (arbiterGame *ArbiterGame) PackStatus() []byte {
+	enc, err := arbiterGame.abi.Pack("status")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackStatus is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x200d2ed2.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function status() view returns(uint8)
+func (arbiterGame *ArbiterGame) TryPackStatus() ([]byte, error) {
+	return arbiterGame.abi.Pack("status")
+}
+
+// UnpackStatus is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x200d2ed2.
+//
+// Solidity: function status() view returns(uint8)
+func (arbiterGame *ArbiterGame) UnpackStatus(data []byte) (uint8, error) {
+	out, err := arbiterGame.abi.Unpack("status", data)
+	if err != nil {
+		return *new(uint8), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint8)).(*uint8)
+	return out0, nil
+}
+
+// PackWasRespectedGameTypeWhenCreated is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x250e69bd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function wasRespectedGameTypeWhenCreated() view returns(bool)
+func (arbiterGame *ArbiterGame) PackWasRespectedGameTypeWhenCreated() []byte {
+	enc, err := arbiterGame.abi.Pack("wasRespectedGameTypeWhenCreated")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackWasRespectedGameTypeWhenCreated is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x250e69bd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function wasRespectedGameTypeWhenCreated() view returns(bool)
+func (arbiterGame *ArbiterGame) TryPackWasRespectedGameTypeWhenCreated() ([]byte, error) {
+	return arbiterGame.abi.Pack("wasRespectedGameTypeWhenCreated")
+}
+
+// UnpackWasRespectedGameTypeWhenCreated is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x250e69bd.
+//
+// Solidity: function wasRespectedGameTypeWhenCreated() view returns(bool)
+func (arbiterGame *ArbiterGame) UnpackWasRespectedGameTypeWhenCreated(data []byte) (bool, error) {
+	out, err := arbiterGame.abi.Unpack("wasRespectedGameTypeWhenCreated", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// ArbiterGameResolved represents a Resolved event raised by the ArbiterGame contract.
+type ArbiterGameResolved struct {
+	Status uint8
+	Raw    *types.Log // Blockchain specific contextual infos
+}
+
+const ArbiterGameResolvedEventName = "Resolved"
+
+// ContractEventName returns the user-defined event name.
+func (ArbiterGameResolved) ContractEventName() string {
+	return ArbiterGameResolvedEventName
+}
+
+// UnpackResolvedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Resolved(uint8 indexed status)
+func (arbiterGame *ArbiterGame) UnpackResolvedEvent(log *types.Log) (*ArbiterGameResolved, error) {
+	event := "Resolved"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != arbiterGame.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(ArbiterGameResolved)
+	if len(log.Data) > 0 {
+		if err := arbiterGame.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range arbiterGame.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (arbiterGame *ArbiterGame) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], arbiterGame.abi.Errors["AlreadyInitialized"].ID.Bytes()[:4]) {
+		return arbiterGame.UnpackAlreadyInitializedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], arbiterGame.abi.Errors["GameNotInProgress"].ID.Bytes()[:4]) {
+		return arbiterGame.UnpackGameNotInProgressError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], arbiterGame.abi.Errors["UnauthorizedCreator"].ID.Bytes()[:4]) {
+		return arbiterGame.UnpackUnauthorizedCreatorError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], arbiterGame.abi.Errors["UnexpectedCloneArguments"].ID.Bytes()[:4]) {
+		return arbiterGame.UnpackUnexpectedCloneArgumentsError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// ArbiterGameAlreadyInitialized represents a AlreadyInitialized error raised by the ArbiterGame contract.
+type ArbiterGameAlreadyInitialized struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AlreadyInitialized()
+func ArbiterGameAlreadyInitializedErrorID() common.Hash {
+	return common.HexToHash("0x0dc149f07762891dbcea3fe72770f3d63a1863fc54b2f084e8c59ec476996927")
+}
+
+// UnpackAlreadyInitializedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AlreadyInitialized()
+func (arbiterGame *ArbiterGame) UnpackAlreadyInitializedError(raw []byte) (*ArbiterGameAlreadyInitialized, error) {
+	out := new(ArbiterGameAlreadyInitialized)
+	if err := arbiterGame.abi.UnpackIntoInterface(out, "AlreadyInitialized", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ArbiterGameGameNotInProgress represents a GameNotInProgress error raised by the ArbiterGame contract.
+type ArbiterGameGameNotInProgress struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error GameNotInProgress()
+func ArbiterGameGameNotInProgressErrorID() common.Hash {
+	return common.HexToHash("0x67fe195093dcec8695007a987aa2cdbebd7749c9cbb19f07519dd74f5c6307ae")
+}
+
+// UnpackGameNotInProgressError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error GameNotInProgress()
+func (arbiterGame *ArbiterGame) UnpackGameNotInProgressError(raw []byte) (*ArbiterGameGameNotInProgress, error) {
+	out := new(ArbiterGameGameNotInProgress)
+	if err := arbiterGame.abi.UnpackIntoInterface(out, "GameNotInProgress", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ArbiterGameUnauthorizedCreator represents a UnauthorizedCreator error raised by the ArbiterGame contract.
+type ArbiterGameUnauthorizedCreator struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnauthorizedCreator()
+func ArbiterGameUnauthorizedCreatorErrorID() common.Hash {
+	return common.HexToHash("0x8ef0dd5daa61993be5d020217ef1374f5aa1ebb6722e7d96ed76a4886eade979")
+}
+
+// UnpackUnauthorizedCreatorError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnauthorizedCreator()
+func (arbiterGame *ArbiterGame) UnpackUnauthorizedCreatorError(raw []byte) (*ArbiterGameUnauthorizedCreator, error) {
+	out := new(ArbiterGameUnauthorizedCreator)
+	if err := arbiterGame.abi.UnpackIntoInterface(out, "UnauthorizedCreator", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ArbiterGameUnexpectedCloneArguments represents a UnexpectedCloneArguments error raised by the ArbiterGame contract.
+type ArbiterGameUnexpectedCloneArguments struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnexpectedCloneArguments()
+func ArbiterGameUnexpectedCloneArgumentsErrorID() common.Hash {
+	return common.HexToHash("0xcead084f180218735eac397469eb499e0dac73cf2a062ca0a0517b9a0cdcda07")
+}
+
+// UnpackUnexpectedCloneArgumentsError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnexpectedCloneArguments()
+func (arbiterGame *ArbiterGame) UnpackUnexpectedCloneArgumentsError(raw []byte) (*ArbiterGameUnexpectedCloneArguments, error) {
+	out := new(ArbiterGameUnexpectedCloneArguments)
+	if err := arbiterGame.abi.UnpackIntoInterface(out, "UnexpectedCloneArguments", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultMetaData contains all meta data concerning the BondVault contract.
+var BondVaultMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"initializer_\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"AlreadyInitialized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"}],\"name\":\"NoCredit\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NoPayouts\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NotInitialized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NotInitializer\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"PayoutsExceedDeposits\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"number\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"expectedNumber\",\"type\":\"uint64\"}],\"name\":\"UnexpectedPayout\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"number\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"depositCount\",\"type\":\"uint256\"}],\"name\":\"UnknownDeposit\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAddress\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAmount\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"destination\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"Claimed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint256\",\"name\":\"number\",\"type\":\"uint256\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint8\",\"name\":\"kind\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"source\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"Credited\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint256\",\"name\":\"number\",\"type\":\"uint256\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"Deposited\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"addresspayable\",\"name\":\"recipient\",\"type\":\"address\"}],\"name\":\"claim\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"addresspayable\",\"name\":\"destination\",\"type\":\"address\"}],\"name\":\"claimTo\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"firstNumber\",\"type\":\"uint64\"},{\"components\":[{\"internalType\":\"uint8\",\"name\":\"kind\",\"type\":\"uint8\"},{\"internalType\":\"address\",\"name\":\"source\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"internalType\":\"structBondVault.Payout[]\",\"name\":\"payouts\",\"type\":\"tuple[]\"},{\"internalType\":\"uint64\",\"name\":\"certifiedDepositCount\",\"type\":\"uint64\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"creditPayouts\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"}],\"name\":\"credits\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"deposit\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"depositCount\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"count\",\"type\":\"uint256\"}],\"name\":\"getDepositHash\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"skipCount\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"limit\",\"type\":\"uint256\"}],\"name\":\"getDeposits\",\"outputs\":[{\"components\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint96\",\"name\":\"amount\",\"type\":\"uint96\"},{\"internalType\":\"bytes32\",\"name\":\"chainHash\",\"type\":\"bytes32\"}],\"internalType\":\"structBondVault.Deposit[]\",\"name\":\"page\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"contractSignerSet\",\"name\":\"relay_\",\"type\":\"address\"}],\"name\":\"initialize\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"initializer\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"payoutCount\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"payoutHash\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"relay\",\"outputs\":[{\"internalType\":\"contractSignerSet\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"totalClaimed\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"totalCredited\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"totalDeposited\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "2b3ffbe622b0930e93f8cf5cd3ffc93e31",
+	Bin: "0x60a034606d57601f6111a938819003918201601f19168301916001600160401b03831184841017607157808492602094604052833981010312606d57516001600160a01b0381168103606d5760805260405161112390816100868239608051818181610b360152610c8b0152f35b5f80fd5b634e487b7160e01b5f52604160045260245ffdfe60808060405260033611610011575f80fd5b5f905f3560e01c908163067b23c314610d4e575080631e83409a14610d125780632dfdf0b514610cf55780632e32bce014610cd85780635783180914610caf5780639ce110d714610c5f578063a262f5f814610c22578063b59589d114610bf0578063c4d66de814610aed578063c9f1918014610592578063d3752830146103f6578063d54ad2a1146103d8578063e880696a146103b1578063f340fa0114610132578063fe5ff468146100ed5763ff50abdc146100cd575f80fd5b346100ea57806003193601126100ea576020600254604051908152f35b80fd5b50346100ea5760206003193601126100ea57604060209173ffffffffffffffffffffffffffffffffffffffff610121610d68565b168152600583522054604051908152f35b5060206003193601126100ea57610147610d68565b73ffffffffffffffffffffffffffffffffffffffff825416156103895773ffffffffffffffffffffffffffffffffffffffff1680156103615734156103395760065461019281610ef9565b60405160208101918252836040820152346060820152606081526101b7608082610e15565b5190206bffffffffffffffffffffffff341161030857604051916101da83610dcc565b83835260208301906bffffffffffffffffffffffff3416825260408401928352680100000000000000008110156102db5780600161021b9201600655610e9c565b9390936102af5751905160a01b7fffffffffffffffffffffffff00000000000000000000000000000000000000001673ffffffffffffffffffffffffffffffffffffffff91909116178255516001919091015560025461027c903490610e56565b6002556006547f1599c0fcf897af5babc2bfcf707f5dc050f841b044d97c3251ecec35b9abf80b6020604051348152a380f35b6024867f4e487b7100000000000000000000000000000000000000000000000000000000815280600452fd5b6024867f4e487b710000000000000000000000000000000000000000000000000000000081526041600452fd5b6044847f6dfcc650000000000000000000000000000000000000000000000000000000008152606060045234602452fd5b6004827f1f2a2005000000000000000000000000000000000000000000000000000000008152fd5b6004827fd92e233d000000000000000000000000000000000000000000000000000000008152fd5b6004827f87138d5c000000000000000000000000000000000000000000000000000000008152fd5b50346100ea5760206003193601126100ea5760206103d0600435610ef9565b604051908152f35b50346100ea57806003193601126100ea576020600454604051908152f35b50346100ea5760406003193601126100ea576004356024356006548281039081111502908180821091180218907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe061046661045084610e84565b9361045e6040519586610e15565b808552610e84565b01835b818110610569575050825b82518110156104e7578061049261048d60019385610e56565b610e9c565b5082604051916104a183610dcc565b805473ffffffffffffffffffffffffffffffffffffffff8116845260a01c6020840152015460408201526104d58286610ee5565b526104e08185610ee5565b5001610474565b505090604051918291602083016020845282518091526020604085019301915b818110610515575050500390f35b91935091602060606001926040875173ffffffffffffffffffffffffffffffffffffffff81511683526bffffffffffffffffffffffff85820151168584015201516040820152019401910191849392610507565b60209060405161057881610dcc565b868152868382015286604082015282828701015201610469565b5034610825576080600319360112610825576004359067ffffffffffffffff8216809203610825576024359067ffffffffffffffff821161082557366023830112156108255781600401359267ffffffffffffffff8411610825573660248560071b85010111610825576044359067ffffffffffffffff8216809203610825576064359067ffffffffffffffff821161082557366023830112156108255781600401359167ffffffffffffffff8311610825578260051b9136602484840101116108255767ffffffffffffffff5f5460a01c169061068467ffffffffffffffff61067b84610dac565b16821492610dac565b9115610ab35750508615610a8b575f5b87811015610856578060071b8701905f5467ffffffffffffffff8160a01c1667ffffffffffffffff8114610829577bffffffffffffffff000000000000000000000000000000000000000060017fffffffff0000000000000000ffffffffffffffffffffffffffffffffffffffff920160a01b169116175f5560015491604051906020820193845260248101359160ff831680930361082557606073ffffffffffffffffffffffffffffffffffffffff600196838660407f9988282f8f2838f42dd7d44e9cc9796c50be61b675c714718b0050f66c5b32cd96015260448601918361077e84610d8b565b168583015260846064880197856107948a610d8b565b1660808501520135918260a082015260a081526107b260c082610e15565b51902089556107c381600354610e56565b600355826107d087610e63565b165f52600560205260405f206107e7828254610e56565b90558261080b61080567ffffffffffffffff5f5460a01c1698610e63565b93610e63565b60405198895216602088015260408701521693a301610694565b5f80fd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b5073ffffffffffffffffffffffffffffffffffffffff61087585610ef9565b5f5495600154916040519160208301937f43d8d9e4c2fc1fb3677013c819826342ebeee8419d63db85771d274c95e643c8855246604085015230606085015267ffffffffffffffff8a60a01c16608085015260a084015260c083015260e082015260e081526108e661010082610e15565b519020941692833b156108255793919084916040519586947f7678af620000000000000000000000000000000000000000000000000000000086526044860190600487015260406024870152526064808501918501019260248301925f907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffbd813603015b8383106109dc578a885f81808b03818e5afa80156109d1576109be575b50600354600254106109965780f35b807fbc98ff340000000000000000000000000000000000000000000000000000000060049252fd5b6109ca91505f90610e15565b5f81610987565b6040513d5f823e3d90fd5b919395909294967fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff9c908203018652863582811215610825578301906044602483013592019167ffffffffffffffff8111610825578036038313610825576020827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f8480600198869897879852868601375f858286010152011601019801960193019091889695949261096a565b7fc0aa4e84000000000000000000000000000000000000000000000000000000005f5260045ffd5b67ffffffffffffffff92507f9e1d97a1000000000000000000000000000000000000000000000000000000005f526004521660245260445ffd5b346108255760206003193601126108255760043573ffffffffffffffffffffffffffffffffffffffff81168091036108255773ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000163303610bc8575f5473ffffffffffffffffffffffffffffffffffffffff8116610ba0577fffffffffffffffffffffffff000000000000000000000000000000000000000016175f55005b7f0dc149f0000000000000000000000000000000000000000000000000000000005f5260045ffd5b7fceeb95b3000000000000000000000000000000000000000000000000000000005f5260045ffd5b34610825575f60031936011261082557602073ffffffffffffffffffffffffffffffffffffffff5f5416604051908152f35b346108255760206003193601126108255760043573ffffffffffffffffffffffffffffffffffffffff8116810361082557610c5d9033610f78565b005b34610825575f60031936011261082557602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b34610825575f60031936011261082557602067ffffffffffffffff5f5460a01c16604051908152f35b34610825575f600319360112610825576020600154604051908152f35b34610825575f600319360112610825576020600654604051908152f35b346108255760206003193601126108255760043573ffffffffffffffffffffffffffffffffffffffff81169081810361082557610c5d91610f78565b34610825575f600319360112610825576020906003548152f35b6004359073ffffffffffffffffffffffffffffffffffffffff8216820361082557565b359073ffffffffffffffffffffffffffffffffffffffff8216820361082557565b67ffffffffffffffff60019116019067ffffffffffffffff821161082957565b6060810190811067ffffffffffffffff821117610de857604052565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff821117610de857604052565b9190820180921161082957565b3573ffffffffffffffffffffffffffffffffffffffff811681036108255790565b67ffffffffffffffff8111610de85760051b60200190565b600654811015610eb85760065f5260205f209060011b01905f90565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52603260045260245ffd5b8051821015610eb85760209160051b010190565b600654808211610f49575080610f0e57505f90565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff810190811161082957610f43600191610e9c565b50015490565b907faced2817000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b73ffffffffffffffffffffffffffffffffffffffff1690815f52600560205260405f205490811561103f5773ffffffffffffffffffffffffffffffffffffffff8116928315611017577ff7a40077ff7a04c7e61f6f26fb13774259ddf1b6bce9ecf26a8276cdd3992683604061101595835f5260056020525f8281205561100186600454610e56565b6004558151908152856020820152a261106b565b565b7fd92e233d000000000000000000000000000000000000000000000000000000005f5260045ffd5b827f6385746f000000000000000000000000000000000000000000000000000000005f5260045260245ffd5b8147106110f357604051906020820182811067ffffffffffffffff821117610de8575f9373ffffffffffffffffffffffffffffffffffffffff859493858095819560405252165af1156110ba57565b3d156110cb576040513d5f823e3d90fd5b7fd6bda275000000000000000000000000000000000000000000000000000000005f5260045ffd5b50477fcf479181000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd",
+}
+
+// BondVault is an auto generated Go binding around an Ethereum contract.
+type BondVault struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *BondVault) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewBondVault creates a new instance of BondVault.
+func NewBondVault() *BondVault {
+	parsed, err := BondVaultMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &BondVault{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *BondVault) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address initializer_) returns()
+func (bondVault *BondVault) PackConstructor(initializer_ common.Address) []byte {
+	enc, err := bondVault.abi.Pack("", initializer_)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackClaim is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1e83409a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function claim(address recipient) returns()
+func (bondVault *BondVault) PackClaim(recipient common.Address) []byte {
+	enc, err := bondVault.abi.Pack("claim", recipient)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackClaim is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1e83409a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function claim(address recipient) returns()
+func (bondVault *BondVault) TryPackClaim(recipient common.Address) ([]byte, error) {
+	return bondVault.abi.Pack("claim", recipient)
+}
+
+// PackClaimTo is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa262f5f8.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function claimTo(address destination) returns()
+func (bondVault *BondVault) PackClaimTo(destination common.Address) []byte {
+	enc, err := bondVault.abi.Pack("claimTo", destination)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackClaimTo is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa262f5f8.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function claimTo(address destination) returns()
+func (bondVault *BondVault) TryPackClaimTo(destination common.Address) ([]byte, error) {
+	return bondVault.abi.Pack("claimTo", destination)
+}
+
+// PackCreditPayouts is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc9f19180.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function creditPayouts(uint64 firstNumber, (uint8,address,address,uint256)[] payouts, uint64 certifiedDepositCount, bytes[] signatures) returns()
+func (bondVault *BondVault) PackCreditPayouts(firstNumber uint64, payouts []BondVaultPayout, certifiedDepositCount uint64, signatures [][]byte) []byte {
+	enc, err := bondVault.abi.Pack("creditPayouts", firstNumber, payouts, certifiedDepositCount, signatures)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCreditPayouts is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc9f19180.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function creditPayouts(uint64 firstNumber, (uint8,address,address,uint256)[] payouts, uint64 certifiedDepositCount, bytes[] signatures) returns()
+func (bondVault *BondVault) TryPackCreditPayouts(firstNumber uint64, payouts []BondVaultPayout, certifiedDepositCount uint64, signatures [][]byte) ([]byte, error) {
+	return bondVault.abi.Pack("creditPayouts", firstNumber, payouts, certifiedDepositCount, signatures)
+}
+
+// PackCredits is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfe5ff468.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function credits(address recipient) view returns(uint256 amount)
+func (bondVault *BondVault) PackCredits(recipient common.Address) []byte {
+	enc, err := bondVault.abi.Pack("credits", recipient)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCredits is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfe5ff468.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function credits(address recipient) view returns(uint256 amount)
+func (bondVault *BondVault) TryPackCredits(recipient common.Address) ([]byte, error) {
+	return bondVault.abi.Pack("credits", recipient)
+}
+
+// UnpackCredits is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xfe5ff468.
+//
+// Solidity: function credits(address recipient) view returns(uint256 amount)
+func (bondVault *BondVault) UnpackCredits(data []byte) (*big.Int, error) {
+	out, err := bondVault.abi.Unpack("credits", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf340fa01.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function deposit(address account) payable returns()
+func (bondVault *BondVault) PackDeposit(account common.Address) []byte {
+	enc, err := bondVault.abi.Pack("deposit", account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf340fa01.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function deposit(address account) payable returns()
+func (bondVault *BondVault) TryPackDeposit(account common.Address) ([]byte, error) {
+	return bondVault.abi.Pack("deposit", account)
+}
+
+// PackDepositCount is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x2dfdf0b5.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function depositCount() view returns(uint256)
+func (bondVault *BondVault) PackDepositCount() []byte {
+	enc, err := bondVault.abi.Pack("depositCount")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDepositCount is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x2dfdf0b5.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function depositCount() view returns(uint256)
+func (bondVault *BondVault) TryPackDepositCount() ([]byte, error) {
+	return bondVault.abi.Pack("depositCount")
+}
+
+// UnpackDepositCount is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x2dfdf0b5.
+//
+// Solidity: function depositCount() view returns(uint256)
+func (bondVault *BondVault) UnpackDepositCount(data []byte) (*big.Int, error) {
+	out, err := bondVault.abi.Unpack("depositCount", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackGetDepositHash is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe880696a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getDepositHash(uint256 count) view returns(bytes32)
+func (bondVault *BondVault) PackGetDepositHash(count *big.Int) []byte {
+	enc, err := bondVault.abi.Pack("getDepositHash", count)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetDepositHash is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe880696a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getDepositHash(uint256 count) view returns(bytes32)
+func (bondVault *BondVault) TryPackGetDepositHash(count *big.Int) ([]byte, error) {
+	return bondVault.abi.Pack("getDepositHash", count)
+}
+
+// UnpackGetDepositHash is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xe880696a.
+//
+// Solidity: function getDepositHash(uint256 count) view returns(bytes32)
+func (bondVault *BondVault) UnpackGetDepositHash(data []byte) ([32]byte, error) {
+	out, err := bondVault.abi.Unpack("getDepositHash", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackGetDeposits is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd3752830.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getDeposits(uint256 skipCount, uint256 limit) view returns((address,uint96,bytes32)[] page)
+func (bondVault *BondVault) PackGetDeposits(skipCount *big.Int, limit *big.Int) []byte {
+	enc, err := bondVault.abi.Pack("getDeposits", skipCount, limit)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetDeposits is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd3752830.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getDeposits(uint256 skipCount, uint256 limit) view returns((address,uint96,bytes32)[] page)
+func (bondVault *BondVault) TryPackGetDeposits(skipCount *big.Int, limit *big.Int) ([]byte, error) {
+	return bondVault.abi.Pack("getDeposits", skipCount, limit)
+}
+
+// UnpackGetDeposits is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xd3752830.
+//
+// Solidity: function getDeposits(uint256 skipCount, uint256 limit) view returns((address,uint96,bytes32)[] page)
+func (bondVault *BondVault) UnpackGetDeposits(data []byte) ([]BondVaultDeposit, error) {
+	out, err := bondVault.abi.Unpack("getDeposits", data)
+	if err != nil {
+		return *new([]BondVaultDeposit), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]BondVaultDeposit)).(*[]BondVaultDeposit)
+	return out0, nil
+}
+
+// PackInitialize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc4d66de8.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function initialize(address relay_) returns()
+func (bondVault *BondVault) PackInitialize(relay common.Address) []byte {
+	enc, err := bondVault.abi.Pack("initialize", relay)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackInitialize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc4d66de8.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function initialize(address relay_) returns()
+func (bondVault *BondVault) TryPackInitialize(relay common.Address) ([]byte, error) {
+	return bondVault.abi.Pack("initialize", relay)
+}
+
+// PackInitializer is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9ce110d7.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function initializer() view returns(address)
+func (bondVault *BondVault) PackInitializer() []byte {
+	enc, err := bondVault.abi.Pack("initializer")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackInitializer is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9ce110d7.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function initializer() view returns(address)
+func (bondVault *BondVault) TryPackInitializer() ([]byte, error) {
+	return bondVault.abi.Pack("initializer")
+}
+
+// UnpackInitializer is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x9ce110d7.
+//
+// Solidity: function initializer() view returns(address)
+func (bondVault *BondVault) UnpackInitializer(data []byte) (common.Address, error) {
+	out, err := bondVault.abi.Unpack("initializer", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackPayoutCount is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x57831809.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function payoutCount() view returns(uint64)
+func (bondVault *BondVault) PackPayoutCount() []byte {
+	enc, err := bondVault.abi.Pack("payoutCount")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPayoutCount is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x57831809.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function payoutCount() view returns(uint64)
+func (bondVault *BondVault) TryPackPayoutCount() ([]byte, error) {
+	return bondVault.abi.Pack("payoutCount")
+}
+
+// UnpackPayoutCount is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x57831809.
+//
+// Solidity: function payoutCount() view returns(uint64)
+func (bondVault *BondVault) UnpackPayoutCount(data []byte) (uint64, error) {
+	out, err := bondVault.abi.Unpack("payoutCount", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackPayoutHash is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x2e32bce0.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function payoutHash() view returns(bytes32)
+func (bondVault *BondVault) PackPayoutHash() []byte {
+	enc, err := bondVault.abi.Pack("payoutHash")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPayoutHash is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x2e32bce0.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function payoutHash() view returns(bytes32)
+func (bondVault *BondVault) TryPackPayoutHash() ([]byte, error) {
+	return bondVault.abi.Pack("payoutHash")
+}
+
+// UnpackPayoutHash is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x2e32bce0.
+//
+// Solidity: function payoutHash() view returns(bytes32)
+func (bondVault *BondVault) UnpackPayoutHash(data []byte) ([32]byte, error) {
+	out, err := bondVault.abi.Unpack("payoutHash", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackRelay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb59589d1.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function relay() view returns(address)
+func (bondVault *BondVault) PackRelay() []byte {
+	enc, err := bondVault.abi.Pack("relay")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRelay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb59589d1.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function relay() view returns(address)
+func (bondVault *BondVault) TryPackRelay() ([]byte, error) {
+	return bondVault.abi.Pack("relay")
+}
+
+// UnpackRelay is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xb59589d1.
+//
+// Solidity: function relay() view returns(address)
+func (bondVault *BondVault) UnpackRelay(data []byte) (common.Address, error) {
+	out, err := bondVault.abi.Unpack("relay", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackTotalClaimed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd54ad2a1.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function totalClaimed() view returns(uint256)
+func (bondVault *BondVault) PackTotalClaimed() []byte {
+	enc, err := bondVault.abi.Pack("totalClaimed")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTotalClaimed is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd54ad2a1.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function totalClaimed() view returns(uint256)
+func (bondVault *BondVault) TryPackTotalClaimed() ([]byte, error) {
+	return bondVault.abi.Pack("totalClaimed")
+}
+
+// UnpackTotalClaimed is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xd54ad2a1.
+//
+// Solidity: function totalClaimed() view returns(uint256)
+func (bondVault *BondVault) UnpackTotalClaimed(data []byte) (*big.Int, error) {
+	out, err := bondVault.abi.Unpack("totalClaimed", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackTotalCredited is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x067b23c3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function totalCredited() view returns(uint256)
+func (bondVault *BondVault) PackTotalCredited() []byte {
+	enc, err := bondVault.abi.Pack("totalCredited")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTotalCredited is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x067b23c3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function totalCredited() view returns(uint256)
+func (bondVault *BondVault) TryPackTotalCredited() ([]byte, error) {
+	return bondVault.abi.Pack("totalCredited")
+}
+
+// UnpackTotalCredited is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x067b23c3.
+//
+// Solidity: function totalCredited() view returns(uint256)
+func (bondVault *BondVault) UnpackTotalCredited(data []byte) (*big.Int, error) {
+	out, err := bondVault.abi.Unpack("totalCredited", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackTotalDeposited is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xff50abdc.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function totalDeposited() view returns(uint256)
+func (bondVault *BondVault) PackTotalDeposited() []byte {
+	enc, err := bondVault.abi.Pack("totalDeposited")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTotalDeposited is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xff50abdc.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function totalDeposited() view returns(uint256)
+func (bondVault *BondVault) TryPackTotalDeposited() ([]byte, error) {
+	return bondVault.abi.Pack("totalDeposited")
+}
+
+// UnpackTotalDeposited is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xff50abdc.
+//
+// Solidity: function totalDeposited() view returns(uint256)
+func (bondVault *BondVault) UnpackTotalDeposited(data []byte) (*big.Int, error) {
+	out, err := bondVault.abi.Unpack("totalDeposited", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// BondVaultClaimed represents a Claimed event raised by the BondVault contract.
+type BondVaultClaimed struct {
+	Recipient   common.Address
+	Destination common.Address
+	Amount      *big.Int
+	Raw         *types.Log // Blockchain specific contextual infos
+}
+
+const BondVaultClaimedEventName = "Claimed"
+
+// ContractEventName returns the user-defined event name.
+func (BondVaultClaimed) ContractEventName() string {
+	return BondVaultClaimedEventName
+}
+
+// UnpackClaimedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Claimed(address indexed recipient, address destination, uint256 amount)
+func (bondVault *BondVault) UnpackClaimedEvent(log *types.Log) (*BondVaultClaimed, error) {
+	event := "Claimed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != bondVault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(BondVaultClaimed)
+	if len(log.Data) > 0 {
+		if err := bondVault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range bondVault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// BondVaultCredited represents a Credited event raised by the BondVault contract.
+type BondVaultCredited struct {
+	Number    *big.Int
+	Recipient common.Address
+	Kind      uint8
+	Source    common.Address
+	Amount    *big.Int
+	Raw       *types.Log // Blockchain specific contextual infos
+}
+
+const BondVaultCreditedEventName = "Credited"
+
+// ContractEventName returns the user-defined event name.
+func (BondVaultCredited) ContractEventName() string {
+	return BondVaultCreditedEventName
+}
+
+// UnpackCreditedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Credited(uint256 indexed number, address indexed recipient, uint8 kind, address source, uint256 amount)
+func (bondVault *BondVault) UnpackCreditedEvent(log *types.Log) (*BondVaultCredited, error) {
+	event := "Credited"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != bondVault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(BondVaultCredited)
+	if len(log.Data) > 0 {
+		if err := bondVault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range bondVault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// BondVaultDeposited represents a Deposited event raised by the BondVault contract.
+type BondVaultDeposited struct {
+	Number  *big.Int
+	Account common.Address
+	Amount  *big.Int
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const BondVaultDepositedEventName = "Deposited"
+
+// ContractEventName returns the user-defined event name.
+func (BondVaultDeposited) ContractEventName() string {
+	return BondVaultDepositedEventName
+}
+
+// UnpackDepositedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Deposited(uint256 indexed number, address indexed account, uint256 amount)
+func (bondVault *BondVault) UnpackDepositedEvent(log *types.Log) (*BondVaultDeposited, error) {
+	event := "Deposited"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != bondVault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(BondVaultDeposited)
+	if len(log.Data) > 0 {
+		if err := bondVault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range bondVault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (bondVault *BondVault) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["AlreadyInitialized"].ID.Bytes()[:4]) {
+		return bondVault.UnpackAlreadyInitializedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["FailedCall"].ID.Bytes()[:4]) {
+		return bondVault.UnpackFailedCallError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["InsufficientBalance"].ID.Bytes()[:4]) {
+		return bondVault.UnpackInsufficientBalanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["NoCredit"].ID.Bytes()[:4]) {
+		return bondVault.UnpackNoCreditError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["NoPayouts"].ID.Bytes()[:4]) {
+		return bondVault.UnpackNoPayoutsError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["NotInitialized"].ID.Bytes()[:4]) {
+		return bondVault.UnpackNotInitializedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["NotInitializer"].ID.Bytes()[:4]) {
+		return bondVault.UnpackNotInitializerError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["PayoutsExceedDeposits"].ID.Bytes()[:4]) {
+		return bondVault.UnpackPayoutsExceedDepositsError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["SafeCastOverflowedUintDowncast"].ID.Bytes()[:4]) {
+		return bondVault.UnpackSafeCastOverflowedUintDowncastError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["UnexpectedPayout"].ID.Bytes()[:4]) {
+		return bondVault.UnpackUnexpectedPayoutError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["UnknownDeposit"].ID.Bytes()[:4]) {
+		return bondVault.UnpackUnknownDepositError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["ZeroAddress"].ID.Bytes()[:4]) {
+		return bondVault.UnpackZeroAddressError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], bondVault.abi.Errors["ZeroAmount"].ID.Bytes()[:4]) {
+		return bondVault.UnpackZeroAmountError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// BondVaultAlreadyInitialized represents a AlreadyInitialized error raised by the BondVault contract.
+type BondVaultAlreadyInitialized struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AlreadyInitialized()
+func BondVaultAlreadyInitializedErrorID() common.Hash {
+	return common.HexToHash("0x0dc149f07762891dbcea3fe72770f3d63a1863fc54b2f084e8c59ec476996927")
+}
+
+// UnpackAlreadyInitializedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AlreadyInitialized()
+func (bondVault *BondVault) UnpackAlreadyInitializedError(raw []byte) (*BondVaultAlreadyInitialized, error) {
+	out := new(BondVaultAlreadyInitialized)
+	if err := bondVault.abi.UnpackIntoInterface(out, "AlreadyInitialized", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultFailedCall represents a FailedCall error raised by the BondVault contract.
+type BondVaultFailedCall struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error FailedCall()
+func BondVaultFailedCallErrorID() common.Hash {
+	return common.HexToHash("0xd6bda27508c0fb6d8a39b4b122878dab26f731a7d4e4abe711dd3731899052a4")
+}
+
+// UnpackFailedCallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error FailedCall()
+func (bondVault *BondVault) UnpackFailedCallError(raw []byte) (*BondVaultFailedCall, error) {
+	out := new(BondVaultFailedCall)
+	if err := bondVault.abi.UnpackIntoInterface(out, "FailedCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultInsufficientBalance represents a InsufficientBalance error raised by the BondVault contract.
+type BondVaultInsufficientBalance struct {
+	Balance *big.Int
+	Needed  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func BondVaultInsufficientBalanceErrorID() common.Hash {
+	return common.HexToHash("0xcf4791818fba6e019216eb4864093b4947f674afada5d305e57d598b641dad1d")
+}
+
+// UnpackInsufficientBalanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func (bondVault *BondVault) UnpackInsufficientBalanceError(raw []byte) (*BondVaultInsufficientBalance, error) {
+	out := new(BondVaultInsufficientBalance)
+	if err := bondVault.abi.UnpackIntoInterface(out, "InsufficientBalance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultNoCredit represents a NoCredit error raised by the BondVault contract.
+type BondVaultNoCredit struct {
+	Recipient common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NoCredit(address recipient)
+func BondVaultNoCreditErrorID() common.Hash {
+	return common.HexToHash("0x6385746fcefe8edde7204ab2688cf3a9703f55184b5a77e217814dada566d089")
+}
+
+// UnpackNoCreditError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NoCredit(address recipient)
+func (bondVault *BondVault) UnpackNoCreditError(raw []byte) (*BondVaultNoCredit, error) {
+	out := new(BondVaultNoCredit)
+	if err := bondVault.abi.UnpackIntoInterface(out, "NoCredit", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultNoPayouts represents a NoPayouts error raised by the BondVault contract.
+type BondVaultNoPayouts struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NoPayouts()
+func BondVaultNoPayoutsErrorID() common.Hash {
+	return common.HexToHash("0xc0aa4e848332518d285255847a695aed12499c3c8593a9de495839da0ae12653")
+}
+
+// UnpackNoPayoutsError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NoPayouts()
+func (bondVault *BondVault) UnpackNoPayoutsError(raw []byte) (*BondVaultNoPayouts, error) {
+	out := new(BondVaultNoPayouts)
+	if err := bondVault.abi.UnpackIntoInterface(out, "NoPayouts", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultNotInitialized represents a NotInitialized error raised by the BondVault contract.
+type BondVaultNotInitialized struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotInitialized()
+func BondVaultNotInitializedErrorID() common.Hash {
+	return common.HexToHash("0x87138d5c8c2e77cb9f25c07b03277aad63d22f6a05255580ec55d2c21666e734")
+}
+
+// UnpackNotInitializedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotInitialized()
+func (bondVault *BondVault) UnpackNotInitializedError(raw []byte) (*BondVaultNotInitialized, error) {
+	out := new(BondVaultNotInitialized)
+	if err := bondVault.abi.UnpackIntoInterface(out, "NotInitialized", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultNotInitializer represents a NotInitializer error raised by the BondVault contract.
+type BondVaultNotInitializer struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotInitializer()
+func BondVaultNotInitializerErrorID() common.Hash {
+	return common.HexToHash("0xceeb95b38868e5bd14d64b972103e31845185a646efadf0bc5bf0b398bf70dd5")
+}
+
+// UnpackNotInitializerError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotInitializer()
+func (bondVault *BondVault) UnpackNotInitializerError(raw []byte) (*BondVaultNotInitializer, error) {
+	out := new(BondVaultNotInitializer)
+	if err := bondVault.abi.UnpackIntoInterface(out, "NotInitializer", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultPayoutsExceedDeposits represents a PayoutsExceedDeposits error raised by the BondVault contract.
+type BondVaultPayoutsExceedDeposits struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error PayoutsExceedDeposits()
+func BondVaultPayoutsExceedDepositsErrorID() common.Hash {
+	return common.HexToHash("0xbc98ff34b0fc4d61826a93a80f1aeded25259e32008559027e500706e5e7994e")
+}
+
+// UnpackPayoutsExceedDepositsError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error PayoutsExceedDeposits()
+func (bondVault *BondVault) UnpackPayoutsExceedDepositsError(raw []byte) (*BondVaultPayoutsExceedDeposits, error) {
+	out := new(BondVaultPayoutsExceedDeposits)
+	if err := bondVault.abi.UnpackIntoInterface(out, "PayoutsExceedDeposits", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultSafeCastOverflowedUintDowncast represents a SafeCastOverflowedUintDowncast error raised by the BondVault contract.
+type BondVaultSafeCastOverflowedUintDowncast struct {
+	Bits  uint8
+	Value *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func BondVaultSafeCastOverflowedUintDowncastErrorID() common.Hash {
+	return common.HexToHash("0x6dfcc6503a32754ce7a89698e18201fc5294fd4aad43edefee786f88423b1a12")
+}
+
+// UnpackSafeCastOverflowedUintDowncastError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func (bondVault *BondVault) UnpackSafeCastOverflowedUintDowncastError(raw []byte) (*BondVaultSafeCastOverflowedUintDowncast, error) {
+	out := new(BondVaultSafeCastOverflowedUintDowncast)
+	if err := bondVault.abi.UnpackIntoInterface(out, "SafeCastOverflowedUintDowncast", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultUnexpectedPayout represents a UnexpectedPayout error raised by the BondVault contract.
+type BondVaultUnexpectedPayout struct {
+	Number         uint64
+	ExpectedNumber uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnexpectedPayout(uint64 number, uint64 expectedNumber)
+func BondVaultUnexpectedPayoutErrorID() common.Hash {
+	return common.HexToHash("0x9e1d97a166b3778dfbdb3c6bfd5d911fac68c246516d06aac959fe33e0063556")
+}
+
+// UnpackUnexpectedPayoutError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnexpectedPayout(uint64 number, uint64 expectedNumber)
+func (bondVault *BondVault) UnpackUnexpectedPayoutError(raw []byte) (*BondVaultUnexpectedPayout, error) {
+	out := new(BondVaultUnexpectedPayout)
+	if err := bondVault.abi.UnpackIntoInterface(out, "UnexpectedPayout", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultUnknownDeposit represents a UnknownDeposit error raised by the BondVault contract.
+type BondVaultUnknownDeposit struct {
+	Number       *big.Int
+	DepositCount *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnknownDeposit(uint256 number, uint256 depositCount)
+func BondVaultUnknownDepositErrorID() common.Hash {
+	return common.HexToHash("0xaced28175e3c3771a36c6db8a12b8f136529db8b364852890c6164e31f0b67cc")
+}
+
+// UnpackUnknownDepositError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnknownDeposit(uint256 number, uint256 depositCount)
+func (bondVault *BondVault) UnpackUnknownDepositError(raw []byte) (*BondVaultUnknownDeposit, error) {
+	out := new(BondVaultUnknownDeposit)
+	if err := bondVault.abi.UnpackIntoInterface(out, "UnknownDeposit", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultZeroAddress represents a ZeroAddress error raised by the BondVault contract.
+type BondVaultZeroAddress struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroAddress()
+func BondVaultZeroAddressErrorID() common.Hash {
+	return common.HexToHash("0xd92e233df2717d4a40030e20904abd27b68fcbeede117eaaccbbdac9618c8c73")
+}
+
+// UnpackZeroAddressError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroAddress()
+func (bondVault *BondVault) UnpackZeroAddressError(raw []byte) (*BondVaultZeroAddress, error) {
+	out := new(BondVaultZeroAddress)
+	if err := bondVault.abi.UnpackIntoInterface(out, "ZeroAddress", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BondVaultZeroAmount represents a ZeroAmount error raised by the BondVault contract.
+type BondVaultZeroAmount struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ZeroAmount()
+func BondVaultZeroAmountErrorID() common.Hash {
+	return common.HexToHash("0x1f2a2005cb66a8e145327e8814e243a0996aec9bfe1e15a495778b1236dbd485")
+}
+
+// UnpackZeroAmountError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ZeroAmount()
+func (bondVault *BondVault) UnpackZeroAmountError(raw []byte) (*BondVaultZeroAmount, error) {
+	out := new(BondVaultZeroAmount)
+	if err := bondVault.abi.UnpackIntoInterface(out, "ZeroAmount", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// IAnchorStateRegistryMetaData contains all meta data concerning the IAnchorStateRegistry contract.
+var IAnchorStateRegistryMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"gameType\",\"type\":\"uint32\"}],\"name\":\"setRespectedGameType\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"updateRetirementTimestamp\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ID:  "5c6a19ac0a3b6982b0361730ebad3f78d0",
+}
+
+// IAnchorStateRegistry is an auto generated Go binding around an Ethereum contract.
+type IAnchorStateRegistry struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *IAnchorStateRegistry) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewIAnchorStateRegistry creates a new instance of IAnchorStateRegistry.
+func NewIAnchorStateRegistry() *IAnchorStateRegistry {
+	parsed, err := IAnchorStateRegistryMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &IAnchorStateRegistry{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *IAnchorStateRegistry) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackSetRespectedGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7fc48504.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setRespectedGameType(uint32 gameType) returns()
+func (iAnchorStateRegistry *IAnchorStateRegistry) PackSetRespectedGameType(gameType uint32) []byte {
+	enc, err := iAnchorStateRegistry.abi.Pack("setRespectedGameType", gameType)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetRespectedGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7fc48504.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setRespectedGameType(uint32 gameType) returns()
+func (iAnchorStateRegistry *IAnchorStateRegistry) TryPackSetRespectedGameType(gameType uint32) ([]byte, error) {
+	return iAnchorStateRegistry.abi.Pack("setRespectedGameType", gameType)
+}
+
+// PackUpdateRetirementTimestamp is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd5a3e12e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function updateRetirementTimestamp() returns()
+func (iAnchorStateRegistry *IAnchorStateRegistry) PackUpdateRetirementTimestamp() []byte {
+	enc, err := iAnchorStateRegistry.abi.Pack("updateRetirementTimestamp")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackUpdateRetirementTimestamp is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd5a3e12e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function updateRetirementTimestamp() returns()
+func (iAnchorStateRegistry *IAnchorStateRegistry) TryPackUpdateRetirementTimestamp() ([]byte, error) {
+	return iAnchorStateRegistry.abi.Pack("updateRetirementTimestamp")
+}
+
+// IExpiringPauseMetaData contains all meta data concerning the IExpiringPause contract.
+var IExpiringPauseMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"expiration\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"unpause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ID:  "073ad337b92bf65614d8c9523222a330a3",
+}
+
+// IExpiringPause is an auto generated Go binding around an Ethereum contract.
+type IExpiringPause struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *IExpiringPause) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewIExpiringPause creates a new instance of IExpiringPause.
+func NewIExpiringPause() *IExpiringPause {
+	parsed, err := IExpiringPauseMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &IExpiringPause{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *IExpiringPause) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackExpiration is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x04dbe3fe.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function expiration(address identifier) view returns(uint256)
+func (iExpiringPause *IExpiringPause) PackExpiration(identifier common.Address) []byte {
+	enc, err := iExpiringPause.abi.Pack("expiration", identifier)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackExpiration is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x04dbe3fe.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function expiration(address identifier) view returns(uint256)
+func (iExpiringPause *IExpiringPause) TryPackExpiration(identifier common.Address) ([]byte, error) {
+	return iExpiringPause.abi.Pack("expiration", identifier)
+}
+
+// UnpackExpiration is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x04dbe3fe.
+//
+// Solidity: function expiration(address identifier) view returns(uint256)
+func (iExpiringPause *IExpiringPause) UnpackExpiration(data []byte) (*big.Int, error) {
+	out, err := iExpiringPause.abi.Unpack("expiration", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackUnpause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x57b001f9.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function unpause(address identifier) returns()
+func (iExpiringPause *IExpiringPause) PackUnpause(identifier common.Address) []byte {
+	enc, err := iExpiringPause.abi.Pack("unpause", identifier)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackUnpause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x57b001f9.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function unpause(address identifier) returns()
+func (iExpiringPause *IExpiringPause) TryPackUnpause(identifier common.Address) ([]byte, error) {
+	return iExpiringPause.abi.Pack("unpause", identifier)
+}
+
+// ILockboxPortalMetaData contains all meta data concerning the ILockboxPortal contract.
+var ILockboxPortalMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[],\"name\":\"ethLockbox\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "f0473f88c955d834a316bdf6cac254cd78",
+}
+
+// ILockboxPortal is an auto generated Go binding around an Ethereum contract.
+type ILockboxPortal struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *ILockboxPortal) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewILockboxPortal creates a new instance of ILockboxPortal.
+func NewILockboxPortal() *ILockboxPortal {
+	parsed, err := ILockboxPortalMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &ILockboxPortal{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *ILockboxPortal) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackEthLockbox is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb682c444.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function ethLockbox() view returns(address)
+func (iLockboxPortal *ILockboxPortal) PackEthLockbox() []byte {
+	enc, err := iLockboxPortal.abi.Pack("ethLockbox")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackEthLockbox is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb682c444.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function ethLockbox() view returns(address)
+func (iLockboxPortal *ILockboxPortal) TryPackEthLockbox() ([]byte, error) {
+	return iLockboxPortal.abi.Pack("ethLockbox")
+}
+
+// UnpackEthLockbox is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xb682c444.
+//
+// Solidity: function ethLockbox() view returns(address)
+func (iLockboxPortal *ILockboxPortal) UnpackEthLockbox(data []byte) (common.Address, error) {
+	out, err := iLockboxPortal.abi.Unpack("ethLockbox", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PortalGuardianMetaData contains all meta data concerning the PortalGuardian contract.
+var PortalGuardianMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner_\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"pauseTarget_\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"pauseData_\",\"type\":\"bytes\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"}],\"name\":\"AddressEmptyCode\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"}],\"name\":\"NotPauser\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"OwnableInvalidOwner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"OwnableUnauthorizedAccount\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferStarted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferred\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"PauseCallChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"pauser\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"string\",\"name\":\"reason\",\"type\":\"string\"}],\"name\":\"PauseRequested\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address[]\",\"name\":\"pausers\",\"type\":\"address[]\"}],\"name\":\"PausersChanged\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"acceptOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"execute\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPausers\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"\",\"type\":\"address[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"isPauser\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"owner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"reason\",\"type\":\"string\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pauseData\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pauseTarget\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pendingOwner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"renounceOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"setPauseCall\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"pausers\",\"type\":\"address[]\"}],\"name\":\"setPausers\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"transferOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ID:  "73daebaa016f8cfd371ed560dfd6260ccc",
+	Bin: "0x6080604052346102ac576111ba80380380610019816102b0565b9283398101906060818303126102ac57610032816102d5565b61003e602083016102d5565b604083015190926001600160401b0382116102ac570183601f820112156102ac578051906001600160401b03821161028557610083601f8301601f19166020016102b0565b94828652602083830101116102ac57815f9260208093018388015e850101526001600160a01b0316801561029957600180546001600160a01b03199081169091555f8054918216831781556001600160a01b03909116907f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e09080a3600280546001600160a01b0319166001600160a01b039290921691909117905580516001600160401b03811161028557600354600181811c9116801561027b575b602082101461026757601f81116101f9575b50602091601f8211600114610199579181925f9261018e575b50508160011b915f199060031b1c1916176003555b604051610ed090816102ea8239f35b015190505f8061016a565b601f1982169260035f52805f20915f5b8581106101e1575083600195106101c9575b505050811b0160035561017f565b01515f1960f88460031b161c191690555f80806101bb565b919260206001819286850151815501940192016101a9565b818111156101515760035f52601f820160051c7fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b6020841061025f575b81601f9101920160051c03905f5b828110610252575050610151565b5f82820155600101610244565b5f9150610236565b634e487b7160e01b5f52602260045260245ffd5b90607f169061013f565b634e487b7160e01b5f52604160045260245ffd5b631e4fbdf760e01b5f525f60045260245ffd5b5f80fd5b6040519190601f01601f191682016001600160401b0381118382101761028557604052565b51906001600160a01b03821682036102ac5756fe608060405260033611610010575f80fd5b5f3560e01c806304280b921461090e5780631cff79cd1461088f57806346fbf68e146108455780636da6635514610768578063715018a6146106c457806379ba5097146105da5780638da5cb5b146105a85780639ddc3f5c146104c6578063a53b9f1414610216578063acaee38c146101b0578063c0bcd7d71461017d578063e30c39781461014a5763f2fde38b146100a7575f80fd5b346101465760206003193601126101465773ffffffffffffffffffffffffffffffffffffffff6100d5610b65565b6100dd610de8565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600154161760015573ffffffffffffffffffffffffffffffffffffffff5f54167f38d16b8cac22d99fc7c124b9cd0de2d3fa1faef420bfe791d8c362d765e227005f80a3005b5f80fd5b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff60015416604051908152f35b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff60025416604051908152f35b34610146575f60031936011261014657602060406101cc610c99565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f835194859381855280519182918282880152018686015e5f85828601015201168101030190f35b346101465760206003193601126101465760043567ffffffffffffffff8111610146573660238201121561014657806004013567ffffffffffffffff81116101465760248201903660248260051b8501011161014657610274610de8565b5f5b6005548110156102f45760019073ffffffffffffffffffffffffffffffffffffffff817f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db00154165f52600460205260405f207fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00815416905501610276565b50905f5b828110156103635760019073ffffffffffffffffffffffffffffffffffffffff61032960248360051b880101610dc7565b165f52600460205260405f20827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00825416179055016102f8565b5090680100000000000000008111610499576005548160055581818110610465575b50508160055f525f5b82811061042a57505060405190806020830160208452526040820192905f905b8082106103dd577f12b4124f0aadf0d2bc2bdf100dd2e3f209beac41008cf631a80979943db2623584860385a1005b90919384359073ffffffffffffffffffffffffffffffffffffffff82168203610146576020809173ffffffffffffffffffffffffffffffffffffffff6001941681520195019201906103ae565b600190602061043884610dc7565b930192817f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db001550161038e565b6104929103827f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db001610d6e565b8281610385565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b34610146575f600319360112610146576040518060206005549283815201809260055f527f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db0905f5b81811061057c5750505081610524910382610c58565b604051918291602083019060208452518091526040830191905f5b81811061054d575050500390f35b825173ffffffffffffffffffffffffffffffffffffffff1684528594506020938401939092019160010161053f565b825473ffffffffffffffffffffffffffffffffffffffff1684526020909301926001928301920161050e565b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff5f5416604051908152f35b34610146575f600319360112610146573373ffffffffffffffffffffffffffffffffffffffff6001541603610698577fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f54337fffffffffffffffffffffffff00000000000000000000000000000000000000008216175f5573ffffffffffffffffffffffffffffffffffffffff3391167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e05f80a3005b7f118cdaa7000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b34610146575f600319360112610146576106dc610de8565b7fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f73ffffffffffffffffffffffffffffffffffffffff81547fffffffffffffffffffffffff000000000000000000000000000000000000000081168355167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e08280a3005b346101465760206003193601126101465760043567ffffffffffffffff811161014657610799903690600401610b88565b90335f52600460205260ff60405f20541615610819576107ea7f3ce41dd7bb4484dc267bd0f3ef20ba425442444be7b2a07a6232d2510f934a6d916040519182916020835233956020840191610d89565b0390a261081773ffffffffffffffffffffffffffffffffffffffff60025416610811610c99565b90610e08565b005b7f206a346e000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b346101465760206003193601126101465773ffffffffffffffffffffffffffffffffffffffff610873610b65565b165f526004602052602060ff60405f2054166040519015158152f35b346101465761089d36610bb6565b90916108a7610de8565b67ffffffffffffffff821161049957604051916108ec60207fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f8401160184610c58565b8083523681850111610146576020815f92610817968387013784010152610e08565b346101465773ffffffffffffffffffffffffffffffffffffffff61093136610bb6565b9161093d939193610de8565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600254161760025567ffffffffffffffff821161049957610982600354610c07565b601f8111610b05575b505f92601f8311600114610a2357610a1390837f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f4955f91610a18575b508460011b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8660031b1c1916176003555b6040519384938452604060208501526040840191610d89565b0390a1005b9050810135866109c7565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0831660035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b905f5b818110610aed5750907f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f49585610a13949310610ab5575b5050600184811b016003556109fa565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff60f88760031b161c19908301351690558580610aa5565b83870135835560209687019660019093019201610a6e565b8281111561098b57610b579060035f52601f840160051c9060208510610b5d575b601f82910160051c03907fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b01610d6e565b8361098b565b5f9150610b26565b6004359073ffffffffffffffffffffffffffffffffffffffff8216820361014657565b9181601f840112156101465782359167ffffffffffffffff8311610146576020838186019501011161014657565b9060406003198301126101465760043573ffffffffffffffffffffffffffffffffffffffff8116810361014657916024359067ffffffffffffffff821161014657610c0391600401610b88565b9091565b90600182811c92168015610c4e575b6020831014610c2157565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602260045260245ffd5b91607f1691610c16565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff82111761049957604052565b604051905f8260035491610cac83610c07565b8083529260018116908115610d315750600114610cd2575b610cd092500383610c58565b565b5060035f90815290917fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b5b818310610d15575050906020610cd092820101610cc4565b6020919350806001915483858901015201910190918492610cfd565b60209250610cd09491507fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff001682840152151560051b820101610cc4565b5f5b828110610d7c57505050565b5f82820155600101610d70565b601f82602094937fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe093818652868601375f8582860101520116010190565b3573ffffffffffffffffffffffffffffffffffffffff811681036101465790565b73ffffffffffffffffffffffffffffffffffffffff5f5416330361069857565b905f809160208151910182855af18080610ebd575b15610e3d5750506040513d81523d5f602083013e60203d82010160405290565b15610e845773ffffffffffffffffffffffffffffffffffffffff907f9996b315000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b3d15610e95576040513d5f823e3d90fd5b7fd6bda275000000000000000000000000000000000000000000000000000000005f5260045ffd5b503d151580610e1d5750813b1515610e1d56",
+}
+
+// PortalGuardian is an auto generated Go binding around an Ethereum contract.
+type PortalGuardian struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *PortalGuardian) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewPortalGuardian creates a new instance of PortalGuardian.
+func NewPortalGuardian() *PortalGuardian {
+	parsed, err := PortalGuardianMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &PortalGuardian{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *PortalGuardian) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address owner_, address pauseTarget_, bytes pauseData_) returns()
+func (portalGuardian *PortalGuardian) PackConstructor(owner_ common.Address, pauseTarget_ common.Address, pauseData_ []byte) []byte {
+	enc, err := portalGuardian.abi.Pack("", owner_, pauseTarget_, pauseData_)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackAcceptOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x79ba5097.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function acceptOwnership() returns()
+func (portalGuardian *PortalGuardian) PackAcceptOwnership() []byte {
+	enc, err := portalGuardian.abi.Pack("acceptOwnership")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAcceptOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x79ba5097.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function acceptOwnership() returns()
+func (portalGuardian *PortalGuardian) TryPackAcceptOwnership() ([]byte, error) {
+	return portalGuardian.abi.Pack("acceptOwnership")
+}
+
+// PackExecute is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1cff79cd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function execute(address target, bytes data) returns()
+func (portalGuardian *PortalGuardian) PackExecute(target common.Address, data []byte) []byte {
+	enc, err := portalGuardian.abi.Pack("execute", target, data)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackExecute is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x1cff79cd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function execute(address target, bytes data) returns()
+func (portalGuardian *PortalGuardian) TryPackExecute(target common.Address, data []byte) ([]byte, error) {
+	return portalGuardian.abi.Pack("execute", target, data)
+}
+
+// PackGetPausers is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9ddc3f5c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getPausers() view returns(address[])
+func (portalGuardian *PortalGuardian) PackGetPausers() []byte {
+	enc, err := portalGuardian.abi.Pack("getPausers")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetPausers is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9ddc3f5c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getPausers() view returns(address[])
+func (portalGuardian *PortalGuardian) TryPackGetPausers() ([]byte, error) {
+	return portalGuardian.abi.Pack("getPausers")
+}
+
+// UnpackGetPausers is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x9ddc3f5c.
+//
+// Solidity: function getPausers() view returns(address[])
+func (portalGuardian *PortalGuardian) UnpackGetPausers(data []byte) ([]common.Address, error) {
+	out, err := portalGuardian.abi.Unpack("getPausers", data)
+	if err != nil {
+		return *new([]common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]common.Address)).(*[]common.Address)
+	return out0, nil
+}
+
+// PackIsPauser is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x46fbf68e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isPauser(address account) view returns(bool)
+func (portalGuardian *PortalGuardian) PackIsPauser(account common.Address) []byte {
+	enc, err := portalGuardian.abi.Pack("isPauser", account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsPauser is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x46fbf68e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isPauser(address account) view returns(bool)
+func (portalGuardian *PortalGuardian) TryPackIsPauser(account common.Address) ([]byte, error) {
+	return portalGuardian.abi.Pack("isPauser", account)
+}
+
+// UnpackIsPauser is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x46fbf68e.
+//
+// Solidity: function isPauser(address account) view returns(bool)
+func (portalGuardian *PortalGuardian) UnpackIsPauser(data []byte) (bool, error) {
+	out, err := portalGuardian.abi.Unpack("isPauser", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackOwner is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8da5cb5b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function owner() view returns(address)
+func (portalGuardian *PortalGuardian) PackOwner() []byte {
+	enc, err := portalGuardian.abi.Pack("owner")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackOwner is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8da5cb5b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function owner() view returns(address)
+func (portalGuardian *PortalGuardian) TryPackOwner() ([]byte, error) {
+	return portalGuardian.abi.Pack("owner")
+}
+
+// UnpackOwner is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x8da5cb5b.
+//
+// Solidity: function owner() view returns(address)
+func (portalGuardian *PortalGuardian) UnpackOwner(data []byte) (common.Address, error) {
+	out, err := portalGuardian.abi.Unpack("owner", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6da66355.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function pause(string reason) returns()
+func (portalGuardian *PortalGuardian) PackPause(reason string) []byte {
+	enc, err := portalGuardian.abi.Pack("pause", reason)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6da66355.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function pause(string reason) returns()
+func (portalGuardian *PortalGuardian) TryPackPause(reason string) ([]byte, error) {
+	return portalGuardian.abi.Pack("pause", reason)
+}
+
+// PackPauseData is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xacaee38c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function pauseData() view returns(bytes)
+func (portalGuardian *PortalGuardian) PackPauseData() []byte {
+	enc, err := portalGuardian.abi.Pack("pauseData")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPauseData is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xacaee38c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function pauseData() view returns(bytes)
+func (portalGuardian *PortalGuardian) TryPackPauseData() ([]byte, error) {
+	return portalGuardian.abi.Pack("pauseData")
+}
+
+// UnpackPauseData is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xacaee38c.
+//
+// Solidity: function pauseData() view returns(bytes)
+func (portalGuardian *PortalGuardian) UnpackPauseData(data []byte) ([]byte, error) {
+	out, err := portalGuardian.abi.Unpack("pauseData", data)
+	if err != nil {
+		return *new([]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]byte)).(*[]byte)
+	return out0, nil
+}
+
+// PackPauseTarget is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc0bcd7d7.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function pauseTarget() view returns(address)
+func (portalGuardian *PortalGuardian) PackPauseTarget() []byte {
+	enc, err := portalGuardian.abi.Pack("pauseTarget")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPauseTarget is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc0bcd7d7.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function pauseTarget() view returns(address)
+func (portalGuardian *PortalGuardian) TryPackPauseTarget() ([]byte, error) {
+	return portalGuardian.abi.Pack("pauseTarget")
+}
+
+// UnpackPauseTarget is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xc0bcd7d7.
+//
+// Solidity: function pauseTarget() view returns(address)
+func (portalGuardian *PortalGuardian) UnpackPauseTarget(data []byte) (common.Address, error) {
+	out, err := portalGuardian.abi.Unpack("pauseTarget", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackPendingOwner is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe30c3978.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function pendingOwner() view returns(address)
+func (portalGuardian *PortalGuardian) PackPendingOwner() []byte {
+	enc, err := portalGuardian.abi.Pack("pendingOwner")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPendingOwner is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe30c3978.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function pendingOwner() view returns(address)
+func (portalGuardian *PortalGuardian) TryPackPendingOwner() ([]byte, error) {
+	return portalGuardian.abi.Pack("pendingOwner")
+}
+
+// UnpackPendingOwner is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xe30c3978.
+//
+// Solidity: function pendingOwner() view returns(address)
+func (portalGuardian *PortalGuardian) UnpackPendingOwner(data []byte) (common.Address, error) {
+	out, err := portalGuardian.abi.Unpack("pendingOwner", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRenounceOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x715018a6.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function renounceOwnership() returns()
+func (portalGuardian *PortalGuardian) PackRenounceOwnership() []byte {
+	enc, err := portalGuardian.abi.Pack("renounceOwnership")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRenounceOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x715018a6.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function renounceOwnership() returns()
+func (portalGuardian *PortalGuardian) TryPackRenounceOwnership() ([]byte, error) {
+	return portalGuardian.abi.Pack("renounceOwnership")
+}
+
+// PackSetPauseCall is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x04280b92.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setPauseCall(address target, bytes data) returns()
+func (portalGuardian *PortalGuardian) PackSetPauseCall(target common.Address, data []byte) []byte {
+	enc, err := portalGuardian.abi.Pack("setPauseCall", target, data)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetPauseCall is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x04280b92.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setPauseCall(address target, bytes data) returns()
+func (portalGuardian *PortalGuardian) TryPackSetPauseCall(target common.Address, data []byte) ([]byte, error) {
+	return portalGuardian.abi.Pack("setPauseCall", target, data)
+}
+
+// PackSetPausers is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa53b9f14.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setPausers(address[] pausers) returns()
+func (portalGuardian *PortalGuardian) PackSetPausers(pausers []common.Address) []byte {
+	enc, err := portalGuardian.abi.Pack("setPausers", pausers)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetPausers is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa53b9f14.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setPausers(address[] pausers) returns()
+func (portalGuardian *PortalGuardian) TryPackSetPausers(pausers []common.Address) ([]byte, error) {
+	return portalGuardian.abi.Pack("setPausers", pausers)
+}
+
+// PackTransferOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2fde38b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function transferOwnership(address newOwner) returns()
+func (portalGuardian *PortalGuardian) PackTransferOwnership(newOwner common.Address) []byte {
+	enc, err := portalGuardian.abi.Pack("transferOwnership", newOwner)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTransferOwnership is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2fde38b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function transferOwnership(address newOwner) returns()
+func (portalGuardian *PortalGuardian) TryPackTransferOwnership(newOwner common.Address) ([]byte, error) {
+	return portalGuardian.abi.Pack("transferOwnership", newOwner)
+}
+
+// PortalGuardianOwnershipTransferStarted represents a OwnershipTransferStarted event raised by the PortalGuardian contract.
+type PortalGuardianOwnershipTransferStarted struct {
+	PreviousOwner common.Address
+	NewOwner      common.Address
+	Raw           *types.Log // Blockchain specific contextual infos
+}
+
+const PortalGuardianOwnershipTransferStartedEventName = "OwnershipTransferStarted"
+
+// ContractEventName returns the user-defined event name.
+func (PortalGuardianOwnershipTransferStarted) ContractEventName() string {
+	return PortalGuardianOwnershipTransferStartedEventName
+}
+
+// UnpackOwnershipTransferStartedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event OwnershipTransferStarted(address indexed previousOwner, address indexed newOwner)
+func (portalGuardian *PortalGuardian) UnpackOwnershipTransferStartedEvent(log *types.Log) (*PortalGuardianOwnershipTransferStarted, error) {
+	event := "OwnershipTransferStarted"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != portalGuardian.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(PortalGuardianOwnershipTransferStarted)
+	if len(log.Data) > 0 {
+		if err := portalGuardian.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range portalGuardian.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// PortalGuardianOwnershipTransferred represents a OwnershipTransferred event raised by the PortalGuardian contract.
+type PortalGuardianOwnershipTransferred struct {
+	PreviousOwner common.Address
+	NewOwner      common.Address
+	Raw           *types.Log // Blockchain specific contextual infos
+}
+
+const PortalGuardianOwnershipTransferredEventName = "OwnershipTransferred"
+
+// ContractEventName returns the user-defined event name.
+func (PortalGuardianOwnershipTransferred) ContractEventName() string {
+	return PortalGuardianOwnershipTransferredEventName
+}
+
+// UnpackOwnershipTransferredEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event OwnershipTransferred(address indexed previousOwner, address indexed newOwner)
+func (portalGuardian *PortalGuardian) UnpackOwnershipTransferredEvent(log *types.Log) (*PortalGuardianOwnershipTransferred, error) {
+	event := "OwnershipTransferred"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != portalGuardian.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(PortalGuardianOwnershipTransferred)
+	if len(log.Data) > 0 {
+		if err := portalGuardian.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range portalGuardian.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// PortalGuardianPauseCallChanged represents a PauseCallChanged event raised by the PortalGuardian contract.
+type PortalGuardianPauseCallChanged struct {
+	Target common.Address
+	Data   []byte
+	Raw    *types.Log // Blockchain specific contextual infos
+}
+
+const PortalGuardianPauseCallChangedEventName = "PauseCallChanged"
+
+// ContractEventName returns the user-defined event name.
+func (PortalGuardianPauseCallChanged) ContractEventName() string {
+	return PortalGuardianPauseCallChangedEventName
+}
+
+// UnpackPauseCallChangedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event PauseCallChanged(address target, bytes data)
+func (portalGuardian *PortalGuardian) UnpackPauseCallChangedEvent(log *types.Log) (*PortalGuardianPauseCallChanged, error) {
+	event := "PauseCallChanged"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != portalGuardian.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(PortalGuardianPauseCallChanged)
+	if len(log.Data) > 0 {
+		if err := portalGuardian.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range portalGuardian.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// PortalGuardianPauseRequested represents a PauseRequested event raised by the PortalGuardian contract.
+type PortalGuardianPauseRequested struct {
+	Pauser common.Address
+	Reason string
+	Raw    *types.Log // Blockchain specific contextual infos
+}
+
+const PortalGuardianPauseRequestedEventName = "PauseRequested"
+
+// ContractEventName returns the user-defined event name.
+func (PortalGuardianPauseRequested) ContractEventName() string {
+	return PortalGuardianPauseRequestedEventName
+}
+
+// UnpackPauseRequestedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event PauseRequested(address indexed pauser, string reason)
+func (portalGuardian *PortalGuardian) UnpackPauseRequestedEvent(log *types.Log) (*PortalGuardianPauseRequested, error) {
+	event := "PauseRequested"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != portalGuardian.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(PortalGuardianPauseRequested)
+	if len(log.Data) > 0 {
+		if err := portalGuardian.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range portalGuardian.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// PortalGuardianPausersChanged represents a PausersChanged event raised by the PortalGuardian contract.
+type PortalGuardianPausersChanged struct {
+	Pausers []common.Address
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const PortalGuardianPausersChangedEventName = "PausersChanged"
+
+// ContractEventName returns the user-defined event name.
+func (PortalGuardianPausersChanged) ContractEventName() string {
+	return PortalGuardianPausersChangedEventName
+}
+
+// UnpackPausersChangedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event PausersChanged(address[] pausers)
+func (portalGuardian *PortalGuardian) UnpackPausersChangedEvent(log *types.Log) (*PortalGuardianPausersChanged, error) {
+	event := "PausersChanged"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != portalGuardian.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(PortalGuardianPausersChanged)
+	if len(log.Data) > 0 {
+		if err := portalGuardian.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range portalGuardian.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (portalGuardian *PortalGuardian) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], portalGuardian.abi.Errors["AddressEmptyCode"].ID.Bytes()[:4]) {
+		return portalGuardian.UnpackAddressEmptyCodeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], portalGuardian.abi.Errors["FailedCall"].ID.Bytes()[:4]) {
+		return portalGuardian.UnpackFailedCallError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], portalGuardian.abi.Errors["InsufficientBalance"].ID.Bytes()[:4]) {
+		return portalGuardian.UnpackInsufficientBalanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], portalGuardian.abi.Errors["NotPauser"].ID.Bytes()[:4]) {
+		return portalGuardian.UnpackNotPauserError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], portalGuardian.abi.Errors["OwnableInvalidOwner"].ID.Bytes()[:4]) {
+		return portalGuardian.UnpackOwnableInvalidOwnerError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], portalGuardian.abi.Errors["OwnableUnauthorizedAccount"].ID.Bytes()[:4]) {
+		return portalGuardian.UnpackOwnableUnauthorizedAccountError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// PortalGuardianAddressEmptyCode represents a AddressEmptyCode error raised by the PortalGuardian contract.
+type PortalGuardianAddressEmptyCode struct {
+	Target common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AddressEmptyCode(address target)
+func PortalGuardianAddressEmptyCodeErrorID() common.Hash {
+	return common.HexToHash("0x9996b315c842ff135b8fc4a08ad5df1c344efbc03d2687aecc0678050d2aac89")
+}
+
+// UnpackAddressEmptyCodeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AddressEmptyCode(address target)
+func (portalGuardian *PortalGuardian) UnpackAddressEmptyCodeError(raw []byte) (*PortalGuardianAddressEmptyCode, error) {
+	out := new(PortalGuardianAddressEmptyCode)
+	if err := portalGuardian.abi.UnpackIntoInterface(out, "AddressEmptyCode", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PortalGuardianFailedCall represents a FailedCall error raised by the PortalGuardian contract.
+type PortalGuardianFailedCall struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error FailedCall()
+func PortalGuardianFailedCallErrorID() common.Hash {
+	return common.HexToHash("0xd6bda27508c0fb6d8a39b4b122878dab26f731a7d4e4abe711dd3731899052a4")
+}
+
+// UnpackFailedCallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error FailedCall()
+func (portalGuardian *PortalGuardian) UnpackFailedCallError(raw []byte) (*PortalGuardianFailedCall, error) {
+	out := new(PortalGuardianFailedCall)
+	if err := portalGuardian.abi.UnpackIntoInterface(out, "FailedCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PortalGuardianInsufficientBalance represents a InsufficientBalance error raised by the PortalGuardian contract.
+type PortalGuardianInsufficientBalance struct {
+	Balance *big.Int
+	Needed  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func PortalGuardianInsufficientBalanceErrorID() common.Hash {
+	return common.HexToHash("0xcf4791818fba6e019216eb4864093b4947f674afada5d305e57d598b641dad1d")
+}
+
+// UnpackInsufficientBalanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func (portalGuardian *PortalGuardian) UnpackInsufficientBalanceError(raw []byte) (*PortalGuardianInsufficientBalance, error) {
+	out := new(PortalGuardianInsufficientBalance)
+	if err := portalGuardian.abi.UnpackIntoInterface(out, "InsufficientBalance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PortalGuardianNotPauser represents a NotPauser error raised by the PortalGuardian contract.
+type PortalGuardianNotPauser struct {
+	Caller common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotPauser(address caller)
+func PortalGuardianNotPauserErrorID() common.Hash {
+	return common.HexToHash("0x206a346e13ac829b87065741a38813b204c7b4a46c9fb833bcd8141d92675a78")
+}
+
+// UnpackNotPauserError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotPauser(address caller)
+func (portalGuardian *PortalGuardian) UnpackNotPauserError(raw []byte) (*PortalGuardianNotPauser, error) {
+	out := new(PortalGuardianNotPauser)
+	if err := portalGuardian.abi.UnpackIntoInterface(out, "NotPauser", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PortalGuardianOwnableInvalidOwner represents a OwnableInvalidOwner error raised by the PortalGuardian contract.
+type PortalGuardianOwnableInvalidOwner struct {
+	Owner common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OwnableInvalidOwner(address owner)
+func PortalGuardianOwnableInvalidOwnerErrorID() common.Hash {
+	return common.HexToHash("0x1e4fbdf7f3ef8bcaa855599e3abf48b232380f183f08f6f813d9ffa5bd585188")
+}
+
+// UnpackOwnableInvalidOwnerError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OwnableInvalidOwner(address owner)
+func (portalGuardian *PortalGuardian) UnpackOwnableInvalidOwnerError(raw []byte) (*PortalGuardianOwnableInvalidOwner, error) {
+	out := new(PortalGuardianOwnableInvalidOwner)
+	if err := portalGuardian.abi.UnpackIntoInterface(out, "OwnableInvalidOwner", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PortalGuardianOwnableUnauthorizedAccount represents a OwnableUnauthorizedAccount error raised by the PortalGuardian contract.
+type PortalGuardianOwnableUnauthorizedAccount struct {
+	Account common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OwnableUnauthorizedAccount(address account)
+func PortalGuardianOwnableUnauthorizedAccountErrorID() common.Hash {
+	return common.HexToHash("0x118cdaa7a341953d1887a2245fd6665d741c67c8c50581daa59e1d03373fa188")
+}
+
+// UnpackOwnableUnauthorizedAccountError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OwnableUnauthorizedAccount(address account)
+func (portalGuardian *PortalGuardian) UnpackOwnableUnauthorizedAccountError(raw []byte) (*PortalGuardianOwnableUnauthorizedAccount, error) {
+	out := new(PortalGuardianOwnableUnauthorizedAccount)
+	if err := portalGuardian.abi.UnpackIntoInterface(out, "OwnableUnauthorizedAccount", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// RootRelayMetaData contains all meta data concerning the RootRelay contract.
+var RootRelayMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"l2ChainId\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"genesisHash_\",\"type\":\"bytes32\"},{\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"internalType\":\"address\",\"name\":\"portal_\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"validSignatureCount\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"signerCount\",\"type\":\"uint256\"}],\"name\":\"InvalidCertificate\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidSigners\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"currentVersion\",\"type\":\"uint64\"}],\"name\":\"StaleSignerVersion\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"expectedEpoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedEpoch\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"game\",\"type\":\"address\"}],\"name\":\"RootRelayed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"}],\"name\":\"SignersChanged\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"changeSigners\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"disputeGameFactory\",\"outputs\":[{\"internalType\":\"contractIDisputeGameFactory\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"gameType\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"genesisHash\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getSigners\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"\",\"type\":\"address[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structRootRelay.CertifiedRoot[]\",\"name\":\"roots\",\"type\":\"tuple[]\"}],\"name\":\"relayRoots\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"signerVersion\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"structHash\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"verifyCertificate\",\"outputs\":[],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "bf38b9f9369f541fc4090e6dcf25805e1d",
+	Bin: "0x61012080604052346104265761145d803803809161001d82856104db565b833981019060a08183031261042657610035816104fe565b90602081015190610048604082016104fe565b60608201519092906001600160401b0381116104265782019185601f84011215610426578251956001600160401b0387116104a3578660051b9360405197610093602087018a6104db565b885260208801906020829682010192831161042657602001905b8282106104c35750505060806100c39101610512565b938160805260405160208101917fa604fff5a27d5951f334ccda7abff3286a8af29caeeb196a6f2b40a1dce7612b83527f66ae3b283a48f831e498ed19b34104a55fcc846c8f57a7483d05db3950b34f1160408301527fc89efdaa54c0f20c7adf612882df0950f5a951637e0307cdcb4c672f298b8bc6606083015260018060401b031660808201528260a082015260a0815261016160c0826104db565b51902060a052845180151590816104b7575b5015610224575f5b5f548110156101ca577f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e5638101546001600160a01b03165f9081526001602081905260408220919091550161017b565b5084935f5b855181101561025a576001600160a01b036101ea8288610526565b5116151580610233575b15610224576001906001600160a01b0361020e8289610526565b51165f528160205281811b60405f2055016101cf565b635e231fff60e01b5f5260045ffd5b506001600160a01b036102468288610526565b51165f52600160205260405f2054156101f4565b508451849086906001600160401b0381116104a3576801000000000000000081116104a3575f54815f55808210610479575b50855f805260205f205f5b83811061045c575050505060ff815116906002549060405190602082019060208352518091526040820197905f5b81811061043d575050509160209493916004977ff68809c9e58d8f93e7e212a969d45f677af011615eac711c10647e51a436d8d48569010000000000000000009660018060401b038716930390a260089290921b68ffffffffffffffff00166001600160881b0319929092161717176002556001600160a01b031660c081905260405163f2b4e61760e01b815293849182905afa8015610432575f906103e6575b633fffffff925060e05260e01c1663400000000163ffffffff81116103d25761010052604051610f0e908161054f8239608051816101f3015260a05181610cad015260c0518161071a015260e05181818160b201526107b201526101005181818160f601526108000152f35b634e487b7160e01b5f52601160045260245ffd5b50906020813d60201161042a575b81610401602093836104db565b810103126104265751906001600160a01b038216820361042657633fffffff91610366565b5f80fd5b3d91506103f4565b6040513d5f823e3d90fd5b82516001600160a01b03168a526020998a0199909201916001016102c5565b82516001600160a01b031681830155602090920191600101610297565b5f8052818060205f20019103905f5b82811061049657505061028c565b5f82820155600101610488565b634e487b7160e01b5f52604160045260245ffd5b6020915011155f610173565b602080916104d084610512565b8152019101906100ad565b601f909101601f19168101906001600160401b038211908210176104a357604052565b51906001600160401b038216820361042657565b51906001600160a01b038216820361042657565b805182101561053a5760209160051b010190565b634e487b7160e01b5f52603260045260245ffdfe608060405260033611610010575f80fd5b5f3560e01c80633acb4b7c1461076857806347f7b0111461073e5780636425666b146106ee578063650fdc9e146102555780637678af621461021657806394391a6d146101dc57806394cf795e14610144578063aea0e78b1461011a578063bbdc02db146100da5763f2b4e61714610086575f80fd5b346100d6575f6003193601126100d657602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b5f80fd5b346100d6575f6003193601126100d657602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100d6575f6003193601126100d657602067ffffffffffffffff60025460481c16604051908152f35b346100d6575f6003193601126100d6576040518060205f549182815201905f80527f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e563905f5b8181106101b0576101ac856101a081870382610c1f565b60405191829182610bbb565b0390f35b825473ffffffffffffffffffffffffffffffffffffffff16845260209093019260019283019201610189565b346100d6575f6003193601126100d65760206040517f00000000000000000000000000000000000000000000000000000000000000008152f35b346100d65760406003193601126100d65760243567ffffffffffffffff81116100d65761024a610253913690600401610b8a565b90600435610c81565b005b346100d65760606003193601126100d65760043567ffffffffffffffff8116908181036100d65760243567ffffffffffffffff81116100d65761029c903690600401610b8a565b919060443567ffffffffffffffff81116100d6576102be903690600401610b8a565b67ffffffffffffffff60029692965460081c16808311156106bf575060405195602087018097855f5b89811061068c57505061032881610378969798999a037fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe08101835282610c1f565b51902060405160208101917f57f3f2d6c8d62ac4141c6e6308f25328d192c1b3ee0e321c745462683362f4d38352866040830152606082015260608152610370608082610c1f565b519020610c81565b67ffffffffffffffff841161063b578360051b916040519461039d6020850187610c1f565b85526020850180938201913683116100d657905b8282106106745750505083518015159081610668575b501561049b575f5b5f548110156104275760019073ffffffffffffffffffffffffffffffffffffffff817f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e5630154165f52816020525f6040812055016103cf565b5090915f5b84518110156104f75773ffffffffffffffffffffffffffffffffffffffff6104548287610e0a565b51161515806104c3575b1561049b578073ffffffffffffffffffffffffffffffffffffffff61048560019388610e0a565b51165f528160205281811b60405f20550161042c565b7f5e231fff000000000000000000000000000000000000000000000000000000005f5260045ffd5b5073ffffffffffffffffffffffffffffffffffffffff6104e38287610e0a565b51165f52600160205260405f20541561045e565b5090929182519067ffffffffffffffff821161063b5768010000000000000000821161063b57815f54815f558082106105fa575b50505f80525f5b8281106105b057857ff68809c9e58d8f93e7e212a969d45f677af011615eac711c10647e51a436d8d46105ab878760ff8251167fffffffffffffffffffffffffffffffffffffffffffffff00000000000000000068ffffffffffffffff006002549360081b169216171760025560405191829182610bbb565b0390a2005b600190602073ffffffffffffffffffffffffffffffffffffffff845116930192817f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e563015501610532565b035f5b81811061060c5783915061052b565b5f8482017f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e56301556001016105fd565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b602091501115856103c7565b6020809161068184610c60565b8152019101906103b1565b909960208060019273ffffffffffffffffffffffffffffffffffffffff6106b28f610c60565b168152019b0191016102e7565b827f16f6f56c000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b346100d6575f6003193601126100d657602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100d6575f6003193601126100d657602067ffffffffffffffff60025460081c16604051908152f35b346100d65760206003193601126100d65760043567ffffffffffffffff81116100d657610799903690600401610b8a565b5f9173ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff61813603019063ffffffff7f000000000000000000000000000000000000000000000000000000000000000016945b84811015610253578060051b820135838112156100d65782019061084582610c0a565b916002549067ffffffffffffffff8260481c16938467ffffffffffffffff61086c84610c0a565b921603610b50575061087d81610c0a565b91602082019461088c86610c0a565b9560408401359460608501359767ffffffffffffffff604051918160208401947f407b48f5fe657c818e42d51ec5220c097ee9d5997ab272f2a4cdf0010ba390f986521660408401521660608201528660808201528860a082015260a081526108f660c082610c1f565b51902060808501357fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe1863603018112156100d657850180359067ffffffffffffffff82116100d6576020018160051b360381136100d65761095692610c81565b67ffffffffffffffff8214610b23576020927fffffffffffffffffffffffffffffff0000000000000000ffffffffffffffffff70ffffffffffffffff00000000000000000060016109b1950160481b16911617600255610c0a565b9260848b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f6040519767ffffffffffffffff878a01911681528689526109fa60408a610c1f565b60405198899687957f82ecf2f600000000000000000000000000000000000000000000000000000000875260048701526024860152606060448601525180918160648701528686015e5f858286010152011681010301815f8b5af1918215610b18575f92610ac5575b50604060019473ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff610ab17ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc95610c0a565b16948351928352166020820152a201610822565b9091506020813d8211610b10575b81610ae060209383610c1f565b810103126100d657519273ffffffffffffffffffffffffffffffffffffffff841684036100d65792906040610a63565b3d9150610ad3565b6040513d5f823e3d90fd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b67ffffffffffffffff85917f3e481fd3000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b9181601f840112156100d65782359167ffffffffffffffff83116100d6576020808501948460051b0101116100d657565b60206040818301928281528451809452019201905f5b818110610bde5750505090565b825173ffffffffffffffffffffffffffffffffffffffff16845260209384019390920191600101610bd1565b3567ffffffffffffffff811681036100d65790565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff82111761063b57604052565b359073ffffffffffffffffffffffffffffffffffffffff821682036100d657565b604290604051907f190100000000000000000000000000000000000000000000000000000000000082527f00000000000000000000000000000000000000000000000000000000000000006002830152602282015220905f915f905f92600254907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe18136030191607f8160011c16965b88871015610dd7578660051b830135848112156100d657830180359067ffffffffffffffff82116100d65760200181360381136100d65773ffffffffffffffffffffffffffffffffffffffff91610d689188610e4b565b5050165f52600160205260405f2054811916908115610dcc5717947fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8114610b235760010195878711610dc1576001905b019594610d11565b505050505050505050565b959660019150610db9565b60ff82877fc83491b4000000000000000000000000000000000000000000000000000000005f526004521660245260445ffd5b8051821015610e1e5760209160051b010190565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52603260045260245ffd5b9060418303610e7557610e6e9250602081013591604082359201355f1a90610e7f565b9192909190565b50505f9160029190565b91907f7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a08411610f03579160209360809260ff5f9560405194855216868401526040830152606082015282805260015afa15610b18575f5173ffffffffffffffffffffffffffffffffffffffff811615610ef957905f905f90565b505f906001905f90565b5050505f916003919056",
+}
+
+// RootRelay is an auto generated Go binding around an Ethereum contract.
+type RootRelay struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *RootRelay) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewRootRelay creates a new instance of RootRelay.
+func NewRootRelay() *RootRelay {
+	parsed, err := RootRelayMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &RootRelay{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *RootRelay) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(uint64 l2ChainId, bytes32 genesisHash_, uint64 version, address[] signers, address portal_) returns()
+func (rootRelay *RootRelay) PackConstructor(l2ChainId uint64, genesisHash_ [32]byte, version uint64, signers []common.Address, portal_ common.Address) []byte {
+	enc, err := rootRelay.abi.Pack("", l2ChainId, genesisHash_, version, signers, portal_)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackChangeSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x650fdc9e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function changeSigners(uint64 version, address[] signers, bytes[] signatures) returns()
+func (rootRelay *RootRelay) PackChangeSigners(version uint64, signers []common.Address, signatures [][]byte) []byte {
+	enc, err := rootRelay.abi.Pack("changeSigners", version, signers, signatures)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackChangeSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x650fdc9e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function changeSigners(uint64 version, address[] signers, bytes[] signatures) returns()
+func (rootRelay *RootRelay) TryPackChangeSigners(version uint64, signers []common.Address, signatures [][]byte) ([]byte, error) {
+	return rootRelay.abi.Pack("changeSigners", version, signers, signatures)
+}
+
+// PackDisputeGameFactory is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2b4e617.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (rootRelay *RootRelay) PackDisputeGameFactory() []byte {
+	enc, err := rootRelay.abi.Pack("disputeGameFactory")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDisputeGameFactory is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2b4e617.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (rootRelay *RootRelay) TryPackDisputeGameFactory() ([]byte, error) {
+	return rootRelay.abi.Pack("disputeGameFactory")
+}
+
+// UnpackDisputeGameFactory is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf2b4e617.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (rootRelay *RootRelay) UnpackDisputeGameFactory(data []byte) (common.Address, error) {
+	out, err := rootRelay.abi.Unpack("disputeGameFactory", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbbdc02db.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function gameType() view returns(uint32)
+func (rootRelay *RootRelay) PackGameType() []byte {
+	enc, err := rootRelay.abi.Pack("gameType")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbbdc02db.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function gameType() view returns(uint32)
+func (rootRelay *RootRelay) TryPackGameType() ([]byte, error) {
+	return rootRelay.abi.Pack("gameType")
+}
+
+// UnpackGameType is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbbdc02db.
+//
+// Solidity: function gameType() view returns(uint32)
+func (rootRelay *RootRelay) UnpackGameType(data []byte) (uint32, error) {
+	out, err := rootRelay.abi.Unpack("gameType", data)
+	if err != nil {
+		return *new(uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	return out0, nil
+}
+
+// PackGenesisHash is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x94391a6d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function genesisHash() view returns(bytes32)
+func (rootRelay *RootRelay) PackGenesisHash() []byte {
+	enc, err := rootRelay.abi.Pack("genesisHash")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGenesisHash is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x94391a6d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function genesisHash() view returns(bytes32)
+func (rootRelay *RootRelay) TryPackGenesisHash() ([]byte, error) {
+	return rootRelay.abi.Pack("genesisHash")
+}
+
+// UnpackGenesisHash is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x94391a6d.
+//
+// Solidity: function genesisHash() view returns(bytes32)
+func (rootRelay *RootRelay) UnpackGenesisHash(data []byte) ([32]byte, error) {
+	out, err := rootRelay.abi.Unpack("genesisHash", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackGetSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x94cf795e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getSigners() view returns(address[])
+func (rootRelay *RootRelay) PackGetSigners() []byte {
+	enc, err := rootRelay.abi.Pack("getSigners")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetSigners is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x94cf795e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getSigners() view returns(address[])
+func (rootRelay *RootRelay) TryPackGetSigners() ([]byte, error) {
+	return rootRelay.abi.Pack("getSigners")
+}
+
+// UnpackGetSigners is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x94cf795e.
+//
+// Solidity: function getSigners() view returns(address[])
+func (rootRelay *RootRelay) UnpackGetSigners(data []byte) ([]common.Address, error) {
+	out, err := rootRelay.abi.Unpack("getSigners", data)
+	if err != nil {
+		return *new([]common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]common.Address)).(*[]common.Address)
+	return out0, nil
+}
+
+// PackNextEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xaea0e78b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (rootRelay *RootRelay) PackNextEpoch() []byte {
+	enc, err := rootRelay.abi.Pack("nextEpoch")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackNextEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xaea0e78b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (rootRelay *RootRelay) TryPackNextEpoch() ([]byte, error) {
+	return rootRelay.abi.Pack("nextEpoch")
+}
+
+// UnpackNextEpoch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xaea0e78b.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (rootRelay *RootRelay) UnpackNextEpoch(data []byte) (uint64, error) {
+	out, err := rootRelay.abi.Unpack("nextEpoch", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function portal() view returns(address)
+func (rootRelay *RootRelay) PackPortal() []byte {
+	enc, err := rootRelay.abi.Pack("portal")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function portal() view returns(address)
+func (rootRelay *RootRelay) TryPackPortal() ([]byte, error) {
+	return rootRelay.abi.Pack("portal")
+}
+
+// UnpackPortal is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x6425666b.
+//
+// Solidity: function portal() view returns(address)
+func (rootRelay *RootRelay) UnpackPortal(data []byte) (common.Address, error) {
+	out, err := rootRelay.abi.Unpack("portal", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRelayRoots is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3acb4b7c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function relayRoots((uint64,uint64,bytes32,bytes32,bytes[])[] roots) returns()
+func (rootRelay *RootRelay) PackRelayRoots(roots []RootRelayCertifiedRoot) []byte {
+	enc, err := rootRelay.abi.Pack("relayRoots", roots)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRelayRoots is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3acb4b7c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function relayRoots((uint64,uint64,bytes32,bytes32,bytes[])[] roots) returns()
+func (rootRelay *RootRelay) TryPackRelayRoots(roots []RootRelayCertifiedRoot) ([]byte, error) {
+	return rootRelay.abi.Pack("relayRoots", roots)
+}
+
+// PackSignerVersion is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x47f7b011.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function signerVersion() view returns(uint64)
+func (rootRelay *RootRelay) PackSignerVersion() []byte {
+	enc, err := rootRelay.abi.Pack("signerVersion")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSignerVersion is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x47f7b011.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function signerVersion() view returns(uint64)
+func (rootRelay *RootRelay) TryPackSignerVersion() ([]byte, error) {
+	return rootRelay.abi.Pack("signerVersion")
+}
+
+// UnpackSignerVersion is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x47f7b011.
+//
+// Solidity: function signerVersion() view returns(uint64)
+func (rootRelay *RootRelay) UnpackSignerVersion(data []byte) (uint64, error) {
+	out, err := rootRelay.abi.Unpack("signerVersion", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackVerifyCertificate is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7678af62.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function verifyCertificate(bytes32 structHash, bytes[] signatures) view returns()
+func (rootRelay *RootRelay) PackVerifyCertificate(structHash [32]byte, signatures [][]byte) []byte {
+	enc, err := rootRelay.abi.Pack("verifyCertificate", structHash, signatures)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackVerifyCertificate is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7678af62.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function verifyCertificate(bytes32 structHash, bytes[] signatures) view returns()
+func (rootRelay *RootRelay) TryPackVerifyCertificate(structHash [32]byte, signatures [][]byte) ([]byte, error) {
+	return rootRelay.abi.Pack("verifyCertificate", structHash, signatures)
+}
+
+// RootRelayRootRelayed represents a RootRelayed event raised by the RootRelay contract.
+type RootRelayRootRelayed struct {
+	Epoch   uint64
+	ClaimId [32]byte
+	Game    common.Address
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const RootRelayRootRelayedEventName = "RootRelayed"
+
+// ContractEventName returns the user-defined event name.
+func (RootRelayRootRelayed) ContractEventName() string {
+	return RootRelayRootRelayedEventName
+}
+
+// UnpackRootRelayedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event RootRelayed(uint64 indexed epoch, bytes32 claimId, address game)
+func (rootRelay *RootRelay) UnpackRootRelayedEvent(log *types.Log) (*RootRelayRootRelayed, error) {
+	event := "RootRelayed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != rootRelay.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(RootRelayRootRelayed)
+	if len(log.Data) > 0 {
+		if err := rootRelay.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range rootRelay.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// RootRelaySignersChanged represents a SignersChanged event raised by the RootRelay contract.
+type RootRelaySignersChanged struct {
+	Version uint64
+	Signers []common.Address
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const RootRelaySignersChangedEventName = "SignersChanged"
+
+// ContractEventName returns the user-defined event name.
+func (RootRelaySignersChanged) ContractEventName() string {
+	return RootRelaySignersChangedEventName
+}
+
+// UnpackSignersChangedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event SignersChanged(uint64 indexed version, address[] signers)
+func (rootRelay *RootRelay) UnpackSignersChangedEvent(log *types.Log) (*RootRelaySignersChanged, error) {
+	event := "SignersChanged"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != rootRelay.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(RootRelaySignersChanged)
+	if len(log.Data) > 0 {
+		if err := rootRelay.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range rootRelay.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (rootRelay *RootRelay) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], rootRelay.abi.Errors["InvalidCertificate"].ID.Bytes()[:4]) {
+		return rootRelay.UnpackInvalidCertificateError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], rootRelay.abi.Errors["InvalidSigners"].ID.Bytes()[:4]) {
+		return rootRelay.UnpackInvalidSignersError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], rootRelay.abi.Errors["StaleSignerVersion"].ID.Bytes()[:4]) {
+		return rootRelay.UnpackStaleSignerVersionError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], rootRelay.abi.Errors["UnexpectedEpoch"].ID.Bytes()[:4]) {
+		return rootRelay.UnpackUnexpectedEpochError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// RootRelayInvalidCertificate represents a InvalidCertificate error raised by the RootRelay contract.
+type RootRelayInvalidCertificate struct {
+	ValidSignatureCount *big.Int
+	SignerCount         *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidCertificate(uint256 validSignatureCount, uint256 signerCount)
+func RootRelayInvalidCertificateErrorID() common.Hash {
+	return common.HexToHash("0xc83491b4988efe628d6efefac9ee3c600dc012c6f957234138d1a3ce4c4eb0bd")
+}
+
+// UnpackInvalidCertificateError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidCertificate(uint256 validSignatureCount, uint256 signerCount)
+func (rootRelay *RootRelay) UnpackInvalidCertificateError(raw []byte) (*RootRelayInvalidCertificate, error) {
+	out := new(RootRelayInvalidCertificate)
+	if err := rootRelay.abi.UnpackIntoInterface(out, "InvalidCertificate", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// RootRelayInvalidSigners represents a InvalidSigners error raised by the RootRelay contract.
+type RootRelayInvalidSigners struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InvalidSigners()
+func RootRelayInvalidSignersErrorID() common.Hash {
+	return common.HexToHash("0x5e231fffd43079c9be4a60821c6e697279d13e1500bbda2bf7e5bf988d44b276")
+}
+
+// UnpackInvalidSignersError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InvalidSigners()
+func (rootRelay *RootRelay) UnpackInvalidSignersError(raw []byte) (*RootRelayInvalidSigners, error) {
+	out := new(RootRelayInvalidSigners)
+	if err := rootRelay.abi.UnpackIntoInterface(out, "InvalidSigners", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// RootRelayStaleSignerVersion represents a StaleSignerVersion error raised by the RootRelay contract.
+type RootRelayStaleSignerVersion struct {
+	Version        uint64
+	CurrentVersion uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error StaleSignerVersion(uint64 version, uint64 currentVersion)
+func RootRelayStaleSignerVersionErrorID() common.Hash {
+	return common.HexToHash("0x16f6f56ca1bc1c9cd595c7034295c07472bf9033a05be5b5023d6dbf6b97a3b3")
+}
+
+// UnpackStaleSignerVersionError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error StaleSignerVersion(uint64 version, uint64 currentVersion)
+func (rootRelay *RootRelay) UnpackStaleSignerVersionError(raw []byte) (*RootRelayStaleSignerVersion, error) {
+	out := new(RootRelayStaleSignerVersion)
+	if err := rootRelay.abi.UnpackIntoInterface(out, "StaleSignerVersion", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// RootRelayUnexpectedEpoch represents a UnexpectedEpoch error raised by the RootRelay contract.
+type RootRelayUnexpectedEpoch struct {
+	Epoch         uint64
+	ExpectedEpoch uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnexpectedEpoch(uint64 epoch, uint64 expectedEpoch)
+func RootRelayUnexpectedEpochErrorID() common.Hash {
+	return common.HexToHash("0x3e481fd340804db7457b2d0e18cf2de1f9db349866f5e54b2f0b60e097708c52")
+}
+
+// UnpackUnexpectedEpochError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnexpectedEpoch(uint64 epoch, uint64 expectedEpoch)
+func (rootRelay *RootRelay) UnpackUnexpectedEpochError(raw []byte) (*RootRelayUnexpectedEpoch, error) {
+	out := new(RootRelayUnexpectedEpoch)
+	if err := rootRelay.abi.UnpackIntoInterface(out, "UnexpectedEpoch", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
