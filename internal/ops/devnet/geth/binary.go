@@ -32,15 +32,27 @@ var (
 	checksumFile []byte
 )
 
-// BuildBinary returns the path of the pinned, unmodified geth in the user's cache directory. The first call builds it
-// there, which needs Go, and writes a line of progress every few seconds.
+// Module is a Go module that pins geth or one of its forks.
+type Module struct {
+	// Name is the file name of the binary.
+	Name                     string
+	ModuleFile, ChecksumFile []byte
+}
+
+// BuildBinary is Module.BuildBinary for the pinned, unmodified geth.
 func BuildBinary(ctx context.Context, progress io.Writer) (string, error) {
+	return Module{Name: "geth", ModuleFile: moduleFile, ChecksumFile: checksumFile}.BuildBinary(ctx, progress)
+}
+
+// BuildBinary returns the path of the module's binary in the user's cache directory. The first call builds it
+// there, which needs Go, and writes a line of progress every few seconds.
+func (m Module) BuildBinary(ctx context.Context, progress io.Writer) (string, error) {
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
 	}
-	directory := filepath.Join(cacheDirectory, "arbiter", fmt.Sprintf("geth-%.6x", sha256.Sum256(moduleFile)))
-	path := filepath.Join(directory, "geth")
+	directory := filepath.Join(cacheDirectory, "arbiter", fmt.Sprintf("%s-%.6x", m.Name, sha256.Sum256(m.ModuleFile)))
+	path := filepath.Join(directory, m.Name)
 	if isPresent(path) {
 		return path, nil
 	}
@@ -55,20 +67,20 @@ func BuildBinary(ctx context.Context, progress io.Writer) (string, error) {
 	if err != nil || isPresent(path) {
 		return path, err
 	}
-	err = runBuild(ctx, path+".tmp", progress)
+	err = m.runBuild(ctx, path+".tmp", progress)
 	if err != nil {
-		return "", fmt.Errorf("build geth: %w", err)
+		return "", fmt.Errorf("build %s: %w", m.Name, err)
 	}
 	return path, os.Rename(path+".tmp", path)
 }
 
-func runBuild(ctx context.Context, outputPath string, progress io.Writer) error {
+func (m Module) runBuild(ctx context.Context, outputPath string, progress io.Writer) error {
 	build := exec.CommandContext(ctx, "go", "build", "-v", "-buildvcs=false", "-o", outputPath, mainPackage)
 	build.Dir = filepath.Dir(outputPath)
 	output, err := build.StderrPipe()
 	err = errors.Join(err,
-		os.WriteFile(filepath.Join(build.Dir, "go.mod"), moduleFile, 0o600),
-		os.WriteFile(filepath.Join(build.Dir, "go.sum"), checksumFile, 0o600))
+		os.WriteFile(filepath.Join(build.Dir, "go.mod"), m.ModuleFile, 0o600),
+		os.WriteFile(filepath.Join(build.Dir, "go.sum"), m.ChecksumFile, 0o600))
 	if err == nil {
 		err = build.Start()
 	}

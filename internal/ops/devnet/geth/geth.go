@@ -37,16 +37,21 @@ func (n Node) GetURL() string { return fmt.Sprintf("http://127.0.0.1:%d", n.Port
 
 // Initialize creates the chain unless the directory already has one. Each of accounts starts with ample ETH.
 func (n Node) Initialize(ctx context.Context, accounts ...protocol.Address) error {
-	// The configuration file is written last, so it marks a complete directory.
-	if isPresent(n.getConfigPath()) {
-		return nil
-	}
 	genesis, err := encodeGenesis(accounts)
 	if err != nil {
 		return err
 	}
+	return n.InitializeFrom(ctx, genesis)
+}
+
+// InitializeFrom creates the chain with the JSON genesis, unless the directory already has one.
+func (n Node) InitializeFrom(ctx context.Context, genesis []byte) error {
+	// The configuration file is written last, so it marks a complete directory.
+	if isPresent(n.getConfigPath()) {
+		return nil
+	}
 	genesisPath := filepath.Join(n.Directory, "genesis.json")
-	err = errors.Join(os.MkdirAll(n.Directory, 0o700), os.WriteFile(genesisPath, genesis, 0o600))
+	err := errors.Join(os.MkdirAll(n.Directory, 0o700), os.WriteFile(genesisPath, genesis, 0o600))
 	if err != nil {
 		return err
 	}
