@@ -109,6 +109,7 @@ func newEnvironmentFlags(s *bench.Scenario) []cli.Flag {
 		newCountFlag("executor-slots", &s.ExecutorSlots, min(8, halfCoreCount), "proofs computed at once"),
 		newCountFlag("replica-processors", &s.ReplicaProcessors, 0, "GOMAXPROCS of each replica; 0 is its default"),
 		newCountFlag("load-processors", &s.LoadProcessors, halfCoreCount, "GOMAXPROCS of the sender of a mix"),
+		newSwitchFlag("shared-address", &s.SharesAddress, "send a mix from the honest clients' source address"),
 	}
 }
 

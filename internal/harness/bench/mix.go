@@ -64,7 +64,7 @@ func (r *round) encodeLoadPlan() ([]byte, error) {
 	}
 	network := r.cluster.GetNetwork()
 	plan := load.Plan{
-		Loads: r.Loads, Seed: r.Seed, Genesis: r.cluster.Domain.Genesis, CA: string(ca),
+		Loads: r.Loads, Seed: r.Seed, Genesis: r.cluster.Domain.Genesis, CA: string(ca), SharesAddress: r.SharesAddress,
 		URLs: map[load.Service][]string{
 			load.ServiceReplica: r.getJunkURLs(),
 			load.ServiceRollup:  network.GetRollupURLs(),

@@ -62,6 +62,8 @@ type Scenario struct {
 	Loads          []load.Load
 	LoadCommand    []string
 	LoadProcessors int
+	// SharesAddress sends the loads from the honest clients' address, instead of from 256 other loopback networks.
+	SharesAddress bool
 
 	NoProposer, NoProbe, UnbondedProof bool
 	ReadsPerSecond, Subscribers        int

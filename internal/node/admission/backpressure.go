@@ -21,8 +21,8 @@ const (
 	inputGrantBytes     = 16 << 10
 	unmeteredGrantBytes = 128 << 10
 	maxInputBytes       = 1 << 20
-	// maxUnpaidReads bounds the system calls that a client can cause with tiny packets.
-	maxUnpaidReads = 32
+	// maxUnchargedReads bounds the system calls that a client can cause with tiny packets.
+	maxUnchargedReads = 32
 )
 
 // addPending changes one of the session's counters, and the controller's sum.
@@ -61,10 +61,7 @@ func (s *Session) WaitForMessageCapacity() error {
 // WaitForCallCapacity returns nil once the next request of a batch may start.
 func (s *Session) WaitForCallCapacity() error { return s.waitUntil(s.canStartCall) }
 
-func (s *Session) isWindowFull() bool {
-	heldBytes, _ := s.getMemoryUse()
-	return heldBytes >= sessionWindowBytes
-}
+func (s *Session) isWindowFull() bool { return s.entry.GetHeldBytes() >= sessionWindowBytes }
 
 func (s *Session) canStartCall() bool {
 	waitCount := s.barrierWaitCount.Load()
@@ -74,7 +71,7 @@ func (s *Session) canStartCall() bool {
 		return true
 	case jobCount >= maxQueuedJobs || waitCount >= maxBarrierWaits:
 		return false
-	case s.controller.pendingCount.Load() <= congestedPendingCount && !s.controller.sessions.isMemoryScarce():
+	case s.controller.pendingCount.Load() <= congestedPendingCount && !s.controller.sessions.IsMemoryScarce():
 		return true
 	}
 	owner := s.selectClass(KindSubmission)
@@ -85,24 +82,24 @@ func (s *Session) canStartCall() bool {
 // inputAllowance is what a connection may read without a job of KindReceive. Small requests and admitted submissions
 // restore it, so an honest agent's connection never competes for input with junk.
 type inputAllowance struct {
-	mutex           sync.Mutex
-	byteCount       int
-	unpaidReadCount int
+	mutex              sync.Mutex
+	byteCount          int
+	unchargedReadCount int
 }
 
 // add returns the new values.
-func (a *inputAllowance) add(byteCount, paidReadCount int) (allowedBytes, unpaidReadCount int) {
+func (a *inputAllowance) add(byteCount, chargedReadCount int) (allowedBytes, unchargedReadCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.byteCount = min(a.byteCount+byteCount, maxInputBytes)
-	a.unpaidReadCount = max(0, a.unpaidReadCount-paidReadCount)
-	return a.byteCount, a.unpaidReadCount
+	a.unchargedReadCount = max(0, a.unchargedReadCount-chargedReadCount)
+	return a.byteCount, a.unchargedReadCount
 }
 
 // WaitForInput returns the positive number of bytes that the next read from the connection may return.
 func (s *Session) WaitForInput() (int, error) {
-	allowedBytes, unpaidReadCount := s.input.add(0, 0)
-	if allowedBytes > 0 && unpaidReadCount < maxUnpaidReads {
+	allowedBytes, unchargedReadCount := s.input.add(0, 0)
+	if allowedBytes > 0 && unchargedReadCount < maxUnchargedReads {
 		return allowedBytes, nil
 	}
 	grantBytes := unmeteredGrantBytes
@@ -110,11 +107,11 @@ func (s *Session) WaitForInput() (int, error) {
 		grantBytes = inputGrantBytes
 	}
 	grantBytes = max(0, grantBytes-allowedBytes)
-	estimate := cost.Multiply(unpaidReadCount, cost.SocketCall) + cost.Multiply(grantBytes, cost.RawByte)
+	estimate := cost.Multiply(unchargedReadCount, cost.SocketCall) + cost.Multiply(grantBytes, cost.RawByte)
 	if err := s.WaitUntilScheduled(KindReceive, estimate, grantBytes); err != nil {
 		return 0, err
 	}
-	allowedBytes, _ = s.input.add(grantBytes, unpaidReadCount)
+	allowedBytes, _ = s.input.add(grantBytes, unchargedReadCount)
 	return allowedBytes, nil
 }
 
@@ -123,6 +120,6 @@ func (s *Session) RecordInput(byteCount int) { s.input.add(-byteCount, -1) }
 
 // RecordRequest restores the input that the job of a request pays for: its framing, and a small request itself.
 func (s *Session) RecordRequest(byteCount int) {
-	const framingBytes, maxPaidBytes = 48, 256
-	s.input.add(min(byteCount+framingBytes, maxPaidBytes), 2)
+	const framingBytes, maxChargedBytes = 48, 256
+	s.input.add(min(byteCount+framingBytes, maxChargedBytes), 2)
 }

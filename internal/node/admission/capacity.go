@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"arbiter/internal/node/admission/fairqueue"
 	"arbiter/internal/node/admission/precheck"
+	"arbiter/internal/platform/fairqueue"
 	"arbiter/internal/tournament"
 )
 
@@ -83,12 +83,13 @@ func (c *capacity) newQueue(owner class, kind Kind) *fairqueue.Queue {
 	}
 	switch kind {
 	case KindCredential:
-		options.Order = fairqueue.NewestFirst
+		options.Order = fairqueue.FewestUnfinishedFirst
 		// This is the one job that an agent's new connection shares with anonymous clients. Its budget is its own,
 		// and suffices for every connection that the listener can accept.
 		options.CPU = fairqueue.Budgets{fairqueue.NewCPUBudget(float64(c.processorCount) * 0.45)}
+		options.Bandwidth = nil
 	case KindTLSHandshake:
-		options.Order = fairqueue.NewestFirst
+		options.Order = fairqueue.FewestUnfinishedFirst
 	case KindReceive:
 		options.Bandwidth = shared.input
 	case KindDecode:

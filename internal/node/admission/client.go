@@ -7,7 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/lru"
 
-	"arbiter/internal/node/admission/fairqueue"
+	"arbiter/internal/platform/fairqueue"
 	"arbiter/protocol"
 )
 

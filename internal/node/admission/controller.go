@@ -5,13 +5,14 @@
 // to tiers, which share no worker and no budget. Package fairqueue runs the jobs, and package precheck keeps invalid
 // submissions out of the log. See journal/isolation.md.
 //
-// The lock order is sessionSet.evictionMutex, Session.mutex, clientRegistry.mutex, client.mutex. The locks of the
-// schedulers, the barrier queues and the set of sessions are leaves.
+// The lock order is an eviction scan of package connlimit, Session.mutex, clientRegistry.mutex, client.mutex. The locks
+// of the schedulers and of the barrier queues are leaves.
 package admission
 
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"runtime"
 	"sync/atomic"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"arbiter/internal/node/admission/precheck"
+	"arbiter/internal/platform/connlimit"
 	"arbiter/protocol"
 )
 
@@ -51,8 +53,10 @@ type Controller struct {
 	capacity *capacity
 	checker  *precheck.Checker
 	barriers [classCount][scopeCount]barrierQueue
-	sessions *sessionSet
+	sessions *connlimit.Table
 	clients  *clientRegistry
+	// sources holds the client that is charged for the anonymous handshakes of each network.
+	sources *lru.Cache[netip.Prefix, *client]
 	// pendingCount counts the queued jobs and the barrier waits of all sessions.
 	pendingCount    atomic.Int32
 	rules           atomic.Pointer[cachedRules]
@@ -65,6 +69,7 @@ func New(options Options) *Controller {
 		replica: options.Replica, domain: options.Replica.Domain(), logger: options.Logger,
 		capacity:        newCapacity(runtime.GOMAXPROCS(0), options.BytesPerSecond),
 		clients:         newClientRegistry(options.MaxSessions),
+		sources:         lru.NewCache[netip.Prefix, *client](options.MaxSessions),
 		usedCredentials: lru.NewCache[usedCredential, struct{}](options.MaxSessions),
 	}
 	c.checker = precheck.NewChecker(windowedReplica{options.Replica, c.capacity}, c.GetRules)
@@ -73,16 +78,18 @@ func New(options Options) *Controller {
 		c.barriers[owner][ScopeRoots].waitForBarrier = options.Replica.WaitForRootIndex
 	}
 	c.rules.Store(&cachedRules{Rules: c.domain.GetInitialRules()})
-	c.sessions = newSessionSet(options.MaxSessions, computeMemoryLimit(c.domain))
+	c.sessions = connlimit.NewTable(connlimit.Options{
+		MaxConnections: options.MaxSessions, MaxHeldBytes: computeMemoryLimit(c.domain),
+		OnEviction: func(limit string) { c.metrics.evictions.WithLabelValues(limit).Inc() },
+	})
 	c.metrics = newMetrics(options.Registerer, c)
-	c.sessions.evictions = c.metrics.evictions
 	return c
 }
 
 // Run executes jobs until ctx ends, and then closes all sessions.
 func (c *Controller) Run(ctx context.Context) error {
 	// A job that waits for other replicas returns when its session closes.
-	context.AfterFunc(ctx, c.sessions.closeAll)
-	defer c.sessions.closeAll()
+	context.AfterFunc(ctx, c.sessions.Close)
+	defer c.sessions.Close()
 	return c.capacity.runWorkers(ctx)
 }

@@ -3,6 +3,7 @@ package admission_test
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -99,7 +100,12 @@ func runHarness(t *testing.T, test func(*testing.T, *harness), changes ...func(*
 	})
 }
 
-func (h *harness) openSession() *admission.Session { return h.controller.OpenSession(func() {}) }
+func (h *harness) openSession() *admission.Session { return h.openSessionFrom(0) }
+
+func (h *harness) openSessionFrom(networkNumber int) *admission.Session {
+	address := netip.AddrFrom4([4]byte{10, 0, byte(networkNumber), 0})
+	return h.controller.OpenSession(netip.PrefixFrom(address, 24), func() {})
+}
 
 func (h *harness) authenticateSession(identity *protocol.Signer) *admission.Session {
 	session := h.openSession()

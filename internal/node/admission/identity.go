@@ -4,12 +4,17 @@ import (
 	"time"
 
 	"arbiter/internal/node/admission/cost"
+	"arbiter/internal/platform/fairqueue"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
-// standingLifetime is how long a busy client keeps its class after a change of its account or of the parameters.
-const standingLifetime = time.Second
+const (
+	// standingLifetime is how long a busy client keeps its class after a change of its account or of the parameters.
+	standingLifetime = time.Second
+	credentialCost   = cost.Signature + cost.StoreRead
+	serverHelloBytes = 4 << 10
+)
 
 // cachedRules are the rules of one state generation.
 type cachedRules struct {
@@ -55,22 +60,48 @@ func (s *Session) GetChallenge() protocol.Hash { return s.challenge }
 // PresentCredential gives the session's handshake the class of the credential's signer. It returns once the credential
 // has been verified or the session has closed. An invalid or repeated credential has no effect.
 func (s *Session) PresentCredential(credential string) {
+	// The caller's next step notices a closed session.
+	_ = s.runAndWait(KindCredential, credentialCost, 0, func() { s.verifyCredential(credential) })
+}
+
+// ScheduleHandshake verifies the credential unless it is empty, and calls start when a TLS handshake may do its key
+// exchange. start must not block. No goroutine waits meanwhile, because a flood keeps thousands of handshakes queued.
+func (s *Session) ScheduleHandshake(credential string, start func()) {
+	if credential == "" {
+		s.addJob(KindTLSHandshake, fairqueue.Job{Cost: cost.TLSHandshake, ByteCount: serverHelloBytes, Run: start})
+		return
+	}
+	s.addJob(KindCredential, fairqueue.Job{Cost: credentialCost, Run: func() {
+		s.verifyCredential(credential)
+		s.ScheduleHandshake("", start)
+	}})
+}
+
+func (s *Session) verifyCredential(credential string) {
 	controller := s.controller
-	_ = s.runAndWait(KindCredential, cost.Signature+cost.StoreRead, 0, func() { // The next step sees a closed session.
-		address, err := protocol.RecoverCredentialSigner(credential, controller.domain.GenesisHash, time.Now())
-		if err != nil {
-			return
-		}
-		// A signature has several encodings, so a credential is identified by its signer and its signed content.
-		key := usedCredential{signer: address}
-		copy(key.prefix[:], credential)
-		if controller.usedCredentials.Contains(key) {
-			return
-		}
-		if s.bindIdentity(address, false) && s.selectClass(KindSetup).hasPriority() {
-			controller.usedCredentials.Add(key, struct{}{})
-		}
-	})
+	address, err := protocol.RecoverCredentialSigner(credential, controller.domain.GenesisHash, time.Now())
+	if err != nil {
+		return
+	}
+	// A signature has several encodings, so a credential is identified by its signer and its signed content.
+	key := usedCredential{signer: address}
+	copy(key.prefix[:], credential)
+	if controller.usedCredentials.Contains(key) {
+		return
+	}
+	if s.bindIdentity(address, false) && s.selectClass(KindSetup).hasPriority() {
+		controller.usedCredentials.Add(key, struct{}{})
+	}
+}
+
+// FinishHandshake reports that the client has used the result of its credential's check and its TLS handshake, which
+// therefore no longer count against its later connections.
+func (s *Session) FinishHandshake() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, backlog := range s.backlogs {
+		backlog.MarkFinished()
+	}
 }
 
 type usedCredential struct {
@@ -99,6 +130,7 @@ func (s *Session) Authenticate(address protocol.Address, signature protocol.Sign
 		s.RecordJunk()
 		return protocol.Errorf(protocol.ReasonUnauthorized, "this connection is already authenticated")
 	}
+	s.FinishHandshake()
 	return nil
 }
 
@@ -116,7 +148,7 @@ func (s *Session) bindIdentity(address protocol.Address, isAuthenticated bool) b
 	clients.releaseClient(s.handshakeClient.Swap(identity))
 	if isAuthenticated {
 		s.client.Store(identity)
-		identity.sessionCount.Add(1)
+		s.ordinal.Store(identity.sessionCount.Add(1))
 	}
 	return true
 }

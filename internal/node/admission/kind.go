@@ -109,15 +109,17 @@ var classParameters = [classCount]struct {
 	weight      int
 	// logWindowCount is the number of log windows that may be in flight when a submission's job starts.
 	logWindowCount int
+	// protectionLevel is connlimit.Protection.Level.
+	protectionLevel int
 }{
-	classReserved:        {"reserved", tierReserved, 4, 5},
-	classProver:          {"prover", tierBonded, 8, 4},
-	classProposer:        {"proposer", tierBonded, 8, 3},
-	classBonded:          {"bonded", tierBonded, 4, 3},
-	classDefault:         {"newcomer", tierPublic, 4, 2},
-	classBulk:            {"bulk", tierPublic, 2, 1},
-	classDemotedBonded:   {"spam", tierPublic, 1, 1},
-	classDemotedUnbonded: {"suspect", tierPublic, 1, 1},
+	classReserved:        {"reserved", tierReserved, 4, 5, 3},
+	classProver:          {"prover", tierBonded, 8, 4, 2},
+	classProposer:        {"proposer", tierBonded, 8, 3, 2},
+	classBonded:          {"bonded", tierBonded, 4, 3, 1},
+	classDefault:         {"default", tierPublic, 4, 2, 0},
+	classBulk:            {"bulk", tierPublic, 2, 1, 0},
+	classDemotedBonded:   {"demoted_bonded", tierPublic, 1, 1, 0},
+	classDemotedUnbonded: {"demoted_unbonded", tierPublic, 1, 1, 0},
 }
 
 func (c class) hasPriority() bool { return c < classDefault }

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"arbiter/internal/node/admission/fairqueue"
+	"arbiter/internal/platform/fairqueue"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -17,10 +17,10 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer, c *Controller) *metrics {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "arbiter_api_connections", Help: "Open client connections."},
-		func() float64 { return float64(c.sessions.countSessions()) })
+		func() float64 { return float64(c.sessions.CountEntries()) })
 	factory.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "arbiter_api_buffered_bytes", Help: "Memory held by requests and responses."},
-		func() float64 { return float64(c.sessions.heldBytes.Load()) })
+		func() float64 { return float64(c.sessions.GetHeldBytes()) })
 	for index, parameters := range classParameters {
 		registerQueueMetrics(factory, c.capacity.queues[index][:], prometheus.Labels{"class": parameters.metricLabel})
 	}

@@ -3,14 +3,16 @@ package admission
 import (
 	"context"
 	"crypto/rand"
+	"net/netip"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"arbiter/internal/node/admission/cost"
-	"arbiter/internal/node/admission/fairqueue"
 	"arbiter/internal/node/admission/precheck"
+	"arbiter/internal/platform/connlimit"
+	"arbiter/internal/platform/fairqueue"
 	"arbiter/protocol"
 )
 
@@ -33,6 +35,11 @@ type Session struct {
 	cancel     context.CancelFunc
 	closeOnce  sync.Once
 	disconnect func()
+	entry      *connlimit.Entry
+	// source stands for all connections from the same network, in the queues of handshakes that have no priority.
+	source *client
+	// ordinal is the number of sessions that the identity had once this one had authenticated, or else zero.
+	ordinal atomic.Int32
 
 	// client is anonymous until Authenticate. handshakeClient pays for the handshake. It equals client except between
 	// PresentCredential and Authenticate, and holds the session's reference in the registry. Both change under mutex.
@@ -46,13 +53,8 @@ type Session struct {
 	// capacityFreed wakes the goroutine that reads the connection.
 	capacityFreed chan struct{}
 
-	mutex     sync.Mutex
-	backlogs  []sessionBacklog
-	heldBytes int
-	// footprintBytes changes under mutex.
-	footprintBytes atomic.Int64
-	// progressAt is when the session opened, began to hold memory, or last released some.
-	progressAt time.Time
+	mutex    sync.Mutex
+	backlogs []sessionBacklog
 }
 
 // sessionBacklog holds the jobs that a session has in one queue on behalf of one client.
@@ -63,8 +65,14 @@ type sessionBacklog struct {
 }
 
 // OpenSession admits a connection, and evicts others if there are too many. Closing the session calls disconnect.
-func (c *Controller) OpenSession(disconnect func()) *Session {
-	s := &Session{controller: c, disconnect: disconnect, capacityFreed: make(chan struct{}, 1), progressAt: time.Now()}
+func (c *Controller) OpenSession(source netip.Prefix, disconnect func()) *Session {
+	s := &Session{controller: c, disconnect: disconnect, capacityFreed: make(chan struct{}, 1)}
+	s.entry = c.sessions.NewEntry(source, entryOwner{s})
+	s.source, _ = c.sources.Get(source)
+	if s.source == nil {
+		s.source = new(client)
+		c.sources.Add(source, s.source)
+	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	s.pipeline = c.checker.NewPipeline(submissionOrigin{s})
 	rand.Read(s.challenge[:])
@@ -72,7 +80,7 @@ func (c *Controller) OpenSession(disconnect func()) *Session {
 	s.client.Store(anonymous)
 	s.handshakeClient.Store(anonymous)
 	s.input.byteCount = inputGrantBytes
-	c.sessions.addSession(s)
+	s.entry.Insert()
 	return s
 }
 
@@ -96,7 +104,7 @@ func (s *Session) Close() {
 			s.client.Load().sessionCount.Add(-1)
 		}
 		s.controller.clients.releaseClient(s.handshakeClient.Load())
-		s.controller.sessions.removeSession(s, s.heldBytes)
+		s.entry.Remove()
 		s.mutex.Unlock()
 		s.disconnect()
 	})
@@ -110,11 +118,17 @@ func (s *Session) CloseOnPanic() {
 	}
 }
 
+// getPayer returns the client that is charged for a job. Connections and unbonded keys cost nothing, so the work that a
+// new one causes is charged to its source.
 func (s *Session) getPayer(kind Kind) *client {
+	payer := s.client.Load()
 	if kind.isHandshake() && s.handshakeJobCount.Load() <= maxHandshakeJobs {
-		return s.handshakeClient.Load()
+		payer = s.handshakeClient.Load()
 	}
-	return s.client.Load()
+	if kind <= KindTLSHandshake && !payer.selectClass(kind).hasPriority() {
+		return s.source
+	}
+	return payer
 }
 
 func (s *Session) selectClass(kind Kind) class { return s.getPayer(kind).selectClass(kind) }
@@ -206,7 +220,7 @@ func (s *Session) IsContended(kind Kind) bool {
 		return true
 	}
 	owner := s.selectClass(kind)
-	if !owner.hasPriority() && s.controller.sessions.isMemoryScarce() {
+	if !owner.hasPriority() && s.controller.sessions.IsMemoryScarce() {
 		return true
 	}
 	return s.controller.capacity.queues[owner][kind].GetStatistics().FlowCount >= contendedFlowCount

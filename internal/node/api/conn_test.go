@@ -71,7 +71,7 @@ func TestEachTLSRecordIsCharged(t *testing.T) {
 	statusLine, err := bufio.NewReader(encrypted).ReadString('\n')
 	require.NoError(t, err)
 	require.Contains(t, statusLine, "200")
-	require.Greater(t, getWorkSeconds(t, registry, "newcomer"), cost.Multiply(recordCount, cost.SocketCall).Seconds())
+	require.Greater(t, getWorkSeconds(t, registry, "default"), cost.Multiply(recordCount, cost.SocketCall).Seconds())
 
 	status, _, body := sendHTTP(t, http.MethodGet, "http://"+address, "")
 	require.Equal(t, http.StatusBadRequest, status)

@@ -18,7 +18,7 @@ import (
 	"arbiter/protocol"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(lingeringTests{m}) }
+func TestMain(m *testing.M) { goleak.VerifyTestMain(delayedLeakCheck{m}) }
 
 func sendHTTP(t *testing.T, method, url, body string) (status int, header http.Header, responseBody string) {
 	t.Helper()
@@ -95,10 +95,10 @@ func (s rawSocket) exchangeText(message string) gjson.Result {
 // httpCloseDelay is how long a goroutine of net/http sleeps after it has closed a connection with unread input.
 const httpCloseDelay = 500 * time.Millisecond
 
-// lingeringTests starts the leak check after httpCloseDelay, which is longer than goleak's own retries.
-type lingeringTests struct{ *testing.M }
+// delayedLeakCheck starts the leak check after httpCloseDelay, which is longer than goleak's own retries.
+type delayedLeakCheck struct{ *testing.M }
 
-func (l lingeringTests) Run() int {
+func (l delayedLeakCheck) Run() int {
 	exitCode := l.M.Run()
 	time.Sleep(httpCloseDelay)
 	return exitCode

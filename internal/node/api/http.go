@@ -56,7 +56,9 @@ func (s *server) newRouter() http.Handler {
 // admitRequest charges every request before it is routed. It returns an error if the connection closes first.
 func admitRequest(request *http.Request) error {
 	conn := getConn(request)
-	conn.phase.Store(phaseServing)
+	if conn.isInHandshake.Swap(false) {
+		conn.session.FinishHandshake()
+	}
 	if request.Header.Get("X-Forwarded-For") != "" { // A proxy on this host relays traffic that crosses the link.
 		conn.session.EnableMetering()
 	}

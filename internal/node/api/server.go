@@ -84,8 +84,13 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		defer httpServer.Close()
 		return s.admission.Run(ctx)
 	})
+	sessions := newListener(listener, s.admission, options.TLS)
 	group.Go(func() error {
-		err := httpServer.Serve(newListener(listener, s.admission, options.TLS))
+		sessions.acceptConnections()
+		return nil
+	})
+	group.Go(func() error {
+		err := httpServer.Serve(headerlimit.Listener{Listener: sessions})
 		if errors.Is(err, http.ErrServerClosed) {
 			return nil
 		}
@@ -102,7 +107,7 @@ func newServer(options Options) *server {
 		roots: &rootFeed{replica: options.Replica}, events: &eventFeed{replica: options.Replica},
 		admission: admission.New(admission.Options{
 			Replica: options.Replica, Logger: options.Logger, Registerer: options.Registerer,
-			MaxSessions:    fitFileLimit(cmp.Or(options.MaxConnections, DefaultMaxConnections)),
+			MaxSessions:    cmp.Or(options.MaxConnections, DefaultMaxConnections),
 			BytesPerSecond: cmp.Or(options.BandwidthMbps, DefaultBandwidthMbps) * bytesPerMegabit,
 		}),
 	}

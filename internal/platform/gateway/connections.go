@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"arbiter/internal/platform/connlimit"
 )
 
 const (
@@ -14,77 +16,60 @@ const (
 	writeStallTimeout = 30 * time.Second
 )
 
-// connectionTable enforces the limits on public connections and on their memory.
-type connectionTable struct {
-	maxCount  int
-	maxMemory int
-
-	// mutex guards the following fields, and the accounting fields of every connection.
-	mutex sync.Mutex
-	// public holds the open connections whose last request, if any, had no priority.
-	public map[*connection]struct{}
-	// memory is the sum of heldBytes over public.
-	memory int
-	// retained holds the open connections that Retain has moved out of public, by owner.
-	retained map[string]*connection
-}
-
-type connection struct {
-	net.Conn
-	table *connectionTable
-
-	isClosed bool
-	// cancelRequests is called when isClosed is set.
-	cancelRequests func()
-	heldBytes      int
-	owner          string
-	// activeTime is the start of the last request, or else the time of acceptance.
-	activeTime time.Time
-}
-
-// Listener closes the connection that has been inactive longest when a new one exceeds its limit.
+// Listener keeps its connections within the limits of package connlimit.
 type Listener struct {
 	net.Listener
-	table *connectionTable
+	table *connlimit.Table
+
+	mutex sync.Mutex
+	// open holds the connections by remote address, and retained holds those that Retain has exempted, by owner.
+	open, retained map[string]*connection
+}
+
+// connection implements connlimit.Owner.
+type connection struct {
+	net.Conn
+	listener *Listener
+	// entry is outside the table while the connection is exempt from the limits.
+	entry *connlimit.Entry
+	// lifetime ends when the connection is closed or evicted.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// owner is the key in listener.retained. listener.mutex guards it.
+	owner string
 }
 
 // LimitConnections applies a Server's connection limit to a server of another protocol.
 func LimitConnections(listener net.Listener, maxCount int) *Listener {
-	return &Listener{Listener: listener, table: newConnectionTable(maxCount, 0)}
+	return newListener(listener, connlimit.NewTable(connlimit.Options{MaxConnections: maxCount}))
 }
 
-// CloseConnections closes the connections that count toward the limit.
-func (l *Listener) CloseConnections() {
-	l.table.mutex.Lock()
-	defer l.table.mutex.Unlock()
-	for open := range l.table.public {
-		_ = open.Conn.Close()
+func newListener(listener net.Listener, table *connlimit.Table) *Listener {
+	return &Listener{
+		Listener: listener, table: table, open: map[string]*connection{}, retained: map[string]*connection{},
 	}
 }
+
+// CloseConnections closes the connections that count toward the limit, and all later ones.
+func (l *Listener) CloseConnections() { l.table.Close() }
 
 // Retain exempts the connection from address from the limit, in place of any earlier one of the authenticated owner.
 func (l *Listener) Retain(address net.Addr, owner string) {
-	t := l.table
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for candidate := range t.public {
-		if candidate.RemoteAddr().String() != address.String() {
-			continue
-		}
-		if previous := t.retained[owner]; previous != nil {
-			t.public[previous] = struct{}{}
-		}
-		t.removeConnection(candidate)
-		candidate.owner = owner
-		t.retained[owner] = candidate
+	l.mutex.Lock()
+	current := l.open[address.String()]
+	previous := l.retained[owner]
+	if current == nil || current.owner != "" {
+		l.mutex.Unlock()
 		return
 	}
-}
-
-func newConnectionTable(maxCount, maxMemory int) *connectionTable {
-	return &connectionTable{
-		maxCount: maxCount, maxMemory: maxMemory, public: map[*connection]struct{}{}, retained: map[string]*connection{},
+	current.owner = owner
+	current.entry.Remove()
+	l.retained[owner] = current
+	if previous != nil {
+		previous.owner = ""
+		defer previous.entry.Insert() // An eviction takes the mutex.
 	}
+	l.mutex.Unlock()
 }
 
 // Accept implements net.Listener.
@@ -93,17 +78,21 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &connection{Conn: socket, table: l.table, cancelRequests: func() {}}
-	l.table.startRequest(accepted, false)
+	accepted := &connection{Conn: socket, listener: l}
+	accepted.lifetime, accepted.cancel = context.WithCancel(context.Background())
+	accepted.entry = l.table.NewEntry(connlimit.GetSource(socket.RemoteAddr()), accepted)
+	l.mutex.Lock()
+	l.open[socket.RemoteAddr().String()] = accepted
+	l.mutex.Unlock()
+	accepted.entry.Insert()
 	return accepted, nil
 }
 
 // bindContext returns a context that ends when the connection is closed or evicted. net/http's own does not if the
 // client has sent a byte of its next request, so an evicted call would keep its memory after leaving the table.
 func (c *connection) bindContext(ctx context.Context) context.Context {
-	c.table.mutex.Lock()
-	defer c.table.mutex.Unlock()
-	ctx, c.cancelRequests = context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(c.lifetime, cancel)
 	return ctx
 }
 
@@ -131,68 +120,21 @@ func (c *connection) CloseWrite() error {
 }
 
 func (c *connection) Close() error {
-	c.table.mutex.Lock()
-	c.isClosed = true
-	c.cancelRequests()
-	c.table.removeConnection(c)
-	c.table.mutex.Unlock()
+	c.cancel()
+	c.entry.Remove()
+	l := c.listener
+	address := c.RemoteAddr().String()
+	l.mutex.Lock()
+	if l.open[address] == c {
+		delete(l.open, address)
+	}
+	if l.retained[c.owner] == c {
+		delete(l.retained, c.owner)
+	}
+	l.mutex.Unlock()
 	return c.Conn.Close()
 }
 
-// addMemory records that the connection holds size more bytes, or fewer if size is negative. It may close c.
-func (c *connection) addMemory(size int) {
-	t := c.table
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if _, isPublic := t.public[c]; !isPublic {
-		return
-	}
-	c.heldBytes += size
-	t.memory += size
-	// A connection within an equal share of half of the memory is spared, however long its call has waited.
-	sparedBytes := t.maxMemory / 2 / t.maxCount
-	for t.memory > t.maxMemory {
-		t.evictConnection(func(other *connection) int { return max(0, other.heldBytes-sparedBytes) })
-	}
-}
+func (c *connection) Evict() { _ = c.Close() }
 
-func (t *connectionTable) startRequest(c *connection, hasPriority bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.removeConnection(c)
-	if hasPriority || c.isClosed {
-		return
-	}
-	if len(t.public) >= t.maxCount {
-		t.evictConnection(func(*connection) int { return 1 })
-	}
-	c.activeTime = time.Now()
-	t.public[c] = struct{}{}
-}
-
-// evictConnection closes the public connection with the highest product of weight and time since activeTime.
-func (t *connectionTable) evictConnection(getWeight func(*connection) int) {
-	var selected *connection
-	highestScore := -1.0
-	now := time.Now()
-	for candidate := range t.public {
-		score := float64(getWeight(candidate)) * float64(now.Sub(candidate.activeTime)+1)
-		if score > highestScore {
-			selected = candidate
-			highestScore = score
-		}
-	}
-	selected.isClosed = true
-	selected.cancelRequests()
-	t.removeConnection(selected)
-	_ = selected.Conn.Close()
-}
-
-func (t *connectionTable) removeConnection(c *connection) {
-	delete(t.public, c)
-	if t.retained[c.owner] == c {
-		delete(t.retained, c.owner)
-	}
-	t.memory -= c.heldBytes
-	c.heldBytes = 0
-}
+func (c *connection) GetProtection() connlimit.Protection { return connlimit.Protection{} }

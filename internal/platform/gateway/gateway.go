@@ -1,10 +1,8 @@
 // Package gateway serves JSON-RPC and HTTP routes to anonymous clients with bounded memory and CPU time.
 //
-// Public requests share three limited resources:
-//   - Connections. A connection beyond the limit replaces the one that has been inactive longest.
-//   - Memory for request and response bodies. Beyond the limit, the connection with the highest product of bytes and
-//     holding time is closed.
-//   - CPU slots. Each call of a batch waits for a slot of its own, and the methods take turns.
+// Public requests share these limited resources:
+//   - Connections, and memory for request and response bodies. Package connlimit evicts connections beyond a limit.
+//   - CPU slots. Each call of a batch waits for a slot of its own, in a queue of package fairqueue.
 //
 // A request whose path starts with the priority prefix has separate slots, and its connection is never evicted.
 package gateway
@@ -19,6 +17,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/headerlimit"
 	"arbiter/internal/platform/service"
 )
@@ -36,7 +37,7 @@ const (
 type Options struct {
 	// PriorityToken is the secret in the URLs that FormatPriorityURL returns. By default no request has priority.
 	PriorityToken string
-	// MaxConnections limits the public connections. The default is 2,048.
+	// MaxConnections limits the public connections. The default is 2,048, or fewer if open files are scarce.
 	MaxConnections int
 	// MaxMemory limits the bytes of all public requests and responses. The default is 64 MiB.
 	MaxMemory int
@@ -52,7 +53,7 @@ type Options struct {
 type Server struct {
 	options     Options
 	mux         *http.ServeMux
-	connections *connectionTable
+	connections *connlimit.Table
 	public      *lane
 	priority    *lane
 }
@@ -65,10 +66,11 @@ func New(options Options) *Server {
 	options.MaxRequestSize = cmp.Or(options.MaxRequestSize, 1<<20)
 	options.MaxBatchSize = cmp.Or(options.MaxBatchSize, 1000)
 	options.Slots = cmp.Or(options.Slots, max(1, processorCount/4))
+	limits := connlimit.Options{MaxConnections: options.MaxConnections, MaxHeldBytes: options.MaxMemory}
 	return &Server{
 		options:     options,
 		mux:         http.NewServeMux(),
-		connections: newConnectionTable(options.MaxConnections, options.MaxMemory),
+		connections: connlimit.NewTable(limits),
 		public:      newLane(options.Slots, 1),
 		priority:    newLane(processorCount, priorityDownloadCount),
 	}
@@ -83,7 +85,7 @@ func FormatPriorityURL(baseURL, token string) string {
 func (s *Server) Handle(pattern string, handler http.Handler) {
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 		current := getExchange(request.Context())
-		response := current.runHandler(pattern, handler, request, writer.Header())
+		response := current.runHandler(pattern, 0, handler, request, writer.Header())
 		writer.WriteHeader(response.status)
 		current.writeBuffered(writer, response.body.Bytes())
 	})
@@ -107,8 +109,8 @@ func (s *Server) HandleDownload(pattern string, handler http.Handler) {
 
 // Serve accepts plain HTTP connections until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	limited := headerlimit.Listener{Listener: &Listener{Listener: listener, table: s.connections}}
-	return service.ServeHTTP(ctx, limited, &http.Server{
+	group, ctx := errgroup.WithContext(ctx)
+	server := &http.Server{
 		Handler:        http.HandlerFunc(s.serveRequest),
 		MaxHeaderBytes: maxHeaderSize,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
@@ -116,7 +118,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			opened := accepted.(*headerlimit.Conn).Conn.(*connection)
 			return context.WithValue(opened.bindContext(ctx), exchangeKey{}, &exchange{connection: opened})
 		},
-	})
+	}
+	limited := headerlimit.Listener{Listener: newListener(listener, s.connections)}
+	group.Go(func() error { return service.ServeHTTP(ctx, limited, server) })
+	group.Go(func() error { return s.public.scheduler.Run(ctx) })
+	group.Go(func() error { return s.priority.scheduler.Run(ctx) })
+	return group.Wait()
 }
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
@@ -132,7 +139,11 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		request.URL.RawPath = ""
 		current.lane = s.priority
 	}
-	s.connections.startRequest(current.connection, current.lane == s.priority)
+	if current.lane == s.priority {
+		current.connection.entry.Remove()
+	} else {
+		current.connection.entry.Insert()
+	}
 	// Any other route would read the body inside its CPU slot, and without the limits on requests and batches.
 	if request.ContentLength != 0 && request.Method != http.MethodPost {
 		http.Error(writer, "a request with a body must use POST", http.StatusMethodNotAllowed)

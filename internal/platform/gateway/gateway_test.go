@@ -76,12 +76,13 @@ func (f *fixture) postBody(t *testing.T, path, body string) (int, string) {
 }
 
 // sendWithoutReading opens a connection that sends one request and never reads.
-func (f *fixture) sendWithoutReading(t *testing.T, body string) {
+func (f *fixture) sendWithoutReading(t *testing.T, body string) net.Conn {
 	socket, err := net.Dial("tcp", f.address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	_, err = fmt.Fprintf(socket, requestFormat, len(body), body)
 	require.NoError(t, err)
+	return socket
 }
 
 func (f *fixture) waitForCalls(t *testing.T, count int64) {
@@ -89,9 +90,7 @@ func (f *fixture) waitForCalls(t *testing.T, count int64) {
 }
 
 func (f *fixture) getUsage() (connectionCount, memory int) {
-	f.server.connections.mutex.Lock()
-	defer f.server.connections.mutex.Unlock()
-	return len(f.server.connections.public), f.server.connections.memory
+	return f.server.connections.CountEntries(), f.server.connections.GetHeldBytes()
 }
 
 func TestBatchFollowsJSONRPC(t *testing.T) {

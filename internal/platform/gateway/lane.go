@@ -4,46 +4,96 @@ import (
 	"bytes"
 	"context"
 	"hash/crc32"
+	"math/bits"
 	"net/http"
+	"net/netip"
 	"sync"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/semaphore"
+
+	"arbiter/internal/platform/connlimit"
+	"arbiter/internal/platform/fairqueue"
 )
 
-// methodQueueCount bounds the queues, whatever method names clients invent.
-const methodQueueCount = 64
+const (
+	// methodQueueCount bounds the queues, whatever method names clients invent.
+	methodQueueCount = 64
+	maxFlowCount     = 8192
+)
 
-// lane is the capacity of one class of requests. Its semaphores are FIFO, and a connection has one waiter at most.
+// lane is the capacity of one class of requests. A slot is a worker of its scheduler. The methods get equal slot time,
+// which each divides between its flows.
 type lane struct {
-	// methodQueues admit to slots only as many calls of one method as there are slots. So a call waits for the earlier
-	// calls of its own method, and for a bounded number of calls of each other method.
-	methodQueues [methodQueueCount]*semaphore.Weighted
-	slots        *semaphore.Weighted
+	scheduler    *fairqueue.Scheduler
+	methodQueues [methodQueueCount]*fairqueue.Queue
 	downloads    *semaphore.Weighted
+
+	mutex sync.Mutex
+	flows lru.BasicLRU[flowKey, *fairqueue.Flow]
+}
+
+// flowKey groups calls whatever their connections, so that opening more of them gains nothing. The size of a call is
+// part of it, so that a small call overtakes large ones even behind a proxy, where all have one source.
+type flowKey struct {
+	queue         *fairqueue.Queue
+	source        netip.Prefix
+	sizeBitLength int
 }
 
 func newLane(slotCount, downloadCount int) *lane {
-	l := &lane{slots: semaphore.NewWeighted(int64(slotCount)), downloads: semaphore.NewWeighted(int64(downloadCount))}
+	l := &lane{
+		scheduler: fairqueue.NewScheduler(slotCount), downloads: semaphore.NewWeighted(int64(downloadCount)),
+		flows: lru.NewBasicLRU[flowKey, *fairqueue.Flow](maxFlowCount),
+	}
 	for index := range l.methodQueues {
-		l.methodQueues[index] = semaphore.NewWeighted(int64(slotCount))
+		l.methodQueues[index] = l.scheduler.NewQueue(fairqueue.QueueOptions{Weight: 1})
 	}
 	return l
 }
 
-// acquireSlot waits for a CPU slot. release may be called more than once.
-func (l *lane) acquireSlot(ctx context.Context, method string) (release func(), err error) {
-	queue := l.methodQueues[crc32.ChecksumIEEE([]byte(method))%methodQueueCount]
-	if err := queue.Acquire(ctx, 1); err != nil {
-		return nil, err
+func (l *lane) getFlow(key flowKey) *fairqueue.Flow {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	flow, exists := l.flows.Get(key)
+	if !exists {
+		flow = key.queue.NewFlow(new(fairqueue.Usage))
+		l.flows.Add(key, flow)
 	}
-	if err := l.slots.Acquire(ctx, 1); err != nil {
-		queue.Release(1)
-		return nil, err
+	return flow
+}
+
+// estimateCall returns what a call of byteCount bytes is charged until its duration is known.
+func estimateCall(byteCount int) time.Duration {
+	return 50*time.Microsecond + time.Duration(byteCount)*100*time.Nanosecond
+}
+
+// acquireSlot waits for a CPU slot for a call of byteCount bytes. release may be called more than once.
+func (e *exchange) acquireSlot(ctx context.Context, method string, byteCount int) (release func(), err error) {
+	flow := e.lane.getFlow(flowKey{
+		queue:  e.lane.methodQueues[crc32.ChecksumIEEE([]byte(method))%methodQueueCount],
+		source: connlimit.GetSource(e.connection.RemoteAddr()), sizeBitLength: bits.Len(uint(byteCount)),
+	})
+	backlog := flow.NewBacklog(func(run func()) { run() })
+	granted := make(chan struct{})
+	released := make(chan struct{})
+	release = sync.OnceFunc(func() { close(released) })
+	estimate := estimateCall(byteCount)
+	backlog.AddJob(fairqueue.Job{Cost: estimate, Run: func() {
+		grantedAt := time.Now()
+		close(granted)
+		<-released
+		backlog.Charge(time.Since(grantedAt)-estimate, 0)
+	}})
+	select {
+	case <-granted:
+		return release, nil
+	case <-ctx.Done():
+		backlog.Close()
+		release()
+		return nil, ctx.Err()
 	}
-	return sync.OnceFunc(func() {
-		l.slots.Release(1)
-		queue.Release(1)
-	}), nil
 }
 
 // exchange is a connection's current request. HTTP/1.1 runs one at a time, on the connection's goroutine.
@@ -69,9 +119,9 @@ func ReleaseSlot(ctx context.Context) {
 
 // runHandler runs handler in a CPU slot. It aborts the response if the connection closes before a slot is free.
 func (e *exchange) runHandler(
-	method string, handler http.Handler, request *http.Request, header http.Header,
+	method string, byteCount int, handler http.Handler, request *http.Request, header http.Header,
 ) *bufferedResponse {
-	release, err := e.lane.acquireSlot(request.Context(), method)
+	release, err := e.acquireSlot(request.Context(), method, byteCount)
 	if err != nil {
 		panic(http.ErrAbortHandler)
 	}
@@ -83,8 +133,8 @@ func (e *exchange) runHandler(
 
 // writeBuffered counts data as the connection's memory until the client has accepted it.
 func (e *exchange) writeBuffered(writer http.ResponseWriter, data []byte) {
-	e.connection.addMemory(cap(data))
-	defer e.connection.addMemory(-cap(data))
+	e.connection.entry.AddHeldBytes(cap(data))
+	defer e.connection.entry.AddHeldBytes(-cap(data))
 	if _, err := writer.Write(data); err != nil {
 		panic(http.ErrAbortHandler)
 	}

@@ -31,7 +31,7 @@ func (s *Server) HandleRPC(handler http.Handler) {
 			source:     http.MaxBytesReader(writer, request.Body, int64(s.options.MaxRequestSize)),
 			connection: current.connection,
 		}
-		defer func() { current.connection.addMemory(-reader.size) }()
+		defer func() { current.connection.entry.AddHeldBytes(-reader.size) }()
 		body, err := io.ReadAll(reader)
 		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 			message := fmt.Sprintf("the request body exceeds %d bytes", s.options.MaxRequestSize)
@@ -60,7 +60,7 @@ type accountingReader struct {
 func (r *accountingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	r.size += count * requestCopyCount
-	r.connection.addMemory(count * requestCopyCount)
+	r.connection.entry.AddHeldBytes(count * requestCopyCount)
 	return count, err
 }
 
@@ -75,7 +75,7 @@ func (r *rpcRequest) runCall(call string) *bufferedResponse {
 	request := *r.request
 	request.Body = io.NopCloser(strings.NewReader(call))
 	request.ContentLength = int64(len(call))
-	return r.exchange.runHandler(gjson.Get(call, "method").Str, r.handler, &request, r.writer.Header())
+	return r.exchange.runHandler(gjson.Get(call, "method").Str, len(call), r.handler, &request, r.writer.Header())
 }
 
 func (r *rpcRequest) sendResponse(response *bufferedResponse) {
@@ -85,7 +85,7 @@ func (r *rpcRequest) sendResponse(response *bufferedResponse) {
 
 func (r *rpcRequest) serveBatch(body []byte, maxSize int) {
 	r.writer.Header().Set("Content-Type", "application/json")
-	release, err := r.exchange.lane.acquireSlot(r.request.Context(), batchQueueName)
+	release, err := r.exchange.acquireSlot(r.request.Context(), batchQueueName, len(body))
 	if err != nil {
 		panic(http.ErrAbortHandler)
 	}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
@@ -67,14 +66,14 @@ func (c *meteredConn) Write(data []byte) (int, error) {
 
 // dialTCP returns a connection that is reset when ctx ends. A reset leaves no socket in TIME_WAIT, so reconnecting
 // loads do not exhaust the ports that the measured clients need.
-func dialTCP(ctx context.Context, target *url.URL, counters *counters) (*meteredConn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", target.Host)
+func (s *sender) dialTCP(ctx context.Context) (*meteredConn, error) {
+	conn, err := s.dialer.DialContext(ctx, "tcp", s.target.Host)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	counters.connectionCount.Add(1)
-	return &meteredConn{Conn: conn, lifetime: ctx, counters: counters}, conn.(*net.TCPConn).SetLinger(0)
+	s.counters.connectionCount.Add(1)
+	return &meteredConn{Conn: conn, lifetime: ctx, counters: s.counters}, conn.(*net.TCPConn).SetLinger(0)
 }
 
 // exchanger sends requests and reads answers. One goroutine may send while another reads.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/url"
 	"sync"
 
@@ -28,6 +29,8 @@ type Plan struct {
 	Seed    uint64               `json:"seed"`
 	Genesis protocol.Genesis     `json:"genesis"`
 	URLs    map[Service][]string `json:"urls"`
+	// SharesAddress sends from the address of the honest clients even if the target is on loopback.
+	SharesAddress bool `json:"sharesAddress"`
 	// CA is the PEM certificate that https URLs are verified with.
 	CA string `json:"ca"`
 	// Hashes are the IDs that queries ask for. Like the next two lists, it must not be empty.
@@ -117,8 +120,12 @@ func (p *Plan) createSenders(load Load, counters *counters) ([]*sender, error) {
 		clientHello := recordClientHello(tlsConfig)
 		for index := range load.ConnectionCount {
 			identityIndex := len(senders) % len(identities)
+			dialer := new(net.Dialer)
+			if net.ParseIP(target.Hostname()).To4().IsLoopback() && !p.SharesAddress {
+				dialer = newLoopbackDialer(byte(index))
+			}
 			senders = append(senders, &sender{
-				Load: load, target: target, domain: domain, counters: counters,
+				Load: load, target: target, dialer: dialer, domain: domain, counters: counters,
 				tlsConfig: tlsConfig, clientHello: clientHello,
 				identity: identities[identityIndex], requests: requests[identityIndex], nextIndex: index,
 			})

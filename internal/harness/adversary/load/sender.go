@@ -30,6 +30,7 @@ const (
 type sender struct {
 	Load
 	target   *url.URL
+	dialer   *net.Dialer
 	domain   *protocol.Domain
 	counters *counters
 	// tlsConfig and clientHello are used only if the target's scheme is https.
@@ -59,7 +60,7 @@ func (s *sender) takeRequest() []byte {
 func (s *sender) useConnection(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	conn, err := dialTCP(ctx, s.target, s.counters)
+	conn, err := s.dialTCP(ctx)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 func TestAbandonedJobsDoNotKeepAFlowAheadOfAnEarlierArrival(t *testing.T) {
-	s, queue := newBusyQueue(NewestFirst, 0)
+	s, queue := newBusyQueue(FewestUnfinishedFirst, 0)
 	honest := addBacklog(queue.NewFlow(new(Usage)), 1, largeCost)
 	for range 100 {
 		attacker := queue.NewFlow(new(Usage))

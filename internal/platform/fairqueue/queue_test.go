@@ -89,7 +89,7 @@ func TestNewFlowsDoNotStarveAHeavyOne(t *testing.T) {
 }
 
 func TestPositionOfANewFlow(t *testing.T) {
-	for order, expectedPosition := range map[Order]int{RoundRobin: 100, NewestFirst: 0} {
+	for order, expectedPosition := range map[Order]int{RoundRobin: 100, FewestUnfinishedFirst: 0} {
 		s, queue := newBusyQueue(order, 100)
 		newcomer := addBacklog(queue.NewFlow(new(Usage)), 1, smallCost)
 		require.Zero(t, measureService(s, expectedPosition)[newcomer])

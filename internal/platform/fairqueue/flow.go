@@ -48,6 +48,8 @@ type Backlog struct {
 	// element is the position in flow.backlogs while there are jobs.
 	element  *list.Element
 	isClosed bool
+	// unfinishedCost is the usage that MarkFinished removes.
+	unfinishedCost time.Duration
 }
 
 // NewBacklog returns an empty backlog. A worker passes the Run of each of its jobs to execute.
@@ -66,12 +68,13 @@ func (b *Backlog) AddJob(job Job) bool {
 	}
 	b.jobs = append(b.jobs, job)
 	queue.queuedCost += job.Cost
-	if queue.options.Order == NewestFirst {
+	if queue.options.Order == FewestUnfinishedFirst {
 		b.flow.usage.add(now, job.Cost)
+		b.unfinishedCost += job.Cost
 	}
 	switch {
 	case len(b.jobs) > 1:
-	case queue.options.Order == NewestFirst:
+	case queue.options.Order == FewestUnfinishedFirst:
 		b.element = b.flow.backlogs.PushFront(b)
 		queue.requeueFlow(now, b.flow)
 	default:
@@ -106,6 +109,23 @@ func (b *Backlog) RefundUsage(cost time.Duration) {
 	if f.arrival != nil {
 		f.rank = max(0, f.rank-cost)
 		heap.Fix(&f.queue.byUsage, f.heapIndex)
+	}
+}
+
+// MarkFinished removes the backlog's jobs from the usage of its flow, and makes the flow's next job the newest arrival.
+// It has an effect only in a queue with the order FewestUnfinishedFirst.
+func (b *Backlog) MarkFinished() {
+	f := b.flow
+	f.queue.scheduler.mutex.Lock()
+	defer f.queue.scheduler.mutex.Unlock()
+	if b.unfinishedCost == 0 {
+		return
+	}
+	now := time.Now()
+	f.usage.add(now, -b.unfinishedCost)
+	b.unfinishedCost = 0
+	if f.arrival != nil {
+		f.queue.requeueFlow(now, f)
 	}
 }
 

@@ -15,13 +15,16 @@ const (
 	LeastUsedFirst Order = iota
 	// RoundRobin serves the flows in turn, so that a new flow has no advantage.
 	RoundRobin
-	// NewestFirst serves the last arrival among the flows whose usage is below newestFirstAllowance. It suits
-	// handshakes: under overload each is quick or never runs, instead of all running after their clients have left.
-	// A job counts as usage when it arrives, because each arrival delays the earlier ones even if it never runs.
-	NewestFirst
+	// FewestUnfinishedFirst suits handshakes, where a client can cause work without waiting for it. A job counts as
+	// usage from its arrival until Backlog.MarkFinished. Half of the service goes to the flows with the least usage:
+	// if jobs arrive faster than they run, the excess marks its senders. The other half, and every tie, goes to the
+	// newest arrival: if they don't, that serves a job at once, however many others wait.
+	FewestUnfinishedFirst
 )
 
-const newestFirstAllowance = 10 * time.Millisecond
+// unfinishedJobAllowance is the number of jobs that count as none in FewestUnfinishedFirst, because an honest client
+// opens several connections at once.
+const unfinishedJobAllowance = 4
 
 // QueueOptions configures a Queue. Only Weight is required.
 type QueueOptions struct {
@@ -76,7 +79,7 @@ func (q *Queue) getBudgetDelay(now time.Time) time.Duration {
 }
 
 func (q *Queue) chargeFlow(now time.Time, f *Flow, cost time.Duration, byteCount int) {
-	if q.options.Order != NewestFirst {
+	if q.options.Order != FewestUnfinishedFirst {
 		f.usage.add(now, cost)
 	}
 	q.startTag += time.Duration(int64(cost) / int64(q.options.Weight))
@@ -88,8 +91,10 @@ func (q *Queue) chargeFlow(now time.Time, f *Flow, cost time.Duration, byteCount
 // takeJob removes and charges the next job. The queue must have one.
 func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 	f := q.byUsage[0]
-	isArrivalTurn := q.options.Order == RoundRobin || q.options.Order == LeastUsedFirst && q.arrivalCredit > 0
-	if isArrivalTurn {
+	isArrivalTurn := q.options.Order == RoundRobin || q.arrivalCredit > 0
+	if isArrivalTurn && q.options.Order == FewestUnfinishedFirst {
+		f = q.byArrival.Back().Value.(*Flow)
+	} else if isArrivalTurn {
 		f = q.byArrival.Front().Value.(*Flow)
 	}
 	backlog, job := f.takeJob()
@@ -102,10 +107,15 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 	q.startTag = max(q.startTag, q.scheduler.virtualTime)
 	q.scheduler.virtualTime = q.startTag
 	q.chargeFlow(now, f, job.Cost, job.ByteCount)
-	if f.backlogs.Len() > 0 {
-		q.requeueFlow(now, f)
-	} else {
+	switch {
+	case f.backlogs.Len() == 0:
 		q.removeFlow(f)
+	case q.options.Order == FewestUnfinishedFirst: // The flow's older jobs must not overtake another flow's newest.
+		f.arrivalNumber = 0
+		q.byArrival.MoveToFront(f.arrival)
+		heap.Fix(&q.byUsage, f.heapIndex)
+	default:
+		q.requeueFlow(now, f)
 	}
 	return backlog, job
 }
@@ -113,9 +123,10 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 // requeueFlow makes a flow that has a job the newest arrival.
 func (q *Queue) requeueFlow(now time.Time, f *Flow) {
 	usage := f.usage.add(now, 0)
-	f.rank = usage + f.getNextBacklog().jobs[0].Cost
-	if q.options.Order == NewestFirst {
-		f.rank = max(0, usage-newestFirstAllowance)
+	nextCost := f.getNextBacklog().jobs[0].Cost
+	f.rank = usage + nextCost
+	if q.options.Order == FewestUnfinishedFirst {
+		f.rank = max(0, usage-unfinishedJobAllowance*nextCost)
 	}
 	q.arrivalCount++
 	f.arrivalNumber = q.arrivalCount

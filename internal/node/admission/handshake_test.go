@@ -1,0 +1,96 @@
+package admission_test
+
+import (
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/admission"
+	"arbiter/internal/node/admission/cost"
+	"arbiter/protocol"
+)
+
+const (
+	floodSourceCount = 50
+	honestNetwork    = floodSourceCount
+)
+
+// startHandshake presents a credential unless identity is nil. The result is set once the handshake has had its turn.
+func (h *harness) startHandshake(networkNumber int, identity *protocol.Signer) (*admission.Session, *atomic.Bool) {
+	credential := ""
+	if identity != nil {
+		credential = protocol.SignCredential(identity, h.Domain.GenesisHash, time.Now())
+	}
+	session := h.openSessionFrom(networkNumber)
+	hasStarted := new(atomic.Bool)
+	session.ScheduleHandshake(credential, func() { hasStarted.Store(true) })
+	synctest.Wait()
+	return session, hasStarted
+}
+
+func TestAbandonedHandshakesDoNotDelayAnHonestOne(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // A handshake then starts every 2 * cost.TLSHandshake.
+	for _, name := range []string{"bonded", "anonymous", "new unbonded keys"} {
+		t.Run(name, func(t *testing.T) {
+			runHarness(t, func(t *testing.T, h *harness) {
+				identities := make([]*protocol.Signer, floodSourceCount+1)
+				startHandshake := func(index int) (*admission.Session, *atomic.Bool) {
+					time.Sleep(cost.TLSHandshake / 4)
+					switch {
+					case name == "anonymous":
+						return h.startHandshake(index, nil)
+					case name == "new unbonded keys":
+						return h.startHandshake(index, protocol.GenerateSigner())
+					case identities[index] == nil:
+						identities[index] = h.bondIdentity()
+					}
+					return h.startHandshake(0, identities[index])
+				}
+				for count := range 7 * floodSourceCount {
+					startHandshake(count % floodSourceCount)
+				}
+				// The honest client connects more often than any attacker, but finishes what it starts.
+				for round := range 30 {
+					honest, hasStarted := startHandshake(honestNetwork)
+					for count := range 20 {
+						startHandshake((20*round + count) % floodSourceCount)
+					}
+					require.True(t, hasStarted.Load(), "round %d", round)
+					honest.FinishHandshake()
+				}
+			})
+		})
+	}
+}
+
+func TestHandshakesEvictNoSessionWithAPendingProposal(t *testing.T) {
+	runHarness(t, func(t *testing.T, h *harness) {
+		proposer := h.bondIdentity()
+		h.applySubmissions(h.SignProposal(proposer, h.correct, 0))
+		sessions := []*admission.Session{h.authenticateSession(proposer), h.authenticateSession(proposer)}
+		for range maxSessions {
+			time.Sleep(time.Millisecond)
+			attacker := h.bondIdentity()
+			h.startHandshake(0, attacker)
+			h.authenticateSession(attacker)
+		}
+		for _, session := range sessions {
+			require.NoError(t, session.Context().Err())
+		}
+	})
+}
+
+func TestFloodOfConnectionsEvictsItsOwnFirst(t *testing.T) {
+	runHarness(t, func(t *testing.T, h *harness) {
+		honest := h.openSessionFrom(honestNetwork)
+		for count := range 10 * maxSessions {
+			time.Sleep(time.Millisecond)
+			h.openSessionFrom(count % 4)
+		}
+		require.NoError(t, honest.Context().Err())
+	})
+}
