@@ -114,9 +114,9 @@ func (p *prover) runProof(ctx context.Context, proof *schedule.Proof) {
 	}
 	p.sendInput(ctx, func() {
 		p.schedule.FinishProof(proof, outcome)
-		// A job can deliver a receipt just after the reload that followed the revocation of its executor.
+		// A job can deliver a receipt just after the review that followed the revocation of its executor.
 		if protocol.GetReason(err) == protocol.ReasonInvalidReceipt {
-			p.schedule.Reload(p.pool.isReceiptUsable)
+			p.schedule.ReviewRules(p.pool.isReceiptUsable)
 		}
 	})
 }

@@ -18,9 +18,8 @@ func (p *prover) runSchedule(ctx context.Context) error {
 		view, viewChanged := p.Tracker.Watch()
 		p.schedule.SetView(view)
 		if view.Rules != rules {
-			// Executors may have been revoked, and endorsements changed.
 			rules = view.Rules
-			p.schedule.Reload(p.pool.isReceiptUsable)
+			p.schedule.ReviewRules(p.pool.isReceiptUsable)
 		}
 		p.schedule.SetCapacity(p.pool.getCapacity())
 		p.startActions(ctx, p.schedule.Plan())

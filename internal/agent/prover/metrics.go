@@ -48,9 +48,6 @@ func (p *prover) registerMetrics(registry prometheus.Registerer) {
 	p.addStatusGauge("arbiter_prover_event_lag_seconds",
 		"Arbiter time for which the prover has been reading claims of the oldest epoch that no event delivered.",
 		func(s *schedule.Status) float64 { return float64(s.LagMs) / 1000 })
-	p.addStatusGauge("arbiter_prover_late_identities",
-		"Identities that entered the oldest epoch after its deadline. 2 means escalated.",
-		func(s *schedule.Status) float64 { return float64(s.LateIdentityCount) })
 	p.addStatusGauge("arbiter_prover_held_proofs",
 		"Convictions and validity proofs that wait until every epoch at risk is backed.",
 		func(s *schedule.Status) float64 { return float64(s.HeldProofCount) })

@@ -90,7 +90,6 @@ func (s *simulation) startSerialAttack(attack serialAttack) {
 		}
 		s.runAfter(delayMs, func() {
 			previous := current
-			// The prover's validity work starts at segment 0, so the last free segment holds the epoch longest.
 			segment := s.segmentCount - 1
 			for segment > 0 && hasJob[segment] {
 				segment--
@@ -132,6 +131,10 @@ func (s *simulation) runRandomAttack(identityCount, moveCount int) {
 			s.Propose(attacker, s.chain.Claims[epoch-1].Parent, s.chain.Claims[epoch-1].Checkpoints)
 		case 4:
 			s.extendBranch(attacker, claim)
+		case 5:
+			for _, backer := range s.attackers[s.random.IntN(identityCount):] {
+				s.Propose(backer, claim.parent, claim.checkpoints)
+			}
 		default:
 			claims = append(claims, s.proposeWrongClaim(attacker, epoch, s.random.IntN(s.segmentCount)))
 		}

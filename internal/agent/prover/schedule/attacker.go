@@ -32,11 +32,7 @@ func (s *Schedule) addTarget(g *segment, p proposal) {
 	if a.segments[g] {
 		return
 	}
-	if p.isLate && a.coverCount == 0 && !g.isCovering() {
-		g.dispute.addLateBacker(p.backer)
-	}
 	a.segments[g] = true
-	g.countLive(1)
 	t := target{attacker: a, segment: g, claimID: p.claimID}
 	g.targets = append(g.targets, t)
 	if a.coverCount == 0 {
@@ -66,16 +62,18 @@ func (s *Schedule) removeAttacker(address protocol.Address) {
 	delete(s.attackers, address)
 	a.isEliminated = true
 	s.changeCoverage(a, 1)
-	for g := range a.segments {
-		g.countLive(-1)
-	}
 	a.segments = nil
 }
 
-func (g *segment) countLive(delta int) {
-	g.liveCount += delta
-	g.dispute.liveCount += delta
+// removeTarget removes the attacker of a claim that is no longer pending, without waiting for the event.
+func (s *Schedule) removeTarget(t target) {
+	if s.attackers[t.attacker.address] == t.attacker {
+		s.removeAttacker(t.attacker.address)
+	}
 }
+
+// getClaimAddress returns the attacker that stands for a proven claim, which no elimination cancels.
+func getClaimAddress(claimID protocol.Hash) protocol.Address { return protocol.Address(claimID[:]) }
 
 // changeCoverage adds delta, which is 1 or -1, to an attacker's coverCount.
 func (s *Schedule) changeCoverage(a *attacker, delta int) {

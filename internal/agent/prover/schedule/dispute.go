@@ -8,9 +8,6 @@ import (
 	"arbiter/protocol"
 )
 
-// escalationThreshold is the number of late identities at which the oldest epoch gets a validity proof.
-const escalationThreshold = 2
-
 // dispute is the tournament of one epoch on the correct chain. It may have no wrong claim.
 type dispute struct {
 	claim *agent.Claim
@@ -24,26 +21,18 @@ type dispute struct {
 
 	// uncompared holds the wrong proposals whose first wrong segment is unknown and in no query.
 	uncompared []proposal
-	// addedCount counts the proposals that have entered uncompared, and comparedCount those that have left it
-	// and are in no query.
-	addedCount, comparedCount int
 
 	segments     map[protocol.Uint64]*segment
 	receiptCount int
 	// Every segment before nextSegment has a job or a receipt.
 	nextSegment protocol.Uint64
-	// liveCount and uncoveredCount are the sums over segments.
-	liveCount, uncoveredCount int
+	// uncoveredCount is the sum over segments.
+	uncoveredCount int
 
 	// isFallback is set while the claim gets a validity proof because no vanguard endorses it.
 	isFallback bool
 	// isProofInFlight and isProofHeld describe the validity proof.
 	isProofInFlight, isProofHeld bool
-	// lateBackers holds the first identities that backed a wrong claim after the correct claim's deadline.
-	lateBackers []protocol.Address
-	// initialCount is addedCount at the start of the escalation.
-	initialCount int
-	reservation  reservation
 }
 
 // segment is the work for one receipt, and the attackers whose claims first go wrong there.
@@ -55,8 +44,6 @@ type segment struct {
 	receipt *protocol.Receipt
 	// targets holds one claim per attacker: its elimination cancels the others.
 	targets []target
-	// liveCount counts the targets whose attacker is not eliminated.
-	liveCount int
 	// uncoveredCount counts the targets whose attacker no job or receipt covers.
 	uncoveredCount int
 	// proofCount counts the fault proofs in flight, and queuedTargets wait for their end.
@@ -71,14 +58,6 @@ func (d *dispute) getSegment(index protocol.Uint64) *segment {
 		d.segments[index] = &segment{dispute: d, index: index}
 	}
 	return d.segments[index]
-}
-
-func (d *dispute) isEscalated() bool { return len(d.lateBackers) == escalationThreshold }
-
-func (d *dispute) addLateBacker(backer protocol.Address) {
-	if !d.isEscalated() && !slices.Contains(d.lateBackers, backer) {
-		d.lateBackers = append(d.lateBackers, backer)
-	}
 }
 
 func (d *dispute) isPending() bool { return d.record.Status == protocol.StatusPending }
@@ -141,9 +120,7 @@ func (s *Schedule) closeOldestDispute() {
 	// The epoch has resolved, so its attackers are eliminated, even if the events that say so were missed.
 	for _, g := range d.segments {
 		for _, t := range g.targets {
-			if !t.attacker.isEliminated {
-				s.stream.convicted = append(s.stream.convicted, t)
-			}
+			s.removeTarget(t)
 		}
 	}
 	for _, job := range slices.Clone(s.runningJobs) {

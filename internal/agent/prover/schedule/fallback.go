@@ -29,7 +29,7 @@ func (s *Schedule) setRecord(d *dispute, record *protocol.Claim) {
 	}
 	d.isFallback = false
 	for _, job := range slices.Clone(s.runningJobs) {
-		if job.segment.dispute == d && len(job.segment.targets) == 0 && !s.needsValidity(d) && !d.isEscalated() {
+		if job.segment.dispute == d && len(job.segment.targets) == 0 && !s.needsValidity(d) {
 			s.cancelJob(job)
 		}
 	}
@@ -63,3 +63,8 @@ func (s *Schedule) startFallbacks() {
 
 // needsValidity reports whether a dispute gets idle slots without an escalation.
 func (s *Schedule) needsValidity(d *dispute) bool { return d.isFallback || s.options.ProvesEveryEpoch }
+
+// getProofMs returns P in milliseconds.
+func (s *Schedule) getProofMs() protocol.Uint64 {
+	return protocol.Uint64(s.capacity.ProofTime.Milliseconds())
+}

@@ -65,29 +65,32 @@ func getResolutionMs(claim *protocol.Claim) protocol.Uint64 {
 // listConvictedBackers returns the identities that the proof eliminates.
 func (p *Proof) listConvictedBackers(ctx context.Context, reader Reader) (map[protocol.Address]bool, error) {
 	convicted := map[protocol.Address]bool{}
-	addBackers := func(claim *protocol.Claim) {
-		for _, backer := range claim.Backers {
-			convicted[backer] = true
-		}
-	}
+	var claims []protocol.Claim
 	for _, t := range p.targets {
+		if slices.ContainsFunc(claims, func(claim protocol.Claim) bool { return claim.ID == t.claimID }) {
+			continue
+		}
 		claim, err := reader.GetClaim(ctx, t.claimID)
 		if err != nil {
 			return nil, err
 		}
 		if claim != nil {
-			addBackers(claim)
+			claims = append(claims, *claim)
 		}
 	}
-	if p.dispute == nil {
-		return convicted, nil
-	}
-	for claim, err := range client.IterateItems(ctx, listChildren(reader, p.dispute.claim.Parent), 0) {
+	if p.dispute != nil {
+		siblings, err := client.CollectItems(ctx, listChildren(reader, p.dispute.claim.Parent), 0)
 		if err != nil {
 			return nil, err
 		}
-		if p.convictsClaim(&claim) {
-			addBackers(&claim)
+		claims = slices.DeleteFunc(siblings, func(claim protocol.Claim) bool { return !p.convictsClaim(&claim) })
+	}
+	for _, claim := range claims {
+		if err := completeBackers(ctx, reader, &claim); err != nil {
+			return nil, err
+		}
+		for _, backer := range claim.Backers {
+			convicted[backer] = true
 		}
 	}
 	return convicted, nil
@@ -109,8 +112,10 @@ func (p *Proof) findLoneSurvivor(
 			return nil, err
 		}
 		claim.Proven = claim.Proven || (p.dispute != nil && claim.ID == p.dispute.claim.ID)
-		keepsBacker := int(claim.BackerCount) > len(claim.Backers) ||
-			slices.ContainsFunc(claim.Backers, func(backer protocol.Address) bool { return !convicted[backer] })
+		if err := completeBackers(ctx, reader, &claim); err != nil {
+			return nil, err
+		}
+		keepsBacker := slices.ContainsFunc(claim.Backers, func(a protocol.Address) bool { return !convicted[a] })
 		if p.convictsClaim(&claim) || (!keepsBacker && !claim.Proven) {
 			continue
 		}

@@ -92,13 +92,7 @@ func (s *Schedule) FinishJob(job *Job, receipt *protocol.Receipt) {
 		return
 	}
 	s.setReceipt(g, receipt)
-	if len(g.targets) > 0 {
-		g.dispute.reservation.addedCount = g.dispute.addedCount
-	}
 	for _, t := range g.targets {
-		if !t.attacker.isEliminated {
-			g.dispute.reservation.attacker = t.attacker
-		}
 		s.queueConviction(t)
 	}
 }

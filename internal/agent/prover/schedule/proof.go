@@ -99,8 +99,7 @@ func (s *Schedule) groupTargets() [][]target {
 	var groups [][]target
 	indexes := map[*segment]int{}
 	for _, t := range s.targets {
-		if t.attacker.isEliminated || t.segment.dispute.isClosed || t.segment.dispute.canProveValidity() {
-			s.stream.convicted = append(s.stream.convicted, t)
+		if t.attacker.isEliminated || t.segment.dispute.isClosed {
 			continue
 		}
 		index, exists := indexes[t.segment]
@@ -160,7 +159,7 @@ func (s *Schedule) FinishProof(proof *Proof, outcome ProofOutcome) {
 	for _, t := range proof.targets {
 		t.isHeld = outcome == ProofHeld
 		if outcome == ProofDone {
-			s.stream.convicted = append(s.stream.convicted, t)
+			s.removeTarget(t)
 		} else {
 			s.targets = append(s.targets, t)
 		}

@@ -19,8 +19,6 @@ const (
 type proposal struct {
 	backer  protocol.Address
 	claimID protocol.Hash
-	// isLate is set if the proposal followed the correct claim's deadline.
-	isLate bool
 }
 
 // Query asks the arbiter for the first segment in which each claim differs from the correct one.
@@ -63,17 +61,12 @@ func findFirstDifference(checkpoints, reference []protocol.Hash) *protocol.Uint6
 }
 
 // addProposal takes a wrong proposal from an event or a scan. Both may report the same one.
-func (s *Schedule) addProposal(d *dispute, backer protocol.Address, claimID protocol.Hash, timeMs protocol.Uint64) {
+func (s *Schedule) addProposal(d *dispute, backer protocol.Address, claimID protocol.Hash) {
 	p := proposal{backer: backer, claimID: claimID}
 	if d.knownProposals[p] || !s.needsConviction(backer) {
 		return
 	}
 	d.knownProposals[p] = true
-	p.isLate = d.isPending() && timeMs >= d.record.DeadlineMs
-	// After the entry cutoff, a late identity can only back an admitted claim. It counts if that needs a further job.
-	if p.isLate && !d.record.Endorsed {
-		d.addLateBacker(backer)
-	}
 	s.queueComparison(d, p)
 }
 
@@ -82,7 +75,6 @@ func (s *Schedule) queueComparison(d *dispute, p proposal) {
 		s.queryQueue.addDispute(d)
 	}
 	d.uncompared = append(d.uncompared, p)
-	d.addedCount++
 }
 
 // needsConviction reports whether an identity is neither eliminated nor contradicted by a finished receipt.
@@ -106,8 +98,6 @@ func (s *Schedule) planQueries() {
 			if p := d.uncompared[0]; s.needsConviction(p.backer) {
 				query.proposals = append(query.proposals, p)
 				query.claimIDs = append(query.claimIDs, p.claimID)
-			} else {
-				d.comparedCount++
 			}
 		}
 		if len(query.proposals) > 0 {
@@ -121,7 +111,6 @@ func (s *Schedule) planQueries() {
 func (s *Schedule) FinishQuery(query *Query, divergences []protocol.Divergence) {
 	d := query.dispute
 	s.queryCount--
-	d.comparedCount += len(query.proposals)
 	for index, p := range query.proposals {
 		switch {
 		case d.isClosed || !s.needsConviction(p.backer):
@@ -131,7 +120,7 @@ func (s *Schedule) FinishQuery(query *Query, divergences []protocol.Divergence) 
 			*divergences[index].Segment < protocol.Uint64(len(d.claim.Checkpoints)):
 			s.addTarget(d.getSegment(*divergences[index].Segment), p)
 		default:
-			delete(d.knownProposals, proposal{backer: p.backer, claimID: p.claimID})
+			delete(d.knownProposals, p)
 		}
 	}
 }

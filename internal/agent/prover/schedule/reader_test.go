@@ -2,6 +2,7 @@ package schedule_test
 
 import (
 	"context"
+	"fmt"
 
 	"arbiter/protocol"
 )
@@ -9,7 +10,7 @@ import (
 // pageSize is the size to which a congested replica cuts a page.
 const pageSize = 16
 
-// reader implements schedule.Reader on the state machine of a simulation.
+// reader implements schedule.Reader on the state machine of a simulation, with the API's limits on each list.
 type reader struct{ sim *simulation }
 
 func (r reader) GetSummary(context.Context) (protocol.Summary, error) {
@@ -31,6 +32,15 @@ func (r reader) GetChildClaims(
 	return page, nil
 }
 
+func (r reader) GetBackers(
+	_ context.Context, id protocol.Hash, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Address], error) {
+	if r.sim.hasSmallPages {
+		limit = pageSize
+	}
+	return r.sim.Machine.GetBackers(id, cursor, limit), nil
+}
+
 func (r reader) GetCheckpoints(_ context.Context, id protocol.Hash) ([]protocol.Hash, error) {
 	return r.sim.Archive.GetCheckpoints(id), nil
 }
@@ -38,5 +48,8 @@ func (r reader) GetCheckpoints(_ context.Context, id protocol.Hash) ([]protocol.
 func (r reader) GetDivergences(
 	_ context.Context, id protocol.Hash, ids []protocol.Hash,
 ) ([]protocol.Divergence, error) {
+	if len(ids) > protocol.MaxPageSize {
+		return nil, fmt.Errorf("%d claim IDs, limit %d", len(ids), protocol.MaxPageSize)
+	}
 	return r.sim.Archive.GetDivergences(id, ids), nil
 }

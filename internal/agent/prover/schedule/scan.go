@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/client"
 	"arbiter/protocol"
 )
 
@@ -22,6 +25,7 @@ type Scan struct {
 
 // ScanResult is the result of Scan.Run.
 type ScanResult struct {
+	// page lists all backers of each wrong claim.
 	page claimPage
 	// record is nil if the arbiter does not know the correct claim.
 	record *protocol.Claim
@@ -30,8 +34,10 @@ type ScanResult struct {
 // scanState is the progress of reading one tournament. At most one of its scans is in flight.
 type scanState struct {
 	// cursor is the sequence from which claims are still to be read, or nil.
-	cursor                                *protocol.Uint64
-	isInFlight, hasFirstPage, hasLastPage bool
+	cursor                   *protocol.Uint64
+	isInFlight, hasFirstPage bool
+	// hasMissedEvents is set if events were lost since the last request of a complete read.
+	hasMissedEvents bool
 	// requestMs is the arbiter time since which isActive is true.
 	requestMs protocol.Uint64
 	// rescanMs and eliminatedCount are the summary's values at the last request of a complete read.
@@ -47,6 +53,16 @@ func (c *Scan) Run(ctx context.Context, reader Reader) (*ScanResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	reads, readCtx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxDownloadsInFlight)
+	for index := range page.Items {
+		if claim := &page.Items[index]; claim.ID != correct.ID && hasUnlistedBackers(claim) {
+			reads.Go(func() error { return completeBackers(readCtx, reader, claim) })
+		}
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
 	result := &ScanResult{page: page}
 	index := slices.IndexFunc(page.Items, func(claim protocol.Claim) bool { return claim.ID == correct.ID })
 	if index >= 0 {
@@ -60,6 +76,22 @@ func (c *Scan) Run(ctx context.Context, reader Reader) (*ScanResult, error) {
 	return result, nil
 }
 
+func hasUnlistedBackers(claim *protocol.Claim) bool {
+	return int(claim.BackerCount) > len(claim.Backers)
+}
+
+// completeBackers extends claim.Backers beyond protocol.MaxListedBackers.
+func completeBackers(ctx context.Context, reader Reader, claim *protocol.Claim) (err error) {
+	if !hasUnlistedBackers(claim) {
+		return nil
+	}
+	getPage := func(ctx context.Context, cursor protocol.Uint64, limit int) (backerPage, error) {
+		return reader.GetBackers(ctx, claim.ID, cursor, limit)
+	}
+	claim.Backers, err = client.CollectItems(ctx, getPage, 0)
+	return err
+}
+
 func (s *Schedule) requestScan(d *dispute, cursor protocol.Uint64) {
 	if !d.scan.isActive() {
 		d.scan.requestMs = s.nowMs
@@ -70,22 +102,25 @@ func (s *Schedule) requestScan(d *dispute, cursor protocol.Uint64) {
 	s.scanQueue.addDispute(d)
 }
 
-// rescanOldestDispute finds what no cursor shows: a further backer of an old claim, whose event was missed.
-// It matters once the known backers are eliminated, and the tournament is small by then.
+// rescanOldestDispute finds what no cursor shows: a further backer of an old claim, whose event was missed. After lost
+// events it reads as soon as every known attacker is covered. It also reads whenever the dispute has no work left.
 func (s *Schedule) rescanOldestDispute() {
 	if len(s.disputes) == 0 {
 		return
 	}
 	d := s.disputes[0]
+	if d.uncoveredCount > 0 || len(d.uncompared) > 0 || d.scan.isActive() {
+		return
+	}
 	eliminatedCount := s.stream.summary.Ledger.EliminatedCount
 	isDue := eliminatedCount != d.scan.eliminatedCount || s.nowMs >= d.scan.rescanMs+rescanIntervalMs
-	hasFaultJob := slices.ContainsFunc(s.runningJobs, func(job *Job) bool {
+	isIdle := s.proofCount == 0 && !slices.ContainsFunc(s.runningJobs, func(job *Job) bool {
 		return job.segment.dispute == d && job.Kind == JobFault
 	})
-	hasWork := hasFaultJob || d.uncoveredCount > 0 || d.comparedCount < d.addedCount || d.scan.isActive()
-	if isDue && !hasWork && s.proofCount == 0 {
+	if isDue && (isIdle || d.scan.hasMissedEvents) {
 		d.scan.rescanMs = s.nowMs
 		d.scan.eliminatedCount = eliminatedCount
+		d.scan.hasMissedEvents = false
 		clear(d.knownProposals)
 		s.requestScan(d, 0)
 	}
@@ -123,7 +158,6 @@ func (s *Schedule) FinishScan(scan *Scan, result *ScanResult) {
 		return
 	}
 	d.scan.hasFirstPage = true
-	d.scan.hasLastPage = d.scan.hasLastPage || result.page.Next == nil
 	s.setRecord(d, result.record)
 	for index := range result.page.Items {
 		if claim := &result.page.Items[index]; claim.ID != d.claim.ID {
@@ -134,16 +168,14 @@ func (s *Schedule) FinishScan(scan *Scan, result *ScanResult) {
 
 func (s *Schedule) addListedClaim(scan *Scan, claim *protocol.Claim) {
 	backers := claim.Backers
-	if int(claim.BackerCount) > len(backers) {
-		// One synthetic identity represents the unlisted backers, so that the claim itself is convicted.
-		backers = append(slices.Clip(backers), protocol.Address(claim.ID[:]))
+	if claim.Proven {
+		backers = append(slices.Clip(backers), getClaimAddress(claim.ID))
 	}
-	creationMs := claim.DeadlineMs - min(claim.DeadlineMs, s.view.Rules.Parameters.WindowMs)
 	for _, backer := range backers {
 		// A read that started after the supposed elimination is the better evidence.
 		if number, isEliminated := s.eliminated[backer]; isEliminated && number < scan.number {
 			delete(s.eliminated, backer)
 		}
-		s.addProposal(scan.dispute, backer, claim.ID, creationMs)
+		s.addProposal(scan.dispute, backer, claim.ID)
 	}
 }

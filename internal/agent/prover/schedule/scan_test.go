@@ -55,7 +55,7 @@ func TestClaimsBelowAWrongParentAreNeverRead(t *testing.T) {
 	require.Less(t, s.listedClaimCount, 20)
 }
 
-func TestEscalationWaitsForTheLastPageOfClaims(t *testing.T) {
+func TestFaultsOnLaterPagesStartInTheSameRound(t *testing.T) {
 	s, p := startSimulation(t, parameters{hasSmallPages: true}, 1)
 	s.advanceTime(heartbeatMs)
 	p.isStopped = true

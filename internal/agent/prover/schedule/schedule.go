@@ -1,7 +1,3 @@
-// Package schedule decides what a prover reads, compares, computes and submits. It is deterministic and has no clock:
-// the caller reports observations and completed work, calls Plan, and performs the returned actions.
-//
-// The schedule knows only the children of correct claims. Claims below a wrong parent cost it nothing.
 package schedule
 
 import (
@@ -37,11 +33,15 @@ type Reader interface {
 	GetSummary(ctx context.Context) (protocol.Summary, error)
 	GetClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error)
 	GetChildClaims(ctx context.Context, parent protocol.Hash, cursor protocol.Uint64, limit int) (claimPage, error)
+	GetBackers(ctx context.Context, id protocol.Hash, cursor protocol.Uint64, limit int) (backerPage, error)
 	GetCheckpoints(ctx context.Context, id protocol.Hash) ([]protocol.Hash, error)
 	GetDivergences(ctx context.Context, reference protocol.Hash, ids []protocol.Hash) ([]protocol.Divergence, error)
 }
 
-type claimPage = protocol.Page[protocol.Claim]
+type (
+	claimPage  = protocol.Page[protocol.Claim]
+	backerPage = protocol.Page[protocol.Address]
+)
 
 // Actions is work for the caller. It reports the end of each scan, query, started job and proof exactly once.
 // The methods of an action may run in any goroutine.
@@ -93,7 +93,7 @@ func New(options Options, view agent.View) *Schedule {
 		s.storedReceipts[receipt.Epoch] = append(s.storedReceipts[receipt.Epoch], receipt)
 	}
 	s.options.Receipts = nil
-	s.Reload(acceptReceipt)
+	s.reload(acceptReceipt)
 	return s
 }
 
@@ -106,7 +106,7 @@ func (s *Schedule) SetView(view agent.View) {
 	if view.Generation != previous.Generation {
 		s.stream = streamState{}
 		s.nowMs = 0
-		s.Reload(acceptReceipt)
+		s.reload(acceptReceipt)
 		return
 	}
 	for len(s.disputes) > 0 && s.disputes[0].claim.Epoch <= view.ResolvedEpoch {
@@ -114,9 +114,33 @@ func (s *Schedule) SetView(view agent.View) {
 	}
 }
 
-// Reload forgets all claims and reads them again, as is needed after a change of the rules or of the chain.
+// ReviewRules follows a change of the rules, which may have revoked executors and changed endorsements. It discards the
+// receipts for which isValid returns false. If there is none, every attacker stays covered.
+func (s *Schedule) ReviewRules(isValid func(*protocol.Receipt) bool) {
+	s.filterStoredReceipts(isValid)
+	for _, d := range s.disputes {
+		for _, g := range d.segments {
+			if g.receipt != nil && !isValid(g.receipt) {
+				s.reload(isValid)
+				return
+			}
+		}
+		s.refreshRecord(d)
+	}
+}
+
+func (s *Schedule) filterStoredReceipts(isValid func(*protocol.Receipt) bool) {
+	maps.DeleteFunc(s.storedReceipts, func(epoch protocol.Uint64, _ []protocol.Receipt) bool {
+		return epoch <= s.view.ResolvedEpoch
+	})
+	for epoch, receipts := range s.storedReceipts {
+		s.storedReceipts[epoch] = slices.DeleteFunc(receipts, func(r protocol.Receipt) bool { return !isValid(&r) })
+	}
+}
+
+// reload forgets all claims and reads them again.
 // It keeps the running jobs that the chain still needs, and the receipts for which isValid returns true.
-func (s *Schedule) Reload(isValid func(*protocol.Receipt) bool) {
+func (s *Schedule) reload(isValid func(*protocol.Receipt) bool) {
 	for _, d := range s.disputes {
 		d.isClosed = true
 		for _, g := range d.segments {
@@ -125,12 +149,7 @@ func (s *Schedule) Reload(isValid func(*protocol.Receipt) bool) {
 			}
 		}
 	}
-	maps.DeleteFunc(s.storedReceipts, func(epoch protocol.Uint64, _ []protocol.Receipt) bool {
-		return epoch <= s.view.ResolvedEpoch
-	})
-	for epoch, receipts := range s.storedReceipts {
-		s.storedReceipts[epoch] = slices.DeleteFunc(receipts, func(r protocol.Receipt) bool { return !isValid(&r) })
-	}
+	s.filterStoredReceipts(isValid)
 	s.disputes = nil
 	s.targets = nil
 	s.attackers = map[protocol.Address]*attacker{}
@@ -165,8 +184,6 @@ type Status struct {
 	// AttackerCount counts the identities known to back a wrong child of a correct claim.
 	AttackerCount   int
 	RunningJobCount int
-	// LateIdentityCount counts the late entries to the oldest epoch, up to the number that escalates it.
-	LateIdentityCount int
 	// HeldProofCount counts the convictions and validity proofs that can't be submitted safely yet.
 	HeldProofCount int
 }
@@ -180,7 +197,6 @@ func (s *Schedule) GetStatus() Status {
 	}
 	if len(s.disputes) > 0 {
 		oldest := s.disputes[0]
-		status.LateIdentityCount = len(oldest.lateBackers)
 		status.IsLoading = !oldest.scan.hasFirstPage
 		if oldest.scan.isActive() && oldest.scan.requestMs > 0 {
 			status.LagMs = s.nowMs - oldest.scan.requestMs

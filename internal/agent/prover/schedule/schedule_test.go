@@ -102,7 +102,6 @@ func TestSerialEntry(t *testing.T) {
 					s.startSerialAttack(attack)
 					delaysMs := s.settleEpochs()
 					require.GreaterOrEqual(t, delaysMs[0], jobMs, "the attack had no effect")
-					require.LessOrEqual(t, delaysMs[0], startupMs+s.getEscalationBound()*provingMs, "%+v", p)
 					s.requireSettlement(len(s.attackers), len(s.attackers))
 				}
 			}
@@ -111,14 +110,14 @@ func TestSerialEntry(t *testing.T) {
 }
 
 func TestNoSlotIsIdleWhileLaterEpochsWait(t *testing.T) {
-	s, _ := startSimulation(t, parameters{slotCount: 4}, 2)
+	s, _ := startSimulation(t, parameters{role: vanguardProver, slotCount: 4}, 2)
 	s.startSerialAttack(serialAttack{identityCount: 50, entryDelayMs: jobMs - 50})
 	s.advanceTime(s.windowMs)
 	s.postSpreadFaults(12, 2)
-	s.requireSettlement(s.countRounds(s.segmentCount+12)+1, 50+12)
+	s.requireSettlement(s.countRounds(1+12), 1+12)
 }
 
-func TestEscalationDoesNotDelayKnownFaults(t *testing.T) {
+func TestRestartedProverStartsAllLateFaultsAtOnce(t *testing.T) {
 	s, p := startSimulation(t, parameters{}, 1)
 	s.advanceTime(heartbeatMs)
 	p.isStopped = true
@@ -128,15 +127,6 @@ func TestEscalationDoesNotDelayKnownFaults(t *testing.T) {
 	s.proposeWrongClaim(s.addAttacker(), 1, 52)
 	s.restartProver(p.address, nil)
 	require.LessOrEqual(t, s.settleEpochs()[0], heartbeatMs+provingMs)
-}
-
-func TestEscalationNeedsTwoLateIdentities(t *testing.T) {
-	for identityCount, isEscalated := range map[int]bool{2: false, 3: true} {
-		s, _ := startSimulation(t, parameters{}, 1)
-		s.startSerialAttack(serialAttack{identityCount: identityCount, entryDelayMs: jobMs - 50})
-		s.settleEpochs()
-		require.Equal(t, isEscalated, s.jobCounts[schedule.JobValidity] > 0)
-	}
 }
 
 func TestBacklogLongerThanWindow(t *testing.T) {

@@ -38,7 +38,9 @@ const (
 const vanguardCount = 4
 
 type parameters struct {
-	role                    role
+	role role
+	// hasVersion2 replaces the newest rule version, unless role is version1Prover.
+	hasVersion2             bool
 	hasSmallPages           bool
 	seed                    uint64
 	segmentCount, slotCount int
@@ -91,7 +93,10 @@ func (s *simulation) selectRules(genesis *protocol.Genesis) {
 	for index := range byte(vanguardCount) {
 		s.unusedVanguards = append(s.unusedVanguards, protocol.Address{0xff, 19: 1 + index})
 	}
-	genesis.RuleVersion = protocol.RuleVersion2
+	genesis.RuleVersion = protocol.RuleVersion3
+	if s.hasVersion2 {
+		genesis.RuleVersion = protocol.RuleVersion2
+	}
 	genesis.Vanguards = s.unusedVanguards
 }
 
@@ -163,17 +168,17 @@ func (s *simulation) settleEpochs() []int {
 	return s.excessDelaysMs
 }
 
-// requireSettlement settles all epochs and checks the bounds on the delay and on the number of fault proofs.
+// requireSettlement settles all epochs and checks the bounds on the delay and on the number of jobs.
 func (s *simulation) requireSettlement(maxProvingTimes, maxFaultJobs int) {
 	s.tb.Helper()
 	require.LessOrEqual(
 		s.tb, slices.Max(s.settleEpochs()), startupMs+maxProvingTimes*provingMs, "excess delay with %+v", s.parameters,
 	)
 	require.LessOrEqual(s.tb, s.jobCounts[schedule.JobFault], maxFaultJobs, "fault jobs with %+v", s.parameters)
+	if s.role != outsideProver && !s.provesEveryEpoch {
+		require.Zero(s.tb, s.jobCounts[schedule.JobValidity], "validity jobs with %+v", s.parameters)
+	}
 }
 
 // countRounds returns ceil(jobCount / C).
 func (s *simulation) countRounds(jobCount int) int { return (jobCount + s.slotCount - 1) / s.slotCount }
-
-// getEscalationBound returns the most proving times for which any number of identities can hold the oldest epoch.
-func (s *simulation) getEscalationBound() int { return s.countRounds(s.segmentCount) + 3 }

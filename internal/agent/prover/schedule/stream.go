@@ -10,9 +10,6 @@ type streamState struct {
 	summary protocol.Summary
 	// Every claim that was created up to coveredSequence is known, or will be read by a requested scan.
 	coveredSequence protocol.Uint64
-	// convicted holds the targets of the proofs that were accepted since the last summary, and overdue those of the
-	// interval before. If no event reports their elimination, the next summary does.
-	convicted, overdue []target
 }
 
 // ObserveEvents reports consecutive events. A gap before them costs only a read of the claims created in it.
@@ -35,9 +32,11 @@ func (s *Schedule) applyEvent(event *protocol.Event) {
 	case d == nil:
 	case event.Kind == protocol.EventProven && event.ClaimID == d.claim.ID:
 		s.refreshRecord(d)
+	case event.Kind == protocol.EventProven:
+		s.requestScan(d, 0) // The event does not name the parent. A proven claim has no sibling.
 	case event.Kind != protocol.EventProposed || event.Parent != d.claim.Parent:
 	case event.ClaimID != d.claim.ID:
-		s.addProposal(d, event.Account, event.ClaimID, event.TimeMs)
+		s.addProposal(d, event.Account, event.ClaimID)
 	case !d.isPending() || d.record.Endorsed != event.Endorsed:
 		s.refreshRecord(d)
 	}
@@ -60,13 +59,6 @@ func (s *Schedule) ObserveSummary(summary protocol.Summary) {
 	case s.stream.coveredSequence < summary.SubmissionCount:
 		s.scanNewClaims()
 	}
-	for _, t := range s.stream.overdue {
-		if s.attackers[t.attacker.address] == t.attacker {
-			s.removeAttacker(t.attacker.address)
-		}
-	}
-	s.stream.overdue = s.stream.convicted
-	s.stream.convicted = nil
 	s.rescanOldestDispute()
 	s.startFallbacks()
 }
@@ -74,6 +66,7 @@ func (s *Schedule) ObserveSummary(summary protocol.Summary) {
 func (s *Schedule) scanNewClaims() {
 	for _, d := range s.disputes {
 		s.requestScan(d, s.stream.coveredSequence+1)
+		d.scan.hasMissedEvents = true
 	}
 	s.stream.coveredSequence = max(s.stream.coveredSequence, s.stream.summary.SubmissionCount)
 }

@@ -29,8 +29,8 @@ func TestEnoughSlotsHoldAnyNumberOfIdentitiesToOneProvingTime(t *testing.T) {
 	require.Zero(t, s.jobCounts[schedule.JobValidity])
 }
 
-func TestLateBackersOfACoveredClaimDoNotEscalate(t *testing.T) {
-	s, _ := startSimulation(t, parameters{role: vanguardProver}, 1)
+func TestLateBackersOfACoveredClaimNeedNoJob(t *testing.T) {
+	s, _ := startSimulation(t, parameters{role: vanguardProver, hasVersion2: true}, 1)
 	s.advanceTime(s.windowMs)
 	wrong := s.proposeWrongClaim(s.addAttacker(), 1, 7)
 	for range 5 {
@@ -120,7 +120,7 @@ func TestRevokedReceiptsAreComputedAgain(t *testing.T) {
 	s, p := startSimulation(t, parameters{role: vanguardProver, windowMs: 5 * jobMs}, 1)
 	s.postSpreadFaults(2, 1)
 	s.advanceTime(2 * jobMs)
-	p.schedule.Reload(func(receipt *protocol.Receipt) bool { return receipt.Segment == 0 })
+	p.schedule.ReviewRules(func(receipt *protocol.Receipt) bool { return receipt.Segment == 0 })
 	s.postSpreadFaults(2, 1)
 	s.requireSettlement(0, 3)
 	require.Equal(t, 3, s.jobCounts[schedule.JobFault])
@@ -131,6 +131,7 @@ func TestRandomAttacksStayWithinBoundsWithVanguards(t *testing.T) {
 	for seed := range uint64(*seedCount) / 2 {
 		p := getRandomParameters(seed)
 		p.role = vanguardProver
+		p.hasVersion2 = seed/4%2 == 0
 		s, _ := startSimulation(t, p, 2)
 		s.attackers = append(s.attackers, s.takeVanguard())
 		s.runRandomAttack(1+s.random.IntN(30), 60)
@@ -145,6 +146,7 @@ func TestOutsideProverSettlesRandomAttacksByTheVanguards(t *testing.T) {
 	for seed := range uint64(*seedCount) / 3 {
 		p := getRandomParameters(seed)
 		p.role = outsideProver
+		p.hasVersion2 = seed/4%2 == 0
 		p.segmentCount = min(p.segmentCount, 8)
 		p.failurePercent = 20 * int(seed%2)
 		s, _ := startSimulation(t, p, 2)

@@ -1,0 +1,37 @@
+// Package schedule decides what a prover reads, compares, computes and submits. It is deterministic and has no clock:
+// the caller reports observations and completed work, calls Plan, and performs the returned actions.
+//
+// The schedule knows only the children of correct claims. An attacker is an identity that backs a wrong one. It is
+// covered once a running job or a receipt exists for the first wrong segment of one of its claims. There is one rule:
+// whenever a slot is free, start a job for the lowest epoch that has an uncovered attacker. Such a fault job is never
+// preempted. Validity jobs exist only with Options.ProvesEveryEpoch, or while no vanguard endorses the correct claim.
+//
+// The bounds below assume that the prover backs the correct chain, and that no job fails. N counts the attackers, S the
+// segments and C the slots. W is the window, and P the time from a wrong proposal to the commit of its proof, given a
+// free slot.
+//
+// # At most N fault jobs
+//
+// Charge each job to one attacker that it newly covers. That attacker's claim has a correct parent, which the prover
+// backs, so the claim cannot be orphaned. Conviction eliminates all its backers, cancellation requires that they are
+// eliminated, and the epoch resolves only after one of the two. Until the epoch resolves, the job runs or its receipt
+// is kept. So the attacker stays covered until it is eliminated, and is never charged again.
+//
+// The argument uses no timing, no rule version and no complete knowledge of the claims. It requires only that each
+// attacker in the schedule is a bonded identity that the arbiter has reported. The one exception is a wrong claim
+// that is proven, which outlives its backers and counts as an attacker itself. It takes a stolen executor key.
+//
+// # Resolution within W + N x P
+//
+// An epoch that is unresolved after its deadline has an attacker in it or in an earlier epoch. That attacker is
+// covered, and its job or proof is in progress; or it is uncovered, and then every slot holds a job against another
+// attacker, because optional validity jobs are preempted. So each moment of delay lies within one of at most N periods
+// of length P. This too holds under every rule version, and without vanguards.
+//
+// # The oldest epoch, under rule version 3
+//
+// From the deadline of an endorsed correct claim, only vanguards can back a wrong one. If they are honest, the epoch's
+// attackers are then fixed, and need J <= min(N, S) jobs, which take precedence over all others. Jobs of later epochs
+// hold a slot for at most one P more. So the delay is at most ceil(J / C) x P, plus P if a later epoch is disputed.
+// Without that cutoff, attackers can enter one at a time, and each of the J jobs can cost a P of its own.
+package schedule
