@@ -16,7 +16,7 @@ func (c *Client) GetGovernance(
 	return query[protocol.Page[protocol.GovernanceRecord]](ctx, c, "arbiter_getGovernance", cursor, encodeLimit(limit))
 }
 
-// GetReleases returns the withdrawals that the bridges have released. The cursor is a release number.
+// GetReleases returns the outbox of withdrawals: see VerifyRelease. The cursor is a release number.
 func (c *Client) GetReleases(
 	ctx context.Context, cursor protocol.Uint64, limit int,
 ) (protocol.Page[protocol.ReleaseRecord], error) {

@@ -14,7 +14,7 @@ import (
 	"arbiter/protocol"
 )
 
-func TestBridgeOfTheFirstReleaseMigratesWhileNoOtherBridgePays(t *testing.T) {
+func TestBridgeOfTheFirstReleaseMigratesAndIsImported(t *testing.T) {
 	governor := protocol.GenerateSigner()
 	options := newQuickOptions()
 	options.Genesis.RuleVersion = 0
@@ -32,16 +32,13 @@ func TestBridgeOfTheFirstReleaseMigratesWhileNoOtherBridgePays(t *testing.T) {
 	h.restartBridge()
 	identity := protocol.GenerateSigner()
 	h.createPayout(identity, protocol.NewAmount(100))
-	claims := h.prepareClaims(identity.Address(), 3)
+	claims := h.prepareClaims(identity.Address(), 2)
 	h.requireClaimOutcome(claims[0], "")
 
 	h.process.Command[0] = devnettest.GetBinary(t)
 	h.restartBridge()
 	h.requireClaimOutcome(claims[0], bridge.ReasonAlreadyReleased)
-	h.process.Kill()
-	require.NoError(t, os.CopyFS(second.process.GetDataDirectory(), os.DirFS(h.process.GetDataDirectory())))
-	h.restartBridge()
-	h.requireClaimOutcome(claims[1], "")
+	h.requireClaimOutcome(claims[1], protocol.ReasonRecordIncomplete)
 
 	var rules protocol.Config
 	require.Eventually(t, func() bool {
@@ -59,13 +56,16 @@ func TestBridgeOfTheFirstReleaseMigratesWhileNoOtherBridgePays(t *testing.T) {
 	require.Error(t, second.process.CheckReadiness(h.ctx))
 
 	require.NoError(t, os.WriteFile(h.process.GetConfigPath(), settings, 0o600))
+	require.NoError(t, h.process.Stop())
+	key := h.process.GetKey()
+	runClientCommand[map[string]int](h.harness, "bridge", "import", "--from-bridge", h.process.GetConfigPath(),
+		"--keystore", string(key.Keystore), "--password-file", string(key.PasswordFile))
 	h.restartBridge()
 	require.NoError(t, second.process.WaitUntilReady(h.ctx))
-	second.requireClaimOutcome(claims[1], bridge.ReasonAlreadyReleased)
-	second.requireClaimOutcome(claims[2], "")
-	h.waitForBridge(func(status bridge.Status) bool { return status.Control.Open })
-	h.requireClaimOutcome(claims[2], bridge.ReasonAlreadyReleased)
-	h.requireBridgeBalance(identity.Address(), protocol.NewAmount(103))
-	second.requireBridgeBalance(identity.Address(), protocol.NewAmount(103))
-	require.EqualValues(t, 3, h.getSummary().ReleaseCount)
+	second.requireClaimOutcome(claims[0], bridge.ReasonAlreadyReleased)
+	second.requireClaimOutcome(claims[1], "")
+	require.NoError(t, h.process.WaitUntilReady(h.ctx))
+	h.requireClaimOutcome(claims[1], bridge.ReasonAlreadyReleased)
+	h.requireBridgeBalance(identity.Address(), protocol.NewAmount(102))
+	second.requireBridgeBalance(identity.Address(), protocol.NewAmount(101)) // An import pays nothing.
 }

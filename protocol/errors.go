@@ -43,6 +43,8 @@ const (
 	ReasonRecordIncomplete Reason = "record_incomplete"
 	ReasonRootDenied       Reason = "root_denied"
 	ReasonBridgePaused     Reason = "bridge_paused"
+	// ReasonInvalidProof means that a release does not show that the root of its epoch contains its withdrawal.
+	ReasonInvalidProof Reason = "invalid_proof"
 	// ReasonCursorExpired means that the events at a stream cursor are no longer retained.
 	ReasonCursorExpired Reason = "cursor_expired"
 )

@@ -28,6 +28,9 @@ const (
 	EventConfigChanged EventKind = "configChanged"
 	// EventBridgeControlled sets Account (the sender). Summary.Bridge has changed.
 	EventBridgeControlled EventKind = "bridgeControlled"
+	// EventSealsVoided sets Epoch, the first unresolved one. It and all later epochs are unsealed again, and their next
+	// seals may differ. The sequencer was revoked as compromised.
+	EventSealsVoided EventKind = "sealsVoided"
 )
 
 // Event is one state change. Events are numbered from 1 without gaps, identically on every replica.

@@ -25,6 +25,8 @@ type Governance struct {
 	SignerSets []SignerSet `json:"signerSets,omitempty"`
 	// RevokeCertificates are the serial numbers of TLS certificates to revoke at once.
 	RevokeCertificates []Hash `json:"revokeCertificates,omitempty"`
+	// SpentWithdrawals are imported at once: another system has paid these withdrawal hashes.
+	SpentWithdrawals []Hash `json:"spentWithdrawals,omitempty"`
 	// Signatures are the governors' signatures over Domain.HashGovernance.
 	Signatures []Signature `json:"signatures"`
 }
@@ -166,7 +168,8 @@ func (g *Governance) Validate(genesis *Genesis) error {
 	case len(g.Signatures) > MaxRoleSize:
 		return fmt.Errorf("signatures has %d entries, limit %d", len(g.Signatures), MaxRoleSize)
 	case (g.Cancel != 0) == hasOtherParts:
-		return errors.New("expected either cancel, or any of change, revoke, signerSets and revokeCertificates")
+		return errors.New(
+			"expected either cancel, or any of change, revoke, signerSets, revokeCertificates and spentWithdrawals")
 	case g.Change != nil && len(g.Change.Governors) == 0:
 		return errors.New("governors must list at least one address")
 	}

@@ -18,7 +18,7 @@ const (
 )
 
 var combinedType = hashText("CombinedAction(uint64 number,RevokeKeys[] revoke,Parameters[] change," +
-	"bool withoutVanguards,Signers[] signerSets,bytes32[] revokeCertificates)" +
+	"bool withoutVanguards,Signers[] signerSets,bytes32[] revokeCertificates,bytes32[] spentWithdrawals)" +
 	parametersDefinition + revokeDefinition + signersDefinition)
 
 // SignerSet is a set of the voters' certificate addresses that the governors approve, with its version.
@@ -30,7 +30,7 @@ type SignerSet struct {
 // IsCombined reports whether the action has a form that rule version 3 introduced.
 func (g *Governance) IsCombined() bool {
 	hasBoth := g.Change != nil && g.Revoke != nil
-	return hasBoth || g.WithoutVanguards || len(g.SignerSets) > 0 || len(g.RevokeCertificates) > 0
+	return hasBoth || g.WithoutVanguards || len(g.SignerSets)+len(g.RevokeCertificates)+len(g.SpentWithdrawals) > 0
 }
 
 // ListApprovedSigners returns the sets of the last action in history that names any. It supersedes the earlier ones.
@@ -56,7 +56,8 @@ func (g *Governance) hashCombined() Hash {
 		sets = append(sets, set.hashStruct())
 	}
 	return hashWords(combinedType, encodeUint(g.Number), hashWords(revocations...), hashWords(changes...),
-		encodeBool(g.WithoutVanguards), hashWords(sets...), hashWords(g.RevokeCertificates...))
+		encodeBool(g.WithoutVanguards), hashWords(sets...), hashWords(g.RevokeCertificates...),
+		hashWords(g.SpentWithdrawals...))
 }
 
 func (s SignerSet) hashStruct() Hash {
@@ -71,6 +72,8 @@ func (g *Governance) validateCombined() error {
 		return fmt.Errorf("revokeCertificates has %d entries, limit %d", len(g.RevokeCertificates), MaxRoleSize)
 	case slices.Contains(g.RevokeCertificates, Hash{}):
 		return errors.New("revokeCertificates must not list the serial number 0")
+	case len(g.SpentWithdrawals) > MaxRoleSize:
+		return fmt.Errorf("spentWithdrawals has %d entries, limit %d", len(g.SpentWithdrawals), MaxRoleSize)
 	case len(g.SignerSets) > maxSignerSetCount:
 		return fmt.Errorf("signerSets has %d entries, limit %d", len(g.SignerSets), maxSignerSetCount)
 	}
@@ -109,8 +112,8 @@ func (g *Governance) visitCombinedFields(c *codec.Codec) {
 		visitAddresses(c, &g.SignerSets[index].Signers)
 	}
 	// visitHashes would share memory with the input, which a pending change outlives.
-	codec.Length(c, &g.RevokeCertificates, len(Hash{}))
-	for index := range g.RevokeCertificates {
-		c.Fixed(g.RevokeCertificates[index][:])
+	for _, hashes := range []*[]Hash{&g.RevokeCertificates, &g.SpentWithdrawals} {
+		codec.Length(c, hashes, len(Hash{}))
+		c.Fixed(HashesToBytes(*hashes))
 	}
 }

@@ -17,7 +17,8 @@ func newCombinedAction(domain *protocol.Domain) *protocol.Governance {
 		SignerSets: []protocol.SignerSet{
 			{Version: 1, Signers: []protocol.Address{{1}}}, {Version: 4, Signers: []protocol.Address{{1}, {2}}},
 		},
-		RevokeCertificates: []protocol.Hash{{7}}, Signatures: []protocol.Signature{},
+		RevokeCertificates: []protocol.Hash{{7}}, SpentWithdrawals: []protocol.Hash{{8}},
+		Signatures: []protocol.Signature{},
 	}
 }
 
@@ -29,6 +30,7 @@ func TestCombinedActionMatchesGenericEIP712AndSurvivesEncoding(t *testing.T) {
 	expected := hashTypedData(t, domain, "CombinedAction", number, map[string]any{
 		"revoke": []any{mergeMessage(t, number, action.Revoke)}, "change": []any{action.Change},
 		"withoutVanguards": false, "signerSets": action.SignerSets, "revokeCertificates": action.RevokeCertificates,
+		"spentWithdrawals": action.SpentWithdrawals,
 	})
 	require.Equal(t, expected, domain.HashGovernance(action))
 
@@ -42,7 +44,7 @@ func TestCombinedActionMatchesGenericEIP712AndSurvivesEncoding(t *testing.T) {
 // During a rolling upgrade, a replica of the previous release would fail on such a log entry.
 func TestVersion2ActionWithTheCombinedEncodingIsMalformed(t *testing.T) {
 	const flagsOffset = 1 + len(protocol.Address{}) + len(protocol.Signature{}) + 8
-	const emptyCombinedSize = 1 + 4 + 4
+	const emptyCombinedSize = 1 + 4 + 4 + 4
 	encoded, err := (&protocol.Submission{Governance: &protocol.Governance{Number: 2, Cancel: 1}}).AppendBinary(nil)
 	require.NoError(t, err)
 	encoded[flagsOffset] = 2

@@ -97,7 +97,7 @@ func (p *Parameters) CheckSender(s *Submission) error {
 		return Errorf(ReasonUnauthorized, "sender %s is not the sequencer %s", s.Sender, p.Sequencer)
 	case s.Deposit != nil && s.Sender != p.Custodian:
 		return Errorf(ReasonUnauthorized, "sender %s is not the custodian %s", s.Sender, p.Custodian)
-	case s.Release != nil && !s.Release.Imported:
+	case s.Release != nil && !s.Release.Imported && s.Release.Proof == nil:
 		return checkRole(s.Sender, "a bridge", p.Bridges)
 	case s.Release != nil || (s.BridgeControl != nil && s.BridgeControl.Action == BridgeOpen):
 		return checkRole(s.Sender, "a bridge or a guardian", p.Bridges, p.Guardians)

@@ -9,24 +9,33 @@ import (
 	"arbiter/internal/wire/codec"
 )
 
-// Release is a bridge's record that it pays a withdrawal. Each withdrawal hash is accepted once.
+// Release is an order to pay a withdrawal. Each withdrawal hash is accepted once.
 type Release struct {
 	WithdrawalHash Hash `json:"withdrawalHash"`
 	// Epoch is the resolved epoch whose root proves the withdrawal.
 	Epoch  Uint64  `json:"epoch"`
 	Target Address `json:"target"`
 	Value  Amount  `json:"value"`
-	// Imported marks a payment that has already been made, under rule version 1, by an earlier deployment or before a
-	// restore. It is accepted whatever the epoch and the BridgeState are.
+	// Imported only marks the hash as spent: an earlier system has paid the withdrawal, so no payer may. It is accepted
+	// whatever the epoch, the pause and the denial are, but from rule version 3 only until BridgeState.Open is set.
 	Imported bool `json:"imported"`
 	// Nonce tells two attempts apart. With equal nonces the second attempt is a retry, and gets the first one's result.
 	Nonce Uint64 `json:"nonce"`
+	// Proof is set in exactly those releases of rule version 3 that are not imported. WithdrawalHash and Epoch
+	// authenticate it, so neither the signature nor the hash chain covers it.
+	Proof *ReleaseProof `json:"proof,omitempty"`
 }
 
 // ReleaseRecord is an entry of the permanent, gap-free list of releases, numbered from 1.
 type ReleaseRecord struct {
 	Number Uint64 `json:"number"`
 	Release
+}
+
+// WithoutProof returns a copy that == can compare.
+func (r ReleaseRecord) WithoutProof() ReleaseRecord {
+	r.Proof = nil
+	return r
 }
 
 // ChainRelease extends the hash chain of the releases, which starts at zero.
@@ -112,7 +121,15 @@ var (
 	bridgeControlType = hashText("BridgeControl(address sender,string action,uint64 version,uint64 epoch,string note)")
 )
 
-func (*Release) checkShape(*Genesis) error { return nil }
+func (r *Release) checkShape(*Genesis) error {
+	if r.Proof == nil {
+		return nil
+	}
+	if r.Imported {
+		return Errorf(ReasonMalformed, "an imported release must not have a proof")
+	}
+	return r.Proof.checkShape()
+}
 
 func (r *Release) hashStruct(sender, _ Hash) Hash {
 	return hashWords(releaseType, sender, r.WithdrawalHash, encodeUint(r.Epoch), encodeAddress(r.Target),
@@ -126,6 +143,10 @@ func (r *Release) visitFields(c *codec.Codec) {
 	visitAmount(c, &r.Value)
 	c.Bool(&r.Imported)
 	codec.Uint64(c, &r.Nonce)
+	// Without a proof, the encoding is that of rule version 2.
+	if r.Proof != nil || (c.IsDecoding() && c.HasRemaining()) {
+		ensureAllocated(&r.Proof).VisitFields(c)
+	}
 }
 
 func (b *BridgeControl) checkShape(*Genesis) error {

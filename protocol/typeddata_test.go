@@ -35,7 +35,7 @@ var typeDefinitions = map[string]string{
 	"Release": "address sender,bytes32 withdrawalHash,uint64 epoch,address target,uint256 value," +
 		"bool imported,uint64 nonce",
 	"CombinedAction": "uint64 number,RevokeKeys[] revoke,Parameters[] change,bool withoutVanguards," +
-		"Signers[] signerSets,bytes32[] revokeCertificates",
+		"Signers[] signerSets,bytes32[] revokeCertificates,bytes32[] spentWithdrawals",
 	"Parameters": "uint64 windowMs,uint64 fallbackWindowMs,uint256 bond,uint64 maxExtraProposals,address sequencer," +
 		"address custodian,address treasury,uint64 governorThreshold,address[] executors,address[] vanguards," +
 		"address[] governors,address[] bridges,address[] monitors,address[] guardians",

@@ -103,6 +103,7 @@ func newGovernanceDraftCommand() *cli.Command {
 			Usage: "with --revoke: undo all proofs in unresolved epochs, and add executors and vanguards at once",
 		},
 		cliutil.NewTextFlag("signers", "comma-separated `ADDRESSES` of all future voters", &draft.signers),
+		&cli.StringSliceFlag{Name: "spent", Usage: "`HASH` of a withdrawal that another system has paid"},
 		&cli.BoolFlag{
 			Name: "without-vanguards", Usage: "remove all vanguards, and let any lone claim resolve after one window",
 		},
@@ -125,6 +126,13 @@ func (d *actionDraft) buildAction(command *cli.Command, cluster *governance.Clus
 		return nil, err
 	}
 	action := &protocol.Governance{SignerSets: signerSets, WithoutVanguards: command.Bool("without-vanguards")}
+	for _, text := range command.StringSlice("spent") {
+		var hash protocol.Hash
+		if err := hash.UnmarshalText([]byte(text)); err != nil {
+			return nil, fmt.Errorf("--spent %q: %w", text, err)
+		}
+		action.SpentWithdrawals = append(action.SpentWithdrawals, hash)
+	}
 	isUnset := func(flag parameterFlag) bool { return !command.IsSet(flag.Names()[0]) }
 	edits := slices.DeleteFunc(slices.Clone(d.parameterFlags), isUnset)
 	base := cluster.GetFutureParameters()
@@ -135,7 +143,7 @@ func (d *actionDraft) buildAction(command *cli.Command, cluster *governance.Clus
 	case command.IsSet("compromised"):
 		return nil, errors.New("--compromised requires --revoke")
 	}
-	hasOtherParts := action.Revoke != nil || len(action.SignerSets) > 0
+	hasOtherParts := action.Revoke != nil || len(action.SignerSets)+len(action.SpentWithdrawals) > 0
 	if action.WithoutVanguards {
 		base.Vanguards = nil
 	} else if len(edits) == 0 && hasOtherParts {

@@ -1,8 +1,8 @@
 // Package bridge is the reference bridge and custodian. It follows certified roots, releases each proven rollup
 // withdrawal once, and executes each of the arbiter's payouts once. A table of balances stands in for L1.
 //
-// A withdrawal is paid when the arbiter's replicated list has its release. Every bridge derives the same balances from
-// that list and the list of payouts, so any number of bridges can run, each from any state of its data directory.
+// The arbiter's lists of releases and payouts are an outbox. Every bridge verifies them and derives the same balances,
+// so any number of bridges can run, each from any state of its data directory.
 package bridge
 
 import (
@@ -94,6 +94,8 @@ func registerMetrics(registerer prometheus.Registerer, s *store) {
 		func(totals Totals) protocol.Uint64 { return totals.ReleaseCount })
 	registerGauge("arbiter_bridge_unreplicated_releases", "Releases that only this bridge's data directory has.",
 		func(totals Totals) protocol.Uint64 { return totals.UnreplicatedCount })
+	registerGauge("arbiter_bridge_unpaid_releases", "Listed releases that no certified root proves.",
+		func(totals Totals) protocol.Uint64 { return totals.UnpaidCount })
 	registerGauge("arbiter_bridge_halted", "1 if the arbiter has contradicted the bridge's record, otherwise 0.",
 		func(totals Totals) protocol.Uint64 { return protocol.Uint64(min(1, len(totals.HaltCause))) })
 }

@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	formatVersion      = 2
+	formatVersion      = 3
 	storeDirectoryName = "record"
 )
 
 // withStore calls action while it holds the lock of a data directory with this genesis. Unless the store is read-only,
-// a version 1 directory is migrated first.
+// a directory of an earlier format is migrated first.
 func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Options, action func(*store) error) error {
 	lock, err := lockDirectory(dataDir, genesisHash, options.ReadOnly)
 	if err != nil {
@@ -32,7 +32,7 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 		return err
 	}
 	if !options.ReadOnly {
-		err = errors.Join(s.updateState((*transaction).migrateRecord), s.checkAuthority())
+		err = s.updateState((*transaction).migrateRecord)
 	}
 	if err == nil {
 		err = action(s)
@@ -46,7 +46,11 @@ func lockDirectory(dataDir string, genesisHash protocol.Hash, isReadOnly bool) (
 	if !errors.Is(mismatch, datadir.ErrMismatch) {
 		return lock, mismatch
 	}
-	lock, err := datadir.Open(dataDir, datadir.Pin{Service: pin.Service, FormatVersion: 1, GenesisHash: genesisHash})
+	err := mismatch
+	for earlier := pin; err != nil && earlier.FormatVersion > 1; {
+		earlier.FormatVersion--
+		lock, err = datadir.Open(dataDir, earlier)
+	}
 	if err != nil {
 		return nil, mismatch
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -31,19 +30,21 @@ func TestReadRecord(t *testing.T) {
 	arbiter.appendItems(3)
 	arbiter.control.DeniedEpoch = 3
 	arbiter.releases = []Release{{Number: 1, Release: protocol.Release{WithdrawalHash: protocol.Hash{5}, Nonce: 9}}}
+	arbiter.listRelease(newClaim(t, 1, 1).toRelease())
 	require.NoError(t, withStore(dataDir, genesisHash, &pebble.Options{}, func(s *store) error {
 		_, err := ReadRecord(dataDir, genesisHash)
 		require.ErrorIs(t, err, datadir.ErrLocked)
 		f := newTestFollower(arbiter, s)
 		ctx := t.Context()
-		return errors.Join(f.synchronizeControl(ctx), f.synchronizeReleases(ctx), f.custody.synchronizeLists(ctx))
+		return errors.Join(f.synchronizeControl(ctx), f.fetchRoots(ctx),
+			f.synchronizeReleases(ctx), f.custody.synchronizeLists(ctx))
 	}))
 
 	record, err := ReadRecord(dataDir, genesisHash)
 	require.NoError(t, err)
 	require.Equal(t, protocol.BridgeRecord{
 		GenesisHash: genesisHash, Roots: arbiter.roots, Deposits: arbiter.deposits, Payouts: arbiter.payouts,
-		RuleVersion: protocol.RuleVersion2, Releases: arbiter.releases, Bridge: arbiter.control,
+		RuleVersion: protocol.RuleVersion3, Releases: arbiter.releases, Bridge: arbiter.control,
 	}, record)
 	_, err = ReadRecord(dataDir, protocol.Hash{2})
 	require.ErrorIs(t, err, datadir.ErrMismatch)
@@ -70,118 +71,53 @@ func writeVersion1Record(t *testing.T, directory string, fileSystem vfs.FS) {
 	require.NoError(t, s.Close())
 }
 
-func TestVersion1RecordPaysAloneUntilTheArbiterHasAllItsReleases(t *testing.T) {
+func TestVersion1RecordIsKeptWholeAndPaysNothingUntilTheListIsOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		arbiter := &fakeArbiter{ruleVersion: protocol.RuleVersion1}
+		arbiter := newArbiter()
+		arbiter.control.Open = false
 		arbiter.resolveEpoch(t)
 		arbiter.resolveEpoch(t)
 		fileSystem := vfs.NewMem()
 		writeVersion1Record(t, "record", fileSystem)
 		s := openTestStore(t, fileSystem)
 		require.NoError(t, s.updateState((*transaction).migrateRecord))
-		migrated, _ := startFollower(t, arbiter, s)
-		empty, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
-		require.NoError(t, migrated.checkReadiness())
-		require.ErrorIs(t, empty.checkReadiness(), errRecordIncomplete)
-		requireOutcome(t, migrated, newClaim(t, 1, 1), time.Hour, ReasonAlreadyReleased)
-		requireOutcome(t, migrated, newClaim(t, 2, 2), time.Hour, ReasonHoldActive)
-		requireOutcome(t, migrated, newClaim(t, 1, 2), time.Hour, "")
-		requireOutcome(t, empty, newClaim(t, 1, 1), 0, protocol.ReasonRecordIncomplete)
+		f, _ := startFollower(t, arbiter, s)
+		advanceClock(pollInterval)
+		require.ErrorIs(t, f.checkReadiness(), errRecordIncomplete)
+		requireOutcome(t, f, newClaim(t, 1, 1), 0, ReasonAlreadyReleased)
+		requireOutcome(t, f, newClaim(t, 1, 2), 0, protocol.ReasonRecordIncomplete)
 
-		arbiter.applyChange(func(a *fakeArbiter) { a.ruleVersion = protocol.RuleVersion2 })
-		requireOutcome(t, migrated, newClaim(t, 1, 3), 0, "")
-		requireOutcome(t, empty, newClaim(t, 1, 3), 0, protocol.ReasonRecordIncomplete)
-
-		arbiter.applyChange(func(a *fakeArbiter) { a.bridges = []protocol.Address{bridgeSigner.Address()} })
-		advanceClock(3 * pollInterval)
-		for number := range uint64(3) {
-			claim := newClaim(t, 1, number+1)
-			require.Equal(t, claim.Withdrawal.Hash(), arbiter.releases[number].WithdrawalHash)
-			requireOutcome(t, empty, claim, 0, ReasonAlreadyReleased)
-		}
-		requireOutcome(t, empty, newClaim(t, 1, 4), 0, "")
-		requireOutcome(t, migrated, newClaim(t, 1, 4), 0, ReasonAlreadyReleased)
-		requireBalance(t, migrated.store, 4*withdrawalWei)
-		requireBalance(t, empty.store, 4*withdrawalWei)
-	})
-}
-
-func TestOnlyTheOriginalVersion1DirectoryIsAuthoritative(t *testing.T) {
-	original := filepath.Join(t.TempDir(), "original")
-	lock, err := datadir.Open(original, version1Pin)
-	require.NoError(t, err)
-	writeVersion1Record(t, filepath.Join(original, storeDirectoryName), vfs.Default)
-	require.NoError(t, lock.Close())
-	time.Sleep(50 * time.Millisecond) // Birth times come from the kernel's coarse clock.
-	copyDirectory := func() string {
-		directory := t.TempDir()
-		require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
-		return directory
-	}
-	requireAuthority := func(directory string, expected bool) {
-		require.NoError(t, withStore(directory, version1Pin.GenesisHash, &pebble.Options{}, func(s *store) error {
-			require.Equal(t, expected, s.getHeader().IsAuthoritative)
-			require.EqualValues(t, 1, s.getHeader().UnreplicatedCount)
-			return nil
-		}))
-	}
-	record, err := ReadRecord(original, version1Pin.GenesisHash)
-	require.NoError(t, err)
-	require.Len(t, record.Roots, 2)
-
-	requireAuthority(copyDirectory(), false)
-	require.NoError(t, os.Chmod(filepath.Join(original, storeDirectoryName, "LOCK"), 0o600))
-	requireAuthority(original, true)
-	requireAuthority(copyDirectory(), false)
-	requireAuthority(original, true)
-	_, err = datadir.Open(original, version1Pin)
-	require.ErrorIs(t, err, datadir.ErrMismatch, "the first release refuses a migrated directory")
-}
-
-// overwriteInPlace makes target equal to source and keeps the inodes of common files, as rsync --inplace --delete does.
-func overwriteInPlace(t *testing.T, source, target string) {
-	visitFiles := func(root string, visit func(name string) error) {
-		require.NoError(t, fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
-			}
-			return visit(name)
-		}))
-	}
-	visitFiles(target, func(name string) error {
-		if _, err := os.Stat(filepath.Join(source, name)); err == nil {
-			return nil
-		}
-		return os.Remove(filepath.Join(target, name))
-	})
-	visitFiles(source, func(name string) error {
-		content, err := os.ReadFile(filepath.Join(source, name))
-		return errors.Join(err, os.WriteFile(filepath.Join(target, name), content, 0o600))
-	})
-}
-
-func TestAuthoritativeRecordThatIsRolledBackInPlacePaysNothing(t *testing.T) {
-	for _, isBackupMigrated := range []bool{false, true} {
-		t.Run(fmt.Sprint("isBackupMigrated=", isBackupMigrated), func(t *testing.T) {
-			dataDir, backup := t.TempDir(), t.TempDir()
-			lock, err := datadir.Open(dataDir, version1Pin)
-			require.NoError(t, err)
-			writeVersion1Record(t, filepath.Join(dataDir, storeDirectoryName), vfs.Default)
-			require.NoError(t, lock.Close())
-			time.Sleep(50 * time.Millisecond) // Birth times come from the kernel's coarse clock.
-			payWithdrawal := func(hash protocol.Hash) error {
-				return withStore(dataDir, version1Pin.GenesisHash, &pebble.Options{}, func(s *store) error {
-					return s.releaseLocally(protocol.Release{WithdrawalHash: hash})
-				})
-			}
-			if isBackupMigrated {
-				require.NoError(t, payWithdrawal(protocol.Hash{1}))
-			}
-			require.NoError(t, os.CopyFS(backup, os.DirFS(dataDir)))
-			require.NoError(t, payWithdrawal(protocol.Hash{2}))
-			time.Sleep(50 * time.Millisecond)
-			overwriteInPlace(t, backup, dataDir)
-			require.Error(t, payWithdrawal(protocol.Hash{2}))
+		arbiter.applyChange(func(a *fakeArbiter) {
+			require.Equal(t, newClaim(t, 1, 1).Withdrawal.Hash(), a.releases[0].WithdrawalHash)
+			a.control.Open = true
 		})
+		requireOutcome(t, f, newClaim(t, 2, 2), time.Hour, ReasonHoldActive)
+		requireOutcome(t, f, newClaim(t, 1, 2), time.Hour, "")
+		requireBalance(t, s, 2*withdrawalWei)
+	})
+}
+
+func TestEarlierReleasesRefuseAMigratedDirectory(t *testing.T) {
+	dataDir := t.TempDir()
+	lock, err := datadir.Open(dataDir, version1Pin)
+	require.NoError(t, err)
+	writeVersion1Record(t, filepath.Join(dataDir, storeDirectoryName), vfs.Default)
+	require.NoError(t, lock.Close())
+	before, err := ReadRecord(dataDir, version1Pin.GenesisHash)
+	require.NoError(t, err)
+	require.Len(t, before.Roots, 2)
+
+	require.NoError(t, withStore(dataDir, version1Pin.GenesisHash, &pebble.Options{}, func(s *store) error {
+		require.EqualValues(t, 1, s.getHeader().UnreplicatedCount)
+		return nil
+	}))
+	after, err := ReadRecord(dataDir, version1Pin.GenesisHash)
+	require.NoError(t, err)
+	require.Equal(t, before, after)
+	for _, version := range []int{1, 2} {
+		pin := version1Pin
+		pin.FormatVersion = version
+		_, err = datadir.Open(dataDir, pin)
+		require.ErrorIs(t, err, datadir.ErrMismatch)
 	}
 }

@@ -36,14 +36,16 @@ type fakeArbiter struct {
 	control     protocol.BridgeState
 	bridges     []protocol.Address
 	err         error
+	// uncertifiedCount is the number of last roots that have resolved and are not served.
+	uncertifiedCount int
 	// servedCount counts the items of all pages.
 	servedCount int
 }
 
-// newArbiter returns an arbiter with rule version 2 that accepts releases from bridgeSigner.
+// newArbiter returns an arbiter with rule version 3 that accepts releases from bridgeSigner.
 func newArbiter() *fakeArbiter {
 	return &fakeArbiter{
-		ruleVersion: protocol.RuleVersion2, control: protocol.BridgeState{Open: true},
+		ruleVersion: protocol.RuleVersion3, control: protocol.BridgeState{Open: true},
 		bridges: []protocol.Address{bridgeSigner.Address()},
 	}
 }
@@ -75,11 +77,15 @@ func (a *fakeArbiter) applyChange(change func(*fakeArbiter)) {
 	change(a)
 }
 
+func (a *fakeArbiter) getConfigVersion() protocol.Uint64 {
+	return a.ruleVersion + protocol.Uint64(len(a.bridges))
+}
+
 func (a *fakeArbiter) GetConfig(context.Context) (protocol.Config, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return protocol.Config{Rules: protocol.Rules{
-		RuleVersion: a.ruleVersion, ConfigVersion: protocol.Uint64(len(a.bridges)),
+		RuleVersion: a.ruleVersion, ConfigVersion: a.getConfigVersion(),
 		Parameters: protocol.Parameters{Bridges: a.bridges},
 	}}, a.err
 }
@@ -90,7 +96,7 @@ func (a *fakeArbiter) GetSummary(context.Context) (protocol.Summary, error) {
 	summary := protocol.Summary{
 		ResolvedEpoch: protocol.Uint64(len(a.roots)), ReleaseCount: protocol.Uint64(len(a.releases)),
 		DepositCount: protocol.Uint64(len(a.deposits)), PayoutCount: protocol.Uint64(len(a.payouts)),
-		RuleVersion: a.ruleVersion, ConfigVersion: protocol.Uint64(len(a.bridges)), Bridge: a.control,
+		RuleVersion: a.ruleVersion, ConfigVersion: a.getConfigVersion(), Bridge: a.control,
 	}
 	if len(a.roots) > 0 {
 		summary.ResolvedRoot = a.roots[len(a.roots)-1].Root
@@ -114,7 +120,9 @@ func (a *fakeArbiter) GetSummary(context.Context) (protocol.Summary, error) {
 func (a *fakeArbiter) GetRoots(
 	_ context.Context, from protocol.Uint64, limit int,
 ) (protocol.Page[protocol.Root], error) {
-	return getFakePage(a, &a.roots, from, limit)
+	var certified []protocol.Root
+	a.applyChange(func(*fakeArbiter) { certified = slices.Clone(a.roots[:len(a.roots)-a.uncertifiedCount]) })
+	return getFakePage(a, &certified, from, limit)
 }
 
 func (a *fakeArbiter) GetDeposits(
@@ -168,9 +176,21 @@ func (a *fakeArbiter) applyRelease(sender protocol.Address, release protocol.Rel
 		return protocol.Errorf(ReasonAlreadyReleased, "listed")
 	case !release.Imported && a.control.CheckRelease(release.Epoch) != nil:
 		return a.control.CheckRelease(release.Epoch)
+	case a.ruleVersion < protocol.RuleVersion3 && release.Proof != nil:
+		return protocol.Errorf(protocol.ReasonMalformed, "unknown field proof")
+	case a.ruleVersion < protocol.RuleVersion3:
+	case release.Imported && a.control.Open:
+		return protocol.Errorf(protocol.ReasonUnauthorized, "the list is open")
+	case !release.Imported && release.Proof == nil:
+		return protocol.Errorf(ReasonInvalidProof, "no proof")
 	}
-	a.releases = append(a.releases, Release{Number: protocol.Uint64(len(a.releases) + 1), Release: release})
+	a.listRelease(release)
 	return nil
+}
+
+// listRelease appends a release without any check, as a modified replica can.
+func (a *fakeArbiter) listRelease(release protocol.Release) {
+	a.releases = append(a.releases, Release{Number: protocol.Uint64(len(a.releases) + 1), Release: release})
 }
 
 func (a *fakeArbiter) ControlBridge(_ context.Context, _ *protocol.Signer, control protocol.BridgeControl) error {

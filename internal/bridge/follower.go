@@ -19,9 +19,12 @@ import (
 )
 
 const (
+	pollInterval    = 200 * time.Millisecond
 	haltLogInterval = time.Minute
-	// summaryTimeout only turns an outage into an error that names its cause. Pages have no timeout.
+	// summaryTimeout only turns an outage into an error that names its cause.
 	summaryTimeout = 30 * time.Second
+	// rootTimeout is how long a resolved root may lack its certificate before the bridge is not ready.
+	rootTimeout = 2 * time.Second
 	// holdSaveInterval is the most that a crash adds to a hold.
 	holdSaveInterval = time.Second
 )
@@ -54,7 +57,7 @@ type followerOptions struct {
 }
 
 // follower keeps the record in step with the arbiter. Roots, releases and the bond lists each have their own poller, so
-// that a long list delays no other.
+// that neither a long list nor a root without a certificate delays anything else.
 type follower struct {
 	followerOptions
 	clock holdClock
@@ -66,35 +69,41 @@ type follower struct {
 	// claims holds the releases in progress, by withdrawal hash.
 	claims singleflight.Group
 
-	controlPoller *poller
-	releasePoller *poller
-	custodyPoller *poller
+	controlPoller *service.Poller
+	rootPoller    *service.Poller
+	releasePoller *service.Poller
+	custodyPoller *service.Poller
 }
 
 func newFollower(options followerOptions) *follower {
 	f := &follower{followerOptions: options}
 	f.clock.elapsed = options.store.getHeader().HoldTime
 	f.custody = newCustody(f)
-	f.controlPoller = newPoller(f.synchronizeControl)
-	f.releasePoller = newPoller(f.synchronizeReleases)
-	f.custodyPoller = newPoller(f.custody.synchronizeLists)
+	newPoller := func(task string, timeout time.Duration, runRound func(context.Context) error) *service.Poller {
+		return service.NewPoller(service.PollerOptions{
+			Task: task, Logger: f.logger, Interval: pollInterval, Timeout: timeout, FatalError: ErrContradiction,
+		}, runRound)
+	}
+	f.controlPoller = newPoller("reading the arbiter's summary", 0, f.synchronizeControl)
+	f.rootPoller = newPoller("reading roots", rootTimeout, f.fetchRoots)
+	f.releasePoller = newPoller("reading releases", 0, f.synchronizeReleases)
+	f.custodyPoller = newPoller("reading deposits and payouts", 0, f.custody.synchronizeLists)
 	return f
 }
 
 // checkReadiness returns nil if the bridge would release a valid claim, unless an operator has paused or denied it.
 func (f *follower) checkReadiness() error {
-	if err := cmp.Or(f.store.getHeader().CheckNotHalted(), f.controlPoller.getLastError()); err != nil {
+	if err := cmp.Or(f.store.getHeader().CheckNotHalted(), f.controlPoller.CheckReadiness()); err != nil {
 		return err
 	}
-	silence := f.clock.getSilence()
 	nextEpoch := uint64(f.store.getHeader().Epoch) + 1
-	if nextEpoch <= f.resolvedEpoch.Load() && silence > 2*pollInterval {
+	if nextEpoch <= f.resolvedEpoch.Load() && f.rootPoller.CheckReadiness() != nil {
 		return fmt.Errorf("no replica has sent the root of epoch %d with a majority of the pinned signers", nextEpoch)
 	}
-	if silence > holdLease {
-		return fmt.Errorf("no replica with a majority has answered for %s", silence.Round(time.Second))
+	if idleTime := f.clock.getTimeSinceRenewal(); idleTime > holdLease {
+		return fmt.Errorf("no replica with a majority has answered for %s", idleTime.Round(time.Second))
 	}
-	return cmp.Or(f.releasePoller.getLastError(), f.checkCanRelease(), f.custodyPoller.getLastError())
+	return cmp.Or(f.releasePoller.CheckReadiness(), f.checkCanRelease(), f.custodyPoller.CheckReadiness())
 }
 
 // run follows the arbiter until ctx ends. A halted bridge keeps running, so that it can report the cause.
@@ -119,8 +128,8 @@ func (f *follower) run(ctx context.Context) error {
 // followArbiter returns the first ErrContradiction, or nil once ctx ends.
 func (f *follower) followArbiter(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, p := range []*poller{f.controlPoller, f.releasePoller, f.custodyPoller} {
-		group.Go(func() error { return p.run(ctx, f.logger) })
+	for _, poller := range []*service.Poller{f.controlPoller, f.rootPoller, f.releasePoller, f.custodyPoller} {
+		group.Go(func() error { return poller.Run(ctx) })
 	}
 	group.Go(func() error { return f.followStreams(ctx) })
 	return group.Wait()
@@ -143,7 +152,7 @@ func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
 	return summary, f.checkLastRoot(ctx, summary)
 }
 
-// synchronizeControl follows pauses, denials and the bridge's role, and fetches the roots that no stream has delivered.
+// synchronizeControl follows pauses, denials and the bridge's role.
 func (f *follower) synchronizeControl(ctx context.Context) error {
 	summary, err := f.fetchSummary(ctx)
 	if err != nil {
@@ -153,10 +162,10 @@ func (f *follower) synchronizeControl(ctx context.Context) error {
 	if err := f.saveControl(summary.Bridge); err != nil {
 		return err
 	}
-	if err := f.synchronizeRules(ctx, summary.ConfigVersion); err != nil {
-		return err
+	if summary.ResolvedEpoch > f.store.getHeader().Epoch {
+		f.rootPoller.Wake()
 	}
-	return f.fetchRoots(ctx, summary.ResolvedEpoch)
+	return f.synchronizeRules(ctx, summary.ConfigVersion)
 }
 
 func (f *follower) saveControl(control protocol.BridgeState) error {
@@ -169,9 +178,6 @@ func (f *follower) saveControl(control protocol.BridgeState) error {
 			t.header.HoldTime = holdTime
 		}
 		t.header.Control = control
-		if control.Open {
-			t.header.IsAuthoritative = false
-		}
 		return nil
 	})
 }

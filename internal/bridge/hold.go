@@ -8,8 +8,8 @@ import (
 // holdLease is how long the holdClock runs after the arbiter has reported that the bridge is not paused.
 const holdLease = 2 * time.Second
 
-// holdClock measures the time in which a monitor or an operator could have paused the bridge and did not. It stands
-// still while the bridge is paused, stopped, halted or cut off from the arbiter. It is safe for concurrent use.
+// holdClock measures the time in which a monitor or an operator could have paused the bridge and did not. It does not
+// advance while the bridge is paused, stopped, halted or cut off from the arbiter. It is safe for concurrent use.
 type holdClock struct {
 	mutex sync.Mutex
 	// elapsed is the reading at renewedAt.
@@ -41,8 +41,8 @@ func (c *holdClock) renewLease(isPaused bool) {
 	c.isRunning = !isPaused
 }
 
-// getSilence returns the time since the last renewLease.
-func (c *holdClock) getSilence() time.Duration {
+// getTimeSinceRenewal returns the time since the last renewLease.
+func (c *holdClock) getTimeSinceRenewal() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return time.Since(c.renewedAt)

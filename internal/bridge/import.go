@@ -35,26 +35,20 @@ func ImportReleases(
 	if summary.RuleVersion < protocol.RuleVersion2 {
 		return 0, errors.New("the cluster has rule version 1, which has no list of releases")
 	}
-	// A source may stop an earlier bridge for good, so an import that can't succeed must not reach it.
-	settings, err := arbiter.GetConfig(ctx)
-	if err == nil {
-		imported := &protocol.Submission{Sender: signer.Address(), Release: &protocol.Release{Imported: true}}
-		err = settings.Parameters.CheckSender(imported)
-	}
-	if err != nil {
-		return 0, err
-	}
 	sender := submitter{domain: domain, arbiter: arbiter, signer: signer}
 	releaseCount := 0
 	err = source(ctx, domain, func(releases []Release) error {
 		releaseCount += len(releases)
 		for page := range slices.Chunk(releases, pageSize) {
-			if err := sender.importReleases(ctx, page); err != nil {
+			if err := sender.resubmitReleases(ctx, page); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+	if protocol.GetReason(err) == protocol.ReasonUnauthorized && summary.Bridge.Open {
+		return 0, fmt.Errorf("%w; see 'arbiter governance draft --spent'", err)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -80,12 +74,13 @@ func NewDeploymentSource(previous *client.Client) ReleaseSource {
 		if err := checkSameChain(domain, target); err != nil {
 			return err
 		}
-		return newReleaseSource(previous).visitPages(ctx, 1, summary.ReleaseCount, visit)
+		return newReleaseSource(previous).visitPages(ctx, 1, summary.ReleaseCount, func(releases []Release) error {
+			return visit(removeProofs(releases))
+		})
 	}
 }
 
-// NewBridgeSource returns the releases of a stopped bridge whose arbiter has no complete list. That bridge then pays
-// nothing more by itself.
+// NewBridgeSource returns the releases of a stopped bridge whose arbiter has no complete list.
 func NewBridgeSource(settings Config) ReleaseSource {
 	return func(_ context.Context, target *protocol.Domain, visit func([]Release) error) error {
 		domain, err := config.LoadGenesis(settings.Genesis)
@@ -101,18 +96,42 @@ func NewBridgeSource(settings Config) ReleaseSource {
 			if s.getHeader().Control.Open && domain.GenesisHash != target.GenesisHash {
 				return errors.New("other bridges may have later releases: import from this bridge's deployment")
 			}
-			readErr := s.viewState(func(reader pebble.Reader) (err error) {
-				releases, err = scanTable[Release](reader, tableReleases.makeKey(), math.MaxInt)
+			return s.viewState(func(reader pebble.Reader) (err error) {
+				releases, err = listSpentReleases(reader)
 				return err
 			})
-			return errors.Join(readErr, s.revokeAuthority())
 		})
 		if err != nil {
 			return err
 		}
 		slices.SortFunc(releases, func(first, second Release) int { return cmp.Compare(first.Number, second.Number) })
+		if domain.GenesisHash != target.GenesisHash {
+			releases = removeProofs(releases)
+		}
 		return visit(releases)
 	}
+}
+
+// listSpentReleases returns the recorded releases with their proofs, except the unpaid ones.
+func listSpentReleases(reader pebble.Reader) ([]Release, error) {
+	replicated, replicatedError := scanTable[Release](reader, tableReplicated.makeKey(), math.MaxInt)
+	unreplicated, unreplicatedError := scanTable[Release](reader, tableUnreplicated.makeKey(), math.MaxInt)
+	unpaid, unpaidError := scanTable[Release](reader, tableUnpaid.makeKey(), math.MaxInt)
+	unpaidHashes := map[protocol.Hash]bool{}
+	for _, release := range unpaid {
+		unpaidHashes[release.WithdrawalHash] = true
+	}
+	isUnpaid := func(release Release) bool { return unpaidHashes[release.WithdrawalHash] }
+	spent := slices.DeleteFunc(slices.Concat(replicated, unreplicated), isUnpaid)
+	return spent, cmp.Or(replicatedError, unreplicatedError, unpaidError)
+}
+
+// removeProofs modifies releases so that their import only marks them as spent. With a proof, they would be paid.
+func removeProofs(releases []Release) []Release {
+	for index := range releases {
+		releases[index].Proof = nil
+	}
+	return releases
 }
 
 // NewFileSource returns the releases in a JSON array of objects with withdrawalHash, target and value.
@@ -131,7 +150,7 @@ func NewFileSource(path string) ReleaseSource {
 				return fmt.Errorf("%s: the release at index %d has no withdrawalHash", path, index)
 			}
 		}
-		return visit(releases)
+		return visit(removeProofs(releases))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +17,7 @@ import (
 func TestImportOpensAnAnchoredDeploymentOnlyAfterAValidSource(t *testing.T) {
 	guardian := protocol.GenerateSigner()
 	chain := nodetest.StartChain(t, func(genesis *protocol.Genesis) {
-		genesis.RuleVersion = protocol.RuleVersion2
+		genesis.RuleVersion = protocol.RuleVersion3
 		genesis.AnchorBlock = 400
 		genesis.Guardians = []protocol.Address{guardian.Address()}
 	})
@@ -47,15 +46,13 @@ func TestImportOpensAnAnchoredDeploymentOnlyAfterAValidSource(t *testing.T) {
 		requireList(0, false)
 		_, err := ImportReleases(t.Context(), chain.Client, signer, NewBridgeSource(settings))
 		require.Equal(t, signer == guardian, err == nil, "%v", err)
-		require.NoError(t, withStore(dataDir, previous.GenesisHash, &pebble.Options{}, func(s *store) error {
-			require.Equal(t, signer != guardian, s.getHeader().IsAuthoritative)
-			return nil
-		}))
 	}
 	requireList(1, true)
 
 	claim := newClaim(t, 1, 1)
 	const format = "\ufeff[{\"withdrawalHash\": %q},\r\n{\"withdrawalHash\": %q}]\r\n"
-	require.NoError(t, importText(fmt.Sprintf(format, claim.Withdrawal.Hash().Hex(), protocol.Hash{1}.Hex())))
-	requireList(2, true)
+	hash := claim.Withdrawal.Hash().Hex()
+	require.NoError(t, importText(fmt.Sprintf(format, hash, hash)))
+	require.ErrorContains(t, importText(fmt.Sprintf(format, hash, protocol.Hash{1}.Hex())), "governance draft --spent")
+	requireList(1, true)
 }

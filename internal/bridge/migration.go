@@ -7,13 +7,13 @@ import (
 	"arbiter/protocol"
 )
 
-// migrateRecord converts a version 1 record, and leaves a current one unchanged.
+// migrateRecord converts a record to formatVersion. Version 3 only adds fields and a table, which start empty.
 func (t *transaction) migrateRecord() error {
-	if t.header.FormatVersion == formatVersion {
+	isVersion1 := t.header.FormatVersion == 0
+	t.header.FormatVersion = formatVersion
+	if !isVersion1 {
 		return nil
 	}
-	t.header.FormatVersion = formatVersion
-	t.header.IsAuthoritative = true
 	roots, rootsError := scanTable[acceptedRoot](t.batch, tableRoots.makeKey(), math.MaxInt)
 	deposits, depositsError := scanTable[protocol.DepositRecord](t.batch, tableDeposits.makeKey(), math.MaxInt)
 	payouts, payoutsError := scanTable[protocol.Payout](t.batch, tablePayouts.makeKey(), math.MaxInt)

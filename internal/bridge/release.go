@@ -19,16 +19,17 @@ type WithdrawalClaim struct {
 	opstack.Proof
 }
 
+func (c WithdrawalClaim) toRelease() protocol.Release {
+	return opstack.NewRelease(c.Epoch, c.Withdrawal, c.Proof)
+}
+
 // releaseWithdrawal pays the withdrawal's target, or returns an error with the reason for the refusal.
 // It returns a release only once the record has it, so that a restore of the cluster from the record keeps it.
 func (f *follower) releaseWithdrawal(ctx context.Context, claim WithdrawalClaim, hold time.Duration) (Release, error) {
 	if err := f.checkClaim(ctx, claim, hold); err != nil {
 		return Release{}, err
 	}
-	release := protocol.Release{
-		WithdrawalHash: claim.Withdrawal.Hash(), Epoch: claim.Epoch,
-		Target: claim.Withdrawal.Target, Value: claim.Withdrawal.Value,
-	}
+	release := claim.toRelease()
 	// Concurrent claims of one withdrawal share a submission, so that they can't exhaust the bridge's reserved capacity.
 	isFirst := false
 	result, err, _ := f.claims.Do(release.WithdrawalHash.Hex(), func() (any, error) {
@@ -45,34 +46,39 @@ func (f *follower) releaseWithdrawal(ctx context.Context, claim WithdrawalClaim,
 }
 
 func (f *follower) recordRelease(ctx context.Context, requested protocol.Release) (Release, error) {
-	refusal := f.commitRelease(ctx, requested)
+	refusal := convertOutage(f.commitRelease(ctx, requested))
 	if refusal != nil && protocol.GetReason(refusal) != ReasonAlreadyReleased {
 		return Release{}, refusal
 	}
-	_ = f.releasePoller.requestRun(ctx) // The record shows whether the run has succeeded.
-	release, _ := readValue[Release](f.store, makeReleaseKey(requested.WithdrawalHash))
+	_ = f.releasePoller.RequestRound(ctx) // The record shows whether the round has succeeded.
+	release, _ := f.store.findRelease(requested.WithdrawalHash)
 	if release == nil {
-		return Release{}, protocol.Errorf(protocol.ReasonOutcomeUnknown, "the release is not in the bridge's record yet")
+		return Release{}, protocol.Errorf(protocol.ReasonOutcomeUnknown,
+			"the arbiter has a release of the withdrawal, which the bridge has not read and verified yet")
 	}
 	return *release, refusal
 }
 
-// commitRelease appends a release to the list that decides whether a withdrawal has been paid.
+// commitRelease appends a proven release to the arbiter's list. checkCanRelease has succeeded.
 func (f *follower) commitRelease(ctx context.Context, release protocol.Release) error {
-	switch {
-	case f.store.getHeader().IsAuthoritative:
-		return f.store.releaseLocally(release)
-	case f.signer == nil:
-		return errNoKey
-	default:
-		return convertOutage(f.getSubmitter().submitRelease(ctx, release))
+	if f.rules.Load().RuleVersion < protocol.RuleVersion3 && !f.store.getHeader().RequiresProofs {
+		unproven := release
+		unproven.Proof = nil
+		// invalid_proof means that the rule version has risen since the last poll.
+		if err := f.getSubmitter().submitRelease(ctx, unproven); protocol.GetReason(err) != ReasonInvalidProof {
+			return err
+		}
 	}
+	return f.getSubmitter().submitRelease(ctx, release)
 }
 
 // checkClaim returns the first reason to refuse a claim that the record shows. The arbiter repeats the checks of its
 // own state when it commits the release.
 func (f *follower) checkClaim(ctx context.Context, claim WithdrawalClaim, hold time.Duration) error {
-	previous, err := readValue[Release](f.store, makeReleaseKey(claim.Withdrawal.Hash()))
+	if f.domain.Vault != nil {
+		return protocol.Errorf(ReasonPaidOnL1, "prove and finalize the withdrawal at the portal on L1")
+	}
+	previous, err := f.store.findRelease(claim.Withdrawal.Hash())
 	if previous != nil {
 		return newAlreadyReleasedError(*previous)
 	}
@@ -84,9 +90,9 @@ func (f *follower) checkClaim(ctx context.Context, claim WithdrawalClaim, hold t
 		return err
 	}
 	gateway.ReleaseSlot(ctx)
-	// A refusal must not be stale, and nothing checks a local release again.
-	if f.checkControl(claim.Epoch) != nil || f.store.getHeader().IsAuthoritative {
-		if err := f.controlPoller.requestRun(ctx); err != nil {
+	// A refusal must not be stale.
+	if f.checkControl(claim.Epoch) != nil {
+		if err := f.controlPoller.RequestRound(ctx); err != nil {
 			return convertOutage(err)
 		}
 	}
@@ -106,11 +112,8 @@ func (f *follower) checkControl(epoch protocol.Uint64) error {
 
 // checkCanRelease returns an error unless a complete record of releases accepts new ones from this bridge.
 func (f *follower) checkCanRelease() error {
-	recorded := f.store.getHeader()
 	switch {
-	case recorded.IsAuthoritative && !recorded.IsTransferring:
-		return nil
-	case !recorded.Control.Open:
+	case !f.store.getHeader().Control.Open:
 		return errRecordIncomplete
 	case f.signer == nil:
 		return errNoKey
@@ -122,8 +125,8 @@ func (f *follower) checkCanRelease() error {
 
 var errNoKey = protocol.Errorf(protocol.ReasonUnauthorized, "the bridge's configuration has no [key]")
 
-var errRecordIncomplete = protocol.Errorf(protocol.ReasonRecordIncomplete, "the arbiter lacks the earlier releases: "+
-	"the bridge with the original data directory must import them, or a guardian with 'arbiter bridge import'")
+var errRecordIncomplete = protocol.Errorf(protocol.ReasonRecordIncomplete,
+	"the arbiter lacks the earlier releases: a guardian must run 'arbiter bridge import'")
 
 func (s *store) verifyClaim(claim WithdrawalClaim) (*acceptedRoot, error) {
 	if claim.Epoch == 0 {
@@ -137,27 +140,7 @@ func (s *store) verifyClaim(claim WithdrawalClaim) (*acceptedRoot, error) {
 		return nil, protocol.Errorf(ReasonEpochUnresolved,
 			"the bridge has no certified root for epoch %d; its last is for epoch %d", claim.Epoch, s.getHeader().Epoch)
 	}
-	if err := opstack.VerifyWithdrawal(root.Root.Root, claim.Withdrawal, claim.Proof); err != nil {
-		return nil, protocol.Errorf(ReasonInvalidProof, "epoch %d: %v", claim.Epoch, err)
-	}
-	return root, nil
-}
-
-// releaseLocally numbers and pays a release in an authoritative record.
-func (t *transaction) releaseLocally(release protocol.Release) error {
-	var previous Release
-	if t.getValue(makeReleaseKey(release.WithdrawalHash), &previous) {
-		return newAlreadyReleasedError(previous)
-	}
-	if !t.header.IsAuthoritative || t.header.IsTransferring {
-		return errRecordIncomplete
-	}
-	t.header.ReleaseCount++
-	numbered := Release{Number: t.header.ReleaseCount, Release: release}
-	t.setValue(makeReleaseKey(release.WithdrawalHash), numbered)
-	t.markUnreplicated(numbered)
-	t.creditBalance(release.Target, release.Value)
-	return t.header.CheckNotHalted()
+	return root, opstack.VerifyRelease(root.Root.Root, new(claim.toRelease()))
 }
 
 func newAlreadyReleasedError(release Release) error {

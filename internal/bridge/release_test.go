@@ -10,15 +10,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/trie"
-	"github.com/ethereum/go-ethereum/trie/trienode"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
+	"arbiter/protocol/protocoltest"
 )
 
 const withdrawalWei = 7
@@ -26,23 +24,13 @@ const withdrawalWei = 7
 // newClaim returns the claim of withdrawal number, from 1, against a state with 20 withdrawals per epoch.
 // Each pays withdrawalWei to recipient.
 func newClaim(t testing.TB, epoch protocol.Uint64, number uint64) WithdrawalClaim {
-	claim := WithdrawalClaim{Epoch: epoch}
-	claim.Withdrawal = opstack.Withdrawal{Target: recipient, Value: protocol.NewAmount(withdrawalWei)}
-	selectWithdrawal := func(number uint64) (key []byte) {
-		claim.Withdrawal.Nonce = opstack.EncodeNonce(number)
-		return crypto.Keccak256(opstack.GetStorageSlot(claim.Withdrawal.Hash()).Bytes())
+	t.Helper()
+	_, releases := protocoltest.NewReleases(epoch, 20*int(epoch), recipient, protocol.NewAmount(withdrawalWei))
+	proof := releases[number-1].Proof
+	return WithdrawalClaim{
+		Epoch: epoch, Withdrawal: opstack.Withdrawal(proof.Withdrawal),
+		Proof: opstack.Proof{OutputRootProof: proof.OutputRootProof, WithdrawalProof: proof.WithdrawalProof},
 	}
-	storage := trie.NewEmpty(nil)
-	for index := range 20 * uint64(epoch) {
-		storage.MustUpdate(selectWithdrawal(index+1), []byte{1})
-	}
-	claim.OutputRootProof.MessagePasserStorageRoot = storage.Hash()
-	var nodes trienode.ProofList
-	require.NoError(t, storage.Prove(selectWithdrawal(number), &nodes))
-	for _, node := range nodes {
-		claim.WithdrawalProof = append(claim.WithdrawalProof, []byte(node))
-	}
-	return claim
 }
 
 // requireOutcome submits a claim. An empty reason means that it must be released.
@@ -145,7 +133,7 @@ func TestEmptyBridgeDeniesNoPaymentBeforeItHasCaughtUp(t *testing.T) {
 	})
 }
 
-func TestReleasesThatTheArbiterHasLostAreImportedAgain(t *testing.T) {
+func TestReleasesThatTheArbiterHasLostAreResubmitted(t *testing.T) {
 	for name, change := range map[string]func(*fakeArbiter){
 		"truncated": func(a *fakeArbiter) { a.releases = a.releases[:1] },
 		"reordered": func(a *fakeArbiter) {

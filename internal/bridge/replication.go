@@ -11,7 +11,7 @@ import (
 )
 
 // errReleasesDiffer means that the recorded releases are not a prefix of the arbiter's.
-var errReleasesDiffer = errors.New("the arbiter has lost or changed recorded releases, which will be imported again")
+var errReleasesDiffer = errors.New("the arbiter has lost or changed recorded releases, which will be resubmitted")
 
 // replicatedRelease is an item of the arbiter's list, and the hash chain over the items before it.
 type replicatedRelease struct {
@@ -33,18 +33,15 @@ func (f *follower) synchronizeReleases(ctx context.Context) error {
 		if err := f.copyReleases(ctx); err != nil {
 			return err
 		}
-		recorded := f.store.getHeader()
-		switch {
-		case !f.hasRole():
+		if !f.hasRole() || f.store.getHeader().UnreplicatedCount == 0 {
 			return nil
-		case recorded.UnreplicatedCount > 0:
-			if err := f.importUnreplicated(ctx); err != nil {
-				return err
-			}
-		case recorded.IsAuthoritative:
-			return f.transferAuthority(ctx)
-		default:
-			return nil
+		}
+		releases, err := f.listResubmittable()
+		if err != nil || len(releases) == 0 {
+			return err
+		}
+		if err := f.getSubmitter().resubmitReleases(ctx, releases); err != nil {
+			return err
 		}
 	}
 }
@@ -55,12 +52,19 @@ func (f *follower) copyReleases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := f.store.requireProofsFrom(f.domain.RuleVersion); err != nil {
+		return err
+	}
 	first := f.store.getHeader().getReplicatedCount() + 1
 	err = newReleaseSource(f.arbiter).visitPages(ctx, first, summary.ReleaseCount, func(releases []Release) error {
+		f.waitForRoots(ctx, releases)
 		return saveItems(f.store, releases, (*transaction).saveReplicated)
 	})
 	if err == nil && f.store.getHeader().ReleaseHash != summary.ReleaseHash {
 		err = errReleasesDiffer
+	}
+	if err == nil {
+		return f.store.requireProofsFrom(summary.RuleVersion)
 	}
 	for errors.Is(err, errReleasesDiffer) && f.store.getHeader().getReplicatedCount() > 0 {
 		if err := f.store.updateState((*transaction).truncateReplicated); err != nil {
@@ -70,36 +74,41 @@ func (f *follower) copyReleases(ctx context.Context) error {
 	return err
 }
 
-// importUnreplicated submits one page of the releases that the arbiter lacks.
-func (f *follower) importUnreplicated(ctx context.Context) error {
-	var releases []Release
-	err := f.store.viewState(func(reader pebble.Reader) (err error) {
-		releases, err = scanTable[Release](reader, tableUnreplicated.makeKey(), pageSize)
-		return err
-	})
-	if err != nil {
-		return err
+// waitForRoots lets the record reach the epochs of releases, so that a starting bridge does not report that it has
+// caught up while they are unpaid. It returns after a round without a new root, because a certificate may never come.
+func (f *follower) waitForRoots(ctx context.Context, releases []Release) {
+	for {
+		recordedEpoch := f.store.getHeader().Epoch
+		lacksRoot := func(release Release) bool { return release.Proof != nil && release.Epoch > recordedEpoch }
+		if !slices.ContainsFunc(releases, lacksRoot) {
+			return
+		}
+		roundContext, cancel := context.WithTimeout(ctx, rootTimeout)
+		_ = f.rootPoller.RequestRound(roundContext) // The record shows whether the round has made progress.
+		cancel()
+		if f.store.getHeader().Epoch == recordedEpoch {
+			return
+		}
 	}
-	return f.getSubmitter().importReleases(ctx, releases)
 }
 
-// transferAuthority opens the arbiter's list, which has every release of this authoritative record, to all bridges.
-func (f *follower) transferAuthority(ctx context.Context) error {
-	// IsTransferring changes under the store's lock, so no local release can follow the check of UnreplicatedCount.
-	var unreplicatedCount protocol.Uint64
-	err := f.store.updateState(func(t *transaction) error {
-		t.header.IsTransferring = true
-		unreplicatedCount = t.header.UnreplicatedCount
-		return nil
+// listResubmittable returns one page of the releases that the arbiter lacks and would accept now.
+func (f *follower) listResubmittable() (releases []Release, err error) {
+	recorded := f.store.getHeader()
+	isAccepted := func(release Release) bool {
+		if release.Proof != nil {
+			return recorded.Control.CheckRelease(release.Epoch) == nil
+		}
+		return !recorded.RequiresProofs || !recorded.Control.Open
+	}
+	bounds := &pebble.IterOptions{
+		LowerBound: tableUnreplicated.makeKey(), UpperBound: (tableUnreplicated + 1).makeKey(),
+	}
+	err = f.store.viewState(func(reader pebble.Reader) (err error) {
+		releases, err = scanValues(reader, bounds, pageSize, isAccepted)
+		return err
 	})
-	if err != nil || unreplicatedCount > 0 {
-		return err
-	}
-	if err := f.getSubmitter().openList(ctx); err != nil {
-		return err
-	}
-	f.logger.Info("the arbiter now has the record of releases", "release_count", uint64(f.store.getHeader().ReleaseCount))
-	return f.controlPoller.requestRun(ctx)
+	return releases, err
 }
 
 func (f *follower) getSubmitter() submitter {
@@ -114,25 +123,26 @@ func makeUnreplicatedKey(release Release) []byte {
 	return append(tableUnreplicated.makeNumberKey(release.Number), release.WithdrawalHash[:]...)
 }
 
-// saveReplicated appends the next item of the arbiter's list, and credits it unless it is already recorded.
+// saveReplicated appends the next item of the arbiter's list, and pays it unless it is already recorded.
 func (t *transaction) saveReplicated(release Release) {
 	var recorded Release
 	switch {
 	case !t.getValue(makeReleaseKey(release.WithdrawalHash), &recorded):
 		t.header.ReleaseCount++
-		t.creditBalance(release.Target, release.Value)
+		t.payRelease(release)
 	case t.getValue(makeUnreplicatedKey(recorded), &recorded):
 		t.header.UnreplicatedCount--
 		t.deleteValue(makeUnreplicatedKey(recorded))
 	default:
 		t.recordError(errReleasesDiffer) // It is recorded under an earlier number.
 	}
-	t.setValue(makeReleaseKey(release.WithdrawalHash), release)
+	t.setValue(makeReleaseKey(release.WithdrawalHash), release.WithoutProof())
 	t.setValue(tableReplicated.makeNumberKey(release.Number), replicatedRelease{release, t.header.ReleaseHash})
 	t.header.ReleaseHash = protocol.ChainRelease(t.header.ReleaseHash, release.Release)
 }
 
-// truncateReplicated marks the last page of replicated releases as unreplicated.
+// truncateReplicated marks the last page of replicated releases as unreplicated. It forgets the unpaid ones, so that a
+// replica that has listed a false release does not block the true one.
 func (t *transaction) truncateReplicated() error {
 	count := t.header.getReplicatedCount()
 	firstKey := tableReplicated.makeNumberKey(count + 1 - min(count, pageSize))
@@ -140,7 +150,13 @@ func (t *transaction) truncateReplicated() error {
 	for _, release := range slices.Backward(releases) {
 		t.deleteValue(tableReplicated.makeNumberKey(release.Number))
 		t.header.ReleaseHash = release.PreviousHash
-		t.markUnreplicated(release.Release)
+		if t.getValue(makeUnpaidKey(release.Release), new(Release)) {
+			t.deleteUnpaid(release.Release)
+			t.deleteValue(makeReleaseKey(release.WithdrawalHash))
+			t.header.ReleaseCount--
+		} else {
+			t.markUnreplicated(release.Release)
+		}
 	}
 	return err
 }

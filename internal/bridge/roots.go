@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -66,16 +67,21 @@ func (f *follower) readStream(ctx context.Context, stream rootStream, received c
 // claim ID commits to all earlier ones, and so shows that the roots after it continue the recorded history.
 func (f *follower) getOverlapEpoch() protocol.Uint64 { return max(1, f.store.getHeader().Epoch) }
 
-// fetchRoots extends the record to lastEpoch without a stream.
-func (f *follower) fetchRoots(ctx context.Context, lastEpoch protocol.Uint64) error {
-	for f.store.getHeader().Epoch < lastEpoch {
-		roots, err := f.getRootSource().fetchPage(ctx, f.getOverlapEpoch(), lastEpoch)
+// fetchRoots records the resolved roots that no stream has delivered.
+func (f *follower) fetchRoots(ctx context.Context) error {
+	lastEpoch := protocol.Uint64(f.resolvedEpoch.Load())
+	for recordedEpoch := f.store.getHeader().Epoch; recordedEpoch < lastEpoch; {
+		roots, err := f.getRootSource().fetchPage(ctx, max(1, recordedEpoch), lastEpoch)
 		if err != nil {
 			return err
 		}
 		if err := f.acceptRoots(roots); err != nil {
 			return err
 		}
+		if f.store.getHeader().Epoch == recordedEpoch {
+			return fmt.Errorf("the root of epoch %d has no certificate yet", recordedEpoch+1)
+		}
+		recordedEpoch = f.store.getHeader().Epoch
 	}
 	return nil
 }
@@ -100,6 +106,7 @@ func (f *follower) acceptRoots(roots []protocol.Root) error {
 				t.header.Epoch = root.Epoch
 				t.header.HoldTime = f.clock.getTime()
 				t.setValue(key, acceptedRoot{Root: root, AcceptedAt: time.Now(), HoldStart: t.header.HoldTime})
+				t.payWaitingReleases(root.Epoch)
 			} else if t.getValue(key, &recorded) {
 				t.recordError(compareRoots(recorded, root))
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"arbiter/internal/platform/gateway"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/protocol"
 )
@@ -83,15 +84,14 @@ func (r *rpcService) WaitForRoot(ctx context.Context, epoch protocol.Uint64) (*H
 
 // GetRelease implements bridge_getRelease.
 func (r *rpcService) GetRelease(ctx context.Context, withdrawalHash protocol.Hash) (*Release, error) {
-	key := makeReleaseKey(withdrawalHash)
-	release, err := readValue[Release](r.follower.store, key)
+	release, err := r.follower.store.findRelease(withdrawalHash)
 	if release != nil || err != nil {
 		return release, err
 	}
 	if err := r.waitUntilCaughtUp(ctx, r.follower.releasePoller); err != nil {
 		return nil, err
 	}
-	return readValue[Release](r.follower.store, key)
+	return r.follower.store.findRelease(withdrawalHash)
 }
 
 // GetBalance implements bridge_getBalance.
@@ -120,20 +120,22 @@ func (r *rpcService) ClaimWithdrawal(ctx context.Context, claim WithdrawalClaim)
 }
 
 // waitUntilCaughtUp keeps a bridge that started from an empty or old directory from denying a payment.
-func (r *rpcService) waitUntilCaughtUp(ctx context.Context, pollers ...*poller) error {
+func (r *rpcService) waitUntilCaughtUp(ctx context.Context, pollers ...*service.Poller) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	for _, p := range pollers {
-		if p.hasSucceeded.Load() || r.follower.store.getHeader().HaltCause != "" {
+	for _, poller := range pollers {
+		if poller.HasSucceeded() || r.follower.store.getHeader().HaltCause != "" {
 			continue
 		}
 		gateway.ReleaseSlot(ctx)
-		if p.requestRun(ctx) != nil {
-			return newRPCError(protocol.Errorf(protocol.ReasonRecovering, "the bridge has not read the arbiter's lists yet"))
+		if poller.RequestRound(ctx) != nil {
+			return newRPCError(errCatchingUp)
 		}
 	}
 	return nil
 }
+
+var errCatchingUp = protocol.Errorf(protocol.ReasonRecovering, "the bridge has not read the arbiter's lists yet")
 
 // rpcError makes go-ethereum's server encode an error as the arbiter's API does.
 type rpcError struct{ cause *jsonrpc.Error }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/pebblelog"
 	"arbiter/protocol"
 )
@@ -27,18 +26,13 @@ type header struct {
 	ReleaseHash protocol.Hash `json:"releaseHash"`
 	// HoldTime is a past reading of the holdClock, not before the start of any hold.
 	HoldTime time.Duration `json:"holdTime"`
-	// IsAuthoritative is set while this record, and not the arbiter's list, decides which withdrawals have been paid.
-	// Only the migration of a version 1 record sets it, and a copy of the directory loses it.
-	IsAuthoritative bool `json:"isAuthoritative"`
-	// Marker identifies the directory of an authoritative record. Each local release replaces it.
-	Marker datadir.Marker `json:"marker,omitzero"`
-	// IsTransferring is set before an authoritative record opens the arbiter's list. It then pays nothing by itself.
-	IsTransferring bool `json:"isTransferring"`
+	// RequiresProofs is set once the record has every release from before rule version 3.
+	RequiresProofs bool `json:"requiresProofs"`
 }
 
 // getReplicatedCount returns the length of the recorded prefix of the arbiter's list of releases.
 func (h header) getReplicatedCount() protocol.Uint64 {
-	if h.FormatVersion != formatVersion {
+	if h.FormatVersion == 0 {
 		return 0
 	}
 	return h.ReleaseCount - h.UnreplicatedCount
@@ -46,9 +40,6 @@ func (h header) getReplicatedCount() protocol.Uint64 {
 
 // store is the bridge's durable record.
 type store struct {
-	directory string
-	// markerMutex serializes updateAuthority.
-	markerMutex sync.Mutex
 	// mutex also covers reads, because Pebble makes a batch visible before it is synced.
 	mutex     sync.RWMutex
 	db        *pebble.DB
@@ -76,7 +67,7 @@ func openStore(directory string, options *pebble.Options) (*store, error) {
 	if !exists {
 		stored.FormatVersion = formatVersion
 	}
-	s := &store{directory: directory, db: db}
+	s := &store{db: db}
 	s.committed.Store(&commit{header: stored, epochChanged: make(chan struct{})})
 	return s, nil
 }
@@ -171,7 +162,15 @@ func decodeValue(reader pebble.Reader, key []byte, target any) (bool, error) {
 
 // scanTable returns at most limit values in key order, from firstKey to the end of its table.
 func scanTable[T any](reader pebble.Reader, firstKey []byte, limit int) ([]T, error) {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: firstKey, UpperBound: []byte{firstKey[0] + 1}})
+	bounds := &pebble.IterOptions{LowerBound: firstKey, UpperBound: []byte{firstKey[0] + 1}}
+	return scanValues(reader, bounds, limit, func(T) bool { return true })
+}
+
+// scanValues returns the first limit values within bounds for which isSelected is true.
+func scanValues[T any](
+	reader pebble.Reader, bounds *pebble.IterOptions, limit int, isSelected func(T) bool,
+) ([]T, error) {
+	iterator, err := reader.NewIter(bounds)
 	if err != nil {
 		return nil, err
 	}
@@ -182,7 +181,9 @@ func scanTable[T any](reader pebble.Reader, firstKey []byte, limit int) ([]T, er
 		if err := json.Unmarshal(iterator.Value(), &item); err != nil {
 			return nil, fmt.Errorf("read key %x: %w", iterator.Key(), err)
 		}
-		items = append(items, item)
+		if isSelected(item) {
+			items = append(items, item)
+		}
 	}
 	return items, iterator.Error()
 }

@@ -41,17 +41,17 @@ func (s submitter) openList(ctx context.Context) error {
 	return nil
 }
 
-// importReleases adds payments that were made earlier to the arbiter's list, unless it has them.
-func (s submitter) importReleases(ctx context.Context, releases []Release) error {
+// resubmitReleases adds earlier payments to the arbiter's list, unless it has them. One without a proof is imported.
+func (s submitter) resubmitReleases(ctx context.Context, releases []Release) error {
 	var submissions []*protocol.Submission
 	for _, release := range releases {
-		release.Imported = true
+		release.Imported = release.Proof == nil
 		submissions = append(submissions, newReleaseSubmission(release.Release))
 	}
 	outcomes, err := s.submitAll(ctx, submissions...)
 	for index, outcome := range outcomes {
 		if outcome.Err != nil && protocol.GetReason(outcome.Err) != ReasonAlreadyReleased {
-			return fmt.Errorf("import the release of withdrawal %s: %w", releases[index].WithdrawalHash, outcome.Err)
+			return fmt.Errorf("record withdrawal %s: %w", releases[index].WithdrawalHash, outcome.Err)
 		}
 	}
 	return err

@@ -21,9 +21,10 @@ const (
 	tablePayouts  table = 'p' // number: protocol.Payout
 	tableBalances table = 'b' // address: protocol.Amount
 	tableRules    table = 'g' // one recordedRules
-	// A release is credited when it enters tableReleases, which it never leaves. It is also in exactly one of
-	// tableReplicated and tableUnreplicated.
-	tableReleases     table = 'w' // withdrawal hash: Release
+	// Each release in tableReleases is also in exactly one of tableReplicated and tableUnreplicated. Unless it is
+	// imported or in tableUnpaid, it has been credited. Only an unpaid release ever leaves tableReleases.
+	tableReleases     table = 'w' // withdrawal hash: Release, without its proof
+	tableUnpaid       table = 'o' // epoch and withdrawal hash: Release
 	tableReplicated   table = 'n' // number in the arbiter's list: replicatedRelease
 	tableUnreplicated table = 'u' // number and withdrawal hash: Release
 )

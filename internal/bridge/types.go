@@ -8,11 +8,13 @@ const (
 	// ReasonEpochUnresolved means that the bridge has no certified root for the epoch. Retry later.
 	ReasonEpochUnresolved = protocol.ReasonEpochUnresolved
 	// ReasonInvalidProof means that the epoch's root does not commit to the withdrawal.
-	ReasonInvalidProof protocol.Reason = "invalid_proof"
+	ReasonInvalidProof = protocol.ReasonInvalidProof
 	// ReasonHoldActive means that the proof is valid and the root's hold has not ended. Retry later.
 	ReasonHoldActive protocol.Reason = "hold_active"
 	// ReasonAlreadyReleased means that the withdrawal has been paid.
 	ReasonAlreadyReleased = protocol.ReasonAlreadyReleased
+	// ReasonPaidOnL1 means that the deployment has L1 contracts, so its portal pays and no bridge does.
+	ReasonPaidOnL1 protocol.Reason = "paid_on_l1"
 	// ReasonHalted means that the arbiter has contradicted the bridge's record.
 	ReasonHalted protocol.Reason = "bridge_halted"
 )
@@ -26,6 +28,8 @@ type Totals struct {
 	ReleaseCount protocol.Uint64 `json:"releaseCount"`
 	// UnreplicatedCount is the part of ReleaseCount that the arbiter's list lacks.
 	UnreplicatedCount protocol.Uint64 `json:"unreplicatedCount"`
+	// UnpaidCount is the part of ReleaseCount that no certified root proves so far.
+	UnpaidCount protocol.Uint64 `json:"unpaidCount"`
 	// Deposited and Paid are the sums of the bond deposits and payouts. Paid never exceeds Deposited.
 	Deposited protocol.Amount `json:"deposited"`
 	Paid      protocol.Amount `json:"paid"`

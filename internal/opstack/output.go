@@ -2,24 +2,10 @@
 // and a client for a rollup node that serves them.
 package opstack
 
-import (
-	"github.com/ethereum/go-ethereum/crypto"
+import "arbiter/protocol"
 
-	"arbiter/protocol"
-)
-
-// OutputRootProof is the preimage of an output root. The only defined Version is zero.
-type OutputRootProof struct {
-	Version                  protocol.Hash `json:"version"`
-	StateRoot                protocol.Hash `json:"stateRoot"`
-	MessagePasserStorageRoot protocol.Hash `json:"messagePasserStorageRoot"`
-	LatestBlockhash          protocol.Hash `json:"latestBlockhash"`
-}
-
-// Hash returns the output root.
-func (p OutputRootProof) Hash() protocol.Hash {
-	return crypto.Keccak256Hash(p.Version[:], p.StateRoot[:], p.MessagePasserStorageRoot[:], p.LatestBlockhash[:])
-}
+// OutputRootProof is the preimage of an output root.
+type OutputRootProof = protocol.OutputRootProof
 
 // BlockID identifies a block. Unlike the eth namespace, op-node encodes integers as JSON numbers.
 type BlockID struct {

@@ -39,15 +39,8 @@ var (
 	logArguments = newArguments("uint256", "uint256", "bytes", "bytes32")
 )
 
-// Withdrawal is a message from L2 to L1. Its JSON field names are viem's.
-type Withdrawal struct {
-	Nonce    hexutil.U256     `json:"nonce"`
-	Sender   protocol.Address `json:"sender"`
-	Target   protocol.Address `json:"target"`
-	Value    protocol.Amount  `json:"value"`
-	GasLimit hexutil.U256     `json:"gasLimit"`
-	Data     hexutil.Bytes    `json:"data"`
-}
+// Withdrawal adds the OP Stack's hash and ABI encodings to a protocol.Withdrawal.
+type Withdrawal protocol.Withdrawal
 
 // EncodeNonce returns the nonce of the withdrawal with the index: message version 1 in the top two bytes.
 func EncodeNonce(index uint64) hexutil.U256 { return hexutil.U256{0: index, 3: 1 << 48} }

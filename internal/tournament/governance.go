@@ -28,6 +28,7 @@ func (m *Machine) applyGovernance(command *Command, result *protocol.Result) {
 		m.revokeKeys(&record)
 	}
 	m.revokeCertificates(record.RevokeCertificates...)
+	m.markSpent(record.SpentWithdrawals)
 	if record.Change != nil {
 		record.RevocationEffect = record.Effect
 		record.Effect = nil
@@ -82,6 +83,9 @@ func (m *Machine) revokeKeys(record *protocol.GovernanceRecord) {
 		m.orphanSubtrees(m.resolved.getChildren().entries)
 		m.header.compromise = compromise{sequence: record.Sequence, resolvedEpoch: m.header.resolvedEpoch}
 		m.header.frozenUntilMs = m.nowMs + m.domain.GetNoticePeriodMs()
+	}
+	if m.voidsSeals(revocation) {
+		m.voidUnresolvedSeals()
 	}
 	m.setParameters(record, revocation.ApplyTo(&m.rules.Parameters), record.Sequence+1)
 	m.clearEndorsements(revocation.Keys)

@@ -46,6 +46,7 @@ func (h *harness) makeBridgeReplacement() Command {
 	return h.makeAction(h.Machine, protocol.Governance{
 		Revoke: &protocol.Revocation{Keys: toAddresses("bridge"), Executors: none, Vanguards: none},
 		Change: &parameters, RevokeCertificates: []protocol.Hash{{7}}, SignerSets: []protocol.SignerSet{},
+		SpentWithdrawals: []protocol.Hash{},
 	})
 }
 

@@ -6,19 +6,9 @@ import (
 )
 
 var (
-	releaseList = list[protocol.ReleaseRecord]{
-		tableRelease, visitRelease, func(r *protocol.ReleaseRecord) *protocol.Uint64 { return &r.Number },
-	}
 	depositChain = list[chainLink]{tableDepositChain, (*chainLink).visitFields, (*chainLink).getNumber}
 	payoutChain  = list[chainLink]{tablePayoutChain, (*chainLink).visitFields, (*chainLink).getNumber}
 )
-
-func visitRelease(r *protocol.ReleaseRecord, c *codec.Codec) {
-	visitNumbers(c, &r.Number, &r.Epoch, &r.Nonce)
-	visitBytes(c, r.WithdrawalHash[:], r.Target[:])
-	visitAmount(c, &r.Value)
-	c.Bool(&r.Imported)
-}
 
 // chainLink is the hash of the first number items of a list.
 type chainLink struct {
@@ -68,19 +58,6 @@ func (a Archive) readGovernanceHistory() (history []protocol.GovernanceRecord) {
 		next = page.Next
 	}
 	return history
-}
-
-// GetReleases returns releases by number.
-func (a Archive) GetReleases(from protocol.Uint64, limit int) protocol.Page[protocol.ReleaseRecord] {
-	return collectPage(releaseList.scanItems(a.reader, from), limit)
-}
-
-// GetRelease returns the release of a withdrawal, or nil if there is none.
-func (a Archive) GetRelease(withdrawalHash protocol.Hash) *protocol.ReleaseRecord {
-	if data := a.reader.Get(tableReleaseHash.makeHashKey(withdrawalHash)); data != nil {
-		return releaseList.getItem(a.reader, decodeNumber(data))
-	}
-	return nil
 }
 
 // GetDepositHash returns the hash chain of the first count deposits. It returns nil if there are fewer, or if count is

@@ -40,6 +40,7 @@ const (
 	tableRelease      table = 'w' // list of protocol.ReleaseRecord
 	tableReleaseHash  table = 'W' // withdrawal hash: release number
 	tableEvidenceBody table = 'B' // claim ID and creator: the signed proposal of evidence that was proposed again
+	tableReleaseProof table = 'V' // release number: protocol.ReleaseProof, from rule version 3
 )
 
 const (

@@ -41,34 +41,54 @@ func (m *Machine) Reconcile(record *protocol.BridgeRecord, numberOffset protocol
 	}
 	m.resolveReadyClaims()
 	m.flushEntry()
+	return m.compareLists(record)
+}
+
+// compareLists returns an error unless each list of the state starts with that of record.
+func (m *Machine) compareLists(record *protocol.BridgeRecord) error {
 	if err := compareItems(m.store, depositList, record.Deposits); err != nil {
 		return fmt.Errorf("deposit %w", err)
 	}
 	if err := compareItems(m.store, payoutList, record.Payouts); err != nil {
 		return fmt.Errorf("payout %w", err)
 	}
-	if err := compareItems(m.store, releaseList, record.Releases); err != nil {
+	releases := make([]protocol.ReleaseRecord, len(record.Releases))
+	for index, release := range record.Releases {
+		releases[index] = release.WithoutProof()
+	}
+	if err := compareItems(m.store, releaseList, releases); err != nil {
 		return fmt.Errorf("release %w", err)
 	}
 	return nil
 }
 
 func (m *Machine) replayRecord(record *protocol.BridgeRecord) error {
+	backup := m.Summary()
 	for _, root := range record.Roots {
 		if err := m.replayRoot(root); err != nil {
 			return err
 		}
 	}
+	// An action can append releases too, whose position only the recorded list shows.
+	if err := m.replayReleases(record.Releases); err != nil {
+		return err
+	}
 	lastSequence, err := m.replayRules(record)
 	if err != nil {
 		return err
+	}
+	for _, action := range record.Governance {
+		if action.Number > backup.GovernanceCount && m.voidsSeals(action.Revoke) {
+			// The replayed roots may have resolved under other seals than the backup's.
+			m.deleteSeals(backup.ResolvedEpoch+1, m.header.resolvedEpoch)
+		}
 	}
 	if err := m.replayLedger(record.Deposits, record.Payouts); err != nil {
 		return err
 	}
 	m.results.count = max(m.results.count, lastSequence)
 	if m.hasVersion2() {
-		return m.replayBridge(record)
+		m.bridge = m.bridge.Merge(record.Bridge) // It keeps a pause or a denial that either side has.
 	}
 	return nil
 }

@@ -101,9 +101,9 @@ func (r *governanceReplay) advanceTime(timeMs protocol.Uint64) {
 	}
 }
 
-// replayBridge appends the lost releases, and keeps a pause or a denial that either side has.
-func (m *Machine) replayBridge(record *protocol.BridgeRecord) error {
-	for _, release := range record.Releases {
+// replayReleases appends the lost releases.
+func (m *Machine) replayReleases(releases []protocol.ReleaseRecord) error {
+	for _, release := range releases {
 		if release.Number <= m.releases.count {
 			continue
 		}
@@ -112,6 +112,5 @@ func (m *Machine) replayBridge(record *protocol.BridgeRecord) error {
 		}
 		m.appendRelease(release.Release)
 	}
-	m.bridge = m.bridge.Merge(record.Bridge)
 	return nil
 }

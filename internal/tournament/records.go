@@ -123,7 +123,8 @@ func visitEvent(e *protocol.Event, c *codec.Codec) {
 	visitNumbers(c, &e.Number, &e.TimeMs, &e.Epoch)
 	visitEnum(c, &e.Kind, protocol.EventProposed, protocol.EventSealed, protocol.EventDeposited, protocol.EventProven,
 		protocol.EventEliminated, protocol.EventRemoved, protocol.EventResolved, protocol.EventPaid,
-		eventProposedV2, protocol.EventEndorsementChanged, protocol.EventConfigChanged, protocol.EventBridgeControlled)
+		eventProposedV2, protocol.EventEndorsementChanged, protocol.EventConfigChanged, protocol.EventBridgeControlled,
+		protocol.EventSealsVoided)
 	if e.Kind == eventProposedV2 {
 		e.Kind = protocol.EventProposed
 		visitNumbers(c, &e.FallbackDeadlineMs)
@@ -134,6 +135,7 @@ func visitEvent(e *protocol.Event, c *codec.Codec) {
 
 func visitEventContent(e *protocol.Event, c *codec.Codec) {
 	switch e.Kind {
+	case protocol.EventSealsVoided:
 	case protocol.EventSealed:
 		visitBytes(c, e.InputsRoot[:])
 	case protocol.EventProposed:

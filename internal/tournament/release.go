@@ -1,6 +1,9 @@
 package tournament
 
 import (
+	"slices"
+
+	"arbiter/internal/opstack"
 	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
@@ -15,15 +18,40 @@ func visitBridge(b *protocol.BridgeState, c *codec.Codec) {
 
 func (m *Machine) checkRelease(command *Command) error {
 	release := command.Release
-	if err := m.checkNotReleased(release.WithdrawalHash); err != nil || release.Imported {
+	if release.Proof != nil && !m.hasVersion3() {
+		// This keeps the proof out of the log, in which a replica of the previous release could not decode it.
+		return protocol.Errorf(protocol.ReasonRuleVersion,
+			"a release's proof requires rule version 3, but version %d is in force", m.rules.RuleVersion)
+	}
+	if err := m.checkNotReleased(release.WithdrawalHash); err != nil {
 		return err
 	}
-	if err := m.bridge.CheckRelease(release.Epoch); err != nil {
+	if release.Imported {
+		return m.checkImportAllowed()
+	}
+	// A guardian, who could end the pause, adds the releases that a restore has lost before doing so.
+	control := m.bridge
+	if m.hasVersion3() && slices.Contains(m.rules.Parameters.Guardians, command.Sender) {
+		control.Paused = false
+	}
+	if err := control.CheckRelease(release.Epoch); err != nil {
 		return err
 	}
 	if release.Epoch == 0 || release.Epoch > m.header.resolvedEpoch {
 		return protocol.Errorf(protocol.ReasonEpochUnresolved, "release is for epoch %d, expected epoch 1 to %d",
 			release.Epoch, m.header.resolvedEpoch)
+	}
+	if !m.hasVersion3() {
+		return nil
+	}
+	return opstack.VerifyRelease(m.archive.GetRoot(release.Epoch).Root, release)
+}
+
+// checkImportAllowed keeps a single key from blocking a user's withdrawal for good.
+func (m *Machine) checkImportAllowed() error {
+	if m.hasVersion3() && m.bridge.Open {
+		return protocol.Errorf(protocol.ReasonUnauthorized,
+			"the list of releases is open, so only the governors can mark a withdrawal as spent")
 	}
 	return nil
 }
@@ -43,10 +71,13 @@ func (m *Machine) applyRelease(command *Command, result *protocol.Result) {
 	result.Amount = command.Release.Value
 }
 
-func (m *Machine) appendRelease(release protocol.Release) {
-	m.releases.appendItem(protocol.ReleaseRecord{Release: release})
-	m.header.releaseHash = protocol.ChainRelease(m.header.releaseHash, release)
-	m.store.Set(tableReleaseHash.makeHashKey(release.WithdrawalHash), encodeNumber(m.releases.count))
+// markSpent imports each of the withdrawals that has no release yet.
+func (m *Machine) markSpent(withdrawalHashes []protocol.Hash) {
+	for _, hash := range withdrawalHashes {
+		if m.checkNotReleased(hash) == nil {
+			m.appendRelease(protocol.Release{WithdrawalHash: hash, Imported: true})
+		}
+	}
 }
 
 func (m *Machine) checkBridgeControl(command *Command) error {

@@ -40,7 +40,7 @@ func (c *Client) Claim(ctx context.Context, hash protocol.Hash) (release bridge.
 			break
 		}
 	}
-	return release, err
+	return release, attempts.explainFailure(err)
 }
 
 // WaitAndClaim repeats Claim until it succeeds or no wait can help. It passes each new state to report.
@@ -65,7 +65,18 @@ func (c *Client) WaitAndClaim(
 		}
 		return err
 	})
-	return release, err
+	return release, attempts.explainFailure(err)
+}
+
+// explainFailure turns the last attempt's error into outcome_unknown if an attempt without an answer may still commit.
+func (a *claimant) explainFailure(err error) error {
+	if err == nil || !a.mayBeReleased || protocol.GetReason(err) == bridge.ReasonAlreadyReleased {
+		return err
+	}
+	unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown,
+		"the claim was sent and not confirmed, so the withdrawal may still be paid. It is never paid twice: "+
+			"claim it again, or run 'arbiter withdrawal status %s'", a.claim.Withdrawal.Hash())
+	return fmt.Errorf("%w. Last attempt: %w", unknown, err)
 }
 
 func (c *Client) newClaimant(ctx context.Context, hash protocol.Hash, report func(Progress)) (*claimant, error) {

@@ -38,6 +38,7 @@ func (c *checker) checkDelays() {
 	for _, result := range c.results.listValues() {
 		isResolved := result.Epoch <= c.model.getResolvedEpoch()
 		switch {
+		case c.model.undone[result.Sequence]:
 		case result.Kind == protocol.KindSeal && !isResolved:
 			c.reportViolation(PromiseDelayBound, "epoch %d was sealed and never resolved", result.Epoch)
 		case result.Kind == protocol.KindSeal:

@@ -75,6 +75,9 @@ func (r *differentialRun) applyEntry(s protocol.Identified) (reason protocol.Rea
 	if reason == "" && !isRetry {
 		r.model.applySubmission(s, r.nowMs)
 		r.accepted = append(r.accepted, s)
+		if s.Release != nil && s.Release.Proof != nil {
+			r.coverage["proven release"]++
+		}
 		if s.Propose != nil {
 			r.claimIDs = append(r.claimIDs, s.ClaimID)
 		}
@@ -157,6 +160,7 @@ func TestModelAgreesWithTheStateMachine(t *testing.T) {
 		"proveValidity ", "governance key_revoked", "governance too_few_governors", "governance change_not_pending",
 		"governance unsupported_rule_version", "release ", "release already_released", "release root_denied",
 		"release bridge_paused", "release record_incomplete", "bridgeControl stale_version", "endorsementChanged",
+		"sealsVoided", "release invalid_proof", "release unsupported_rule_version", "proven release",
 	} {
 		require.Positive(t, coverage[expected], expected)
 	}
@@ -217,7 +221,7 @@ func TestUndoneProofFromRevokedExecutorIsRejected(t *testing.T) {
 	}}
 	revocation := &protocol.Governance{Number: 1, Revoke: &protocol.Revocation{Keys: executors[:1], Compromised: true}}
 
-	require.Empty(t, r.submit(protocol.Submission{Sender: operator, Seal: &protocol.Seal{Epoch: 1}}, nil))
+	require.Empty(t, r.submit(protocol.Submission{Sender: sequencer, Seal: &protocol.Seal{Epoch: 1}}, nil))
 	proposeWrongClaim(protocol.Address{11})
 	require.Empty(t, r.submit(proof, executors[:1]))
 	require.Empty(t, r.submit(protocol.Submission{Governance: revocation}, governors))

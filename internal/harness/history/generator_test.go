@@ -1,10 +1,12 @@
 package history
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
 	"arbiter/protocol"
+	"arbiter/protocol/protocoltest"
 )
 
 const (
@@ -15,6 +17,7 @@ const (
 // The keys of the roles. Identities 1 to identityCount propose claims, and the first four can be vanguards.
 var (
 	operator   = protocol.Address{0xa0}
+	sequencer  = protocol.Address{0xf0}
 	prover     = protocol.Address{0xa1}
 	vanguards  = []protocol.Address{{1}, {2}, {3}, {4}}
 	executors  = []protocol.Address{{0xe0}, {0xe1}, {0xe2}, {0xe3}}
@@ -59,11 +62,19 @@ func (g *generator) drawIdentity() protocol.Address {
 	return protocol.Address{byte(1 + g.IntN(identityCount))}
 }
 
+// drawSequencer returns the sequencer, or a key that may have been or may become it.
+func (g *generator) drawSequencer() protocol.Address {
+	if current := g.model.parameters.Sequencer; current != (protocol.Address{}) && g.IntN(2) == 0 {
+		return current
+	}
+	return protocol.Address{0xf0, byte(g.IntN(4))}
+}
+
 func (g *generator) drawGenesis() protocol.Genesis {
 	genesis := protocol.Genesis{
 		ChainID: 1, BlocksPerEpoch: 2, BlocksPerSegment: 1, WindowMs: generatedWindowMs, Bond: protocol.NewAmount(10),
 		ProverSharePercent: 50, MaxExtraProposals: g.drawNumber(3),
-		Sequencer: operator, Custodian: operator, Treasury: protocol.Address{0xd0}, Executors: executors[:3],
+		Sequencer: sequencer, Custodian: operator, Treasury: protocol.Address{0xd0}, Executors: executors[:3],
 	}
 	if g.IntN(4) == 0 {
 		return genesis
@@ -79,7 +90,14 @@ func (g *generator) drawGenesis() protocol.Genesis {
 	return genesis
 }
 
-func executeSegment(preRoot protocol.Hash) protocol.Hash { return hashName(preRoot.Hex()) }
+// generatedReleases are in the storage of every correct root.
+var _, generatedReleases = protocoltest.NewReleases(0, 16, protocol.Address{0xaa}, protocol.NewAmount(3))
+
+func executeSegment(preRoot protocol.Hash) protocol.Hash {
+	preimage := generatedReleases[0].Proof.OutputRootProof
+	preimage.StateRoot = preRoot
+	return preimage.Hash()
+}
 
 func newCorrectProposal(parent *claim) *protocol.Propose {
 	first := executeSegment(parent.getRoot())
@@ -121,7 +139,7 @@ func (g *generator) drawReceipts(target *claim) (receipts []protocol.Receipt) {
 
 func (g *generator) drawGovernance() *protocol.Governance {
 	action := &protocol.Governance{Number: g.drawNear(g.model.governanceCount + 1)}
-	switch g.IntN(8) {
+	switch g.IntN(10) {
 	case 0, 1:
 		action.Cancel = max(1, g.drawNear(g.model.governanceCount))
 	case 2, 3:
@@ -132,6 +150,8 @@ func (g *generator) drawGovernance() *protocol.Governance {
 			Keys: []protocol.Address{pickItem(g, executors[:2])}, Compromised: true,
 			Executors: g.drawSubset(executors[2:], 50), Vanguards: g.drawSubset(vanguards, 20),
 		}
+	case 5:
+		action.Revoke = &protocol.Revocation{Keys: []protocol.Address{g.drawSequencer()}, Compromised: g.IntN(4) > 0}
 	}
 	if action.Cancel == 0 && (action.Revoke == nil || g.IntN(3) == 0) {
 		change := g.model.parameters.Clone()
@@ -140,6 +160,7 @@ func (g *generator) drawGovernance() *protocol.Governance {
 		change.Bond = protocol.NewAmount(5 + g.Uint64N(15))
 		change.MaxExtraProposals = g.drawNumber(3)
 		change.Treasury = protocol.Address{0xd0, byte(g.IntN(2))}
+		change.Sequencer = g.drawSequencer()
 		change.Vanguards = g.drawSubset(vanguards, 40)
 		change.Governors = subtractAddresses(governors, g.model.revokedKeys)
 		change.GovernorThreshold = min(2, protocol.Uint64(len(change.Governors)))
@@ -153,7 +174,31 @@ func (g *generator) drawGovernance() *protocol.Governance {
 	if action.Cancel == 0 && g.IntN(10) == 0 {
 		action.SignerSets = []protocol.SignerSet{{Version: 1, Signers: []protocol.Address{operator}}}
 	}
+	if action.Cancel == 0 && g.IntN(10) == 0 {
+		action.SpentWithdrawals = []protocol.Hash{g.drawRelease().WithdrawalHash, g.drawRelease().WithdrawalHash}
+	}
 	return action
+}
+
+func (g *generator) drawRelease() *protocol.Release {
+	epoch := g.drawNear(g.model.getResolvedEpoch())
+	release := pickItem(g, generatedReleases)
+	release.Epoch = epoch
+	proof := *release.Proof
+	if epoch > 0 && epoch <= g.model.getResolvedEpoch() {
+		proof.OutputRootProof.StateRoot = g.model.resolved[epoch].checkpoints[0]
+	}
+	release.Proof = &proof
+	switch g.IntN(8) {
+	case 0, 1:
+		release.Proof = nil
+	case 2:
+		release.Proof = nil
+		release.Imported = true
+	case 3:
+		release.Target = g.drawIdentity()
+	}
+	return &release
 }
 
 func (g *generator) drawBridgeControl() *protocol.BridgeControl {
@@ -174,7 +219,7 @@ func (g *generator) drawSubmission() (s protocol.Submission, cosigners []protoco
 	switch weight := g.IntN(100); {
 	case weight < 8:
 		s.Seal = &protocol.Seal{Epoch: g.drawNear(protocol.Uint64(len(g.model.seals) + 1))}
-		s.Sender = pickItem(g, []protocol.Address{operator, operator, operator, s.Sender})
+		s.Sender = pickItem(g, []protocol.Address{cmp.Or(g.model.parameters.Sequencer, s.Sender), g.drawSequencer()})
 	case weight < 25:
 		id := hashName(g.drawNumber(500).String())
 		s.Deposit = &protocol.Deposit{DepositID: id, Account: s.Sender, Amount: protocol.NewAmount(5 + g.Uint64N(20))}
@@ -194,10 +239,7 @@ func (g *generator) drawSubmission() (s protocol.Submission, cosigners []protoco
 		s.Governance = g.drawGovernance()
 		cosigners = append(g.drawSubset(governors, 80), operator)
 	case weight < 96:
-		s.Release = &protocol.Release{
-			WithdrawalHash: protocol.Hash{byte(g.IntN(8))}, Epoch: g.drawNear(g.model.getResolvedEpoch()),
-			Target: s.Sender, Value: protocol.NewAmount(3), Imported: g.IntN(5) == 0,
-		}
+		s.Release = g.drawRelease()
 		s.Sender = pickItem(g, bridgeKeys)
 	default:
 		s.BridgeControl = g.drawBridgeControl()

@@ -5,7 +5,8 @@ import (
 )
 
 // model is a second implementation of the protocol's rules. It takes only types, hashes and signature checks from
-// package protocol, and keeps an index only where a scan would make a flood of proposals quadratic.
+// package protocol, and storage proofs from opstack. It keeps an index only where a scan would make a flood of
+// proposals quadratic.
 type model struct {
 	domain *protocol.Domain
 	// nowMs is the earliest arbiter time at which this state can exist.
@@ -13,8 +14,8 @@ type model struct {
 	sequence protocol.Uint64
 	// results holds the latest result of each accepted submission.
 	results map[protocol.Hash]protocol.Result
-	// undoneProofs holds the sequences of the proofs whose effect a revocation as compromised has undone.
-	undoneProofs map[protocol.Uint64]bool
+	// undone holds the sequences of the proofs and seals whose effect a revocation as compromised has undone.
+	undone map[protocol.Uint64]bool
 	// seals holds the inputs root of epoch i+1 at index i.
 	seals    []protocol.Hash
 	accounts map[protocol.Address]*account
@@ -85,14 +86,14 @@ func newModel(domain *protocol.Domain) *model {
 		children: claimSet{}, markedChildren: claimSet{},
 	}
 	return &model{
-		domain:       domain,
-		results:      map[protocol.Hash]protocol.Result{},
-		undoneProofs: map[protocol.Uint64]bool{},
-		accounts:     map[protocol.Address]*account{},
-		claims:       map[protocol.Hash]*claim{genesis.id: genesis},
-		pending:      claimSet{},
-		resolved:     []*claim{genesis},
-		depositIDs:   map[protocol.Hash]bool{},
+		domain:     domain,
+		results:    map[protocol.Hash]protocol.Result{},
+		undone:     map[protocol.Uint64]bool{},
+		accounts:   map[protocol.Address]*account{},
+		claims:     map[protocol.Hash]*claim{genesis.id: genesis},
+		pending:    claimSet{},
+		resolved:   []*claim{genesis},
+		depositIDs: map[protocol.Hash]bool{},
 		governanceState: governanceState{
 			ruleVersion: max(1, domain.RuleVersion),
 			parameters:  domain.GetInitialParameters(),
@@ -127,7 +128,7 @@ func (m *model) getResolvedEpoch() protocol.Uint64 { return protocol.Uint64(len(
 // isRetry reports whether a submission gets its earlier result.
 func (m *model) isRetry(id protocol.Hash) bool {
 	result, isAccepted := m.results[id]
-	return isAccepted && !m.undoneProofs[result.Sequence]
+	return isAccepted && !m.undone[result.Sequence]
 }
 
 func isProof(kind protocol.Kind) bool {

@@ -1,23 +1,43 @@
 package history
 
-import "arbiter/protocol"
+import (
+	"slices"
 
-func (m *model) checkRelease(release *protocol.Release) protocol.Reason {
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+func (m *model) checkRelease(sender protocol.Address, release *protocol.Release) protocol.Reason {
+	needsProof := m.ruleVersion >= protocol.RuleVersion3
 	switch {
+	case release.Proof != nil && !needsProof:
+		return protocol.ReasonRuleVersion
 	case m.releasedHashes[release.WithdrawalHash]:
 		return protocol.ReasonAlreadyReleased
+	case release.Imported && needsProof && m.bridge.Open:
+		return protocol.ReasonUnauthorized
 	case release.Imported:
 		return ""
 	case !m.bridge.Open:
 		return protocol.ReasonRecordIncomplete
 	case m.bridge.DeniedEpoch != 0 && release.Epoch >= m.bridge.DeniedEpoch:
 		return protocol.ReasonRootDenied
-	case m.bridge.Paused:
+	case m.bridge.Paused && (!needsProof || !slices.Contains(m.parameters.Guardians, sender)):
 		return protocol.ReasonBridgePaused
 	case release.Epoch == 0 || release.Epoch > m.getResolvedEpoch():
 		return protocol.ReasonEpochUnresolved
+	case needsProof && opstack.VerifyRelease(m.resolved[release.Epoch].getRoot(), release) != nil:
+		return protocol.ReasonInvalidProof
 	}
 	return ""
+}
+
+func (m *model) markSpent(withdrawalHashes []protocol.Hash) {
+	for _, hash := range withdrawalHashes {
+		if !m.releasedHashes[hash] {
+			m.applyRelease(protocol.Release{WithdrawalHash: hash, Imported: true}, new(protocol.Result))
+		}
+	}
 }
 
 func (m *model) applyRelease(release protocol.Release, result *protocol.Result) {

@@ -15,6 +15,8 @@ type governanceState struct {
 	pendingChanges []pendingChange
 	revokedKeys    []protocol.Address
 	frozenUntilMs  protocol.Uint64
+	// formerSequencers holds the sequencer of each earlier set of parameters.
+	formerSequencers []protocol.Address
 	// hasLostVanguards is set once the last vanguard has gone under version 3, until a change gives them up.
 	hasLostVanguards bool
 }
@@ -72,8 +74,8 @@ func (m *model) checkGovernance(s protocol.Identified) protocol.Reason {
 }
 
 func needsVersion3(action *protocol.Governance) bool {
-	hasNewPart := len(action.SignerSets)+len(action.RevokeCertificates) > 0 || action.WithoutVanguards
-	return hasNewPart || action.Change != nil && action.Revoke != nil
+	hasNewPart := len(action.SignerSets)+len(action.RevokeCertificates)+len(action.SpentWithdrawals) > 0
+	return hasNewPart || action.WithoutVanguards || action.Change != nil && action.Revoke != nil
 }
 
 func (m *model) addConfigEvent() {
@@ -90,6 +92,7 @@ func (m *model) applyGovernance(action *protocol.Governance) (effectiveMs protoc
 	if action.Revoke != nil {
 		m.applyRevocation(action.Revoke)
 	}
+	m.markSpent(action.SpentWithdrawals)
 	if action.Change == nil {
 		return m.nowMs
 	}
@@ -106,6 +109,10 @@ func (m *model) applyRevocation(revocation *protocol.Revocation) {
 	})
 	if revocation.Compromised {
 		m.discardUnresolvedClaims()
+		sequencers := append([]protocol.Address{m.parameters.Sequencer}, m.formerSequencers...)
+		if m.ruleVersion >= protocol.RuleVersion3 && countShared(sequencers, revocation.Keys) > 0 {
+			m.discardUnresolvedSeals()
+		}
 	}
 	p := m.parameters
 	roles := []*[]protocol.Address{&p.Executors, &p.Vanguards, &p.Governors, &p.Bridges, &p.Monitors, &p.Guardians}
@@ -131,7 +138,7 @@ func (m *model) applyRevocation(revocation *protocol.Revocation) {
 func (m *model) discardUnresolvedClaims() {
 	for _, result := range m.results {
 		if isProof(result.Kind) && result.Epoch > m.getResolvedEpoch() {
-			m.undoneProofs[result.Sequence] = true
+			m.undone[result.Sequence] = true
 		}
 	}
 	m.frozenUntilMs = m.nowMs + m.domain.GetNoticePeriodMs()
@@ -145,6 +152,19 @@ func (m *model) discardUnresolvedClaims() {
 	}
 }
 
+func (m *model) discardUnresolvedSeals() {
+	resolvedEpoch := m.getResolvedEpoch()
+	if int(resolvedEpoch) < len(m.seals) {
+		m.addEvent(protocol.Event{Kind: protocol.EventSealsVoided, Epoch: resolvedEpoch + 1})
+	}
+	m.seals = m.seals[:resolvedEpoch]
+	for _, result := range m.results {
+		if result.Kind == protocol.KindSeal && result.Epoch > resolvedEpoch {
+			m.undone[result.Sequence] = true
+		}
+	}
+}
+
 func (m *model) activateChange(change pendingChange) {
 	m.setParameters(change.parameters)
 	m.hasLostVanguards = m.hasLostVanguards && !change.givesUpVanguards
@@ -154,6 +174,7 @@ func (m *model) setParameters(parameters protocol.Parameters) {
 	if len(m.parameters.Vanguards) > 0 && len(parameters.Vanguards) == 0 {
 		m.hasLostVanguards = m.ruleVersion >= protocol.RuleVersion3
 	}
+	m.formerSequencers = append(m.formerSequencers, m.parameters.Sequencer)
 	m.parameters = parameters
 	for c := range m.pending {
 		if slices.ContainsFunc(c.backers, m.isVanguard) {

@@ -20,7 +20,7 @@ func (m *model) findRejection(s protocol.Identified, timeMs protocol.Uint64) pro
 	case s.Governance != nil:
 		return m.checkGovernance(s)
 	case s.Release != nil:
-		return m.checkRelease(s.Release)
+		return m.checkRelease(s.Sender, s.Release)
 	case s.BridgeControl != nil:
 		return m.checkBridgeControl(s.BridgeControl)
 	case s.Seal != nil && s.Seal.Epoch != protocol.Uint64(len(m.seals)+1):
@@ -48,7 +48,7 @@ func (m *model) isAuthorized(s protocol.Identified) bool {
 	case s.Deposit != nil:
 		return s.Sender == m.parameters.Custodian
 	case s.Release != nil:
-		return isBridge || s.Release.Imported && isGuardian
+		return isBridge || isGuardian && (s.Release.Imported || s.Release.Proof != nil)
 	case s.BridgeControl == nil:
 		return true
 	case s.BridgeControl.Action == protocol.BridgePause:

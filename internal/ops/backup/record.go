@@ -53,7 +53,7 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 			extendList("root", &merged.Roots, record.Roots, isSameRoot),
 			extendList("deposit", &merged.Deposits, record.Deposits, isEqual),
 			extendList("payout", &merged.Payouts, record.Payouts, isEqual),
-			extendList("release", &merged.Releases, record.Releases, isEqual),
+			extendList("release", &merged.Releases, record.Releases, isSameRelease),
 			extendList("governance action", &merged.Governance, record.Governance, isSameAction),
 		)
 		if err != nil {
@@ -72,6 +72,8 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 }
 
 func isEqual[T comparable](a, b T) bool { return a == b }
+
+func isSameRelease(a, b protocol.ReleaseRecord) bool { return a.WithoutProof() == b.WithoutProof() }
 
 // extendList appends the items of other that follow those of merged.
 func extendList[T any](itemName string, merged *[]T, other []T, isSame func(a, b T) bool) error {

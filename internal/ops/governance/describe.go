@@ -46,6 +46,9 @@ func DescribeAction(action *protocol.Governance, current *protocol.Parameters) (
 	for _, serial := range action.RevokeCertificates {
 		rows = append(rows, Row{"revoke certificate", serial.Hex()})
 	}
+	for _, hash := range action.SpentWithdrawals {
+		rows = append(rows, Row{"mark withdrawal as spent", hash.Hex()})
+	}
 	if action.Change != nil {
 		rows = append(rows, describeChange(action.Change, current)...)
 	}
@@ -118,6 +121,8 @@ func listRevocationWarnings(revocation *protocol.Revocation, current *protocol.P
 			warnings = append(warnings, fmt.Sprintf("%s has no role now", key))
 		case key == current.Treasury:
 			warnings = append(warnings, fmt.Sprintf("%s stays the treasury until a change replaces it", key))
+		case key == current.Sequencer && !revocation.Compromised:
+			warnings = append(warnings, fmt.Sprintf("seals by %s stand; if it was stolen, add --compromised", key))
 		case slices.Contains(current.Executors, key) && !revocation.Compromised:
 			warnings = append(warnings, fmt.Sprintf("proofs by %s stand; if it was stolen, add --compromised", key))
 		}

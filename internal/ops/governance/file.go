@@ -27,6 +27,7 @@ type file struct {
 
 	WithoutVanguards   bool            `toml:"without_vanguards,omitempty" comment:"With the change, any lone claim resolves after one window."`
 	RevokeCertificates []protocol.Hash `toml:"revoke_certificates,omitempty,multiline" comment:"Serial numbers of TLS certificates to revoke at once."`
+	SpentWithdrawals   []protocol.Hash `toml:"spent_withdrawals,omitempty,multiline" comment:"These withdrawals can then never be claimed."`
 
 	SignerSets []signerSet `toml:"signer_sets,omitempty" comment:"A majority of each of these sets can certify any root and empty the vault."`
 	Change     *Parameters `toml:"change,omitempty" comment:"Replaces all parameters after the notice period."`
@@ -41,7 +42,7 @@ type signerSet struct {
 
 type revocation struct {
 	Keys        []protocol.Address `toml:"keys" comment:"Addresses that lose every role."`
-	Compromised bool               `toml:"compromised" comment:"Also undo every proof in the unresolved epochs."`
+	Compromised bool               `toml:"compromised" comment:"Also undo the proofs, and a sequencer's seals, in the unresolved epochs."`
 	Executors   []protocol.Address `toml:"executors" comment:"Executors to appoint at once."`
 	Vanguards   []protocol.Address `toml:"vanguards" comment:"Vanguards to appoint at once."`
 }
@@ -61,6 +62,7 @@ func CreateFile(path string, domain *protocol.Domain, action *protocol.Governanc
 		Version: formatVersion, GenesisHash: domain.GenesisHash,
 		Number: uint64(action.Number), Cancel: uint64(action.Cancel), Revoke: (*revocation)(action.Revoke),
 		WithoutVanguards: action.WithoutVanguards, RevokeCertificates: action.RevokeCertificates,
+		SpentWithdrawals: action.SpentWithdrawals,
 	}
 	for _, set := range action.SignerSets {
 		content.SignerSets = append(content.SignerSets, signerSet{uint64(set.Version), set.Signers})
@@ -96,7 +98,7 @@ func (f *file) toAction(domain *protocol.Domain) (*protocol.Governance, error) {
 	action := &protocol.Governance{
 		Number: protocol.Uint64(f.Number), Cancel: protocol.Uint64(f.Cancel), Revoke: (*protocol.Revocation)(f.Revoke),
 		WithoutVanguards: f.WithoutVanguards, RevokeCertificates: f.RevokeCertificates,
-		Signatures: []protocol.Signature{},
+		SpentWithdrawals: f.SpentWithdrawals, Signatures: []protocol.Signature{},
 	}
 	for _, set := range f.SignerSets {
 		approved := protocol.SignerSet{Version: protocol.Uint64(set.Version), Signers: set.Signers}
