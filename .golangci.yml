@@ -50,7 +50,7 @@ linters:
             - arbiter/internal/opstack
             - arbiter/internal/platform
         l1:
-          files: ["**/internal/l1/**", "**/internal/relayer/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/l1/**", "**/internal/relayer/**", "**/internal/audit/**", "!$test", "!**/*test/*.go"]
           <<: *only-allowed
           allow:
             - arbiter/internal/wire
@@ -116,11 +116,11 @@ linters:
             - arbiter/internal/rollup
             - arbiter/internal/bridge
             - arbiter/internal/executor
+            - arbiter/internal/audit
             - arbiter/internal/agent
-            - arbiter/internal/ops/audit$ # The monitor runs the audit's checks continuously.
         unlisted:
           files: ["**/internal/**", "!**/internal/{wire,tournament,opstack,platform,l1,relayer,node}/**",
-            "!**/internal/{rollup,bridge,executor,agent,ops,harness}/**"]
+            "!**/internal/{rollup,bridge,executor,audit,agent,ops,harness}/**"]
           deny: [{ pkg: arbiter/, desc: "a new directory under internal/ needs a rule in .golangci.yml" }]
         no-harness:
           files: ["**/internal/ops/**", "**/cmd/arbiter/**", "!**/internal/ops/devnet/**", "!$test"]

@@ -13,9 +13,9 @@ import (
 	"github.com/ethereum/go-ethereum/trie/trienode"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/audit"
 	"arbiter/internal/bridge"
 	"arbiter/internal/bridge/withdrawal"
-	"arbiter/internal/ops/audit"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"

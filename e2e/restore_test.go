@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/audit"
 	"arbiter/internal/bridge"
 	"arbiter/internal/node"
-	"arbiter/internal/ops/audit"
 	"arbiter/internal/ops/backup"
 	"arbiter/internal/ops/backup/backuptest"
 	"arbiter/internal/ops/deployment"

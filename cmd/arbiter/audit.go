@@ -10,7 +10,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/client"
-	"arbiter/internal/ops/audit"
+	"arbiter/internal/audit"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/connect"

@@ -9,8 +9,8 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/client"
+	"arbiter/internal/audit"
 	"arbiter/internal/l1"
-	"arbiter/internal/ops/audit"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"

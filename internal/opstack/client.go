@@ -11,9 +11,11 @@ import (
 	"arbiter/protocol"
 )
 
-// Client reads from one or more rollup nodes. It uses one node until that fails, and then tries the others in order.
-// A call ends when a node has answered, every node has failed other than by a timeout, or its context ends.
-// It is safe for concurrent use.
+// Client reads from one or more rollup nodes. It is safe for concurrent use.
+//
+// Roots, checkpoints and seals are those of a majority of the nodes: see QueryMajorityList. For other data it uses one
+// node until that fails, and then tries the others in order. Such a call ends when a node has answered, every node has
+// failed other than by a timeout, or its context ends.
 type Client struct {
 	genesis *protocol.Genesis
 	nodes   []*Node
@@ -32,7 +34,7 @@ func NewFailoverClient(urls []string, genesis *protocol.Genesis) (*Client, error
 		return nil, errors.New("a rollup node URL is required")
 	}
 	c := &Client{genesis: genesis}
-	for _, url := range urls {
+	for _, url := range RemoveDuplicateURLs(urls) {
 		c.nodes = append(c.nodes, NewNode(url, genesis))
 	}
 	return c, nil
@@ -68,12 +70,15 @@ func (c *Client) GetSafeEpoch(ctx context.Context) (protocol.Uint64, error) {
 
 // GetEpochRoot returns the output root of a finalized epoch's last block. Epoch 0 gives the genesis root.
 func (c *Client) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
-	return queryNodes(ctx, c, func(node *Node) (protocol.Hash, error) { return node.GetEpochRoot(ctx, epoch) })
+	return QueryMajority(ctx, c, func(ctx context.Context, node *Node) (protocol.Hash, error) {
+		return node.GetEpochRoot(ctx, epoch)
+	})
 }
 
-// GetEpochs is Node.GetEpochs with failover.
+// GetEpochs is Node.GetEpochs for the checkpoints of a majority.
 func (c *Client) GetEpochs(ctx context.Context, firstEpoch protocol.Uint64, count int) ([]FinalizedEpoch, error) {
-	return queryNodes(ctx, c, func(node *Node) ([]FinalizedEpoch, error) {
+	isEqual := func(a, b FinalizedEpoch) bool { return slices.Equal(a.Checkpoints, b.Checkpoints) }
+	return QueryMajorityList(ctx, c, isEqual, func(ctx context.Context, node *Node) ([]FinalizedEpoch, error) {
 		return node.GetEpochs(ctx, firstEpoch, count)
 	})
 }
@@ -90,8 +95,8 @@ func (c *Client) GetCheckpoints(ctx context.Context, firstEpoch protocol.Uint64,
 
 // GetSeals returns the seals of exactly count epochs from firstEpoch. It needs the reference rollup.
 func (c *Client) GetSeals(ctx context.Context, firstEpoch protocol.Uint64, count int) ([]protocol.Seal, error) {
-	var seals []protocol.Seal
-	return queryNodes(ctx, c, func(node *Node) ([]protocol.Seal, error) {
+	return QueryMajorityList(ctx, c, IsEqual, func(ctx context.Context, node *Node) ([]protocol.Seal, error) {
+		var seals []protocol.Seal
 		for len(seals) < count {
 			nextEpoch := firstEpoch + protocol.Uint64(len(seals))
 			epochs, err := node.listEpochs(ctx, nextEpoch, protocol.Uint64(count-len(seals)))

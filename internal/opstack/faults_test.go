@@ -123,28 +123,20 @@ func TestOutputsOfTwoChainsAreNeverMixed(t *testing.T) {
 	requireEpochs(t, client, 1, time.Minute)
 }
 
-func TestClientFailsOver(t *testing.T) {
+func TestOneFaultyNodeOfThreeIsOutvoted(t *testing.T) {
 	for name, faults := range map[string]rollupproxy.Faults{
 		"down": {CloseInterval: 1}, "silent": {IsSilent: true}, "lagging": {ForkBlock: 1},
-		"pruned": {FirstRetainedBlock: 1000},
+		"pruned": {FirstRetainedBlock: 1000}, "forked": {ForkBlock: 1, FinalizesFork: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			client := newClient(t, startProxy(t, faults), startProxy(t, rollupproxy.Faults{}))
+			slow := rollupproxy.Faults{OutputDelay: 50 * time.Millisecond}
+			client := newClient(t, startProxy(t, faults), startProxy(t, slow), startProxy(t, slow))
 			root, err := client.GetEpochRoot(t.Context(), 1)
 			require.NoError(t, err)
 			require.Equal(t, opstack.ComputeFakeRoot(genesis.EpochEndBlock(1)), root)
 		})
 	}
-}
-
-func TestBlockIsPrunedOnlyIfEveryNodeSaysSo(t *testing.T) {
-	pruned := startProxy(t, rollupproxy.Faults{FirstRetainedBlock: 1000})
-	_, err := newClient(t, pruned, pruned).GetEpochRoot(t.Context(), 1)
-	require.ErrorIs(t, err, opstack.ErrPruned)
-	_, err = newClient(t, pruned, startProxy(t, rollupproxy.Faults{CloseInterval: 1})).GetEpochRoot(t.Context(), 1)
-	require.ErrorIs(t, err, opstack.ErrUnknown)
-	require.NotErrorIs(t, err, opstack.ErrPruned)
 }
 
 func TestErrorsHideTheAPIKey(t *testing.T) {

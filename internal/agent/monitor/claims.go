@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"arbiter/internal/agent"
-	"arbiter/internal/ops/audit"
+	"arbiter/internal/audit"
 	"arbiter/protocol"
 )
 

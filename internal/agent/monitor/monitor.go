@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/agent"
+	"arbiter/internal/audit"
 	"arbiter/internal/l1"
-	"arbiter/internal/ops/audit"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/keys"

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"arbiter/internal/audit"
 	"arbiter/internal/l1"
-	"arbiter/internal/ops/audit"
 	"arbiter/protocol"
 )
 

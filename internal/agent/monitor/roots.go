@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"arbiter/internal/ops/audit"
+	"arbiter/internal/audit"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/atomicfile"
 	"arbiter/protocol"

@@ -3,7 +3,7 @@ package monitor
 import (
 	"sync"
 
-	"arbiter/internal/ops/audit"
+	"arbiter/internal/audit"
 	"arbiter/internal/platform/atomicfile"
 	"arbiter/protocol"
 )

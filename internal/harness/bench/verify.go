@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"arbiter/client"
-	"arbiter/internal/ops/audit"
+	"arbiter/internal/audit"
 	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/audit"
 	"arbiter/internal/node/replica"
-	"arbiter/internal/ops/audit"
 	"arbiter/internal/ops/backup"
 	"arbiter/internal/ops/backup/backuptest"
 	"arbiter/internal/platform/config"

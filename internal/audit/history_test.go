@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent/agenttest"
+	"arbiter/internal/audit"
 	"arbiter/internal/harness/rollupproxy"
 	"arbiter/internal/node/nodetest"
-	"arbiter/internal/ops/audit"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
@@ -32,10 +32,10 @@ func TestEveryRootIsComparedWithTheRollup(t *testing.T) {
 		isPruned bool
 	}{
 		"slow node":          {nodes: []rollupproxy.Faults{{HidesEpochs: true, OutputDelay: 50 * time.Millisecond}}},
-		"broken node":        {nodes: []rollupproxy.Faults{{CloseInterval: 1}, {}}},
-		"other chain":        {nodes: []rollupproxy.Faults{{ForkBlock: endOfEpoch1 + 1, FinalizesFork: true}, {}}},
+		"broken node":        {nodes: []rollupproxy.Faults{{CloseInterval: 1}, {}, {}}},
+		"other chain":        {nodes: []rollupproxy.Faults{{ForkBlock: endOfEpoch1 + 1, FinalizesFork: true}, {}, {}}},
 		"pruned checkpoints": {nodes: []rollupproxy.Faults{{FirstRetainedBlock: endOfEpoch1}}},
-		"one archive node":   {nodes: []rollupproxy.Faults{{FirstRetainedBlock: endOfEpoch1 + 1}, {}}},
+		"one pruned node":    {nodes: []rollupproxy.Faults{{FirstRetainedBlock: endOfEpoch1 + 1}, {}, {}}},
 		"pruned root":        {nodes: []rollupproxy.Faults{{FirstRetainedBlock: endOfEpoch1 + 1}}, isPruned: true},
 	} {
 		var urls []string
@@ -70,7 +70,8 @@ func TestNodeThatForkedInAnEarlierEpochMakesNoCorrectRootWrong(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(forked.Close)
 	forked.SetFaults(rollupproxy.Faults{ForkBlock: 1, FinalizesFork: true})
-	rollup, err := opstack.NewFailoverClient([]string{forked.URL, e.Config.RollupURL}, &e.Domain.Genesis)
+	urls := []string{forked.URL, e.Config.RollupURL + "/second", e.Config.RollupURL + "/third"}
+	rollup, err := opstack.NewFailoverClient(urls, &e.Domain.Genesis)
 	require.NoError(t, err)
 	t.Cleanup(rollup.Close)
 	comparison, err := audit.CompareRoots(t.Context(), e.Client, rollup, 1, 2)

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
+	"arbiter/internal/audit"
 	"arbiter/internal/node/nodetest"
-	"arbiter/internal/ops/audit"
 	"arbiter/protocol"
 )
 
