@@ -65,6 +65,8 @@ func copyFixture(t *testing.T, path string) *fixture {
 
 var vanguard = protocol.GenerateSigner()
 
+var firstRoot, firstReleases = protocoltest.NewReleases(1, 2, protocol.Address{1}, protocol.NewAmount(1))
+
 func appointVanguard(genesis *protocol.Genesis) {
 	genesis.Vanguards = []protocol.Address{vanguard.Address()}
 }
@@ -73,14 +75,13 @@ func appointVanguard(genesis *protocol.Genesis) {
 func writeRules(t *testing.T, d *protocoltest.Deployment, h *host) {
 	parameters := d.Domain.GetInitialParameters()
 	parameters.MaxExtraProposals = 1
-	release := &protocol.Release{WithdrawalHash: protocol.Hash{1}, Epoch: 1, Value: protocol.NewAmount(1)}
 	pause := &protocol.BridgeControl{Action: protocol.BridgePause, Note: "fixture"}
 	h.submitAll(t,
 		d.SignGovernance(protocol.Governance{Number: 1, Revoke: &protocol.Revocation{Keys: []protocol.Address{{9}}}}),
 		d.SignGovernance(protocol.Governance{Number: 2, Change: &parameters}),
 		d.SignGovernance(protocol.Governance{Number: 3, Cancel: 2}),
 		d.SignGovernance(protocol.Governance{Number: 4, Change: &parameters}),
-		d.Sign(d.Bridge, protocol.Submission{Release: release}),
+		d.Sign(d.Bridge, protocol.Submission{Release: &firstReleases[0]}),
 		d.Sign(d.Guardian, protocol.Submission{BridgeControl: pause}))
 	require.NoError(t, h.admin.RevokeCertificate(t.Context(), protocol.Hash{31: 1}))
 }
@@ -97,6 +98,8 @@ func (f *fixture) writeHistory(t *testing.T, d *protocoltest.Deployment, dataDir
 	honest, attacker := vanguard, bondSigner()
 	h.submitAll(t, d.SignBond(honest.Address()))
 	first := d.ComputeChild(d.GetGenesisClaim())
+	first.Checkpoints[len(first.Checkpoints)-1] = firstRoot
+	first.ID = protocol.ComputeClaimID(first.Parent, first.Checkpoints)
 	second := d.ComputeChild(first)
 	third, wrong := d.ComputeChild(second), d.GenerateFaultyChild(d.GetGenesisClaim())
 	h.submitAll(t, d.SignSeal(1), d.SignProposal(attacker, wrong, 0), d.SignProposal(honest, first, 0))
