@@ -375,6 +375,17 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'arbiter_bridge_unpaid_releases{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterReleasesUnpaid, eval_time: 4m}
+      - alertname: ArbiterReleasesUnpaid
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "Bridge a refuses to pay releases that no certified root proves."}
+
+  - interval: 30s
+    input_series:
       - {series: 'arbiter_vault_finalized_timestamp_seconds{instance="a"}', values: -3300x30}
     alert_rule_test:
       - {alertname: ArbiterL1NodeStalled, eval_time: 4m}
