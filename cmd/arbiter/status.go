@@ -152,6 +152,12 @@ func (s clusterStatus) addRows(table *cliutil.Table) {
 		table.AddRow()
 		s.addSettlementRows(table)
 	}
+	for _, replica := range s.Replicas {
+		if replica.Status != nil && replica.RootCheck.Problem != "" {
+			check := replica.RootCheck
+			table.AddRow(fmt.Sprintf("%s signs up to epoch %d", replica.Name, check.ConfirmedEpoch), check.Problem)
+		}
+	}
 }
 
 func (s replicaStatus) describeState() string {

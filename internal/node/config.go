@@ -27,6 +27,7 @@ type Config struct {
 	Governors           []protocol.Address `toml:"governors,omitempty" comment:"First governors of a deployment that has none. They are appointed once every replica names the same ones."`
 	GovernorThreshold   uint64             `toml:"governor_threshold,omitempty" comment:"Signatures that a change needs from those governors."`
 	L1URL               string             `toml:"l1_url" comment:"JSON-RPC API of this replica's own L1 node. Required if the genesis has a vault."`
+	RootCheckConfig
 	service.Settings
 	Key    keys.File         `toml:"key" comment:"Key that signs root certificates."`
 	TLS    pki.Files         `toml:"tls" comment:"Replica certificate for peer_listen."`
@@ -82,6 +83,7 @@ func (c *Config) Validate() error {
 		c.Key.Validate("key"),
 		c.TLS.Validate("tls"),
 		c.Dashboard.Validate(),
+		c.validateRootCheck(),
 	}
 	if c.RPCTLS != (PublicTLS{}) {
 		failures = append(failures, config.CheckRequired("rpc_tls.cert", c.RPCTLS.Cert))

@@ -44,6 +44,14 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	if err != nil {
 		return err
 	}
+	if len(c.RollupURLs) > 0 {
+		nodes, err := opstack.NewFailoverClient(c.RollupURLs, &options.Domain.Genesis)
+		if err != nil {
+			return fmt.Errorf("rollup_urls: %w", err)
+		}
+		defer nodes.Close()
+		options.RootCheck = c.newCheckOptions(nodes, runtime.Logger)
+	}
 	apiOptions := api.Options{
 		Dashboard: dashboard.New(c.Dashboard), MaxConnections: c.MaxConnections, BandwidthMbps: c.PublicBandwidthMbps,
 		Logger: runtime.Logger, Registerer: runtime.Registry,

@@ -98,6 +98,7 @@ func (r *runner) startCluster(ctx context.Context) error {
 	r.deriveDurations(floodTime)
 	r.Logger.Info("starting the cluster", "window", r.Window, "proof_cost", r.ProofCost)
 	r.HasAgents = true
+	r.HasRollup = true
 	r.cluster, err = cluster.Start(ctx, r.Options)
 	if err != nil {
 		return err

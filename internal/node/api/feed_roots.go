@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -82,11 +83,15 @@ func (f *rootFeed) loadRoots(ctx context.Context, from protocol.Uint64, count in
 	}
 	var roots []protocol.Root
 	err := f.replica.ReadArchive(func(archive tournament.Archive) { roots = archive.GetRoots(from, count).Items })
-	if err == nil {
-		err = f.replica.Certify(ctx, roots)
-	}
 	if err != nil {
 		return nil, err
+	}
+	if err := f.replica.Certify(ctx, roots); err != nil {
+		certifiedCount := slices.IndexFunc(roots, func(root protocol.Root) bool { return len(root.Signatures) == 0 })
+		if certifiedCount <= 0 {
+			return nil, err
+		}
+		roots = roots[:certifiedCount]
 	}
 	items, err := encodeItems(roots, from, math.MaxInt)
 	f.cache.addItems(tag, from, items)
@@ -101,7 +106,7 @@ func (f *rootFeed) isPrefetchDue(tag cacheTag, epoch protocol.Uint64) bool {
 	return !isLoaded && epoch >= getFirstPrefetchedEpoch(summary.ResolvedEpoch) && epoch <= summary.ResolvedEpoch
 }
 
-// readItems returns the whole range.
+// readItems returns the range up to its first root without a certificate.
 func (f *rootFeed) readItems(
 	session *admission.Session, work admission.Kind, from protocol.Uint64, count int, resume itemsFunc,
 ) {
@@ -110,6 +115,12 @@ func (f *rootFeed) readItems(
 	cached := f.cache.getItems(tag, from, count)
 	firstMissing := from + protocol.Uint64(len(cached))
 	missingCount := count - len(cached)
+	finish := func(loaded []json.RawMessage, err error) {
+		if len(cached) > 0 {
+			err = nil
+		}
+		resume(append(cached, loaded...), err)
+	}
 	switch {
 	case missingCount == 0:
 		resume(cached, nil)
@@ -117,7 +128,7 @@ func (f *rootFeed) readItems(
 		waiter := &feedWaiter{resume: func(err error) {
 			session.Schedule(work, cost.Request, func() {
 				if err != nil {
-					resume(nil, err)
+					finish(nil, err)
 				} else {
 					f.readItems(session, work, from, count, resume)
 				}
@@ -128,8 +139,7 @@ func (f *rootFeed) readItems(
 		f.readItems(session, work, from, count, resume)
 	default:
 		session.Schedule(admission.KindCertificate, lookupCost+cost.Multiply(missingCount, cost.Certificate), func() {
-			loaded, err := f.loadRoots(session.Context(), firstMissing, missingCount)
-			resume(append(cached, loaded...), err)
+			finish(f.loadRoots(session.Context(), firstMissing, missingCount))
 		})
 	}
 }

@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"crypto/rand"
+	"slices"
 
 	"arbiter/internal/node"
 	"arbiter/internal/node/dashboard"
@@ -20,6 +21,10 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 		c.RPCTLS = node.PublicTLS{Cert: publicCertName, Key: publicKeyName}
 	}
 	network := d.GetNetwork()
+	if slices.Contains(d.getVoters(Node), instance) {
+		c.Signers = network.Signers
+		c.RollupURLs = d.getTrustedRollupURLs(instance)
+	}
 	c.Dashboard = dashboard.Config{
 		ReplicaURLs: network.ArbiterURLs, BridgeURLs: network.GetBridgeURLs(), RollupURLs: network.GetRollupURLs(),
 	}
@@ -30,6 +35,16 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 		}
 	}
 	return c
+}
+
+// getTrustedRollupURLs returns the node on the caller's host. A host without one follows the majority of all nodes,
+// because two voters must not depend on one machine.
+func (d *Deployment) getTrustedRollupURLs(caller *Instance) []string {
+	urls := d.getRollupURLs(caller)
+	if nodes := d.getNearestInstances(Rollup, caller); len(nodes) > 0 && nodes[0].Host == caller.Host {
+		return urls[:1]
+	}
+	return urls
 }
 
 func (d *Deployment) bootstrapReplicas() error {

@@ -48,6 +48,8 @@ type Options struct {
 	HasTLS     bool
 	// ReplicaProcessors, if positive, is GOMAXPROCS of each replica.
 	ReplicaProcessors int
+	// HasRollup announces that the caller will call StartRollup. Otherwise the voters sign roots unchecked.
+	HasRollup bool
 	// HasAgents announces that the caller will start the agents, which are then the default of Vanguards.
 	HasAgents      bool
 	Vanguards      config.AddressList
@@ -89,6 +91,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		for _, replica := range c.Replicas {
 			if options.ReplicaProcessors > 0 {
 				replica.Environment = append(replica.Environment, fmt.Sprint("GOMAXPROCS=", options.ReplicaProcessors))
+			}
+		}
+		if !options.HasRollup {
+			if err := c.DisableRootChecks(); err != nil {
+				return err
 			}
 		}
 		if err := c.delayLinks(options.ReplicaRoundTrip); err != nil {

@@ -27,7 +27,8 @@ const (
 
 // ErrUncertified means that a root has no certificate yet.
 var ErrUncertified = protocol.Errorf(protocol.ReasonNoQuorum,
-	"no majority of replicas has signed the root within %v", certifyTimeout)
+	"the root has resolved, but no majority of the voters has confirmed and signed it within %v; see arbiter status",
+	certifyTimeout)
 
 // certificate holds the known signatures of one root. Roots.mutex guards it.
 type certificate struct {
@@ -40,6 +41,7 @@ type certificate struct {
 // member also certifies the roots from before it joined.
 type Roots struct {
 	options Options
+	checker *checker
 	// nonVoterLimiter bounds the roots that this replica signs on request for all members without a vote.
 	nonVoterLimiter *rate.Limiter
 
@@ -50,22 +52,33 @@ type Roots struct {
 }
 
 // NewRoots returns a collector with an empty cache.
-func NewRoots(options Options) *Roots {
-	return &Roots{
+func NewRoots(options Options, check CheckOptions) *Roots {
+	r := &Roots{
 		options:         options,
 		nonVoterLimiter: rate.NewLimiter(nonVoterRootsPerSecond, nonVoterRootsPerSecond),
 		cache:           lru.NewBasicLRU[peerapi.RootKey, *certificate](cacheSize),
 		changed:         make(chan struct{}),
 	}
+	r.checker = newChecker(r, check)
+	return r
 }
 
 func toKey(root protocol.Root) peerapi.RootKey {
 	return peerapi.RootKey{Epoch: root.Epoch, Root: root.Root, ClaimID: root.ClaimID}
 }
 
+func (r *Roots) toRoot(key peerapi.RootKey) protocol.Root {
+	block := r.options.State.Domain().EpochEndBlock(key.Epoch)
+	return protocol.Root{Epoch: key.Epoch, Root: key.Root, ClaimID: key.ClaimID, L2BlockNumber: block}
+}
+
+func (r *Roots) hashRoot(key peerapi.RootKey) protocol.Hash {
+	return r.options.State.Domain().HashRoot(r.toRoot(key))
+}
+
 // Certify sets the signatures of resolved roots to those of at least a majority of the voters. Clients can pin an
 // earlier set of signers for days, so it also waits briefly for the majority of each set that the voters can
-// still form.
+// still form. After ErrUncertified, the roots without a majority have no signatures.
 func (r *Roots) Certify(ctx context.Context, roots []protocol.Root) error {
 	start := time.Now()
 	for time.Since(start) < certifyTimeout {
@@ -145,6 +158,9 @@ func (r *Roots) fillSignatures(
 				root.Signatures = append(root.Signatures, signature)
 			}
 		}
+		if !hasMajority(entry.signatures, members.Signers) {
+			root.Signatures = nil
+		}
 		lacksMajority := func(signers []protocol.Address) bool { return !hasMajority(entry.signatures, signers) }
 		if !slices.ContainsFunc(signerSets, lacksMajority) {
 			continue
@@ -171,11 +187,11 @@ func (r *Roots) requestSignatures(voter *membership.Member, keys []peerapi.RootK
 	defer cancel()
 	var signed []peerapi.SignedRoot
 	if voter.Name == r.options.Name {
-		_, _ = r.signResolved(keys) // It caches the signatures.
+		_, _ = r.SignRoots(ctx, voter.Name, keys) // It caches the signatures.
 	} else if client := r.options.Peers.GetClient(membership.ComputeID(voter.Name)); client != nil {
 		signed, _ = client.SignRoots(ctx, keys)
 	}
-	r.storeSignatures(voter.Signer, signed)
+	r.storeVerified(voter.Signer, signed[:min(len(signed), len(keys))])
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, key := range keys {
@@ -183,11 +199,28 @@ func (r *Roots) requestSignatures(voter *membership.Member, keys []peerapi.RootK
 	}
 }
 
-// AddSignatures caches the signatures that the named member has pushed.
+// AddSignatures caches the signatures that the named voter has pushed.
 func (r *Roots) AddSignatures(name string, roots []peerapi.SignedRoot) {
-	if member := r.options.GetMembers().FindMember(membership.ComputeID(name)); member != nil {
-		r.storeSignatures(member.Signer, roots)
+	id := membership.ComputeID(name)
+	if members := r.options.GetMembers(); members.IsVoter(id) && len(roots) <= maxPushCount {
+		r.storeVerified(members.FindMember(id).Signer, roots)
 	}
+}
+
+// storeVerified caches only valid signatures, in the form that L1 accepts, so that one voter spoils no certificate.
+func (r *Roots) storeVerified(signer protocol.Address, roots []peerapi.SignedRoot) {
+	var verified []peerapi.SignedRoot
+	for _, root := range roots {
+		if _, isCached := r.findSignature(signer, root.RootKey); isCached {
+			continue
+		}
+		if actual, err := root.Signature.RecoverSigner(r.hashRoot(root.RootKey)); err != nil || actual != signer {
+			break
+		}
+		root.Signature = root.Signature.Normalize()
+		verified = append(verified, root)
+	}
+	r.storeSignatures(signer, verified)
 }
 
 func (r *Roots) storeSignatures(signer protocol.Address, roots []peerapi.SignedRoot) {
@@ -203,9 +236,9 @@ func (r *Roots) storeSignatures(signer protocol.Address, roots []peerapi.SignedR
 	r.changed = make(chan struct{})
 }
 
-func (r *Roots) findOwnSignature(key peerapi.RootKey) (protocol.Signature, bool) {
+func (r *Roots) findSignature(signer protocol.Address, key peerapi.RootKey) (protocol.Signature, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	signature, ok := r.getCertificate(key).signatures[r.options.Signer.Address()]
+	signature, ok := r.getCertificate(key).signatures[signer]
 	return signature, ok
 }

@@ -2,7 +2,7 @@ package certify
 
 import (
 	"context"
-	"fmt"
+	"sync"
 
 	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/node/replica/peerapi"
@@ -17,93 +17,75 @@ const (
 	maxPushCount = 256
 )
 
-// SignRoots answers a member's request, once this replica has resolved the epochs itself.
+// SignRoots answers a member's request. It waits until this voter has confirmed the first epoch, and then returns its
+// signatures of the roots that it has confirmed for the requested epochs.
 func (r *Roots) SignRoots(ctx context.Context, caller string, keys []peerapi.RootKey) ([]peerapi.SignedRoot, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
 	if !r.options.GetMembers().IsVoter(membership.ComputeID(caller)) {
 		if err := r.nonVoterLimiter.WaitN(ctx, len(keys)); err != nil {
 			return nil, err
 		}
 	}
-	for _, key := range keys {
-		if _, err := r.waitForEpoch(ctx, key.Epoch); err != nil {
-			return nil, err
-		}
+	if _, err := r.checker.waitForEpoch(ctx, keys[0].Epoch); err != nil {
+		return nil, err
 	}
-	return r.signResolved(keys)
+	epochs := make([]protocol.Uint64, len(keys))
+	for index, key := range keys {
+		epochs[index] = key.Epoch
+	}
+	return r.signEpochs(epochs), nil
 }
 
-// waitForEpoch returns the last resolved epoch, once that is at least epoch.
-func (r *Roots) waitForEpoch(ctx context.Context, epoch protocol.Uint64) (protocol.Uint64, error) {
-	for {
-		summary, changed := r.options.State.Watch()
-		if summary.ResolvedEpoch >= epoch {
-			return summary.ResolvedEpoch, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		}
-	}
-}
-
-// signResolved signs the keys only if each equals the root that this replica has resolved.
-func (r *Roots) signResolved(keys []peerapi.RootKey) ([]peerapi.SignedRoot, error) {
-	var roots []protocol.Root
+// signEpochs is the only function that signs a root. It skips the epochs whose root does not pass the check.
+func (r *Roots) signEpochs(epochs []protocol.Uint64) []peerapi.SignedRoot {
+	var signed []peerapi.SignedRoot
 	err := r.options.State.ReadArchive(func(archive tournament.Archive) {
-		for _, key := range keys {
-			root := archive.GetRoot(key.Epoch)
-			if root == nil || toKey(*root) != key {
-				return
+		for _, epoch := range epochs {
+			if root := archive.GetRoot(epoch); root != nil && r.checker.canSign(archive, *root) {
+				signed = append(signed, peerapi.SignedRoot{RootKey: toKey(*root)})
 			}
-			roots = append(roots, *root)
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	if len(roots) < len(keys) {
-		key := keys[len(roots)]
-		return nil, fmt.Errorf("epoch %d has not resolved to claim %s", key.Epoch, key.ClaimID)
-	}
-	return r.signRoots(roots), nil
-}
-
-// signRoots computes the signatures that are not cached, and caches them.
-func (r *Roots) signRoots(roots []protocol.Root) []peerapi.SignedRoot {
-	signed := make([]peerapi.SignedRoot, len(roots))
-	for index, root := range roots {
-		signature, ok := r.findOwnSignature(toKey(root))
-		if !ok {
-			signature = r.options.Signer.SignDigest(r.options.State.Domain().HashRoot(root))
+	for index, root := range signed {
+		signature, isCached := r.findSignature(r.options.Signer.Address(), root.RootKey)
+		if !isCached {
+			signature = r.options.Signer.SignDigest(r.hashRoot(root.RootKey))
 		}
-		signed[index] = peerapi.SignedRoot{RootKey: toKey(root), Signature: signature}
+		signed[index].Signature = signature
 	}
 	r.storeSignatures(r.options.Signer.Address(), signed)
 	return signed
 }
 
-// PushNewRoots sends every member this voter's signature of each root as it resolves, until ctx ends.
+// Run confirms resolved roots and signs them, until ctx ends.
+func (r *Roots) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { r.checker.run(ctx) })
+	r.pushNewRoots(ctx)
+	group.Wait()
+}
+
+// pushNewRoots sends every member this voter's signature of each root as it is confirmed.
 // A lost push costs its receiver one request.
-func (r *Roots) PushNewRoots(ctx context.Context) {
+func (r *Roots) pushNewRoots(ctx context.Context) {
 	selfID := membership.ComputeID(r.options.Name)
 	for next := protocol.Uint64(1); ; {
-		last, err := r.waitForEpoch(ctx, next)
+		last, err := r.checker.waitForEpoch(ctx, next)
 		if err != nil {
 			return
 		}
-		count := min(last-next+1, maxPushCount)
-		next = last + 1
-		members := r.options.GetMembers()
-		if !members.IsVoter(selfID) {
-			continue
+		var epochs []protocol.Uint64
+		for epoch := last + 1 - min(last-next+1, maxPushCount); epoch <= last; epoch++ {
+			epochs = append(epochs, epoch)
 		}
-		var roots []protocol.Root
-		err = r.options.State.ReadArchive(func(archive tournament.Archive) {
-			roots = archive.GetRoots(next-count, int(count)).Items
-		})
-		if err == nil {
-			r.pushSignatures(ctx, members, r.signRoots(roots))
+		next = last + 1
+		if members := r.options.GetMembers(); members.IsVoter(selfID) {
+			r.pushSignatures(ctx, members, r.signEpochs(epochs))
 		}
 	}
 }

@@ -1,0 +1,73 @@
+package certify
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+const (
+	savedRootVersion = 1
+	minSaveInterval  = time.Second
+)
+
+// savedRoot is the last root that the voter has confirmed, with its own signature. Certificates are kept only in
+// memory, so without it the voters would depend on blocks that their nodes have pruned after they all restart.
+type savedRoot struct {
+	Version int           `json:"version"`
+	Root    protocol.Root `json:"root"`
+}
+
+// persistRoot loads the file and then keeps it current. No signature waits for it, and its loss costs only time.
+func (c *checker) persistRoot(ctx context.Context) {
+	file := atomicfile.JSONFile[savedRoot](c.settings.Path)
+	logger := c.settings.Logger
+	savedEpoch, err := c.loadRoot(file)
+	if err != nil {
+		logger.Warn("ignoring the saved confirmed root", "path", file, "error", err)
+	}
+	for {
+		epoch, err := c.waitForEpoch(ctx, savedEpoch+1)
+		if err != nil {
+			return
+		}
+		if err := c.saveRoot(file, epoch); err != nil {
+			logger.Warn("cannot save the confirmed root", "epoch", epoch, "error", err)
+		} else {
+			savedEpoch = epoch
+		}
+		if !service.Sleep(ctx, minSaveInterval) {
+			return
+		}
+	}
+}
+
+func (c *checker) loadRoot(file atomicfile.JSONFile[savedRoot]) (protocol.Uint64, error) {
+	saved, err := file.LoadValue()
+	if err != nil || saved.Version == 0 {
+		return 0, err
+	}
+	if saved.Version != savedRootVersion {
+		return 0, fmt.Errorf("format version is %d, expected %d", saved.Version, savedRootVersion)
+	}
+	err = c.options.State.Domain().VerifyCertificate(saved.Root, []protocol.Address{c.options.Signer.Address()})
+	if err != nil {
+		return 0, err
+	}
+	c.adoptRoot(saved.Root)
+	return saved.Root.Epoch, nil
+}
+
+func (c *checker) saveRoot(file atomicfile.JSONFile[savedRoot], epoch protocol.Uint64) error {
+	signed := c.roots.signEpochs([]protocol.Uint64{epoch})
+	if len(signed) == 0 {
+		return fmt.Errorf("the state has no confirmed root for epoch %d", epoch)
+	}
+	root := c.roots.toRoot(signed[0].RootKey)
+	root.Signatures = []protocol.Signature{signed[0].Signature}
+	return file.SaveValue(savedRoot{Version: savedRootVersion, Root: root})
+}

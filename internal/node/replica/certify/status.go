@@ -1,0 +1,69 @@
+package certify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/opstack"
+	"arbiter/internal/platform/service"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+const probeInterval = time.Second
+
+// GetStatus says which roots this replica may sign, and what is wrong with its check.
+func (r *Roots) GetStatus() protocol.RootCheck {
+	status := protocol.RootCheck{ConfirmedEpoch: r.checker.getConfirmedEpoch(), Problem: *r.checker.problem.Load()}
+	if !r.checker.hasNode() && r.options.GetMembers().IsVoter(membership.ComputeID(r.options.Name)) {
+		status.Problem = "rollup_urls is not set, so this voter signs roots unchecked"
+	}
+	return status
+}
+
+// probeNode finds a node that is down or wrong even while the other voters certify every root. It also replaces a
+// wrong answer once the node is repaired.
+func (c *checker) probeNode(ctx context.Context) {
+	logger := c.settings.Logger
+	var previous protocol.Summary
+	for service.Sleep(ctx, probeInterval) {
+		// The previous summary excludes a root that has resolved only just now.
+		err := c.compareRoot(ctx, min(c.getConfirmedEpoch()+1, previous.ResolvedEpoch))
+		previous, _ = c.options.State.Watch()
+		problem := ""
+		if err != nil && ctx.Err() == nil {
+			problem = err.Error()
+		}
+		hadProblem := *c.problem.Swap(&problem) != ""
+		switch {
+		case problem != "" && !hadProblem:
+			logger.Warn("the rollup node does not confirm a resolved root", "error", problem)
+		case err == nil && hadProblem:
+			logger.Info("the rollup node confirms the resolved roots again")
+		}
+	}
+}
+
+func (c *checker) compareRoot(ctx context.Context, epoch protocol.Uint64) error {
+	computed, err := c.computed.refresh(ctx, epoch)
+	if errors.Is(err, opstack.ErrPruned) && epoch <= c.getConfirmedEpoch() {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("the rollup node gives no root for epoch %d: %w", epoch, err)
+	}
+	// A replica without a readable state says so in its readiness.
+	_ = c.options.State.ReadArchive(func(archive tournament.Archive) {
+		switch root := archive.GetRoot(epoch); {
+		case root == nil:
+		case root.Root != computed:
+			err = fmt.Errorf("epoch %d has resolved to root %s, but the rollup node has %s", epoch, root.Root, computed)
+		case epoch > 0 && c.claims.findParent(archive, *root) == nil:
+			err = fmt.Errorf("epoch %d has resolved to claim ID %s, which is not its hash", epoch, root.ClaimID)
+		}
+	})
+	return err
+}
