@@ -21,15 +21,23 @@ declare namespace Api {
     ready: boolean;
     appliedIndex: Hex;
   };
-  type Status = { name: string; version: string; leader: string; term: Hex; members: Member[] | null };
+  type Status = Record<"name" | "version" | "leader" | "term", string> & {
+    members: Member[] | null;
+    rootCheck?: { problem?: string };
+  };
+  type Event = Record<"number" | "kind", string> &
+    Partial<Record<"epoch" | "claimId" | "root" | "status", string>> & { claimIds?: Hex[] };
   type Ledger = Record<"deposited" | "held" | "paid" | "eliminatedCount", Hex>;
   type BridgeState = { paused: boolean; note?: string; deniedEpoch: Hex };
   type Summary = Record<"nowMs" | "sealedEpoch" | "resolvedEpoch" | "pendingClaimCount" | "eventCount", Hex> &
-    Record<"payoutCount" | "configVersion" | "frozenUntilMs", Hex> & { ledger: Ledger; bridge: BridgeState };
+    Record<"payoutCount" | "releaseCount" | "configVersion" | "frozenUntilMs", Hex> & {
+      ledger: Ledger;
+      bridge: BridgeState;
+    };
   type Account = Record<"address" | "balance" | "pendingProposals", Hex> & { eliminated: boolean };
   type Payout = Record<"number" | "source" | "recipient" | "amount", Hex> & { kind: string };
   type Payment = Record<"target" | "value", Hex>;
-  type Release = Payment & { number: Hex };
+  type Release = Payment & Record<"number" | "withdrawalHash" | "epoch", Hex>;
   type Root = Record<"epoch" | "root" | "claimId" | "l2BlockNumber", Hex> & { signatures?: Hex[] };
   type Claim = Record<"id" | "parent" | "epoch" | "root" | "deadlineMs" | "fallbackDeadlineMs" | "backerCount", Hex> & {
     endorsed: boolean;
@@ -64,6 +72,8 @@ declare namespace Api {
     getAccount: Account;
     getPayouts: Page<Payout>;
     getRelease: Release | null;
+    getReleases: Page<Release>;
+    getEvents: Page<Event>;
     getEpochs: Page<Epoch>;
     getClaim: Claim | null;
     getClaims: Page<Claim>;
@@ -71,7 +81,7 @@ declare namespace Api {
     getEvidence: Evidence | null;
   }
 
-  type Services = { replicaUrls: string[] | null };
+  type Services = { replicaUrls: string[] | null; hasBridge: boolean };
   type Bridge = { holdMs: Hex; haltCause?: string; notReadyCause?: string; control?: BridgeState };
   type Hold = { holdLeftMs: Hex };
 

@@ -95,7 +95,7 @@ func TestDisputeFromProposalToResolution(t *testing.T) {
 	p.clickElement(`a[href="#roots"]`)
 	p.waitForText("#details-body", `Certificate 31 .* Older`)
 	p.clickElement("#details-body .note a")
-	p.waitForText("#details-body", `Certificate 6 6,000 .* 1 signature$`)
+	p.waitForText("#details-body", `Certificate 6 6,000 .* View$`)
 }
 
 func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {

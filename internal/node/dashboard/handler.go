@@ -43,7 +43,7 @@ func newRoutes(settings Config) map[string]http.HandlerFunc {
 		"GET /lookup/withdrawal/{argument}": rollupNodes.newHandler("rollup_getWithdrawal"),
 		"GET /lookup/receipt/{argument}":    rollupNodes.newHandler("eth_getTransactionReceipt"),
 		"GET /lookup/services": func(writer http.ResponseWriter, _ *http.Request) {
-			writeJSON(writer, map[string]any{"replicaUrls": settings.ReplicaURLs})
+			writeJSON(writer, map[string]any{"replicaUrls": settings.ReplicaURLs, "hasBridge": len(bridges.urls) > 0})
 		},
 	}
 	assets, _ := fs.Glob(files, "static/assets/*") // The pattern is valid.

@@ -25,14 +25,16 @@ var argumentPattern = regexp.MustCompile(`^0x[0-9a-fA-F]{1,64}$`)
 // upstream is the nodes of a service that browsers can't call, because it has another origin and no TLS.
 // Its URLs may hold credentials, so they and its errors never reach a visitor.
 type upstream struct {
-	urls  []string
-	slots *semaphore.Weighted
-	// failureCount modulo len(urls) is the index of the node in use.
-	failureCount atomic.Uint64
+	urls   []string
+	slots  *semaphore.Weighted
+	client *http.Client
+	// preferredIndex is the index of the node that gave the last answer.
+	preferredIndex atomic.Int64
 }
 
 func newUpstream(urls []string) *upstream {
-	return &upstream{urls: urls, slots: semaphore.NewWeighted(maxLookups)}
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxLookups, IdleConnTimeout: time.Second}}
+	return &upstream{urls: urls, slots: semaphore.NewWeighted(maxLookups), client: client}
 }
 
 // newHandler returns a handler that relays the result of one read-only method, with the path value "argument" if any.
@@ -46,9 +48,9 @@ func (u *upstream) newHandler(method string) http.HandlerFunc {
 			}
 			arguments = append(arguments, argument)
 		}
-		if !u.slots.TryAcquire(1) {
-			http.Error(writer, "too many concurrent lookups", http.StatusTooManyRequests)
-			return
+		// The queue is first in, first out. A connection has one request in it, so all connections take turns.
+		if u.slots.Acquire(request.Context(), 1) != nil {
+			return // The visitor has disconnected.
 		}
 		result, err := u.callMethod(request.Context(), method, arguments)
 		u.slots.Release(1)
@@ -61,21 +63,22 @@ func (u *upstream) newHandler(method string) http.HandlerFunc {
 }
 
 func (u *upstream) callMethod(ctx context.Context, method string, arguments []any) (json.RawMessage, error) {
-	for range u.urls {
-		failureCount := u.failureCount.Load()
-		result, err := callNode(ctx, u.urls[failureCount%uint64(len(u.urls))], method, arguments)
-		if err == nil || ctx.Err() != nil {
-			return result, err
+	firstIndex := int(u.preferredIndex.Load())
+	for offset := range u.urls {
+		index := (firstIndex + offset) % len(u.urls)
+		result, err := u.callNode(ctx, u.urls[index], method, arguments)
+		if err == nil {
+			u.preferredIndex.Store(int64(index))
+			return result, nil
 		}
-		u.failureCount.CompareAndSwap(failureCount, failureCount+1)
 	}
 	return nil, errors.New("no node answers")
 }
 
-func callNode(ctx context.Context, url, method string, arguments []any) (json.RawMessage, error) {
+func (u *upstream) callNode(ctx context.Context, url, method string, arguments []any) (json.RawMessage, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	connection, err := rpc.DialContext(ctx, url)
+	connection, err := rpc.DialOptions(ctx, url, rpc.WithHTTPClient(u.client))
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,12 @@ export function createCode(text) {
   return createElement("code", {}, text);
 }
 
+/** main.js handles the button's clicks. @param {string} text */
+export function createCopyable(text) {
+  const button = createElement("button", { type: "button", class: "copy" }, "Copy");
+  return createElement("span", {}, createCode(text), " ", button);
+}
+
 /** @param {Api.Hex} hash */
 export function createShortHash(hash) {
   return createElement("code", { title: hash }, abbreviateHash(hash));

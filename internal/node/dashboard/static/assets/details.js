@@ -45,5 +45,7 @@ function showRoute() {
   details.setLoader(
     () => view?.load(...parameters) ?? Promise.reject(createInputError(name, "a page of the dashboard")),
   );
-  if (!dialog.open) dialog.showModal();
+  // The link that had the focus has been removed with the previous view.
+  if (dialog.open) getElement("details-title").focus();
+  else dialog.showModal();
 }

@@ -7,6 +7,13 @@ import { describeFailure } from "./rpc.js";
 import { state } from "./state.js";
 /** @import { RpcError } from "./rpc.js" */
 
+/** A leader can still answer for a moment after it has lost its majority. @param {Api.Status} status */
+export function hasQuorum({ name, leader, members }) {
+  const voters = (members ?? []).filter((member) => member.voter);
+  const unreachable = voters.filter((member) => !member.reachable);
+  return name !== leader || unreachable.length === 0 || 2 * unreachable.length < voters.length;
+}
+
 /** @param {RpcError | undefined} failure */
 export function renderConnection(failure) {
   document.body.classList.toggle("stale", Boolean(failure));
@@ -27,7 +34,9 @@ export function renderConnection(failure) {
     setContent("alert", createNotice("warning", title, `Settlement continues without ${failedNames.join(", ")}.`));
     return;
   }
-  setContent("connection", state.snapshot ? createBadge("ok", "Live") : createBadge("", "Connecting"));
+  const isDegraded = state.isUncertified || state.isBridgeSilent || state.bridge?.haltCause;
+  const badge = isDegraded ? createBadge("warning", "Degraded") : createBadge("ok", "Live");
+  setContent("connection", state.snapshot ? badge : createBadge("", "Connecting"));
   setContent("alert");
 }
 

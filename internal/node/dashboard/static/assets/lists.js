@@ -5,11 +5,12 @@ import { callMethod } from "./rpc.js";
 const pageSize = 100;
 /** The API has no index by account or claim, so a lookup reads this many entries of a list. */
 export const scanLength = 2000;
-const maxCachedPages = 100;
+const maxScannedClaims = 500;
+const maxCachedPages = 200;
 
-/** @typedef {"getRoots" | "getEpochs" | "getEliminations" | "getPayouts"} ListMethod */
+/** @typedef {"getEpochs" | "getEliminations" | "getPayouts" | "getReleases" | "getEvents"} ListMethod */
 
-/** Pages of eliminations and payouts, which only a restore of the cluster changes. @type {Map<string, any[]>} */
+/** Pages of entries that only a restore of the cluster changes. @type {Map<string, any[]>} */
 export const pageCache = new Map();
 
 /**
@@ -46,16 +47,18 @@ export async function loadDescending(method, last, count) {
 
 /**
  * Loads at most scanLength entries from number last downward. A repeated call reads only the new entries.
- * @template {"getEliminations" | "getPayouts"} Method
+ * @template {ListMethod} Method
  * @param {Method} method
  * @param {number} last
+ * @param {number} oldest the number of the oldest retained entry
  * @returns {Promise<Api.Results[Method]["items"]>}
  */
-export async function scanList(method, last) {
+export async function scanList(method, last, oldest = 1) {
   const items = [];
-  const firstPage = Math.floor(Math.max(0, last - scanLength) / pageSize);
-  for (let first = firstPage * pageSize + 1; first <= last; first += pageSize) {
-    const count = Math.min(pageSize, last - first + 1);
+  const firstPage = Math.floor(Math.max(oldest - 1, last - scanLength) / pageSize);
+  for (let start = firstPage * pageSize + 1; start <= last; start += pageSize) {
+    const first = Math.max(start, oldest);
+    const count = Math.min(start + pageSize, last + 1) - first;
     const key = `${method} ${first} ${count}`;
     const page = pageCache.get(key) ?? (await loadRange(method, first, count));
     if (pageCache.size >= maxCachedPages) pageCache.clear();
@@ -63,4 +66,23 @@ export async function scanList(method, last) {
     items.push(...page);
   }
   return items.reverse().slice(0, scanLength);
+}
+
+/**
+ * Returns at most limit of the oldest pending claims that match.
+ * @param {(claim: Api.Claim) => boolean | undefined} matches
+ * @param {number} limit
+ */
+export async function scanPendingClaims(matches, limit) {
+  const found = [];
+  /** @type {Api.Hex | null} */
+  let cursor = "0x0";
+  for (let scannedCount = 0; cursor && scannedCount < maxScannedClaims && found.length < limit; ) {
+    /** @type {Api.Page<Api.Claim>} */
+    const page = await callMethod("getClaims", cursor, pageSize);
+    found.push(...page.items.filter(matches));
+    scannedCount += page.items.length;
+    cursor = page.next;
+  }
+  return found.slice(0, limit);
 }

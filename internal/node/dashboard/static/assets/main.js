@@ -1,9 +1,10 @@
 // The page's polling loop and its event handlers.
 
+import { pollDelivery } from "./delivery.js";
 import { details, initializeDetails } from "./details.js";
 import { getElement, setContent } from "./dom.js";
 import { formatInteger } from "./format.js";
-import { renderConnection } from "./health.js";
+import { hasQuorum, renderConnection } from "./health.js";
 import { countColumns } from "./layout.js";
 import { pageCache } from "./lists.js";
 import { maxAgeMs } from "./live.js";
@@ -48,6 +49,7 @@ async function loadState() {
   const status = await callMethod("getStatus").catch(catchRpcError);
   state.status = status instanceof RpcError ? undefined : status;
   if (status instanceof RpcError) throw status;
+  if (!hasQuorum(status)) throw new RpcError("no_quorum", "");
   const viewport = { firstEpoch: selectedEpoch, columnCount: countColumns(getElement("tree").clientWidth) };
   const snapshot = await loadSnapshot(viewport, state.snapshot);
   const isConfigCurrent = !state.failure && state.config?.configVersion === snapshot.summary.configVersion;
@@ -111,6 +113,12 @@ getElement("follow").addEventListener("click", () => setFirstEpoch(null));
 getElement("backlog").addEventListener("click", ({ target }) => {
   if (target instanceof HTMLElement && target.dataset.epoch) setFirstEpoch(Number(target.dataset.epoch) - 1);
 });
+document.addEventListener("click", ({ target }) => {
+  if (!(target instanceof Element) || !target.matches("button.copy") || !target.previousElementSibling) return;
+  // navigator.clipboard is absent on a page that is served without TLS.
+  getSelection()?.selectAllChildren(target.previousElementSibling);
+  document.execCommand("copy");
+});
 window.addEventListener("resize", () => {
   if (state.snapshot?.columnCount !== countColumns(getElement("tree").clientWidth)) requestRefresh();
 });
@@ -120,3 +128,4 @@ setInterval(reloadLiveRegions, pollIntervalMs);
 initializeSearch();
 initializeDetails();
 pollReplica();
+pollDelivery(pollIntervalMs);

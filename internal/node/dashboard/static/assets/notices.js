@@ -5,10 +5,11 @@ import { setContent } from "./dom.js";
 import { formatDuration, formatInteger } from "./format.js";
 import { isLedgerBalanced } from "./panels.js";
 import { describePendingChange } from "./parameters.js";
+import { state } from "./state.js";
 
 /** @param {Api.Summary} summary @param {Api.Config} config @param {number} nowMs arbiter time */
 export function renderNotices({ bridge, ledger, frozenUntilMs }, config, nowMs) {
-  const notices = [];
+  const notices = state.failure ? [] : createDeliveryNotices();
   if (!isLedgerBalanced(ledger)) {
     notices.push(
       createNotice("error", "Ledger imbalance", "The deposited bonds differ from those held plus those paid."),
@@ -41,4 +42,20 @@ export function renderNotices({ bridge, ledger, frozenUntilMs }, config, nowMs) 
     );
   }
   setContent("notices", ...notices);
+}
+
+function createDeliveryNotices() {
+  const notices = [];
+  if (state.isUncertified) {
+    const problem = state.status?.rootCheck?.problem;
+    const explanation = "No majority of the voters has confirmed the latest root, so nothing is paid against it.";
+    notices.push(createNotice("error", "Root not certified", explanation, problem ? ` Cause: ${problem}` : ""));
+  }
+  if (state.isBridgeSilent) {
+    notices.push(createNotice("warning", "Bridge unreachable", "No bridge answers, so claims of withdrawals may fail."));
+  }
+  if (state.bridge?.haltCause) {
+    notices.push(createNotice("error", "Bridge halted", `It releases nothing. Cause: ${state.bridge.haltCause}`));
+  }
+  return notices;
 }

@@ -103,13 +103,13 @@ export function renderLedger({ ledger, payoutCount }) {
   );
 }
 
-/** @param {Api.Root[]} roots */
-export function createRootTable(roots) {
-  const rows = roots.map((root) => [
-    formatInteger(root.epoch),
-    formatInteger(root.l2BlockNumber),
-    createShortHash(root.root),
-    createLink(`root/${Number(root.epoch)}`, formatCount(root.signatures?.length ?? 0, "signature")),
+/** @param {Api.Epoch[]} epochs resolved ones */
+export function createRootTable(epochs) {
+  const rows = epochs.map(({ epoch, l2BlockNumber, root }) => [
+    formatInteger(epoch),
+    formatInteger(l2BlockNumber),
+    createShortHash(root ?? ""),
+    createLink(`root/${Number(epoch)}`, "View"),
   ]);
   return createTable(["Epoch", "Block", "Output root", "Certificate"], rows, "No epoch has resolved yet.");
 }

@@ -3,6 +3,7 @@
 import { createHighlight, createLink, createParagraph } from "./components.js";
 import { createElement } from "./dom.js";
 import { abbreviateHash, formatAmount, formatCount, formatDuration, formatInteger } from "./format.js";
+import { scanList } from "./lists.js";
 import { callMethod, lookUpValue } from "./rpc.js";
 import { createAnswer, findEpochOfBlock, loadSettlement } from "./settlement.js";
 import { loadConfig } from "./state.js";
@@ -38,8 +39,17 @@ export async function loadBlockResult(block) {
   return createResult([link, " in ", createEpochLink(epoch)], await loadSettlement(epoch));
 }
 
-/** Describes the withdrawal or the transaction with a hash. @param {Api.Hex} hash */
-export async function loadTransactionResult(hash) {
+export function createNotFoundResult() {
+  const explanation = "No transaction, withdrawal, recent root or recent claim has this hash.";
+  return createResult([], createAnswer("error", "Not found", explanation));
+}
+
+/**
+ * Describes the withdrawal or the transaction with a hash.
+ * @param {Api.Hex} hash
+ * @param {() => Promise<Element | undefined>} findOtherResult is called if there is none
+ */
+export async function loadTransactionResult(hash, findOtherResult = async () => undefined) {
   const withdrawal = await lookUpValue("withdrawal", hash);
   const receipt = await lookUpValue("receipt", withdrawal?.transactionHash ?? hash);
   // The fourth word of the data of a MessagePassed log is the withdrawal hash.
@@ -50,13 +60,10 @@ export async function loadTransactionResult(hash) {
     return createResult(describeWithdrawal(withdrawalHash, release), await addPortalHint(answer));
   }
   if (withdrawal === undefined || receipt === undefined) {
-    return createResult(
-      [],
-      createAnswer("warning", "No answer yet", "This replica has no answer from a rollup node about this hash."),
-    );
+    const explanation = "This replica has no answer from a rollup node about this hash.";
+    return (await findOtherResult()) ?? createResult([], createAnswer("warning", "No answer yet", explanation));
   }
-  if (!receipt)
-    return createResult([], createAnswer("error", "Not found", "No transaction or withdrawal has this hash."));
+  if (!receipt) return (await findOtherResult()) ?? createNotFoundResult();
   const epoch = await findEpochOfBlock(BigInt(receipt.blockNumber));
   const subject = withdrawal
     ? describeWithdrawal(withdrawalHash, withdrawal.withdrawal)
@@ -86,9 +93,13 @@ export async function loadClaimResult(claim) {
     " in ",
     createEpochLink(claim.epoch),
   ];
-  const headline = claim.status[0].toUpperCase() + claim.status.slice(1);
-  const explanation = claim.status === "pending" ? await describePendingClaim(claim) : statusExplanations[claim.status];
-  return createResult(subject, createAnswer(claim.status, headline, explanation));
+  if (claim.status !== "pending") return createResult(subject, createStatusAnswer(claim.status));
+  return createResult(subject, createAnswer("pending", "Pending", await describePendingClaim(claim)));
+}
+
+/** @param {string} status that of a claim which is not pending */
+export function createStatusAnswer(status) {
+  return createAnswer(status, status[0].toUpperCase() + status.slice(1), statusExplanations[status]);
 }
 
 /** @type {Record<string, string>} */
@@ -119,9 +130,21 @@ export async function loadAccountResult({ address, balance, eliminated, pendingP
       createAnswer("error", "Eliminated", "It has forfeited its bond, and can't propose again."),
     );
   const { bond, vanguards } = (await loadConfig()).parameters;
+  if (BigInt(balance) === 0n && !vanguards.includes(address)) {
+    const explanation = "It has no bond. To follow a withdrawal that is not paid yet, search for its transaction hash.";
+    const count = (await loadReleases(address)).length;
+    const headline = count > 0 ? `${formatCount(count, "withdrawal")} received` : "Not a proposer";
+    return createResult(subject, createAnswer("", headline, explanation));
+  }
   const role = vanguards.includes(address) ? "This vanguard" : "It";
   const proposals = formatCount(pendingProposals, "pending proposal");
   const explanation = `${role} has ${proposals}. A proposal needs a bond of ${formatAmount(bond)}.`;
   const headline = BigInt(balance) > 0n ? `${formatAmount(balance)} bonded` : "No bond";
   return createResult(subject, createAnswer(BigInt(balance) >= BigInt(bond) ? "ok" : "warning", headline, explanation));
+}
+
+/** Returns the recent releases to an address, newest first. @param {Api.Hex} address */
+export async function loadReleases(address) {
+  const releases = await scanList("getReleases", Number((await callMethod("getSummary")).releaseCount));
+  return releases.filter((release) => release.target === address);
 }

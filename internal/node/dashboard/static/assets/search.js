@@ -1,9 +1,11 @@
-// The search field, which takes a block, an epoch, a transaction, a withdrawal, a claim or an address.
+// The search field, which takes a block, an epoch, a transaction, a withdrawal, a claim, a root or an address.
 
 import { createElement, getElement } from "./dom.js";
+import { findRootResult } from "./history.js";
 import { LiveRegion } from "./live.js";
 import { createInputError, matchHex, matchInteger, normalizeText } from "./parse.js";
 import {
+  createNotFoundResult,
   loadAccountResult,
   loadBlockResult,
   loadClaimResult,
@@ -34,7 +36,14 @@ async function loadResults(text) {
   const hash = matchHex(text, 64);
   if (hash) {
     const claim = await callMethod("getClaim", hash);
-    return [await (claim ? loadClaimResult(claim) : loadTransactionResult(hash))];
+    if (claim) return [await loadClaimResult(claim)];
+    return [await loadTransactionResult(hash, () => findRootResult((candidate) => candidate === hash))];
+  }
+  // The page abbreviates a hash with an ellipsis, which normalizeText has replaced by three periods.
+  const [, prefix, suffix] = /^(0x[\da-f]{4,})\.{3}([\da-f]{4,})$/.exec(text.toLowerCase()) ?? [];
+  if (prefix) {
+    const result = await findRootResult((candidate = "") => candidate.startsWith(prefix) && candidate.endsWith(suffix));
+    return [result ?? createNotFoundResult()];
   }
   const address = matchHex(text, 40);
   if (address) return [await loadAccountResult(await callMethod("getAccount", address))];

@@ -29,13 +29,15 @@ export async function loadSettlement(number) {
     const explanation = `A guardian has denied the roots from epoch ${formatInteger(deniedEpoch)} on. `;
     return createAnswer("error", "Denied", `${explanation}Claim withdrawals in the deployment that replaces this one.`);
   }
-  if (epoch) return describeEpoch(epoch, control?.paused ? undefined : bridge, await loadConfig());
+  const answer = epoch && describeEpoch(epoch, control?.paused ? undefined : bridge, await loadConfig());
   if (control?.paused) {
-    return createAnswer(
-      "warning",
-      "Bridge paused",
-      "The root has resolved, but nothing can be claimed until a guardian resumes the bridge.",
-    );
+    const explanation = "Nothing can be claimed until a guardian resumes the bridge.";
+    return createAnswer("warning", "Bridge paused", `${explanation} The root: ${answer?.headline ?? "Final"}.`);
+  }
+  if (answer) return answer;
+  if (state.isUncertified && !(await callMethod("getRoot", number).catch(() => null))) {
+    const explanation = "The root has resolved, but no majority of the voters has confirmed it.";
+    return createAnswer("warning", "Waiting for a certificate", explanation);
   }
   return describeHold(bridge, bridge && (await lookUpValue("hold", provingEpoch)));
 }

@@ -18,7 +18,7 @@ const maxBacklogLength = 200;
  * @property {number} columnCount
  * @property {Api.Epoch[]} columns The sealed epochs of the viewport.
  * @property {Api.Epoch[]} backlog The oldest unresolved epochs.
- * @property {Api.Root[]} roots
+ * @property {Api.Epoch[]} roots The newest resolved epochs.
  * @property {Api.Elimination[]} eliminations
  */
 
@@ -43,7 +43,7 @@ export async function loadSnapshot(viewport, previous) {
   const [columns, backlog, roots, eliminations] = await Promise.all([
     loadRange("getEpochs", firstEpoch, columnCount),
     loadBacklog(summary),
-    loadDescending("getRoots", Number(summary.resolvedEpoch), recentRowCount),
+    loadDescending("getEpochs", Number(summary.resolvedEpoch), recentRowCount),
     loadDescending("getEliminations", Number(summary.ledger.eliminatedCount), recentRowCount),
   ]);
   return { ...header, columns, backlog, roots, eliminations };

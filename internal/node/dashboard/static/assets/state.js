@@ -1,4 +1,4 @@
-// What the page last read from the replica. Only main.js changes it.
+// What the page last read from the replica. Only main.js and delivery.js change it.
 
 import { callMethod } from "./rpc.js";
 
@@ -10,6 +10,9 @@ const maxExtrapolationMs = 2000;
  *   config?: Api.Config,
  *   services?: Api.Services,
  *   status?: Api.Status,
+ *   bridge?: Api.Bridge,
+ *   isBridgeSilent?: boolean,
+ *   isUncertified?: boolean,
  *   snapshot?: import("./snapshot.js").Snapshot,
  *   failure?: import("./rpc.js").RpcError,
  * }}

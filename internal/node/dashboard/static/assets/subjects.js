@@ -2,6 +2,7 @@
 
 import {
   createCode,
+  createCopyable,
   createFields,
   createLink,
   createParagraph,
@@ -11,13 +12,13 @@ import {
 } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatAmount, formatCount, formatInteger } from "./format.js";
-import { scanLength, scanList } from "./lists.js";
+import { findRemovedClaimResult } from "./history.js";
+import { scanLength, scanList, scanPendingClaims } from "./lists.js";
 import { createClaimTable, createEliminationTable } from "./panels.js";
 import { parseHex, parseInteger } from "./parse.js";
-import { loadAccountResult, loadClaimResult, loadEpochResult } from "./results.js";
+import { loadAccountResult, loadClaimResult, loadEpochResult, loadReleases } from "./results.js";
 import { callMethod } from "./rpc.js";
 
-const maxScannedClaims = 500;
 const maxTableLength = 25;
 
 /** @param {string} text an epoch number */
@@ -29,7 +30,10 @@ export async function loadEpoch(text) {
     loadRecentEliminations(),
   ]);
   const content = [result];
-  if (epoch.root) content.push(createFields({ "Output root": createLink(`root/${number}`, createCode(epoch.root)) }));
+  if (epoch.root) {
+    const certificate = createLink(`root/${number}`, "View");
+    content.push(createFields({ "Output root": createCopyable(epoch.root), Certificate: certificate }));
+  }
   if (epoch.claims.length > 0) {
     const hasMore = Number(epoch.claimCount) > epoch.claims.length;
     const link = hasMore ? createParagraph("note", createLink(`children/${epoch.claims[0].parent}`, "View more")) : "";
@@ -49,18 +53,18 @@ export async function loadClaim(text) {
   const id = parseHex(text, 64, "a claim ID");
   const claim = await callMethod("getClaim", id);
   const evidence = !claim || claim.status === "faulty" ? await loadConviction(id, claim) : "";
-  if (!claim)
-    return [
-      createParagraph("placeholder", "This claim is unknown, or was deleted after its epoch resolved."),
-      evidence,
-    ];
+  if (!claim) {
+    const removed = await findRemovedClaimResult((hash) => hash === id);
+    const placeholder = "This claim is unknown, or was deleted after its epoch resolved.";
+    return [removed ?? createParagraph("placeholder", placeholder), evidence];
+  }
   const backers = (claim.backers ?? []).map((address) =>
     createParagraph("", createLink(`address/${address}`, createCode(address))),
   );
   const omittedCount = Number(claim.backerCount) - backers.length;
   const fields = createFields({
-    ID: createCode(claim.id),
-    "Output root": createCode(claim.root),
+    ID: createCopyable(claim.id),
+    "Output root": createCopyable(claim.root),
     Parent: createLink(`claim/${claim.parent}`, createCode(claim.parent)),
     Children: createLink(`children/${claim.id}`, "View pending children"),
     ...(backers.length > 0 && {
@@ -100,55 +104,57 @@ function createEliminationSection(title, eliminations) {
   );
 }
 
-/** @param {string} text an address @param {string} offsetText the number of newest payouts and eliminations to skip */
-export async function loadAddress(text, offsetText = "0") {
+/** @param {string} text an address @param {string} [lastText] the number of the newest payout to list */
+export async function loadAddress(text, lastText) {
   const address = parseHex(text, 40, "an address");
-  const offset = Number(parseInteger(offsetText, "an offset"));
   const [account, summary] = await Promise.all([callMethod("getAccount", address), callMethod("getSummary")]);
-  const lastPayout = Number(summary.payoutCount) - offset;
-  const payouts = await scanList("getPayouts", lastPayout);
-  const eliminations = account.eliminated
-    ? await scanList("getEliminations", Number(summary.ledger.eliminatedCount) - offset)
-    : [];
-  const isPartial = Number(summary.payoutCount) > payouts.length;
+  const payoutCount = Number(summary.payoutCount);
+  const lastPayout = Math.min(payoutCount, Number(parseInteger(lastText ?? summary.payoutCount, "a payout number")));
+  const lastElimination = Number(summary.ledger.eliminatedCount) - (payoutCount - lastPayout);
+  const eliminations = account.eliminated ? await scanList("getEliminations", lastElimination) : [];
   return [
     await loadAccountResult(account),
-    createFields({ Address: createCode(address) }),
+    createFields({ Address: createCopyable(address) }),
+    createReleaseSection(await loadReleases(address)),
     Number(account.pendingProposals) > 0 ? await loadProposals(account) : "",
     createEliminationSection(
       "Elimination",
       eliminations.filter((item) => item.account === address),
     ),
-    createSection(
-      isPartial
-        ? `Bond payouts, among ${formatInteger(payouts.length)} of the ledger's ${formatInteger(summary.payoutCount)}`
-        : "Bond payouts",
-      createPayoutTable(payouts.filter((payout) => payout.recipient === address || payout.source === address)),
-      lastPayout > scanLength
-        ? createParagraph("note", createLink(`address/${address}/${offset + scanLength}`, "Search older payouts"))
-        : "",
-    ),
+    await loadPayouts(address, lastPayout),
   ];
+}
+
+/** @param {Api.Release[]} releases */
+function createReleaseSection(releases) {
+  if (releases.length === 0) return "";
+  const rows = releases
+    .slice(0, maxTableLength)
+    .map(({ withdrawalHash, epoch, number, value }) => [
+      createLink(`withdrawal/${withdrawalHash}`, createShortHash(withdrawalHash)),
+      formatInteger(epoch),
+      formatInteger(number),
+      formatAmount(value),
+    ]);
+  return createSection("Latest withdrawals", createTable(["Withdrawal", "Epoch", "No.", "Amount"], rows, ""));
+}
+
+/** @param {Api.Hex} address @param {number} last the number of the newest payout to list */
+async function loadPayouts(address, last) {
+  const scanned = await scanList("getPayouts", last);
+  const payouts = scanned.filter((payout) => payout.recipient === address || payout.source === address);
+  const next = Number(payouts[maxTableLength]?.number ?? last - scanLength);
+  return createSection(
+    next > 0 ? `Bond payouts, No. ${formatInteger(next + 1)} to ${formatInteger(last)}` : "Bond payouts",
+    createPayoutTable(payouts.slice(0, maxTableLength)),
+    next > 0 ? createParagraph("note", createLink(`address/${address}/${next}`, "Older")) : "",
+  );
 }
 
 /** @param {Api.Account} account */
 async function loadProposals({ address, pendingProposals }) {
-  const backed = [];
-  /** @type {Api.Hex | null} */
-  let cursor = "0x0";
-  let scannedCount = 0;
-  while (
-    cursor &&
-    scannedCount < maxScannedClaims &&
-    backed.length < Math.min(Number(pendingProposals), maxTableLength)
-  ) {
-    /** @type {Api.Page<Api.Claim>} */
-    const page = await callMethod("getClaims", cursor, 100);
-    backed.push(...page.items.filter((claim) => claim.backers?.includes(address)));
-    scannedCount += page.items.length;
-    cursor = page.next;
-  }
-  const listed = backed.slice(0, maxTableLength);
+  const limit = Math.min(Number(pendingProposals), maxTableLength);
+  const listed = await scanPendingClaims((claim) => claim.backers?.includes(address), limit);
   const omittedCount = Number(pendingProposals) - listed.length;
   return createSection(
     "Pending proposals",

@@ -2,6 +2,7 @@
 
 import {
   createCode,
+  createCopyable,
   createFields,
   createHighlight,
   createLink,
@@ -55,7 +56,7 @@ async function loadRoot(epoch) {
   const fields = createFields({
     Epoch: formatInteger(root.epoch),
     "L2 block": formatInteger(root.l2BlockNumber),
-    "Output root": createCode(root.root),
+    "Output root": createCopyable(root.root),
     Claim: createLink(`claim/${root.claimId}`, createCode(root.claimId)),
     ...Object.fromEntries(
       (root.signatures ?? []).map((signature, index) => [`Signature ${index + 1}`, createCode(signature)]),
@@ -73,7 +74,7 @@ async function loadRoot(epoch) {
 /** @param {string} [lastEpoch] */
 async function loadRoots(lastEpoch) {
   const { last, note } = selectLastNumber(lastEpoch, (await callMethod("getSummary")).resolvedEpoch, "resolved epoch");
-  return [note, createRootTable(await loadDescending("getRoots", last, pageSize)), createOlderLink("roots", last)];
+  return [note, createRootTable(await loadDescending("getEpochs", last, pageSize)), createOlderLink("roots", last)];
 }
 
 /** @param {string} [lastNumber] */
