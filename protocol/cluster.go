@@ -51,9 +51,18 @@ type Status struct {
 	// StateHash is equal on all replicas at equal AppliedIndex.
 	StateHash Hash `json:"stateHash"`
 	// LogRejectionCount counts the committed submissions that the state machine rejected since the process started.
-	LogRejectionCount Uint64   `json:"logRejectionCount"`
-	Members           []Member `json:"members"`
-	RuleVersion       Uint64   `json:"ruleVersion,omitzero"`
+	LogRejectionCount Uint64    `json:"logRejectionCount"`
+	Members           []Member  `json:"members"`
+	RuleVersion       Uint64    `json:"ruleVersion,omitzero"`
+	RootCheck         RootCheck `json:"rootCheck,omitzero"`
 	// NextSignerVersion is the lowest version that the next set of signers can have.
 	NextSignerVersion Uint64 `json:"nextSignerVersion,omitzero"`
+}
+
+// RootCheck is the state of a voter's comparison of the resolved roots with its rollup node.
+type RootCheck struct {
+	// ConfirmedEpoch is the last epoch whose root the voter may sign.
+	ConfirmedEpoch Uint64 `json:"confirmedEpoch"`
+	// Problem is empty unless the rollup node is not configured, is down or disagrees.
+	Problem string `json:"problem,omitzero"`
 }

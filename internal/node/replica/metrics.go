@@ -40,6 +40,10 @@ func (r *Replica) RegisterMetrics(registry prometheus.Registerer) {
 	addGauge("applied_index", "Index of the last applied log entry.", func() uint64 { return getState().Index })
 	addGauge("sealed_epoch", "Last sealed epoch.", func() uint64 { return uint64(getState().summary.SealedEpoch) })
 	addGauge("resolved_epoch", "Last resolved epoch.", func() uint64 { return uint64(getState().summary.ResolvedEpoch) })
+	addGauge("confirmed_epoch", "Last epoch whose root this replica may sign.",
+		func() uint64 { return uint64(r.roots.GetStatus().ConfirmedEpoch) })
+	addGauge("root_check_failing", "1 while the voter's rollup node is missing, is down or disagrees.",
+		func() uint64 { return toNumber(r.roots.GetStatus().Problem != "") })
 	addGauge("pending_claims", "Number of pending claims.",
 		func() uint64 { return uint64(getState().summary.PendingClaimCount) })
 	addGauge("voters", "Number of voting members.", func() uint64 { return uint64(len(getState().members.VoterIDs)) })

@@ -50,6 +50,8 @@ type Options struct {
 	FS      vfs.FS
 	// Signer signs certificates.
 	Signer *protocol.Signer
+	// RootCheck decides which roots it signs.
+	RootCheck certify.CheckOptions
 	// Peers maps names to addresses. It overrides the addresses in the membership record.
 	Peers map[string]string
 	// ServerTLS verifies callers, and ClientTLS returns a new configuration that verifies the named peer.
@@ -118,7 +120,7 @@ func New(options Options) (*Replica, error) {
 		Name: options.Name, Signer: options.Signer, State: r, Peers: shared.peers,
 		GetMembers: func() *membership.Record { return shared.publisher.getState().members },
 	}
-	r.roots = certify.NewRoots(certifyOptions)
+	r.roots = certify.NewRoots(certifyOptions, options.RootCheck)
 	r.statements = certify.NewStatements(certifyOptions)
 	r.RegisterStatement(signersTopic, r.checkSignerChange)
 
@@ -154,7 +156,7 @@ func (r *Replica) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return r.server.Serve(running, listener, shared.options.ServerTLS) })
 	group.Go(func() error { return r.supervisor.run(running) })
 	leaderTasks := &coordinator{resources: shared, supervisor: r.supervisor, replica: r}
-	for _, run := range []func(context.Context){r.roots.PushNewRoots, leaderTasks.run, shared.disk.logProblems} {
+	for _, run := range []func(context.Context){r.roots.Run, leaderTasks.run, shared.disk.logProblems} {
 		group.Go(func() error {
 			run(running)
 			return nil

@@ -88,7 +88,7 @@ func TestCertificateSatisfiesThePinsFromBeforeAReplacement(t *testing.T) {
 	collector := certify.NewRoots(certify.Options{
 		Name: added.member.Name, Signer: added.settings.Signer, State: added.Replica, Peers: added.resources.peers,
 		GetMembers: func() *membership.Record { return added.resources.publisher.getState().members },
-	})
+	}, certify.CheckOptions{})
 	roots := added.readCertifiedRoots()[1:]
 	key := peerapi.RootKey{Epoch: 1, Root: roots[0].Root, ClaimID: roots[0].ClaimID}
 	for _, n := range []*testNode{leader, added} {

@@ -12,7 +12,7 @@ func (r *Replica) GetStatus() protocol.Status {
 	status := protocol.Status{
 		Name: shared.options.Name, Version: shared.options.Version, Ready: true, Members: []protocol.Member{},
 		AppliedIndex: protocol.Uint64(state.Index), StateHash: state.StateHash, RuleVersion: state.rules.RuleVersion,
-		LogRejectionCount: protocol.Uint64(shared.metrics.logRejectionCount.Load()),
+		LogRejectionCount: protocol.Uint64(shared.metrics.logRejectionCount.Load()), RootCheck: r.roots.GetStatus(),
 		NextSignerVersion: state.members.GetNextSignerVersion(),
 	}
 	if err := r.CheckReady(); err != nil {

@@ -187,7 +187,7 @@ func (r *Roots) requestSignatures(voter *membership.Member, keys []peerapi.RootK
 	defer cancel()
 	var signed []peerapi.SignedRoot
 	if voter.Name == r.options.Name {
-		_, _ = r.SignRoots(ctx, voter.Name, keys) // It caches the signatures.
+		r.signEpochs(listEpochs(keys)) // It caches the signatures.
 	} else if client := r.options.Peers.GetClient(membership.ComputeID(voter.Name)); client != nil {
 		signed, _ = client.SignRoots(ctx, keys)
 	}

@@ -31,11 +31,15 @@ func (r *Roots) SignRoots(ctx context.Context, caller string, keys []peerapi.Roo
 	if _, err := r.checker.waitForEpoch(ctx, keys[0].Epoch); err != nil {
 		return nil, err
 	}
+	return r.signEpochs(listEpochs(keys)), nil
+}
+
+func listEpochs(keys []peerapi.RootKey) []protocol.Uint64 {
 	epochs := make([]protocol.Uint64, len(keys))
 	for index, key := range keys {
 		epochs[index] = key.Epoch
 	}
-	return r.signEpochs(epochs), nil
+	return epochs
 }
 
 // signEpochs is the only function that signs a root. It skips the epochs whose root does not pass the check.
