@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -93,9 +94,12 @@ func (d drill) forgeValidityProof(executor *protocol.Signer, root protocol.Hash)
 	return err
 }
 
-func (d drill) waitForAlert(name string) {
+func (d drill) waitForAlert(name string) { d.waitForAlertValue(name, 1) }
+
+func (d drill) waitForAlertValue(name string, value int) {
+	sample := fmt.Sprintf("arbiter_monitor_alert{alert=%q} %d", name, value)
 	url := d.GetProcesses(deployment.Monitor)[0].GetMetricsURL()
-	d.waitUntil("the alert "+name+" fires", func() bool {
+	d.waitUntil("the monitor reports "+sample, func() bool {
 		request, err := http.NewRequestWithContext(d.ctx, http.MethodGet, url, nil)
 		require.NoError(d.t, err)
 		response, err := http.DefaultClient.Do(request)
@@ -103,7 +107,7 @@ func (d drill) waitForAlert(name string) {
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		require.NoError(d.t, err)
-		return strings.Contains(string(body), `arbiter_monitor_alert{alert="`+name+`"} 1`)
+		return strings.Contains(string(body), sample)
 	})
 }
 

@@ -2,13 +2,16 @@ package e2e
 
 import (
 	"context"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/agent/monitor"
 	"arbiter/internal/agent/prover"
 	"arbiter/internal/bridge"
 	"arbiter/internal/harness/adversary"
@@ -80,11 +83,17 @@ func TestDrillStolenExecutorKeyForgesAValidityProof(t *testing.T) {
 	require.NoError(t, d.forgeValidityProof(stolen, forged.root))
 	require.Equal(t, protocol.StatusFaulty, d.getClaim(correctID).Status)
 	d.waitForAlert("forged_proof")
+	d.waitUntil("the monitor names the stolen key", func() bool {
+		log, err := os.ReadFile(d.GetProcesses(deployment.Monitor)[0].LogPath)
+		return err == nil && strings.Contains(string(log), "convicted by executor "+stolen.Address().Hex())
+	})
+	d.waitForAlert(monitor.AlertWrongClaimEndorsed)
 	forged.requireRefusal(bridge.ReasonEpochUnresolved)
 
 	executor := d.createKey(d.GetProcesses(deployment.Executor)[0], "key-2.json")
 	vanguards := d.replaceIdentity(deployment.Proposer) + "," + d.replaceIdentity(deployment.Prover)
-	d.submitFile(d.draftAndSign("draft", "--revoke", stolen.String(), "--compromised",
+	revoked := config.NewAddressList(append([]protocol.Address{stolen.Address()}, d.Domain.Vanguards...)...)
+	d.submitFile(d.draftAndSign("draft", "--revoke", revoked.String(), "--compromised",
 		"--add-executors", executor.Hex(), "--add-vanguards", vanguards))
 	require.Zero(t, d.getSummary().ResolvedEpoch)
 	forged = d.proposeFalseWithdrawal(d.bondSigner())
@@ -96,6 +105,8 @@ func TestDrillStolenExecutorKeyForgesAValidityProof(t *testing.T) {
 	require.NoError(t, deployment.EditConfig(d.GetInstances(deployment.Prover)[0], proveValidity))
 	require.NoError(t, d.Start(d.ctx, drillServices...))
 	d.requireCorrectHistory(2)
+	d.waitForAlertValue(monitor.AlertForgedProof, 0)
+	d.waitForAlertValue(monitor.AlertWrongClaimEndorsed, 0)
 	forged.requireOnlyHonestWithdrawalPaid()
 }
 

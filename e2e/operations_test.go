@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -35,6 +34,8 @@ type operator struct {
 	harness
 	directory string
 	running   map[string]*devnet.Process
+	// environment holds the variables that the operator has exported.
+	environment []string
 	// withdrawals were acknowledged by the rollup. Each pays one wei to operatorPayee.
 	withdrawals []protocol.Hash
 }
@@ -105,7 +106,8 @@ func TestInitRefusesWhatItWouldIgnoreOrMisread(t *testing.T) {
 	}
 }
 
-func installDeployment(t *testing.T) *operator {
+// newOperator also returns the command that creates its deployment.
+func newOperator(t *testing.T) (*operator, string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux routes all of 127.0.0.0/8")
 	}
@@ -113,16 +115,17 @@ func installDeployment(t *testing.T) *operator {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*hangTimeout)
 	t.Cleanup(cancel)
 	o := &operator{harness: harness{t: t, ctx: ctx}, directory: t.TempDir(), running: map[string]*devnet.Process{}}
-	o.runCommand(fmt.Sprint("init --dir . --hosts 127.0.0.2,127.0.0.3,127.0.0.4 --base-port ", portOwner.BasePort,
-		" --window 1s --epoch-interval 2s --blocks-per-epoch 20 --blocks-per-segment 5 --proof-cost 10ms --hold 0s"))
+	return o, fmt.Sprint("init --dir . --hosts 127.0.0.2,127.0.0.3,127.0.0.4 --base-port ", portOwner.BasePort,
+		" --window 1s --epoch-interval 2s --blocks-per-epoch 20 --blocks-per-segment 5 --proof-cost 10ms --hold 0s")
+}
+
+func installDeployment(t *testing.T) *operator {
+	o, initCommand := newOperator(t)
+	o.runCommand(initCommand)
 	o.reloadManifest()
 	o.startInstances(func(instance *deployment.Instance) bool { return !isAgentInstance(instance) })
-	require.NoError(t, o.running["node-1"].WaitUntilReady(ctx))
-	for _, instance := range o.Instances {
-		if isAgentInstance(instance) {
-			o.runCommand("deposit --network . --keystore admin/custodian.json --amount 1ETH --account " + instance.Signer.Hex())
-		}
-	}
+	require.NoError(t, o.running["node-1"].WaitUntilReady(o.ctx))
+	o.runCommand("apply --network .")
 	o.startInstances(isAgentInstance)
 	o.waitUntilReady()
 	return o
@@ -138,6 +141,7 @@ func (o *operator) runCommand(line string) string {
 	command := newArbiterCommand(o.t, strings.Fields(line)...)
 	command.Dir = o.directory
 	command.Env = append(os.Environ(), fmt.Sprint("ARBITER_TIMEOUT=", hangTimeout))
+	command.Env = append(command.Env, o.environment...)
 	output, err := command.CombinedOutput()
 	require.NoError(o.t, err, "arbiter %s: %s", line, output)
 	return string(output)
@@ -186,8 +190,28 @@ func (o *operator) waitUntil(condition func() bool) {
 }
 
 func (o *operator) waitUntilReady() {
-	for _, process := range o.running {
+	manifest, err := deployment.Load(o.directory)
+	require.NoError(o.t, err)
+	for _, instance := range manifest.Instances {
+		process := o.running[instance.Name]
+		if process == nil {
+			continue
+		}
+		if isAgentInstance(instance) {
+			o.restartUntilBonded(process)
+		}
 		require.NoError(o.t, process.WaitUntilReady(o.ctx))
+	}
+}
+
+// restartUntilBonded does what systemd does for an agent that exits for lack of a bond.
+func (o *operator) restartUntilBonded(agent *devnet.Process) {
+	o.waitUntil(func() bool {
+		account, err := o.Client.GetAccount(o.ctx, agent.Signer)
+		return err == nil && !account.Balance.IsZero()
+	})
+	if agent.WaitUntilReady(o.ctx) != nil && !agent.IsRunning() {
+		require.NoError(o.t, agent.Start())
 	}
 }
 
@@ -202,48 +226,36 @@ func (o *operator) destroyHost(host string) {
 	}
 }
 
-// followSteps does what the output of arbiter init tells an operator to do.
-func (o *operator) followSteps(output string) {
+// followSteps runs the commands in the output of arbiter init, and returns their number.
+func (o *operator) followSteps(output string) (commandCount int) {
 	for line := range strings.Lines(output) {
-		command, isCommand := strings.CutPrefix(strings.TrimSpace(line), "arbiter ")
-		switch {
-		case isCommand:
-			o.runCommand(command)
-			o.waitForVoter(command)
-		case strings.Contains(line, deployment.StepInstall):
-			o.startInstances(func(*deployment.Instance) bool { return true })
-		case strings.Contains(line, deployment.StepUpdate):
-			o.restartUpdatedInstances(output)
+		switch program, arguments, _ := strings.Cut(strings.TrimSpace(line), " "); program {
+		case "arbiter":
+			o.runCommand(arguments)
+		case "install_host":
+			o.installHost(arguments, output)
+		default:
+			continue
 		}
+		commandCount++
 	}
 	o.waitUntilReady()
+	return commandCount
 }
 
-// waitForVoter returns once the member that a command has added, if any, votes.
-func (o *operator) waitForVoter(command string) {
-	prefix, flags, isAddition := strings.Cut(command, "member add")
-	_, peerFlags, _ := strings.Cut(flags, "--peer")
-	o.waitUntil(func() bool {
-		if !isAddition {
-			return true
-		}
-		members := o.runCommand(prefix + "member list --peer" + peerFlags)
-		isListed := func(role string) bool { return strings.Contains(members, role) }
-		return !slices.ContainsFunc([]string{"learner", "recovering", "non-member", "unreachable"}, isListed)
-	})
-}
-
-func (o *operator) restartUpdatedInstances(output string) {
+// installHost does what deploy/systemd/install does. output is that of arbiter init, which lists the updated files.
+func (o *operator) installHost(host, output string) {
 	for _, process := range o.running {
-		if !strings.Contains(output, filepath.Join(process.Name, "config.toml")) {
+		if process.Host != host || !strings.Contains(output, "/"+process.Name+"/") {
 			continue
 		}
 		require.NoError(o.t, process.Stop())
 		require.NoError(o.t, process.Start())
-		if process.Service == deployment.Node || process.Service == deployment.Rollup {
+		if process.Service == deployment.Node {
 			require.NoError(o.t, process.WaitUntilReady(o.ctx))
 		}
 	}
+	o.startInstances(func(instance *deployment.Instance) bool { return instance.Host == host })
 }
 
 func (o *operator) startAttack() (stop func()) {

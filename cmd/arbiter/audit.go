@@ -11,6 +11,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/audit"
+	"arbiter/internal/ops/reconcile"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/connect"
@@ -23,23 +24,46 @@ func newAuditCommand() *cli.Command {
 		&cli.BoolFlag{
 			Name: "no-rollup", Usage: "report the roots as unverified instead of comparing them with the rollup",
 		},
+		&cli.BoolFlag{Name: "strict", Usage: "also exit with a non-zero status on any difference"},
 	)
 	return &cli.Command{
-		Name:        "audit",
-		Usage:       "check every root against the rollup, the evidence for every elimination, and every payout",
-		Description: "Exits with a non-zero status on any violation. Only --network pins the genesis and the signers.",
-		Flags:       setDefaultTimeout(flags, 10*time.Minute),
-		Action: cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
-			report, err := runAudit(ctx, command, arbiter)
-			if len(report.Violations) > 0 {
-				err = errors.Join(fmt.Errorf("the audit found %d violations", len(report.Violations)), err)
-			} else if err != nil {
-				return err
-			}
-			return errors.Join(err,
-				cliutil.Print(command, report, func(table *cliutil.Table) { addAuditRows(table, &report) }))
-		}),
+		Name:  "audit",
+		Usage: "check every root against the rollup, the evidence for every elimination, and every payout",
+		Description: "Exits with a non-zero status on any violation. Only --network pins the genesis and the signers.\n" +
+			"If --network is the directory of init, it also lists the differences between those files, the cluster\n" +
+			"and L1: signers, roles, certificates, pausers and gas.",
+		Flags:  setDefaultTimeout(flags, 10*time.Minute),
+		Action: cliutil.WithClient(printAudit),
 	}
+}
+
+func printAudit(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
+	report, auditError := runAudit(ctx, command, arbiter)
+	if auditError != nil && len(report.Violations) == 0 {
+		return auditError
+	}
+	differences, comparisonError := listDeploymentDifferences(ctx, command, arbiter)
+	var failure error
+	switch {
+	case len(report.Violations) > 0:
+		failure = fmt.Errorf("the audit found %d violations", len(report.Violations))
+	case len(differences) > 0 && command.Bool("strict"):
+		failure = fmt.Errorf("the audit found %d differences", len(differences))
+	}
+	output := struct {
+		audit.Report
+		Differences reconcile.Differences `json:"differences,omitzero"`
+	}{report, differences}
+	printError := cliutil.Print(command, output, func(table *cliutil.Table) {
+		addAuditRows(table, &report)
+		if len(differences) > 0 {
+			table.AddRow()
+		}
+		for _, difference := range differences {
+			table.AddRow("DIFFERENCE", difference.Subject, difference.Detail)
+		}
+	})
+	return errors.Join(failure, auditError, comparisonError, printError)
 }
 
 func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client) (audit.Report, error) {

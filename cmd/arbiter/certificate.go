@@ -46,8 +46,8 @@ func newCertificateCommand() *cli.Command {
 					return loadIssuedCertificate(authority.Renew(command.String("holder-dir")))
 				}, newDirectoryFlag("holder-dir", "`DIR` with the tls.crt to replace")),
 			newAuthorityCommand("list", "show every certificate that the authority has issued, oldest first",
-				func(_ *cli.Command, authority *pki.Authority) ([]*x509.Certificate, error) {
-					return authority.ListIssued()
+				func(command *cli.Command, _ *pki.Authority) ([]*x509.Certificate, error) {
+					return pki.ListIssued(command.String("ca-dir"))
 				}),
 			newCertificateRevokeCommand(),
 		},

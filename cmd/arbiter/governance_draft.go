@@ -97,10 +97,14 @@ func newGovernanceDraftCommand() *cli.Command {
 	draft := &actionDraft{parameterFlags: newParameterFlags()}
 	flags := []cli.Flag{
 		newActionOutputFlag(),
+		&cli.BoolFlag{
+			Name:  "deployment",
+			Usage: "approve the signers, roles and revocations that follow from init's changes to --network",
+		},
 		cliutil.NewTextFlag("revoke", "comma-separated `ADDRESSES` that lose every role at once", &draft.revokedKeys),
 		&cli.BoolFlag{
 			Name:  "compromised",
-			Usage: "with --revoke: undo all proofs in unresolved epochs, and add executors and vanguards at once",
+			Usage: "with --revoke or --deployment: undo unresolved proofs, and add executors and vanguards at once",
 		},
 		cliutil.NewTextFlag("signers", "comma-separated `ADDRESSES` of all future voters", &draft.signers),
 		&cli.StringSliceFlag{Name: "spent", Usage: "`HASH` of a withdrawal that another system has paid"},
@@ -120,7 +124,24 @@ func newGovernanceDraftCommand() *cli.Command {
 	}
 }
 
-func (d *actionDraft) buildAction(command *cli.Command, cluster *governance.Cluster) (*protocol.Governance, error) {
+func (d *actionDraft) buildAction(
+	command *cli.Command, arbiter *client.Client, cluster *governance.Cluster,
+) (*protocol.Governance, error) {
+	if !command.Bool("deployment") {
+		return d.buildFromFlags(command, cluster)
+	}
+	excluded := []string{"revoke", "signers", "spent", "without-vanguards"}
+	for _, flag := range d.parameterFlags {
+		excluded = append(excluded, flag.Names()[0])
+	}
+	reconciler, err := loadReconciler(command, arbiter)
+	if err := cmp.Or(cliutil.RejectFlags(command, "--deployment", excluded...), err); err != nil {
+		return nil, err
+	}
+	return reconciler.Draft(cluster, command.Bool("compromised"))
+}
+
+func (d *actionDraft) buildFromFlags(command *cli.Command, cluster *governance.Cluster) (*protocol.Governance, error) {
 	signerSets, err := d.planSignerSets(command, cluster)
 	if err != nil {
 		return nil, err
@@ -141,7 +162,7 @@ func (d *actionDraft) buildAction(command *cli.Command, cluster *governance.Clus
 		action.Revoke, edits = d.buildRevocation(command.Bool("compromised"), edits)
 		base = action.Revoke.ApplyTo(&base)
 	case command.IsSet("compromised"):
-		return nil, errors.New("--compromised requires --revoke")
+		return nil, errors.New("--compromised requires --revoke or --deployment")
 	}
 	hasOtherParts := action.Revoke != nil || len(action.SignerSets)+len(action.SpentWithdrawals) > 0
 	if action.WithoutVanguards {
@@ -197,7 +218,9 @@ func newGovernanceCancelCommand() *cli.Command {
 		Usage:     "write the cancellation of a pending change to a file for the governors to sign",
 		ArgsUsage: "NUMBER",
 		Flags:     cliutil.NewClientFlags(newActionOutputFlag()),
-		Action: newDraftAction(func(command *cli.Command, _ *governance.Cluster) (*protocol.Governance, error) {
+		Action: newDraftAction(func(
+			command *cli.Command, _ *client.Client, _ *governance.Cluster,
+		) (*protocol.Governance, error) {
 			number, err := strconv.ParseUint(command.Args().First(), 10, 64)
 			if err != nil || number == 0 || command.NArg() != 1 {
 				return nil, fmt.Errorf("got the arguments %q, expected the NUMBER of a pending change",
@@ -213,7 +236,9 @@ func newActionOutputFlag() cli.Flag {
 }
 
 // newDraftAction returns a command's action that numbers the result of build, checks it and writes it to --output.
-func newDraftAction(build func(*cli.Command, *governance.Cluster) (*protocol.Governance, error)) cli.ActionFunc {
+func newDraftAction(
+	build func(*cli.Command, *client.Client, *governance.Cluster) (*protocol.Governance, error),
+) cli.ActionFunc {
 	return cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
 		cluster, err := governance.FetchCluster(ctx, arbiter)
 		if err != nil {
@@ -224,7 +249,7 @@ func newDraftAction(build func(*cli.Command, *governance.Cluster) (*protocol.Gov
 		if len(rules.Parameters.Governors) == 0 {
 			return errors.New("the deployment has no governors yet: name them in every replica's configuration")
 		}
-		action, err := build(command, cluster)
+		action, err := build(command, arbiter, cluster)
 		if err != nil {
 			return err
 		}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 
 	"github.com/urfave/cli/v3"
 
@@ -21,6 +23,7 @@ func newInitCommand() *cli.Command {
 	commonFlags := []cli.Flag{
 		&cli.StringFlag{Name: "dir", Usage: "`DIR` of the deployment", Required: true, TakesFile: true},
 		cliutil.NewJSONFlag(),
+		&cli.BoolFlag{Name: "compromised", Usage: "with --replace-host or --remove: someone else may have the old keys"},
 	}
 	return &cli.Command{
 		Name:  "init",
@@ -31,11 +34,18 @@ func newInitCommand() *cli.Command {
 		Action: func(_ context.Context, command *cli.Command) error {
 			changeNames := getFlagNames(newChangeFlags())
 			index := slices.IndexFunc(changeNames, command.IsSet)
+			if command.Bool("compromised") && !command.IsSet("replace-host") && !command.IsSet("remove") {
+				return errors.New("--compromised requires --replace-host or --remove")
+			}
 			if index < 0 {
 				return createDeployment(command, &options)
 			}
 			selected := changeNames[index]
 			excluded := slices.Concat(changeNames[index+1:], getFlagNames(creationFlags))
+			// The printed steps need ARBITER_L1_URL, so it is usually exported already.
+			excluded = slices.DeleteFunc(excluded, func(name string) bool {
+				return name == "l1-url" && command.String(name) == strings.TrimSpace(os.Getenv("ARBITER_L1_URL"))
+			})
 			if err := cliutil.RejectFlags(command, "--"+selected, excluded...); err != nil {
 				return err
 			}

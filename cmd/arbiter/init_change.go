@@ -22,7 +22,7 @@ func newChangeFlags() []cli.Flag {
 	return append(flags,
 		newFlag("add-non-voting-node", "add a replica on `HOST` that only serves public traffic"),
 		newFlag("remove", "remove the instance with this `NAME` from the configuration of all others"),
-		newFlag("replace-host", "replace every instance of a lost host, given as `OLD=NEW`"),
+		newFlag("replace-host", "replace every instance of a lost or stolen host, given as `OLD=NEW`"),
 		&cli.BoolFlag{
 			Name: "upgrade", Category: category,
 			Usage: "add the keys, certificates and settings that an earlier release did not generate",
@@ -39,6 +39,7 @@ func changeDeployment(command *cli.Command, flagName string) error {
 	if err != nil {
 		return err
 	}
+	change.IsCompromised = command.Bool("compromised")
 	if err := printInstances(command, change.Added...); err != nil {
 		return err
 	}

@@ -48,6 +48,7 @@ func newRootCommand() *cli.Command {
 		newL1Command(),
 	})
 	addCommands(root, "Operation", []*cli.Command{
+		newApplyCommand(),
 		newMemberCommand(),
 		newGovernanceCommand(),
 		newCertificateCommand(),

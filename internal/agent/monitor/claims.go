@@ -65,7 +65,8 @@ func (c *claimCheck) findUnopposedProblem(ctx context.Context) (string, error) {
 func (c *claimCheck) findForgedProof(ctx context.Context, resolved audit.WrongClaim) (string, error) {
 	undefended, err := c.findUndefendedEpoch(ctx)
 	if correct := undefended.correct; correct != nil && correct.Status == protocol.StatusFaulty {
-		return fmt.Sprintf("claim %s of epoch %d is correct, but has been convicted", correct.ID, correct.Epoch), nil
+		return fmt.Sprintf("claim %s of epoch %d is correct, but has been convicted by %s",
+			correct.ID, correct.Epoch, c.describeForger(ctx, correct.ID)), nil
 	}
 	wrong := undefended.wrong
 	if wrong == nil && resolved.Epoch != 0 {

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"arbiter/internal/platform/pki"
-	"arbiter/protocol"
 )
 
 // Change describes the files that an edit of a deployment wrote. No edit affects a running process.
@@ -18,18 +17,17 @@ type Change struct {
 	Added []*Instance
 	// Removed instances have moved to the directory of retired instances.
 	Removed []*Instance
-	// Upgraded and Guardian need the roles that a genesis of rule version 1 could not give them.
-	Upgraded []*Instance
-	Guardian protocol.Address
+	// IsCompromised is for the caller to set, if someone else may have the files of the removed instances.
+	IsCompromised bool
 	// Updated lists the files whose addresses have changed, relative to the deployment's directory.
 	Updated []string
 	// Conflicts describes each setting that needs an update but was left alone, because an operator had changed it or
 	// its file is absent.
 	Conflicts []string
 
-	// retiredKeys holds the addresses that the governors must revoke.
-	retiredKeys []string
-	isUpgrade   bool
+	// lacksRoles is set if the keys need the roles that a genesis of rule version 1 could not give them.
+	lacksRoles bool
+	isUpgrade  bool
 }
 
 // AddNode generates the directory of a further replica. Its data directory is empty, so the replica takes its state
@@ -127,11 +125,9 @@ func (d *Deployment) applyChange(previous *Deployment, change *Change) (*Change,
 		}
 	}
 	change.Removed = d.RetiredInstances[len(previous.RetiredInstances):]
-	retiredKeys, err := d.listRetiredKeys(change.Removed)
-	if err != nil {
+	if err := d.rotateSequencerKey(change); err != nil {
 		return nil, err
 	}
-	change.retiredKeys = retiredKeys
 	if err := d.generateInstances(change.Added); err != nil {
 		return nil, err
 	}

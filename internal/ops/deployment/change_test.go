@@ -88,7 +88,7 @@ func TestReplaceHostKeepsSettingsAndForgetsTheHost(t *testing.T) {
 		assert.Equal(t, d.GetNetwork().Signers, c.Signers)
 	}))
 	successor := d.GetInstances(Rollup)[0]
-	assert.Equal(t, d.Domain.Sequencer, successor.Signer)
+	assert.NotEqual(t, d.Domain.Sequencer, successor.Signer)
 	require.NoError(t, EditConfig(successor, func(c *rollup.Config) {
 		root, err := c.Chain.ComputeGenesisRoot()
 		require.NoError(t, err)

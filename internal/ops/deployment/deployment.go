@@ -86,6 +86,9 @@ func Load(directory string) (*Deployment, error) {
 	if err := d.setDirectory(directory); err != nil {
 		return nil, err
 	}
+	for _, instance := range slices.Concat(d.Instances, d.RetiredInstances) {
+		instance.refreshSigner()
+	}
 	d.Domain, err = config.LoadGenesis(config.Path(d.GetGenesisPath()))
 	return &d, err
 }

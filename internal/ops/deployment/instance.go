@@ -34,8 +34,8 @@ const (
 	configName     = "config.toml"
 	genesisName    = "genesis.toml"
 	keystoreName   = "key.json"
-	publicCertName = "rpc.crt"
-	publicKeyName  = "rpc.key"
+	publicCertName = pki.PublicCertName
+	publicKeyName  = pki.PublicKeyName
 	dataName       = "data"
 )
 

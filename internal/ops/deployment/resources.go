@@ -90,9 +90,12 @@ func (d *Deployment) generateInstanceCredentials(instance *Instance, authority *
 		return err
 	}
 	required := serviceResources[instance.Service]
-	if required.role != "" {
+	switch {
+	case instance.IsNonVoting:
+		_, err = authority.IssueNonVoting(instance.Directory, instance.Name)
+	case required.role != "":
 		_, err = authority.Issue(instance.Directory, instance.Name, required.role)
-	} else {
+	default:
 		err = authority.SaveCertificate(string(instance.GetTLS().CA))
 	}
 	if required.key {

@@ -3,7 +3,6 @@ package deployment
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,58 +18,58 @@ type Step struct {
 	Commands []string
 }
 
-// The titles of the manual steps.
-const (
-	StepInstall = "Install the new instances on their host"
-	StepUpdate  = "Copy the updated files to their hosts and restart those services, one host at a time"
-)
-
-const operatorFlag = "--tls-dir admin/operator"
-
-// governedRoles maps a service to the parameter that must list its key.
-var governedRoles = map[Service]string{
-	Executor: "executors", Proposer: "vanguards", Prover: "vanguards", Monitor: "monitors", Bridge: "bridges",
-}
-
-// ListSteps returns the steps that put a change into effect, in order. A member leaves before its successor joins, so
-// that every majority in between is a majority of both the old and the new pinned signers.
+// ListSteps returns the steps that put a change into effect, in order. Their commands compare the directory with the
+// cluster, so they also cover every earlier change whose steps were skipped.
 func (d *Deployment) ListSteps(change *Change) (steps []Step) {
-	addStep := func(title string, commands []string) {
-		if len(commands) > 0 {
-			steps = append(steps, Step{Title: title, Commands: commands})
-		}
+	if change.lacksRoles {
+		return d.listUpgradeSteps()
 	}
-	if len(change.Upgraded) > 0 {
-		return d.listUpgradeSteps(change)
-	}
-	addStep("Remove the old members", d.listRemovals(change))
-	addStep("Revoke the old certificates", d.listCertificateRevocations(change))
-	addStep("Revoke the old keys, with the governors' signatures", d.listKeyRevocation(change))
-	addStep("Give the new keys their roles, which takes one notice period", d.listAppointment(change))
-	addStep("Bond the new agents (this is the initial bond; arbiter status shows the current one)", d.listBonds(change))
+	changed := slices.Concat(change.Added, change.Removed)
 	if len(change.Added) > 0 {
-		steps = append(steps, Step{Title: StepInstall})
+		steps = append(steps, newInstallStep("Install the new instances", change.Added))
 	}
-	addStep("Add the new members, and wait until each member list shows them as voters", d.listAdditions(change))
-	if len(change.Updated) > 0 {
-		steps = append(steps, Step{Title: StepUpdate})
+	apply := "arbiter apply --network ."
+	if slices.ContainsFunc(change.Removed, (*Instance).needsGovernorsToLeave) ||
+		slices.ContainsFunc(change.Added, d.needsGovernorsToJoin) {
+		file := fmt.Sprintf("action-%s.toml", changed[0].Name)
+		if len(change.Added) == 0 {
+			file = fmt.Sprintf("action-remove-%s.toml", changed[0].Name)
+		}
+		steps = append(steps, Step{
+			Title:    "Have the governors approve the signers, the roles and the revocations",
+			Commands: d.listGovernanceCommands(file, change.IsCompromised),
+		})
+		apply += " " + file
+	}
+	if len(changed) > 0 {
+		steps = append(steps, Step{Title: d.describeApplication(), Commands: []string{apply}})
+	}
+	if updated := d.listUpdatedInstances(change); len(updated) > 0 {
+		steps = append(steps, newInstallStep("Restart the services with updated files, one host at a time", updated))
+	}
+	steps = append(steps, Step{Title: "Check the result", Commands: []string{"arbiter audit --network . --strict"}})
+	if slices.ContainsFunc(changed, (*Instance).isVotingReplica) {
+		peer := d.getVoters(Node)[0].PeerAddress
+		steps = append(steps, Step{
+			Title:    "Take a backup that lists the new voters",
+			Commands: []string{"arbiter backup --tls-dir admin/operator --output arbiter.backup --peer " + peer},
+		})
 	}
 	return steps
 }
 
 // listUpgradeSteps starts with the rollup node's host, because the other hosts' new files use its priority token.
-func (d *Deployment) listUpgradeSteps(change *Change) []Step {
+func (d *Deployment) listUpgradeSteps() []Step {
 	rollups := d.GetInstances(Rollup)
-	var hosts []string
-	for _, instance := range slices.Concat(rollups, d.Instances) {
-		if !slices.Contains(hosts, instance.Host) {
-			hosts = append(hosts, instance.Host)
-		}
-	}
+	hosts := listHosts(slices.Concat(rollups, d.Instances))
+	const file = "action-upgrade.toml"
 	steps := []Step{
 		{Title: "Install this release together with the instances' directories, and restart every service, " +
 			"one host at a time in this order: " + strings.Join(hosts, ", ")},
-		{Title: "Once arbiter status shows rule version 2, give the keys their roles", Commands: d.listAppointment(change)},
+		{
+			Title:    "Once arbiter governance list shows the governors, give the keys their roles",
+			Commands: append(d.listGovernanceCommands(file, false), "arbiter governance submit --network . "+file),
+		},
 	}
 	if len(rollups) == 1 && len(hosts) > 2 {
 		steps = append(steps, Step{Title: "To survive the loss of a host, run init with --add-rollup for two other hosts, " +
@@ -79,128 +78,70 @@ func (d *Deployment) listUpgradeSteps(change *Change) []Step {
 	return steps
 }
 
-// formatPeerFlags addresses the members of a service that the change leaves alone.
-func (d *Deployment) formatPeerFlags(service Service, change *Change) string {
-	var addresses []string
-	for _, instance := range d.getVoters(service) {
-		if !slices.Contains(change.Added, instance) {
-			addresses = append(addresses, instance.PeerAddress)
-		}
-	}
-	if service == Rollup { // Its commands take one address.
-		addresses = addresses[:min(1, len(addresses))]
-	}
-	return fmt.Sprintf("--peer %s %s", strings.Join(addresses, ","), operatorFlag)
+func (i *Instance) isVotingReplica() bool { return i.Service == Node && !i.IsNonVoting }
+
+func (i *Instance) needsGovernorsToLeave() bool {
+	return i.HasKey() && !i.IsNonVoting && i.Service != Relayer
 }
 
-func (d *Deployment) listRemovals(change *Change) (commands []string) {
-	for _, instance := range change.Removed {
-		flags := fmt.Sprintf("--name %s %s", instance.Name, d.formatPeerFlags(instance.Service, change))
-		switch instance.Service {
-		case Node:
-			commands = append(commands, "arbiter member remove --network . "+flags)
-		case Rollup:
-			commands = append(commands, "arbiter rollup member remove "+flags)
-		}
+func (d *Deployment) needsGovernorsToJoin(instance *Instance) bool {
+	initial := d.Domain.GetInitialParameters()
+	role := instance.FindRole(&initial)
+	if role == &initial.Vanguards {
+		return len(initial.Vanguards) > 0 || d.Domain.RuleVersion < protocol.RuleVersion2
 	}
-	return commands
+	return role != nil || instance.isVotingReplica()
 }
 
-func (d *Deployment) listAdditions(change *Change) (commands []string) {
-	for _, instance := range change.Added {
-		peerFlags := d.formatPeerFlags(instance.Service, change)
-		flags := fmt.Sprintf("--name %s --address %s %s", instance.Name, instance.PeerAddress, peerFlags)
-		if instance.IsNonVoting {
-			flags = "--non-voting " + flags
-		}
-		switch instance.Service {
-		case Node:
-			commands = append(commands, fmt.Sprintf("arbiter member add --signer %s %s", instance.Signer, flags))
-		case Rollup:
-			commands = append(commands, "arbiter rollup member add "+flags)
-		}
+func (d *Deployment) describeApplication() string {
+	if d.Domain.Vault == nil {
+		return "Change the cluster. The custodian's key deposits any missing bond"
 	}
-	return commands
+	return "With ARBITER_L1_URL set, change the cluster and L1. The L1 owner's key pays for any missing bond and gas"
 }
 
-func (d *Deployment) listCertificateRevocations(change *Change) (commands []string) {
-	for _, instance := range change.Removed {
-		if serviceResources[instance.Service].role != "" {
-			path := filepath.Join(retiredName, instance.Name, string(relativeTLS.Cert))
-			peerFlags := d.formatPeerFlags(Node, change)
-			commands = append(commands, fmt.Sprintf("arbiter certificate revoke --cert %s %s", path, peerFlags))
+func (d *Deployment) listUpdatedInstances(change *Change) []*Instance {
+	return slices.DeleteFunc(slices.Clone(d.Instances), func(instance *Instance) bool {
+		isInDirectory := func(line string) bool {
+			return strings.HasPrefix(filepath.Join(d.Directory, line), instance.Directory+string(filepath.Separator))
+		}
+		return !slices.ContainsFunc(slices.Concat(change.Updated, change.Conflicts), isInDirectory)
+	})
+}
+
+// newInstallStep calls the shell function of docs/operations.md, which a deployment on one machine does not need.
+func newInstallStep(title string, instances []*Instance) Step {
+	step := Step{Title: title}
+	for _, host := range listHosts(instances) {
+		if host != Loopback {
+			step.Commands = append(step.Commands, "install_host "+host)
 		}
 	}
-	return commands
+	return step
 }
 
-// getGovernedRole returns the parameter that must list the instance's key, or "" if there is none.
-func (d *Deployment) getGovernedRole(instance *Instance) string {
-	wasCreatedWithoutVanguards := d.Domain.RuleVersion >= protocol.RuleVersion2 && len(d.Domain.Vanguards) == 0
-	role := governedRoles[instance.Service]
-	if !instance.HasKey() || (role == "vanguards" && wasCreatedWithoutVanguards) {
-		return ""
-	}
-	return role
-}
-
-// groupKeysByRole returns the addresses of the instances that have a governed role.
-func (d *Deployment) groupKeysByRole(instances []*Instance) map[string][]string {
-	addresses := map[string][]string{}
+func listHosts(instances []*Instance) (hosts []string) {
 	for _, instance := range instances {
-		if role := d.getGovernedRole(instance); role != "" {
-			addresses[role] = append(addresses[role], instance.Signer.Hex())
+		if !slices.Contains(hosts, instance.Host) {
+			hosts = append(hosts, instance.Host)
 		}
 	}
-	return addresses
+	return hosts
 }
 
-func (d *Deployment) listKeyRevocation(change *Change) []string {
-	if len(change.retiredKeys) == 0 {
-		return nil
+func (d *Deployment) listGovernanceCommands(file string, isCompromised bool) []string {
+	draft := "arbiter governance draft --network . --deployment --output " + file
+	if isCompromised {
+		draft += " --compromised"
 	}
-	return d.listGovernanceCommands("revoke-"+change.Removed[0].Name, "--revoke "+strings.Join(change.retiredKeys, ","))
-}
-
-func (d *Deployment) listAppointment(change *Change) []string {
-	appointed := slices.Concat(change.Added, change.Upgraded)
-	addresses := d.groupKeysByRole(appointed)
-	if len(change.Upgraded) > 0 {
-		addresses["guardians"] = []string{change.Guardian.Hex()}
-	}
-	var flags []string
-	for _, role := range slices.Sorted(maps.Keys(addresses)) {
-		flags = append(flags, fmt.Sprintf("--add-%s %s", role, strings.Join(addresses[role], ",")))
-	}
-	if len(flags) == 0 {
-		return nil
-	}
-	return d.listGovernanceCommands("appoint-"+appointed[0].Name, strings.Join(flags, " "))
-}
-
-func (d *Deployment) listGovernanceCommands(name, flags string) []string {
-	commands := []string{fmt.Sprintf("arbiter governance draft --network . --output %s.toml %s", name, flags)}
+	commands := []string{draft}
 	for index := range cmp.Or(int(d.Domain.GovernorThreshold), defaultGovernorThreshold) {
 		keystore := filepath.Join(adminName, GetGovernorKeyName(index+1)+".json")
 		if _, err := os.Stat(filepath.Join(d.Directory, keystore)); err != nil {
 			keystore = "GOVERNOR_KEYSTORE"
 		}
 		commands = append(commands,
-			fmt.Sprintf("arbiter governance sign --genesis %s --keystore %s %s.toml", genesisName, keystore, name))
-	}
-	return append(commands, fmt.Sprintf("arbiter governance submit --network . %s.toml", name))
-}
-
-func (d *Deployment) listBonds(change *Change) (commands []string) {
-	command := "arbiter deposit --network . --keystore admin/custodian.json"
-	if d.Domain.Vault != nil {
-		command = "arbiter l1 deposit --network . --keystore FUNDED_KEYSTORE"
-	}
-	bond := strings.ReplaceAll(d.Domain.Bond.String(), " ", "")
-	for _, instance := range change.Added {
-		if instance.Service == Proposer || instance.Service == Prover {
-			commands = append(commands, fmt.Sprintf("%s --account %s --amount %s", command, instance.Signer, bond))
-		}
+			fmt.Sprintf("arbiter governance sign --genesis %s --keystore %s %s", genesisName, keystore, file))
 	}
 	return commands
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
@@ -36,10 +35,8 @@ func (d *Deployment) Upgrade() (*Change, error) {
 	if err != nil || d.Domain.RuleVersion >= protocol.RuleVersion2 {
 		return change, err
 	}
-	isExecutor := func(instance *Instance) bool { return instance.Service == Executor }
-	change.Upgraded = slices.DeleteFunc(slices.Clone(d.Instances), isExecutor)
-	change.Guardian, err = d.ensureAdminKey(GuardianKey)
-	if err != nil {
+	change.lacksRoles = true
+	if _, err := d.ensureAdminKey(GuardianKey); err != nil {
 		return nil, err
 	}
 	return change, d.nameFirstGovernors()
@@ -85,6 +82,9 @@ func (d *Deployment) generateMissingResources() error {
 				return err
 			}
 		}
+		if err := markNonVotingCertificate(instance, authority); err != nil {
+			return err
+		}
 		d.assignPorts(instance)
 		if required.key && !instance.HasKey() {
 			if err := d.generateInstanceKey(instance); err != nil {
@@ -93,6 +93,18 @@ func (d *Deployment) generateMissingResources() error {
 		}
 	}
 	return nil
+}
+
+// markNonVotingCertificate replaces the certificate of a non-voting replica if it could also be a voter's.
+func markNonVotingCertificate(instance *Instance, authority *pki.Authority) error {
+	if !instance.IsNonVoting {
+		return nil
+	}
+	certificate, err := pki.LoadCertificate(string(instance.GetTLS().Cert))
+	if err == nil && !pki.IsNonVoting(certificate) {
+		_, err = authority.IssueNonVoting(instance.Directory, instance.Name)
+	}
+	return err
 }
 
 // ensureAdminKey returns the address of a key in the admin directory, after generating the key if it is absent.

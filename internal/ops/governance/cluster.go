@@ -5,11 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"arbiter/client"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
+
+const retryInterval = 100 * time.Millisecond
+
+// ErrRuleVersion1 means that the cluster has no governance yet.
+var ErrRuleVersion1 = errors.New("governance requires rule version 2: upgrade every replica first")
 
 // Cluster is the state on which the next action builds.
 type Cluster struct {
@@ -23,24 +30,22 @@ type Cluster struct {
 }
 
 // FetchCluster returns a state that includes every action that was acknowledged before the call. It derives the
-// parameters from the signed actions, because a draft repeats them: a replica that lies could otherwise add its own keys.
+// parameters from the signed actions, because a draft repeats them: a replica could otherwise add keys of its own.
 func FetchCluster(ctx context.Context, arbiter *client.Client) (*Cluster, error) {
 	domain, err := arbiter.GetDomain(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// arbiter_getConfig and arbiter_getStatus are local reads, so a linearizable one goes first.
 	summary, err := arbiter.GetSummary(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if summary.RuleVersion < protocol.RuleVersion2 {
-		return nil, errors.New("governance requires rule version 2: upgrade every replica first")
+		return nil, ErrRuleVersion1
 	}
-	reported, configError := arbiter.GetConfig(ctx)
-	status, statusError := arbiter.GetStatus(ctx)
+	reported, status, localError := fetchLocalState(ctx, arbiter, summary.ConfigVersion)
 	history, historyError := client.CollectItems(ctx, arbiter.GetGovernance, 0)
-	if err := errors.Join(configError, statusError, historyError); err != nil {
+	if err := errors.Join(localError, historyError); err != nil {
 		return nil, err
 	}
 	replayed, err := tournament.ReplayGovernance(domain, history, summary.NowMs)
@@ -55,6 +60,27 @@ func FetchCluster(ctx context.Context, arbiter *client.Client) (*Cluster, error)
 		Domain: domain, Rules: replayed, History: history, NowMs: summary.NowMs,
 		Members: status.Members, NextSignerVersion: max(status.NextSignerVersion, 1),
 	}, nil
+}
+
+// fetchLocalState repeats two local reads until they come from a member that has caught up.
+func fetchLocalState(
+	ctx context.Context, arbiter *client.Client, configVersion protocol.Uint64,
+) (reported protocol.Config, status protocol.Status, err error) {
+	err = service.WaitUntil(ctx, retryInterval, func() error {
+		// A linearizable read moves the client to such a member.
+		_, summaryError := arbiter.GetSummary(ctx)
+		var configError, statusError error
+		reported, configError = arbiter.GetConfig(ctx)
+		status, statusError = arbiter.GetStatus(ctx)
+		if err := errors.Join(summaryError, configError, statusError); err != nil {
+			return service.MarkPermanent(err)
+		}
+		if !status.Ready || reported.ConfigVersion < configVersion {
+			return fmt.Errorf("replica %q has not caught up", status.Name)
+		}
+		return nil
+	})
+	return reported, status, err
 }
 
 // GetFutureParameters returns the parameters that are in force once every pending change has taken effect.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -64,8 +65,8 @@ func Save(path, title string, value any) error {
 	return atomicfile.Write(path, text.Bytes(), 0o644)
 }
 
-// checkSpelling rejects what the decoder would misread silently: an address with a wrong checksum, and a bare value
-// where target has text, such as `window = 5` for 5 nanoseconds.
+// checkSpelling rejects what the decoder would misread silently: an address with a wrong checksum, a bare value
+// where target has text, such as `window = 5` for 5 nanoseconds, and a key that is repeated in another letter case.
 func checkSpelling(text []byte, target any) error {
 	var actual map[string]any
 	if err := toml.Unmarshal(text, &actual); err != nil {
@@ -89,17 +90,36 @@ func checkQuoting(key []string, actual any, expected reflect.Type) (err error) {
 		return fmt.Errorf("%s is %v, expected a quoted string, with a unit for a duration or an amount",
 			strings.Join(key, "."), actual)
 	}
+	if elements, isArray := actual.([]any); isArray && expected.Kind() == reflect.Slice {
+		for _, element := range elements {
+			err = errors.Join(err, checkQuoting(key, element, expected.Elem()))
+		}
+		return err
+	}
 	table, isTable := actual.(map[string]any)
 	if !isTable || expected.Kind() != reflect.Struct {
 		return nil
 	}
 	for _, field := range reflect.VisibleFields(expected) {
 		fieldName, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
-		for name, value := range table {
-			if strings.EqualFold(name, fieldName) {
-				err = errors.Join(err, checkQuoting(append(key, name), value, field.Type))
-			}
+		err = errors.Join(err, checkField(key, table, cmp.Or(fieldName, field.Name), field.Type))
+	}
+	return err
+}
+
+// checkField checks the keys of table that the decoder assigns to one field. It matches them in lower case.
+func checkField(key []string, table map[string]any, fieldName string, expected reflect.Type) (err error) {
+	var spellings []string
+	lowerName := strings.ToLower(fieldName)
+	for name, value := range table {
+		if strings.ToLower(name) == lowerName {
+			spellings = append(spellings, name)
+			err = errors.Join(err, checkQuoting(append(key, name), value, expected))
 		}
+	}
+	if len(spellings) > 1 {
+		slices.Sort(spellings)
+		return fmt.Errorf("%s is set more than once, as %q", strings.Join(append(key, fieldName), "."), spellings)
 	}
 	return err
 }

@@ -25,9 +25,9 @@ func (a *Authority) recordIssued(certificate *x509.Certificate) error {
 	return saveCertificate(certificate, filepath.Join(directory, fmt.Sprintf("%x.crt", certificate.SerialNumber)))
 }
 
-// ListIssued returns the certificates that the authority has issued or renewed since it was saved, oldest first.
-func (a *Authority) ListIssued() ([]*x509.Certificate, error) {
-	directory := filepath.Join(a.directory, issuedName)
+// ListIssued returns the certificates that a saved authority has issued or renewed, by expiry. It needs no key.
+func ListIssued(authorityDirectory string) ([]*x509.Certificate, error) {
+	directory := filepath.Join(authorityDirectory, issuedName)
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -48,7 +48,7 @@ func (a *Authority) ListIssued() ([]*x509.Certificate, error) {
 }
 
 // Renew replaces the key and the certificate in directory by new ones with the same name and role. The old certificate
-// may have expired. If not, it stays valid until it is revoked.
+// may have expired. If not, it stays valid until it is revoked. The certificate of a public API is renewed too.
 func (a *Authority) Renew(directory string) (Files, error) {
 	path := string(GetFiles(directory).Cert)
 	old, err := LoadCertificate(path)
@@ -62,6 +62,9 @@ func (a *Authority) Renew(directory string) (Files, error) {
 		return Files{}, fmt.Errorf("%s: %w", path, err)
 	}
 	if err := a.recordIssued(old); err != nil {
+		return Files{}, err
+	}
+	if err := a.renewPublic(directory); err != nil {
 		return Files{}, err
 	}
 	return a.issueForSubject(directory, old.Subject)

@@ -33,7 +33,7 @@ func TestRenewalKeepsTheHolderAndBothSerialsAreKnown(t *testing.T) {
 	revoked := []protocol.Hash{pki.GetSerial(old)}
 	require.ErrorIs(t, pki.CheckNotRevoked(old, revoked), pki.ErrRevoked)
 	require.NoError(t, pki.CheckNotRevoked(renewed, revoked))
-	issued, err := authority.ListIssued()
+	issued, err := pki.ListIssued(authorityDirectory)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []any{old, renewed}, issued)
 

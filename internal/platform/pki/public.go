@@ -4,10 +4,19 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"path/filepath"
 
 	"arbiter/internal/platform/config"
+)
+
+// The names of the public API's files in a replica's directory.
+const (
+	PublicCertName = "rpc.crt"
+	PublicKeyName  = "rpc.key"
 )
 
 // IssuePublic writes a server certificate for a public API at host, which standard TLS clients verify by address.
@@ -28,6 +37,19 @@ func (a *Authority) IssuePublic(host, certPath, keyPath string) error {
 		return err
 	}
 	return savePair(pair, certPath, keyPath)
+}
+
+// renewPublic replaces the public API's certificate in directory, if there is one from this authority.
+func (a *Authority) renewPublic(directory string) error {
+	certPath := filepath.Join(directory, PublicCertName)
+	old, err := LoadCertificate(certPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil || old.CheckSignatureFrom(a.pair.Leaf) != nil {
+		return err
+	}
+	return a.IssuePublic(GetName(old), certPath, filepath.Join(directory, PublicKeyName))
 }
 
 // SaveCertificate writes the authority's certificate without its key.

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/urfave/cli/v3"
+
+	"arbiter/client"
+	"arbiter/internal/l1"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/governance"
+	"arbiter/internal/ops/reconcile"
+	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+func newApplyCommand() *cli.Command {
+	options := reconcile.ApplyOptions{Gas: protocol.NewAmount(params.Ether / 2)}
+	flags := cliutil.NewClientFlags(
+		newL1URLFlag(),
+		cliutil.NewTextFlag("gas", "`AMOUNT` to which a monitor, relayer or guardian without gas is topped up",
+			(*config.Amount)(&options.Gas)),
+		&cli.StringFlag{
+			Name: "keystore", Usage: "keystore `FILE` of the L1 owner, or without an L1 of the custodian",
+			DefaultText: "that in admin/", TakesFile: true,
+		},
+		&cli.StringFlag{Name: "password-file", Usage: "`FILE` with the keystore's password", TakesFile: true},
+	)
+	return &cli.Command{
+		Name:      "apply",
+		Usage:     "put the changes that init has written into effect",
+		ArgsUsage: "[FILE...]",
+		Description: "--network is the directory of init, and FILE the signed action of governance draft --deployment.\n" +
+			"It submits the action, changes the members, revokes certificates, deposits bonds, and on L1 sets the\n" +
+			"pausers and sends gas. Running it again continues an interrupted run.",
+		Flags: setDefaultTimeout(flags, time.Hour),
+		Action: cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
+			options.ReportProgress = func(line string) { fmt.Fprintln(command.Root().ErrWriter, line) }
+			if command.IsSet("keystore") {
+				payer, err := cliutil.LoadSigner(command)
+				if err != nil {
+					return err
+				}
+				options.Payer = payer
+			}
+			return applyDeployment(ctx, command, arbiter, options)
+		}),
+	}
+}
+
+func applyDeployment(
+	ctx context.Context, command *cli.Command, arbiter *client.Client, options reconcile.ApplyOptions,
+) error {
+	reconciler, err := loadReconciler(command, arbiter)
+	if err != nil {
+		return err
+	}
+	// A revocation is urgent, so it precedes everything that can fail for another reason.
+	if command.NArg() > 0 {
+		record, err := submitActionFiles(ctx, arbiter, protocol.GenerateSigner(), command.Args().Slice())
+		if err != nil {
+			return err
+		}
+		options.ReportProgress(fmt.Sprintf("submitted action %d", record.Number))
+	}
+	if err := findReconciledContracts(ctx, command, arbiter, reconciler); err != nil {
+		return err
+	}
+	return reconciler.Apply(ctx, options)
+}
+
+// loadReconciler reads the directory of --network. The error wraps deployment.ErrNotFound unless init has written it.
+func loadReconciler(command *cli.Command, arbiter *client.Client) (*reconcile.Reconciler, error) {
+	directory := command.String("network")
+	info, err := os.Stat(directory)
+	if err != nil {
+		return nil, fmt.Errorf("%w: --network must be the directory that init wrote", deployment.ErrNotFound)
+	}
+	if !info.IsDir() {
+		directory = filepath.Dir(directory)
+	}
+	return reconcile.New(directory, arbiter)
+}
+
+// findReconciledContracts sets reconciler.Contracts if the deployment has an L1.
+func findReconciledContracts(
+	ctx context.Context, command *cli.Command, arbiter *client.Client, reconciler *reconcile.Reconciler,
+) error {
+	network, networkError := cliutil.LoadNetwork(command)
+	domain, domainError := arbiter.GetDomain(ctx)
+	err := cmp.Or(networkError, domainError)
+	if err == nil && (domain.Vault != nil || network.Portal != protocol.Address{}) {
+		reconciler.Contracts, err = findVault(ctx, command, network, domain)
+	}
+	return err
+}
+
+// listDeploymentDifferences returns nothing where there is nothing to compare, unless --strict is set.
+func listDeploymentDifferences(
+	ctx context.Context, command *cli.Command, arbiter *client.Client,
+) (differences reconcile.Differences, err error) {
+	reconciler, err := loadReconciler(command, arbiter)
+	if err == nil {
+		err = findReconciledContracts(ctx, command, arbiter, reconciler)
+	}
+	if err == nil {
+		differences, err = reconciler.ListDifferences(ctx)
+	}
+	for _, absence := range []error{deployment.ErrNotFound, l1.ErrNotDeployed, governance.ErrRuleVersion1} {
+		if errors.Is(err, absence) && !command.Bool("strict") {
+			return nil, nil
+		}
+	}
+	return differences, err
+}

@@ -1,0 +1,133 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/peer"
+	"arbiter/protocol"
+)
+
+// rollupRoundTimeout bounds one attempt through one rollup node, which may be paused.
+const rollupRoundTimeout = 30 * time.Second
+
+// changeMembers removes only what the files list as retired, never a member that they do not know.
+func (a *application) changeMembers(ctx context.Context) error {
+	changeGroups := func(ctx context.Context) error {
+		replicaError := a.changeReplicas(ctx)
+		return errors.Join(replicaError, a.changeRollupNodes(ctx))
+	}
+	for _, step := range []func(context.Context) error{changeGroups, a.revokeCertificates, a.checkL1Signers} {
+		if err := a.repeatUntilDone(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newAdmin addresses the voters that the run leaves alone.
+func (a *application) newAdmin() replica.Admin {
+	admin := replica.Admin{TLS: a.operator.NewClientConfig(pki.RoleReplica, "")}
+	for _, instance := range a.files.GetInstances(deployment.Node) {
+		if slices.Contains(a.cluster.ListSigners(), instance.Signer) {
+			admin.Addresses = append(admin.Addresses, instance.PeerAddress)
+		}
+	}
+	return admin
+}
+
+// changeReplicas requests every outstanding change. The voters accept those that are next in the approved order.
+func (a *application) changeReplicas(ctx context.Context) error {
+	admin := a.newAdmin()
+	current, err := admin.List(ctx)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, member := range current.Members {
+		if hasName(a.files.RetiredInstances, member.Name) {
+			_, err := admin.Remove(ctx, member.Name)
+			failures = append(failures, a.reportSuccess(err, "removed "+member.Name))
+		}
+	}
+	for _, instance := range a.files.GetInstances(deployment.Node) {
+		index := slices.IndexFunc(current.Members, func(m protocol.Member) bool { return m.Name == instance.Name })
+		if index < 0 {
+			member := instance.GetMember()
+			member.IsNonVoting = instance.IsNonVoting
+			_, err := admin.Add(ctx, member)
+			failures = append(failures, a.reportSuccess(err, "added "+instance.Name))
+		}
+		if !instance.IsNonVoting && (index < 0 || !current.Members[index].Voter) {
+			failures = append(failures, fmt.Errorf("%s must run and catch up before it votes", instance.Name))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (a *application) changeRollupNodes(ctx context.Context) (failures error) {
+	for _, instance := range a.files.GetInstances(deployment.Rollup) {
+		if instance.PeerAddress == "" {
+			continue
+		}
+		err := a.changeRollupNodesThrough(ctx, instance.PeerAddress)
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+func (a *application) changeRollupNodesThrough(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, rollupRoundTimeout)
+	defer cancel()
+	nodes, err := peer.RunCommand(ctx, address, a.operator, peer.Command{})
+	if err != nil {
+		return err
+	}
+	var failures []error
+	runCommand := func(command peer.Command, report string) {
+		_, err := peer.RunCommand(ctx, address, a.operator, command)
+		failures = append(failures, a.reportSuccess(err, report))
+	}
+	byName := map[string]inputlog.NodeInfo{}
+	for _, node := range nodes {
+		byName[node.Name] = node
+		if !node.IsMember || !hasName(a.files.RetiredInstances, node.Name) {
+			continue
+		}
+		if node.IsSequencer {
+			runCommand(peer.Command{Promotion: &inputlog.Promotion{}}, "moved the sequencer off "+node.Name)
+		}
+		runCommand(peer.Command{MemberChange: &inputlog.MemberChange{Name: node.Name}}, "removed "+node.Name)
+	}
+	for _, instance := range a.files.GetInstances(deployment.Rollup) {
+		if !byName[instance.Name].IsMember {
+			addition := &inputlog.MemberChange{Name: instance.Name, Address: instance.PeerAddress}
+			runCommand(peer.Command{MemberChange: addition}, "added "+instance.Name)
+		}
+		if !byName[instance.Name].IsVoting {
+			failures = append(failures, fmt.Errorf("%s must run and catch up before it votes", instance.Name))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// revokeCertificates follows the removals, because a group of two needs a member's vote in order to remove it.
+func (a *application) revokeCertificates(ctx context.Context) error {
+	for _, serial := range a.listCertificatesToRevoke(a.cluster) {
+		err := a.newAdmin().RevokeCertificate(ctx, serial)
+		if err := a.reportSuccess(err, "revoked certificate "+serial.Hex()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
