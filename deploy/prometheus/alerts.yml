@@ -123,6 +123,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The state of replica {{ $labels.instance }} differed from that of a majority."
+      - alert: ArbiterRootCheckFailing
+        expr: arbiter_replica_root_check_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Voter {{ $labels.instance }} has no rollup node, or that node is down or disagrees."
       - alert: ArbiterReplicaRecovered
         expr: time() - (arbiter_replica_last_recovery_timestamp_seconds > 0) < 3600
         labels: {severity: warning}

@@ -419,6 +419,17 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'arbiter_replica_root_check_failing{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterRootCheckFailing, eval_time: 5m}
+      - alertname: ArbiterRootCheckFailing
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "Voter a has no rollup node, or that node is down or disagrees."}
+
+  - interval: 30s
+    input_series:
       - {series: 'arbiter_rollup_sequencer{instance="a"}', values: 1x9 0x80}
       - {series: 'arbiter_rollup_sequencer{instance="b"}', values: 0x90}
       - {series: 'arbiter_rollup_voting{instance="a"}', values: 1x9 0x80}
