@@ -63,9 +63,6 @@ func (c *cluster) newHeader() history.Header {
 	if c.options.HasCombinedAttack {
 		header.Load = combinedLoad
 	}
-	if !c.options.isNewDeployment() {
-		header.FirstGovernors = c.getFirstGovernors()
-	}
 	header.Load.ReleasedWithdrawals = 1
 	return header
 }

@@ -78,7 +78,7 @@ func openCluster(ctx context.Context, options Options) (*cluster, error) {
 		executors: network.GetProcesses(deployment.Executor),
 		monitors:  network.GetProcesses(deployment.Monitor),
 	}
-	steps := []func() error{c.addHosts, c.addRollups, c.addBridges, c.redirectClients, c.createClients}
+	steps := []func() error{c.loadGovernors, c.addHosts, c.addRollups, c.addBridges, c.redirectClients, c.createClients}
 	if options.isNewDeployment() {
 		steps = slices.Insert(steps, 0, c.prepareNewDeployment)
 	}
@@ -92,8 +92,7 @@ func openCluster(ctx context.Context, options Options) (*cluster, error) {
 
 func (c *cluster) hasShortRetention() bool { return c.options.Seed%3 != 0 }
 
-// prepareNewDeployment loads the governors' keys, and generates a non-voting replica that each voter lists as a peer.
-func (c *cluster) prepareNewDeployment() error {
+func (c *cluster) loadGovernors() error {
 	for index := range c.Domain.Governors {
 		governor, err := c.GetAdminKey(deployment.GetGovernorKeyName(index + 1)).Load()
 		if err != nil {
@@ -101,6 +100,11 @@ func (c *cluster) prepareNewDeployment() error {
 		}
 		c.governors = append(c.governors, governor)
 	}
+	return nil
+}
+
+// prepareNewDeployment generates a non-voting replica that each voter lists as a peer.
+func (c *cluster) prepareNewDeployment() error {
 	voters := c.GetInstances(deployment.Node)
 	nonVoter, err := c.AddNonVotingNode(deployment.Loopback)
 	if err != nil {

@@ -69,18 +69,18 @@ var sourceFaults = []fault{
 var rollupFaults = []fault{
 	{kind: "rollup_crash", inject: (*injector).crashRollup},
 	{kind: "rollup_lag", inject: (*injector).pauseRollup},
-	{kind: "rollup_wiped", inject: (*injector).wipeRollup, appliesTo: (*Options).isNewDeployment},
-	{kind: "rollup_old_disk", inject: (*injector).restoreRollup, appliesTo: (*Options).isNewDeployment},
-	{kind: "rollup_promotion", inject: (*injector).replaceIsolatedSequencer, appliesTo: (*Options).isNewDeployment},
-	{kind: "sequencer_loss", inject: (*injector).loseSequencer, appliesTo: (*Options).isNewDeployment},
-	{kind: "host_loss", inject: (*injector).loseHost, appliesTo: (*Options).isNewDeployment, isExclusive: true},
+	{kind: "rollup_wiped", inject: (*injector).wipeRollup},
+	{kind: "rollup_old_disk", inject: (*injector).restoreRollup},
+	{kind: "rollup_promotion", inject: (*injector).replaceIsolatedSequencer},
+	{kind: "sequencer_loss", inject: (*injector).loseSequencer},
+	{kind: "host_loss", inject: (*injector).loseHost, isExclusive: true},
 }
 
 var bridgeFaults = []fault{
 	{kind: "bridge_crash", inject: (*injector).crashBridges},
-	{kind: "bridge_wiped", inject: (*injector).wipeBridges, appliesTo: (*Options).isNewDeployment},
-	{kind: "bridge_old_disk", inject: (*injector).restoreBridges, appliesTo: (*Options).isNewDeployment},
-	{kind: "bridge_pause", inject: (*injector).pauseBridges, appliesTo: (*Options).isNewDeployment},
+	{kind: "bridge_wiped", inject: (*injector).wipeBridges},
+	{kind: "bridge_old_disk", inject: (*injector).restoreBridges},
+	{kind: "bridge_pause", inject: (*injector).pauseBridges},
 	{kind: "monitor_crash", inject: (*injector).crashMonitor},
 }
 
@@ -123,11 +123,6 @@ func selectSchedules(options *Options) ([][]fault, error) {
 		}
 	}
 	schedules := slices.Clone(allSchedules)
-	if !options.isNewDeployment() {
-		// The previous release has one rollup node, whose failure stops the agents too.
-		combined := slices.Concat(sourceFaults, rollupFaults)
-		schedules = [][]fault{replicaFaults, environmentFaults, agentFaults, combined, bridgeFaults, governanceFaults}
-	}
 	for index, faults := range schedules {
 		schedules[index] = selectFaults(faults, options, options.FaultKinds...)
 	}

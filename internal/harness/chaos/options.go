@@ -55,8 +55,8 @@ func (o *Options) validate() error {
 	if o.ReplicaCount != 3 && o.ReplicaCount != 5 {
 		return fmt.Errorf("replicas is %d, expected 3 or 5", o.ReplicaCount)
 	}
-	if !o.isNewDeployment() && (o.FallbackWindow != 0 || o.HasCombinedAttack) {
-		return errors.New("a run that starts with the previous release has no fallback window or combined attack")
+	if !o.isNewDeployment() && (o.Vanguards.String() != "" || o.FallbackWindow != 0 || o.HasCombinedAttack) {
+		return errors.New("an upgrade run takes no vanguards, fallback window or combined attack")
 	}
 	return nil
 }

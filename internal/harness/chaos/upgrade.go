@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -35,7 +34,7 @@ func createOldDeployment(ctx context.Context, options Options) error {
 	command := exec.CommandContext(ctx, options.OldBinary, "init")
 	for flag, value := range map[string]any{
 		"dir": options.Directory, "base-port": placeholder.BasePort, "seed": options.Seed,
-		"replicas": options.ReplicaCount, "provers": 2, "executors": 2, "executor-slots": 2,
+		"replicas": options.ReplicaCount, "rollup-nodes": 3, "provers": 2, "executors": 2, "executor-slots": 2,
 		"proof-cost": proofCost, "validity": options.provesValidity(), "hold": bridgeHold,
 		"window": timing.window, "epoch-interval": timing.epochInterval,
 		"blocks-per-epoch": segmentCount * timing.blocksPerSegment, "blocks-per-segment": timing.blocksPerSegment,
@@ -58,69 +57,58 @@ func (c *cluster) getCommand(process *devnet.Process) []string {
 	return slices.Concat(program, []string{"--config", process.GetConfigPath()})
 }
 
-func (c *cluster) getFirstGovernors() *protocol.FirstGovernors {
-	first := &protocol.FirstGovernors{Threshold: 2}
-	for _, governor := range c.governors {
-		first.Governors = append(first.Governors, governor.Address())
-	}
-	slices.SortFunc(first.Governors, protocol.Address.Cmp)
-	return first
-}
-
-// upgradeProcesses moves one process at a time to this release, in a random order and with a fault before each. Once
-// the rule version has risen, the first governors appoint the agents as vanguards.
+// upgradeProcesses moves one process at a time to this release, in a random order and with a fault before each. The
+// rollup nodes move together, because the two releases replicate the chain differently.
 func (i *injector) upgradeProcesses() {
-	i.governors = i.seed.Derive("governors").NewIdentities(3)
+	staged, err := i.StageConfigs(func() error {
+		_, err := i.Upgrade()
+		return err
+	})
+	if err != nil {
+		i.abortOnError(err)
+		return
+	}
 	faults := selectFaults(replicaFaults, &i.options, mixedVersionKinds...)
 	endOldReplica := map[*devnet.Process]func(){}
 	for _, voter := range i.replicas {
 		endOldReplica[voter.Process] = i.beginPeriod(history.PeriodOldReplica, voter)
 	}
-	// Under rule version 1, an upgraded bridge pays only if its record has a root.
-	i.waitForEpoch(2)
-	for _, process := range shuffle(i.random, i.Processes) {
+	groups := [][]*devnet.Process{i.GetProcesses(deployment.Rollup)}
+	for _, process := range i.Processes {
+		if process.Service != deployment.Rollup {
+			groups = append(groups, []*devnet.Process{process})
+		}
+	}
+	for _, group := range shuffle(i.random, groups) {
 		i.injectFault(choose(i.random, faults))
 		i.injectFault(fault{kind: "upgrade", inject: func(i *injector) {
-			i.upgradeProcess(process, endOldReplica[process])
+			i.upgradeGroup(group, staged, endOldReplica[group[0]])
 		}})
 		i.sleepBetween(0, time.Second)
 	}
-	i.appointVanguards()
-}
-
-func (i *injector) upgradeProcess(process *devnet.Process, endOldReplica func()) {
-	i.logger.Info("upgrading a process", "at", i.recorder.Now(), "name", process.Name)
-	if process.Service == deployment.Rollup {
-		endNoProver := i.beginPeriod(history.PeriodNoProver)
-		defer endNoProver()
-	}
-	i.abortOnError(process.Stop())
-	if process.Service == deployment.Node {
-		endOldReplica()
-		first := i.getFirstGovernors()
-		addresses, err := json.Marshal(first.Governors)
-		const nextKey = "\nrpc_listen = "
-		settings := fmt.Sprintf("\ngovernors = %s\ngovernor_threshold = %d", addresses, first.Threshold)
-		i.abortOnError(errors.Join(err, replaceInConfig(process, nextKey, settings+nextKey)))
-	}
-	process.Command = i.getCommand(process)
-	i.startAll(process)
-	i.waitForRecovery()
-}
-
-func (i *injector) appointVanguards() {
 	i.waitUntil(func(ctx context.Context) error {
 		summary, err := i.Client.GetSummary(ctx)
-		if err == nil && summary.GovernanceCount == 0 {
-			return fmt.Errorf("the upgraded cluster has rule version %d and no governors", summary.RuleVersion)
+		if err == nil && summary.RuleVersion < protocol.LatestRuleVersion {
+			return fmt.Errorf("the upgraded cluster still has rule version %d", summary.RuleVersion)
 		}
 		return err
 	})
-	change := i.submitChange(func(parameters *protocol.Parameters) {
-		for _, agent := range i.listBondedAgents() {
-			parameters.Vanguards = append(parameters.Vanguards, agent.Signer)
-		}
-		parameters.Vanguards = i.options.Vanguards.GetAddresses(parameters.Vanguards)
-	})
-	i.waitForArbiterTime(change.EffectiveMs)
+}
+
+// upgradeGroup restarts processes of one service. endOldReplica is nil unless that is a replica.
+func (i *injector) upgradeGroup(group []*devnet.Process, staged devnet.StagedConfigs, endOldReplica func()) {
+	if group[0].Service == deployment.Rollup {
+		endNoProver := i.beginPeriod(history.PeriodNoProver)
+		defer endNoProver()
+	}
+	for _, process := range group {
+		i.logger.Info("upgrading a process", "at", i.recorder.Now(), "name", process.Name)
+		i.abortOnError(errors.Join(process.Stop(), staged.Install(process)))
+		process.Command = i.getCommand(process)
+	}
+	if endOldReplica != nil {
+		endOldReplica()
+	}
+	i.startAll(group...)
+	i.waitForRecovery()
 }

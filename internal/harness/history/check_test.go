@@ -163,7 +163,7 @@ func TestCheckReportsEachViolation(t *testing.T) {
 		"rule version rises early": {PromiseRuleVersion, func(f *fixture) {
 			f.addPeriod(PeriodOldReplica, 0, time.Minute)
 			editItems(f, "arbiter_getEvents", func(events []protocol.Event) []protocol.Event {
-				events[0].RuleVersion = protocol.RuleVersion2
+				events[0].RuleVersion = protocol.RuleVersion3
 				return events
 			})
 		}},

@@ -109,7 +109,7 @@ const (
 	PeriodNoProver PeriodKind = "no_prover"
 	// PeriodStarved: a timer of the recording process was overdue, so the machine lacked CPU. It affects no check.
 	PeriodStarved PeriodKind = "starved"
-	// PeriodOldReplica: a member's release knows only rule version 1, so the rule version must not rise.
+	// PeriodOldReplica: a member's release knows no rule version after that of the genesis, which must not rise.
 	PeriodOldReplica PeriodKind = "old_replica"
 )
 

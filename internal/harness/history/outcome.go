@@ -71,11 +71,11 @@ func (c *checker) checkReleases() {
 	}
 }
 
-// checkRuleVersion requires that no client sees version 2 in force while a member lacks it.
+// checkRuleVersion requires that no client sees the rule version rise while a member lacks the next one.
 func (c *checker) checkRuleVersion() {
 	for _, period := range c.periods[PeriodOldReplica] {
 		for _, event := range c.events.items {
-			if event.value.RuleVersion >= protocol.RuleVersion2 && event.firstSeen < period.End {
+			if event.value.RuleVersion > max(1, c.domain.RuleVersion) && event.firstSeen < period.End {
 				c.reportViolation(PromiseRuleVersion, "%s was seen at %s, but a member lacked that version until %s",
 					formatJSON(event.value), event.firstSeen, period.End)
 			}
