@@ -13,13 +13,9 @@ import (
 const auditInterval = 500 * time.Millisecond
 
 // AuditAccount checks periodically that the arbiter still holds the bond and every acknowledged proposal.
-// It returns when ctx ends or the identity is eliminated.
 func (p *Proposer) AuditAccount(ctx context.Context) error {
 	for ticks := time.Tick(auditInterval); agent.Receive(ctx, ticks); {
 		err := p.auditProposals(ctx)
-		if protocol.GetReason(err) == protocol.ReasonEliminated {
-			return err
-		}
 		if err != nil && ctx.Err() == nil {
 			p.Logger.Warn("the account was not checked", "error", err)
 		}
@@ -45,17 +41,36 @@ func (p *Proposer) auditProposals(ctx context.Context) error {
 	return err
 }
 
-// checkInitialBond also accepts a balance that only a later rise of the bond has made too small, so that an
-// underfunded prover can be restarted and go on proving.
+// checkInitialBond also accepts a balance that only an elimination or a later rise of the bond has made too small, so
+// that a prover can be restarted and go on proving.
 func (p *Proposer) checkInitialBond(ctx context.Context) error {
 	account, err := p.readAccount(ctx)
-	if err != nil || account.Balance.Cmp(p.Domain.Bond) >= 0 || account.PendingProposals > 0 {
+	if err != nil || account.Eliminated || account.Balance.Cmp(p.Domain.Bond) >= 0 || account.PendingProposals > 0 {
 		return err
 	}
 	return p.checkBalance(account.Balance, p.GetParameters().Bond)
 }
 
-// readAccount records the balance. It returns an error with the reason eliminated for an eliminated identity.
+func (p *Proposer) checkNotEliminated() error {
+	if !p.isEliminated.Load() {
+		return nil
+	}
+	return protocol.Errorf(protocol.ReasonEliminated,
+		"account %s has been eliminated: check the rollup nodes and the executors, then bond a new key", p.Signer)
+}
+
+// exitAfterElimination returns an error once the identity is eliminated.
+func (p *Proposer) exitAfterElimination(ctx context.Context) error {
+	ticks := time.Tick(auditInterval)
+	for !p.isEliminated.Load() {
+		if !agent.Receive(ctx, ticks) {
+			return nil
+		}
+	}
+	return p.checkNotEliminated()
+}
+
+// readAccount records the balance, and whether the identity is eliminated.
 func (p *Proposer) readAccount(ctx context.Context) (protocol.Account, error) {
 	getAccount := func(ctx context.Context, arbiter *client.Client) (protocol.Account, error) {
 		return arbiter.GetAccount(ctx, p.Signer.Address())
@@ -64,9 +79,8 @@ func (p *Proposer) readAccount(ctx context.Context) (protocol.Account, error) {
 	if err != nil {
 		return account, fmt.Errorf("read account %s: %w", p.Signer, err)
 	}
-	if account.Eliminated {
-		return account, protocol.Errorf(protocol.ReasonEliminated,
-			"account %s has been eliminated: check the rollup node, then bond a new key", p.Signer)
+	if account.Eliminated && !p.isEliminated.Swap(true) {
+		p.Logger.Error("no further claim can be backed", "error", p.checkNotEliminated())
 	}
 	p.balance.Store(&account.Balance)
 	view, _ := p.Tracker.Watch()

@@ -52,7 +52,8 @@ func (p *Proposer) ProposeClaims(ctx context.Context) error {
 // selectRefusal returns err if the same proposal will be rejected until someone else acts, and otherwise nil.
 func selectRefusal(err error) error {
 	switch protocol.GetReason(err) {
-	case protocol.ReasonEntryClosed, protocol.ReasonInsufficientBond, protocol.ReasonClaimFaulty:
+	case protocol.ReasonEntryClosed, protocol.ReasonInsufficientBond, protocol.ReasonClaimFaulty,
+		protocol.ReasonEliminated:
 		return err
 	default:
 		return nil
@@ -62,6 +63,9 @@ func selectRefusal(err error) error {
 // proposeBatch returns the number of leading claims that need no further proposal.
 func (p *Proposer) proposeBatch(ctx context.Context, claims []*agent.Claim) (int, error) {
 	// A replica would count these proposals as junk.
+	if err := p.checkNotEliminated(); err != nil {
+		return 0, err
+	}
 	if err := p.checkBalance(*p.balance.Load(), p.GetParameters().Bond); err != nil {
 		return 0, err
 	}

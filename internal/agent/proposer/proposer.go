@@ -27,6 +27,7 @@ type Proposer struct {
 	balance atomic.Pointer[protocol.Amount]
 	// isUnderfunded is set while the balance is below the bond in force or a scheduled one.
 	isUnderfunded atomic.Bool
+	isEliminated  atomic.Bool
 
 	mutex      sync.Mutex
 	maxAckTime time.Duration
@@ -39,10 +40,10 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 		return err
 	}
 	defer p.Close()
-	return p.Run(ctx, p.CheckReadiness, p.ProposeClaims, p.AuditAccount)
+	return p.Run(ctx, p.CheckReadiness, p.ProposeClaims, p.AuditAccount, p.exitAfterElimination)
 }
 
-// Connect returns an error with the reason insufficient_bond or eliminated if the identity is not bonded.
+// Connect returns an error with the reason insufficient_bond if the identity is neither bonded nor eliminated.
 // The caller runs ProposeClaims and AuditAccount, and calls Close.
 func Connect(ctx context.Context, config Config, runtime *service.Runtime) (*Proposer, error) {
 	signer, err := config.Key.Load()
@@ -80,6 +81,8 @@ func Connect(ctx context.Context, config Config, runtime *service.Runtime) (*Pro
 func (p *Proposer) CheckReadiness() error {
 	view, _ := p.Tracker.Watch()
 	switch {
+	case p.isEliminated.Load():
+		return p.checkNotEliminated()
 	case errors.Is(view.Err, agent.ErrDiverged):
 		return view.Err
 	case view.Refusal != nil:

@@ -1,7 +1,6 @@
 package prover
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,19 +49,22 @@ type attempt struct {
 	startTime, progressTime time.Time
 }
 
-// startAttempt calls an acquired executor, and sends the attempt to finished when the call has returned.
+func (p *pool) describeRequest(job *schedule.Job) executor.Job {
+	return executor.Job{
+		Epoch: job.Epoch, Segment: job.Segment, InputsRoot: job.InputsRoot, PreRoot: job.PreRoot,
+		Beneficiary: p.config.RewardAddress,
+	}
+}
+
+// startAttempt calls an executor, and sends the attempt to finished when the call has returned.
 func (p *pool) startAttempt(
 	ctx context.Context, job *schedule.Job, m *member, isQueued bool, finished chan<- *attempt,
 ) *attempt {
 	a := &attempt{member: m, startTime: time.Now(), progressTime: time.Now()}
 	ctx, a.cancel = context.WithCancelCause(ctx)
-	request := executor.Job{
-		Epoch: job.Epoch, Segment: job.Segment, InputsRoot: job.InputsRoot, PreRoot: job.PreRoot,
-		Beneficiary: p.config.RewardAddress,
-	}
 	options := executor.ProveOptions{NoWait: !isQueued, OnProgress: a.recordProgress}
 	go func() {
-		a.receipt, a.err = m.client.ProveWithOptions(ctx, request, options)
+		a.receipt, a.err = m.client.ProveWithOptions(ctx, p.describeRequest(job), options)
 		if a.err == nil {
 			a.err = p.verifyReceipt(job, &a.receipt)
 		} else if errors.Is(context.Cause(ctx), errNoProgress) {
@@ -95,10 +97,6 @@ func (p *pool) checkAttempt(a *attempt) attemptState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	m := a.member
-	if progress.Stage == executor.StageUnknown {
-		// The executor does not report progress, so assume it for twice the usual duration.
-		idleTime -= 2 * m.getProofTime()
-	}
 	p.setStalled(a, idleTime >= stallTimeout && progress.Stage != executor.StageQueued)
 	switch {
 	case a.isStalled:
@@ -140,7 +138,6 @@ func (p *pool) releaseAttempt(a *attempt, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	m := a.member
-	m.attemptCount--
 	hasFailed := err != nil && !errors.Is(err, executor.ErrBusy) && !errors.Is(err, context.Canceled)
 	switch {
 	case err == nil:
@@ -154,17 +151,16 @@ func (p *pool) releaseAttempt(a *attempt, err error) {
 	p.setStalled(a, false)
 }
 
-// verifyReceipt accepts any post-root if the job has none.
+// verifyReceipt reports a contradiction, because either the executor or the prover's view is wrong then.
 func (p *pool) verifyReceipt(job *schedule.Job, receipt *protocol.Receipt) error {
-	expected := schedule.Job{
-		Epoch: job.Epoch, Segment: job.Segment, InputsRoot: job.InputsRoot, PreRoot: job.PreRoot,
-		PostRoot: cmp.Or(job.PostRoot, receipt.PostRoot),
+	if err := p.verifySigner(receipt); err != nil {
+		return err
 	}
-	if !expected.IsProvenBy(receipt) || receipt.Beneficiary != p.config.RewardAddress {
-		return fmt.Errorf("%w: it has postRoot %s, and the rollup node has %s",
-			errWrongReceipt, receipt.PostRoot, job.PostRoot)
+	if job.IsProvenBy(receipt) && receipt.Beneficiary == p.config.RewardAddress {
+		return nil
 	}
-	return p.verifySigner(receipt)
+	p.reportContradiction(job.Epoch)
+	return fmt.Errorf("%w: it has postRoot %s, expected %s", errWrongReceipt, receipt.PostRoot, job.PostRoot)
 }
 
 // verifySigner returns an error unless an executor of the parameters in force has signed the receipt.

@@ -24,7 +24,7 @@ type Config struct {
 
 	JobTimeout config.Duration `toml:"job_timeout" comment:"Time without progress after which a job is restarted."`
 
-	Validity bool `toml:"validity" comment:"Prove every epoch, so that it resolves before its deadline."`
+	Validity bool `toml:"validity" comment:"Prove every segment, so that an epoch resolves soon after its seal."`
 
 	TLS pki.Files `toml:"tls" comment:"Certificate with the role prover. Omit it to use open executors as a guest."`
 }
@@ -33,9 +33,9 @@ func (c *Config) hasCertificate() bool { return c.TLS != pki.Files{} }
 
 // DefaultConfig returns the values of the fields that a file omits.
 //
-// Validity gains finality after ceil(S / C) proving times instead of one window. It is off because it keeps the
-// executors busy without any dispute. Turn it on if they prove an epoch faster than the rollup produces one.
-// See journal/prover-schedule.md.
+// Validity gains finality one proving time after the seal instead of one window. It is off because it costs S proofs
+// for every epoch, disputed or not. Turn it on if the executors prove an epoch faster than the rollup produces one.
+// See journal/pipelined-validity.md.
 func DefaultConfig() Config {
 	return Config{JobTimeout: config.Duration(10 * time.Minute)}
 }

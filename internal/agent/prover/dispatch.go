@@ -58,10 +58,10 @@ func (d *dispatch) offerJob(ctx context.Context) {
 	for _, a := range d.attempts {
 		excluded = append(excluded, a.member)
 	}
-	m := d.pool.acquireMember(d.job.Segment, excluded)
+	m := d.pool.selectMember(d.pool.describeRequest(d.job), excluded)
 	isQueued := m == nil && len(d.attempts) == 0
 	if isQueued {
-		m = d.pool.acquireMember(d.job.Segment, d.failed)
+		m = d.pool.selectMember(d.pool.describeRequest(d.job), d.failed)
 	}
 	if m != nil {
 		d.attempts = append(d.attempts, d.pool.startAttempt(ctx, d.job, m, isQueued, d.finished))

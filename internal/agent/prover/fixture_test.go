@@ -30,12 +30,11 @@ const (
 // fakeExecutor has the slots, merging and heartbeats of a real executor, in the simulated time of synctest.
 type fakeExecutor struct {
 	// info is nil once the executor's machine is silent.
-	info     atomic.Pointer[executor.Info]
-	receipts []protocol.Receipt
-	corrupt  func(*protocol.Receipt)
-	// isVersion1 reports no progress, and isStalled makes none.
-	isVersion1, isStalled bool
-	jobCount              atomic.Int32
+	info      atomic.Pointer[executor.Info]
+	receipts  []protocol.Receipt
+	corrupt   func(*protocol.Receipt)
+	isStalled bool
+	jobCount  atomic.Int32
 
 	mutex     sync.Mutex
 	slotCount int
@@ -104,7 +103,7 @@ func (e *fakeExecutor) ProveWithOptions(
 			receipt := e.receipts[job.Segment]
 			e.corrupt(&receipt)
 			return receipt, nil
-		case !e.isVersion1:
+		default:
 			options.OnProgress(executor.Progress{Stage: executor.StageProving, Work: uint64(work)})
 		}
 	}

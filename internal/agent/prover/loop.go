@@ -2,6 +2,7 @@ package prover
 
 import (
 	"context"
+	"slices"
 
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/protocol"
@@ -60,5 +61,12 @@ func (p *prover) ObserveSummary(summary protocol.Summary) {
 
 // ObserveEvents implements agent.Observer.
 func (p *prover) ObserveEvents(events []protocol.Event) {
+	isOwnElimination := func(event protocol.Event) bool {
+		return event.Kind == protocol.EventEliminated && event.Account == p.Signer.Address()
+	}
+	if slices.ContainsFunc(events, isOwnElimination) {
+		// The guard must not rely on claims that the prover no longer backs. The audit would notice that later.
+		p.Tracker.Reset()
+	}
 	p.offerInput(func() { p.schedule.ObserveEvents(events) })
 }

@@ -41,6 +41,8 @@ func (p *prover) registerMetrics(registry prometheus.Registerer) {
 		func() float64 { return float64(p.pool.getCapacity().SlotCount) })
 	p.AddGauge("arbiter_prover_unusable_executors", "Executors that failed their last health check.",
 		func() float64 { return float64(len(p.pool.getErrors())) })
+	p.AddGauge("arbiter_prover_stored_results", "Results of jobs before the seal that usable executors hold.",
+		func() float64 { return float64(p.pool.countStoredResults()) })
 	p.addStatusGauge("arbiter_prover_running_jobs", "Jobs in progress.",
 		func(s *schedule.Status) float64 { return float64(s.RunningJobCount) })
 	p.addStatusGauge("arbiter_prover_attackers", "Uneliminated identities that back a wrong child of a correct claim.",

@@ -36,8 +36,10 @@ type member struct {
 	info executor.Info
 	// err is why the executor gets no jobs, or nil.
 	err error
-	// attemptCount counts this prover's calls, and stalledCount those that have a slot and make no progress.
-	attemptCount, stalledCount int
+	// stalledCount counts this prover's calls that have a slot and make no progress.
+	stalledCount int
+	// placementCounts counts the open calls before the seal, by their state.
+	placementCounts [placementFinished]int
 	// penaltyEndTime is the time until which other executors are preferred, after this one has failed a job.
 	penaltyEndTime time.Time
 	// timeout replaces job_timeout once it is longer. It doubles whenever it expires.
@@ -48,6 +50,8 @@ type member struct {
 
 func (m *member) getProofTime() time.Duration { return max(m.info.ProofCost, m.jobDuration) }
 
+func (m *member) hasPenalty() bool { return time.Now().Before(m.penaltyEndTime) || m.stalledCount > 0 }
+
 // pool runs jobs on the usable executors. It is safe for concurrent use.
 type pool struct {
 	config *Config
@@ -57,13 +61,18 @@ type pool struct {
 	logger          *slog.Logger
 	members         []*member
 	capacityChanged chan struct{}
+	// reportContradiction receives the epoch of a correctly signed receipt that has another post-root than its job.
+	reportContradiction func(epoch protocol.Uint64)
 
 	mutex sync.Mutex
+	// placements holds the executors that have been given each job before the seal.
+	placements map[executor.Job][]*placement
 }
 
 func newPool(config *Config, domain *protocol.Domain, getRules func() *protocol.Rules, logger *slog.Logger) *pool {
 	return &pool{
 		config: config, domain: domain, getRules: getRules, logger: logger, capacityChanged: make(chan struct{}, 1),
+		reportContradiction: func(protocol.Uint64) {}, placements: map[executor.Job][]*placement{},
 	}
 }
 
@@ -145,53 +154,38 @@ func (p *pool) checkReadiness() error {
 	return nil
 }
 
-// acquireMember returns the best usable executor for a segment that is not in excluded, or nil.
-// That is the first in the segment's ring that this prover has not filled and that has no penalty.
-func (p *pool) acquireMember(segment protocol.Uint64, excluded []*member) *member {
+// selectMember returns the best usable executor for a job that is not in excluded, or nil. That is the one that has
+// come furthest with the segment before the seal, and otherwise the first in the segment's ring.
+func (p *pool) selectMember(job executor.Job, excluded []*member) *member {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	ring := slices.DeleteFunc(p.listRing(segment), func(m *member) bool { return slices.Contains(excluded, m) })
+	ring := slices.DeleteFunc(p.listRing(job.Segment), func(m *member) bool { return slices.Contains(excluded, m) })
 	if len(ring) == 0 {
 		return nil
 	}
-	now := time.Now()
-	getRank := func(m *member) int {
-		switch {
-		case m.attemptCount >= m.info.Slots:
-			return 2
-		case now.Before(m.penaltyEndTime) || m.stalledCount > 0:
-			return 1
-		}
-		return 0
-	}
-	best := slices.MinFunc(ring, func(a, b *member) int { return cmp.Compare(getRank(a), getRank(b)) })
-	best.attemptCount++
-	return best
+	return slices.MaxFunc(ring, func(a, b *member) int {
+		return cmp.Compare(p.getPlacementState(job.RemoveSeal(), a), p.getPlacementState(job.RemoveSeal(), b))
+	})
 }
 
 // listRing returns the usable executors in the order in which a segment tries them. It requires the mutex.
 //
-// Each executor comes first for a contiguous range of segments, in proportion to its slots, so an epoch that fits the
-// slots starts without a collision. The order does not depend on the prover. So provers that share executors send an
-// equal job to the same one, which computes it once.
+// Consecutive segments start at consecutive executors, and a full executor passes its turn on by refusing the job.
+// Apart from penalties, the order does not depend on the prover. So provers that share executors send an equal job to
+// the same one, which computes it once.
 func (p *pool) listRing(segment protocol.Uint64) []*member {
-	var ring []*member
-	slotCount := 0
-	for _, m := range p.members {
-		if m.err == nil {
-			ring = append(ring, m)
-			slotCount += m.info.Slots
-		}
-	}
+	ring := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return m.err != nil })
 	slices.SortFunc(ring, func(a, b *member) int {
 		return cmp.Or(a.info.Address.Cmp(b.info.Address), cmp.Compare(a.address, b.address))
 	})
-	slot := int(segment) * slotCount / p.domain.SegmentCount()
-	for index, m := range ring {
-		slot -= m.info.Slots
-		if slot < 0 {
-			return slices.Concat(ring[index:], ring[:index])
+	var preferred, penalized []*member
+	for offset := range ring {
+		m := ring[(int(segment)+offset)%len(ring)]
+		if m.hasPenalty() {
+			penalized = append(penalized, m)
+		} else {
+			preferred = append(preferred, m)
 		}
 	}
-	return ring
+	return append(preferred, penalized...)
 }

@@ -57,25 +57,11 @@ func TestPoolAvoidsAnExecutorThatPassesHealthChecksButFailsJobs(t *testing.T) {
 }
 
 func TestJobTimeoutBelowTheProofCostRestartsNothing(t *testing.T) {
-	for _, isVersion1 := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newPoolFixture(t)
-			f.config.JobTimeout = config.Duration(time.Second)
-			f.addExecutor(1).isVersion1 = isVersion1
-			f.startPool(t)
-			require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool))
-		})
-	}
-}
-
-func TestJobTimeoutGrowsForAnExecutorThatReportsNeitherProgressNorCost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		f.config.JobTimeout = config.Duration(time.Second)
-		f.info.ProofCost = 0
-		f.addExecutor(1).isVersion1 = true
+		f.addExecutor(1)
 		f.startPool(t)
-		require.Less(t, f.proveSegments(t, 1, f.pool), 3*proofCost)
 		require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool))
 	})
 }

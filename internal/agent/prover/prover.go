@@ -40,7 +40,7 @@ type prover struct {
 	workers   sync.WaitGroup
 }
 
-// Run runs a prover until ctx ends or its identity is eliminated.
+// Run runs a prover until ctx ends. It keeps proving if its identity is eliminated.
 func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	bonded, err := proposer.Connect(ctx, config.Config, runtime)
 	if err != nil {
@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	p.registerMetrics(runtime.Registry)
 	p.loadHistory()
 	return p.Run(ctx, p.checkReadiness, p.ProposeClaims, p.AuditAccount, p.pool.run, p.runSchedule,
-		p.pruneReceipts, p.saveHistory)
+		p.runPipeline, p.pruneReceipts, p.saveHistory)
 }
 
 func (p *prover) getRules() *protocol.Rules {
