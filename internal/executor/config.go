@@ -1,7 +1,9 @@
 package executor
 
 import (
+	"cmp"
 	"errors"
+	"runtime"
 	"strings"
 	"time"
 
@@ -29,7 +31,7 @@ type Config struct {
 	RollupURLs   []string        `toml:"rollup_urls" comment:"Further rollup nodes, for failover."`
 	CacheDir     config.Path     `toml:"cache_dir" comment:"Directory for prefetched data and the last known rules. An empty value disables both."`
 	CacheEpochs  int             `toml:"cache_epochs" comment:"Unresolved epochs to prefetch, the oldest first. One takes 2.6 GB at full size."`
-	Slots        int             `toml:"slots" comment:"Proofs computed at once. Each uses one core."`
+	Slots        int             `toml:"slots" comment:"Proofs computed at once. Each uses one core. 0 uses the spare cores: all but one, at a low CPU priority."`
 	ProofCost    config.Duration `toml:"proof_cost" comment:"CPU time of one proof, re-execution included."`
 	Key          keys.File       `toml:"key" comment:"Key that signs receipts. After a governed change, the executor uses the matching keystore in the same directory."`
 	TLS          pki.Files       `toml:"tls" comment:"Certificate with the executor role."`
@@ -38,12 +40,15 @@ type Config struct {
 // DefaultConfig returns the values of omitted keys.
 func DefaultConfig() Config {
 	return Config{
-		Listen: "127.0.0.1:9600", CacheDir: "data", CacheEpochs: 3, Slots: 1,
+		Listen: "127.0.0.1:9600", CacheDir: "data", CacheEpochs: 3,
 		ProofCost: config.Duration(20 * time.Second),
 	}
 }
 
 func (c *Config) getRollupURLs() []string { return config.JoinURLs(c.RollupURL, c.RollupURLs) }
+
+// countSlots respects the process's CPU affinity and quota. Its result changes once Run has raised GOMAXPROCS.
+func (c *Config) countSlots() int { return cmp.Or(c.Slots, max(1, runtime.GOMAXPROCS(0)-1)) }
 
 // Validate returns an error that names each invalid field.
 func (c *Config) Validate() error {
@@ -52,7 +57,7 @@ func (c *Config) Validate() error {
 		config.CheckAddress("listen", c.Listen),
 		config.CheckURLs("rollup_url", c.getRollupURLs()...),
 		config.CheckRange("cache_epochs", c.CacheEpochs, 0, maxCacheEpochs),
-		config.CheckRange("slots", c.Slots, 1, maxSlots),
+		config.CheckRange("slots", c.Slots, 0, maxSlots),
 		config.CheckRange("proof_cost", c.ProofCost, 0, maxProofCost),
 		c.Key.Validate("key"),
 		c.TLS.Validate("tls"),

@@ -27,7 +27,9 @@ const spareThreadCount = 2
 
 // Run runs an executor until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
-	handler, err := newHandler(&settings, runtime)
+	usesSpareCores := settings.Slots == 0
+	settings.Slots = settings.countSlots()
+	handler, err := newHandler(&settings, usesSpareCores, runtime)
 	if err != nil {
 		return err
 	}
@@ -54,7 +56,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	return group.Wait()
 }
 
-func newHandler(settings *Config, runtime *service.Runtime) (*handler, error) {
+func newHandler(settings *Config, usesSpareCores bool, runtime *service.Runtime) (*handler, error) {
 	domain, err := config.LoadGenesis(settings.Genesis)
 	if err != nil {
 		return nil, err
@@ -83,6 +85,9 @@ func newHandler(settings *Config, runtime *service.Runtime) (*handler, error) {
 		options.Arbiter = arbiter
 	}
 	system := newProofSystem(settings, options, runtime)
+	if usesSpareCores {
+		system = lowPrioritySystem{system}
+	}
 	return &handler{
 		settings: settings, domain: domain, rules: rules, system: system, arbiter: arbiter,
 		scheduler: newScheduler(system, settings.Slots, runtime), instanceID: rand.Uint64() | 1,
