@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -123,5 +124,43 @@ func TestGuestCallsAreLimited(t *testing.T) {
 		_, err := s.joinTask(Job{}, firstGuest)
 		require.ErrorIs(t, classifyError(err), ErrBusy)
 		s.expectProof(secondGuest, 0, proofTime)
+	})
+}
+
+func TestJobsWithASealPreemptThoseBeforeItAndThoseTheirBackups(t *testing.T) {
+	simulateScheduler(t, 1, func(s *simulation) {
+		s.expectProof(call{priority: priorityBackup}, 0, 3*proofTime+2*time.Second)
+		time.Sleep(time.Second)
+		s.expectProof(call{priority: priorityBeforeSeal}, 1, 2*proofTime+2*time.Second)
+		time.Sleep(time.Second)
+		s.expectProof(ownCall, 2, proofTime+2*time.Second)
+	})
+}
+
+// uncancellableSystem counts its concurrent proofs, each of which holds a witness in memory.
+type uncancellableSystem struct {
+	ProofSystem
+	runningCount *atomic.Int32
+}
+
+func (u uncancellableSystem) Prove(context.Context, Assignment) (Transition, error) {
+	u.runningCount.Add(1)
+	defer u.runningCount.Add(-1)
+	time.Sleep(proofTime)
+	return Transition{}, nil
+}
+
+func TestCancelledJobsOfGuestsStayWithinTheSlots(t *testing.T) {
+	simulateScheduler(t, 2, func(s *simulation) {
+		var runningCount atomic.Int32
+		s.system = uncancellableSystem{runningCount: &runningCount}
+		for segment := range protocol.Uint64(50) {
+			abandoned, err := s.joinTask(Job{Segment: segment}, firstGuest)
+			require.NoError(t, err)
+			synctest.Wait()
+			s.leaveTask(abandoned, firstGuest)
+		}
+		require.EqualValues(t, 2, runningCount.Load())
+		s.expectProof(ownCall, 50, proofTime)
 	})
 }

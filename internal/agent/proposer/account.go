@@ -79,7 +79,8 @@ func (p *Proposer) readAccount(ctx context.Context) (protocol.Account, error) {
 	if err != nil {
 		return account, fmt.Errorf("read account %s: %w", p.Signer, err)
 	}
-	if account.Eliminated && !p.isEliminated.Swap(true) {
+	wasEliminated := p.isEliminated.Swap(account.Eliminated)
+	if account.Eliminated && !wasEliminated {
 		p.Logger.Error("no further claim can be backed", "error", p.checkNotEliminated())
 	}
 	p.balance.Store(&account.Balance)

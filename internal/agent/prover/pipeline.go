@@ -6,7 +6,6 @@ import (
 
 	"arbiter/internal/agent"
 	"arbiter/internal/executor"
-	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
@@ -44,11 +43,11 @@ func (p *prover) appendFinalSegments(
 	for len(segments) < p.Domain.SegmentCount() {
 		index := protocol.Uint64(len(segments))
 		lastBlock := p.Domain.SegmentEndBlock(epoch, index)
-		postRoot, err := p.readFinalRoot(ctx, lastBlock)
+		postRoot, err := p.Rollup.GetFinalizedRoot(ctx, lastBlock)
 		if err != nil {
 			break
 		}
-		preRoot, err := p.readFinalRoot(ctx, lastBlock-p.Domain.BlocksPerSegment)
+		preRoot, err := p.Rollup.GetFinalizedRoot(ctx, lastBlock-p.Domain.BlocksPerSegment)
 		if err != nil {
 			break
 		}
@@ -56,10 +55,4 @@ func (p *prover) appendFinalSegments(
 		segments = append(segments, finalSegment{job: job.RemoveSeal(), postRoot: postRoot})
 	}
 	return segments
-}
-
-func (p *prover) readFinalRoot(ctx context.Context, block protocol.Uint64) (protocol.Hash, error) {
-	return opstack.QueryMajority(ctx, p.Rollup, func(ctx context.Context, node *opstack.Node) (protocol.Hash, error) {
-		return node.GetOutputRoot(ctx, block)
-	})
 }

@@ -55,7 +55,8 @@ func (p *pool) placeSegments(ctx context.Context, segments []finalSegment) {
 		ring := p.listRing(segment.job.Segment)
 		state := p.findMissingPlacement(segment.job, ring)
 		ring = slices.DeleteFunc(ring, func(m *member) bool {
-			return m.info.InstanceID == 0 || p.getPlacementState(segment.job, m) >= state
+			isUnsuitable := m.info.InstanceID == 0 || (state == placementBackup && m.hasPenalty())
+			return isUnsuitable || p.getPlacementState(segment.job, m) >= state
 		})
 		// Only the first of the ring is used, so that another prover makes the same choice.
 		if len(ring) > 0 && ring[0].placementCounts[state] < ring[0].info.Slots {

@@ -1,0 +1,87 @@
+package prover
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/executor"
+	"arbiter/protocol"
+)
+
+// storingExecutor adds the stored results of a real executor to a fakeExecutor.
+type storingExecutor struct {
+	*fakeExecutor
+	// instanceIDs maps each proved segment to the Info.InstanceID under which it was proved.
+	instanceIDs sync.Map
+}
+
+func (e *storingExecutor) ProveWithOptions(
+	ctx context.Context, job executor.Job, options executor.ProveOptions,
+) (protocol.Receipt, error) {
+	info, err := e.GetInfo(ctx)
+	if stored, _ := e.instanceIDs.Load(job.Segment); err == nil && stored == info.InstanceID {
+		return e.receipts[job.Segment], nil
+	}
+	if options.OnProgress == nil {
+		options.OnProgress = func(executor.Progress) {}
+	}
+	receipt, err := e.fakeExecutor.ProveWithOptions(ctx, job, options)
+	if err == nil {
+		e.instanceIDs.Store(job.Segment, info.InstanceID)
+	}
+	return receipt, err
+}
+
+// Three executors have one slot each, and an epoch takes an hour.
+func TestPipelineEndsOneProvingTimeAfterTheSeal(t *testing.T) {
+	restart := func(e *fakeExecutor) {
+		info := *e.info.Load()
+		info.InstanceID++
+		e.info.Store(&info)
+	}
+	for name, test := range map[string]struct {
+		faultSegment int
+		inject       func(*fakeExecutor)
+	}{
+		"no fault":                  {0, func(*fakeExecutor) {}},
+		"loss just before the seal": {segmentCount - 1, func(e *fakeExecutor) { e.info.Store(nil) }},
+		"restart in the epoch":      {segmentCount / 2, restart},
+	} {
+		for faultyIndex := range 3 {
+			synctest.Test(t, func(t *testing.T) {
+				f := newPoolFixture(t)
+				f.info.InstanceID = 1
+				for index := range 3 {
+					added := f.addExecutor(1)
+					f.members[index].client = &storingExecutor{fakeExecutor: added}
+				}
+				f.startPool(t)
+				var segments []finalSegment
+				for index, receipt := range f.receipts {
+					for range 12 {
+						f.placeSegments(t.Context(), segments)
+						time.Sleep(time.Minute / 12)
+					}
+					if index == segmentCount-1 {
+						require.Equal(t, 2*index, f.countStoredResults(), name)
+					}
+					if index == test.faultSegment {
+						test.inject(f.executors[faultyIndex])
+					}
+					job := executor.Job{Epoch: 1, Segment: receipt.Segment, PreRoot: receipt.PreRoot}
+					job.Beneficiary = beneficiary
+					segments = append(segments, finalSegment{job: job.RemoveSeal(), postRoot: receipt.PostRoot})
+				}
+				require.LessOrEqual(t, f.proveSegments(t, segmentCount, f.pool), proofCost+2*time.Second, name)
+
+				f.dropPlacements(1)
+				require.Empty(t, f.placements, name)
+			})
+		}
+	}
+}
