@@ -68,7 +68,7 @@ func TestProverStakesNothingOnReplaceableBlocksOrOtherInputs(t *testing.T) {
 	} {
 		t.Run(cause, func(t *testing.T) {
 			d := startDispute(t, withProofsOnly)
-			proxies := d.routeRollup(faults, rollupproxy.Faults{CloseInterval: 1})
+			proxies := d.routeRollup(faults, rollupproxy.Faults{CloseInterval: 1}, rollupproxy.Faults{})
 			d.sealEpoch()
 			d.postWrongClaims(1, 3)
 			d.sealEpoch()
@@ -77,7 +77,7 @@ func TestProverStakesNothingOnReplaceableBlocksOrOtherInputs(t *testing.T) {
 			d.waitForProverError(cause)
 			require.EqualValues(t, 1, d.getSummary().PendingClaimCount)
 
-			// The safe blocks are replaced, or a second node joins the one that stays on its own chain.
+			// The safe blocks are replaced, or a second correct node outvotes the one that stays on its own chain.
 			repaired := proxies[0]
 			if faults.FinalizesFork {
 				repaired = proxies[1]

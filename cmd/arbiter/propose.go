@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"math/rand/v2"
 
 	"github.com/urfave/cli/v3"
@@ -98,20 +99,20 @@ func loadCheckpoints(
 		return nil, err
 	}
 	defer rollup.Close()
-	var errs []error
-	for _, node := range rollup.GetNodes() {
+	readCheckpoints := func(ctx context.Context, node *opstack.Node) ([][]protocol.Hash, error) {
 		checkpoints, err := readSealedCheckpoints(ctx, node, parent, *epoch.InputsRoot)
-		if err == nil {
-			return checkpoints, nil
-		}
-		errs = append(errs, err)
+		return [][]protocol.Hash{checkpoints}, err
 	}
-	return nil, errors.Join(errs...)
+	epochs, err := opstack.QueryMajorityList(ctx, rollup, slices.Equal, readCheckpoints)
+	if err != nil {
+		return nil, err
+	}
+	return epochs[0], nil
 }
 
 // readSealedCheckpoints refuses a node of another chain, whose checkpoints would forfeit the bond.
 func readSealedCheckpoints(
-	ctx context.Context, node *opstack.Client, parent *protocol.Claim, seal protocol.Hash,
+	ctx context.Context, node *opstack.Node, parent *protocol.Claim, seal protocol.Hash,
 ) ([]protocol.Hash, error) {
 	epochs, err := node.GetEpochs(ctx, parent.Epoch+1, 1)
 	if err != nil {

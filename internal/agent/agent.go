@@ -118,6 +118,17 @@ func (a *Agent) registerMetrics() {
 		func(v View) protocol.Uint64 { return v.Chain.LastEpoch })
 	a.AddGauge("arbiter_agent_unusable_rollup_nodes", "Rollup nodes that fail, lag or are on another chain.",
 		func() float64 { return float64(len(a.Tracker.listSourceErrors())) })
+	a.AddGauge("arbiter_agent_dissenting_rollup_nodes", "Rollup nodes that contradict the agent's chain or themselves.",
+		a.countDissentingNodes)
+}
+
+func (a *Agent) countDissentingNodes() (count float64) {
+	for _, err := range a.Tracker.listSourceErrors() {
+		if errors.Is(err, ErrOtherChain) || errors.Is(err, opstack.ErrHistoryChanged) {
+			count++
+		}
+	}
+	return count
 }
 
 // AddGauge registers a metric. getValue must be safe for concurrent use.
@@ -161,8 +172,8 @@ func (a *Agent) checkProgress() error {
 	switch {
 	case view.Err != nil && !errors.Is(view.Err, ErrDiverged):
 		return fmt.Errorf("the epochs after %d can't be judged: %w", view.Chain.LastEpoch, view.Err)
-	case len(sourceErrors) == len(a.trackerNodes):
-		return fmt.Errorf("no rollup node is usable: %w", errors.Join(sourceErrors...))
+	case !opstack.IsMajority(len(a.trackerNodes)-len(sourceErrors), len(a.trackerNodes)):
+		return fmt.Errorf("no majority of the rollup nodes is usable: %w", errors.Join(sourceErrors...))
 	case view.Err == nil && !view.IsCurrent():
 		return errors.New("comparing the resolved roots with the rollup")
 	}

@@ -5,6 +5,7 @@ package agent
 import (
 	"errors"
 
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/service"
@@ -14,13 +15,15 @@ import (
 type Config struct {
 	Genesis config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
 	connect.Endpoints
-	RollupURL  string   `toml:"rollup_url" comment:"RPC URL of a rollup node that you trust to compute correct roots."`
-	RollupURLs []string `toml:"rollup_urls" comment:"Further rollup nodes that you trust. One must be working."`
+	RollupURL  string   `toml:"rollup_url" comment:"RPC URL of a rollup node that computes the roots."`
+	RollupURLs []string `toml:"rollup_urls" comment:"Further rollup nodes. A majority of all listed nodes must agree."`
 	service.Settings
 }
 
-// GetRollupURLs returns rollup_url and rollup_urls as one list.
-func (c *Config) GetRollupURLs() []string { return config.JoinURLs(c.RollupURL, c.RollupURLs) }
+// GetRollupURLs returns rollup_url and rollup_urls as one list without duplicates.
+func (c *Config) GetRollupURLs() []string {
+	return opstack.RemoveDuplicateURLs(config.JoinURLs(c.RollupURL, c.RollupURLs))
+}
 
 // Validate returns an error that names each invalid field.
 func (c *Config) Validate() error {

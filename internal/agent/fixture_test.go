@@ -28,7 +28,11 @@ type nodeState struct {
 	// forkEpoch, if positive, has other inputs, and it and all later epochs have other roots.
 	forkEpoch   protocol.Uint64
 	hidesInputs bool
-	delay       time.Duration
+	// hasSealedInputs gives forkEpoch the sealed inputs, as a bug in the execution does.
+	hasSealedInputs bool
+	// corruptEpoch, if positive, has another root, and the later epochs do not.
+	corruptEpoch protocol.Uint64
+	delay        time.Duration
 	// A read of an epoch before firstRecentEpoch takes archiveDelay longer, and fails with archiveErr if that is set.
 	firstRecentEpoch protocol.Uint64
 	archiveDelay     time.Duration
@@ -41,7 +45,7 @@ func (s nodeState) getRoot(epoch protocol.Uint64) (protocol.Hash, error) {
 		return protocol.Hash{}, opstack.ErrLagging
 	case epoch < s.firstRetainedEpoch:
 		return protocol.Hash{}, opstack.ErrPruned
-	case s.forkEpoch > 0 && epoch >= s.forkEpoch:
+	case s.forkEpoch > 0 && epoch >= s.forkEpoch, s.corruptEpoch > 0 && epoch == s.corruptEpoch:
 		return computeRoot(epoch, 1), nil
 	}
 	return computeRoot(epoch, 0), nil
@@ -84,7 +88,7 @@ func (n modelNode) GetEpochs(ctx context.Context, epoch protocol.Uint64, _ int) 
 		return nil, err
 	}
 	result := opstack.FinalizedEpoch{InputsRoot: new(computeSeal(epoch)), Checkpoints: []protocol.Hash{root}}
-	if epoch == state.forkEpoch {
+	if epoch == state.forkEpoch && !state.hasSealedInputs {
 		result.InputsRoot = &root
 	}
 	if state.hidesInputs {
@@ -102,6 +106,10 @@ type fixture struct {
 	// wrongEpoch, if positive, has resolved to a wrong root.
 	wrongEpoch protocol.Uint64
 	rules      protocol.Rules
+	// pendingClaims holds the claims that getEpochs lists.
+	pendingClaims []protocol.Claim
+	// hasFalseSeals gives every epoch inputs that no node has.
+	hasFalseSeals bool
 	// record is that of an earlier run.
 	record HistoryRecord
 }
@@ -146,13 +154,25 @@ func (f *fixture) changeNode(index int, state nodeState) View {
 }
 
 func (f *fixture) getEpochs(_ context.Context, firstEpoch protocol.Uint64, limit int) ([]protocol.Epoch, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	var epochs []protocol.Epoch
 	for epoch := firstEpoch; len(epochs) < min(limit, 16); epoch++ {
 		root := computeRoot(epoch, 0)
 		if epoch > 0 && epoch == f.wrongEpoch {
 			root = computeRoot(epoch, 2)
 		}
-		epochs = append(epochs, protocol.Epoch{Epoch: epoch, InputsRoot: new(computeSeal(epoch)), Root: &root})
+		listed := protocol.Epoch{Epoch: epoch, InputsRoot: new(computeSeal(epoch)), Root: &root}
+		if f.hasFalseSeals {
+			listed.InputsRoot = &protocol.Hash{}
+		}
+		for _, claim := range f.pendingClaims {
+			if claim.Epoch == epoch {
+				listed.Claims = append(listed.Claims, claim)
+				listed.ClaimCount++
+			}
+		}
+		epochs = append(epochs, listed)
 	}
 	return epochs, nil
 }

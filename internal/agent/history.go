@@ -70,7 +70,7 @@ func (h *historyCheck) verifyRoots(ctx context.Context) error {
 }
 
 // recheckWrongRoot returns an error while the record has a wrong root. It removes one that a restore has undone or that
-// a node confirms.
+// the nodes confirm.
 func (h *historyCheck) recheckWrongRoot(ctx context.Context) error {
 	record := h.tracker.GetHistoryRecord()
 	if !record.HasWrongRoot {

@@ -39,9 +39,10 @@ func TestResolutionsDoNotRestartTheWaitForHistory(t *testing.T) {
 	})
 }
 
-func TestLaggingNodeOnAnotherChainDoesNotOverruleAPrunedNode(t *testing.T) {
+func TestLaggingNodeOnAnotherChainDoesNotOverrulePrunedNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{nodes: []nodeState{{finalizedEpoch: 48, forkEpoch: 2}, {finalizedEpoch: 99, firstRetainedEpoch: 49}}}
+		pruned := nodeState{finalizedEpoch: 99, firstRetainedEpoch: 49}
+		f := &fixture{nodes: []nodeState{{finalizedEpoch: 48, forkEpoch: 2}, pruned, pruned}}
 		requireCorrectChain(t, f.startTracker(t, newSummary(1, 50, 52)))
 	})
 }

@@ -4,19 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
-const maxComparisonTimeout = 2 * time.Second
-
 // All methods in this file require the tracker's mutex.
-
-// getComparisonTimeout returns how long one node's answer waits for those of the others.
-func (t *Tracker) getComparisonTimeout() time.Duration {
-	return min(t.view.Rules.Parameters.Window()/10, maxComparisonTimeout)
-}
 
 // extendChain appends every epoch that can be judged, and records in view.Err why the next one can't.
 func (t *Tracker) extendChain() {
@@ -40,91 +33,65 @@ func (t *Tracker) extendChain() {
 	}
 }
 
-// judgeEpoch returns the correct checkpoints of an epoch.
-//
-// Only nodes that start from parentRoot count. One that has executed the sealed inputs is believed at once, and
-// overrules those that don't report their inputs. Without such a node, the others have a short time to object.
+// judgeEpoch returns the checkpoints that a majority of the nodes computes from parentRoot and the sealed inputs.
 func (t *Tracker) judgeEpoch(epoch protocol.Uint64, parentRoot protocol.Hash) ([]protocol.Hash, error) {
 	seal, isKnown := t.seals[epoch]
 	if !isKnown {
 		return nil, fmt.Errorf("the seal of epoch %d has not been read", epoch)
 	}
-	var sealed, unsealed []sourceEpoch
+	var answers [][]protocol.Hash
 	var errs []error
-	isComplete := true
 	for _, s := range t.sources {
-		answer, hasAnswer := s.epochs[epoch]
-		parentErr := s.checkRoot(epoch-1, parentRoot)
-		refutesAnswer := func(r *protocol.Receipt) bool { return r.Contradicts(parentRoot, answer.Checkpoints) }
-		switch {
-		case parentErr != nil:
-			errs = append(errs, parentErr)
-		case !hasAnswer:
-			isComplete = false
-			errs = append(errs, s.err)
-		case slices.ContainsFunc(t.receipts[epoch], refutesAnswer):
-			errs = append(errs, fmt.Errorf("%w: %s contradicts a receipt for epoch %d", ErrOtherChain, s.node, epoch))
-		case answer.InputsRoot == nil:
-			unsealed = append(unsealed, answer)
-		case *answer.InputsRoot == seal:
-			sealed = append(sealed, answer)
-		default:
-			errs = append(errs, fmt.Errorf("%w: %s has inputsRoot %s for epoch %d, and the seal has %s",
-				ErrOtherChain, s.node, answer.InputsRoot, epoch, seal))
+		checkpoints, err := s.getCheckpoints(epoch, parentRoot, seal)
+		if err == nil {
+			answers = append(answers, checkpoints)
 		}
+		errs = append(errs, err)
 	}
-	undecided := Claim{Epoch: epoch, InputsRoot: seal, ParentRoot: parentRoot}
-	hasWaited := func(answer sourceEpoch) bool { return time.Since(answer.readTime) >= t.getComparisonTimeout() }
-	switch {
-	case len(sealed) > 0:
-		return findMajority(undecided, sealed)
-	case len(unsealed) > 0 && (isComplete || slices.ContainsFunc(unsealed, hasWaited)):
-		return findMajority(undecided, unsealed)
+	if checkpoints, exists := opstack.FindMajority(answers, len(t.sources), slices.Equal); exists {
+		return checkpoints, nil
 	}
-	if err := errors.Join(errs...); err != nil {
-		return nil, err
+	if len(answers) > 0 {
+		errs = append(errs,
+			fmt.Errorf("%w: %d of %d have epoch %d", opstack.ErrNoMajority, len(answers), len(t.sources), epoch))
 	}
-	return nil, fmt.Errorf("the checkpoints of epoch %d are being read", epoch)
+	return nil, errors.Join(errs...)
 }
 
-// findMajority returns the checkpoints for a claim that lacks them, or a DisagreementError.
-func findMajority(claim Claim, answers []sourceEpoch) ([]protocol.Hash, error) {
-	var roots []protocol.Hash
-	for _, candidate := range answers {
-		voteCount := 0
-		for _, answer := range answers {
-			if slices.Equal(answer.Checkpoints, candidate.Checkpoints) {
-				voteCount++
-			}
+// isTrueForMajority reports whether condition holds for a majority of the configured nodes.
+func (t *Tracker) isTrueForMajority(condition func(*source) bool) bool {
+	count := 0
+	for _, s := range t.sources {
+		if condition(s) {
+			count++
 		}
-		if 2*voteCount > len(answers) {
-			return candidate.Checkpoints, nil
-		}
-		roots = append(roots, candidate.GetRoot())
 	}
-	claim.Checkpoints = answers[0].Checkpoints
-	var segment protocol.Uint64
-	differs := func(answer sourceEpoch) bool { return answer.Checkpoints[segment] != claim.Checkpoints[segment] }
-	for !slices.ContainsFunc(answers, differs) {
-		segment++
-	}
-	return nil, &DisagreementError{
-		Epoch: claim.Epoch, Segment: segment, InputsRoot: claim.InputsRoot, PreRoot: claim.GetPreRoot(segment),
-		roots: roots,
-	}
+	return opstack.IsMajority(count, len(t.sources))
 }
 
-// DisagreementError is an ErrNodesDisagree. It names the first segment after which the nodes have different roots.
-type DisagreementError struct {
-	Epoch, Segment      protocol.Uint64
-	InputsRoot, PreRoot protocol.Hash
-
-	roots []protocol.Hash
+// findDissent returns an ErrOtherChain if s contradicts the resolved root or the chain's claim of that epoch.
+func (t *Tracker) findDissent(s *source, epoch protocol.Uint64) error {
+	if epoch == t.resolved.LastEpoch {
+		return s.checkRoot(epoch, t.resolved.LastRoot)
+	}
+	claim := t.view.Chain.FindClaim(epoch)
+	if _, hasAnswer := s.epochs[epoch]; claim == nil || !hasAnswer {
+		return nil
+	}
+	checkpoints, err := s.getCheckpoints(epoch, claim.ParentRoot, claim.InputsRoot)
+	if err == nil && !slices.Equal(checkpoints, claim.Checkpoints) {
+		return fmt.Errorf("%w: %s has other checkpoints for epoch %d than claim %s",
+			ErrOtherChain, s.node, epoch, claim.ID)
+	}
+	return err
 }
 
-// Unwrap returns ErrNodesDisagree.
-func (e *DisagreementError) Unwrap() error { return ErrNodesDisagree }
-
-func (e *DisagreementError) Error() string {
-	return fmt.Sprintf("%s: epoch %d has the roots %v", ErrNodesDisagree, e.Epoch, e.roots)
+// discardIfOutvoted discards the chain if a majority contradicts it in one of the epochs. A minority never does, so a
+// node that keeps changing its answers can't interrupt a prover's jobs.
+func (t *Tracker) discardIfOutvoted(firstEpoch, lastEpoch protocol.Uint64) {
+	for epoch := firstEpoch; epoch <= lastEpoch && t.view.isVerified; epoch++ {
+		if t.isTrueForMajority(func(s *source) bool { return t.findDissent(s, epoch) != nil }) {
+			t.discardConclusions()
+		}
+	}
 }

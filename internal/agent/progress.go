@@ -27,7 +27,11 @@ func (t *Tracker) observeSummary(summary protocol.Summary, requestPosition posit
 	case summary.SealedEpoch < t.view.SealedEpoch || summary.ResolvedEpoch < t.view.ResolvedEpoch,
 		summary.ResolvedEpoch == t.view.ResolvedEpoch && summary.ResolvedClaimID != t.resolved.LastID:
 		t.replaceHistory(summary)
+	case summary.FrozenUntilMs != t.frozenUntilMs:
+		// A revocation as compromised may have voided seals, which other ones have already replaced.
+		t.replaceHistory(summary)
 	default:
+		t.nowMs = max(t.nowMs, summary.NowMs)
 		t.position.eventCount = summary.EventCount
 		t.position.submissionCount = max(t.position.submissionCount, summary.SubmissionCount)
 		t.advanceProgress(summary.SealedEpoch, NewChain(summary), summary.ConfigVersion)
@@ -51,6 +55,9 @@ func (t *Tracker) observeEvents(events []protocol.Event) {
 		case protocol.EventSealed:
 			sealedEpoch = event.Epoch
 			t.seals[event.Epoch] = event.InputsRoot
+		case protocol.EventSealsVoided:
+			sealedEpoch = event.Epoch - 1
+			t.discardConclusions()
 		case protocol.EventResolved:
 			resolved = Chain{LastEpoch: event.Epoch, LastID: event.ClaimID, LastRoot: event.Root}
 		case protocol.EventConfigChanged:
@@ -65,6 +72,8 @@ func (t *Tracker) replaceHistory(summary protocol.Summary) {
 	t.position = position{eventCount: summary.EventCount, submissionCount: summary.SubmissionCount}
 	t.resolved = NewChain(summary)
 	t.configVersion = summary.ConfigVersion
+	t.nowMs = summary.NowMs
+	t.frozenUntilMs = summary.FrozenUntilMs
 	t.view.SealedEpoch = summary.SealedEpoch
 	t.view.ResolvedEpoch = summary.ResolvedEpoch
 	// Version 0 makes loadRules read the rules again.
@@ -95,9 +104,8 @@ func (t *Tracker) advanceResolution(resolved Chain) {
 	t.resolved = resolved
 	view.ResolvedEpoch = resolved.LastEpoch
 	deleteBefore(t.seals, resolved.LastEpoch+1)
-	deleteBefore(t.receipts, resolved.LastEpoch+1)
 	claim := view.Chain.FindClaim(resolved.LastEpoch)
-	if claim == nil || claim.ID != resolved.LastID {
+	if claim == nil || claim.ID != resolved.LastID || claim.GetRoot() != resolved.LastRoot {
 		t.discardChain()
 		return
 	}

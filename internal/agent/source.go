@@ -32,6 +32,8 @@ type source struct {
 	unconfirmed []opstack.FinalizedEpoch
 	// err is the failure of the last read.
 	err error
+	// isRereadDue is the one field that another goroutine sets, in Rejudge.
+	isRereadDue bool
 }
 
 type sourceEpoch struct {
@@ -52,6 +54,7 @@ func (s *source) restartAfter(epoch protocol.Uint64) {
 	clear(s.roots)
 	s.lastEpoch = epoch
 	s.unconfirmed = nil
+	s.isRereadDue = false
 }
 
 // followSource reads one node until ctx ends. Between seals it reads ahead and checks that the node still answers.
@@ -78,7 +81,10 @@ func (t *Tracker) trimSource(s *source) View {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	resolvedEpoch := t.view.ResolvedEpoch
-	if _, hasNext := s.epochs[resolvedEpoch+1]; !hasNext && s.lastEpoch != resolvedEpoch {
+	_, hasNext := s.epochs[resolvedEpoch+1]
+	// New epochs come first, so that repeated calls of Rejudge can't keep one from being judged.
+	isIdle := min(s.lastEpoch, t.view.Chain.LastEpoch) >= t.view.SealedEpoch
+	if (!hasNext && s.lastEpoch != resolvedEpoch) || (s.isRereadDue && isIdle) {
 		s.restartAfter(resolvedEpoch)
 	}
 	deleteBefore(s.epochs, resolvedEpoch+1)
@@ -113,17 +119,18 @@ func (t *Tracker) readSource(ctx context.Context, s *source, sealedEpoch protoco
 		err = fmt.Errorf("%w: %s had root %s for epoch %d and has %s",
 			opstack.ErrHistoryChanged, s.node, earlierRoot, s.lastEpoch, root)
 		s.restartAfter(t.view.ResolvedEpoch)
-		t.discardConclusions()
 		return err
 	default:
 		s.roots[s.lastEpoch] = root
 	}
+	firstEpoch := s.lastEpoch
 	for _, epoch := range s.unconfirmed {
 		s.lastEpoch++
 		s.epochs[s.lastEpoch] = sourceEpoch{FinalizedEpoch: epoch, readTime: time.Now()}
 		s.roots[s.lastEpoch] = epoch.GetRoot()
 	}
 	s.unconfirmed = nil
+	t.discardIfOutvoted(firstEpoch, s.lastEpoch)
 	return nil
 }
 
@@ -132,11 +139,11 @@ func (t *Tracker) listSourceErrors() (errs []error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, s := range t.sources {
-		err := s.checkRoot(t.resolved.LastEpoch, t.resolved.LastRoot)
-		if claim := t.view.Chain.FindClaim(min(s.lastEpoch, t.view.Chain.LastEpoch)); claim != nil {
-			err = s.checkRoot(claim.Epoch, claim.GetRoot())
+		var err error
+		for epoch := t.resolved.LastEpoch; epoch <= s.lastEpoch && err == nil && t.view.isVerified; epoch++ {
+			err = t.findDissent(s, epoch)
 		}
-		if err == nil || !t.view.isVerified {
+		if err == nil {
 			err = s.err
 		}
 		if err != nil {
@@ -144,6 +151,25 @@ func (t *Tracker) listSourceErrors() (errs []error) {
 		}
 	}
 	return errs
+}
+
+// getCheckpoints returns the node's vote for an epoch. It has none unless it starts from parentRoot and, as far as it
+// reports its inputs, has executed the sealed ones.
+func (s *source) getCheckpoints(epoch protocol.Uint64, parentRoot, seal protocol.Hash) ([]protocol.Hash, error) {
+	if err := s.checkRoot(epoch-1, parentRoot); err != nil {
+		return nil, err
+	}
+	answer, hasAnswer := s.epochs[epoch]
+	switch {
+	case !hasAnswer && s.err != nil:
+		return nil, s.err
+	case !hasAnswer:
+		return nil, fmt.Errorf("the checkpoints of epoch %d are being read from %s", epoch, s.node)
+	case answer.InputsRoot != nil && *answer.InputsRoot != seal:
+		return nil, fmt.Errorf("%w: %s has inputsRoot %s for epoch %d, and the seal has %s",
+			ErrOtherChain, s.node, answer.InputsRoot, epoch, seal)
+	}
+	return answer.Checkpoints, nil
 }
 
 // checkRoot returns an error if the node has reported another root for the epoch.

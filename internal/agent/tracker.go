@@ -30,8 +30,9 @@ type position struct{ eventCount, submissionCount protocol.Uint64 }
 
 // Tracker derives the correct chain from the arbiter's progress and the rollup nodes. It is safe for concurrent use.
 //
-// Each rollup node has a goroutine of its own, so none waits for another. Three more read the seals, read the rules
-// and verify the resolved roots. Whichever learns something calls extendChain under the mutex. No I/O holds the mutex.
+// Each rollup node has a goroutine of its own, so none waits for another. Four more read the seals, read the rules,
+// verify the resolved roots and watch for rival claims. Whichever learns something calls extendChain under the mutex.
+// No I/O holds the mutex.
 type Tracker struct {
 	genesis *protocol.Genesis
 	arbiter arbiterReader
@@ -47,8 +48,8 @@ type Tracker struct {
 	configVersion protocol.Uint64
 	// seals holds inputs roots of unresolved epochs.
 	seals map[protocol.Uint64]protocol.Hash
-	// receipts holds the receipts that decide between rollup nodes, by unresolved epoch.
-	receipts map[protocol.Uint64][]*protocol.Receipt
+	// nowMs and frozenUntilMs are those of the last summary.
+	nowMs, frozenUntilMs protocol.Uint64
 	// historyErr is the result of the last comparison of resolved roots. Once the tracker runs, only the goroutine of
 	// that comparison writes it and record.
 	historyErr error
@@ -66,7 +67,6 @@ func newTracker(genesis *protocol.Genesis, arbiter arbiterReader, nodes []Rollup
 	}
 	t.view.Rules = new(genesis.GetInitialRules())
 	t.seals = map[protocol.Uint64]protocol.Hash{}
-	t.receipts = map[protocol.Uint64][]*protocol.Receipt{}
 	t.replaceHistory(start)
 	return t
 }
@@ -89,13 +89,15 @@ func (t *Tracker) RecordBacking(generation uint64, backedEpoch protocol.Uint64, 
 	}
 }
 
-// RecordReceipt takes the verified receipt for a DisagreementError. Nodes that contradict it no longer count.
-func (t *Tracker) RecordReceipt(receipt *protocol.Receipt) {
+// Rejudge reads the unresolved epochs from every node again, because a receipt contradicts the claim of epoch. The
+// generation ends only if a majority then contradicts the chain too: one executor's key outvotes no node.
+func (t *Tracker) Rejudge(epoch protocol.Uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.seals[receipt.Epoch] == receipt.InputsRoot {
-		t.receipts[receipt.Epoch] = append(t.receipts[receipt.Epoch], receipt)
-		t.extendChain()
+	for _, s := range t.sources {
+		if _, hasAnswer := s.epochs[epoch]; hasAnswer {
+			s.isRereadDue = true
+		}
 	}
 }
 
@@ -115,6 +117,7 @@ func (t *Tracker) run(ctx context.Context) error {
 	tasks.Go(func() { t.repeatAfterChanges(ctx, t.loadSeals) })
 	tasks.Go(func() { t.repeatAfterChanges(ctx, t.loadRules) })
 	tasks.Go(func() { t.repeatAfterChanges(ctx, (&historyCheck{tracker: t}).verifyRoots) })
+	tasks.Go(func() { t.opposeRivals(ctx) })
 	tasks.Wait()
 	return ctx.Err()
 }
@@ -165,7 +168,6 @@ func (t *Tracker) discardChain() {
 func (t *Tracker) discardConclusions() {
 	t.resetCount++
 	clear(t.seals)
-	clear(t.receipts)
 	t.discardChain()
 }
 

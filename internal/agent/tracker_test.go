@@ -81,7 +81,8 @@ func TestNoChainExtendsAnEarlierWrongRoot(t *testing.T) {
 
 func TestPrunedHistoryDoesNotStopTheTracker(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{nodes: []nodeState{{delay: time.Hour}, {finalizedEpoch: 99, firstRetainedEpoch: 51}}}
+		pruned := nodeState{finalizedEpoch: 99, firstRetainedEpoch: 51}
+		f := &fixture{nodes: []nodeState{{delay: time.Hour}, pruned, pruned}}
 		requireCorrectChain(t, f.startTracker(t, newSummary(1, 50, 52)))
 	})
 }
@@ -91,7 +92,7 @@ func TestNodeOnAnotherChainIsNeverUsed(t *testing.T) {
 	forked := nodeState{finalizedEpoch: 9, forkEpoch: 2}
 	for resolvedEpoch, expected := range map[protocol.Uint64]error{1: ErrOtherChain, 3: ErrDiverged} {
 		synctest.Test(t, func(t *testing.T) {
-			f := &fixture{nodes: []nodeState{forked, {}}}
+			f := &fixture{nodes: []nodeState{forked, forked, healthyNode}}
 			view := f.startTracker(t, newSummary(1, resolvedEpoch, 5))
 			require.ErrorIs(t, view.Err, expected)
 			require.Empty(t, view.Chain.Claims)
@@ -100,38 +101,6 @@ func TestNodeOnAnotherChainIsNeverUsed(t *testing.T) {
 			require.Len(t, f.tracker.listSourceErrors(), 1)
 		})
 	}
-}
-
-func TestNodesWithoutInputsNeedAMajority(t *testing.T) {
-	forked := nodeState{finalizedEpoch: 9, forkEpoch: 1, hidesInputs: true}
-	slow := nodeState{finalizedEpoch: 9, hidesInputs: true, delay: 100 * time.Millisecond}
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{nodes: []nodeState{forked, slow, {}}}
-		view := f.startTracker(t, newSummary(1, 0, 2))
-		require.ErrorIs(t, view.Err, ErrNodesDisagree)
-		require.Empty(t, view.Chain.Claims)
-		requireCorrectChain(t, f.changeNode(2, slow))
-	})
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{nodes: []nodeState{{delay: time.Hour}, slow}}
-		requireCorrectChain(t, f.startTracker(t, newSummary(1, 0, 2)))
-	})
-}
-
-func TestReceiptDecidesBetweenNodesWithoutAMajority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		forked := nodeState{finalizedEpoch: 9, forkEpoch: 2, hidesInputs: true}
-		f := &fixture{nodes: []nodeState{forked, {finalizedEpoch: 9, hidesInputs: true}}}
-		var disagreement *DisagreementError
-		require.ErrorAs(t, f.startTracker(t, newSummary(1, 0, 4)).Err, &disagreement)
-		require.Equal(t, computeRoot(1, 0), disagreement.PreRoot)
-		f.tracker.RecordReceipt(&protocol.Receipt{
-			Epoch: disagreement.Epoch, Segment: disagreement.Segment, InputsRoot: disagreement.InputsRoot,
-			PreRoot: disagreement.PreRoot, PostRoot: computeRoot(2, 0),
-		})
-		requireCorrectChain(t, f.waitForView())
-		require.Len(t, f.tracker.listSourceErrors(), 1)
-	})
 }
 
 func TestReplacedFinalizedBlocksAreJudgedAgain(t *testing.T) {

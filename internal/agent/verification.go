@@ -9,8 +9,7 @@ import (
 	"arbiter/protocol"
 )
 
-// maxHistoryTimeout bounds the time for which an agent that could propose waits for the comparison of earlier roots.
-const maxHistoryTimeout = 2 * time.Second
+const maxComparisonTimeout = 2 * time.Second
 
 // HistoryRecord is what the comparison of resolved roots has established. An agent may keep it across restarts. The
 // tracker checks it against the arbiter and the rollup again, so an outdated record is harmless.
@@ -18,7 +17,7 @@ type HistoryRecord struct {
 	// Every root up to VerifiedEpoch is correct, provided that VerifiedClaimID, which commits to them, is resolved.
 	VerifiedEpoch   protocol.Uint64 `json:"verifiedEpoch"`
 	VerifiedClaimID protocol.Hash   `json:"verifiedClaimId"`
-	// HasWrongRoot is set if WrongEpoch has resolved to WrongRoot, and a node that confirms a later root contradicts it.
+	// HasWrongRoot is set if WrongEpoch has resolved to WrongRoot, which nodes that confirm a later root deny.
 	HasWrongRoot bool            `json:"hasWrongRoot"`
 	WrongEpoch   protocol.Uint64 `json:"wrongEpoch,omitzero"`
 	WrongRoot    protocol.Hash   `json:"wrongRoot,omitzero"`
@@ -40,6 +39,11 @@ func (t *Tracker) SetHistoryRecord(record HistoryRecord) {
 
 // The methods below require the mutex.
 
+// getComparisonTimeout bounds the time for which a comparison with slow nodes can leave an epoch undefended.
+func (t *Tracker) getComparisonTimeout() time.Duration {
+	return min(t.view.Rules.Parameters.Window()/4, maxComparisonTimeout)
+}
+
 // updateVerification decides whether the chain may be extended, and returns the known reason if not. Only a wrong root
 // prevents that for long: a comparison that is slow, fails or keeps restarting must not leave an epoch undefended.
 func (t *Tracker) updateVerification() error {
@@ -57,7 +61,7 @@ func (t *Tracker) updateVerification() error {
 		return nil
 	}
 	if !hasDeadline && slices.ContainsFunc(t.sources, func(s *source) bool { return s.err == nil }) {
-		timeout := min(t.view.Rules.Parameters.Window()/4, maxHistoryTimeout)
+		timeout := t.getComparisonTimeout()
 		t.historyDeadline = time.Now().Add(timeout)
 		time.AfterFunc(timeout, func() {
 			t.mutex.Lock()
@@ -72,7 +76,7 @@ func (t *Tracker) updateVerification() error {
 func (t *Tracker) findDivergence() error {
 	isContradicted := errors.Is(t.historyErr, ErrDiverged)
 	switch {
-	case isContradicted && (t.record.HasWrongRoot || len(t.listConfirmingNodes()) == 0):
+	case isContradicted && (t.record.HasWrongRoot || !t.isResolvedRootConfirmed()):
 		return t.historyErr
 	case t.record.HasWrongRoot:
 		return fmt.Errorf("%w: epoch %d resolved to %s, which an earlier comparison found wrong",
@@ -81,13 +85,10 @@ func (t *Tracker) findDivergence() error {
 	return nil
 }
 
-// listConfirmingNodes returns the nodes that have the last resolved root. An output root commits to all earlier
-// blocks, so these nodes share one history, and no other node's answer about it matters.
-func (t *Tracker) listConfirmingNodes() (nodes []RollupNode) {
-	for _, s := range t.sources {
-		if root, isKnown := s.roots[t.resolved.LastEpoch]; isKnown && root == t.resolved.LastRoot {
-			nodes = append(nodes, s.node)
-		}
-	}
-	return nodes
+// isResolvedRootConfirmed reports whether a majority has the last resolved root, which commits to all earlier blocks.
+func (t *Tracker) isResolvedRootConfirmed() bool {
+	return t.isTrueForMajority(func(s *source) bool {
+		root, isKnown := s.roots[t.resolved.LastEpoch]
+		return isKnown && root == t.resolved.LastRoot
+	})
 }

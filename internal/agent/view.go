@@ -8,12 +8,10 @@ import (
 
 // The reasons in View.Err for which an agent refuses to use the answers of its rollup nodes.
 var (
-	// ErrDiverged means that a resolved root differs from the rollup node's. No agent extends such a chain.
+	// ErrDiverged means that a resolved root differs from that of a majority of the nodes. No agent extends it.
 	ErrDiverged = errors.New("the arbiter and the rollup node disagree")
 	// ErrOtherChain means that a rollup node has other inputs than the seal, or another root before them.
 	ErrOtherChain = errors.New("the rollup node is on another chain")
-	// ErrNodesDisagree means that no majority of the rollup nodes that have an epoch gives the same checkpoints.
-	ErrNodesDisagree = errors.New("the rollup nodes disagree")
 )
 
 // View is an immutable state of a Tracker.

@@ -69,6 +69,11 @@ func (a *auditor) verifyProof(evidence *protocol.Evidence, inputsRoot *protocol.
 	default:
 		return errors.New("the evidence has neither a receipt nor a complete validity proof")
 	}
+	hasOtherSeal := inputsRoot == nil || *inputsRoot != receipts[0].InputsRoot
+	isSealVoided := hasOtherSeal && a.hasVoidedSealsAfter(evidence.Sequence)
+	if isSealVoided {
+		inputsRoot = &receipts[0].InputsRoot
+	}
 	var executors []protocol.Address
 	for index := range receipts {
 		executor, err := a.verifyReceipt(&receipts[index], &evidence.Elimination, inputsRoot)
@@ -89,6 +94,9 @@ func (a *auditor) verifyProof(evidence *protocol.Evidence, inputsRoot *protocol.
 	}
 	if index := slices.IndexFunc(executors, a.isCompromised); index >= 0 {
 		return fmt.Errorf("%w: executor %s was later revoked as compromised", errUnverifiable, executors[index])
+	}
+	if isSealVoided {
+		return fmt.Errorf("%w: its receipts name a seal that a revocation has voided", errUnverifiable)
 	}
 	if parent == nil {
 		return fmt.Errorf("%w: the epoch and the root of the removed parent %s are no longer stored",

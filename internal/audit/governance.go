@@ -55,3 +55,18 @@ func (a *auditor) isCompromised(key protocol.Address) bool {
 		return record.Revoke != nil && record.Revoke.Compromised && slices.Contains(record.Revoke.Keys, key)
 	})
 }
+
+// hasVoidedSealsAfter reports whether an action after sequence revoked a present or former sequencer as compromised.
+func (a *auditor) hasVoidedSealsAfter(sequence protocol.Uint64) bool {
+	wasSequencer := map[protocol.Address]bool{a.domain.Sequencer: true}
+	for _, record := range a.history {
+		if record.Effect != nil {
+			wasSequencer[record.Effect.Parameters.Sequencer] = true
+		}
+	}
+	return slices.ContainsFunc(a.history, func(record protocol.GovernanceRecord) bool {
+		isLaterCompromise := record.Sequence > sequence && record.Revoke != nil && record.Revoke.Compromised
+		return isLaterCompromise &&
+			slices.ContainsFunc(record.Revoke.Keys, func(key protocol.Address) bool { return wasSequencer[key] })
+	})
+}

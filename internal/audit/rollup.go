@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// maxComparedEpochs bounds one call of CompareRoots.
 	maxComparedEpochs = 64
 	retryInterval     = 200 * time.Millisecond
+	// certificateTimeout is the time after which a resolved root counts as uncertified.
+	certificateTimeout = 10 * time.Second
 	// maxRollupAttempts is the number of consecutive failures of the rollup nodes that ends an audit.
 	maxRollupAttempts = 150
 )
@@ -35,23 +38,23 @@ type Comparison struct {
 	// Last has only its epoch if IsPruned is set.
 	Last  protocol.Root
 	Wrong []WrongClaim
-	// IsPruned means that no rollup node retains these epochs, so that nothing is known about them.
+	// IsPruned means that no majority of the rollup nodes retains these epochs, so nothing is known about them.
 	IsPruned bool
 }
 
-// CompareRoots compares the resolved epoch first, and possibly more up to last, with the rollup's finalized blocks.
+// CompareRoots compares the resolved epoch first, and possibly more up to last, with the finalized blocks of a majority
+// of the rollup nodes.
 func CompareRoots(
 	ctx context.Context, source Source, rollup *opstack.Client, first, last protocol.Uint64,
 ) (Comparison, error) {
-	page, err := source.GetRoots(ctx, first-1, int(min(last-first+1, maxComparedEpochs))+1)
+	roots, err := readResolvedRoots(ctx, source, first-1, int(min(last-first+1, maxComparedEpochs))+1)
 	if err != nil {
 		return Comparison{}, err
 	}
-	roots := page.Items
 	if len(roots) < 2 {
 		return Comparison{}, fmt.Errorf("%w: the root of epoch %d is missing", client.ErrInvalidResponse, first)
 	}
-	epochs, err := rollup.GetEpochs(ctx, first, len(roots)-1)
+	epochs, err := rollup.GetCheckpoints(ctx, first, len(roots)-1)
 	if errors.Is(err, opstack.ErrPruned) {
 		return comparePrunedRoot(ctx, rollup, roots[1], last)
 	}
@@ -59,39 +62,50 @@ func CompareRoots(
 		return Comparison{}, err
 	}
 	comparison := Comparison{Last: roots[len(epochs)]}
-	forkCtx, cancel := context.WithTimeout(ctx, forkCheckTimeout)
-	defer cancel()
-	for index, computed := range epochs {
-		parentID := roots[index].ClaimID
+	for index, checkpoints := range epochs {
 		resolved := roots[index+1]
-		if protocol.ComputeClaimID(parentID, computed.Checkpoints) != resolved.ClaimID {
-			computed = selectSealedEpoch(ctx, source, rollup, resolved.Epoch, computed)
-		}
-		isDifferent := protocol.ComputeClaimID(parentID, computed.Checkpoints) != resolved.ClaimID
-		if isDifferent && !isFromEarlierFork(forkCtx, rollup, roots[index], resolved, computed.Checkpoints) {
-			comparison.Wrong = append(comparison.Wrong, newWrongClaim(resolved, computed.GetRoot()))
+		correctID := protocol.ComputeClaimID(roots[index].ClaimID, checkpoints)
+		correctRoot := checkpoints[len(checkpoints)-1]
+		// Replicas trust the claim ID in a voter's log entry, so a correct ID does not imply a correct root.
+		if resolved.ClaimID != correctID || resolved.Root != correctRoot {
+			comparison.Wrong = append(comparison.Wrong, newWrongClaim(resolved, correctRoot))
 		}
 	}
 	return comparison, nil
 }
 
-// selectSealedEpoch replaces the result of a node whose inputs are not the sealed ones by that of a node whose inputs
-// are. Without such a node it keeps the result, because the seal may be forged.
-func selectSealedEpoch(
-	ctx context.Context, source Source, rollup *opstack.Client, epoch protocol.Uint64, computed opstack.FinalizedEpoch,
-) opstack.FinalizedEpoch {
-	sealed, err := source.GetEpoch(ctx, epoch)
-	isComparable := err == nil && sealed.InputsRoot != nil && computed.InputsRoot != nil
-	if !isComparable || *computed.InputsRoot == *sealed.InputsRoot {
-		return computed
+// readResolvedRoots returns at most count roots from epoch first. It derives the newest ones from their claims, because
+// the voters withhold the certificate of a wrong root, and the arbiter serves no root without one.
+func readResolvedRoots(ctx context.Context, source Source, first protocol.Uint64, count int) ([]protocol.Root, error) {
+	summary, err := source.GetSummary(ctx)
+	if err != nil {
+		return nil, err
 	}
-	for _, node := range rollup.GetNodes() {
-		others, err := node.GetEpochs(ctx, epoch, 1)
-		if err == nil && others[0].InputsRoot != nil && *others[0].InputsRoot == *sealed.InputsRoot {
-			return others[0]
+	if summary.ResolvedEpoch > first+maxComparedEpochs {
+		pageCtx, cancel := context.WithTimeout(ctx, certificateTimeout)
+		defer cancel()
+		page, err := source.GetRoots(pageCtx, first, count)
+		if err == nil && len(page.Items) > 1 {
+			return page.Items, nil
 		}
 	}
-	return computed
+	var roots []protocol.Root
+	claimID := summary.ResolvedClaimID
+	for epoch := summary.ResolvedEpoch + 1; epoch > first; epoch-- {
+		claim, err := source.GetClaim(ctx, claimID)
+		if err != nil {
+			return nil, err
+		}
+		if claim == nil {
+			// A restore took this root from the bridge, which accepts only certified ones.
+			page, err := source.GetRoots(ctx, first, count)
+			return page.Items, err
+		}
+		roots = append(roots, protocol.Root{Epoch: claim.Epoch, Root: claim.Root, ClaimID: claim.ID})
+		claimID = claim.Parent
+	}
+	slices.Reverse(roots)
+	return roots[:min(len(roots), count)], nil
 }
 
 // comparePrunedRoot compares only the root of an epoch that lacks a checkpoint. If the root is pruned too, it skips all

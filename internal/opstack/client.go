@@ -47,16 +47,6 @@ func (c *Client) Close() {
 	}
 }
 
-// GetNodes returns one client per URL, for a caller that compares their answers or must read from one node only.
-// They share the connections of c.
-func (c *Client) GetNodes() []*Client {
-	var clients []*Client
-	for _, node := range c.nodes {
-		clients = append(clients, &Client{genesis: c.genesis, nodes: []*Node{node}})
-	}
-	return clients
-}
-
 // GetSyncStatus returns the heads of one node.
 func (c *Client) GetSyncStatus(ctx context.Context) (SyncStatus, error) {
 	return queryNodes(ctx, c, func(node *Node) (SyncStatus, error) { return node.GetSyncStatus(ctx) })
@@ -75,22 +65,16 @@ func (c *Client) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (proto
 	})
 }
 
-// GetEpochs is Node.GetEpochs for the checkpoints of a majority.
-func (c *Client) GetEpochs(ctx context.Context, firstEpoch protocol.Uint64, count int) ([]FinalizedEpoch, error) {
-	isEqual := func(a, b FinalizedEpoch) bool { return slices.Equal(a.Checkpoints, b.Checkpoints) }
-	return QueryMajorityList(ctx, c, isEqual, func(ctx context.Context, node *Node) ([]FinalizedEpoch, error) {
-		return node.GetEpochs(ctx, firstEpoch, count)
-	})
-}
-
-// GetCheckpoints returns only the checkpoints of GetEpochs.
+// GetCheckpoints returns the checkpoints of 1 to count consecutive finalized epochs from firstEpoch.
 func (c *Client) GetCheckpoints(ctx context.Context, firstEpoch protocol.Uint64, count int) ([][]protocol.Hash, error) {
-	epochs, err := c.GetEpochs(ctx, firstEpoch, count)
-	var checkpoints [][]protocol.Hash
-	for _, epoch := range epochs {
-		checkpoints = append(checkpoints, epoch.Checkpoints)
-	}
-	return checkpoints, err
+	return QueryMajorityList(ctx, c, slices.Equal, func(ctx context.Context, node *Node) ([][]protocol.Hash, error) {
+		epochs, err := node.GetEpochs(ctx, firstEpoch, count)
+		var checkpoints [][]protocol.Hash
+		for _, epoch := range epochs {
+			checkpoints = append(checkpoints, epoch.Checkpoints)
+		}
+		return checkpoints, err
+	})
 }
 
 // GetSeals returns the seals of exactly count epochs from firstEpoch. It needs the reference rollup.

@@ -16,6 +16,9 @@ const (
 	maxRequeryDelay = 200 * time.Millisecond
 )
 
+// maxAnswerAge is the time after which an undecided query asks a node again, which may have been repaired meanwhile.
+const maxAnswerAge = 5 * time.Second
+
 // ErrNoMajority is the ErrUnknown of rollup nodes of which no majority gave the same answer.
 var ErrNoMajority = fmt.Errorf("%w: no majority of the rollup nodes agrees", ErrUnknown)
 
@@ -46,8 +49,15 @@ func IsEqual[T comparable](a, b T) bool { return a == b }
 // QueryMajority is QueryMajorityList for a query with one comparable result.
 func QueryMajority[T comparable](
 	ctx context.Context, c *Client, query func(context.Context, *Node) (T, error),
+) (T, error) {
+	return QueryMajorityOf(ctx, c.nodes, query)
+}
+
+// QueryMajorityOf is QueryMajority for a caller that holds the distinct configured nodes itself.
+func QueryMajorityOf[N fmt.Stringer, T comparable](
+	ctx context.Context, nodes []N, query func(context.Context, N) (T, error),
 ) (result T, err error) {
-	results, err := QueryMajorityList(ctx, c, IsEqual, func(ctx context.Context, node *Node) ([]T, error) {
+	results, err := queryMajorityList(ctx, nodes, IsEqual, func(ctx context.Context, node N) ([]T, error) {
 		result, err := query(ctx, node)
 		return []T{result}, err
 	})
@@ -66,11 +76,17 @@ func QueryMajority[T comparable](
 func QueryMajorityList[T any](
 	ctx context.Context, c *Client, isEqual func(a, b T) bool, query func(context.Context, *Node) ([]T, error),
 ) ([]T, error) {
+	return queryMajorityList(ctx, c.nodes, isEqual, query)
+}
+
+func queryMajorityList[N fmt.Stringer, T any](
+	ctx context.Context, nodes []N, isEqual func(a, b T) bool, query func(context.Context, N) ([]T, error),
+) ([]T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan nodeResult[T])
-	latest := make([]nodeResult[T], len(c.nodes))
-	for index, node := range c.nodes {
+	latest := make([]nodeResult[T], len(nodes))
+	for index, node := range nodes {
 		latest[index].err = fmt.Errorf("%w: %w from %s", ErrUnknown, errTimeout, node)
 		go repeatQuery(ctx, index, func() ([]T, error) { return query(ctx, node) }, results)
 	}
@@ -96,7 +112,7 @@ type nodeResult[T any] struct {
 	err       error
 }
 
-// repeatQuery sends each outcome of query to results, until one succeeds or ctx ends.
+// repeatQuery sends each outcome of query to results, until ctx ends.
 func repeatQuery[T any](ctx context.Context, nodeIndex int, query func() ([]T, error), results chan<- nodeResult[T]) {
 	for delay := minRequeryDelay; ; delay = min(2*delay, maxRequeryDelay) {
 		list, err := query()
@@ -109,7 +125,7 @@ func repeatQuery[T any](ctx context.Context, nodeIndex int, query func() ([]T, e
 			return
 		}
 		if err == nil {
-			return
+			delay = maxAnswerAge
 		}
 		select {
 		case <-time.After(delay):

@@ -151,7 +151,7 @@ func (p *Proxy) getEpochs(ctx context.Context, faults *Faults, c call) ([]opstac
 
 // applyFork changes the inputs only of the epoch that contains ForkBlock, as one extra transaction does.
 func (p *Proxy) applyFork(ctx context.Context, faults *Faults, epoch *opstack.Epoch) error {
-	if p.genesis.EpochOfBlock(faults.ForkBlock) == epoch.Epoch {
+	if !faults.KeepsInputs && p.genesis.EpochOfBlock(faults.ForkBlock) == epoch.Epoch {
 		epoch.InputsRoot = crypto.Keccak256Hash(epoch.InputsRoot[:])
 	}
 	for segment := range protocol.Uint64(p.genesis.SegmentCount()) {

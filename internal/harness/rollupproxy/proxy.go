@@ -43,6 +43,8 @@ type Faults struct {
 	ForkBlock protocol.Uint64
 	// FinalizesFork reports the fork as finalized, as a node on another chain does.
 	FinalizesFork bool
+	// KeepsInputs gives the fork the sealed inputs, as a node does that lies or has a bug in its execution.
+	KeepsInputs bool
 	// CloseInterval, if positive, closes the connection of every CloseInterval-th request without a response.
 	CloseInterval uint64
 	// IsSilent leaves each request unanswered until the faults change.
