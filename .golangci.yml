@@ -50,7 +50,7 @@ linters:
             - arbiter/internal/opstack
             - arbiter/internal/platform
         l1:
-          files: ["**/internal/l1/**", "**/internal/relayer/**", "**/internal/audit/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/l1/**", "**/internal/{relayer,sealer}/**", "**/internal/audit/**", "!$test", "!**/*test/*.go"]
           <<: *only-allowed
           allow:
             - arbiter/internal/wire
@@ -119,7 +119,7 @@ linters:
             - arbiter/internal/audit
             - arbiter/internal/agent
         unlisted:
-          files: ["**/internal/**", "!**/internal/{wire,tournament,opstack,platform,l1,relayer,node}/**",
+          files: ["**/internal/**", "!**/internal/{wire,tournament,opstack,platform,l1,relayer,sealer,node}/**",
             "!**/internal/{rollup,bridge,executor,audit,agent,ops,harness}/**"]
           deny: [{ pkg: arbiter/, desc: "a new directory under internal/ needs a rule in .golangci.yml" }]
         no-harness:

@@ -23,6 +23,7 @@ func newInitCommand() *cli.Command {
 	commonFlags := []cli.Flag{
 		&cli.StringFlag{Name: "dir", Usage: "`DIR` of the deployment", Required: true, TakesFile: true},
 		cliutil.NewJSONFlag(),
+		newRollupURLsFlag(),
 		&cli.BoolFlag{Name: "compromised", Usage: "with --replace-host or --remove: someone else may have the old keys"},
 	}
 	return &cli.Command{
@@ -31,14 +32,14 @@ func newInitCommand() *cli.Command {
 		Description: "Each process gets one self-contained directory under DIR/hosts/HOST, which belongs on that host.\n" +
 			"DIR/admin holds the secrets that no service needs: keep it off the hosts.",
 		Flags: slices.Concat(commonFlags, creationFlags, newChangeFlags()),
-		Action: func(_ context.Context, command *cli.Command) error {
+		Action: func(ctx context.Context, command *cli.Command) error {
 			changeNames := getFlagNames(newChangeFlags())
 			index := slices.IndexFunc(changeNames, command.IsSet)
 			if command.Bool("compromised") && !command.IsSet("replace-host") && !command.IsSet("remove") {
 				return errors.New("--compromised requires --replace-host or --remove")
 			}
 			if index < 0 {
-				return createDeployment(command, &options)
+				return createDeployment(ctx, command, &options)
 			}
 			selected := changeNames[index]
 			excluded := slices.Concat(changeNames[index+1:], getFlagNames(creationFlags))
@@ -71,6 +72,7 @@ func newCreationFlags(options *deployment.Options) []cli.Flag {
 	return []cli.Flag{
 		newHostsFlag("hosts", "comma-separated DNS `NAMES` or IP addresses: one, or at least three", &options.Hosts),
 		newHostsFlag("executor-hosts", "`NAMES` of machines that run the executors instead", &options.ExecutorHosts),
+		newL2URLsFlag(),
 		newIntFlag("base-port", "first `PORT` on each host", &options.BasePort),
 		cliutil.NewTextFlag("custodian", "`ADDRESS` that reports deposits (default: a new key)", &genesis.Custodian),
 		cliutil.NewTextFlag("treasury",
@@ -98,11 +100,14 @@ func newCreationFlags(options *deployment.Options) []cli.Flag {
 	}
 }
 
-func createDeployment(command *cli.Command, options *deployment.Options) error {
+func createDeployment(ctx context.Context, command *cli.Command, options *deployment.Options) error {
 	options.SetHosts(options.Hosts)
 	options.Counts[deployment.Executor] = cmp.Or(len(options.ExecutorHosts), options.Counts[deployment.Executor])
 	readCountFlags(command, options)
-	err := cmp.Or(readAnchorFlags(command, options), readVaultFlags(command, options))
+	l1ChainID, err := readChainFlags(ctx, command, options)
+	if err == nil {
+		err = readVaultFlags(command, options, cmp.Or(l1ChainID, command.Uint64("l1-chain-id")))
+	}
 	if err != nil {
 		return err
 	}
@@ -110,7 +115,7 @@ func createDeployment(command *cli.Command, options *deployment.Options) error {
 	if err != nil {
 		return err
 	}
-	if options.Genesis.AnchorBlock > 0 {
+	if options.Genesis.AnchorBlock > 0 && options.Chain == nil {
 		defer fmt.Fprintln(command.Root().ErrWriter,
 			"\nThe bridge releases nothing until `arbiter bridge import` has recorded the withdrawals paid so far.")
 	}

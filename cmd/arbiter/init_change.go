@@ -35,6 +35,9 @@ func changeDeployment(command *cli.Command, flagName string) error {
 	if err != nil {
 		return err
 	}
+	if err := registerRollupNode(command, loaded, flagName); err != nil {
+		return err
+	}
 	change, err := applyChangeFlag(loaded, flagName, command.String(flagName))
 	if err != nil {
 		return err

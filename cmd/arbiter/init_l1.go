@@ -25,13 +25,13 @@ func newVaultFlags() []cli.Flag {
 	}
 }
 
-func readVaultFlags(command *cli.Command, options *deployment.Options) error {
+func readVaultFlags(command *cli.Command, options *deployment.Options, l1ChainID uint64) error {
 	if !command.IsSet("l1-chain-id") && !command.IsSet("l1-url") {
 		return nil
 	}
-	options.SetL1(command.Uint64("l1-chain-id"), command.String("l1-url"))
+	options.SetL1(l1ChainID, command.String("l1-url"))
 	return cmp.Or(
-		config.CheckRequired("--l1-chain-id", command.Uint64("l1-chain-id")),
+		config.CheckRequired("--l1-chain-id", l1ChainID),
 		l1.CheckURL("--l1-url", command.String("l1-url")),
 		cliutil.RejectFlags(command, "--l1-chain-id", "custodian"),
 	)

@@ -10,6 +10,7 @@ import (
 	"arbiter/internal/node"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/relayer"
+	"arbiter/internal/sealer"
 )
 
 func main() { cliutil.Main(newRootCommand()) }
@@ -25,7 +26,9 @@ func newRootCommand() *cli.Command {
 	addCommands(root, "Services", []*cli.Command{
 		cliutil.NewServiceCommand("node", "run a replica and its public API", node.DefaultConfig, node.Run),
 		newRollupCommand(),
-		cliutil.NewServiceCommand("executor", "re-execute segments and sign receipts for provers",
+		cliutil.NewServiceCommand("sealer", "seal each finalized epoch of an existing OP Stack chain",
+			sealer.DefaultConfig, sealer.Run),
+		cliutil.NewServiceCommand("executor", "check segments and sign receipts for provers",
 			executor.DefaultConfig, executor.Run),
 		cliutil.NewServiceCommand("proposer", "back the correct claim of every sealed epoch", proposer.DefaultConfig,
 			proposer.Run),

@@ -68,7 +68,8 @@ func (d *Deployment) RemoveInstance(name string) (*Change, error) {
 		return nil, fmt.Errorf("the deployment has no instance %q", name)
 	}
 	service := removed[0].Service
-	if len(d.GetInstances(service)) == 0 && slices.Contains([]Service{Node, Rollup, Executor}, service) {
+	required := []Service{Node, getSealingService(d.Chain), Executor}
+	if len(d.GetInstances(service)) == 0 && slices.Contains(required, service) {
 		return nil, fmt.Errorf("%s is the last %s instance, which the deployment needs", name, service)
 	}
 	return d.applyChange(previous, &Change{})
@@ -166,6 +167,9 @@ func (d *Deployment) generateInstances(added []*Instance) error {
 	}
 	templates := make([]Templates, len(added))
 	for index, instance := range added {
+		if err := d.checkChainSupports(instance); err != nil {
+			return err
+		}
 		templates[index], err = d.findTemplates(instance.Service)
 		if err != nil {
 			return err

@@ -26,7 +26,7 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 		c.RollupURLs = d.getTrustedRollupURLs(instance)
 	}
 	c.Dashboard = dashboard.Config{
-		ReplicaURLs: network.ArbiterURLs, BridgeURLs: network.GetBridgeURLs(), RollupURLs: network.GetRollupURLs(),
+		ReplicaURLs: network.ArbiterURLs, BridgeURLs: network.GetBridgeURLs(), RollupURLs: network.GetL2URLs(),
 	}
 	c.Peers = map[string]string{}
 	for _, peer := range d.GetInstances(Node) {
@@ -41,6 +41,9 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 // because two voters must not depend on one machine.
 func (d *Deployment) getTrustedRollupURLs(caller *Instance) []string {
 	urls := d.getRollupURLs(caller)
+	if d.Chain != nil && len(d.findLocalNodes(caller.Host)) > 0 {
+		return urls[:1]
+	}
 	if nodes := d.getNearestInstances(Rollup, caller); len(nodes) > 0 && nodes[0].Host == caller.Host {
 		return urls[:1]
 	}

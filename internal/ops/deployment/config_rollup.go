@@ -35,6 +35,9 @@ func (d *Deployment) configureRollup(instance *Instance, c *rollup.Config) *roll
 
 // getRollupURLs returns the URLs at which the deployment's own services have reserved capacity, the nearest first.
 func (d *Deployment) getRollupURLs(caller *Instance) []string {
+	if d.Chain != nil {
+		return d.getExistingRollupURLs(caller)
+	}
 	token := d.derivePriorityToken()
 	var urls []string
 	for _, url := range d.getURLs(Rollup, caller) {

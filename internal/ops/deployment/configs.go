@@ -17,6 +17,7 @@ import (
 	"arbiter/internal/platform/service"
 	"arbiter/internal/relayer"
 	"arbiter/internal/rollup"
+	"arbiter/internal/sealer"
 )
 
 // Templates holds a configuration per service. Each instance gets a copy, with its own paths and addresses.
@@ -29,6 +30,7 @@ type Templates struct {
 	Monitor  monitor.Config
 	Bridge   bridge.Config
 	Relayer  relayer.Config
+	Sealer   sealer.Config
 }
 
 func newTemplates() Templates {
@@ -41,6 +43,7 @@ func newTemplates() Templates {
 		Monitor:  monitor.DefaultConfig(),
 		Bridge:   bridge.DefaultConfig(),
 		Relayer:  relayer.DefaultConfig(),
+		Sealer:   sealer.DefaultConfig(),
 	}
 }
 
@@ -59,7 +62,7 @@ type serviceConfig interface {
 func (t *Templates) getConfig(service Service) serviceConfig {
 	return map[Service]serviceConfig{
 		Node: &t.Node, Rollup: &t.Rollup, Executor: &t.Executor, Proposer: &t.Proposer, Prover: &t.Prover,
-		Monitor: &t.Monitor, Bridge: &t.Bridge, Relayer: &t.Relayer,
+		Monitor: &t.Monitor, Bridge: &t.Bridge, Relayer: &t.Relayer, Sealer: &t.Sealer,
 	}[service]
 }
 
@@ -78,6 +81,8 @@ func (d *Deployment) buildConfig(instance *Instance, templates Templates) servic
 		value = d.configureNode(instance, &templates.Node)
 	case Rollup:
 		value = d.configureRollup(instance, &templates.Rollup)
+	case Sealer:
+		value = d.configureSealer(instance, &templates.Sealer)
 	case Executor:
 		value = d.configureExecutor(instance, &templates.Executor)
 	case Proposer:

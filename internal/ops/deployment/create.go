@@ -29,7 +29,7 @@ func Create(directory string, options Options) (*Deployment, error) {
 	defer os.RemoveAll(staging)
 	d := &Deployment{
 		Directory: staging, BasePort: options.BasePort, RewardAddress: options.RewardAddress,
-		HasOpenExecutors: options.HasOpenExecutors,
+		HasOpenExecutors: options.HasOpenExecutors, Chain: options.Chain,
 	}
 	if err := d.generateFiles(options); err != nil {
 		return nil, err

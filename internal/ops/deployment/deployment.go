@@ -36,7 +36,7 @@ const (
 	CustodianKey = "custodian"
 	TreasuryKey  = "treasury"
 	RewardKey    = "reward"
-	// SequencerKey is the key of which every rollup node has a copy.
+	// SequencerKey is the key of which every rollup node or sealer has a copy.
 	SequencerKey = "sequencer"
 	// GuardianKey pauses and resumes the bridge.
 	GuardianKey = "guardian"
@@ -60,6 +60,8 @@ type Deployment struct {
 	// HasOpenExecutors gives each executor a listener for any bonded identity.
 	HasOpenExecutors bool        `json:"openExecutors,omitzero"`
 	Instances        []*Instance `json:"instances"`
+	// Chain is nil if the deployment runs the reference rollup.
+	Chain *ExistingChain `json:"chain,omitzero"`
 	// RetiredInstances have been removed or replaced. Their names are never used again.
 	RetiredInstances []*Instance `json:"retiredInstances,omitzero"`
 }
@@ -123,6 +125,9 @@ func (d *Deployment) GetNetwork() config.Network {
 	for _, voter := range d.getVoters(Node) {
 		network.Signers = append(network.Signers, voter.Signer)
 	}
+	if d.Chain != nil {
+		d.describeChain(&network)
+	}
 	if d.HasOpenExecutors {
 		network.Executors = mapInstances(d, Executor, func(executor *Instance) string { return executor.RPCAddress })
 	}
@@ -172,7 +177,8 @@ func (d *Deployment) saveManifest() error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(filepath.Join(d.Directory, manifestName), append(manifest, '\n'), 0o644)
+	// The URLs in Chain may hold credentials.
+	return atomicfile.Write(filepath.Join(d.Directory, manifestName), append(manifest, '\n'), 0o600)
 }
 
 func mapInstances[T any](d *Deployment, service Service, getValue func(*Instance) T) (values []T) {

@@ -29,6 +29,8 @@ type Options struct {
 	HasOpenExecutors bool
 	// BasePort is the first of the consecutive ports on each host.
 	BasePort int
+	// Chain is set by SetExistingChain.
+	Chain *ExistingChain
 	// Counts is the number of instances of each service.
 	Counts map[Service]int
 	// Genesis holds the protocol parameters. Create sets Sequencer, every list of addresses, and a zero GenesisRoot.
@@ -68,7 +70,7 @@ func (o *Options) validate() error {
 		config.CheckRequired("hosts", len(o.Hosts)),
 		config.CheckRange("base port", o.BasePort, 1024, 65000),
 		config.CheckRange("replica count", o.Counts[Node], 1, maxReplicaCount),
-		config.CheckRange("rollup node count", o.Counts[Rollup], 1, maxReplicaCount),
+		config.CheckRange("rollup node count", o.Counts[getSealingService(o.Chain)], 1, maxReplicaCount),
 		config.CheckRange("executor count", o.Counts[Executor], 1, maxInstanceCount),
 	)
 	if o.Genesis.AnchorBlock > 0 {

@@ -29,6 +29,7 @@ var serviceResources = map[Service]resources{
 	Prover:   {key: true, role: pki.RoleProver},
 	Monitor:  {key: true},
 	Relayer:  {key: true},
+	Sealer:   {key: true},
 	Bridge:   {key: true, rpcListener: true},
 }
 
@@ -109,12 +110,12 @@ func (d *Deployment) generateInstanceCredentials(instance *Instance, authority *
 	return err
 }
 
-// generateInstanceKey writes a new key. A rollup node gets the sequencer's instead, because any of them may seal.
+// generateInstanceKey writes a new key. Each instance that may seal gets the sequencer's instead.
 func (d *Deployment) generateInstanceKey(instance *Instance) error {
 	if err := os.MkdirAll(instance.Directory, 0o700); err != nil {
 		return err
 	}
-	if instance.Service != Rollup {
+	if instance.Service != getSealingService(d.Chain) {
 		return generateKey(instance.GetKey(), &instance.Signer)
 	}
 	sequencer, err := d.GetAdminKey(SequencerKey).Load()

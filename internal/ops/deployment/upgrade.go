@@ -60,7 +60,7 @@ func (d *Deployment) copySequencerKey() error {
 	if _, err := d.GetAdminKey(SequencerKey).Load(); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	sequencer, err := d.GetInstances(Rollup)[0].GetKey().Load()
+	sequencer, err := d.GetInstances(getSealingService(d.Chain))[0].GetKey().Load()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -20,11 +20,12 @@ type Network struct {
 	ArbiterCA   Path               `toml:"arbiter_ca" comment:"CA certificate for https in arbiter_urls. An empty value selects the system's root certificates."`
 	RollupURL   string             `toml:"rollup_url" comment:"JSON-RPC API of the rollup node."`
 	RollupURLs  []string           `toml:"rollup_urls,omitempty" comment:"Further rollup nodes, for failover."`
+	L2URLs      []string           `toml:"l2_urls,omitempty" comment:"eth JSON-RPC API of an OP Stack chain. The reference rollup serves that API at rollup_url."`
 	BridgeURL   string             `toml:"bridge_url" comment:"JSON-RPC API of the bridge."`
 	BridgeURLs  []string           `toml:"bridge_urls,omitempty" comment:"Further bridges, for failover."`
 	Executors   []string           `toml:"executors,omitempty" comment:"host:port of each executor that serves any bonded identity."`
 	L1URL       string             `toml:"l1_url,omitempty" comment:"JSON-RPC API of a public L1 node."`
-	Portal      protocol.Address   `toml:"portal,omitzero" comment:"The L1 portal of a deployment whose genesis has no vault."`
+	Portal      protocol.Address   `toml:"portal,omitzero" comment:"The L1 portal of an existing chain, or of a deployment whose genesis has no vault."`
 }
 
 // LoadNetwork reads the network file at path, or the one in the directory at path.
@@ -38,6 +39,14 @@ func LoadNetwork(path string) (network Network, err error) {
 
 // GetRollupURLs returns the URL of each rollup node.
 func (n Network) GetRollupURLs() []string { return JoinURLs(n.RollupURL, n.RollupURLs) }
+
+// GetL2URLs returns the URLs that serve the chain's receipts and proofs.
+func (n Network) GetL2URLs() []string {
+	if len(n.L2URLs) > 0 {
+		return n.L2URLs
+	}
+	return n.GetRollupURLs()
+}
 
 // GetBridgeURLs returns the URL of each bridge.
 func (n Network) GetBridgeURLs() []string { return JoinURLs(n.BridgeURL, n.BridgeURLs) }

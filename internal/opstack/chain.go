@@ -1,0 +1,129 @@
+package opstack
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"arbiter/protocol"
+)
+
+// RollupConfig is the part of the result of optimism_rollupConfig that identifies a chain.
+type RollupConfig struct {
+	L1ChainID uint64           `json:"l1_chain_id"`
+	L2ChainID ChainID          `json:"l2_chain_id"`
+	Portal    protocol.Address `json:"deposit_contract_address"`
+}
+
+// ChainID is zero if the node gives a name instead of a number, as kona-node does for a well-known chain.
+type ChainID uint64
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (id *ChainID) UnmarshalJSON(data []byte) error {
+	if bytes.HasPrefix(data, []byte(`"`)) {
+		return nil
+	}
+	return json.Unmarshal(data, (*uint64)(id))
+}
+
+// ChainDescription is what a new deployment needs to know about an existing chain.
+type ChainDescription struct {
+	RollupConfig
+	// FinalizedBlock is the last block that a majority of the nodes has finalized.
+	FinalizedBlock protocol.Uint64
+}
+
+// DescribeChain returns an error unless every node answers and follows the same chain, because a wrong URL would use
+// up the one fault that a deployment tolerates.
+func (c *Client) DescribeChain(ctx context.Context) (chain ChainDescription, err error) {
+	var finalizedBlocks []protocol.Uint64
+	for index, node := range c.nodes {
+		var config RollupConfig
+		if err := node.callMethod(ctx, &config, "optimism_rollupConfig"); err != nil {
+			return chain, err
+		}
+		config.L2ChainID = cmp.Or(config.L2ChainID, chain.L2ChainID)
+		chain.L2ChainID = cmp.Or(chain.L2ChainID, config.L2ChainID)
+		if index > 0 && config != chain.RollupConfig {
+			return chain, fmt.Errorf("%s follows %+v, but %s follows %+v", node, config, c.nodes[0], chain.RollupConfig)
+		}
+		chain.RollupConfig = config
+		block, err := node.getFinalizedBlock(ctx)
+		if err != nil {
+			return chain, err
+		}
+		finalizedBlocks = append(finalizedBlocks, block)
+	}
+	slices.Sort(finalizedBlocks)
+	chain.FinalizedBlock = finalizedBlocks[len(c.nodes)-protocol.Majority(len(c.nodes))]
+	return chain, nil
+}
+
+// GetAnchorRoot returns the output root of a block that a majority of the nodes has finalized. It returns an error if
+// any node has finalized another.
+func (c *Client) GetAnchorRoot(ctx context.Context, block protocol.Uint64) (protocol.Hash, error) {
+	root, err := QueryMajority(ctx, c, func(ctx context.Context, node *Node) (protocol.Hash, error) {
+		return node.getOutputRoot(ctx, block)
+	})
+	if err != nil {
+		return root, err
+	}
+	for _, node := range c.nodes {
+		actual, err := node.getOutputRoot(ctx, block)
+		if err == nil && actual != root {
+			err = fmt.Errorf("%s has root %s at block %d, but the majority has %s", node, actual, block, root)
+		}
+		if err != nil && !errors.Is(err, ErrLagging) && !isUnexplained(err) {
+			return root, err
+		}
+	}
+	return root, nil
+}
+
+// SegmentRoots are the output roots before and after a segment.
+type SegmentRoots struct{ PreRoot, PostRoot protocol.Hash }
+
+// GetSegmentRoots returns the roots that a majority of the nodes has finalized.
+func (c *Client) GetSegmentRoots(ctx context.Context, epoch, segment protocol.Uint64) (SegmentRoots, error) {
+	endBlock := c.genesis.SegmentEndBlock(epoch, segment)
+	return QueryMajority(ctx, c, func(ctx context.Context, node *Node) (roots SegmentRoots, err error) {
+		roots.PostRoot, err = node.getOutputRoot(ctx, endBlock)
+		if err != nil {
+			return roots, err
+		}
+		roots.PreRoot, err = node.getOutputRoot(ctx, endBlock-c.genesis.BlocksPerSegment)
+		return roots, err
+	})
+}
+
+// ListFinalizedSeals returns a seal for each epoch after sealedEpoch that a majority of the nodes has finalized, up to
+// limit. Its inputs root is the hash of one of those nodes' finalized L1 block. The error wraps ErrLagging if no
+// majority has finalized sealedEpoch itself.
+func (c *Client) ListFinalizedSeals(ctx context.Context, sealedEpoch, limit protocol.Uint64) ([]protocol.Seal, error) {
+	hasSameEpoch := func(a, b protocol.Seal) bool { return a.Epoch == b.Epoch }
+	// Each list starts with sealedEpoch, so that a node without a new epoch still gives an answer.
+	listSeals := func(ctx context.Context, node *Node) (seals []protocol.Seal, err error) {
+		status, err := node.GetSyncStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		finalizedBlock := protocol.Uint64(status.FinalizedL2.Number)
+		lastEpoch := min(countCompleteEpochs(c.genesis, finalizedBlock), sealedEpoch+limit)
+		if lastEpoch < sealedEpoch {
+			return nil, fmt.Errorf("%s: %w", node, newLaggingError(sealedEpoch, finalizedBlock))
+		}
+		for epoch := sealedEpoch; epoch <= lastEpoch; epoch++ {
+			seals = append(seals, protocol.Seal{Epoch: epoch, InputsRoot: status.FinalizedL1.Hash})
+		}
+		return seals, nil
+	}
+	seals, err := QueryMajorityList(ctx, c, hasSameEpoch, listSeals)
+	if err != nil {
+		return nil, err
+	}
+	return seals[1:], nil
+}
