@@ -28,6 +28,10 @@ func newCompareCommand() *cli.Command {
 				Usage: "writes of 60 checkpoints; the other phases scale with it",
 			},
 			&cli.DurationFlag{
+				Name: "write-duration", Destination: &options.WriteDuration,
+				Usage: "end each write phase after this time; raise --writes so that it lasts as long",
+			},
+			&cli.DurationFlag{
 				Name: "read-duration", Value: 3 * time.Second, Destination: &options.ReadDuration,
 				Usage: "length of the read phase",
 			},

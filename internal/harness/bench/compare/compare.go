@@ -23,7 +23,7 @@ const (
 	// A phase with large payloads, or a failover trial, has a fraction of Options.Writes.
 	largeWriteFraction    = 25
 	failoverWriteFraction = 4
-	phaseTimeout          = 5 * time.Minute
+	phaseTimeout          = 10 * time.Minute
 )
 
 // AllPhases names the measurements: 2 KB writes and reads, 115 KB writes, and two kinds of failover.
@@ -42,8 +42,10 @@ type Options struct {
 	// Clients is the number of concurrent requests, spread over Connections.
 	Clients, Connections int
 	Writes               int
-	ReadDuration         time.Duration
-	FailoverTrials       int
+	// WriteDuration, if positive, ends a write phase before its writes are exhausted.
+	WriteDuration  time.Duration
+	ReadDuration   time.Duration
+	FailoverTrials int
 }
 
 // Report is the result of a comparison. docs/benchmarks.md defines each field.
@@ -58,10 +60,12 @@ type Report struct {
 // Figures are the results of one system.
 type Figures struct {
 	WritesPerSecond       int     `json:"writesPerSecond"`
+	WriteSeconds          float64 `json:"writeSeconds"`
 	WriteP99Ms            float64 `json:"writeP99Ms"`
 	WriteCPUMicros        int     `json:"writeCpuMicros"`
 	SingleWriteMs         float64 `json:"singleWriteMs"`
 	LargeWritesPerSecond  int     `json:"largeWritesPerSecond"`
+	LargeWriteSeconds     float64 `json:"largeWriteSeconds"`
 	LargeWriteP99Ms       float64 `json:"largeWriteP99Ms"`
 	LargeWriteCPUMicros   int     `json:"largeWriteCpuMicros"`
 	LargeWriteDiskPercent int     `json:"largeWriteDiskPercent"`
@@ -91,7 +95,8 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	if err := errors.Join(
 		config.CheckRange("--clients", options.Clients, 1, 100_000),
 		config.CheckRange("--connections", options.Connections, replicaCount, 10_000),
-		config.CheckRange("--writes", options.Writes, 1000, 1_000_000),
+		config.CheckRange("--writes", options.Writes, 1000, 10_000_000),
+		config.CheckRange("--write-duration", options.WriteDuration, 0, time.Minute),
 		config.CheckRange("--read-duration", options.ReadDuration, time.Millisecond, time.Minute),
 		config.CheckRange("--failover-trials", options.FailoverTrials, 0, 1000),
 	); err != nil {
@@ -122,45 +127,45 @@ func (c *comparison) runPhase(ctx context.Context, phase string) error {
 	report := &c.report
 	hasEtcd := c.EtcdBinary != ""
 	if hasEtcd {
-		if err := c.measurePhase(ctx, phase, contender{"etcd", c.newEtcdStarter(0)}, &report.Etcd); err != nil {
+		if err := c.measurePhase(ctx, phase, systemUnderTest{"etcd", c.newEtcdStarter(0)}, &report.Etcd); err != nil {
 			return err
 		}
 	}
-	err := c.measurePhase(ctx, phase, contender{"arbiter", c.startArbiter}, &report.Arbiter)
+	err := c.measurePhase(ctx, phase, systemUnderTest{"arbiter", c.startArbiter}, &report.Arbiter)
 	if err != nil || !hasEtcd {
 		return err
 	}
-	tunedEtcd := contender{"etcd with arbiter's timeouts", c.newEtcdStarter(replica.DefaultElectionTimeout)}
+	tunedEtcd := systemUnderTest{"etcd with arbiter's timeouts", c.newEtcdStarter(replica.DefaultElectionTimeout)}
 	return c.measureFailovers(ctx, phase, tunedEtcd, &report.EtcdWithArbiterTimeouts)
 }
 
-func (c *comparison) measurePhase(ctx context.Context, phase string, contender contender, figures *Figures) error {
+func (c *comparison) measurePhase(ctx context.Context, phase string, subject systemUnderTest, figures *Figures) error {
 	switch phase {
 	case "small":
-		return c.measureSmallPayloads(ctx, contender, figures)
+		return c.measureSmallPayloads(ctx, subject, figures)
 	case "large":
-		return c.measureLargePayloads(ctx, contender, figures)
+		return c.measureLargePayloads(ctx, subject, figures)
 	}
-	return c.measureFailovers(ctx, phase, contender, &figures.Failovers)
+	return c.measureFailovers(ctx, phase, subject, &figures.Failovers)
 }
 
 // withSystem runs one phase on a new cluster, and then verifies every write that it acknowledged.
 func (c *comparison) withSystem(
-	ctx context.Context, contender contender, size workloadSize, phase func(context.Context, system) error,
+	ctx context.Context, subject systemUnderTest, size workloadSize, phase func(context.Context, system) error,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
 	c.clusterCount++
-	running, err := contender.start(ctx, filepath.Join(c.Directory, strconv.Itoa(c.clusterCount)), size)
+	running, err := subject.start(ctx, filepath.Join(c.Directory, strconv.Itoa(c.clusterCount)), size)
 	if err == nil {
 		defer running.destroy()
 		err = phase(ctx, running)
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", contender.name, err)
+		return fmt.Errorf("%s: %w", subject.name, err)
 	}
 	if err := verifyWrites(ctx, running); err != nil {
-		c.violations.Addf("%s: %v", contender.name, err)
+		c.violations.Addf("%s: %v", subject.name, err)
 	}
 	return nil
 }

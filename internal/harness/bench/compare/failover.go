@@ -20,25 +20,25 @@ const (
 
 // measureFailovers does nothing in a phase without a failover.
 func (c *comparison) measureFailovers(
-	ctx context.Context, phase string, contender contender, f *Failovers,
+	ctx context.Context, phase string, subject systemUnderTest, f *Failovers,
 ) (err error) {
 	switch {
 	case c.FailoverTrials == 0:
 	case phase == "kill":
-		f.FailoverMs, f.FailoverTrialsMs, err = c.runFailoverTrials(ctx, contender, syscall.SIGKILL)
+		f.FailoverMs, f.FailoverTrialsMs, err = c.runFailoverTrials(ctx, subject, syscall.SIGKILL)
 	case phase == "pause":
-		f.PausedFailoverMs, f.PausedFailoverTrialsMs, err = c.runFailoverTrials(ctx, contender, syscall.SIGSTOP)
+		f.PausedFailoverMs, f.PausedFailoverTrialsMs, err = c.runFailoverTrials(ctx, subject, syscall.SIGSTOP)
 	}
 	return err
 }
 
 func (c *comparison) runFailoverTrials(
-	ctx context.Context, contender contender, signal syscall.Signal,
+	ctx context.Context, subject systemUnderTest, signal syscall.Signal,
 ) (medianMs float64, trialsMs []float64, err error) {
-	c.Logger.Info("measuring failover", "system", contender.name, "signal", signal)
+	c.Logger.Info("measuring failover", "system", subject.name, "signal", signal)
 	size := workloadSize{c.Writes/failoverWriteFraction + reservedWriteCount, smallSegmentCount}
 	for range c.FailoverTrials {
-		err := c.withSystem(ctx, contender, size, func(ctx context.Context, running system) error {
+		err := c.withSystem(ctx, subject, size, func(ctx context.Context, running system) error {
 			elapsed, err := c.runFailoverTrial(ctx, running, signal)
 			trialsMs = append(trialsMs, measure.ToMilliseconds(elapsed))
 			return err

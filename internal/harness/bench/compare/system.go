@@ -36,8 +36,8 @@ type system interface {
 	destroy()
 }
 
-// contender is one configuration under test.
-type contender struct {
+// systemUnderTest is one configuration under test.
+type systemUnderTest struct {
 	name  string
 	start startFunc
 }

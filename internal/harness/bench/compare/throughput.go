@@ -19,6 +19,7 @@ var errExhausted = errors.New("the workload is exhausted")
 // loadResult describes one closed-loop phase.
 type loadResult struct {
 	perSecond       int
+	seconds         float64
 	medianMs, p99Ms float64
 	// cpuMicros is the CPU time of all replicas per request.
 	cpuMicros int
@@ -52,11 +53,16 @@ func runClosedLoop(
 	return loadResult{
 		perSecond: int(count / elapsed.Seconds()), cpuMicros: int(float64(cpuTime.Microseconds()) / count),
 		medianMs: latencies.GetQuantileMs(0.5), p99Ms: latencies.GetQuantileMs(0.99),
+		seconds: elapsed.Round(time.Millisecond).Seconds(),
 	}, err
 }
 
 func (c *comparison) measureWrites(ctx context.Context, running system) (loadResult, error) {
+	start := time.Now()
 	return runClosedLoop(ctx, running, c.Clients, func(ctx context.Context, client int) error {
+		if c.WriteDuration > 0 && time.Since(start) > c.WriteDuration {
+			return errExhausted
+		}
 		return sendNextWrite(ctx, running, client%c.Connections)
 	})
 }
@@ -82,9 +88,9 @@ func (c *comparison) measureReads(ctx context.Context, running system) (loadResu
 	})
 }
 
-func (c *comparison) measureSmallPayloads(ctx context.Context, contender contender, figures *Figures) error {
-	c.Logger.Info("measuring reads and writes", "system", contender.name)
-	return c.withSystem(ctx, contender, workloadSize{
+func (c *comparison) measureSmallPayloads(ctx context.Context, subject systemUnderTest, figures *Figures) error {
+	c.Logger.Info("measuring reads and writes", "system", subject.name)
+	return c.withSystem(ctx, subject, workloadSize{
 		c.Writes + singleWriteCount, smallSegmentCount,
 	}, func(ctx context.Context, running system) error {
 		single, singleErr := c.measureSingleWrites(ctx, running)
@@ -95,19 +101,21 @@ func (c *comparison) measureSmallPayloads(ctx context.Context, contender contend
 		figures.ReadP99Ms = reads.p99Ms
 		figures.ReadCPUMicros = reads.cpuMicros
 		figures.WritesPerSecond = writes.perSecond
+		figures.WriteSeconds = writes.seconds
 		figures.WriteP99Ms = writes.p99Ms
 		figures.WriteCPUMicros = writes.cpuMicros
 		return errors.Join(singleErr, readErr, writeErr)
 	})
 }
 
-func (c *comparison) measureLargePayloads(ctx context.Context, contender contender, figures *Figures) error {
-	c.Logger.Info("measuring large writes", "system", contender.name)
-	return c.withSystem(ctx, contender, workloadSize{
+func (c *comparison) measureLargePayloads(ctx context.Context, subject systemUnderTest, figures *Figures) error {
+	c.Logger.Info("measuring large writes", "system", subject.name)
+	return c.withSystem(ctx, subject, workloadSize{
 		c.Writes / largeWriteFraction, largeSegmentCount,
 	}, func(ctx context.Context, running system) error {
 		writes, err := c.measureWrites(ctx, running)
 		figures.LargeWritesPerSecond = writes.perSecond
+		figures.LargeWriteSeconds = writes.seconds
 		figures.LargeWriteP99Ms = writes.p99Ms
 		figures.LargeWriteCPUMicros = writes.cpuMicros
 		figures.LargeWriteDiskPercent = 100 * replicaCount * writes.perSecond * largePayloadBytes /
