@@ -110,10 +110,24 @@ func (c *candidate) checkTargets(targets []protocol.Hash) {
 	switch rejection := c.tryAdmit(chunk); {
 	case rejection == nil:
 	case protocol.GetReason(rejection) == protocol.ReasonNoFault && chunkLength < len(targets):
-		c.schedule(cost.Request, func() { c.checkTargets(targets[chunkLength:]) })
+		c.schedule(cost.StoreRead, func() { c.checkPendingTargets(targets[chunkLength:]) })
 	default:
 		c.confirmRejection(rejection, c.checkState)
 	}
+}
+
+// checkPendingTargets is checkTargets for the targets that are pending claims. It finds those in memory, so a list that
+// is padded with other hashes costs no reads of the store.
+func (c *candidate) checkPendingTargets(targets []protocol.Hash) {
+	c.charge(cost.Multiply(len(targets)*len(protocol.Hash{}), cost.RawByte))
+	err := c.checker.replica.ViewMachine(func(machine *tournament.Machine) {
+		targets = machine.FilterPendingClaims(c.ProveFault.Receipt.Epoch, targets)
+	})
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	c.checkTargets(targets)
 }
 
 // filterTargets drops the targets that the receipt contradicts under no parent. It reads their checkpoints outside a
