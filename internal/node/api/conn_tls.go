@@ -17,6 +17,8 @@ const (
 	maxClientHelloBytes = 12 << 10
 	// tlsStateBytes is the memory of a TLS connection besides its read buffer.
 	tlsStateBytes = 4 << 10
+	// httpStateBytes is the part of a connection's memory that it needs only once net/http has it.
+	httpStateBytes = 8 << 10
 	// tlsRecordCost is that of the most expensive record: a key update, which derives two keys and writes a reply.
 	// A record's type is encrypted, so each one is charged as if it were that.
 	tlsRecordCost = 3 * cost.SocketCall

@@ -83,7 +83,7 @@ func (l *sessionListener) openSession(conn net.Conn) {
 		accepted.session.EnableMetering()
 	}
 	if accepted.usesTLS {
-		accepted.session.AddFootprint(tlsStateBytes)
+		accepted.session.AddFootprint(-httpStateBytes)
 		go l.scheduleHandshake(accepted)
 	} else {
 		l.admitConnection(accepted)
@@ -112,6 +112,7 @@ func (l *sessionListener) admitConnection(conn *sessionConn) {
 	limitUnsentBytes(conn.Conn)
 	var admitted net.Conn = conn
 	if conn.usesTLS {
+		conn.session.AddFootprint(httpStateBytes + tlsStateBytes)
 		conn.isInHandshake.Store(true)
 		admitted = tls.Server(conn, l.tlsConfig)
 	}

@@ -77,17 +77,16 @@ func removeSpared(candidates []candidate, limitBytes int) []candidate {
 // enforceConnectionLimit evicts one connection in 32, which amortizes the scan. It ranks those that are not spared by
 // their idle time multiplied by the connections of their source, so a flood mostly evicts its own.
 func (t *Table) enforceConnectionLimit() {
-	limit := t.options.MaxConnections * connectionBytes
-	exceeds := func(byteCount int) bool { return t.footprintBytes.Load() > int64(byteCount) }
-	if !exceeds(limit) {
+	limit := t.options.MaxConnections
+	if !t.exceedsConnections(limit) {
 		return
 	}
 	t.evictionMutex.Lock()
 	defer t.evictionMutex.Unlock()
-	if !exceeds(limit) {
+	if !t.exceedsConnections(limit) {
 		return
 	}
-	candidates := removeSpared(t.listCandidates(), limit)
+	candidates := removeSpared(t.listCandidates(), limit*connectionBytes)
 	sourceCounts := map[netip.Prefix]int{}
 	for _, c := range candidates {
 		sourceCounts[c.entry.source]++
@@ -95,8 +94,12 @@ func (t *Table) enforceConnectionLimit() {
 	for index := range candidates {
 		candidates[index].score *= float64(sourceCounts[candidates[index].entry.source])
 	}
-	target := limit - t.options.MaxConnections/32*connectionBytes
-	t.evictCandidates("connections", candidates, func() bool { return exceeds(target) })
+	t.evictCandidates("connections", candidates, func() bool { return t.exceedsConnections(limit - limit/32) })
+}
+
+// exceedsConnections reports whether the entries are more than count, or need more memory than count typical ones.
+func (t *Table) exceedsConnections(count int) bool {
+	return t.footprintBytes.Load() > int64(count)*connectionBytes || t.CountEntries() > count
 }
 
 func (t *Table) evictCandidates(limitName string, candidates []candidate, isOverTarget func() bool) {

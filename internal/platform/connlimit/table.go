@@ -162,7 +162,7 @@ func (e *Entry) evict() {
 }
 
 // AddFootprint accounts for memory that the connection keeps while it is idle. It can evict any entry.
-// A negative byteCount reverses an earlier call.
+// byteCount may be negative, as long as the footprint, which starts at 14 KiB, stays positive.
 func (e *Entry) AddFootprint(byteCount int) {
 	e.mutex.Lock()
 	if e.footprintBytes > 0 {
