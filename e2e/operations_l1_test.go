@@ -103,7 +103,8 @@ func (o *operator) listDifferences() reconcile.Differences {
 	var report struct {
 		Differences reconcile.Differences `json:"differences"`
 	}
-	output := o.runCommand("audit --network . --no-rollup --json")
-	require.NoError(o.t, json.Unmarshal([]byte(output), &report), output)
+	// While the files pin signers that the cluster lacks, some certificates are violations, so the exit status varies.
+	output, err := o.newCommand("audit --network . --no-rollup --json").Output()
+	require.NoError(o.t, json.Unmarshal(output, &report), "%s: %v", output, err)
 	return report.Differences
 }

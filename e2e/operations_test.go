@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
@@ -135,14 +136,18 @@ func isAgentInstance(instance *deployment.Instance) bool {
 	return instance.Service == deployment.Proposer || instance.Service == deployment.Prover
 }
 
-// runCommand runs arbiter in the deployment's directory, and returns its standard output and standard error.
-func (o *operator) runCommand(line string) string {
-	o.t.Helper()
+func (o *operator) newCommand(line string) *exec.Cmd {
 	command := newArbiterCommand(o.t, strings.Fields(line)...)
 	command.Dir = o.directory
 	command.Env = append(os.Environ(), fmt.Sprint("ARBITER_TIMEOUT=", hangTimeout))
 	command.Env = append(command.Env, o.environment...)
-	output, err := command.CombinedOutput()
+	return command
+}
+
+// runCommand runs arbiter in the deployment's directory, and returns its standard output and standard error.
+func (o *operator) runCommand(line string) string {
+	o.t.Helper()
+	output, err := o.newCommand(line).CombinedOutput()
 	require.NoError(o.t, err, "arbiter %s: %s", line, output)
 	return string(output)
 }
