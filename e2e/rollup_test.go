@@ -77,13 +77,17 @@ func TestPausedSequencerIsReplacedAndRejoins(t *testing.T) {
 }
 
 func TestRollupNodeOfTheFirstReleaseGainsFollowers(t *testing.T) {
-	old := startUpgradeHarness(t)
+	secondBinary := devnettest.GetRelease2Binary(t)
+	old := newUpgrader(t, devnettest.GetRelease1Binary)
+	old.createDeployment("")
+	require.NoError(t, old.Start(old.ctx, deployment.Node, deployment.Rollup, deployment.Proposer))
 	first := old.withdrawAtRollupNode(old.GetProcesses(deployment.Rollup)[0])
 	old.requireSettled(old.Domain.EpochOfBlock(first.BlockNumber))
 	old.GetProcesses(deployment.Rollup)[0].Kill()
-	runArbiter(t, "init", "--dir", old.Directory, "--upgrade")
-	for range 2 {
-		runArbiter(t, "init", "--dir", old.Directory, "--add-rollup", deployment.Loopback)
+	old.oldBinary = secondBinary
+	old.runOldCommand("init --dir . --upgrade")
+	for _, replica := range old.GetProcesses(deployment.Node)[1:] {
+		old.runCommand("init --dir . --add-rollup " + replica.Host)
 	}
 	upgraded, err := devnet.Attach(old.Directory)
 	require.NoError(t, err)

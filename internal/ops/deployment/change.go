@@ -25,9 +25,7 @@ type Change struct {
 	// its file is absent.
 	Conflicts []string
 
-	// lacksRoles is set if the keys need the roles that a genesis of rule version 1 could not give them.
-	lacksRoles bool
-	isUpgrade  bool
+	isUpgrade bool
 }
 
 // AddNode generates the directory of a further replica. Its data directory is empty, so the replica takes its state
@@ -191,8 +189,8 @@ func (d *Deployment) generateInstances(added []*Instance) error {
 // findTemplates returns the settings of the newest instance of a service whose configuration file is present.
 func (d *Deployment) findTemplates(service Service) (Templates, error) {
 	if service == Rollup {
-		if first := d.GetInstances(Rollup)[0]; first.PeerAddress == "" {
-			return Templates{}, fmt.Errorf("%s has no replication address: run arbiter init --upgrade first", first.Name)
+		if d.isFromFirstRelease() {
+			return Templates{}, errFirstRelease
 		}
 		if _, err := d.GetAdminKey(SequencerKey).Load(); err != nil {
 			return Templates{}, fmt.Errorf("copy a rollup node's key.json and key.password to %s/%s.json and "+

@@ -18,10 +18,12 @@ type Step struct {
 	Commands []string
 }
 
+var auditStep = Step{Title: "Check the result", Commands: []string{"arbiter audit --network . --strict"}}
+
 // ListSteps returns the steps that put a change into effect, in order. Their commands compare the directory with the
 // cluster, so they also cover every earlier change whose steps were skipped.
 func (d *Deployment) ListSteps(change *Change) (steps []Step) {
-	if change.lacksRoles {
+	if change.isUpgrade {
 		return d.listUpgradeSteps()
 	}
 	changed := slices.Concat(change.Added, change.Removed)
@@ -47,7 +49,7 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 	if updated := d.listUpdatedInstances(change); len(updated) > 0 {
 		steps = append(steps, newInstallStep("Restart the services with updated files, one host at a time", updated))
 	}
-	steps = append(steps, Step{Title: "Check the result", Commands: []string{"arbiter audit --network . --strict"}})
+	steps = append(steps, auditStep)
 	if slices.ContainsFunc(changed, (*Instance).isVotingReplica) {
 		peer := d.getVoters(Node)[0].PeerAddress
 		steps = append(steps, Step{
@@ -58,24 +60,13 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 	return steps
 }
 
-// listUpgradeSteps starts with the rollup node's host, because the other hosts' new files use its priority token.
 func (d *Deployment) listUpgradeSteps() []Step {
-	rollups := d.GetInstances(Rollup)
-	hosts := listHosts(slices.Concat(rollups, d.Instances))
-	const file = "action-upgrade.toml"
-	steps := []Step{
-		{Title: "Install this release together with the instances' directories, and restart every service, " +
-			"one host at a time in this order: " + strings.Join(hosts, ", ")},
-		{
-			Title:    "Once arbiter governance list shows the governors, give the keys their roles",
-			Commands: append(d.listGovernanceCommands(file, false), "arbiter governance submit --network . "+file),
-		},
+	steps := []Step{{Title: "On one host at a time, install this release together with the instances' directories, " +
+		"and restart every service but the rollup node: " + strings.Join(listHosts(d.Instances), ", ")}}
+	if hosts := listHosts(d.GetInstances(Rollup)); len(hosts) > 0 {
+		steps = append(steps, Step{Title: "Restart the rollup nodes together: " + strings.Join(hosts, ", ")})
 	}
-	if len(rollups) == 1 && len(hosts) > 2 {
-		steps = append(steps, Step{Title: "To survive the loss of a host, run init with --add-rollup for two other hosts, " +
-			"and with --add-prover, --add-executor, --add-monitor and --add-bridge for a second host each"})
-	}
-	return steps
+	return append(steps, auditStep)
 }
 
 func (i *Instance) isVotingReplica() bool { return i.Service == Node && !i.IsNonVoting }
