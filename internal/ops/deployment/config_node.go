@@ -2,7 +2,6 @@ package deployment
 
 import (
 	"crypto/rand"
-	"slices"
 
 	"arbiter/internal/node"
 	"arbiter/internal/node/dashboard"
@@ -21,7 +20,7 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 		c.RPCTLS = node.PublicTLS{Cert: publicCertName, Key: publicKeyName}
 	}
 	network := d.GetNetwork()
-	if slices.Contains(d.getVoters(Node), instance) {
+	if !instance.IsNonVoting {
 		c.Signers = network.Signers
 		c.RollupURLs = d.getTrustedRollupURLs(instance)
 	}
