@@ -14,7 +14,8 @@ const l2 = rollup.extend(publicActionsL2()).extend(walletActionsL2());
 const targetChain = l2.chain;
 const initialBalance = await l1.getBalance(account);
 
-const request = { to: account.address, value: parseEther("0.5"), gas: 21_000n };
+// With too little gas for the target, anyone can finalize the withdrawal without paying it. Unused gas is free.
+const request = { to: account.address, value: parseEther("0.5"), gas: 2_000_000n };
 const receipt = await l2.waitForTransactionReceipt({ hash: await l2.initiateWithdrawal({ account, request }) });
 const getStatus = () => l1.getWithdrawalStatus({ receipt, targetChain });
 console.log(`initiated in L2 block ${receipt.blockNumber}: ${await getStatus()}`);

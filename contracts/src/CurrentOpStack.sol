@@ -11,6 +11,7 @@ interface IAnchorStateRegistry {
 
 /// @dev A SuperchainConfig whose pauses expire. An identifier is a portal, its lockbox, or zero for every chain.
 interface IExpiringPause {
+    function pause(address identifier) external;
     function unpause(address identifier) external;
     /// @return The time at which the pause ends by itself, or zero if there is none.
     function expiration(address identifier) external view returns (uint256);
@@ -18,5 +19,7 @@ interface IExpiringPause {
 
 /// @dev A portal that can keep its ETH in another contract.
 interface ILockboxPortal {
+    error OptimismPortal_GasEstimation();
+
     function ethLockbox() external view returns (address);
 }

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {IDisputeGameFactory, IOptimismPortal} from "./OpStack.sol";
 import {SignerSet} from "./SignerSet.sol";
 
@@ -49,7 +50,8 @@ contract RootRelay is SignerSet {
                 keccak256(abi.encode(ROOT_TYPE, root.epoch, root.l2BlockNumber, root.root, root.claimId));
             verifyCertificate(structHash, root.signatures);
             ++nextEpoch;
-            address game = disputeGameFactory.create(gameType, root.root, abi.encode(root.l2BlockNumber));
+            bytes memory extraData = abi.encodePacked(uint256(root.l2BlockNumber), SafeCast.toUint32(block.timestamp));
+            address game = disputeGameFactory.create(gameType, root.root, extraData);
             emit RootRelayed(root.epoch, root.claimId, game);
         }
     }

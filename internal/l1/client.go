@@ -8,10 +8,19 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
+)
+
+const (
+	// RoundTimeout ends a service's round of requests if one of them hangs.
+	RoundTimeout = 30 * time.Second
+	// maxHeadAge is five slots of Ethereum. A node with an older latest block has stalled or lags.
+	maxHeadAge = time.Minute
 )
 
 // Client is a client of one L1 node. It is safe for concurrent use.
@@ -45,6 +54,23 @@ func NewClient(rawURL string) (*Client, error) {
 		return nil, err
 	}
 	return &Client{ethclient.NewClient(connection)}, nil
+}
+
+// GetHead returns the header of the node's latest block.
+func (c *Client) GetHead(ctx context.Context) (*types.Header, error) {
+	head, err := c.HeaderByNumber(ctx, nil)
+	if err != nil {
+		return nil, fmt.Errorf("read the latest L1 block: %w", err)
+	}
+	return head, nil
+}
+
+// CheckHeadAge returns an error if head is too old to be the chain's latest block.
+func CheckHeadAge(head *types.Header) error {
+	if time.Since(time.Unix(int64(head.Time), 0)) > maxHeadAge {
+		return fmt.Errorf("the L1 node lags: its latest block, %d, is more than %s old", head.Number, maxHeadAge)
+	}
+	return nil
 }
 
 // secretURLTransport sends each request to target. It works below http.Client, whose errors quote the request's URL.

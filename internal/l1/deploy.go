@@ -26,6 +26,8 @@ type DeployOptions struct {
 	WithdrawalDelay time.Duration
 	// AcceptsDeposits is for a rollup that reads deposits from L1. It applies to a new portal.
 	AcceptsDeposits bool
+	// IsTrial deploys only the vault and the relay, and changes nothing at the existing Portal.
+	IsTrial bool
 	// ReportCall is called before each transaction.
 	ReportCall func(Call)
 }
@@ -63,7 +65,11 @@ func Deploy(ctx context.Context, wallet *Wallet, options DeployOptions) (*Contra
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, step := range []func(context.Context, *Contracts) error{d.initializeVault, d.setPausers, d.registerGame} {
+	steps := []func(context.Context, *Contracts) error{d.checkNotReplaced, d.initializeVault}
+	if !d.IsTrial {
+		steps = append(steps, d.setPausers, d.registerGame)
+	}
+	for _, step := range steps {
 		err := step(ctx, contracts)
 		if err != nil {
 			return nil, nil, err
@@ -119,6 +125,50 @@ func (d *deployer) deployRelay(ctx context.Context) (*Contracts, error) {
 	return d.client.bindContracts(ctx, d.Domain, address)
 }
 
+// checkNotReplaced keeps a run with an old deployment from taking the portal and its pause back from the successor.
+// registerGame registers a game only after the portal trusts it, so a registered game without that trust has lost it.
+func (d *deployer) checkNotReplaced(ctx context.Context, contracts *Contracts) error {
+	game, gameError := contracts.getRegisteredGame(ctx)
+	isRespected, respectedError := contracts.IsRespected(ctx)
+	if err := errors.Join(gameError, respectedError); err != nil || isRespected || game == (protocol.Address{}) {
+		return err
+	}
+	return fmt.Errorf("portal %s has replaced this deployment with another: use that one's network. "+
+		"Only the guardian's own call of setRespectedGameType(%d) undoes that",
+		contracts.Portal.Address, GetGameType(d.Domain))
+}
+
+// getRegisteredGame returns the factory's implementation of the deployment's game type, or zero.
+func (c *Contracts) getRegisteredGame(ctx context.Context) (protocol.Address, error) {
+	return Read(ctx, c.Factory, bindings.Factory.PackGameImpls(GetGameType(c.Domain)), bindings.Factory.UnpackGameImpls)
+}
+
+// readRegistry returns the AnchorStateRegistry of a game or a portal. A portal older than version 4 has none, and
+// reverts.
+func (c *Client) readRegistry(ctx context.Context, address protocol.Address) (protocol.Address, error) {
+	registry, err := Read(ctx, c.BindContract(gameArtifact, address),
+		bindings.Game.PackAnchorStateRegistry(), bindings.Game.UnpackAnchorStateRegistry)
+	if isRevert(err) {
+		return protocol.Address{}, nil
+	}
+	return registry, err
+}
+
+// deployGame keeps a registered game, also one of an earlier release, unless the portal has got another registry.
+func (d *deployer) deployGame(
+	ctx context.Context, contracts *Contracts, registeredGame, registry protocol.Address,
+) (protocol.Address, error) {
+	if registeredGame != (protocol.Address{}) {
+		gameRegistry, err := d.client.readRegistry(ctx, registeredGame)
+		if err != nil || gameRegistry == registry {
+			return registeredGame, err
+		}
+	}
+	game, err := d.createContract(ctx, d.Domain.GenesisHash, gameArtifact,
+		bindings.Game.PackConstructor(contracts.Relay.Address, registry))
+	return game.Address, err
+}
+
 func (d *deployer) initializeVault(ctx context.Context, contracts *Contracts) error {
 	if d.Domain.Vault == nil {
 		return nil
@@ -144,24 +194,19 @@ func (d *deployer) setPausers(ctx context.Context, contracts *Contracts) error {
 
 // registerGame lets the relay create games, and makes the portal trust them. Withdrawals are possible only after it.
 func (d *deployer) registerGame(ctx context.Context, contracts *Contracts) error {
-	// A portal older than version 4 has no registry, and reverts.
-	registry, err := Read(ctx, d.client.BindContract(gameArtifact, contracts.Portal.Address),
-		bindings.Game.PackAnchorStateRegistry(), bindings.Game.UnpackAnchorStateRegistry)
-	if err != nil && !isRevert(err) {
+	registry, registryError := d.client.readRegistry(ctx, contracts.Portal.Address)
+	registeredGame, gameError := contracts.getRegisteredGame(ctx)
+	if err := errors.Join(registryError, gameError); err != nil {
 		return err
 	}
-	game, err := d.createContract(ctx, d.Domain.GenesisHash, gameArtifact,
-		bindings.Game.PackConstructor(contracts.Relay.Address, registry))
+	game, err := d.deployGame(ctx, contracts, registeredGame, registry)
 	if err != nil {
 		return err
 	}
-	gameType := GetGameType(d.Domain)
-	registeredGame, gameError := Read(ctx, contracts.Factory,
-		bindings.Factory.PackGameImpls(gameType), bindings.Factory.UnpackGameImpls)
 	owner, ownerError := Read(ctx, contracts.Factory, bindings.Factory.PackOwner(), bindings.Factory.UnpackOwner)
 	respectCalls, respectError := contracts.planRespectCalls(ctx, registry)
 	guardian, guardianError := contracts.getGuardian(ctx)
-	if err := errors.Join(gameError, ownerError, respectError, guardianError); err != nil {
+	if err := errors.Join(ownerError, respectError, guardianError); err != nil {
 		return err
 	}
 	for _, call := range respectCalls {
@@ -170,8 +215,8 @@ func (d *deployer) registerGame(ctx context.Context, contracts *Contracts) error
 			return err
 		}
 	}
-	if registeredGame != game.Address {
-		call := contracts.Factory.NewCall(bindings.Factory.PackSetImplementation(gameType, game.Address))
+	if registeredGame != game {
+		call := contracts.Factory.NewCall(bindings.Factory.PackSetImplementation(GetGameType(d.Domain), game))
 		err = d.sendIfAuthorized(ctx, AuthorizedCall{From: owner, Call: call})
 	}
 	return err

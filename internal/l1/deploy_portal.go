@@ -2,6 +2,7 @@ package l1
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ var standardDeposits = bindings.ResourceMeteringResourceConfig{
 
 // deployPortal creates and funds an OptimismPortal2 and the contracts that it needs. The wallet owns them all.
 func (d *deployer) deployPortal(ctx context.Context) (protocol.Address, error) {
-	if err := d.checkPortalOptions(); err != nil {
+	if err := cmp.Or(d.checkPortalOptions(), d.checkBlockGasLimit(ctx)); err != nil {
 		return protocol.Address{}, err
 	}
 	owner := d.wallet.Address()
@@ -94,6 +95,18 @@ func (d *deployer) checkPortalOptions() error {
 		return fmt.Errorf("the withdrawal delay is %s, expected a positive number of seconds", d.WithdrawalDelay)
 	}
 	return nil
+}
+
+// checkBlockGasLimit refuses a chain that cannot create the portal, which is the largest contract. The CREATE2 factory
+// would only revert, without a reason.
+func (d *deployer) checkBlockGasLimit(ctx context.Context) error {
+	const amsterdamPortalGas = 34_000_000
+	head, err := d.client.GetHead(ctx)
+	if err == nil && isAmsterdam(head) && head.GasLimit < amsterdamPortalGas {
+		return fmt.Errorf("a new portal needs a block gas limit of %d under the Amsterdam rules, but the L1 has %d",
+			amsterdamPortalGas, head.GasLimit)
+	}
+	return err
 }
 
 // initializeProxy gives a proxy its first implementation. The upgrade and the initialization are one transaction, so

@@ -7,9 +7,14 @@ import (
 
 func (p *Pauser) RunIdleRound(ctx context.Context) error { return p.runRound(ctx, "") }
 
-func (p *Pauser) ExpireHeadTime() { p.headTime = time.Time{} }
+func (p *Pauser) RunPauseRound(ctx context.Context) error { return p.runRound(ctx, "wrong root") }
 
-func (w *GameWatcher) ExpireUndecidedClaims() { w.verificationTimeout = time.Nanosecond }
+// AdvanceTime makes the undecided claims as overdue as they would be after duration.
+func (w *GameWatcher) AdvanceTime(duration time.Duration) {
+	for claim, dueTime := range w.undecided {
+		w.undecided[claim] = dueTime.Add(-duration)
+	}
+}
 
 var (
 	GameArtifact     = gameArtifact

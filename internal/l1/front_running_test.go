@@ -9,7 +9,6 @@ import (
 
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
-	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -33,15 +32,12 @@ func TestFrontRunPayoutBatchRevertsCheaply(t *testing.T) {
 	require.NoError(t, err)
 
 	f.chain.SendCall(firstPayout)
-	hash := f.chain.Broadcast(relayer, batch, 0, gasLimit, fees)
-	var receipt *types.Receipt
-	require.NoError(t, service.WaitUntil(ctx, l1test.QuickBlocks.Interval, func() (err error) {
-		receipt, err = f.Client.TransactionReceipt(ctx, hash)
-		return err
-	}))
+	receipt := f.chain.WaitForReceipt(f.chain.Broadcast(relayer, batch, 0, gasLimit, fees))
 	t.Logf("the reverted batch used %d gas", receipt.GasUsed)
 	require.Equal(t, types.ReceiptStatusFailed, receipt.Status)
-	require.Less(t, receipt.GasUsed, uint64(350_000), "expected no more than the price of the calldata")
+	const gasPerByte = 64
+	calldataGas := params.TxGas + gasPerByte*uint64(len(batch.Data))
+	require.LessOrEqual(t, receipt.GasUsed, calldataGas, "expected no more than the price of the calldata")
 }
 
 func TestFrontRunningEveryCreationGainsNoRight(t *testing.T) {

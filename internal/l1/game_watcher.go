@@ -6,11 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/big"
 	"slices"
 	"time"
-
-	"github.com/ethereum/go-ethereum/rpc"
 )
 
 const (
@@ -29,11 +26,11 @@ const (
 type GameWatcher struct {
 	locator *Locator
 	sources RootSources
-	// verificationTimeout is how long a claim may stay undecided. It is 0 until the cursors are set.
+	// verificationTimeout is how long a claim may stay undecided at most. It is 0 until the cursors are set.
 	verificationTimeout time.Duration
 	// The games in [oldIndex, newIndex) are finalized and have been read. A reorganization can replace any later one.
 	oldIndex, newIndex uint64
-	// undecided holds the time at which each claim was first read.
+	// undecided holds the time at which each claim is overdue.
 	undecided map[gameClaim]time.Time
 	// recent holds the claims of the games from newIndex on, at the last complete read.
 	recent map[gameClaim]bool
@@ -62,8 +59,8 @@ func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
 
 	// A source that hangs must not keep a claim from becoming overdue.
 	deadline := time.Now().Add(w.verificationTimeout)
-	for _, readTime := range w.undecided {
-		if dueTime := readTime.Add(w.verificationTimeout); dueTime.Before(deadline) {
+	for _, dueTime := range w.undecided {
+		if dueTime.Before(deadline) {
 			deadline = dueTime
 		}
 	}
@@ -79,7 +76,7 @@ func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
 		case errors.Is(finding, ErrWrongGame):
 			w.wrong = finding.Error()
 			return w.wrong, nil
-		case time.Since(w.undecided[claim]) > w.verificationTimeout:
+		case time.Now().After(w.undecided[claim]):
 			overdue = fmt.Sprintf("the root of L2 block %d on L1 cannot be verified", claim.l2BlockNumber)
 		}
 		err = cmp.Or(err, finding)
@@ -89,7 +86,7 @@ func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
 
 // readGames adds the claims of all new games, and of some old ones, to undecided.
 func (w *GameWatcher) readGames(ctx context.Context, contracts *Contracts) error {
-	finalizedCount, finalizedError := contracts.getGameCount(ctx, big.NewInt(rpc.FinalizedBlockNumber.Int64()))
+	finalizedCount, finalizedError := contracts.getGameCount(ctx, finalizedBlock)
 	count, err := contracts.getGameCount(ctx, nil)
 	if err != nil {
 		return err
@@ -137,7 +134,18 @@ func (w *GameWatcher) readGames(ctx context.Context, contracts *Contracts) error
 func (w *GameWatcher) readGame(ctx context.Context, contracts *Contracts, index uint64) (*gameClaim, error) {
 	claim, err := contracts.readGameClaim(ctx, index)
 	if claim != nil && !w.recent[*claim] && w.undecided[*claim].IsZero() {
-		w.undecided[*claim] = time.Now()
+		w.undecided[*claim] = time.Now().Add(w.getTimeout(*claim))
 	}
 	return claim, err
+}
+
+// getTimeout returns half of the time until the portal can first pay against a claim. That time counts from the game's
+// creation, so no number of restarts postpones a pause beyond it. A claim against which the portal could already pay
+// gets the whole verificationTimeout: after a restart, those are all the old and correct ones.
+func (w *GameWatcher) getTimeout(claim gameClaim) time.Duration {
+	timeLeft := time.Until(time.Unix(int64(claim.creationTime), 0).Add(2 * w.verificationTimeout))
+	if timeLeft <= 0 || w.verificationTimeout == minVerificationTimeout {
+		return w.verificationTimeout
+	}
+	return min(timeLeft/2, w.verificationTimeout)
 }

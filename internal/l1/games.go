@@ -33,6 +33,8 @@ type RootSources struct {
 type gameClaim struct {
 	l2BlockNumber protocol.Uint64
 	root          protocol.Hash
+	// creationTime is the timestamp of the game's L1 block.
+	creationTime uint64
 }
 
 // getGameCount returns the length of the factory's list after a block, or after the latest one if block is nil.
@@ -60,7 +62,7 @@ func (c *Contracts) readGameClaim(ctx context.Context, index uint64) (*gameClaim
 	if err := errors.Join(rootError, blockError); err != nil {
 		return nil, err
 	}
-	return &gameClaim{l2BlockNumber: protocol.Uint64(block.Uint64()), root: root}, nil
+	return &gameClaim{l2BlockNumber: protocol.Uint64(block.Uint64()), root: root, creationTime: found.Timestamp}, nil
 }
 
 // verifyClaim returns nil for a correct claim and ErrWrongGame for a wrong one. Any other error leaves it undecided.

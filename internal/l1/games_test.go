@@ -3,8 +3,8 @@ package l1_test
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -114,7 +114,7 @@ func TestWatcherJudgesAGameThatTheRollupCannot(t *testing.T) {
 	problem, err := watcher.FindProblem(f.chain.Context)
 	require.ErrorIs(t, err, opstack.ErrLagging)
 	require.Empty(t, problem)
-	watcher.ExpireUndecidedClaims()
+	watcher.AdvanceTime(time.Minute)
 	problem, _ = watcher.FindProblem(f.chain.Context)
 	require.Contains(t, problem, "cannot be verified")
 
@@ -125,17 +125,31 @@ func TestWatcherJudgesAGameThatTheRollupCannot(t *testing.T) {
 	require.Empty(t, f.findProblem(f.newWatcher()))
 }
 
-func TestPauserIsNotReadyWithoutFundsOrOnAStalledNode(t *testing.T) {
-	chain := l1test.StartChain(t)
-	key := protocol.GenerateSigner()
+func TestRestartDoesNotPostponeThePauseBeyondTheWithdrawalDelay(t *testing.T) {
+	chain := l1test.StartChainWith(t, geth.Node{},
+		geth.Schedule{Interval: l1test.QuickBlocks.Interval, IsBackdated: true})
 	d := chain.NewDeployment(l1test.NewSigners(1)...)
-	d.Options.Pausers = []protocol.Address{key.Address()}
-	pauser, err := l1.NewPauser(l1.Location{L1URL: chain.URL}, chain.Deploy(d).Domain, key, slog.Default())
+	d.Options.WithdrawalDelay = time.Hour
+	f := &gamesFixture{Deployment: chain.Deploy(d), t: t, chain: chain, resolvedEpoch: 1,
+		rollupError: opstack.ErrLagging}
+	relayFirstRoot(chain, d)
+	findProblemAfterRestart := func(uptime time.Duration) string {
+		watcher := f.newWatcher()
+		problem, err := watcher.FindProblem(chain.Context)
+		require.ErrorIs(t, err, opstack.ErrLagging)
+		require.Empty(t, problem, "the rollup nodes may still be starting")
+		watcher.AdvanceTime(uptime)
+		problem, _ = watcher.FindProblem(chain.Context)
+		return problem
+	}
+	require.Empty(t, findProblemAfterRestart(6*time.Minute), "the only game is much older than the delay")
+
+	_, err := chain.BuildBlockAt(chain.Context, uint64(time.Now().Add(-50*time.Minute).Unix()))
 	require.NoError(t, err)
-	require.ErrorIs(t, pauser.RunIdleRound(chain.Context), l1.ErrInsufficientFunds)
-	chain.SendCall(l1.Call{To: key.Address(), Value: l1test.Ether})
-	chain.SetSchedule(geth.Schedule{})
-	require.NoError(t, pauser.RunIdleRound(chain.Context))
-	pauser.ExpireHeadTime()
-	require.ErrorContains(t, pauser.RunIdleRound(chain.Context), "the L1 node has been at block")
+	f.resolvedEpoch = 2
+	receipt := chain.SendCall(d.NewRootsCall(d.NewRoot(2, d.Replicas...)))
+	block, err := chain.Client.HeaderByNumber(chain.Context, receipt.BlockNumber)
+	require.NoError(t, err)
+	timeToFirstPayment := time.Until(time.Unix(int64(block.Time), 0).Add(time.Hour))
+	require.Contains(t, findProblemAfterRestart(timeToFirstPayment*6/10), "cannot be verified")
 }

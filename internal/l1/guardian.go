@@ -1,10 +1,13 @@
 package l1
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
@@ -99,14 +102,71 @@ func (c *Contracts) NewPauseCall(ctx context.Context, pauser protocol.Address, r
 	return call, nil
 }
 
+// isAttached is false for a deployment that runs beside a chain whose portal has never had one of its roots.
+func (c *Contracts) isAttached(ctx context.Context) (bool, error) {
+	isRespected, err := c.IsRespected(ctx)
+	if err != nil || isRespected {
+		return isRespected, err
+	}
+	nextEpoch, err := Read(ctx, c.Relay, bindings.Relay.PackNextEpoch(), bindings.Relay.UnpackNextEpoch)
+	return nextEpoch > 1, err
+}
+
+// pauseControl is the contract that holds the portal's pause.
+type pauseControl struct {
+	Contract
+	guardian guardian
+	// identifier is what the PortalGuardian pauses, or nil if its pause call has the older form that never expires.
+	identifier *protocol.Address
+}
+
+func (c *Contracts) getPauseControl(ctx context.Context) (pauseControl, error) {
+	guardian, err := c.getGuardian(ctx)
+	if err != nil {
+		return pauseControl{}, err
+	}
+	control := pauseControl{Contract: c.Client.BindContract(superchainConfigArtifact, protocol.Address{}),
+		guardian: guardian}
+	if guardian.owner == (protocol.Address{}) {
+		control.Address, err = Read(ctx, c.Portal,
+			bindings.Portal.PackSuperchainConfig(), bindings.Portal.UnpackSuperchainConfig)
+		return control, err
+	}
+	control.Address, err = Read(ctx, guardian.Contract,
+		bindings.Guardian.PackPauseTarget(), bindings.Guardian.UnpackPauseTarget)
+	if err != nil {
+		return pauseControl{}, err
+	}
+	data, err := Read(ctx, guardian.Contract, bindings.Guardian.PackPauseData(), bindings.Guardian.UnpackPauseData)
+	if identifier := common.BytesToAddress(data); bytes.Equal(data, bindings.ExpiringPause.PackPause(identifier)) {
+		control.identifier = &identifier
+	}
+	return control, err
+}
+
+// getPauseExpiry returns the timestamp at which the PortalGuardian's pause ends or has ended by itself, or 0.
+func (c *Contracts) getPauseExpiry(ctx context.Context) (uint64, error) {
+	control, err := c.getPauseControl(ctx)
+	if err != nil || control.identifier == nil {
+		return 0, err
+	}
+	expiry, err := Read(ctx, control.Contract,
+		bindings.ExpiringPause.PackExpiration(*control.identifier), bindings.ExpiringPause.UnpackExpiration)
+	if err != nil {
+		return 0, err
+	}
+	return expiry.Uint64(), nil
+}
+
 // NewUnpauseCall returns the call that lets the portal process withdrawals again.
 func (c *Contracts) NewUnpauseCall(ctx context.Context) (AuthorizedCall, error) {
-	guardian, guardianError := c.getGuardian(ctx)
-	address, addressError := Read(ctx, c.Portal,
-		bindings.Portal.PackSuperchainConfig(), bindings.Portal.UnpackSuperchainConfig)
-	if err := errors.Join(guardianError, addressError); err != nil {
+	control, err := c.getPauseControl(ctx)
+	if err != nil {
 		return AuthorizedCall{}, err
 	}
-	return guardian.authorizeCall(c.Client.BindContract(superchainConfigArtifact,
-		address).NewCall(bindings.Superchain.PackUnpause())), nil
+	call := control.NewCall(bindings.Superchain.PackUnpause())
+	if control.identifier != nil {
+		call.Data = bindings.ExpiringPause.PackUnpause(*control.identifier)
+	}
+	return control.guardian.authorizeCall(call), nil
 }

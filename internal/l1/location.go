@@ -2,6 +2,7 @@ package l1
 
 import (
 	"context"
+	"sync/atomic"
 
 	"arbiter/protocol"
 )
@@ -13,12 +14,12 @@ type Location struct {
 }
 
 // Locator finds the contracts at their first use, so that a service can start before its L1 node or their deployment.
-// It is not safe for concurrent use.
+// It is safe for concurrent use.
 type Locator struct {
 	Client    *Client
 	domain    *protocol.Domain
 	portal    protocol.Address
-	contracts *Contracts
+	contracts atomic.Pointer[Contracts]
 }
 
 // NewLocator makes no request.
@@ -32,9 +33,12 @@ func (l Location) NewLocator(domain *protocol.Domain) (*Locator, error) {
 
 // GetContracts is Client.FindContracts, with its first success cached.
 func (l *Locator) GetContracts(ctx context.Context) (*Contracts, error) {
-	var err error
-	if l.contracts == nil {
-		l.contracts, err = l.Client.FindContracts(ctx, l.domain, l.portal)
+	if contracts := l.contracts.Load(); contracts != nil {
+		return contracts, nil
 	}
-	return l.contracts, err
+	contracts, err := l.Client.FindContracts(ctx, l.domain, l.portal)
+	if err == nil {
+		l.contracts.Store(contracts)
+	}
+	return contracts, err
 }

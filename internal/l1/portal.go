@@ -2,12 +2,15 @@ package l1
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 
 	"arbiter/internal/l1/bindings"
@@ -19,6 +22,8 @@ import (
 var ErrPaymentFails = errors.New("the portal lacks the ETH or the target rejects it, so finalizing would lose it")
 
 var errVoidGame = errors.New("the portal's guardian has voided it, so the withdrawal needs the next root")
+
+var errNoGame = errors.New("not on L1 yet")
 
 // estimationAddress is the only sender for which the portal reverts if a withdrawal's payment fails.
 var estimationAddress = protocol.Address{19: 1}
@@ -46,8 +51,11 @@ func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64)
 			bindings.Factory.PackFindLatestGames(GetGameType(c.Domain), count.Sub(count, one), one),
 			bindings.Factory.UnpackFindLatestGames)
 	}
+	if err != nil {
+		return Game{}, err
+	}
 	if len(games) == 0 {
-		return Game{}, errors.Join(fmt.Errorf("the root of epoch %d is not on L1 yet", epoch), err)
+		return Game{}, fmt.Errorf("the root of epoch %d is %w", epoch, errNoGame)
 	}
 	entry, err := Read(ctx, c.Factory,
 		bindings.Factory.PackGameAtIndex(games[0].Index), bindings.Factory.UnpackGameAtIndex)
@@ -57,7 +65,7 @@ func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64)
 	if err != nil {
 		return Game{}, err
 	}
-	block := new(big.Int).SetBytes(games[0].ExtraData)
+	block := new(big.Int).SetBytes(games[0].ExtraData[:min(len(games[0].ExtraData), common.HashLength)])
 	return Game{Index: games[0].Index, L2BlockNumber: protocol.Uint64(block.Uint64())}, nil
 }
 
@@ -74,7 +82,8 @@ func (c *Contracts) checkGame(ctx context.Context, address protocol.Address) (ui
 	if err := errors.Join(typeError, creationError, retirementError, blacklistError); err != nil {
 		return 0, err
 	}
-	if gameType != GetGameType(c.Domain) || creationTime < retirementTime || isBlacklisted {
+	// Portal 3.10.0 still accepts a game from the second of the retirement. Later versions do not.
+	if gameType != GetGameType(c.Domain) || creationTime <= retirementTime || isBlacklisted {
 		return 0, fmt.Errorf("game %s: %w", address, errVoidGame)
 	}
 	return creationTime, nil
@@ -127,11 +136,38 @@ func (c *Contracts) NewFinalizeCall(
 		encodeWithdrawal(withdrawal), submitter))
 	// Only this estimate includes the target's gas: for another sender, the call also succeeds if the target fails.
 	gas, err := c.Client.EstimateGas(ctx, ethereum.CallMsg{From: estimationAddress, To: &call.To, Data: call.Data})
-	if bytes.Equal(getRevertData(err), bindings.OptimismPortal2GasEstimationErrorID().Bytes()[:4]) {
+	if hasErrorID(err, bindings.OptimismPortal2GasEstimationErrorID()) ||
+		hasErrorID(err, bindings.ILockboxPortalOptimismPortalGasEstimationErrorID()) {
 		return Call{}, ErrPaymentFails
 	}
 	call.MinimumGas = gas
 	return call, explainRevert(err)
+}
+
+func hasErrorID(err error, id protocol.Hash) bool { return bytes.Equal(getRevertData(err), id[:4]) }
+
+// SelectGasLimit returns the gas limit for a new withdrawal: requested unless that is 0, or else one that leaves the
+// target twice the gas that it needs now. It fails if the portal could finalize that withdrawal without paying it.
+func (c *Contracts) SelectGasLimit(
+	ctx context.Context, target protocol.Address, value protocol.Amount, requested uint64,
+) (uint64, error) {
+	// The override gives the portal the value, which it may hold in a lockbox or receive later.
+	wei := (*hexutil.Big)(ToWei(value))
+	payment := map[string]any{"from": c.Portal.Address, "to": target, "value": wei}
+	override := map[protocol.Address]any{c.Portal.Address: map[string]any{"balance": wei}}
+	var estimate hexutil.Uint64
+	err := c.Client.Client.Client().CallContext(ctx, &estimate, "eth_estimateGas", payment, "latest", override)
+	gasLimit := cmp.Or(requested, min(max(2*uint64(estimate), opstack.SafeGasLimit), opstack.MaxGasLimit))
+	switch {
+	case isRevert(err) || target == c.Portal.Address:
+		return 0, fmt.Errorf("target %s rejects the payment on L1, so the withdrawal would be lost", target)
+	case err != nil:
+		return 0, fmt.Errorf("simulate the payment to %s on L1: %w", target, err)
+	case gasLimit < uint64(estimate):
+		return 0, fmt.Errorf("the payment to %s needs %d gas on L1, so a gas limit of %d could lose the withdrawal",
+			target, uint64(estimate), gasLimit)
+	}
+	return gasLimit, nil
 }
 
 func encodeWithdrawal(w *opstack.Withdrawal) bindings.TypesWithdrawalTransaction {

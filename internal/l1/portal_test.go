@@ -2,10 +2,12 @@ package l1_test
 
 import (
 	"math/big"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/trie"
 	"github.com/ethereum/go-ethereum/trie/trienode"
 	"github.com/stretchr/testify/assert"
@@ -31,26 +33,105 @@ func buildProof(t *testing.T, withdrawal *opstack.Withdrawal) opstack.Proof {
 	}
 }
 
+// proveWithdrawal relays a root of the epoch that has the withdrawal, proves it as Owner, and returns the game.
+func proveWithdrawal(
+	t *testing.T, chain *l1test.Chain, d *l1test.Deployment, withdrawal *opstack.Withdrawal, epoch protocol.Uint64,
+) protocol.Address {
+	proof := buildProof(t, withdrawal)
+	root := d.NewRoot(epoch)
+	root.Root = proof.OutputRootProof.Hash()
+	root.Signatures = l1test.SignDigest(d.Domain.HashRoot(root), d.Replicas...)
+	receipt := chain.SendCall(d.NewRootsCall(root))
+	game, err := d.FindGame(chain.Context, 1)
+	require.NoError(t, err)
+	require.Equal(t, root.L2BlockNumber, game.L2BlockNumber)
+	chain.SendCall(d.NewProveCall(withdrawal, game, proof))
+	return receipt.Logs[0].Address
+}
+
+func waitForFinalizeCall(
+	t *testing.T, chain *l1test.Chain, d *l1test.Deployment, withdrawal *opstack.Withdrawal,
+) (call l1.Call) {
+	require.NoError(t, service.WaitUntil(chain.Context, l1test.QuickBlocks.Interval, func() (err error) {
+		call, err = d.NewFinalizeCall(chain.Context, withdrawal, chain.Owner.Address())
+		return err
+	}))
+	return call
+}
+
+// createTarget deploys a contract whose runtime code has at most 32 bytes.
+func createTarget(chain *l1test.Chain, runtimeCode string) protocol.Address {
+	// PUSH32 code, PUSH0, MSTORE, PUSH1 32, PUSH0, RETURN
+	creationCode := "7f" + runtimeCode + strings.Repeat("0", 64-len(runtimeCode)) + "5f5260205ff3"
+	call, address := l1.NewCreationCall(protocol.Hash{}, &l1.Artifact{Name: "Target", Bytecode: creationCode}, nil)
+	chain.SendCall(call)
+	return address
+}
+
+// twoSlotsCode stores the value at the block number and at its complement, so that both slots are always new.
+const twoSlotsCode = "34435534431955"
+
+// A wallet sets the gas from eth_estimateGas, which is the least for which the portal does not revert.
+func TestWithdrawalWithTheSafeGasLimitIsPaidWhoeverFinalizesIt(t *testing.T) {
+	chain, d := startDeployment(t)
+	contract := createTarget(chain, twoSlotsCode)
+	for index, testCase := range []struct {
+		target   protocol.Address
+		gasLimit uint64
+		isPaid   bool
+	}{
+		{contract, opstack.DefaultGasLimit, false},
+		{contract, opstack.SafeGasLimit, true},
+		{protocol.Address{0xaa}, 0, true},
+	} {
+		withdrawal := opstack.NewWithdrawal(testCase.target, protocol.NewAmount(5), testCase.gasLimit)
+		proveWithdrawal(t, chain, d, &withdrawal, protocol.Uint64(index+1))
+		call := waitForFinalizeCall(t, chain, d, &withdrawal)
+		call.MinimumGas = 0
+		outsider := chain.NewWallet(chain.NewFundedSigner())
+		gas, err := outsider.EstimateGas(chain.Context, call)
+		require.NoError(t, err)
+		fees := l1.Fees{Tip: big.NewInt(params.GWei), Cap: big.NewInt(2 * params.GWei)}
+		chain.WaitForReceipt(chain.Broadcast(outsider, call, 0, gas, fees))
+
+		isFinalized, err := d.IsFinalized(chain.Context, &withdrawal)
+		require.NoError(t, err)
+		require.True(t, isFinalized)
+		require.Equal(t, testCase.isPaid, chain.GetBalance(testCase.target) == withdrawal.Value, "case %d", index)
+	}
+}
+
+func TestGasLimitThatWouldLoseAWithdrawalIsRefused(t *testing.T) {
+	chain, d := startDeployment(t)
+	contract := createTarget(chain, twoSlotsCode)
+	moreThanThePortalHas := protocol.NewAmount(5e18)
+	gasLimit, err := d.SelectGasLimit(chain.Context, contract, moreThanThePortalHas, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, opstack.SafeGasLimit, gasLimit)
+	gasLimit, err = d.SelectGasLimit(chain.Context, contract, l1test.Ether, 300_000)
+	require.NoError(t, err)
+	require.EqualValues(t, 300_000, gasLimit)
+
+	_, err = d.SelectGasLimit(chain.Context, contract, l1test.Ether, 100_000)
+	require.ErrorContains(t, err, "could lose the withdrawal")
+	const revertCode = "5f5ffd"
+	_, err = d.SelectGasLimit(chain.Context, createTarget(chain, revertCode), l1test.Ether, 0)
+	require.ErrorContains(t, err, "rejects the payment")
+}
+
 // The portal accepts and keeps a proof against a void game, and refuses it only at finalization.
 func TestWithdrawalIsProvenAgainOnceItsGameIsVoid(t *testing.T) {
 	chain, d := startDeployment(t)
 	withdrawal := &opstack.Withdrawal{Target: protocol.Address{0xaa}, Value: l1test.Ether}
-	proof := buildProof(t, withdrawal)
 	isProven := func() bool {
 		result, err := d.IsProven(chain.Context, withdrawal, chain.Owner.Address())
 		require.NoError(t, err)
 		return result
 	}
 	proveAtEpoch := func(epoch protocol.Uint64) protocol.Address {
-		root := d.NewRoot(epoch)
-		root.Root = proof.OutputRootProof.Hash()
-		root.Signatures = l1test.SignDigest(d.Domain.HashRoot(root), d.Replicas...)
-		receipt := chain.SendCall(d.NewRootsCall(root))
-		game, err := d.FindGame(chain.Context, 1)
-		require.NoError(t, err)
-		chain.SendCall(d.NewProveCall(withdrawal, game, proof))
+		game := proveWithdrawal(t, chain, d, withdrawal, epoch)
 		require.True(t, isProven())
-		return receipt.Logs[0].Address
+		return game
 	}
 	voidGame := func(call l1.Call) {
 		chain.SendCall(bindGuardian(t, d).NewNamedCall("execute", call.To, []byte(call.Data)))
@@ -64,12 +145,7 @@ func TestWithdrawalIsProvenAgainOnceItsGameIsVoid(t *testing.T) {
 	voidGame(d.Portal.NewNamedCall("setRespectedGameType", l1.GetGameType(d.Domain)))
 	proveAtEpoch(3)
 
-	var call l1.Call
-	require.NoError(t, service.WaitUntil(chain.Context, l1test.QuickBlocks.Interval, func() (err error) {
-		call, err = d.NewFinalizeCall(chain.Context, withdrawal, chain.Owner.Address())
-		return err
-	}))
-	chain.SendCall(call)
+	chain.SendCall(waitForFinalizeCall(t, chain, d, withdrawal))
 	require.Equal(t, withdrawal.Value, chain.GetBalance(withdrawal.Target))
 }
 

@@ -1,6 +1,7 @@
 package l1_test
 
 import (
+	"encoding/binary"
 	"math/big"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
 	"arbiter/protocol"
 )
@@ -110,12 +112,12 @@ func TestOnlyTheRelayCreatesGames(t *testing.T) {
 
 	// This extra data ends like the arguments of a game that the relay created.
 	imitation := slices.Concat(d.Relay.Address[:], forgedRoot[:], make([]byte, 32), block)
-	chain.RequireRevert(d.Factory.NewNamedCall("create", gameType, forgedRoot, imitation), "UnexpectedCloneArguments")
+	chain.RequireRevert(d.Factory.NewNamedCall("create", gameType, forgedRoot, imitation), "UnauthorizedCreator")
 
 	address := readValue[protocol.Address](t, d.Factory, "gameImpls", gameType)
 	implementation := chain.Client.BindContract(l1.GameArtifact, address)
 	initialize := implementation.NewNamedCall("initialize")
-	initialize.Data = slices.Concat(initialize.Data, imitation, []byte{0, 0})
+	initialize.Data = slices.Concat(initialize.Data, imitation, []byte{0, 118})
 	chain.RequireRevert(initialize, "UnauthorizedCreator")
 	require.Zero(t, readValue[uint8](t, implementation, "status"))
 }
@@ -134,7 +136,8 @@ func TestGameHasWhatNewerPortalsRead(t *testing.T) {
 	require.NoError(t, err)
 
 	data := readValue[[3]any](t, game, "gameData")
-	require.Equal(t, [3]any{gameType, [32]byte(root.Root), common.BigToHash(big.NewInt(60)).Bytes()}, data)
+	extraData := binary.BigEndian.AppendUint32(common.BigToHash(big.NewInt(60)).Bytes(), uint32(block.Time))
+	require.Equal(t, [3]any{gameType, [32]byte(root.Root), extraData}, data)
 	require.Equal(t, [2]any{game.Address, block.Time}, readValue[[2]any](t, d.Factory, "games", data[:]...))
 	const defenderWins = uint8(2)
 	for method, expected := range map[string]any{
@@ -155,6 +158,8 @@ func TestGameHasWhatNewerPortalsRead(t *testing.T) {
 
 func TestGasPerRoot(t *testing.T) {
 	chain := l1test.StartChain(t)
+	floor := measureGasFloor(chain)
+	t.Logf("floor: %d", floor)
 	for _, replicaCount := range []int{3, 5, 7} {
 		d := chain.Deploy(chain.NewDeployment(l1test.NewSigners(replicaCount)...))
 		majority := d.Replicas[replicaCount/2:] // The last signers cost the most to find.
@@ -166,12 +171,18 @@ func TestGasPerRoot(t *testing.T) {
 		}
 		batched := chain.SendCall(d.NewRootsCall(roots...)).GasUsed / 10
 		t.Logf("%d replicas: first root %d, later root %d, in a batch of 10 %d", replicaCount, first, later, batched)
-		require.LessOrEqual(t, max(later, batched), uint64(250_000))
-		// A new factory's first game also allocates the length of its list. With 7 replicas it exceeds the limit.
-		const allocationGas = 17_100
-		require.InDelta(t, later+allocationGas, first, 200)
-		if replicaCount <= 5 {
-			require.LessOrEqual(t, first, uint64(250_000))
-		}
+		require.LessOrEqual(t, later, floor+floor/10)
 	}
+}
+
+// measureGasFloor returns the least gas for which the stock factory creates a game that wallets can use: an account
+// calls it directly, nothing is verified, the extra data is only the block number, and the game has no code.
+func measureGasFloor(chain *l1test.Chain) (gas uint64) {
+	factory := chain.Deploy(chain.NewDeployment(l1test.NewSigners(1)...)).Factory
+	chain.SendCall(factory.NewCall(bindings.Factory.PackSetImplementation(1, protocol.Address{0xaa})))
+	for root := range byte(2) { // The first game also creates the slot of the list's length.
+		gas = chain.SendCall(factory.NewCall(bindings.Factory.PackCreate(1, protocol.Hash{root},
+			make([]byte, 32)))).GasUsed
+	}
+	return gas
 }

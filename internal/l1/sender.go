@@ -195,10 +195,14 @@ func (s *Sender) updateAttempt(ctx context.Context, state accountState, a *attem
 		a.accepted = nil
 	}
 
-	fees, err := s.sendBatch(ctx, state, a, batch, replacementFees)
+	sent, err := s.sendBatch(ctx, state, a, batch, replacementFees)
+	if isRejectedAs(err, feeLimitMessages) {
+		s.nodeFeeLimit = guessNodeFeeLimit(sent)
+		sent, err = s.sendBatch(ctx, state, a, batch, replacementFees)
+	}
 	if isRejectedAs(err, underpricedMessages) && headNumber >= a.nextRaise {
 		a.nextRaise = headNumber + 1
-		a.minimumFees = guessReplacementFees(fees, state)
+		a.minimumFees = guessReplacementFees(sent.fees, state)
 		_, err = s.sendBatch(ctx, state, a, batch, replacementFees)
 	}
 	return err
@@ -224,6 +228,15 @@ func guessReplacementFees(refused Fees, state accountState) Fees {
 	return Fees{Tip: minWei(tip, maxTip), Cap: scaleWei(refused.Cap, 2, 1)}
 }
 
+// guessNodeFeeLimit returns geth's default of 1 ETH, or half of the refused fee if that was already within it.
+func guessNodeFeeLimit(refused draft) *big.Int {
+	fee := scaleWei(refused.fees.Cap, refused.gas, 1)
+	if defaultLimit := big.NewInt(params.Ether); fee.Cmp(defaultLimit) > 0 {
+		return defaultLimit
+	}
+	return scaleWei(fee, 1, 2)
+}
+
 // shrinkBatches lowers batchGas and returns true if head had no room for the attempt's transaction of several items.
 func (s *Sender) shrinkBatches(head *types.Header, a *attempt) bool {
 	freeGas := head.GasLimit - head.GasUsed
@@ -234,11 +247,11 @@ func (s *Sender) shrinkBatches(head *types.Header, a *attempt) bool {
 	return true
 }
 
-// sendBatch broadcasts a new transaction for the attempt's nonce, and returns its fees. replacementFees is the zero
+// sendBatch broadcasts a new transaction for the attempt's nonce, and returns it. replacementFees is the zero
 // value unless the node holds a.accepted.
 func (s *Sender) sendBatch(
 	ctx context.Context, state accountState, a *attempt, batch Batch, replacementFees Fees,
-) (Fees, error) {
+) (draft, error) {
 	minimumFees := Fees{Tip: new(big.Int), Cap: new(big.Int)}.raiseTo(replacementFees).raiseTo(a.minimumFees)
 	funds := s.getFunds(state, a.nonce, batch.Reserve)
 	next, err := s.wallet.draftTransaction(ctx, batch, budget{
@@ -247,15 +260,15 @@ func (s *Sender) sendBatch(
 	})
 	switch {
 	case err != nil:
-		return Fees{}, err
+		return draft{}, err
 	case a.accepted == nil || next.fees.Cap.Cmp(replacementFees.Cap) >= 0:
-		return next.fees, s.broadcastDraft(ctx, state, a, batch.ID, next)
+		return next, s.broadcastDraft(ctx, state, a, batch.ID, next)
 	case replacementFees.Cap.Cmp(s.maxFee) > 0:
-		return Fees{}, fmt.Errorf("replacing transaction %s exceeds the maximum fee of %s",
+		return draft{}, fmt.Errorf("replacing transaction %s exceeds the maximum fee of %s",
 			a.accepted.Hash(), ToAmount(s.maxFee))
 	default:
 		purpose := fmt.Sprintf("replacing transaction %s", a.accepted.Hash())
-		return Fees{}, s.wallet.newFundsError(funds, purpose, scaleWei(replacementFees.Cap, next.gas, 1))
+		return draft{}, s.wallet.newFundsError(funds, purpose, scaleWei(replacementFees.Cap, next.gas, 1))
 	}
 }
 
@@ -295,10 +308,6 @@ func (s *Sender) broadcastDraft(ctx context.Context, state accountState, a *atte
 		a.hashes = append(a.hashes, transaction.Hash())
 	}
 	err = s.wallet.client.SendTransaction(ctx, transaction)
-	if isRejectedAs(err, feeLimitMessages) {
-		// 1 ETH is the default limit of geth.
-		s.nodeFeeLimit = minWei(scaleWei(next.fees.Cap, next.gas, 2), big.NewInt(params.Ether))
-	}
 	if err != nil && !isRejectedAs(err, alreadyKnownMessages) {
 		return fmt.Errorf("send %s: %w", next.call.Description, err)
 	}

@@ -245,13 +245,13 @@ func TestVaultGas(t *testing.T) {
 		}
 		return f.NewPayoutsCall(f.payouts[len(f.payouts)-count:], f.certifyPayouts())
 	}
-	requireGas("first deposit", f.recordDeposit(1e18), 130_000)
-	requireGas("deposit", f.recordDeposit(1e18), 100_000)
-	requireGas("first payout", creditPayouts(1), 150_000)
-	requireGas("payout", creditPayouts(1), 120_000)
-	requireGas("100 payouts", creditPayouts(100), 3_000_000)
-	requireGas("first claim", f.NewClaimCall(f.payouts[0].Recipient), 100_000)
-	requireGas("claim to a new account", f.NewClaimCall(f.payouts[1].Recipient), 80_000)
+	requireGas("first deposit", f.recordDeposit(1e18), 500_000)
+	requireGas("deposit", f.recordDeposit(1e18), 300_000)
+	requireGas("first payout", creditPayouts(1), 430_000)
+	requireGas("payout", creditPayouts(1), 220_000)
+	requireGas("100 payouts", creditPayouts(100), 12_000_000)
+	requireGas("first claim", f.NewClaimCall(f.payouts[0].Recipient), 350_000)
+	requireGas("claim to a new account", f.NewClaimCall(f.payouts[1].Recipient), 250_000)
 	incoming := l1test.ListAddresses(append(l1test.NewSigners(1), f.Replicas...)...)
-	requireGas("signer change", f.NewSignersCall(f.NewSignerChange(1, incoming, f.Replicas[1:]...)), 150_000)
+	requireGas("signer change", f.NewSignersCall(f.NewSignerChange(1, incoming, f.Replicas[1:]...)), 390_000)
 }

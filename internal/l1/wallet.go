@@ -225,9 +225,9 @@ func (w *Wallet) pollWithWarnings(ctx context.Context, check func() error) error
 }
 
 func (s *Sender) readLatestAccount(ctx context.Context) (accountState, error) {
-	head, err := s.wallet.client.HeaderByNumber(ctx, nil)
+	head, err := s.wallet.client.GetHead(ctx)
 	if err != nil {
-		return accountState{}, fmt.Errorf("read the latest L1 block: %w", err)
+		return accountState{}, err
 	}
 	return s.readAccount(ctx, head)
 }

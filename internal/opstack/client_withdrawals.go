@@ -12,6 +12,15 @@ import (
 	"arbiter/protocol"
 )
 
+// Whoever finalizes a withdrawal must give its target at least the withdrawal's gas limit, and pays only for the gas
+// that the target uses. If the target needs more than the limit, anyone can finalize the withdrawal without paying it.
+const (
+	// SafeGasLimit covers a target that writes 17 new storage slots under the Amsterdam rules.
+	SafeGasLimit = 2_000_000
+	// MaxGasLimit leaves the portal its own gas within the 16,777,216 that one L1 transaction can execute.
+	MaxGasLimit = 15_000_000
+)
+
 var errWithdrawalNotFound = errors.New("the withdrawal was not found")
 
 // IncludedWithdrawal is the result of rollup_getWithdrawal.
@@ -44,7 +53,17 @@ type StorageProof struct {
 func SignWithdrawal(
 	signer *protocol.Signer, chainID, nonce protocol.Uint64, target protocol.Address, value protocol.Amount,
 ) *types.Transaction {
-	withdrawal := Withdrawal{Target: target, Value: value, GasLimit: hexutil.U256{DefaultGasLimit}}
+	return signWithdrawalCall(signer, chainID, nonce, NewWithdrawal(target, value, SafeGasLimit))
+}
+
+// NewWithdrawal returns the part of a withdrawal of ETH that its sender chooses.
+func NewWithdrawal(target protocol.Address, value protocol.Amount, gasLimit uint64) Withdrawal {
+	return Withdrawal{Target: target, Value: value, GasLimit: hexutil.U256{gasLimit}}
+}
+
+func signWithdrawalCall(
+	signer *protocol.Signer, chainID, nonce protocol.Uint64, withdrawal Withdrawal,
+) *types.Transaction {
 	scheme := types.NewLondonSigner(new(big.Int).SetUint64(uint64(chainID)))
 	return types.MustSignNewTx(signer.PrivateKey(), scheme, &types.DynamicFeeTx{
 		Nonce: uint64(nonce), Gas: DefaultGasLimit, To: &MessagePasser,
@@ -57,11 +76,18 @@ func SignWithdrawal(
 func (c *Client) StartWithdrawal(
 	ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount,
 ) (*IncludedWithdrawal, error) {
+	return c.SendWithdrawal(ctx, signer, NewWithdrawal(target, value, SafeGasLimit))
+}
+
+// SendWithdrawal is StartWithdrawal for a result of NewWithdrawal.
+func (c *Client) SendWithdrawal(
+	ctx context.Context, signer *protocol.Signer, withdrawal Withdrawal,
+) (*IncludedWithdrawal, error) {
 	var nonce protocol.Uint64
 	if err := c.callMethod(ctx, &nonce, "eth_getTransactionCount", signer.Address(), "pending"); err != nil {
 		return nil, err
 	}
-	transaction := SignWithdrawal(signer, c.genesis.ChainID, nonce, target, value)
+	transaction := signWithdrawalCall(signer, c.genesis.ChainID, nonce, withdrawal)
 	encoded, err := transaction.MarshalBinary()
 	if err != nil {
 		return nil, err
@@ -75,7 +101,8 @@ func (c *Client) StartWithdrawal(
 		err = ErrLagging
 	}
 	if err != nil {
-		return nil, fmt.Errorf("transaction %s was accepted, but reading its withdrawal failed: %w", transaction.Hash(), err)
+		return nil, fmt.Errorf("transaction %s was accepted, but reading its withdrawal failed: %w",
+			transaction.Hash(), err)
 	}
 	return included, nil
 }

@@ -22,7 +22,7 @@ type Config struct {
 	MaxFeePerGas config.Amount   `toml:"max_fee_per_gas" comment:"Highest price of one unit of gas. Above it, the relayer waits."`
 	RootReserve  config.Amount   `toml:"root_reserve" comment:"Balance that is kept for roots. Below it, the relayer sends no payouts and is not ready."`
 	PollInterval config.Duration `toml:"poll_interval" comment:"Time between comparisons of the arbiter with L1. Keep it well below L1's block time."`
-	StallTimeout config.Duration `toml:"stall_timeout" comment:"Time without a new L1 block, or without progress on waiting work, after which the relayer is not ready."`
+	StallTimeout config.Duration `toml:"stall_timeout" comment:"Time without progress on waiting work after which the relayer is not ready."`
 	service.Settings
 	Key keys.File `toml:"key" comment:"Key that pays for the L1 transactions. It needs ETH and has no rights. Give each relayer its own."`
 }

@@ -11,6 +11,4 @@ var NewRelayer = newRelayer
 
 func (r *relayer) RunRound(ctx context.Context) error { return r.runRound(ctx) }
 
-func (r *relayer) ExpireHeadTime() { r.headTime = time.Time{} }
-
 func (r *relayer) ExpireProgressTime() { r.progressTime = time.Time{} }

@@ -62,6 +62,7 @@ func (f *fixture) startProxy() {
 		}
 		if block := f.laggingBlock.Load(); block > 0 {
 			request = bytes.ReplaceAll(request, []byte("latest"), []byte(hexutil.EncodeUint64(block)))
+			return l1test.ReplaceQuantity(forward(request), "timestamp", uint64(time.Now().Add(-2*time.Minute).Unix()))
 		}
 		return forward(request)
 	})
@@ -79,32 +80,11 @@ func (f *fixture) newRelayer(key *protocol.Signer, edits ...func(*relayer.Config
 	return r
 }
 
-// buildBlock includes all transactions that the node has accepted.
-func (f *fixture) buildBlock() {
-	f.t.Helper()
-	f.waitForPool()
-	_, err := f.chain.BuildBlock(f.ctx)
-	require.NoError(f.t, err)
-}
-
 func (f *fixture) buildEmptyBlock() uint64 {
 	f.t.Helper()
 	number, err := f.chain.BuildBlockWith(f.ctx)
 	require.NoError(f.t, err)
 	return number
-}
-
-// waitForPool waits until geth has moved the transactions from its queue to its pending list, which is asynchronous.
-func (f *fixture) waitForPool() {
-	f.t.Helper()
-	require.NoError(f.t, service.WaitUntil(f.ctx, time.Millisecond, func() error {
-		var status struct{ Queued hexutil.Uint64 }
-		err := f.Client.Client.Client().CallContext(f.ctx, &status, "txpool_status")
-		if status.Queued > 0 {
-			return errors.New("transactions are queued")
-		}
-		return err
-	}))
 }
 
 // relayUntilCurrent alternates rounds and blocks until L1 has everything, and returns the number of blocks.
@@ -116,7 +96,7 @@ func (f *fixture) relayUntilCurrent(relayers ...*relayer.Relayer) (blockCount in
 			err = errors.Join(err, r.RunRound(f.ctx))
 		}
 		require.Less(f.t, blockCount, 100, "the last round ended with: %v", err)
-		f.buildBlock()
+		f.chain.IncludePending()
 		blockCount++
 	}
 	return blockCount

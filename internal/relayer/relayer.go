@@ -19,6 +19,9 @@ import (
 	"arbiter/protocol"
 )
 
+// rootGas is enough for one root under the Amsterdam rules.
+const rootGas = 1_000_000
+
 // relayer belongs to the goroutine of its poller.
 type relayer struct {
 	config  Config
@@ -32,8 +35,12 @@ type relayer struct {
 	head     *types.Header
 	progress l1.Progress
 	balance  protocol.Amount
-	// headTime is when head last changed. progressTime is when progress last changed or nothing was left to send.
-	headTime, progressTime time.Time
+	// isAttached is false while the deployment only runs beside a chain, whose factory takes none of its roots.
+	isAttached bool
+	// deliveryError is why a root that resolved now could not be delivered after head, or nil.
+	deliveryError error
+	// progressTime is when progress last changed or nothing was left to send.
+	progressTime time.Time
 }
 
 // Run relays until ctx ends.
@@ -57,10 +64,11 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 	if err != nil {
 		return err
 	}
-	var poller l1.Poller
+	poller := service.NewPoller(service.PollerOptions{
+		Task: "relaying", Logger: runtime.Logger, Interval: time.Duration(c.PollInterval), Timeout: l1.RoundTimeout,
+	}, r.runRound)
 	runtime.SetReadiness(poller.CheckReadiness)
-	poller.Run(ctx, time.Duration(c.PollInterval), runtime.Logger, r.runRound)
-	return nil
+	return poller.Run(ctx)
 }
 
 func newRelayer(
@@ -93,14 +101,14 @@ func (r *relayer) runRound(ctx context.Context) error {
 		r.progressTime = time.Now()
 	}
 	sendError := r.sender.SendBatches(ctx, r.head, batches...)
-	return errors.Join(planError, sendError, r.checkReserve(), r.checkStall())
+	return errors.Join(planError, sendError, r.deliveryError, r.checkReserve(), l1.CheckHeadAge(r.head), r.checkStall())
 }
 
 // readHead reads the L1 state once per block.
 func (r *relayer) readHead(ctx context.Context, contracts *l1.Contracts) error {
-	head, err := contracts.Client.HeaderByNumber(ctx, nil)
+	head, err := contracts.Client.GetHead(ctx)
 	if err != nil {
-		return fmt.Errorf("read the latest L1 block: %w", err)
+		return err
 	}
 	if r.head != nil && head.Hash() == r.head.Hash() {
 		return nil
@@ -115,7 +123,7 @@ func (r *relayer) readHead(ctx context.Context, contracts *l1.Contracts) error {
 		r.progressTime = time.Now()
 	}
 	r.head = head
-	r.headTime = time.Now()
+	r.deliveryError = r.checkDelivery(ctx, contracts)
 	r.progress = progress
 	r.balance = l1.ToAmount(balance)
 	r.metrics.recordState(progress, balance)
@@ -130,12 +138,23 @@ func (r *relayer) checkReserve() error {
 	return nil
 }
 
+// checkDelivery returns an error unless the relayer could pay for a root, and the portal would then accept it.
+// It also sets isAttached.
+func (r *relayer) checkDelivery(ctx context.Context, contracts *l1.Contracts) error {
+	problems, err := contracts.FindRegistrationProblems(ctx)
+	r.isAttached = true
+	for _, problem := range problems {
+		if problem.Kind == protocol.L1NotAttached {
+			r.isAttached = false
+		} else {
+			err = errors.Join(err, errors.New(problem.Detail))
+		}
+	}
+	return errors.Join(err, r.sender.CheckFunds(ctx, r.head, "a root", rootGas))
+}
+
 func (r *relayer) checkStall() error {
-	timeout := time.Duration(r.config.StallTimeout)
-	switch {
-	case time.Since(r.headTime) > timeout:
-		return fmt.Errorf("the L1 node has been at block %d for more than %s", r.head.Number, timeout)
-	case time.Since(r.progressTime) > timeout:
+	if timeout := time.Duration(r.config.StallTimeout); time.Since(r.progressTime) > timeout {
 		return fmt.Errorf("L1 has included none of the waiting calls for more than %s", timeout)
 	}
 	return nil

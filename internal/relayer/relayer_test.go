@@ -36,7 +36,7 @@ func TestRootReachesL1WithinTwoBlocks(t *testing.T) {
 	require.Equal(t, 2, f.relayUntilCurrent(r), "behind a pending root")
 
 	require.NoError(t, r.RunRound(f.ctx))
-	f.buildBlock()
+	f.chain.IncludePending()
 	require.EqualValues(t, 5, f.getNonce(f.keys[0]), "the relayer sent an unnecessary transaction")
 }
 
@@ -96,7 +96,7 @@ func TestUnderpricedTransactionOfAnEarlierRunIsReplaced(t *testing.T) {
 	// No block includes this tip, and the node demands more than this cap for a replacement.
 	fees := l1.Fees{Tip: big.NewInt(1), Cap: big.NewInt(50 * params.GWei)}
 	f.chain.Broadcast(f.chain.NewWallet(f.keys[0]), l1.Call{To: recipient}, 0, params.TxGas, fees)
-	f.buildBlock()
+	f.chain.IncludePending()
 	require.Zero(t, f.getNonce(f.keys[0]))
 
 	f.summary.ResolvedEpoch++
@@ -112,7 +112,9 @@ func TestRelayerWaitsWhileTheBaseFeeExceedsItsMaximum(t *testing.T) {
 
 	// After another relayer has delivered the root, nothing is left to send or to cancel.
 	f.relayUntilCurrent(f.newRelayer(f.keys[1]))
-	require.NoError(t, r.RunRound(f.ctx))
+	require.ErrorContains(t, r.RunRound(f.ctx), "exceeds the maximum fee", "it could not send the next root either")
+	f.chain.IncludePending()
+	require.Zero(t, f.getNonce(f.keys[0]))
 }
 
 func TestRootReplacesAnObsoleteTransaction(t *testing.T) {
@@ -161,11 +163,9 @@ func TestLaggingOrUnavailableNodeCostsOnlyTime(t *testing.T) {
 	f.laggingBlock.Store(oldBlock)
 	f.summary.ResolvedEpoch++
 	for range 5 {
-		require.NoError(t, r.RunRound(f.ctx), "the node has the transaction for the state that it reports")
-		f.buildBlock()
+		require.ErrorContains(t, r.RunRound(f.ctx), "the L1 node lags")
+		f.chain.IncludePending()
 	}
-	r.ExpireHeadTime()
-	require.ErrorContains(t, r.RunRound(f.ctx), "the L1 node has been at block")
 
 	f.laggingBlock.Store(0)
 	require.Equal(t, 1, f.relayUntilCurrent(r))
@@ -176,21 +176,16 @@ func TestEmptyWalletIsReportedAndRootsComeFirst(t *testing.T) {
 	f := startFixture(t)
 	key := protocol.GenerateSigner()
 	r := f.newRelayer(key)
-	fundKey := func(wei uint64) {
-		_, err := f.chain.Owner.Submit(f.ctx, l1.Call{To: key.Address(), Value: protocol.NewAmount(wei)})
-		require.NoError(t, err)
-		f.buildBlock()
-	}
 	f.summary.ResolvedEpoch++
 	f.addPayouts(1)
 	require.ErrorContains(t, r.RunRound(f.ctx), key.String()+" has 0 ETH")
 
-	fundKey(params.Ether / 100)
+	f.fundKey(key, params.Ether/100)
 	require.ErrorContains(t, r.RunRound(f.ctx), "below root_reserve")
-	f.buildBlock()
+	f.chain.IncludePending()
 	require.Equal(t, l1.Progress{NextEpoch: 2, Signers: f.Options.Signers.Signers}, f.getProgress())
 
-	fundKey(params.Ether)
+	f.fundKey(key, params.Ether)
 	require.Equal(t, 1, f.relayUntilCurrent(r))
 	require.NoError(t, r.RunRound(f.ctx))
 }

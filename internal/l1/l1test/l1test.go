@@ -3,6 +3,7 @@ package l1test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/big"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/ops/devnet/geth"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -45,14 +47,19 @@ type Chain struct {
 	// Context ends with the test, or after a time that only a hanging test reaches.
 	Context context.Context
 	// Owner has ample ETH.
-	Owner *l1.Wallet
-	t     *testing.T
+	Owner    *l1.Wallet
+	ownerKey *protocol.Signer
+	t        *testing.T
 }
 
 // StartChain marks the test as parallel, and starts a chain with QuickBlocks.
-func StartChain(t *testing.T) *Chain {
+func StartChain(t *testing.T) *Chain { return StartChainWith(t, geth.Node{}, QuickBlocks) }
+
+// StartChainWith is StartChain with the fork time of node and another schedule.
+func StartChainWith(t *testing.T, node geth.Node, schedule geth.Schedule) *Chain {
 	t.Parallel()
-	node := geth.Node{Binary: GetGethBinary(t), Directory: t.TempDir()}
+	node.Binary = GetGethBinary(t)
+	node.Directory = t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	owner := protocol.GenerateSigner()
@@ -62,8 +69,8 @@ func StartChain(t *testing.T) *Chain {
 		devnettest.CheckLogs(t, running.Process)
 		assert.NoError(t, running.Close())
 	})
-	running.SetSchedule(QuickBlocks)
-	chain := &Chain{L1Chain: running, Context: ctx, t: t}
+	running.SetSchedule(schedule)
+	chain := &Chain{L1Chain: running, Context: ctx, ownerKey: owner, t: t}
 	chain.Owner = chain.NewWallet(owner)
 	return chain
 }
@@ -99,6 +106,16 @@ func (c *Chain) Broadcast(wallet *l1.Wallet, call l1.Call, nonce, gas uint64, fe
 	return transaction.Hash()
 }
 
+// WaitForReceipt returns once a block includes the transaction.
+func (c *Chain) WaitForReceipt(hash protocol.Hash) (receipt *types.Receipt) {
+	c.t.Helper()
+	require.NoError(c.t, service.WaitUntil(c.Context, QuickBlocks.Interval, func() (err error) {
+		receipt, err = c.Client.TransactionReceipt(c.Context, hash)
+		return err
+	}))
+	return receipt
+}
+
 // RequireRevert requires that the node refuses a call of Owner with an error that contains name.
 func (c *Chain) RequireRevert(call l1.Call, name string) {
 	c.t.Helper()
@@ -124,6 +141,40 @@ func ConsumeNonces(t *testing.T, chain *devnet.L1Chain, signer *protocol.Signer,
 	}
 	_, err = chain.BuildBlockWith(t.Context(), transactions...)
 	require.NoError(t, err)
+}
+
+// WaitForPool waits until geth has moved the transactions from its queue to its pending list, which is asynchronous.
+func (c *Chain) WaitForPool() {
+	c.t.Helper()
+	require.NoError(c.t, service.WaitUntil(c.Context, time.Millisecond, func() error {
+		var status struct{ Queued hexutil.Uint64 }
+		err := c.Client.Client.Client().CallContext(c.Context, &status, "txpool_status")
+		if status.Queued > 0 {
+			return errors.New("transactions are queued")
+		}
+		return err
+	}))
+}
+
+// IncludePending builds a block with all transactions that the node has accepted.
+func (c *Chain) IncludePending() {
+	c.t.Helper()
+	c.WaitForPool()
+	_, err := c.BuildBlock(c.Context)
+	require.NoError(c.t, err)
+}
+
+// FillBlocks builds count blocks that transactions of Owner with the tip fill. Each raises the base fee by an eighth.
+func (c *Chain) FillBlocks(count int, tipWei int64) {
+	c.t.Helper()
+	for range count {
+		head, err := c.Client.GetHead(c.Context)
+		require.NoError(c.t, err)
+		nonce, err := c.Client.NonceAt(c.Context, c.Owner.Address(), nil)
+		require.NoError(c.t, err)
+		_, err = c.BuildBlockWith(c.Context, geth.SignFillers(c.ownerKey, nonce, head.GasLimit, big.NewInt(tipWei))...)
+		require.NoError(c.t, err)
+	}
 }
 
 // GetBalance returns the balance in the latest block.

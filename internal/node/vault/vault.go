@@ -74,10 +74,13 @@ func New(replica Replica, l1URL string, runtime *service.Runtime) (*Service, err
 
 // Run credits finalized deposits until ctx ends. Every replica runs it, because the leader's L1 node can be down.
 func (s *Service) Run(ctx context.Context) error {
-	if s.locator != nil {
-		new(l1.Poller).Run(ctx, pollInterval, s.logger, s.creditDeposits)
+	if s.locator == nil {
+		return nil
 	}
-	return nil
+	options := service.PollerOptions{
+		Task: "crediting deposits", Logger: s.logger, Interval: pollInterval, Timeout: l1.RoundTimeout,
+	}
+	return service.NewPoller(options, s.creditDeposits).Run(ctx)
 }
 
 // GetSignerChanges returns the history of the signer set.

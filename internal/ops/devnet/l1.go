@@ -25,7 +25,7 @@ var (
 	// L1Schedule is the block production of a running devnet.
 	L1Schedule = geth.Schedule{Interval: time.Second, FinalityDepth: 2}
 	// deploymentSchedule applies while the contracts are deployed, one transaction a block.
-	deploymentSchedule = geth.Schedule{Interval: 2 * pollInterval}
+	deploymentSchedule = geth.Schedule{Interval: 2 * pollInterval, IsBackdated: true}
 )
 
 // L1 is the L1 of a devnet whose genesis has a vault.

@@ -20,7 +20,8 @@ import (
 
 // Beacon drives one geth through the Engine API. It is safe for concurrent use.
 type Beacon struct {
-	client *ethclient.Client
+	client        *ethclient.Client
+	amsterdamTime uint64
 	// mutex serializes changes of the head.
 	mutex sync.Mutex
 }
@@ -30,15 +31,22 @@ type Schedule struct {
 	Interval time.Duration
 	// FinalityDepth is the distance from the head to the finalized block.
 	FinalityDepth uint64
+	// IsBackdated counts the timestamps up from the parent's, which on a new chain is far behind the wall clock.
+	// Services take such a chain for a node that lags.
+	IsBackdated bool
 }
 
 // DialBeacon connects to a running node. The connection is reestablished after a restart of the node.
 func DialBeacon(ctx context.Context, node Node) (*Beacon, error) {
+	amsterdamTime, err := node.readAmsterdamTime()
+	if err != nil {
+		return nil, err
+	}
 	connection, err := rpc.DialIPC(ctx, node.IPCPath)
 	if err != nil {
 		return nil, err
 	}
-	return &Beacon{client: ethclient.NewClient(connection)}, nil
+	return &Beacon{client: ethclient.NewClient(connection), amsterdamTime: amsterdamTime}, nil
 }
 
 // Close closes the connection.
@@ -46,8 +54,7 @@ func (b *Beacon) Close() { b.client.Close() }
 
 // StartBlocks builds and finalizes blocks until stop is called. It skips a block while the node is down.
 //
-// Timestamps are whole seconds and must rise. With an interval of at least a second they are the wall-clock time.
-// With a shorter one they count up from the parent's, which on a new chain stays far behind the wall clock.
+// Timestamps are whole seconds and must rise, so an interval below a second takes them past the wall clock.
 func (b *Beacon) StartBlocks(schedule Schedule) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var producer sync.WaitGroup
@@ -67,7 +74,7 @@ func (b *Beacon) produceBlock(schedule Schedule) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	var timestamp uint64
-	if schedule.Interval >= time.Second {
+	if !schedule.IsBackdated {
 		timestamp = uint64(time.Now().Unix())
 	}
 	number, err := b.commitBlock(ctx, timestamp, nil)
@@ -77,11 +84,18 @@ func (b *Beacon) produceBlock(schedule Schedule) {
 }
 
 // BuildBlock appends a block with the node's pending transactions, and returns its number.
-func (b *Beacon) BuildBlock(ctx context.Context) (uint64, error) { return b.commitBlock(ctx, 0, nil) }
+func (b *Beacon) BuildBlock(ctx context.Context) (uint64, error) {
+	return b.BuildBlockAt(ctx, uint64(time.Now().Unix()))
+}
+
+// BuildBlockAt is BuildBlock for a block whose time is at least timestamp.
+func (b *Beacon) BuildBlockAt(ctx context.Context, timestamp uint64) (uint64, error) {
+	return b.commitBlock(ctx, timestamp, nil)
+}
 
 // BuildBlockWith appends a block with exactly the encoded transactions, and returns its number.
 func (b *Beacon) BuildBlockWith(ctx context.Context, transactions ...hexutil.Bytes) (uint64, error) {
-	return b.commitBlock(ctx, 0, append([]hexutil.Bytes{}, transactions...))
+	return b.commitBlock(ctx, uint64(time.Now().Unix()), append([]hexutil.Bytes{}, transactions...))
 }
 
 // commitBlock takes the transactions from the node's pool if transactions is nil.
@@ -94,6 +108,10 @@ func (b *Beacon) commitBlock(ctx context.Context, timestamp uint64, transactions
 	}
 	attributes := engine.PayloadAttributes{
 		Timestamp: max(timestamp, parent.Time+1), Withdrawals: []*types.Withdrawal{}, BeaconRoot: new(common.Hash),
+	}
+	if attributes.Timestamp >= b.amsterdamTime {
+		attributes.SlotNumber = new(parent.Number.Uint64() + 1)
+		attributes.TargetGasLimit = new(uint64(blockGasLimit))
 	}
 	rand.Read(attributes.Random[:]) // A block that replaces another always gets a different hash.
 	err = b.client.Client().CallContext(ctx, nil, "testing_commitBlockV1", attributes, transactions, nil)

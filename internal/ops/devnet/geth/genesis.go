@@ -2,7 +2,9 @@ package geth
 
 import (
 	"encoding/json"
+	"math"
 	"math/big"
+	"os"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -23,11 +25,11 @@ const (
 // multicallAddress is the address of Multicall3 on every public chain.
 var multicallAddress = common.HexToAddress("0xcA11bde05977b3631167028862bE2a173976CA11")
 
-// encodeGenesis returns the genesis of a chain with the Osaka rules, on which each of accounts has ample ETH.
-func encodeGenesis(accounts []protocol.Address) ([]byte, error) {
+// encodeGenesis returns the genesis of a chain on which each of accounts has ample ETH.
+func encodeGenesis(amsterdamTime uint64, accounts []protocol.Address) ([]byte, error) {
 	chain := *params.AllDevChainProtocolChanges
 	chain.ChainID = big.NewInt(ChainID)
-	chain.AmsterdamTime = nil
+	chain.AmsterdamTime = &amsterdamTime
 	chain.BogotaTime = nil
 
 	allocation := types.GenesisAlloc{}
@@ -37,6 +39,8 @@ func encodeGenesis(accounts []protocol.Address) ([]byte, error) {
 		params.WithdrawalQueueAddress:      params.WithdrawalQueueCode,
 		params.ConsolidationQueueAddress:   params.ConsolidationQueueCode,
 		params.DeterministicFactoryAddress: params.DeterministicFactoryCode,
+		params.BuilderDepositAddress:       params.BuilderDepositCode,
+		params.BuilderExitAddress:          params.BuilderExitCode,
 		multicallAddress:                   l1.GetMulticallCode(),
 	} {
 		allocation[address] = types.Account{Nonce: 1, Code: code, Balance: new(big.Int)}
@@ -48,4 +52,18 @@ func encodeGenesis(accounts []protocol.Address) ([]byte, error) {
 	return json.Marshal(map[string]any{
 		"config": &chain, "alloc": allocation, "gasLimit": hexutil.Uint64(blockGasLimit), "difficulty": "0x0",
 	})
+}
+
+// readAmsterdamTime returns the time of the fork in the node's genesis. A chain of release 2 has none.
+func (n Node) readAmsterdamTime() (uint64, error) {
+	encoded, err := os.ReadFile(n.getGenesisPath())
+	if err != nil {
+		return 0, err
+	}
+	var genesis struct {
+		Config struct{ AmsterdamTime uint64 }
+	}
+	genesis.Config.AmsterdamTime = math.MaxUint64
+	err = json.Unmarshal(encoded, &genesis)
+	return genesis.Config.AmsterdamTime, err
 }

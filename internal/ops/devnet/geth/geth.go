@@ -1,4 +1,4 @@
-// Package geth runs an unmodified geth as a private L1 with the Osaka rules. It takes the place of the consensus
+// Package geth runs an unmodified geth as a private L1 with the Amsterdam rules. It takes the place of the consensus
 // client, so its caller decides when blocks are built, finalized and reorganized.
 package geth
 
@@ -30,6 +30,8 @@ type Node struct {
 	Port int
 	// IPCPath is the socket of the Engine API. The path must be shorter than about 100 bytes.
 	IPCPath string
+	// AmsterdamTime is the timestamp before which a new chain has the Osaka rules.
+	AmsterdamTime uint64
 }
 
 // GetURL returns the URL of the public JSON-RPC API.
@@ -37,7 +39,7 @@ func (n Node) GetURL() string { return fmt.Sprintf("http://127.0.0.1:%d", n.Port
 
 // Initialize creates the chain unless the directory already has one. Each of accounts starts with ample ETH.
 func (n Node) Initialize(ctx context.Context, accounts ...protocol.Address) error {
-	genesis, err := encodeGenesis(accounts)
+	genesis, err := encodeGenesis(n.AmsterdamTime, accounts)
 	if err != nil {
 		return err
 	}
@@ -50,7 +52,7 @@ func (n Node) InitializeFrom(ctx context.Context, genesis []byte) error {
 	if isPresent(n.getConfigPath()) {
 		return nil
 	}
-	genesisPath := filepath.Join(n.Directory, "genesis.json")
+	genesisPath := n.getGenesisPath()
 	err := errors.Join(os.MkdirAll(n.Directory, 0o700), os.WriteFile(genesisPath, genesis, 0o600))
 	if err != nil {
 		return err
@@ -78,3 +80,5 @@ func (n Node) GetCommand() []string {
 func (n Node) getConfigPath() string { return filepath.Join(n.Directory, "config.toml") }
 
 func (n Node) getDataDirectory() string { return filepath.Join(n.Directory, "data") }
+
+func (n Node) getGenesisPath() string { return filepath.Join(n.Directory, "genesis.json") }

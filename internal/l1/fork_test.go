@@ -1,0 +1,85 @@
+package l1_test
+
+import (
+	"crypto/sha256"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/l1/bindings"
+	"arbiter/internal/l1/l1test"
+	"arbiter/internal/ops/devnet/geth"
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// deployRelease2 attaches the relay and the game of dae5c98 to a new portal. Its other contracts are unchanged.
+func deployRelease2(t *testing.T, chain *l1test.Chain) *l1test.Deployment {
+	stock := chain.Deploy(chain.NewDeployment(l1test.NewSigners(3)...))
+	d := chain.NewDeployment(stock.Replicas...)
+	d.Options.Portal = stock.Portal.Address
+	createContract := func(name string, arguments []byte) protocol.Address {
+		call, address := l1.NewCreationCall(protocol.Hash{}, loadTestArtifact(t, "dae5c98/"+name), arguments)
+		chain.SendCall(call)
+		return address
+	}
+	domain := d.Options.Domain
+	relay := createContract("RootRelay", bindings.Relay.PackConstructor(
+		uint64(domain.ChainID), domain.GenesisHash, 0, d.Options.Signers.Signers, d.Options.Portal))
+	game := createContract("ArbiterGame", bindings.Game.PackConstructor(relay, protocol.Address{}))
+	callAsGuardian(t, chain, stock, bindings.Portal.PackSetRespectedGameType(l1.GetGameType(domain)))
+	chain.SendCall(stock.Factory.NewCall(bindings.Factory.PackSetImplementation(l1.GetGameType(domain), game)))
+
+	require.Equal(t, relay, chain.Deploy(d).Relay.Address)
+	require.Equal(t, game, readValue[protocol.Address](t, d.Factory, "gameImpls", l1.GetGameType(domain)))
+	return d
+}
+
+// The genesis of a deployment fixes the vault's address, and so its code.
+func TestVaultAndGuardianHaveTheCodeOfRelease2(t *testing.T) {
+	hash := sha256.Sum256([]byte(l1.VaultArtifact.Bytecode + l1.GuardianArtifact.Bytecode))
+	require.Equal(t, "0x6e9bd96b63a11485d4c262d8cca8e57153f984c888cb9c391559357f22c9a9ff", hexutil.Encode(hash[:]))
+}
+
+func TestContractsOfRelease2CrossTheAmsterdamFork(t *testing.T) {
+	forkTime := uint64(time.Now().Add(24 * time.Hour).Unix())
+	chain := l1test.StartChainWith(t, geth.Node{AmsterdamTime: forkTime}, l1test.QuickBlocks)
+	d := deployRelease2(t, chain)
+	vault := &vaultFixture{Deployment: d, chain: chain}
+	chain.SendCall(vault.recordDeposit(1000))
+	withdrawal := opstack.NewWithdrawal(protocol.Address{0xaa}, protocol.NewAmount(1), opstack.DefaultGasLimit)
+	proveWithdrawal(t, chain, d, &withdrawal, 1)
+
+	// The root's first transaction has the gas of the Osaka rules, and fails in the fork's block.
+	sender := l1.NewSender(chain.NewWallet(chain.NewFundedSigner()), l1test.Ether)
+	chain.SetSchedule(geth.Schedule{})
+	for _, expectedNextEpoch := range []uint64{2, 3} {
+		head, err := chain.Client.GetHead(chain.Context)
+		require.NoError(t, err)
+		batch := l1.NewSingleBatch(d.NewRootsCall(d.NewRoot(2, d.Replicas...)))
+		require.NoError(t, sender.SendBatches(chain.Context, head, batch))
+		chain.WaitForPool()
+		_, err = chain.BuildBlockAt(chain.Context, forkTime)
+		require.NoError(t, err)
+		require.Equal(t, expectedNextEpoch, readValue[uint64](t, d.Relay, "nextEpoch"))
+	}
+
+	chain.SetSchedule(l1test.QuickBlocks)
+	chain.SendCall(waitForFinalizeCall(t, chain, d, &withdrawal))
+	vault.recordPayout(withdrawal.Target, 10)
+	chain.SendCall(d.NewPayoutsCall(vault.payouts, vault.certifyPayouts()))
+	chain.SendCall(d.NewClaimCall(withdrawal.Target))
+
+	// After an upgrade of the portal, Deploy registers this release's game for the old relay.
+	call, game := l1.NewCreationCall(protocol.Hash{}, l1.GameArtifact,
+		bindings.Game.PackConstructor(d.Relay.Address, protocol.Address{}))
+	chain.SendCall(call)
+	chain.SendCall(d.Factory.NewCall(bindings.Factory.PackSetImplementation(l1.GetGameType(d.Domain), game)))
+	withdrawal.Value = protocol.NewAmount(100)
+	proveWithdrawal(t, chain, d, &withdrawal, 3)
+	chain.SendCall(waitForFinalizeCall(t, chain, d, &withdrawal))
+	require.Equal(t, protocol.NewAmount(111), chain.GetBalance(withdrawal.Target))
+}

@@ -1,0 +1,114 @@
+package relayer_test
+
+import (
+	"math/big"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/l1/bindings"
+	"arbiter/protocol"
+)
+
+// raiseBaseFee fills blocks until the base fee has reached gwei.
+func (f *fixture) raiseBaseFee(gwei int64) {
+	for {
+		head, err := f.Client.GetHead(f.ctx)
+		require.NoError(f.t, err)
+		if head.BaseFee.Int64() >= gwei*params.GWei {
+			return
+		}
+		f.chain.FillBlocks(1, params.GWei/1000)
+	}
+}
+
+func (f *fixture) fundKey(key *protocol.Signer, wei uint64) *protocol.Signer {
+	_, err := f.chain.Owner.Submit(f.ctx, l1.Call{To: key.Address(), Value: protocol.NewAmount(wei)})
+	require.NoError(f.t, err)
+	f.chain.IncludePending()
+	return key
+}
+
+// addPayoutsToNewRecipients appends payouts that cost the most gas.
+func (f *fixture) addPayoutsToNewRecipients(count int) {
+	f.addPayouts(count)
+	for index := range f.payouts {
+		f.payouts[index].Recipient = protocol.Address{0xbb, byte(index)}
+	}
+}
+
+func TestBatchShrinksToTheFundsAndToTheFeeLimitOfTheNode(t *testing.T) {
+	f := startFixture(t)
+	poor := f.newRelayer(f.fundKey(protocol.GenerateSigner(), params.Ether/4))
+	rich := f.newRelayer(f.fundKey(protocol.GenerateSigner(), 10*params.Ether))
+	f.raiseBaseFee(40)
+	f.summary.ResolvedEpoch = 44
+	require.NoError(t, poor.RunRound(f.ctx))
+	f.chain.IncludePending()
+	require.Greater(t, f.getProgress().NextEpoch, uint64(4), "a root costs about 0.04 ETH")
+
+	// geth refuses a transaction that can cost more than 1 ETH.
+	require.LessOrEqual(t, f.relayUntilCurrent(rich), 2)
+}
+
+func TestRootTakesTheNonceAndTheFundsOfStuckPayouts(t *testing.T) {
+	for name, isRootFirst := range map[string]bool{"payouts first": false, "root first": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			r := f.newRelayer(f.fundKey(protocol.GenerateSigner(), 3*params.Ether/10))
+			f.raiseBaseFee(12)
+			f.addPayoutsToNewRecipients(100)
+			if isRootFirst {
+				f.summary.ResolvedEpoch = 1
+			}
+			require.NoError(t, r.RunRound(f.ctx))
+
+			// Now the root costs more than root_reserve, and the pending payouts hold the rest of the balance.
+			f.raiseBaseFee(180)
+			f.summary.ResolvedEpoch = 1
+			_ = r.RunRound(f.ctx)
+			f.chain.IncludePending()
+			require.EqualValues(t, 2, f.getProgress().NextEpoch)
+		})
+	}
+}
+
+func TestRootOutbidsTheTransactionsThatFillABlock(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	f.raiseBaseFee(2)
+	f.summary.ResolvedEpoch = 1
+	require.NoError(t, r.RunRound(f.ctx))
+	f.chain.FillBlocks(1, params.GWei)
+	for range 5 {
+		require.NoError(t, r.RunRound(f.ctx))
+	}
+	f.chain.IncludePending()
+	require.EqualValues(t, params.GWei*9/8+1, f.getLatestTransactions()[0].GasTipCap().Int64())
+}
+
+func TestBacklogTakesAsFewBlocksAsTheGasLimitAllows(t *testing.T) {
+	f := startFixture(t)
+	f.summary.ResolvedEpoch = 200
+	// A game creates state for 716,000 gas, so a block of 60,000,000 has room for 83.
+	require.Equal(t, 3, f.relayUntilCurrent(f.newRelayer(f.keys[0])))
+}
+
+func TestIdleRelayerIsNotReadyIfTheFactoryWouldRefuseARoot(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	require.NoError(t, r.RunRound(f.ctx))
+	setBond := bindings.Factory.PackSetInitBond(l1.GetGameType(f.Domain), big.NewInt(1))
+	_, err := f.chain.Owner.Submit(f.ctx, f.Factory.NewCall(setBond))
+	require.NoError(t, err)
+	f.chain.IncludePending()
+	require.ErrorContains(t, r.RunRound(f.ctx), "the factory demands a bond")
+
+	f.summary.ResolvedEpoch = 1
+	f.addPayouts(1)
+	require.ErrorContains(t, r.RunRound(f.ctx), "IncorrectBondAmount")
+	f.chain.IncludePending()
+	f.requirePayoutsCreditedOnce()
+}
