@@ -19,3 +19,8 @@ func (c *Client) GetPayoutCertificate(
 ) (*protocol.PayoutCertificate, error) {
 	return query[*protocol.PayoutCertificate](ctx, c, "arbiter_getPayoutCertificate", payoutCount)
 }
+
+// GetL1Status returns what the replica in use has last read from L1, or nil if it knows no portal.
+func (c *Client) GetL1Status(ctx context.Context) (*protocol.L1Status, error) {
+	return query[*protocol.L1Status](ctx, c, "arbiter_getL1Status")
+}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/bridge/withdrawal"
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
@@ -224,18 +225,42 @@ func TestL1FinalizeNeverLosesAWithdrawalToAnUnderfundedPortal(t *testing.T) {
 	setUserBalance(config.Amount(l1test.Ether)) // The devnet pays this into the portal.
 	h.startL1(gethBinary)
 	setUserBalance(options.Rollup.Chain.UserBalance)
-	require.NoError(t, h.Start(h.ctx, deployment.Node, deployment.Rollup, deployment.Proposer, deployment.Relayer))
+	require.NoError(t, h.Start(h.ctx, deployment.Node, deployment.Rollup, deployment.Proposer))
 
 	target := protocol.GenerateSigner().Address()
-	included, err := h.rollup.StartWithdrawal(h.ctx, h.user, target, protocol.NewAmount(2e18))
-	require.NoError(t, err)
-	finalize := h.withAdminKey(deployment.UserKey, "l1", "finalize", included.TransactionHash.Hex())
+	start := h.withAdminKey(deployment.UserKey, "withdrawal", "start", "--amount", "2ETH", "--target")
+	h.requireCommandFails("rejects the payment", append(start, h.contracts.Relay.Address.Hex())...)
+	h.requireCommandFails("no L1 transaction can finalize", append(start, target.Hex(), "--gas-limit", "20000000")...)
+	hash := runClientCommand[withdrawal.Status](h.harness, append(start, target.Hex())...).Hash.Hex()
+	waitForState := func(expected withdrawal.State) {
+		h.waitUntilNoError(func() error {
+			status := runClientCommand[withdrawal.Status](h.harness, "withdrawal", "status", hash)
+			if status.State != expected {
+				return fmt.Errorf("the withdrawal is %s: %s", status.State, status.Detail)
+			}
+			return nil
+		})
+	}
+
+	h.waitUntilNoError(func() error {
+		status := runClientCommand[struct{ L1 protocol.L1Status }](h.harness, "status")
+		if !status.L1.HasProblem(protocol.L1RootsDelayed) {
+			return fmt.Errorf("without a relayer, the status is %+v", status.L1)
+		}
+		return nil
+	})
+	require.NoError(t, h.Start(h.ctx, deployment.Relayer))
+	finalize := h.withAdminKey(deployment.UserKey, "l1", "finalize", hash)
 	h.requireCommandFails("finalizing would lose it", finalize...)
+	waitForState(withdrawal.StateUnderfunded)
 
 	donation := h.contracts.Portal.NewCall(bindings.Portal.PackDonateETH())
 	donation.Value = l1test.Ether
 	h.sendAsUser(donation)
+	waitForState(withdrawal.StateClaimable)
+	h.requireCommandFails("pays on L1", "withdrawal", "claim", hash)
 	runClientCommand[any](h.harness, finalize...)
 	require.EqualValues(t, 2e18, h.getL1Balance(target).Int64())
 	h.requireCommandFails("already finalized", finalize...)
+	waitForState(withdrawal.StateFinalized)
 }

@@ -51,7 +51,15 @@ type L1Status struct {
 	Problems []L1Problem `json:"problems"`
 }
 
-// HasProblem reports whether one of the problems has the kind.
-func (s L1Status) HasProblem(kind L1ProblemKind) bool {
-	return slices.ContainsFunc(s.Problems, func(problem L1Problem) bool { return problem.Kind == kind })
+// FindProblem returns the first problem that has one of the kinds, or nil.
+func (s L1Status) FindProblem(kinds ...L1ProblemKind) *L1Problem {
+	for _, problem := range s.Problems {
+		if slices.Contains(kinds, problem.Kind) {
+			return &problem
+		}
+	}
+	return nil
 }
+
+// HasProblem reports whether one of the problems has the kind.
+func (s L1Status) HasProblem(kind L1ProblemKind) bool { return s.FindProblem(kind) != nil }

@@ -47,6 +47,7 @@ func (a l1Audit) checkContracts(ctx context.Context, report *audit.Report) error
 		a.checkGames(ctx, contracts, report),
 		a.checkSigners(ctx, contracts, report),
 		a.checkVault(ctx, contracts, report),
+		a.checkDelivery(ctx, contracts, report),
 	)
 }
 
@@ -86,6 +87,21 @@ func (a l1Audit) checkVault(ctx context.Context, contracts *l1.Contracts, report
 	violations, err := contracts.AuditVault(ctx, a.arbiter)
 	for _, detail := range violations {
 		report.Violations = append(report.Violations, audit.Finding{Subject: "vault", Detail: detail})
+	}
+	return err
+}
+
+// checkDelivery reports what keeps roots from the portal. A pause is no violation, because an audit decides its end.
+func (a l1Audit) checkDelivery(ctx context.Context, contracts *l1.Contracts, report *audit.Report) error {
+	problems, err := contracts.FindRegistrationProblems(ctx)
+	// Only a replica knows for how long a root has waited. One of release 2 lacks the method.
+	if observed, _ := a.arbiter.GetL1Status(ctx); observed != nil && observed.HasProblem(protocol.L1RootsDelayed) {
+		problems = append(problems, *observed.FindProblem(protocol.L1RootsDelayed))
+	}
+	for _, problem := range problems {
+		if problem.Kind != protocol.L1NotAttached {
+			report.Violations = append(report.Violations, audit.Finding{Subject: "portal", Detail: problem.Detail})
+		}
 	}
 	return err
 }

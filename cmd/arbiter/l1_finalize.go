@@ -83,7 +83,7 @@ func (s *l1Session) newRollupClient() (*opstack.Client, error) {
 var errAlreadyFinalized = errors.New("the portal has already finalized the withdrawal")
 
 func (w *portalWithdrawal) checkNotFinalized(ctx context.Context) error {
-	isFinalized, err := w.contracts.IsFinalized(ctx, &w.Withdrawal)
+	isFinalized, err := w.contracts.IsFinalized(ctx, w.Withdrawal.Hash())
 	if isFinalized {
 		return errAlreadyFinalized
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -15,15 +16,16 @@ import (
 
 // l1Status is the output of `l1 status` and `l1 deploy`.
 type l1Status struct {
-	Portal             protocol.Address `json:"portal"`
-	DisputeGameFactory protocol.Address `json:"disputeGameFactory"`
-	RootRelay          protocol.Address `json:"rootRelay"`
-	BondVault          protocol.Address `json:"bondVault,omitzero"`
-	GameType           uint32           `json:"gameType"`
-	IsRespected        bool             `json:"respected"`
-	IsPaused           bool             `json:"paused"`
-	PortalBalance      protocol.Amount  `json:"portalBalance"`
-	WithdrawalDelay    config.Duration  `json:"withdrawalDelay"`
+	Portal             protocol.Address     `json:"portal"`
+	DisputeGameFactory protocol.Address     `json:"disputeGameFactory"`
+	RootRelay          protocol.Address     `json:"rootRelay"`
+	BondVault          protocol.Address     `json:"bondVault,omitzero"`
+	GameType           uint32               `json:"gameType"`
+	IsRespected        bool                 `json:"respected"`
+	IsPaused           bool                 `json:"paused"`
+	PortalBalance      protocol.Amount      `json:"portalBalance"`
+	WithdrawalDelay    config.Duration      `json:"withdrawalDelay"`
+	Problems           []protocol.L1Problem `json:"problems"`
 	l1.Progress
 	Vault *l1.VaultState `json:"vault,omitempty"`
 }
@@ -60,23 +62,38 @@ func printL1Status(ctx context.Context, s *l1Session, contracts *l1.Contracts) e
 			table.AddRow("  deposits", vault.DepositCount)
 			table.AddRow("  payouts", vault.PayoutCount)
 		}
+		addProblemRows(table, status.Problems)
 	})
+}
+
+// addL1Rows adds the L1 part of `arbiter status`. status is nil without a portal.
+func addL1Rows(table *cliutil.Table, status *protocol.L1Status) {
+	if status != nil {
+		table.AddRow("last epoch on L1", status.RelayedEpoch)
+		addProblemRows(table, status.Problems)
+	}
+}
+
+func addProblemRows(table *cliutil.Table, problems []protocol.L1Problem) {
+	for _, problem := range problems {
+		table.AddRow("L1 problem", fmt.Sprintf("%s: %s", problem.Kind, problem.Detail))
+	}
 }
 
 func readL1Status(ctx context.Context, contracts *l1.Contracts) (l1Status, error) {
 	progress, progressError := contracts.GetProgress(ctx, nil)
-	isPaused, pausedError := contracts.IsPaused(ctx)
 	isRespected, respectedError := contracts.IsRespected(ctx)
-	balance, balanceError := contracts.Client.BalanceAt(ctx, contracts.Portal.Address, nil)
-	delay, delayError := contracts.GetWithdrawalDelay(ctx)
-	if err := errors.Join(progressError, pausedError, respectedError, balanceError, delayError); err != nil {
+	portal, portalError := contracts.GetStatus(ctx, protocol.Amount{})
+	if err := errors.Join(progressError, respectedError, portalError); err != nil {
 		return l1Status{}, err
 	}
 	status := l1Status{
 		Portal: contracts.Portal.Address, DisputeGameFactory: contracts.Factory.Address,
 		RootRelay: contracts.Relay.Address, BondVault: contracts.Vault.Address,
-		GameType: l1.GetGameType(contracts.Domain), IsRespected: isRespected, IsPaused: isPaused,
-		PortalBalance: l1.ToAmount(balance), WithdrawalDelay: config.Duration(delay), Progress: progress,
+		GameType: l1.GetGameType(contracts.Domain), IsRespected: isRespected, Progress: progress,
+		IsPaused: portal.HasProblem(protocol.L1PortalPaused), PortalBalance: portal.PortalBalance,
+		WithdrawalDelay: config.Duration(time.Duration(portal.WithdrawalDelayMs) * time.Millisecond),
+		Problems:        portal.Problems,
 	}
 	if contracts.Domain.Vault == nil {
 		return status, nil

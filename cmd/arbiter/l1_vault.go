@@ -50,7 +50,7 @@ func newL1DepositCommand() *cli.Command {
 		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
 			transfer.Account = cmp.Or(transfer.Account, s.wallet.Address())
 			err := checkDepositAccount(ctx, s, transfer.Account)
-			if err == nil {
+			if err == nil && s.command.Bool("wait") {
 				err = s.connectArbiter(ctx)
 			}
 			if err != nil {

@@ -33,6 +33,8 @@ type settlementStatus struct {
 	Rules   protocol.Rules    `json:"rules,omitzero"`
 	// NextEpoch is the oldest unresolved epoch.
 	NextEpoch protocol.Epoch `json:"nextEpoch,omitzero"`
+	// L1 is what the replica that answered has read from its own L1 node.
+	L1 *protocol.L1Status `json:"l1,omitempty"`
 }
 
 type replicaStatus struct {
@@ -77,7 +79,9 @@ func getClusterStatus(ctx context.Context, arbiter *client.Client, urls []string
 	}
 	group.Wait()
 	for _, replica := range status.Replicas {
-		status.settlementStatus = cmp.Or(replica.settlement, status.settlementStatus)
+		if status.L1 == nil || status.L1.HasProblem(protocol.L1Unavailable) {
+			status.settlementStatus = cmp.Or(replica.settlement, status.settlementStatus)
+		}
 	}
 	return status
 }
@@ -105,7 +109,8 @@ func findSettlementStatus(ctx context.Context, replica *client.Client) *settleme
 	if configError != nil || epochError != nil {
 		return nil
 	}
-	return &settlementStatus{Summary: &summary, Rules: config.Rules, NextEpoch: nextEpoch}
+	portal, _ := replica.GetL1Status(ctx) // A replica of release 2 lacks the method.
+	return &settlementStatus{Summary: &summary, Rules: config.Rules, NextEpoch: nextEpoch, L1: portal}
 }
 
 func (s *settlementStatus) addSettlementRows(table *cliutil.Table) {
@@ -151,6 +156,7 @@ func (s clusterStatus) addRows(table *cliutil.Table) {
 	if s.Summary != nil {
 		table.AddRow()
 		s.addSettlementRows(table)
+		addL1Rows(table, s.L1)
 	}
 	for _, replica := range s.Replicas {
 		if replica.Status != nil && replica.RootCheck.Problem != "" {

@@ -11,6 +11,7 @@ import (
 
 	"arbiter/internal/bridge"
 	"arbiter/internal/bridge/withdrawal"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -19,7 +20,7 @@ import (
 func newWithdrawalCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "withdrawal",
-		Usage: "move funds from the rollup through the bridge",
+		Usage: "move funds out of the rollup",
 		Commands: []*cli.Command{
 			newWithdrawalStartCommand(),
 			{
@@ -45,16 +46,22 @@ func newWithdrawalStartCommand() *cli.Command {
 		Usage: "send a withdrawal transaction to the rollup",
 		Flags: newWithdrawalFlags(cliutil.NewKeyFlags(
 			cliutil.NewRequiredTextFlag("amount", "`AMOUNT` with a unit, such as 0.5ETH", &amount),
-			cliutil.NewTextFlag("target", "`ADDRESS` that the bridge pays (default: the sender)", &target),
+			cliutil.NewTextFlag("target", "`ADDRESS` to pay (default: the sender)", &target),
+			&cli.Uint64Flag{
+				Name: "gas-limit", Usage: "`GAS` that the target is guaranteed on L1; with too little, it may not be paid",
+				DefaultText: fmt.Sprintf("%d, or twice what the target needs", opstack.SafeGasLimit),
+			},
 		)...),
-		Action: withWithdrawalClient(func(ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client) error {
+		Action: withWithdrawalClient(func(ctx context.Context, command *cli.Command,
+			withdrawals *withdrawal.Client) error {
 			signer, err := cliutil.LoadSigner(command)
 			if err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 			defer cancel()
-			status, err := withdrawals.Start(ctx, signer, cmp.Or(target, signer.Address()), protocol.Amount(amount))
+			target = cmp.Or(target, signer.Address())
+			status, err := withdrawals.Start(ctx, signer, target, protocol.Amount(amount), command.Uint64("gas-limit"))
 			if err != nil {
 				return err
 			}
@@ -65,7 +72,7 @@ func newWithdrawalStartCommand() *cli.Command {
 
 func newWithdrawalFlags(ownFlags ...cli.Flag) []cli.Flag {
 	return append(cliutil.NewClientFlags(ownFlags...),
-		newRollupURLFlag(),
+		newRollupURLFlag(), newL1URLFlag(),
 		&cli.StringSliceFlag{Name: "bridge-url", Usage: "`URL` of a bridge; overrides the URLs of --network"},
 	)
 }
@@ -99,6 +106,7 @@ func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal
 		if len(network.ArbiterURLs) == 0 || len(network.GetRollupURLs()) == 0 || len(network.GetBridgeURLs()) == 0 {
 			return errors.New("give --network, or all of --rpc-url, --rollup-url and --bridge-url")
 		}
+		network.L1URL = cmp.Or(command.String("l1-url"), network.L1URL)
 		connectContext, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 		defer cancel()
 		withdrawals, err := withdrawal.Connect(connectContext, network)
@@ -106,9 +114,6 @@ func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal
 			return err
 		}
 		defer withdrawals.Close()
-		if withdrawals.PaysOnL1() {
-			fmt.Fprintln(command.Root().ErrWriter, "This deployment pays on L1: run `arbiter l1 finalize HASH`.")
-		}
 		return action(ctx, command, withdrawals)
 	}
 }
@@ -126,7 +131,8 @@ func withWithdrawalHash(
 			ctx, cancel = context.WithTimeout(ctx, command.Duration("timeout"))
 			defer cancel()
 		}
-		return withWithdrawalClient(func(ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client) error {
+		return withWithdrawalClient(func(ctx context.Context, command *cli.Command,
+			withdrawals *withdrawal.Client) error {
 			return action(ctx, command, withdrawals, hash)
 		})(ctx, command)
 	}

@@ -246,12 +246,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The L1 node of replica {{ $labels.instance }} has finalized no block for an hour."
-      - alert: ArbiterRelayerBehind
-        expr: min(arbiter_relayer_waiting_epochs) > 0
-        for: 10m
+      - alert: ArbiterL1WithdrawalsBlocked
+        expr: max by (kind) (arbiter_l1_problem{kind!~"l1_unavailable|not_attached"}) == 1
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No relayer has delivered the latest root to L1 for 10 minutes."
+          summary: "Roots do not reach the portal, or it does not pay: {{ $labels.kind }}."
+      - alert: ArbiterL1Unavailable
+        expr: min(arbiter_l1_problem{kind="l1_unavailable"}) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No replica has a current L1 node, so the portal's state is unknown."
+      - alert: ArbiterNoReadyRelayer
+        expr: >-
+          absent(arbiter_ready{job="arbiter-relayer"} == 1)
+          and on () (arbiter_l1_problem or up{job="arbiter-relayer"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No relayer could deliver a root to L1 now."
       - alert: ArbiterRelayerLowBalance
         expr: arbiter_relayer_balance_ether < 0.2
         labels: {severity: warning}

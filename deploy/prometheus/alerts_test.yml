@@ -397,14 +397,29 @@ tests:
 
   - interval: 30s
     input_series:
-      - {series: 'arbiter_relayer_waiting_epochs', values: 0x9 1x30}
+      - {series: 'arbiter_l1_problem{instance="a",kind="not_respected"}', values: 0x9 1x20}
+      - {series: 'arbiter_l1_problem{instance="a",kind="l1_unavailable"}', values: 0x19 1x10}
+      - {series: 'arbiter_l1_problem{instance="b",kind="l1_unavailable"}', values: 1x30}
+      - {series: 'arbiter_ready{job="arbiter-relayer"}', values: 1x9 0x20}
     alert_rule_test:
-      - {alertname: ArbiterRelayerBehind, eval_time: 4m}
-      - alertname: ArbiterRelayerBehind
-        eval_time: 18m
+      - {alertname: ArbiterL1WithdrawalsBlocked, eval_time: 4m}
+      - alertname: ArbiterL1WithdrawalsBlocked
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, kind: not_respected}
+            exp_annotations: {summary: "Roots do not reach the portal, or it does not pay: not_respected."}
+      - {alertname: ArbiterL1Unavailable, eval_time: 9m}
+      - alertname: ArbiterL1Unavailable
+        eval_time: 14m
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No relayer has delivered the latest root to L1 for 10 minutes."}
+            exp_annotations: {summary: "No replica has a current L1 node, so the portal's state is unknown."}
+      - {alertname: ArbiterNoReadyRelayer, eval_time: 4m}
+      - alertname: ArbiterNoReadyRelayer
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No relayer could deliver a root to L1 now."}
 
   - interval: 30s
     input_series:

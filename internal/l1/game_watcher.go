@@ -34,8 +34,10 @@ type GameWatcher struct {
 	undecided map[gameClaim]time.Time
 	// recent holds the claims of the games from newIndex on, at the last complete read.
 	recent map[gameClaim]bool
-	// wrong describes the first wrong game. It is never cleared.
-	wrong string
+	// wrong describes wrongClaim, or is empty. Only a confirmation of that claim clears it: a restored arbiter lacks
+	// correct roots until it has resolved their epochs again.
+	wrong      string
+	wrongClaim gameClaim
 }
 
 // NewGameWatcher takes ownership of locator.
@@ -46,11 +48,12 @@ func NewGameWatcher(locator *Locator, sources RootSources) *GameWatcher {
 // FindProblem returns a reason to pause the portal, or "": a game is wrong, or has been undecided for half of the
 // withdrawal delay. It keeps its progress after an error, and can return a reason together with one.
 func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
-	if w.wrong != "" {
-		return w.wrong, nil
-	}
 	readContext, cancelRead := context.WithTimeout(ctx, gameReadTimeout)
 	defer cancelRead()
+	if w.wrong != "" && w.sources.verifyClaim(readContext, w.locator.domain, w.wrongClaim) != nil {
+		return w.wrong, nil
+	}
+	w.wrong = ""
 	contracts, err := w.locator.GetContracts(readContext)
 	if err != nil {
 		return "", err
@@ -75,6 +78,7 @@ func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
 			delete(w.undecided, claim)
 		case errors.Is(finding, ErrWrongGame):
 			w.wrong = finding.Error()
+			w.wrongClaim = claim
 			return w.wrong, nil
 		case time.Now().After(w.undecided[claim]):
 			overdue = fmt.Sprintf("the root of L2 block %d on L1 cannot be verified", claim.l2BlockNumber)

@@ -106,7 +106,8 @@ func TestWatcherJudgesAGameThatTheRollupCannot(t *testing.T) {
 	f := startGames(t)
 	f.chain.SendCall(f.NewRootsCall(f.NewRoot(1, f.Replicas...)))
 	f.rollupError = opstack.ErrLagging
-	require.Contains(t, f.findProblem(f.newWatcher()), "which the arbiter has not resolved")
+	restoredWatcher := f.newWatcher()
+	require.Contains(t, f.findProblem(restoredWatcher), "which the arbiter has not resolved")
 
 	// Compromised replicas can confirm a root for a block that does not exist yet.
 	f.resolvedEpoch = 1
@@ -114,6 +115,7 @@ func TestWatcherJudgesAGameThatTheRollupCannot(t *testing.T) {
 	problem, err := watcher.FindProblem(f.chain.Context)
 	require.ErrorIs(t, err, opstack.ErrLagging)
 	require.Empty(t, problem)
+	require.NotEmpty(t, f.findProblem(restoredWatcher))
 	watcher.AdvanceTime(time.Minute)
 	problem, _ = watcher.FindProblem(f.chain.Context)
 	require.Contains(t, problem, "cannot be verified")
@@ -123,6 +125,7 @@ func TestWatcherJudgesAGameThatTheRollupCannot(t *testing.T) {
 	f.rollupError = nil
 	f.arbiterError = errors.New("no quorum")
 	require.Empty(t, f.findProblem(f.newWatcher()))
+	require.Empty(t, f.findProblem(restoredWatcher), "the rollup has confirmed the root that the arbiter had lost")
 }
 
 func TestRestartDoesNotPostponeThePauseBeyondTheWithdrawalDelay(t *testing.T) {

@@ -68,6 +68,15 @@ func (o *Observer) Run(ctx context.Context) error { return o.poller.Run(ctx) }
 // GetStatus returns the latest result, which the caller must not modify. It is safe for concurrent use.
 func (o *Observer) GetStatus() *protocol.L1Status { return o.status.Load() }
 
+// GetWithdrawalState is Contracts.GetWithdrawalState. It is safe for concurrent use.
+func (o *Observer) GetWithdrawalState(ctx context.Context, hash protocol.Hash) (WithdrawalState, error) {
+	contracts, err := o.options.Locator.GetContracts(ctx)
+	if err != nil {
+		return WithdrawalState{}, err
+	}
+	return contracts.GetWithdrawalState(ctx, hash)
+}
+
 func (o *Observer) runRound(ctx context.Context) error {
 	err := o.readStatus(ctx)
 	if err != nil {

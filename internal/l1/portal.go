@@ -89,29 +89,6 @@ func (c *Contracts) checkGame(ctx context.Context, address protocol.Address) (ui
 	return creationTime, nil
 }
 
-// IsFinalized reports whether the portal has finalized a withdrawal.
-func (c *Contracts) IsFinalized(ctx context.Context, withdrawal *opstack.Withdrawal) (bool, error) {
-	return Read(ctx, c.Portal,
-		bindings.Portal.PackFinalizedWithdrawals(withdrawal.Hash()), bindings.Portal.UnpackFinalizedWithdrawals)
-}
-
-// IsProven reports whether submitter has a proof of a withdrawal that the portal will finalize after its delay.
-func (c *Contracts) IsProven(
-	ctx context.Context, withdrawal *opstack.Withdrawal, submitter protocol.Address,
-) (bool, error) {
-	proof, err := Read(ctx, c.Portal, bindings.Portal.PackProvenWithdrawals(withdrawal.Hash(), submitter),
-		bindings.Portal.UnpackProvenWithdrawals)
-	if err != nil || proof.Timestamp == 0 {
-		return false, err
-	}
-	creationTime, err := c.checkGame(ctx, proof.DisputeGameProxy)
-	if errors.Is(err, errVoidGame) {
-		return false, nil
-	}
-	// A reorganization can move a proof into the block of its game.
-	return err == nil && proof.Timestamp > creationTime, err
-}
-
 // NewProveCall returns the call that proves a withdrawal against a game.
 func (c *Contracts) NewProveCall(withdrawal *opstack.Withdrawal, game Game, proof opstack.Proof) Call {
 	var nodes [][]byte

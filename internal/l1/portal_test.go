@@ -94,7 +94,7 @@ func TestWithdrawalWithTheSafeGasLimitIsPaidWhoeverFinalizesIt(t *testing.T) {
 		fees := l1.Fees{Tip: big.NewInt(params.GWei), Cap: big.NewInt(2 * params.GWei)}
 		chain.WaitForReceipt(chain.Broadcast(outsider, call, 0, gas, fees))
 
-		isFinalized, err := d.IsFinalized(chain.Context, &withdrawal)
+		isFinalized, err := d.IsFinalized(chain.Context, withdrawal.Hash())
 		require.NoError(t, err)
 		require.True(t, isFinalized)
 		require.Equal(t, testCase.isPaid, chain.GetBalance(testCase.target) == withdrawal.Value, "case %d", index)
@@ -126,6 +126,9 @@ func TestWithdrawalIsProvenAgainOnceItsGameIsVoid(t *testing.T) {
 	isProven := func() bool {
 		result, err := d.IsProven(chain.Context, withdrawal, chain.Owner.Address())
 		require.NoError(t, err)
+		state, err := d.GetWithdrawalState(chain.Context, withdrawal.Hash())
+		require.NoError(t, err)
+		require.Equal(t, result, state.TimeLeftMs != nil)
 		return result
 	}
 	proveAtEpoch := func(epoch protocol.Uint64) protocol.Address {

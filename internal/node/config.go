@@ -28,6 +28,8 @@ type Config struct {
 	GovernorThreshold   uint64             `toml:"governor_threshold,omitempty" comment:"Signatures that a change needs from those governors."`
 	L1URL               string             `toml:"l1_url" comment:"JSON-RPC API of this replica's own L1 node. Required if the genesis has a vault."`
 	RootCheckConfig
+	Portal           protocol.Address `toml:"portal,omitzero" comment:"The L1 portal to report on, if the genesis has no vault."`
+	MinPortalBalance config.Amount    `toml:"min_portal_balance,omitzero" comment:"Balance at or below which the L1 portal counts as underfunded."`
 	service.Settings
 	Key    keys.File         `toml:"key" comment:"Key that signs root certificates."`
 	TLS    pki.Files         `toml:"tls" comment:"Replica certificate for peer_listen."`
@@ -60,7 +62,8 @@ func (c *Config) getFirstGovernors() protocol.FirstGovernors {
 
 func (c *Config) validateGovernors() error {
 	if len(c.Governors) > 0 {
-		if err := config.CheckRange("governor_threshold", c.GovernorThreshold, 1, uint64(len(c.Governors))); err != nil {
+		if err := config.CheckRange("governor_threshold",
+			c.GovernorThreshold, 1, uint64(len(c.Governors))); err != nil {
 			return err
 		}
 	}

@@ -54,8 +54,9 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 		options.RootCheck = c.newCheckOptions(nodes, runtime.Logger)
 	}
 	apiOptions := api.Options{
-		Dashboard: dashboard.New(c.Dashboard), MaxConnections: c.MaxConnections, BandwidthMbps: c.PublicBandwidthMbps,
-		Logger: runtime.Logger, Registerer: runtime.Registry,
+		Dashboard: dashboard.New(c.Dashboard, nil), MaxConnections: c.MaxConnections,
+		BandwidthMbps: c.PublicBandwidthMbps,
+		Logger:        runtime.Logger, Registerer: runtime.Registry,
 	}
 	if c.RPCTLS != (PublicTLS{}) {
 		pair, err := pki.LoadKeyPair(string(c.RPCTLS.Cert), string(c.RPCTLS.Key))
@@ -84,6 +85,10 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	}
 	apiOptions.L1 = bonds
 	apiOptions.Replica = member
+	observer, err := c.addL1Observer(&apiOptions, options.Domain, runtime)
+	if err != nil {
+		return err
+	}
 	member.RegisterMetrics(runtime.Registry)
 	runtime.SetReadiness(member.CheckReady)
 	runtime.Logger.Info("listening", "name", c.Name, "rpc", rpcListener.Addr(), "peer", peerListener.Addr())
@@ -92,6 +97,9 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	group.Go(func() error { return member.Run(ctx, peerListener) })
 	group.Go(func() error { return api.Serve(ctx, rpcListener, apiOptions) })
 	group.Go(func() error { return bonds.Run(ctx) })
+	if observer != nil {
+		group.Go(func() error { return observer.Run(ctx) })
+	}
 	group.Go(func() error { return limitGarbage(ctx) })
 	return group.Wait()
 }
@@ -118,7 +126,8 @@ func (c *Config) loadReplicaOptions(runtime *service.Runtime, environment Enviro
 		Name: c.Name, Domain: domain, DataDir: string(c.DataDir), FS: environment.FS, Signer: signer, Peers: c.Peers,
 		ServerTLS:       serverTLS,
 		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
-		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: cmp.Or(environment.Retention, storage.DefaultRetention),
+		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: cmp.Or(environment.Retention,
+			storage.DefaultRetention),
 		Logger: runtime.Logger, Version: service.GetVersion(), FirstGovernors: c.getFirstGovernors(),
 		MaxRuleVersion: protocol.LatestRuleVersion,
 	}, nil

@@ -80,6 +80,9 @@ func (a *claimant) explainFailure(err error) error {
 }
 
 func (c *Client) newClaimant(ctx context.Context, hash protocol.Hash, report func(Progress)) (*claimant, error) {
+	if c.paysOnL1 {
+		return nil, ErrPaidOnL1
+	}
 	included, err := c.findWithdrawal(ctx, hash)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/bridge"
+	"arbiter/internal/l1"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
@@ -24,6 +25,9 @@ type Client struct {
 	arbiter *client.Client
 	bridges []*bridge.Client
 	rollup  *opstack.Client
+	// paysOnL1 means that a portal pays, and no bridge. locator is nil unless the network also names an L1 node.
+	paysOnL1 bool
+	locator  *l1.Locator
 }
 
 // Connect returns a client for a deployment. Either a bridge or a replica must answer.
@@ -45,6 +49,9 @@ func Connect(ctx context.Context, network config.Network) (_ *Client, err error)
 	}
 	c.genesis, err = c.fetchGenesis(ctx, network.GenesisHash)
 	if err == nil {
+		err = c.locatePortal(network)
+	}
+	if err == nil {
 		c.rollup, err = opstack.NewFailoverClient(network.GetRollupURLs(), &c.genesis)
 	}
 	if err != nil {
@@ -60,8 +67,17 @@ func (c *Client) Close() {
 	c.rollup.Close()
 }
 
-// PaysOnL1 reports whether the deployment's real payments are those of an L1 portal, and not the bridge's.
-func (c *Client) PaysOnL1() bool { return c.genesis.Vault != nil }
+func (c *Client) locatePortal(network config.Network) error {
+	c.paysOnL1 = c.genesis.Vault != nil || network.Portal != (protocol.Address{})
+	if !c.paysOnL1 || network.L1URL == "" {
+		return nil
+	}
+	domain, err := protocol.NewDomain(c.genesis)
+	if err == nil {
+		c.locator, err = l1.Location{L1URL: network.L1URL, Portal: network.Portal}.NewLocator(domain)
+	}
+	return err
+}
 
 func (c *Client) fetchGenesis(ctx context.Context, expectedHash protocol.Hash) (protocol.Genesis, error) {
 	readStatus := func(ctx context.Context, connection *bridge.Client) (bridge.Status, error) {
@@ -83,11 +99,15 @@ func (c *Client) fetchGenesis(ctx context.Context, expectedHash protocol.Hash) (
 	return settings.Genesis, err
 }
 
-// Start withdraws value from the signer's rollup account to target.
+// Start withdraws value from the signer's rollup account to target. A gasLimit of 0 selects a safe one.
 func (c *Client) Start(
-	ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount,
+	ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount, gasLimit uint64,
 ) (Status, error) {
-	included, err := c.rollup.StartWithdrawal(ctx, signer, target, value)
+	gasLimit, err := c.selectGasLimit(ctx, target, value, gasLimit)
+	if err != nil {
+		return Status{}, err
+	}
+	included, err := c.rollup.SendWithdrawal(ctx, signer, opstack.NewWithdrawal(target, value, gasLimit))
 	if err != nil {
 		return Status{}, err
 	}
@@ -121,6 +141,10 @@ func (c *Client) describeWithdrawal(ctx context.Context, included *opstack.Inclu
 		Hash: included.Withdrawal.Hash(), Target: included.Withdrawal.Target, Value: included.Withdrawal.Value,
 		BlockNumber: included.BlockNumber, Epoch: c.getFirstEpoch(included),
 	}
-	status.Progress, _ = c.readProgress(ctx, status.Hash, status.Epoch)
+	if c.paysOnL1 {
+		status.Progress = c.readPortalProgress(ctx, status)
+	} else {
+		status.Progress, _ = c.readProgress(ctx, status.Hash, status.Epoch)
+	}
 	return status
 }

@@ -22,6 +22,11 @@ func (c *Client) readProgress(ctx context.Context, hash protocol.Hash, epoch pro
 	if progress, isKnown := describeView(view, epoch); isKnown {
 		return progress, view
 	}
+	return c.readEpochProgress(ctx, epoch, view.status.HoldMs), view
+}
+
+// readEpochProgress returns the progress of a withdrawal whose root the payer does not have.
+func (c *Client) readEpochProgress(ctx context.Context, epoch, holdMs protocol.Uint64) Progress {
 	ctx, cancel := withTimeShare(ctx, 4)
 	defer cancel()
 	description, err := c.arbiter.GetEpoch(ctx, epoch)
@@ -31,9 +36,9 @@ func (c *Client) readProgress(ctx context.Context, hash protocol.Hash, epoch pro
 	}
 	if err != nil {
 		const format = "no replica with a quorum answers, and challenge windows pause without one: %v"
-		return newProgress(StateOutage, nil, format, err), view
+		return newProgress(StateOutage, nil, format, err)
 	}
-	return describeEpoch(description, settings.Parameters.WindowMs, view.status.HoldMs), view
+	return describeEpoch(description, settings.Parameters.WindowMs, holdMs)
 }
 
 // describeView returns the progress of a withdrawal, unless that depends on the state of its epoch in the arbiter.
@@ -42,7 +47,8 @@ func describeView(view *bridgeView, epoch protocol.Uint64) (progress Progress, i
 	suspension := protocol.GetReason(status.CheckNotSuspended(epoch))
 	switch {
 	case view.release != nil:
-		progress = newProgress(StateReleased, new(protocol.Uint64), "the bridge paid it as release %d", view.release.Number)
+		progress = newProgress(StateReleased, new(protocol.Uint64), "the bridge paid it as release %d",
+			view.release.Number)
 	case status.HaltCause != "":
 		progress = newProgress(StateHalted, nil, "the bridge has halted: %s", status.HaltCause)
 	case suspension == protocol.ReasonRootDenied:
@@ -75,7 +81,8 @@ func describeEpoch(epoch protocol.Epoch, windowMs, holdMs protocol.Uint64) Progr
 			"epoch %d has resolved, and the bridge has yet to accept its root", epoch.Epoch)
 	case epoch.TimeLeftMs != nil && epoch.AwaitsEndorsement:
 		return newProgress(StateUnendorsed, new(*epoch.TimeLeftMs+holdMs),
-			"epoch %d waits for a vanguard's endorsement or a validity proof, or else for the fallback window", epoch.Epoch)
+			"epoch %d waits for a vanguard's endorsement or a validity proof, or else for the fallback window",
+			epoch.Epoch)
 	case epoch.TimeLeftMs != nil:
 		return newProgress(StatePending, new(*epoch.TimeLeftMs+holdMs),
 			"epoch %d is undisputed and in its challenge window", epoch.Epoch)

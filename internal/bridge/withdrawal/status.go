@@ -16,6 +16,13 @@ const (
 	StateReleased   State = "released"
 )
 
+// The states that only a withdrawal through an L1 portal has. There, StateHeld and StateClaimable follow its proof.
+const (
+	StateRelayed     State = "relayed"
+	StateFinalized   State = "finalized"
+	StateUnderfunded State = "underfunded"
+)
+
 // The states that delay a withdrawal for an unknown time.
 const (
 	StateDisputed State = "disputed"

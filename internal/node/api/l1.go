@@ -18,6 +18,7 @@ func init() {
 	registerMethods(
 		// A relayer reads the signer changes before every root, so they share the root's queue.
 		newLocalQuery("arbiter_getSignerChanges", admission.KindStatus, getSignerChanges),
+		newLocalQuery("arbiter_getL1Status", admission.KindStatus, getL1Status),
 		newCertificateQuery("arbiter_getPayoutCertificate", getPayoutCertificate),
 	)
 }
@@ -35,4 +36,11 @@ func getPayoutCertificate(ctx context.Context, s *server, count protocol.Uint64)
 		return nil, nil
 	}
 	return s.options.L1.CertifyPayouts(ctx, count)
+}
+
+func getL1Status(s *server) (*protocol.L1Status, error) {
+	if s.options.GetL1Status == nil {
+		return nil, nil
+	}
+	return s.options.GetL1Status(), nil
 }

@@ -60,12 +60,16 @@ declare namespace Api {
     receipt?: Receipt;
     validity?: { claimId: Hex; receipts: Receipt[] };
   };
+  type L1Status = Record<"portalBalance" | "withdrawalDelayMs" | "relayedEpoch", Hex> & {
+    problems: Record<"kind" | "detail", string>[];
+  };
 
   /** The result of each method, by its name without the "arbiter_" prefix. */
   interface Results {
     getConfig: Config;
     getStatus: Status;
     getSummary: Summary;
+    getL1Status: L1Status | null;
     getRoot: Root | null;
     getRoots: Page<Root>;
     getEpoch: Epoch;
@@ -90,6 +94,7 @@ declare namespace Api {
     services: Services;
     bridge: Bridge;
     hold: Hold | null;
+    portal: { finalized: boolean; timeLeftMs: Hex | null } | null;
     release: Release | null;
     withdrawal: { withdrawal: Payment; transactionHash: Hex } | null;
     receipt: { blockNumber: Hex; logs: { data: Hex }[] } | null;

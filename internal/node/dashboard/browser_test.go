@@ -31,7 +31,11 @@ type page struct {
 
 // openPage fails the test on any uncaught exception or violation of the content security policy.
 func openPage(t *testing.T, replica api.Replica, settings dashboard.Config) *page {
-	proxy := startFaultProxy(t, nodetest.ServeAPI(t, api.Options{Replica: replica, Dashboard: dashboard.New(settings)}))
+	return openPageOf(t, api.Options{Replica: replica, Dashboard: dashboard.New(settings, nil)})
+}
+
+func openPageOf(t *testing.T, server api.Options) *page {
+	proxy := startFaultProxy(t, nodetest.ServeAPI(t, server))
 	options := []chromedp.ExecAllocatorOption{
 		chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU, chromedp.Flag("disable-component-update", true),
 	}

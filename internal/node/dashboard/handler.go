@@ -20,19 +20,19 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 	"connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 	"require-trusted-types-for 'script'; trusted-types 'none'"
 
-// New returns the handler of "/", "/assets/" and "/lookup/".
-func New(settings Config) http.Handler {
+// New returns the handler of "/", "/assets/" and "/lookup/". readPortal is nil if the deployment has no portal.
+func New(settings Config, readPortal PortalReader) http.Handler {
 	mux := http.NewServeMux()
-	for pattern, handler := range newRoutes(settings) {
+	for pattern, handler := range newRoutes(settings, readPortal) {
 		mux.Handle(pattern, handler)
 	}
 	return mux
 }
 
 // ListRoutes returns the pattern of every route of New.
-func ListRoutes() []string { return slices.Sorted(maps.Keys(newRoutes(Config{}))) }
+func ListRoutes() []string { return slices.Sorted(maps.Keys(newRoutes(Config{}, nil))) }
 
-func newRoutes(settings Config) map[string]http.HandlerFunc {
+func newRoutes(settings Config, readPortal PortalReader) map[string]http.HandlerFunc {
 	bridges := newUpstream(settings.BridgeURLs)
 	rollupNodes := newUpstream(settings.RollupURLs)
 	routes := map[string]http.HandlerFunc{
@@ -42,6 +42,7 @@ func newRoutes(settings Config) map[string]http.HandlerFunc {
 		"GET /lookup/release/{argument}":    bridges.newHandler("bridge_getRelease"),
 		"GET /lookup/withdrawal/{argument}": rollupNodes.newHandler("rollup_getWithdrawal"),
 		"GET /lookup/receipt/{argument}":    rollupNodes.newHandler("eth_getTransactionReceipt"),
+		"GET /lookup/portal/{argument}":     newPortalHandler(readPortal),
 		"GET /lookup/services": func(writer http.ResponseWriter, _ *http.Request) {
 			writeJSON(writer, map[string]any{"replicaUrls": settings.ReplicaURLs, "hasBridge": len(bridges.urls) > 0})
 		},

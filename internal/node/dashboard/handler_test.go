@@ -14,7 +14,7 @@ import (
 
 func getResponse(t *testing.T, path string) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
-	New(Config{}).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+	New(Config{}, nil).ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
 	return recorder
 }
 
@@ -47,7 +47,7 @@ func TestConcurrentLookupsTakeTurns(t *testing.T) {
 		writeJSON(writer, map[string]any{"jsonrpc": "2.0", "id": 1, "result": true})
 	}))
 	defer node.Close()
-	handler := New(Config{BridgeURLs: []string{node.URL}})
+	handler := New(Config{BridgeURLs: []string{node.URL}}, nil)
 	var group sync.WaitGroup
 	for range 8 * maxLookups {
 		group.Go(func() { assert.HTTPSuccess(t, handler.ServeHTTP, http.MethodGet, "/lookup/bridge", nil) })

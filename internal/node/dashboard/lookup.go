@@ -9,14 +9,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/semaphore"
+
+	"arbiter/internal/l1"
+	"arbiter/protocol"
 )
 
 const (
 	// maxLookups bounds the concurrent requests that visitors can cause to one service.
-	maxLookups    = 8
-	lookupTimeout = 4 * time.Second
+	maxLookups = 8
+	// maxPortalLookups is lower, because the replica also reads deposits from its L1 node.
+	maxPortalLookups = 2
+	lookupTimeout    = 4 * time.Second
 )
 
 // argumentPattern matches a hex quantity or a hash.
@@ -39,23 +45,47 @@ func newUpstream(urls []string) *upstream {
 
 // newHandler returns a handler that relays the result of one read-only method, with the path value "argument" if any.
 func (u *upstream) newHandler(method string) http.HandlerFunc {
+	return newLookupHandler(method, u.slots, func(ctx context.Context, argument string) (any, error) {
+		if argument == "" {
+			return u.callMethod(ctx, method, nil)
+		}
+		return u.callMethod(ctx, method, []any{argument})
+	})
+}
+
+// PortalReader returns what the L1 portal has recorded about the withdrawal with a hash.
+type PortalReader func(ctx context.Context, hash protocol.Hash) (l1.WithdrawalState, error)
+
+func newPortalHandler(readPortal PortalReader) http.HandlerFunc {
+	slots := semaphore.NewWeighted(maxPortalLookups)
+	return newLookupHandler("about the portal", slots, func(ctx context.Context, argument string) (any, error) {
+		if readPortal == nil {
+			return nil, nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+		defer cancel()
+		return readPortal(ctx, common.HexToHash(argument))
+	})
+}
+
+// newLookupHandler returns a handler that calls lookUp with the path value "argument" while it holds one of slots.
+func newLookupHandler(
+	subject string, slots *semaphore.Weighted, lookUp func(ctx context.Context, argument string) (any, error),
+) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		var arguments []any
-		if argument := request.PathValue("argument"); argument != "" {
-			if !argumentPattern.MatchString(argument) {
-				http.Error(writer, "the argument is not a hex quantity or hash", http.StatusBadRequest)
-				return
-			}
-			arguments = append(arguments, argument)
+		argument := request.PathValue("argument")
+		if argument != "" && !argumentPattern.MatchString(argument) {
+			http.Error(writer, "the argument is not a hex quantity or hash", http.StatusBadRequest)
+			return
 		}
 		// The queue is first in, first out. A connection has one request in it, so all connections take turns.
-		if u.slots.Acquire(request.Context(), 1) != nil {
+		if slots.Acquire(request.Context(), 1) != nil {
 			return // The visitor has disconnected.
 		}
-		result, err := u.callMethod(request.Context(), method, arguments)
-		u.slots.Release(1)
+		result, err := lookUp(request.Context(), argument)
+		slots.Release(1)
 		if err != nil {
-			http.Error(writer, "no node answers "+method, http.StatusBadGateway)
+			http.Error(writer, "no node answers "+subject, http.StatusBadGateway)
 			return
 		}
 		writeJSON(writer, result)

@@ -5,7 +5,7 @@ import { state } from "./state.js";
 
 /** @param {number} intervalMs */
 export function pollDelivery(intervalMs) {
-  for (const refresh of [refreshBridge, refreshCertificate]) repeatRefresh(refresh, intervalMs);
+  for (const refresh of [refreshBridge, refreshCertificate, refreshL1]) repeatRefresh(refresh, intervalMs);
 }
 
 /** @param {() => Promise<void>} refresh @param {number} intervalMs */
@@ -24,4 +24,8 @@ async function refreshCertificate() {
   if (!state.snapshot) return;
   const failure = await callMethod("getRoot", state.snapshot.summary.resolvedEpoch).then(() => null, catchRpcError);
   state.isUncertified = failure?.reason === "no_quorum";
+}
+
+async function refreshL1() {
+  state.l1 = await callMethod("getL1Status").catch(() => state.l1);
 }

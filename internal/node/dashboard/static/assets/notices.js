@@ -5,6 +5,7 @@ import { setContent } from "./dom.js";
 import { formatDuration, formatInteger } from "./format.js";
 import { isLedgerBalanced } from "./panels.js";
 import { describePendingChange } from "./parameters.js";
+import { problemTitles } from "./portal.js";
 import { state } from "./state.js";
 
 /** @param {Api.Summary} summary @param {Api.Config} config @param {number} nowMs arbiter time */
@@ -51,6 +52,10 @@ function createDeliveryNotices() {
     const explanation = "No majority of the voters has confirmed the latest root, so nothing is paid against it.";
     notices.push(createNotice("error", "Root not certified", explanation, problem ? ` Cause: ${problem}` : ""));
   }
+  for (const { kind, detail } of state.l1?.problems ?? []) {
+    notices.push(createNotice("error", problemTitles[kind], `Cause: ${detail}.`));
+  }
+  if (state.l1) return notices; // The portal pays, so no withdrawal depends on a bridge.
   if (state.isBridgeSilent) {
     notices.push(createNotice("warning", "Bridge unreachable", "No bridge answers, so claims of withdrawals may fail."));
   }

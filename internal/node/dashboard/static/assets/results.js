@@ -4,9 +4,10 @@ import { createHighlight, createLink, createParagraph } from "./components.js";
 import { createElement } from "./dom.js";
 import { abbreviateHash, formatAmount, formatCount, formatDuration, formatInteger } from "./format.js";
 import { scanList } from "./lists.js";
+import { loadPortalAnswer } from "./portal.js";
 import { callMethod, lookUpValue } from "./rpc.js";
 import { createAnswer, findEpochOfBlock, loadSettlement } from "./settlement.js";
-import { loadConfig } from "./state.js";
+import { loadConfig, loadL1Status } from "./state.js";
 import { getDeadlineMs, needsEndorsement } from "./tree.js";
 /** @import { Content } from "./dom.js" */
 /** @import { Answer } from "./settlement.js" */
@@ -54,10 +55,11 @@ export async function loadTransactionResult(hash, findOtherResult = async () => 
   const receipt = await lookUpValue("receipt", withdrawal?.transactionHash ?? hash);
   // The fourth word of the data of a MessagePassed log is the withdrawal hash.
   const withdrawalHash = withdrawal && receipt ? `0x${receipt.logs[0].data.slice(2 + 3 * 64, 2 + 4 * 64)}` : hash;
-  const release = (await lookUpValue("release", withdrawalHash)) ?? (await callMethod("getRelease", withdrawalHash));
+  const l1 = await loadL1Status();
+  const release = l1 ? null : await loadRelease(withdrawalHash);
   if (release) {
     const answer = createAnswer("ok", "Paid", `The bridge paid it as release ${formatInteger(release.number)}.`);
-    return createResult(describeWithdrawal(withdrawalHash, release), await addPortalHint(answer));
+    return createResult(describeWithdrawal(withdrawalHash, release), answer);
   }
   if (withdrawal === undefined || receipt === undefined) {
     const explanation = "This replica has no answer from a rollup node about this hash.";
@@ -69,15 +71,13 @@ export async function loadTransactionResult(hash, findOtherResult = async () => 
     ? describeWithdrawal(withdrawalHash, withdrawal.withdrawal)
     : [createLink(`transaction/${hash}`, `Transaction ${abbreviateHash(hash)}`)];
   const location = [` in block ${formatInteger(receipt.blockNumber)} of `, createEpochLink(epoch)];
-  const answer = await loadSettlement(epoch);
-  return createResult([...subject, ...location], withdrawal ? await addPortalHint(answer) : answer);
+  const portalAnswer = l1 && withdrawal && (await loadPortalAnswer(l1, withdrawalHash, withdrawal.withdrawal));
+  return createResult([...subject, ...location], portalAnswer ?? (await loadSettlement(epoch)));
 }
 
-/** @param {Answer} answer */
-async function addPortalHint(answer) {
-  if (!(await loadConfig()).genesis.vault) return answer;
-  const hint = 'That is its state in the reference bridge. This deployment pays on L1: run "arbiter l1 finalize HASH".';
-  return { ...answer, explanation: `${answer.explanation} ${hint}` };
+/** @param {Api.Hex} hash */
+async function loadRelease(hash) {
+  return (await lookUpValue("release", hash)) ?? (await callMethod("getRelease", hash));
 }
 
 /** @param {Api.Hex} hash @param {Api.Payment} payment */
@@ -145,6 +145,7 @@ export async function loadAccountResult({ address, balance, eliminated, pendingP
 
 /** Returns the recent releases to an address, newest first. @param {Api.Hex} address */
 export async function loadReleases(address) {
+  if (await loadL1Status()) return []; // A release there is only an entry of the bridge's table.
   const releases = await scanList("getReleases", Number((await callMethod("getSummary")).releaseCount));
   return releases.filter((release) => release.target === address);
 }

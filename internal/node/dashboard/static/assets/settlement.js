@@ -1,8 +1,9 @@
 // When an epoch is final, and when its withdrawals can be claimed.
 
 import { formatCount, formatDuration, formatInteger } from "./format.js";
+import { describeProblem, describeRelay } from "./portal.js";
 import { callMethod, lookUpValue } from "./rpc.js";
-import { loadConfig, state } from "./state.js";
+import { loadConfig, loadL1Status, state } from "./state.js";
 
 /** @typedef {{ state: string, headline: string, explanation: string }} Answer The state selects the color. */
 
@@ -22,7 +23,8 @@ export async function findEpochOfBlock(block) {
 export async function loadSettlement(number) {
   // A withdrawal from before the anchor block is proven against the root of epoch 1.
   const provingEpoch = number > 0n ? number : 1n;
-  const [epoch, bridge] = await Promise.all([loadUnresolvedEpoch(number), lookUpValue("bridge")]);
+  const l1 = await loadL1Status();
+  const [epoch, bridge] = await Promise.all([loadUnresolvedEpoch(number), l1 ? undefined : lookUpValue("bridge")]);
   const control = bridge?.control ?? state.snapshot?.summary.bridge;
   const deniedEpoch = BigInt(control?.deniedEpoch ?? 0);
   if (deniedEpoch > 0n && provingEpoch >= deniedEpoch) {
@@ -30,6 +32,8 @@ export async function loadSettlement(number) {
     return createAnswer("error", "Denied", `${explanation}Claim withdrawals in the deployment that replaces this one.`);
   }
   const answer = epoch && describeEpoch(epoch, control?.paused ? undefined : bridge, await loadConfig());
+  const problem = l1 && describeProblem(l1);
+  if (problem) return { ...problem, explanation: `${problem.explanation} The root: ${answer?.headline ?? "Final"}.` };
   if (control?.paused) {
     const explanation = "Nothing can be claimed until a guardian resumes the bridge.";
     return createAnswer("warning", "Bridge paused", `${explanation} The root: ${answer?.headline ?? "Final"}.`);
@@ -39,6 +43,7 @@ export async function loadSettlement(number) {
     const explanation = "The root has resolved, but no majority of the voters has confirmed it.";
     return createAnswer("warning", "Waiting for a certificate", explanation);
   }
+  if (l1) return describeRelay(l1, provingEpoch);
   return describeHold(bridge, bridge && (await lookUpValue("hold", provingEpoch)));
 }
 
@@ -88,7 +93,7 @@ function describeEpoch(epoch, bridge, { parameters }) {
         return createAnswer(
           "pending",
           `Final in ${timeLeft}`,
-          "That holds unless it is disputed. Withdrawals then wait for the bridge.",
+          `That holds unless it is disputed. Withdrawals then wait for the ${state.l1 ? "portal" : "bridge"}.`,
         );
       return createAnswer(
         "pending",

@@ -11,6 +11,7 @@ const maxExtrapolationMs = 2000;
  *   services?: Api.Services,
  *   status?: Api.Status,
  *   bridge?: Api.Bridge,
+ *   l1?: Api.L1Status | null,
  *   isBridgeSilent?: boolean,
  *   isUncertified?: boolean,
  *   snapshot?: import("./snapshot.js").Snapshot,
@@ -31,4 +32,9 @@ export function readClock() {
 
 export async function loadConfig() {
   return state.config ?? (await callMethod("getConfig"));
+}
+
+/** Returns null if no portal pays the deployment's withdrawals. */
+export async function loadL1Status() {
+  return state.l1 === undefined ? await callMethod("getL1Status") : state.l1;
 }

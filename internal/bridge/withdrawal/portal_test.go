@@ -1,0 +1,42 @@
+package withdrawal
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/l1"
+	"arbiter/protocol"
+)
+
+func TestPortalStateDecidesTheProgress(t *testing.T) {
+	unproven := l1.WithdrawalState{}
+	held := l1.WithdrawalState{TimeLeftMs: new(protocol.Uint64(1))}
+	mature := l1.WithdrawalState{TimeLeftMs: new(protocol.Uint64)}
+	for index, testCase := range []struct {
+		epoch    protocol.Uint64
+		valueWei uint64
+		problem  protocol.L1ProblemKind
+		state    l1.WithdrawalState
+		expected State
+	}{
+		{2, 5, "", unproven, ""},
+		{1, 5, "", unproven, StateRelayed},
+		{1, 5, protocol.L1RootsDelayed, unproven, StateRelayed},
+		{1, 5, protocol.L1GameVoid, unproven, StateOutage},
+		{1, 5, protocol.L1GameVoid, held, StateHeld},
+		{1, 5, "", mature, StateClaimable},
+		{1, 6, "", mature, StateUnderfunded},
+		{1, 5, protocol.L1NotRespected, mature, StateOutage},
+		{1, 5, protocol.L1PortalPaused, mature, StatePaused},
+		{1, 6, protocol.L1PortalPaused, l1.WithdrawalState{IsFinalized: true}, StateFinalized},
+	} {
+		status := Status{Epoch: testCase.epoch, Value: protocol.NewAmount(testCase.valueWei)}
+		portal := protocol.L1Status{
+			RelayedEpoch: 1, PortalBalance: protocol.NewAmount(5),
+			Problems: []protocol.L1Problem{{Kind: testCase.problem}},
+		}
+		progress, _ := describePortal(status, portal, testCase.state)
+		require.Equal(t, testCase.expected, progress.State, "case %d", index)
+	}
+}

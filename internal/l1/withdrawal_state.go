@@ -1,0 +1,96 @@
+package l1
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/big"
+	"time"
+
+	"arbiter/internal/l1/bindings"
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// maxProofCount bounds the reads for one withdrawal, which anyone can prove from any number of addresses.
+const maxProofCount = 8
+
+// WithdrawalState is what the portal has recorded about a withdrawal.
+type WithdrawalState struct {
+	IsFinalized bool `json:"finalized"`
+	// TimeLeftMs is the rest of the portal's delay for the first valid proof, or nil if there is none.
+	TimeLeftMs *protocol.Uint64 `json:"timeLeftMs"`
+}
+
+// GetWithdrawalState reads the state of the withdrawal with a hash, whoever has proven it.
+func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) (WithdrawalState, error) {
+	isFinalized, err := c.IsFinalized(ctx, hash)
+	if err != nil || isFinalized {
+		return WithdrawalState{IsFinalized: isFinalized}, err
+	}
+	proofTime, err := c.findProofTime(ctx, hash)
+	if err != nil || proofTime == 0 {
+		return WithdrawalState{}, err
+	}
+	delay, delayError := c.GetWithdrawalDelay(ctx)
+	head, headError := c.Client.GetHead(ctx)
+	if err := cmp.Or(delayError, headError); err != nil {
+		return WithdrawalState{}, err
+	}
+	// The portal pays from the second after the delay.
+	paymentTime := proofTime + uint64(delay/time.Second) + 1
+	timeLeft := time.Duration(max(paymentTime, head.Time)-head.Time) * time.Second
+	return WithdrawalState{TimeLeftMs: new(protocol.Uint64(timeLeft.Milliseconds()))}, nil
+}
+
+// findProofTime returns the timestamp of the withdrawal's first valid proof, or 0.
+func (c *Contracts) findProofTime(ctx context.Context, hash protocol.Hash) (uint64, error) {
+	count, err := Read(ctx, c.Portal, bindings.Portal.PackNumProofSubmitters(hash),
+		bindings.Portal.UnpackNumProofSubmitters)
+	if err != nil {
+		return 0, err
+	}
+	for index := range min(count.Int64(), maxProofCount) {
+		submitter, err := Read(ctx, c.Portal,
+			bindings.Portal.PackProofSubmitters(hash, big.NewInt(index)), bindings.Portal.UnpackProofSubmitters)
+		if err != nil {
+			return 0, err
+		}
+		if proofTime, err := c.getProofTime(ctx, hash, submitter); err != nil || proofTime > 0 {
+			return proofTime, err
+		}
+	}
+	return 0, nil
+}
+
+// IsFinalized reports whether the portal has finalized the withdrawal with a hash.
+func (c *Contracts) IsFinalized(ctx context.Context, hash protocol.Hash) (bool, error) {
+	return Read(ctx, c.Portal, bindings.Portal.PackFinalizedWithdrawals(hash),
+		bindings.Portal.UnpackFinalizedWithdrawals)
+}
+
+// IsProven reports whether submitter has a proof of a withdrawal that the portal will finalize after its delay.
+func (c *Contracts) IsProven(
+	ctx context.Context, withdrawal *opstack.Withdrawal, submitter protocol.Address,
+) (bool, error) {
+	proofTime, err := c.getProofTime(ctx, withdrawal.Hash(), submitter)
+	return proofTime > 0, err
+}
+
+// getProofTime returns the timestamp of submitter's proof, or 0 if there is none or the portal would refuse it.
+func (c *Contracts) getProofTime(ctx context.Context, hash protocol.Hash, submitter protocol.Address) (uint64, error) {
+	proof, err := Read(ctx, c.Portal,
+		bindings.Portal.PackProvenWithdrawals(hash, submitter), bindings.Portal.UnpackProvenWithdrawals)
+	if err != nil || proof.Timestamp == 0 {
+		return 0, err
+	}
+	creationTime, err := c.checkGame(ctx, proof.DisputeGameProxy)
+	if errors.Is(err, errVoidGame) {
+		return 0, nil
+	}
+	// A reorganization can move a proof into the block of its game.
+	if err != nil || proof.Timestamp <= creationTime {
+		return 0, err
+	}
+	return proof.Timestamp, nil
+}

@@ -1,0 +1,59 @@
+package dashboard_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/node/api"
+	"arbiter/internal/node/dashboard"
+	"arbiter/internal/node/nodetest"
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+func TestWithdrawalThroughThePortal(t *testing.T) {
+	chain := nodetest.StartChain(t)
+	chain.ResolveEpochs(t, 1)
+	withdrawal := opstack.Withdrawal{Target: protocol.Address{0xaa}, Value: protocol.NewAmount(5e17)}
+	rollup := startFaultProxy(t, "")
+	rollup.overrideResult("rollup_getWithdrawal", opstack.IncludedWithdrawal{Withdrawal: withdrawal})
+	receipt := map[string]any{"blockNumber": "0x7", "logs": []any{withdrawal.NewLog()}}
+	rollup.overrideResult("eth_getTransactionReceipt", receipt)
+
+	var status atomic.Pointer[protocol.L1Status]
+	var state atomic.Pointer[l1.WithdrawalState]
+	setPortal := func(relayedEpoch protocol.Uint64, balanceWei uint64, problems ...protocol.L1Problem) {
+		status.Store(&protocol.L1Status{
+			RelayedEpoch: relayedEpoch, PortalBalance: protocol.NewAmount(balanceWei), WithdrawalDelayMs: 3_600_000,
+			Problems: append([]protocol.L1Problem{}, problems...),
+		})
+	}
+	setPortal(0, 1e18)
+	state.Store(new(l1.WithdrawalState))
+	readPortal := func(_ context.Context, hash protocol.Hash) (l1.WithdrawalState, error) {
+		assert.Equal(t, withdrawal.Hash(), hash)
+		return *state.Load(), nil
+	}
+	handler := dashboard.New(dashboard.Config{RollupURLs: []string{rollup.URL}}, readPortal)
+	p := openPageOf(t, api.Options{Replica: chain.Replica, GetL1Status: status.Load, Dashboard: handler})
+	p.submitSearch(withdrawal.Hash().Hex(), `Final, on the way to L1`)
+
+	setPortal(0, 1e18, protocol.L1Problem{Kind: protocol.L1RootsDelayed, Detail: "no relayer"})
+	p.waitForText("#notices", `^Roots not reaching L1 Cause: no relayer`)
+	p.waitForText("#results", `Roots not reaching L1`)
+	setPortal(1, 1e18)
+	p.waitForText("#results", `Final and on L1 The portal pays a withdrawal 1h after its proof`)
+	state.Store(&l1.WithdrawalState{TimeLeftMs: new(protocol.Uint64(1_800_000))})
+	p.waitForText("#results", `Ready to finalize in 30m`)
+	setPortal(1, 1e17)
+	p.waitForText("#results", `Portal underfunded It has only 0.1 ETH`)
+	setPortal(1, 1e18, protocol.L1Problem{Kind: protocol.L1PortalPaused, Detail: "the portal is paused"})
+	p.waitForText("#notices", `^Portal paused`)
+	p.waitForText("#results", `Portal paused`)
+	state.Store(&l1.WithdrawalState{IsFinalized: true})
+	p.waitForText("#results", `Finalized The portal has finalized it`)
+}
