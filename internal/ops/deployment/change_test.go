@@ -87,6 +87,12 @@ func TestReplaceHostKeepsSettingsAndForgetsTheHost(t *testing.T) {
 		assert.Equal(t, expectedHold, c.Hold)
 		assert.Equal(t, d.GetNetwork().Signers, c.Signers)
 	}))
+	inventory, err := LoadInventory(d.Directory)
+	require.NoError(t, err)
+	require.Len(t, inventory.Pins, 6, "network.toml, three voters and two bridges")
+	for path, pins := range inventory.Pins {
+		assert.Equal(t, d.GetNetwork().Signers, pins, path)
+	}
 	successor := d.GetInstances(Rollup)[0]
 	assert.NotEqual(t, d.Domain.Sequencer, successor.Signer)
 	require.NoError(t, EditConfig(successor, func(c *rollup.Config) {

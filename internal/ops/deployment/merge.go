@@ -37,8 +37,10 @@ func loadTemplates(instance *Instance) (Templates, error) {
 
 // updateConfigs brings network.toml, and the configuration of each instance that previous also has, up to date.
 func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
-	listed := previous.clone()
-	listed.Instances = slices.DeleteFunc(listed.Instances, func(instance *Instance) bool { return instance.IsUnlisted })
+	// listed shares its instances with previous, because buildConfig compares them by address.
+	listed := new(*previous)
+	isUnlisted := func(instance *Instance) bool { return instance.IsUnlisted }
+	listed.Instances = slices.DeleteFunc(slices.Clone(previous.Instances), isUnlisted)
 	for _, instance := range d.Instances {
 		index := slices.IndexFunc(previous.Instances, func(other *Instance) bool { return other.Name == instance.Name })
 		if index < 0 {
