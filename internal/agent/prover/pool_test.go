@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/agent/prover/schedule"
 	"arbiter/internal/executor"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -52,6 +53,25 @@ func TestPoolAvoidsAnExecutorThatPassesHealthChecksButFailsJobs(t *testing.T) {
 			require.Empty(t, f.getErrors(), name)
 			require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool), name)
 			require.EqualValues(t, 1, faulty.jobCount.Load(), name)
+		})
+	}
+}
+
+func TestOnlyACorrectlySignedReceiptContradictsTheView(t *testing.T) {
+	for _, isSigned := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newPoolFixture(t)
+			added := f.addExecutor(1)
+			if !isSigned {
+				added.corrupt = func(r *protocol.Receipt) { r.Signature[9]++ }
+			}
+			isReported := false
+			f.reportContradiction = func(epoch protocol.Uint64) { isReported = epoch == 1 }
+			f.startPool(t)
+			job := &schedule.Job{Epoch: 1, InputsRoot: f.receipts[0].InputsRoot, PreRoot: f.receipts[0].PreRoot}
+			_, err := f.computeReceipt(t.Context(), job)
+			require.Error(t, err)
+			require.Equal(t, isSigned, isReported)
 		})
 	}
 }
