@@ -26,7 +26,7 @@ func newRootCommand() *cli.Command {
 		},
 		Commands: []*cli.Command{
 			newRunCommand(), newSearchCommand(), newAgeCommand(), newCompareCommand(), newChaosCommand(),
-			newCheckCommand(), newLoadCommand(), newRollupCommand(), newHostCommand(),
+			newCheckCommand(), newLoadCommand(), newRollupCommand(), newHostCommand(), newStrategiesCommand(),
 		},
 	}
 }

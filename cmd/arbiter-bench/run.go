@@ -25,6 +25,7 @@ const derivedDefault = "derived from the attack"
 var localFlagNames = []string{
 	"replicas", "segments", "window", "vanguards", "fallback-window", "replica-processors", "replica-rtt", "tls",
 	"full-size", "depth", "rounds", "no-proposer", "kill-leader", "restart-agents",
+	"validity", "hosts", "host-cores", "epoch-interval", "lose-host",
 }
 
 func newRunCommand() *cli.Command {
@@ -106,7 +107,8 @@ func newEnvironmentFlags(s *bench.Scenario) []cli.Flag {
 		cliutil.NewTextFlag("vanguards", "`ADDRESSES` instead of the agents' own, or none", &s.Vanguards),
 		cliutil.NewTextFlag("fallback-window", "window of an unendorsed claim, as a `DURATION`", &s.FallbackWindow),
 		newTimeFlag("proof-cost", &s.ProofCost, derivedDefault, "CPU time of one proof"),
-		newCountFlag("executor-slots", &s.ExecutorSlots, min(8, halfCoreCount), "proofs computed at once"),
+		newCountFlag("executor-slots", &s.ExecutorSlots, min(8, halfCoreCount),
+			"proofs that each executor computes at once; 0 uses the spare cores"),
 		newCountFlag("replica-processors", &s.ReplicaProcessors, 0, "GOMAXPROCS of each replica; 0 is its default"),
 		newCountFlag("load-processors", &s.LoadProcessors, halfCoreCount, "GOMAXPROCS of the sender of a mix"),
 		newSwitchFlag("shared-address", &s.SharesAddress, "send a mix from the honest clients' source address"),
@@ -124,6 +126,13 @@ func newDeploymentFlags(s *bench.Scenario) []cli.Flag {
 		newTimeFlag("replica-rtt", &s.ReplicaRoundTrip, "", "round-trip time added between replicas"),
 		newCountFlag("depth", &s.Depth, 1, "epochs that are sealed at once"),
 		newCountFlag("rounds", &s.Rounds, 1, "repetitions of the scenario on one cluster, with new identities"),
+		newSwitchFlag("validity", &s.ProvesValidity, "prove every segment"),
+		newCountFlag("hosts", &s.Hosts, 1, "loopback hosts; 3 or more have the layout of init --hosts, and seal one epoch"),
+		newCountFlag("host-cores", &s.HostCores, 0, "CPUs to which taskset confines each of --hosts; 0 is all"),
+		&cli.DurationFlag{
+			Name: "epoch-interval", Value: 10 * time.Second, Destination: &s.EpochInterval,
+			Usage: "time in which several --hosts produce the epoch",
+		},
 		newSwitchFlag("no-proposer", &s.NoProposer, "make the prover the only honest party"),
 	}
 }
@@ -134,7 +143,7 @@ func newAttackFlags(s *bench.Scenario) []cli.Flag {
 		newCountFlag("roots-per-identity", &s.RootsPerIdentity, 1, "wrong roots of each attacker in the first epoch"),
 		&cli.StringFlag{
 			Name: "entry", Value: string(bench.EntryLast), Destination: (*string)(&s.Entry),
-			Usage: "when attackers post: early, last or serial",
+			Usage: "when attackers post: early, seal, last or serial",
 		},
 		newTimeFlag("flood-lead", &s.FloodLead, "measured", "time before the deadline at which a flood starts"),
 		newCountFlag("decoys", &s.Decoys, 0, "further attackers, with one wrong root each in the later epochs"),
@@ -147,6 +156,7 @@ func newAttackFlags(s *bench.Scenario) []cli.Flag {
 			Name: "junk-url", Destination: &s.JunkURLs, Usage: "send the junk and the mix only to this replica `URL`",
 		},
 		newSwitchFlag("kill-leader", &s.KillLeader, "send SIGKILL to the leader just before the first deadline"),
+		newSwitchFlag("lose-host", &s.LoseHost, "freeze the leader's host about a second before the seal"),
 		newSwitchFlag("restart-agents", &s.RestartAgents,
 			"in the middle round, restart the agents and the bridge after the attackers have posted"),
 	}

@@ -23,12 +23,7 @@ func (s *Scenario) planFlood(correct *agent.Claim) adversary.Plan {
 		Seed: adversary.NewSeed(s.Seed), Correct: correct, BranchLength: s.Depth - 1,
 		RootCounts: slices.Repeat([]int{s.RootsPerIdentity}, s.Identities),
 	}
-	switch {
-	case s.RootsPerIdentity > 1:
-	case s.Entry == EntrySerial:
-		// An escalating prover starts at segment 0, so faults at the other end stay unproven longest.
-		plan.ChooseSegment = func(index int) int { return s.Segments - 1 - index%s.Segments }
-	default:
+	if s.RootsPerIdentity == 1 {
 		plan.ChooseSegment = func(index int) int { return index * s.Segments / min(s.Identities, s.Segments) % s.Segments }
 	}
 	return plan
@@ -56,6 +51,7 @@ func (r *round) prepareAttack(ctx context.Context) (err error) {
 		}.SignAttackers(r.cluster.Domain)
 	}
 	identities := adversary.ListIdentities(slices.Concat(r.flood, r.decoys, r.proofTargets))
+	identities = append(identities, r.signMoves()...)
 	for _, identity := range identities {
 		r.attackers[identity.Address()] = r.claims[0].Epoch
 	}
@@ -89,6 +85,9 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 		r.sendFlood(ctx)
 		r.startActivity(activities, "the prover's start", r.startProverLate)
 	}
+	if r.Entry == EntrySeal {
+		activities.Go(r.sendFlood)
+	}
 	if r.hasRestart {
 		r.startActivity(activities, "the restart", r.restartProposerAndBridge)
 	}
@@ -121,6 +120,7 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 			adversary.SendFlood(ctx, r.getRecordedConnections(), r.decoys)
 		})
 	}
+	r.startMoves(activities, deadline)
 	if r.KillLeader {
 		activities.Go(func(ctx context.Context) { r.killLeader(ctx, deadline.Add(-killLead)) })
 	}
@@ -153,7 +153,7 @@ func (r *round) enterSerially(ctx context.Context) {
 	attack := adversary.SerialAttack{Attackers: r.flood, Connections: r.getRecordedConnections()}
 	overlap := r.getSubmitLatency() / 2
 	if r.SelfEliminate {
-		attack.SelfElimination = r.newReceiptSigner()
+		attack.SelfElimination = r.newReceiptSigner(0)
 		overlap = r.getSubmitLatency()
 	}
 	if r.BackClaims {

@@ -23,7 +23,7 @@ const (
 // the flood far too early on a fast machine, which hides proving time inside the window, and too late on a slow one.
 func estimateFloodTime(ctx context.Context, s Scenario) (time.Duration, error) {
 	totalCount := s.countFloodProposals()
-	if s.Entry == EntrySerial || s.FloodLead > 0 {
+	if s.Entry == EntrySerial || s.Entry == EntrySeal || s.FloodLead > 0 {
 		return 0, nil
 	}
 	if totalCount <= minCalibratedCount {
@@ -45,6 +45,7 @@ func estimateFloodTime(ctx context.Context, s Scenario) (time.Duration, error) {
 func timeFlood(ctx context.Context, s Scenario) (time.Duration, error) {
 	s.Directory = filepath.Join(s.Directory, "calibration")
 	s.Window = calibrationWindow
+	s.IsFullSize = false
 	scratch, err := cluster.Start(ctx, s.Options)
 	if err != nil {
 		return 0, err

@@ -44,7 +44,7 @@ func (r *round) updateJunk(ctx context.Context) error {
 }
 
 func (r *round) describeJunkTarget() junk.Target {
-	return junk.Target{Receipts: r.newReceiptSigner(), Prover: r.cluster.Prover.Signer, Attackers: r.flood}
+	return junk.Target{Receipts: r.newReceiptSigner(0), Prover: r.cluster.Prover.Signer, Attackers: r.flood}
 }
 
 func (r *runner) getJunkURLs() []string {

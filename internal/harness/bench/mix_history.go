@@ -54,7 +54,7 @@ func (r *runner) prepareHistory(ctx context.Context) error {
 		group.Go(func() error {
 			connection := r.connectClient(index, prover)
 			defer connection.Close()
-			proof := first.newReceiptSigner().SignFaultProof(prover, &attackers[index].Proposals[0])
+			proof := first.newReceiptSigner(0).SignFaultProof(prover, &attackers[index].Proposals[0])
 			return cluster.SubmitAll(ctx, connection, proof)
 		})
 	}

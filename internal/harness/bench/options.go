@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"time"
 
+	"arbiter/internal/harness/adversary"
 	"arbiter/internal/harness/adversary/load"
 	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/platform/config"
@@ -21,6 +23,8 @@ type Entry string
 const (
 	// EntryEarly posts everything before the prover starts.
 	EntryEarly Entry = "early"
+	// EntrySeal posts everything right after the seal.
+	EntrySeal Entry = "seal"
 	// EntryLast posts everything as late as still lands before the correct claim's deadline.
 	EntryLast Entry = "last"
 	// EntrySerial enters one identity after another, each just before the previous one is eliminated.
@@ -29,6 +33,7 @@ const (
 
 const (
 	maxCount     = 1_000_000
+	maxHostCount = 7
 	maxDuration  = 24 * time.Hour
 	minWindow    = 2 * time.Second
 	minProofCost = 200 * time.Millisecond
@@ -48,15 +53,17 @@ type Scenario struct {
 	Seed          uint64
 	Depth, Rounds int
 
-	Identities, RootsPerIdentity int
-	Entry                        Entry
-	FloodLead                    time.Duration
-	Decoys                       int
-	SelfEliminate, BackClaims    bool
-	JunkPerMinute                int
-	JunkURLs                     []string
-	Descendants                  int
-	KillLeader, RestartAgents    bool
+	Identities, RootsPerIdentity        int
+	Entry                               Entry
+	FloodLead                           time.Duration
+	Decoys                              int
+	SelfEliminate, BackClaims           bool
+	JunkPerMinute                       int
+	JunkURLs                            []string
+	Descendants                         int
+	KillLeader, RestartAgents, LoseHost bool
+	// Strategy is set by SearchStrategies.
+	Strategy adversary.Strategy
 
 	// Loads are sent by a process that runs LoadCommand, which calls load.Serve, with GOMAXPROCS set to LoadProcessors.
 	Loads          []load.Load
@@ -74,7 +81,8 @@ type Scenario struct {
 func (s *Scenario) Validate() error {
 	problems := []error{
 		config.CheckRange("--segments", s.Segments, 1, protocol.MaxSegmentCount),
-		config.CheckRange("--executor-slots", s.ExecutorSlots, 1, maxCount),
+		config.CheckRange("--executor-slots", s.ExecutorSlots, 0, maxCount),
+		s.validateHosts(),
 		config.CheckRange("--depth", s.Depth, 1, maxCount),
 		config.CheckRange("--rounds", s.Rounds, 1, maxCount),
 		config.CheckRange("--identities", s.Identities, 0, maxCount),
@@ -90,8 +98,8 @@ func (s *Scenario) Validate() error {
 		config.CheckRange("--replica-rtt", s.ReplicaRoundTrip, 0, maxDuration),
 		config.CheckRange("--cooldown", s.Cooldown, 0, maxDuration),
 	}
-	if s.Entry != EntryEarly && s.Entry != EntryLast && s.Entry != EntrySerial {
-		problems = append(problems, fmt.Errorf("--entry is %q, expected early, last or serial", s.Entry))
+	if !slices.Contains([]Entry{EntryEarly, EntrySeal, EntryLast, EntrySerial}, s.Entry) {
+		problems = append(problems, fmt.Errorf("--entry is %q, expected early, seal, last or serial", s.Entry))
 	}
 	if s.Decoys > 0 && s.Depth < 2 {
 		problems = append(problems, errors.New("--decoys attacks later epochs, so it requires a --depth of at least 2"))
@@ -123,6 +131,25 @@ func (s *Scenario) Validate() error {
 }
 
 func (s *Scenario) isRemote() bool { return s.Deployment != "" }
+
+// isSelfSealing reports whether the deployment seals the epochs, and not the benchmark.
+func (s *Scenario) isSelfSealing() bool { return s.isRemote() || s.Hosts > 1 }
+
+func (s *Scenario) validateHosts() error {
+	isUnsupported := s.Depth > 1 || s.Rounds > 1 || s.NoProposer || s.RestartAgents || s.Entry == EntryEarly
+	switch {
+	case s.Hosts > 1 && (isUnsupported || len(s.Loads) > 0):
+		return errors.New("--hosts conflicts with --depth, --rounds, --no-proposer, --restart-agents, --mix " +
+			"and --entry early")
+	case s.Hosts <= 1 && (s.LoseHost || s.HostCores > 0):
+		return errors.New("--lose-host and --host-cores require at least 3 --hosts")
+	}
+	return errors.Join(
+		config.CheckRange("--hosts", s.Hosts, 0, maxHostCount),
+		config.CheckRange("--host-cores", s.HostCores, 0, maxCount),
+		config.CheckRange("--epoch-interval", s.EpochInterval, 0, maxDuration),
+	)
+}
 
 func (s *Scenario) countFloodProposals() int {
 	return s.Identities * (s.RootsPerIdentity + s.Depth - 1)
@@ -159,6 +186,6 @@ func (s *Scenario) deriveDurations(floodTime time.Duration) {
 // getResolutionTimeout is the time after its seal at which an epoch counts as unresolved: far beyond every bound.
 func (s *Scenario) getResolutionTimeout() time.Duration {
 	proofCount := min(s.Identities, s.Segments) + s.Segments + s.Decoys + 1
-	provingTime := s.ProofCost * time.Duration(3+proofCount/min(s.ExecutorSlots, runtime.NumCPU()))
+	provingTime := s.ProofCost * time.Duration(3+proofCount/min(max(1, s.ExecutorSlots), runtime.NumCPU()))
 	return s.Window + 4*(s.FloodLead+provingTime) + timeoutSlack
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"arbiter/internal/agent"
@@ -21,8 +22,16 @@ func (r *runner) attachCluster(ctx context.Context) (err error) {
 	}
 	r.Window = config.Parameters.Window()
 	r.deriveDurations(time.Duration(r.countFloodProposals()) * uncalibratedCost)
+	return r.selectSealedEpoch(ctx)
+}
+
+// selectSealedEpoch waits for the seal of the measured epoch, and reads its correct claim.
+func (r *runner) selectSealedEpoch(ctx context.Context) (err error) {
 	if err := r.waitForSeal(ctx); err != nil {
 		return err
+	}
+	if r.remoteSealTime.IsZero() {
+		return errors.New("the epoch was sealed before the run was ready; raise --epoch-interval")
 	}
 	r.chain = agent.NewChain(r.initial)
 	r.seals, err = r.cluster.ExtendChain(ctx, &r.chain, r.firstEpoch)

@@ -23,6 +23,8 @@ type Report struct {
 	ProofCostMs   float64 `json:"proofCostMs"`
 	ExecutorSlots int     `json:"executorSlots"`
 
+	ProofsComputed          int     `json:"proofsComputed"`
+	MaxSealToBridgeMs       float64 `json:"maxSealToBridgeMs"`
 	Elections               int     `json:"elections"`
 	LogRejections           int     `json:"logRejections"`
 	FirstEpochExcessDelayMs float64 `json:"firstEpochExcessDelayMs"`

@@ -72,7 +72,13 @@ func (r *runner) collectAgentMetrics(ctx context.Context) {
 	if err != nil {
 		r.violations.Addf("an honest agent does not report its metrics: %v", err)
 	}
-	r.report.FaultProofsStarted += agents.FaultProofCount
-	r.report.ValiditySegmentsStarted += agents.ValiditySegmentCount
+	r.jobCounts = append(r.jobCounts, agents.Jobs...)
+	var faultCount, validityCount int
+	for _, jobs := range agents.Jobs {
+		faultCount = max(faultCount, jobs.FaultCount)
+		validityCount = max(validityCount, jobs.ValidityCount)
+	}
+	r.report.FaultProofsStarted += faultCount
+	r.report.ValiditySegmentsStarted += validityCount
 	r.report.MaxAgentAckMs = max(r.report.MaxAgentAckMs, measure.ToMilliseconds(agents.MaxAck))
 }

@@ -28,17 +28,19 @@ type round struct {
 	// proofTargets is empty, or holds the identity that the unbonded sender convicts.
 	proofTargets []*adversary.Attacker
 	connections  cluster.Connections
+	// moves holds the submissions of each move of the strategy.
+	moves [][]*protocol.Submission
 }
 
 func (r *round) getLastClaim() *agent.Claim { return r.claims[len(r.claims)-1] }
 
-func (r *round) newReceiptSigner() *adversary.ReceiptSigner {
-	first := r.claims[0]
+func (r *round) newReceiptSigner(epochIndex int) *adversary.ReceiptSigner {
+	correct := r.claims[epochIndex]
 	return &adversary.ReceiptSigner{
 		Domain:     r.cluster.Domain,
 		Executor:   r.cluster.Executor,
-		Correct:    first,
-		InputsRoot: r.seals[first.Epoch].InputsRoot,
+		Correct:    correct,
+		InputsRoot: r.seals[correct.Epoch].InputsRoot,
 	}
 }
 
@@ -67,7 +69,7 @@ func (r *round) runRound(ctx context.Context) error {
 		activities.Go(r.timeFirstProposal)
 	}
 	r.startActivity(activities, "seal and attack", func(ctx context.Context) error {
-		if !r.isRemote() {
+		if !r.isSelfSealing() {
 			if err := r.submitHonestly(ctx, r.sequencer, seals...); err != nil {
 				return err
 			}
@@ -109,6 +111,8 @@ func (r *round) recordDelays(ctx context.Context, sealTime time.Time) {
 			report.ResolvedEpochs++
 			r.recordSubscriberDelay(claim.Epoch, delivery)
 		}
+		waitMs := measure.ToMilliseconds(delivery.bridgeTime.Sub(sealTime))
+		report.MaxSealToBridgeMs = max(report.MaxSealToBridgeMs, waitMs)
 		// A validity proof can resolve an epoch before its window ends, so the delay can be negative.
 		delayMs := measure.ToMilliseconds(delivery.bridgeTime.Sub(sealTime) - r.Window)
 		if claim.Epoch == r.firstEpoch || delayMs > report.MaxExcessDelayMs {

@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/harness/bench/measure"
 	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -43,6 +44,10 @@ type runner struct {
 	junk       *junk.Generator
 	mix        *loadProcess
 	deliveries *deliveries
+	// frozen holds the processes of a lost host.
+	frozen []*devnet.Process
+	// jobCounts has one element for each run of a prover process.
+	jobCounts []cluster.JobCounts
 
 	violations                                         measure.Violations
 	honestAcks, honestReads, honestConnects, loadReads measure.Latencies
@@ -106,6 +111,9 @@ func (r *runner) startCluster(ctx context.Context) error {
 	r.custodian = r.connectClient(0, r.cluster.Custodian)
 	r.sequencer = r.connectClient(0, r.cluster.Sequencer)
 	r.firstEpoch = 1
+	if r.Hosts > 1 {
+		return r.startHosts(ctx)
+	}
 	if len(r.Loads) > 0 {
 		r.firstEpoch = 2 // prepareHistory uses epoch 1.
 	}
@@ -179,7 +187,11 @@ func (r *runner) submitHonestly(ctx context.Context, sender recordedClient, subm
 
 func (r *runner) fillReport(ctx context.Context) {
 	report := &r.report
+	for _, process := range r.frozen {
+		r.cluster.KillProcess(process)
+	}
 	r.collectAgentMetrics(ctx)
+	report.ExecutorSlots, report.ProofsComputed = r.cluster.ReadExecutorMetrics(ctx)
 	report.IsRemote = r.isRemote()
 	report.MaxSealToProposalMs = r.firstProposals.GetMaxMs()
 	report.MaxNewClientMs = r.newClients.GetMaxMs()
@@ -189,5 +201,4 @@ func (r *runner) fillReport(ctx context.Context) {
 	report.ReadP99Ms = r.loadReads.GetQuantileMs(0.99)
 	report.WindowMs = measure.ToMilliseconds(r.Window)
 	report.ProofCostMs = measure.ToMilliseconds(r.ProofCost)
-	report.ExecutorSlots = r.ExecutorSlots
 }

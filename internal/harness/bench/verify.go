@@ -49,8 +49,8 @@ func (r *runner) verifyReplicas(ctx context.Context) error {
 	if r.SelfEliminate || r.UnbondedProof || r.report.ValiditySegmentsStarted > 0 {
 		explainedCount += r.report.FaultProofsStarted
 	}
-	// A mix's valid proposals and a remote deployment's provers also lose races, which the run does not see.
-	if r.JunkPerMinute > 0 && len(r.Loads) == 0 && !r.isRemote() {
+	// A mix's valid proposals and the proofs of several provers also lose races, which the run does not see.
+	if r.JunkPerMinute > 0 && len(r.Loads) == 0 && !r.isSelfSealing() {
 		r.report.JunkCommitted += max(0, r.report.LogRejections-explainedCount)
 	}
 	return err
@@ -85,6 +85,7 @@ func (r *runner) verifySubmissions(ctx context.Context) error {
 		r.violations.Addf("lost write: submission %s was acknowledged with sequence %d, but is not listed there",
 			id, sequence)
 	}
+	r.verifyJobCounts(len(wrongBackers))
 	return r.verifyEliminations(ctx, wrongBackers)
 }
 
@@ -149,4 +150,14 @@ func (r *runner) verifyLedger(ctx context.Context) error {
 			ledger, held, eliminatedCount)
 	}
 	return nil
+}
+
+// verifyJobCounts checks the promise that each job costs an attacker its bond. It needs an honest vanguard or none.
+func (r *runner) verifyJobCounts(attackerCount int) {
+	for _, jobs := range r.jobCounts {
+		if !r.ProvesValidity && !jobs.MayLackEndorsement && jobs.Count() > attackerCount+jobs.FailedCount {
+			r.violations.Addf("%s started %d jobs, of which %d failed, against %d attackers",
+				jobs.Prover, jobs.Count(), jobs.FailedCount, attackerCount)
+		}
+	}
 }

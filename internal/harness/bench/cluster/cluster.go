@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"arbiter/internal/harness/tcpproxy"
-	"arbiter/internal/node"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/platform/config"
@@ -31,9 +30,6 @@ const (
 	// FullBlocksPerEpoch must be a multiple of Options.Segments.
 	FullBlocksPerEpoch = 3600
 )
-
-// tlsHost is a loopback address for which a deployment serves its public API over TLS.
-const tlsHost = "127.0.0.2"
 
 // Options describes a cluster.
 type Options struct {
@@ -58,8 +54,13 @@ type Options struct {
 	// MaxExtraProposals raises the default of the genesis.
 	MaxExtraProposals int
 	// ProofCost and ExecutorSlots matter only after StartRollup.
-	ProofCost     time.Duration
-	ExecutorSlots int
+	ProofCost      time.Duration
+	ExecutorSlots  int
+	ProvesValidity bool
+	// Hosts, if above 1, selects the layout of `arbiter init --hosts` on loopback addresses. HostCores, if positive,
+	// confines each host to that many CPUs, counting from CPU 0. EpochInterval matters only after StartSequencing.
+	Hosts, HostCores int
+	EpochInterval    time.Duration
 }
 
 // Cluster is a devnet whose replicas are running.
@@ -83,7 +84,7 @@ type Cluster struct {
 
 // Start generates a deployment and returns once its replicas are ready.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	network, err := devnet.Open(options.Binary, options.Directory, options.describeDeployment())
+	network, err := devnet.Initialize(ctx, options.Binary, options.Directory, options.listInitFlags())
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +94,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 				replica.Environment = append(replica.Environment, fmt.Sprint("GOMAXPROCS=", options.ReplicaProcessors))
 			}
 		}
+		c.confineHosts(options.listHosts(), options.HostCores)
 		if !options.HasRollup {
 			if err := c.DisableRootChecks(); err != nil {
 				return err
@@ -141,33 +143,6 @@ func newCluster(ctx context.Context, network *devnet.Devnet, startReplicas func(
 	return c, nil
 }
 
-func (o *Options) describeDeployment() deployment.Options {
-	options := devnet.DefaultOptions()
-	options.Counts[deployment.Node] = o.Replicas
-	options.Counts[deployment.Monitor] = 0
-	options.Executor.Slots = cmp.Or(o.ExecutorSlots, 1)
-	options.Executor.ProofCost = config.Duration(o.ProofCost)
-	options.Vanguards = config.NewAddressList()
-	if o.HasAgents {
-		options.Vanguards = o.Vanguards
-	}
-	if o.HasTLS {
-		options.Hosts = []string{tlsHost}
-	}
-	genesis := &options.Genesis
-	genesis.Window = config.Duration(o.Window)
-	genesis.FallbackWindow = o.FallbackWindow
-	genesis.MaxExtraProposals = max(genesis.MaxExtraProposals, uint64(o.MaxExtraProposals))
-	genesis.BlocksPerEpoch = uint64(o.Segments)
-	if o.IsFullSize {
-		genesis.BlocksPerEpoch = FullBlocksPerEpoch
-		options.Rollup.Chain.Accounts = fullAccountCount
-		options.Rollup.Chain.TransfersPerBlock = fullTransfersPerBlock
-	}
-	genesis.BlocksPerSegment = genesis.BlocksPerEpoch / uint64(max(1, o.Segments))
-	return options
-}
-
 func (c *Cluster) loadKeys() error {
 	var sequencerError, executorError, tlsError error
 	c.Sequencer, sequencerError = c.GetInstances(deployment.Rollup)[0].GetKey().Load()
@@ -192,11 +167,7 @@ func (c *Cluster) delayLinks(roundTrip time.Duration) (err error) {
 		addresses[replica.Name] = proxy.Address()
 	}
 	for _, replica := range c.Replicas {
-		err = errors.Join(err, deployment.EditConfig(replica.Instance, func(settings *node.Config) {
-			for name := range settings.Peers {
-				settings.Peers[name] = addresses[name]
-			}
-		}))
+		err = errors.Join(err, editConfig(replica, func(keys map[string]any) { keys["peers"] = addresses }))
 	}
 	return err
 }

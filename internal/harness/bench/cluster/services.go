@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"arbiter/internal/agent"
@@ -11,7 +12,6 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/opstack"
-	"arbiter/internal/rollup"
 	"arbiter/protocol"
 )
 
@@ -26,16 +26,26 @@ type Seals map[protocol.Uint64]protocol.Seal
 
 // StartRollup starts an executor, and a rollup node that produces epochCount epochs at once and seals none.
 func (c *Cluster) StartRollup(ctx context.Context, seed uint64, epochCount protocol.Uint64) error {
-	err := deployment.EditConfig(c.GetInstances(deployment.Rollup)[0], func(settings *rollup.Config) {
-		settings.Sequencer = nil
-		settings.EpochInterval = 0
-		settings.EpochLimit = uint64(epochCount)
-		settings.Chain.Seed = seed
+	err := editConfig(c.GetProcesses(deployment.Rollup)[0], func(keys map[string]any) {
+		delete(keys, "sequencer")
+		keys["epoch_interval"] = "0s"
+		keys["epoch_limit"] = uint64(epochCount)
+		keys["chain"].(map[string]any)["seed"] = seed
 	})
 	if err != nil {
 		return err
 	}
 	return c.StartServices(ctx, deployment.Rollup, deployment.Executor)
+}
+
+// StartSequencing starts all remaining services. The rollup nodes produce one epoch in EpochInterval, and seal it.
+func (c *Cluster) StartSequencing(ctx context.Context) error {
+	for _, process := range c.GetProcesses(deployment.Rollup) {
+		if err := editConfig(process, func(keys map[string]any) { keys["epoch_limit"] = 1 }); err != nil {
+			return err
+		}
+	}
+	return c.StartServices(ctx, deployment.Services...)
 }
 
 // ExtendChain waits until the rollup has produced lastEpoch, appends the correct claims up to it, and returns their
@@ -76,28 +86,61 @@ func (c *Cluster) WaitForProverMetric(ctx context.Context, name string, minimum 
 	})
 }
 
-// AgentMetrics is what the honest agents report about themselves.
-type AgentMetrics struct {
-	FaultProofCount, ValiditySegmentCount int
-	MaxAck                                time.Duration
+// JobCounts counts the jobs that one prover process has started.
+type JobCounts struct {
+	Prover                                 string
+	FaultCount, ValidityCount, FailedCount int
+	// MayLackEndorsement is set if there are vanguards and the prover is none, so that it may have to prove validity.
+	MayLackEndorsement bool
 }
 
-// ReadAgentMetrics scrapes the prover, and the proposer if it has been started.
+// Count returns the number of jobs of both kinds.
+func (j JobCounts) Count() int { return j.FaultCount + j.ValidityCount }
+
+// AgentMetrics is what the honest agents report about themselves.
+type AgentMetrics struct {
+	Jobs   []JobCounts
+	MaxAck time.Duration
+}
+
+// ReadAgentMetrics scrapes each agent that has been started, unless KillProcess has ended it.
 func (c *Cluster) ReadAgentMetrics(ctx context.Context) (metrics AgentMetrics, failures error) {
-	readMetric := func(process *devnet.Process, name string) float64 {
-		if process == nil || process.GetPID() == 0 {
-			return 0
+	for _, process := range c.GetProcesses(deployment.Proposer, deployment.Prover) {
+		if _, isKilled := c.killed.Load(process); isKilled || process.GetPID() == 0 {
+			continue
 		}
-		value, err := measure.ReadMetric(ctx, process.GetMetricsURL(), name)
-		failures = errors.Join(failures, err)
-		return value
+		readMetric := func(name string) float64 {
+			value, err := measure.ReadMetric(ctx, process.GetMetricsURL(), name)
+			failures = errors.Join(failures, err)
+			return value
+		}
+		maxAck := time.Duration(readMetric("arbiter_agent_max_ack_seconds") * float64(time.Second))
+		metrics.MaxAck = max(metrics.MaxAck, maxAck)
+		if process.Service == deployment.Prover {
+			metrics.Jobs = append(metrics.Jobs, JobCounts{
+				Prover:             process.Name,
+				FaultCount:         int(readMetric(FaultProofsMetric)),
+				ValidityCount:      int(readMetric("arbiter_prover_validity_segments_started_total")),
+				FailedCount:        int(readMetric(`arbiter_prover_failures_total{action="job"}`)),
+				MayLackEndorsement: len(c.Domain.Vanguards) > 0 && !slices.Contains(c.Domain.Vanguards, process.Signer),
+			})
+		}
 	}
-	const maxAckName = "arbiter_agent_max_ack_seconds"
-	metrics.FaultProofCount = int(readMetric(c.Prover, FaultProofsMetric))
-	metrics.ValiditySegmentCount = int(readMetric(c.Prover, "arbiter_prover_validity_segments_started_total"))
-	maxAckSeconds := max(readMetric(c.Prover, maxAckName), readMetric(c.Proposer, maxAckName))
-	metrics.MaxAck = time.Duration(maxAckSeconds * float64(time.Second))
 	return metrics, failures
+}
+
+// ReadExecutorMetrics returns the slots and the finished proofs of all running executors.
+func (c *Cluster) ReadExecutorMetrics(ctx context.Context) (slotCount, proofCount int) {
+	for _, process := range c.GetProcesses(deployment.Executor) {
+		if process.IsRunning() {
+			slots, _ := measure.ReadMetric(ctx, process.GetMetricsURL(), "arbiter_executor_slots")
+			// The series is absent until the first proof.
+			proofs, _ := measure.ReadMetric(ctx, process.GetMetricsURL(), `arbiter_executor_jobs_total{code="OK"}`)
+			slotCount += int(slots)
+			proofCount += int(proofs)
+		}
+	}
+	return slotCount, proofCount
 }
 
 // ReadDiskBytes returns the space allocated to the largest data directory of a replica.

@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/platform/config"
+)
+
+// listHosts returns loopback addresses for which a deployment serves its public API over TLS, or nil for the default.
+func (o *Options) listHosts() (hosts []string) {
+	if o.Hosts > 1 || o.HasTLS {
+		for index := range max(1, o.Hosts) {
+			hosts = append(hosts, fmt.Sprint("127.0.0.", 2+index))
+		}
+	}
+	return hosts
+}
+
+// listInitFlags uses only flags that the previous release has too.
+func (o *Options) listInitFlags() map[string]any {
+	defaults := devnet.DefaultOptions()
+	flags := map[string]any{
+		"hosts": strings.Join(o.listHosts(), ","), "replicas": o.Replicas, "hold": defaults.Bridge.Hold,
+		"executor-slots": o.ExecutorSlots, "proof-cost": o.ProofCost, "validity": o.ProvesValidity,
+		"window": o.Window, "vanguards": o.Vanguards, "epoch-interval": o.EpochInterval,
+		"blocks-per-epoch": o.Segments, "blocks-per-segment": 1,
+		"max-extra-proposals": max(defaults.Genesis.MaxExtraProposals, uint64(o.MaxExtraProposals)),
+	}
+	if !o.HasAgents {
+		flags["vanguards"] = config.NewAddressList()
+		flags["executor-slots"] = 1
+	}
+	if o.FallbackWindow > 0 {
+		flags["fallback-window"] = o.FallbackWindow
+	}
+	if o.IsFullSize {
+		flags["blocks-per-epoch"] = FullBlocksPerEpoch
+		flags["blocks-per-segment"] = FullBlocksPerEpoch / o.Segments
+		flags["accounts"] = fullAccountCount
+		flags["tx-per-block"] = fullTransfersPerBlock
+	}
+	return flags
+}
+
+// confineHosts gives the processes of each host coreCount CPUs of their own, unless that is 0.
+func (c *Cluster) confineHosts(hosts []string, coreCount int) {
+	if coreCount == 0 {
+		return
+	}
+	for _, process := range c.Processes {
+		firstCore := slices.Index(hosts, process.Host) * coreCount
+		cores := fmt.Sprintf("%d-%d", firstCore, firstCore+coreCount-1)
+		process.Command = append([]string{"taskset", "--cpu-list", cores}, process.Command...)
+	}
+}
+
+// editConfig changes a configuration file without this release's types, so that it gains no key that the measured
+// binary does not know.
+func editConfig(process *devnet.Process, edit func(keys map[string]any)) error {
+	var keys map[string]any
+	if err := config.Decode(process.GetConfigPath(), &keys); err != nil {
+		return err
+	}
+	edit(keys)
+	return config.Save(process.GetConfigPath(), "Written by arbiter-bench.", keys)
+}
