@@ -132,8 +132,8 @@ linters:
           allow: [arbiter/internal/harness/adversary$]
         no-tournament:
           files: ["**/internal/ops/**", "**/internal/harness/**", "**/cmd/**", "!**/internal/ops/backup/**", "!$test",
-            "!**/*test/*.go"]
-          deny: [{ pkg: arbiter/internal/tournament, desc: "only replicas and restores run the state machine" }]
+            "!**/internal/ops/governance/**", "!**/*test/*.go"]
+          deny: [{ pkg: arbiter/internal/tournament, desc: "only replicas, restores and drafts run the state machine" }]
     errcheck:
       exclude-functions:
         - crypto/rand.Read

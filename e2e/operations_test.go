@@ -71,9 +71,10 @@ func TestEachHostIsLostAndReplacedUnderAttack(t *testing.T) {
 
 func TestDeploymentGrows(t *testing.T) {
 	o := installDeployment(t)
-	for _, flag := range []string{"--add-executor", "--add-prover", "--add-non-voting-node"} {
+	for _, flag := range []string{"--add-executor", "--add-prover", "--add-non-voting-node", "--add-node"} {
 		o.followSteps(o.runCommand("init --dir . " + flag + " 127.0.0.5"))
 	}
+	o.followSteps(o.runCommand("init --dir . --remove node-1"))
 	o.reloadManifest()
 	for _, process := range o.running {
 		isReplaced := slices.Contains(

@@ -66,10 +66,9 @@ func changeDeployment(command *cli.Command, flagName string) error {
 
 func applyChangeFlag(loaded *deployment.Deployment, flagName, value string) (*deployment.Change, error) {
 	switch flagName {
-	case "add-node":
-		return describeAddedNode(loaded.AddNode(value))
 	case "add-non-voting-node":
-		return describeAddedNode(loaded.AddNonVotingNode(value))
+		instance, err := loaded.AddNonVotingNode(value)
+		return &deployment.Change{Added: []*deployment.Instance{instance}}, err
 	case "remove":
 		return loaded.RemoveInstance(value)
 	case "upgrade":
@@ -82,8 +81,4 @@ func applyChangeFlag(loaded *deployment.Deployment, flagName, value string) (*de
 		return loaded.ReplaceHost(oldHost, newHost)
 	}
 	return loaded.AddInstance(deployment.Service(strings.TrimPrefix(flagName, "add-")), value)
-}
-
-func describeAddedNode(instance *deployment.Instance, err error) (*deployment.Change, error) {
-	return &deployment.Change{Added: []*deployment.Instance{instance}}, err
 }
