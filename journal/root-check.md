@@ -36,3 +36,15 @@ These were compared by reading and by counterexample. Only the last was built.
 `latest` could return the newest *certified* root while a newer one waits. Two replicas hold different signatures, so a
 client behind a load balancer could then go backward. It fails with `no_quorum` instead. Pages, streams and reads by
 number serve the certified prefix.
+
+## Cost
+
+dae5c98 and 0a41b77 alternately on 32 cores, three runs each of `scripts/targets.sh`, in ms:
+
+| row | before | with the check |
+|---|---|---|
+| `idle` | 6.1, 7.1, 6.1 | 9.1, 8.7, 7.5 |
+| `distant` | 210, 169, 212 | 212, 170, 213 |
+| `depth-200` | 45, 34, 48 | 69, 59, 68 |
+
+The 23 ms for 200 roots is about what their signature recoveries should cost. The two parts were not timed separately.

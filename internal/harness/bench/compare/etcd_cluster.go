@@ -22,7 +22,7 @@ import (
 
 const (
 	etcdStartTimeout = 30 * time.Second
-	etcdQuotaBytes   = 8 << 30
+	etcdQuotaBytes   = 64 << 30
 	// etcdHeartbeatsPerTimeout is the ratio of etcd's defaults.
 	etcdHeartbeatsPerTimeout = 10
 )
