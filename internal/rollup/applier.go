@@ -1,7 +1,6 @@
 package rollup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,16 +13,17 @@ import (
 
 // applyLog executes the log's committed blocks until ctx ends. Every node runs it, the sequencer too.
 // snapshots may be nil.
-func (w *writer) applyLog(ctx context.Context, log *inputlog.Log, snapshots *snapshotLoader) error {
+func (w *writer) applyLog(
+	ctx context.Context, log *inputlog.Log, snapshots *snapshotLoader, withSequencer *disagreement,
+) error {
 	// A node that always trails the sequencer never has its newest head, so it keeps one until it has executed it.
 	leaderHead := log.GetView().Accepted.LeaderHead
 	for ctx.Err() == nil {
 		view := log.GetView()
-		err := cmp.Or(w.store.checkLeaderHead(leaderHead), w.store.checkLeaderHead(view.Accepted.LeaderHead))
-		if err != nil {
-			return err
-		}
 		if leaderHead.Number <= w.store.getHeadID().Number {
+			if err := withSequencer.recordResult(w.store.checkLeaderHead(leaderHead)); err != nil {
+				return err
+			}
 			leaderHead = view.Accepted.LeaderHead
 		}
 		if snapshots != nil {

@@ -78,7 +78,8 @@ func TestNodeThatReturnsAfterAnAcceptedDataLossUndoesNothing(t *testing.T) {
 	a.WaitForEpoch(t, 0)
 	g.promoteNode(a, inputlog.Promotion{AcceptsDataLoss: true})
 	g.withdrawAt(b)
-	requireChainMismatch(t, c)
+	g.startNodes(c)
+	waitForDisagreements(t, c.runtime, 1)
 	g.withdrawAt(a)
 	g.requireHistory(a, b)
 }

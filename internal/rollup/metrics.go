@@ -35,3 +35,17 @@ func registerMetrics(registry *prometheus.Registry, store *store, log *inputlog.
 		return view.IsTrusted && view.Accepted.HasMember(view.Name)
 	})
 }
+
+func registerDisagreement(registry *prometheus.Registry, d *disagreement) {
+	options := prometheus.GaugeOpts{
+		Name:        "arbiter_rollup_disagreement",
+		Help:        "1 while the node's chain contradicts the arbiter's seals or the sequencer's blocks.",
+		ConstLabels: prometheus.Labels{"with": d.party},
+	}
+	registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 {
+		if d.isActive.Load() {
+			return 1
+		}
+		return 0
+	}))
+}

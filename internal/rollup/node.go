@@ -87,6 +87,9 @@ func (n *node) serveChain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := n.store.initializeCopied(); err != nil {
+		return err
+	}
 	for _, setUp := range []func(context.Context) error{n.openLog, n.openSealer, n.listenToPeers, n.listenToUsers} {
 		if err := setUp(ctx); err != nil {
 			return err
@@ -95,14 +98,17 @@ func (n *node) serveChain(ctx context.Context) error {
 	n.syncErr.Store(&service.ErrStarting)
 	n.runtime.SetReadiness(n.checkReadiness)
 	registerMetrics(n.runtime.Registry, n.store, n.log)
+	withSequencer := &disagreement{party: "sequencer", logger: n.runtime.Logger}
+	registerDisagreement(n.runtime.Registry, withSequencer)
 	var snapshots *snapshotLoader
 	if n.sealer != nil && n.network != nil {
 		snapshots = &snapshotLoader{
 			writer: writer, log: n.log, network: n.network, logger: n.runtime.Logger, startTime: time.Now(),
+			getCertifiedOutput: n.sealer.getCertifiedOutput,
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return writer.applyLog(ctx, n.log, snapshots) })
+	group.Go(func() error { return writer.applyLog(ctx, n.log, snapshots, withSequencer) })
 	for _, task := range append(n.tasks, n.log.Run, n.watchSync) {
 		group.Go(func() error { return task(ctx) })
 	}
@@ -157,6 +163,7 @@ func (n *node) openSealer(context.Context) error {
 		return err
 	}
 	n.sealer = sealer
+	registerDisagreement(n.runtime.Registry, sealer.withSeals)
 	n.tasks = append(n.tasks, sealer.run)
 	return nil
 }

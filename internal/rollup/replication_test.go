@@ -173,7 +173,7 @@ func TestGroupMemberRefusesToRunAlone(t *testing.T) {
 	require.ErrorIs(t, rollup.Run(t.Context(), a.Config, rolluptest.NewRuntime()), rollup.ErrChainMismatch)
 }
 
-func TestNodeWithAnotherHistoryStops(t *testing.T) {
+func TestNodeWithAnotherHistoryRaisesAnAlert(t *testing.T) {
 	g, a, _, _ := startGroup(t)
 	forked := g.addFollower()
 	replication := forked.Config.Replication
@@ -181,9 +181,11 @@ func TestNodeWithAnotherHistoryStops(t *testing.T) {
 	stop := forked.Start(t)
 	included := startWithdrawal(t, forked.Node)
 	stop()
-	a.WaitForEpoch(t, a.Domain.EpochOfBlock(included.BlockNumber))
+	a.WaitForEpoch(t, a.Domain.EpochOfBlock(included.BlockNumber)+3)
 	forked.Config.Replication = replication
-	require.ErrorIs(t, rollup.Run(t.Context(), forked.Config, rolluptest.NewRuntime()), rollup.ErrChainMismatch)
+	g.startNodes(forked)
+	waitForDisagreements(t, forked.runtime, 1)
+	requireProvable(t, forked.Node, 1)
 }
 
 func TestChainContinuesUnderAnAnchoredDeployment(t *testing.T) {

@@ -29,8 +29,12 @@ func (a *optimismAPI) OutputAtBlock(number protocol.Uint64) (*opstack.Output, er
 	if err != nil {
 		return nil, err
 	}
+	isCopied, err := a.store.isCopied(number)
+	if err != nil {
+		return nil, err
+	}
 	return &opstack.Output{
-		OutputRoot: block.ComputeOutputRoot(), BlockRef: newBlockRef(block),
+		OutputRoot: block.ComputeOutputRoot(), BlockRef: newBlockRef(block), Copied: isCopied,
 		WithdrawalStorageRoot: block.WithdrawalsRoot, StateRoot: block.StateRoot, SyncStatus: a.SyncStatus(),
 	}, nil
 }

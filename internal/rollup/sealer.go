@@ -2,7 +2,6 @@ package rollup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -31,13 +30,14 @@ const (
 // that the store can retain. It stores nothing: the arbiter says which epoch is next. All nodes compute equal seals,
 // so a follower sends those that the sequencer has left unsent for a pollInterval.
 type sealer struct {
-	settings *Config
-	domain   *protocol.Domain
-	keys     *keys.Ring
-	store    *store
-	log      *inputlog.Log
-	producer *producer
-	logger   *slog.Logger
+	settings  *Config
+	domain    *protocol.Domain
+	keys      *keys.Ring
+	store     *store
+	log       *inputlog.Log
+	producer  *producer
+	logger    *slog.Logger
+	withSeals *disagreement
 	// Other goroutines read rules and lastErr. The goroutine of run owns the remaining fields.
 	rules   atomic.Pointer[protocol.Rules]
 	lastErr atomic.Pointer[error]
@@ -59,6 +59,7 @@ func newSealer(settings *Config, domain *protocol.Domain, producer *producer, lo
 	s := &sealer{
 		settings: settings, domain: domain, keys: ring, store: producer.store, log: producer.log, producer: producer,
 		logger: logger, checkedEpoch: producer.store.getCompletedEpoch(),
+		withSeals: &disagreement{party: "seals", logger: logger},
 	}
 	s.rules.Store(new(domain.GetInitialRules()))
 	s.lastErr.Store(&service.ErrStarting)
@@ -81,9 +82,6 @@ func (s *sealer) run(ctx context.Context) error {
 			timeout = max(timeout*9/10, minRoundTimeout)
 		}
 		cancel()
-		if errors.Is(err, ErrChainMismatch) {
-			return err
-		}
 		s.lastErr.Store(&err)
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("sealing failed and will be retried", "epoch", uint64(s.sealedEpoch+1), "error", err)
@@ -120,8 +118,12 @@ func (s *sealer) runRound(ctx context.Context, dueEpoch protocol.Uint64) error {
 		// The node has just started, or the arbiter may have been restored: check the last common epoch again.
 		s.checkedEpoch = max(min(s.checkedEpoch, summary.SealedEpoch), 1) - 1
 	}
+	if summary.ConfigVersion != s.rules.Load().ConfigVersion {
+		// A revocation may have voided the unresolved seals, and others may have replaced them since the last round.
+		s.checkedEpoch = min(s.checkedEpoch, summary.ResolvedEpoch)
+	}
 	s.sealedEpoch = summary.SealedEpoch
-	if err := s.checkSeals(ctx); err != nil {
+	if err := s.withSeals.recordResult(s.checkSeals(ctx)); err != nil {
 		return err
 	}
 	limit := uint64(summary.ResolvedEpoch) + s.settings.RetainedEpochs
@@ -161,9 +163,26 @@ func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64)
 	}
 }
 
+// getCertifiedOutput returns the latest root that a majority of the voters has signed. Any goroutine may call it.
+func (s *sealer) getCertifiedOutput(ctx context.Context) (resolvedOutput, error) {
+	arbiter, err := s.newClient(s.keys.Configured)
+	if err != nil {
+		return resolvedOutput{}, err
+	}
+	defer arbiter.Close()
+	root, err := arbiter.GetRecentRoot(ctx)
+	return resolvedOutput{block: s.domain.EpochEndBlock(root.Epoch), root: root.Root}, err
+}
+
+func (s *sealer) newClient(signer *protocol.Signer) (*client.Client, error) {
+	sequencer := s.settings.Sequencer
+	endpoints := connect.Endpoints{ArbiterURLs: sequencer.Endpoints, ArbiterCA: sequencer.CA}
+	options := client.Options{GenesisHash: s.domain.GenesisHash, Signers: sequencer.Signers, Identity: signer}
+	return endpoints.NewClient(options)
+}
+
 func (s *sealer) connectWith(signer *protocol.Signer) error {
-	endpoints := connect.Endpoints{ArbiterURLs: s.settings.Sequencer.Endpoints, ArbiterCA: s.settings.Sequencer.CA}
-	arbiter, err := endpoints.NewClient(client.Options{GenesisHash: s.domain.GenesisHash, Identity: signer})
+	arbiter, err := s.newClient(signer)
 	if err != nil {
 		return err
 	}

@@ -7,8 +7,8 @@ import (
 	"arbiter/protocol"
 )
 
-// checkSeals returns an ErrChainMismatch if the chain contradicts a seal or ends before the last one. Such a chain was
-// wiped, rolled back or built apart, and would get different blocks for epochs that are already sealed.
+// checkSeals returns an ErrChainMismatch if the chain contradicts a seal or ends before the last one. checkedEpoch
+// then stays before that seal, so the node seals nothing after it, and compares it again in each round.
 func (s *sealer) checkSeals(ctx context.Context) error {
 	sealedBlock := s.domain.EpochEndBlock(s.sealedEpoch)
 	if s.sealedEpoch > 0 && s.log.GetView().CommittedBlock < sealedBlock {
@@ -48,12 +48,16 @@ func (s *sealer) checkSeal(sealed protocol.Epoch) error {
 	if err != nil {
 		return err
 	}
+	root := block.ComputeOutputRoot()
+	if sealed.Root != nil && *sealed.Root == root {
+		return nil // The seal of a resolved epoch is never voided, and no longer matters.
+	}
 	if sealed.InputsRoot != nil && *sealed.InputsRoot != seal.InputsRoot {
 		return fmt.Errorf("%w: epoch %d is sealed with inputs root %s, data_dir has %s",
 			ErrChainMismatch, epoch, sealed.InputsRoot, seal.InputsRoot)
 	}
 	// A restored arbiter can have an epoch's root without its seal.
-	if root := block.ComputeOutputRoot(); sealed.InputsRoot == nil && sealed.Root != nil && *sealed.Root != root {
+	if sealed.InputsRoot == nil && sealed.Root != nil {
 		return fmt.Errorf("%w: epoch %d resolved to %s, data_dir has %s", ErrChainMismatch, epoch, sealed.Root, root)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/rolluptest"
@@ -128,28 +129,48 @@ func TestSealerFollowsAChangeOfKey(t *testing.T) {
 	}, rolluptest.Timeout, rolluptest.PollInterval)
 }
 
-func TestSealerStopsOnAnotherChain(t *testing.T) {
+// waitForDisagreements waits until the node disagrees with expectedCount parties.
+func waitForDisagreements(t *testing.T, runtime *service.Runtime, expectedCount float64) {
+	t.Helper()
+	require.Eventually(t, func() bool { return sumGauges(t, runtime, "arbiter_rollup_disagreement") == expectedCount },
+		rolluptest.Timeout, rolluptest.PollInterval)
+}
+
+func TestNodeOutlivesFalseSealsAndSealsAgainOnceTheyAreVoided(t *testing.T) {
 	t.Parallel()
-	node := rolluptest.NewNode(t)
-	server := attachArbiter(t, node)
-	requireMismatch := func(settings rollup.Config) {
-		require.ErrorIs(t, rollup.Run(t.Context(), settings, rolluptest.NewRuntime()), rollup.ErrChainMismatch)
+	for name, falseSealCount := range map[string]protocol.Uint64{"produced epoch": 1, "unproduced epoch": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := rolluptest.NewGovernedNode(t)
+			server := attachArbiter(t, node)
+			for epoch := range falseSealCount {
+				seal := &protocol.Seal{Epoch: epoch + 1, InputsRoot: protocol.Hash{1}}
+				submitSigned(t, server, node.Sequencer, protocol.Submission{Seal: seal})
+			}
+			runtime, _ := rolluptest.StartService(t, rollup.Run, node.Config)
+			waitForDisagreements(t, runtime, 1)
+			waitUntil(t, runtime.CheckReadiness)
+			requireProvable(t, node, 3)
+
+			successor := protocol.GenerateSigner()
+			directory := filepath.Dir(string(node.Config.Sequencer.Key.Keystore))
+			require.NoError(t, keys.NewFile(filepath.Join(directory, "next.json")).Create(successor))
+			server.Submit(t, node.SignChange(t, func(p *protocol.Parameters) { p.Sequencer = successor.Address() }))
+			require.Eventually(t, func() bool {
+				current, err := server.Client.GetConfig(t.Context())
+				return err == nil && current.Rules.Parameters.Sequencer == successor.Address()
+			}, rolluptest.Timeout, rolluptest.PollInterval)
+			revocation := &protocol.Governance{Number: 2, Revoke: &protocol.Revocation{
+				Keys: []protocol.Address{node.Sequencer.Address()}, Compromised: true,
+			}}
+			revocation.Signatures = []protocol.Signature{node.User.SignDigest(node.Domain.HashGovernance(revocation))}
+			submitSigned(t, server, node.User, protocol.Submission{Governance: revocation})
+			waitForSeal(t, server, 3)
+			waitForDisagreements(t, runtime, 0)
+			expected, _ := node.GetEpoch(t, 1)
+			sealed, err := server.Client.GetEpoch(t.Context(), 1)
+			require.NoError(t, err)
+			require.Equal(t, &expected.InputsRoot, sealed.InputsRoot)
+		})
 	}
-	sealing := node.Config
-	node.Config.Sequencer = nil
-	stop := node.Start(t)
-	node.WaitForEpoch(t, 3)
-	stop()
-
-	submitSigned(
-		t,
-		server,
-		node.Sequencer,
-		protocol.Submission{Seal: &protocol.Seal{Epoch: 1, InputsRoot: protocol.Hash{1}}},
-	)
-	requireMismatch(sealing)
-
-	wiped := sealing
-	wiped.DataDir = config.Path(t.TempDir())
-	requireMismatch(wiped)
 }

@@ -25,12 +25,14 @@ type resolvedOutput struct {
 	root  protocol.Hash
 }
 
-// snapshotLoader decides when a node skips to the last resolved epoch instead of executing its backlog.
+// snapshotLoader decides when a node skips to the last certified epoch instead of executing its backlog.
 type snapshotLoader struct {
 	writer  *writer
 	log     *inputlog.Log
 	network *peer.Network
 	logger  *slog.Logger
+	// getCertifiedOutput returns the latest root that has a certificate.
+	getCertifiedOutput func(context.Context) (resolvedOutput, error)
 	// The goroutine of applyLog owns the times.
 	startTime, retryTime time.Time
 }
@@ -52,11 +54,26 @@ func (l *snapshotLoader) skipBacklog(ctx context.Context, view *inputlog.View) {
 	for resolved.Load() == nil && time.Since(l.startTime) < resolvedRootTimeout && ctx.Err() == nil {
 		service.Sleep(ctx, commitInterval)
 	}
-	target := resolved.Load()
-	if target == nil || target.block > view.CommittedBlock || !l.isFarBehind(target.block) {
+	if latest := resolved.Load(); latest == nil || !l.isFarBehind(latest.block) {
 		return
 	}
 	start := time.Now()
+	rootContext, cancel := context.WithTimeout(ctx, minRoundTimeout)
+	defer cancel()
+	target, err := l.getCertifiedOutput(rootContext)
+	switch {
+	case err != nil:
+		l.logger.Warn("no certified root is available for a snapshot", "error", err)
+	case target.block > l.log.GetView().CommittedBlock:
+		return
+	case l.isFarBehind(target.block):
+		l.installFromAnyMember(ctx, view, target)
+	}
+	// Attempts that keep failing, as they do after a wrong root, take at most a fifth of the node's time.
+	l.retryTime = time.Now().Add(max(minSnapshotRetryInterval, 4*time.Since(start)))
+}
+
+func (l *snapshotLoader) installFromAnyMember(ctx context.Context, view *inputlog.View, target resolvedOutput) {
 	for _, member := range view.Accepted.Members {
 		if member.Name == view.Name {
 			continue
@@ -64,14 +81,12 @@ func (l *snapshotLoader) skipBacklog(ctx context.Context, view *inputlog.View) {
 		logger := l.logger.With("peer", member.Name, "block", uint64(target.block))
 		logger.Info("loading a snapshot")
 		source := l.network.NewValueReader(l.log.LocatePeer(member.Name, &view.Accepted))
-		err := l.writer.installSnapshot(ctx, source, *target)
+		err := l.writer.installSnapshot(ctx, source, target)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
 		logger.Warn("the snapshot was not installed", "error", err)
 	}
-	// Attempts that keep failing, as they do after a wrong root, take at most a fifth of the node's time.
-	l.retryTime = time.Now().Add(max(minSnapshotRetryInterval, 4*time.Since(start)))
 }
 
 // readValues is the store's peer.ValueReader.

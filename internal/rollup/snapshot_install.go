@@ -23,11 +23,11 @@ const (
 // installSnapshot moves the head to target, the end of an epoch whose inputs the store has.
 //
 // The ledger and each epoch's last block and seal come from source. The node executes the signed transactions itself,
-// and checks the resulting state against the resolved root. The head moves last, and what precedes it is invisible and
+// and checks the resulting state against the certified root. The head moves last, and what precedes it is invisible and
 // equal to what execution writes, so the node can continue from its former head after an error or a crash.
 func (w *writer) installSnapshot(ctx context.Context, source peer.ValueReader, target resolvedOutput) error {
 	defer func() { w.batch.Reset() }()
-	block, err := w.fetchResolvedBlock(ctx, source, target)
+	block, err := w.fetchCertifiedBlock(ctx, source, target)
 	if err != nil {
 		return err
 	}
@@ -53,10 +53,11 @@ func (w *writer) installSnapshot(ctx context.Context, source peer.ValueReader, t
 	w.checkpoints = nil
 	w.pruneEpochs(lastEpoch)
 	w.putLedger(target.block)
+	w.putEncoded([]byte{prefixCopied}, json.Marshal, target.block)
 	return w.commitBatch()
 }
 
-func (w *writer) fetchResolvedBlock(
+func (w *writer) fetchCertifiedBlock(
 	ctx context.Context, source peer.ValueReader, target resolvedOutput,
 ) (*chain.Block, error) {
 	values, err := source(ctx, [][]byte{w.store.makeBlockKey(target.block)})

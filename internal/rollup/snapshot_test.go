@@ -65,15 +65,26 @@ func addPruningFollower(g *group) *member {
 	return follower
 }
 
-func countSkippedBlocks(t *testing.T, m *member) float64 {
-	families, err := m.runtime.Registry.Gather()
+func sumGauges(t *testing.T, runtime *service.Runtime, name string) (sum float64) {
+	families, err := runtime.Registry.Gather()
 	require.NoError(t, err)
 	for _, family := range families {
-		if family.GetName() == "arbiter_rollup_skipped_blocks" {
-			return family.GetMetric()[0].GetGauge().GetValue()
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == name {
+				sum += metric.GetGauge().GetValue()
+			}
 		}
 	}
-	return 0
+	return sum
+}
+
+func countSkippedBlocks(t *testing.T, m *member) float64 {
+	return sumGauges(t, m.runtime, "arbiter_rollup_skipped_blocks")
+}
+
+func isEpochCopied(t *testing.T, m *member, epoch protocol.Uint64) bool {
+	block := m.Domain.EpochEndBlock(epoch)
+	return callMethod[opstack.Output](t, dialNode(t, m.Node), "optimism_outputAtBlock", block).Copied
 }
 
 func TestEmptyNodeStartsAtTheResolvedEpochAndReplacesItsSource(t *testing.T) {
@@ -88,6 +99,10 @@ func TestEmptyNodeStartsAtTheResolvedEpochAndReplacesItsSource(t *testing.T) {
 	successor.Config.RetainedEpochs = successor.Config.EpochLimit
 	g.startReady(successor)
 	requireProvable(t, successor.Node, resolvedEpoch+1)
+	require.True(t, isEpochCopied(t, successor, 1))
+	require.True(t, isEpochCopied(t, successor, resolvedEpoch))
+	require.False(t, isEpochCopied(t, successor, resolvedEpoch+1))
+	require.False(t, isEpochCopied(t, source, resolvedEpoch))
 	g.changeMembers(successor, inputlog.MemberChange{Name: successor.name, Address: successor.Config.Replication.Listen})
 	g.promoteNode(successor, inputlog.Promotion{})
 	g.changeMembers(successor, inputlog.MemberChange{Name: source.name})

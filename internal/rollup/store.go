@@ -34,6 +34,7 @@ const (
 	prefixInputs      = 'e' // block number: its committed transactions, until it is executed
 	prefixMarker      = 'k' // the directory's datadir.Marker
 	prefixShape       = 's' // the fields of the genesis on which the content depends
+	prefixCopied      = 'p' // the last block that a snapshot has covered
 	prefixConfig      = 'c' // the ChainConfig
 	prefixHead        = 'h' // the last block
 	prefixLastBlock   = 'l' // epoch: its last block

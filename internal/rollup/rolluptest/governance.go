@@ -12,7 +12,7 @@ import (
 func NewGovernedNode(t testing.TB) *Node {
 	t.Helper()
 	return NewNode(t, func(genesis *protocol.Genesis) {
-		genesis.RuleVersion = protocol.RuleVersion2
+		genesis.RuleVersion = protocol.LatestRuleVersion
 		genesis.Governors = []protocol.Address{genesis.Custodian}
 		genesis.GovernorThreshold = 1
 	})
