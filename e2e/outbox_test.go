@@ -61,3 +61,18 @@ func TestNoSingleKeyPaysOrBlocksAWithdrawalAndACrashLosesNone(t *testing.T) {
 	h.consumeOutbox(payments)
 	require.Equal(t, map[protocol.Hash]protocol.Amount{proven.WithdrawalHash: proven.Value}, payments)
 }
+
+func TestClaimWithoutAQuorumSaysThatItMayStillBePaid(t *testing.T) {
+	options := newQuickOptions()
+	options.Bridge.Hold = 0
+	h := startBridgeHarness(t, options, settlementServices...)
+	hash := h.prepareClaims(protocol.Address{1}, 1)[0].Withdrawal.Hash().Hex()
+	for _, replica := range h.GetProcesses(deployment.Node)[1:] {
+		replica.Kill()
+	}
+	for _, flag := range []string{"--wait=false", "--wait"} {
+		output := runFailingArbiter(t, "withdrawal", "claim", "--network", h.Directory, "--timeout", "8s", flag, hash)
+		require.Contains(t, output, "may still be paid")
+		require.Contains(t, output, "withdrawal status "+hash)
+	}
+}

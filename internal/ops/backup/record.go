@@ -64,6 +64,10 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 				merged.Governance[position] = action
 			}
 		}
+		for position, release := range record.Releases {
+			// A bridge of the second release records no proofs, also after the rule version has risen.
+			merged.Releases[position].Proof = cmp.Or(merged.Releases[position].Proof, release.Proof)
+		}
 		merged.RuleVersion = max(merged.RuleVersion, record.RuleVersion)
 		merged.RevokedCertificates = append(merged.RevokedCertificates, record.RevokedCertificates...)
 		merged.Bridge = merged.Bridge.Merge(record.Bridge)
