@@ -7,8 +7,8 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/replica"
-	"arbiter/internal/node/replica/membership"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"

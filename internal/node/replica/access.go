@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 
+	"arbiter/internal/node/consensus"
 	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
@@ -10,98 +11,114 @@ import (
 )
 
 // Domain returns the deployment's signature domain.
-func (r *Replica) Domain() *protocol.Domain { return r.resources.options.Domain }
+func (r *Replica) Domain() *protocol.Domain { return r.options.Domain }
 
 // Watch returns the latest summary, and a channel that is closed when there is a newer one.
 func (r *Replica) Watch() (protocol.Summary, <-chan struct{}) {
-	current := r.resources.publisher.current.Load()
-	return current.state.summary, current.replaced
+	state, replaced := r.host.WatchState()
+	return getTournament(state).summary, replaced
 }
 
 // GetStateGeneration returns a number that rises whenever the state is discarded. Whatever was read under an earlier
 // number must not be served again.
-func (r *Replica) GetStateGeneration() uint64 { return r.resources.publisher.current.Load().generation }
+func (r *Replica) GetStateGeneration() uint64 { return r.host.GetStateGeneration() }
 
 // GetSigners returns the certificate addresses of the voters. The result is read-only.
 func (r *Replica) GetSigners() []protocol.Address {
-	return r.resources.publisher.getState().members.Signers
+	return r.host.GetState().Members.Signers
 }
 
 // GetSignerChanges returns each set of signers since rule version 2, oldest first. The result is read-only.
 func (r *Replica) GetSignerChanges() []protocol.SignerChange {
-	return r.resources.publisher.getState().members.GetSignerChanges()
+	return r.host.GetState().Members.GetSignerChanges()
 }
 
 // CheckReady returns nil if the replica accepts writes and linearizable reads, and otherwise a retryable error.
 func (r *Replica) CheckReady() error {
-	_, err := r.supervisor.getReadyIncarnation()
+	_, err := r.host.GetReadyIncarnation()
 	return err
 }
 
 // IsLeader reports whether the replica takes itself to be the leader.
-func (r *Replica) IsLeader() bool {
-	current, err := r.supervisor.getIncarnation()
-	return err == nil && current.isLeader()
-}
+func (r *Replica) IsLeader() bool { return r.host.IsLeader() }
 
 // Submit replicates a command. Commands are proposed in the order of the calls. done runs once, after the command
 // has been committed and applied or with a retryable error, and must not block.
 func (r *Replica) Submit(command tournament.Command, done func(tournament.Outcome)) {
-	current, err := r.supervisor.getReadyIncarnation()
-	if err == nil {
-		err = current.submitCommand(command, done)
-	}
-	if err != nil {
+	if err := r.proposeCommand(command, done); err != nil {
 		done(tournament.Outcome{Err: err})
 	}
 }
 
-// SubmitInternal replicates an internal command, and returns once it has been applied.
-func (r *Replica) SubmitInternal(ctx context.Context, internal protocol.Internal) error {
-	current, err := r.supervisor.getReadyIncarnation()
+// proposeCommand keeps a command out of the log while a member may be unable to decode it.
+func (r *Replica) proposeCommand(command tournament.Command, done func(tournament.Outcome)) error {
+	current, err := r.host.GetReadyIncarnation()
 	if err != nil {
 		return err
 	}
-	return current.submitInternal(ctx, internal)
+	if command.Internal != nil && r.host.IsNonVoting(r.host.GetID()) {
+		return errNonVoting
+	}
+	version := current.GetState().RuleVersion
+	if version < protocol.LatestRuleVersion && version < getRequiredVersion(command) {
+		return newUpgradeError("this request", version)
+	}
+	return current.SubmitCommands(&pendingCommand{command: command, done: done})
+}
+
+func getRequiredVersion(command tournament.Command) protocol.Uint64 {
+	if command.Internal != nil && command.Internal.RuleVersion == 0 {
+		return protocol.RuleVersion2
+	}
+	return command.Kind().GetRuleVersion()
+}
+
+// SubmitInternal replicates an internal command, and returns once it has been applied.
+func (r *Replica) SubmitInternal(ctx context.Context, internal protocol.Internal) error {
+	result := make(chan error, 1)
+	command := tournament.NewInternalCommand(r.Domain(), internal)
+	r.Submit(command, func(outcome tournament.Outcome) { result <- outcome.Err })
+	return consensus.WaitForResult(ctx, result)
 }
 
 // WaitForReadIndex returns once the local state includes every write that was acknowledged before the call.
 // Concurrent calls share one round trip to a majority.
 func (r *Replica) WaitForReadIndex(ctx context.Context) error {
-	return r.waitForBarrier(ctx, scopeState)
+	return r.waitForBarrier(ctx, consensus.ScopeState)
 }
 
 // WaitForRootIndex is WaitForReadIndex for the resolved roots alone. It does not wait for entries that cannot resolve
 // an epoch.
 func (r *Replica) WaitForRootIndex(ctx context.Context) error {
-	return r.waitForBarrier(ctx, scopeRoots)
+	return r.waitForBarrier(ctx, consensus.ScopePartial)
 }
 
-func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {
-	current, err := r.supervisor.getReadyIncarnation()
+func (r *Replica) waitForBarrier(ctx context.Context, scope consensus.BarrierScope) error {
+	current, err := r.host.GetReadyIncarnation()
 	if err != nil {
 		return err
 	}
-	return current.barriers.wait(ctx, scope)
+	return current.WaitForBarrier(ctx, scope)
 }
 
 // ViewMachine runs a short query on the machine. No entry is applied meanwhile.
 func (r *Replica) ViewMachine(query func(*tournament.Machine)) error {
-	current, err := r.supervisor.getServingIncarnation()
+	current, err := r.host.GetServingIncarnation()
 	if err != nil {
 		return err
 	}
-	return toRecovering(current.store.View(func(*storage.State) { query(current.applier.machine) }))
+	view := func(*storage.State) { query(current.GetMachine().(*machine).tournament) }
+	return toRecovering(current.GetStore().View(view))
 }
 
 // ReadArchive runs a query on a consistent view of the stored history, without delaying any entry.
 func (r *Replica) ReadArchive(query func(tournament.Archive)) error {
-	current, err := r.supervisor.getServingIncarnation()
+	current, err := r.host.GetServingIncarnation()
 	if err != nil {
 		return err
 	}
 	read := func(reader tournament.Reader) { query(tournament.NewArchive(r.Domain(), reader)) }
-	return toRecovering(current.store.Read(read))
+	return toRecovering(current.GetStore().Read(read))
 }
 
 // toRecovering hides the cause, which can name local paths, from clients. The supervisor logs it.
@@ -109,7 +126,7 @@ func toRecovering(err error) error {
 	if err == nil {
 		return nil
 	}
-	return errIncarnationEnded
+	return consensus.ErrIncarnationEnded
 }
 
 // Certify sets the signatures of resolved roots to those of at least a majority of the voters.
@@ -121,7 +138,7 @@ func (r *Replica) Certify(ctx context.Context, roots []protocol.Root) error {
 // It must be called before Run.
 func (r *Replica) RegisterStatement(topic string, check certify.Check) {
 	r.statements.Register(topic, func(ctx context.Context, payload []byte) (protocol.Hash, error) {
-		if _, err := r.supervisor.getServingIncarnation(); err != nil {
+		if _, err := r.host.GetServingIncarnation(); err != nil {
 			return protocol.Hash{}, err
 		}
 		return check(ctx, payload)
@@ -130,5 +147,5 @@ func (r *Replica) RegisterStatement(topic string, check certify.Check) {
 
 // CollectSignatures asks each voter once to check and sign a statement, and returns a majority's signatures.
 func (r *Replica) CollectSignatures(ctx context.Context, topic string, payload []byte) ([]protocol.Signature, error) {
-	return r.statements.Collect(ctx, r.resources.publisher.getState().members, topic, payload)
+	return r.statements.Collect(ctx, r.host.GetState().Members, topic, payload)
 }

@@ -3,10 +3,14 @@ package replica
 import (
 	"context"
 
-	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/node/consensus"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
 )
+
+var errNonVoting = protocol.Errorf(protocol.ReasonNoQuorum,
+	"a non-voting replica cannot change the cluster: send the request to a voter")
 
 func (r *Replica) registerAdmin() {
 	server := r.server
@@ -15,7 +19,7 @@ func (r *Replica) registerAdmin() {
 	addNonVotingMethod.HandleCall(server, newAdminHandler(r, memberEditor.addMember))
 	removeMethod.HandleCall(server, newAdminHandler(r, memberEditor.removeMember))
 	transferMethod.HandleCall(server, newAdminHandler(r, func(e memberEditor, ctx context.Context, name string) error {
-		return e.incarnation.transferLeadership(ctx, name)
+		return e.incarnation.TransferLeadership(ctx, name)
 	}))
 	revokeMethod.HandleCall(server, func(ctx context.Context, serial protocol.Hash) (Membership, error) {
 		if serial == (protocol.Hash{}) {
@@ -24,11 +28,11 @@ func (r *Replica) registerAdmin() {
 		return Membership{}, r.SubmitInternal(ctx, protocol.Internal{RevokeCertificate: serial})
 	})
 	backupMethod.HandleStream(server, func(request peerapi.SnapshotRequest, stream transport.Stream) error {
-		current, err := r.supervisor.getIncarnation()
+		current, err := r.host.GetIncarnation()
 		if err != nil {
 			return err
 		}
-		return current.exportSnapshot(stream.Context(), request, transport.NewByteStream(stream))
+		return current.ExportSnapshot(stream.Context(), request, transport.NewByteStream(stream))
 	})
 }
 
@@ -37,14 +41,14 @@ func newAdminHandler[T any](
 	r *Replica, operate func(memberEditor, context.Context, T) error,
 ) func(context.Context, T) (Membership, error) {
 	return func(ctx context.Context, request T) (Membership, error) {
-		if r.resources.isNonVoting(r.resources.id) {
+		if r.host.IsNonVoting(r.host.GetID()) {
 			return Membership{}, errNonVoting
 		}
-		current, err := r.supervisor.getReadyIncarnation()
+		current, err := r.host.GetReadyIncarnation()
 		if err != nil {
 			return Membership{}, err
 		}
-		if err := current.barriers.wait(ctx, scopeState); err != nil {
+		if err := current.WaitForBarrier(ctx, consensus.ScopeState); err != nil {
 			return Membership{}, err
 		}
 		err = operate(memberEditor{current, r}, ctx, request)
@@ -54,7 +58,7 @@ func newAdminHandler[T any](
 
 func (r *Replica) getMembership() Membership {
 	result := Membership{Status: r.GetStatus(), Addresses: map[string]string{}}
-	for _, member := range r.resources.publisher.getState().members.Members {
+	for _, member := range r.host.GetState().Members.Members {
 		result.Addresses[member.Name] = member.Address
 	}
 	return result

@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
@@ -18,7 +18,7 @@ import (
 
 const (
 	// adminCallTimeout covers a transfer of the leadership, the collection of signatures and a commit.
-	adminCallTimeout = 4 * proposalTimeout
+	adminCallTimeout = 20 * time.Second
 	// connectStagger is the time after which the next address is tried beside one that has not answered.
 	connectStagger = time.Second
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"

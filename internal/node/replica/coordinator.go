@@ -10,8 +10,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/node/replica/membership"
-	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/node/consensus"
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -20,84 +20,81 @@ const coordinationInterval = 100 * time.Millisecond
 
 // coordinator is the goroutine with which a leader acts on what its peers report: it promotes learners, raises the
 // rule version and appoints the first governors.
-type coordinator struct {
-	resources  *resources
-	supervisor *supervisor
-	replica    *Replica
-}
+type coordinator struct{ *Replica }
 
-func (c *coordinator) run(ctx context.Context) {
+func (c coordinator) run(ctx context.Context) error {
 	var logged string
 	for service.Sleep(ctx, coordinationInterval) {
-		current, err := c.supervisor.getReadyIncarnation()
-		if err != nil || !current.isLeader() {
+		current, err := c.host.GetReadyIncarnation()
+		if err != nil || !current.IsLeader() {
 			continue
 		}
 		err = errors.Join(c.raiseRuleVersion(current), c.appointGovernors(current), c.promoteLearners(current))
 		if err != nil && err.Error() != logged {
 			logged = err.Error()
-			c.resources.options.Logger.Warn("cannot change the cluster yet", "cause", err)
+			c.options.Logger.Warn("cannot change the cluster yet", "cause", err)
 		}
 	}
+	return nil
 }
 
 // raiseRuleVersion commits the highest version that every member supports. An unreachable member supports none.
-func (c *coordinator) raiseRuleVersion(current *incarnation) error {
-	applied := current.applier.getState()
-	version := c.resources.options.MaxRuleVersion.Get()
-	for _, id := range applied.members.IDs {
-		if status := c.resources.peers.GetStatus(id); status != nil {
+func (c coordinator) raiseRuleVersion(current *consensus.Incarnation) error {
+	applied := current.GetState()
+	version := c.options.MaxRuleVersion.Get()
+	for _, id := range applied.Members.IDs {
+		if status := c.host.GetPeers().GetStatus(id); status != nil {
 			version = min(version, status.MaxRuleVersion.Get())
-		} else if id != c.resources.id {
+		} else if id != c.host.GetID() {
 			return nil
 		}
 	}
-	if version <= applied.rules.RuleVersion {
+	if version <= applied.RuleVersion {
 		return nil
 	}
-	if err := current.submitInternal(current.ctx, protocol.Internal{RuleVersion: version}); err != nil {
+	if err := c.SubmitInternal(current.GetContext(), protocol.Internal{RuleVersion: version}); err != nil {
 		return fmt.Errorf("raise the rule version: %w", err)
 	}
-	c.resources.options.Logger.Info("rule version raised", "rule_version", uint64(version))
+	c.options.Logger.Info("rule version raised", "rule_version", uint64(version))
 	return nil
 }
 
 // appointGovernors commits the governors that every member's configuration names, if the deployment has none.
-func (c *coordinator) appointGovernors(current *incarnation) error {
-	applied := current.applier.getState()
-	configured := c.resources.options.FirstGovernors
-	rules := applied.rules
+func (c coordinator) appointGovernors(current *consensus.Incarnation) error {
+	applied := current.GetState()
+	configured := c.options.FirstGovernors
+	rules := getTournament(applied).rules
 	if rules.RuleVersion < protocol.RuleVersion2 || len(rules.Parameters.Governors) > 0 || rules.GovernanceCount > 0 {
 		return nil
 	}
-	for index, id := range applied.members.IDs {
-		switch status := c.resources.peers.GetStatus(id); {
-		case id == c.resources.id:
+	for index, id := range applied.Members.IDs {
+		switch status := c.host.GetPeers().GetStatus(id); {
+		case id == c.host.GetID():
 		case status == nil:
 			return nil
 		case status.GovernorsHash != hashGovernors(configured):
 			return fmt.Errorf("the configurations of %q and %q have different governors or governor_threshold",
-				c.resources.options.Name, applied.members.Members[index].Name)
+				c.options.Name, applied.Members.Members[index].Name)
 		}
 	}
 	if len(configured.Governors) == 0 {
 		return nil
 	}
-	if err := current.submitInternal(current.ctx, protocol.Internal{FirstGovernors: &configured}); err != nil {
+	if err := c.SubmitInternal(current.GetContext(), protocol.Internal{FirstGovernors: &configured}); err != nil {
 		return fmt.Errorf("appoint the first governors: %w", err)
 	}
-	c.resources.options.Logger.Info("first governors appointed", "governors", configured.Governors)
+	c.options.Logger.Info("first governors appointed", "governors", configured.Governors)
 	return nil
 }
 
 // promoteLearners gives a vote to each learner that has caught up, has its key and has the governors' approval.
-func (c *coordinator) promoteLearners(current *incarnation) (refusals error) {
-	members := current.applier.getState().members
+func (c coordinator) promoteLearners(current *consensus.Incarnation) (refusals error) {
+	members := current.GetState().Members
 	for index, member := range members.Members {
 		id := members.IDs[index]
-		if member.IsLearner && !c.resources.isNonVoting(id) && c.resources.peers.IsReady(id) {
+		if member.IsLearner && !c.host.IsNonVoting(id) && c.host.GetPeers().IsReady(id) {
 			change := membership.Change{Kind: raftpb.ConfChangeAddNode, Member: member}
-			refusals = errors.Join(refusals, memberEditor{current, c.replica}.commitChange(current.ctx, change))
+			refusals = errors.Join(refusals, memberEditor{current, c.Replica}.commitChange(current.GetContext(), change))
 		}
 	}
 	return refusals
@@ -110,20 +107,6 @@ func hashGovernors(configured protocol.FirstGovernors) protocol.Hash {
 	}
 	sorted := slices.SortedFunc(slices.Values(configured.Governors), protocol.Address.Cmp)
 	return sha256.Sum256(fmt.Appendf(nil, "%d of %x", uint64(configured.Threshold), sorted))
-}
-
-// checkPeerVersion refuses a peer whose release lacks the rule version in force.
-func (r *resources) checkPeerVersion(name string, supported peerapi.MaxRuleVersion) error {
-	return checkRuleVersion(name, supported, r.publisher.getState().rules.RuleVersion)
-}
-
-func checkRuleVersion(name string, supported peerapi.MaxRuleVersion, required protocol.Uint64) error {
-	if supported.Get() < required {
-		return protocol.Errorf(protocol.ReasonRuleVersion,
-			"the cluster is at rule version %d, but the release of %q supports only version %d: upgrade it",
-			required, name, supported.Get())
-	}
-	return nil
 }
 
 func newUpgradeError(feature string, version protocol.Uint64) error {

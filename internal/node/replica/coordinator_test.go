@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -49,7 +50,7 @@ func TestRuleVersionRisesOnlyWhenEveryMemberSupportsIt(t *testing.T) {
 	last.stop()
 	last.settings.MaxRuleVersion = protocol.RuleVersion1
 	_, err = New(last.settings)
-	require.ErrorContains(t, err, "the cluster is at rule version 2")
+	require.ErrorContains(t, err, fmt.Sprint("the cluster is at rule version ", uint64(protocol.LatestRuleVersion)))
 
 	last.wipeData("")
 	last.settings.FS = vfs.Default
@@ -59,7 +60,7 @@ func TestRuleVersionRisesOnlyWhenEveryMemberSupportsIt(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	require.ErrorContains(t, downgraded.Run(ctx, listener), "the cluster is at rule version 2")
+	require.ErrorContains(t, downgraded.Run(ctx, listener), fmt.Sprint("the cluster is at rule version ", uint64(protocol.LatestRuleVersion)))
 }
 
 func TestFirstGovernorsNeedIdenticalConfigurationsAndAreAppointedOnce(t *testing.T) {
@@ -77,7 +78,7 @@ func TestFirstGovernorsNeedIdenticalConfigurationsAndAreAppointedOnce(t *testing
 	cluster.startNodes()
 	getGovernors := func() []protocol.Address {
 		cluster.nodes[0].readSummary()
-		return cluster.nodes[0].resources.publisher.getState().rules.Parameters.Governors
+		return getTournament(cluster.nodes[0].host.GetState()).rules.Parameters.Governors
 	}
 	time.Sleep(10 * coordinationInterval)
 	require.Empty(t, getGovernors())

@@ -1,78 +1,41 @@
 package replica
 
 import (
-	"encoding/binary"
-	"encoding/json"
+	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
-	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/consensus"
 	"arbiter/internal/tournament"
 	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
 
-// requestID is unique over all incarnations of all replicas.
-type requestID struct {
-	// Origin is the boot nonce of the incarnation that waits for the result.
-	Origin   uint64 `json:"origin"`
-	Sequence uint64 `json:"sequence"`
-}
-
-func (id *requestID) visitFields(c *codec.Codec) {
-	codec.Uint64(c, &id.Origin)
-	codec.Uint64(c, &id.Sequence)
-}
+const commandHeaderSize = 2*len(protocol.Hash{}) + 4
 
 // entry is the data of a normal log entry. It carries each command's hashes, so only one replica computes them.
 type entry struct {
-	nowMs    uint64
-	id       requestID
+	consensus.EntryHeader
 	commands []tournament.Command
 }
 
-// memberChange is the context of a configuration change entry.
-type memberChange struct {
-	ID requestID `json:"id"`
-	membership.Change
-}
-
-const (
-	entryHeaderSize   = 3*8 + 4
-	commandHeaderSize = 2*len(protocol.Hash{}) + 4
-)
-
 func (e *entry) visitFields(c *codec.Codec) {
-	codec.Uint64(c, &e.nowMs)
-	e.id.visitFields(c)
+	e.EntryHeader.VisitFields(c)
 	codec.Length(c, &e.commands, commandHeaderSize)
 	for index := range e.commands {
-		command := &e.commands[index]
-		c.Fixed(command.ID[:])
-		c.Fixed(command.ClaimID[:])
-		c.Elements(&command.Encoded, 1)
+		visitCommand(c, &e.commands[index])
 	}
 }
 
-func (e *entry) encode() []byte {
-	size := entryHeaderSize
-	for index := range e.commands {
-		size += commandHeaderSize + len(e.commands[index].Encoded)
-	}
-	encoder := codec.NewEncoder(make([]byte, 0, size))
-	e.visitFields(&encoder)
-	return encoder.Encoded()
+func visitCommand(c *codec.Codec, command *tournament.Command) {
+	c.Fixed(command.ID[:])
+	c.Fixed(command.ClaimID[:])
+	c.Elements(&command.Encoded, 1)
 }
-
-// setEntryTime overwrites nowMs in an encoded entry.
-func setEntryTime(data []byte, nowMs uint64) { binary.BigEndian.PutUint64(data, nowMs) }
 
 // decodeEntry returns commands that share memory with data.
 func decodeEntry(data []byte) (decoded entry, err error) {
 	decoder := codec.NewDecoder(data)
 	decoded.visitFields(&decoder)
-	offset := entryHeaderSize
+	offset := consensus.EntryHeaderSize
 	for index := range decoded.commands {
 		command := &decoded.commands[index]
 		command.Offset = offset + commandHeaderSize
@@ -85,26 +48,41 @@ func decodeEntry(data []byte) (decoded entry, err error) {
 	return decoded, decoder.Finish()
 }
 
-// hasCommands is false for a configuration change, and for the empty entry with which Raft starts a term.
-func hasCommands(e *raftpb.Entry) bool {
-	return e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0
+// pendingCommand implements consensus.Command.
+type pendingCommand struct {
+	command tournament.Command
+	done    func(tournament.Outcome)
 }
 
-func encodeMemberChange(change memberChange) ([]byte, error) {
-	encoded, err := json.Marshal(change)
+func (p *pendingCommand) GetSize() int { return commandHeaderSize + len(p.command.Encoded) }
+
+func (p *pendingCommand) Encode(encoder *codec.Codec) { visitCommand(encoder, &p.command) }
+
+func (p *pendingCommand) Complete(result any, index int, err error) {
 	if err != nil {
-		return nil, err
+		p.done(tournament.Outcome{Err: err})
+		return
 	}
-	id := membership.ComputeID(change.Member.Name)
-	return proto.Marshal(&raftpb.ConfChange{Type: &change.Kind, NodeId: &id, Context: encoded})
+	p.done(result.([]tournament.Outcome)[index])
 }
 
-func decodeMemberChange(data []byte) (confChange *raftpb.ConfChange, change memberChange, err error) {
-	confChange = new(raftpb.ConfChange)
-	if err := proto.Unmarshal(data, confChange); err != nil {
-		return nil, change, err
+// checkNonVoterEntry lets a non-voting replica, which faces the public, propose only what a client could submit.
+func (r *Replica) checkNonVoterEntry(data []byte) error {
+	decoded, err := decodeEntry(data)
+	if err != nil {
+		return err
 	}
-	change.Kind = confChange.GetType()
-	err = json.Unmarshal(confChange.GetContext(), &change)
-	return confChange, change, err
+	for _, command := range decoded.commands {
+		identified, err := r.Domain().Identify(command.Submission) // It refuses internal commands.
+		if err != nil {
+			return err
+		}
+		if identified.ID != command.ID || identified.ClaimID != command.ClaimID {
+			return fmt.Errorf("the hashes of command %s do not match its content", command.ID)
+		}
+		if err := r.Domain().VerifySignature(identified); err != nil {
+			return err
+		}
+	}
+	return nil
 }

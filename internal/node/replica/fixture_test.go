@@ -22,10 +22,13 @@ import (
 	"go.uber.org/goleak"
 
 	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/node/consensus"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/tournament"
+	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
 
@@ -241,7 +244,17 @@ func (c *testCluster) findLeader() (leader *testNode, others []*testNode) {
 	return leader, others
 }
 
-func (n *testNode) getIncarnation() *incarnation { return n.supervisor.current.Load() }
+func (n *testNode) getIncarnation() *consensus.Incarnation {
+	current, _ := n.host.GetIncarnation()
+	return current
+}
+
+// getHandshake returns a handshake of the running boot.
+func (n *testNode) getHandshake() peerapi.HandshakeRequest {
+	manifest := n.host.GetDirectory().Manifest()
+	start := storage.Progress{Boot: manifest.Boot}
+	return peerapi.HandshakeRequest{ClusterID: manifest.ClusterID, Start: start, MaxRuleVersion: n.options.MaxRuleVersion}
+}
 
 // addMember adds a running replica to the cluster.
 func (c *testCluster) addMember(isNonVoting bool) *testNode {
@@ -259,7 +272,7 @@ func (c *testCluster) addMember(isNonVoting bool) *testNode {
 
 // crash stops a node without a transfer of its leadership.
 func (n *testNode) crash() {
-	n.resources.peers.Close()
+	n.host.GetPeers().Close()
 	n.stop()
 }
 
@@ -276,12 +289,12 @@ func (n *testNode) startDispute() {
 	}
 	n.cluster.waitUntil(func() error {
 		results := make(chan error, len(commands))
-		// Submitted on the Raft loop, both share one entry, so the first claim's window cannot end before the second.
-		n.getIncarnation().router.inbox.push(func(*loop) {
-			for _, command := range commands {
-				n.Submit(command, func(outcome tournament.Outcome) { results <- outcome.Err })
-			}
-		})
+		done := func(outcome tournament.Outcome) { results <- outcome.Err }
+		// Both share one entry, so the first claim's window cannot end before the second.
+		err := n.getIncarnation().SubmitCommands(&pendingCommand{commands[0], done}, &pendingCommand{commands[1], done})
+		if err != nil {
+			return err
+		}
 		return errors.Join(<-results, <-results)
 	})
 }
@@ -304,7 +317,13 @@ func (n *testNode) startLoad() (stop func()) {
 
 func (n *testNode) waitForCompaction() {
 	require.Eventually(n.cluster, func() bool {
-		firstIndex, _ := n.getIncarnation().store.Log.FirstIndex()
+		firstIndex, _ := n.getIncarnation().GetStore().Log.FirstIndex()
 		return firstIndex > 30
 	}, testTimeout, pollInterval)
+}
+
+func (e *entry) encode() []byte {
+	encoder := codec.NewEncoder(nil)
+	e.visitFields(&encoder)
+	return encoder.Encoded()
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/consensus"
 	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
@@ -11,30 +12,25 @@ import (
 // tens of milliseconds behind, but a proposal resolves no epoch before a deadline, so readers of the latest root need
 // not wait for it until then. The Raft loop owns it.
 type lookahead struct {
-	index uint64
 	nowMs uint64
 	// resolvingIndex is the last entry with a command that can resolve an epoch at any time.
 	resolvingIndex uint64
 }
 
-func (a *lookahead) addEntries(entries []*raftpb.Entry) {
+// PreviewEntries reports whether no entry after the applied state can resolve an epoch.
+func (a *lookahead) PreviewEntries(entries []*raftpb.Entry, applied *consensus.AppliedState) bool {
 	for _, committed := range entries {
-		a.index = committed.GetIndex()
-		if !hasCommands(committed) {
+		if !consensus.HasCommands(committed) {
 			continue
 		}
 		var header entry
 		header.visitFields(new(codec.NewDecoder(committed.GetData())))
-		a.nowMs = max(a.nowMs, header.nowMs)
+		a.nowMs = max(a.nowMs, header.NowMs)
 		for index := range header.commands {
 			if protocol.CanResolveAtAnyTime(header.commands[index].Encoded) {
-				a.resolvingIndex = a.index
+				a.resolvingIndex = committed.GetIndex()
 			}
 		}
 	}
-}
-
-// canResolve reports whether an entry after the applied state, up to a.index, may resolve an epoch.
-func (a *lookahead) canResolve(applied *appliedState) bool {
-	return a.resolvingIndex > applied.Index || a.nowMs >= applied.earliestResolutionMs
+	return a.resolvingIndex <= applied.Index && a.nowMs < getTournament(applied).earliestResolutionMs
 }

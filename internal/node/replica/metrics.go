@@ -5,25 +5,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"arbiter/protocol"
 )
-
-// metrics count from the start of the process.
-type metrics struct {
-	leaderChangeCount       atomic.Uint64
-	slowLeaderTransferCount atomic.Uint64
-	recoveryCount           atomic.Uint64
-	divergenceCount         atomic.Uint64
-	logRejectionCount       atomic.Uint64
-	syncSeconds             prometheus.Histogram
-}
-
-func newMetrics() *metrics {
-	return &metrics{syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name:    "arbiter_replica_fsync_seconds",
-		Help:    "Time to write and fsync one batch of the Raft log.",
-		Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},
-	})}
-}
 
 // RegisterMetrics exposes the replica's state as arbiter_replica_* metrics.
 func (r *Replica) RegisterMetrics(registry prometheus.Registerer) {
@@ -35,36 +19,37 @@ func (r *Replica) RegisterMetrics(registry prometheus.Registerer) {
 		options := prometheus.CounterOpts{Name: "arbiter_replica_" + name + "_total", Help: help}
 		registry.MustRegister(prometheus.NewCounterFunc(options, func() float64 { return float64(counter.Load()) }))
 	}
-	getState := r.resources.publisher.getState
-	directory := r.resources.directory
+	getState := r.host.GetState
+	getSummary := func() protocol.Summary { return getTournament(getState()).summary }
+	directory := r.host.GetDirectory()
 	addGauge("applied_index", "Index of the last applied log entry.", func() uint64 { return getState().Index })
-	addGauge("sealed_epoch", "Last sealed epoch.", func() uint64 { return uint64(getState().summary.SealedEpoch) })
-	addGauge("resolved_epoch", "Last resolved epoch.", func() uint64 { return uint64(getState().summary.ResolvedEpoch) })
+	addGauge("sealed_epoch", "Last sealed epoch.", func() uint64 { return uint64(getSummary().SealedEpoch) })
+	addGauge("resolved_epoch", "Last resolved epoch.", func() uint64 { return uint64(getSummary().ResolvedEpoch) })
 	addGauge("confirmed_epoch", "Last epoch whose root this replica may sign.",
 		func() uint64 { return uint64(r.roots.GetStatus().ConfirmedEpoch) })
 	addGauge("root_check_failing", "1 while the voter's rollup node is missing, is down or disagrees.",
 		func() uint64 { return toNumber(r.roots.GetStatus().Problem != "") })
 	addGauge("pending_claims", "Number of pending claims.",
-		func() uint64 { return uint64(getState().summary.PendingClaimCount) })
-	addGauge("voters", "Number of voting members.", func() uint64 { return uint64(len(getState().members.VoterIDs)) })
+		func() uint64 { return uint64(getSummary().PendingClaimCount) })
+	addGauge("voters", "Number of voting members.", func() uint64 { return uint64(len(getState().Members.VoterIDs)) })
 	addGauge("is_leader", "1 on the leader, and 0 on other replicas.", func() uint64 { return toNumber(r.IsLeader()) })
 	addGauge("disk_full", "1 while writes wait for free space.", func() uint64 { return toNumber(directory.IsFull()) })
-	addGauge("rule_version", "Rule version in force.", func() uint64 { return uint64(getState().rules.RuleVersion) })
+	addGauge("rule_version", "Rule version in force.", func() uint64 { return uint64(getState().RuleVersion) })
 	addGauge("max_rule_version", "Highest rule version that this release supports.",
-		func() uint64 { return uint64(r.resources.options.MaxRuleVersion) })
+		func() uint64 { return uint64(r.options.MaxRuleVersion) })
 	addGauge("last_recovery_timestamp_seconds", "Unix time of the last recovery from the peers, or 0.",
 		func() uint64 { return toUnixSeconds(directory.Manifest().RecoveredAt) })
 	addGauge("last_divergence_timestamp_seconds", "Unix time of the last divergence from a majority, or 0.",
 		func() uint64 { return toUnixSeconds(directory.Manifest().DivergedAt) })
 
-	m := r.resources.metrics
-	addCounter("leader_changes", "Terms in which this replica has seen a leader.", &m.leaderChangeCount)
+	m := r.host.GetMetrics()
+	addCounter("leader_changes", "Terms in which this replica has seen a leader.", &m.LeaderChangeCount)
 	addCounter("slow_leader_transfers", "Transfers of leadership to a voter with a much faster disk.",
-		&m.slowLeaderTransferCount)
-	addCounter("recoveries", "Times that an untrusted data directory was replaced from the peers.", &m.recoveryCount)
-	addCounter("divergences", "Times that the state differed from that of a majority.", &m.divergenceCount)
-	addCounter("log_rejections", "Committed submissions that the state machine rejected.", &m.logRejectionCount)
-	registry.MustRegister(m.syncSeconds)
+		&m.SlowLeaderTransferCount)
+	addCounter("recoveries", "Times that an untrusted data directory was replaced from the peers.", &m.RecoveryCount)
+	addCounter("divergences", "Times that the state differed from that of a majority.", &m.DivergenceCount)
+	addCounter("log_rejections", "Committed submissions that the state machine rejected.", &r.logRejectionCount)
+	registry.MustRegister(m.SyncSeconds)
 }
 
 func toNumber(condition bool) uint64 {

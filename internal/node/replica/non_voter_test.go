@@ -7,8 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/node/replica/membership"
-	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/node/consensus"
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -16,7 +17,7 @@ import (
 func TestNonVotingReplicaCanSendOnlyWhatAClientCould(t *testing.T) {
 	cluster := newTestCluster(t, 1)
 	leader, nonVoter := cluster.nodes[0], cluster.addMember(true)
-	handshake := nonVoter.getIncarnation().router.sender.Handshake
+	handshake := nonVoter.getHandshake()
 	require.ErrorIs(t, nonVoter.SubmitInternal(t.Context(), protocol.Internal{RuleVersion: 2}), errNonVoting)
 	nonVoter.stop()
 	newProposal := func(kind raftpb.EntryType, data []byte) *raftpb.Message {
@@ -30,7 +31,7 @@ func TestNonVotingReplicaCanSendOnlyWhatAClientCould(t *testing.T) {
 		return newProposal(raftpb.EntryNormal, proposed.encode())
 	}
 	outsider := Member{Name: "outsider", Address: "127.0.0.1:0", Signer: protocol.Address{1}}
-	addition, err := encodeMemberChange(memberChange{
+	addition, err := consensus.EncodeMemberChange(consensus.MemberChange{
 		Change: membership.Change{Kind: raftpb.ConfChangeAddLearnerNode, Member: outsider},
 	})
 	require.NoError(t, err)
@@ -47,14 +48,14 @@ func TestNonVotingReplicaCanSendOnlyWhatAClientCould(t *testing.T) {
 		"wrong ID":          proposeDeposit(func(e *entry) { e.commands[0].ID[0]++ }),
 		"wrong signature":   proposeDeposit(func(e *entry) { e.commands[0].Encoded[1+len(protocol.Address{})]++ }),
 		"foreign request": proposeDeposit(func(e *entry) {
-			e.id.Origin = leader.resources.directory.Manifest().Boot.Nonce
+			e.ID.Origin = leader.host.GetDirectory().Manifest().Boot.Nonce
 		}),
 		"append":   {Type: raftpb.MsgApp.Enum()},
 		"transfer": {Type: raftpb.MsgTransferLeader.Enum()},
 	} {
 		stream, _, err := client.OpenRaftStream(ctx, handshake)
 		require.NoError(t, err)
-		message.From, message.To = &nonVoter.resources.id, &leader.resources.id
+		message.From, message.To = new(nonVoter.host.GetID()), new(leader.host.GetID())
 		message.Term = new(uint64(leader.GetStatus().Term))
 		require.NoError(t, stream.Send(message))
 		require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(stream.WaitForEnd()), name)

@@ -57,7 +57,7 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 			copyPath := b.copyData()
 			b.start()
 			require.Eventually(t, func() bool {
-				return c.resources.directory.Manifest().Peers[b.member.Name].Boot.Count >= 2
+				return c.host.GetDirectory().Manifest().Peers[b.member.Name].Boot.Count >= 2
 			}, testTimeout, pollInterval)
 			c.stop()
 			a.commit(cluster.newDeposit())
@@ -72,7 +72,7 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 			for _, n := range cluster.nodes {
 				require.EqualValues(t, 1, n.readSummary().DepositCount)
 			}
-			require.EqualValues(t, 1, b.resources.metrics.recoveryCount.Load())
+			require.EqualValues(t, 1, b.host.GetMetrics().RecoveryCount.Load())
 		})
 	}
 }
@@ -81,7 +81,7 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 // peer that could report the rollback instead.
 func TestCopyOfARunningReplicaIsRecognizedWhenWrittenOverItsFiles(t *testing.T) {
 	n := newTestCluster(t, 1).nodes[0]
-	directory := n.resources.directory
+	directory := n.host.GetDirectory()
 	var manifest []byte
 	var markerName string
 	n.cluster.waitUntil(func() (err error) {
@@ -109,16 +109,16 @@ func TestLaggingReplicaTakesASnapshotWithoutAThirdReplica(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
 	c.stop()
-	generation, depositCount := c.resources.directory.Manifest().Generation, 0
-	for firstIndex := uint64(0); firstIndex < 30; firstIndex, _ = a.getIncarnation().store.Log.FirstIndex() {
+	generation, depositCount := c.host.GetDirectory().Manifest().Generation, 0
+	for firstIndex := uint64(0); firstIndex < 30; firstIndex, _ = a.getIncarnation().GetStore().Log.FirstIndex() {
 		a.commit(cluster.newDeposit())
 		depositCount++
 	}
 	b.stop()
 	c.start()
 	require.EqualValues(t, depositCount, c.readSummary().DepositCount)
-	require.NotEqual(t, generation, c.resources.directory.Manifest().Generation)
-	require.Zero(t, c.resources.metrics.recoveryCount.Load())
+	require.NotEqual(t, generation, c.host.GetDirectory().Manifest().Generation)
+	require.Zero(t, c.host.GetMetrics().RecoveryCount.Load())
 }
 
 func TestLaggingReplicaCatchesUpUnderLoad(t *testing.T) {
@@ -136,29 +136,29 @@ func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	diverged, others := cluster.findLeader()
 	s := diverged.getIncarnation()
-	require.NoError(t, s.store.Update(func(*storage.State) { s.applier.machine.Apply(1<<30, nil) }))
+	require.NoError(t, s.GetStore().Update(func(*storage.State) { s.GetMachine().(*machine).tournament.Apply(1<<30, nil) }))
 	others[0].commit(cluster.newDeposit())
 	require.Eventually(t, func() bool {
-		return diverged.resources.metrics.recoveryCount.Load() == 1
+		return diverged.host.GetMetrics().RecoveryCount.Load() == 1
 	}, testTimeout, pollInterval)
 	require.Equal(t, others[0].readSummary(), diverged.readSummary())
-	require.EqualValues(t, 1, diverged.resources.metrics.divergenceCount.Load())
+	require.EqualValues(t, 1, diverged.host.GetMetrics().DivergenceCount.Load())
 	require.NotZero(t, diverged.GetStateGeneration())
 	diverged.stop()
 	diverged.start() // The alerts depend on these times, which a restart must not clear.
-	manifest := diverged.resources.directory.Manifest()
+	manifest := diverged.host.GetDirectory().Manifest()
 	require.WithinDuration(t, time.Now(), manifest.DivergedAt, testTimeout)
 	require.WithinDuration(t, time.Now(), manifest.RecoveredAt, testTimeout)
-	require.Zero(t, others[0].resources.metrics.divergenceCount.Load()+others[1].resources.metrics.divergenceCount.Load())
+	require.Zero(t, others[0].host.GetMetrics().DivergenceCount.Load()+others[1].host.GetMetrics().DivergenceCount.Load())
 }
 
 // The survivor's records of the old cluster would make every member of the new one look rolled back.
 func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	survivor, restored := cluster.nodes[0], cluster.nodes[1:]
-	members := survivor.resources.publisher.getState().members.Members
+	members := survivor.host.GetState().Members.Members
 	require.Eventually(t, func() bool {
-		return len(survivor.resources.directory.Manifest().Peers) == 2
+		return len(survivor.host.GetDirectory().Manifest().Peers) == 2
 	}, testTimeout, pollInterval)
 	for _, n := range cluster.nodes {
 		n.stop()
@@ -175,7 +175,7 @@ func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
 	for _, n := range cluster.nodes {
 		n.commit(cluster.newDeposit())
 	}
-	require.Zero(t, restored[0].resources.metrics.recoveryCount.Load()+restored[1].resources.metrics.recoveryCount.Load())
+	require.Zero(t, restored[0].host.GetMetrics().RecoveryCount.Load()+restored[1].host.GetMetrics().RecoveryCount.Load())
 }
 
 func TestFailingDiskMovesLeadership(t *testing.T) {
@@ -192,7 +192,7 @@ func TestFailingDiskMovesLeadership(t *testing.T) {
 			leader.commit(cluster.newDeposit())
 			failing.disk.SetConditions(faultfs.Conditions{})
 			require.EqualValues(t, 2, failing.readSummary().DepositCount)
-			require.Zero(t, failing.resources.metrics.recoveryCount.Load())
+			require.Zero(t, failing.host.GetMetrics().RecoveryCount.Load())
 		})
 	}
 }
@@ -207,28 +207,4 @@ func TestDataDirectoryIsPinnedToItsNameAndGenesis(t *testing.T) {
 		require.Error(t, err)
 	}
 	n.start()
-}
-
-func TestFindRollback(t *testing.T) {
-	newProgress := func(recoveryIndex, count, nonce, term, index uint64) storage.Progress {
-		return storage.Progress{
-			Boot: storage.Boot{RecoveryIndex: recoveryIndex, Count: count, Nonce: nonce}, Term: term, Index: index,
-		}
-	}
-	recorded := newProgress(10, 4, 1, 7, 100)
-	for name, test := range map[string]struct {
-		start        storage.Progress
-		isRolledBack bool
-	}{
-		"same boot":                 {newProgress(10, 4, 1, 2, 20), false},
-		"next boot":                 {newProgress(10, 5, 2, 7, 100), false},
-		"truncated by a new leader": {newProgress(10, 5, 2, 8, 90), false},
-		"recovered since":           {newProgress(11, 1, 2, 7, 11), false},
-		"repeated boot":             {newProgress(10, 4, 2, 7, 100), true},
-		"lost entry":                {newProgress(10, 5, 2, 7, 99), true},
-		"lost vote":                 {newProgress(10, 5, 2, 6, 100), true},
-		"before its recovery":       {newProgress(0, 9, 2, 7, 100), true},
-	} {
-		require.Equal(t, test.isRolledBack, findRollback(test.start, recorded) != "", name)
-	}
 }

@@ -3,18 +3,19 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/consensus"
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
 // DecodeCommands returns the arbiter time and the commands of a log entry. Both are zero for Raft's own entries.
 func DecodeCommands(e *raftpb.Entry) (nowMs uint64, commands []tournament.Command, err error) {
-	if !hasCommands(e) {
+	if !consensus.HasCommands(e) {
 		return 0, nil, nil
 	}
 	decoded, err := decodeEntry(e.GetData())
-	return decoded.nowMs, decoded.commands, err
+	return decoded.NowMs, decoded.commands, err
 }
 
 // DecodeMembers returns the members of a snapshot's cluster record after the given configuration change entries.
@@ -41,7 +42,7 @@ func replayMemberChanges(record []byte, changes []*raftpb.Entry) (*membership.Re
 		return nil, err
 	}
 	for _, e := range changes {
-		_, change, err := decodeMemberChange(e.GetData())
+		_, change, err := consensus.DecodeMemberChange(e.GetData())
 		if err != nil {
 			return nil, err
 		}

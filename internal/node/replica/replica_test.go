@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/node/consensus"
 	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -49,8 +50,8 @@ func TestMinorityRefusesWritesAndReads(t *testing.T) {
 	leader, others := cluster.findLeader()
 	others[0].stop()
 	others[1].stop()
-	require.ErrorIs(t, leader.WaitForReadIndex(t.Context()), errNoQuorum)
-	require.ErrorIs(t, leader.submit(cluster.newDeposit()).Err, errNoQuorum)
+	require.ErrorIs(t, leader.WaitForReadIndex(t.Context()), consensus.ErrNoQuorum)
+	require.ErrorIs(t, leader.submit(cluster.newDeposit()).Err, consensus.ErrNoQuorum)
 	others[0].start()
 	require.Zero(t, leader.readSummary().DepositCount)
 }
@@ -66,7 +67,7 @@ func TestRootBarrierSkipsOnlyEntriesThatCannotResolveAnEpoch(t *testing.T) {
 			follower.readSummary()
 			require.NoError(t, follower.ViewMachine(func(*tournament.Machine) { // The follower applies nothing meanwhile.
 				result := leader.commit(cluster.newDeposit())
-				if uint64(result.TimeMs) < follower.resources.publisher.getState().earliestResolutionMs {
+				if uint64(result.TimeMs) < getTournament(follower.host.GetState()).earliestResolutionMs {
 					require.NoError(t, follower.WaitForRootIndex(t.Context()))
 				}
 				if isProof {
@@ -125,7 +126,7 @@ func TestNonVotingReplicaBoundsItsReadRequests(t *testing.T) {
 	for ; time.Since(start) < 500*time.Millisecond; readCount++ {
 		n.readSummary()
 	}
-	require.LessOrEqual(t, readCount, 2+int(time.Since(start)/nonVoterReadInterval))
+	require.LessOrEqual(t, readCount, 2+int(time.Since(start)/consensus.NonVoterReadInterval))
 }
 
 func TestStatementNeedsAMajorityOfChecks(t *testing.T) {
@@ -150,23 +151,9 @@ func TestStatementNeedsAMajorityOfChecks(t *testing.T) {
 	require.ElementsMatch(t, []protocol.Signature{sign(cluster.nodes[0]), sign(cluster.nodes[1])}, signatures)
 }
 
-func TestClockLosesTimePastItsCap(t *testing.T) {
-	const ms = time.Millisecond
-	c := newClock(0, 5000*ms)
-	for _, step := range []struct{ uptime, committed, expected time.Duration }{
-		{300 * ms, 5000 * ms, 5300 * ms},
-		{time.Hour, 5300 * ms, 6000 * ms}, // The commit arrives after a pause.
-		{time.Hour + 100*ms, 5300 * ms, 6100 * ms},
-		{2 * time.Hour, 5300 * ms, 6300 * ms},
-	} {
-		c.advance(step.uptime, step.committed)
-		require.Equal(t, step.expected, c.now)
-	}
-}
-
 func FuzzDecodeEntry(f *testing.F) {
 	encoded, _ := (&protocol.Submission{Seal: &protocol.Seal{Epoch: 1}}).AppendBinary(nil)
-	f.Add((&entry{nowMs: 1, commands: []tournament.Command{{Encoded: encoded}}}).encode())
+	f.Add((&entry{EntryHeader: consensus.EntryHeader{NowMs: 1}, commands: []tournament.Command{{Encoded: encoded}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeEntry(data); err == nil {
 			require.Equal(t, data, decoded.encode())

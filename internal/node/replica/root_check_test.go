@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/replica/certify"
-	"arbiter/internal/node/replica/peerapi"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )

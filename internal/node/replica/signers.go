@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -38,7 +38,7 @@ func (r *Replica) loadSignerApprovals() (signerApprovals, error) {
 	if err != nil {
 		return signerApprovals{}, err
 	}
-	options := &r.resources.options
+	options := &r.options
 	if _, err := tournament.ReplayGovernance(options.Domain, history, 0); err != nil {
 		return signerApprovals{}, fmt.Errorf("the state's governance history is forged: %w", err)
 	}
@@ -55,7 +55,7 @@ func (r *Replica) loadSignerApprovals() (signerApprovals, error) {
 	return signerApprovals{
 		isGoverned:  hasGenesisGovernors || len(options.FirstGovernors.Governors) > 0,
 		sets:        protocol.ListApprovedSigners(history),
-		ruleVersion: r.resources.publisher.getState().rules.RuleVersion,
+		ruleVersion: r.host.GetState().RuleVersion,
 	}, nil
 }
 
@@ -104,7 +104,7 @@ func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protoc
 	if err := r.WaitForReadIndex(ctx); err != nil {
 		return protocol.Hash{}, err
 	}
-	members := r.resources.publisher.getState().members
+	members := r.host.GetState().Members
 	if !members.CanChangeSignersTo(change.Signers) {
 		return protocol.Hash{}, fmt.Errorf("no change of one member yields the signers %v", change.Signers)
 	}
@@ -121,7 +121,7 @@ func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protoc
 	}
 	digest := r.Domain().HashSigners(change.Version, change.Signers)
 	for _, signer := range change.Signers {
-		needsProof := !slices.Contains(members.Signers, signer) && signer != r.resources.options.Signer.Address()
+		needsProof := !slices.Contains(members.Signers, signer) && signer != r.options.Signer.Address()
 		if needsProof && len(protocol.SelectMajority(digest, change.Signatures, []protocol.Address{signer})) == 0 {
 			return protocol.Hash{}, fmt.Errorf("the new voter has not proved that it has the key of %s", signer)
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/node/replica/membership"
-	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -91,7 +91,7 @@ func TestOnlyAnApprovedSetAndVersionChangesTheSigners(t *testing.T) {
 	_ = cluster.getDefiniteResult(remove) // After an unknown outcome, the repetition finds no such member.
 	require.Len(t, first.GetSigners(), 2)
 	serial := pki.GetSerial(removed.settings.ServerTLS.Certificates[0].Leaf)
-	require.Equal(t, []protocol.Hash{serial}, first.resources.publisher.getState().rules.RevokedCertificates)
+	require.Equal(t, []protocol.Hash{serial}, first.host.GetState().RevokedCertificates)
 	require.NoError(t, cluster.getDefiniteResult(add))
 	require.ErrorContains(t, first.signSigners(2, replaced), "has not proved that it has the key")
 	added.start()
@@ -141,7 +141,7 @@ func TestLogEntryWithoutAMajoritysSignaturesChangesNoVoter(t *testing.T) {
 			Kind: raftpb.ConfChangeRemoveNode, Member: cluster.nodes[2].member, Signers: certificate,
 		}
 		err := cluster.getDefiniteResult(func() error {
-			return memberEditor{proposer.getIncarnation(), proposer.Replica}.proposeChange(t.Context(), change)
+			return proposer.getIncarnation().CommitMemberChange(t.Context(), change)
 		})
 		require.ErrorContains(t, err, "no majority of the voters has signed")
 	}
@@ -185,10 +185,10 @@ func TestNonVotingCertificateOfANonMemberCannotAppendEntries(t *testing.T) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	stream, _, err := client.OpenRaftStream(ctx, voter.getIncarnation().router.sender.Handshake)
+	stream, _, err := client.OpenRaftStream(ctx, voter.getHandshake())
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(membership.ComputeID("unadded")), To: &voter.resources.id,
+		Type: raftpb.MsgApp.Enum(), From: new(membership.ComputeID("unadded")), To: new(voter.host.GetID()),
 		Term: new(uint64(voter.GetStatus().Term + 1)),
 	}))
 	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(stream.WaitForEnd()))

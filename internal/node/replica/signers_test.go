@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/replica/certify"
-	"arbiter/internal/node/replica/membership"
-	"arbiter/internal/node/replica/peerapi"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -52,14 +52,14 @@ func TestLeaderRefusesProposalsOfANonMemberAndForgedSenders(t *testing.T) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	stream, _, err := client.OpenRaftStream(ctx, leader.getIncarnation().router.sender.Handshake)
+	stream, _, err := client.OpenRaftStream(ctx, leader.getHandshake())
 	require.NoError(t, err)
-	for _, senderID := range []uint64{membership.ComputeID("removed"), leader.resources.id} {
+	for _, senderID := range []uint64{membership.ComputeID("removed"), leader.host.GetID()} {
 		command, err := leader.newCommand(cluster.newDeposit())
 		require.NoError(t, err)
 		data := (&entry{commands: []tournament.Command{command}}).encode()
 		require.NoError(t, stream.Send(&raftpb.Message{
-			Type: raftpb.MsgProp.Enum(), From: &senderID, To: &leader.resources.id,
+			Type: raftpb.MsgProp.Enum(), From: &senderID, To: new(leader.host.GetID()),
 			Term: new(uint64(leader.GetStatus().Term)), Entries: []*raftpb.Entry{{Data: data}},
 		}))
 	}
@@ -81,13 +81,13 @@ func TestCertificateSatisfiesThePinsFromBeforeAReplacement(t *testing.T) {
 	}, testTimeout, pollInterval)
 	leader.settleEpoch()
 	require.Eventually(t, func() bool {
-		return added.resources.peers.IsReady(leader.resources.id) && added.resources.peers.IsReady(late.resources.id)
+		return added.host.GetPeers().IsReady(leader.host.GetID()) && added.host.GetPeers().IsReady(late.host.GetID())
 	}, testTimeout, pollInterval)
 
 	// This collector has received only the pushes of one majority, which includes the new voter.
 	collector := certify.NewRoots(certify.Options{
-		Name: added.member.Name, Signer: added.settings.Signer, State: added.Replica, Peers: added.resources.peers,
-		GetMembers: func() *membership.Record { return added.resources.publisher.getState().members },
+		Name: added.member.Name, Signer: added.settings.Signer, State: added.Replica, Peers: added.host.GetPeers(),
+		GetMembers: func() *membership.Record { return added.host.GetState().Members },
 	}, certify.CheckOptions{})
 	roots := added.readCertifiedRoots()[1:]
 	key := peerapi.RootKey{Epoch: 1, Root: roots[0].Root, ClaimID: roots[0].ClaimID}

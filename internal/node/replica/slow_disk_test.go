@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/node/consensus"
 	"arbiter/protocol"
 )
 
@@ -40,7 +41,7 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 	}, testTimeout, pollInterval)
 }
 
-// Arbiter time stops maxTimeLead after the stall begins, so the transfer must not wait for stallTimeout.
+// Arbiter time stops consensus.MaxTimeLead after the stall begins, so the transfer must not wait for consensus.StallTimeout.
 func TestStalledLeaderHandsOverBeforeTheStallTimeout(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	cluster.nodes[0].startDispute()
@@ -50,13 +51,13 @@ func TestStalledLeaderHandsOverBeforeTheStallTimeout(t *testing.T) {
 		leader := others[0].GetStatus().Leader
 		return leader != "" && leader != stalled.member.Name
 	}, testTimeout, pollInterval)
-	require.NotZero(t, stalled.resources.metrics.slowLeaderTransferCount.Load())
+	require.NotZero(t, stalled.host.GetMetrics().SlowLeaderTransferCount.Load())
 }
 
 func TestClusterCommitsWhileEveryDiskExceedsTheStallTimeout(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	for _, n := range cluster.nodes {
-		n.disk.SetConditions(faultfs.Conditions{SyncLatency: stallTimeout + 700*time.Millisecond})
+		n.disk.SetConditions(faultfs.Conditions{SyncLatency: consensus.StallTimeout + 700*time.Millisecond})
 	}
 	cluster.nodes[0].commit(cluster.newDeposit())
 }
@@ -73,11 +74,11 @@ func TestSlowFollowerDownloadsOneSnapshot(t *testing.T) {
 	slow.stop()
 	defer leader.startLoad()()
 	leader.waitForCompaction()
-	generations := map[string]bool{slow.resources.directory.Manifest().Generation: true}
+	generations := map[string]bool{slow.host.GetDirectory().Manifest().Generation: true}
 	slow.start()
 	slow.disk.SetConditions(faultfs.Conditions{SyncLatency: 100 * time.Millisecond})
 	cluster.waitUntil(func() error {
-		generations[slow.resources.directory.Manifest().Generation] = true
+		generations[slow.host.GetDirectory().Manifest().Generation] = true
 		return slow.CheckReady()
 	})
 	require.Len(t, generations, 2)

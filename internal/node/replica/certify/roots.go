@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/time/rate"
 
-	"arbiter/internal/node/replica/membership"
-	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"arbiter/internal/node/replica/membership"
-	"arbiter/internal/node/replica/peerapi"
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 
-	"arbiter/internal/node/replica/membership"
-	"arbiter/internal/node/replica/peers"
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )

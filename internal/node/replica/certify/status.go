@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"arbiter/internal/node/replica/membership"
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/tournament"

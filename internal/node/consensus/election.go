@@ -1,0 +1,184 @@
+package consensus
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/node/consensus/peers"
+)
+
+const (
+	// campaignStagger, plus two round trips, separates the voters' first campaigns after they have lost the leader.
+	campaignStagger = 15 * time.Millisecond
+	// campaignInterval, plus two round trips, is the least time between a replica's pre-votes.
+	campaignInterval = 40 * time.Millisecond
+	// After quickTermCount terms without a leader, each further one lasts twice as long, up to maxBackoffShift times.
+	quickTermCount  = 3
+	maxBackoffShift = 5
+)
+
+// elector decides when this replica campaigns. Only a leader ticks Raft, whose randomized timeout would add up to a
+// whole election timeout to a failover, and would end a vote that is merely waiting for a disk. A needless campaign
+// cannot depose a working leader, because every follower that still hears one refuses the pre-vote.
+type elector struct {
+	node            *raftNode
+	peers           *peers.Set
+	disk            *diskMonitor
+	metrics         *Metrics
+	logger          *slog.Logger
+	electionTimeout time.Duration
+	view            *leaderView
+
+	// silentTickCount counts the ticks since the last message of a leader.
+	silentTickCount int
+	// campaignAt is when a replica that knows no leader starts its next pre-vote.
+	campaignAt time.Duration
+	// voteEndsAt is when the current term's vote has failed, apart from the time that the disks take. It can be 0.
+	voteEndsAt time.Duration
+	// leaderlessTermCount counts the terms that began since this replica last knew a leader, at leaderKnownAt.
+	leaderlessTermCount int
+	leaderKnownAt       time.Duration
+	// lastLedTerm is the last term whose leader was known.
+	lastLedTerm uint64
+}
+
+// getRoundTrip returns the round-trip time to the most distant voter.
+func (e *elector) getRoundTrip() time.Duration {
+	roundTrip := e.peers.GetRoundTrip(e.node.getApplied().Members.VoterIDs)
+	return min(roundTrip, e.electionTimeout/4)
+}
+
+func (e *elector) observeMessage(message *raftpb.Message) {
+	kind := message.GetType()
+	if (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && message.GetTerm() >= e.node.status.GetTerm() {
+		e.silentTickCount = 0
+	}
+}
+
+func (e *elector) tick() {
+	e.silentTickCount++
+	if e.silentTickCount > electionTicks {
+		e.forgetLeader(e.node.status.Lead)
+	}
+}
+
+// forgetLeader starts an election if the peer is the leader. It is called after an election timeout, when the leader
+// steps down, and when its connection closes, as that of a killed process does at once.
+func (e *elector) forgetLeader(peerID uint64) {
+	node := e.node
+	if peerID == raft.None || peerID != node.status.Lead {
+		return
+	}
+	_ = node.raw.ForgetLeader() // It cannot fail.
+	isPeer := func(id uint64) bool { return id == peerID }
+	rank := slices.Index(slices.DeleteFunc(slices.Clone(node.getApplied().Members.VoterIDs), isPeer), node.id)
+	// The first delay lets the other followers notice the loss too.
+	e.campaignAt = node.now + campaignStagger/5 + time.Duration(rank)*(campaignStagger+2*e.getRoundTrip())
+}
+
+// observeStatus updates the node's status, and reports whether a leader is new.
+func (e *elector) observeStatus() (isLeaderNew bool) {
+	node := e.node
+	previous := node.status
+	node.status = node.raw.BasicStatus()
+	isTermNew := node.status.GetTerm() != previous.GetTerm()
+	e.view.term.Store(node.status.GetTerm())
+	e.view.leaderID.Store(node.status.Lead)
+	if node.status.Lead != raft.None {
+		e.recordLeader()
+		return isTermNew || node.status.Lead != previous.Lead
+	}
+	if !isTermNew && previous.Lead == node.id {
+		e.broadcastStepDown()
+	}
+	if isTermNew && previous.GetTerm() != 0 {
+		e.leaderlessTermCount++
+		shift := min(max(e.leaderlessTermCount-quickTermCount, 0), maxBackoffShift)
+		e.postponeCampaign((e.electionTimeout / 4) << shift)
+		e.voteEndsAt = e.campaignAt
+	}
+	return false
+}
+
+func (e *elector) recordLeader() {
+	node := e.node
+	e.leaderKnownAt = node.now
+	e.leaderlessTermCount = 0
+	e.voteEndsAt = 0
+	term := node.status.GetTerm()
+	if term == e.lastLedTerm {
+		return
+	}
+	e.lastLedTerm = term
+	e.silentTickCount = 0
+	e.metrics.LeaderChangeCount.Add(1)
+	if leader := node.getApplied().Members.FindMember(node.status.Lead); leader != nil {
+		e.logger.Info("leader elected", "leader", leader.Name, "term", term)
+	}
+}
+
+func (e *elector) campaignIfDue() {
+	node := e.node
+	if node.status.Lead != raft.None {
+		return
+	}
+	if node.now >= e.campaignAt {
+		if !e.isWaitingForDisks() {
+			_ = node.raw.Campaign() // It ignores a replica that is not a voter.
+			node.router.inbox.wake()
+		}
+		e.postponeCampaign(campaignInterval)
+	}
+	node.wakeAfter(e.campaignAt - node.now)
+}
+
+// isWaitingForDisks reports whether the current vote can still succeed. A voter answers after at most two fsyncs: the
+// one that is running, and that of its vote. A new campaign would discard those answers.
+func (e *elector) isWaitingForDisks() bool {
+	now := e.node.now
+	disk := e.disk
+	if disk.syncs.getRunning(now) != 0 {
+		return true
+	}
+	latency := max(disk.getMajorityLatency(now, (*peerapi.Status).GetSyncLatency), disk.syncs.getLast())
+	return e.voteEndsAt != 0 && now < e.voteEndsAt+2*latency
+}
+
+func (e *elector) postponeCampaign(delay time.Duration) {
+	delay += 2 * e.getRoundTrip()
+	e.campaignAt = e.node.now + delay + rand.N(delay+campaignStagger)
+}
+
+// ignorePreVote reports whether request crossed this replica's own pre-vote, and has an equal log and a higher ID.
+// Granting both would split the vote. The precedence expires, because this replica may be unable to reach a majority.
+func (e *elector) ignorePreVote(request *raftpb.Message) bool {
+	node := e.node
+	status := node.raw.BasicStatus()
+	lastIndex, _ := node.log.LastIndex()
+	switch {
+	case status.RaftState != raft.StatePreCandidate, request.GetTerm() != status.GetTerm()+1:
+		return false
+	case request.GetFrom() < node.id, node.now-e.leaderKnownAt > e.electionTimeout:
+		return false
+	case request.GetIndex() != lastIndex, !node.hasDurableEntry(lastIndex, request.GetLogTerm()):
+		return false
+	}
+	e.campaignAt = node.now // The sender may have ignored the last pre-vote while it still had a leader.
+	return true
+}
+
+// broadcastStepDown saves the followers of a leader that can send but not receive a timeout of their own.
+func (e *elector) broadcastStepDown() {
+	node := e.node
+	for _, id := range node.getApplied().Members.VoterIDs {
+		if id != node.id {
+			node.router.sendMessages(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: &node.id, To: &id})
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package consensus
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/goleak"
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/transport"
+	"arbiter/internal/wire/codec"
+	"arbiter/protocol"
+)
+
+const (
+	testTimeout         = time.Minute
+	pollInterval        = 5 * time.Millisecond
+	testElectionTimeout = 500 * time.Millisecond
+)
+
+var countKey = []byte("count")
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m, goleak.IgnoreCurrent()) }
+
+// counter is a Machine that counts its commands.
+type counter struct {
+	state *storage.State
+	count uint64
+	time  time.Duration
+}
+
+func openCounter(state *storage.State, _ *membership.Record) (Machine, error) {
+	count, _ := binary.Uvarint(state.Get(countKey))
+	return &counter{state: state, count: count}, nil
+}
+
+func (c *counter) ApplyEntry(data []byte) (any, error) {
+	c.count += uint64(len(data) - EntryHeaderSize)
+	c.time = time.Duration(decodeHeader(data).NowMs) * time.Millisecond
+	c.state.Set(countKey, binary.AppendUvarint(nil, c.count))
+	return c.time, nil
+}
+
+func (*counter) ApplyMemberChange(_, _ *membership.Record, _ membership.Change) error { return nil }
+
+func (c *counter) SummarizeState() Summary { return Summary{Time: c.time, Details: c.count} }
+
+func (*counter) PreviewEntries([]*raftpb.Entry, *AppliedState) bool { return false }
+
+// increment is a Command whose result is the log time of its entry.
+type increment func(result any, err error)
+
+func (increment) GetSize() int { return 1 }
+
+func (increment) Encode(encoder *codec.Codec) { encoder.Fixed([]byte{1}) }
+
+func (i increment) Complete(result any, _ int, err error) { i(result, err) }
+
+// testCluster runs hosts in this process, on real sockets and files.
+type testCluster struct {
+	*testing.T
+	nodes []*testNode
+}
+
+type testNode struct {
+	*Host
+	cluster  *testCluster
+	member   membership.Member
+	identity *pki.Identity
+	settings Options
+	disk     *faultfs.FS
+	// socket keeps the port while the host is stopped.
+	socket *os.File
+	stop   func()
+}
+
+func newTestCluster(t *testing.T, size int) *testCluster {
+	c := newStoppedCluster(t, size)
+	c.startNodes()
+	return c
+}
+
+func newStoppedCluster(t *testing.T, size int) *testCluster {
+	t.Parallel()
+	c := &testCluster{T: t}
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	var members []membership.Member
+	for range size {
+		members = append(members, c.addNode(authority).member)
+	}
+	record, err := membership.NewUnsigned(protocol.Hash{1}, members)
+	require.NoError(t, err)
+	first := storage.Snapshot{Position: storage.Position{Index: 1, Term: 1}, Pairs: func(func(_, _ []byte) bool) {}}
+	first.Cluster, err = record.Encode()
+	require.NoError(t, err)
+	for _, n := range c.nodes {
+		directory, err := storage.OpenDirectory(vfs.Default, n.settings.DataDir)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(directory.Initialize(n.member.Name, first), directory.Close()))
+	}
+	return c
+}
+
+func (c *testCluster) addNode(authority *pki.Authority) *testNode {
+	name := fmt.Sprint("member-", len(c.nodes))
+	n := &testNode{cluster: c, stop: func() {}}
+	files, err := authority.Issue(c.TempDir(), name, pki.RoleReplica)
+	require.NoError(c, err)
+	n.identity, err = files.Load(pki.RoleReplica)
+	require.NoError(c, err)
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(c, err)
+	n.member = membership.Member{Name: name, Address: listener.Addr().String()}
+	n.socket, err = listener.File()
+	require.NoError(c, errors.Join(err, listener.Close()))
+	n.settings = Options{
+		Name: name, DataDir: c.TempDir(), ElectionTimeout: testElectionTimeout, OpenMachine: openCounter,
+		ClientTLS: func(peer string) *tls.Config { return n.identity.NewClientConfig(pki.RoleReplica, peer) },
+		Retention: storage.DefaultRetention, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("host", name),
+	}
+	c.nodes = append(c.nodes, n)
+	c.Cleanup(func() { _ = n.socket.Close() })
+	c.Cleanup(func() { n.stop() })
+	return n
+}
+
+func (c *testCluster) startNodes() {
+	for _, n := range c.nodes {
+		n.start()
+	}
+	for _, n := range c.nodes {
+		n.readCount()
+	}
+}
+
+func (n *testNode) start() {
+	var err error
+	n.disk, err = faultfs.Open(n.settings.DataDir, filepath.Join(n.cluster.TempDir(), "journal"))
+	require.NoError(n.cluster, err)
+	n.settings.FS = n.disk
+	n.Host, err = New(n.settings)
+	require.NoError(n.cluster, err)
+	server := transport.NewServer()
+	peerapi.Register(server, pki.RoleReplica, n.GetPeerHandlers())
+	listener, err := net.FileListener(n.socket)
+	require.NoError(n.cluster, err)
+	serve := func(ctx context.Context) error {
+		return server.Serve(ctx, listener, n.identity.NewServerConfig(pki.RoleReplica))
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var group errgroup.Group
+	group.Go(func() error { return n.Run(ctx, serve) })
+	n.stop = func() {
+		n.disk.SetConditions(faultfs.Conditions{})
+		cancel()
+		require.NoError(n.cluster, group.Wait())
+	}
+}
+
+func (n *testNode) getIncarnation() *Incarnation { return n.supervisor.current.Load() }
+
+// retryWhenReady repeats operation until it succeeds on a ready incarnation.
+func (n *testNode) retryWhenReady(operation func(context.Context, *Incarnation) error) {
+	n.cluster.Helper()
+	ctx, cancel := context.WithTimeout(n.cluster.Context(), testTimeout)
+	defer cancel()
+	require.NoError(n.cluster, service.WaitUntil(ctx, pollInterval, func() error {
+		current, err := n.GetReadyIncarnation()
+		if err != nil {
+			return err
+		}
+		return operation(ctx, current)
+	}))
+}
+
+func (n *testNode) submit(done increment) { _ = n.getIncarnation().SubmitCommands(done) }
+
+func ignoreResult(any, error) {}
+
+func (n *testNode) commit() {
+	n.retryWhenReady(func(ctx context.Context, _ *Incarnation) error {
+		result := make(chan error, 1)
+		n.submit(func(_ any, err error) { result <- err })
+		return WaitForResult(ctx, result)
+	})
+}
+
+func (n *testNode) getCount() uint64 { return n.GetState().Details.(uint64) }
+
+// readCount is a linearizable read.
+func (n *testNode) readCount() uint64 {
+	n.retryWhenReady(func(ctx context.Context, current *Incarnation) error {
+		return current.WaitForBarrier(ctx, ScopeState)
+	})
+	return n.getCount()
+}
+
+func (n *testNode) waitForCount(expected uint64) {
+	require.Eventually(n.cluster, func() bool { return n.getCount() == expected }, testTimeout, pollInterval)
+}
+
+// findLeader waits for a leader, and returns it and the other nodes.
+func (c *testCluster) findLeader() (leader *testNode, others []*testNode) {
+	var index int
+	require.Eventually(c, func() bool {
+		index = slices.IndexFunc(c.nodes, (*testNode).IsLeader)
+		return index >= 0
+	}, testTimeout, pollInterval)
+	return c.nodes[index], slices.Delete(slices.Clone(c.nodes), index, index+1)
+}

@@ -1,0 +1,210 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/service"
+)
+
+// Incarnation is one boot: the time from opening a trusted store until a failure or the end of the process.
+// Its goroutines are the Raft loop, the log writer, the applier and two that maintain the data directory.
+// Its fields do not change once the supervisor has exposed it, and each is safe for concurrent use.
+type Incarnation struct {
+	dependencies *dependencies
+	store        *storage.Store
+	ctx          context.Context //nolint:containedctx // Handlers of peers' streams must observe the incarnation's end.
+	end          context.CancelCauseFunc
+
+	router   *router
+	applier  *applier
+	pending  *pendingEntries
+	barriers *barriers
+	hashes   *hashHistory
+	view     *leaderView
+}
+
+// leaderView is the part of Raft's status that the Raft loop publishes to other goroutines.
+type leaderView struct {
+	term     atomic.Uint64
+	leaderID atomic.Uint64
+}
+
+// runIncarnation calls expose once the replica takes part in Raft, and returns why it has ceased to.
+func runIncarnation(ctx context.Context, d *dependencies, store *storage.Store, expose func(*Incarnation)) error {
+	nonce := rand.Uint64() | 1
+	n := &Incarnation{dependencies: d, store: store, hashes: newHashHistory(), view: new(leaderView)}
+	n.ctx, n.end = context.WithCancelCause(ctx)
+	defer n.end(nil)
+	n.router = newRouter(d.id, d.peers, n.ctx.Done(), n.checkHandshakeResponse)
+	n.pending = &pendingEntries{wakeLoop: n.router.inbox.wake, lastID: RequestID{Origin: nonce}}
+	n.barriers = &barriers{
+		wakeLoop: n.router.inbox.wake, getSyncTimeoutMargin: d.disk.getSyncTimeoutMargin, lastID: RequestID{Origin: nonce},
+		quorumTimeout: d.options.ElectionTimeout*3/2 + probeInterval,
+	}
+	n.applier = &applier{
+		dependencies: d, store: store, router: n.router, pending: n.pending, barriers: n.barriers, hashes: n.hashes,
+	}
+	if err := n.applier.loadState(); err != nil {
+		return err
+	}
+	if err := n.recordBoot(nonce); err != nil {
+		return err
+	}
+	// Every reachable peer can report a rollback before this replica sends or accepts any Raft message.
+	handshakeContext, cancel := context.WithTimeout(n.ctx, d.options.ElectionTimeout)
+	defer cancel()
+	d.peers.ExchangeHandshakes(handshakeContext, n.router.sender)
+	if err := context.Cause(n.ctx); err != nil {
+		return err
+	}
+	raftLoop, err := newLoop(n)
+	if err != nil {
+		return err
+	}
+	expose(n)
+	return n.run(raftLoop)
+}
+
+func (n *Incarnation) run(raftLoop *loop) error {
+	writer := &logWriter{
+		syncs: &n.dependencies.disk.syncs, syncSeconds: n.dependencies.metrics.SyncSeconds,
+		log: n.store.Log, router: n.router, view: n.view,
+	}
+	n.dependencies.peers.SetSender(n.router.sender)
+	var group sync.WaitGroup
+	for _, run := range []func(context.Context) error{
+		raftLoop.run,
+		writer.run,
+		n.applier.run,
+		n.saveProgress,
+		func(ctx context.Context) error { return n.store.Maintain(ctx, n.dependencies.options.Retention) },
+	} {
+		group.Go(func() { n.end(run(n.ctx)) })
+	}
+	<-n.ctx.Done()
+	n.dependencies.peers.SetSender(nil)
+	n.pending.close()
+	n.barriers.close()
+	group.Wait()
+	return context.Cause(n.ctx)
+}
+
+// recordBoot durably counts this start before any peer can learn of it.
+func (n *Incarnation) recordBoot(nonce uint64) error {
+	d := n.dependencies
+	applied := n.applier.getState()
+	clusterID := applied.Members.ClusterID
+	err := d.directory.Update(func(manifest *storage.Manifest) {
+		if manifest.ClusterID != clusterID {
+			// The members of a restored cluster keep their names, but count boots and terms from the start.
+			manifest.ClusterID = clusterID
+			manifest.Peers = nil
+			d.progress.clear()
+		}
+		manifest.Boot.Count++
+		manifest.Boot.Nonce = nonce
+		manifest.RuleVersion = max(manifest.RuleVersion, uint64(applied.RuleVersion))
+	})
+	lastIndex, _ := n.store.Log.LastIndex()
+	boot := d.directory.Manifest().Boot
+	n.router.sender.Handshake = peerapi.HandshakeRequest{
+		ClusterID:      clusterID,
+		Start:          storage.Progress{Boot: boot, Term: n.store.Log.HardState().Term, Index: lastIndex},
+		MaxRuleVersion: d.options.MaxRuleVersion,
+	}
+	return err
+}
+
+// checkHandshakeResponse ends the incarnation if the peer has seen this replica further ahead than it was at its start.
+func (n *Incarnation) checkHandshakeResponse(name string, response peerapi.HandshakeResponse) error {
+	if response.Rollback != "" {
+		err := fmt.Errorf("%w: %s %s", errRolledBack, name, response.Rollback)
+		n.end(err)
+		return err
+	}
+	return n.dependencies.checkPeerVersion(name, response.MaxRuleVersion)
+}
+
+// saveProgress updates the manifest whenever this replica or a peer has advanced.
+func (n *Incarnation) saveProgress(ctx context.Context) error {
+	d := n.dependencies
+	var saved storage.Progress
+	for {
+		// The last pass makes every copy from before a clean shutdown recognizable.
+		isLastPass := !service.Sleep(ctx, progressSaveInterval)
+		if isLastPass && d.disk.checkDisk(getUptime()) != nil {
+			return nil
+		}
+		lastIndex, _ := n.store.Log.LastIndex()
+		own := storage.Progress{Term: n.view.term.Load(), Index: lastIndex}
+		others := d.progress.clone()
+		previous := d.directory.Manifest()
+		ruleVersion := max(previous.RuleVersion, uint64(n.applier.getState().RuleVersion))
+		if own != saved || ruleVersion != previous.RuleVersion || !maps.Equal(others, previous.Peers) {
+			err := d.directory.Update(func(manifest *storage.Manifest) {
+				manifest.Peers = others
+				manifest.RuleVersion = ruleVersion
+			})
+			if err != nil {
+				return fmt.Errorf("update the manifest: %w", err)
+			}
+			saved = own
+		}
+		if isLastPass {
+			return nil
+		}
+	}
+}
+
+// GetContext returns a context that ends with the incarnation.
+func (n *Incarnation) GetContext() context.Context { return n.ctx }
+
+// GetStore returns the open store.
+func (n *Incarnation) GetStore() *storage.Store { return n.store }
+
+// GetMachine returns the machine, which may be read inside Store.View.
+func (n *Incarnation) GetMachine() Machine { return n.applier.machine }
+
+// GetState returns the applied state, which is behind Host.GetState while the log is replayed.
+func (n *Incarnation) GetState() *AppliedState { return n.applier.getState() }
+
+// GetTerm returns the current Raft term.
+func (n *Incarnation) GetTerm() uint64 { return n.view.term.Load() }
+
+// GetLeaderID returns 0 if no leader is known.
+func (n *Incarnation) GetLeaderID() uint64 { return n.view.leaderID.Load() }
+
+// IsLeader reports whether the member takes itself to be the leader.
+func (n *Incarnation) IsLeader() bool { return n.GetLeaderID() == n.dependencies.id }
+
+// SubmitCommands proposes commands in the order of the calls. Unless it fails, each command is completed later.
+func (n *Incarnation) SubmitCommands(commands ...Command) error { return n.pending.enqueue(commands) }
+
+// CommitMemberChange returns once the change has been applied or refused.
+func (n *Incarnation) CommitMemberChange(ctx context.Context, change membership.Change) error {
+	return n.pending.commit(ctx, raftpb.EntryConfChange, func(id RequestID) ([]byte, error) {
+		return EncodeMemberChange(MemberChange{id, change})
+	})
+}
+
+// GetProposalTimeout returns the time after which the outcome of a proposal counts as unknown.
+func (n *Incarnation) GetProposalTimeout() time.Duration {
+	return proposalTimeout + n.dependencies.disk.getSyncTimeoutMargin()
+}
+
+// WaitForBarrier returns once a scope of the state includes every write that was acknowledged before the call.
+// Concurrent calls share one round trip to a majority.
+func (n *Incarnation) WaitForBarrier(ctx context.Context, scope BarrierScope) error {
+	return n.barriers.wait(ctx, scope)
+}

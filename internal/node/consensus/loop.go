@@ -1,0 +1,229 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/consensus/peers"
+	"arbiter/internal/node/storage"
+)
+
+// loop is the goroutine that owns the Raft node and the three parts below it. It never waits for a write, for the
+// network or for the state machine. Other goroutines reach it through the router's inbox.
+type loop struct {
+	node        *raftNode
+	elector     *elector
+	leadership  *leadership
+	earlyCommit *earlyCommit
+
+	machine  Machine
+	peers    *peers.Set
+	disk     *diskMonitor
+	store    *storage.Store
+	pending  *pendingEntries
+	barriers *barriers
+	// highestIndex bounds the log indexes that this replica has held since it booted.
+	highestIndex uint64
+	// dropsPeerMessages makes a follower with a stalled disk look like one that is down.
+	dropsPeerMessages bool
+	// failure ends the loop before it sends another message.
+	failure error
+}
+
+func newLoop(n *Incarnation) (*loop, error) {
+	node, err := newRaftNode(n)
+	if err != nil {
+		return nil, err
+	}
+	lastIndex, _ := node.log.LastIndex()
+	d := n.dependencies
+	l := &loop{
+		node: node, earlyCommit: newEarlyCommit(node, lastIndex), highestIndex: lastIndex,
+		machine: n.applier.machine, peers: d.peers, disk: d.disk,
+		store: n.store, pending: n.pending, barriers: n.barriers,
+	}
+	l.leadership = &leadership{
+		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger, hashes: n.hashes,
+	}
+	l.elector = &elector{
+		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
+		electionTimeout: d.options.ElectionTimeout, view: n.view,
+	}
+	l.elector.postponeCampaign(0)
+	return l, nil
+}
+
+func (l *loop) run(ctx context.Context) error {
+	readErr := storage.Catch(func() { l.runIterations(ctx) })
+	return errors.Join(readErr, l.failure)
+}
+
+func (l *loop) runIterations(ctx context.Context) {
+	node := l.node
+	tickInterval := l.elector.electionTimeout / electionTicks
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var tickAt time.Duration
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-node.router.inbox.signal:
+		case <-timer.C:
+		}
+		node.now = getUptime()
+		for _, work := range node.router.inbox.drain() {
+			work(l)
+		}
+		if l.failure != nil {
+			return
+		}
+		// Missed ticks are not repeated, so a pause of this process does not count as silence of the leader.
+		if node.now >= tickAt {
+			tickAt = max(tickAt, node.now-tickInterval/2) + tickInterval
+			l.tick()
+		}
+		node.wakeDelay = tickAt - node.now
+		isLeaderNew := l.elector.observeStatus()
+		if !l.dropsPeerMessages {
+			l.elector.campaignIfDue()
+		}
+		l.earlyCommit.advanceCommit()
+		l.sendReadRequest(isLeaderNew)
+		l.sendProposals()
+		l.leadership.appendLeaderEntries()
+		l.dispatchReady()
+		timer.Reset(node.wakeDelay)
+	}
+}
+
+func (l *loop) step(message *raftpb.Message) {
+	switch kind := message.GetType(); {
+	case l.failure != nil, l.dropsPeerMessages && !raft.IsLocalMsg(kind):
+		return
+	case kind == raftpb.MsgProp:
+		l.leadership.waiting = append(l.leadership.waiting, message)
+		return
+	case kind == raftpb.MsgForgetLeader:
+		l.elector.forgetLeader(message.GetFrom())
+		return
+	case kind == raftpb.MsgPreVote && l.elector.ignorePreVote(message):
+		return
+	case kind == raftpb.MsgReadIndex && len(l.node.getApplied().Members.VoterIDs) == 1 && !l.node.hasAppliedCurrentTerm():
+		// Raft lets a sole voter answer with a commit index that can still be the outdated one from its disk.
+		return
+	case kind == raftpb.MsgHeartbeat && message.GetCommit() > l.highestIndex:
+		l.failure = fmt.Errorf("%w: the leader holds its acknowledgement of entry %d", errRolledBack, message.GetCommit())
+		return
+	}
+	l.elector.observeMessage(message)
+	l.earlyCommit.observeMessage(message)
+	// Step fails only for a response from a removed member.
+	_ = l.node.raw.Step(message)
+}
+
+func (l *loop) tick() {
+	now := l.node.now
+	disk := l.disk
+	disk.updateSyncTimeoutMargin(now)
+	diskErr := disk.checkDisk(now)
+	// node.status predates this iteration's messages.
+	isLeader := l.node.raw.BasicStatus().RaftState == raft.StateLeader
+	l.dropsPeerMessages = diskErr != nil && !isLeader
+	if isLeader {
+		l.node.raw.Tick()
+		l.leadership.checkDisk(diskErr)
+	} else if !l.dropsPeerMessages {
+		l.elector.tick()
+	}
+	l.earlyCommit.isDistant = l.elector.getRoundTrip() >= earlyCommitRoundTrip
+	l.store.RetainEntriesAfter(l.peers.GetNeededIndex())
+	l.barriers.expire(now)
+	if errors.Is(l.barriers.checkRecent(now), ErrNoQuorum) || diskErr != nil {
+		l.pending.abandon(now, ErrNoQuorum)
+	} else {
+		l.pending.abandon(now-proposalTimeout-disk.getSyncTimeoutMargin(), ErrNoQuorum)
+	}
+}
+
+func (l *loop) isVoter() bool { return l.node.getApplied().Members.IsVoter(l.node.id) }
+
+// sendReadRequest asks the leader for a read index, if that is due.
+func (l *loop) sendReadRequest(isLeaderNew bool) {
+	minInterval := NonVoterReadInterval
+	if l.isVoter() {
+		minInterval = 0
+	}
+	request, delay := l.barriers.takeRequest(l.node.now, minInterval, isLeaderNew)
+	l.node.wakeAfter(delay)
+	if request != nil {
+		l.step(&raftpb.Message{Type: raftpb.MsgReadIndex.Enum(), Entries: []*raftpb.Entry{{Data: request}}})
+	}
+}
+
+// sendProposals passes this replica's new entries to the leader.
+func (l *loop) sendProposals() {
+	node := l.node
+	node.wakeAfter(l.pending.closeBatches(node.now))
+	if node.status.Lead == raft.None || !node.hasAppliedCurrentTerm() {
+		return
+	}
+	maxSentSize := nonVoterSentSize
+	if l.isVoter() {
+		maxSentSize = math.MaxInt
+	}
+	term := node.status.GetTerm()
+	for _, proposed := range l.pending.takeUnsent(term, maxSentSize) {
+		node.router.sendMessages(&raftpb.Message{
+			Type: raftpb.MsgProp.Enum(), From: &node.id, To: new(node.status.Lead), Term: &term,
+			Entries: []*raftpb.Entry{proposed},
+		})
+	}
+}
+
+func (l *loop) dispatchReady() {
+	node := l.node
+	if !node.raw.HasReady() {
+		return
+	}
+	ready := node.raw.Ready()
+	if count := len(ready.Entries); count > 0 {
+		l.highestIndex = max(l.highestIndex, ready.Entries[count-1].GetIndex())
+		l.earlyCommit.observeEntries(ready.Entries)
+	}
+	for _, answer := range ready.ReadStates {
+		answer.Index = l.earlyCommit.raiseReadIndex(answer.RequestCtx, answer.Index)
+		l.barriers.confirm(answer)
+	}
+	for _, message := range ready.Messages {
+		l.dispatchMessage(message)
+	}
+	l.earlyCommit.discardReadRequests()
+}
+
+func (l *loop) dispatchMessage(message *raftpb.Message) {
+	router := l.node.router
+	switch message.GetType() {
+	case raftpb.MsgStorageAppend:
+		router.appends.push(message)
+		return
+	case raftpb.MsgStorageApply:
+		router.commits.push(message)
+		if entries := message.GetEntries(); l.machine.PreviewEntries(entries, l.node.getApplied()) {
+			l.barriers.advance(ScopePartial, entries[len(entries)-1].GetIndex())
+		}
+		return
+	case raftpb.MsgReadIndexResp:
+		message.Index = new(l.earlyCommit.raiseReadIndex(message.GetEntries()[0].GetData(), message.GetIndex()))
+	case raftpb.MsgSnap:
+		// The message carries no state: the follower downloads that itself.
+		l.node.raw.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+	}
+	router.sendMessages(message)
+}

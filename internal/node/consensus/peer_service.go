@@ -1,0 +1,199 @@
+package consensus
+
+import (
+	"context"
+	"crypto/x509"
+	"io"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/node/consensus/peers"
+	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+// peerService handles what other replicas send and answer. It has no state of its own.
+type peerService struct {
+	dependencies *dependencies
+	supervisor   *supervisor
+	nonVoters    *nonVoterFilter
+}
+
+// CheckCertificate refuses a TLS certificate that the cluster has revoked. It runs before any other use of a
+// connection, in either direction.
+func (h *Host) CheckCertificate(certificate *x509.Certificate) error {
+	if pki.IsNonVoting(certificate) {
+		h.dependencies.nonVotingIDs.LoadOrStore(membership.ComputeID(pki.GetName(certificate)), struct{}{})
+	}
+	revoked := h.dependencies.publisher.getState().RevokedCertificates
+	if len(revoked) == 0 {
+		return nil
+	}
+	if err := pki.CheckNotRevoked(certificate, revoked); err != nil {
+		return protocol.Errorf(protocol.ReasonUnauthorized, "%v", err)
+	}
+	return nil
+}
+
+func (s *peerService) getStatus() peerapi.Status {
+	d := s.dependencies
+	status := peerapi.Status{
+		MaxRuleVersion: d.options.MaxRuleVersion, GovernorsHash: d.options.GovernorsHash,
+		LastSync: d.disk.syncs.getLast(), RunningSync: d.disk.syncs.getRunning(getUptime()),
+		NeededIndex: s.supervisor.neededIndex.Load(),
+	}
+	current, err := s.supervisor.getIncarnation()
+	if err != nil {
+		return status
+	}
+	applied := current.applier.getState()
+	status.Position = applied.Position
+	status.ClusterID = applied.Members.ClusterID
+	status.Boot = current.router.sender.Handshake.Start.Boot
+	if self := applied.Members.FindMember(d.id); self != nil {
+		status.Address = self.Address
+	}
+	_, err = s.supervisor.getReadyIncarnation()
+	status.IsReady = err == nil
+	if status.IsReady {
+		s.supervisor.neededIndex.CompareAndSwap(status.NeededIndex, 0)
+	}
+	if status.NeededIndex != 0 {
+		status.NeededIndex = applied.Index
+	}
+	return status
+}
+
+func (s *peerService) answerPing(name string, caller peerapi.Status) (peerapi.Status, error) {
+	if err := s.dependencies.checkPeerVersion(name, caller.MaxRuleVersion); err != nil {
+		return peerapi.Status{}, err
+	}
+	own := s.getStatus()
+	if caller.Index > own.Index && caller.Address != "" && (own.Index == 0 || caller.ClusterID == own.ClusterID) {
+		// The caller can be a member whose addition this replica has yet to learn from it.
+		s.dependencies.peers.Add(name, caller.Address)
+	}
+	if current, err := s.supervisor.getIncarnation(); err == nil {
+		own.Compared = current.hashes.find(min(own.Index, caller.Index))
+	}
+	return own, nil
+}
+
+func (s *peerService) checkAnswer(peer *peers.Peer, answer *peerapi.Status, pingErr error) error {
+	if isFatal(pingErr) {
+		s.supervisor.abort(pingErr)
+	}
+	current, err := s.supervisor.getIncarnation()
+	if pingErr != nil || err != nil || answer.Index == 0 {
+		return pingErr
+	}
+	members := current.applier.getState().Members
+	if err := checkClusterID(answer.ClusterID, members); err != nil {
+		return err
+	}
+	// A replica applies only entries that are on its own disk. This is how followers learn a leader's progress.
+	shown := storage.Progress{Boot: answer.Boot, Term: answer.Term, Index: answer.Index}
+	s.dependencies.progress.advanceProgress(peer.Name, shown)
+	if err := current.hashes.compare(peer.ID, answer.Compared, s.dependencies.id, members.VoterIDs); err != nil {
+		current.end(err)
+	}
+	return nil
+}
+
+func checkClusterID(id protocol.Hash, members *membership.Record) error {
+	if id != members.ClusterID {
+		return protocol.Errorf(protocol.ReasonUnauthorized, "the peer belongs to cluster %s, expected %s",
+			id, members.ClusterID)
+	}
+	return nil
+}
+
+// acceptStream is the receiving side of one lane.
+func (s *peerService) acceptStream(
+	name string, request peerapi.HandshakeRequest,
+) (peerapi.HandshakeResponse, func(peerapi.RaftStream) error, error) {
+	response := peerapi.HandshakeResponse{MaxRuleVersion: s.dependencies.options.MaxRuleVersion}
+	current, err := s.supervisor.getIncarnation()
+	if err != nil {
+		return response, nil, err
+	}
+	if err := checkClusterID(request.ClusterID, current.applier.getState().Members); err != nil {
+		return response, nil, err
+	}
+	if err := s.dependencies.checkPeerVersion(name, request.MaxRuleVersion); err != nil {
+		return response, nil, err
+	}
+	response.Rollback = s.dependencies.progress.admitBoot(name, request.Start)
+	consume := func(stream peerapi.RaftStream) error { return s.receiveMessages(current, name, request, stream) }
+	return response, consume, nil
+}
+
+func (s *peerService) receiveMessages(
+	current *Incarnation, name string, request peerapi.HandshakeRequest, stream peerapi.RaftStream,
+) error {
+	router := current.router
+	callerID := membership.ComputeID(name)
+	if request.IsControl {
+		defer router.inbox.push(func(l *loop) { l.elector.forgetLeader(callerID) })
+	}
+	for {
+		message, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		if err := s.dependencies.checkPeerVersion(name, request.MaxRuleVersion); err != nil {
+			return err
+		}
+		kind := message.GetType()
+		isForwardable := kind == raftpb.MsgReadIndex || kind == raftpb.MsgTransferLeader
+		if raft.IsLocalMsg(kind) || (message.GetFrom() != callerID && !isForwardable) {
+			return protocol.Errorf(protocol.ReasonUnauthorized, "%q sent %v with sender %x", name, kind, message.GetFrom())
+		}
+		if s.dependencies.isNonVoting(callerID) {
+			if err := s.nonVoters.checkMessage(callerID, current.view.term.Load(), message); err != nil {
+				return protocol.Errorf(protocol.ReasonUnauthorized, "%q: %v", name, err)
+			}
+		}
+		if current.ctx.Err() != nil || !s.dependencies.progress.observeMessage(name, request.Start.Boot, message) {
+			return ErrIncarnationEnded
+		}
+		if kind == raftpb.MsgVoteResp {
+			// The peers' votes alone can be a majority, and a leader must have its own term on disk.
+			router.receiveAfterSync(message)
+		} else {
+			router.receiveMessage(message)
+		}
+	}
+}
+
+func (s *peerService) sendSnapshot(
+	ctx context.Context, name string, request peerapi.SnapshotRequest, output io.Writer,
+) error {
+	current, err := s.supervisor.getIncarnation()
+	if err != nil {
+		return err
+	}
+	if err := s.dependencies.checkPeerVersion(name, request.MaxRuleVersion); err != nil {
+		return err
+	}
+	return current.ExportSnapshot(ctx, request, output)
+}
+
+// checkPeerVersion refuses a peer whose release lacks the rule version in force.
+func (d *dependencies) checkPeerVersion(name string, supported peerapi.MaxRuleVersion) error {
+	return CheckRuleVersion(name, supported, d.publisher.getState().RuleVersion)
+}
+
+// CheckRuleVersion returns an error that ends the named member's process if its release lacks the required version.
+func CheckRuleVersion(name string, supported peerapi.MaxRuleVersion, required protocol.Uint64) error {
+	if supported.Get() < required {
+		return protocol.Errorf(protocol.ReasonRuleVersion,
+			"the cluster is at rule version %d, but the release of %q supports only version %d: upgrade it",
+			required, name, supported.Get())
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package peerapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"arbiter/internal/node/consensus/peerapi/peerpb"
+	"arbiter/internal/platform/transport"
+	"arbiter/protocol"
+)
+
+// Client is one TCP connection to a replica, which is established again after each failure.
+// It is safe for concurrent use.
+type Client struct {
+	connection *grpc.ClientConn
+	stub       peerpb.PeerClient
+}
+
+// Dial returns a client. It connects on first use.
+func Dial(address string, tlsConfig *tls.Config) (*Client, error) {
+	connection, err := transport.Dial(address, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{connection: connection, stub: peerpb.NewPeerClient(connection)}, nil
+}
+
+// Close ends the connection and its calls.
+func (c *Client) Close() error { return c.connection.Close() }
+
+// IsEstablished reports whether the connection has completed its handshakes and has not failed since.
+func (c *Client) IsEstablished() bool { return c.connection.GetState() == connectivity.Ready }
+
+// Ping sends this replica's status, and returns the peer's.
+func (c *Client) Ping(ctx context.Context, own Status) (Status, error) {
+	answer, err := c.stub.Ping(ctx, encodeStatus(own))
+	return decodeStatus(answer), err
+}
+
+// OpenRaftStream makes the handshake of a stream, which ends with ctx.
+func (c *Client) OpenRaftStream(ctx context.Context, request HandshakeRequest) (RaftStream, HandshakeResponse, error) {
+	stream, err := c.stub.StreamRaft(ctx)
+	if err != nil {
+		return RaftStream{}, HandshakeResponse{}, err
+	}
+	// After io.EOF, Recv reports why the server ended the stream.
+	err = stream.Send(&peerpb.RaftFrame{Handshake: encodeHandshake(request)})
+	if err != nil && !errors.Is(err, io.EOF) {
+		return RaftStream{}, HandshakeResponse{}, err
+	}
+	answer, err := stream.Recv()
+	response := HandshakeResponse{answer.GetRollback(), MaxRuleVersion(answer.GetMaxRuleVersion())}
+	return RaftStream{stream: stream}, response, err
+}
+
+// DownloadSnapshot returns the encoded snapshot, which is readable until ctx ends.
+func (c *Client) DownloadSnapshot(ctx context.Context, request SnapshotRequest) (io.Reader, error) {
+	stream, err := c.stub.DownloadSnapshot(ctx, &peerpb.SnapshotRequest{
+		NeedsCommit: request.NeedsCommit, MinIndex: request.MinIndex, MaxRuleVersion: uint64(request.MaxRuleVersion),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewByteStream(stream), nil
+}
+
+// SignRoots returns the peer's signature for each root.
+func (c *Client) SignRoots(ctx context.Context, keys []RootKey) ([]SignedRoot, error) {
+	roots := make([]SignedRoot, len(keys))
+	for index, key := range keys {
+		roots[index].RootKey = key
+	}
+	answer, err := c.stub.SignRoots(ctx, encodeRoots(roots))
+	return decodeRoots(answer), err
+}
+
+// PushRoots delivers this replica's signatures.
+func (c *Client) PushRoots(ctx context.Context, roots []SignedRoot) error {
+	_, err := c.stub.PushRoots(ctx, encodeRoots(roots))
+	return err
+}
+
+// SignStatement returns the peer's signature for a statement.
+func (c *Client) SignStatement(ctx context.Context, topic string, payload []byte) (protocol.Signature, error) {
+	answer, err := c.stub.SignStatement(ctx, &peerpb.Statement{Topic: topic, Payload: payload})
+	return decodeSignature(answer.GetSignature()), err
+}

@@ -1,0 +1,89 @@
+package peerapi
+
+import (
+	"context"
+	"io"
+
+	"arbiter/internal/node/consensus/peerapi/peerpb"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/transport"
+	"arbiter/protocol"
+)
+
+// Handlers implement the API. caller is the name in the calling replica's certificate.
+type Handlers struct {
+	AnswerPing func(caller string, status Status) (Status, error)
+	// AcceptStream returns the answer, and the function that consumes the stream unless the answer is a rollback.
+	AcceptStream  func(caller string, request HandshakeRequest) (HandshakeResponse, func(RaftStream) error, error)
+	SendSnapshot  func(ctx context.Context, caller string, request SnapshotRequest, output io.Writer) error
+	SignRoots     func(ctx context.Context, caller string, keys []RootKey) ([]SignedRoot, error)
+	AddSignatures func(caller string, roots []SignedRoot)
+	SignStatement func(ctx context.Context, topic string, payload []byte) (protocol.Signature, error)
+}
+
+// Register adds the API to a server, for callers with the role. Without handlers.SignRoots it omits the signing methods.
+func Register(target *transport.Server, role pki.Role, handlers Handlers) {
+	var implementation peerpb.PeerServer = server{handlers: handlers}
+	if handlers.SignRoots != nil {
+		implementation = signingServer{server{handlers: handlers}}
+	}
+	peerpb.RegisterPeerServer(target.ForRole(role), implementation)
+}
+
+func getCaller(ctx context.Context) string { return pki.GetName(transport.GetCaller(ctx)) }
+
+type server struct {
+	peerpb.UnimplementedPeerServer
+	handlers Handlers
+}
+
+func (s server) Ping(ctx context.Context, request *peerpb.Status) (*peerpb.Status, error) {
+	status, err := s.handlers.AnswerPing(getCaller(ctx), decodeStatus(request))
+	return encodeStatus(status), err
+}
+
+func (s server) StreamRaft(stream peerpb.Peer_StreamRaftServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	response, consume, err := s.handlers.AcceptStream(getCaller(stream.Context()), decodeHandshake(first.GetHandshake()))
+	if err != nil {
+		return err
+	}
+	encoded := &peerpb.HandshakeResponse{Rollback: response.Rollback, MaxRuleVersion: uint64(response.MaxRuleVersion)}
+	if err := stream.Send(encoded); err != nil || response.Rollback != "" {
+		return err
+	}
+	return consume(RaftStream{stream: stream})
+}
+
+func (s server) DownloadSnapshot(request *peerpb.SnapshotRequest, stream peerpb.Peer_DownloadSnapshotServer) error {
+	ctx := stream.Context()
+	decoded := SnapshotRequest{
+		request.GetNeedsCommit(), request.GetMinIndex(), MaxRuleVersion(request.GetMaxRuleVersion()),
+	}
+	// A byte stream's messages have the encoding of SnapshotChunk.
+	return s.handlers.SendSnapshot(ctx, getCaller(ctx), decoded, transport.NewByteStream(stream))
+}
+
+type signingServer struct{ server }
+
+func (s signingServer) SignRoots(ctx context.Context, request *peerpb.Roots) (*peerpb.Roots, error) {
+	var keys []RootKey
+	for _, root := range decodeRoots(request) {
+		keys = append(keys, root.RootKey)
+	}
+	signed, err := s.handlers.SignRoots(ctx, getCaller(ctx), keys)
+	return encodeRoots(signed), err
+}
+
+func (s signingServer) PushRoots(ctx context.Context, request *peerpb.Roots) (*peerpb.PushRootsResponse, error) {
+	s.handlers.AddSignatures(getCaller(ctx), decodeRoots(request))
+	return &peerpb.PushRootsResponse{}, nil
+}
+
+func (s signingServer) SignStatement(ctx context.Context, request *peerpb.Statement) (*peerpb.SignStatementResponse, error) {
+	signature, err := s.handlers.SignStatement(ctx, request.GetTopic(), request.GetPayload())
+	return &peerpb.SignStatementResponse{Signature: signature[:]}, err
+}

@@ -1,0 +1,52 @@
+package peerapi
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"arbiter/internal/node/consensus/peerapi/peerpb"
+	"arbiter/internal/platform/transport"
+)
+
+// RaftStream is either end of a stream of Raft messages, after its handshake.
+type RaftStream struct {
+	stream transport.Stream
+}
+
+// Send takes ownership of message. It does not modify the entries, which other messages share.
+func (s RaftStream) Send(message *raftpb.Message) error {
+	frame := &peerpb.RaftFrame{}
+	for _, entry := range message.GetEntries() {
+		frame.Entries = append(frame.Entries, &peerpb.Entry{
+			Term: entry.GetTerm(), Index: entry.GetIndex(), Type: int32(entry.GetType()), Data: entry.GetData(),
+		})
+	}
+	message.Entries = nil
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	frame.Message = encoded
+	return s.stream.SendMsg(frame)
+}
+
+// Receive returns the next message, on the server's end.
+func (s RaftStream) Receive() (*raftpb.Message, error) {
+	message := new(raftpb.Message)
+	var frame peerpb.RaftFrame
+	if err := s.stream.RecvMsg(&frame); err != nil {
+		return nil, err
+	}
+	if err := proto.Unmarshal(frame.GetMessage(), message); err != nil {
+		return nil, err
+	}
+	for _, entry := range frame.GetEntries() {
+		message.Entries = append(message.Entries, &raftpb.Entry{
+			Term: &entry.Term, Index: &entry.Index, Type: raftpb.EntryType(entry.GetType()).Enum(), Data: entry.GetData(),
+		})
+	}
+	return message, nil
+}
+
+// WaitForEnd returns why the server ended the stream, on the client's end.
+func (s RaftStream) WaitForEnd() error { return s.stream.RecvMsg(new(peerpb.HandshakeResponse)) }

@@ -1,0 +1,128 @@
+package peers
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/platform/service"
+)
+
+const (
+	laneCapacity      = 4096
+	reconnectInterval = 20 * time.Millisecond
+)
+
+// Sender is one run of a Raft node. Its messages travel only on streams that were opened with its handshake.
+type Sender struct {
+	Handshake peerapi.HandshakeRequest
+	// Done is closed when the run has ended.
+	Done <-chan struct{}
+	// CheckResponse returns an error if the named peer must get no messages.
+	CheckResponse     func(name string, response peerapi.HandshakeResponse) error
+	ReportUnreachable func(id uint64)
+}
+
+type lane chan outgoing
+
+type outgoing struct {
+	sender  *Sender
+	message *raftpb.Message
+}
+
+func newLane() lane { return make(lane, laneCapacity) }
+
+// SetSender selects the sender for which streams are opened. Nil selects none.
+func (s *Set) SetSender(sender *Sender) { s.sender.Store(sender) }
+
+// Send takes ownership of message, and never blocks. Raft tolerates the loss of any message.
+func (s *Set) Send(sender *Sender, message *raftpb.Message) {
+	receiver := s.Find(message.GetTo())
+	if receiver == nil {
+		return
+	}
+	target := receiver.control
+	if kind := message.GetType(); kind == raftpb.MsgApp || kind == raftpb.MsgProp {
+		target = receiver.bulk
+	}
+	select {
+	case target <- outgoing{sender, message}:
+	default:
+	}
+}
+
+// ExchangeHandshakes passes sender the response of every peer that answers before ctx ends.
+// Each other peer responds when the first stream to it opens.
+func (s *Set) ExchangeHandshakes(ctx context.Context, sender *Sender) {
+	var group sync.WaitGroup
+	for _, known := range s.List() {
+		group.Go(func() {
+			client, err := known.Dial()
+			if err != nil {
+				return
+			}
+			defer client.Close()
+			_, _ = known.openStream(ctx, sender, client, false)
+		})
+	}
+	group.Wait()
+}
+
+func (p *Peer) runLane(ctx context.Context, client *peerapi.Client, messages lane) {
+	for ctx.Err() == nil {
+		if sender := p.set.sender.Load(); sender != nil {
+			err := p.streamMessages(ctx, sender, client, messages)
+			p.set.options.Logger.Debug("peer stream ended", "peer", p.Name, "error", err)
+			sender.ReportUnreachable(p.ID)
+		}
+		for len(messages) > 0 {
+			<-messages
+		}
+		service.Sleep(ctx, reconnectInterval)
+	}
+}
+
+func (p *Peer) streamMessages(ctx context.Context, sender *Sender, client *peerapi.Client, messages lane) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-sender.Done:
+			cancel(nil)
+		case <-ctx.Done():
+		}
+	}()
+	stream, err := p.openStream(ctx, sender, client, messages == p.control)
+	if err != nil {
+		return err
+	}
+	go func() { cancel(stream.WaitForEnd()) }()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case next := <-messages:
+			if next.sender != sender {
+				continue
+			}
+			if err := stream.Send(next.message); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (p *Peer) openStream(
+	ctx context.Context, sender *Sender, client *peerapi.Client, isControl bool,
+) (peerapi.RaftStream, error) {
+	request := sender.Handshake
+	request.IsControl = isControl
+	stream, response, err := client.OpenRaftStream(ctx, request)
+	if err != nil {
+		return stream, err
+	}
+	return stream, sender.CheckResponse(p.Name, response)
+}

@@ -1,0 +1,146 @@
+package peers
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+const pingInterval = 100 * time.Millisecond
+
+// Peer is the sending side of the link to another replica.
+type Peer struct {
+	ID   uint64
+	Name string
+
+	set     *Set
+	address string
+	stop    context.CancelFunc
+	// Each lane has its own TCP connection, so that votes and heartbeats never wait behind entries.
+	control lane
+	bulk    lane
+
+	controlClient atomic.Pointer[peerapi.Client]
+	// certificate is the one that the peer presented last.
+	certificate atomic.Pointer[x509.Certificate]
+
+	// Only the goroutine that pings writes the fields below.
+	status    atomic.Pointer[peerapi.Status]
+	roundTrip atomic.Int64
+	// loggedFailure is the class of the failure that was logged since the last answer, or nil.
+	loggedFailure *protocol.Reason
+}
+
+// Dial returns a new connection, which the caller closes.
+func (p *Peer) Dial() (*peerapi.Client, error) {
+	config := p.set.options.ClientTLS(p.Name)
+	verifyChain := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verifyChain(state); err != nil {
+			return err
+		}
+		p.certificate.Store(state.PeerCertificates[0])
+		return p.checkCertificate()
+	}
+	return peerapi.Dial(p.address, config)
+}
+
+// GetCertificate returns the certificate that a peer has presented last, or nil.
+func (s *Set) GetCertificate(id uint64) *x509.Certificate {
+	if known := s.Find(id); known != nil {
+		return known.certificate.Load()
+	}
+	return nil
+}
+
+func (p *Peer) checkCertificate() error { return p.set.options.CheckCertificate(p.certificate.Load()) }
+
+func (p *Peer) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := p.connect(ctx); err != nil {
+			p.set.options.Logger.Error("cannot dial a peer", "peer", p.Name, "address", p.address, "error", err)
+			return
+		}
+	}
+}
+
+// connect uses one pair of connections until a ping times out. New ones do not inherit TCP's retransmission backoff.
+func (p *Peer) connect(ctx context.Context) error {
+	control, err := p.Dial()
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	bulk, err := p.Dial()
+	if err != nil {
+		return err
+	}
+	defer bulk.Close()
+	p.controlClient.Store(control)
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() { p.runLane(ctx, control, p.control) })
+	group.Go(func() { p.runLane(ctx, bulk, p.bulk) })
+	for p.ping(ctx, control) {
+		if !service.Sleep(ctx, pingInterval) {
+			break
+		}
+	}
+	cancel()
+	group.Wait()
+	return nil
+}
+
+// ping reports whether the connections are worth keeping. One that is still being established always is.
+func (p *Peer) ping(ctx context.Context, client *peerapi.Client) bool {
+	options := &p.set.options
+	callContext, cancel := context.WithTimeout(ctx, options.PingTimeout)
+	defer cancel()
+	wasEstablished := client.IsEstablished()
+	start := time.Now()
+	answer, err := client.Ping(callContext, options.GetStatus())
+	elapsed := time.Since(start)
+	isUsable := callContext.Err() == nil || !wasEstablished
+	if err == nil {
+		err = p.checkCertificate()
+		isUsable = err == nil
+	}
+	err = options.CheckAnswer(p, &answer, err)
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		p.recordFailure(err)
+	default:
+		p.recordAnswer(&answer, elapsed)
+	}
+	return isUsable
+}
+
+// recordFailure logs the first failure, and each refusal with a new reason.
+func (p *Peer) recordFailure(err error) {
+	p.status.Store(nil)
+	reason := protocol.GetReason(err)
+	if p.loggedFailure == nil || (reason != "" && reason != *p.loggedFailure) {
+		p.loggedFailure = &reason
+		p.set.options.Logger.Warn("peer is unreachable", "peer", p.Name, "address", p.address, "error", err)
+	}
+}
+
+func (p *Peer) recordAnswer(answer *peerapi.Status, elapsed time.Duration) {
+	p.loggedFailure = nil
+	if p.status.Swap(answer) == nil {
+		p.set.options.Logger.Info("peer is reachable", "peer", p.Name)
+	}
+	// The estimate falls at once and rises slowly, so that it follows the distance and not the load.
+	if previous := time.Duration(p.roundTrip.Load()); previous != 0 {
+		elapsed = min(elapsed, previous+previous/16)
+	}
+	p.roundTrip.Store(int64(elapsed))
+}

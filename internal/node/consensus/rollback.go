@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/storage"
+)
+
+// progressSaveInterval bounds how much a replica forgets about its peers in a crash, and the age of a copy of its
+// data directory that it cannot recognize by itself.
+const progressSaveInterval = 500 * time.Millisecond
+
+// progressRecords holds the furthest progress that each peer has shown to this replica. It is safe for concurrent use.
+type progressRecords struct {
+	mutex  sync.Mutex
+	byName map[string]storage.Progress
+}
+
+func newProgressRecords(saved map[string]storage.Progress) *progressRecords {
+	records := &progressRecords{byName: map[string]storage.Progress{}}
+	maps.Copy(records.byName, saved)
+	return records
+}
+
+func isBehind(progress, recorded storage.Progress) bool {
+	return progress.Term < recorded.Term || (progress.Term == recorded.Term && progress.Index < recorded.Index)
+}
+
+// findRollback compares a replica's state at its start with what it had shown before.
+func findRollback(start, recorded storage.Progress) string {
+	switch {
+	case start.Boot == recorded.Boot, start.Boot.RecoveryIndex > recorded.Boot.RecoveryIndex:
+		return ""
+	case start.Boot.RecoveryIndex < recorded.Boot.RecoveryIndex:
+		return fmt.Sprintf("recorded a recovery at entry %d", recorded.Boot.RecoveryIndex)
+	case start.Boot.Count <= recorded.Boot.Count:
+		return fmt.Sprintf("recorded boot %d before this boot %d", recorded.Boot.Count, start.Boot.Count)
+	case isBehind(start, recorded):
+		return fmt.Sprintf("recorded term %d and entry %d, but the log ends at term %d and entry %d",
+			recorded.Term, recorded.Index, start.Term, start.Index)
+	}
+	return ""
+}
+
+// admitBoot records a peer's boot, or describes the progress that the peer has lost.
+func (r *progressRecords) admitBoot(name string, start storage.Progress) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	recorded := r.byName[name]
+	rollback := findRollback(start, recorded)
+	if rollback == "" && start.Boot != recorded.Boot {
+		// Unacknowledged entries can be replaced within a term, so start.Index is no lower bound.
+		r.byName[name] = storage.Progress{Boot: start.Boot, Term: start.Term}
+	}
+	return rollback
+}
+
+// observeMessage records what a message proves to be on its sender's disk.
+// It returns false if the sender has booted again.
+func (r *progressRecords) observeMessage(name string, boot storage.Boot, message *raftpb.Message) bool {
+	shown := storage.Progress{Boot: boot}
+	switch kind := message.GetType(); {
+	case kind == raftpb.MsgAppResp && !message.GetReject():
+		shown.Term, shown.Index = message.GetTerm(), message.GetIndex()
+	case kind == raftpb.MsgVoteResp, kind == raftpb.MsgHeartbeat:
+		shown.Term = message.GetTerm()
+	}
+	return r.advanceProgress(name, shown)
+}
+
+func (r *progressRecords) advanceProgress(name string, shown storage.Progress) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	recorded := r.byName[name]
+	if recorded.Boot == shown.Boot && isBehind(recorded, shown) {
+		r.byName[name] = shown
+	}
+	return recorded.Boot == shown.Boot
+}
+
+func (r *progressRecords) clear() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	clear(r.byName)
+}
+
+func (r *progressRecords) clone() map[string]storage.Progress {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.byName)
+}
