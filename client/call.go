@@ -3,20 +3,35 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/internal/wire/wsconn"
 )
 
+// Generous estimates of a replica's work, which extend the hedge delay.
+const (
+	pageWorkTime       = 100 * time.Millisecond
+	submissionWorkTime = time.Millisecond
+)
+
+// startHedgeTimer returns the channel on which an attempt stalls although its replica is not silent, or nil.
+func (c *Client) startHedgeTimer(workTime time.Duration) <-chan time.Time {
+	if c.options.GetHedgeDelay == nil || c.selector.isSingleAttempt || len(c.urls) == 1 {
+		return nil
+	}
+	return time.After(c.options.GetHedgeDelay() + workTime)
+}
+
 // selectPool keeps the calls that can be slow or large off the connection that carries the submissions.
-func (c *Client) selectPool(method string) *pool {
+func (c *Client) selectPool(method string) (selected *pool, workTime time.Duration) {
 	switch method {
 	case "arbiter_getRoot", "arbiter_getSummary", "arbiter_getLedger", "arbiter_getConfig", "arbiter_getStatus",
 		"arbiter_getAccount", "arbiter_getClaim", "arbiter_getTournament", "arbiter_getEpoch",
 		"arbiter_getRootForBlock", "arbiter_getSubmission", "arbiter_getRelease":
-		return c.mainPool
+		return c.mainPool, 0
 	}
-	return c.pagePool
+	return c.pagePool, pageWorkTime
 }
 
 // callMethod calls a method with retries. decode validates a result, and can run concurrently with itself.
@@ -27,11 +42,13 @@ func callMethod[T any](
 		data, err := jsonrpc.EncodeRequest(id, method, params...)
 		return wsconn.Message{Data: data}, err
 	}
+	links, workTime := c.selectPool(method)
 	startAttempt := func(used *link) waitFunc[T] {
 		call := used.sendRequest(encode)
+		hedge := c.startHedgeTimer(workTime)
 		return func(ctx context.Context) (T, error) {
 			var zero T
-			data, err := used.waitForResult(ctx, call)
+			data, err := used.waitForResult(ctx, call, hedge)
 			if err != nil {
 				return zero, err
 			}
@@ -43,7 +60,7 @@ func callMethod[T any](
 			return result, nil
 		}
 	}
-	call := operation[T]{selector: c.selector, pool: c.selectPool(method), startAttempt: startAttempt}
+	call := operation[T]{selector: c.selector, pool: links, startAttempt: startAttempt}
 	return call.run(ctx)
 }
 

@@ -51,6 +51,10 @@ type Options struct {
 	// FailoverTimeout is how long a replica may be silent before the client tries the next one as well.
 	// Streams request three heartbeats per timeout.
 	FailoverTimeout time.Duration
+	// GetHedgeDelay, if set, returns how long a call waits for a replica that is not silent before the client tries the
+	// next one as well. A page of a list waits 100 ms longer, and SubmitAll 1 ms longer for each submission.
+	// Without it, a call waits 10 s. It must be safe for concurrent use.
+	GetHedgeDelay func() time.Duration
 }
 
 // Client is safe for concurrent use.
@@ -126,13 +130,17 @@ func (c *Client) SingleAttempt(index int) *Client {
 }
 
 // Connect returns once the client has a connection, authenticated if Options.Identity is set. Calling it is optional.
+// Unlike the other calls of a SingleAttempt client, it waits for the outcome of a slow dial until ctx ends.
 func (c *Client) Connect(ctx context.Context) error {
 	finishAtOnce := func(context.Context) (struct{}, error) { return struct{}{}, nil }
 	connect := operation[struct{}]{
 		selector: c.selector, pool: c.mainPool, startAttempt: func(*link) waitFunc[struct{}] { return finishAtOnce },
 	}
-	_, err := connect.run(ctx)
-	return err
+	for {
+		if _, err := connect.run(ctx); !errors.Is(err, errDialPending) || ctx.Err() != nil || c.lifetime.Err() != nil {
+			return err
+		}
+	}
 }
 
 // GetDomain returns the deployment's genesis and signature domain. Only the first call needs a replica.

@@ -29,11 +29,11 @@ var errStalled = errors.New("timeout")
 // link multiplexes calls over one connection. It stalls while the replica is silent, and closes when the replica
 // reports that it is not ready, or is silent and nobody waits for it any more.
 type link struct {
-	conn           *wsconn.Conn
-	endpointIndex  int
-	silenceTimeout time.Duration
-	lifetime       context.Context
-	cancel         context.CancelCauseFunc
+	conn          *wsconn.Conn
+	endpointIndex int
+	idleTimeout   time.Duration
+	lifetime      context.Context
+	cancel        context.CancelCauseFunc
 	// notifications is unbuffered, so a slow consumer causes TCP backpressure.
 	notifications chan jsonrpc.Response
 	lastID        atomic.Uint64
@@ -61,9 +61,9 @@ type pendingCall struct {
 // encodeFunc returns the message of a request with the given ID.
 type encodeFunc func(id uint64) (wsconn.Message, error)
 
-func startLink(ctx context.Context, conn *wsconn.Conn, endpointIndex int, silenceTimeout time.Duration) *link {
+func startLink(ctx context.Context, conn *wsconn.Conn, endpointIndex int, idleTimeout time.Duration) *link {
 	l := &link{
-		conn: conn, endpointIndex: endpointIndex, silenceTimeout: silenceTimeout,
+		conn: conn, endpointIndex: endpointIndex, idleTimeout: idleTimeout,
 		notifications: make(chan jsonrpc.Response), pending: map[uint64]pendingCall{},
 	}
 	l.lifetime, l.cancel = context.WithCancelCause(ctx)
@@ -91,11 +91,14 @@ func (l *link) sendRequest(encode encodeFunc) pendingCall {
 	return call
 }
 
-// waitForResult returns the encoded result of a call. It may be called again after errStalled.
-func (l *link) waitForResult(ctx context.Context, call pendingCall) ([]byte, error) {
+// waitForResult returns the encoded result of a call. It returns errStalled if hedge fires first, and may be called
+// again after that error.
+func (l *link) waitForResult(ctx context.Context, call pendingCall, hedge <-chan time.Time) ([]byte, error) {
 	select {
 	case response := <-call.response:
 		return response.Result, response.Err
+	case <-hedge:
+		return nil, newConnectionError(l.conn, errStalled)
 	case <-ctx.Done():
 		// The call stays registered, so that calls with short deadlines still detect a silent replica.
 		return nil, newConnectionError(l.conn, ctx.Err())
@@ -119,7 +122,7 @@ func (l *link) registerCall(id uint64, call pendingCall) bool {
 func (l *link) scheduleCheck() {
 	l.isCheckScheduled = true
 	l.checkedBytes = l.conn.GetReceivedBytes()
-	time.AfterFunc(l.silenceTimeout/checksPerTimeout, l.checkLiveness)
+	time.AfterFunc(l.idleTimeout/checksPerTimeout, l.checkLiveness)
 }
 
 func (l *link) checkLiveness() {

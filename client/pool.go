@@ -156,8 +156,8 @@ func (p *pool) finishDial(index int, dials *dialGroup, conn *wsconn.Conn, roundT
 		return
 	}
 	if err == nil {
-		silenceTimeout := max(p.deployment.options.FailoverTimeout, checksPerTimeout*roundTrip)
-		p.newestLink = startLink(p.lifetime, conn, index, silenceTimeout)
+		idleTimeout := max(p.deployment.options.FailoverTimeout, checksPerTimeout*roundTrip)
+		p.newestLink = startLink(p.lifetime, conn, index, idleTimeout)
 		target.links = append(slices.DeleteFunc(target.links, (*link).isClosed), p.newestLink)
 	}
 	dials.failure = err

@@ -51,6 +51,8 @@ func (o *operation[T]) run(ctx context.Context) (T, error) {
 	if o.stalled != nil {
 		o.stalled.stop()
 		if o.stalled.hasOutcome && err != nil {
+			// The later endpoints were no faster, and may be down.
+			o.selector.index.Store(int64(o.stalled.endpointIndex))
 			return o.stalled.result, o.stalled.err
 		}
 	}
@@ -149,6 +151,7 @@ type stalledAttempts[T any] struct {
 	links         []*link
 	lastStalledAt time.Time
 	hasOutcome    bool
+	endpointIndex int
 	result        T
 	err           error
 }
@@ -162,7 +165,7 @@ func (s *stalledAttempts[T]) permitsAttempt(candidate *link, endpointCount int) 
 		return false
 	}
 	surplusCount := len(s.links) - endpointCount
-	return surplusCount < 0 || time.Since(s.lastStalledAt) > candidate.silenceTimeout<<surplusCount
+	return surplusCount < 0 || time.Since(s.lastStalledAt) > candidate.idleTimeout<<surplusCount
 }
 
 func (s *stalledAttempts[T]) addAttempt(used *link, wait waitFunc[T]) {
@@ -187,6 +190,7 @@ func (s *stalledAttempts[T]) finishAttempt(used *link, result T, err error) {
 	s.links = slices.DeleteFunc(s.links, func(waiting *link) bool { return waiting == used })
 	if isFinal(err) && !s.hasOutcome {
 		s.hasOutcome = true
+		s.endpointIndex = used.endpointIndex
 		s.result, s.err = result, err
 		s.cancel()
 	}

@@ -53,7 +53,7 @@ func TestDialsSlowerThanFailoverTimeoutSucceed(t *testing.T) {
 	require.NoError(t, err)
 
 	single := nodetest.OpenClient(t, options).SingleAttempt(1)
-	require.Eventually(t, func() bool { return single.Connect(t.Context()) == nil }, 30*time.Second, time.Millisecond)
+	require.NoError(t, single.Connect(newTestContext(t)))
 }
 
 func TestSilentDialIsHedgedOnTheSameEndpoint(t *testing.T) {

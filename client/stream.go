@@ -147,7 +147,7 @@ func (s *stream[T]) startAttempt(used *link) waitFunc[receivedUpdate[T]] {
 
 // waitForNotification returns the next result of the link's subscription. It may be called again after errStalled.
 func (l *link) waitForNotification(ctx context.Context) ([]byte, error) {
-	ticker := time.NewTicker(l.silenceTimeout / checksPerTimeout)
+	ticker := time.NewTicker(l.idleTimeout / checksPerTimeout)
 	defer ticker.Stop()
 	for silentCheckCount := 0; silentCheckCount < checksPerTimeout; silentCheckCount++ {
 		checkedBytes := l.conn.GetReceivedBytes()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/internal/wire/wsconn"
@@ -43,7 +44,7 @@ func (c *Client) SignAndSubmit(
 // A proposal may follow its parent, and a seal the previous seal, so that a whole chain costs one round trip.
 // For any other dependency, such as a proposal on a deposit, wait for the first result.
 func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submission) []Outcome {
-	batch := &submissionBatch{submissions: submissions, deliveries: make([]delivery, len(submissions))}
+	batch := &submissionBatch{client: c, submissions: submissions, deliveries: make([]delivery, len(submissions))}
 	submit := operation[struct{}]{selector: c.selector, pool: c.mainPool, startAttempt: batch.startAttempt}
 	_, err := submit.run(ctx)
 	outcomes := make([]Outcome, len(submissions))
@@ -55,6 +56,7 @@ func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submissi
 
 // submissionBatch tracks the submissions of one SubmitAll over attempts that can run concurrently.
 type submissionBatch struct {
+	client      *Client
 	submissions []*protocol.Submission
 
 	mutex sync.Mutex
@@ -79,11 +81,12 @@ func (b *submissionBatch) startAttempt(used *link) waitFunc[struct{}] {
 			return wsconn.Message{Data: data, IsBinary: true}, err
 		})
 	}
+	hedge := b.client.startHedgeTimer(time.Duration(len(calls)) * submissionWorkTime)
 	var failure error
 	answeredCount := 0
 	return func(ctx context.Context) (struct{}, error) {
 		for ; answeredCount < len(calls); answeredCount++ {
-			data, err := used.waitForResult(ctx, calls[answeredCount])
+			data, err := used.waitForResult(ctx, calls[answeredCount], hedge)
 			if errors.Is(err, errStalled) {
 				return struct{}{}, err
 			}
@@ -133,7 +136,8 @@ func (d *delivery) getOutcome(failure error) Outcome {
 	if !d.mayBeSaved || isOutcomeUnknown(failure) {
 		return Outcome{Err: failure}
 	}
-	unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown, "an earlier attempt may have been saved; then: %v", failure)
+	unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown,
+		"an earlier attempt may have committed; last attempt: %v", failure)
 	for _, cause := range []error{context.Canceled, context.DeadlineExceeded, ErrClosed} {
 		if errors.Is(failure, cause) {
 			unknown = fmt.Errorf("%w: %w", cause, unknown)

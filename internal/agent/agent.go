@@ -56,7 +56,9 @@ func New(c Config, identity *protocol.Signer, runtime *service.Runtime) (*Agent,
 	if err != nil {
 		return nil, err
 	}
-	a.Arbiter, err = c.NewClient(client.Options{GenesisHash: domain.GenesisHash, Identity: identity})
+	a.Arbiter, err = c.NewClient(client.Options{
+		GenesisHash: domain.GenesisHash, Identity: identity, GetHedgeDelay: a.getHedgeDelay,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +101,7 @@ func (a *Agent) Connect(ctx context.Context) error {
 func (a *Agent) waitForSummary(ctx context.Context) (protocol.Summary, error) {
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, RequestTimeout)
-		summary, err := a.GetSummary(attemptCtx)
+		summary, err := a.Arbiter.GetSummary(attemptCtx)
 		hasTimedOut := attemptCtx.Err() != nil && ctx.Err() == nil
 		cancel()
 		if err == nil || !hasTimedOut {

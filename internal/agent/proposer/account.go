@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"arbiter/client"
 	"arbiter/internal/agent"
 	"arbiter/protocol"
 )
@@ -31,7 +30,7 @@ func (p *Proposer) auditProposals(ctx context.Context) error {
 	if err != nil || view.ResolvedEpoch+account.PendingProposals >= view.BackedEpoch {
 		return err
 	}
-	summary, err := p.GetSummary(ctx)
+	summary, err := p.Arbiter.GetSummary(ctx)
 	if err == nil && summary.ResolvedEpoch+account.PendingProposals < view.BackedEpoch {
 		p.Logger.Warn("acknowledged proposals are no longer pending",
 			"pending_proposals", uint64(account.PendingProposals),
@@ -72,10 +71,7 @@ func (p *Proposer) exitAfterElimination(ctx context.Context) error {
 
 // readAccount records the balance, and whether the identity is eliminated.
 func (p *Proposer) readAccount(ctx context.Context) (protocol.Account, error) {
-	getAccount := func(ctx context.Context, arbiter *client.Client) (protocol.Account, error) {
-		return arbiter.GetAccount(ctx, p.Signer.Address())
-	}
-	account, err := agent.Hedge(ctx, p.Agent, 0, getAccount)
+	account, err := p.Arbiter.GetAccount(ctx, p.Signer.Address())
 	if err != nil {
 		return account, fmt.Errorf("read account %s: %w", p.Signer, err)
 	}

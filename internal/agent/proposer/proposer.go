@@ -15,9 +15,6 @@ import (
 	"arbiter/protocol"
 )
 
-// submissionWorkTime is a generous estimate of what one submission adds to the acknowledgement of a batch.
-const submissionWorkTime = time.Millisecond
-
 // Proposer is a bonded agent. A prover is a Proposer with further tasks.
 type Proposer struct {
 	*agent.Agent
@@ -102,16 +99,7 @@ func (p *Proposer) SubmitAll(ctx context.Context, submissions ...*protocol.Submi
 		}
 	}
 	startTime := time.Now()
-	submit := func(ctx context.Context, arbiter *client.Client) ([]client.Outcome, error) {
-		outcomes := arbiter.SubmitAll(ctx, submissions)
-		// A final rejection is an answer too.
-		if reason := protocol.GetReason(outcomes[0].Err); reason != "" && !reason.IsRetryable() {
-			return outcomes, nil
-		}
-		return outcomes, outcomes[0].Err
-	}
-	// The outcomes hold the error.
-	outcomes, _ := agent.Hedge(ctx, p.Agent, time.Duration(len(submissions))*submissionWorkTime, submit)
+	outcomes := p.Arbiter.SubmitAll(ctx, submissions)
 	p.recordAckTime(time.Since(startTime))
 	return outcomes, nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"arbiter/client"
 	"arbiter/internal/agent"
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/protocol"
@@ -16,9 +15,6 @@ const (
 	retryDelay = 20 * time.Millisecond
 	holdDelay  = 100 * time.Millisecond
 )
-
-// pageWorkTime is a generous estimate of a replica's work for one scan or query.
-const pageWorkTime = 100 * time.Millisecond
 
 var errProofHeld = errors.New("the proof could release a wrong or unjudged claim")
 
@@ -51,17 +47,8 @@ func (p *prover) waitAfterFailure(ctx context.Context, action string, err error)
 	}
 }
 
-// readArbiter runs the reads of an action, on further replicas if the first delays them.
-func readArbiter[T any](
-	ctx context.Context, p *prover, workTime time.Duration, read func(context.Context, schedule.Reader) (T, error),
-) (T, error) {
-	return agent.Hedge(ctx, p.Agent, workTime, func(ctx context.Context, arbiter *client.Client) (T, error) {
-		return read(ctx, arbiter)
-	})
-}
-
 func (p *prover) runScan(ctx context.Context, scan *schedule.Scan) {
-	result, err := readArbiter(ctx, p, pageWorkTime, scan.Run)
+	result, err := scan.Run(ctx, p.Arbiter)
 	if err != nil {
 		p.waitAfterFailure(ctx, actionQuery, err)
 	}
@@ -69,7 +56,7 @@ func (p *prover) runScan(ctx context.Context, scan *schedule.Scan) {
 }
 
 func (p *prover) runQuery(ctx context.Context, query *schedule.Query) {
-	divergences, err := readArbiter(ctx, p, pageWorkTime, query.Run)
+	divergences, err := query.Run(ctx, p.Arbiter)
 	if err != nil {
 		p.waitAfterFailure(ctx, actionQuery, err)
 	}
@@ -123,7 +110,7 @@ func (p *prover) runProof(ctx context.Context, proof *schedule.Proof) {
 
 func (p *prover) submitProof(ctx context.Context, proof *schedule.Proof) (protocol.Result, error) {
 	startTime := time.Now()
-	isSafe, err := readArbiter(ctx, p, 0, proof.IsSafe)
+	isSafe, err := proof.IsSafe(ctx, p.Arbiter)
 	if err != nil {
 		return protocol.Result{}, err
 	}
