@@ -3,7 +3,6 @@ package audit
 import (
 	"context"
 
-	"arbiter/client"
 	"arbiter/protocol"
 )
 
@@ -14,24 +13,47 @@ type chainLink struct {
 }
 
 func (a *auditor) checkRoots(ctx context.Context) error {
-	roots, err := client.CollectItems(ctx, a.source.GetRoots, 1)
+	roots, isWithheld, err := a.readCertifiedRoots(ctx)
 	if err != nil {
 		return err
 	}
-	checkNumbering(a, SubjectRoot, roots, a.Summary.ResolvedEpoch,
-		func(r protocol.Root) protocol.Uint64 { return r.Epoch })
+	expectedCount := a.Summary.ResolvedEpoch
+	if isWithheld {
+		expectedCount = protocol.Uint64(len(roots))
+		a.addFinding(&a.Unverified, SubjectRoot, expectedCount+1, "the voters have not certified this resolved root")
+	}
+	checkNumbering(a, SubjectRoot, roots, expectedCount, func(r protocol.Root) protocol.Uint64 { return r.Epoch })
 	var links []chainLink
 	last := protocol.Root{ClaimID: a.domain.GenesisHash, Root: a.domain.GenesisRoot}
 	for _, root := range takeFirst(roots, a.Summary.ResolvedEpoch) {
 		links = append(links, chainLink{last.ClaimID, root})
 		last = root
 	}
-	if last.ClaimID != a.Summary.ResolvedClaimID || last.Root != a.Summary.ResolvedRoot {
+	if !isWithheld && (last.ClaimID != a.Summary.ResolvedClaimID || last.Root != a.Summary.ResolvedRoot) {
 		a.addViolationf(SubjectRoot, last.Epoch,
 			"the summary has root %s of claim %s, but the list has root %s of claim %s",
 			a.Summary.ResolvedRoot, a.Summary.ResolvedClaimID, last.Root, last.ClaimID)
 	}
 	return checkConcurrently(ctx, links, a.checkLink)
+}
+
+// readCertifiedRoots returns the roots from epoch 1. isWithheld is set if the next one stays without a certificate.
+func (a *auditor) readCertifiedRoots(ctx context.Context) (roots []protocol.Root, isWithheld bool, err error) {
+	for next := new(protocol.Uint64(1)); next != nil && *next <= a.Summary.ResolvedEpoch; {
+		pageCtx, cancel := context.WithTimeout(ctx, certificateTimeout)
+		page, err := a.source.GetRoots(pageCtx, *next, protocol.MaxPageSize)
+		hasTimedOut := pageCtx.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err != nil && hasTimedOut {
+			return roots, true, nil
+		}
+		if err != nil {
+			return nil, false, err
+		}
+		roots = append(roots, page.Items...)
+		next = page.Next
+	}
+	return roots, false, nil
 }
 
 func (a *auditor) checkLink(ctx context.Context, link chainLink) error {
