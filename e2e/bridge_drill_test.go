@@ -8,32 +8,23 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/trie"
-	"github.com/ethereum/go-ethereum/trie/trienode"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/audit"
 	"arbiter/internal/bridge"
 	"arbiter/internal/bridge/withdrawal"
+	"arbiter/internal/harness/chaos/faultyhost"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
-	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 
 // forgeClaim returns the claim of a withdrawal that the rollup does not have, against a state that has only that one.
 func forgeClaim(t *testing.T, target protocol.Address) bridge.WithdrawalClaim {
-	claim := bridge.WithdrawalClaim{Withdrawal: opstack.Withdrawal{Target: target, Value: protocol.NewAmount(1e18)}}
-	key := crypto.Keccak256(opstack.GetStorageSlot(claim.Withdrawal.Hash()).Bytes())
-	storage := trie.NewEmpty(nil)
-	storage.MustUpdate(key, []byte{1})
-	claim.OutputRootProof.MessagePasserStorageRoot = storage.Hash()
-	var nodes trienode.ProofList
-	require.NoError(t, storage.Prove(key, &nodes))
-	claim.WithdrawalProof = append(claim.WithdrawalProof, []byte(nodes[0]))
+	claim, err := faultyhost.ForgeWithdrawal(target)
+	require.NoError(t, err)
 	return claim
 }
 

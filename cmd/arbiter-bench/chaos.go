@@ -12,6 +12,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/harness/chaos"
+	"arbiter/internal/harness/chaos/faultyhost"
 	"arbiter/internal/node"
 	"arbiter/internal/platform/cliutil"
 )
@@ -24,7 +25,8 @@ func newChaosCommand() *cli.Command {
 		Name:  "chaos",
 		Usage: "inject seeded faults under load, and check what clients saw against each promise",
 		Description: "The replicas run this program's copy of the node, on a simulated disk and wall clock. " +
-			"--arbiter runs the other services.\n\nFault kinds: " + strings.Join(chaos.ListFaultKinds(), ", "),
+			"--arbiter runs the other services.\n\nFault kinds: " + strings.Join(chaos.ListFaultKinds(), ", ") +
+			"\n\nFault kinds with --faulty-host: " + strings.Join(faultyhost.ListFaultKinds(), ", "),
 		Flags: []cli.Flag{
 			&cli.Uint64Flag{
 				Name: "seed", Value: 1, Destination: &options.Seed, Usage: "seed of the faults and the workload",
@@ -50,6 +52,10 @@ func newChaosCommand() *cli.Command {
 				Name: "combined-attack", Destination: &options.HasCombinedAttack,
 				Usage: "add 50 identities with 20,000 roots, 200 pending epochs and 100,000 junk messages a minute",
 			},
+			&cli.BoolFlag{
+				Name:  "faulty-host",
+				Usage: "run three hosts, of which one has a rollup node that lies and keys that a thief uses",
+			},
 			&cli.StringFlag{
 				Name: "upgrade-from", Destination: &options.OldBinary, TakesFile: true,
 				Usage: "start with the previous release's arbiter `PROGRAM`, and upgrade one process at a time",
@@ -62,6 +68,9 @@ func newChaosCommand() *cli.Command {
 			},
 		},
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, workspace workspace) error {
+			if command.Bool("faulty-host") {
+				return runFaultyHost(ctx, command, workspace, options)
+			}
 			return runChaos(ctx, command, workspace, options)
 		}),
 	}
@@ -74,6 +83,22 @@ func newHostCommand() *cli.Command {
 	command.Hidden = true
 	command.Category = ""
 	return command
+}
+
+func runFaultyHost(ctx context.Context, command *cli.Command, workspace workspace, options chaos.Options) error {
+	for _, flag := range command.Flags {
+		if name := flag.Names()[0]; flag.IsSet() && name != "faulty-host" && name != "seed" && name != "faults" {
+			return fmt.Errorf("--%s does not apply to --faulty-host", name)
+		}
+	}
+	report, err := faultyhost.Run(ctx, faultyhost.Options{
+		Seed: options.Seed, FaultKinds: options.FaultKinds,
+		Binary: workspace.binary, Directory: workspace.directory, Logger: workspace.logger,
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeReport(command, report), failOnViolations(len(report.Violations)))
 }
 
 func runChaos(ctx context.Context, command *cli.Command, workspace workspace, options chaos.Options) (err error) {

@@ -64,6 +64,8 @@ var sourceFaults = []fault{
 	{kind: "rollup_batch_limit", inject: (*injector).limitRollupBatches},
 	{kind: "rollup_pruned", inject: (*injector).pruneRollupState},
 	{kind: "rollup_reorganization", inject: (*injector).reorganizeRollup},
+	// With a second faulty rollup node, the agents would have no majority.
+	{kind: "rollup_lie", inject: (*injector).lieAboutRoots, appliesTo: (*Options).isNewDeployment, isExclusive: true},
 }
 
 var rollupFaults = []fault{

@@ -39,9 +39,9 @@ func (i *injector) waitForAnyAgent() {
 	i.sleepBetween(time.Second, 2*time.Second)
 }
 
-// outlastLoneClaims gives each new epoch one wrong claim and no other attacker, and waits until the window of such a
-// claim has passed in arbiter time.
-func (i *injector) outlastLoneClaims() {
+// waitPastUnopposedClaimDeadline gives each new epoch one wrong claim and no other attacker, and waits until the window
+// of such a claim has passed in arbiter time.
+func (i *injector) waitPastUnopposedClaimDeadline() {
 	i.isLoneAttack.Store(true)
 	defer i.isLoneAttack.Store(false)
 	duration := attackInterval + i.window + i.chooseDuration(maxWindowIncrease, time.Second)
@@ -55,7 +55,7 @@ func (i *injector) disableAgents(inject, heal func()) {
 	endNoProver := i.beginPeriod(history.PeriodNoProver)
 	inject()
 	if i.requiresEndorsement() {
-		i.outlastLoneClaims()
+		i.waitPastUnopposedClaimDeadline()
 	} else {
 		i.sleepBetween(i.getSafeDowntime()/2, i.getSafeDowntime())
 	}
@@ -99,6 +99,13 @@ func (i *injector) reorganizeRollup() {
 	}, i.clearRollupFaults)
 }
 
+// lieAboutRoots makes one node report wrong roots for the sealed inputs of new epochs. Every promise applies meanwhile.
+func (i *injector) lieAboutRoots() {
+	choose(i.random, i.rollups).agentProxy.SetFaults(rollupproxy.NewLie(i.getRollupHead()))
+	i.waitPastUnopposedClaimDeadline()
+	i.clearRollupFaults()
+}
+
 // degradeRollup applies faults that the agents must work around, for longer than the window even without vanguards.
 // It calls getFaults repeatedly. If mayDelayAgents is set, only the promises of safety apply meanwhile.
 func (i *injector) degradeRollup(mayDelayAgents bool, getFaults func() rollupproxy.Faults) {
@@ -116,7 +123,7 @@ func (i *injector) degradeRollup(mayDelayAgents bool, getFaults func() rolluppro
 			service.Sleep(ctx, retryInterval)
 		}
 	})
-	i.outlastLoneClaims()
+	i.waitPastUnopposedClaimDeadline()
 	cancel()
 	updater.Wait()
 	i.clearRollupFaults()

@@ -51,6 +51,11 @@ type Faults struct {
 	IsSilent bool
 }
 
+// NewLie returns the faults of a node that reports the sealed inputs, with wrong roots from firstBlock on.
+func NewLie(firstBlock protocol.Uint64) Faults {
+	return Faults{ForkBlock: firstBlock, FinalizesFork: true, KeepsInputs: true}
+}
+
 // state is one setting of the faults.
 type state struct {
 	Faults

@@ -1,6 +1,9 @@
 package main
 
-import "arbiter/internal/harness/history"
+import (
+	"arbiter/internal/harness/chaos/faultyhost"
+	"arbiter/internal/harness/history"
+)
 
 // defect is a bug, the fault that exposes it, and the promise that the checker must report.
 type defect struct {
@@ -29,7 +32,7 @@ var defects = []defect{
 		[]substitution{
 			{
 				"internal/node/replica/access.go",
-				"func (r *Replica) waitForBarrier(ctx context.Context, scope barrierScope) error {",
+				"func (r *Replica) waitForBarrier(ctx context.Context, scope consensus.BarrierScope) error {",
 				"$0 return r.CheckReady();",
 			},
 		},
@@ -48,8 +51,8 @@ var defects = []defect{
 		},
 	},
 	{"window-runs-during-outage", "quorum_loss", history.PromiseWindow, []substitution{
-		{"internal/node/replica/clock.go", "func (c *clock) advance(uptime, committed time.Duration) {",
-			"$0 c.now = time.Duration(time.Now().UnixNano()); c.limit = c.now + maxTimeLead; return;"},
+		{"internal/node/consensus/clock.go", "func (c *clock) advance(uptime, committed time.Duration) {",
+			"$0 c.now = time.Duration(time.Now().UnixNano()); c.limit = c.now + MaxTimeLead; return;"},
 	}},
 	{
 		"wiped-replica-votes",
@@ -57,11 +60,11 @@ var defects = []defect{
 		history.PromiseDurability,
 		[]substitution{
 			// The wiped replica copies any peer, however far behind, and then votes.
-			{"internal/node/replica/recovery.go", "{NeedsCommit: true}", "{MinIndex: 1}"},
+			{"internal/node/consensus/recovery.go", "{NeedsCommit: true}", "{MinIndex: 1}"},
 			{
-				"internal/node/replica/recovery.go",
-				"!shared.peers.IsReady(source.ID)",
-				"shared.peers.GetStatus(source.ID) == nil",
+				"internal/node/consensus/recovery.go",
+				"!d.peers.IsReady(source.ID)",
+				"d.peers.GetStatus(source.ID) == nil",
 			},
 			ignoreRollbacks,
 		},
@@ -80,10 +83,19 @@ var defects = []defect{
 		{"internal/rollup/inputlog/leader.go", "(hasAcknowledged) < state.getMajority()", "(hasAcknowledged) < 1"},
 		{"internal/rollup/access.go", "waitUntilCurrent(ctx context.Context) error {", "$0 return nil;"},
 	}},
+	{"voters-sign-unchecked", "stolen_host", faultyhost.PromiseComputedRoot, []substitution{
+		{"internal/node/replica/certify/checker.go", "return c.settings.ReadRoot != nil", "return false"},
+	}},
+	{"voters-sign-any-signers", "stolen_replica_certificate", faultyhost.PromiseGovernedSigners, []substitution{
+		{"internal/node/replica/signers.go", "if !a.isGoverned {", "if true {"},
+	}},
+	{"first-rollup-node-decides", "lying_rollup_node", history.PromiseCorrectRoot, []substitution{
+		{"internal/agent/judge.go", "FindMajority(answers, len(t.sources),", "FindMajority(answers, 1,"},
+	}},
 }
 
 var ignoreRollbacks = substitution{
-	"internal/node/replica/rollback.go",
+	"internal/node/consensus/rollback.go",
 	"func findRollback(start, recorded storage.Progress) string {",
 	`$0 return "";`,
 }

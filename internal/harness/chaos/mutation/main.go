@@ -18,6 +18,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/harness/chaos/faultyhost"
 	"arbiter/internal/harness/history"
 	"arbiter/internal/platform/cliutil"
 )
@@ -149,11 +150,14 @@ func (d defect) runChaos(ctx context.Context, directory string, seed int) ([]his
 		"chaos",
 		"--seed",
 		strconv.Itoa(seed),
-		"--duration",
-		"8s",
 		"--faults",
 		d.faultKind,
 	)
+	if slices.Contains(faultyhost.ListFaultKinds(), d.faultKind) {
+		run.Args = append(run.Args, "--faulty-host")
+	} else {
+		run.Args = append(run.Args, "--duration", "8s")
+	}
 	run.Stderr = &log
 	output, runErr := run.Output()
 	var report history.Report
