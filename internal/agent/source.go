@@ -14,6 +14,10 @@ const (
 	// maxCheckpointsPerRead bounds one read of a rollup node, so that the first epochs of a backlog are proposed while
 	// the next ones are read.
 	maxCheckpointsPerRead = 4096
+	// These bound what is read ahead of the seals. The rollup keeps growing while the arbiter has no quorum, and its
+	// epochs are then sealed all at once.
+	maxUnsealedEpochs      = 1024
+	maxUnsealedCheckpoints = 1 << 16
 	// idleReadInterval is the time between two reads of a node that has every sealed epoch.
 	idleReadInterval = 500 * time.Millisecond
 )
@@ -62,6 +66,7 @@ func (t *Tracker) followSource(ctx context.Context, s *source) {
 	var backoff Backoff
 	for ctx.Err() == nil {
 		view := t.trimSource(s)
+		previousEpoch := s.lastEpoch
 		err := t.readSource(ctx, s, view.SealedEpoch)
 		t.mutex.Lock()
 		s.err = err
@@ -72,6 +77,9 @@ func (t *Tracker) followSource(ctx context.Context, s *source) {
 			continue
 		}
 		backoff.Reset()
+		if hasReadAhead := s.lastEpoch > max(previousEpoch, view.SealedEpoch); hasReadAhead {
+			continue
+		}
 		t.waitForView(ctx, idleReadInterval, func(view View) bool { return view.SealedEpoch > s.lastEpoch })
 	}
 }
@@ -95,7 +103,9 @@ func (t *Tracker) trimSource(s *source) View {
 // readSource reads the next epochs and then the root before them. If that root is unchanged, then so are all earlier
 // ones, and the new epochs continue them.
 func (t *Tracker) readSource(ctx context.Context, s *source, sealedEpoch protocol.Uint64) error {
-	if s.unconfirmed == nil && s.lastEpoch <= sealedEpoch {
+	readAheadLimit := sealedEpoch +
+		protocol.Uint64(min(maxUnsealedEpochs, maxUnsealedCheckpoints/t.genesis.SegmentCount()))
+	if s.unconfirmed == nil && s.lastEpoch <= readAheadLimit {
 		epochs, err := s.node.GetEpochs(ctx, s.lastEpoch+1, max(1, maxCheckpointsPerRead/t.genesis.SegmentCount()))
 		if err != nil && (s.lastEpoch < sealedEpoch || !errors.Is(err, opstack.ErrLagging)) {
 			return err

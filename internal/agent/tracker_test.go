@@ -39,6 +39,18 @@ func TestTrackerJudgesOnlySealedEpochsThatTheRollupHas(t *testing.T) {
 	})
 }
 
+func TestBacklogThatGrewWithoutSealsIsJudgedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{nodes: []nodeState{{finalizedEpoch: 300, delay: 10 * time.Millisecond}}}
+		f.startTracker(t, newSummary(1, 0, 0))
+		time.Sleep(15 * time.Second)
+		f.tracker.observeSummary(newSummary(2, 0, 300), f.tracker.getPosition())
+		synctest.Wait()
+		view, _ := f.tracker.Watch()
+		requireCorrectChain(t, view)
+	})
+}
+
 func TestTrackerFollowsTheResolvedClaim(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{healthyNode}, wrongEpoch: 3}
