@@ -8,9 +8,6 @@ import (
 	"arbiter/protocol"
 )
 
-// backlogEpochsPerProofTime is the number of epochs of a backlog that the agents must read and propose in each P.
-const backlogEpochsPerProofTime = 64
-
 // delayChecker measures how long each epoch took, on a history that the model has replayed.
 type delayChecker struct {
 	*checker
@@ -19,8 +16,6 @@ type delayChecker struct {
 	excluded []Period
 	// proposals holds, for each epoch, the proposals of its resolved claim by honest agents.
 	proposals map[protocol.Uint64][]protocol.Result
-	// waits holds, for each epoch, the sequences of its seal and of its first honest proposal.
-	waits [][2]protocol.Uint64
 	// attackers holds, for each epoch, the identities that backed another claim than the resolved one.
 	attackers map[protocol.Uint64]map[protocol.Address]bool
 }
@@ -50,9 +45,6 @@ func (c *checker) checkDelays() {
 				revocations = append(revocations, result)
 			}
 		}
-	}
-	for _, seal := range seals {
-		d.waits = append(d.waits, [2]protocol.Uint64{seal.Sequence, d.findProposalFrom(seal.Epoch, seal).Sequence})
 	}
 	for _, seal := range seals {
 		d.checkProposalDelay(seal, d.findProposalFrom(seal.Epoch, seal))
@@ -125,20 +117,13 @@ func (d *delayChecker) findCommitTime(result protocol.Result) time.Duration {
 }
 
 // checkProposalDelay allows one P from the first sending of the submission that opens an epoch to the commit of the
-// honest proposal. A fault can cut both senders off from the majority, so their failover then gets ResumeLimit more,
-// and the epochs that wait meanwhile get one P for each backlogEpochsPerProofTime.
+// honest proposal. A fault can cut both senders off from the majority, so their failover then gets ResumeLimit more.
 func (d *delayChecker) checkProposalDelay(opening, proposal protocol.Result) {
 	start := d.writes[opening.ID].firstSent
 	end := d.findCommitTime(proposal)
 	limit := d.header.ProofTime
 	if d.overlapsFault(start, end) {
-		backlog := 0
-		for _, wait := range d.waits {
-			if wait[0] < proposal.Sequence && wait[1] > opening.Sequence {
-				backlog++
-			}
-		}
-		limit += ResumeLimit + time.Duration(backlog/backlogEpochsPerProofTime)*d.header.ProofTime
+		limit += ResumeLimit
 	}
 	delay := d.measureCounted(start, end)
 	d.report.MaxProposalDelayMs = max(d.report.MaxProposalDelayMs, delay.Milliseconds())
