@@ -38,7 +38,8 @@ func TestL1DeploymentOfTheSecondReleaseUpgradesAndKeepsItsContracts(t *testing.T
 	u.waitForLatestRules()
 	u.requireUnharmed()
 	h.waitForL1()
-	_ = withdrawal // CLAIM
+	u.runCommand("l1 finalize --network . --keystore admin/l1-owner.json " + withdrawal.Hex())
+	require.EqualValues(t, 1, h.getL1Balance(operatorPayee).Int64())
 	u.runCommand("audit --network .")
 }
 
@@ -80,6 +81,7 @@ func (u *upgrader) deployToL1(gethBinary string, attackers []*protocol.Signer) *
 	u.waitUntilReady()
 	contracts, err := chain.Client.FindContracts(u.ctx, u.Domain, protocol.Address{})
 	require.NoError(u.t, err)
+	u.L1 = &devnet.L1{L1Chain: chain, Contracts: contracts}
 	return &l1Harness{harness: &u.harness, contracts: contracts}
 }
 
