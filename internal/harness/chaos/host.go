@@ -44,7 +44,7 @@ type host struct {
 }
 
 func getConditionsPath(instanceDirectory string) string {
-	return filepath.Join(instanceDirectory, "conditions.json")
+	return filepath.Join(instanceDirectory, "conditions")
 }
 
 func getJournalDirectory(instanceDirectory string) string {
