@@ -38,7 +38,7 @@ func newApplyCommand() *cli.Command {
 		Name:      "apply",
 		Usage:     "put the changes that init has written into effect",
 		ArgsUsage: "[FILE...]",
-		Description: "--network is the directory of init, and FILE the signed action of governance draft --deployment.\n" +
+		Description: "--network is the directory of init, and FILE is from governance draft --deployment.\n" +
 			"It submits the action, changes the members, revokes certificates, deposits bonds, and on L1 sets the\n" +
 			"pausers and sends gas. Running it again continues an interrupted run.",
 		Flags: setDefaultTimeout(flags, time.Hour),

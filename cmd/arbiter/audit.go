@@ -29,9 +29,9 @@ func newAuditCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "audit",
 		Usage: "check every root against the rollup, the evidence for every elimination, and every payout",
-		Description: "Exits with a non-zero status on any violation. Only --network pins the genesis and the signers.\n" +
-			"If --network is the directory of init, it also lists the differences between those files, the cluster\n" +
-			"and L1: signers, roles, certificates, pausers and gas.",
+		Description: "Exits with a non-zero status on any violation. Only --network pins the genesis and the\n" +
+			"signers. If it is the directory of init, the audit also lists the differences between those files,\n" +
+			"the cluster and L1: signers, roles, certificates, pausers and gas.",
 		Flags:  setDefaultTimeout(flags, 10*time.Minute),
 		Action: cliutil.WithClient(printAudit),
 	}

@@ -24,7 +24,7 @@ func newInitCommand() *cli.Command {
 		&cli.StringFlag{Name: "dir", Usage: "`DIR` of the deployment", Required: true, TakesFile: true},
 		cliutil.NewJSONFlag(),
 		newRollupURLsFlag(),
-		&cli.BoolFlag{Name: "compromised", Usage: "with --replace-host or --remove: someone else may have the old keys"},
+		&cli.BoolFlag{Name: "compromised", Usage: "with --replace-host or --remove: the old keys may be stolen"},
 	}
 	return &cli.Command{
 		Name:  "init",

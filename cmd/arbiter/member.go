@@ -35,7 +35,8 @@ func newMemberCommand() *cli.Command {
 				cliutil.NewRequiredTextFlag("signer", "`ADDRESS` of the replica's key", new(protocol.Address)),
 				&cli.BoolFlag{Name: "non-voting", Usage: "add a replica that serves clients and never becomes a voter"},
 			)...),
-		newMemberSubcommand("remove", "remove a member and revoke its certificate", removeMember, appendPinFlags(newNameFlag())...),
+		newMemberSubcommand("remove", "remove a member and revoke its certificate", removeMember,
+			appendPinFlags(newNameFlag())...),
 		newMemberSubcommand("transfer", "make a voter the leader",
 			func(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
 				return admin.TransferLeadership(ctx, command.String("name"))

@@ -23,7 +23,8 @@ func TestOnlyAnExplicitChangeEndsTheFallbackWindow(t *testing.T) {
 		h := newVersion3Harness(t)
 		parameters := h.rules.Parameters.Clone()
 		parameters.Vanguards = nil
-		h.requireAccepted(h.makeAction(h.Machine, protocol.Governance{Change: &parameters, WithoutVanguards: isExplicit}))
+		action := protocol.Governance{Change: &parameters, WithoutVanguards: isExplicit}
+		h.requireAccepted(h.makeAction(h.Machine, action))
 		h.advanceTo(h.timeMs + testNoticeMs)
 		// A later change that is silent about the vanguards keeps the rule in force.
 		h.requireAccepted(h.makeChange(func(p *protocol.Parameters) { p.MaxExtraProposals++ }))

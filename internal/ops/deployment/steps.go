@@ -46,6 +46,9 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 	if len(changed) > 0 {
 		steps = append(steps, Step{Title: d.describeApplication(), Commands: []string{apply}})
 	}
+	if len(change.Added) == 0 && len(change.Removed) > 0 {
+		steps = append(steps, Step{Title: "Stop " + changed[0].Name + " for good, and delete it from its host"})
+	}
 	if updated := d.listUpdatedInstances(change); len(updated) > 0 {
 		steps = append(steps, newInstallStep("Restart the services with updated files, one host at a time", updated))
 	}

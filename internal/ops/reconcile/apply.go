@@ -53,7 +53,7 @@ func (r *Reconciler) Apply(ctx context.Context, options ApplyOptions) error {
 		return err
 	}
 	a := &application{r, options, cluster, operator}
-	// Neither half waits for the other: a retired key must lose its rights even if L1 or a new host is down.
+	// Neither half waits for the other: retired members and pausers must go even if L1 or a new host is down.
 	paymentError := make(chan error, 1)
 	go func() { paymentError <- a.makePayments(ctx) }()
 	memberError := a.changeMembers(ctx)

@@ -74,19 +74,15 @@ func (r *Reconciler) listCertificatesToRevoke(cluster *governance.Cluster) (seri
 func (r *Reconciler) assignRoles(parameters *protocol.Parameters, cluster *governance.Cluster) error {
 	revokedKeys := cluster.Rules.RevokedKeys
 	for _, instance := range r.listWithoutRole(parameters, cluster) {
-		usable := governance.Subtract(r.files.Keys[instance], revokedKeys)
-		if len(usable) == 0 {
-			return fmt.Errorf("every key of %s is revoked: create a new one in %s", instance.Name, instance.Directory)
+		// An instance whose keys are all revoked must not delay an urgent action. ListDifferences reports it.
+		if usable := governance.Subtract(r.files.Keys[instance], revokedKeys); len(usable) > 0 {
+			role := instance.FindRole(parameters)
+			*role = append(*role, usable[0])
 		}
-		role := instance.FindRole(parameters)
-		*role = append(*role, usable[0])
 	}
 	isUsable := func(key protocol.Address) bool {
 		isRetired := r.files.FindHolder(r.files.RetiredInstances, key) != nil
 		return key != protocol.Address{} && !isRetired && !slices.Contains(revokedKeys, key)
-	}
-	if len(parameters.Guardians) == 0 && isUsable(r.files.Guardian) {
-		parameters.Guardians = []protocol.Address{r.files.Guardian}
 	}
 	if !isUsable(parameters.Sequencer) {
 		parameters.Sequencer = r.files.Sequencer

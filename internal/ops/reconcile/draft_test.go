@@ -20,7 +20,8 @@ func createDeployment(t *testing.T) (*deployment.Deployment, *governance.Cluster
 	options.SetHosts([]string{"a.example", "b.example", "c.example"})
 	created, err := deployment.Create(t.TempDir(), options)
 	require.NoError(t, err)
-	cluster := &governance.Cluster{Domain: created.Domain, Rules: created.Domain.GetInitialRules(), NextSignerVersion: 1}
+	cluster := &governance.Cluster{Domain: created.Domain, Rules: created.Domain.GetInitialRules()}
+	cluster.NextSignerVersion = 1
 	for _, node := range created.GetInstances(deployment.Node) {
 		cluster.Members = append(cluster.Members, protocol.Member{Name: node.Name, Signer: node.Signer, Voter: true})
 	}
