@@ -50,6 +50,26 @@ func (o *outsider) runCommand(arguments ...string) string {
 	return runArbiter(o.h.t, append(arguments, "--network", o.directory, "--keystore", o.getPath("key.json"))...)
 }
 
+func (o *outsider) proposeWrongClaim() {
+	h := o.h
+	checkpoints, err := json.Marshal(make([]protocol.Hash, h.Domain.SegmentCount()))
+	require.NoError(h.t, errors.Join(err, os.WriteFile(o.getPath("wrong.json"), checkpoints, 0o600)))
+	o.runCommand("propose", "--checkpoints", o.getPath("wrong.json"))
+}
+
+func (o *outsider) startProver(joinFlags ...string) *devnet.Process {
+	t := o.h.t
+	o.runCommand(append([]string{"join", "--dir", o.getPath("prover")}, joinFlags...)...)
+	prover := devnet.NewProcess(&deployment.Instance{Name: "outside prover", Directory: o.directory},
+		devnettest.GetBinary(t), "prover", "--config", o.getPath("prover/config.toml"))
+	require.NoError(t, prover.Start())
+	t.Cleanup(func() {
+		prover.Kill()
+		devnettest.CheckLogs(t, prover)
+	})
+	return prover
+}
+
 // sumL1Fees returns what each sender has paid for gas.
 func (h *l1Harness) sumL1Fees() map[protocol.Address]int64 {
 	fees := map[protocol.Address]int64{}
@@ -107,19 +127,10 @@ func TestL1OutsiderEarnsARewardAcrossReplicaReplacements(t *testing.T) {
 	attacker.runCommand("l1", "deposit", "--amount", fmt.Sprint(int64(attackerBondWei), " wei"))
 	honest.runCommand("l1", "deposit", "--amount", "1ETH", "--wait")
 	h.waitForEvent(protocol.EventSealed, 2)
-	checkpoints, err := json.Marshal(make([]protocol.Hash, h.Domain.SegmentCount()))
-	require.NoError(t, errors.Join(err, os.WriteFile(attacker.getPath("wrong.json"), checkpoints, 0o600)))
-	attacker.runCommand("propose", "--checkpoints", attacker.getPath("wrong.json"))
+	attacker.proposeWrongClaim()
 	honest.runCommand("propose")
 
-	honest.runCommand("join", "--dir", honest.getPath("prover"))
-	prover := devnet.NewProcess(&deployment.Instance{Name: "outside prover", Directory: honest.directory},
-		devnettest.GetBinary(t), "prover", "--config", honest.getPath("prover/config.toml"))
-	require.NoError(t, prover.Start())
-	t.Cleanup(func() {
-		prover.Kill()
-		devnettest.CheckLogs(t, prover)
-	})
+	prover := honest.startProver()
 	h.requireSettled(2)
 	require.NoError(t, prover.Stop())
 	require.Contains(t, honest.runCommand("l1", "claim", "--wait"), "0.5 ETH")

@@ -190,6 +190,7 @@ func TestL1MonitorPausesThePortalUntilASuccessorTakesItOver(t *testing.T) {
 	// A new deployment takes over the portal, with its own L1 owner's key and then with the portal owner's.
 	devnet.EnableL1(&options)
 	successor := &l1Harness{harness: &harness{Devnet: devnettest.OpenDevnet(t, options), t: t, ctx: h.ctx}}
+	successor.rollup = successor.connectRollup(successor.GetNetwork().RollupURL)
 	replica := successor.GetInstances(deployment.Node)[0]
 	require.NoError(t, deployment.EditConfig(replica, func(c *node.Config) { c.L1URL = h.L1.URL }))
 	require.NoError(t, successor.Start(h.ctx, deployment.Node))
@@ -197,6 +198,17 @@ func TestL1MonitorPausesThePortalUntilASuccessorTakesItOver(t *testing.T) {
 	require.NoError(t, err)
 	h.sendAsUser(l1.Call{To: newOwner.Address(), Value: l1test.Ether})
 	deploy := []string{"l1", "deploy", "--l1-url", h.L1.URL, "--portal", h.contracts.Portal.Address.Hex()}
+	successor.requireCommandFails("settles a new chain", h.withAdminKey(deployment.L1OwnerKey, deploy...)...)
+	successor.editNetwork(func(network *config.Network) {
+		network.Portal = h.contracts.Portal.Address
+		network.L1URL = h.L1.URL
+	})
+	runClientCommand[any](successor.harness, successor.withAdminKey(deployment.L1OwnerKey, "l1", "deploy", "--trial")...)
+	proposer := successor.GetProcesses(deployment.Proposer)[0]
+	runClientCommand[any](successor.harness, h.withAdminKey(deployment.UserKey,
+		"l1", "deposit", "--account", proposer.Signer.Hex(), "--amount", "1ETH", "--wait")...)
+	require.NoError(t, errors.Join(successor.Start(h.ctx, deployment.Rollup), proposer.Start()))
+	successor.requireSettled(1)
 	successor.requireCommandFails("need other keys", successor.withAdminKey(deployment.L1OwnerKey, deploy...)...)
 	runClientCommand[any](successor.harness, h.withAdminKey(deployment.L1OwnerKey, deploy...)...)
 	runClientCommand[any](successor.harness, append(unpause, "--l1-url", h.L1.URL)...)

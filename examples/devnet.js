@@ -13,7 +13,7 @@ if (!existsSync(descriptorPath)) {
   exitWithError(`${descriptorPath} does not exist: pass the --data-dir of a running "arbiter devnet"`);
 }
 const descriptor = JSON.parse(readFileSync(descriptorPath, "utf8"));
-const { l1 } = descriptor;
+const { l1, l2 } = descriptor;
 
 export const arbiterUrl = descriptor.replicas[0].rpcUrl;
 export const { genesis, genesisHash } = await callMethod(
@@ -26,7 +26,7 @@ const chain = defineChain({
   id: Number(genesis.chainId),
   name: "Arbiter devnet",
   nativeCurrency: { name: "Ether", symbol: "ETH", decimals: 18 },
-  rpcUrls: { default: { http: [descriptor.rollupRpcUrl] } },
+  rpcUrls: { default: { http: [l2?.rpcUrl ?? descriptor.rollupRpcUrl] } },
   sourceId: l1?.chainId,
   contracts: {
     ...chainConfig.contracts,
@@ -46,6 +46,15 @@ export function getL1Chain() {
     rpcUrls: { default: { http: [l1.rpcUrl] } },
     contracts: { multicall3: { address: "0xcA11bde05977b3631167028862bE2a173976CA11" } },
   });
+}
+
+/**
+ * Returns the L1 contracts of a devnet that was started with --chain op-geth.
+ * @returns {{l1StandardBridge: import("viem").Address, l1Token: import("viem").Address}}
+ */
+export function getOpGethContracts() {
+  if (!l2) exitWithError(`${descriptorPath} has no op-geth: start the devnet with --chain op-geth`);
+  return l2;
 }
 
 export const arbiter = new Arbiter({ url: arbiterUrl, chainId: chain.id, genesisHash, signers: descriptor.signers });

@@ -8,7 +8,10 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
+	"arbiter/internal/ops/devnet/opgeth"
+	"arbiter/internal/platform/cliutil"
 )
 
 func newDevnetCommand() *cli.Command {
@@ -31,6 +34,13 @@ func newDevnetCommand() *cli.Command {
 			&cli.StringFlag{
 				Name: "geth", Usage: "`PATH` of the geth for --l1", DefaultText: "built once", TakesFile: true,
 			},
+			&cli.StringFlag{
+				Name: "chain", Usage: "`KIND` of rollup: reference, or op-geth, which implies --l1",
+				Value: devnet.ChainReference, Validator: devnet.CheckChain,
+			},
+			&cli.StringFlag{
+				Name: "op-geth", Usage: "`PATH` of the op-geth for --chain", DefaultText: "built once", TakesFile: true,
+			},
 		}, newDeploymentFlags(&options)...),
 		Action: func(ctx context.Context, command *cli.Command) error {
 			binary, err := os.Executable()
@@ -46,10 +56,7 @@ func newDevnetCommand() *cli.Command {
 				defer os.RemoveAll(directory)
 			}
 			readCountFlags(command, &options)
-			if command.Bool("l1") {
-				devnet.EnableL1(&options)
-			}
-			network, err := devnet.Open(binary, directory, options)
+			network, err := openDevnet(ctx, command, binary, directory, options)
 			if err != nil {
 				return err
 			}
@@ -67,6 +74,41 @@ func newDevnetCommand() *cli.Command {
 			return errors.Join(err, network.Close())
 		},
 	}
+}
+
+func openDevnet(
+	ctx context.Context, command *cli.Command, binary, directory string, options deployment.Options,
+) (*devnet.Devnet, error) {
+	hasL2 := command.String("chain") == devnet.ChainOpGeth
+	if devnet.HasL2(directory) {
+		if !hasL2 && command.IsSet("chain") {
+			return nil, fmt.Errorf("%s holds a devnet of op-geth: choose another --data-dir", directory)
+		}
+		hasL2 = true
+	}
+	if hasL2 || command.Bool("l1") {
+		devnet.EnableL1(&options)
+	}
+	if !hasL2 {
+		return devnet.Open(binary, directory, options)
+	}
+	if err := cliutil.RejectFlags(command, "--chain op-geth", "rollup-nodes"); err != nil {
+		return nil, err
+	}
+	// op-geth cannot build 3,600 blocks within the default --epoch-interval.
+	if !command.IsSet("blocks-per-epoch") && !command.IsSet("blocks-per-segment") {
+		options.Genesis.BlocksPerEpoch = 12
+		options.Genesis.BlocksPerSegment = 2
+	}
+	opGeth := command.String("op-geth")
+	if opGeth == "" {
+		var err error
+		opGeth, err = opgeth.BuildBinary(ctx, command.Root().Writer)
+		if err != nil {
+			return nil, fmt.Errorf("%w; install Go, or pass --op-geth", err)
+		}
+	}
+	return devnet.OpenWithL2(ctx, binary, opGeth, directory, options)
 }
 
 func checkAttack(kind string) error {

@@ -31,6 +31,10 @@ func newL1DeployCommand() *cli.Command {
 			cliutil.NewTextFlag("withdrawal-delay",
 				"`DURATION` from proving to finalizing a withdrawal at a new portal, in which a monitor can pause it",
 				(*config.Duration)(&options.WithdrawalDelay)),
+			&cli.BoolFlag{
+				Name: "trial", Destination: &options.IsTrial,
+				Usage: "run beside an existing portal's fault proofs: deploy only the vault and the relay",
+			},
 		)...),
 		Action: withL1Session(func(ctx context.Context, s *l1Session) error {
 			options.Domain = s.domain
@@ -39,6 +43,9 @@ func newL1DeployCommand() *cli.Command {
 			err := checkPortalFlags(s, options)
 			if err == nil {
 				err = readClusterState(ctx, s, &options)
+			}
+			if err == nil && s.portal != (protocol.Address{}) {
+				err = checkMayAttach(ctx, s, options.IsTrial)
 			}
 			if err != nil {
 				return err
@@ -65,6 +72,9 @@ func newL1DeployCommand() *cli.Command {
 func checkPortalFlags(s *l1Session, options l1.DeployOptions) error {
 	if options.Portal != (protocol.Address{}) {
 		return cliutil.RejectFlags(s.command, "an existing portal", "portal-balance", "withdrawal-delay")
+	}
+	if options.IsTrial {
+		return errors.New("--trial requires an existing --portal")
 	}
 	if options.PortalBalance.IsZero() {
 		return nil

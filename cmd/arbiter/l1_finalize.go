@@ -28,9 +28,9 @@ func newL1FinalizeCommand() *cli.Command {
 		Name:      "finalize",
 		Usage:     "prove a rollup withdrawal at the portal, wait for the portal's delay, and have it paid",
 		ArgsUsage: "HASH",
-		Description: "HASH comes from `arbiter withdrawal start`. --keystore pays the gas, and the portal pays the\n" +
+		Description: "HASH is that of the L2 transaction. --keystore pays the gas, and the portal pays the\n" +
 			"withdrawal's target. Running the command again with the same key continues where it stopped.",
-		Flags:  newL1Flags(24*time.Hour, cliutil.NewKeyFlags(newRollupURLFlag())...),
+		Flags:  newL1Flags(24*time.Hour, cliutil.NewKeyFlags(newRollupURLFlag(), newIndexFlag())...),
 		Action: withContracts(finalizeWithdrawal),
 	}
 }
@@ -42,12 +42,16 @@ func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contrac
 		return err
 	}
 	w := &portalWithdrawal{l1Session: s, contracts: contracts}
-	w.rollup, err = s.newRollupClient()
+	network, err := loadNetworkWithOverrides(s.command)
+	if err != nil {
+		return err
+	}
+	w.rollup, err = opstack.NewFailoverClient(network.GetL2URLs(), &s.domain.Genesis)
 	if err != nil {
 		return err
 	}
 	defer w.rollup.Close()
-	w.IncludedWithdrawal, err = w.rollup.GetWithdrawal(ctx, hash)
+	w.IncludedWithdrawal, err = w.rollup.SelectWithdrawal(ctx, hash, readIndexFlag(s.command))
 	if err != nil {
 		return err
 	}

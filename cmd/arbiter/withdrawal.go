@@ -25,7 +25,7 @@ func newWithdrawalCommand() *cli.Command {
 			newWithdrawalStartCommand(),
 			{
 				Name: "status", Usage: "show what a withdrawal is waiting for, and for how long", ArgsUsage: "HASH",
-				Flags: newWithdrawalFlags(), Action: withWithdrawalHash(showWithdrawal),
+				Flags: newWithdrawalFlags(newIndexFlag()), Action: withWithdrawalHash(showWithdrawal),
 			},
 			{
 				Name: "claim", Usage: "prove a withdrawal to the bridge, which pays its target", ArgsUsage: "HASH",
@@ -81,12 +81,26 @@ func newRollupURLFlag() cli.Flag {
 	return &cli.StringSliceFlag{Name: "rollup-url", Usage: "`URL` of a rollup node; overrides the URLs of --network"}
 }
 
+func newIndexFlag() cli.Flag {
+	return &cli.UintFlag{
+		Name: "index", Usage: "`INDEX` of the withdrawal, from 0, if the transaction has several", HideDefault: true,
+	}
+}
+
+func readIndexFlag(command *cli.Command) *uint {
+	if !command.IsSet("index") {
+		return nil
+	}
+	return new(command.Uint("index"))
+}
+
 // loadNetworkWithOverrides is cliutil.LoadNetwork for a command that has --rollup-url or --bridge-url.
 func loadNetworkWithOverrides(command *cli.Command) (config.Network, error) {
 	network, err := cliutil.LoadNetwork(command)
 	if urls := command.StringSlice("rollup-url"); len(urls) > 0 {
 		network.RollupURL = ""
 		network.RollupURLs = urls
+		network.L2URLs = nil
 		err = cmp.Or(err, config.CheckURLs("--rollup-url", urls...))
 	}
 	if urls := command.StringSlice("bridge-url"); len(urls) > 0 {
@@ -103,7 +117,7 @@ func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal
 		if err != nil {
 			return err
 		}
-		if len(network.ArbiterURLs) == 0 || len(network.GetRollupURLs()) == 0 || len(network.GetBridgeURLs()) == 0 {
+		if len(network.ArbiterURLs) == 0 || len(network.GetL2URLs()) == 0 || len(network.GetBridgeURLs()) == 0 {
 			return errors.New("give --network, or all of --rpc-url, --rollup-url and --bridge-url")
 		}
 		network.L1URL = cmp.Or(command.String("l1-url"), network.L1URL)
@@ -114,6 +128,7 @@ func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal
 			return err
 		}
 		defer withdrawals.Close()
+		withdrawals.Index = readIndexFlag(command)
 		return action(ctx, command, withdrawals)
 	}
 }
@@ -171,6 +186,7 @@ func claimWithdrawal(
 func printWithdrawal(command *cli.Command, status withdrawal.Status) error {
 	return cliutil.Print(command, status, func(table *cliutil.Table) {
 		table.AddRow("withdrawal", status.Hash)
+		table.AddRow("transaction", status.TransactionHash)
 		table.AddRow("value", status.Value)
 		table.AddRow("target", status.Target)
 		table.AddRow("L2 block", status.BlockNumber)

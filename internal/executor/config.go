@@ -3,6 +3,7 @@ package executor
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"runtime"
 	"strings"
 	"time"
@@ -27,8 +28,9 @@ type Config struct {
 	Genesis      config.Path     `toml:"genesis" comment:"Genesis file of the deployment."`
 	Listen       string          `toml:"listen" comment:"host:port that the deployment's provers call, with mutual TLS."`
 	PublicListen string          `toml:"public_listen" comment:"host:port at which any bonded identity may use idle slots. An empty value disables it."`
-	RollupURL    string          `toml:"rollup_url" comment:"HTTP URL of a rollup node. It need not be trusted: its data is verified."`
-	RollupURLs   []string        `toml:"rollup_urls" comment:"Further rollup nodes, for failover."`
+	ProofSystem  string          `toml:"proof_system" comment:"reexecution for the reference rollup, or attestation for an OP Stack chain."`
+	RollupURL    string          `toml:"rollup_url" comment:"HTTP URL of a rollup node. Reexecution verifies its data. Attestation trusts a majority of the nodes."`
+	RollupURLs   []string        `toml:"rollup_urls" comment:"Further rollup nodes."`
 	CacheDir     config.Path     `toml:"cache_dir" comment:"Directory for prefetched data and the last known rules. An empty value disables both."`
 	CacheEpochs  int             `toml:"cache_epochs" comment:"Unresolved epochs to prefetch, the oldest first. One takes 2.6 GB at full size."`
 	Slots        int             `toml:"slots" comment:"Proofs computed at once. Each uses one core. 0 uses the spare cores: all but one, at a low CPU priority."`
@@ -41,7 +43,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Listen: "127.0.0.1:9600", CacheDir: "data", CacheEpochs: 3,
-		ProofCost: config.Duration(20 * time.Second),
+		ProofCost: config.Duration(20 * time.Second), ProofSystem: Reexecution,
 	}
 }
 
@@ -66,6 +68,10 @@ func (c *Config) Validate() error {
 		if strings.HasPrefix(strings.ToLower(url), "ws") {
 			errs = append(errs, errors.New("rollup_url or rollup_urls has a WebSocket URL, expected http or https"))
 		}
+	}
+	if c.ProofSystem != Reexecution && c.ProofSystem != Attestation {
+		errs = append(errs,
+			fmt.Errorf("proof_system is %q, expected %s or %s", c.ProofSystem, Reexecution, Attestation))
 	}
 	if c.PublicListen != "" {
 		errs = append(errs, config.CheckAddress("public_listen", c.PublicListen))

@@ -84,7 +84,10 @@ func newHandler(settings *Config, usesSpareCores bool, runtime *service.Runtime)
 		}
 		options.Arbiter = arbiter
 	}
-	system := newProofSystem(settings, options, runtime)
+	system, err := newProofSystem(settings, options, runtime)
+	if err != nil {
+		return nil, err
+	}
 	if usesSpareCores {
 		system = lowPrioritySystem{system}
 	}
@@ -94,7 +97,10 @@ func newHandler(settings *Config, usesSpareCores bool, runtime *service.Runtime)
 	}, nil
 }
 
-func newProofSystem(settings *Config, options witness.Options, runtime *service.Runtime) ProofSystem {
+func newProofSystem(settings *Config, options witness.Options, runtime *service.Runtime) (ProofSystem, error) {
+	if settings.ProofSystem == Attestation {
+		return newAttestation(settings, &options.Domain.Genesis, runtime.Logger)
+	}
 	source := witness.NewSource(options)
 	runtime.Registry.MustRegister(
 		prometheus.NewGaugeFunc(
@@ -104,7 +110,7 @@ func newProofSystem(settings *Config, options witness.Options, runtime *service.
 			prometheus.GaugeOpts{Name: "arbiter_executor_verified_segments", Help: "Cached segments that are correct."},
 			func() float64 { return float64(source.CountVerifiedSegments()) }),
 	)
-	return &reexecution{genesis: &options.Domain.Genesis, source: source, cost: time.Duration(settings.ProofCost)}
+	return &reexecution{genesis: &options.Domain.Genesis, source: source, cost: time.Duration(settings.ProofCost)}, nil
 }
 
 func serveProvers(ctx context.Context, settings *Config, handler *handler, runtime *service.Runtime) error {

@@ -102,8 +102,8 @@ func (c *Contracts) NewPauseCall(ctx context.Context, pauser protocol.Address, r
 	return call, nil
 }
 
-// isAttached is false for a deployment that runs beside a chain whose portal has never had one of its roots.
-func (c *Contracts) isAttached(ctx context.Context) (bool, error) {
+// IsAttached is false for a deployment that runs beside a chain whose portal has never had one of its roots.
+func (c *Contracts) IsAttached(ctx context.Context) (bool, error) {
 	isRespected, err := c.IsRespected(ctx)
 	if err != nil || isRespected {
 		return isRespected, err

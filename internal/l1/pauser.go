@@ -81,7 +81,7 @@ func (p *Pauser) runRound(ctx context.Context, reason string) error {
 	}
 	head, headError := contracts.Client.GetHead(ctx)
 	isPaused, pausedError := contracts.IsPaused(ctx)
-	isAttached, attachedError := contracts.isAttached(ctx)
+	isAttached, attachedError := contracts.IsAttached(ctx)
 	if err := cmp.Or(headError, pausedError, attachedError); err != nil {
 		return err
 	}

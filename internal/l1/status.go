@@ -51,7 +51,7 @@ func (c *Contracts) GetStatus(ctx context.Context, minBalance protocol.Amount) (
 func (c *Contracts) FindRegistrationProblems(ctx context.Context) ([]protocol.L1Problem, error) {
 	gameType := GetGameType(c.Domain)
 	isRespected, respectedError := c.IsRespected(ctx)
-	isAttached, attachedError := c.isAttached(ctx)
+	isAttached, attachedError := c.IsAttached(ctx)
 	bond, bondError := Read(ctx, c.Factory, bindings.Factory.PackInitBonds(gameType), bindings.Factory.UnpackInitBonds)
 	relay, relayError := c.Client.findRegisteredRelay(ctx, c.Domain, c.Portal.Address)
 	if errors.Is(relayError, ErrNotDeployed) || isRevert(relayError) {

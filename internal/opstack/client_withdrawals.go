@@ -1,10 +1,11 @@
 package opstack
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/big"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -21,9 +22,9 @@ const (
 	MaxGasLimit = 15_000_000
 )
 
-var errWithdrawalNotFound = errors.New("the withdrawal was not found")
+const receiptPollInterval = 100 * time.Millisecond
 
-// IncludedWithdrawal is the result of rollup_getWithdrawal.
+// IncludedWithdrawal is a withdrawal in a block, and the result of rollup_getWithdrawal.
 type IncludedWithdrawal struct {
 	Withdrawal      Withdrawal      `json:"withdrawal"`
 	BlockNumber     protocol.Uint64 `json:"blockNumber"`
@@ -53,7 +54,7 @@ type StorageProof struct {
 func SignWithdrawal(
 	signer *protocol.Signer, chainID, nonce protocol.Uint64, target protocol.Address, value protocol.Amount,
 ) *types.Transaction {
-	return signWithdrawalCall(signer, chainID, nonce, NewWithdrawal(target, value, SafeGasLimit))
+	return signWithdrawalCall(signer, chainID, nonce, NewWithdrawal(target, value, SafeGasLimit), gasPrices{})
 }
 
 // NewWithdrawal returns the part of a withdrawal of ETH that its sender chooses.
@@ -61,18 +62,30 @@ func NewWithdrawal(target protocol.Address, value protocol.Amount, gasLimit uint
 	return Withdrawal{Target: target, Value: value, GasLimit: hexutil.U256{gasLimit}}
 }
 
+// gasPrices are a node's suggestions in wei. The reference rollup's are zero.
+type gasPrices struct{ total, tip hexutil.Big }
+
+func (c *Client) getGasPrices(ctx context.Context) (prices gasPrices, err error) {
+	err = c.callMethod(ctx, &prices.total, "eth_gasPrice")
+	if err == nil && prices.total.ToInt().Sign() > 0 {
+		err = c.callMethod(ctx, &prices.tip, "eth_maxPriorityFeePerGas")
+	}
+	return prices, err
+}
+
 func signWithdrawalCall(
-	signer *protocol.Signer, chainID, nonce protocol.Uint64, withdrawal Withdrawal,
+	signer *protocol.Signer, chainID, nonce protocol.Uint64, withdrawal Withdrawal, prices gasPrices,
 ) *types.Transaction {
 	scheme := types.NewLondonSigner(new(big.Int).SetUint64(uint64(chainID)))
 	return types.MustSignNewTx(signer.PrivateKey(), scheme, &types.DynamicFeeTx{
 		Nonce: uint64(nonce), Gas: DefaultGasLimit, To: &MessagePasser,
 		Value: withdrawal.getValue(), Data: withdrawal.EncodeCall(),
+		// The cap lets the base fee double.
+		GasTipCap: prices.tip.ToInt(), GasFeeCap: new(big.Int).Lsh(prices.total.ToInt(), 1),
 	})
 }
 
-// StartWithdrawal withdraws value from the signer's account on the reference rollup to target.
-// It returns once the withdrawal is in a durable block.
+// StartWithdrawal withdraws value from the signer's account to target. It returns once that is in a block.
 func (c *Client) StartWithdrawal(
 	ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount,
 ) (*IncludedWithdrawal, error) {
@@ -87,7 +100,11 @@ func (c *Client) SendWithdrawal(
 	if err := c.callMethod(ctx, &nonce, "eth_getTransactionCount", signer.Address(), "pending"); err != nil {
 		return nil, err
 	}
-	transaction := signWithdrawalCall(signer, c.genesis.ChainID, nonce, withdrawal)
+	prices, err := c.getGasPrices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	transaction := signWithdrawalCall(signer, c.genesis.ChainID, nonce, withdrawal, prices)
 	encoded, err := transaction.MarshalBinary()
 	if err != nil {
 		return nil, err
@@ -96,33 +113,43 @@ func (c *Client) SendWithdrawal(
 	if err := c.callMethod(ctx, nil, "eth_sendRawTransaction", hexutil.Bytes(encoded)); err != nil {
 		return nil, fmt.Errorf("send transaction %s: %w", transaction.Hash(), err)
 	}
-	included, err := c.GetWithdrawal(ctx, transaction.Hash())
-	if err == nil && included == nil {
-		err = ErrLagging
-	}
-	if err != nil {
-		return nil, fmt.Errorf("transaction %s was accepted, but reading its withdrawal failed: %w",
-			transaction.Hash(), err)
-	}
-	return included, nil
+	return c.waitForWithdrawal(ctx, transaction.Hash())
 }
 
-// GetWithdrawal finds a withdrawal on the reference rollup by its hash or by its transaction's hash.
-// It returns nil if no node that answers has it.
-func (c *Client) GetWithdrawal(ctx context.Context, hash protocol.Hash) (*IncludedWithdrawal, error) {
-	isMissing := false
-	included, err := queryNodes(ctx, c, func(node *Node) (included *IncludedWithdrawal, err error) {
-		err = node.callMethod(ctx, &included, "rollup_getWithdrawal", hash)
-		isMissing = isMissing || (err == nil && included == nil)
-		if included == nil && isMissing {
-			return nil, errWithdrawalNotFound
+func (c *Client) waitForWithdrawal(ctx context.Context, transactionHash protocol.Hash) (*IncludedWithdrawal, error) {
+	for {
+		included, err := c.GetWithdrawal(ctx, transactionHash)
+		if included != nil {
+			return included, nil
 		}
-		return included, err
-	})
-	if isMissing {
-		return included, nil
+		select {
+		case <-time.After(receiptPollInterval):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("transaction %s was accepted, but reading its withdrawal failed: %w",
+				transactionHash, cmp.Or(err, ErrLagging))
+		}
 	}
-	return included, err
+}
+
+// GetWithdrawal is SelectWithdrawal without an index.
+func (c *Client) GetWithdrawal(ctx context.Context, hash protocol.Hash) (*IncludedWithdrawal, error) {
+	return c.SelectWithdrawal(ctx, hash, nil)
+}
+
+// SelectWithdrawal returns the element of listWithdrawals at index, or nil if there is none at all.
+// A nil index selects the only element.
+func (c *Client) SelectWithdrawal(ctx context.Context, hash protocol.Hash, index *uint) (*IncludedWithdrawal, error) {
+	withdrawals, err := c.listWithdrawals(ctx, hash)
+	count := uint(len(withdrawals))
+	switch {
+	case err != nil || count == 0:
+		return nil, err
+	case index == nil && count == 1:
+		return withdrawals[0], nil
+	case index == nil || *index >= count:
+		return nil, fmt.Errorf("transaction %s has %d withdrawals, expected an index below that", hash, count)
+	}
+	return withdrawals[*index], nil
 }
 
 // BuildProof returns the proof of a withdrawal against the output root of block. It does not verify the proof.

@@ -17,10 +17,14 @@ import (
 )
 
 // ErrNotFound means that the rollup node has no withdrawal with the given hash.
-var ErrNotFound = errors.New("the rollup node has no withdrawal with this withdrawal hash or transaction hash")
+var ErrNotFound = errors.New("the rollup node has no withdrawal with this hash, " +
+	"which on an OP Stack chain must be the L2 transaction hash")
 
 // Client starts, tracks and claims withdrawals. It is safe for concurrent use.
 type Client struct {
+	// Index, if set before the first call, selects one of a transaction's several withdrawals.
+	Index *uint
+
 	genesis protocol.Genesis
 	arbiter *client.Client
 	bridges []*bridge.Client
@@ -52,7 +56,7 @@ func Connect(ctx context.Context, network config.Network) (_ *Client, err error)
 		err = c.locatePortal(network)
 	}
 	if err == nil {
-		c.rollup, err = opstack.NewFailoverClient(network.GetRollupURLs(), &c.genesis)
+		c.rollup, err = opstack.NewFailoverClient(network.GetL2URLs(), &c.genesis)
 	}
 	if err != nil {
 		c.arbiter.Close()
@@ -124,7 +128,7 @@ func (c *Client) GetStatus(ctx context.Context, hash protocol.Hash) (Status, err
 }
 
 func (c *Client) findWithdrawal(ctx context.Context, hash protocol.Hash) (*opstack.IncludedWithdrawal, error) {
-	included, err := c.rollup.GetWithdrawal(ctx, hash)
+	included, err := c.rollup.SelectWithdrawal(ctx, hash, c.Index)
 	if err == nil && included == nil {
 		err = fmt.Errorf("%w: %s", ErrNotFound, hash)
 	}
@@ -139,7 +143,7 @@ func (c *Client) getFirstEpoch(included *opstack.IncludedWithdrawal) protocol.Ui
 func (c *Client) describeWithdrawal(ctx context.Context, included *opstack.IncludedWithdrawal) Status {
 	status := Status{
 		Hash: included.Withdrawal.Hash(), Target: included.Withdrawal.Target, Value: included.Withdrawal.Value,
-		BlockNumber: included.BlockNumber, Epoch: c.getFirstEpoch(included),
+		BlockNumber: included.BlockNumber, Epoch: c.getFirstEpoch(included), TransactionHash: included.TransactionHash,
 	}
 	if c.paysOnL1 {
 		status.Progress = c.readPortalProgress(ctx, status)

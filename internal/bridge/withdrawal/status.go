@@ -44,10 +44,11 @@ type Progress struct {
 
 // Status describes a withdrawal.
 type Status struct {
-	Hash        protocol.Hash    `json:"withdrawalHash"`
-	Target      protocol.Address `json:"target"`
-	Value       protocol.Amount  `json:"value"`
-	BlockNumber protocol.Uint64  `json:"l2BlockNumber"`
-	Epoch       protocol.Uint64  `json:"epoch"`
+	Hash            protocol.Hash    `json:"withdrawalHash"`
+	TransactionHash protocol.Hash    `json:"transactionHash"`
+	Target          protocol.Address `json:"target"`
+	Value           protocol.Amount  `json:"value"`
+	BlockNumber     protocol.Uint64  `json:"l2BlockNumber"`
+	Epoch           protocol.Uint64  `json:"epoch"`
 	Progress
 }

@@ -37,6 +37,7 @@ declare namespace Api {
   type Account = Record<"address" | "balance" | "pendingProposals", Hex> & { eliminated: boolean };
   type Payout = Record<"number" | "source" | "recipient" | "amount", Hex> & { kind: string };
   type Payment = Record<"target" | "value", Hex>;
+  type Log = { address: Hex; topics: Hex[]; data: Hex };
   type Release = Payment & Record<"number" | "withdrawalHash" | "epoch", Hex>;
   type Root = Record<"epoch" | "root" | "claimId" | "l2BlockNumber", Hex> & { signatures?: Hex[] };
   type Claim = Record<"id" | "parent" | "epoch" | "root" | "deadlineMs" | "fallbackDeadlineMs" | "backerCount", Hex> & {
@@ -96,7 +97,7 @@ declare namespace Api {
     hold: Hold | null;
     portal: { finalized: boolean; timeLeftMs: Hex | null } | null;
     release: Release | null;
-    withdrawal: { withdrawal: Payment; transactionHash: Hex } | null;
-    receipt: { blockNumber: Hex; logs: { data: Hex }[] } | null;
+    withdrawal: { transactionHash: Hex } | null;
+    receipt: { blockNumber: Hex; logs: Log[] } | null;
   }
 }

@@ -20,7 +20,6 @@ func TestWithdrawalThroughThePortal(t *testing.T) {
 	chain.ResolveEpochs(t, 1)
 	withdrawal := opstack.Withdrawal{Target: protocol.Address{0xaa}, Value: protocol.NewAmount(5e17)}
 	rollup := startFaultProxy(t, "")
-	rollup.overrideResult("rollup_getWithdrawal", opstack.IncludedWithdrawal{Withdrawal: withdrawal})
 	receipt := map[string]any{"blockNumber": "0x7", "logs": []any{withdrawal.NewLog()}}
 	rollup.overrideResult("eth_getTransactionReceipt", receipt)
 
@@ -56,4 +55,16 @@ func TestWithdrawalThroughThePortal(t *testing.T) {
 	p.waitForText("#results", `Portal paused`)
 	state.Store(&l1.WithdrawalState{IsFinalized: true})
 	p.waitForText("#results", `Finalized The portal has finalized it`)
+}
+
+func TestReceiptShowsEachWithdrawalOfTheMessagePasser(t *testing.T) {
+	imitation := opstack.Withdrawal{Value: protocol.NewAmount(9e18)}.NewLog()
+	imitation.Address = protocol.Address{0xbb}
+	first := opstack.Withdrawal{Value: protocol.NewAmount(1e18)}.NewLog()
+	second := opstack.Withdrawal{Value: protocol.NewAmount(2e18)}.NewLog()
+	rollup := startFaultProxy(t, "")
+	receipt := map[string]any{"blockNumber": "0x7", "logs": []any{imitation, first, second}}
+	rollup.overrideResult("eth_getTransactionReceipt", receipt)
+	p := openPage(t, nodetest.StartChain(t).Replica, dashboard.Config{RollupURLs: []string{rollup.URL}})
+	p.submitSearch(nodetest.GenerateHash().Hex(), `^Withdrawal \S+ of 1 ETH .* block 7 .*Withdrawal \S+ of 2 ETH`)
 }

@@ -93,12 +93,13 @@ func TestWithdrawalFromEndorsementToPayment(t *testing.T) {
 	p := openPage(t, chain.Replica, dashboard.Config{BridgeURLs: urls, RollupURLs: urls})
 	p.submitSearch(transactionHash.Hex(), `Not found`)
 
-	receipt := map[string]any{"blockNumber": "0x7", "logs": []any{withdrawal.NewLog()}}
+	receipt := map[string]any{"blockNumber": "0x7", "logs": []any{}}
 	services.overrideResult("eth_getTransactionReceipt", receipt)
 	p.submitSearch(transactionHash.Hex(), `^Transaction .* in block 7 of epoch 1 Waiting for an endorsement`)
 	p.waitForText("#tree", `unendorsed`)
 	p.waitForText("#totals", `Epoch 1 waits for an endorsement`)
-	services.overrideResult("rollup_getWithdrawal", opstack.IncludedWithdrawal{Withdrawal: withdrawal})
+	receipt = map[string]any{"blockNumber": "0x7", "logs": []any{withdrawal.NewLog()}}
+	services.overrideResult("eth_getTransactionReceipt", receipt)
 	chain.Submit(t, chain.SignBond(operator.Address()))
 	chain.Submit(t, chain.SignProposal(operator, claim, 0))
 	p.waitForText("#results", `^Withdrawal `+withdrawal.Hash().Hex()[:8]+`.* of 0.5 ETH .* Claimable in (1h 59m|2h)`)

@@ -47,6 +47,9 @@ func (d *Deployment) configureRelayer(instance *Instance, c *relayer.Config) *re
 
 // GetRollupSupply returns all ETH that can ever be withdrawn from the deployment's reference rollup.
 func (d *Deployment) GetRollupSupply() (protocol.Amount, error) {
+	if d.Chain != nil {
+		return protocol.Amount{}, errors.New("an existing chain keeps its own portal, and needs no new one")
+	}
 	instance := d.GetInstances(Rollup)[0]
 	templates, err := loadTemplates(instance)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"arbiter/internal/executor"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/sealer"
@@ -45,6 +46,7 @@ func (o *Options) SetExistingChain(rollupURLs []string) error {
 	}
 	o.Counts[Rollup] = 0
 	o.Counts[Sealer] = min(len(o.Hosts), redundantCount)
+	o.Executor.ProofSystem = executor.Attestation
 	return checkRollupURLs(rollupURLs)
 }
 

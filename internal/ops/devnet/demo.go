@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"log/slog"
 	"os"
 	"os/exec"
 	"time"
@@ -46,7 +47,7 @@ type demo struct {
 // RunDemo is `arbiter devnet`. It starts every process and prints each elimination and each resolved epoch, until ctx
 // ends or EpochCount is reached. It fails if a root differs from the rollup's own or the ledger does not balance.
 func (d *Devnet) RunDemo(ctx context.Context, options DemoOptions) error {
-	rollup, err := opstack.NewClient(d.GetNetwork().RollupURL, &d.Domain.Genesis)
+	rollup, err := opstack.NewFailoverClient(d.GetNetwork().GetRollupURLs(), &d.Domain.Genesis)
 	if err != nil {
 		return err
 	}
@@ -71,6 +72,9 @@ func (d *demo) run(ctx context.Context) error {
 	summary, err := d.startProcesses(ctx)
 	if err != nil {
 		return err
+	}
+	if d.L2 != nil {
+		d.L2.StartBlocks(slog.New(slog.NewTextHandler(d.Output, nil)))
 	}
 	d.printBanner(summary)
 	group, ctx := errgroup.WithContext(ctx)

@@ -29,6 +29,7 @@ type Descriptor struct {
 	// Services holds every process that is not a replica.
 	Services []ProcessDescriptor `json:"services"`
 	L1       *L1Descriptor       `json:"l1,omitempty"`
+	L2       *L2Descriptor       `json:"l2,omitempty"`
 }
 
 // L1Descriptor describes the L1 of `arbiter devnet --l1`.
@@ -77,6 +78,9 @@ func (d *Devnet) WriteDescriptor() error {
 			DisputeGameFactory: contracts.Factory.Address, BondVault: contracts.Vault.Address,
 			RootRelay: contracts.Relay.Address,
 		}
+	}
+	if d.L2 != nil {
+		descriptor.L2 = d.L2.getDescriptor()
 	}
 	for _, process := range d.listAllProcesses() {
 		list := &descriptor.Services

@@ -31,6 +31,8 @@ type Devnet struct {
 	Client *client.Client
 	// L1 is nil until StartL1.
 	L1 *L1
+	// L2 is nil unless OpenWithL2 has returned the devnet.
+	L2 *L2Chain
 	// Resumed reports whether the directory already held the deployment.
 	Resumed bool
 
@@ -192,6 +194,9 @@ func (d *Devnet) Close() (err error) {
 			group.Go(process.Stop)
 		}
 		err = errors.Join(err, group.Wait())
+	}
+	if d.L2 != nil {
+		err = errors.Join(err, d.L2.Close())
 	}
 	if d.L1 != nil {
 		err = errors.Join(err, d.L1.Close())

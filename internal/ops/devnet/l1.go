@@ -50,12 +50,16 @@ func EnableL1(options *deployment.Options) {
 // newL1Node returns the node on the last port of the block that starts before basePort.
 func newL1Node(basePort int) geth.Node { return geth.Node{Port: basePort + portsPerBlock - 2} }
 
-// listAllProcesses returns Processes, and geth if it has been started.
+// listAllProcesses returns Processes, and each geth and op-geth that has been started.
 func (d *Devnet) listAllProcesses() []*Process {
-	if d.L1 == nil {
-		return d.Processes
+	processes := slices.Clone(d.Processes)
+	if d.L1 != nil {
+		processes = append(processes, d.L1.Process)
 	}
-	return append(slices.Clone(d.Processes), d.L1.Process)
+	if d.L2 != nil {
+		processes = append(processes, d.L2.Processes...)
+	}
+	return processes
 }
 
 // saveL1URL adds the L1 node to network.toml. A real deployment's URL is private, and is not in that file.
@@ -91,6 +95,9 @@ func (d *Devnet) StartL1(ctx context.Context, gethBinary string) error {
 		chain.SetSchedule(deploymentSchedule)
 	}
 	err = d.deployContracts(ctx)
+	if err == nil && d.L2 != nil {
+		err = d.connectL2(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("deploy the L1 contracts: %w", err)
 	}
@@ -99,7 +106,7 @@ func (d *Devnet) StartL1(ctx context.Context, gethBinary string) error {
 }
 
 func (d *Devnet) deployContracts(ctx context.Context) error {
-	supply, err := d.GetRollupSupply()
+	supply, err := d.getL2Supply()
 	if err != nil {
 		return err
 	}
@@ -108,6 +115,7 @@ func (d *Devnet) deployContracts(ctx context.Context) error {
 		Signers:         protocol.SignerChange{Signers: d.GetNetwork().Signers},
 		Pausers:         slices.Concat(d.Domain.Monitors, d.Domain.Guardians),
 		PortalBalance:   supply,
+		AcceptsDeposits: d.L2 != nil,
 		WithdrawalDelay: l1WithdrawalDelay,
 		ReportCall:      func(l1.Call) {},
 	})

@@ -60,13 +60,20 @@ func (d *Devnet) reserveOwnBlock() (err error) {
 	if err := d.checkPorts(); err != nil {
 		return err
 	}
+	d.portLock, err = reserveUsedBlock(d.Directory, d.BasePort-1)
+	return err
+}
+
+// reserveUsedBlock locks the block that the processes of directory have used before.
+func reserveUsedBlock(directory string, lockPort int) (lock net.Listener, err error) {
 	for start := time.Now(); time.Since(start) < portReleaseTimeout; time.Sleep(pollInterval) {
-		d.portLock, err = reserveBlock(d.BasePort - 1)
+		lock, err = reserveBlock(lockPort)
 		if err == nil {
-			return nil
+			return lock, nil
 		}
 	}
-	return fmt.Errorf("resume %s: it is already running, or another process has one of its ports: %w", d.Directory, err)
+	const format = "resume %s: it is already running, or another process has one of its ports: %w"
+	return nil, fmt.Errorf(format, directory, err)
 }
 
 // checkPorts returns an error unless every instance listens on loopback, within one block.

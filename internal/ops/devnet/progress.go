@@ -18,6 +18,9 @@ func (d *demo) printBanner(summary protocol.Summary) {
 	d.printer.Printf("  dashboard and API  %s", strings.Join(network.ArbiterURLs, "  "))
 	d.printer.Printf("  rollup             %s", network.RollupURL)
 	d.printer.Printf("  bridge             %s", network.BridgeURL)
+	if d.L2 != nil {
+		d.printer.Printf("  L2 (op-geth)       %s", network.L2URLs[0])
+	}
 	if d.L1 != nil {
 		d.printer.Printf("  L1 (geth)          %s", d.L1.URL)
 		d.printer.Printf("  portal             %s", d.L1.Contracts.Portal.Address)

@@ -51,28 +51,58 @@ export function createNotFoundResult() {
  * @param {() => Promise<Element | undefined>} findOtherResult is called if there is none
  */
 export async function loadTransactionResult(hash, findOtherResult = async () => undefined) {
-  const withdrawal = await lookUpValue("withdrawal", hash);
-  const receipt = await lookUpValue("receipt", withdrawal?.transactionHash ?? hash);
-  // The fourth word of the data of a MessagePassed log is the withdrawal hash.
-  const withdrawalHash = withdrawal && receipt ? `0x${receipt.logs[0].data.slice(2 + 3 * 64, 2 + 4 * 64)}` : hash;
-  const l1 = await loadL1Status();
-  const release = l1 ? null : await loadRelease(withdrawalHash);
-  if (release) {
-    const answer = createAnswer("ok", "Paid", `The bridge paid it as release ${formatInteger(release.number)}.`);
-    return createResult(describeWithdrawal(withdrawalHash, release), answer);
-  }
-  if (withdrawal === undefined || receipt === undefined) {
+  const receipt = await loadReceipt(hash);
+  if (!receipt) {
+    const paidResult = await loadPaidResult(hash, hash);
     const explanation = "This replica has no answer from a rollup node about this hash.";
-    return (await findOtherResult()) ?? createResult([], createAnswer("warning", "No answer yet", explanation));
+    const noAnswerResult = createResult([], createAnswer("warning", "No answer yet", explanation));
+    return paidResult ?? (await findOtherResult()) ?? (receipt === null ? createNotFoundResult() : noAnswerResult);
   }
-  if (!receipt) return (await findOtherResult()) ?? createNotFoundResult();
   const epoch = await findEpochOfBlock(BigInt(receipt.blockNumber));
-  const subject = withdrawal
-    ? describeWithdrawal(withdrawalHash, withdrawal.withdrawal)
-    : [createLink(`transaction/${hash}`, `Transaction ${abbreviateHash(hash)}`)];
-  const location = [` in block ${formatInteger(receipt.blockNumber)} of `, createEpochLink(epoch)];
-  const portalAnswer = l1 && withdrawal && (await loadPortalAnswer(l1, withdrawalHash, withdrawal.withdrawal));
-  return createResult([...subject, ...location], portalAnswer ?? (await loadSettlement(epoch)));
+  const createLocation = () => [` in block ${formatInteger(receipt.blockNumber)} of `, createEpochLink(epoch)];
+  const withdrawals = receipt.logs.filter(isWithdrawalLog).map(decodeWithdrawal);
+  if (withdrawals.length === 0) {
+    const link = createLink(`transaction/${hash}`, `Transaction ${abbreviateHash(hash)}`);
+    return createResult([link, ...createLocation()], await loadSettlement(epoch));
+  }
+  const l1 = await loadL1Status();
+  const results = withdrawals.map(async (withdrawal) => {
+    const paidResult = await loadPaidResult(hash, withdrawal.hash);
+    if (paidResult) return paidResult;
+    const portalAnswer = l1 && (await loadPortalAnswer(l1, withdrawal.hash, withdrawal));
+    const subject = [...describeWithdrawal(hash, withdrawal.hash, withdrawal), ...createLocation()];
+    return createResult(subject, portalAnswer ?? (await loadSettlement(epoch)));
+  });
+  return results.length === 1 ? results[0] : createElement("div", {}, ...(await Promise.all(results)));
+}
+
+/** Only the reference rollup also finds a transaction by its withdrawal's hash. @param {Api.Hex} hash */
+async function loadReceipt(hash) {
+  const receipt = await lookUpValue("receipt", hash);
+  if (receipt !== null) return receipt;
+  const withdrawal = await lookUpValue("withdrawal", hash);
+  return withdrawal ? lookUpValue("receipt", withdrawal.transactionHash) : null;
+}
+
+/** @param {Api.Log} log */
+function isWithdrawalLog({ address, topics }) {
+  const messagePasser = "0x4200000000000000000000000000000000000016";
+  const messagePassedTopic = "0x02a52367d10742d8032712c1bb8e0144ff1ec5ffda1ed7d70bb05a2744955054";
+  return address === messagePasser && topics[0] === messagePassedTopic;
+}
+
+/** @param {Api.Log} log a MessagePassed event */
+function decodeWithdrawal({ topics, data }) {
+  const getWord = (/** @type {number} */ index) => `0x${data.slice(2 + index * 64, 2 + (index + 1) * 64)}`;
+  return { hash: getWord(3), value: getWord(0), target: `0x${topics[3].slice(-40)}` };
+}
+
+/** Returns undefined unless the reference bridge pays, and has. @param {Api.Hex} query @param {Api.Hex} hash */
+async function loadPaidResult(query, hash) {
+  const release = (await loadL1Status()) ? null : await loadRelease(hash);
+  if (!release) return undefined;
+  const answer = createAnswer("ok", "Paid", `The bridge paid it as release ${formatInteger(release.number)}.`);
+  return createResult(describeWithdrawal(query, hash, release), answer);
 }
 
 /** @param {Api.Hex} hash */
@@ -80,9 +110,9 @@ async function loadRelease(hash) {
   return (await lookUpValue("release", hash)) ?? (await callMethod("getRelease", hash));
 }
 
-/** @param {Api.Hex} hash @param {Api.Payment} payment */
-function describeWithdrawal(hash, { value, target }) {
-  const link = createLink(`withdrawal/${hash}`, `Withdrawal ${abbreviateHash(hash)}`);
+/** @param {Api.Hex} query the hash that found it @param {Api.Hex} hash @param {Api.Payment} payment */
+function describeWithdrawal(query, hash, { value, target }) {
+  const link = createLink(`withdrawal/${query}`, `Withdrawal ${abbreviateHash(hash)}`);
   return [link, ` of ${formatAmount(value)} to `, createLink(`address/${target}`, abbreviateHash(target))];
 }
 

@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/bridge/withdrawal"
+	"arbiter/internal/ops/devnet"
+	"arbiter/protocol"
+)
+
+var provedLine = regexp.MustCompile(`proved (0x\w+) against the root of L2 block (\d+)`)
+
+func TestOpStackBridgesEtherAndATokenThroughDisputedEpochs(t *testing.T) {
+	skipWithoutViem(t)
+	t.Parallel()
+	buildGethBinaries(t)
+	directory := t.TempDir()
+	command := newArbiterCommand(t, "devnet", "--chain", "op-geth", "--data-dir", directory, "--proof-cost", "50ms")
+	command.Stderr = t.Output()
+	require.NoError(t, command.Start())
+	h := &l1Harness{harness: &harness{t: t, ctx: newHangContext(t)}}
+	var descriptor devnet.Descriptor
+	h.waitUntilNoError(func() error {
+		encoded, err := os.ReadFile(filepath.Join(directory, devnet.DescriptorName))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(encoded, &descriptor)
+	})
+	network, err := devnet.Attach(directory)
+	require.NoError(t, err)
+	h = newNetworkHarness(h.ctx, t, network, []string{descriptor.RollupRPCURL})
+	require.EqualValues(t, h.Domain.ChainID, descriptor.L2.ChainID)
+
+	// The script asserts each balance on both chains.
+	script := filepath.Join(examplesDirectory, "bridge-op-stack.js")
+	output, err := exec.CommandContext(h.ctx, "node", script, directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "withdrew 1 ETH\nwithdrew 1 token")
+	proofs := provedLine.FindAllStringSubmatch(string(output), -1)
+	require.Len(t, proofs, 2)
+	for _, proof := range proofs {
+		block, err := strconv.ParseUint(proof[2], 10, 64)
+		require.NoError(t, err)
+		h.waitForEvent(protocol.EventEliminated, h.Domain.EpochOfBlock(protocol.Uint64(block)))
+		status := runClientCommand[withdrawal.Status](h.harness, "withdrawal", "status", proof[1])
+		assert.Equal(t, withdrawal.StateFinalized, status.State)
+	}
+	h.requireSettled(h.getSummary().ResolvedEpoch)
+	runClientCommand[any](h.harness, "audit")
+
+	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, command.Wait())
+}
