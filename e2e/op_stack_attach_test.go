@@ -38,7 +38,7 @@ func TestOpStackOperatorTakesOverARunningChain(t *testing.T) {
 	h.requireCommandFails("has not resolved an epoch", append(deployAsGuardian, "--portal", portal.Hex())...)
 
 	// No vanguard runs yet, so only the outsider's validity proof can resolve an epoch.
-	require.NoError(t, h.Start(h.ctx, deployment.Sealer, deployment.Executor, deployment.Bridge, deployment.Relayer))
+	require.NoError(t, h.Start(h.ctx, deployment.Sealer, deployment.Executor, deployment.Relayer))
 	h.proveAsOutsider(chain.L2.RollupURLs[2])
 	isRespected, err := chain.contracts.IsRespected(h.ctx)
 	require.NoError(t, err)

@@ -117,8 +117,8 @@ func withWithdrawalClient(action func(context.Context, *cli.Command, *withdrawal
 		if err != nil {
 			return err
 		}
-		if len(network.ArbiterURLs) == 0 || len(network.GetL2URLs()) == 0 || len(network.GetBridgeURLs()) == 0 {
-			return errors.New("give --network, or all of --rpc-url, --rollup-url and --bridge-url")
+		if len(network.ArbiterURLs) == 0 || len(network.GetL2URLs()) == 0 {
+			return errors.New("give --network, or both --rpc-url and --rollup-url")
 		}
 		network.L1URL = cmp.Or(command.String("l1-url"), network.L1URL)
 		connectContext, cancel := context.WithTimeout(ctx, command.Duration("timeout"))

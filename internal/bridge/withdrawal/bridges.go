@@ -36,6 +36,9 @@ func queryBridges[T any](
 	ctx context.Context, bridges []*bridge.Client,
 	read func(context.Context, *bridge.Client) (T, error), isDecisive func(T) bool,
 ) ([]T, error) {
+	if len(bridges) == 0 {
+		return nil, errors.New("the network has no bridge URL")
+	}
 	ctx, cancel := withTimeShare(ctx, 2)
 	defer cancel()
 	type result struct {

@@ -44,9 +44,6 @@ func Connect(ctx context.Context, network config.Network) (_ *Client, err error)
 		}
 		c.bridges = append(c.bridges, connection)
 	}
-	if len(c.bridges) == 0 {
-		return nil, errors.New("the network has no bridge URL")
-	}
 	c.arbiter, err = connect.NewNetworkClient(network, nil)
 	if err != nil {
 		return nil, err

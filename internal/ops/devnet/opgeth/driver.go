@@ -143,6 +143,9 @@ func (d *Driver) readL1Heads(ctx context.Context, source *l1Source) error {
 	if err := errors.Join(finalizedError, headError); err != nil {
 		return fmt.Errorf("read the heads of L1: %w", err)
 	}
+	if previous := source.finalized.Load(); previous != nil && previous.Number.Cmp(finalized.Number) > 0 {
+		finalized = previous // geth lets its finalized block decrease.
+	}
 	source.finalized.Store(finalized)
 	d.l1Status.Store(&opstack.SyncStatus{
 		CurrentL1: newBlockRef(head), HeadL1: newBlockRef(head), SafeL1: newBlockRef(finalized),
@@ -213,7 +216,7 @@ func (d *Driver) deriveDeposits(ctx context.Context, parent l1Position) (l1Posit
 	position := l1Position{
 		Origin: newBlockRef(origin).BlockID, BatchBlock: max(parent.BatchBlock, d.l1Status.Load().HeadL1.Number),
 	}
-	if position.Origin.Number < parent.Origin.Number {
+	if position.Origin.Number < parent.Origin.Number { // geth was killed before the chain was resumed.
 		return position, nil, fmt.Errorf("L1 has not finalized the origin %d again", parent.Origin.Number)
 	}
 	if position.Origin.Number == parent.Origin.Number {
