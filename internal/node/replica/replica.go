@@ -85,6 +85,7 @@ func New(options Options) (*Replica, error) {
 		Name: options.Name, Signer: options.Signer, State: r, Peers: r.host.GetPeers(),
 		GetMembers: func() *membership.Record { return r.host.GetState().Members },
 	}
+	options.RootCheck.FS = options.FS
 	r.roots = certify.NewRoots(certifyOptions, options.RootCheck)
 	r.statements = certify.NewStatements(certifyOptions)
 	r.RegisterStatement(signersTopic, r.checkSignerChange)

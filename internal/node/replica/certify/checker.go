@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"arbiter/internal/platform/service"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -26,8 +28,9 @@ type CheckOptions struct {
 	Signers []protocol.Address
 	// TrustedRoot has the Epoch and the ClaimID of a certified root that the operator has configured, or is zero.
 	TrustedRoot protocol.Root
-	// Path is the file that keeps the last confirmed root across restarts.
+	// Path is the file in FS that keeps the last confirmed root across restarts.
 	Path   string
+	FS     vfs.FS
 	Logger *slog.Logger
 }
 

@@ -2,10 +2,13 @@ package certify
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -35,7 +38,7 @@ func (c *checker) persistRoot(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if err := c.saveRoot(file, epoch); err != nil {
+		if err := c.saveRoot(epoch); err != nil {
 			logger.Warn("cannot save the confirmed root", "epoch", epoch, "error", err)
 		} else {
 			savedEpoch = epoch
@@ -62,12 +65,23 @@ func (c *checker) loadRoot(file atomicfile.JSONFile[savedRoot]) (protocol.Uint64
 	return saved.Root.Epoch, nil
 }
 
-func (c *checker) saveRoot(file atomicfile.JSONFile[savedRoot], epoch protocol.Uint64) error {
+func (c *checker) saveRoot(epoch protocol.Uint64) error {
 	signed := c.roots.signEpochs([]protocol.Uint64{epoch})
 	if len(signed) == 0 {
 		return fmt.Errorf("the state has no confirmed root for epoch %d", epoch)
 	}
 	root := c.roots.toRoot(signed[0].RootKey)
 	root.Signatures = []protocol.Signature{signed[0].Signature}
-	return file.SaveValue(savedRoot{Version: savedRootVersion, Root: root})
+	encoded, err := json.Marshal(savedRoot{Version: savedRootVersion, Root: root})
+	if err != nil {
+		return err
+	}
+	path := c.settings.Path
+	if err := datadir.WriteSyncedFile(c.settings.FS, path+".new", encoded); err != nil {
+		return err
+	}
+	if err := c.settings.FS.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return datadir.SyncDirectory(c.settings.FS, filepath.Dir(path))
 }
