@@ -75,7 +75,7 @@ func (c *capacity) newQueue(owner class, kind Kind) *fairqueue.Queue {
 	options := fairqueue.QueueOptions{
 		Weight: parameters.weight, CPU: shared.cpu[kind.getDependency()], Bandwidth: shared.output[kind.getDependency()],
 	}
-	if !owner.isDemoted() && !kind.isCapped() {
+	if owner != classDemoted && !kind.isCapped() {
 		options.Weight *= urgentWeightFactor
 	} else if owner != classReserved {
 		queueBudget := fairqueue.NewCPUBudget(max(0.5, float64(c.processorCount)/8))

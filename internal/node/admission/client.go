@@ -68,10 +68,8 @@ func (c *client) selectClass(kind Kind) class {
 	switch {
 	case c.standing.hasRole:
 		return classReserved
-	case isPenalized && c.isLastPenaltyJunk && c.standing.isBonded:
-		return classDemotedBonded
 	case isPenalized && c.isLastPenaltyJunk:
-		return classDemotedUnbonded
+		return classDemoted
 	case isPenalized || kind == KindPage:
 		return classBulk
 	case c.hasProved && !c.standing.isEliminated:

@@ -1,4 +1,4 @@
 package admission
 
-// IsDemoted reports whether the session's submissions are in a class for senders of junk.
-func (s *Session) IsDemoted() bool { return s.selectClass(KindSubmission).isDemoted() }
+// IsDemoted reports whether the session's submissions are in the class for senders of junk.
+func (s *Session) IsDemoted() bool { return s.selectClass(KindSubmission) == classDemoted }

@@ -15,7 +15,7 @@ const (
 	KindReceive
 	// KindDecode is the parsing of a large message.
 	KindDecode
-	// KindStatus is a reply of constant size that needs no access to the store.
+	// KindStatus is a reply of constant size, or a notification of roots, that needs no access to the store.
 	KindStatus
 	// KindLookup is a reply of constant size from the store.
 	KindLookup
@@ -25,8 +25,6 @@ const (
 	KindPage
 	// KindCertificate is the collection of signatures from other replicas.
 	KindCertificate
-	// KindRootStream is one notification of a subscription to roots.
-	KindRootStream
 	// KindEventStream is one notification of a subscription to events.
 	KindEventStream
 	// KindSubmission is one step of a submission's checks.
@@ -66,7 +64,7 @@ func (k Kind) isHandshake() bool { return k <= KindSetup }
 // idle, since those may be another process's.
 func (k Kind) isCapped() bool {
 	switch k {
-	case KindSetup, KindStatus, KindRootStream, KindSubmission:
+	case KindSetup, KindStatus, KindSubmission:
 		return false
 	}
 	return true
@@ -87,9 +85,8 @@ const (
 	classDefault
 	// classBulk holds everybody's KindPage work, and the submissions of clients that send many extra proposals.
 	classBulk
-	// These two hold the submissions and the input of clients that send junk.
-	classDemotedBonded
-	classDemotedUnbonded
+	// classDemoted holds the submissions and the input of clients that send junk.
+	classDemoted
 	classCount
 )
 
@@ -112,15 +109,13 @@ var classParameters = [classCount]struct {
 	// protectionLevel is connlimit.Protection.Level.
 	protectionLevel int
 }{
-	classReserved:        {"reserved", tierReserved, 4, 5, 3},
-	classProver:          {"prover", tierBonded, 8, 4, 2},
-	classProposer:        {"proposer", tierBonded, 8, 3, 2},
-	classBonded:          {"bonded", tierBonded, 4, 3, 1},
-	classDefault:         {"default", tierPublic, 4, 2, 0},
-	classBulk:            {"bulk", tierPublic, 2, 1, 0},
-	classDemotedBonded:   {"demoted_bonded", tierPublic, 1, 1, 0},
-	classDemotedUnbonded: {"demoted_unbonded", tierPublic, 1, 1, 0},
+	classReserved: {"reserved", tierReserved, 4, 5, 3},
+	classProver:   {"prover", tierBonded, 8, 4, 2},
+	classProposer: {"proposer", tierBonded, 8, 3, 2},
+	classBonded:   {"bonded", tierBonded, 4, 3, 1},
+	classDefault:  {"default", tierPublic, 4, 2, 0},
+	classBulk:     {"bulk", tierPublic, 2, 1, 0},
+	classDemoted:  {"demoted", tierPublic, 1, 1, 0},
 }
 
 func (c class) hasPriority() bool { return c < classDefault }
-func (c class) isDemoted() bool   { return c >= classDemotedBonded }

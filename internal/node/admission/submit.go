@@ -24,7 +24,7 @@ func (s *Session) Submit(submission *protocol.Submission, encoded []byte, done f
 // A connection that has nothing queued is never refused, so a demoted honest agent or a proxy still gets its turn.
 func (s *Session) CheckSubmissionBacklog() error {
 	owner := s.selectClass(KindSubmission)
-	if !owner.isDemoted() || s.queuedJobCount.Load() == 0 {
+	if owner != classDemoted || s.queuedJobCount.Load() == 0 {
 		return nil
 	}
 	if s.controller.capacity.queues[owner][KindSubmission].GetStatistics().QueuedCost <= maxDemotedBacklog {

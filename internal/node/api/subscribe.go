@@ -27,7 +27,7 @@ func newSubscribeMethod(namespace string) Method {
 		switch params.Topic {
 		case protocol.TopicRoots:
 			created.feed = c.server.roots
-			created.work = admission.KindRootStream
+			created.work = admission.KindStatus
 		case protocol.TopicEvents:
 			created.feed = c.server.events
 			created.work = admission.KindEventStream

@@ -18,6 +18,10 @@ import (
 // schedulers, and the number of goroutines that the worker's jobs have made runnable.
 const quantum = time.Millisecond
 
+// minJobDuration is the least that a job counts toward a quantum. Even the smallest one wakes a goroutine that writes
+// its reply, and one that reads the client's next request.
+const minJobDuration = 50 * time.Microsecond
+
 // Job is a short piece of work. Its cost and its bytes are charged before it runs.
 type Job struct {
 	Cost      time.Duration
@@ -102,7 +106,7 @@ func (s *Scheduler) serveJobs(waiter *idleWaiter) {
 			s.mutex.Unlock()
 			backlog.execute(job.Run)
 			// The estimate includes the work that the job causes on other goroutines.
-			spent += max(job.Cost, time.Since(now))
+			spent += max(job.Cost, time.Since(now), minJobDuration)
 			s.mutex.Lock()
 		}
 	}
