@@ -189,8 +189,10 @@ func TestL1RestoreTakesLostPayoutsFromTheVault(t *testing.T) {
 	require.Zero(t, report.Source.PayoutCount)
 	require.EqualValues(t, 4, report.Restored.PayoutCount)
 
-	require.NoError(t,
-		deployment.EditConfig(successor.Instance, func(c *node.Config) { c.RPCListen = lost.RPCAddress }))
+	require.NoError(t, deployment.EditConfig(successor.Instance, func(c *node.Config) {
+		c.RPCListen = lost.RPCAddress
+		c.PrivateListen = lost.PrivateAddress
+	}))
 	require.NoError(t, successor.Start())
 	require.NoError(t, h.DepositBond(h.ctx, lateDepositor.Address()), "its deposit is read from L1 again")
 	require.Equal(t, protocol.ReasonNoBalance, protocol.GetReason(h.withdrawBond(withdrawer)))

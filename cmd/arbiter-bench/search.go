@@ -36,6 +36,8 @@ func newSearchCommand() *cli.Command {
 		Usage: "settle epochs under many mixes of public load, and report the worst mix",
 		Flags: slices.Concat(newEnvironmentFlags(base), []cli.Flag{
 			&cli.IntFlag{Name: "mixes", Value: 20, Destination: &options.MixCount, Usage: "number of new mixes"},
+			newSwitchFlag("private-listener", &base.HasPrivateListeners,
+				"connect the agents and the bridge to private_listen, instead of as outside parties"),
 			&cli.StringFlag{Name: "names", Usage: "run only the mixes whose names match this regular `EXPRESSION`"},
 			&cli.StringFlag{
 				Name: "trials", Value: os.DevNull, HideDefault: true, TakesFile: true,

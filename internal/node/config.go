@@ -20,6 +20,7 @@ type Config struct {
 	Genesis             config.Path        `toml:"genesis" comment:"Genesis file of the deployment."`
 	DataDir             config.Path        `toml:"data_dir" comment:"Raft log and state. A replica with an empty directory catches up from its peers."`
 	RPCListen           string             `toml:"rpc_listen" comment:"host:port of the public API and the dashboard."`
+	PrivateListen       string             `toml:"private_listen,omitempty" comment:"host:port of the same API for your own services, without TLS. Keep it unreachable for the public."`
 	MaxConnections      int                `toml:"max_connections" comment:"Connections that the public API keeps open."`
 	PublicBandwidthMbps int                `toml:"public_bandwidth_mbps" comment:"Mbit/s that clients may use in each direction. Keep it below half of a link that Raft shares."`
 	PeerListen          string             `toml:"peer_listen" comment:"host:port for other replicas and for operators, with mutual TLS."`
@@ -87,6 +88,9 @@ func (c *Config) Validate() error {
 		c.TLS.Validate("tls"),
 		c.Dashboard.Validate(),
 		c.validateRootCheck(),
+	}
+	if c.PrivateListen != "" {
+		failures = append(failures, config.CheckAddress("private_listen", c.PrivateListen))
 	}
 	if c.RPCTLS != (PublicTLS{}) {
 		failures = append(failures, config.CheckRequired("rpc_tls.cert", c.RPCTLS.Cert))

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -101,7 +102,8 @@ func (c *cluster) redirectClients() error {
 	for offset, process := range processes {
 		for index, configured := range c.replicas {
 			target := c.replicas[(index+offset)%len(c.replicas)]
-			if err := c.redirectClient(process, configured.RPCAddress, target); err != nil {
+			address := cmp.Or(configured.PrivateAddress, configured.RPCAddress)
+			if err := c.redirectClient(process, address, target); err != nil {
 				return err
 			}
 		}

@@ -163,6 +163,7 @@ func (d *Deployment) generateInstances(added []*Instance) error {
 	if err != nil {
 		return err
 	}
+	d.assignPrivateAddresses(added)
 	templates := make([]Templates, len(added))
 	for index, instance := range added {
 		if err := d.checkChainSupports(instance); err != nil {

@@ -15,6 +15,7 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 	c.Key = relativeKey
 	c.TLS = relativeTLS
 	c.RPCListen = getListenAddress(instance.RPCAddress)
+	c.PrivateListen = instance.PrivateAddress
 	c.PeerListen = getListenAddress(instance.PeerAddress)
 	if instance.hasPublicTLS() {
 		c.RPCTLS = node.PublicTLS{Cert: publicCertName, Key: publicKeyName}

@@ -118,9 +118,6 @@ func getListenAddress(address string) string {
 	return address
 }
 
-// getArbiterURLs returns the replicas' URLs, starting with a replica on the caller's host if there is one.
-func (d *Deployment) getArbiterURLs(caller *Instance) []string { return d.getURLs(Node, caller) }
-
 // getURLs returns the JSON-RPC URLs of a service, in the order of getNearestInstances.
 func (d *Deployment) getURLs(service Service, caller *Instance) []string {
 	var urls []string

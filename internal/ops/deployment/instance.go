@@ -58,6 +58,8 @@ type Instance struct {
 	RPCAddress     string `json:"rpcAddress,omitzero"`
 	PeerAddress    string `json:"peerAddress,omitzero"`
 	MetricsAddress string `json:"metricsAddress"`
+	// PrivateAddress serves a replica's API to the services on its host.
+	PrivateAddress string `json:"privateAddress,omitzero"`
 }
 
 // HasKey reports whether the instance signs with a key.

@@ -41,6 +41,9 @@ func (d *Deployment) placeInstances(options Options) error {
 			hostIndex++
 		}
 	}
+	if !options.OmitsPrivateListeners {
+		d.assignPrivateAddresses(d.Instances)
+	}
 	if len(options.Hosts) < 2 {
 		return nil
 	}

@@ -36,7 +36,10 @@ var serviceResources = map[Service]resources{
 // CountPorts returns the number of ports from BasePort to the last one that an instance on host uses.
 func (d *Deployment) CountPorts(host string) (count int) {
 	for _, instance := range d.Instances {
-		for _, address := range []string{instance.RPCAddress, instance.PeerAddress, instance.MetricsAddress} {
+		addresses := []string{
+			instance.RPCAddress, instance.PeerAddress, instance.MetricsAddress, instance.PrivateAddress,
+		}
+		for _, address := range addresses {
 			_, portText, _ := net.SplitHostPort(address)
 			if port, err := strconv.Atoi(portText); err == nil && instance.Host == host {
 				count = max(count, port-d.BasePort+1)

@@ -36,6 +36,7 @@ func (d *Deployment) Upgrade() (*Change, error) {
 			return nil, err
 		}
 	}
+	d.assignPrivateAddresses(d.Instances)
 	return d.applyChange(previous, &Change{isUpgrade: true})
 }
 

@@ -42,6 +42,8 @@ type Options struct {
 	Segments   int
 	IsFullSize bool
 	HasTLS     bool
+	// HasPrivateListeners lets the services bypass the replicas' public listeners, as those of arbiter init do.
+	HasPrivateListeners bool
 	// ReplicaProcessors, if positive, is GOMAXPROCS of each replica.
 	ReplicaProcessors int
 	// HasRollup announces that the caller will call StartRollup. Otherwise the voters sign roots unchecked.
