@@ -21,7 +21,9 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 		c.RPCTLS = node.PublicTLS{Cert: publicCertName, Key: publicKeyName}
 	}
 	network := d.GetNetwork()
-	if !instance.IsNonVoting {
+	if instance.IsNonVoting {
+		c.RootCheckConfig = node.RootCheckConfig{} // The template is a voter's configuration.
+	} else {
 		c.Signers = network.Signers
 		c.RollupURLs = d.getTrustedRollupURLs(instance)
 	}
