@@ -72,10 +72,8 @@ func (c *client) selectClass(kind Kind) class {
 		return classDemoted
 	case isPenalized || kind == KindPage:
 		return classBulk
-	case c.hasProved && !c.standing.isEliminated:
-		return classProver
-	case c.standing.hasProposal:
-		return classProposer
+	case c.standing.hasProposal || c.hasProved && !c.standing.isEliminated:
+		return classParticipant
 	case c.standing.isBonded:
 		return classBonded
 	}

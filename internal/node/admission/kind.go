@@ -76,10 +76,8 @@ type class uint8
 const (
 	// classReserved holds the identities that the parameters name.
 	classReserved class = iota
-	// classProver holds the clients that have delivered a proof that took effect.
-	classProver
-	// classProposer holds the identities that have a pending proposal.
-	classProposer
+	// classParticipant holds the clients that have a pending proposal, or have delivered a proof that took effect.
+	classParticipant
 	classBonded
 	// classDefault holds the clients that have proved nothing.
 	classDefault
@@ -109,13 +107,12 @@ var classParameters = [classCount]struct {
 	// protectionLevel is connlimit.Protection.Level.
 	protectionLevel int
 }{
-	classReserved: {"reserved", tierReserved, 4, 5, 3},
-	classProver:   {"prover", tierBonded, 8, 4, 2},
-	classProposer: {"proposer", tierBonded, 8, 3, 2},
-	classBonded:   {"bonded", tierBonded, 4, 3, 1},
-	classDefault:  {"default", tierPublic, 4, 2, 0},
-	classBulk:     {"bulk", tierPublic, 2, 1, 0},
-	classDemoted:  {"demoted", tierPublic, 1, 1, 0},
+	classReserved:    {"reserved", tierReserved, 4, 5, 3},
+	classParticipant: {"participant", tierBonded, 8, 4, 2},
+	classBonded:      {"bonded", tierBonded, 4, 3, 1},
+	classDefault:     {"default", tierPublic, 4, 2, 0},
+	classBulk:        {"bulk", tierPublic, 2, 1, 0},
+	classDemoted:     {"demoted", tierPublic, 1, 1, 0},
 }
 
 func (c class) hasPriority() bool { return c < classDefault }

@@ -41,9 +41,7 @@ func (d *Deployment) placeInstances(options Options) error {
 			hostIndex++
 		}
 	}
-	if !options.OmitsPrivateListeners {
-		d.assignPrivateAddresses(d.Instances)
-	}
+	d.assignPrivateAddresses(d.Instances)
 	if len(options.Hosts) < 2 {
 		return nil
 	}

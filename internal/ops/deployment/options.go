@@ -27,8 +27,6 @@ type Options struct {
 	ExecutorHosts []string
 	// HasOpenExecutors gives each executor a listener for any bonded identity.
 	HasOpenExecutors bool
-	// OmitsPrivateListeners makes the services use the replicas' public listeners, as an outside party must.
-	OmitsPrivateListeners bool
 	// BasePort is the first of the consecutive ports on each host.
 	BasePort int
 	// Chain is set by SetExistingChain.

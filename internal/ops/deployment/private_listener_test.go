@@ -7,15 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func removePrivateListeners(t *testing.T, d *Deployment) {
+	previous := d.clone()
+	for _, instance := range d.Instances {
+		instance.PrivateAddress = ""
+	}
+	_, err := d.applyChange(previous, &Change{})
+	require.NoError(t, err)
+	require.Empty(t, loadNode(t, d, d.GetInstances(Node)[0]).PrivateListen)
+}
+
 func TestServicesUseThePrivateListenerOfTheirOwnHost(t *testing.T) {
 	t.Parallel()
 	for _, isUpgraded := range []bool{false, true} {
 		options := DefaultOptions()
 		options.SetHosts([]string{"a.example", "b.example", "c.example"})
-		options.OmitsPrivateListeners = isUpgraded
 		d, err := Create(t.TempDir(), options)
 		require.NoError(t, err)
 		if isUpgraded {
+			removePrivateListeners(t, d)
 			change, err := d.Upgrade()
 			require.NoError(t, err)
 			assert.Empty(t, change.Conflicts)

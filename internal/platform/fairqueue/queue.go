@@ -22,10 +22,6 @@ const (
 	FewestUnfinishedFirst
 )
 
-// unfinishedJobAllowance is the number of jobs that count as none in FewestUnfinishedFirst, because an honest client
-// opens several connections at once.
-const unfinishedJobAllowance = 4
-
 // QueueOptions configures a Queue. Only Weight is required.
 type QueueOptions struct {
 	Weight int
@@ -122,12 +118,7 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 
 // requeueFlow makes a flow that has a job the newest arrival.
 func (q *Queue) requeueFlow(now time.Time, f *Flow) {
-	usage := f.usage.add(now, 0)
-	nextCost := f.getNextBacklog().jobs[0].Cost
-	f.rank = usage + nextCost
-	if q.options.Order == FewestUnfinishedFirst {
-		f.rank = max(0, usage-unfinishedJobAllowance*nextCost)
-	}
+	f.rank = f.usage.add(now, 0) + f.getNextBacklog().jobs[0].Cost
 	q.arrivalCount++
 	f.arrivalNumber = q.arrivalCount
 	if f.arrival != nil {

@@ -20,7 +20,7 @@ const quantum = time.Millisecond
 
 // minJobDuration is the least that a job counts toward a quantum. Even the smallest one wakes a goroutine that writes
 // its reply, and one that reads the client's next request.
-const minJobDuration = 50 * time.Microsecond
+const minJobDuration = 25 * time.Microsecond
 
 // Job is a short piece of work. Its cost and its bytes are charged before it runs.
 type Job struct {

@@ -102,6 +102,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 				return err
 			}
 		}
+		if !options.HasPrivateListeners {
+			if err := c.usePublicListeners(); err != nil {
+				return err
+			}
+		}
 		if err := c.delayLinks(options.ReplicaRoundTrip); err != nil {
 			return err
 		}

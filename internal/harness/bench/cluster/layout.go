@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -55,6 +56,28 @@ func (c *Cluster) confineHosts(hosts []string, coreCount int) {
 		cores := fmt.Sprintf("%d-%d", firstCore, firstCore+coreCount-1)
 		process.Command = append([]string{"taskset", "--cpu-list", cores}, process.Command...)
 	}
+}
+
+// usePublicListeners makes every service connect to the replicas as an outside party must, so that a private listener
+// cannot hide what a load does to such a party.
+func (c *Cluster) usePublicListeners() error {
+	var replacements []string
+	for _, replica := range c.Replicas {
+		if replica.PrivateAddress != "" {
+			replacements = append(replacements, "http://"+replica.PrivateAddress, replica.GetRPCURL())
+		}
+	}
+	for _, process := range c.Processes {
+		text, err := os.ReadFile(process.GetConfigPath())
+		if err != nil {
+			return err
+		}
+		replaced := strings.NewReplacer(replacements...).Replace(string(text))
+		if err := os.WriteFile(process.GetConfigPath(), []byte(replaced), 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // editConfig changes a configuration file without this release's types, so that it gains no key that the measured
