@@ -17,7 +17,7 @@ import (
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/opstack"
-	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
@@ -46,7 +46,7 @@ func (h *harness) requireRollupHistory(nodes []*devnet.Process, withdrawals ...*
 	}
 }
 
-func (h *harness) runRollupCommand(node *devnet.Process, arguments ...string) (nodes []inputlog.NodeInfo) {
+func (h *harness) runRollupCommand(node *devnet.Process, arguments ...string) (nodes []group.NodeInfo) {
 	directory := strings.TrimSuffix(string(h.GetOperatorTLS().CA), "ca.crt")
 	arguments = slices.Concat([]string{"rollup"}, arguments, []string{"--peer", node.PeerAddress, "--tls-dir", directory})
 	require.NoError(h.t, json.Unmarshal([]byte(runArbiter(h.t, append(arguments, "--json")...)), &nodes))
@@ -86,6 +86,7 @@ func TestRollupNodeOfTheFirstReleaseGainsFollowers(t *testing.T) {
 	old.GetProcesses(deployment.Rollup)[0].Kill()
 	old.oldBinary = secondBinary
 	old.runOldCommand("init --dir . --upgrade")
+	old.runCommand("init --dir . --upgrade")
 	for _, replica := range old.GetProcesses(deployment.Node)[1:] {
 		old.runCommand("init --dir . --add-rollup " + replica.Host)
 	}
@@ -136,4 +137,27 @@ func TestLargeBatchesDoNotExhaustTheRollupNode(t *testing.T) {
 	require.Len(t, seals, 100)
 	t.Logf("peak RSS: %d MiB", node.GetUsage().PeakRSSBytes>>20)
 	require.Less(t, node.GetUsage().PeakRSSBytes-initialSize, uint64(768<<20))
+}
+
+// The first node misses a withdrawal, so the new log must come from another. All are killed in the middle of a batch.
+func TestRollupGroupOfTheSecondReleaseKeepsItsChain(t *testing.T) {
+	old := newUpgrader(t, devnettest.GetRelease2Binary)
+	old.createDeployment("")
+	require.NoError(t, old.Start(old.ctx, deployment.Node, deployment.Rollup))
+	nodes := old.GetProcesses(deployment.Rollup)
+	require.Len(t, nodes, 3)
+	first := old.withdrawAtRollupNode(nodes[0])
+	nodes[0].Kill()
+	second := old.withdrawAtRollupNode(nodes[1])
+	for _, node := range nodes {
+		node.Kill()
+		node.Command[0] = devnettest.GetBinary(t)
+	}
+
+	require.NoError(t, old.Start(old.ctx, deployment.Rollup))
+	old.requireRollupHistory(nodes, first, second)
+	nodes[1].Kill()
+	third := old.withdrawAtRollupNode(nodes[0])
+	old.requireRollupHistory([]*devnet.Process{nodes[0], nodes[2]}, first, second, third)
+	old.waitForEvent(protocol.EventSealed, old.Domain.EpochOfBlock(third.BlockNumber))
 }

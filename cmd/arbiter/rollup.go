@@ -10,8 +10,7 @@ import (
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup"
-	"arbiter/internal/rollup/inputlog"
-	"arbiter/internal/rollup/peer"
+	"arbiter/internal/rollup/group"
 )
 
 func newRollupCommand() *cli.Command {
@@ -36,7 +35,7 @@ func newRollupCommand() *cli.Command {
 		}),
 		{Name: "member", Usage: "list and change the rollup nodes that vote", Commands: []*cli.Command{
 			newRollupSubcommand("list", "show the nodes as one of them sees them",
-				func(*cli.Command) peer.Command { return peer.Command{} }),
+				func(*cli.Command) group.Command { return group.Command{} }),
 			newRollupSubcommand("add", "give a running follower a vote", readMemberChange, newNameFlag(), &cli.StringFlag{
 				Name: "address", Usage: "`HOST:PORT` of the new node's replication listener", Required: true,
 				Validator: func(address string) error { return config.CheckAddress("--address", address) },
@@ -47,17 +46,17 @@ func newRollupCommand() *cli.Command {
 	return command
 }
 
-func readPromotion(command *cli.Command) peer.Command {
-	return peer.Command{Promotion: &inputlog.Promotion{AcceptsDataLoss: command.Bool("accept-data-loss")}}
+func readPromotion(command *cli.Command) group.Command {
+	return group.Command{Promotion: &group.Promotion{AcceptsDataLoss: command.Bool("accept-data-loss")}}
 }
 
-func readMemberChange(command *cli.Command) peer.Command {
-	change := inputlog.MemberChange{Name: command.String("name"), Address: command.String("address")}
-	return peer.Command{MemberChange: &change}
+func readMemberChange(command *cli.Command) group.Command {
+	change := group.MemberChange{Name: command.String("name"), Address: command.String("address")}
+	return group.Command{MemberChange: &change}
 }
 
 func newRollupSubcommand(
-	name, usage string, readRequest func(*cli.Command) peer.Command, flags ...cli.Flag,
+	name, usage string, readRequest func(*cli.Command) group.Command, flags ...cli.Flag,
 ) *cli.Command {
 	flags = append(flags,
 		&cli.StringFlag{Name: "peer", Usage: "`HOST:PORT` of a rollup node's replication listener", Required: true},
@@ -69,7 +68,7 @@ func newRollupSubcommand(
 		if err != nil {
 			return err
 		}
-		nodes, err := peer.RunCommand(ctx, command.String("peer"), operator, readRequest(command))
+		nodes, err := group.RunCommand(ctx, command.String("peer"), operator, readRequest(command))
 		if err != nil {
 			return err
 		}
@@ -83,7 +82,7 @@ func newRollupSubcommand(
 	return &cli.Command{Name: name, Usage: usage, Flags: flags, Action: action}
 }
 
-func describeRollupRole(node inputlog.NodeInfo) string {
+func describeRollupRole(node group.NodeInfo) string {
 	switch {
 	case !node.IsReachable:
 		return "unreachable"

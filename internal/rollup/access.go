@@ -9,7 +9,7 @@ import (
 
 	"arbiter/internal/platform/gateway"
 	"arbiter/internal/rollup/chain"
-	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
@@ -22,22 +22,28 @@ const (
 // chainAccess gives users the same answers on every node. It is safe for concurrent use.
 type chainAccess struct {
 	store *store
-	log   *inputlog.Log
+	log   *group.Log
 	// senders maps the protocol.Address of each sender with a transaction in flight to a channel that is closed at its
-	// end. One transaction for each sender keeps a single account from filling the sequencer's queue.
+	// end. The sender's next transaction is then checked against the nonce after that one.
 	senders sync.Map
 }
 
 // waitUntilCurrent returns nil once the store has every block that any node had served before the call.
 func (a *chainAccess) waitUntilCurrent(ctx context.Context) error {
+	_, err := a.waitForCommittedBlock(ctx)
+	return err
+}
+
+// waitForCommittedBlock is waitUntilCurrent, and returns the block for which it has waited.
+func (a *chainAccess) waitForCommittedBlock(ctx context.Context) (protocol.Uint64, error) {
 	gateway.ReleaseSlot(ctx)
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	leader, err := a.log.FindLeader(ctx)
+	block, err := a.log.ReadCommittedBlock(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return a.store.waitForBlock(ctx, leader.CommittedBlock)
+	return block, a.store.waitForBlock(ctx, block)
 }
 
 // findInclusion is like store.findInclusion, but never returns nil for an acknowledged transaction.
@@ -78,7 +84,7 @@ func (a *chainAccess) offerMessage(ctx context.Context, message *chain.Message, 
 	if err := message.CheckSender(a.store.getNode, a.store.head.Load()); err != nil {
 		return err
 	}
-	block, err := a.log.Submit(ctx, encoded)
+	block, err := a.log.SubmitTransaction(ctx, message.Sender, encoded)
 	if err == nil {
 		err = a.store.waitForBlock(ctx, block)
 	}

@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
 )
@@ -18,7 +15,7 @@ func formatShape(genesis *protocol.Genesis) string {
 }
 
 func (s *store) saveShape() error {
-	return s.writeJSON(map[string]any{string(prefixShape): formatShape(s.genesis)}, pebble.Sync)
+	return s.writeJSON(prefixShape, formatShape(s.genesis))
 }
 
 // checkAnchor returns an ErrChainMismatch if block is the genesis's anchor block and has another output root.
@@ -31,14 +28,10 @@ func checkAnchor(genesis *protocol.Genesis, block *chain.Block) error {
 }
 
 // checkContinuation returns nil if the chain that another deployment left in data_dir can continue under genesis.
-func checkContinuation(fs vfs.FS, settings *Config, genesis *protocol.Genesis) (err error) {
-	store, err := openStore(fs, string(settings.DataDir), genesis, &settings.Chain)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, store.close()) }()
+func (s *store) checkContinuation() error {
+	genesis := s.genesis
 	var shape string
-	if err := store.readJSON([]byte{prefixShape}, &shape); err != nil {
+	if err := s.readJSON([]byte{prefixShape}, &shape); err != nil {
 		return err
 	}
 	if shape == "" {
@@ -47,11 +40,11 @@ func checkContinuation(fs vfs.FS, settings *Config, genesis *protocol.Genesis) (
 	if shape != formatShape(genesis) {
 		return fmt.Errorf("the chain has %s, the genesis file has %s", shape, formatShape(genesis))
 	}
-	anchor, err := store.readBlock(store.makeBlockKey(genesis.AnchorBlock))
+	anchor, err := s.readBlock(s.makeBlockKey(genesis.AnchorBlock))
 	if err != nil {
 		return fmt.Errorf("anchor block %d: %w", genesis.AnchorBlock, err)
 	}
-	_, err = store.readBytes(store.makeLedgerKey(genesis.AnchorBlock, 0))
+	_, err = s.readBytes(s.makeLedgerKey(genesis.AnchorBlock, 0))
 	if errors.Is(err, errNotFound) {
 		return fmt.Errorf("the epoch after anchor block %d is pruned, so no agent could settle it: "+
 			"use the data_dir of another node, or a later anchor", genesis.AnchorBlock)

@@ -37,5 +37,5 @@ func (s *store) initializeCopied() error {
 	if err := iterator.Close(); err != nil {
 		return err
 	}
-	return s.writeJSON(map[string]any{string(prefixCopied): lastCopiedBlock}, pebble.Sync)
+	return s.writeJSON(prefixCopied, lastCopiedBlock)
 }

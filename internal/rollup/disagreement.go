@@ -4,6 +4,8 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+
+	"arbiter/internal/platform/service"
 )
 
 // disagreement reports that the node's chain contradicts another party. The node cannot tell which side is wrong, so
@@ -29,4 +31,18 @@ func (d *disagreement) recordResult(err error) error {
 		d.logger.Info("the node agrees with the " + d.party + " again")
 	}
 	return nil
+}
+
+// disagreements holds one disagreement for each party.
+type disagreements struct {
+	withSeals, withSequencer, withLog *disagreement
+}
+
+func newDisagreements(runtime *service.Runtime) *disagreements {
+	register := func(party string) *disagreement {
+		d := &disagreement{party: party, logger: runtime.Logger}
+		registerDisagreement(runtime.Registry, d)
+		return d
+	}
+	return &disagreements{withSeals: register("seals"), withSequencer: register("sequencer"), withLog: register("log")}
 }

@@ -1,15 +1,11 @@
 package rollup_test
 
 import (
-	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/rollup"
-	"arbiter/internal/rollup/inputlog"
-	"arbiter/internal/rollup/rolluptest"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
@@ -27,13 +23,6 @@ func runAlone(t *testing.T, m *member, startCount int, epochCount protocol.Uint6
 	m.Config = configured
 }
 
-func requireChainMismatch(t *testing.T, m *member) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	require.ErrorIs(t, rollup.Run(ctx, m.Config, rolluptest.NewRuntime()), rollup.ErrChainMismatch)
-}
-
 func TestNodeThatRanAloneDoesNotReplaceTheChainOfARunningGroup(t *testing.T) {
 	g, a, b, c := startGroup(t)
 	a.WaitForEpoch(t, 1)
@@ -42,7 +31,8 @@ func TestNodeThatRanAloneDoesNotReplaceTheChainOfARunningGroup(t *testing.T) {
 	runAlone(t, shorter, 8, 1)
 	runAlone(t, longer, 8, 2000)
 	g.startReady(shorter)
-	requireChainMismatch(t, longer)
+	g.startNodes(longer)
+	waitForDisagreement(t, longer.runtime, true)
 	g.withdrawAt(shorter)
 	g.requireHistory(a, b, c, shorter)
 }
@@ -64,7 +54,7 @@ func TestFirstStartContinuesTheLongestChain(t *testing.T) {
 func TestNodeThatReturnsAfterAnAcceptedDataLossUndoesNothing(t *testing.T) {
 	g, a, b, c := startGroup(t)
 	for range 5 {
-		g.promoteNode(c, inputlog.Promotion{})
+		g.promoteNode(c, group.Promotion{})
 	}
 	c.WaitForEpoch(t, 1)
 	_, err := c.Client.StartWithdrawal(t.Context(), c.User, target, protocol.NewAmount(1))
@@ -76,10 +66,10 @@ func TestNodeThatReturnsAfterAnAcceptedDataLossUndoesNothing(t *testing.T) {
 	}
 	g.startNodes(a, b)
 	a.WaitForEpoch(t, 0)
-	g.promoteNode(a, inputlog.Promotion{AcceptsDataLoss: true})
+	g.promoteNode(a, group.Promotion{AcceptsDataLoss: true})
 	g.withdrawAt(b)
 	g.startNodes(c)
-	waitForDisagreements(t, c.runtime, 1)
+	waitForDisagreement(t, c.runtime, true)
 	g.withdrawAt(a)
 	g.requireHistory(a, b)
 }

@@ -14,13 +14,12 @@ import (
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup"
-	"arbiter/internal/rollup/inputlog"
-	"arbiter/internal/rollup/peer"
+	"arbiter/internal/rollup/group"
 	"arbiter/internal/rollup/rolluptest"
 )
 
-// group is several nodes of one chain, each with its own sockets and directory.
-type group struct {
+// testGroup is several nodes of one chain, each with its own sockets and directory.
+type testGroup struct {
 	t         *testing.T
 	authority *pki.Authority
 	members   []*member
@@ -36,10 +35,10 @@ type member struct {
 }
 
 // newGroup returns size stopped nodes, of which first is the first.
-func newGroup(t *testing.T, first *rolluptest.Node, size int) *group {
+func newGroup(t *testing.T, first *rolluptest.Node, size int) *testGroup {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	g := &group{t: t, authority: authority}
+	g := &testGroup{t: t, authority: authority}
 	peers := map[string]string{}
 	g.addNode(first, peers)
 	for range size - 1 {
@@ -48,14 +47,14 @@ func newGroup(t *testing.T, first *rolluptest.Node, size int) *group {
 	return g
 }
 
-func startGroup(t *testing.T) (g *group, a, b, c *member) {
+func startGroup(t *testing.T) (g *testGroup, a, b, c *member) {
 	t.Parallel()
 	g = newGroup(t, newPacedNode(t), 3)
 	g.startReady(g.members...)
 	return g, g.members[0], g.members[1], g.members[2]
 }
 
-func (g *group) addNode(node *rolluptest.Node, peers map[string]string) *member {
+func (g *testGroup) addNode(node *rolluptest.Node, peers map[string]string) *member {
 	added := &member{Node: node, name: fmt.Sprintf("rollup-%d", len(g.members)+1)}
 	files, err := g.authority.Issue(g.t.TempDir(), added.name, pki.RoleRollup)
 	require.NoError(g.t, err)
@@ -66,24 +65,24 @@ func (g *group) addNode(node *rolluptest.Node, peers map[string]string) *member 
 }
 
 // addFollower returns a stopped node that no other node's configuration lists.
-func (g *group) addFollower() *member {
+func (g *testGroup) addFollower() *member {
 	return g.addNode(g.members[0].Clone(g.t), maps.Clone(g.members[0].Config.Replication.Peers))
 }
 
-func (g *group) startNodes(members ...*member) {
+func (g *testGroup) startNodes(members ...*member) {
 	for _, m := range members {
 		require.NoError(g.t, m.Config.Validate())
 		m.runtime, m.stop = rolluptest.StartService(g.t, m.Run, m.Config)
 	}
 }
 
-func (g *group) startReady(members ...*member) {
+func (g *testGroup) startReady(members ...*member) {
 	g.t.Helper()
 	g.startNodes(members...)
 	g.waitUntilReady(members...)
 }
 
-func (g *group) waitUntilReady(members ...*member) {
+func (g *testGroup) waitUntilReady(members ...*member) {
 	g.t.Helper()
 	for _, m := range members {
 		waitUntil(g.t, m.runtime.CheckReadiness)
@@ -97,34 +96,34 @@ func waitUntil(t *testing.T, check func() error) {
 	require.NoError(t, service.WaitUntil(ctx, rolluptest.PollInterval, check))
 }
 
-func (g *group) runCommand(m *member, role pki.Role, command peer.Command) ([]inputlog.NodeInfo, error) {
+func (g *testGroup) runCommand(m *member, role pki.Role, command group.Command) ([]group.NodeInfo, error) {
 	files, err := g.authority.Issue(g.t.TempDir(), "caller", role)
 	require.NoError(g.t, err)
 	identity, err := files.Load(role)
 	require.NoError(g.t, err)
-	return peer.RunCommand(g.t.Context(), m.Config.Replication.Listen, identity, command)
+	return group.RunCommand(g.t.Context(), m.Config.Replication.Listen, identity, command)
 }
 
-func (g *group) promoteNode(m *member, promotion inputlog.Promotion) {
+func (g *testGroup) promoteNode(m *member, promotion group.Promotion) {
 	g.t.Helper()
-	_, err := g.runCommand(m, pki.RoleOperator, peer.Command{Promotion: &promotion})
+	_, err := g.runCommand(m, pki.RoleOperator, group.Command{Promotion: &promotion})
 	require.NoError(g.t, err)
 }
 
-func (g *group) changeMembers(m *member, change inputlog.MemberChange) {
+func (g *testGroup) changeMembers(m *member, change group.MemberChange) {
 	g.t.Helper()
-	_, err := g.runCommand(m, pki.RoleOperator, peer.Command{MemberChange: &change})
+	_, err := g.runCommand(m, pki.RoleOperator, group.Command{MemberChange: &change})
 	require.NoError(g.t, err)
 }
 
-func (g *group) withdrawAt(members ...*member) {
+func (g *testGroup) withdrawAt(members ...*member) {
 	for _, m := range members {
 		g.acknowledged = append(g.acknowledged, startWithdrawal(g.t, m.Node))
 	}
 }
 
 // requireHistory checks that each node has every acknowledged withdrawal in its block, and that their roots are equal.
-func (g *group) requireHistory(members ...*member) {
+func (g *testGroup) requireHistory(members ...*member) {
 	g.t.Helper()
 	for _, m := range members {
 		for _, expected := range g.acknowledged {
@@ -141,7 +140,7 @@ func (g *group) requireHistory(members ...*member) {
 }
 
 // requireNoService checks for several election timeouts that the node gives no answer that could be stale.
-func (g *group) requireNoService(m *member) {
+func (g *testGroup) requireNoService(m *member) {
 	g.t.Helper()
 	m.WaitForEpoch(g.t, 0)
 	ctx, cancel := context.WithTimeout(g.t.Context(), 3*time.Second)

@@ -2,11 +2,13 @@ package rollup
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"arbiter/internal/platform/service"
-	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
@@ -18,6 +20,8 @@ const (
 	// batchCost is the work that takes about commitInterval, and blockCost that of an empty block, both in transfers.
 	batchCost = 100_000
 	blockCost = 20
+	// stallTimeout is the time between the searches of a stalled sequencer for a successor.
+	stallTimeout = time.Second
 )
 
 var errPaused = &protocol.Error{
@@ -26,43 +30,84 @@ var errPaused = &protocol.Error{
 		"epoch_limit is reached, retained_epochs epochs are unresolved or no replica has answered",
 }
 
+var errReplaced = errors.New("the node is no longer the sequencer")
+
 // producer decides when the sequencer adds blocks to the input log.
 type producer struct {
 	store         *store
-	log           *inputlog.Log
+	log           *group.Log
+	logger        *slog.Logger
 	epochInterval time.Duration
 	// epochLimit is the last epoch that may be produced.
 	epochLimit atomic.Uint64
 }
 
-// produceBlocks runs until the leader's term ends.
-func (p *producer) produceBlocks(ctx context.Context, leader *inputlog.Leader) {
-	var commitDuration time.Duration
-	plan := p.startSchedule()
+// getLimit returns the last block that the node could produce.
+func (p *producer) getLimit() protocol.Uint64 {
+	return p.store.genesis.EpochEndBlock(protocol.Uint64(p.epochLimit.Load()))
+}
+
+// produceBlocks adds blocks whenever the node is the sequencer, until ctx ends.
+func (p *producer) produceBlocks(ctx context.Context) error {
 	for ctx.Err() == nil {
+		p.log.RefuseQueued(p.followSchedule(ctx))
+		service.Sleep(ctx, commitInterval)
+	}
+	return nil
+}
+
+// followSchedule returns why production has stopped. Each call starts a new schedule, so lost time is not made up.
+func (p *producer) followSchedule(ctx context.Context) error {
+	var commitDuration time.Duration
+	if !p.log.IsSequencer() {
+		return errReplaced
+	}
+	plan := p.startSchedule()
+	for p.log.IsSequencer() && ctx.Err() == nil {
 		head := p.log.GetView().CommittedBlock
-		limit := p.store.genesis.EpochEndBlock(protocol.Uint64(p.epochLimit.Load()))
+		limit := p.getLimit()
 		if head >= limit {
-			leader.RefuseQueued(errPaused)
-			plan = p.startSchedule() // Time spent paused is not made up.
-			service.Sleep(ctx, commitInterval)
-			continue
+			return errPaused
 		}
 		dueBlock := min(limit, plan.getDueBlock(time.Now()))
 		lastBlock := min(dueBlock, head+p.computeBatchSize(commitDuration))
 		if lastBlock > head {
 			start := time.Now()
-			err := leader.AppendBlocks(lastBlock)
+			err := p.log.AppendBlocks(ctx, head, lastBlock)
 			commitDuration = time.Since(start)
 			// The log stays at most two batches ahead of execution.
 			if err != nil || p.store.waitForBlock(ctx, head) != nil {
-				return
+				break
 			}
 		}
 		if lastBlock == dueBlock {
-			service.Sleep(ctx, plan.getDelay(time.Now(), lastBlock))
+			service.Sleep(ctx, min(plan.getDelay(time.Now(), lastBlock), stallTimeout))
 		}
 	}
+	return errReplaced
+}
+
+// transferWhenStalled gives the leadership away if the node cannot produce a block that another voter could. Raft
+// elects a node whatever its backlog, and whether or not it reaches a replica. Two consecutive searches must agree,
+// because the nodes learn of a higher limit at slightly different times.
+func (p *producer) transferWhenStalled(ctx context.Context) error {
+	hadSuccessor := false
+	for head := p.log.GetView().CommittedBlock; service.Sleep(ctx, stallTimeout); {
+		previousHead := head
+		head = p.log.GetView().CommittedBlock
+		isStalled := head == previousHead && (head >= p.getLimit() || p.store.head.Load().Number < head)
+		var successor string
+		if isStalled && p.log.IsSequencer() {
+			successor = p.log.FindSuccessor(ctx, head)
+		}
+		if successor != "" && hadSuccessor {
+			err := p.log.TransferLeadership(ctx, successor)
+			p.logger.Warn("the sequencer cannot produce blocks, and transfers its role", "to", successor, "error", err)
+			p.log.RefuseQueued(errReplaced)
+		}
+		hadSuccessor = successor != ""
+	}
+	return nil
 }
 
 // computeBatchDuration returns the execution time of one batch. It grows with the duration of a commit, so that a slow

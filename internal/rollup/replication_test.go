@@ -13,8 +13,7 @@ import (
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup"
-	"arbiter/internal/rollup/inputlog"
-	"arbiter/internal/rollup/peer"
+	"arbiter/internal/rollup/group"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -26,9 +25,9 @@ func TestEveryNodeTakesTransactionsAndBuildsTheSameChain(t *testing.T) {
 	g.startReady(follower)
 	g.withdrawAt(follower, a)
 	g.requireHistory(a, b, c, follower)
-	_, err := g.runCommand(a, pki.RoleRollup, peer.Command{})
+	_, err := g.runCommand(a, pki.RoleRollup, group.Command{})
 	require.ErrorContains(t, err, "unauthorized")
-	_, err = g.runCommand(a, pki.RoleProver, peer.Command{})
+	_, err = g.runCommand(a, pki.RoleProver, group.Command{})
 	require.Error(t, err)
 }
 
@@ -40,7 +39,7 @@ func TestSealingContinuesAfterTheSequencerIsLost(t *testing.T) {
 	g := newGroup(t, first, 3)
 	a, b, c := g.members[0], g.members[1], g.members[2]
 	g.startReady(a, b, c)
-	g.promoteNode(a, inputlog.Promotion{})
+	g.promoteNode(a, group.Promotion{})
 	g.withdrawAt(a)
 	a.stop()
 	g.withdrawAt(b, c)
@@ -80,14 +79,14 @@ func TestDistantFollowerChecksABacklogAndTakesOverSealing(t *testing.T) {
 	g.members[0].stop()
 	first.Config.Sequencer = nil
 	g.startReady(g.members...)
-	g.changeMembers(follower, inputlog.MemberChange{Name: follower.name, Address: follower.Config.Replication.Listen})
-	g.promoteNode(follower, inputlog.Promotion{})
+	g.changeMembers(follower, group.MemberChange{Name: follower.name, Address: follower.Config.Replication.Listen})
+	g.promoteNode(follower, group.Promotion{})
 	waitForSeal(t, server, 1001)
 }
 
 func TestSequencerWithoutMajorityAcknowledgesAndFinalizesNothing(t *testing.T) {
 	g, a, b, c := startGroup(t)
-	g.promoteNode(a, inputlog.Promotion{})
+	g.promoteNode(a, group.Promotion{})
 	b.stop()
 	c.stop()
 	g.requireNoService(a)
@@ -140,7 +139,7 @@ func TestOperatorContinuesFromTheLastCopy(t *testing.T) {
 		restoreDirectory(t, lost, t.TempDir())
 	}
 	g.startNodes(b)
-	g.promoteNode(c, inputlog.Promotion{AcceptsDataLoss: true})
+	g.promoteNode(c, group.Promotion{AcceptsDataLoss: true})
 	g.withdrawAt(b)
 	g.startReady(a)
 	g.requireHistory(a, b, c)
@@ -154,7 +153,7 @@ func TestEachLostNodeIsReplacedAtANewAddress(t *testing.T) {
 		lost.stop()
 		successor := g.addNode(survivor.Clone(t), map[string]string{survivor.name: survivor.Config.Replication.Listen})
 		g.startReady(successor)
-		changes := []inputlog.MemberChange{
+		changes := []group.MemberChange{
 			{Name: lost.name},
 			{Name: successor.name, Address: successor.Config.Replication.Listen},
 		}
@@ -184,7 +183,7 @@ func TestNodeWithAnotherHistoryRaisesAnAlert(t *testing.T) {
 	a.WaitForEpoch(t, a.Domain.EpochOfBlock(included.BlockNumber)+3)
 	forked.Config.Replication = replication
 	g.startNodes(forked)
-	waitForDisagreements(t, forked.runtime, 1)
+	waitForDisagreement(t, forked.runtime, true)
 	requireProvable(t, forked.Node, 1)
 }
 

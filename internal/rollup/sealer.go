@@ -4,23 +4,21 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"arbiter/client"
 	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
-	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
 const (
 	// pollInterval is the time between checks of the arbiter's summary.
 	pollInterval = 250 * time.Millisecond
-	// A round that exceeds its timeout makes the node report that it is not ready, and doubles the next timeout.
-	minRoundTimeout = 5 * time.Second
-	maxRoundTimeout = time.Hour
+	// roundTimeout is the initial timeout of a round of requests.
+	roundTimeout = 5 * time.Second
 	// A round sends its seals in one pipelined submission and checks one page, so its round trips don't grow with them.
 	maxSealsPerRound  = 64
 	maxChecksPerRound = 500
@@ -30,18 +28,23 @@ const (
 // that the store can retain. It stores nothing: the arbiter says which epoch is next. All nodes compute equal seals,
 // so a follower sends those that the sequencer has left unsent for a pollInterval.
 type sealer struct {
-	settings  *Config
-	domain    *protocol.Domain
-	keys      *keys.Ring
-	store     *store
-	log       *inputlog.Log
-	producer  *producer
-	logger    *slog.Logger
-	withSeals *disagreement
-	// Other goroutines read rules and lastErr. The goroutine of run owns the remaining fields.
-	rules   atomic.Pointer[protocol.Rules]
-	lastErr atomic.Pointer[error]
+	settings      *Config
+	domain        *protocol.Domain
+	keys          *keys.Ring
+	store         *store
+	log           *group.Log
+	producer      *producer
+	logger        *slog.Logger
+	poller        *service.Poller
+	revocations   *revocations
+	disagreements *disagreements
 
+	// The goroutine of the poller owns the remaining fields.
+	rules protocol.Rules
+	// isContinuing is set if the last round succeeded.
+	isContinuing bool
+	// overdueEpoch is the last epoch that was complete at the end of the last round.
+	overdueEpoch protocol.Uint64
 	// arbiter is authenticated with signer.
 	arbiter *client.Client
 	signer  *protocol.Signer
@@ -51,18 +54,18 @@ type sealer struct {
 	checkedEpoch protocol.Uint64
 }
 
-func newSealer(settings *Config, domain *protocol.Domain, producer *producer, logger *slog.Logger) (*sealer, error) {
-	ring, err := keys.LoadRing(settings.Sequencer.Key)
+func newSealer(n *node) (*sealer, error) {
+	ring, err := keys.LoadRing(n.settings.Sequencer.Key)
 	if err != nil {
 		return nil, err
 	}
 	s := &sealer{
-		settings: settings, domain: domain, keys: ring, store: producer.store, log: producer.log, producer: producer,
-		logger: logger, checkedEpoch: producer.store.getCompletedEpoch(),
-		withSeals: &disagreement{party: "seals", logger: logger},
+		settings: n.settings, domain: n.domain, keys: ring, store: n.store, producer: n.producer,
+		logger: n.runtime.Logger, revocations: n.revocations, disagreements: n.disagreements,
+		rules: n.domain.GetInitialRules(), checkedEpoch: n.store.getCompletedEpoch(),
 	}
-	s.rules.Store(new(domain.GetInitialRules()))
-	s.lastErr.Store(&service.ErrStarting)
+	options := service.PollerOptions{Task: "sealing", Logger: s.logger, Interval: pollInterval, Timeout: roundTimeout}
+	s.poller = service.NewPoller(options, s.runRound)
 	return s, nil
 }
 
@@ -71,59 +74,67 @@ func (s *sealer) run(ctx context.Context) error {
 		return err
 	}
 	defer func() { s.arbiter.Close() }()
-	timeout := minRoundTimeout
-	var dueEpoch protocol.Uint64
-	for ctx.Err() == nil {
-		roundContext, cancel := context.WithTimeout(ctx, timeout)
-		err := s.runRound(roundContext, dueEpoch)
-		if roundContext.Err() != nil {
-			timeout = min(2*timeout, maxRoundTimeout)
-		} else {
-			timeout = max(timeout*9/10, minRoundTimeout)
+	return s.poller.Run(ctx)
+}
+
+// watchEpochs makes the sequencer start a round as soon as it has completed an epoch.
+func (s *sealer) watchEpochs(ctx context.Context) error {
+	for s.store.waitForBlock(ctx, s.domain.EpochEndBlock(s.store.getCompletedEpoch()+1)) == nil {
+		if s.log.IsSequencer() {
+			s.poller.Wake()
 		}
-		cancel()
-		s.lastErr.Store(&err)
-		if err != nil && ctx.Err() == nil {
-			s.logger.Warn("sealing failed and will be retried", "epoch", uint64(s.sealedEpoch+1), "error", err)
-		}
-		dueEpoch = s.waitForRound(ctx, err == nil)
 	}
 	return nil
 }
 
-// waitForRound returns the last epoch that the next round may seal.
-func (s *sealer) waitForRound(ctx context.Context, hasSucceeded bool) protocol.Uint64 {
-	completedEpoch := s.store.getCompletedEpoch()
-	if !hasSucceeded || !s.log.GetStatus().IsLeader {
-		service.Sleep(ctx, pollInterval)
-		return completedEpoch
+func (s *sealer) runRound(ctx context.Context) error {
+	dueEpoch := s.overdueEpoch
+	isSequencer := s.log.IsSequencer()
+	if isSequencer {
+		dueEpoch = s.getSealableEpoch()
 	}
-	ctx, cancel := context.WithTimeout(ctx, pollInterval)
-	defer cancel()
-	_ = s.store.waitForBlock(ctx, s.domain.EpochEndBlock(s.sealedEpoch+1))
-	return s.store.getCompletedEpoch()
-}
-
-func (s *sealer) runRound(ctx context.Context, dueEpoch protocol.Uint64) error {
-	isContinuing := *s.lastErr.Load() == nil
-	if isContinuing && s.log.GetStatus().IsLeader {
-		// The seal does not wait for the summary. If this attempt fails, the next one below has the current key and epoch.
+	previousEpoch := s.sealedEpoch
+	if isSequencer && s.isContinuing {
+		// The seal does not wait for the summary. If this attempt fails, the next has the current key and epoch.
 		_ = s.sendSeals(ctx, dueEpoch)
 	}
+	err := s.followArbiter(ctx)
+	if err == nil {
+		err = s.sendSeals(ctx, dueEpoch)
+	}
+	s.isContinuing = err == nil
+	s.overdueEpoch = s.getSealableEpoch()
+	if isSequencer && s.sealedEpoch > previousEpoch && s.overdueEpoch > s.sealedEpoch {
+		s.poller.Wake()
+	}
+	return err
+}
+
+// getSealableEpoch returns the last complete epoch of the input log, or 0 if the node's blocks may not be the log's.
+func (s *sealer) getSealableEpoch() protocol.Uint64 {
+	if s.disagreements.withLog.isActive.Load() || s.disagreements.withSequencer.isActive.Load() {
+		return 0
+	}
+	committedEpoch := max(s.domain.EpochOfBlock(s.log.GetView().CommittedBlock+1), 1) - 1
+	return min(committedEpoch, s.store.getCompletedEpoch())
+}
+
+// followArbiter checks the arbiter's seals, and adopts its resolved epoch and its rules.
+func (s *sealer) followArbiter(ctx context.Context) error {
 	summary, err := s.arbiter.GetSummary(ctx)
 	if err != nil {
 		return err
 	}
-	if !isContinuing || summary.SealedEpoch < s.sealedEpoch {
+	if !s.isContinuing || summary.SealedEpoch < s.sealedEpoch {
 		// The node has just started, or the arbiter may have been restored: check the last common epoch again.
 		s.checkedEpoch = max(min(s.checkedEpoch, summary.SealedEpoch), 1) - 1
 	}
-	if summary.ConfigVersion != s.rules.Load().ConfigVersion {
+	if summary.ConfigVersion != s.rules.ConfigVersion {
 		// A revocation may have voided the unresolved seals, and others may have replaced them since the last round.
 		s.checkedEpoch = min(s.checkedEpoch, summary.ResolvedEpoch)
 	}
 	s.sealedEpoch = summary.SealedEpoch
-	if err := s.withSeals.recordResult(s.checkSeals(ctx)); err != nil {
+	if err := s.disagreements.withSeals.recordResult(s.checkSeals(ctx)); err != nil {
 		return err
 	}
 	limit := uint64(summary.ResolvedEpoch) + s.settings.RetainedEpochs
@@ -133,25 +144,25 @@ func (s *sealer) runRound(ctx context.Context, dueEpoch protocol.Uint64) error {
 	resolved := resolvedOutput{block: s.domain.EpochEndBlock(summary.ResolvedEpoch), root: summary.ResolvedRoot}
 	s.store.resolved.Store(&resolved)
 	s.producer.epochLimit.Store(limit)
-	if err := s.followRules(ctx, summary.ConfigVersion); err != nil {
-		return err
-	}
-	return s.sendSeals(ctx, dueEpoch)
+	return s.followRules(ctx, summary.ConfigVersion)
 }
 
 // followRules selects the key of the sequencer in force.
 func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64) error {
-	if configVersion != s.rules.Load().ConfigVersion {
+	if configVersion != s.rules.ConfigVersion {
 		current, err := s.arbiter.GetConfig(ctx)
 		if err != nil {
 			return err
 		}
-		s.rules.Store(&current.Rules)
+		if err := s.revocations.addSerials(current.Rules.RevokedCertificates); err != nil {
+			return err
+		}
+		s.rules = current.Rules
 	}
 	if err := s.keys.Refresh(); err != nil {
 		s.logger.Warn("a keystore beside sequencer.key is unreadable", "error", err)
 	}
-	sequencer := s.rules.Load().Parameters.Sequencer
+	sequencer := s.rules.Parameters.Sequencer
 	switch signer := s.keys.FindSigner(sequencer); signer {
 	case nil:
 		return fmt.Errorf("the sequencer is %s, and no keystore in the directory of sequencer.key has that key", sequencer)
@@ -172,6 +183,29 @@ func (s *sealer) getCertifiedOutput(ctx context.Context) (resolvedOutput, error)
 	defer arbiter.Close()
 	root, err := arbiter.GetRecentRoot(ctx)
 	return resolvedOutput{block: s.domain.EpochEndBlock(root.Epoch), root: root.Root}, err
+}
+
+// refreshRevocations returns nil once revocations covers all from before the call. Any goroutine may call it.
+func (s *sealer) refreshRevocations(ctx context.Context) error {
+	arbiter, err := s.newClient(s.keys.Configured)
+	if err != nil {
+		return err
+	}
+	defer arbiter.Close()
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	summary, err := arbiter.GetSummary(ctx) // This read is linearizable.
+	if err != nil {
+		return err
+	}
+	current, err := arbiter.GetConfig(ctx)
+	if err != nil {
+		return err
+	}
+	if version := current.Rules.ConfigVersion; version < summary.ConfigVersion {
+		return fmt.Errorf("the replica has config version %d, expected at least %d", version, summary.ConfigVersion)
+	}
+	return s.revocations.addSerials(current.Rules.RevokedCertificates)
 }
 
 func (s *sealer) newClient(signer *protocol.Signer) (*client.Client, error) {

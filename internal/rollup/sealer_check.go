@@ -12,13 +12,13 @@ import (
 func (s *sealer) checkSeals(ctx context.Context) error {
 	sealedBlock := s.domain.EpochEndBlock(s.sealedEpoch)
 	if s.sealedEpoch > 0 && s.log.GetView().CommittedBlock < sealedBlock {
-		leader, err := s.log.FindLeader(ctx)
+		committedBlock, err := s.log.ReadCommittedBlock(ctx)
 		if err != nil {
 			return err
 		}
-		if leader.CommittedBlock < sealedBlock {
+		if committedBlock < sealedBlock {
 			return fmt.Errorf("%w: the arbiter has sealed epoch %d, which ends with block %d, and the chain has %d blocks",
-				ErrChainMismatch, s.sealedEpoch, sealedBlock, leader.CommittedBlock)
+				ErrChainMismatch, s.sealedEpoch, sealedBlock, committedBlock)
 		}
 	}
 	lastEpoch := min(s.sealedEpoch, s.store.getCompletedEpoch())

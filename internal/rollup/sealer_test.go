@@ -129,11 +129,10 @@ func TestSealerFollowsAChangeOfKey(t *testing.T) {
 	}, rolluptest.Timeout, rolluptest.PollInterval)
 }
 
-// waitForDisagreements waits until the node disagrees with expectedCount parties.
-func waitForDisagreements(t *testing.T, runtime *service.Runtime, expectedCount float64) {
+func waitForDisagreement(t *testing.T, runtime *service.Runtime, isExpected bool) {
 	t.Helper()
-	require.Eventually(t, func() bool { return sumGauges(t, runtime, "arbiter_rollup_disagreement") == expectedCount },
-		rolluptest.Timeout, rolluptest.PollInterval)
+	isMatch := func() bool { return (sumGauges(t, runtime, "arbiter_rollup_disagreement") > 0) == isExpected }
+	require.Eventually(t, isMatch, rolluptest.Timeout, rolluptest.PollInterval)
 }
 
 func TestNodeOutlivesFalseSealsAndSealsAgainOnceTheyAreVoided(t *testing.T) {
@@ -148,7 +147,7 @@ func TestNodeOutlivesFalseSealsAndSealsAgainOnceTheyAreVoided(t *testing.T) {
 				submitSigned(t, server, node.Sequencer, protocol.Submission{Seal: seal})
 			}
 			runtime, _ := rolluptest.StartService(t, rollup.Run, node.Config)
-			waitForDisagreements(t, runtime, 1)
+			waitForDisagreement(t, runtime, true)
 			waitUntil(t, runtime.CheckReadiness)
 			requireProvable(t, node, 3)
 
@@ -166,7 +165,7 @@ func TestNodeOutlivesFalseSealsAndSealsAgainOnceTheyAreVoided(t *testing.T) {
 			revocation.Signatures = []protocol.Signature{node.User.SignDigest(node.Domain.HashGovernance(revocation))}
 			submitSigned(t, server, node.User, protocol.Submission{Governance: revocation})
 			waitForSeal(t, server, 3)
-			waitForDisagreements(t, runtime, 0)
+			waitForDisagreement(t, runtime, false)
 			expected, _ := node.GetEpoch(t, 1)
 			sealed, err := server.Client.GetEpoch(t.Context(), 1)
 			require.NoError(t, err)

@@ -6,8 +6,7 @@ import (
 	"time"
 
 	"arbiter/internal/platform/service"
-	"arbiter/internal/rollup/inputlog"
-	"arbiter/internal/rollup/peer"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
@@ -27,10 +26,9 @@ type resolvedOutput struct {
 
 // snapshotLoader decides when a node skips to the last certified epoch instead of executing its backlog.
 type snapshotLoader struct {
-	writer  *writer
-	log     *inputlog.Log
-	network *peer.Network
-	logger  *slog.Logger
+	writer *writer
+	log    *group.Log
+	logger *slog.Logger
 	// getCertifiedOutput returns the latest root that has a certificate.
 	getCertifiedOutput func(context.Context) (resolvedOutput, error)
 	// The goroutine of applyLog owns the times.
@@ -46,7 +44,7 @@ func (l *snapshotLoader) isFarBehind(block protocol.Uint64) bool {
 }
 
 // skipBacklog installs a snapshot if one is due. After a failure the node executes blocks until the next attempt.
-func (l *snapshotLoader) skipBacklog(ctx context.Context, view *inputlog.View) {
+func (l *snapshotLoader) skipBacklog(ctx context.Context, view group.View) {
 	if !l.isFarBehind(view.CommittedBlock) || time.Now().Before(l.retryTime) {
 		return
 	}
@@ -58,7 +56,7 @@ func (l *snapshotLoader) skipBacklog(ctx context.Context, view *inputlog.View) {
 		return
 	}
 	start := time.Now()
-	rootContext, cancel := context.WithTimeout(ctx, minRoundTimeout)
+	rootContext, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	target, err := l.getCertifiedOutput(rootContext)
 	switch {
@@ -67,20 +65,16 @@ func (l *snapshotLoader) skipBacklog(ctx context.Context, view *inputlog.View) {
 	case target.block > l.log.GetView().CommittedBlock:
 		return
 	case l.isFarBehind(target.block):
-		l.installFromAnyMember(ctx, view, target)
+		l.installFromAnyMember(ctx, target)
 	}
 	// Attempts that keep failing, as they do after a wrong root, take at most a fifth of the node's time.
 	l.retryTime = time.Now().Add(max(minSnapshotRetryInterval, 4*time.Since(start)))
 }
 
-func (l *snapshotLoader) installFromAnyMember(ctx context.Context, view *inputlog.View, target resolvedOutput) {
-	for _, member := range view.Accepted.Members {
-		if member.Name == view.Name {
-			continue
-		}
-		logger := l.logger.With("peer", member.Name, "block", uint64(target.block))
+func (l *snapshotLoader) installFromAnyMember(ctx context.Context, target resolvedOutput) {
+	for name, source := range l.log.ListValueReaders() {
+		logger := l.logger.With("peer", name, "block", uint64(target.block))
 		logger.Info("loading a snapshot")
-		source := l.network.NewValueReader(l.log.LocatePeer(member.Name, &view.Accepted))
 		err := l.writer.installSnapshot(ctx, source, target)
 		if err == nil || ctx.Err() != nil {
 			return
@@ -89,8 +83,8 @@ func (l *snapshotLoader) installFromAnyMember(ctx context.Context, view *inputlo
 	}
 }
 
-// readValues is the store's peer.ValueReader.
-func (s *store) readValues(_ context.Context, keys [][]byte) ([][]byte, error) {
+// ReadValues implements group.Chain.
+func (s *store) ReadValues(_ context.Context, keys [][]byte) ([][]byte, error) {
 	values := make([][]byte, len(keys))
 	for index, key := range keys {
 		var err error

@@ -9,8 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"arbiter/internal/rollup/chain"
-	"arbiter/internal/rollup/inputlog"
-	"arbiter/internal/rollup/peer"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
@@ -20,12 +19,12 @@ const (
 	epochsPerCall       = 4096
 )
 
-// installSnapshot moves the head to target, the end of an epoch whose inputs the store has.
+// installSnapshot moves the head to target, the end of an epoch whose inputs the log has.
 //
 // The ledger and each epoch's last block and seal come from source. The node executes the signed transactions itself,
 // and checks the resulting state against the certified root. The head moves last, and what precedes it is invisible and
 // equal to what execution writes, so the node can continue from its former head after an error or a crash.
-func (w *writer) installSnapshot(ctx context.Context, source peer.ValueReader, target resolvedOutput) error {
+func (w *writer) installSnapshot(ctx context.Context, source group.ValueReader, target resolvedOutput) error {
 	defer func() { w.batch.Reset() }()
 	block, err := w.fetchCertifiedBlock(ctx, source, target)
 	if err != nil {
@@ -58,7 +57,7 @@ func (w *writer) installSnapshot(ctx context.Context, source peer.ValueReader, t
 }
 
 func (w *writer) fetchCertifiedBlock(
-	ctx context.Context, source peer.ValueReader, target resolvedOutput,
+	ctx context.Context, source group.ValueReader, target resolvedOutput,
 ) (*chain.Block, error) {
 	values, err := source(ctx, [][]byte{w.store.makeBlockKey(target.block)})
 	if err != nil {
@@ -76,7 +75,7 @@ func (w *writer) fetchCertifiedBlock(
 }
 
 func (w *writer) fetchLedger(
-	ctx context.Context, source peer.ValueReader, block protocol.Uint64,
+	ctx context.Context, source group.ValueReader, block protocol.Uint64,
 ) (chain.Ledger, error) {
 	ledger := make(chain.Ledger, 0, w.store.config.Accounts*chain.AccountSize)
 	var keys [][]byte
@@ -94,11 +93,11 @@ func (w *writer) fetchLedger(
 }
 
 // replayTransactions stores the inclusions and the trie nodes of the blocks from the head to last.
-func (w *writer) replayTransactions(ctx context.Context, source peer.ValueReader, last *chain.Block) error {
+func (w *writer) replayTransactions(ctx context.Context, source group.ValueReader, last *chain.Block) error {
 	head := w.state.GetHead()
 	replay := chain.NewAccountsReplay(w.store.getNode, head)
 	for block := head.Number; block < last.Number; {
-		page, err := w.store.ReadInputs(block, last.Number)
+		page, err := w.log.ReadInputs(block, last.Number)
 		if err != nil {
 			return err
 		}
@@ -115,21 +114,21 @@ func (w *writer) replayTransactions(ctx context.Context, source peer.ValueReader
 }
 
 func (w *writer) replayPage(
-	ctx context.Context, source peer.ValueReader, replay *chain.AccountsReplay, page inputlog.Page,
+	ctx context.Context, source group.ValueReader, replay *chain.AccountsReplay, page group.Page,
 ) error {
 	var keys [][]byte
 	var blocks []*chain.Block
 	messagesByBlock := map[protocol.Uint64][]*chain.Message{}
 	for _, inputs := range page.Inputs {
-		messages, err := w.applyTransactions(replay.ApplyMessage, inputs.Transactions)
+		messages, err := w.applyTransactions(replay.ApplyMessage, inputs.GetTransactions())
 		if err != nil {
 			return err
 		}
-		w.deleteInputs(inputs.Block)
+		number := protocol.Uint64(inputs.GetBlock())
 		if len(messages) > 0 {
-			keys = append(keys, makeKey(prefixMessages, inputs.Block))
-			blocks = append(blocks, &chain.Block{Number: inputs.Block})
-			messagesByBlock[inputs.Block] = messages
+			keys = append(keys, makeKey(prefixMessages, number))
+			blocks = append(blocks, &chain.Block{Number: number})
+			messagesByBlock[number] = messages
 		}
 	}
 	// The hash of a skipped block depends on its ledger, and remains only in the source's inclusions.
@@ -151,7 +150,7 @@ func (w *writer) replayPage(
 
 // copyEpochs stores the last block and the inputs root of each unfinished epoch up to lastEpoch. The sealer later
 // compares the inputs roots with the arbiter's seals.
-func (w *writer) copyEpochs(ctx context.Context, source peer.ValueReader, lastEpoch protocol.Uint64) error {
+func (w *writer) copyEpochs(ctx context.Context, source group.ValueReader, lastEpoch protocol.Uint64) error {
 	var keys [][]byte
 	for epoch := w.store.layout.EpochOfBlock(w.state.GetHead().Number + 1); epoch <= lastEpoch; epoch++ {
 		keys = append(keys, makeKey(prefixLastBlock, epoch), makeKey(prefixInputsRoot, epoch))

@@ -14,7 +14,7 @@ import (
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup"
-	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/group"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -47,7 +47,7 @@ func resolveEpochs(
 }
 
 // startOldChain returns one running node with two withdrawals, and the last resolved epoch, which is long after them.
-func startOldChain(t *testing.T, editLast func([]protocol.Hash)) (*group, protocol.Uint64) {
+func startOldChain(t *testing.T, editLast func([]protocol.Hash)) (*testGroup, protocol.Uint64) {
 	t.Parallel()
 	first := newPacedNode(t)
 	server := attachArbiter(t, first)
@@ -59,7 +59,7 @@ func startOldChain(t *testing.T, editLast func([]protocol.Hash)) (*group, protoc
 	return g, resolvedEpoch
 }
 
-func addPruningFollower(g *group) *member {
+func addPruningFollower(g *testGroup) *member {
 	follower := g.addFollower()
 	follower.Config.RetainedEpochs = 5
 	return follower
@@ -103,9 +103,9 @@ func TestEmptyNodeStartsAtTheResolvedEpochAndReplacesItsSource(t *testing.T) {
 	require.True(t, isEpochCopied(t, successor, resolvedEpoch))
 	require.False(t, isEpochCopied(t, successor, resolvedEpoch+1))
 	require.False(t, isEpochCopied(t, source, resolvedEpoch))
-	g.changeMembers(successor, inputlog.MemberChange{Name: successor.name, Address: successor.Config.Replication.Listen})
-	g.promoteNode(successor, inputlog.Promotion{})
-	g.changeMembers(successor, inputlog.MemberChange{Name: source.name})
+	g.changeMembers(successor, group.MemberChange{Name: successor.name, Address: successor.Config.Replication.Listen})
+	g.promoteNode(successor, group.Promotion{})
+	g.changeMembers(successor, group.MemberChange{Name: source.name})
 	early := g.acknowledged[0]
 	getReceipt := func(m *member) any {
 		return callMethod[any](t, dialNode(t, m.Node), "eth_getTransactionReceipt", early.TransactionHash)
@@ -157,7 +157,7 @@ func TestBatchesGrowWithTheDurationOfASync(t *testing.T) {
 	node.Config.Chain.TransfersPerBlock = 60_000
 	node.Config.EpochLimit = 8
 	var syncCount atomic.Uint64
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData {
 			syncCount.Add(1)
 			time.Sleep(200 * time.Millisecond)
@@ -165,7 +165,7 @@ func TestBatchesGrowWithTheDurationOfASync(t *testing.T) {
 		return nil
 	}))
 	node.Run = func(ctx context.Context, settings rollup.Config, runtime *service.Runtime) error {
-		return rollup.RunNode(ctx, &settings, runtime, fs)
+		return rollup.RunNode(ctx, &settings, runtime, fs, fs)
 	}
 	node.Start(t)
 	node.WaitForEpoch(t, 8)

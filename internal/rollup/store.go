@@ -21,18 +21,16 @@ import (
 )
 
 // formatVersion covers the store's layout, the state transition function and the traffic generator.
-// Version 2 only adds the first four key prefixes, so a version 1 store opens as it is.
-const formatVersion = 2
+// Version 3 keeps the input log in a directory of its own: see migrateDirectory.
+const formatVersion = 3
 
 // databaseName is the subdirectory of data_dir that holds the store.
 const databaseName = "chain"
 
-// The first byte of a key. Only keys under prefixInputs and prefixEpoch are ever deleted.
+// The first byte of a key. Only keys under prefixEpoch are ever deleted.
 // The epochs in keys count from block 0, whatever the deployment's anchor block.
 const (
-	prefixRecord      = 'r' // the storedRecord of the input log
-	prefixInputs      = 'e' // block number: its committed transactions, until it is executed
-	prefixMarker      = 'k' // the directory's datadir.Marker
+	prefixRevoked     = 'v' // the serial numbers of the revoked TLS certificates
 	prefixShape       = 's' // the fields of the genesis on which the content depends
 	prefixCopied      = 'p' // the last block that a snapshot has covered
 	prefixConfig      = 'c' // the ChainConfig
@@ -43,6 +41,13 @@ const (
 	prefixTransaction = 't' // transaction hash or withdrawal hash: the inclusion
 	prefixNode        = 'n' // hash: a trie node
 	prefixEpoch       = 'z' // epoch, then one of the following
+)
+
+// Only format version 2 wrote these keys.
+const (
+	prefixRecord = 'r' // the acceptorState
+	prefixInputs = 'e' // block number: its committed transactions, until it was executed
+	prefixMarker = 'k' // the directory's datadir.Marker
 )
 
 const (
@@ -67,8 +72,7 @@ func markPruned(err error) error {
 	return err
 }
 
-// store is the durable chain. One goroutine writes blocks, the input log writes its own keys, and any goroutine may
-// read.
+// store is the durable chain. One goroutine writes blocks, and any goroutine may read.
 type store struct {
 	db      *pebble.DB
 	genesis *protocol.Genesis

@@ -63,7 +63,7 @@ func TestWithdrawalIsProvableFromItsEpochOn(t *testing.T) {
 	included := startWithdrawal(t, node)
 	require.Equal(t, opstack.Withdrawal{
 		Nonce: opstack.EncodeNonce(0), Sender: node.User.Address(), Target: target, Value: protocol.NewAmount(7),
-		GasLimit: hexutil.U256{opstack.DefaultGasLimit}, Data: []byte{},
+		GasLimit: hexutil.U256{opstack.SafeGasLimit}, Data: []byte{},
 	}, included.Withdrawal)
 	epoch := node.Domain.EpochOfBlock(included.BlockNumber)
 	require.ErrorIs(t, verifyAtEpoch(t, node, included.Withdrawal, epoch-1), opstack.ErrInvalidWithdrawalProof)
@@ -153,7 +153,7 @@ func TestPowerLossKeepsServedBlocksAndAcknowledgedWithdrawals(t *testing.T) {
 	t.Parallel()
 	node, fs, random := newPacedNode(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 	node.Run = func(ctx context.Context, settings rollup.Config, runtime *service.Runtime) error {
-		return rollup.RunNode(ctx, &settings, runtime, fs)
+		return rollup.RunNode(ctx, &settings, runtime, fs, vfs.Default)
 	}
 	connection := dialNode(t, node)
 	var withdrawals []*opstack.IncludedWithdrawal

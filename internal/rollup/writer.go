@@ -11,17 +11,19 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"arbiter/internal/rollup/chain"
-	"arbiter/internal/rollup/inputlog"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
 // ErrChainMismatch means that the configuration, the genesis, the data directory and the arbiter's seals
 // do not all describe one chain.
-var ErrChainMismatch = inputlog.ErrChainMismatch
+var ErrChainMismatch = group.ErrChainMismatch
 
 // writer executes blocks and appends them to a store, in batches that are atomic.
 type writer struct {
 	store *store
+	// log is set before applyLog runs.
+	log   *group.Log
 	state *chain.State
 	// retainedEpochs is the number of completed epochs that stay provable. 0 retains all.
 	retainedEpochs protocol.Uint64
@@ -66,6 +68,17 @@ func formatChainConfig(c *ChainConfig) []byte {
 		c.Seed, c.Accounts, c.TransfersPerBlock, c.BlocksPerSnapshot, c.FundedUsers, userBalance)
 }
 
+func (s *store) checkChainConfig() error {
+	stored, err := s.readBytes([]byte{prefixConfig})
+	if err != nil {
+		return err
+	}
+	if configured := formatChainConfig(s.config); !bytes.Equal(stored, configured) {
+		return fmt.Errorf("%w: [chain] has %s, data_dir was created with %s", ErrChainMismatch, configured, stored)
+	}
+	return nil
+}
+
 func (w *writer) writeGenesis() error {
 	state, err := w.store.config.newGenesisState(w.store.getNode)
 	if err != nil {
@@ -83,12 +96,8 @@ func (w *writer) writeGenesis() error {
 }
 
 func (w *writer) resumeChain(ctx context.Context, head *chain.Block) error {
-	stored, err := w.store.readBytes([]byte{prefixConfig})
-	if err != nil {
+	if err := w.store.checkChainConfig(); err != nil {
 		return err
-	}
-	if configured := formatChainConfig(w.store.config); !bytes.Equal(stored, configured) {
-		return fmt.Errorf("%w: [chain] has %s, data_dir was created with %s", ErrChainMismatch, configured, stored)
 	}
 	w.store.setHead(head)
 	ledger, err := w.store.rebuildLedger(ctx, head.Number)

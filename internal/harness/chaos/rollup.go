@@ -17,8 +17,7 @@ import (
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/service"
-	"arbiter/internal/rollup/inputlog"
-	"arbiter/internal/rollup/peer"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
@@ -126,8 +125,8 @@ func (i *injector) findSequencer() *rollupNode {
 	sequencer := i.rollups[0]
 	i.waitUntil(func(ctx context.Context) error {
 		return i.callEachRollup(ctx, func(ctx context.Context, node *rollupNode) error {
-			nodes, err := peer.RunCommand(ctx, node.PeerAddress, i.operator, peer.Command{})
-			isSequencer := func(info inputlog.NodeInfo) bool { return info.Name == node.Name && info.IsSequencer }
+			nodes, err := group.RunCommand(ctx, node.PeerAddress, i.operator, group.Command{})
+			isSequencer := func(info group.NodeInfo) bool { return info.Name == node.Name && info.IsSequencer }
 			if err == nil && !slices.ContainsFunc(nodes, isSequencer) {
 				return errNotSequencer
 			}

@@ -93,3 +93,24 @@ func DecodeMemberChange(data []byte) (confChange *raftpb.ConfChange, change Memb
 	err = json.Unmarshal(confChange.GetContext(), &change)
 	return confChange, change, err
 }
+
+// ReplayMemberChanges returns a stored membership record after the configuration changes among entries.
+func ReplayMemberChanges(record []byte, entries []*raftpb.Entry) (*membership.Record, error) {
+	members, err := membership.Decode(record)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		if e.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		_, change, err := DecodeMemberChange(e.GetData())
+		if err != nil {
+			return nil, err
+		}
+		if changed, refusal := members.Apply(change.Change); refusal == nil {
+			members = changed
+		}
+	}
+	return members, nil
+}

@@ -135,7 +135,10 @@ func (c *testCluster) addNode(authority *pki.Authority) *testNode {
 	require.NoError(c, errors.Join(err, listener.Close()))
 	n.settings = Options{
 		Name: name, DataDir: c.TempDir(), ElectionTimeout: testElectionTimeout, OpenMachine: openCounter,
-		ClientTLS: func(peer string) *tls.Config { return n.identity.NewClientConfig(pki.RoleReplica, peer) },
+		GetRevokedCertificates: func() []protocol.Hash { return nil },
+		ClientTLS: func(peer string) *tls.Config {
+			return n.identity.NewClientConfig(pki.RoleReplica, peer)
+		},
 		Retention: storage.DefaultRetention, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("host", name),
 	}
 	c.nodes = append(c.nodes, n)

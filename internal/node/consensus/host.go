@@ -80,6 +80,8 @@ type Options struct {
 
 	// OpenMachine runs at the start of each incarnation, under the store's lock.
 	OpenMachine func(*storage.State, *membership.Record) (Machine, error)
+	// GetRevokedCertificates returns the serial numbers of the TLS certificates that get no connection.
+	GetRevokedCertificates func() []protocol.Hash
 	// CheckNonVoterEntry returns an error unless a non-voting member may propose an entry with this data.
 	CheckNonVoterEntry func(data []byte) error
 }

@@ -30,8 +30,6 @@ type Machine interface {
 type Summary struct {
 	// RuleVersion is the version that a member's release must support.
 	RuleVersion protocol.Uint64
-	// RevokedCertificates holds the serial numbers of the TLS certificates that get no connection.
-	RevokedCertificates []protocol.Hash
 	// Time is the latest log time in an applied entry.
 	Time time.Duration
 	// GetTimeEntryDue returns the log time by which the machine needs another entry, given the time in the last

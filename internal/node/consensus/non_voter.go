@@ -11,12 +11,14 @@ import (
 
 // isNonVoting reports whether the replica with the ID never gets a vote. Its certificate says so even while it is no
 // member, or while this replica has no state. The membership covers certificates from before rule version 3.
-func (r *dependencies) isNonVoting(id uint64) bool {
-	if _, ok := r.nonVotingIDs.Load(id); ok {
+func (d *dependencies) isNonVoting(id uint64) bool {
+	if _, ok := d.nonVotingIDs.Load(id); ok {
 		return true
 	}
-	member := r.publisher.getState().Members.FindMember(id)
-	return member != nil && member.IsNonVoting
+	members := d.publisher.getState().Members
+	member := members.FindMember(id)
+	// In an unsigned group the member may have been promoted by an entry that it has yet to send to this one.
+	return member != nil && member.IsNonVoting && !members.IsUnsigned
 }
 
 // nonVoterFilter lets a non-voting replica, which faces the public, send nothing but acknowledgements, read requests

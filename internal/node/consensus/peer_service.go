@@ -29,7 +29,7 @@ func (h *Host) CheckCertificate(certificate *x509.Certificate) error {
 	if pki.IsNonVoting(certificate) {
 		h.dependencies.nonVotingIDs.LoadOrStore(membership.ComputeID(pki.GetName(certificate)), struct{}{})
 	}
-	revoked := h.dependencies.publisher.getState().RevokedCertificates
+	revoked := h.dependencies.options.GetRevokedCertificates()
 	if len(revoked) == 0 {
 		return nil
 	}

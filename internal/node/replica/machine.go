@@ -128,8 +128,7 @@ func (m *machine) SummarizeState() consensus.Summary {
 	}
 	state.rules = m.rules
 	summary := consensus.Summary{
-		RuleVersion: m.rules.RuleVersion, RevokedCertificates: m.rules.RevokedCertificates,
-		Time: fromMilliseconds(state.summary.NowMs), Details: state,
+		RuleVersion: m.rules.RuleVersion, Time: fromMilliseconds(state.summary.NowMs), Details: state,
 	}
 	if state.hasGarbage || state.summary.IsWaitingForTime() {
 		summary.GetTimeEntryDue = state.getTimeEntryDue

@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/consensus"
-	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -20,7 +19,7 @@ func DecodeCommands(e *raftpb.Entry) (nowMs uint64, commands []tournament.Comman
 
 // DecodeMembers returns the members of a snapshot's cluster record after the given configuration change entries.
 func DecodeMembers(record []byte, changes []*raftpb.Entry) ([]Member, error) {
-	members, err := replayMemberChanges(record, changes)
+	members, err := consensus.ReplayMemberChanges(record, changes)
 	if err != nil {
 		return nil, err
 	}
@@ -29,26 +28,9 @@ func DecodeMembers(record []byte, changes []*raftpb.Entry) ([]Member, error) {
 
 // DecodeSignerChanges is DecodeMembers for the history of the signers.
 func DecodeSignerChanges(record []byte, changes []*raftpb.Entry) ([]protocol.SignerChange, error) {
-	members, err := replayMemberChanges(record, changes)
+	members, err := consensus.ReplayMemberChanges(record, changes)
 	if err != nil {
 		return nil, err
 	}
 	return members.GetSignerChanges(), nil
-}
-
-func replayMemberChanges(record []byte, changes []*raftpb.Entry) (*membership.Record, error) {
-	members, err := membership.Decode(record)
-	if err != nil {
-		return nil, err
-	}
-	for _, e := range changes {
-		_, change, err := consensus.DecodeMemberChange(e.GetData())
-		if err != nil {
-			return nil, err
-		}
-		if changed, refusal := members.Apply(change.Change); refusal == nil {
-			members = changed
-		}
-	}
-	return members, nil
 }

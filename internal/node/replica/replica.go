@@ -77,6 +77,7 @@ func New(options Options) (*Replica, error) {
 		Retention: options.Retention, Logger: options.Logger, MetricPrefix: "arbiter_replica_",
 		MaxRuleVersion: options.MaxRuleVersion, GovernorsHash: hashGovernors(options.FirstGovernors),
 		OpenMachine: r.openMachine, CheckNonVoterEntry: r.checkNonVoterEntry,
+		GetRevokedCertificates: r.getRevokedCertificates,
 	})
 	if err != nil {
 		return nil, err
@@ -108,4 +109,8 @@ func (r *Replica) Run(ctx context.Context, listener net.Listener) error {
 		return nil
 	}
 	return r.host.Run(ctx, serve, certifyRoots, coordinator{r}.run)
+}
+
+func (r *Replica) getRevokedCertificates() []protocol.Hash {
+	return getTournament(r.host.GetState()).rules.RevokedCertificates
 }

@@ -91,7 +91,7 @@ func TestOnlyAnApprovedSetAndVersionChangesTheSigners(t *testing.T) {
 	_ = cluster.getDefiniteResult(remove) // After an unknown outcome, the repetition finds no such member.
 	require.Len(t, first.GetSigners(), 2)
 	serial := pki.GetSerial(removed.settings.ServerTLS.Certificates[0].Leaf)
-	require.Equal(t, []protocol.Hash{serial}, first.host.GetState().RevokedCertificates)
+	require.Equal(t, []protocol.Hash{serial}, first.getRevokedCertificates())
 	require.NoError(t, cluster.getDefiniteResult(add))
 	require.ErrorContains(t, first.signSigners(2, replaced), "has not proved that it has the key")
 	added.start()

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"arbiter/internal/node/storage/raftlog"
 	"arbiter/internal/platform/datadir"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -52,6 +52,20 @@ func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change f
 		return err
 	}
 	return d.removeOthers(generationPrefix, generation)
+}
+
+// Clear atomically makes the directory empty. No Store may be open.
+func (d *Directory) Clear() error {
+	d.updateMutex.Lock()
+	defer d.updateMutex.Unlock()
+	if err := d.fs.Remove(filepath.Join(d.path, manifestName)); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	d.manifest = Manifest{}
+	d.loadErr = ErrEmpty
+	d.mutex.Unlock()
+	return datadir.SyncDirectory(d.fs, d.path) // The next Install deletes the generation.
 }
 
 func (d *Directory) writeGeneration(snapshot Snapshot, state raftlog.HardState) (string, error) {

@@ -10,8 +10,7 @@ import (
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/pki"
-	"arbiter/internal/rollup/inputlog"
-	"arbiter/internal/rollup/peer"
+	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
 
@@ -89,30 +88,30 @@ func (a *application) changeRollupNodes(ctx context.Context) (failures error) {
 func (a *application) changeRollupNodesThrough(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, rollupRoundTimeout)
 	defer cancel()
-	nodes, err := peer.RunCommand(ctx, address, a.operator, peer.Command{})
+	nodes, err := group.RunCommand(ctx, address, a.operator, group.Command{})
 	if err != nil {
 		return err
 	}
 	var failures []error
-	runCommand := func(command peer.Command, report string) {
-		_, err := peer.RunCommand(ctx, address, a.operator, command)
+	runCommand := func(command group.Command, report string) {
+		_, err := group.RunCommand(ctx, address, a.operator, command)
 		failures = append(failures, a.reportSuccess(err, report))
 	}
-	byName := map[string]inputlog.NodeInfo{}
+	byName := map[string]group.NodeInfo{}
 	for _, node := range nodes {
 		byName[node.Name] = node
 		if !node.IsMember || !hasName(a.files.RetiredInstances, node.Name) {
 			continue
 		}
 		if node.IsSequencer {
-			runCommand(peer.Command{Promotion: &inputlog.Promotion{}}, "moved the sequencer off "+node.Name)
+			runCommand(group.Command{Promotion: &group.Promotion{}}, "moved the sequencer off "+node.Name)
 		}
-		runCommand(peer.Command{MemberChange: &inputlog.MemberChange{Name: node.Name}}, "removed "+node.Name)
+		runCommand(group.Command{MemberChange: &group.MemberChange{Name: node.Name}}, "removed "+node.Name)
 	}
 	for _, instance := range a.files.GetInstances(deployment.Rollup) {
 		if !byName[instance.Name].IsMember {
-			addition := &inputlog.MemberChange{Name: instance.Name, Address: instance.PeerAddress}
-			runCommand(peer.Command{MemberChange: addition}, "added "+instance.Name)
+			addition := &group.MemberChange{Name: instance.Name, Address: instance.PeerAddress}
+			runCommand(group.Command{MemberChange: addition}, "added "+instance.Name)
 		}
 		if !byName[instance.Name].IsVoting {
 			failures = append(failures, fmt.Errorf("%s must run and catch up before it votes", instance.Name))

@@ -80,7 +80,9 @@ var defects = []defect{
 			$0`},
 	}},
 	{"rollup-acknowledges-early", "sequencer_loss", history.PromiseRollupDurability, []substitution{
-		{"internal/rollup/inputlog/leader.go", "(hasAcknowledged) < state.getMajority()", "(hasAcknowledged) < 1"},
+		// The node acknowledges a transaction while it is still submitting it.
+		{"internal/rollup/access.go", "rejection := a.offerMessage(ctx, message, encoded)",
+			"go a.offerMessage(context.WithoutCancel(ctx), message, encoded); var rejection error"},
 		{"internal/rollup/access.go", "waitUntilCurrent(ctx context.Context) error {", "$0 return nil;"},
 	}},
 	{"voters-sign-unchecked", "stolen_host", faultyhost.PromiseComputedRoot, []substitution{
