@@ -67,18 +67,23 @@ func (u *upgrader) upgradeWorkstation() {
 	require.NoError(u.t, err)
 }
 
-// upgradeHost upgrades one process at a time, except the rollup node.
+// upgradeRollupNodes restarts them together, with their earlier files.
+func (u *upgrader) upgradeRollupNodes() {
+	u.restartTogether(devnettest.GetBinary(u.t), u.GetProcesses(deployment.Rollup), func(*devnet.Process) {})
+}
+
+// upgradeHost upgrades one process at a time.
 func (u *upgrader) upgradeHost(host string) {
 	for _, process := range u.Processes {
-		if process.Host == host && process.Service != deployment.Rollup {
-			u.upgradeTogether(process)
+		if process.Host == host {
+			u.upgradeProcess(process)
 		}
 	}
 }
 
-// upgradeTogether also changes the metadata of every file, as a container runtime does when it mounts a volume.
-func (u *upgrader) upgradeTogether(processes ...*devnet.Process) {
-	u.restartTogether(devnettest.GetBinary(u.t), processes, func(process *devnet.Process) {
+// upgradeProcess also changes the metadata of every file, as a container runtime does when it mounts a volume.
+func (u *upgrader) upgradeProcess(process *devnet.Process) {
+	u.restartTogether(devnettest.GetBinary(u.t), []*devnet.Process{process}, func(*devnet.Process) {
 		require.NoError(u.t, u.staged.Install(process))
 		owner := strconv.Itoa(os.Getuid())
 		require.NoError(u.t, exec.CommandContext(u.ctx, "chown", "-R", owner, process.Directory).Run())

@@ -28,13 +28,13 @@ func TestL1DeploymentOfTheSecondReleaseUpgradesAndKeepsItsContracts(t *testing.T
 	h.waitForL1()
 
 	u.upgradeWorkstation()
+	u.upgradeRollupNodes()
 	for index, replica := range u.GetProcesses(deployment.Node) {
 		u.proposeWrongClaim(attackers[index])
 		u.upgradeHost(replica.Host)
 		u.waitUntil(func() bool { return int(u.getSummary().Ledger.EliminatedCount) > index })
 		h.waitForL1()
 	}
-	u.upgradeTogether(u.GetProcesses(deployment.Rollup)...)
 	u.waitForLatestRules()
 	u.requireUnharmed()
 	h.waitForL1()

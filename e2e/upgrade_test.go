@@ -34,8 +34,12 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	defer stopDeposits()
 	u.runOldCommand("withdrawal claim --network . --wait " + u.startWithdrawal().Hex())
 
-	// Each release recovers a wiped replica from the other.
 	u.upgradeWorkstation()
+	acknowledged := u.startWithdrawal()
+	u.upgradeRollupNodes()
+	u.claimWithdrawal(acknowledged)
+
+	// Each release recovers a wiped replica from the other.
 	u.upgradeHost(nodes[0].Host)
 	u.restartTogether(devnettest.GetBinary(t), nodes[:1], u.wipeData)
 	u.claimWithdrawal(u.startWithdrawal())
@@ -48,12 +52,10 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	require.NoError(t, err)
 	u.upgradeHost(nodes[2].Host)
 	u.waitForLatestRules()
-	acknowledged := u.startWithdrawal()
-	u.upgradeTogether(u.GetProcesses(deployment.Rollup)...)
 	u.requireOldReleaseRefused(nodes[2], oldConfig)
 
 	eliminatedCount := u.getSummary().Ledger.EliminatedCount
-	u.runOldCommand("withdrawal claim --network . --wait " + acknowledged.Hex())
+	u.runOldCommand("withdrawal claim --network . --wait " + u.startWithdrawal().Hex())
 	u.waitUntil(func() bool { return u.getSummary().Ledger.EliminatedCount > eliminatedCount })
 	stopAttack()
 	deposits := stopDeposits()
@@ -89,7 +91,7 @@ func (u *upgrader) startDeposits() (stop func() []protocol.Result) {
 // requireOldReleaseRefused downgrades a replica under rule version 3, first with its data and then without.
 func (u *upgrader) requireOldReleaseRefused(process *devnet.Process, oldConfig []byte) {
 	const refusal = "the cluster is at rule version 3"
-	u.upgradeTogether(process) // It has applied the rise once it is ready.
+	u.upgradeProcess(process) // It has applied the rise once it is ready.
 	require.NoError(u.t, process.Stop())
 	require.NoError(u.t, os.WriteFile(process.GetConfigPath(), oldConfig, 0o600))
 	process.Command[0] = u.oldBinary
@@ -103,7 +105,7 @@ func (u *upgrader) requireOldReleaseRefused(process *devnet.Process, oldConfig [
 	u.requireSettled(u.getSummary().ResolvedEpoch + 1)
 	require.Error(u.t, process.CheckReadiness(u.ctx))
 	require.NoFileExists(u.t, filepath.Join(process.GetDataDirectory(), "manifest"))
-	u.upgradeTogether(process)
+	u.upgradeProcess(process)
 }
 
 func TestDataOfTheFirstReleaseOpensInEveryService(t *testing.T) {

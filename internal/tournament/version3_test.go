@@ -199,3 +199,31 @@ func TestRestoreKeepsProofsSpentWithdrawalsAndVoidedSeals(t *testing.T) {
 	require.EqualValues(t, 1, restored.Summary().SealedEpoch)
 	require.Nil(t, restored.GetSeal(1), "the backup has only the false seal")
 }
+
+// Once a release has this digest, a change that needs other writes is a new rule version.
+func TestVersion3WritesArePinned(t *testing.T) {
+	t.Parallel()
+	root, releases := protocoltest.NewReleases(1, 20, toAddress("user"), protocol.NewAmount(7))
+	var digest protocol.Hash
+	for seed := range 30 {
+		h := newHistory(t, newVersion2Domain(t, withVersion3), uint64(seed))
+		first := h.genesis.makeChild("a", "b", string(root[:]))
+		h.claims = append(h.claims, first)
+		h.Apply(0, []Command{h.makeSeal(1), h.makeDeposit("v1", testBond), h.makeProposal("v1", first)})
+		h.timeMs = testWindowMs
+		h.runEntries(300, func() Command {
+			release := &releases[h.drawIndex(len(releases))]
+			switch h.drawIndex(100) {
+			case 0:
+				spent := []protocol.Hash{release.WithdrawalHash}
+				return h.makeAction(h.Machine, protocol.Governance{SpentWithdrawals: spent})
+			case 1, 2, 3:
+				return h.makeCommand("bridge", protocol.Submission{Release: release})
+			default:
+				return h.drawRoleCommand()
+			}
+		})
+		digest = chainDigests(digest, h.store.digest)
+	}
+	require.Equal(t, "0x05e8053555949e1326fbbcfbf45a403d22c98a8d91332fa0570b6deb8ac102b8", digest.Hex())
+}

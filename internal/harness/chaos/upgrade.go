@@ -103,7 +103,11 @@ func (i *injector) upgradeGroup(group []*devnet.Process, staged devnet.StagedCon
 	}
 	for _, process := range group {
 		i.logger.Info("upgrading a process", "at", i.recorder.Now(), "name", process.Name)
-		i.abortOnError(errors.Join(process.Stop(), staged.Install(process)))
+		i.abortOnError(process.Stop())
+		// The other services' new files name the private listeners, which an old replica does not have.
+		if process.Service == deployment.Node {
+			i.abortOnError(staged.Install(process))
+		}
 		process.Command = i.getCommand(process)
 	}
 	if endOldReplica != nil {

@@ -63,13 +63,15 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 	return steps
 }
 
-func (d *Deployment) listUpgradeSteps() []Step {
-	steps := []Step{{Title: "On one host at a time, install this release together with the instances' directories, " +
-		"and restart every service but the rollup node: " + strings.Join(listHosts(d.Instances), ", ")}}
+// listUpgradeSteps starts with the rollup nodes, because the installation of a host's new files restarts its node.
+func (d *Deployment) listUpgradeSteps() (steps []Step) {
 	if hosts := listHosts(d.GetInstances(Rollup)); len(hosts) > 0 {
-		steps = append(steps, Step{Title: "Restart the rollup nodes together: " + strings.Join(hosts, ", ")})
+		steps = append(steps, Step{Title: "Install only this release's binary, and restart the rollup nodes " +
+			"together: " + strings.Join(hosts, ", ")})
 	}
-	return append(steps, auditStep)
+	hostsStep := Step{Title: "On one host at a time, install this release with the instances' directories, " +
+		"and restart every service: " + strings.Join(listHosts(d.Instances), ", ")}
+	return append(steps, hostsStep, auditStep)
 }
 
 func (i *Instance) isVotingReplica() bool { return i.Service == Node && !i.IsNonVoting }
