@@ -28,6 +28,7 @@ type Config struct {
 	DataDir        config.Path        `toml:"data_dir" comment:"Directory of the chain."`
 	RPCListen      string             `toml:"rpc_listen" comment:"host:port that serves JSON-RPC and the executors' data over HTTP."`
 	PriorityToken  string             `toml:"priority_token" comment:"Secret. Requests under /priority/TOKEN have capacity that other requests cannot take."`
+	DownloadMbps   int                `toml:"download_bandwidth_mbps,omitempty" comment:"Mbit/s of witness data for other hosts. 0 selects 250. Keep it at half of a link that Raft shares."`
 	EpochInterval  config.Duration    `toml:"epoch_interval" comment:"Time in which the sequencer produces the blocks of one epoch. 0s is as fast as possible."`
 	EpochLimit     uint64             `toml:"epoch_limit" comment:"Last epoch to produce. 0 is no limit."`
 	RetainedEpochs uint64             `toml:"retained_epochs" comment:"Latest epochs whose segments stay provable. Production pauses while this many are unresolved. Without [sequencer], all are retained."`
@@ -82,6 +83,7 @@ func (c *Config) Validate() error {
 		config.CheckRequired("genesis", c.Genesis),
 		config.CheckRequired("data_dir", c.DataDir),
 		config.CheckAddress("rpc_listen", c.RPCListen),
+		config.CheckRange("download_bandwidth_mbps", c.DownloadMbps, 0, maxDownloadMbps),
 		config.CheckRange("epoch_interval", c.EpochInterval, 0, maxEpochInterval),
 		config.CheckRange("epoch_limit", c.EpochLimit, 0, math.MaxUint32),
 		config.CheckRange("retained_epochs", c.RetainedEpochs, 1, math.MaxUint32),

@@ -27,9 +27,10 @@ type download struct {
 	encode func(ctx context.Context, epoch, segment protocol.Uint64) ([]byte, error)
 }
 
-func registerDownloads(server *gateway.Server, s *store) {
+func registerDownloads(server *gateway.Server, s *store, bandwidthMbps int) {
 	witnessSize := s.config.GetBulkWitnessSize(s.genesis)
-	handleBulk := server.HandleDownload
+	limit := newBandwidthLimit(cmp.Or(bandwidthMbps, defaultDownloadMbps))
+	handleBulk := func(pattern string, handler http.Handler) { server.HandleDownload(pattern, limit.wrap(handler)) }
 	if witnessSize <= maxBufferedWitnessSize {
 		handleBulk = server.Handle
 	}

@@ -29,7 +29,7 @@ func newGateway(settings *Config, access *chainAccess) (*gateway.Server, error) 
 	}
 	server := gateway.New(gateway.Options{PriorityToken: settings.PriorityToken, MaxBatchSize: protocol.MaxSegmentCount})
 	server.HandleRPC(handler)
-	registerDownloads(server, access.store)
+	registerDownloads(server, access.store, settings.DownloadMbps)
 	return server, nil
 }
 
