@@ -95,9 +95,10 @@ check_field firstEpochExcessDelayMs
 run_row serial-self-elimination run --identities 50 --entry serial --proof-cost 500ms --self-eliminate
 check_serial 1
 run_row serial-backers run --identities 50 --entry serial --proof-cost 500ms --back-claims
-check_field maxExcessDelayMs '<=' "1.1 * ($(divide_up 60 "$slots") + 3) * 500 + 250"
-run_row serial-backers-all-slots run --identities 50 --entry serial --proof-cost 500ms --back-claims --segments "$slots"
-check_field maxExcessDelayMs '<=' "1.1 * 500 + 250"
+check_serial 1
+run_row strategies strategies --proof-cost 500ms
+check_field maxJobsPerBond '<=' 1
+check_field maxDelayPerBond '<=' 1.1
 
 run_row distant run --replica-rtt 80ms --rounds 3
 check_field maxExcessDelayMs '<=' "3 * 80 + 20"
@@ -200,5 +201,18 @@ check_field replicaPeakRssBytes
 run_row long-sustained-80ms run "${combined[@]}" --replica-rtt 80ms --window 25s --flood-lead 20s --proof-cost 24s --rounds 21
 check_field elections == 0
 check_field replicaPeakRssBytes
+
+# These rows need 32 cores: 8 for each host, and the rest for the attack.
+hosts=(run --hosts 3 --host-cores 8 --full-size --identities 500 --junk-per-minute 100000 --proof-cost 20s)
+run_row long-hosts "${hosts[@]}" --executor-slots 0 --epoch-interval 130s --window 10s --flood-lead 400ms
+check_field maxExcessDelayMs '<=' 65000
+check_field maxHonestAckMs '<=' 250
+hosts+=(--validity --entry seal --window 1h)
+run_row long-validity "${hosts[@]}" --executor-slots 0 --epoch-interval 130s
+check_field maxSealToBridgeMs '<=' 22000
+run_row long-validity-one-slot "${hosts[@]}" --executor-slots 1 --epoch-interval 1h
+check_field maxSealToBridgeMs '<=' 22000
+run_row long-validity-lost-host "${hosts[@]}" --executor-slots 0 --epoch-interval 130s --lose-host
+check_field maxSealToBridgeMs '<=' 60000
 
 exit $exit_status

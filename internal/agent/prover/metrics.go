@@ -45,6 +45,8 @@ func (p *prover) registerMetrics(registry prometheus.Registerer) {
 		func() float64 { return float64(p.pool.countStoredResults()) })
 	p.addStatusGauge("arbiter_prover_running_jobs", "Jobs in progress.",
 		func(s *schedule.Status) float64 { return float64(s.RunningJobCount) })
+	p.addStatusGauge("arbiter_prover_lost_jobs", "Jobs that a discarded chain or a revoked executor may have wasted.",
+		func(s *schedule.Status) float64 { return float64(s.LostJobCount) })
 	p.addStatusGauge("arbiter_prover_attackers", "Uneliminated identities that back a wrong child of a correct claim.",
 		func(s *schedule.Status) float64 { return float64(s.AttackerCount) })
 	p.addStatusGauge("arbiter_prover_event_lag_seconds",

@@ -77,6 +77,7 @@ func (c *cluster) runPhases(ctx context.Context, selected [][]fault) error {
 		return &injector{workload: w, ctx: ctx, abort: abort, random: random}
 	}
 	stopWorkload := w.startClients(ctx)
+	stopSampling := w.sampleProvers(ctx)
 	end := time.Now().Add(c.options.Duration)
 	if !c.options.isNewDeployment() {
 		newInjector("upgrade").upgradeProcesses()
@@ -91,7 +92,9 @@ func (c *cluster) runPhases(ctx context.Context, selected [][]fault) error {
 	final.endWithdrawals()
 	final.settleLastEpochs()
 	final.readFinalWithdrawals()
+	proverRuns := stopSampling()
 	stopWorkload()
 	final.withdrawHonestBonds()
+	final.checkJobCounts(proverRuns)
 	return context.Cause(ctx)
 }

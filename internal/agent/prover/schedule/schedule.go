@@ -75,6 +75,8 @@ type Schedule struct {
 	storedReceipts map[protocol.Uint64][]protocol.Receipt
 	// runningJobs is in order of start.
 	runningJobs []*Job
+	// lostJobCount is Status.LostJobCount.
+	lostJobCount int
 	// scanNumber is the number of the last started scan.
 	scanNumber uint64
 	// The counts of the actions in flight.
@@ -144,6 +146,10 @@ func (s *Schedule) reload(isValid func(*protocol.Receipt) bool) {
 	for _, d := range s.disputes {
 		d.isClosed = true
 		for _, g := range d.segments {
+			isLive := func(t target) bool { return !t.attacker.isEliminated }
+			if g.isCovering() && slices.ContainsFunc(g.targets, isLive) {
+				s.lostJobCount++
+			}
 			if g.receipt != nil {
 				s.storedReceipts[d.claim.Epoch] = append(s.storedReceipts[d.claim.Epoch], *g.receipt)
 			}
@@ -184,6 +190,8 @@ type Status struct {
 	// AttackerCount counts the identities known to back a wrong child of a correct claim.
 	AttackerCount   int
 	RunningJobCount int
+	// LostJobCount counts the jobs whose attackers a reload has forgotten before their elimination.
+	LostJobCount int
 	// HeldProofCount counts the convictions and validity proofs that can't be submitted safely yet.
 	HeldProofCount int
 }
@@ -193,6 +201,7 @@ func (s *Schedule) GetStatus() Status {
 	status := Status{
 		AttackerCount:   len(s.attackers),
 		RunningJobCount: len(s.runningJobs),
+		LostJobCount:    s.lostJobCount,
 		HeldProofCount:  len(s.targets) + s.retriedTargetCount + len(s.completeQueue),
 	}
 	if len(s.disputes) > 0 {

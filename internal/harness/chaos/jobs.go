@@ -1,0 +1,109 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"arbiter/client"
+	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/ops/devnet"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+const jobSampleInterval = time.Second
+
+// proverRun is the last sample of one prover process.
+type proverRun struct {
+	name string
+	// The process has disputed no epoch outside firstEpoch to lastEpoch.
+	firstEpoch, lastEpoch protocol.Uint64
+	// lostCount is the part of startedCount that a fault has made useless.
+	startedCount, lostCount int
+}
+
+// sampleProvers reads the counters of each prover that needs no validity proof. stop returns them by process ID.
+func (w *workload) sampleProvers(ctx context.Context) (stop func() map[int]proverRun) {
+	ctx, cancel := context.WithCancel(ctx)
+	vanguards := w.Domain.Vanguards
+	provers := slices.DeleteFunc(slices.Clone(w.provers), func(process *devnet.Process) bool {
+		return w.options.provesValidity() || (len(vanguards) > 0 && !slices.Contains(vanguards, process.Signer))
+	})
+	runs := map[int]proverRun{}
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		// A process that is new in a round has started after the previous round began.
+		var resolvedEpoch protocol.Uint64
+		for service.Sleep(ctx, jobSampleInterval) {
+			firstEpoch := resolvedEpoch + 1
+			resolvedEpoch = w.getLastEvent(protocol.EventResolved).Epoch
+			for _, process := range provers {
+				pid := process.GetPID()
+				if _, isKnown := runs[pid]; !isKnown {
+					runs[pid] = proverRun{name: process.Name, firstEpoch: firstEpoch}
+				}
+				if run, err := readProverRun(ctx, process, runs[pid]); err == nil && process.GetPID() == pid {
+					runs[pid] = run
+				}
+			}
+		}
+	})
+	return func() map[int]proverRun {
+		cancel()
+		sampler.Wait()
+		return runs
+	}
+}
+
+// readProverRun fails for a prover that is stopped, is paused or runs the previous release.
+func readProverRun(ctx context.Context, process *devnet.Process, run proverRun) (_ proverRun, failures error) {
+	ctx, cancel := context.WithTimeout(ctx, jobSampleInterval)
+	defer cancel()
+	sumMetrics := func(names ...string) (sum int) {
+		for _, name := range names {
+			value, err := measure.ReadMetric(ctx, process.GetMetricsURL(), "arbiter_"+name)
+			failures = errors.Join(failures, err)
+			sum += int(value)
+		}
+		return sum
+	}
+	// The jobs are read first, so that the later values account for all of them.
+	run.startedCount = sumMetrics("prover_fault_proofs_started_total", "prover_validity_segments_started_total")
+	run.lostCount = sumMetrics("prover_lost_jobs", `prover_failures_total{action="job"}`)
+	run.lastEpoch = max(run.lastEpoch, protocol.Uint64(sumMetrics("agent_sealed_epoch")))
+	return run, failures
+}
+
+// checkJobCounts requires that every sealed epoch has resolved, so that all attackers are eliminated.
+func (i *injector) checkJobCounts(runs map[int]proverRun) {
+	i.waitUntil(func(ctx context.Context) error {
+		eliminations, err := client.CollectItems(ctx, i.Client.GetEliminations, 0)
+		if err != nil {
+			return err
+		}
+		for _, run := range runs {
+			attackerCount := run.countAttackers(eliminations)
+			i.logger.Info("counted a prover's jobs",
+				"name", run.name, "started", run.startedCount, "lost", run.lostCount, "attackers", attackerCount)
+			if run.startedCount-run.lostCount > attackerCount {
+				i.recordFailure(fmt.Errorf("%s started %d jobs and lost %d, against %d attackers in epochs %d to %d",
+					run.name, run.startedCount, run.lostCount, attackerCount, run.firstEpoch, run.lastEpoch))
+			}
+		}
+		return nil
+	})
+}
+
+// countAttackers includes one more epoch on each side, because attackWithBranch can be convicted in either of two.
+func (r proverRun) countAttackers(eliminations []protocol.Elimination) (count int) {
+	for _, elimination := range eliminations {
+		if elimination.Epoch+1 >= r.firstEpoch && elimination.Epoch <= r.lastEpoch+1 {
+			count++
+		}
+	}
+	return count
+}
