@@ -168,6 +168,7 @@ func TestRecentCopyWrittenOverACrashedNodeCountsTowardNoMajority(t *testing.T) {
 		return rollup.RunNode(ctx, &settings, runtime, vfs.Default, logFS)
 	}
 	g.startReady(a, b, c)
+	g.withdrawAt(b, c)
 	c.stop()
 	logFS.isFrozen.Store(true)
 	backup := t.TempDir()

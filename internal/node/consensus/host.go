@@ -11,9 +11,9 @@
 //
 //  1. The log writer releases a vote or an acknowledgement only after the fsync that covers it, and a candidate
 //     counts votes only once its own term is durable (logWriter.writeBatch, router.receiveAfterSync).
-//  2. A directory that is empty, damaged or copied fails storage.Directory.Verify. One that was rolled back with its
-//     volume is reported by any peer that had seen it further ahead, in the handshake that precedes every stream
-//     (findRollback). In either case the member runs no Raft node.
+//  2. A directory that is empty, damaged or copied fails storage.Directory.Verify or Store.OpenSyncMarker. One that
+//     was rolled back with its volume is reported by any peer that had seen it further ahead, in the handshake that
+//     precedes every stream (findRollback). In either case the member runs no Raft node.
 //  3. It returns only with a snapshot that follows an entry which was proposed after it stopped, and which a majority
 //     without it committed (supervisor.recoverFromMajority). That majority intersects every earlier one in a member
 //     that did not forget, so the snapshot has every entry that the forgotten acknowledgements helped to commit. The

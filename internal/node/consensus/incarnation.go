@@ -42,6 +42,10 @@ type leaderView struct {
 
 // runIncarnation calls expose once the replica takes part in Raft, and returns why it has ceased to.
 func runIncarnation(ctx context.Context, d *dependencies, store *storage.Store, expose func(*Incarnation)) error {
+	marker, err := store.OpenSyncMarker()
+	if err != nil {
+		return err
+	}
 	nonce := rand.Uint64() | 1
 	n := &Incarnation{dependencies: d, store: store, hashes: newHashHistory(), view: new(leaderView)}
 	n.ctx, n.end = context.WithCancelCause(ctx)
@@ -73,13 +77,13 @@ func runIncarnation(ctx context.Context, d *dependencies, store *storage.Store, 
 		return err
 	}
 	expose(n)
-	return n.run(raftLoop)
+	return n.run(raftLoop, marker)
 }
 
-func (n *Incarnation) run(raftLoop *loop) error {
+func (n *Incarnation) run(raftLoop *loop, marker *storage.SyncMarker) error {
 	writer := &logWriter{
 		syncs: &n.dependencies.disk.syncs, syncSeconds: n.dependencies.metrics.SyncSeconds,
-		log: n.store.Log, router: n.router, view: n.view,
+		log: n.store.Log, marker: marker, router: n.router, view: n.view,
 	}
 	n.dependencies.peers.SetSender(n.router.sender)
 	var group sync.WaitGroup

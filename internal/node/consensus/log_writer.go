@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/storage"
 	"arbiter/internal/node/storage/raftlog"
 )
 
@@ -15,6 +16,7 @@ type logWriter struct {
 	syncs       *stopwatch
 	syncSeconds prometheus.Observer
 	log         *raftlog.Log
+	marker      *storage.SyncMarker
 	router      *router
 	view        *leaderView
 }
@@ -37,7 +39,7 @@ func (w *logWriter) writeBatch(messages []*raftpb.Message) error {
 		w.log.Stage(state, message.GetEntries())
 	}
 	if w.log.HasStaged() {
-		if err := w.syncs.measure(w.log.Sync); err != nil {
+		if err := w.syncs.measure(w.syncLog); err != nil {
 			return fmt.Errorf("write the log: %w", err)
 		}
 		w.syncSeconds.Observe(w.syncs.getLast().Seconds())
@@ -46,4 +48,11 @@ func (w *logWriter) writeBatch(messages []*raftpb.Message) error {
 		w.router.sendMessages(message.GetResponses()...)
 	}
 	return nil
+}
+
+func (w *logWriter) syncLog() error {
+	if err := w.log.Sync(); err != nil {
+		return err
+	}
+	return w.marker.RecordSync()
 }

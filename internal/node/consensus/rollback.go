@@ -11,8 +11,7 @@ import (
 	"arbiter/internal/node/storage"
 )
 
-// progressSaveInterval bounds how much a replica forgets about its peers in a crash, and the age of a copy of its
-// data directory that it cannot recognize by itself.
+// progressSaveInterval bounds how much a replica forgets about its peers in a crash.
 const progressSaveInterval = 500 * time.Millisecond
 
 // progressRecords holds the furthest progress that each peer has shown to this replica. It is safe for concurrent use.

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"context"
+	"encoding/json"
 
 	"arbiter/internal/node/consensus"
 	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/node/replica/adminpb"
+	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
 )
@@ -12,54 +15,79 @@ import (
 var errNonVoting = protocol.Errorf(protocol.ReasonNoQuorum,
 	"a non-voting replica cannot change the cluster: send the request to a voter")
 
+type adminServer struct {
+	adminpb.UnimplementedAdminServer
+	replica *Replica
+}
+
 func (r *Replica) registerAdmin() {
-	server := r.server
-	listMethod.HandleCall(server, func(context.Context, struct{}) (Membership, error) { return r.getMembership(), nil })
-	addMethod.HandleCall(server, newAdminHandler(r, memberEditor.addMember))
-	addNonVotingMethod.HandleCall(server, newAdminHandler(r, memberEditor.addMember))
-	removeMethod.HandleCall(server, newAdminHandler(r, memberEditor.removeMember))
-	transferMethod.HandleCall(server, newAdminHandler(r, func(e memberEditor, ctx context.Context, name string) error {
-		return e.incarnation.TransferLeadership(ctx, name)
-	}))
-	revokeMethod.HandleCall(server, func(ctx context.Context, serial protocol.Hash) (Membership, error) {
-		if serial == (protocol.Hash{}) {
-			return Membership{}, protocol.Errorf(protocol.ReasonMalformed, "the serial number must not be zero")
-		}
-		return Membership{}, r.SubmitInternal(ctx, protocol.Internal{RevokeCertificate: serial})
-	})
-	backupMethod.HandleStream(server, func(request peerapi.SnapshotRequest, stream transport.Stream) error {
-		current, err := r.host.GetIncarnation()
-		if err != nil {
-			return err
-		}
-		return current.ExportSnapshot(stream.Context(), request, transport.NewByteStream(stream))
-	})
+	adminpb.RegisterAdminServer(r.server.ForRole(pki.RoleOperator), adminServer{replica: r})
 }
 
-// newAdminHandler runs an operation on up-to-date state, and answers with the resulting membership.
-func newAdminHandler[T any](
-	r *Replica, operate func(memberEditor, context.Context, T) error,
-) func(context.Context, T) (Membership, error) {
-	return func(ctx context.Context, request T) (Membership, error) {
-		if r.host.IsNonVoting(r.host.GetID()) {
-			return Membership{}, errNonVoting
-		}
-		current, err := r.host.GetReadyIncarnation()
-		if err != nil {
-			return Membership{}, err
-		}
-		if err := current.WaitForBarrier(ctx, consensus.ScopeState); err != nil {
-			return Membership{}, err
-		}
-		err = operate(memberEditor{current, r}, ctx, request)
-		return r.getMembership(), err
-	}
-}
-
-func (r *Replica) getMembership() Membership {
-	result := Membership{Status: r.GetStatus(), Addresses: map[string]string{}}
-	for _, member := range r.host.GetState().Members.Members {
+func (s adminServer) ListMembers(context.Context, *adminpb.ListMembersRequest) (*adminpb.Membership, error) {
+	status, err := json.Marshal(s.replica.GetStatus())
+	result := &adminpb.Membership{StatusJson: status, Addresses: map[string]string{}}
+	for _, member := range s.replica.host.GetState().Members.Members {
 		result.Addresses[member.Name] = member.Address
 	}
-	return result
+	return result, err
+}
+
+func (s adminServer) AddMember(ctx context.Context, request *adminpb.Member) (*adminpb.Membership, error) {
+	member := Member{Name: request.GetName(), Address: request.GetAddress(), IsNonVoting: request.GetNonVoting()}
+	if size := len(request.GetSigner()); size != len(member.Signer) {
+		return nil, protocol.Errorf(protocol.ReasonMalformed, "signer has %d bytes, expected 20", size)
+	}
+	member.Signer = protocol.Address(request.GetSigner())
+	return s.editMembers(ctx, func(e memberEditor) error { return e.addMember(ctx, member) })
+}
+
+func (s adminServer) RemoveMember(ctx context.Context, request *adminpb.MemberName) (*adminpb.Membership, error) {
+	return s.editMembers(ctx, func(e memberEditor) error { return e.removeMember(ctx, request.GetName()) })
+}
+
+func (s adminServer) TransferLeadership(ctx context.Context, request *adminpb.MemberName) (*adminpb.Membership, error) {
+	return s.editMembers(ctx, func(e memberEditor) error {
+		return e.incarnation.TransferLeadership(ctx, request.GetName())
+	})
+}
+
+func (s adminServer) RevokeCertificate(ctx context.Context, request *adminpb.Certificate) (*adminpb.Membership, error) {
+	serial := request.GetSerial()
+	if len(serial) != len(protocol.Hash{}) || protocol.Hash(serial) == (protocol.Hash{}) {
+		return nil, protocol.Errorf(protocol.ReasonMalformed, "the serial number must have 32 bytes and not be zero")
+	}
+	if err := s.replica.SubmitInternal(ctx, protocol.Internal{RevokeCertificate: protocol.Hash(serial)}); err != nil {
+		return nil, err
+	}
+	return s.ListMembers(ctx, nil)
+}
+
+func (s adminServer) DownloadBackup(_ *adminpb.DownloadBackupRequest, stream adminpb.Admin_DownloadBackupServer) error {
+	current, err := s.replica.host.GetIncarnation()
+	if err != nil {
+		return err
+	}
+	request := peerapi.SnapshotRequest{NeedsCommit: true}
+	// A byte stream's messages have the encoding of BackupChunk.
+	return current.ExportSnapshot(stream.Context(), request, transport.NewByteStream(stream))
+}
+
+// editMembers runs an operation on up-to-date state, and answers with the resulting membership.
+func (s adminServer) editMembers(ctx context.Context, operate func(memberEditor) error) (*adminpb.Membership, error) {
+	host := s.replica.host
+	if host.IsNonVoting(host.GetID()) {
+		return nil, errNonVoting
+	}
+	current, err := host.GetReadyIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	if err := current.WaitForBarrier(ctx, consensus.ScopeState); err != nil {
+		return nil, err
+	}
+	if err := operate(memberEditor{current, s.replica}); err != nil {
+		return nil, err
+	}
+	return s.ListMembers(ctx, nil)
 }

@@ -3,15 +3,17 @@ package replica
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
-	"arbiter/internal/node/consensus/peerapi"
-	"arbiter/internal/platform/pki"
+	"arbiter/internal/node/replica/adminpb"
 	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
 )
@@ -22,21 +24,6 @@ const (
 	// connectStagger is the time after which the next address is tried beside one that has not answered.
 	connectStagger = time.Second
 )
-
-// A variant has its own method, so that a release which lacks it refuses the call instead of ignoring a field.
-var (
-	listMethod         = newAdminMethod[struct{}]("List")
-	addMethod          = newAdminMethod[Member]("Add")
-	addNonVotingMethod = newAdminMethod[Member]("AddNonVoting")
-	removeMethod       = newAdminMethod[string]("Remove")
-	transferMethod     = newAdminMethod[string]("Transfer")
-	revokeMethod       = newAdminMethod[protocol.Hash]("RevokeCertificate")
-	backupMethod       = newAdminMethod[peerapi.SnapshotRequest]("Backup")
-)
-
-func newAdminMethod[Request any](name string) transport.Method[Request, Membership] {
-	return transport.Method[Request, Membership]{Name: "/arbiter.Admin/" + name, Role: pki.RoleOperator}
-}
 
 // Membership is the status of the replica that answered, with the peer addresses, which only operators see.
 type Membership struct {
@@ -54,38 +41,37 @@ type Admin struct {
 
 // List returns one replica's view, even if the cluster has no majority.
 func (a Admin) List(ctx context.Context) (Membership, error) {
-	return callAdmin(ctx, a, listMethod, struct{}{})
+	return callAdmin(ctx, a, adminpb.AdminClient.ListMembers, &adminpb.ListMembersRequest{})
 }
 
 // Add adds a learner. The leader makes it a voter once it has caught up, unless it is non-voting.
 func (a Admin) Add(ctx context.Context, member Member) (Membership, error) {
-	if member.IsNonVoting {
-		return callAdmin(ctx, a, addNonVotingMethod, member)
-	}
-	return callAdmin(ctx, a, addMethod, member)
+	return callAdmin(ctx, a, adminpb.AdminClient.AddMember, &adminpb.Member{
+		Name: member.Name, Address: member.Address, Signer: member.Signer[:], NonVoting: member.IsNonVoting,
+	})
 }
 
 // Remove removes a member and revokes its TLS certificate. The governors must have approved the removal of a voter.
 func (a Admin) Remove(ctx context.Context, name string) (Membership, error) {
-	return callAdmin(ctx, a, removeMethod, name)
+	return callAdmin(ctx, a, adminpb.AdminClient.RemoveMember, &adminpb.MemberName{Name: name})
 }
 
 // RevokeCertificate makes the deployment refuse the TLS certificate with the serial number, for good.
 func (a Admin) RevokeCertificate(ctx context.Context, serial protocol.Hash) error {
-	_, err := callAdmin(ctx, a, revokeMethod, serial)
+	_, err := callAdmin(ctx, a, adminpb.AdminClient.RevokeCertificate, &adminpb.Certificate{Serial: serial[:]})
 	return err
 }
 
 // TransferLeadership makes a voter the leader.
 func (a Admin) TransferLeadership(ctx context.Context, name string) (Membership, error) {
-	return callAdmin(ctx, a, transferMethod, name)
+	return callAdmin(ctx, a, adminpb.AdminClient.TransferLeadership, &adminpb.MemberName{Name: name})
 }
 
 // Backup passes save a snapshot (see storage.ReadSnapshot) with every write acknowledged before the call.
 // If save fails, it is called again with the next replica's.
 func (a Admin) Backup(ctx context.Context, save func(snapshot io.Reader) error) error {
 	return a.tryEach(ctx, func(connection *grpc.ClientConn) error {
-		stream, err := backupMethod.Open(ctx, connection, peerapi.SnapshotRequest{NeedsCommit: true})
+		stream, err := adminpb.NewAdminClient(connection).DownloadBackup(ctx, &adminpb.DownloadBackupRequest{})
 		if err != nil {
 			return err
 		}
@@ -93,17 +79,21 @@ func (a Admin) Backup(ctx context.Context, save func(snapshot io.Reader) error) 
 	})
 }
 
-func callAdmin[T any](
-	ctx context.Context, a Admin, method transport.Method[T, Membership], request T,
-) (Membership, error) {
-	var membership Membership
-	err := a.tryEach(ctx, func(connection *grpc.ClientConn) (err error) {
+type adminMethod[T any] = func(adminpb.AdminClient, context.Context, T, ...grpc.CallOption) (*adminpb.Membership, error)
+
+func callAdmin[T any](ctx context.Context, a Admin, method adminMethod[T], request T) (Membership, error) {
+	var result Membership
+	err := a.tryEach(ctx, func(connection *grpc.ClientConn) error {
 		ctx, cancel := context.WithTimeout(ctx, adminCallTimeout)
 		defer cancel()
-		membership, err = method.Call(ctx, connection, request)
-		return err
+		response, err := method(adminpb.NewAdminClient(connection), ctx, request)
+		if err != nil {
+			return err
+		}
+		result.Addresses = response.GetAddresses()
+		return json.Unmarshal(response.GetStatusJson(), &result.Status)
 	})
-	return membership, err
+	return result, err
 }
 
 type adminConnection struct {
@@ -152,6 +142,9 @@ func (a Admin) connect(ctx context.Context, address string) adminConnection {
 	context.AfterFunc(ctx, func() { connection.Close() })
 	callContext, cancel := context.WithTimeout(ctx, adminCallTimeout)
 	defer cancel()
-	_, err = listMethod.Call(callContext, connection, struct{}{})
+	_, err = adminpb.NewAdminClient(connection).ListMembers(callContext, &adminpb.ListMembersRequest{})
+	if status.Code(err) == codes.Unimplemented {
+		err = errors.New("the replica runs an earlier release: upgrade it, or use that release's arbiter command")
+	}
 	return adminConnection{address, connection, err}
 }

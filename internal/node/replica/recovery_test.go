@@ -32,9 +32,37 @@ func (n *testNode) restoreData(copyPath string) {
 // restoreImage simulates the rollback of a block device, after which the marker matches the manifest.
 func (n *testNode) restoreImage(copyPath string) {
 	n.restoreData(copyPath)
+	require.NoError(n.cluster, os.Remove(n.findSyncMarker(n.settings.DataDir)))
 	directory, err := storage.OpenDirectory(vfs.Default, n.settings.DataDir)
 	require.NoError(n.cluster, err)
 	require.NoError(n.cluster, errors.Join(directory.Update(func(*storage.Manifest) {}), directory.Close()))
+}
+
+func (n *testNode) findSyncMarker(dataDir string) string {
+	paths, err := filepath.Glob(filepath.Join(dataDir, "*", storage.SyncMarkerPrefix+"*"))
+	require.NoError(n.cluster, err)
+	require.Len(n.cluster, paths, 1)
+	return paths[0]
+}
+
+// mirrorData restores a copy that is as recent as the manifest, and deletes the files that it lacks, like rsync.
+func (n *testNode) mirrorData(copyPath string) {
+	generation := n.host.GetDirectory().Manifest().Generation
+	paths, err := filepath.Glob(filepath.Join(n.settings.DataDir, generation, "*"))
+	require.NoError(n.cluster, err)
+	for _, path := range paths {
+		require.NoError(n.cluster, os.RemoveAll(path))
+	}
+	source := os.DirFS(filepath.Join(copyPath, generation))
+	require.NoError(n.cluster, os.CopyFS(filepath.Join(n.settings.DataDir, generation), source))
+}
+
+// overwriteData is mirrorData for a copy that missed the sync marker, with a tool that leaves the current one.
+func (n *testNode) overwriteData(copyPath string) {
+	marker, savedMarker := n.findSyncMarker(n.settings.DataDir), filepath.Join(n.cluster.TempDir(), "marker")
+	require.NoError(n.cluster, errors.Join(os.Remove(n.findSyncMarker(copyPath)), os.Rename(marker, savedMarker)))
+	n.mirrorData(copyPath)
+	require.NoError(n.cluster, os.Rename(savedMarker, marker))
 }
 
 func (n *testNode) truncateLog(string) {
@@ -49,6 +77,7 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 	for name, loseData := range map[string]func(*testNode, string){
 		"wiped": (*testNode).wipeData, "copied": (*testNode).restoreData,
 		"disk image": (*testNode).restoreImage, "truncated": (*testNode).truncateLog,
+		"mirrored": (*testNode).mirrorData, "overwritten": (*testNode).overwriteData,
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newTestCluster(t, 3)
@@ -143,6 +172,7 @@ func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
 	}, testTimeout, pollInterval)
 	require.Equal(t, others[0].readSummary(), diverged.readSummary())
 	require.EqualValues(t, 1, diverged.host.GetMetrics().DivergenceCount.Load())
+	require.DirExists(t, filepath.Join(diverged.settings.DataDir, "diverged", "log"))
 	require.NotZero(t, diverged.GetStateGeneration())
 	diverged.stop()
 	diverged.start() // The alerts depend on these times, which a restart must not clear.

@@ -15,6 +15,7 @@ import (
 
 const (
 	generationPrefix = "generation-"
+	divergedName     = "diverged"
 	installBatchSize = 1 << 20
 )
 
@@ -43,6 +44,7 @@ func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change f
 	if err != nil {
 		return err
 	}
+	previous := d.Manifest()
 	if err := d.Update(func(manifest *Manifest) {
 		manifest.GenesisHash = snapshot.GenesisHash
 		manifest.Generation = generation
@@ -51,7 +53,22 @@ func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change f
 	}); err != nil {
 		return err
 	}
+	if previous.DivergedAt.After(previous.RecoveredAt) {
+		if err := d.keepDivergedGeneration(previous.Generation); err != nil {
+			return err
+		}
+	}
 	return d.removeOthers(generationPrefix, generation)
+}
+
+// keepDivergedGeneration keeps the last state that a majority contradicted. After an undetected rollback of another
+// member's volume, it can be the only copy of acknowledged entries.
+func (d *Directory) keepDivergedGeneration(generation string) error {
+	path := filepath.Join(d.path, divergedName)
+	if err := d.fs.RemoveAll(path); err != nil {
+		return err
+	}
+	return d.fs.Rename(filepath.Join(d.path, generation), path)
 }
 
 // Clear atomically makes the directory empty. No Store may be open.

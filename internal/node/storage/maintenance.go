@@ -56,7 +56,7 @@ func (s *Store) Maintain(ctx context.Context, retention Retention) error {
 		case <-s.failureContext.Done():
 		case <-ticker.C:
 		}
-		if err := s.guard(func() { m.runPass(passContext) }); err != nil {
+		if err := s.runUnlessFailed(func() { m.runPass(passContext) }); err != nil {
 			return err
 		}
 	}

@@ -31,7 +31,7 @@ func (m *maintainer) reclaimSegments(ctx context.Context) {
 		}
 		m.sweptSegment = segment
 		if keys, isSparse := m.listLiveKeys(segment); isSparse {
-			Abort(m.Update(func(state *State) { state.evacuate(segment, keys) }))
+			Abort(m.Update(func(state *State) { state.inlineSegmentBodies(segment, keys) }))
 			evacuated = append(evacuated, segment)
 		}
 	}
@@ -75,8 +75,8 @@ func (r *reader) getReferencedSize(key []byte, segment uint64) uint64 {
 	return 0
 }
 
-// evacuate replaces references to a segment by the bodies. The logical state and its hash do not change.
-func (s *State) evacuate(segment uint64, keys [][]byte) {
+// inlineSegmentBodies replaces references to a segment by the bodies. The logical state and its hash do not change.
+func (s *State) inlineSegmentBodies(segment uint64, keys [][]byte) {
 	for _, key := range keys {
 		if s.getReferencedSize(key, segment) > 0 {
 			setTagged(s.batch, key, tagInline, s.Get(key))

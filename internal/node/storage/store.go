@@ -87,8 +87,8 @@ func (s *Store) resume() {
 	Abort(s.Log.Resume(position.Index))
 }
 
-// guard runs an operation unless the store has failed, and records the operation's failure.
-func (s *Store) guard(operation func()) error {
+// runUnlessFailed runs an operation unless the store has failed, and records the operation's failure.
+func (s *Store) runUnlessFailed(operation func()) error {
 	if s.failureContext.Err() != nil {
 		return context.Cause(s.failureContext)
 	}
@@ -103,7 +103,7 @@ func (s *Store) guard(operation func()) error {
 func (s *Store) Update(write func(*State)) error {
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
-	return s.guard(func() {
+	return s.runUnlessFailed(func() {
 		s.state.batch = s.db.pebble.NewBatch()
 		write(&s.state)
 		setPosition(s.state.batch, s.state.position)
@@ -116,7 +116,7 @@ func (s *Store) Update(write func(*State)) error {
 func (s *Store) View(read func(*State)) error {
 	s.stateMutex.RLock()
 	defer s.stateMutex.RUnlock()
-	return s.guard(func() { read(&s.state) })
+	return s.runUnlessFailed(func() { read(&s.state) })
 }
 
 // Read runs read on a consistent view of the state without blocking Update.
@@ -130,7 +130,7 @@ func (s *Store) readSnapshot(read func(*reader)) error {
 	readers.Add(1)
 	s.readersMutex.Unlock()
 	defer readers.Done()
-	return s.guard(func() {
+	return s.runUnlessFailed(func() {
 		snapshot := s.db.waitForCommits().NewSnapshot()
 		defer snapshot.Close()
 		read(&reader{func() pebble.Reader { return snapshot }, s.Log})

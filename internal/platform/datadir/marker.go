@@ -36,6 +36,12 @@ type fileIdentity struct {
 	birthTimeNs  int64
 }
 
+// ReadBirthTime returns a file's birth time in Unix nanoseconds, or 0 if the file system records none.
+func ReadBirthTime(path string) (int64, error) {
+	identity, err := readIdentity(path)
+	return identity.birthTimeNs, err
+}
+
 // CreateMarker durably creates a marker file in directory, whose subdirectory contentPath holds the data.
 func CreateMarker(fs vfs.FS, directory, contentPath string) (Marker, error) {
 	name := MarkerPrefix + rand.Text()

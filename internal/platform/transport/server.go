@@ -34,7 +34,6 @@ type Server struct {
 	// roles holds the role that each method requires, by full method name.
 	roles            map[string]pki.Role
 	services         map[*grpc.ServiceDesc]any
-	jsonHandlers     map[string]func(Stream) error
 	checkCertificate func(*x509.Certificate) error
 }
 
@@ -43,7 +42,6 @@ func NewServer() *Server {
 	return &Server{
 		roles:            map[string]pki.Role{},
 		services:         map[*grpc.ServiceDesc]any{},
-		jsonHandlers:     map[string]func(Stream) error{},
 		checkCertificate: func(*x509.Certificate) error { return nil },
 	}
 }
@@ -75,10 +73,8 @@ func (r registrar) RegisterService(service *grpc.ServiceDesc, implementation any
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
 	server := grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(tlsConfig)),
-		grpc.ForceServerCodecV2(codec{}),
 		grpc.UnaryInterceptor(s.interceptCall),
 		grpc.StreamInterceptor(s.interceptStream),
-		grpc.UnknownServiceHandler(s.dispatchJSON),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
 		grpc.ReadBufferSize(bufferSize), grpc.WriteBufferSize(bufferSize),
@@ -124,11 +120,6 @@ func (s *Server) interceptStream(
 		return encodeError(err)
 	}
 	return encodeError(handle(service, checkedStream{stream, caller, s.checkCertificate}))
-}
-
-func (s *Server) dispatchJSON(_ any, stream grpc.ServerStream) error {
-	name, _ := grpc.MethodFromServerStream(stream)
-	return s.jsonHandlers[name](stream)
 }
 
 // checkedStream checks the caller's certificate again for each message.

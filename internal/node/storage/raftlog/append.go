@@ -1,6 +1,9 @@
 package raftlog
 
 import (
+	"errors"
+	"os"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -63,6 +66,18 @@ func (l *Log) Sync() error {
 		return l.startSegment()
 	}
 	return nil
+}
+
+// GetEnd returns the last segment and its synced size. Only the appending goroutine may call it.
+func (l *Log) GetEnd() (segment, size uint64) { return l.activeNumber, l.activeSize }
+
+// HasReached reports whether an earlier result of GetEnd lies within the log, or has been compacted.
+func (l *Log) HasReached(segment, size uint64) (bool, error) {
+	info, err := l.fs.Stat(l.getSegmentPath(segment))
+	if errors.Is(err, os.ErrNotExist) {
+		return segment < l.activeNumber, nil
+	}
+	return err == nil && uint64(info.Size()) >= size, err
 }
 
 func (l *Log) startSegment() error {

@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"arbiter/internal/node/storage/raftlog"
+	"arbiter/internal/platform/datadir"
+)
+
+const (
+	// SyncMarkerPrefix starts the name of a SyncMarker's file.
+	SyncMarkerPrefix = "synced-"
+	// syncMarkerFormat has the last segment of the log, its size, and the birth time of the marker's own file.
+	syncMarkerFormat = SyncMarkerPrefix + "%d-%d-%d"
+)
+
+// SyncMarker is an empty file in the generation whose name says how far the log has been synced. It reveals a copy that
+// is newer than the manifest's marker. Writing a copy over the directory restores the content of files, but either
+// leaves the newer name or deletes it, and the older name then belongs to a new file with another birth time.
+//
+// It is never synced, and bypasses the directory's vfs.FS: after a power loss it is merely older, or absent.
+// The goroutine that appends to the log owns it.
+type SyncMarker struct {
+	log         *raftlog.Log
+	path        string
+	birthTimeNs int64
+}
+
+// OpenSyncMarker returns ErrCopied if the log is older than one that has been synced in this directory.
+func (s *Store) OpenSyncMarker() (*SyncMarker, error) {
+	generationPath := filepath.Join(s.directory.path, s.directory.Manifest().Generation)
+	names, err := s.directory.fs.List(generationPath)
+	if err != nil {
+		return nil, err
+	}
+	m := &SyncMarker{log: s.Log}
+	for _, name := range names {
+		if err := m.checkFile(filepath.Join(generationPath, name)); err != nil {
+			return nil, err
+		}
+	}
+	if m.path == "" {
+		m.path = filepath.Join(generationPath, SyncMarkerPrefix+"new")
+		if err := os.WriteFile(m.path, nil, 0o600); err != nil {
+			return nil, err
+		}
+	}
+	m.birthTimeNs, err = datadir.ReadBirthTime(m.path)
+	return m, err
+}
+
+// checkFile adopts the file at path if that is a marker.
+func (m *SyncMarker) checkFile(path string) error {
+	var segment, size uint64
+	var expectedBirthTimeNs int64
+	if count, _ := fmt.Sscanf(filepath.Base(path), syncMarkerFormat, &segment, &size, &expectedBirthTimeNs); count < 3 {
+		return nil
+	}
+	m.path = path
+	birthTimeNs, birthErr := datadir.ReadBirthTime(path)
+	isReached, logErr := m.log.HasReached(segment, size)
+	if err := errors.Join(birthErr, logErr); err != nil {
+		return err
+	}
+	if birthTimeNs != expectedBirthTimeNs || !isReached {
+		return ErrCopied
+	}
+	return nil
+}
+
+// RecordSync must follow each Log.Sync before anything in it is acknowledged.
+func (m *SyncMarker) RecordSync() error {
+	segment, size := m.log.GetEnd()
+	path := filepath.Join(filepath.Dir(m.path), fmt.Sprintf(syncMarkerFormat, segment, size, m.birthTimeNs))
+	if err := os.Rename(m.path, path); err != nil {
+		return err
+	}
+	m.path = path
+	return nil
+}
