@@ -71,6 +71,15 @@ linters:
             - arbiter/internal/l1
             - arbiter/internal/tournament
             - arbiter/internal/node
+        consensus:
+          files: ["**/internal/node/consensus/**", "!$test"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+            - arbiter/internal/platform
+            - arbiter/internal/node/consensus
+            - arbiter/internal/node/storage
         rollup:
           files: ["**/internal/rollup/**", "!$test", "!**/*test/*.go"]
           <<: *only-allowed
@@ -80,6 +89,8 @@ linters:
             - arbiter/client
             - arbiter/internal/opstack
             - arbiter/internal/platform
+            - arbiter/internal/node/consensus
+            - arbiter/internal/node/storage
             - arbiter/internal/rollup
         bridge:
           files: ["**/internal/bridge/**", "!$test", "!**/*test/*.go"]

@@ -197,6 +197,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No rollup node is the sequencer, so the chain has stopped."
+      - alert: ArbiterRollupNodeDisagrees
+        expr: arbiter_rollup_disagreement == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The chain of rollup node {{ $labels.instance }} contradicts the {{ $labels.with }}."
       - alert: ArbiterRollupNodeNotVoting
         expr: arbiter_rollup_voting == 0
         for: 30m

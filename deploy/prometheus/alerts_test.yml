@@ -461,3 +461,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "Rollup node a does not count toward a majority."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_rollup_disagreement{instance="a", with="seals"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {alertname: ArbiterRollupNodeDisagrees, eval_time: 4m}
+      - alertname: ArbiterRollupNodeDisagrees
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, with: seals}
+            exp_annotations: {summary: "The chain of rollup node a contradicts the seals."}

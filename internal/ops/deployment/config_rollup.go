@@ -21,6 +21,7 @@ func (d *Deployment) configureRollup(instance *Instance, c *rollup.Config) *roll
 	if instance.PeerAddress == "" {
 		return c // The deployment predates replication and has not been upgraded.
 	}
+	c.Sequencer.Signers = d.GetNetwork().Signers
 	peers := map[string]string{}
 	for _, peer := range d.GetInstances(Rollup) {
 		peers[peer.Name] = peer.PeerAddress

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -9,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
@@ -58,8 +59,8 @@ func TestDialSucceedsOnASlowPathAndAfterALostAttempt(t *testing.T) {
 					service.Sleep(t.Context(), delays.first)
 				}
 			}
-			server, method := NewServer(), Method[int, int]{Name: "/test/Echo", Role: pki.RoleReplica}
-			method.HandleCall(server, func(_ context.Context, value int) (int, error) { return value, nil })
+			server := NewServer()
+			healthpb.RegisterHealthServer(server.ForRole(pki.RoleReplica), health.NewServer())
 			go func() {
 				_ = server.Serve(t.Context(), delayingListener{listener, delay}, identity.NewServerConfig(pki.RoleReplica))
 			}()
@@ -67,14 +68,14 @@ func TestDialSucceedsOnASlowPathAndAfterALostAttempt(t *testing.T) {
 			connection, err := Dial(listener.Addr().String(), identity.NewClientConfig(pki.RoleReplica, "a"))
 			require.NoError(t, err)
 			defer connection.Close()
-			value, err := method.Call(t.Context(), connection, 7)
+			value, err := healthpb.NewHealthClient(connection).Check(t.Context(), &healthpb.HealthCheckRequest{})
 			require.NoError(t, err)
-			require.Equal(t, 7, value)
+			require.Equal(t, healthpb.HealthCheckResponse_SERVING, value.GetStatus())
 
 			misdirected, err := Dial(listener.Addr().String(), identity.NewClientConfig(pki.RoleReplica, "b"))
 			require.NoError(t, err)
 			defer misdirected.Close()
-			_, err = method.Call(t.Context(), misdirected, 7)
+			_, err = healthpb.NewHealthClient(misdirected).Check(t.Context(), &healthpb.HealthCheckRequest{})
 			require.ErrorContains(t, err, "x509")
 		})
 	}

@@ -2,6 +2,8 @@
 package backuptest
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +20,11 @@ var ReplicaSigner = protocol.NewSigner(crypto.ToECDSAUnsafe(crypto.Keccak256([]b
 // AdoptDirectory makes a copied data directory count as the one that its replica last wrote.
 func AdoptDirectory(t testing.TB, dataDir string) {
 	t.Helper()
+	markers, err := filepath.Glob(filepath.Join(dataDir, "*", storage.SyncMarkerPrefix+"*"))
+	require.NoError(t, err)
+	for _, marker := range markers {
+		require.NoError(t, os.Remove(marker))
+	}
 	directory, err := storage.OpenDirectory(vfs.Default, dataDir)
 	require.NoError(t, err)
 	require.NoError(t, directory.Update(func(*storage.Manifest) {}))
