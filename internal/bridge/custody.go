@@ -3,13 +3,9 @@ package bridge
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"arbiter/protocol"
 )
-
-// completeCheckInterval is the longest time between two comparisons of whole lists that have no hash chain.
-const completeCheckInterval = 10 * time.Minute
 
 // custody records the bond deposits and executes each payout once. One goroutine at a time may use it.
 type custody struct {
@@ -17,8 +13,6 @@ type custody struct {
 	fetchSummary func(context.Context) (protocol.Summary, error)
 	deposits     list[protocol.DepositRecord]
 	payouts      list[protocol.Payout]
-	// lastCompleteCheck is zero if the next check must be complete.
-	lastCompleteCheck time.Time
 }
 
 func newCustody(f *follower) *custody {
@@ -54,32 +48,23 @@ func (c *custody) synchronizeLists(ctx context.Context) error {
 	if err == nil {
 		err = c.payouts.extendRecord(ctx, recorded.PayoutCount, summary.PayoutCount)
 	}
-	if err != nil {
-		c.lastCompleteCheck = time.Time{} // The cluster may return restored from a backup.
-	}
 	return err
 }
 
 // checkLists returns the arbiter's summary if the arbiter agrees with the recorded roots, deposits and payouts.
 func (c *custody) checkLists(ctx context.Context) (protocol.Summary, error) {
-	start := time.Now()
 	summary, err := c.fetchSummary(ctx)
 	if err != nil {
 		return summary, err
 	}
-	followsOutage := time.Since(start) > holdLease
-	isComplete := followsOutage || time.Since(c.lastCompleteCheck) >= completeCheckInterval
-	if isComplete {
-		c.lastCompleteCheck = time.Now()
-	}
 	recorded := c.store.getHeader()
 	deposits := listHead{summary.DepositCount, summary.DepositHash}
-	err = c.deposits.checkPrefix(ctx, listHead{recorded.DepositCount, recorded.DepositHash}, deposits, isComplete)
+	err = c.deposits.checkPrefix(ctx, listHead{recorded.DepositCount, recorded.DepositHash}, deposits)
 	if err != nil {
 		return summary, err
 	}
 	payouts := listHead{summary.PayoutCount, summary.PayoutHash}
-	return summary, c.payouts.checkPrefix(ctx, listHead{recorded.PayoutCount, recorded.PayoutHash}, payouts, isComplete)
+	return summary, c.payouts.checkPrefix(ctx, listHead{recorded.PayoutCount, recorded.PayoutHash}, payouts)
 }
 
 func chainDeposit(previous protocol.Hash, deposit protocol.DepositRecord) protocol.Hash {

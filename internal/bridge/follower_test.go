@@ -93,30 +93,19 @@ func TestContradictionHaltsBeforeAnyNewPayout(t *testing.T) {
 	}
 }
 
-func TestChangedOldPayoutIsDetected(t *testing.T) {
-	for _, test := range []struct {
-		ruleVersion    protocol.Uint64
-		hasOutage      bool
-		detectionDelay time.Duration
-	}{{1, true, pollInterval}, {1, false, completeCheckInterval}, {2, false, pollInterval}} {
-		synctest.Test(t, func(t *testing.T) {
-			arbiter := &fakeArbiter{ruleVersion: test.ruleVersion}
-			arbiter.appendItems(3)
-			f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
-			if test.hasOutage {
-				arbiter.applyChange(func(a *fakeArbiter) { a.err = client.ErrUnreachable })
-				advanceClock(pollInterval)
-				require.ErrorIs(t, f.checkReadiness(), client.ErrUnreachable)
-			}
-			arbiter.applyChange(func(a *fakeArbiter) {
-				a.err = nil
-				a.payouts[0].Amount = protocol.NewAmount(2)
-			})
-			advanceClock(test.detectionDelay)
-			require.ErrorContains(t, f.checkReadiness(), "payout 1 differs")
-			require.Equal(t, ReasonHalted, protocol.GetReason(f.checkReadiness()))
+func TestOldPayoutThatChangedUnderVersion1IsDetectedWhenTheVersionRises(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		arbiter := &fakeArbiter{ruleVersion: protocol.RuleVersion1}
+		arbiter.appendItems(3)
+		f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
+		arbiter.applyChange(func(a *fakeArbiter) {
+			a.payouts[0].Amount = protocol.NewAmount(2)
+			a.ruleVersion = protocol.RuleVersion3
 		})
-	}
+		advanceClock(pollInterval)
+		require.ErrorContains(t, f.checkReadiness(), "payout 1 differs")
+		require.Equal(t, ReasonHalted, protocol.GetReason(f.checkReadiness()))
+	})
 }
 
 func TestHaltPersistsUntilOperatorResumesWithAgreeingArbiter(t *testing.T) {

@@ -23,16 +23,14 @@ type list[T comparable] struct {
 }
 
 // checkPrefix returns ErrContradiction unless the recorded list is a prefix of the arbiter's. With a hash chain it
-// reads only the new items. Without one it compares the last recorded item, or every item if isComplete is set.
-func (l *list[T]) checkPrefix(ctx context.Context, recorded, arbiter listHead, isComplete bool) error {
+// reads only the new items. Without one it compares the last recorded item, until the rule version rises.
+func (l *list[T]) checkPrefix(ctx context.Context, recorded, arbiter listHead) error {
 	hasChain := arbiter.hash != protocol.Hash{}
 	switch {
 	case arbiter.count < recorded.count:
 		return newRollbackError(l.itemName, arbiter.count, recorded.count)
 	case recorded.count == 0:
 		return nil
-	case !hasChain && isComplete:
-		return l.visitPages(ctx, 1, recorded.count, l.compareItems)
 	case !hasChain:
 		return l.visitPages(ctx, recorded.count, recorded.count, l.compareItems)
 	}
