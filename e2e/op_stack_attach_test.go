@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"math/big"
+	"os"
 	"strings"
 	"testing"
 
@@ -60,6 +61,10 @@ func TestOpStackOperatorTakesOverARunningChain(t *testing.T) {
 	require.Equal(t, big.NewInt(params.Ether/4), h.getL1Balance(target))
 	status := runClientCommand[withdrawal.Status](h.harness, "withdrawal", "status", hash)
 	require.Equal(t, withdrawal.StateFinalized, status.State)
+
+	executorLog, err := os.ReadFile(h.GetProcesses(deployment.Executor)[0].LogPath)
+	require.NoError(t, err)
+	require.Contains(t, string(executorLog), "before_seal=true", "no validity proof was pipelined")
 }
 
 // initForExistingChain creates and funds a deployment with two sealers, whose window no epoch outlasts.
@@ -100,6 +105,9 @@ func (h *l1Harness) proveAsOutsider(rollupURL string) {
 	attacker.proposeWrongClaim()
 	prover := honest.startProver("--rollup-url", rollupURL)
 	require.Equal(h.t, attacker.address, h.waitForEvent(protocol.EventEliminated, 1).Account)
+	require.NoError(h.t, prover.Stop())
+	prover.Command = append(prover.Command, "--validity") // Otherwise it waits until the window is about to end.
+	require.NoError(h.t, prover.Start())
 	h.requireSettled(1)
 	require.NoError(h.t, prover.Stop())
 }

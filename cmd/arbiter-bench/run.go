@@ -24,7 +24,7 @@ const derivedDefault = "derived from the attack"
 // localFlagNames need processes that the benchmark has started itself.
 var localFlagNames = []string{
 	"replicas", "segments", "window", "vanguards", "fallback-window", "replica-processors", "replica-rtt", "tls",
-	"full-size", "depth", "rounds", "no-proposer", "kill-leader", "restart-agents",
+	"full-size", "depth", "rounds", "no-proposer", "kill-leader", "restart-agents", "chain",
 	"validity", "hosts", "host-cores", "epoch-interval", "lose-host",
 }
 
@@ -35,12 +35,15 @@ func newRunCommand() *cli.Command {
 		Usage: "settle epochs under an attack, and report delays and costs",
 		Flags: slices.Concat(
 			newClusterFlags(&scenario.Options), newEnvironmentFlags(&scenario), newDeploymentFlags(&scenario),
-			newAttackFlags(&scenario), newObserverFlags(&scenario),
+			newAttackFlags(&scenario), newObserverFlags(&scenario), newChainFlags(),
 		),
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) error {
 			err := errors.Join(space.completeScenario(&scenario), readMixFlag(command, &scenario))
 			if scenario.Deployment != "" {
 				err = errors.Join(err, cliutil.RejectFlags(command, "--deployment", localFlagNames...))
+			}
+			if err == nil {
+				err = readChainFlags(ctx, command, &scenario)
 			}
 			if err != nil {
 				return err

@@ -45,6 +45,7 @@ func estimateFloodTime(ctx context.Context, s Scenario) (time.Duration, error) {
 func timeFlood(ctx context.Context, s Scenario) (time.Duration, error) {
 	s.Directory = filepath.Join(s.Directory, "calibration")
 	s.Window = calibrationWindow
+	s.OpGeth = nil
 	s.IsFullSize = false
 	scratch, err := cluster.Start(ctx, s.Options)
 	if err != nil {

@@ -119,8 +119,8 @@ func (s *Scenario) Validate() error {
 	if s.RestartAgents && s.Entry != EntryLast || s.isRemote() && s.Entry == EntryEarly {
 		problems = append(problems, fmt.Errorf("--entry %s conflicts with --restart-agents or --deployment", s.Entry))
 	}
-	if s.IsFullSize && s.Segments > 0 && cluster.FullBlocksPerEpoch%s.Segments != 0 {
-		problems = append(problems, fmt.Errorf("--segments must divide %d with --full-size", cluster.FullBlocksPerEpoch))
+	if (s.IsFullSize || s.OpGeth != nil) && s.Segments > 0 && cluster.FullBlocksPerEpoch%s.Segments != 0 {
+		problems = append(problems, fmt.Errorf("--segments must divide %d blocks", cluster.FullBlocksPerEpoch))
 	}
 	for index, load := range s.Loads {
 		if err := load.Validate(); err != nil {

@@ -51,6 +51,8 @@ type Report struct {
 	BridgeRestartMs    float64 `json:"bridgeRestartMs,omitzero"`
 	BridgePeakRSSBytes uint64  `json:"bridgePeakRssBytes"`
 	RollupPeakRSSBytes uint64  `json:"rollupPeakRssBytes"`
+	// RollupTxPerSecond is the rate of signed transactions in the op-geth chain's measured epochs.
+	RollupTxPerSecond int `json:"rollupTxPerSecond,omitzero"`
 
 	LoadStatistics        []load.Statistics `json:"loadStatistics,omitzero"`
 	JunkAnsweredPerMinute int               `json:"junkAnsweredPerMinute,omitzero"`

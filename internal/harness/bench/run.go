@@ -117,12 +117,7 @@ func (r *runner) startCluster(ctx context.Context) error {
 	if len(r.Loads) > 0 {
 		r.firstEpoch = 2 // prepareHistory uses epoch 1.
 	}
-	if err := r.cluster.StartRollup(ctx, r.Seed, r.getLastEpoch()); err != nil {
-		return err
-	}
-	r.chain = r.cluster.NewGenesisChain()
-	r.seals, err = r.cluster.ExtendChain(ctx, &r.chain, r.getLastEpoch())
-	if err != nil {
+	if err := r.produceEpochs(ctx); err != nil {
 		return err
 	}
 	if len(r.Loads) > 0 {
@@ -131,6 +126,26 @@ func (r *runner) startCluster(ctx context.Context) error {
 		}
 	}
 	return r.startHonestParties(ctx)
+}
+
+// produceEpochs starts the rollup, and reads its claims and seals up to the last measured epoch.
+func (r *runner) produceEpochs(ctx context.Context) (err error) {
+	if r.OpGeth == nil {
+		err = r.cluster.StartRollup(ctx, r.Seed, r.getLastEpoch())
+	} else {
+		err = r.cluster.StartOpGeth(ctx, r.OpGeth.GethBinary, r.Logger)
+	}
+	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	r.chain = r.cluster.NewGenesisChain()
+	r.seals, err = r.cluster.ExtendChain(ctx, &r.chain, r.getLastEpoch())
+	if r.OpGeth != nil {
+		transactionCount := len(r.seals) * cluster.FullBlocksPerEpoch * r.OpGeth.TransactionsPerBlock
+		r.report.RollupTxPerSecond = int(float64(transactionCount) / time.Since(startTime).Seconds())
+	}
+	return err
 }
 
 func (r *runner) startHonestParties(ctx context.Context) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"arbiter/internal/l1"
@@ -63,7 +64,9 @@ func HasL2(directory string) bool {
 
 // OpenWithL2 is Open for a deployment that settles a chain of op-geth nodes. It starts those nodes, because the
 // deployment's anchor is their genesis block. A new chain takes its traffic and pace from options.Rollup.
-func OpenWithL2(ctx context.Context, binary, opGethBinary, directory string, options deployment.Options) (*Devnet, error) {
+func OpenWithL2(
+	ctx context.Context, binary, opGethBinary, directory string, options deployment.Options,
+) (*Devnet, error) {
 	isNew := !HasL2(directory)
 	if _, err := deployment.Load(directory); err == nil && isNew {
 		return nil, fmt.Errorf("%s holds a devnet of the reference rollup: choose another directory", directory)
@@ -87,6 +90,26 @@ func OpenWithL2(ctx context.Context, binary, opGethBinary, directory string, opt
 	return d, err
 }
 
+// InitializeWithL2 is Initialize with the --rollup-urls of a new chain, which builds blocks as fast as it can.
+func InitializeWithL2(
+	ctx context.Context, binary, opGethBinary, directory string, traffic opgeth.Chain, flags map[string]any,
+) (*Devnet, error) {
+	if err := checkTraffic(traffic); err != nil {
+		return nil, err
+	}
+	chain, err := startL2Chain(ctx, opGethBinary, filepath.Join(directory, l2DirectoryName), l2Manifest{Chain: traffic})
+	if err != nil {
+		return nil, err
+	}
+	flags["rollup-urls"] = strings.Join(chain.RollupURLs, ",")
+	d, err := Initialize(ctx, binary, directory, flags)
+	if err != nil {
+		return nil, errors.Join(err, chain.Close())
+	}
+	d.L2 = chain
+	return d, nil
+}
+
 func describeL2(options *deployment.Options) (l2Manifest, error) {
 	traffic := options.Rollup.Chain
 	blockCount := max(1, options.Genesis.BlocksPerEpoch)
@@ -97,13 +120,19 @@ func describeL2(options *deployment.Options) (l2Manifest, error) {
 		},
 		BlockInterval: time.Duration(uint64(options.Rollup.EpochInterval) / blockCount),
 	}
-	return manifest, cmp.Or(
-		config.CheckRange("account count", traffic.Accounts, 1, maxL2AccountCount),
-		config.CheckRange("transactions per block", traffic.TransfersPerBlock, 0, maxL2TransactionsPerBlock),
+	return manifest, checkTraffic(manifest.Chain)
+}
+
+func checkTraffic(traffic opgeth.Chain) error {
+	return cmp.Or(
+		config.CheckRange("account count", traffic.AccountCount, 1, maxL2AccountCount),
+		config.CheckRange("transactions per block", traffic.TransactionsPerBlock, 0, maxL2TransactionsPerBlock),
 	)
 }
 
-func (c *L2Chain) openDevnet(ctx context.Context, binary, directory string, options deployment.Options) (*Devnet, error) {
+func (c *L2Chain) openDevnet(
+	ctx context.Context, binary, directory string, options deployment.Options,
+) (*Devnet, error) {
 	if err := options.SetExistingChain(c.RollupURLs); err != nil {
 		return nil, err
 	}

@@ -44,6 +44,8 @@ type Options struct {
 	HasTLS     bool
 	// HasPrivateListeners lets the services bypass the replicas' public listeners, as those of arbiter init do.
 	HasPrivateListeners bool
+	// OpGeth is nil for the reference rollup.
+	OpGeth *OpGethOptions
 	// ReplicaProcessors, if positive, is GOMAXPROCS of each replica.
 	ReplicaProcessors int
 	// HasRollup announces that the caller will call StartRollup. Otherwise the voters sign roots unchecked.
@@ -86,7 +88,7 @@ type Cluster struct {
 
 // Start generates a deployment and returns once its replicas are ready.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	network, err := devnet.Initialize(ctx, options.Binary, options.Directory, options.listInitFlags())
+	network, err := options.initializeDevnet(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +154,7 @@ func newCluster(ctx context.Context, network *devnet.Devnet, startReplicas func(
 
 func (c *Cluster) loadKeys() error {
 	var sequencerError, executorError, tlsError error
-	c.Sequencer, sequencerError = c.GetInstances(deployment.Rollup)[0].GetKey().Load()
+	c.Sequencer, sequencerError = c.GetProcesses(deployment.Rollup, deployment.Sealer)[0].GetKey().Load()
 	c.Executor, executorError = c.GetInstances(deployment.Executor)[0].GetKey().Load()
 	c.TLS, tlsError = pki.LoadPublicClientConfig(c.GetEndpoints().ArbiterCA)
 	return errors.Join(sequencerError, executorError, tlsError)

@@ -56,14 +56,7 @@ func (c *Cluster) ExtendChain(ctx context.Context, chain *agent.Chain, lastEpoch
 		return nil, err
 	}
 	defer node.Close()
-	err = WaitUntil(ctx, func() (bool, error) {
-		safeEpoch, err := node.GetSafeEpoch(ctx)
-		return safeEpoch >= lastEpoch, err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("wait for epoch %d of the rollup: %w", lastEpoch, err)
-	}
-	listed, err := node.GetSeals(ctx, chain.LastEpoch+1, int(lastEpoch-chain.LastEpoch))
+	listed, err := c.waitForSeals(ctx, node, chain, lastEpoch)
 	seals := Seals{}
 	for _, seal := range listed {
 		seals[seal.Epoch] = seal
@@ -76,6 +69,22 @@ func (c *Cluster) ExtendChain(ctx context.Context, chain *agent.Chain, lastEpoch
 		}
 	}
 	return seals, err
+}
+
+func (c *Cluster) waitForSeals(
+	ctx context.Context, node *opstack.Client, chain *agent.Chain, lastEpoch protocol.Uint64,
+) ([]protocol.Seal, error) {
+	if c.L2 != nil {
+		return c.waitForOpGethSeals(ctx, node, chain, lastEpoch)
+	}
+	err := WaitUntil(ctx, func() (bool, error) {
+		safeEpoch, err := node.GetSafeEpoch(ctx)
+		return safeEpoch >= lastEpoch, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("wait for epoch %d of the rollup: %w", lastEpoch, err)
+	}
+	return node.GetSeals(ctx, chain.LastEpoch+1, int(lastEpoch-chain.LastEpoch))
 }
 
 // WaitForProverMetric returns once a metric of the prover has reached minimum. The prover may still be starting.
