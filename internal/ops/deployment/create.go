@@ -41,6 +41,9 @@ func Create(directory string, options Options) (*Deployment, error) {
 }
 
 func (d *Deployment) generateFiles(options Options) error {
+	if options.Chain != nil && options.Genesis.Vault != nil {
+		options.Counts[Bridge] = 0 // The chain's portal and the vault make every payment.
+	}
 	if err := d.placeInstances(options); err != nil {
 		return err
 	}
