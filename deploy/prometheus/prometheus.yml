@@ -28,6 +28,9 @@ scrape_configs:
   - job_name: arbiter-bridge
     static_configs:
       - targets: ["bridge1.example:9090", "bridge2.example:9090"]
+  - job_name: arbiter-sealer # An OP Stack chain has this job instead of arbiter-rollup.
+    static_configs:
+      - targets: ["sealer1.example:9090", "sealer2.example:9090"]
   - job_name: arbiter-relayer
     static_configs:
       - targets: ["relayer1.example:9090", "relayer2.example:9090"]
