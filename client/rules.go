@@ -6,8 +6,7 @@ import (
 	"arbiter/protocol"
 )
 
-// These queries are linearizable. A replica that knows only rule version 1 does not have them, so check
-// Summary.RuleVersion or Config.RuleVersion first.
+// These queries are linearizable.
 
 // GetGovernance returns the accepted governance actions. The cursor is an action number.
 func (c *Client) GetGovernance(

@@ -37,7 +37,9 @@ type arbiterClient interface {
 	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
 	GetPayouts(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	GetReleases(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[Release], error)
-	GetGovernance(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.GovernanceRecord], error)
+	GetGovernance(
+		ctx context.Context, from protocol.Uint64, limit int,
+	) (protocol.Page[protocol.GovernanceRecord], error)
 	SubmitAll(ctx context.Context, submissions []*protocol.Submission) []client.Outcome
 	ControlBridge(ctx context.Context, signer *protocol.Signer, control protocol.BridgeControl) error
 }

@@ -69,7 +69,8 @@ func NewDeploymentSource(previous *client.Client) ReleaseSource {
 		case !summary.Bridge.Open:
 			return errors.New("the earlier deployment's own list of releases is incomplete: import from its bridge")
 		case summary.Bridge.DeniedEpoch != 1:
-			return errors.New("the earlier deployment can still release withdrawals: run 'arbiter bridge deny --all' on it")
+			return errors.New(
+				"the earlier deployment can still release withdrawals: run 'arbiter bridge deny --all' on it")
 		}
 		if err := checkSameChain(domain, target); err != nil {
 			return err

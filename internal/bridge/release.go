@@ -30,7 +30,7 @@ func (f *follower) releaseWithdrawal(ctx context.Context, claim WithdrawalClaim,
 		return Release{}, err
 	}
 	release := claim.toRelease()
-	// Concurrent claims of one withdrawal share a submission, so that they can't exhaust the bridge's reserved capacity.
+	// Concurrent claims of one withdrawal share a submission, so they can't exhaust the bridge's reserved capacity.
 	isFirst := false
 	result, err, _ := f.claims.Do(release.WithdrawalHash.Hex(), func() (any, error) {
 		isFirst = true
@@ -118,7 +118,8 @@ func (f *follower) checkCanRelease() error {
 	case f.signer == nil:
 		return errNoKey
 	case !f.hasRole():
-		return protocol.Errorf(protocol.ReasonUnauthorized, "the parameter bridges does not list %s", f.signer.Address())
+		return protocol.Errorf(protocol.ReasonUnauthorized,
+			"the parameter bridges does not list %s", f.signer.Address())
 	}
 	return nil
 }

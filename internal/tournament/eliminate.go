@@ -99,7 +99,8 @@ func (m *Machine) eliminateAccount(a *account, record eliminationRecord, treasur
 	record.Sequence = m.getSequence()
 	m.eliminations.appendItem(record)
 	m.emitEvent(protocol.Event{
-		Kind: protocol.EventEliminated, Account: a.address, Amount: a.balance, Epoch: record.Epoch, ClaimID: record.ClaimID,
+		Kind: protocol.EventEliminated, Account: a.address, Amount: a.balance,
+		Epoch: record.Epoch, ClaimID: record.ClaimID,
 	})
 	reward := a.balance.Percent(uint64(m.domain.ProverSharePercent))
 	m.appendPayout(protocol.PayoutReward, a, record.Beneficiary, reward)

@@ -145,8 +145,8 @@ func (m *model) checkValidity(proof *protocol.ProveValidity) protocol.Reason {
 	}
 	for index, receipt := range proof.Receipts {
 		segment := protocol.Uint64(index)
-		if receipt.Epoch != target.epoch || receipt.Segment != segment || receipt.PreRoot != target.getPreRoot(segment) ||
-			receipt.PostRoot != target.checkpoints[segment] ||
+		if receipt.Epoch != target.epoch || receipt.Segment != segment ||
+			receipt.PreRoot != target.getPreRoot(segment) || receipt.PostRoot != target.checkpoints[segment] ||
 			receipt.Beneficiary != proof.Receipts[0].Beneficiary {
 			return protocol.ReasonInvalidReceipt
 		}
