@@ -46,4 +46,18 @@ bond"). Checking payouts locally would mean verifying every submission's signatu
 snapshot, and the same host's executor key could still convict every bond. Deposits need no more: the vault compares their hash
 chain with its own.
 
-Nothing here was timed. The replay runs once per signer statement and per draft.
+A non-voting replica can still report a false rollback to each voter, which stalls the cluster until a restore. Ignoring its
+reports was written and reverted: a true report may be the only evidence of lost writes, and a stall is the smaller harm.
+
+## The membership fault
+
+`chaos --seed 3 --duration 30s --faults membership_change`, three alternating runs each on 32 cores:
+
+| commit | violations | replacements | longest proposal delay |
+|---|---|---|---|
+| dae5c98 | none | 32 | 121, 185 and 164 ms |
+| 0a18ee6 | none | 20 | 829, 796 and 714 ms |
+
+The fault now revokes the running replica's certificate first, as for a compromised host. A leader is then cut off instead of
+handing over, which probably explains the longer delay; that was not isolated. On an overloaded 8-core machine, the same seed
+missed the 250 ms limit of `honest_proposal` in four epochs.
