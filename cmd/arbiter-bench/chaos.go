@@ -27,7 +27,7 @@ func newChaosCommand() *cli.Command {
 		Description: "The replicas run this program's copy of the node, on a simulated disk and wall clock. " +
 			"--arbiter runs the other services.\n\nFault kinds: " + strings.Join(chaos.ListFaultKinds(), ", ") +
 			"\n\nFault kinds with --faulty-host: " + strings.Join(faultyhost.ListFaultKinds(), ", "),
-		Flags: []cli.Flag{
+		Flags: append([]cli.Flag{
 			&cli.Uint64Flag{
 				Name: "seed", Value: 1, Destination: &options.Seed, Usage: "seed of the faults and the workload",
 			},
@@ -66,8 +66,11 @@ func newChaosCommand() *cli.Command {
 				DefaultText: "in the work directory",
 				TakesFile:   true,
 			},
-		},
+		}, newL1ChaosFlags()...),
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, workspace workspace) error {
+			if command.Bool("l1") {
+				return runL1Chaos(ctx, command, workspace, options)
+			}
 			if command.Bool("faulty-host") {
 				return runFaultyHost(ctx, command, workspace, options)
 			}

@@ -58,18 +58,11 @@ func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contrac
 	if w.IncludedWithdrawal == nil {
 		return fmt.Errorf("the rollup has no withdrawal or transaction %s", hash)
 	}
-	err = w.checkNotFinalized(ctx)
-	if err == nil {
-		err = w.proveWithdrawal(ctx)
+	call, err := w.proveAndWait(ctx)
+	for errors.Is(err, errProofLost) {
+		w.printProgress("%v", err)
+		call, err = w.proveAndWait(ctx)
 	}
-	if err != nil {
-		return err
-	}
-	var call l1.Call
-	err = w.waitWithProgress(ctx, func() (err error) {
-		call, err = contracts.NewFinalizeCall(ctx, &w.Withdrawal, s.wallet.Address())
-		return errors.Join(w.checkNotFinalized(ctx), err)
-	})
 	if err != nil {
 		return err
 	}
@@ -92,6 +85,34 @@ func (w *portalWithdrawal) checkNotFinalized(ctx context.Context) error {
 		return errAlreadyFinalized
 	}
 	return err
+}
+
+// lostProofTimeout keeps a node that briefly lags from causing a second proof.
+const lostProofTimeout = time.Minute
+
+var errProofLost = errors.New("a reorganization or the portal's guardian has voided the proof")
+
+// proveAndWait returns the call that finalizes the withdrawal, once the portal would accept it.
+func (w *portalWithdrawal) proveAndWait(ctx context.Context) (call l1.Call, err error) {
+	err = w.checkNotFinalized(ctx)
+	if err == nil {
+		err = w.proveWithdrawal(ctx)
+	}
+	if err != nil {
+		return l1.Call{}, err
+	}
+	lastProvenTime := time.Now()
+	err = w.waitWithProgress(ctx, func() error {
+		isProven, err := w.contracts.IsProven(ctx, &w.Withdrawal, w.wallet.Address())
+		if isProven || err != nil {
+			lastProvenTime = time.Now()
+		} else if time.Since(lastProvenTime) > lostProofTimeout {
+			return errProofLost
+		}
+		call, err = w.contracts.NewFinalizeCall(ctx, &w.Withdrawal, w.wallet.Address())
+		return errors.Join(w.checkNotFinalized(ctx), err)
+	})
+	return call, err
 }
 
 // proveWithdrawal sends no second proof, which would restart the portal's delay.
@@ -125,7 +146,7 @@ func (w *portalWithdrawal) waitWithProgress(ctx context.Context, check func() er
 	return service.WaitUntil(ctx, l1PollInterval, func() error {
 		err := check()
 		switch {
-		case errors.Is(err, l1.ErrPaymentFails), errors.Is(err, errAlreadyFinalized):
+		case errors.Is(err, l1.ErrPaymentFails), errors.Is(err, errAlreadyFinalized), errors.Is(err, errProofLost):
 			return service.MarkPermanent(err)
 		case err != nil && err.Error() != lastReason:
 			lastReason = err.Error()

@@ -107,7 +107,7 @@ func (w *Wallet) draftTransaction(ctx context.Context, batch Batch, b budget) (d
 
 // getPrice returns what the next block charges for a unit of gas.
 func (b budget) getPrice() (*big.Int, error) {
-	baseFee := getNextBaseFee(b.head)
+	baseFee := GetNextBaseFee(b.head)
 	if baseFee.Cmp(b.maxFee) > 0 {
 		return nil, fmt.Errorf("the L1 base fee of %s exceeds the maximum fee of %s",
 			ToAmount(baseFee), ToAmount(b.maxFee))

@@ -12,8 +12,8 @@ import (
 // Fees are the EIP-1559 prices of a transaction, in wei per unit of gas. Their values are never modified.
 type Fees struct{ Tip, Cap *big.Int }
 
-// getNextBaseFee returns the base fee of the block after head, by EIP-1559.
-func getNextBaseFee(head *types.Header) *big.Int {
+// GetNextBaseFee returns the base fee of the block after head, by EIP-1559.
+func GetNextBaseFee(head *types.Header) *big.Int {
 	target := head.GasLimit / params.DefaultElasticityMultiplier
 	denominator := max(target, 1) * params.DefaultBaseFeeChangeDenominator
 	if head.GasUsed <= target {
@@ -35,7 +35,7 @@ func (c *Client) SuggestFees(ctx context.Context, head *types.Header) (Fees, err
 }
 
 func newFees(head *types.Header, tip *big.Int) Fees {
-	return Fees{Tip: tip, Cap: addWei(scaleWei(getNextBaseFee(head), 2, 1), tip)}
+	return Fees{Tip: tip, Cap: addWei(scaleWei(GetNextBaseFee(head), 2, 1), tip)}
 }
 
 // readCompetingTip returns the tip that outbids the cheapest quarter of the gas in head. A node's own suggestion

@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
+	"arbiter/internal/ops/devnet/geth"
 	"arbiter/protocol"
 )
 
@@ -39,7 +40,7 @@ func TestPaymentIsMadeOnceIfTheNodeAcceptsItAndReportsAFailure(t *testing.T) {
 	chain := l1test.StartChain(t)
 	connectOwner(t, chain, func(request []byte, forward l1test.Handler) []byte {
 		response := forward(request)
-		if l1test.GetMethod(request) == "eth_sendRawTransaction" {
+		if geth.IsBroadcast(request) {
 			return nil
 		}
 		return response

@@ -49,13 +49,13 @@ func TestDroppedAndRefusedPausesRaiseNoFee(t *testing.T) {
 	f := startPauserFixture(t)
 	var sendResponse atomic.Pointer[[]byte]
 	pauser := f.newPauser(l1test.StartProxy(t, f.chain.URL, func(request []byte, forward l1test.Handler) []byte {
-		if response := sendResponse.Load(); response != nil && l1test.GetMethod(request) == "eth_sendRawTransaction" {
+		if response := sendResponse.Load(); response != nil && geth.IsBroadcast(request) {
 			return *response
 		}
 		return forward(request)
 	}))
 	for _, response := range [][]byte{
-		[]byte(`{"jsonrpc": "2.0", "id": 1, "result": null}`), l1test.NewErrorResponse(-32005, "limit exceeded"), nil,
+		[]byte(`{"jsonrpc": "2.0", "id": 1, "result": null}`), geth.NewErrorResponse(-32005, "limit exceeded"), nil,
 	} {
 		sendResponse.Store(&response)
 		for range 40 {

@@ -15,6 +15,14 @@ import (
 	"arbiter/protocol"
 )
 
+const (
+	// fullBlockPercent is above what the largest batch of roots uses, so that a sender does not outbid itself.
+	fullBlockPercent = 95
+	// After a block had no room for a batch, batches have a quarter of a block for crowdedBlockCount blocks.
+	crowdedBlockDivisor = 4
+	crowdedBlockCount   = 8
+)
+
 // unlimitedFee is far above any fee seen so far. Pauses and commands are limited by their funds instead.
 var unlimitedFee = protocol.NewAmount(100_000 * params.GWei)
 
@@ -32,8 +40,8 @@ type Sender struct {
 	attempts map[uint64]*attempt
 	// nodeFeeLimit is below a fee that the node has refused as too high, or nil.
 	nodeFeeLimit *big.Int
-	// batchGas falls when a block has no room for a batch, and rises with each included transaction.
-	batchGas uint64
+	// crowdedUntil is the first head at which a batch may have more than a quarter of a block again.
+	crowdedUntil uint64
 }
 
 // attempt is the state of one nonce.
@@ -63,9 +71,7 @@ type accountState struct {
 
 // NewSender returns a sender that never pays more than maxFee per unit of gas.
 func NewSender(wallet *Wallet, maxFee protocol.Amount) *Sender {
-	return &Sender{
-		wallet: wallet, maxFee: ToWei(maxFee), attempts: map[uint64]*attempt{}, batchGas: params.MaxTxTotalGas,
-	}
+	return &Sender{wallet: wallet, maxFee: ToWei(maxFee), attempts: map[uint64]*attempt{}}
 }
 
 // SendBatches gives each batch a pending transaction. batches are what the state after head requires, the most urgent
@@ -83,7 +89,7 @@ func (s *Sender) SendBatches(ctx context.Context, head *types.Header, batches ..
 	if err != nil {
 		return err
 	}
-	s.removeIncludedAttempts(state.nonce)
+	maps.DeleteFunc(s.attempts, func(nonce uint64, _ *attempt) bool { return nonce < state.nonce })
 
 	var failures []error
 	for _, batch := range batches {
@@ -150,14 +156,6 @@ func (s *Sender) readAccount(ctx context.Context, head *types.Header) (accountSt
 	return state, nil
 }
 
-func (s *Sender) removeIncludedAttempts(nonce uint64) {
-	count := len(s.attempts)
-	maps.DeleteFunc(s.attempts, func(_ uint64, a *attempt) bool { return a.nonce < nonce })
-	if len(s.attempts) < count {
-		s.batchGas = min(s.batchGas+s.batchGas/4, params.MaxTxTotalGas)
-	}
-}
-
 func (s *Sender) getAttempt(nonce uint64) *attempt {
 	if s.attempts[nonce] == nil {
 		s.attempts[nonce] = &attempt{nonce: nonce}
@@ -177,22 +175,18 @@ func (s *Sender) isHeld(ctx context.Context, a *attempt) bool {
 // updateAttempt makes the node hold a transaction of batch at the attempt's nonce, with fees for the next block.
 func (s *Sender) updateAttempt(ctx context.Context, state accountState, a *attempt, batch Batch) error {
 	headNumber := state.head.Number.Uint64()
+	if !s.isHeld(ctx, a) {
+		a.accepted = nil
+	}
+	state.fees = s.selectFees(ctx, state, a.accepted)
 	var replacementFees Fees
-	if s.isHeld(ctx, a) {
-		competingTip, err := s.wallet.client.readCompetingTip(ctx, state.head)
-		if err != nil {
-			return err
-		}
-		// One block's builder chooses its tips, so they can at most raise the tip to the former cap.
-		state.fees = state.fees.raiseTo(newFees(state.head, minWei(competingTip, a.accepted.GasFeeCap())))
+	if a.accepted != nil {
 		isTooLarge := s.shrinkBatches(state.head, a)
 		if a.batchID == batch.ID && !isTooLarge && !isUnderpriced(a.accepted, state) {
 			a.nextCheck = headNumber + 1
 			return nil
 		}
 		replacementFees = getReplacementFees(a.accepted)
-	} else {
-		a.accepted = nil
 	}
 
 	sent, err := s.sendBatch(ctx, state, a, batch, replacementFees)
@@ -208,9 +202,26 @@ func (s *Sender) updateAttempt(ctx context.Context, state accountState, a *attem
 	return err
 }
 
+// selectFees returns the suggested fees, and outbids the latest block if that was full or has left out pending, which
+// may be nil. One builder chooses a block's tips, so they can at most raise the tip to the former cap.
+func (s *Sender) selectFees(ctx context.Context, state accountState, pending *types.Transaction) Fees {
+	formerCap := state.fees.Cap
+	if pending != nil {
+		formerCap = pending.GasFeeCap()
+	} else if state.head.GasUsed < state.head.GasLimit/100*fullBlockPercent {
+		return state.fees
+	}
+	competingTip, err := s.wallet.client.readCompetingTip(ctx, state.head)
+	if err != nil {
+		s.wallet.Logger.Warn("using the L1 node's suggested tip", "error", err)
+		return state.fees
+	}
+	return state.fees.raiseTo(newFees(state.head, minWei(competingTip, formerCap)))
+}
+
 // isUnderpriced reports whether the transaction would pay the next block less than nine tenths of the usual tip.
 func isUnderpriced(transaction *types.Transaction, state accountState) bool {
-	headroom := new(big.Int).Sub(transaction.GasFeeCap(), getNextBaseFee(state.head))
+	headroom := new(big.Int).Sub(transaction.GasFeeCap(), GetNextBaseFee(state.head))
 	return minWei(transaction.GasTipCap(), headroom).Cmp(scaleWei(state.fees.Tip, 9, 10)) < 0
 }
 
@@ -222,7 +233,7 @@ func getReplacementFees(transaction *types.Transaction) Fees {
 // it is not paid. The tip stops near the base fee: a transaction with a higher tip has a higher cap, and so is not
 // stuck.
 func guessReplacementFees(refused Fees, state accountState) Fees {
-	baseFee := getNextBaseFee(state.head)
+	baseFee := GetNextBaseFee(state.head)
 	tip := addWei(raiseFee(refused.Tip), scaleWei(baseFee, 1, 16))
 	maxTip := addWei(raiseFee(baseFee), scaleWei(state.fees.Tip, 4, 1))
 	return Fees{Tip: minWei(tip, maxTip), Cap: scaleWei(refused.Cap, 2, 1)}
@@ -237,14 +248,21 @@ func guessNodeFeeLimit(refused draft) *big.Int {
 	return scaleWei(fee, 1, 2)
 }
 
-// shrinkBatches lowers batchGas and returns true if head had no room for the attempt's transaction of several items.
+// shrinkBatches reports whether the attempt has a large batch for which head had no room, and then limits the next
+// ones.
 func (s *Sender) shrinkBatches(head *types.Header, a *attempt) bool {
-	freeGas := head.GasLimit - head.GasUsed
-	if a.itemCount == 1 || a.accepted.Gas() <= freeGas {
+	if a.itemCount == 1 || a.accepted.Gas() <= max(head.GasLimit-head.GasUsed, head.GasLimit/crowdedBlockDivisor) {
 		return false
 	}
-	s.batchGas = max(freeGas, a.accepted.Gas()/2)
+	s.crowdedUntil = head.Number.Uint64() + crowdedBlockCount
 	return true
+}
+
+func (s *Sender) getBatchGasLimit(head *types.Header) uint64 {
+	if head.Number.Uint64() < s.crowdedUntil {
+		return head.GasLimit / crowdedBlockDivisor
+	}
+	return head.GasLimit
 }
 
 // sendBatch broadcasts a new transaction for the attempt's nonce, and returns it. replacementFees is the zero
@@ -256,7 +274,7 @@ func (s *Sender) sendBatch(
 	funds := s.getFunds(state, a.nonce, batch.Reserve)
 	next, err := s.wallet.draftTransaction(ctx, batch, budget{
 		head: state.head, fees: state.fees.raiseTo(minimumFees), replacementCap: minimumFees.Cap, maxFee: s.maxFee,
-		funds: funds, nodeFeeLimit: s.nodeFeeLimit, gas: s.batchGas,
+		funds: funds, nodeFeeLimit: s.nodeFeeLimit, gas: s.getBatchGasLimit(state.head),
 	})
 	switch {
 	case err != nil:

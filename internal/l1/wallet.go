@@ -43,6 +43,8 @@ type Wallet struct {
 	chainID *big.Int
 	// nextNonce follows the last transaction of Submit, or is 0 once Send has seen a later one included.
 	nextNonce uint64
+	// lastBlock has the last transaction of Send. A node with an earlier head would report its nonce as unused.
+	lastBlock uint64
 }
 
 // NewWallet returns the wallet of a key.
@@ -129,11 +131,18 @@ func (w *Wallet) waitForNonce(ctx context.Context, isUrgent bool) (nonce uint64,
 	// firstHeads has the head at which each nonce was first seen to be the next one.
 	firstHeads := map[uint64]uint64{}
 	err = w.pollWithWarnings(ctx, func() error {
-		head, headError := w.client.BlockNumber(ctx)
-		pending, pendingError := w.client.PendingNonceAt(ctx, w.Address())
-		included, includedError := w.client.NonceAt(ctx, w.Address(), nil)
-		if err := errors.Join(headError, pendingError, includedError); err != nil {
+		header, err := w.client.GetHead(ctx)
+		if err != nil {
 			return err
+		}
+		head := header.Number.Uint64()
+		pending, pendingError := w.client.PendingNonceAt(ctx, w.Address())
+		included, includedError := w.client.NonceAt(ctx, w.Address(), header.Number)
+		if err := errors.Join(pendingError, includedError); err != nil {
+			return err
+		}
+		if head < w.lastBlock {
+			return fmt.Errorf("the L1 node is behind block %d", w.lastBlock)
 		}
 		nonce = included
 		if max(pending, w.nextNonce) <= nonce {
@@ -185,6 +194,7 @@ func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*t
 		return nil, fmt.Errorf("nonce %d of %s is used, but the L1 node has no receipt of %s, sent as %v: %w",
 			nonce, w.Address(), call.Description, a.hashes, err)
 	}
+	w.lastBlock = receipt.BlockNumber.Uint64()
 	if receipt.Status != types.ReceiptStatusSuccessful {
 		return nil, fmt.Errorf("%s reverted in transaction %s", call.Description, receipt.TxHash)
 	}

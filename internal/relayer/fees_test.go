@@ -87,13 +87,27 @@ func TestRootOutbidsTheTransactionsThatFillABlock(t *testing.T) {
 	}
 	f.chain.IncludePending()
 	require.EqualValues(t, params.GWei*9/8+1, f.getLatestTransactions()[0].GasTipCap().Int64())
+
+	f.chain.FillBlocks(1, 2*params.GWei)
+	f.summary.ResolvedEpoch++
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	require.EqualValues(t, 2*params.GWei*9/8+1, f.getLatestTransactions()[0].GasTipCap().Int64(), "its first offer")
 }
 
 func TestBacklogTakesAsFewBlocksAsTheGasLimitAllows(t *testing.T) {
 	f := startFixture(t)
 	f.summary.ResolvedEpoch = 200
 	// A game creates state for 716,000 gas, so a block of 60,000,000 has room for 83.
-	require.Equal(t, 3, f.relayUntilCurrent(f.newRelayer(f.keys[0])))
+	r := f.newRelayer(f.keys[0])
+	require.Equal(t, 3, f.relayUntilCurrent(r))
+
+	// However many blocks have no room for a batch, the next ones still have a quarter of a block, which is 18 roots.
+	f.summary.ResolvedEpoch += 34
+	for range 6 {
+		require.NoError(t, r.RunRound(f.ctx))
+		f.chain.FillBlocks(1, 1)
+	}
+	require.Equal(t, 2, f.relayUntilCurrent(r))
 }
 
 func TestIdleRelayerIsNotReadyIfTheFactoryWouldRefuseARoot(t *testing.T) {
