@@ -67,6 +67,11 @@ func (h *bridgeHarness) createSuccessor(anchor protocol.Root, chainConfig string
 		"--blocks-per-segment %d --window 2s --epoch-interval 1s --hold 0s", portOwner.BasePort, anchor.L2BlockNumber,
 		anchor.Root, h.Domain.ChainID, h.Domain.BlocksPerEpoch, h.Domain.BlocksPerSegment)
 	runArbiter(h.t, append(strings.Fields(flags), "--dir", directory, "--chain-config", chainConfig)...)
+	return h.attachDeployment(directory).selectBridge(0)
+}
+
+// attachDeployment returns a harness for a directory that init has written, and starts nothing.
+func (h *harness) attachDeployment(directory string) *harness {
 	network, err := devnet.Attach(directory)
 	require.NoError(h.t, err)
 	for _, process := range network.Processes {
@@ -76,7 +81,7 @@ func (h *bridgeHarness) createSuccessor(anchor protocol.Root, chainConfig string
 		devnettest.CheckLogs(h.t, network.Processes...)
 		require.NoError(h.t, network.Close())
 	})
-	return (&harness{Devnet: network, t: h.t, ctx: h.ctx}).selectBridge(0)
+	return &harness{Devnet: network, t: h.t, ctx: h.ctx}
 }
 
 // The steps are those of "Recover from a wrong root" in docs/bridge.md.
@@ -116,8 +121,10 @@ func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testin
 	oldRollup := old.GetProcesses(deployment.Rollup)[0]
 	require.NoError(t, oldRollup.Stop())
 	next := old.createSuccessor(anchor, oldRollup.GetConfigPath())
-	require.NoError(t, os.Rename(oldRollup.GetDataDirectory(), next.GetProcesses(deployment.Rollup)[0].GetDataDirectory()))
-	require.NoError(t, next.Start(next.ctx, deployment.Node, deployment.Rollup, deployment.Proposer, deployment.Monitor))
+	require.NoError(t, os.Rename(oldRollup.GetDataDirectory(),
+		next.GetProcesses(deployment.Rollup)[0].GetDataDirectory()))
+	require.NoError(t, next.Start(next.ctx, deployment.Node, deployment.Rollup, deployment.Proposer,
+		deployment.Monitor))
 	next.restartBridge()
 	_, err := next.bridge.WaitForRoot(next.ctx, 1)
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -203,7 +204,8 @@ func TestL1MonitorPausesThePortalUntilASuccessorTakesItOver(t *testing.T) {
 		network.Portal = h.contracts.Portal.Address
 		network.L1URL = h.L1.URL
 	})
-	runClientCommand[any](successor.harness, successor.withAdminKey(deployment.L1OwnerKey, "l1", "deploy", "--trial")...)
+	runClientCommand[any](successor.harness,
+		successor.withAdminKey(deployment.L1OwnerKey, "l1", "deploy", "--trial")...)
 	proposer := successor.GetProcesses(deployment.Proposer)[0]
 	runClientCommand[any](successor.harness, h.withAdminKey(deployment.UserKey,
 		"l1", "deposit", "--account", proposer.Signer.Hex(), "--amount", "1ETH", "--wait")...)
@@ -240,7 +242,8 @@ func TestL1FinalizeNeverLosesAWithdrawalToAnUnderfundedPortal(t *testing.T) {
 	require.NoError(t, h.Start(h.ctx, deployment.Node, deployment.Rollup, deployment.Proposer))
 
 	target := protocol.GenerateSigner().Address()
-	start := h.withAdminKey(deployment.UserKey, "withdrawal", "start", "--amount", "2ETH", "--target")
+	start := h.withAdminKey(deployment.UserKey, "withdrawal", "start", "--amount", "2ETH")
+	start = slices.Clip(append(start, "--target"))
 	h.requireCommandFails("rejects the payment", append(start, h.contracts.Relay.Address.Hex())...)
 	h.requireCommandFails("no L1 transaction can finalize", append(start, target.Hex(), "--gas-limit", "20000000")...)
 	hash := runClientCommand[withdrawal.Status](h.harness, append(start, target.Hex())...).Hash.Hex()

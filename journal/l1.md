@@ -29,6 +29,31 @@ A factory's first game costs 17,100 more, which is over the limit with 7 replica
 160,000, but existing chains have the stock one. The game could avoid its one storage write (22,100) by reading its
 timestamp from the factory. That was not built: every proof and finalization would pay for the extra calls, and there are many per root.
 
+### Under the Amsterdam rules
+
+State now costs 1,530 gas a byte, and a root took 949,485. Whatever the game does, the stock factory creates:
+
+| state | bytes | gas |
+|---|---|---|
+| the clone's account | 120 | 183,600 |
+| its code, with 32 bytes of extra data, which wallets read as the block number | 216 | 330,480 |
+| the factory's two slots | 128 | 195,840 |
+
+`TestGasPerRoot` adds execution by measurement: an account calls `create` directly, for a game without code. That floor is 791,562.
+
+| where the game keeps its creation time | gas per root, 3 replicas | |
+|---|---|---|
+| a storage slot | 949,485 | 20% above the floor |
+| nowhere: it asks the factory | not built | every proof and finalization would pay for the calls |
+| **four more bytes of extra data** | 845,774 | 6.8% above; 8.7% with 7 replicas. Reading it needs no storage access |
+
+The old relay sends no time, and after a portal upgrade it needs a new game, so the game accepts both lengths and stores the
+time only if it is absent. The vault's code had to stay as it was, because each genesis fixes its address.
+
+A withdrawal's gas limit of 100,000 no longer covers two new slots, and anyone could finalize it unpaid. The guess that a
+new account as the target has the same problem was wrong: the portal's own frame pays for the account, so too little
+gas reverts the whole call. `TestWithdrawalWithTheSafeGasLimitIsPaidWhoeverFinalizesIt` shows both.
+
 ## One game type per deployment
 
 The factory refuses a second game with the same type, root and extra data. A deployment that continues after a wrong root

@@ -24,6 +24,10 @@ func newChangeFlags() []cli.Flag {
 		newFlag("remove", "remove the instance with this `NAME` from the configuration of all others"),
 		newFlag("replace-host", "replace every instance of a lost or stolen host, given as `OLD=NEW`"),
 		&cli.BoolFlag{
+			Name: "replace-signers", Category: category,
+			Usage: "give every replica a new key, in order to restore a lost cluster that has a vault",
+		},
+		&cli.BoolFlag{
 			Name: "upgrade", Category: category,
 			Usage: "add the keys, certificates and settings that an earlier release did not generate",
 		},
@@ -38,11 +42,24 @@ func changeDeployment(command *cli.Command, flagName string) error {
 	if err := registerRollupNode(command, loaded, flagName); err != nil {
 		return err
 	}
+	if flagName == "replace-signers" {
+		change, steps, err := loaded.ReplaceSigners()
+		if err != nil {
+			return err
+		}
+		return printChange(command, loaded, change, steps)
+	}
 	change, err := applyChangeFlag(loaded, flagName, command.String(flagName))
 	if err != nil {
 		return err
 	}
 	change.IsCompromised = command.Bool("compromised")
+	return printChange(command, loaded, change, loaded.ListSteps(change))
+}
+
+func printChange(
+	command *cli.Command, loaded *deployment.Deployment, change *deployment.Change, steps []deployment.Step,
+) error {
 	if err := printInstances(command, change.Added...); err != nil {
 		return err
 	}
@@ -55,7 +72,7 @@ func changeDeployment(command *cli.Command, flagName string) error {
 	printList("Not updated, because the file is absent or has your own value; edit by hand", change.Conflicts)
 	output := command.Root().ErrWriter
 	fmt.Fprintf(output, "\nNext steps, in the directory %s:\n", loaded.Directory)
-	for index, step := range loaded.ListSteps(change) {
+	for index, step := range steps {
 		fmt.Fprintf(output, "%d. %s.\n", index+1, step.Title)
 		for _, line := range step.Commands {
 			fmt.Fprintln(output, "    "+line)

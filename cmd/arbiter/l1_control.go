@@ -11,6 +11,7 @@ import (
 	"arbiter/internal/l1"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -96,8 +97,16 @@ func newL1SignersCommand() *cli.Command {
 			&cli.StringSliceFlag{
 				Name: "new-key", Usage: "keystore `FILE` of each new signer", Required: true, TakesFile: true,
 			},
+			&cli.BoolFlag{Name: "wait", Usage: "return only once L1 has finalized the change"},
 		)...),
-		Action: withContracts(changeL1Signers),
+		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+			err := changeL1Signers(ctx, s, contracts)
+			if err != nil || !s.command.Bool("wait") {
+				return err
+			}
+			s.printProgress("Waiting until L1 has finalized the change.")
+			return service.WaitUntil(ctx, l1PollInterval, func() error { return contracts.CheckSignersFinalized(ctx) })
+		}),
 	}
 }
 
@@ -112,6 +121,10 @@ func changeL1Signers(ctx context.Context, s *l1Session, contracts *l1.Contracts)
 	change := protocol.SignerChange{Version: protocol.Uint64(progress.SignerVersion + 1)}
 	for _, signer := range incoming {
 		change.Signers = append(change.Signers, signer.Address())
+	}
+	if protocol.AreSignersEqual(change.Signers, progress.Signers) {
+		s.printProgress("The contracts already have these signers.")
+		return nil
 	}
 	digest := s.domain.HashSigners(change.Version, change.Signers)
 	for _, signer := range outgoing {

@@ -87,7 +87,11 @@ func getClusterStatus(ctx context.Context, arbiter *client.Client, urls []string
 }
 
 func getReplicaStatus(ctx context.Context, replica *client.Client, url string, onAnswer func()) replicaStatus {
-	status, err := replica.GetStatus(ctx)
+	var status protocol.Status
+	err := replica.Connect(ctx) // A single attempt would not wait for a slow TLS handshake.
+	if err == nil {
+		status, err = replica.GetStatus(ctx)
+	}
 	if err != nil && ctx.Err() != nil {
 		return replicaStatus{RPCURL: url, Error: "no answer in time"}
 	}

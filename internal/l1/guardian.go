@@ -58,8 +58,12 @@ func (g guardian) newSetPausersCall(pausers []protocol.Address) AuthorizedCall {
 	return AuthorizedCall{From: g.owner, Call: g.NewCall(bindings.Guardian.PackSetPausers(pausers))}
 }
 
-// GetPausers returns who may pause the portal, or nil if its guardian is no PortalGuardian.
+// GetPausers returns who may pause the portal, or nil if that is not this deployment's choice: the guardian is no
+// PortalGuardian, or the portal trusts another deployment.
 func (c *Contracts) GetPausers(ctx context.Context) ([]protocol.Address, error) {
+	if isRespected, err := c.IsRespected(ctx); err != nil || !isRespected {
+		return nil, err
+	}
 	guardian, err := c.getGuardian(ctx)
 	return guardian.pausers, err
 }
@@ -102,14 +106,15 @@ func (c *Contracts) NewPauseCall(ctx context.Context, pauser protocol.Address, r
 	return call, nil
 }
 
-// IsAttached is false for a deployment that runs beside a chain whose portal has never had one of its roots.
+// IsAttached is false for a deployment that runs beside a chain whose portal has never trusted it.
 func (c *Contracts) IsAttached(ctx context.Context) (bool, error) {
 	isRespected, err := c.IsRespected(ctx)
 	if err != nil || isRespected {
 		return isRespected, err
 	}
-	nextEpoch, err := Read(ctx, c.Relay, bindings.Relay.PackNextEpoch(), bindings.Relay.UnpackNextEpoch)
-	return nextEpoch > 1, err
+	game, gameError := c.getRegisteredGame(ctx)
+	nextEpoch, epochError := Read(ctx, c.Relay, bindings.Relay.PackNextEpoch(), bindings.Relay.UnpackNextEpoch)
+	return game != (protocol.Address{}) || nextEpoch > 1, errors.Join(gameError, epochError)
 }
 
 // pauseControl is the contract that holds the portal's pause.

@@ -2,6 +2,8 @@ package l1
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/big"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +39,17 @@ func (c *Contracts) GetProgress(ctx context.Context, block *big.Int) (Progress, 
 	}
 	err := group.Wait()
 	return progress, err
+}
+
+// CheckSignersFinalized returns an error while a reorganization can undo the latest change of the signers.
+func (c *Contracts) CheckSignersFinalized(ctx context.Context) error {
+	latest, latestError := c.GetProgress(ctx, nil)
+	finalized, finalizedError := c.GetProgress(ctx, finalizedBlock)
+	err := errors.Join(latestError, finalizedError)
+	if err == nil && finalized.SignerVersion != latest.SignerVersion {
+		return fmt.Errorf("signer version %d is not finalized", latest.SignerVersion)
+	}
+	return err
 }
 
 // NewRootsCall returns the call that creates a game for each of the consecutive, certified roots.

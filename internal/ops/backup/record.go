@@ -100,14 +100,14 @@ func appendActions(record *protocol.BridgeRecord, actions []protocol.Governance)
 }
 
 // pauseIfIncomplete pauses the bridge unless there is a record for each bridge. One without a record may have paid a
-// withdrawal that the others would pay again.
+// withdrawal that the others would pay again. With a vault, only the portal pays.
 func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, source protocol.Rules) {
 	parameters := source.Parameters
 	if protocol.Uint64(len(record.Governance)) >= source.GovernanceCount {
 		parameters = options.Domain.FindParametersAt(record.Governance, math.MaxUint64)
 	}
 	bridgeCount := max(len(parameters.Bridges), len(source.Parameters.Bridges))
-	if len(options.Records) < bridgeCount {
+	if len(options.Records) < bridgeCount && options.Domain.Vault == nil {
 		note := fmt.Sprintf("restored with the records of %d of %d bridges", len(options.Records), bridgeCount)
 		record.Bridge = record.Bridge.Merge(protocol.BridgeState{Paused: true, Note: note})
 	}

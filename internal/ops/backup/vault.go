@@ -89,8 +89,8 @@ func checkOldCertificatesAreVoid(ctx context.Context, vault Vault, plan RestoreP
 	isOldSigner := func(signer protocol.Address) bool { return slices.Contains(oldSigners, signer) }
 	switch {
 	case slices.ContainsFunc(newSigners, isOldSigner):
-		return errors.New("the old keys' payout certificates are still valid: give each replica a new key, " +
-			"run `arbiter l1 signers`, and pass the new replicas as --member")
+		return errors.New("the old keys' payout certificates are still valid: give each replica a new key " +
+			"with `arbiter init --replace-signers`, and follow its steps")
 	case !protocol.AreSignersEqual(progress.Signers, newSigners):
 		return fmt.Errorf("the finalized L1 block has the signers %v: run `arbiter l1 signers` with the new keys, "+
 			"and wait until its transaction is finalized", progress.Signers)
