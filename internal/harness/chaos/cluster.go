@@ -48,6 +48,8 @@ type cluster struct {
 	operator  *pki.Identity
 	admin     replica.Admin
 	closers   []func() error
+	// governanceMutex keeps two schedules from giving their actions the same number.
+	governanceMutex sync.Mutex
 	// faultLock is held for reading by each fault, and for writing by one that affects several schedules' processes.
 	faultLock sync.RWMutex
 	// sourceLock is held for writing while a fault impairs the agents' sources, and for reading by a wait for an agent.

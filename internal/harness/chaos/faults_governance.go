@@ -54,6 +54,8 @@ func (i *injector) submitUntilAccepted(sender *protocol.Signer, submission proto
 // submitGovernance numbers an action and signs it with two of the three governors. An attempt with one signature comes
 // first, for the checker to compare with its model.
 func (i *injector) submitGovernance(action protocol.Governance) protocol.Result {
+	i.governanceMutex.Lock()
+	defer i.governanceMutex.Unlock()
 	action.Number = i.getRules().GovernanceCount + 1
 	governors := shuffle(i.random, i.governors)
 	digest := i.Domain.HashGovernance(&action)
