@@ -170,6 +170,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A rollup node of agent {{ $labels.instance }} fails, lags or is on another chain."
+      - alert: ArbiterRollupNodeDissents
+        expr: max_over_time(arbiter_agent_dissenting_rollup_nodes[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A rollup node of agent {{ $labels.instance }} contradicts the other nodes or itself."
       - alert: ArbiterExecutorUnusable
         expr: arbiter_prover_unusable_executors > 0
         for: 1m

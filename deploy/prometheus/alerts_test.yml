@@ -350,6 +350,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "A rollup node of agent a fails, lags or is on another chain."}
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_agent_dissenting_rollup_nodes{instance="a"}', values: 0x9 1 0x20}
+    alert_rule_test:
+      - {alertname: ArbiterRollupNodeDissents, eval_time: 4m}
+      - alertname: ArbiterRollupNodeDissents
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "A rollup node of agent a contradicts the other nodes or itself."}
 
   - interval: 30s
     input_series:

@@ -92,7 +92,7 @@ var defects = []defect{
 	{"voters-sign-any-signers", "stolen_replica_certificate", faultyhost.PromiseGovernedSigners, []substitution{
 		{"internal/node/replica/signers.go", "if !a.isGoverned {", "if true {"},
 	}},
-	{"first-rollup-node-decides", "lying_rollup_node", history.PromiseCorrectRoot, []substitution{
+	{"first-rollup-node-decides", "lying_rollup_node", history.PromiseHonestBond, []substitution{
 		{"internal/agent/judge.go", "FindMajority(answers, len(t.sources),", "FindMajority(answers, 1,"},
 	}},
 }
