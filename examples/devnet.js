@@ -59,7 +59,8 @@ export function getOpGethContracts() {
 
 export const arbiter = new Arbiter({ url: arbiterUrl, chainId: chain.id, genesisHash, signers: descriptor.signers });
 export const rollup = createPublicClient({ chain, transport: http(undefined, { batch: { batchSize: 100 } }) });
-export const bridge = createClient({ transport: http(descriptor.bridgeRpcUrl) });
+// A devnet of op-geth has no reference bridge.
+export const bridge = descriptor.bridgeRpcUrl && createClient({ transport: http(descriptor.bridgeRpcUrl) });
 export const user = loadAccount(descriptor.user);
 
 /** Returns the account that reports deposits on a devnet without an L1. */

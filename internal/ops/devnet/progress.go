@@ -17,8 +17,9 @@ func (d *demo) printBanner(summary protocol.Summary) {
 		len(d.listAllProcesses()), summary.RuleVersion, d.Domain.Window(), d.Domain.Bond)
 	d.printer.Printf("  dashboard and API  %s", strings.Join(network.ArbiterURLs, "  "))
 	d.printer.Printf("  rollup             %s", network.RollupURL)
-	d.printer.Printf("  bridge             %s", network.BridgeURL)
-	if d.L2 != nil {
+	if d.L2 == nil {
+		d.printer.Printf("  bridge             %s", network.BridgeURL)
+	} else {
 		d.printer.Printf("  L2 (op-geth)       %s", network.L2URLs[0])
 	}
 	if d.L1 != nil {
