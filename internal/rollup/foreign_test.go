@@ -73,3 +73,23 @@ func TestNodeThatReturnsAfterAnAcceptedDataLossUndoesNothing(t *testing.T) {
 	g.withdrawAt(a)
 	g.requireHistory(a, b)
 }
+
+func TestOldCopyOfASoleMemberDoesNotReplaceTheChainOfItsFollower(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, newPacedNode(t), 1)
+	sole, follower := g.members[0], g.addFollower()
+	g.startReady(sole, follower)
+	g.withdrawAt(follower)
+	sole.stop()
+	backup := copyDirectory(t, sole)
+	g.startReady(sole)
+	g.withdrawAt(follower)
+	sole.stop()
+	restoreDirectory(t, sole, backup)
+	sole.Config.Replication.Peers = follower.Config.Replication.Peers
+	g.startNodes(sole)
+	g.requireNoService(sole)
+	g.promoteNode(sole, group.Promotion{AcceptsDataLoss: true})
+	g.withdrawAt(sole)
+	g.requireHistory(sole, follower)
+}

@@ -137,7 +137,7 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 			getCertifiedOutput: n.sealer.getCertifiedOutput,
 		}
 		tasks.Go(func() error { return n.sealer.run(ctx) })
-		tasks.Go(func() error { return n.sealer.watchEpochs(ctx) })
+		tasks.Go(func() error { return n.sealer.confirmSeals(ctx) })
 	}
 	tasks.Go(func() error { return n.log.Run(ctx, peerListener) })
 	tasks.Go(func() error { return server.Serve(ctx, userListener) })

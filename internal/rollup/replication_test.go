@@ -172,7 +172,7 @@ func TestGroupMemberRefusesToRunAlone(t *testing.T) {
 	require.ErrorIs(t, rollup.Run(t.Context(), a.Config, rolluptest.NewRuntime()), rollup.ErrChainMismatch)
 }
 
-func TestNodeWithAnotherHistoryRaisesAnAlert(t *testing.T) {
+func TestNodeWithAnotherHistoryAlertsAndSealsNothingAsTheSequencer(t *testing.T) {
 	g, a, _, _ := startGroup(t)
 	forked := g.addFollower()
 	replication := forked.Config.Replication
@@ -182,9 +182,26 @@ func TestNodeWithAnotherHistoryRaisesAnAlert(t *testing.T) {
 	stop()
 	a.WaitForEpoch(t, a.Domain.EpochOfBlock(included.BlockNumber)+3)
 	forked.Config.Replication = replication
+	server := attachArbiter(t, forked.Node)
 	g.startNodes(forked)
 	waitForDisagreement(t, forked.runtime, true)
 	requireProvable(t, forked.Node, 1)
+
+	g.changeMembers(a, group.MemberChange{Name: forked.name, Address: replication.Listen})
+	g.promoteNode(forked, group.Promotion{})
+	require.Never(t, func() bool {
+		summary, _ := server.Replica.Watch()
+		return summary.SealedEpoch >= a.Domain.EpochOfBlock(included.BlockNumber)
+	}, 2*time.Second, rolluptest.PollInterval)
+
+	a.stop()
+	a.Config.Sequencer = forked.Config.Sequencer
+	g.startReady(a)
+	expected, _ := a.GetEpoch(t, a.Domain.EpochOfBlock(included.BlockNumber))
+	require.Eventually(t, func() bool {
+		sealed, err := server.Client.GetEpoch(t.Context(), expected.Epoch)
+		return err == nil && sealed.InputsRoot != nil && *sealed.InputsRoot == expected.InputsRoot
+	}, rolluptest.Timeout, rolluptest.PollInterval)
 }
 
 func TestChainContinuesUnderAnAnchoredDeployment(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"arbiter/client"
@@ -38,6 +39,8 @@ type sealer struct {
 	poller        *service.Poller
 	revocations   *revocations
 	disagreements *disagreements
+	// confirmedEpoch is the last epoch up to which a majority of the members has computed this node's seals.
+	confirmedEpoch atomic.Uint64
 
 	// The goroutine of the poller owns the remaining fields.
 	rules protocol.Rules
@@ -77,14 +80,28 @@ func (s *sealer) run(ctx context.Context) error {
 	return s.poller.Run(ctx)
 }
 
-// watchEpochs makes the sequencer start a round as soon as it has completed an epoch.
-func (s *sealer) watchEpochs(ctx context.Context) error {
-	for s.store.waitForBlock(ctx, s.domain.EpochEndBlock(s.store.getCompletedEpoch()+1)) == nil {
+// confirmSeals advances confirmedEpoch until ctx ends, and makes the sequencer send each seal at once. A wrong seal
+// stalls its epoch until the governors void it, so no single node's computation may cause one.
+func (s *sealer) confirmSeals(ctx context.Context) error {
+	for {
+		firstEpoch := max(s.getSealableEpoch(), s.store.getResolvedEpoch()) + 1
+		if s.store.waitForBlock(ctx, s.domain.EpochEndBlock(firstEpoch)) != nil || ctx.Err() != nil {
+			return nil
+		}
+		lastEpoch := min(s.store.getCompletedEpoch(), firstEpoch+epochsPerCall)
+		var keys [][]byte
+		for epoch := firstEpoch; epoch <= lastEpoch; epoch++ {
+			keys = append(keys, makeKey(prefixInputsRoot, s.store.getKeyEpoch(epoch)))
+		}
+		if !s.log.ConfirmValues(ctx, keys) {
+			service.Sleep(ctx, pollInterval)
+			continue
+		}
+		s.confirmedEpoch.Store(uint64(lastEpoch))
 		if s.log.IsSequencer() {
 			s.poller.Wake()
 		}
 	}
-	return nil
 }
 
 func (s *sealer) runRound(ctx context.Context) error {
@@ -110,14 +127,7 @@ func (s *sealer) runRound(ctx context.Context) error {
 	return err
 }
 
-// getSealableEpoch returns the last complete epoch of the input log, or 0 if the node's blocks may not be the log's.
-func (s *sealer) getSealableEpoch() protocol.Uint64 {
-	if s.disagreements.withLog.isActive.Load() || s.disagreements.withSequencer.isActive.Load() {
-		return 0
-	}
-	committedEpoch := max(s.domain.EpochOfBlock(s.log.GetView().CommittedBlock+1), 1) - 1
-	return min(committedEpoch, s.store.getCompletedEpoch())
-}
+func (s *sealer) getSealableEpoch() protocol.Uint64 { return protocol.Uint64(s.confirmedEpoch.Load()) }
 
 // followArbiter checks the arbiter's seals, and adopts its resolved epoch and its rules.
 func (s *sealer) followArbiter(ctx context.Context) error {

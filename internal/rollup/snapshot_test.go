@@ -50,6 +50,7 @@ func resolveEpochs(
 func startOldChain(t *testing.T, editLast func([]protocol.Hash)) (*testGroup, protocol.Uint64) {
 	t.Parallel()
 	first := newPacedNode(t)
+	first.Config.RetainedEpochs = first.Config.EpochLimit
 	server := attachArbiter(t, first)
 	g := newGroup(t, first, 1)
 	g.startReady(g.members...)

@@ -99,7 +99,8 @@ func Open(options Options) (*Log, error) {
 	var err error
 	l.host, err = consensus.New(consensus.Options{
 		Name: l.name, GenesisHash: options.ChainHash, DataDir: l.getLogPath(), FS: options.FS, Peers: options.Peers,
-		ElectionTimeout: electionTimeout, Retention: storage.DefaultRetention, Logger: options.Logger,
+		ElectionTimeout: electionTimeout, Retention: storage.DefaultRetention,
+		Logger:       options.Logger.With("component", "input log"),
 		MetricPrefix: "arbiter_rollup_", OpenMachine: openMachine, ClientTLS: l.links.newClientConfig,
 		GetRevokedCertificates: options.GetRevokedCertificates,
 		CheckNonVoterEntry:     func([]byte) error { return errNotSequencer },

@@ -163,6 +163,9 @@ func checkOtherNode(own *grouppb.Seed, status *grouppb.Status) error {
 	switch {
 	case other == nil && (isMember || !status.GetFollower()):
 		return fmt.Errorf("%s has an input log, and waits for a majority with an intact data_dir", status.GetName())
+	case !isMember && status.GetExecutedBlock() > own.GetLastBlock():
+		return fmt.Errorf("the follower %s has %d blocks, and this node has %d: see arbiter rollup promote --help",
+			status.GetName(), status.GetExecutedBlock(), own.GetLastBlock())
 	case other == nil:
 		return nil
 	case isMember && compareSeeds(other, own) > 0:
@@ -178,13 +181,8 @@ func listMembers(seed *grouppb.Seed) []string { return slices.Sorted(maps.Keys(s
 // compareSeeds is a total order. A sequencer has one batch in flight, so whoever has a batch knows that the earlier
 // ones are committed, and the greatest seed of a majority has every block that a majority stored.
 func compareSeeds(first, second *grouppb.Seed) int {
-	switch {
-	case first.GetShared() && !second.GetShared():
-		return 1
-	case second.GetShared() && !first.GetShared():
-		return -1
-	}
 	return cmp.Or(
+		cmp.Compare(len(first.GetChainHash()), len(second.GetChainHash())), // It is empty unless from this group.
 		cmp.Compare(first.GetCommittedBlock(), second.GetCommittedBlock()),
 		cmp.Compare(first.GetPosition(), second.GetPosition()),
 		cmp.Compare(second.GetName(), first.GetName()),

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,12 +16,18 @@ import (
 
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/transport"
 	"arbiter/internal/rollup/group/grouppb"
+	"arbiter/protocol"
 )
 
-// statusTimeout is the time after which a node that has not answered counts as unreachable.
-const statusTimeout = 2 * time.Second
+const (
+	// statusTimeout is the time after which a node that has not answered counts as unreachable.
+	statusTimeout = 2 * time.Second
+	// confirmationInterval paces ConfirmValues, for which each seal waits.
+	confirmationInterval = 10 * time.Millisecond
+)
 
 // links holds a connection to each node that has been called. It is safe for concurrent use.
 type links struct {
@@ -142,19 +149,59 @@ func (l *Log) ListValueReaders() map[string]ValueReader {
 	readers := map[string]ValueReader{}
 	for name := range getMemberAddresses(l.host.GetState().Members) {
 		readers[name] = func(ctx context.Context, keys [][]byte) ([][]byte, error) {
-			client, err := l.getClient(name)
-			if err != nil {
-				return nil, err
-			}
-			values, err := client.ReadValues(ctx, &grouppb.ByteStrings{Items: keys})
-			if err == nil && len(values.GetItems()) != len(keys) {
-				return nil, fmt.Errorf("%s returned %d values, expected %d", name, len(values.GetItems()), len(keys))
-			}
-			return values.GetItems(), err
+			return l.readValues(ctx, name, keys)
 		}
 	}
 	delete(readers, l.name)
 	return readers
+}
+
+func (l *Log) readValues(ctx context.Context, name string, keys [][]byte) ([][]byte, error) {
+	if name == l.name {
+		return l.options.Chain.ReadValues(ctx, keys)
+	}
+	client, err := l.getClient(name)
+	if err != nil {
+		return nil, err
+	}
+	values, err := client.ReadValues(ctx, &grouppb.ByteStrings{Items: keys})
+	if err == nil && len(values.GetItems()) != len(keys) {
+		return nil, fmt.Errorf("%s returned %d values, expected %d", name, len(values.GetItems()), len(keys))
+	}
+	return values.GetItems(), err
+}
+
+// ConfirmValues reports whether a majority of the members has this node's values for keys. It waits up to statusTimeout
+// for members that lack a key.
+func (l *Log) ConfirmValues(ctx context.Context, keys [][]byte) bool {
+	expected, err := l.options.Chain.ReadValues(ctx, keys)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	members := getMemberAddresses(l.host.GetState().Members)
+	matches := make(chan bool, len(members))
+	for name := range members {
+		go func() {
+			var values [][]byte
+			err := service.WaitUntil(ctx, confirmationInterval, func() (err error) {
+				values, err = l.readValues(ctx, name, keys)
+				return err
+			})
+			matches <- err == nil && slices.EqualFunc(values, expected, bytes.Equal)
+		}()
+	}
+	missingCount := protocol.Majority(len(members))
+	for range members {
+		if <-matches {
+			missingCount--
+		}
+		if missingCount == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // serveCalls answers other nodes and operators until ctx ends.

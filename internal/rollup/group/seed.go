@@ -61,6 +61,7 @@ func (l *Log) adaptSeed(seed *grouppb.Seed) error {
 	}
 	if !seed.GetShared() && !isOwn {
 		seed.Members = l.options.Peers
+		seed.ChainHash = nil
 	}
 	seed.Name = l.name
 	seed.CommittedBlock = max(seed.GetCommittedBlock(), l.options.Chain.GetHead().Number)
