@@ -169,12 +169,15 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	if err := d.directory.Verify(); err != nil {
 		return s.recoverFromMajority(ctx, err)
 	}
+	start := time.Now()
 	store, err := d.directory.OpenStore()
+	openDuration := time.Since(start)
 	if err != nil {
 		// The cause can be transient, so the next attempt opens the store again unless the recovery has replaced it.
 		return s.recoverFromMajority(ctx, err)
 	}
 	cause := runIncarnation(ctx, d, store, func(started *Incarnation) {
+		d.options.Logger.Info("replica takes part in Raft", "store_open", openDuration, "startup", time.Since(start))
 		s.current.Store(started)
 		s.outage.Store(new("the replica is closing its data directory"))
 	})
