@@ -40,6 +40,7 @@ linters:
           allow:
             - arbiter/internal/wire
             - arbiter/protocol
+            - arbiter/internal/opstack
         platform:
           files: ["**/internal/platform/**", "!$test", "!**/*test/*.go"]
           <<: *only-allowed
