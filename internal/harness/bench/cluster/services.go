@@ -51,7 +51,11 @@ func (c *Cluster) StartSequencing(ctx context.Context) error {
 // ExtendChain waits until the rollup has produced lastEpoch, appends the correct claims up to it, and returns their
 // seals.
 func (c *Cluster) ExtendChain(ctx context.Context, chain *agent.Chain, lastEpoch protocol.Uint64) (Seals, error) {
-	node, err := opstack.NewFailoverClient(c.GetNetwork().GetRollupURLs(), &c.Domain.Genesis)
+	urls := c.GetNetwork().GetRollupURLs()
+	if c.L2 != nil {
+		urls = c.L2.RollupURLs
+	}
+	node, err := opstack.NewFailoverClient(urls, &c.Domain.Genesis)
 	if err != nil {
 		return nil, err
 	}
