@@ -46,8 +46,9 @@ bond"). Checking payouts locally would mean verifying every submission's signatu
 snapshot, and the same host's executor key could still convict every bond. Deposits need no more: the vault compares their hash
 chain with its own.
 
-A non-voting replica can still report a false rollback to each voter, which stalls the cluster until a restore. Ignoring its
-reports was written and reverted: a true report may be the only evidence of lost writes, and a stall is the smaller harm.
+A non-voting replica could report a false rollback to each voter, which stalled the cluster until a restore. Ignoring its
+reports was written and reverted, because a true report may be the only evidence of lost writes. The
+[review](faulty-host-review.md) reversed that decision.
 
 ## The membership fault
 

@@ -32,6 +32,8 @@ type Incarnation struct {
 	barriers *barriers
 	hashes   *hashHistory
 	view     *leaderView
+	// rollbackReporters holds the name of each non-voting replica whose report of a rollback has been logged.
+	rollbackReporters sync.Map
 }
 
 // leaderView is the part of Raft's status that the Raft loop publishes to other goroutines.
@@ -131,13 +133,20 @@ func (n *Incarnation) recordBoot(nonce uint64) error {
 }
 
 // checkHandshakeResponse ends the incarnation if the peer has seen this replica further ahead than it was at its start.
+// A non-voting replica's report is only logged. With its key, a thief could otherwise make every voter suspect, and
+// leave no majority to recover from.
 func (n *Incarnation) checkHandshakeResponse(name string, response peerapi.HandshakeResponse) error {
-	if response.Rollback != "" {
-		err := fmt.Errorf("%w: %s %s", errRolledBack, name, response.Rollback)
-		n.end(err)
-		return err
+	d := n.dependencies
+	if response.Rollback == "" {
+		return d.checkPeerVersion(name, response.MaxRuleVersion)
 	}
-	return n.dependencies.checkPeerVersion(name, response.MaxRuleVersion)
+	err := fmt.Errorf("%w: %s %.200s", errRolledBack, name, response.Rollback)
+	if !d.isNonVoting(membership.ComputeID(name)) {
+		n.end(err)
+	} else if _, isLogged := n.rollbackReporters.LoadOrStore(name, struct{}{}); !isLogged {
+		d.options.Logger.Error("ignoring a non-voting replica's report of a rollback", "report", err)
+	}
+	return err
 }
 
 // saveProgress updates the manifest whenever this replica or a peer has advanced.

@@ -7,6 +7,16 @@ import (
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/wire/codec"
+)
+
+const (
+	// maxNonVoterEntrySize exceeds a full batch plus the largest submission. It is far below the limits of a log record
+	// and of a gRPC message, beyond which an entry could be neither read back nor replicated.
+	maxNonVoterEntrySize = 8 << 20
+	// heartbeatContextSize is the size of the read counter in Raft's heartbeats.
+	heartbeatContextSize = 8
 )
 
 // isNonVoting reports whether the replica with the ID never gets a vote. Its certificate says so even while it is no
@@ -36,30 +46,50 @@ func (f *nonVoterFilter) checkMessage(senderID, term uint64, message *raftpb.Mes
 			message.GetFrom(), message.GetTerm(), senderID, term)
 	}
 	entries := message.GetEntries()
+	contextSize := len(message.GetContext())
+	// Raft panics on a short heartbeat context, and when it forwards a read request that has a term.
 	switch kind := message.GetType(); {
-	case kind == raftpb.MsgAppResp, kind == raftpb.MsgHeartbeatResp, kind == raftpb.MsgReadIndex && len(entries) == 1:
+	case kind == raftpb.MsgAppResp:
 		return nil
+	case kind == raftpb.MsgHeartbeatResp && (contextSize == 0 || contextSize == heartbeatContextSize):
+		return nil
+	case kind == raftpb.MsgReadIndex && len(entries) == 1 && message.GetTerm() == 0:
+		return f.checkReadRequest(entries[0].GetData())
 	case kind == raftpb.MsgProp && len(entries) == 1 && HasCommands(entries[0]):
-		return f.checkEntry(senderID, entries[0].GetData())
+		return f.checkEntry(entries[0].GetData())
 	default:
 		return fmt.Errorf("a non-voting replica must not send this %v", kind)
 	}
 }
 
-func (f *nonVoterFilter) checkEntry(senderID uint64, data []byte) error {
-	if f.isForeignOrigin(senderID, decodeHeader(data).ID.Origin) {
-		return errors.New("the entry has the request ID of another replica")
+func (f *nonVoterFilter) checkReadRequest(data []byte) error {
+	var id RequestID
+	decoder := codec.NewDecoder(data)
+	id.visitFields(&decoder)
+	if f.isForeignOrigin(id.Origin) {
+		return errors.New("the read has the request ID of a voter")
+	}
+	return decoder.Finish()
+}
+
+func (f *nonVoterFilter) checkEntry(data []byte) error {
+	if len(data) > maxNonVoterEntrySize {
+		return fmt.Errorf("the entry has %d bytes, limit %d", len(data), maxNonVoterEntrySize)
+	}
+	if f.isForeignOrigin(decodeHeader(data).ID.Origin) {
+		return errors.New("the entry has the request ID of a voter")
 	}
 	f.verifyMutex.Lock()
 	defer f.verifyMutex.Unlock()
 	return f.dependencies.options.CheckNonVoterEntry(data)
 }
 
-func (f *nonVoterFilter) isForeignOrigin(senderID, origin uint64) bool {
+func (f *nonVoterFilter) isForeignOrigin(origin uint64) bool {
 	d := f.dependencies
 	hasOrigin := func(id uint64) bool {
 		status := d.peers.GetStatus(id)
-		return id != senderID && status != nil && status.Boot.Nonce == origin
+		// A non-voting replica could report another's nonce as its own, and so have all of that one's requests refused.
+		return status != nil && status.Boot.Nonce == origin && !d.isNonVoting(id)
 	}
 	return origin == d.directory.Manifest().Boot.Nonce ||
 		slices.ContainsFunc(d.publisher.getState().Members.IDs, hasOrigin)

@@ -84,7 +84,8 @@ func (s *peerService) answerPing(name string, caller peerapi.Status) (peerapi.St
 }
 
 func (s *peerService) checkAnswer(peer *peers.Peer, answer *peerapi.Status, pingErr error) error {
-	if isFatal(pingErr) {
+	// No single peer can end a process that has a state, which shows the rule version itself.
+	if isFatal(pingErr) && s.dependencies.directory.Manifest().Version == 0 && !s.dependencies.isNonVoting(peer.ID) {
 		s.supervisor.abort(pingErr)
 	}
 	current, err := s.supervisor.getIncarnation()

@@ -67,8 +67,13 @@ func (r *Replica) proposeCommand(command tournament.Command, done func(tournamen
 }
 
 func getRequiredVersion(command tournament.Command) protocol.Uint64 {
-	if command.Internal != nil && command.Internal.RuleVersion == 0 {
+	switch {
+	case command.Internal != nil && command.Internal.RuleVersion == 0:
 		return protocol.RuleVersion2
+	case command.Governance != nil && command.Governance.IsCombined():
+		return protocol.RuleVersion3
+	case command.Release != nil && command.Release.Proof != nil:
+		return protocol.RuleVersion3
 	}
 	return command.Kind().GetRuleVersion()
 }

@@ -72,7 +72,11 @@ func (r *Replica) checkNonVoterEntry(data []byte) error {
 	if err != nil {
 		return err
 	}
+	version := r.host.GetState().RuleVersion
 	for _, command := range decoded.commands {
+		if version < getRequiredVersion(command) {
+			return newUpgradeError("command "+command.ID.Hex(), version)
+		}
 		identified, err := r.Domain().Identify(command.Submission) // It refuses internal commands.
 		if err != nil {
 			return err
