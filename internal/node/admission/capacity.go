@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,16 +17,23 @@ const (
 	logWindowBytes = 4 << 20
 	// minCommandBytes is the least that a command counts against the window, since readers wait until it is applied.
 	minCommandBytes = 32 << 10
+	// For slowApplyPeriod after a view has waited slowViewDuration for the applier, a command counts at least
+	// slowCommandBytes. Mass eliminations multiply the cost of applying one, and so the wait behind a full window.
+	slowViewDuration = 10 * time.Millisecond
+	slowApplyPeriod  = 100 * time.Millisecond
+	slowCommandBytes = 4 * minCommandBytes
 	// urgentWeightFactor favors the kinds that are not capped, which are the small jobs that race a deadline.
 	urgentWeightFactor = 4
 )
 
-// capacity divides a replica's processors, bandwidth and log between the queues. Only inFlightBytes ever changes.
+// capacity divides a replica's processors, bandwidth and log between the queues. Only its atomic fields change.
 type capacity struct {
 	processorCount int
 	tiers          [tierCount]tierCapacity
 	queues         [classCount][kindCount]*fairqueue.Queue
 	inFlightBytes  atomic.Int64
+	// slowViewAt is the end of the last wait of at least slowViewDuration, or nil.
+	slowViewAt atomic.Pointer[time.Time]
 }
 
 type tierCapacity struct {
@@ -122,8 +130,21 @@ type windowedReplica struct {
 	capacity *capacity
 }
 
+func (r windowedReplica) ViewMachine(query func(*tournament.Machine)) error {
+	requestedAt := time.Now()
+	return r.Replica.ViewMachine(func(machine *tournament.Machine) {
+		if time.Since(requestedAt) >= slowViewDuration {
+			r.capacity.slowViewAt.Store(new(time.Now()))
+		}
+		query(machine)
+	})
+}
+
 func (r windowedReplica) Submit(command tournament.Command, done func(tournament.Outcome)) {
 	byteCount := int64(max(len(command.Encoded), minCommandBytes))
+	if slowViewAt := r.capacity.slowViewAt.Load(); slowViewAt != nil && time.Since(*slowViewAt) < slowApplyPeriod {
+		byteCount = max(byteCount, slowCommandBytes)
+	}
 	r.capacity.inFlightBytes.Add(byteCount)
 	r.Replica.Submit(command, func(outcome tournament.Outcome) {
 		remaining := r.capacity.inFlightBytes.Add(-byteCount)
