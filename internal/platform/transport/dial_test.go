@@ -23,7 +23,7 @@ type delayingListener struct {
 
 func (l delayingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	return delayedConnection{connection, sync.OnceFunc(l.delay)}, err
+	return &delayedConnection{connection, sync.OnceFunc(l.delay)}, err
 }
 
 type delayedConnection struct {

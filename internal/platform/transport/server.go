@@ -71,8 +71,9 @@ func (r registrar) RegisterService(service *grpc.ServiceDesc, implementation any
 
 // Serve accepts connections until ctx ends. tlsConfig must verify client certificates.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	limited := newHandshakeListener(listener)
 	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(tlsConfig)),
+		grpc.Creds(limitedCredentials{credentials.NewTLS(tlsConfig), limited}),
 		grpc.UnaryInterceptor(s.interceptCall),
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.MaxRecvMsgSize(maxMessageSize),
@@ -84,8 +85,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	for service, implementation := range s.services {
 		server.RegisterService(service, implementation)
 	}
-	defer context.AfterFunc(ctx, server.Stop)()
-	if err := server.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+	defer context.AfterFunc(ctx, func() {
+		limited.table.Close() // Stop waits for unfinished handshakes.
+		server.Stop()
+	})()
+	if err := server.Serve(limited); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil
