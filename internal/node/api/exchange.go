@@ -17,8 +17,8 @@ const (
 	// callOverheadBytes is the memory that a call holds besides its message and a large result.
 	callOverheadBytes = 768
 	minBufferBytes    = 128
-	// maxUnpaidDecodeBytes is the JSON whose parsing the job of its call covers.
-	maxUnpaidDecodeBytes = 512
+	// maxUnchargedDecodeBytes is the JSON whose parsing the job of its call covers.
+	maxUnchargedDecodeBytes = 512
 )
 
 var errMessageTooLarge = jsonrpc.NewMalformedError(jsonrpc.CodeInvalidRequest,
@@ -137,9 +137,9 @@ func (e *exchange) readMessage(reader io.Reader) (data []byte, err error) {
 	return data, nil
 }
 
-// payForParsing returns once the session may spend byteCost on each of byteCount bytes.
-func (e *exchange) payForParsing(byteCount int, byteCost time.Duration) error {
-	if byteCount <= maxUnpaidDecodeBytes {
+// chargeParsing returns once the session may spend byteCost on each of byteCount bytes.
+func (e *exchange) chargeParsing(byteCount int, byteCost time.Duration) error {
+	if byteCount <= maxUnchargedDecodeBytes {
 		return nil
 	}
 	return e.session.WaitUntilScheduled(admission.KindDecode, cost.Multiply(byteCount, byteCost), 0)
@@ -147,7 +147,7 @@ func (e *exchange) payForParsing(byteCount int, byteCost time.Duration) error {
 
 // startCalls starts the requests of a text message in order. A batch gains nothing over single calls.
 func (e *exchange) startCalls(data []byte) error {
-	if err := e.payForParsing(len(data), cost.RawByte); err != nil {
+	if err := e.chargeParsing(len(data), cost.RawByte); err != nil {
 		return err
 	}
 	requests, isBatch, err := jsonrpc.SplitMessage(data)
@@ -161,7 +161,7 @@ func (e *exchange) startCalls(data []byte) error {
 		if err := e.session.WaitForCallCapacity(); err != nil {
 			return err
 		}
-		if err := e.payForParsing(len(text), cost.JSONByte); err != nil {
+		if err := e.chargeParsing(len(text), cost.JSONByte); err != nil {
 			return err
 		}
 		request, err := jsonrpc.ParseRequest(text)

@@ -46,11 +46,16 @@ func (t *Table) listCandidates() []candidate {
 // product by 100. An entry within an equal share of half of the limit is spared, so a small request is never evicted.
 func (t *Table) enforceMemoryLimit() {
 	limit := t.options.MaxHeldBytes
-	// Nobody waits for another's scan. The next reservation checks again.
-	if t.GetHeldBytes() <= limit || !t.evictionMutex.TryLock() {
+	// A caller waits for another's scan only if the reservations outrun it by an eighth of the limit.
+	if heldBytes := t.GetHeldBytes(); heldBytes > limit/8*9 {
+		t.evictionMutex.Lock()
+	} else if heldBytes <= limit || !t.evictionMutex.TryLock() {
 		return
 	}
 	defer t.evictionMutex.Unlock()
+	if t.GetHeldBytes() <= limit {
+		return
+	}
 	candidates := t.listCandidates()
 	sparedBytes := limit / 2 / max(1, len(candidates))
 	for index := range candidates {
