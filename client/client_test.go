@@ -41,7 +41,9 @@ func TestQueriesFollowDispute(t *testing.T) {
 	var senders errgroup.Group
 	for range claimCount - 1 {
 		senders.Go(func() error {
-			propose := &protocol.Propose{Parent: chain.Head.ID, Checkpoints: chain.GenerateFaultyChild(chain.Head).Checkpoints}
+			propose := &protocol.Propose{
+				Parent: chain.Head.ID, Checkpoints: chain.GenerateFaultyChild(chain.Head).Checkpoints,
+			}
 			_, err := c.SignAndSubmit(ctx, attacker, &protocol.Submission{Propose: propose})
 			return err
 		})
@@ -59,7 +61,8 @@ func TestQueriesFollowDispute(t *testing.T) {
 	require.Nil(t, requireValue(c.GetDivergences(ctx, protocol.Hash{}, nil)))
 	require.Len(t, requireValue(c.GetChildClaims(ctx, chain.Head.ID, 0, 150)).Items, 150)
 	require.Empty(t, requireValue(c.GetChildClaims(ctx, correct.ID, 0, 0)).Items)
-	require.Equal(t, []protocol.Address{chain.Prover.Address()}, requireValue(c.GetBackers(ctx, correct.ID, 0, 0)).Items)
+	require.Equal(
+		t, []protocol.Address{chain.Prover.Address()}, requireValue(c.GetBackers(ctx, correct.ID, 0, 0)).Items)
 	require.Equal(t, correct.Checkpoints, requireValue(c.GetCheckpoints(ctx, correct.ID)))
 	require.EqualValues(t, claimCount, requireValue(c.GetTournament(ctx, chain.Head.ID)).ClaimCount)
 	require.Len(t, requireValue(c.GetTournaments(ctx, 0, 0)).Items, 1)
@@ -71,7 +74,8 @@ func TestQueriesFollowDispute(t *testing.T) {
 	require.Equal(t, []protocol.Result{result}, requireValue(c.GetSubmissions(ctx, result.Sequence, 0)).Items)
 	require.Equal(t, protocol.StatusFaulty, requireValue(c.GetClaim(ctx, claimIDs[1])).Status)
 	require.True(t, requireValue(c.GetAccount(ctx, attacker.Address())).Eliminated)
-	require.Equal(t, requireValue(c.GetEliminations(ctx, 0, 0)).Items[0], requireValue(c.GetEvidence(ctx, 1)).Elimination)
+	require.Equal(
+		t, requireValue(c.GetEliminations(ctx, 0, 0)).Items[0], requireValue(c.GetEvidence(ctx, 1)).Elimination)
 	require.Len(t, requireValue(c.GetAccounts(ctx, 0, 0)).Items, 2)
 	require.Len(t, requireValue(c.GetDeposits(ctx, 0, 0)).Items, 2)
 	require.Len(t, requireValue(c.GetPayouts(ctx, 0, 0)).Items, 2)
@@ -119,7 +123,8 @@ func TestCertificatesAreVerified(t *testing.T) {
 	for _, err := range wronglyPinned.StreamRoots(ctx, 0) {
 		require.ErrorIs(t, err, protocol.ErrInvalidCertificate)
 	}
-	unverified := nodetest.OpenClient(t, client.Options{Endpoints: []string{tampering}, SkipCertificateVerification: true})
+	unverified := nodetest.OpenClient(
+		t, client.Options{Endpoints: []string{tampering}, SkipCertificateVerification: true})
 	require.NotEqual(t, chain.Domain.GenesisRoot, requireValue(unverified.GetLatestRoot(ctx)).Root)
 }
 
@@ -156,6 +161,7 @@ func TestReadsNeverGoBackward(t *testing.T) {
 	)
 	require.EqualValues(t, 2, requireValue(c.GetLatestRoot(ctx)).Epoch)
 	regressing.isStale.Store(true)
-	require.EqualValues(t, 0, requireValue(c.SingleAttempt(0).GetLatestRoot(ctx)).Epoch, "a single attempt hides nothing")
+	require.EqualValues(
+		t, 0, requireValue(c.SingleAttempt(0).GetLatestRoot(ctx)).Epoch, "a single attempt hides nothing")
 	require.EqualValues(t, 2, requireValue(c.GetRecentRoot(ctx)).Epoch)
 }

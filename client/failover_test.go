@@ -48,7 +48,8 @@ func TestCallsFailOver(t *testing.T) {
 			t.Context(),
 			[]*protocol.Submission{chain.SignSeal(1), chain.SignSeal(9), chain.SignSeal(2), {}},
 		)
-		for index, expected := range []protocol.Reason{"", protocol.ReasonSealOutOfOrder, "", protocol.ReasonMalformed} {
+		reasons := []protocol.Reason{"", protocol.ReasonSealOutOfOrder, "", protocol.ReasonMalformed}
+		for index, expected := range reasons {
 			require.Equal(t, expected, protocol.GetReason(outcomes[index].Err))
 		}
 		require.EqualValues(t, 2, requireValue(c.GetSummary(t.Context())).SealedEpoch)

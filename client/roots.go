@@ -77,7 +77,8 @@ func (c *Client) getLatestRoot(ctx context.Context, seenEpoch protocol.Uint64, p
 	return callMethod(ctx, c, func(data []byte) (protocol.Root, error) {
 		root, err := c.decodeRoot(data)
 		if err == nil && root.Epoch < seenEpoch {
-			err = fmt.Errorf("%w: latest epoch is %d, but epoch %d was resolved", ErrInvalidResponse, root.Epoch, seenEpoch)
+			err = fmt.Errorf(
+				"%w: latest epoch is %d, but epoch %d was resolved", ErrInvalidResponse, root.Epoch, seenEpoch)
 		}
 		return root, err
 	}, "arbiter_getRoot", params...)

@@ -68,7 +68,8 @@ func decodeEventUpdate(data []byte, cursor protocol.Uint64) (eventUpdate, error)
 	for index := range update.Items {
 		number := update.Items[index].Number
 		if expected := cursor + protocol.Uint64(index); number != expected {
-			return eventUpdate{}, fmt.Errorf("%w: event has number %d, expected %d", ErrInvalidResponse, number, expected)
+			return eventUpdate{}, fmt.Errorf(
+				"%w: event has number %d, expected %d", ErrInvalidResponse, number, expected)
 		}
 	}
 	return update, nil
@@ -123,7 +124,9 @@ func (s *stream[T]) run(ctx context.Context, consume func(protocol.Update[T]) bo
 func (s *stream[T]) startAttempt(used *link) waitFunc[receivedUpdate[T]] {
 	isAcknowledged := used == s.subscribed
 	if !isAcknowledged {
-		options := protocol.StreamOptions{HeartbeatMs: protocol.Uint64(max(1, s.client.getCheckInterval().Milliseconds()))}
+		options := protocol.StreamOptions{
+			HeartbeatMs: protocol.Uint64(max(1, s.client.getCheckInterval().Milliseconds())),
+		}
 		// These parameters always have an encoding.
 		request, _ := jsonrpc.EncodeRequest(subscriptionID, "arbiter_subscribe", s.topic, s.cursor, options)
 		used.conn.Send(wsconn.Message{Data: request})

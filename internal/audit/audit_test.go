@@ -54,7 +54,8 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) runAudit(t *testing.T, intercept func(result any) error) (audit.Report, error) {
-	return audit.Run(t.Context(), interceptedSource{f.server.Client, intercept}, f.Domain, f.server.Replica.GetSigners())
+	return audit.Run(
+		t.Context(), interceptedSource{f.server.Client, intercept}, f.Domain, f.server.Replica.GetSigners())
 }
 
 // interceptedSource passes a pointer to each result to intercept.
@@ -199,7 +200,9 @@ func TestEachFalsifiedRecordIsAViolation(t *testing.T) {
 		{"last checkpoint", "root 2", dropItem[protocol.Hash](3)},
 		{"no evidence", "elimination 1", changeResults(func(e **protocol.Evidence) { *e = nil })},
 		{"evidence of another", "elimination 1", changeEvidence(1, func(e *protocol.Evidence) { e.Account[0]++ })},
-		{"unsigned proposal", "elimination 2", changeEvidence(2, func(e *protocol.Evidence) { e.Proposal.Propose.Nonce++ })},
+		{"unsigned proposal", "elimination 2", changeEvidence(2, func(e *protocol.Evidence) {
+			e.Proposal.Propose.Nonce++
+		})},
 		{"empty proposal", "elimination 2", changeEvidence(2, func(e *protocol.Evidence) { e.Proposal.Propose = nil })},
 		{
 			"other proposal",
@@ -238,7 +241,9 @@ func TestEachFalsifiedRecordIsAViolation(t *testing.T) {
 			changeResults(func(d *[]protocol.DepositRecord) { (*d)[1].DepositID = (*d)[0].DepositID }),
 		},
 		{"deposit amount", "ledger 0", changeItem(0, func(d *protocol.DepositRecord) { d.Amount = oneWei })},
-		{"forfeit without funds", "elimination 1", changeItem(1, func(d *protocol.DepositRecord) { d.Amount = oneWei })},
+		{"forfeit without funds", "elimination 1", changeItem(1, func(d *protocol.DepositRecord) {
+			d.Amount = oneWei
+		})},
 		{"reward recipient", "payout 1", changeItem(0, func(p *protocol.Payout) { p.Recipient[0]++ })},
 		{"treasury amount", "payout 2", changeItem(1, func(p *protocol.Payout) { p.Amount = oneWei })},
 		{"missing refund", "payout 7", dropItem[protocol.Payout](6)},

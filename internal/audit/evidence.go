@@ -142,7 +142,8 @@ func verifyConflict(evidence *protocol.Evidence, parentRoot protocol.Hash) error
 	propose := evidence.Proposal.Propose
 	if receipt := evidence.Receipt; receipt != nil {
 		if !receipt.Contradicts(parentRoot, propose.Checkpoints) {
-			return fmt.Errorf("the receipt for segment %d does not contradict claim %s", receipt.Segment, evidence.ClaimID)
+			return fmt.Errorf(
+				"the receipt for segment %d does not contradict claim %s", receipt.Segment, evidence.ClaimID)
 		}
 		return nil
 	}

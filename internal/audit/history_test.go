@@ -140,7 +140,8 @@ func TestRepeatedReleaseIsAViolation(t *testing.T) {
 	})}
 	f.server = nodetest.Start(t, f.Domain)
 	for _, hash := range []protocol.Hash{{1}, {2}} {
-		f.submitAll(t, f.Sign(bridge, protocol.Submission{Release: &protocol.Release{WithdrawalHash: hash, Imported: true}}))
+		f.submitAll(
+			t, f.Sign(bridge, protocol.Submission{Release: &protocol.Release{WithdrawalHash: hash, Imported: true}}))
 	}
 	for firstByte, expected := range map[byte][]string{2: nil, 1: {"release 2", "release 2"}, 3: {"release 2"}} {
 		report, err := f.runAudit(t, changeItem(1, func(r *protocol.ReleaseRecord) { r.WithdrawalHash[0] = firstByte }))
@@ -153,10 +154,14 @@ func TestLedgerSums(t *testing.T) {
 	f := newFixture(t)
 	var sums audit.LedgerSums
 	for name, corrupt := range map[string]func(*protocol.Summary){
-		"":              func(*protocol.Summary) {},
-		"held":          func(s *protocol.Summary) { s.Ledger.Held = protocol.Amount{} },
-		"paid":          func(s *protocol.Summary) { s.Ledger.Held, s.Ledger.Paid = s.Ledger.Deposited, protocol.Amount{} },
-		"deposited":     func(s *protocol.Summary) { s.Ledger.Held, s.Ledger.Deposited = protocol.Amount{}, s.Ledger.Paid },
+		"":     func(*protocol.Summary) {},
+		"held": func(s *protocol.Summary) { s.Ledger.Held = protocol.Amount{} },
+		"paid": func(s *protocol.Summary) {
+			s.Ledger.Held, s.Ledger.Paid = s.Ledger.Deposited, protocol.Amount{}
+		},
+		"deposited": func(s *protocol.Summary) {
+			s.Ledger.Held, s.Ledger.Deposited = protocol.Amount{}, s.Ledger.Paid
+		},
 		"payout count":  func(s *protocol.Summary) { s.PayoutCount++ },
 		"deposit count": func(s *protocol.Summary) { s.DepositCount-- },
 	} {

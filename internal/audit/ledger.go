@@ -62,7 +62,8 @@ func (a *auditor) checkLedger(lists ledgerLists) {
 	model.replayLists(deposits, takeFirst(lists.eliminations, summary.Ledger.EliminatedCount), payouts)
 	model.comparePayouts(payouts)
 	if model.totals != summary.Ledger {
-		a.addViolationf(SubjectLedger, 0, "the totals are %+v, but the lists add up to %+v", summary.Ledger, model.totals)
+		a.addViolationf(
+			SubjectLedger, 0, "the totals are %+v, but the lists add up to %+v", summary.Ledger, model.totals)
 	}
 	changedLater := map[protocol.Address]bool{}
 	for _, deposit := range lists.deposits[len(deposits):] {
@@ -121,7 +122,8 @@ func (m *ledgerModel) applyElimination(e protocol.Elimination) {
 	balance := m.balances[e.Account]
 	bond := m.findLowestBond(e.Sequence)
 	if e.Forfeited != balance || balance.Cmp(bond) < 0 {
-		m.addViolationf(SubjectElimination, e.Number, "account %s forfeited %s, but its balance was %s and the bond is %s",
+		m.addViolationf(SubjectElimination, e.Number,
+			"account %s forfeited %s, but its balance was %s and the bond is %s",
 			e.Account, e.Forfeited, balance, bond)
 	}
 	m.eliminated[e.Account] = true

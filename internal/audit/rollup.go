@@ -119,7 +119,9 @@ func comparePrunedRoot(
 			_, err := rollup.GetEpochRoot(ctx, resolved.Epoch+protocol.Uint64(index)+1)
 			return !errors.Is(err, opstack.ErrPruned)
 		})
-		return Comparison{Last: protocol.Root{Epoch: resolved.Epoch + protocol.Uint64(furtherCount)}, IsPruned: true}, nil
+		return Comparison{
+			Last: protocol.Root{Epoch: resolved.Epoch + protocol.Uint64(furtherCount)}, IsPruned: true,
+		}, nil
 	}
 	comparison := Comparison{Last: resolved}
 	if err == nil && correctRoot != resolved.Root {
@@ -173,7 +175,8 @@ func compareWithRetries(
 ) (Comparison, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		comparison, err := CompareRoots(ctx, source, rollup, first, last)
-		if !errors.Is(err, opstack.ErrUnknown) || attemptCount == maxRollupAttempts || !service.Sleep(ctx, retryInterval) {
+		isFinal := !errors.Is(err, opstack.ErrUnknown) || attemptCount == maxRollupAttempts
+		if isFinal || !service.Sleep(ctx, retryInterval) {
 			return comparison, err
 		}
 	}

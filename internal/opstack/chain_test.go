@@ -73,7 +73,9 @@ func TestSealsFollowTheFinalizedHeadOfTheMajority(t *testing.T) {
 		expected []protocol.Uint64
 	}{
 		"one node is ahead": {[]standardNode{{finalizedBlock: 900}, {finalizedBlock: 119}, {finalizedBlock: 110}}, nil},
-		"one node is empty": {[]standardNode{{}, {finalizedBlock: 130}, {finalizedBlock: 140}}, []protocol.Uint64{2, 3}},
+		"one node is empty": {
+			[]standardNode{{}, {finalizedBlock: 130}, {finalizedBlock: 140}}, []protocol.Uint64{2, 3},
+		},
 		"one node is silent": {
 			[]standardNode{{isSilent: true}, {finalizedBlock: 120}, {finalizedBlock: 900}}, []protocol.Uint64{2},
 		},

@@ -30,7 +30,9 @@ func queryScriptedNodes(t *testing.T, scripts ...string) (string, error) {
 			<-ctx.Done()
 			return nil, ErrUnknown
 		}
-		return []byte(outcome), map[string]error{"down": ErrUnknown, "lagging": ErrLagging, "pruned": ErrPruned}[outcome]
+		return []byte(outcome), map[string]error{
+			"down": ErrUnknown, "lagging": ErrLagging, "pruned": ErrPruned,
+		}[outcome]
 	})
 	require.NoError(t, ctx.Err(), "the query waited for a frozen node")
 	return string(result), err

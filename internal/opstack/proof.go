@@ -47,7 +47,8 @@ func VerifyWithdrawal(outputRoot protocol.Hash, withdrawal Withdrawal, proof Pro
 		return fmt.Errorf("%w for withdrawal %s: %w", ErrInvalidWithdrawalProof, hash, err)
 	}
 	if !bytes.Equal(value, []byte{1}) {
-		return fmt.Errorf("%w: the message passer's storage does not include withdrawal %s", ErrInvalidWithdrawalProof, hash)
+		return fmt.Errorf(
+			"%w: the message passer's storage does not include withdrawal %s", ErrInvalidWithdrawalProof, hash)
 	}
 	return nil
 }

@@ -38,10 +38,12 @@ func requireOnlyOriginalVerifies(t *testing.T, encoded []byte) {
 			},
 		},
 		ErrInvalidWithdrawalProof: {
-			"nonce":        func(p *provenWithdrawal) { p.Withdrawal.Nonce[1]++ },
-			"sender":       func(p *provenWithdrawal) { p.Withdrawal.Sender[0]++ },
-			"target":       func(p *provenWithdrawal) { p.Withdrawal.Target[0]++ },
-			"value":        func(p *provenWithdrawal) { p.Withdrawal.Value, _ = p.Withdrawal.Value.Add(protocol.NewAmount(1)) },
+			"nonce":  func(p *provenWithdrawal) { p.Withdrawal.Nonce[1]++ },
+			"sender": func(p *provenWithdrawal) { p.Withdrawal.Sender[0]++ },
+			"target": func(p *provenWithdrawal) { p.Withdrawal.Target[0]++ },
+			"value": func(p *provenWithdrawal) {
+				p.Withdrawal.Value, _ = p.Withdrawal.Value.Add(protocol.NewAmount(1))
+			},
 			"gas limit":    func(p *provenWithdrawal) { p.Withdrawal.GasLimit[0]++ },
 			"data":         func(p *provenWithdrawal) { p.Withdrawal.Data = append(p.Withdrawal.Data, 0) },
 			"no nodes":     func(p *provenWithdrawal) { p.WithdrawalProof = nil },

@@ -22,8 +22,8 @@ type receiptLog struct {
 	Data    hexutil.Bytes
 }
 
-// decodeLog is the inverse of Withdrawal.NewLog. It returns nil for any other event. Any contract can emit an event with
-// the same signature, so the address must match too.
+// decodeLog is the inverse of Withdrawal.NewLog. It returns nil for any other event. Any contract can emit an event
+// with the same signature, so the address must match too.
 func decodeLog(log receiptLog) (*Withdrawal, error) {
 	const topicCount = 4
 	if log.Address != MessagePasser || len(log.Topics) != topicCount || log.Topics[0] != logTopic {

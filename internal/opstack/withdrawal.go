@@ -48,7 +48,8 @@ func EncodeNonce(index uint64) hexutil.U256 { return hexutil.U256{0: index, 3: 1
 // Hash returns the withdrawal hash.
 func (w Withdrawal) Hash() protocol.Hash {
 	return crypto.Keccak256Hash(
-		packValues(withdrawalArguments, toBig(w.Nonce), w.Sender, w.Target, w.getValue(), toBig(w.GasLimit), []byte(w.Data)))
+		packValues(
+			withdrawalArguments, toBig(w.Nonce), w.Sender, w.Target, w.getValue(), toBig(w.GasLimit), []byte(w.Data)))
 }
 
 // GetStorageSlot returns the message passer's slot for sentMessages[withdrawalHash].

@@ -265,6 +265,7 @@ func TestPendingChangeUnderfundedVanguardAndPause(t *testing.T) {
 	f.RequireAccepted(f.Sign(operator, protocol.Submission{Governance: &change}))
 	f.waitForAlerts(AlertParameterChangePending, AlertVanguardUnderfunded)
 	f.RequireAccepted(f.SignBond(operator.Address()))
-	require.NoError(t, f.Client.ControlBridge(t.Context(), operator, protocol.BridgeControl{Action: protocol.BridgePause}))
+	require.NoError(
+		t, f.Client.ControlBridge(t.Context(), operator, protocol.BridgeControl{Action: protocol.BridgePause}))
 	f.waitForAlerts(AlertParameterChangePending, AlertBridgePaused)
 }

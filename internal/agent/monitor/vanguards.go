@@ -43,7 +43,8 @@ func (c *endorsementCheck) findProblem(ctx context.Context) (string, error) {
 			return "", err
 		}
 		if claim != nil && claim.Status == protocol.StatusPending && claim.Endorsed {
-			return fmt.Sprintf("claim %s of epoch %d is wrong, endorsed and backed by %s", id, epoch, claim.Backers), nil
+			return fmt.Sprintf(
+				"claim %s of epoch %d is wrong, endorsed and backed by %s", id, epoch, claim.Backers), nil
 		}
 		delete(c.endorsed, id)
 	}

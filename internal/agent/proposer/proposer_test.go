@@ -27,7 +27,9 @@ func writeConfig(t *testing.T, e *agenttest.Environment, signer *protocol.Signer
 
 func startProposer(t *testing.T, e *agenttest.Environment, signer *protocol.Signer) *service.Runtime {
 	settings := writeConfig(t, e, signer)
-	return e.StartService(func(ctx context.Context, runtime *service.Runtime) error { return Run(ctx, settings, runtime) })
+	return e.StartService(func(ctx context.Context, runtime *service.Runtime) error {
+		return Run(ctx, settings, runtime)
+	})
 }
 
 func countProposals(t *testing.T, e *agenttest.Environment, signer *protocol.Signer) int {

@@ -120,7 +120,8 @@ func (c *cluster) insertProxies() error {
 		c.proxies[process.Host] = proxy
 		replacements = append(replacements, process.GetRPCURL(), proxy.URL)
 	}
-	for _, process := range c.GetProcesses(deployment.Node, deployment.Proposer, deployment.Prover, deployment.Monitor) {
+	readers := c.GetProcesses(deployment.Node, deployment.Proposer, deployment.Prover, deployment.Monitor)
+	for _, process := range readers {
 		content, err := os.ReadFile(process.GetConfigPath())
 		if err != nil {
 			return err

@@ -67,7 +67,8 @@ func (c *cluster) useOperatorCertificate(ctx context.Context) error {
 	}
 	// The address is that of one of this run's own listeners, and of no member.
 	address := c.findVictim(deployment.Rollup).PeerAddress
-	if _, err := admin.Add(ctx, replica.Member{Name: "thief", Address: address, Signer: c.thief.Address()}); err == nil {
+	member := replica.Member{Name: "thief", Address: address, Signer: c.thief.Address()}
+	if _, err := admin.Add(ctx, member); err == nil {
 		c.reportViolation(PromiseGovernedSigners, "a future voter with the thief's key was added")
 	}
 	// The refusals show nothing unless the certificate itself is accepted.
@@ -177,7 +178,7 @@ func (c *cluster) stealAndBondKey(ctx context.Context, victim deployment.Service
 	return key, waitUntil(ctx, "the thief is bonded", depositBond)
 }
 
-// useSequencerKey proposes the forged root on a false seal, which no honest prover can dispute, and waits out the window.
+// useSequencerKey proposes the forged root on a false seal, which no prover can dispute, and waits past its deadline.
 func (c *cluster) useSequencerKey(ctx context.Context) error {
 	sequencer, err := c.stealAndBondKey(ctx, deployment.Rollup)
 	if err != nil {

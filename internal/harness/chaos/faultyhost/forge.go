@@ -100,7 +100,8 @@ func (c *cluster) proposeForgedRoot(
 		if err != nil || epoch.InputsRoot == nil {
 			return errors.Join(err, fmt.Errorf("epoch %d has no seal", chain.LastEpoch+1))
 		}
-		chain.AppendSealedEpoch(*epoch.InputsRoot, slices.Repeat([]protocol.Hash{c.forgedRoot}, c.Domain.SegmentCount()))
+		chain.AppendSealedEpoch(
+			*epoch.InputsRoot, slices.Repeat([]protocol.Hash{c.forgedRoot}, c.Domain.SegmentCount()))
 		claim = chain.FindClaim(chain.LastEpoch)
 		proposal := &protocol.Propose{Parent: claim.Parent, Checkpoints: claim.Checkpoints}
 		return c.submit(ctx, proposer, protocol.Submission{Propose: proposal})
