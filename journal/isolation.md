@@ -42,6 +42,44 @@ poller to report it, which happens only once the runnable goroutines are done.
 Yielding matters. One run does not show that the pipe beats `Gosched`, whose slowest root read was quicker (158 against 303 ms).
 On an idle cluster the wait cost nothing measurable: 115,000 and 123,000 reads a second with it, 120,000 without.
 
+Three alternating runs of each, on 16 cores, later favoured the pipe, so it stays. In ms:
+
+| | honest acknowledgement | acknowledgement to an agent | prover restart |
+|---|---|---|---|
+| pipe | 33, 39, 34 | 11, 16, 19 | 190, 130, 230 |
+| `runtime.Gosched` | 79, 31, 85 | 44, 31, 16 | 285, 142, 296 |
+
+A small job is estimated at 10 us, but with TLS its reply and the next request cost several times that. On two saturated
+processors each worker gets one quantum per poll, so root reads crowded out submissions. `competing-proposers`, in ms:
+
+| least that a job counts toward the quantum | honest acknowledgement | a busy honest client's read |
+|---|---|---|
+| 10 us | 773; 1,151 | 289; 366 |
+| 25 us (chosen; provers and proposers were merged in the same commit) | 111 | 515 |
+| 50 us | 286; 628 | 1,092; 1,277 |
+| 150 us | 117; 85 | 1,310; 1,487 |
+
+## Fewer kinds and classes
+
+An attacker can flood any queue that it shares with its victim, so merging two queues does not change the worst case. It
+matters only where one side's jobs are much larger.
+
+| merged | mixes | result | kept |
+|---|---|---|---|
+| root notifications with status calls, events with dispute pages, parsing with reading, and the two demoted classes, all at once | both subscriber mixes, `large-junk`, `empty-receipts` | worst acknowledgement 43 ms against 33; all within targets | the first and the last |
+| events with dispute pages | `competing-proposers` | seal to proposal 253 and 88 ms against 59 and 61 | no |
+| provers with proposers | the same | acknowledgement 115 and 119 ms against 286 and 628, which is within that mix's noise | yes |
+
+Parsing stays separate by reasoning: the queue for reading also waits for bandwidth, which these loopback mixes mostly don't meter.
+
+## CPU time per junk message
+
+Under 1,000,000 junk messages a minute, 30% of a replica's CPU time at dae5c98 went to reading the checkpoints of fault proofs'
+targets. 2 to 5% of the junk is a proof with 1,024 targets, nearly all of them random hashes, and each was a miss in Pebble. My
+guess had been the pipe and the scheduler, which were not among the top 90 functions. After the first chunk, targets are now
+filtered in memory. One run each: 57.3 CPU-seconds for 865,000 answers a minute, and then 44.2 for 969,000, or 1.45 times less per answer.
+Lists of real pending claims are still read.
+
 ## Mistakes
 
 - The two schedulers of a tier raced for one token bucket. Each wake-up starts one job, so the scheduler with the larger jobs took
@@ -58,6 +96,6 @@ On an idle cluster the wait cost nothing measurable: 115,000 and 123,000 reads a
 
 - N bonded identities that imitate an honest agent, pending proposal included, are in its class and get N shares. Its latency is then
   at most two rounds of small jobs, but a large dispute reads slowly. Vanguards don't have this limit.
-- A new anonymous client looks like a flood of handshakes. If they arrive faster than they are served, it needs several dials.
+- A new anonymous client looks like a flood of handshakes from its own network. If they arrive faster than they are served, it needs several dials.
 - Budgets use estimates. An RSA certificate or a cold disk costs more than is charged, and then only the number of workers bounds it.
 - Bandwidth is limited by reading slowly, which TCP senders respect. Each new connection can still send one receive window.

@@ -24,7 +24,9 @@ copied credential could charge unlimited work to its signer, and the gateway cou
 For the header fields I considered charging memory for each byte below TLS. A second request in the same record evades
 that. `platform/headerlimit` instead counts field lines above TLS, with a rule that needs no message boundaries.
 
-## Found and still open
+## Found and left open at dae5c98
+
+[handshake-floods.md](handshake-floods.md) continues this section.
 
 Every earlier pattern waited for the replica's reply, so handshakes never arrived faster than they were served. The
 queue serves the newest first, about 830 a second. If more arrive, a dial succeeds with a probability of about the ratio
