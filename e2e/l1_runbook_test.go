@@ -60,6 +60,7 @@ func TestL1RestoreOfABackupThatLacksRootsOnL1(t *testing.T) {
 	for _, process := range h.Processes {
 		process.Kill()
 	}
+	h.requireCommandLine(url, "l1 deposit --genesis genesis.toml --keystore admin/user.json --amount 1wei")
 	var steps []string
 	for line := range strings.Lines(h.requireCommandLine(url, "init --dir . --replace-signers")) {
 		if arguments, isCommand := strings.CutPrefix(strings.TrimSpace(line), "arbiter "); isCommand {
@@ -169,6 +170,10 @@ func TestL1WrongRootPausesThePortalAndASuccessorPaysTheWithdrawals(t *testing.T)
 	require.EqualValues(t, 2, old.getL1Balance(target).Int64())
 	_, err = old.runCommandLine(url, "l1 deploy --network . --keystore admin/l1-owner.json")
 	require.ErrorContains(t, err, "has replaced this deployment")
-	_, _ = old.runCommandLine(url, "apply --network .")
+	_, err = old.runCommandLine(url, "audit --network . --no-rollup")
+	require.ErrorContains(t, err, "the portal trusts another game type")
+	pausers, err := old.contracts.GetPausers(old.ctx)
+	require.NoError(t, err)
+	require.Nil(t, pausers, "the old deployment's apply must leave the pausers alone")
 	next.requireCommandLine(url, "audit --network . --strict")
 }

@@ -1,9 +1,12 @@
 package l1_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
+	"math/big"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,5 +130,25 @@ func TestPauseCommandFollowsTheBaseFeeAndReplacesAnEarlierRun(t *testing.T) {
 	waitForViableTransaction()
 	f.chain.SetSchedule(l1test.QuickBlocks)
 	require.NoError(t, <-results)
+	require.True(t, readValue[bool](t, f.Portal, "paused"))
+}
+
+func TestPauseCommandFollowsATransactionThatItCannotReplace(t *testing.T) {
+	f := startPauserFixture(t)
+	fees := l1.Fees{Tip: big.NewInt(100 * params.GWei), Cap: big.NewInt(100 * params.GWei)}
+	f.chain.Broadcast(f.chain.NewWallet(f.key), l1.Call{To: f.key.Address()}, 0, params.TxGas, fees)
+	startBlocks := sync.OnceFunc(func() { t.Cleanup(f.chain.StartBlocks(l1test.QuickBlocks)) })
+	client, err := l1.NewClient(l1test.StartProxy(t, f.chain.URL, func(request []byte, forward l1test.Handler) []byte {
+		response := forward(request)
+		if bytes.Contains(response, []byte("underpriced")) {
+			startBlocks()
+		}
+		return response
+	}))
+	require.NoError(t, err)
+	call, err := f.NewPauseCall(f.chain.Context, f.key.Address(), "")
+	require.NoError(t, err)
+	_, err = client.NewWallet(f.key).Send(f.chain.Context, call)
+	require.NoError(t, err)
 	require.True(t, readValue[bool](t, f.Portal, "paused"))
 }

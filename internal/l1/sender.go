@@ -47,7 +47,7 @@ type Sender struct {
 // attempt is the state of one nonce.
 type attempt struct {
 	nonce uint64
-	// hashes lists every transaction that can have reached the node.
+	// hashes lists every transaction that a node can have accepted.
 	hashes []protocol.Hash
 	// accepted is the last transaction that the node accepted, or nil. It has itemCount items of batchID.
 	accepted  *types.Transaction
@@ -321,11 +321,11 @@ func (s *Sender) broadcastDraft(ctx context.Context, state accountState, a *atte
 	if err != nil {
 		return err
 	}
+	err = s.wallet.client.SendTransaction(ctx, transaction)
 	// A proxy can pass a transaction on and still answer with an error.
-	if !slices.Contains(a.hashes, transaction.Hash()) {
+	if !isRejectedAs(err, underpricedMessages) && !slices.Contains(a.hashes, transaction.Hash()) {
 		a.hashes = append(a.hashes, transaction.Hash())
 	}
-	err = s.wallet.client.SendTransaction(ctx, transaction)
 	if err != nil && !isRejectedAs(err, alreadyKnownMessages) {
 		return fmt.Errorf("send %s: %w", next.call.Description, err)
 	}

@@ -28,7 +28,11 @@ const (
 // ErrInsufficientFunds means that a wallet cannot pay for a transaction.
 var ErrInsufficientFunds = errors.New("insufficient funds on L1")
 
-var errPending = errors.New("the transaction is pending")
+var (
+	errPending = errors.New("the transaction is pending")
+	// errNonceTaken means that a call was certainly not made.
+	errNonceTaken = errors.New("another transaction of the key has used the nonce")
+)
 
 // Wallet sends the transactions of one key. Transactions of the same key must not be sent concurrently.
 type Wallet struct {
@@ -119,11 +123,16 @@ func (w *Wallet) Submit(ctx context.Context, call Call) (protocol.Hash, error) {
 // Send makes the call at most once, and returns when the node's latest block includes it. It fails if the call reverts.
 // It first waits for the key's pending transactions, unless call.IsUrgent, and replaces the first one that is stuck.
 func (w *Wallet) Send(ctx context.Context, call Call) (*types.Receipt, error) {
-	nonce, err := w.waitForNonce(ctx, call.IsUrgent)
-	if err != nil {
-		return nil, err
+	for {
+		nonce, err := w.waitForNonce(ctx, call.IsUrgent)
+		if err != nil {
+			return nil, err
+		}
+		receipt, err := w.sendWithNonce(ctx, call, nonce)
+		if !errors.Is(err, errNonceTaken) {
+			return receipt, err
+		}
 	}
-	return w.sendWithNonce(ctx, call, nonce)
 }
 
 // waitForNonce returns the key's first unused nonce, once that has no pending transaction or a stuck one.
@@ -189,6 +198,9 @@ func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*t
 		return nil, err
 	}
 	w.nextNonce = 0
+	if len(a.hashes) == 0 {
+		return nil, fmt.Errorf("send %s: %w", call.Description, errNonceTaken)
+	}
 	receipt, err := w.waitForReceipt(ctx, a.hashes)
 	if err != nil {
 		return nil, fmt.Errorf("nonce %d of %s is used, but the L1 node has no receipt of %s, sent as %v: %w",
@@ -203,9 +215,6 @@ func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*t
 
 // waitForReceipt returns the receipt of any of the transactions.
 func (w *Wallet) waitForReceipt(ctx context.Context, hashes []protocol.Hash) (receipt *types.Receipt, err error) {
-	if len(hashes) == 0 {
-		return nil, ethereum.NotFound
-	}
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	err = service.WaitUntil(ctx, w.PollInterval, func() (err error) {
