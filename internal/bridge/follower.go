@@ -23,7 +23,7 @@ const (
 	haltLogInterval = time.Minute
 	// summaryTimeout only turns an outage into an error that names its cause.
 	summaryTimeout = 30 * time.Second
-	// rootTimeout is how long a resolved root may lack its certificate before the bridge is not ready.
+	// rootTimeout ends the wait for a resolved root that has no certificate.
 	rootTimeout = 2 * time.Second
 	// holdSaveInterval is the most that a crash adds to a hold.
 	holdSaveInterval = time.Second
@@ -65,6 +65,8 @@ type follower struct {
 	clock holdClock
 	// resolvedEpoch is that of the last summary.
 	resolvedEpoch atomic.Uint64
+	// rootsCurrentAt is when fetchRoots last succeeded.
+	rootsCurrentAt atomic.Pointer[time.Time]
 	// rules is nil until the control poller has read them.
 	rules   atomic.Pointer[protocol.Rules]
 	custody *custody
@@ -80,6 +82,7 @@ type follower struct {
 func newFollower(options followerOptions) *follower {
 	f := &follower{followerOptions: options}
 	f.clock.elapsed = options.store.getHeader().HoldTime
+	f.rootsCurrentAt.Store(new(time.Time))
 	f.custody = newCustody(f)
 	newPoller := func(task string, timeout time.Duration, runRound func(context.Context) error) *service.Poller {
 		return service.NewPoller(service.PollerOptions{
@@ -99,7 +102,7 @@ func (f *follower) checkReadiness() error {
 		return err
 	}
 	nextEpoch := uint64(f.store.getHeader().Epoch) + 1
-	if nextEpoch <= f.resolvedEpoch.Load() && f.rootPoller.CheckReadiness() != nil {
+	if nextEpoch <= f.resolvedEpoch.Load() && time.Since(*f.rootsCurrentAt.Load()) > 2*pollInterval {
 		return fmt.Errorf("no replica has sent the root of epoch %d with a majority of the pinned signers", nextEpoch)
 	}
 	if idleTime := f.clock.getTimeSinceRenewal(); idleTime > holdLease {

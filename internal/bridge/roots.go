@@ -83,6 +83,7 @@ func (f *follower) fetchRoots(ctx context.Context) error {
 		}
 		recordedEpoch = f.store.getHeader().Epoch
 	}
+	f.rootsCurrentAt.Store(new(time.Now()))
 	return nil
 }
 
