@@ -88,7 +88,9 @@ func (h *harness) attachDeployment(directory string) *harness {
 func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testing.T) {
 	options := newQuickOptions()
 	options.Bridge.Hold = 0
-	old := startBridgeHarness(t, options, append(settlementServices, deployment.Monitor)...)
+	old := startBridgeHarness(t, options)
+	require.NoError(t, old.DisableRootChecks()) // It stands for a bug that most of the voters' rollup nodes share.
+	require.NoError(t, old.Start(old.ctx, append(settlementServices, deployment.Monitor)...))
 	user, thief := protocol.Address{1}, protocol.Address{2}
 	claims := old.prepareClaims(user, 3)
 	old.requireClaimOutcome(claims[0], "")
@@ -143,7 +145,7 @@ func TestBridgePausesAtAWrongRootAndUsersWithdrawThroughANewDeployment(t *testin
 	old.requireClaimOutcome(claims[2], protocol.ReasonRootDenied)
 	forged.Epoch = 1
 	next.requireClaimOutcome(forged, bridge.ReasonInvalidProof)
-	next.requireBridgeBalance(user, protocol.NewAmount(4))
+	next.requireBridgeBalance(user, protocol.NewAmount(2)) // The old deployment has paid the other two.
 	next.requireBridgeBalance(thief, protocol.Amount{})
 	require.Empty(t, runClientCommand[audit.Report](next.harness, "audit").Unverified)
 }

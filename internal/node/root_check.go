@@ -24,6 +24,8 @@ type RootCheckConfig struct {
 	Signers        []protocol.Address `toml:"signers,omitempty" comment:"Key addresses of the voters. Their certificate replaces the check of epochs that the rollup node lacks."`
 	TrustedEpoch   uint64             `toml:"trusted_epoch,omitempty" comment:"Epoch of a certified root from which the check starts, if the rollup nodes have pruned earlier ones."`
 	TrustedClaimID *protocol.Hash     `toml:"trusted_claim_id,omitempty" comment:"Claim ID of that root."`
+
+	RestoredSigners []protocol.Address `toml:"restored_signers,omitempty" comment:"The voters before a restore, once signers no longer has a majority of them."`
 }
 
 func (c *RootCheckConfig) validateRootCheck() (err error) {
@@ -41,7 +43,8 @@ func (c *RootCheckConfig) validateRootCheck() (err error) {
 
 func (c *Config) newCheckOptions(nodes *opstack.Client, logger *slog.Logger) certify.CheckOptions {
 	options := certify.CheckOptions{
-		Signers: c.Signers, Path: filepath.Join(string(c.DataDir), confirmedRootName), Logger: logger,
+		Signers: c.Signers, RestoredSigners: c.RestoredSigners,
+		Path: filepath.Join(string(c.DataDir), confirmedRootName), Logger: logger,
 	}
 	if c.TrustedClaimID != nil {
 		options.TrustedRoot = protocol.Root{Epoch: protocol.Uint64(c.TrustedEpoch), ClaimID: *c.TrustedClaimID}

@@ -14,6 +14,7 @@ const (
 	tableAccountIndex table = 'A' // account number: address
 	tableBody         table = 'b' // claim ID: the signed proposal that created the claim
 	tableClaim        table = 'c' // claim ID: claimRecord of a resolved claim or of evidence, permanent
+	tableCertificate  table = 'C' // epoch: the signatures of a restored root; nothing: the last such epoch
 	tableDeposit      table = 'd' // list of protocol.DepositRecord
 	tableDepositID    table = 'D' // deposit ID: protocol.Result, permanent
 	tableEvent        table = 'e' // list of protocol.Event

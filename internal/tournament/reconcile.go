@@ -68,6 +68,9 @@ func (m *Machine) replayRecord(record *protocol.BridgeRecord) error {
 		if err := m.replayRoot(root); err != nil {
 			return err
 		}
+		if root.Epoch >= backup.ResolvedEpoch {
+			m.saveRestoredCertificate(root)
+		}
 	}
 	// An action can append releases too, whose position only the recorded list shows.
 	if err := m.replayReleases(record.Releases); err != nil {

@@ -26,6 +26,8 @@ type CheckOptions struct {
 	ReadRoot ReadRoot
 	// Signers are the addresses of which a majority can certify a root to this voter.
 	Signers []protocol.Address
+	// RestoredSigners is a further set whose certificates count, but only those that a restore has saved.
+	RestoredSigners []protocol.Address
 	// TrustedRoot has the Epoch and the ClaimID of a certified root that the operator has configured, or is zero.
 	TrustedRoot protocol.Root
 	// Path is the file in FS that keeps the last confirmed root across restarts.
@@ -66,8 +68,8 @@ type confirmation struct {
 func newChecker(roots *Roots, settings CheckOptions) *checker {
 	options := roots.options
 	c := &checker{
-		options: options, settings: settings, roots: roots, claims: newTrustedClaims(options.State.Domain()),
-		wake: make(chan struct{}, 1),
+		options: options, settings: settings, roots: roots, wake: make(chan struct{}, 1),
+		claims: newTrustedClaims(options.State.Domain(), settings.Signers, settings.RestoredSigners),
 	}
 	c.computed = &computedRoots{
 		state: options.State, readRoot: settings.ReadRoot, getConfirmedEpoch: c.getConfirmedEpoch,
@@ -157,8 +159,12 @@ func (c *checker) advance(archive tournament.Archive, previous protocol.Root) pr
 		return protocol.Root{Epoch: summary.ResolvedEpoch, ClaimID: summary.ResolvedClaimID}
 	}
 	confirmed := *archive.GetRoot(0)
-	for _, epoch := range []protocol.Uint64{previous.Epoch, c.adopted.Load().Epoch, c.settings.TrustedRoot.Epoch} {
-		if root := archive.GetRoot(epoch); root != nil && root.Epoch > confirmed.Epoch && c.claims.contains(*root) {
+	startEpochs := []protocol.Uint64{
+		previous.Epoch, c.adopted.Load().Epoch, c.settings.TrustedRoot.Epoch, archive.GetLastRestoredEpoch(),
+	}
+	for _, epoch := range startEpochs {
+		root := archive.GetRoot(epoch)
+		if root != nil && root.Epoch > confirmed.Epoch && c.claims.isTrusted(archive, *root) {
 			confirmed = *root
 		}
 	}

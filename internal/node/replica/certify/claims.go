@@ -1,6 +1,7 @@
 package certify
 
 import (
+	"slices"
 	"sync"
 
 	"arbiter/internal/tournament"
@@ -14,13 +15,16 @@ import (
 // preimages, and no entry here depends on it. trustedClaims is safe for concurrent use.
 type trustedClaims struct {
 	domain *protocol.Domain
+	// signerSets are the configured sets whose majority may have certified a restored root.
+	signerSets [][]protocol.Address
 
 	mutex  sync.Mutex
 	epochs map[protocol.Hash]protocol.Uint64
 }
 
-func newTrustedClaims(domain *protocol.Domain) *trustedClaims {
-	return &trustedClaims{domain: domain, epochs: map[protocol.Hash]protocol.Uint64{domain.GenesisHash: 0}}
+func newTrustedClaims(domain *protocol.Domain, signerSets ...[]protocol.Address) *trustedClaims {
+	epochs := map[protocol.Hash]protocol.Uint64{domain.GenesisHash: 0}
+	return &trustedClaims{domain: domain, signerSets: signerSets, epochs: epochs}
 }
 
 func (t *trustedClaims) add(root protocol.Root) {
@@ -34,6 +38,26 @@ func (t *trustedClaims) contains(root protocol.Root) bool {
 	defer t.mutex.Unlock()
 	epoch, exists := t.epochs[root.ClaimID]
 	return exists && epoch == root.Epoch
+}
+
+// adoptRestored trusts an entry of the archive if a restore has saved a valid certificate for it, and reports that.
+func (t *trustedClaims) adoptRestored(archive tournament.Archive, root protocol.Root) bool {
+	root.Signatures = archive.GetRestoredCertificate(root.Epoch)
+	hasSigned := func(signers []protocol.Address) bool { return t.domain.VerifyCertificate(root, signers) == nil }
+	if len(root.Signatures) == 0 || !slices.ContainsFunc(t.signerSets, hasSigned) {
+		return false
+	}
+	t.add(root)
+	return true
+}
+
+func (t *trustedClaims) isTrusted(archive tournament.Archive, root protocol.Root) bool {
+	return t.contains(root) || t.adoptRestored(archive, root)
+}
+
+// matchesID reports whether the root and the block of an entry are those that its claim ID commits to.
+func (t *trustedClaims) matchesID(archive tournament.Archive, root protocol.Root) bool {
+	return t.findParent(archive, root) != nil || t.adoptRestored(archive, root)
 }
 
 // findParent returns the previous epoch's entry, or nil unless root.ClaimID commits to that entry's ID and to root.
@@ -57,7 +81,7 @@ func (t *trustedClaims) isLinked(archive tournament.Archive, root protocol.Root)
 		return toKey(root) == toKey(*archive.GetRoot(0))
 	}
 	current := &root
-	for epoch := root.Epoch + 1; current != nil && !t.contains(*current); epoch++ {
+	for epoch := root.Epoch + 1; current != nil && !t.isTrusted(archive, *current); epoch++ {
 		current = archive.GetRoot(epoch)
 	}
 	for current != nil && current.Epoch > root.Epoch {
@@ -66,5 +90,5 @@ func (t *trustedClaims) isLinked(archive tournament.Archive, root protocol.Root)
 			t.add(*current)
 		}
 	}
-	return t.contains(root) && t.findParent(archive, root) != nil
+	return t.contains(root) && t.matchesID(archive, root)
 }

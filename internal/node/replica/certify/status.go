@@ -61,7 +61,7 @@ func (c *checker) compareRoot(ctx context.Context, epoch protocol.Uint64) error 
 		case root == nil:
 		case root.Root != computed:
 			err = fmt.Errorf("epoch %d has resolved to root %s, but the rollup node has %s", epoch, root.Root, computed)
-		case epoch > 0 && c.claims.findParent(archive, *root) == nil:
+		case epoch > 0 && !c.claims.matchesID(archive, *root):
 			err = fmt.Errorf("epoch %d has resolved to claim ID %s, which is not its hash", epoch, root.ClaimID)
 		}
 	})
