@@ -48,3 +48,12 @@ dae5c98 and 0a41b77 alternately on 32 cores, three runs each of `scripts/targets
 | `depth-200` | 45, 34, 48 | 69, 59, 68 |
 
 The 23 ms for 200 roots is about what their signature recoveries should cost. The two parts were not timed separately.
+
+## Roots that a restore replays
+
+A restore takes the roots after the backup from a bridge's record, which has no checkpoints. No voter could recompute those
+claim IDs, so the restored cluster certified nothing again (`TestRestoreFromStaleBackupAgreesWithTheBridge`). The restore now
+saves the record's certificates in the state, and a voter verifies them against its configured signers. `restored_signers`
+names the old set after the keys have changed. Checkpoints in the record would need no such key, but records of the second
+release and roots from L1 have none, and a rollup node may have pruned them. A state that the second release restored has
+neither checkpoints nor certificates for those epochs, and checking voters don't serve them.
