@@ -249,6 +249,10 @@ func newDraftAction(
 		if len(rules.Parameters.Governors) == 0 {
 			return errors.New("the deployment has no governors yet: name them in every replica's configuration")
 		}
+		network, err := cliutil.LoadNetwork(command)
+		if err := cmp.Or(err, cluster.CheckFirstGovernors(network)); err != nil {
+			return err
+		}
 		action, err := build(command, arbiter, cluster)
 		if err != nil {
 			return err

@@ -10,8 +10,8 @@ import (
 // unless the governors in force signed each action, so history may come from a source that lies. Such a source can only
 // omit the newest actions, and misstate whether a change's notice period has ended.
 //
-// If the genesis has no governors, nobody has signed action 1, which appoints the first ones. The caller must compare
-// those with what it trusts.
+// If the genesis has no governors, nobody has signed action 1, which appoints the first ones. The caller must check
+// HasTrustedFirstGovernors.
 func ReplayGovernance(
 	domain *protocol.Domain, history []protocol.GovernanceRecord, nowMs protocol.Uint64,
 ) (protocol.Rules, error) {
@@ -34,4 +34,16 @@ func ReplayGovernance(
 	}
 	replay.advanceTime(nowMs)
 	return m.rules, nil
+}
+
+// HasTrustedFirstGovernors reports whether history, which ReplayGovernance has accepted, starts from the governors of
+// the genesis or from trusted. Anyone can write a history that starts from other governors.
+func HasTrustedFirstGovernors(
+	domain *protocol.Domain, history []protocol.GovernanceRecord, trusted protocol.FirstGovernors,
+) bool {
+	if len(domain.Governors) > 0 || len(history) == 0 {
+		return true
+	}
+	first := history[0].Change
+	return first.GovernorThreshold == trusted.Threshold && protocol.AreSignersEqual(first.Governors, trusted.Governors)
 }

@@ -42,18 +42,12 @@ func (r *Replica) loadSignerApprovals() (signerApprovals, error) {
 	if _, err := tournament.ReplayGovernance(options.Domain, history, 0); err != nil {
 		return signerApprovals{}, fmt.Errorf("the state's governance history is forged: %w", err)
 	}
-	hasGenesisGovernors := len(options.Domain.Governors) > 0
-	if !hasGenesisGovernors && len(history) > 0 {
-		first := history[0].Change
-		appointed := protocol.FirstGovernors{Governors: first.Governors, Threshold: first.GovernorThreshold}
-		if hashGovernors(appointed) != hashGovernors(options.FirstGovernors) {
-			return signerApprovals{}, protocol.Errorf(protocol.ReasonUnauthorized,
-				"governors and governor_threshold in the configuration of %q differ from governance action 1",
-				options.Name)
-		}
+	if !tournament.HasTrustedFirstGovernors(options.Domain, history, options.FirstGovernors) {
+		return signerApprovals{}, protocol.Errorf(protocol.ReasonUnauthorized,
+			"governors and governor_threshold in the configuration of %q differ from governance action 1", options.Name)
 	}
 	return signerApprovals{
-		isGoverned:  hasGenesisGovernors || len(options.FirstGovernors.Governors) > 0,
+		isGoverned:  len(options.Domain.Governors) > 0 || len(options.FirstGovernors.Governors) > 0,
 		sets:        protocol.ListApprovedSigners(history),
 		ruleVersion: r.host.GetState().RuleVersion,
 	}, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"arbiter/client"
+	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -105,7 +106,8 @@ func (c *Cluster) ListSigners() (signers []protocol.Address) {
 // before its successor joins, so that every majority in between is a majority of both the old and the new pins. The
 // versions exceed all that were ever approved, so L1 refuses a superseded set once it has one of these.
 //
-// A replica has only claimed the current signers, so one that stays in an intermediate set must be in trusted.
+// A replica has only claimed the current signers, so one that stays in an intermediate set must be in trusted, and each
+// set must pass checkIntermediateSet.
 func (c *Cluster) PlanSignerSets(target, trusted []protocol.Address) (sets []protocol.SignerSet, err error) {
 	version := c.NextSignerVersion
 	for index := range c.History {
@@ -129,9 +131,35 @@ func (c *Cluster) PlanSignerSets(target, trusted []protocol.Address) (sets []pro
 		if unknown := Subtract(signers, slices.Concat(target, trusted)); len(unknown) > 0 {
 			return nil, fmt.Errorf("a replica reports the signer %s, which no local file names", unknown[0])
 		}
+		if err := checkIntermediateSet(signers, target); err != nil {
+			return nil, fmt.Errorf("a replica reports the signers %v: %w", c.ListSigners(), err)
+		}
 		sets = append(sets, protocol.SignerSet{Version: version, Signers: signers})
 	}
 	return sets, nil
+}
+
+// checkIntermediateSet refuses signers of which the outgoing keys and a minority of target are a majority. A thief with
+// one voter can move L1 to any approved set, whatever the cluster's signers really are.
+func checkIntermediateSet(signers, target []protocol.Address) error {
+	minorityCount := (len(target) - 1) / 2
+	if len(Subtract(signers, target))+minorityCount >= protocol.Majority(len(signers)) {
+		return fmt.Errorf("outgoing keys and a minority of the hosts would control the intermediate set %v; "+
+			"if the report is true, change one voter per action with --signers", signers)
+	}
+	return nil
+}
+
+// CheckFirstGovernors must succeed before anything is signed or paid on the strength of Rules or History.
+func (c *Cluster) CheckFirstGovernors(network config.Network) error {
+	threshold := protocol.Uint64(network.GovernorThreshold)
+	trusted := protocol.FirstGovernors{Governors: network.Governors, Threshold: threshold}
+	if !tournament.HasTrustedFirstGovernors(c.Domain, c.History, trusted) {
+		return fmt.Errorf("governors and governor_threshold in %s differ from the governance action 1 that a replica "+
+			"reports; if they are absent, copy them from the workstation's configuration of a replica",
+			config.NetworkFileName)
+	}
+	return nil
 }
 
 // Subtract returns a new list of the items that removed lacks.

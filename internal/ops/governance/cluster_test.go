@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,7 +27,7 @@ func TestPlanChangesOneVoterAtATimeAboveEveryApprovedVersion(t *testing.T) {
 	superseded := protocol.Governance{SignerSets: []protocol.SignerSet{{Version: 6}}}
 	for _, path := range [][]string{
 		{"abc", "bc", "bcd"}, {"a", "ab", "b"}, {"abc", "abcd", "abcde"}, {"abc", "ac", "a"},
-		{"abcde", "bcde", "bcdef", "cdef", "cdefg"}, {"abc"},
+		{"abcde", "bcde", "bcdef"}, {"abc"},
 	} {
 		cluster := Cluster{NextSignerVersion: 3, History: []protocol.GovernanceRecord{{Governance: superseded}}}
 		cluster.Members = toVoters(path[0])
@@ -45,4 +46,23 @@ func TestPlanApprovesNoSignerThatOnlyAReplicaNames(t *testing.T) {
 	cluster := Cluster{Members: toVoters("axyz")}
 	_, err := cluster.PlanSignerSets(toSigners("abd"), toSigners("abc"))
 	require.ErrorContains(t, err, "which no local file names")
+}
+
+// The thief has the key of voter b and the retired keys a and r. Its replica reports the current signers.
+func TestPlanGivesOneHostNoMajorityWhateverSignersItReports(t *testing.T) {
+	var checkReports func(reported string)
+	checkReports = func(reported string) {
+		cluster := Cluster{Members: toVoters(reported)}
+		sets, _ := cluster.PlanSignerSets(toSigners("bcd"), toSigners("ar"))
+		for _, set := range sets {
+			stolenCount := len(set.Signers) - len(Subtract(set.Signers, toSigners("abr")))
+			require.Less(t, stolenCount, protocol.Majority(len(set.Signers)), "reported signers %q", reported)
+		}
+		for _, letter := range "abcdrx" {
+			if !strings.ContainsRune(reported, letter) {
+				checkReports(reported + string(letter))
+			}
+		}
+	}
+	checkReports("")
 }

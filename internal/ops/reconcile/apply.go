@@ -12,6 +12,7 @@ import (
 	"arbiter/internal/l1"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
+	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
@@ -61,6 +62,13 @@ func (r *Reconciler) Apply(ctx context.Context, options ApplyOptions) error {
 }
 
 func (r *Reconciler) checkApproved(cluster *governance.Cluster) error {
+	network, err := config.LoadNetwork(r.files.GetNetworkPath())
+	if err != nil {
+		return err
+	}
+	if err := cluster.CheckFirstGovernors(network); err != nil {
+		return err
+	}
 	target := listSigners(r.files.Instances)
 	isTarget := func(set protocol.SignerSet) bool {
 		return set.Version >= cluster.NextSignerVersion && protocol.AreSignersEqual(set.Signers, target)

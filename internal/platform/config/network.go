@@ -26,6 +26,9 @@ type Network struct {
 	Executors   []string           `toml:"executors,omitempty" comment:"host:port of each executor that serves any bonded identity."`
 	L1URL       string             `toml:"l1_url,omitempty" comment:"JSON-RPC API of a public L1 node."`
 	Portal      protocol.Address   `toml:"portal,omitzero" comment:"The L1 portal of an existing chain, or of a deployment whose genesis has no vault."`
+
+	Governors         []protocol.Address `toml:"governors,omitempty" comment:"First governors of a deployment whose genesis has none."`
+	GovernorThreshold uint64             `toml:"governor_threshold,omitempty" comment:"Threshold of those governors."`
 }
 
 // LoadNetwork reads the network file at path, or the one in the directory at path.
