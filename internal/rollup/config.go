@@ -58,7 +58,7 @@ type ChainConfig struct {
 type SequencerConfig struct {
 	Endpoints []string           `toml:"endpoints" comment:"RPC URLs of the replicas."`
 	CA        config.Path        `toml:"ca" comment:"Certificate authority of https endpoints. An empty value selects the system's."`
-	Signers   []protocol.Address `toml:"signers" comment:"Certificate addresses of the voters, which must have signed the root of a snapshot. If empty, the replicas' own list is trusted."`
+	Signers   []protocol.Address `toml:"signers" comment:"Certificate addresses of the voters, which must have signed the root of a snapshot. If empty, the node installs none."`
 	Key       keys.File          `toml:"key" comment:"Sequencer key. After a governed change, the node uses the matching keystore in the same directory."`
 }
 

@@ -2,6 +2,7 @@ package rollup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -186,6 +187,9 @@ func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64)
 
 // getCertifiedOutput returns the latest root that a majority of the voters has signed. Any goroutine may call it.
 func (s *sealer) getCertifiedOutput(ctx context.Context) (resolvedOutput, error) {
+	if len(s.settings.Sequencer.Signers) == 0 {
+		return resolvedOutput{}, errors.New("sequencer.signers is not set, so no certificate can be verified")
+	}
 	arbiter, err := s.newClient(s.keys.Configured)
 	if err != nil {
 		return resolvedOutput{}, err

@@ -25,6 +25,7 @@ func attachArbiter(t *testing.T, node *rolluptest.Node) *nodetest.Server {
 	server := nodetest.Start(t, node.Domain)
 	node.Config.Sequencer = &rollup.SequencerConfig{
 		Endpoints: []string{server.URL},
+		Signers:   server.Replica.GetSigners(),
 		Key:       rolluptest.SaveKey(t, node.Sequencer),
 	}
 	return server

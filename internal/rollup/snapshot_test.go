@@ -131,6 +131,16 @@ func TestSnapshotThatContradictsTheResolvedRootIsNotInstalled(t *testing.T) {
 	g.requireHistory(g.members...)
 }
 
+// Without pinned signers one host could certify a ledger of its own, and this node's voter would sign what follows it.
+func TestNodeWithoutPinnedSignersInstallsNoSnapshot(t *testing.T) {
+	g, _ := startOldChain(t, func([]protocol.Hash) {})
+	follower := addPruningFollower(g)
+	follower.Config.Sequencer = new(*follower.Config.Sequencer)
+	follower.Config.Sequencer.Signers = nil
+	g.startReady(follower)
+	require.Zero(t, countSkippedBlocks(t, follower))
+}
+
 func TestAnchorBeforePrunedEpochsIsRefused(t *testing.T) {
 	t.Parallel()
 	node := rolluptest.NewNode(t)

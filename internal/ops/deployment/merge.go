@@ -57,7 +57,9 @@ func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
 			return err
 		}
 		if change.isUpgrade {
-			maps.DeleteFunc(before, func(key string, _ any) bool { return slices.Contains(addedKeys[instance.Service], key) })
+			for _, key := range addedKeys[instance.Service] {
+				deleteKey(before, key)
+			}
 		}
 		after := d.buildConfig(instance, newTemplates())
 		save := func() error { return instance.saveConfig(merged) }

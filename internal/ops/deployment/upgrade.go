@@ -5,13 +5,25 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 
 	"arbiter/internal/platform/pki"
 )
 
-// addedKeys lists the top-level configuration keys that this release generates and the second release did not.
+// addedKeys lists the configuration keys that this release generates and the second release did not.
 var addedKeys = map[Service][]string{
-	Node: {"rollup_urls", "signers"},
+	Node:   {"rollup_urls", "signers"},
+	Rollup: {"sequencer.signers"},
+}
+
+// deleteKey removes a dotted key from a decoded file.
+func deleteKey(file table, key string) {
+	name, rest, isNested := strings.Cut(key, ".")
+	if !isNested {
+		delete(file, key)
+	} else if nested, isTable := file[name].(table); isTable {
+		deleteKey(nested, rest)
+	}
 }
 
 var errFirstRelease = errors.New(
