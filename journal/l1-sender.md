@@ -1,0 +1,54 @@
+# Sending L1 transactions
+
+## Problem
+
+At dae5c98 the services raised both fees by 25% every two blocks without inclusion, and doubled them at any rejection.
+18 dropped pauses made the next one cost more than the monitor had, and 20 rate-limit errors made one root cost 0.12 ETH.
+Batches had a fixed size, a batch that could not be sent kept its nonce, and commands never replaced a transaction.
+
+## What other senders do
+
+| case | op-service's txmgr (015447e) | Nitro's data poster (005db3f) | here |
+|---|---|---|---|
+| when fees rise | on a timer, and at an underpriced error | by a formula of age and backlog | on evidence, once a block |
+| upper limit | a multiple of the suggestion | a multiple, and a share of the balance | the balance, the node's limit and `max_fee_per_gas` |
+| rejections | matched by text; others raise nothing | | the same |
+| funds of several pending transactions | | the first gets half | payouts leave a reserve, and a root cancels them |
+
+Neither fits as a library. Both carry a fixed list of transactions to inclusion, while our calls become obsolete whenever
+another relayer is faster.
+
+## Options
+
+| question | option | result |
+|---|---|---|
+| Was it dropped, or is it underpriced? | raise on a timer, up to a multiple of the suggestion | not built: every outage would end at that multiple |
+| | broadcast it again, and look for "already known" | not built: after a drop it resends a batch that has become too small |
+| | **ask the node for it by hash** | a missing one is rebuilt at the usual fees. After 120 dropped or refused pauses the tip is unchanged |
+| How high a tip? | the node's suggestion | it samples 20 blocks, so it follows a spike late |
+| | **outbid the cheapest quarter of a block that was full or left us out** | limited to the former cap, because one builder controls a block |
+| Roots behind payouts | one pending transaction | not built: payouts would starve whenever epochs are as short as blocks |
+| | **at each head, batches take the nonces in order of urgency** | needs no cancellation, except to free funds |
+| Batch size | a binary search | up to seven simulations of 60 million gas |
+| | **proportional guesses within a bracket** | 200 roots take 3 blocks. Their state alone needs 2.4 |
+
+A command may not repeat its call, so it keeps one nonce, and takes another only if the node refused every transaction
+as underpriced.
+
+## What the fault run found
+
+The first version halved a batch whenever a block had no room for it, and grew it by a quarter per inclusion. Its unit tests
+passed. In seed 1 of `chaos --l1`, nine full blocks shrank the batch to one root. 15 roots were then late, by up to 9 blocks,
+because epochs arrived almost as fast as single roots left. A batch now falls only to a quarter of a block, for eight
+blocks, and the same seed has 2 blocks at most. Outbidding a full block with the first offer came in the same commit. It was
+not measured by itself in a fault run; `TestRootOutbidsTheTransactionsThatFillABlock` shows it.
+
+Two relayers cost 1.045 times the reference fees in both runs. The slower one's call reverts, and pays for its calldata.
+
+## Not done
+
+- Under the Osaka rules a transaction has at most 16.7 million gas, and a relayer sends one batch of roots per block. A second
+  would have to be simulated on top of the first.
+- The texts of other clients' rejections are untested. Only geth ran.
+- A replica cannot know the portal's liabilities without the logs of both chains. It compares the balance with
+  `min_portal_balance`, and `withdrawal status` compares it with the one withdrawal.
