@@ -38,7 +38,7 @@ func newFees(head *types.Header, tip *big.Int) Fees {
 	return Fees{Tip: tip, Cap: addWei(scaleWei(GetNextBaseFee(head), 2, 1), tip)}
 }
 
-// readCompetingTip returns the tip that outbids the cheapest quarter of the gas in head. A node's own suggestion
+// readCompetingTip returns the highest tip of the cheapest quarter of the gas in head. A node's own suggestion
 // averages about 20 blocks, and so follows a sudden rise too late.
 func (c *Client) readCompetingTip(ctx context.Context, head *types.Header) (*big.Int, error) {
 	const percentile = 25
@@ -49,7 +49,7 @@ func (c *Client) readCompetingTip(ctx context.Context, head *types.Header) (*big
 	if len(history.Reward) != 1 || len(history.Reward[0]) != 1 {
 		return nil, fmt.Errorf("the L1 node reports no tips for block %d", head.Number)
 	}
-	return raiseFee(history.Reward[0][0]), nil
+	return history.Reward[0][0], nil
 }
 
 // raiseFee adds an eighth, and rounds up so that even a fee of zero rises. Nodes demand a tenth for a replacement.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// fullBlockPercent is above what the largest batch of roots uses, so that a sender does not outbid itself.
-	fullBlockPercent = 95
+	// busyBlockPercent is the use of a block above which its tips count as the price of inclusion.
+	busyBlockPercent = 75
 	// After a block had no room for a batch, batches have a quarter of a block for crowdedBlockCount blocks.
 	crowdedBlockDivisor = 4
 	crowdedBlockCount   = 8
@@ -181,8 +181,8 @@ func (s *Sender) updateAttempt(ctx context.Context, state accountState, a *attem
 	state.fees = s.selectFees(ctx, state, a.accepted)
 	var replacementFees Fees
 	if a.accepted != nil {
-		isTooLarge := s.shrinkBatches(state.head, a)
-		if a.batchID == batch.ID && !isTooLarge && !isUnderpriced(a.accepted, state) {
+		// An obsolete batch says nothing about block space: another sender's copy of it can have filled the block.
+		if a.batchID == batch.ID && !s.shrinkBatches(state.head, a) && !isUnderpriced(a.accepted, state) {
 			a.nextCheck = headNumber + 1
 			return nil
 		}
@@ -202,19 +202,23 @@ func (s *Sender) updateAttempt(ctx context.Context, state accountState, a *attem
 	return err
 }
 
-// selectFees returns the suggested fees, and outbids the latest block if that was full or has left out pending, which
-// may be nil. One builder chooses a block's tips, so they can at most raise the tip to the former cap.
+// selectFees returns at least the suggested fees. It outbids the latest block if that has left out pending, which may
+// be nil. It only matches a busy block, which can hold the sender's own batch. One builder chooses a block's tips, so
+// they can at most raise the tip to the former cap.
 func (s *Sender) selectFees(ctx context.Context, state accountState, pending *types.Transaction) Fees {
 	formerCap := state.fees.Cap
 	if pending != nil {
 		formerCap = pending.GasFeeCap()
-	} else if state.head.GasUsed < state.head.GasLimit/100*fullBlockPercent {
+	} else if state.head.GasUsed < state.head.GasLimit/100*busyBlockPercent {
 		return state.fees
 	}
 	competingTip, err := s.wallet.client.readCompetingTip(ctx, state.head)
 	if err != nil {
 		s.wallet.Logger.Warn("using the L1 node's suggested tip", "error", err)
 		return state.fees
+	}
+	if pending != nil {
+		competingTip = raiseFee(competingTip)
 	}
 	return state.fees.raiseTo(newFees(state.head, minWei(competingTip, formerCap)))
 }

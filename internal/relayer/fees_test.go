@@ -1,6 +1,7 @@
 package relayer_test
 
 import (
+	"errors"
 	"math/big"
 	"testing"
 
@@ -91,7 +92,7 @@ func TestRootOutbidsTheTransactionsThatFillABlock(t *testing.T) {
 	f.chain.FillBlocks(1, 2*params.GWei)
 	f.summary.ResolvedEpoch++
 	require.Equal(t, 1, f.relayUntilCurrent(r))
-	require.EqualValues(t, 2*params.GWei*9/8+1, f.getLatestTransactions()[0].GasTipCap().Int64(), "its first offer")
+	require.EqualValues(t, 2*params.GWei, f.getLatestTransactions()[0].GasTipCap().Int64(), "its first offer")
 }
 
 func TestBacklogTakesAsFewBlocksAsTheGasLimitAllows(t *testing.T) {
@@ -99,7 +100,13 @@ func TestBacklogTakesAsFewBlocksAsTheGasLimitAllows(t *testing.T) {
 	f.summary.ResolvedEpoch = 200
 	// A game creates state for 716,000 gas, so a block of 60,000,000 has room for 83.
 	r := f.newRelayer(f.keys[0])
-	require.Equal(t, 3, f.relayUntilCurrent(r))
+	slower := f.newRelayer(f.keys[1])
+	require.NoError(t, errors.Join(r.RunRound(f.ctx), slower.RunRound(f.ctx)))
+	f.chain.IncludePending()
+	if f.getNonce(f.keys[0]) == 0 {
+		r, slower = slower, r
+	}
+	require.Equal(t, 2, f.relayUntilCurrent(slower), "the other relayer's batch is no reason to shrink its own")
 
 	// However many blocks have no room for a batch, the next ones still have a quarter of a block, which is 18 roots.
 	f.summary.ResolvedEpoch += 34
