@@ -38,19 +38,19 @@ func TestOpStackOperatorTakesOverARunningChain(t *testing.T) {
 	runClientCommand[any](h.harness, append(deployAsOwner, "--trial")...)
 	h.requireCommandFails("has not resolved an epoch", append(deployAsGuardian, "--portal", portal.Hex())...)
 
-	// No vanguard runs yet, so only the outsider's validity proof can resolve an epoch.
 	require.NoError(t, h.Start(h.ctx, deployment.Sealer, deployment.Executor, deployment.Relayer))
 	h.proveAsOutsider(chain.L2.RollupURLs[2])
+	prover := h.GetProcesses(deployment.Prover)[0]
+	runClientCommand[any](h.harness, h.withAdminKey(deployment.L1OwnerKey,
+		"l1", "deposit", "--account", prover.Signer.Hex(), "--amount", "1ETH", "--wait")...)
+	require.NoError(t, prover.Start())
+	h.requireSettled(1)
 	isRespected, err := chain.contracts.IsRespected(h.ctx)
 	require.NoError(t, err)
 	require.True(t, isRespected, "the trial has retired the present games")
 
 	h.requireCommandFails("need other keys", deployAsOwner...)
 	runClientCommand[any](h.harness, deployAsGuardian...)
-	prover := h.GetProcesses(deployment.Prover)[0]
-	runClientCommand[any](h.harness, h.withAdminKey(deployment.L1OwnerKey,
-		"l1", "deposit", "--account", prover.Signer.Hex(), "--amount", "1ETH", "--wait")...)
-	require.NoError(t, prover.Start())
 
 	target := protocol.Address{0xbb}
 	started := runClientCommand[withdrawal.Status](h.harness, chain.withAdminKey(deployment.UserKey,
@@ -67,7 +67,7 @@ func TestOpStackOperatorTakesOverARunningChain(t *testing.T) {
 	require.Contains(t, string(executorLog), "before_seal=true", "no validity proof was pipelined")
 }
 
-// initForExistingChain creates and funds a deployment with two sealers, whose window no epoch outlasts.
+// initForExistingChain creates and funds a deployment with two sealers. Only validity proofs beat its window.
 func (h *l1Harness) initForExistingChain() *l1Harness {
 	t := h.t
 	directory := t.TempDir()
@@ -95,7 +95,7 @@ func (h *l1Harness) initForExistingChain() *l1Harness {
 	return successor
 }
 
-// proveAsOutsider has an outsider with one rollup node convict a wrong claim of epoch 1, and resolve that epoch.
+// proveAsOutsider has an outsider with one rollup node convict a wrong claim of epoch 1.
 func (h *l1Harness) proveAsOutsider(rollupURL string) {
 	honest := h.newOutsider()
 	attacker := h.newOutsider()
@@ -105,10 +105,6 @@ func (h *l1Harness) proveAsOutsider(rollupURL string) {
 	attacker.proposeWrongClaim()
 	prover := honest.startProver("--rollup-url", rollupURL)
 	require.Equal(h.t, attacker.address, h.waitForEvent(protocol.EventEliminated, 1).Account)
-	require.NoError(h.t, prover.Stop())
-	prover.Command = append(prover.Command, "--validity") // Otherwise it waits until the window is about to end.
-	require.NoError(h.t, prover.Start())
-	h.requireSettled(1)
 	require.NoError(h.t, prover.Stop())
 }
 
