@@ -92,7 +92,7 @@ func (d *Deployment) findLocalNodes(host string) (indices []int) {
 	return indices
 }
 
-// getExistingRollupURLs starts with a node on the caller's host. Callers with several or none start with different ones.
+// getExistingRollupURLs starts with a node on the caller's host. Otherwise it spreads the callers evenly.
 func (d *Deployment) getExistingRollupURLs(caller *Instance) []string {
 	urls := listURLs(d.getRollupNodes())
 	first := caller.getNumber() % max(1, len(urls))
