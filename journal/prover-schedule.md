@@ -165,3 +165,35 @@ real processes, two provers started 12 jobs each, and three executors with 4 slo
 
 `job_timeout` used to cancel a job that was merely slow, for ever. Executors now report work done. A job that shows none
 for 1 s is offered to the others without being cancelled.
+
+## One job per bond
+
+The second release (dae5c98) broke the rule that work grows with identities. 17 bonds bought 3,602 jobs, because the
+synthetic identity for unlisted backers was one per claim. One bond bought 24, through speculation at the deadline. The
+simulation missed both: no attack in it had more than 16 backers of a claim, and its bound counted only fault jobs, while
+speculation counted as validity work.
+
+Speculation, escalation, the reserved slot and the deferral of later epochs are all deleted; dae5c98 has their code. What is
+left is one rule, whose bounds the package comment derives. Every correction in the second section above, except the
+preemption of optional jobs, existed only to repair escalation.
+
+| Option for unlisted backers | Result |
+|---|---|
+| One synthetic identity per claim | The defect |
+| Ignore them until the listed ones are eliminated | Not built. Jobs stay within N, but each 16 bonds hide the next layer for a whole round |
+| Page `arbiter_getBackers` | Kept. It costs one read for a claim that already cost the attacker 17 proposals |
+
+The new simulated attacks, run against the old schedule, showed three more faults:
+
+- **A wrong root resolved.** The guard of a refused prover also saw only 16 backers. It took a claim for a surviving rival
+  although the proof eliminated all its backers, and so released the last, endorsed wrong claim.
+- Any change of the rules forgot which attackers were covered: 2 jobs for 1 bond.
+- A forged validity proof that also eliminated its own backer left a claim with nobody to convict, which then resolved.
+
+On real processes, the three known strategies of `arbiter-bench strategies` bought 25 jobs each from dae5c98, with 1, 18 and 3
+bonds (S = C = 25). They and 12 mutations bought at most one job per bond from the new schedule (seed 7, S = 60, C = 2).
+The random simulations passed with `-seeds 1500`.
+
+**What it costs.** Without the cutoff of rule version 3, that is during an upgrade or without vanguards, 50 serial backers
+take 50 jobs and up to 50 P in the simulation. Escalation bounded that by 11 P with 8 slots. Decoys in a later epoch can
+cost the oldest one more P, which deferral used to prevent. Both are within W + N x P, and `--validity` ends the first.
