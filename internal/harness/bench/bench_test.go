@@ -39,6 +39,26 @@ func TestCombinedAttackSettlesWithoutViolations(t *testing.T) {
 	require.Positive(t, report.MaxAgentAckMs)
 }
 
+func TestSeventeenBackersOfEveryClaimBuyAtMostOneJobEach(t *testing.T) {
+	scenario := newScenario(t)
+	scenario.Replicas, scenario.Segments, scenario.Strategy = 1, 25, knownStrategies[1]
+	scenario.ProofCost = 500 * time.Millisecond
+	report, err := Run(t.Context(), scenario)
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.LessOrEqual(t, report.FaultProofsStarted, report.EliminatedIdentities)
+}
+
+func TestSecondReleaseCanBeMeasured(t *testing.T) {
+	scenario := newScenario(t)
+	scenario.Binary = devnettest.GetRelease2Binary(t)
+	scenario.Identities, scenario.Entry = minCalibratedCount+1, EntryEarly
+	report, err := Run(t.Context(), scenario)
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Equal(t, scenario.Identities, report.EliminatedIdentities)
+}
+
 func TestAgedReplicaRecoversItsHistory(t *testing.T) {
 	report, err := MeasureAge(t.Context(), newScenario(t).Options, 120)
 	require.NoError(t, err)

@@ -35,6 +35,7 @@ func TestVerificationDetectsEachViolation(t *testing.T) {
 	require.Len(t, verifyRecord(func(r *runner) { r.recorder.acknowledged[protocol.Hash{1}] = 1 }), 1, "lost write")
 	require.Len(t, verifyRecord(func(r *runner) { delete(r.recorder.senders, identity.Address()) }), 1, "committed junk")
 	require.Len(t, verifyRecord(func(r *runner) { r.attackers[identity.Address()] = 1 }), 1, "surviving attacker")
+	require.Len(t, verifyRecord(func(r *runner) { r.jobCounts = []cluster.JobCounts{{ValidityCount: 1}} }), 1, "job")
 
 	r, root := &runner{
 		cluster: replicas,
