@@ -54,3 +54,65 @@ Each batch now takes two syncs instead of one. One full-size node produced 1.69-
 Snapshot transfer and several corrections came later: see [durability-review.md](durability-review.md).
 There is no follower for outsiders, which would have to verify each epoch's inputs against its
 seal before executing them.
+
+## Replacing it with etcd/raft
+
+Choosing our own protocol was a mistake. At dae5c98, after 400 passing seeds, review and fault tests found four defects in it. A recent
+copy written over a crashed node lost a withdrawal. A late message of the former sequencer dropped a committed transaction. An empty node
+exited during a failover. A recovered node always became the sequencer, even if it could produce nothing. The objection to etcd/raft above,
+a second log store and guard, disappears if the replica's are shared.
+
+| Option | Result |
+|---|---|
+| Repair the four defects | Not built. The tree would keep two algorithms, and the simulation had shown that it misses races between goroutines. |
+| A small second host around `raft.Node` | Not built. The rollback guard, recovery and disk handling are most of the host, and would exist twice. |
+| The replica's host, with execution as its state machine | Not built. A backlog of blocks would look like a stalled disk, and a snapshot would carry the ledger. |
+| The replica's host, with only the inputs as its state | Built: `node/consensus`. The chain store executes behind the log. Each signed transaction is stored once more. |
+
+The hard part was creating a group, which `init` does for replicas. The rollup needs it at a first start, after an upgrade, under a new
+genesis and after an accepted data loss. All four became one operation. Each node reduces what it has to a *seed*, the node with the best
+seed creates a log in which it is the only voter, and the others copy that through the host's ordinary recovery. No block is added or read
+until a majority has become voters, so even two creators cannot fork the chain. We rejected identical first snapshots on all nodes: they need
+a transfer protocol of their own, and a wiped node could create its snapshot twice.
+
+A batch names the block that it follows, and has no effect elsewhere. That one comparison removes the second defect's whole kind.
+
+Mistakes on the way:
+
+- The first version let an old copy of a sole member create a new log although its follower had more blocks. Reading found it.
+- A lagging member applied the filter for non-voting replicas to a promoted follower, and so would have refused the entry that says it was
+  promoted. Reading found this too. Rollup groups don't use the filter.
+- We first stopped a node from sealing while it disagreed with the sequencer. A faulty sequencer would then have silenced the correct nodes.
+  A node now sends a seal only once a majority has computed it, which costs one round trip and polls every 10 ms.
+- Sharing the guard did not fix the first defect. It shrank the window from 5 s to 500 ms, and the test still failed. See below.
+- That test first passed without any fix. It stopped a node right after the group's creation, when the commit of the last promotion was on
+  no disk, so the survivors did not yet count as a majority.
+
+### A copy that is newer than the marker
+
+Writing a copy over a directory restores every file's content, so no content can reveal it. It does not remove newer *names*, and a tool
+that does remove them has to create the older name again, with a new birth time. The log writer therefore renames an empty file after each
+fsync, to a name with the log's size and the file's own birth time.
+
+A rolled-back volume stays undetectable while no witness is reachable: the disks are then exactly those after a crash, from which two of
+three must continue. What we could change is the aftermath. The node with the only copy used to exit and advise discarding it. A rollup node
+now keeps its chain and alerts, and a replica keeps its diverged files.
+
+### Cost and evidence
+
+`arbiter-bench compare --etcd none --phases small` ran alternately on one 32-core VM, whose disk was noisy. The table has thousands of
+writes a second, as the median and the range.
+
+| Build | First series, 4 runs | Second series, 5 runs |
+|---|---|---|
+| 64c96e5, before the extraction | 25.0 (21.1-26.0) | 25.4 (20.6-30.8) |
+| The extraction (8e2cd29) | | 27.4 (23.3-34.8) |
+| With the rename before the acknowledgement | 22.9 (20.2-24.0) | 25.2 (22.0-38.9) |
+| With the rename after the acknowledgement | | 27.6 (20.1-40.9) |
+
+The first series suggested a loss of 9%, and the second did not repeat it. These runs can't exclude a cost of that size. We kept the rename
+before the acknowledgement, because the other order leaves a window. The rollup's own block rate was not measured again.
+
+The simulation went with the protocol. `chaos` with twelve kinds of rollup, host and disk faults passed seeds 4101, 4102 and 4104 on that VM
+at 6f82f97. On an 8-core machine with a load above 50, at c86d94b, seeds 4101 and 4102 had missed the time limits of `honest_proposal` and
+`resumption`, and 4103 had passed. No run lost or changed a block.
