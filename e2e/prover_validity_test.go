@@ -47,6 +47,10 @@ func TestProversAndExecutorsOfTheSecondReleaseWorkWithThisOne(t *testing.T) {
 			oldBinary := devnettest.GetRelease2Binary(t)
 			d := startDispute(t, withProofsOnly,
 				func(options *deployment.Options) { options.Genesis.RuleVersion = protocol.RuleVersion2 })
+			var keys map[string]any
+			require.NoError(t, config.Decode(d.executor.GetConfigPath(), &keys))
+			delete(keys, "proof_system")
+			require.NoError(t, config.Save(d.executor.GetConfigPath(), "Keys of the second release.", keys))
 			d.GetProcesses(service)[0].Command[0] = oldBinary
 			d.sealEpoch()
 			d.postWrongClaims(1, 3)

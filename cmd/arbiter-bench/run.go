@@ -130,7 +130,8 @@ func newDeploymentFlags(s *bench.Scenario) []cli.Flag {
 		newCountFlag("depth", &s.Depth, 1, "epochs that are sealed at once"),
 		newCountFlag("rounds", &s.Rounds, 1, "repetitions of the scenario on one cluster, with new identities"),
 		newSwitchFlag("validity", &s.ProvesValidity, "prove every segment"),
-		newCountFlag("hosts", &s.Hosts, 1, "loopback hosts; 3 or more have the layout of init --hosts, and seal one epoch"),
+		newCountFlag("hosts", &s.Hosts, 1,
+			"loopback hosts; 3 or more have the layout of init --hosts, and seal one epoch"),
 		newCountFlag("host-cores", &s.HostCores, 0, "CPUs to which taskset confines each of --hosts; 0 is all"),
 		&cli.DurationFlag{
 			Name: "epoch-interval", Value: 10 * time.Second, Destination: &s.EpochInterval,
@@ -152,7 +153,8 @@ func newAttackFlags(s *bench.Scenario) []cli.Flag {
 		newCountFlag("decoys", &s.Decoys, 0, "further attackers, with one wrong root each in the later epochs"),
 		newCountFlag("descendants", &s.Descendants, 0, "claims below one wrong root, whose backers forfeit nothing"),
 		newSwitchFlag("self-eliminate", &s.SelfEliminate, "serial attackers convict themselves before the prover does"),
-		newSwitchFlag("back-claims", &s.BackClaims, "the first serial attacker posts all roots, and the others back them"),
+		newSwitchFlag("back-claims", &s.BackClaims,
+			"the first serial attacker posts all roots, and the others back them"),
 		newCountFlag("junk-per-minute", &s.JunkPerMinute, 0, "open-loop rate of junk messages"),
 		&cli.StringFlag{Name: "mix", TakesFile: true, Usage: "JSON `FILE` with loads, as search reports them"},
 		&cli.StringSliceFlag{

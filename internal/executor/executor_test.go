@@ -46,7 +46,7 @@ func attachFixture(t testing.TB, node *rolluptest.Node) *fixture {
 	f.config = Config{
 		Genesis: f.node.Config.Genesis, Listen: rolluptest.FindFreeAddress(t), RollupURL: f.node.URL, Slots: 1,
 		Key: rolluptest.SaveKey(t, f.node.Executor), TLS: issueCertificate(t, authority, pki.RoleExecutor),
-		CacheDir: config.Path(t.TempDir()),
+		CacheDir: config.Path(t.TempDir()), ProofSystem: Reexecution,
 	}
 	return f
 }

@@ -28,7 +28,7 @@ const (
 	maxGuestConnections   = 128
 	guestHandshakeTimeout = 30 * time.Second
 	maxGuestMessageSize   = 1 << 10
-	// guestBytesPerSecond limits what the executor reads from all guests. A handshake has about 2 KB and a call 200 bytes.
+	// guestBytesPerSecond limits the reads from all guests. A handshake has about 2 KB and a call 200 bytes.
 	guestBytesPerSecond = 128 << 10
 	guestReadSize       = 2 << 10
 	// minGuestReadCost is the least that a read counts, so that the number of reads is limited too.

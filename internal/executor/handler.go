@@ -89,7 +89,8 @@ func (h *handler) computeReceipt(
 	maxEpoch := (math.MaxUint64 - h.domain.AnchorBlock) / h.domain.BlocksPerEpoch
 	segmentCount := protocol.Uint64(h.domain.SegmentCount())
 	if job.Epoch == 0 || job.Epoch > maxEpoch || job.Segment >= segmentCount {
-		return nil, status.Errorf(codes.InvalidArgument, "job has epoch %d and segment %d, expected 1 to %d and 0 to %d",
+		return nil, status.Errorf(codes.InvalidArgument,
+			"job has epoch %d and segment %d, expected 1 to %d and 0 to %d",
 			job.Epoch, job.Segment, maxEpoch, segmentCount-1)
 	}
 	transition, err := h.proveTransition(ctx, c, job, sendProgress)

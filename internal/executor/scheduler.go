@@ -92,7 +92,8 @@ func (s *scheduler) assignSlots() {
 		if len(s.running) == s.slotCount {
 			// Among the tasks of the lowest priority, the newest loses the least work.
 			preempted := slices.MinFunc(s.running, func(a, b *task) int {
-				return cmp.Or(cmp.Compare(a.getPriority(), b.getPriority()), cmp.Compare(b.attempt.start, a.attempt.start))
+				return cmp.Or(cmp.Compare(a.getPriority(), b.getPriority()),
+					cmp.Compare(b.attempt.start, a.attempt.start))
 			})
 			if preempted.getPriority() >= next.getPriority() {
 				return

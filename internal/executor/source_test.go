@@ -143,7 +143,9 @@ func TestDownloadResumesAfterEachInterruption(t *testing.T) {
 func TestDownloadLeavesSilentAndStalledNodes(t *testing.T) {
 	f := newLargeFixture(t)
 	var lastRange atomic.Value
-	f.config.RollupURL = startServer(t, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+	f.config.RollupURL = startServer(t, func(_ http.ResponseWriter, request *http.Request) {
+		<-request.Context().Done()
+	})
 	f.config.RollupURLs = []string{
 		f.startProxy(t, "/v1/witnesses", func(response *http.Response) io.Reader {
 			return io.MultiReader(io.LimitReader(response.Body, 1000), readerFunc(func([]byte) (int, error) {

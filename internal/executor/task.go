@@ -99,7 +99,8 @@ func (s *scheduler) joinTask(job Job, c call) (*task, error) {
 	}
 	callLimit := min(maxCallsPerGuest, max(1, guestCallBudget/len(s.shares)))
 	if caller != ownProvers && s.shares[caller].callCount >= callLimit {
-		return nil, status.Errorf(codes.ResourceExhausted, "%s has reached its limit of %d open calls", caller, callLimit)
+		return nil, status.Errorf(codes.ResourceExhausted,
+			"%s has reached its limit of %d open calls", caller, callLimit)
 	}
 	t, isFinished := s.results.Get(job)
 	if !isFinished && s.tasks[job] == nil {

@@ -124,7 +124,8 @@ func (d *downloader) sendRequest(ctx, decided context.Context, index int, path s
 	ctx, cancel := context.WithCancelCause(ctx)
 	detach := context.AfterFunc(decided, func() { cancel(nil) })
 	opened := reply{index: index, cancel: cancel}
-	opened.response, opened.err = d.openResponse(ctx, d.urls[index], path, offset) //nolint:bodyclose // See reply.close.
+	//nolint:bodyclose // See reply.close.
+	opened.response, opened.err = d.openResponse(ctx, d.urls[index], path, offset)
 	detach()
 	select {
 	case replies <- opened:

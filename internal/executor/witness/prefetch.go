@@ -16,8 +16,8 @@ const (
 	retryInterval = 2 * time.Second
 	// maxWrongCacheDelay limits the repeated downloads if no node has the correct data.
 	maxWrongCacheDelay = time.Minute
-	// A request waits for the prefetch if that lacks at most maxAwaitedSegments, which are smaller than one witness, and
-	// has received data within prefetchIdleTimeout.
+	// A request waits for the prefetch if that lacks at most maxAwaitedSegments, which are smaller than one witness,
+	// and has received data within prefetchIdleTimeout.
 	maxAwaitedSegments  = 3
 	prefetchIdleTimeout = 800 * time.Millisecond
 	// MinPrefetchSize is the witness size below which a download at the time of the job costs only milliseconds.

@@ -24,7 +24,9 @@ func (s *Scenario) planFlood(correct *agent.Claim) adversary.Plan {
 		RootCounts: slices.Repeat([]int{s.RootsPerIdentity}, s.Identities),
 	}
 	if s.RootsPerIdentity == 1 {
-		plan.ChooseSegment = func(index int) int { return index * s.Segments / min(s.Identities, s.Segments) % s.Segments }
+		plan.ChooseSegment = func(index int) int {
+			return index * s.Segments / min(s.Identities, s.Segments) % s.Segments
+		}
 	}
 	return plan
 }

@@ -111,7 +111,8 @@ func (s *Scenario) Validate() error {
 		problems = append(problems, errors.New("--back-claims requires --entry serial and at least 2 --identities"))
 	}
 	if s.Rounds > 1 && (s.Entry == EntryEarly || s.KillLeader) {
-		problems = append(problems, errors.New("--entry early and --kill-leader happen once, so they require --rounds 1"))
+		problems = append(problems,
+			errors.New("--entry early and --kill-leader happen once, so they require --rounds 1"))
 	}
 	if s.Descendants > 0 && (s.Depth < 2 || s.Identities == 0 || s.Entry == EntrySerial) {
 		problems = append(problems, errors.New("--descendants requires --identities, --depth 2 and no --entry serial"))

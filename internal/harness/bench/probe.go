@@ -67,7 +67,8 @@ func (r *round) backCorrectClaim(ctx context.Context, replicaIndex int, identity
 
 // sendUnbondedProof times a valid proof from a new key on a new connection, including the handshake.
 func (r *round) sendUnbondedProof(ctx context.Context) error {
-	proof := r.newReceiptSigner(0).SignFaultProof(r.seed.Derive("unbonded").NewIdentity(), &r.proofTargets[0].Proposals[0])
+	identity := r.seed.Derive("unbonded").NewIdentity()
+	proof := r.newReceiptSigner(0).SignFaultProof(identity, &r.proofTargets[0].Proposals[0])
 	adversary.SendFlood(ctx, r.getRecordedConnections(), r.proofTargets)
 	sender := r.connectClient(0, nil)
 	start := time.Now()

@@ -105,7 +105,8 @@ func (r *round) recordDelays(ctx context.Context, sealTime time.Time) {
 	for index, claim := range r.claims {
 		delivery := r.deliveries.getDelivery(claim.Epoch)
 		if delivery.bridgeTime.IsZero() {
-			r.violations.Addf("epoch %d is unresolved %s after its seal", claim.Epoch, time.Since(sealTime).Round(time.Second))
+			r.violations.Addf("epoch %d is unresolved %s after its seal",
+				claim.Epoch, time.Since(sealTime).Round(time.Second))
 			delivery.bridgeTime = time.Now()
 		} else {
 			report.ResolvedEpochs++

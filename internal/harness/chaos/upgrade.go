@@ -2,10 +2,7 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"slices"
 	"time"
 
@@ -22,30 +19,18 @@ var mixedVersionKinds = []string{
 
 // createOldDeployment runs the previous release's init, so that every file starts in that release's format.
 func createOldDeployment(ctx context.Context, options Options) error {
-	// This deployment only finds a free block of ports.
-	placeholder, err := devnet.Open(options.Binary, options.Directory, devnet.DefaultOptions())
-	if err != nil {
-		return err
-	}
-	if err := os.RemoveAll(options.Directory); err != nil {
-		return errors.Join(err, placeholder.Close())
-	}
 	timing := options.getTiming()
-	command := exec.CommandContext(ctx, options.OldBinary, "init")
-	for flag, value := range map[string]any{
-		"dir": options.Directory, "base-port": placeholder.BasePort, "seed": options.Seed,
+	created, err := devnet.Initialize(ctx, options.OldBinary, options.Directory, map[string]any{
+		"seed":     options.Seed,
 		"replicas": options.ReplicaCount, "rollup-nodes": 3, "provers": 2, "executors": 2, "executor-slots": 2,
 		"proof-cost": proofCost, "validity": options.provesValidity(), "hold": bridgeHold,
 		"window": timing.window, "epoch-interval": timing.epochInterval,
 		"blocks-per-epoch": segmentCount * timing.blocksPerSegment, "blocks-per-segment": timing.blocksPerSegment,
-	} {
-		command.Args = append(command.Args, fmt.Sprintf("--%s=%v", flag, value))
-	}
-	output, err := command.CombinedOutput()
+	})
 	if err != nil {
-		err = fmt.Errorf("%s init: %w: %s", options.OldBinary, err, output)
+		return err
 	}
-	return errors.Join(err, placeholder.Close())
+	return created.Close()
 }
 
 // getCommand returns the command that runs a process in this release.

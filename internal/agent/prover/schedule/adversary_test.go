@@ -38,7 +38,8 @@ func (s *simulation) proposeWrongClaim(attacker protocol.Address, epoch, segment
 // convictOwnClaim eliminates a claim's backers with the attackers' own receipt.
 func (s *simulation) convictOwnClaim(claim wrongClaim) {
 	receipt := s.computeReceipt(claim.epoch, claim.segment, protocol.Address{})
-	s.Submit(protocol.Submission{ProveFault: &protocol.ProveFault{Receipt: receipt, Targets: []protocol.Hash{claim.id}}})
+	proof := &protocol.ProveFault{Receipt: receipt, Targets: []protocol.Hash{claim.id}}
+	s.Submit(protocol.Submission{ProveFault: proof})
 }
 
 // postFlood adds wrong claims at random segments of epoch 1.

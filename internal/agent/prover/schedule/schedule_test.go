@@ -265,7 +265,9 @@ func TestTwoProversSettleDespiteFailures(t *testing.T) {
 func TestScheduleIsDeterministic(t *testing.T) {
 	recordJobs := func() (jobs []string) {
 		s, _ := startSimulation(t, parameters{slotCount: 2}, 3)
-		s.onJobStart = func(job *schedule.Job) { jobs = append(jobs, fmt.Sprint(s.NowMs, job.Kind, job.Epoch, job.Segment)) }
+		s.onJobStart = func(job *schedule.Job) {
+			jobs = append(jobs, fmt.Sprint(s.NowMs, job.Kind, job.Epoch, job.Segment))
+		}
 		s.runRandomAttack(40, 100)
 		return jobs
 	}

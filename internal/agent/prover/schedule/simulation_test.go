@@ -125,7 +125,8 @@ func (s *simulation) advanceTime(durationMs uint64) {
 		}
 		delete(s.timers, s.NowMs)
 		s.NowMs++
-		if deadlineMs, exists := s.Machine.NextDeadlineMs(); (exists && deadlineMs <= s.NowMs) || s.NowMs%heartbeatMs == 0 {
+		deadlineMs, exists := s.Machine.NextDeadlineMs()
+		if (exists && deadlineMs <= s.NowMs) || s.NowMs%heartbeatMs == 0 {
 			s.Machine.Apply(s.NowMs, nil)
 		}
 		s.checkResolvedRoots()
@@ -151,7 +152,8 @@ func (s *simulation) getResolvedEpoch() int { return int(s.Machine.Summary().Res
 
 func (s *simulation) checkResolvedRoots() {
 	for _, claim := range s.chain.Claims[len(s.excessDelaysMs):s.getResolvedEpoch()] {
-		require.Equal(s.tb, claim.ID, s.Archive.GetRoot(claim.Epoch).ClaimID, "epoch %d with %+v", claim.Epoch, s.parameters)
+		require.Equal(s.tb, claim.ID, s.Archive.GetRoot(claim.Epoch).ClaimID,
+			"epoch %d with %+v", claim.Epoch, s.parameters)
 		s.excessDelaysMs = append(s.excessDelaysMs, int(s.NowMs)-int(s.sealTimesMs[claim.Epoch-1]+s.windowMs))
 	}
 }

@@ -74,7 +74,8 @@ func TestEndorsementMakesTheFallbackNeedless(t *testing.T) {
 // Convicting the unendorsed claims first would resolve the endorsed one.
 func TestRefusedProverReopensEntryWithoutReleasingAWrongClaim(t *testing.T) {
 	for seed := range uint64(8) {
-		s := newSimulation(t, parameters{role: outsideProver, seed: seed, segmentCount: 8, slotCount: 1 + int(seed%2)*7})
+		slotCount := 1 + int(seed%2)*7
+		s := newSimulation(t, parameters{role: outsideProver, seed: seed, segmentCount: 8, slotCount: slotCount})
 		s.sealEpochs(1)
 		s.proposeWrongClaim(s.takeVanguard(), 1, int(seed))
 		s.postSpreadFaults(5, 1)
