@@ -1,3 +1,73 @@
-# Review of the promise about one faulty host
+# Review of the promises about one faulty node, key or host
 
-This is a model's review, and is in progress.
+A model that wrote none of the code tried to break each of the three promises. It read first, and ran what looked promising.
+Each entry says whether it was run or only read.
+
+## Violations that were fixed
+
+Each has a test that failed before its fix.
+
+| Fault | Effect | Fix |
+|---|---|---|
+| One host's replica misreports the current signers to `governance draft`. | The governors get an intermediate set with only the thief's key, which is a current or retired one and so passed the check against local files. Once they sign, a forged membership would move L1 to it. | 341f1b1 refuses a set of which the outgoing keys and a minority of the target are a majority. The test tries every ordered report of six keys. |
+| In a deployment of the first release, it reports a history that starts from its own governors. | Nobody signs action 1, and a draft repeats the list of governors. `apply` took L1's pausers from the same history. | 341f1b1 compares action 1 with `network.toml`, by the rule that voters use. |
+| A rollup node has no `sequencer.signers`, which `init --upgrade` did not add. | It took the signers of a snapshot's root from the replica that served it. One host could supply a ledger, and the honest voter would sign the epochs after it. | 0526839 adds the key, and installs no snapshot without it. |
+| A non-voting replica reports a false rollback. | All voters became suspect until a restore. | 737edea only logs the report. |
+| It answers a ping with `unsupported_rule_version`. | Every voter exited. One rollup node could do the same to the others, by the same code. | 737edea lets that answer end only a process with an empty directory. |
+| It sends a heartbeat response with a context of 1 byte, or a read request with a term. | etcd/raft panicked on the leader, or on a follower. | 737edea refuses both. |
+| It proposes a huge entry, or a command of rule version 3 under version 2. | The voters accepted them. By reading, an entry near 64 MiB cannot be replicated or read back, and dae5c98 cannot decode the command. | 737edea limits an entry to 8 MiB, and checks the version. |
+
+The tests of the first three show the unsafe draft or installation. The theft that would follow was not run.
+
+### Options
+
+- **False rollbacks.** A voter could wait instead of becoming suspect, but voters that all wait cannot commit the revocation.
+  Requiring two reports fails with one non-voting replica, or two stolen keys. Ignoring the report costs one case: a rollback
+  that only a non-voting replica has seen is logged and no longer prevented. A deployment without such replicas always missed it.
+- **Intermediate sets.** Asking a majority of the replicas does not help, because the run below put a forged membership on all
+  of them. Counting the outgoing keys as part of the minority misses a thief who kept last year's key and has a host today.
+  The chosen rule needs no true report. Its price is that two voters can no longer be replaced by one action.
+
+## What held on real processes
+
+The layout was that of `init --hosts` on three loopback addresses, without L1, at 0526839. The monitors were paused. One host's
+sequencer, executor and vanguard keys resolved a forged root for epoch 8. Its replica was then replaced by a build that signs
+everything, edits its own state, and reports a rollback to both honest voters, so that they install that state. Four forgeries
+were added one after another. After each, the thief's certificate asked every voter for its signatures.
+
+| Forged snapshot | Result |
+|---|---|
+| Two releases to the thief: one proven against the forged root, and one without a proof | Both bridges listed two unpaid releases, and paid nothing. |
+| The thief as the only voter, with the honest ones and a further key as learners | No honest voter adopted the thief's certificate, or signed the set with that key. |
+| Rule version 2 without governors. Epoch 2 with another root under its true ID, epoch 3 with the root and ID of epoch 1, and epoch 4 with another root and ID | The honest voters signed only epochs 1, 6 and 7, all correct, and no set. |
+| The thief as the only governor, with its own action that approves its set | Both refused the history. |
+
+Neither honest voter signed epoch 8 at any step.
+
+## What held by reading only
+
+- The digests of roots, signers and payouts have separate EIP-712 types, and a saved root needs the voter's own signature.
+- `RootRelay` and `SignerSet` count each signer once, and refuse an old version. The relayer needs no trust.
+- A repeated governor's signature counts once, and a cancellation cannot be attached to a combined action.
+- A rollup snapshot's block and ledger are bound to the certified root, and copied epochs confirm nothing.
+- Truncating and relisting releases pays none twice.
+- A restore sets no trusted claim ID, so a forged backup gets no signature.
+- Seals and agents need a majority of the rollup nodes. The lying rollup node and the single keys other than a non-voting
+  replica's were not run again here: `chaos --faulty-host` has them.
+
+## Open
+
+1. **An empty reference bridge in an upgraded deployment pays a listed release without a proof** (run: it credited 1 ETH). Nothing
+   local says where version 2's releases end. A configured count, or the governors' signature of it, would close this.
+2. **The reference bridge believes the list of deposits** (read). A forged deposit and payout therefore credit any amount, and not
+   only the bonds. The vault on L1 compares deposits with its own.
+3. **One host can fork the reference rollup** (read). As its Raft leader, it can give the two honest nodes different inputs, and
+   each fork then gets certificates. `RootRelay` checks the order of epochs but not the chain of claim IDs, so it accepts epoch
+   n of one fork and n + 1 of the other. The thief withdraws its own balance twice. That is within the promise's wording, and
+   only the monitors' pause prevents it.
+4. **A non-voting replica's flow control is its own** (read). With its key, a thief can keep proposing entries with many receipts
+   or governors' signatures, which every voter recovers while it applies them. That may keep the voters too far behind to
+   accept the revocation. Blocking its address at the peer ports ends it.
+5. **A rollup node's certificate is as strong as a voter's in that group** (read), even a follower's. A node that lies in the Raft
+   protocol, as opposed to its roots, can stall the chain. It belongs to the promise about a whole host.
+6. **Cancelling an action does not withdraw its approval of signers** (read). Only a later approval does.
