@@ -31,14 +31,20 @@ func TestReplacingTheLeaderKeepsStateAndCertifiesOldRoots(t *testing.T) {
 	leader, _ := cluster.findLeader()
 	leader.settleEpoch()
 	added := cluster.addNode()
-	membership, err := admin.Add(t.Context(), added.member)
-	require.NoError(t, err)
+	var membership Membership
+	cluster.waitUntil(func() (err error) {
+		membership, err = admin.Add(t.Context(), added.member)
+		return err
+	})
 	require.False(t, membership.Members[3].Voter)
 	added.start()
 	require.Eventually(t, func() bool { return len(added.GetSigners()) == 4 }, testTimeout, pollInterval)
-	membership, err = admin.Remove(t.Context(), leader.member.Name)
-	require.NoError(t, err)
-	require.Len(t, membership.Members, 3)
+	_ = cluster.getDefiniteResult(func() error { // After an unknown outcome, the repetition finds no such member.
+		_, err := admin.Remove(t.Context(), leader.member.Name)
+		return err
+	})
+	added.readSummary()
+	require.Len(t, added.GetStatus().Members, 3)
 	require.NoError(t, cluster.domain.VerifyCertificate(added.readCertifiedRoots()[1], added.GetSigners()))
 	require.NotContains(t, added.GetSigners(), leader.member.Signer)
 	history := added.GetSignerChanges()
@@ -96,10 +102,11 @@ func TestAdminRefusesOtherRolesAndUnsafeChanges(t *testing.T) {
 	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(err))
 
 	admin := cluster.newAdmin(pki.RoleOperator)
-	_, err = admin.Remove(t.Context(), "unknown")
-	require.Equal(t, protocol.ReasonMalformed, protocol.GetReason(err))
-	_, err = admin.Add(t.Context(), Member{Name: "twin", Address: "127.0.0.1:0", Signer: cluster.nodes[0].member.Signer})
-	require.Equal(t, protocol.ReasonMalformed, protocol.GetReason(err))
+	cluster.requireRefusal(protocol.ReasonMalformed, func() (Membership, error) {
+		return admin.Remove(t.Context(), "unknown")
+	})
+	twin := Member{Name: "twin", Address: "127.0.0.1:0", Signer: cluster.nodes[0].member.Signer}
+	cluster.requireRefusal(protocol.ReasonMalformed, func() (Membership, error) { return admin.Add(t.Context(), twin) })
 
 	cluster.nodes[2].stop()
 	admin.Addresses = admin.Addresses[:1]

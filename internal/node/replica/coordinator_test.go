@@ -35,13 +35,14 @@ func TestRuleVersionRisesOnlyWhenEveryMemberSupportsIt(t *testing.T) {
 	require.Never(t, hasRisen, 10*coordinationInterval, pollInterval)
 
 	admin := cluster.newAdmin(pki.RoleOperator)
-	cluster.waitUntilReady(first)
-	require.Equal(t, protocol.ReasonRuleVersion, protocol.GetReason(admin.RevokeCertificate(t.Context(),
-		protocol.Hash{1})))
-	_, err := admin.Add(t.Context(), Member{
-		Name: "a", Address: "127.0.0.1:0", Signer: protocol.Address{1}, IsNonVoting: true,
+	admin.Addresses = admin.Addresses[:2]
+	cluster.requireRefusal(protocol.ReasonRuleVersion, func() (Membership, error) {
+		return Membership{}, admin.RevokeCertificate(t.Context(), protocol.Hash{1})
 	})
-	require.Equal(t, protocol.ReasonRuleVersion, protocol.GetReason(err))
+	cluster.requireRefusal(protocol.ReasonRuleVersion, func() (Membership, error) {
+		nonVoter := Member{Name: "a", Address: "127.0.0.1:0", Signer: protocol.Address{1}, IsNonVoting: true}
+		return admin.Add(t.Context(), nonVoter)
+	})
 
 	last.restartWith(setLatestVersion)
 	require.Eventually(t, hasRisen, testTimeout, pollInterval)
@@ -49,8 +50,9 @@ func TestRuleVersionRisesOnlyWhenEveryMemberSupportsIt(t *testing.T) {
 
 	last.stop()
 	last.settings.MaxRuleVersion = protocol.RuleVersion1
-	_, err = New(last.settings)
-	require.ErrorContains(t, err, fmt.Sprint("the cluster is at rule version ", uint64(protocol.LatestRuleVersion)))
+	expected := fmt.Sprint("the cluster is at rule version ", uint64(protocol.LatestRuleVersion))
+	_, err := New(last.settings)
+	require.ErrorContains(t, err, expected)
 
 	last.wipeData("")
 	last.settings.FS = vfs.Default
@@ -60,7 +62,7 @@ func TestRuleVersionRisesOnlyWhenEveryMemberSupportsIt(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	require.ErrorContains(t, downgraded.Run(ctx, listener), fmt.Sprint("the cluster is at rule version ", uint64(protocol.LatestRuleVersion)))
+	require.ErrorContains(t, downgraded.Run(ctx, listener), expected)
 }
 
 func TestFirstGovernorsNeedIdenticalConfigurationsAndAreAppointedOnce(t *testing.T) {

@@ -327,3 +327,22 @@ func (e *entry) encode() []byte {
 	e.visitFields(&encoder)
 	return encoder.Encoded()
 }
+
+// getDefiniteResult repeats a call that an election has interrupted.
+func (c *testCluster) getDefiniteResult(call func() error) (err error) {
+	require.Eventually(c, func() bool {
+		err = call()
+		return !protocol.GetReason(err).IsRetryable()
+	}, testTimeout, pollInterval)
+	return err
+}
+
+// requireRefusal repeats an operator's call until its result is definite.
+func (c *testCluster) requireRefusal(expected protocol.Reason, call func() (Membership, error)) {
+	c.Helper()
+	err := c.getDefiniteResult(func() error {
+		_, err := call()
+		return err
+	})
+	require.Equal(c, expected, protocol.GetReason(err))
+}

@@ -52,15 +52,6 @@ func (c governedCluster) signApproval(governor *protocol.Signer, sets ...[]proto
 	return protocol.Submission{Governance: action}
 }
 
-// getDefiniteResult repeats a call that an election has interrupted.
-func (c *testCluster) getDefiniteResult(call func() error) (err error) {
-	require.Eventually(c, func() bool {
-		err = call()
-		return !protocol.GetReason(err).IsRetryable()
-	}, testTimeout, pollInterval)
-	return err
-}
-
 func (n *testNode) signSigners(version protocol.Uint64, signers []protocol.Address) error {
 	payload := encodeSignerChange(&protocol.SignerChange{Version: version, Signers: signers})
 	return n.cluster.getDefiniteResult(func() error {

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -39,7 +41,10 @@ func TestVotersSignOnlySignerSetsThatOneMemberChangeYields(t *testing.T) {
 		"a replaced voter":           {voters[0], voters[1], outsider},
 		"two removed voters":         voters[:1],
 	} {
-		require.ErrorContains(t, requestCertificate(signers...), "no change of one member", name)
+		require.Eventually(t, func() bool {
+			err := requestCertificate(signers...)
+			return !assert.Error(t, err, name) || strings.Contains(err.Error(), "no change of one member")
+		}, testTimeout, pollInterval, name)
 	}
 }
 

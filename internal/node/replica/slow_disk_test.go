@@ -41,7 +41,7 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 	}, testTimeout, pollInterval)
 }
 
-// Arbiter time stops consensus.MaxTimeLead after the stall begins, so the transfer must not wait for consensus.StallTimeout.
+// Arbiter time stops MaxTimeLead after the stall begins, so the transfer must not wait for StallTimeout.
 func TestStalledLeaderHandsOverBeforeTheStallTimeout(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	cluster.nodes[0].startDispute()
@@ -55,7 +55,12 @@ func TestStalledLeaderHandsOverBeforeTheStallTimeout(t *testing.T) {
 }
 
 func TestClusterCommitsWhileEveryDiskExceedsTheStallTimeout(t *testing.T) {
-	cluster := newTestCluster(t, 3)
+	cluster := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
+	for _, n := range cluster.nodes {
+		// Each election that a busy machine causes takes several of these syncs.
+		n.settings.ElectionTimeout = consensus.StallTimeout
+	}
+	cluster.startNodes()
 	for _, n := range cluster.nodes {
 		n.disk.SetConditions(faultfs.Conditions{SyncLatency: consensus.StallTimeout + 700*time.Millisecond})
 	}
