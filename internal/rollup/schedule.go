@@ -31,7 +31,8 @@ func (s *schedule) getDueBlock(now time.Time) protocol.Uint64 {
 // unless an epoch ends sooner.
 func (s *schedule) getDelay(now time.Time, head protocol.Uint64) time.Duration {
 	getTimeUntil := func(block protocol.Uint64) time.Duration {
-		return s.startTime.Sub(now) + time.Duration(float64(block-s.startBlock)*s.getBlockIntervalNs()) + time.Microsecond
+		offset := time.Duration(float64(block-s.startBlock) * s.getBlockIntervalNs())
+		return s.startTime.Sub(now) + offset + time.Microsecond
 	}
 	epochEnd := s.genesis.EpochEndBlock(s.genesis.EpochOfBlock(head + 1))
 	return min(getTimeUntil(epochEnd), max(getTimeUntil(head+1), commitInterval))

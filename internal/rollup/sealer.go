@@ -165,7 +165,7 @@ func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64)
 		if err != nil {
 			return err
 		}
-		if err := s.revocations.addSerials(current.Rules.RevokedCertificates); err != nil {
+		if err := s.revocations.addSerials(current.RevokedCertificates); err != nil {
 			return err
 		}
 		s.rules = current.Rules
@@ -216,10 +216,10 @@ func (s *sealer) refreshRevocations(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if version := current.Rules.ConfigVersion; version < summary.ConfigVersion {
+	if version := current.ConfigVersion; version < summary.ConfigVersion {
 		return fmt.Errorf("the replica has config version %d, expected at least %d", version, summary.ConfigVersion)
 	}
-	return s.revocations.addSerials(current.Rules.RevokedCertificates)
+	return s.revocations.addSerials(current.RevokedCertificates)
 }
 
 func (s *sealer) newClient(signer *protocol.Signer) (*client.Client, error) {

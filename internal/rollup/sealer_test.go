@@ -158,7 +158,7 @@ func TestNodeOutlivesFalseSealsAndSealsAgainOnceTheyAreVoided(t *testing.T) {
 			server.Submit(t, node.SignChange(t, func(p *protocol.Parameters) { p.Sequencer = successor.Address() }))
 			require.Eventually(t, func() bool {
 				current, err := server.Client.GetConfig(t.Context())
-				return err == nil && current.Rules.Parameters.Sequencer == successor.Address()
+				return err == nil && current.Parameters.Sequencer == successor.Address()
 			}, rolluptest.Timeout, rolluptest.PollInterval)
 			revocation := &protocol.Governance{Number: 2, Revoke: &protocol.Revocation{
 				Keys: []protocol.Address{node.Sequencer.Address()}, Compromised: true,

@@ -80,7 +80,9 @@ func (a *applier) applyEntries(ctx context.Context, entries []*raftpb.Entry) err
 		for size := 0; count < len(entries) && size < applyBatchSize; count++ {
 			size += len(entries[count].GetData())
 		}
-		if err := a.dependencies.disk.updates.measure(func() error { return a.applyBatch(entries[:count]) }); err != nil {
+		if err := a.dependencies.disk.updates.measure(func() error {
+			return a.applyBatch(entries[:count])
+		}); err != nil {
 			return err
 		}
 		entries = entries[count:]

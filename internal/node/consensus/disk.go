@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// StallTimeout, plus getSyncTimeoutMargin, is how long one write may take before the replica leaves service.
+	// StallTimeout plus getSyncTimeoutMargin is how long one write may take before the replica leaves service.
 	StallTimeout = 2 * time.Second
 	// slowSyncThreshold is the sustained fsync latency that is logged.
 	slowSyncThreshold = 250 * time.Millisecond
@@ -81,8 +81,8 @@ type diskMonitor struct {
 	syncTimeoutMargin atomic.Int64
 }
 
-// getSyncTimeoutMargin returns the time to add to each timeout that covers writes. It follows the disks that every commit
-// needs, so a replica is never too slow while the cluster has no faster majority.
+// getSyncTimeoutMargin returns the time to add to each timeout that covers writes. It follows the disks that
+// every commit needs, so a replica is never too slow while the cluster has no faster majority.
 func (d *diskMonitor) getSyncTimeoutMargin() time.Duration {
 	return time.Duration(d.syncTimeoutMargin.Load())
 }

@@ -35,7 +35,8 @@ type earlyCommit struct {
 
 func newEarlyCommit(node *raftNode, lastIndex uint64) *earlyCommit {
 	return &earlyCommit{
-		node: node, confChangeIndex: lastIndex, durableIndexes: map[uint64]uint64{}, minReadIndexes: map[string]uint64{},
+		node: node, confChangeIndex: lastIndex, durableIndexes: map[uint64]uint64{},
+		minReadIndexes: map[string]uint64{},
 	}
 }
 

@@ -65,7 +65,9 @@ func TestReadWaitsForWhatAFollowerMayHaveCommitted(t *testing.T) {
 		follower.disk.SetConditions(faultfs.Conditions{Stalled: true})
 	}
 	leader.submit(ignoreResult)
-	leader.waitForLoop(func(l *loop) bool { return l.earlyCommit.durableIndexes[l.node.id] > l.node.status.GetCommit() })
+	leader.waitForLoop(func(l *loop) bool {
+		return l.earlyCommit.durableIndexes[l.node.id] > l.node.status.GetCommit()
+	})
 	for _, n := range []*testNode{leader, others[0]} {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 		require.Error(t, n.getIncarnation().WaitForBarrier(ctx, ScopeState))
@@ -107,7 +109,9 @@ func TestFollowerDoesNotCommitWithAnOutdatedMajority(t *testing.T) {
 		commit := newEarlyCommit(node, 1)
 		var entries []*raftpb.Entry
 		for offset, entryType := range []raftpb.EntryType{kind, kind, raftpb.EntryNormal} {
-			entries = append(entries, &raftpb.Entry{Index: new(uint64(2 + offset)), Term: &state.Term, Type: &entryType})
+			entries = append(entries, &raftpb.Entry{
+				Index: new(uint64(2 + offset)), Term: &state.Term, Type: &entryType,
+			})
 		}
 		commit.observeEntries(entries)
 		node.log.Stage(state, entries)

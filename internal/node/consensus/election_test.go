@@ -39,7 +39,8 @@ func TestPreCandidateIgnoresOnlyAnEqualPreVoteFromAHigherID(t *testing.T) {
 			lastIndex, _ := l.store.Log.LastIndex()
 			lastTerm, _ := l.store.Log.Term(lastIndex)
 			l.step(&raftpb.Message{
-				Type: raftpb.MsgPreVote.Enum(), From: &senderID, To: &l.node.id, Term: new(l.node.raw.BasicStatus().GetTerm() + 1),
+				Type: raftpb.MsgPreVote.Enum(), From: &senderID, To: &l.node.id,
+				Term:  new(l.node.raw.BasicStatus().GetTerm() + 1),
 				Index: new(lastIndex + request.extraEntryCount), LogTerm: &lastTerm,
 			})
 			hasResponse <- l.node.raw.HasReady()

@@ -12,9 +12,11 @@ var (
 	errCatchingUp       = newRecoveringError("the replica has not caught up with a majority")
 	ErrDiskFull         = newRecoveringError("the replica's disk is full")
 	errDiskStalled      = newRecoveringError("a write to the replica's disk has taken over " + StallTimeout.String())
-	ErrHashMismatch     = newRecoveringError("the replica's state hash differs from a peer's, and no majority confirms it")
-	errRemoved          = protocol.Errorf(protocol.ReasonNoQuorum, "the replica has been removed from the cluster")
-	ErrNoQuorum         = protocol.Errorf(protocol.ReasonNoQuorum, "the replica cannot reach a leader that has a majority")
+	ErrHashMismatch     = newRecoveringError(
+		"the replica's state hash differs from a peer's, and no majority confirms it")
+	errRemoved  = protocol.Errorf(protocol.ReasonNoQuorum, "the replica has been removed from the cluster")
+	ErrNoQuorum = protocol.Errorf(protocol.ReasonNoQuorum,
+		"the replica cannot reach a leader that has a majority")
 )
 
 // The reasons for which an incarnation ends, apart from those of the store.

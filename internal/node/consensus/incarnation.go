@@ -55,7 +55,8 @@ func runIncarnation(ctx context.Context, d *dependencies, store *storage.Store, 
 	n.router = newRouter(d.id, d.peers, n.ctx.Done(), n.checkHandshakeResponse)
 	n.pending = &pendingEntries{wakeLoop: n.router.inbox.wake, lastID: RequestID{Origin: nonce}}
 	n.barriers = &barriers{
-		wakeLoop: n.router.inbox.wake, getSyncTimeoutMargin: d.disk.getSyncTimeoutMargin, lastID: RequestID{Origin: nonce},
+		wakeLoop: n.router.inbox.wake, getSyncTimeoutMargin: d.disk.getSyncTimeoutMargin,
+		lastID:        RequestID{Origin: nonce},
 		quorumTimeout: d.options.ElectionTimeout*3/2 + probeInterval,
 	}
 	n.applier = &applier{

@@ -115,11 +115,13 @@ func (l *loop) step(message *raftpb.Message) {
 		return
 	case kind == raftpb.MsgPreVote && l.elector.ignorePreVote(message):
 		return
-	case kind == raftpb.MsgReadIndex && len(l.node.getApplied().Members.VoterIDs) == 1 && !l.node.hasAppliedCurrentTerm():
+	case kind == raftpb.MsgReadIndex && len(l.node.getApplied().Members.VoterIDs) == 1 &&
+		!l.node.hasAppliedCurrentTerm():
 		// Raft lets a sole voter answer with a commit index that can still be the outdated one from its disk.
 		return
 	case kind == raftpb.MsgHeartbeat && message.GetCommit() > l.highestIndex:
-		l.failure = fmt.Errorf("%w: the leader holds its acknowledgement of entry %d", errRolledBack, message.GetCommit())
+		l.failure = fmt.Errorf("%w: the leader holds its acknowledgement of entry %d", errRolledBack,
+			message.GetCommit())
 		return
 	}
 	l.elector.observeMessage(message)

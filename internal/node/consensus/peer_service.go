@@ -152,7 +152,8 @@ func (s *peerService) receiveMessages(
 		kind := message.GetType()
 		isForwardable := kind == raftpb.MsgReadIndex || kind == raftpb.MsgTransferLeader
 		if raft.IsLocalMsg(kind) || (message.GetFrom() != callerID && !isForwardable) {
-			return protocol.Errorf(protocol.ReasonUnauthorized, "%q sent %v with sender %x", name, kind, message.GetFrom())
+			return protocol.Errorf(protocol.ReasonUnauthorized, "%q sent %v with sender %x", name, kind,
+				message.GetFrom())
 		}
 		if s.dependencies.isNonVoting(callerID) {
 			if err := s.nonVoters.checkMessage(callerID, current.view.term.Load(), message); err != nil {

@@ -146,7 +146,7 @@ func (s *supervisor) runUntilRebuild(ctx context.Context) error {
 		return err
 	case request := <-s.rebuilds:
 		cancel()
-		<-result
+		s.dependencies.options.Logger.Debug("rebuilding the data directory", "interrupted", <-result)
 		s.dependencies.publisher.clearState()
 		s.addConfiguredPeers()
 		request.result <- request.edit(s.dependencies.directory)

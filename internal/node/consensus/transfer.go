@@ -59,7 +59,8 @@ func (n *Incarnation) TransferLeadership(ctx context.Context, name string) error
 
 // waitForLeader reports whether an acceptable leader commits its first entry within two election timeouts.
 func (n *Incarnation) waitForLeader(ctx context.Context, isAcceptable func(leaderID uint64) bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*n.dependencies.options.ElectionTimeout+n.dependencies.disk.getSyncTimeoutMargin())
+	timeout := 2*n.dependencies.options.ElectionTimeout + n.dependencies.disk.getSyncTimeoutMargin()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for !isAcceptable(n.view.leaderID.Load()) || n.applier.getState().Term != n.view.term.Load() {
 		if !service.Sleep(ctx, transferPollInterval) {

@@ -110,7 +110,9 @@ func TestAdminRefusesOtherRolesAndUnsafeChanges(t *testing.T) {
 
 	cluster.nodes[2].stop()
 	admin.Addresses = admin.Addresses[:1]
-	require.Eventually(t, func() bool { return !cluster.nodes[0].GetStatus().Members[2].Ready }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		return !cluster.nodes[0].GetStatus().Members[2].Ready
+	}, testTimeout, pollInterval)
 	_, err = admin.Remove(t.Context(), cluster.nodes[1].member.Name)
 	require.Equal(t, protocol.ReasonNoQuorum, protocol.GetReason(err))
 	require.Len(t, cluster.nodes[0].GetSigners(), 3)

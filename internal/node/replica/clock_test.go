@@ -23,7 +23,8 @@ func TestWindowStopsDuringAHashMismatch(t *testing.T) {
 		state.ApplyEntry(state.Position().Index, nil, func() {})
 	}))
 	require.Eventually(t, func() bool {
-		return errors.Is(n.CheckReady(), consensus.ErrHashMismatch) && errors.Is(cluster.nodes[1].CheckReady(), consensus.ErrHashMismatch)
+		return errors.Is(n.CheckReady(), consensus.ErrHashMismatch) &&
+			errors.Is(cluster.nodes[1].CheckReady(), consensus.ErrHashMismatch)
 	}, testTimeout, pollInterval)
 	admin := cluster.newAdmin(pki.RoleOperator)
 	admin.Addresses = admin.Addresses[:2]
@@ -42,7 +43,9 @@ func TestWindowStopsWhileTheLeadersDiskIsFull(t *testing.T) {
 	n.startDispute()
 	n.isNearlyFull.Store(true)
 	defer n.isNearlyFull.Store(false)
-	require.Eventually(t, func() bool { return errors.Is(n.CheckReady(), consensus.ErrDiskFull) }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		return errors.Is(n.CheckReady(), consensus.ErrDiskFull)
+	}, testTimeout, pollInterval)
 	start, _ := n.Watch()
 	require.Never(t, func() bool {
 		summary, _ := n.Watch()

@@ -18,7 +18,7 @@ type entry struct {
 }
 
 func (e *entry) visitFields(c *codec.Codec) {
-	e.EntryHeader.VisitFields(c)
+	e.VisitFields(c) // the header
 	codec.Length(c, &e.commands, commandHeaderSize)
 	for index := range e.commands {
 		visitCommand(c, &e.commands[index])

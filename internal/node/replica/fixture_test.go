@@ -95,7 +95,8 @@ func newStoppedCluster(t *testing.T, size int, ruleVersion protocol.Uint64) *tes
 	c := &testCluster{T: t, operator: protocol.GenerateSigner()}
 	address := c.operator.Address()
 	genesis := protocol.Genesis{
-		ChainID: 1, BlocksPerEpoch: 2, BlocksPerSegment: 1, WindowMs: 300, MaxExtraProposals: 1, Bond: protocol.NewAmount(1),
+		ChainID: 1, BlocksPerEpoch: 2, BlocksPerSegment: 1, WindowMs: 300, MaxExtraProposals: 1,
+		Bond:      protocol.NewAmount(1),
 		Sequencer: address, Custodian: address, Treasury: address, Executors: []protocol.Address{address},
 	}
 	if ruleVersion != 0 {
@@ -127,7 +128,8 @@ func (c *testCluster) addNode() *testNode {
 	defer listener.Close()
 	name, signer := fmt.Sprint("replica-", len(c.nodes)), protocol.GenerateSigner()
 	n := &testNode{
-		cluster: c, member: Member{Name: name, Address: listener.Addr().String(), Signer: signer.Address()}, stop: func() {},
+		cluster: c, member: Member{Name: name, Address: listener.Addr().String(), Signer: signer.Address()},
+		stop: func() {},
 	}
 	n.socket, err = listener.File()
 	require.NoError(c, err)
@@ -253,7 +255,9 @@ func (n *testNode) getIncarnation() *consensus.Incarnation {
 func (n *testNode) getHandshake() peerapi.HandshakeRequest {
 	manifest := n.host.GetDirectory().Manifest()
 	start := storage.Progress{Boot: manifest.Boot}
-	return peerapi.HandshakeRequest{ClusterID: manifest.ClusterID, Start: start, MaxRuleVersion: n.options.MaxRuleVersion}
+	return peerapi.HandshakeRequest{
+		ClusterID: manifest.ClusterID, Start: start, MaxRuleVersion: n.options.MaxRuleVersion,
+	}
 }
 
 // addMember adds a running replica to the cluster.

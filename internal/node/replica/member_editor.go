@@ -47,7 +47,8 @@ func (e memberEditor) removeMember(ctx context.Context, name string) error {
 	ownName := e.replica.options.Name
 	if name == ownName {
 		// The leader stops sending to a removed member, which would then never learn the outcome.
-		return protocol.Errorf(protocol.ReasonNoQuorum, "%q cannot remove itself: send the request to another replica", name)
+		return protocol.Errorf(protocol.ReasonNoQuorum,
+			"%q cannot remove itself: send the request to another replica", name)
 	}
 	if id := membership.ComputeID(name); id == current.GetLeaderID() {
 		if err := current.TransferLeadership(ctx, current.FindSuccessor(id)); err != nil {

@@ -95,7 +95,9 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 			loseData(b, copyPath)
 			c.start()
 			b.start()
-			require.Never(t, func() bool { return b.CheckReady() == nil || c.CheckReady() == nil }, 2*time.Second, pollInterval)
+			require.Never(t, func() bool {
+				return b.CheckReady() == nil || c.CheckReady() == nil
+			}, 2*time.Second, pollInterval)
 			require.Equal(t, protocol.ReasonRecovering, protocol.GetReason(b.submit(cluster.newDeposit()).Err))
 			a.start()
 			for _, n := range cluster.nodes {
@@ -165,7 +167,9 @@ func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	diverged, others := cluster.findLeader()
 	s := diverged.getIncarnation()
-	require.NoError(t, s.GetStore().Update(func(*storage.State) { s.GetMachine().(*machine).tournament.Apply(1<<30, nil) }))
+	require.NoError(t, s.GetStore().Update(func(*storage.State) {
+		s.GetMachine().(*machine).tournament.Apply(1<<30, nil)
+	}))
 	others[0].commit(cluster.newDeposit())
 	require.Eventually(t, func() bool {
 		return diverged.host.GetMetrics().RecoveryCount.Load() == 1
@@ -179,7 +183,8 @@ func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
 	manifest := diverged.host.GetDirectory().Manifest()
 	require.WithinDuration(t, time.Now(), manifest.DivergedAt, testTimeout)
 	require.WithinDuration(t, time.Now(), manifest.RecoveredAt, testTimeout)
-	require.Zero(t, others[0].host.GetMetrics().DivergenceCount.Load()+others[1].host.GetMetrics().DivergenceCount.Load())
+	require.Zero(
+		t, others[0].host.GetMetrics().DivergenceCount.Load()+others[1].host.GetMetrics().DivergenceCount.Load())
 }
 
 // The survivor's records of the old cluster would make every member of the new one look rolled back.
@@ -205,7 +210,8 @@ func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
 	for _, n := range cluster.nodes {
 		n.commit(cluster.newDeposit())
 	}
-	require.Zero(t, restored[0].host.GetMetrics().RecoveryCount.Load()+restored[1].host.GetMetrics().RecoveryCount.Load())
+	require.Zero(
+		t, restored[0].host.GetMetrics().RecoveryCount.Load()+restored[1].host.GetMetrics().RecoveryCount.Load())
 }
 
 func TestFailingDiskMovesLeadership(t *testing.T) {

@@ -65,7 +65,8 @@ func TestRootBarrierSkipsOnlyEntriesThatCannotResolveAnEpoch(t *testing.T) {
 			follower := others[0]
 			leader.commit(cluster.newDeposit())
 			follower.readSummary()
-			require.NoError(t, follower.ViewMachine(func(*tournament.Machine) { // The follower applies nothing meanwhile.
+			// The follower applies nothing meanwhile.
+			require.NoError(t, follower.ViewMachine(func(*tournament.Machine) {
 				result := leader.commit(cluster.newDeposit())
 				if uint64(result.TimeMs) < getTournament(follower.host.GetState()).earliestResolutionMs {
 					require.NoError(t, follower.WaitForRootIndex(t.Context()))
@@ -153,7 +154,9 @@ func TestStatementNeedsAMajorityOfChecks(t *testing.T) {
 
 func FuzzDecodeEntry(f *testing.F) {
 	encoded, _ := (&protocol.Submission{Seal: &protocol.Seal{Epoch: 1}}).AppendBinary(nil)
-	f.Add((&entry{EntryHeader: consensus.EntryHeader{NowMs: 1}, commands: []tournament.Command{{Encoded: encoded}}}).encode())
+	f.Add((&entry{
+		EntryHeader: consensus.EntryHeader{NowMs: 1}, commands: []tournament.Command{{Encoded: encoded}},
+	}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeEntry(data); err == nil {
 			require.Equal(t, data, decoded.encode())

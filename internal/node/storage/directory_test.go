@@ -49,14 +49,18 @@ func TestDirectoryRecognizesUntrustedContent(t *testing.T) {
 		"chown": {
 			func(f *fixture, _ string) { runCommand(f, "chown", "-R", strconv.Itoa(os.Getuid()), f.path) }, nil,
 		},
-		"chmod":                {func(f *fixture, _ string) { runCommand(f, "chmod", "-R", "g+rw", f.path) }, nil},
-		"source of hard links": {func(f *fixture, _ string) { runCommand(f, "cp", "-al", f.path, f.path+"-links") }, nil},
+		"chmod": {func(f *fixture, _ string) { runCommand(f, "chmod", "-R", "g+rw", f.path) }, nil},
+		"source of hard links": {func(f *fixture, _ string) {
+			runCommand(f, "cp", "-al", f.path, f.path+"-links")
+		}, nil},
 		"copy of hard links": {func(f *fixture, _ string) {
 			runCommand(f, "cp", "-al", f.path, f.path+"-links")
 			f.path += "-links"
 		}, ErrCopied},
 		"truncated": {
-			func(f *fixture, _ string) { require.NoError(f, os.Truncate(filepath.Join(f.path, manifestName), 40)) }, ErrDamaged,
+			func(f *fixture, _ string) {
+				require.NoError(f, os.Truncate(filepath.Join(f.path, manifestName), 40))
+			}, ErrDamaged,
 		},
 	} {
 		for _, hasBirthTime := range []bool{true, false} {

@@ -73,7 +73,8 @@ func (d *Directory) OpenStore() (*Store, error) {
 func (s *Store) resume() {
 	position := s.state.getPosition()
 	if term, err := s.Log.Term(position.Index); err != nil || term != position.Term {
-		Abort(fmt.Errorf("%w: the log lacks the applied entry %d of term %d", ErrDamaged, position.Index, position.Term))
+		Abort(fmt.Errorf("%w: the log lacks the applied entry %d of term %d", ErrDamaged, position.Index,
+			position.Term))
 	}
 	s.state.position = position
 	if s.directory.hasFailedFlush.Load() {

@@ -86,7 +86,9 @@ func TestDamagedFileFailsTheStore(t *testing.T) {
 		require.NoError(t, err)
 		flipBit(t, file, 500)
 		require.NoError(t, file.Close())
-		require.ErrorIs(t, f.store.Read(func(reader tournament.Reader) { reader.Get([]byte("body")) }), ErrDamaged, pattern)
+		require.ErrorIs(t, f.store.Read(func(reader tournament.Reader) {
+			reader.Get([]byte("body"))
+		}), ErrDamaged, pattern)
 		require.ErrorIs(t, f.store.Maintain(t.Context(), DefaultRetention), ErrDamaged, pattern)
 		f.closeStore()
 		_, err = f.directory.OpenStore()

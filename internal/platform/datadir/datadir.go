@@ -76,7 +76,8 @@ func checkPin(directory string, expected Pin, migrate func(stored Pin) error) er
 		}
 		return writePin(directory, expected)
 	case stored.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("%w: format version is %d, expected %d", ErrMismatch, stored.FormatVersion, expected.FormatVersion)
+		return fmt.Errorf("%w: format version is %d, expected %d", ErrMismatch, stored.FormatVersion,
+			expected.FormatVersion)
 	case stored.GenesisHash != expected.GenesisHash:
 		return fmt.Errorf("%w: genesis is %s, expected %s", ErrMismatch, stored.GenesisHash, expected.GenesisHash)
 	}

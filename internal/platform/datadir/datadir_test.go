@@ -18,7 +18,9 @@ func TestOpenLocksAndPinsTheDirectory(t *testing.T) {
 	assert.ErrorIs(t, err, ErrLocked)
 	require.NoError(t, lock.Close())
 
-	otherPins := []Pin{{"bridge", 1, protocol.Hash{1}}, {"prover", 2, protocol.Hash{1}}, {"prover", 1, protocol.Hash{2}}}
+	otherPins := []Pin{
+		{"bridge", 1, protocol.Hash{1}}, {"prover", 2, protocol.Hash{1}}, {"prover", 1, protocol.Hash{2}},
+	}
 	for _, other := range otherPins {
 		_, err = Open(path, other)
 		assert.ErrorIs(t, err, ErrMismatch, "%+v", other)

@@ -90,7 +90,8 @@ func (m Marker) matches(found Marker) bool {
 		return found.ChangeTimeNs == m.ChangeTimeNs
 	case m.BirthTimeNs == 0:
 		// The recorded change time is that of the file's creation, and every copy is born after it.
-		return max(found.BirthTimeNs, found.ContentBirthTimeNs) <= m.ChangeTimeNs || found.ChangeTimeNs == m.ChangeTimeNs
+		return max(found.BirthTimeNs, found.ContentBirthTimeNs) <= m.ChangeTimeNs ||
+			found.ChangeTimeNs == m.ChangeTimeNs
 	}
 	return found.BirthTimeNs == m.BirthTimeNs && found.ContentBirthTimeNs == m.ContentBirthTimeNs
 }

@@ -62,7 +62,8 @@ func TestDialSucceedsOnASlowPathAndAfterALostAttempt(t *testing.T) {
 			server := NewServer()
 			healthpb.RegisterHealthServer(server.ForRole(pki.RoleReplica), health.NewServer())
 			go func() {
-				_ = server.Serve(t.Context(), delayingListener{listener, delay}, identity.NewServerConfig(pki.RoleReplica))
+				_ = server.Serve(t.Context(), delayingListener{listener, delay},
+					identity.NewServerConfig(pki.RoleReplica))
 			}()
 
 			connection, err := Dial(listener.Addr().String(), identity.NewClientConfig(pki.RoleReplica, "a"))

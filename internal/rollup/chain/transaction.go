@@ -32,7 +32,8 @@ type Message struct {
 // DecodeMessage is NewMessage for the binary encoding of a transaction.
 func DecodeMessage(encoded []byte, chainID protocol.Uint64) (*Message, error) {
 	if len(encoded) > MaxTransactionSize {
-		return nil, fmt.Errorf("%w: size is %d bytes, limit %d", ErrInvalidTransaction, len(encoded), MaxTransactionSize)
+		return nil, fmt.Errorf("%w: size is %d bytes, limit %d", ErrInvalidTransaction, len(encoded),
+			MaxTransactionSize)
 	}
 	transaction := new(types.Transaction)
 	if err := transaction.UnmarshalBinary(encoded); err != nil {
@@ -91,7 +92,8 @@ func (m *Message) getValue() *uint256.Int { return uint256.MustFromBig(m.Transac
 
 func (m *Message) debitSender(account *types.StateAccount) error {
 	if nonce := m.Transaction.Nonce(); nonce != account.Nonce {
-		return fmt.Errorf("%w: nonce is %d, expected %d for sender %s", ErrInvalidTransaction, nonce, account.Nonce, m.Sender)
+		return fmt.Errorf("%w: nonce is %d, expected %d for sender %s", ErrInvalidTransaction, nonce, account.Nonce,
+			m.Sender)
 	}
 	value := m.getValue()
 	if account.Balance.Lt(value) {

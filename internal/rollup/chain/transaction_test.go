@@ -59,10 +59,14 @@ func TestInvalidTransactionChangesNothing(t *testing.T) {
 		"unsigned": types.NewTx(&types.DynamicFeeTx{
 			ChainID: big.NewInt(testChainID), To: &recipient, Value: common.Big1,
 		}),
-		"future nonce":      signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Nonce = 1 }),
-		"overdraft":         signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Value = big.NewInt(userBalance + 1) }),
-		"zero value":        signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Value = common.Big0 }),
-		"257-bit value":     signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Value.SetBit(common.Big1, 256, 1) }),
+		"future nonce": signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Nonce = 1 }),
+		"overdraft": signPayment(testChainID, func(c *types.DynamicFeeTx) {
+			c.Value = big.NewInt(userBalance + 1)
+		}),
+		"zero value": signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Value = common.Big0 }),
+		"257-bit value": signPayment(testChainID, func(c *types.DynamicFeeTx) {
+			c.Value.SetBit(common.Big1, 256, 1)
+		}),
 		"contract creation": signPayment(testChainID, func(c *types.DynamicFeeTx) { c.To = nil }),
 		"to the ledger":     signPayment(testChainID, func(c *types.DynamicFeeTx) { c.To = &LedgerAddress }),
 		"contract call":     signPayment(testChainID, func(c *types.DynamicFeeTx) { c.Data = []byte{1} }),
@@ -71,7 +75,8 @@ func TestInvalidTransactionChangesNothing(t *testing.T) {
 			c.Data = []byte{1}
 		}),
 		"oversized": signPayment(testChainID, func(c *types.DynamicFeeTx) {
-			c.To, c.Data = &opstack.MessagePasser, opstack.Withdrawal{Data: make([]byte, MaxTransactionSize)}.EncodeCall()
+			c.To, c.Data = &opstack.MessagePasser,
+				opstack.Withdrawal{Data: make([]byte, MaxTransactionSize)}.EncodeCall()
 		}),
 	} {
 		state := newTestState(t)

@@ -28,7 +28,8 @@ func newSegmentFixture(t testing.TB) segmentFixture {
 		for range 2 {
 			withdrawal := opstack.SignWithdrawal(user, testChainID, state.head.Number, recipient, protocol.NewAmount(1))
 			body := Body{Transactions: types.Transactions{withdrawal}, Transfers: Transfers{}.Append(0, 4, 9)}
-			witness.Bodies, bodyHashes = append(witness.Bodies, body), append(bodyHashes, executeBlock(t, state, body).BodyHash)
+			witness.Bodies, bodyHashes = append(witness.Bodies, body),
+				append(bodyHashes, executeBlock(t, state, body).BodyHash)
 		}
 		witness.SegmentHashes = append(witness.SegmentHashes, HashSegment(state.head.Number, bodyHashes))
 	}
@@ -107,7 +108,9 @@ func TestExecuteNeedsEveryNode(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, witness.Nodes)
 	for index := range witness.Nodes {
-		_, err := fixture.executeWitness(t.Context(), func(w *Witness) { w.Nodes = slices.Delete(w.Nodes, index, index+1) })
+		_, err := fixture.executeWitness(t.Context(), func(w *Witness) {
+			w.Nodes = slices.Delete(w.Nodes, index, index+1)
+		})
 		require.Error(t, err, "node %d", index)
 	}
 }

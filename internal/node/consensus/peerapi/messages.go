@@ -1,5 +1,5 @@
-// Package peerapi is the client and the server of the API between the members of a group. peerpb/peer.proto defines it and
-// documents each field.
+// Package peerapi is the client and the server of the API between the members of a group. peerpb/peer.proto
+// defines it and documents each field.
 package peerapi
 
 import (
@@ -105,7 +105,8 @@ func encodeStatus(s Status) *peerpb.Status {
 
 func decodeStatus(s *peerpb.Status) Status {
 	return Status{
-		Position: decodePosition(s.GetApplied()), ClusterID: decodeHash(s.GetClusterId()), Boot: decodeBoot(s.GetBoot()),
+		Position: decodePosition(s.GetApplied()), ClusterID: decodeHash(s.GetClusterId()),
+		Boot:    decodeBoot(s.GetBoot()),
 		Address: s.GetAddress(), IsReady: s.GetReady(), Compared: decodePosition(s.GetCompared()),
 		MaxRuleVersion: MaxRuleVersion(s.GetMaxRuleVersion()), GovernorsHash: decodeHash(s.GetGovernorsHash()),
 		LastSync: time.Duration(s.GetLastSyncNs()), RunningSync: time.Duration(s.GetRunningSyncNs()),

@@ -21,7 +21,8 @@ type Handlers struct {
 	SignStatement func(ctx context.Context, topic string, payload []byte) (protocol.Signature, error)
 }
 
-// Register adds the API to a server, for callers with the role. Without handlers.SignRoots it omits the signing methods.
+// Register adds the API to a server, for callers with the role. Without handlers.SignRoots it omits the
+// signing methods.
 func Register(target *transport.Server, role pki.Role, handlers Handlers) {
 	var implementation peerpb.PeerServer = server{handlers: handlers}
 	if handlers.SignRoots != nil {
@@ -47,7 +48,8 @@ func (s server) StreamRaft(stream peerpb.Peer_StreamRaftServer) error {
 	if err != nil {
 		return err
 	}
-	response, consume, err := s.handlers.AcceptStream(getCaller(stream.Context()), decodeHandshake(first.GetHandshake()))
+	response, consume, err := s.handlers.AcceptStream(getCaller(stream.Context()),
+		decodeHandshake(first.GetHandshake()))
 	if err != nil {
 		return err
 	}
@@ -83,7 +85,9 @@ func (s signingServer) PushRoots(ctx context.Context, request *peerpb.Roots) (*p
 	return &peerpb.PushRootsResponse{}, nil
 }
 
-func (s signingServer) SignStatement(ctx context.Context, request *peerpb.Statement) (*peerpb.SignStatementResponse, error) {
+func (s signingServer) SignStatement(
+	ctx context.Context, request *peerpb.Statement,
+) (*peerpb.SignStatementResponse, error) {
 	signature, err := s.handlers.SignStatement(ctx, request.GetTopic(), request.GetPayload())
 	return &peerpb.SignStatementResponse{Signature: signature[:]}, err
 }

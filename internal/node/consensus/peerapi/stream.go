@@ -42,7 +42,8 @@ func (s RaftStream) Receive() (*raftpb.Message, error) {
 	}
 	for _, entry := range frame.GetEntries() {
 		message.Entries = append(message.Entries, &raftpb.Entry{
-			Term: &entry.Term, Index: &entry.Index, Type: raftpb.EntryType(entry.GetType()).Enum(), Data: entry.GetData(),
+			Term: &entry.Term, Index: &entry.Index, Type: raftpb.EntryType(entry.GetType()).Enum(),
+			Data: entry.GetData(),
 		})
 	}
 	return message, nil

@@ -38,7 +38,9 @@ func newEntryRecord(entry *raftpb.Entry) logRecord {
 }
 
 func (r logRecord) toEntry() *raftpb.Entry {
-	return &raftpb.Entry{Index: &r.fields[0], Term: &r.fields[1], Type: raftpb.EntryType(r.fields[2]).Enum(), Data: r.data}
+	return &raftpb.Entry{
+		Index: &r.fields[0], Term: &r.fields[1], Type: raftpb.EntryType(r.fields[2]).Enum(), Data: r.data,
+	}
 }
 
 func (r logRecord) appendTo(buffer []byte) []byte {

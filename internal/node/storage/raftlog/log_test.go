@@ -62,12 +62,14 @@ func TestLogKeepsSyncedEntriesThroughPowerLoss(t *testing.T) {
 				log.Stage(state, expected[first:])
 				require.NoError(t, log.Sync())
 			}
-			require.Equal(t, []uint64{state.Term, state.Vote}, []uint64{log.hardState.Term, log.hardState.Vote}, "seed %d", seed)
+			require.Equal(t, []uint64{state.Term, state.Vote}, []uint64{log.hardState.Term, log.hardState.Vote},
+				"seed %d", seed)
 			require.EqualValues(t, len(expected)-1, log.getLastIndex(), "seed %d", seed)
 			entries, err := log.Entries(log.baseIndex+1, uint64(len(expected)), math.MaxUint64)
 			require.NoError(t, err, "seed %d", seed)
 			for offset, entry := range entries {
-				require.Equal(t, newEntryRecord(expected[int(log.baseIndex)+1+offset]), newEntryRecord(entry), "seed %d", seed)
+				require.Equal(t, newEntryRecord(expected[int(log.baseIndex)+1+offset]), newEntryRecord(entry),
+					"seed %d", seed)
 			}
 		}
 	}
