@@ -26,7 +26,7 @@ another relayer is faster.
 | | broadcast it again, and look for "already known" | not built: after a drop it resends a batch that has become too small |
 | | **ask the node for it by hash** | a missing one is rebuilt at the usual fees. After 120 dropped or refused pauses the tip is unchanged |
 | How high a tip? | the node's suggestion | it samples 20 blocks, so it follows a spike late |
-| | **outbid the cheapest quarter of a block that was full or left us out** | limited to the former cap, because one builder controls a block |
+| | **match the cheapest quarter of a busy block, and outbid one that left us out** | limited to the former cap, because one builder controls a block |
 | Roots behind payouts | one pending transaction | not built: payouts would starve whenever epochs are as short as blocks |
 | | **at each head, batches take the nonces in order of urgency** | needs no cancellation, except to free funds |
 | Batch size | a binary search | up to seven simulations of 60 million gas |
@@ -43,7 +43,14 @@ because epochs arrived almost as fast as single roots left. A batch now falls on
 blocks, and the same seed has 2 blocks at most. Outbidding a full block with the first offer came in the same commit. It was
 not measured by itself in a fault run; `TestRootOutbidsTheTransactionsThatFillABlock` shows it.
 
-Two relayers cost 1.045 times the reference fees in both runs. The slower one's call reverts, and pays for its calldata.
+Seeds 7101-7120 then ran together on one 32-core machine. All ETH was right, and 13 passed:
+
+| seeds | violation | cause | fix (e255ef8) |
+|---|---|---|---|
+| six | the backlog took 8 blocks | one relayer's batch filled the block, and the other took that for a crowded chain | only a batch that is still due can shrink |
+| 7113 | one root took 3 blocks | a block of high tips was under the 95% that counted as full | match the tips of a block above 75%. Outbidding it would compound on the relayer's own backlog |
+
+Two relayers cost 1.04-1.10 times the reference fees. The slower one's call reverts, and pays for its calldata.
 
 ## Not done
 
