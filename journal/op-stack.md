@@ -30,7 +30,7 @@ the agents. `TestOpStackSettlesWhileOneNodeIsKilledWipedOrForked` asks for exact
 
 With a vault, nothing resolves before the vault exists, and the portal must not switch before something has resolved. Hence two
 runs of `l1 deploy`, the first with `--trial`. A first run that stopped by itself was the alternative. It would have made the
-same command harmless on Monday and retire the chain's games on Tuesday.
+same command harmless before the first resolution, and retire the chain's games after it.
 
 Portal 3.10.0 does not know its chain's ID, so "an epoch of that chain" can't be checked on L1. `init` takes the portal's address
 from `optimism_rollupConfig`, from the same nodes that the voters check their roots against.
@@ -41,6 +41,24 @@ from `optimism_rollupConfig`, from the same nodes that the voters check their ro
   from the arbiter's genesis. Creating the first two from their runtime code, with no constructor, gives them constant addresses and breaks that cycle.
 - The driver stores each payload before any node imports it. A killed or wiped node then catches up by the code that follows the head.
 - op-node advances the L1 origin by one block at most. The tests' L1 is faster than their L2, so the driver jumps to the finalized block.
+
+## Measurements
+
+The command of docs/op-stack.md at 27f7d03, alternating with the reference rollup at its parent commit, which differs only in a
+test. Each run had a new seed, accepted 20,000 wrong roots, eliminated 50 identities with 8 proofs, and had no violation.
+
+| run | reference, excess delay | op-geth, excess delay | op-geth, transactions a second |
+|---|---|---|---|
+| 1 | 1,099 ms | 1,135 ms | 1,064 |
+| 2 | 1,095 ms | 1,149 ms | 1,098 |
+| 3 | 1,113 ms | 1,143 ms | 1,071 |
+
+The medians differ by 44 ms, against a target of 250. That difference was not profiled. It is not in reading the 60 checkpoints:
+the first proposal followed the seal by 13-17 ms on both chains, because agents read finalized outputs ahead.
+
+The window, proof cost and flood lead must be given. Left to its calibration, the benchmark chose proofs of 4.6 s for one chain and 2.9 s
+for the other. The transaction rate is the fixture's: the building node executes each block twice, about 15 ms each time for
+100 transactions, and nothing overlaps. No arbiter service reads a transaction of this chain to settle it.
 
 ## Wrong guesses
 
