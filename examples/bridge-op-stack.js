@@ -94,7 +94,10 @@ console.log("deposited 3 ETH");
 // Mint the L1 token, create its L2 counterpart, and deposit it.
 await waitForSuccess(l1, await l1.sendTransaction({ to: l1Token, value: depositAmount }));
 const creation = { address: tokenFactory, abi, functionName: "createOptimismMintableERC20" };
-const { logs } = await waitForSuccess(l2, await l2.writeContract({ ...creation, args: [l1Token, `${Date.now()}`, "T"] }));
+const { logs } = await waitForSuccess(
+  l2,
+  await l2.writeContract({ ...creation, args: [l1Token, `${Date.now()}`, "T"] }),
+);
 const l2Token = parseEventLogs({ abi, logs })[0].args.localToken;
 const approval = { address: l1Token, abi: erc20Abi, functionName: "approve", args: [l1StandardBridge, depositAmount] };
 await waitForSuccess(l1, await l1.writeContract(approval));
