@@ -1,0 +1,49 @@
+# The time from a seal to its honest proposal
+
+## The problem
+
+Six seeds of [the series 5001 to 5100](fault-testing.md#the-series-5001-to-5100) broke a time limit, and seed 77101 did later.
+`honest_proposal` had also gained an allowance of one P for every 64 waiting epochs. The histories of those runs were not kept.
+
+## The backlog: seeds 5099 and 77101
+
+The proposer cleared 16 epochs per 0.3 s. That is one read of 128 outputs at 8 segments an epoch, so it waited for the
+rollup node, which a fault had limited to `optimism_outputAtBlock`. The rollup keeps growing while the arbiter has no
+quorum, but an agent read only one batch past the last seal. It therefore began to read the backlog when that was sealed.
+
+| option | result |
+|---|---|
+| Make each read faster | `BenchmarkBacklog` uses 0.7 ms of CPU per output, spread over the node, the test's proxy and the client. No part dominates, and no constant factor bounds a longer backlog |
+| Let the test's proxy reuse more connections | Dialing is 7% of that profile. It would change the test, not the product |
+| Read finalized epochs before their seals, up to 1,024 | Chosen. `TestBacklogThatGrewWithoutSealsIsJudgedAtOnce` |
+
+The allowance is removed. An agent that starts into a backlog must still read it, but it is not ready until then.
+
+## The limit without faults: seeds 5003, 5026, 5031 and 5034
+
+All four were late 1.3 to 3.0 s after `rollup_restart`, so the guess was a retry delay or a follower's late head. But the
+limit of 250 ms applies only outside all faults, and a run has little such time apart from its last 3 s, which always follow
+that restart. The correlation says nothing.
+
+We ran short runs that end with the same restart, eight at a time on 32 cores (`--duration 1s --faults monitor_crash`):
+
+| build | epochs after the restart | median | slowest |
+|---|---|---|---|
+| dae5c98 | 186 | 34 ms | 164 ms |
+| 9e8e663 | 126 | 38 ms | 151 ms |
+
+In the eight slowest epochs of dae5c98, all three steps were slow: 26 to 74 ms to commit the seal, 23 to 68 ms until the
+proposal was sent, and 24 to 95 ms to commit it. They came 0.2 to 3.5 s after the restart. A timer would delay one step by a
+constant. So the probable cause is CPU contention: eight runs keep 22 cores busy on average, and more in bursts. That is
+an inference, because no run reproduced a delay above 250 ms. Seed 5049 (`delay_bound`) was not reproduced either.
+
+## Runs at 9e8e663, without the allowance
+
+| seeds | runs at once | result |
+|---|---|---|
+| 5003, 5026, 5031, 5034, 5049, 6001, 6002 | 8 | Passed. The slowest proposal took 566 ms, during a fault |
+| 6003; 77101 under the combined attack | 8; 3 | Aborted by the test: two schedules gave their governance actions the same number. A mutex now orders them. Until then the slowest proposals took 294 and 1,867 ms |
+| 5099 and 3082, under the combined attack | 3 | The slowest proposals took 584 and 444 ms, against 3,262 and 2,780 ms before. Both broke `resumption`: 2.03 and 2.07 s |
+
+Both resumptions followed a restart of all voters. The peers were connected after 0.2 s, and elected a leader 1.4 to 1.6 s
+later. The recorder was starved for 0.2 and 1.2 s of them. The guess is the time to open and replay a large state; it is not diagnosed.
