@@ -36,7 +36,9 @@ The first four were built and timed together (dbf241f).
 | `abandoned-handshakes` | a new client in another network has the root | 12,900, from one address | 64 | 24 |
 | `handshakes` | a newly bonded client connects | | 291 | 47; 52 |
 
-With the agents on the private listener, the first mix gave restarts of 114 and 117 ms.
+With the agents on the private listener, the first mix gave restarts of 114 and 117 ms. With the flood at the honest clients' own address,
+as it was for dae5c98, and the agents on the public listener, they took 211 and 199 ms. An anonymous client at the address of an
+anonymous flood needed 8.9 s.
 
 ## The order
 
@@ -64,7 +66,7 @@ Loopback has none of these problems. Its price is that a service whose own repli
 - `connection-limit` has 18,000 connections for a table of 15,000, which is what the VM's 20,000 descriptors allow. The evicted
   ones return at once, faster than two processors accept them, and the kernel counted overflows of the backlog. Counting a
   waiting connection as 6 KB instead of 18 took a new anonymous client from 1,896 ms to 615-758. A prover's restart still takes
-  1.0-1.3 s, and a new bonded client's connection 1.2-2.9 s (four runs). Refusing new connections of busy networks would be
+  1.0-1.3 s, and a new bonded client's connection 1.2-2.9 s (four runs). With ten processors the mix is within every target. Refusing new connections of busy networks would be
   cheaper, but behind a proxy it lets idle connections lock everybody out.
 - By arithmetic, not measured: N unused bonded identities look exactly like an honest one, and can occupy the queue for
   N / 415 s. Thousands that each leave fewer handshakes unfinished than a redialling agent, beside a flood that takes the newest
@@ -75,6 +77,9 @@ Loopback has none of these problems. Its price is that a service whose own repli
 The rollup node and the bridge had their own connection table, which ignored the limit on open files, and FIFO semaphores. They
 now use the replica's table and scheduler. With 1,024 descriptors and 1,500 idle connections, `withdrawal start` failed at dae5c98
 with a reset connection; now it takes 0.1 s, and the claim is paid. The ports with mutual TLS had the same fault, and got the same table.
+
+The shared table lets a reservation skip an eviction that is already running, where the gateway's own made it wait. The bridge then
+reached 406 MB in `large-long-polls`, against 203-271 before. Waiting from an eighth above the limit gave 361 MB.
 
 700 connections that call `eth_getProof` with 256 slots cost `withdrawal claim --wait` only 0.7 s at dae5c98 on a new devnet (5.1
 against 4.4 s). So I did not reproduce the reported timeout; its storage trie was probably larger. The order is the same,

@@ -40,3 +40,26 @@ moved to their segment afterwards, so that they don't count as held proofs.
 
 The margin is only 9 ms. The next candidate is to read the targets' bodies outside the applier's lock. The peak of 495 to
 515 MB with 1,000,000 roots is unchanged by this work and was not measured again.
+
+## The third release: a window that shrinks
+
+At dae5c98 the slowest acknowledgement was an honest first proposal's, not a proof's. Temporary timers split its 407-433 ms into
+about 150 in the log and 260 before it, with no long wait in a queue. Its deposit had just gone through another replica, so I infer
+that it waited for the applier twice: behind a read barrier, and then in the log.
+
+The roofline is the applier, one goroutine. It was 66% busy, and 62% of that was point reads for proofs' targets, accounts and the
+archiving of evidence. Each command also carries a budget of garbage collection, so a full window of 3 x 128 proposals takes several times
+longer during mass eliminations. The floor is the wait for a few batches of proofs, which take 30-38 ms each.
+
+Now a small command counts four times against the window for 100 ms after a view has waited 10 ms for the applier (e6ccd49). The
+log's latency would have been a simpler signal, but it is also high between distant replicas. 32 cores:
+
+| commands in a window while slow | worst honest acknowledgement, ms | of which the agents' |
+|---|---|---|
+| 128, as before | 434; 366 | 220; 238 |
+| 32 (chosen) | 230; 212; 262 | the same |
+| 16 | 277 | 277 |
+
+The worst is now a proof's, and one run of three still misses. Small writes ran at 42,600 and 35,900 a second, against 41,200 and
+42,100 for dae5c98 in alternation; two runs can't show whether the low one is this change. With 1,000,000 roots, single entries take
+145-167 ms to apply. Two runs on 16 cores gave 163 ms before the change and 342 ms after it, which I did not diagnose.

@@ -78,7 +78,8 @@ Under 1,000,000 junk messages a minute, 30% of a replica's CPU time at dae5c98 w
 targets. 2 to 5% of the junk is a proof with 1,024 targets, nearly all of them random hashes, and each was a miss in Pebble. My
 guess had been the pipe and the scheduler, which were not among the top 90 functions. After the first chunk, targets are now
 filtered in memory. One run each: 57.3 CPU-seconds for 865,000 answers a minute, and then 44.2 for 969,000, or 1.45 times less per answer.
-Lists of real pending claims are still read.
+Those reads now take 7%, and signatures and reading messages 20% each. 41e9406 read the targets too, and I did not profile it,
+so this recovers most of the 1.65 times of [baseline.md](baseline.md) without showing what caused them.
 
 ## Mistakes
 

@@ -32,3 +32,14 @@ resolution from one replica's acknowledgement of its proof, before a majority ha
 
 The smaller window limits bulk writes between distant replicas: 80 ms apart, 30,000 proposals take 12.5 s instead of 2.3 s. An honest
 chain of 200 still fits one window. Later runs gave a p99 of 12-17 ms, so the target is still missed.
+
+## The third release: still missed
+
+The roofline is one round trip between replicas, well under 1 ms. The run has about 31,000 reads, so 310 may exceed 10 ms. Five runs on
+32 cores gave a p99 of 16.6, 10.9, 21.0, 12.0 and 10.0 ms, with no change aimed at it. On 16 cores, where the proofs and the flood
+saturate the machine, it is 30-38 ms.
+
+In the 10.9 ms run, 113 slow reads fell at the resolution: its entry took 10-23 ms to apply, and the 200 certificates 19-36 ms more.
+About 260 fell in the flood. An execution trace of a flood showed no lock on the path. It showed a collection every 400 ms, with 9-21 ms of
+marking, and single slices of the Raft loop of 3-11 ms. Halving the workers for submissions gave 13.7 ms in one run, which is within
+the spread, so I left them. Next to try: certify the newest root first, and allocate less for each proposal.
