@@ -36,10 +36,13 @@ func registerDownloads(server *gateway.Server, s *store, bandwidthMbps int) {
 	}
 	handleBulk("GET /v1/witnesses/{epoch}/{segment}", download{s, s.encodeWitness})
 	handleBulk("GET /v1/segments/{epoch}/{segment}", download{s, s.encodeSegment})
-	handleBulk("GET /v1/ledgers/{epoch}", download{s, func(ctx context.Context, epoch, _ protocol.Uint64) ([]byte, error) {
+	encodeLedger := func(ctx context.Context, epoch, _ protocol.Uint64) ([]byte, error) {
 		return s.rebuildLedger(ctx, s.genesis.EpochEndBlock(epoch-1))
-	}})
-	encodeHashes := func(_ context.Context, epoch, _ protocol.Uint64) ([]byte, error) { return s.getSegmentHashes(epoch) }
+	}
+	handleBulk("GET /v1/ledgers/{epoch}", download{s, encodeLedger})
+	encodeHashes := func(_ context.Context, epoch, _ protocol.Uint64) ([]byte, error) {
+		return s.getSegmentHashes(epoch)
+	}
 	server.Handle("GET /v1/segment-hashes/{epoch}", download{s, encodeHashes})
 	genesisHash := s.genesis.Hash()
 	server.Handle("GET "+chain.AvailabilityPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

@@ -27,7 +27,9 @@ func newGateway(settings *Config, access *chainAccess) (*gateway.Server, error) 
 			return nil, err
 		}
 	}
-	server := gateway.New(gateway.Options{PriorityToken: settings.PriorityToken, MaxBatchSize: protocol.MaxSegmentCount})
+	server := gateway.New(gateway.Options{
+		PriorityToken: settings.PriorityToken, MaxBatchSize: protocol.MaxSegmentCount,
+	})
 	server.HandleRPC(handler)
 	registerDownloads(server, access.store, settings.DownloadMbps)
 	return server, nil

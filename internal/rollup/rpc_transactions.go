@@ -55,7 +55,8 @@ func (a *ethAPI) findTransaction(
 
 func (i *inclusion) formatTransaction() (jsonObject, error) {
 	return extendObject(i.Transaction, jsonObject{
-		"from": i.Sender, "blockNumber": i.BlockNumber, "blockHash": i.BlockHash, "transactionIndex": hexutil.Uint(i.Index),
+		"from": i.Sender, "blockNumber": i.BlockNumber, "blockHash": i.BlockHash,
+		"transactionIndex": hexutil.Uint(i.Index),
 	})
 }
 
@@ -63,7 +64,8 @@ func (i *inclusion) formatReceipt() (jsonObject, error) {
 	receipt := &types.Receipt{
 		Status: types.ReceiptStatusSuccessful, Logs: []*types.Log{}, TxHash: i.Transaction.Hash(),
 		EffectiveGasPrice: new(big.Int),
-		BlockHash:         i.BlockHash, BlockNumber: new(big.Int).SetUint64(uint64(i.BlockNumber)), TransactionIndex: i.Index,
+		BlockHash:         i.BlockHash, BlockNumber: new(big.Int).SetUint64(uint64(i.BlockNumber)),
+		TransactionIndex: i.Index,
 	}
 	if i.Withdrawal != nil {
 		log := i.Withdrawal.NewLog()

@@ -176,7 +176,8 @@ func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64)
 	sequencer := s.rules.Parameters.Sequencer
 	switch signer := s.keys.FindSigner(sequencer); signer {
 	case nil:
-		return fmt.Errorf("the sequencer is %s, and no keystore in the directory of sequencer.key has that key", sequencer)
+		return fmt.Errorf("the sequencer is %s, and no keystore in the directory of sequencer.key has that key",
+			sequencer)
 	case s.signer:
 		return nil
 	default:

@@ -17,7 +17,8 @@ func (s *sealer) checkSeals(ctx context.Context) error {
 			return err
 		}
 		if committedBlock < sealedBlock {
-			return fmt.Errorf("%w: the arbiter has sealed epoch %d, which ends with block %d, and the chain has %d blocks",
+			return fmt.Errorf(
+				"%w: the arbiter has sealed epoch %d, which ends with block %d, and the chain has %d blocks",
 				ErrChainMismatch, s.sealedEpoch, sealedBlock, committedBlock)
 		}
 	}

@@ -23,7 +23,8 @@ func (c *ChainConfig) generateTransfers(buffer chain.Transfers, block protocol.U
 		sender := random.Uint64()
 		recipient := random.Uint64()
 		amount := uint32(sender>>48) + 1
-		transfers = transfers.Append(selectAccount(sender, accountCount), selectAccount(recipient, accountCount), amount)
+		transfers = transfers.Append(
+			selectAccount(sender, accountCount), selectAccount(recipient, accountCount), amount)
 	}
 	return transfers
 }

@@ -46,7 +46,8 @@ func openWriter(ctx context.Context, store *store, retainedEpochs protocol.Uint6
 			size, maxBulkWitnessSize)
 	}
 	if genesis := store.genesis; genesis.AnchorBlock%genesis.BlocksPerEpoch != 0 {
-		return nil, fmt.Errorf("%w: the genesis has anchor block %d, expected the last block of an epoch: a multiple of %d",
+		return nil, fmt.Errorf(
+			"%w: the genesis has anchor block %d, expected the last block of an epoch: a multiple of %d",
 			ErrChainMismatch, genesis.AnchorBlock, genesis.BlocksPerEpoch)
 	}
 	w := &writer{store: store, retainedEpochs: retainedEpochs, batch: store.db.NewBatch()}

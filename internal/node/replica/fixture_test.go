@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,9 +34,14 @@ import (
 )
 
 const (
-	testTimeout  = 30 * time.Second
-	pollInterval = 5 * time.Millisecond
+	testTimeout = 30 * time.Second
+	// testElectionTimeout keeps a busy machine from causing elections.
+	testElectionTimeout = 3 * DefaultElectionTimeout
+	pollInterval        = 5 * time.Millisecond
 )
+
+// clusterSlots limits the running clusters, whose pings alone can exhaust a busy machine under the race detector.
+var clusterSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m, goleak.IgnoreCurrent()) }
 
@@ -92,6 +98,8 @@ func (c *testCluster) startNodes() {
 // newStoppedCluster creates the data directories. A ruleVersion of 0 gives a genesis of the first release.
 func newStoppedCluster(t *testing.T, size int, ruleVersion protocol.Uint64) *testCluster {
 	t.Parallel()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 	c := &testCluster{T: t, operator: protocol.GenerateSigner()}
 	address := c.operator.Address()
 	genesis := protocol.Genesis{
@@ -136,7 +144,7 @@ func (c *testCluster) addNode() *testNode {
 	identity := c.issueIdentity(name, pki.RoleReplica)
 	n.settings = Options{
 		Name: name, Domain: c.domain, DataDir: filepath.Join(c.TempDir(), "data"), Signer: signer,
-		ServerTLS: identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator), ElectionTimeout: DefaultElectionTimeout,
+		ServerTLS: identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator), ElectionTimeout: testElectionTimeout,
 		ClientTLS: func(peer string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, peer) },
 		Retention: storage.Retention{Interval: 50 * time.Millisecond, PassCount: 10, EntryCount: 10},
 		Logger:    slog.New(slog.NewTextHandler(c.Output(), nil)).With("replica", name),

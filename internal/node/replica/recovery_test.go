@@ -97,7 +97,7 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 			b.start()
 			require.Never(t, func() bool {
 				return b.CheckReady() == nil || c.CheckReady() == nil
-			}, 2*time.Second, pollInterval)
+			}, 3*testElectionTimeout, pollInterval)
 			require.Equal(t, protocol.ReasonRecovering, protocol.GetReason(b.submit(cluster.newDeposit()).Err))
 			a.start()
 			for _, n := range cluster.nodes {

@@ -55,12 +55,7 @@ func TestStalledLeaderHandsOverBeforeTheStallTimeout(t *testing.T) {
 }
 
 func TestClusterCommitsWhileEveryDiskExceedsTheStallTimeout(t *testing.T) {
-	cluster := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
-	for _, n := range cluster.nodes {
-		// Each election that a busy machine causes takes several of these syncs.
-		n.settings.ElectionTimeout = consensus.StallTimeout
-	}
-	cluster.startNodes()
+	cluster := newTestCluster(t, 3)
 	for _, n := range cluster.nodes {
 		n.disk.SetConditions(faultfs.Conditions{SyncLatency: consensus.StallTimeout + 700*time.Millisecond})
 	}

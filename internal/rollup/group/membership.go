@@ -64,7 +64,8 @@ func (l *Log) removeSeed() {
 // promoteLearners gives the members of a new log their votes, once they have copied it. The caller repeats it.
 func (l *Log) promoteLearners(ctx context.Context, current *consensus.Incarnation) {
 	for _, member := range current.GetState().Members.Members {
-		if current.IsLeader() && isAwaitingVote(member) && l.host.GetPeers().IsReady(membership.ComputeID(member.Name)) {
+		isReady := l.host.GetPeers().IsReady(membership.ComputeID(member.Name))
+		if current.IsLeader() && isAwaitingVote(member) && isReady {
 			_ = commitChange(ctx, current, raftpb.ConfChangeAddNode, member)
 		}
 	}

@@ -137,7 +137,7 @@ func (l *Log) queueTransaction(ctx context.Context, transaction *grouppb.Transac
 func (l *Log) AppendBlocks(ctx context.Context, baseBlock, lastBlock protocol.Uint64) error {
 	batch := l.newBatch(uint64(baseBlock), uint64(lastBlock))
 	var taken []*submission
-	for block := batch.GetBaseBlock() + 1; block <= batch.GetLastBlock() && len(taken) < maxQueuedTransactions; block++ {
+	for block := uint64(baseBlock) + 1; block <= uint64(lastBlock) && len(taken) < maxQueuedTransactions; block++ {
 		inputs := &grouppb.BlockInputs{Block: block}
 		for _, queued := range l.queue.takeSubmissions(maxTransactionsPerBlock) {
 			queued.block = block
