@@ -47,3 +47,13 @@ an inference, because no run reproduced a delay above 250 ms. Seed 5049 (`delay_
 
 Both resumptions followed a restart of all voters. The peers were connected after 0.2 s, and elected a leader 1.4 to 1.6 s
 later. The recorder was starved for 0.2 and 1.2 s of them. The guess is the time to open and replay a large state; it is not diagnosed.
+
+## Runs at 8d217d4
+
+This build has the mutex, and the rollup on etcd/raft. Two runs under the combined attack shared the 32 cores with one of
+`--faulty-host`. The load average was 25, against 86 above, so these passes do not show that the slow resumptions are fixed.
+
+| seed | result | slowest proposal | slowest resumption | starved |
+|---|---|---|---|---|
+| 77101 | passed | 892 ms | 602 ms | 0.5 s |
+| 5099 | passed | 355 ms | 956 ms | 0.2 s |
