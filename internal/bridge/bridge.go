@@ -57,7 +57,7 @@ func withFollower(settings Config, logger *slog.Logger, action func(*follower) e
 	if err != nil {
 		return err
 	}
-	options := followerOptions{domain: domain, logger: logger}
+	options := followerOptions{domain: domain, logger: logger, trustedReleaseHash: settings.TrustedReleaseHash}
 	if settings.Key != (keys.File{}) {
 		options.signer, err = settings.Key.Load()
 		if err != nil {

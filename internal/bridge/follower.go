@@ -56,6 +56,8 @@ type followerOptions struct {
 	signer *protocol.Signer
 	store  *store
 	logger *slog.Logger
+	// trustedReleaseHash is zero if the configuration has none.
+	trustedReleaseHash protocol.Hash
 }
 
 // follower keeps the record in step with the arbiter. Roots, releases and the bond lists each have their own poller, so
@@ -72,6 +74,8 @@ type follower struct {
 	custody *custody
 	// claims holds the releases in progress, by withdrawal hash.
 	claims singleflight.Group
+	// hasCreditedTrusted is owned by the release poller.
+	hasCreditedTrusted bool
 
 	controlPoller *service.Poller
 	rootPoller    *service.Poller

@@ -7,7 +7,7 @@ import (
 	"arbiter/protocol"
 )
 
-// migrateRecord converts a record to formatVersion. Version 3 only adds fields and a table, which start empty.
+// migrateRecord converts a record to formatVersion. Version 3 only adds fields and tables, which start empty.
 func (t *transaction) migrateRecord() error {
 	isVersion1 := t.header.FormatVersion == 0
 	t.header.FormatVersion = formatVersion

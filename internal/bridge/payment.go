@@ -23,7 +23,11 @@ func (t *transaction) payRelease(release Release) {
 	if release.Proof != nil {
 		t.header.RequiresProofs = true
 	}
-	if !t.header.RequiresProofs || t.isProven(release) {
+	if !t.header.RequiresProofs {
+		t.payUnproven(release)
+		return
+	}
+	if t.isProven(release) {
 		t.creditBalance(release.Target, release.Value)
 		return
 	}
@@ -59,7 +63,7 @@ func (t *transaction) deleteUnpaid(release Release) {
 	t.deleteValue(makeUnpaidKey(release))
 }
 
-// requireProofsFrom ends the payment of releases without a proof, for good, if ruleVersion has no such releases.
+// requireProofsFrom treats every later release without a proof as forged, if ruleVersion has no such releases.
 func (s *store) requireProofsFrom(ruleVersion protocol.Uint64) error {
 	if ruleVersion < protocol.RuleVersion3 || s.getHeader().RequiresProofs {
 		return nil

@@ -98,7 +98,7 @@ func TestProofsBecomeMandatoryWhenTheRuleVersionRises(t *testing.T) {
 		empty, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
 		advanceClock(pollInterval)
 		requireBalance(t, f.store, 2*withdrawalWei)
-		requireBalance(t, empty.store, 2*withdrawalWei)
+		requireBalance(t, empty.store, withdrawalWei) // It has no evidence for the first release.
 	})
 }
 

@@ -64,6 +64,9 @@ func (f *follower) commitRelease(ctx context.Context, release protocol.Release) 
 	if f.rules.Load().RuleVersion < protocol.RuleVersion3 && !f.store.getHeader().RequiresProofs {
 		unproven := release
 		unproven.Proof = nil
+		if err := f.store.saveVerified(unproven); err != nil {
+			return err
+		}
 		// invalid_proof means that the rule version has risen since the last poll.
 		if err := f.getSubmitter().submitRelease(ctx, unproven); protocol.GetReason(err) != ReasonInvalidProof {
 			return err

@@ -22,11 +22,13 @@ const (
 	tableBalances table = 'b' // address: protocol.Amount
 	tableRules    table = 'g' // one recordedRules
 	// Each release in tableReleases is also in exactly one of tableReplicated and tableUnreplicated. Unless it is
-	// imported or in tableUnpaid, it has been credited. Only an unpaid release ever leaves tableReleases.
+	// imported, in tableUnpaid or in tableUncredited, it has been credited. Only an unpaid one leaves tableReleases.
 	tableReleases     table = 'w' // withdrawal hash: Release, without its proof
 	tableUnpaid       table = 'o' // epoch and withdrawal hash: Release
 	tableReplicated   table = 'n' // number in the arbiter's list: replicatedRelease
 	tableUnreplicated table = 'u' // number and withdrawal hash: Release
+	tableUncredited   table = 'c' // withdrawal hash: true
+	tableVerified     table = 'v' // withdrawal hash: protocol.Release that this bridge submits without its proof
 )
 
 func (t table) makeKey(suffix ...byte) []byte { return append([]byte{byte(t)}, suffix...) }

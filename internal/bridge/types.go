@@ -30,6 +30,8 @@ type Totals struct {
 	UnreplicatedCount protocol.Uint64 `json:"unreplicatedCount"`
 	// UnpaidCount is the part of ReleaseCount that no certified root proves so far.
 	UnpaidCount protocol.Uint64 `json:"unpaidCount"`
+	// UncreditedCount is the part of ReleaseCount that is spent, but has no proof and no local evidence.
+	UncreditedCount protocol.Uint64 `json:"uncreditedCount"`
 	// Deposited and Paid are the sums of the bond deposits and payouts. Paid never exceeds Deposited.
 	Deposited protocol.Amount `json:"deposited"`
 	Paid      protocol.Amount `json:"paid"`
@@ -59,6 +61,8 @@ type Status struct {
 	Genesis protocol.Genesis   `json:"genesis"`
 	Signers []protocol.Address `json:"signers"`
 	HoldMs  protocol.Uint64    `json:"holdMs"`
+	// ReleaseHash is the hash chain over the recorded prefix of the arbiter's releases.
+	ReleaseHash protocol.Hash `json:"releaseHash"`
 	// NotReadyCause is empty while /readyz succeeds.
 	NotReadyCause string `json:"notReadyCause,omitzero"`
 	Totals
