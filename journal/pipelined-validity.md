@@ -42,15 +42,24 @@ stop every proof. A positive `slots` keeps the normal priority: on a saturated m
 ## Measurements
 
 One 32-core AMD EPYC VM, three loopback hosts confined to 8 cores each, full size, 500 identities over all segments and
-100,000 junk messages a minute. The old and the new binary (387924a) ran in turn, **once each**. The links were not limited.
+100,000 junk messages a minute. The links were not limited. Each line is **one run**; the first three had one VM,
+and the others a second one.
 
 | Mode | Commit | Slots | Proofs | Delay | Worst honest acknowledgement |
 |---|---|---|---|---|---|
 | on demand | dae5c98 | 24 | 68 | W + 70.5 s | 75 ms |
-| on demand | new | 21 | 60 | W + 63.8 s | 49 ms |
-| validity, an epoch in 130 s | new | 21 | 119 | 20.6 s | 30 ms |
+| on demand | 387924a | 21 | 60 | W + 63.8 s | 49 ms |
+| validity, an epoch in 130 s | 387924a | 21 | 119 | 20.6 s | 30 ms |
+| the same, losing the leader's host | 62a50aa | 21, then 14 | 78 on the other two | 21.4 s | 49 ms |
+| validity, from the seal | dae5c98 | 24 | 64 | 70.7 s | 67 ms |
+| on demand | 62a50aa | 21 | 60 | W + 64.9 s | 61 ms |
+| validity, an epoch in 460 s | 62a50aa | 3 | 60 | 21.6 s | 69 ms |
 
-A round took about 23 s with 8 proofs on 8 cores, and 21 s with 7. Both runs had three rounds, so the duplicates cost no
+The last run had 6 cores for all three hosts, beside the three before it. At eight times the real rate its slots were never
+idle for a whole proof, so it made no second copies. Two copies with one slot a host need an epoch of at least 816 s.
+The figures of a third series were lost, because its log displaced them from the captured output.
+
+A round took about 23 s with 8 proofs on 8 cores, and 21 s with 7. Both binaries had three rounds, so the duplicates cost no
 round here, and the gain is that of the free core and the priority. Those two were not measured separately. The 512 ms
 acknowledgement seen on real machines did not occur on loopback with either binary, so the limit on witness downloads is
 untested against it.
