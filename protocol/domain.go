@@ -109,6 +109,19 @@ func (d *Domain) RecoverCosigners(s *Submission) ([]Address, error) {
 	return nil, nil
 }
 
+// CountCosignatures returns the largest number of signatures that Domain.RecoverCosigners recovers.
+func (s *Submission) CountCosignatures() int {
+	switch {
+	case s.ProveFault != nil:
+		return 1
+	case s.ProveValidity != nil:
+		return len(s.ProveValidity.Receipts)
+	case s.Governance != nil:
+		return len(s.Governance.Signatures)
+	}
+	return 0
+}
+
 func (d *Domain) recoverReceiptSigners(receipts []Receipt) (signers []Address, err error) {
 	for index := range receipts {
 		signer, err := d.RecoverReceiptSigner(&receipts[index])

@@ -83,7 +83,8 @@ type Options struct {
 	// GetRevokedCertificates returns the serial numbers of the TLS certificates that get no connection.
 	GetRevokedCertificates func() []protocol.Hash
 	// CheckNonVoterEntry returns an error unless a non-voting member may propose an entry with this data.
-	CheckNonVoterEntry func(data []byte) error
+	// cosignatureCount is the number of signatures that each replica recovers to apply it.
+	CheckNonVoterEntry func(data []byte) (cosignatureCount int, err error)
 }
 
 // Metrics count from the start of the process.

@@ -40,6 +40,8 @@ type Incarnation struct {
 type leaderView struct {
 	term     atomic.Uint64
 	leaderID atomic.Uint64
+	// lastIndex is that of the last entry that this incarnation has appended, which may not be durable yet.
+	lastIndex atomic.Uint64
 }
 
 // runIncarnation calls expose once the replica takes part in Raft, and returns why it has ceased to.

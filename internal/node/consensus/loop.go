@@ -197,6 +197,7 @@ func (l *loop) dispatchReady() {
 	ready := node.raw.Ready()
 	if count := len(ready.Entries); count > 0 {
 		l.highestIndex = max(l.highestIndex, ready.Entries[count-1].GetIndex())
+		l.elector.view.lastIndex.Store(ready.Entries[count-1].GetIndex())
 		l.earlyCommit.observeEntries(ready.Entries)
 	}
 	for _, answer := range ready.ReadStates {

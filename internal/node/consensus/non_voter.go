@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,6 +38,42 @@ type nonVoterFilter struct {
 	dependencies *dependencies
 	// verifyMutex limits the verification for all non-voting replicas to one core.
 	verifyMutex sync.Mutex
+	// flows maps the ID of each sender to its *nonVoterFlow.
+	flows sync.Map
+}
+
+func (f *nonVoterFilter) getFlow(senderID uint64) *nonVoterFlow {
+	flow, exists := f.flows.Load(senderID)
+	if !exists {
+		flow, _ = f.flows.LoadOrStore(senderID, newNonVoterFlow())
+	}
+	return flow.(*nonVoterFlow)
+}
+
+// admitMessage checks a message of the authenticated senderID, and waits until that sender's flow control admits it.
+func (f *nonVoterFilter) admitMessage(
+	ctx context.Context, senderID uint64, view *leaderView, message *raftpb.Message,
+) error {
+	if err := f.checkMessage(senderID, view.term.Load(), message); err != nil {
+		return err
+	}
+	flow := f.getFlow(senderID)
+	switch message.GetType() {
+	case raftpb.MsgReadIndex:
+		return flow.reads.Wait(ctx)
+	case raftpb.MsgProp:
+		data := message.GetEntries()[0].GetData()
+		cosignatureCount, err := f.verifyEntry(data)
+		if err != nil {
+			return err
+		}
+		if err := flow.waitForCosignatures(ctx, cosignatureCount); err != nil {
+			return err
+		}
+		return flow.waitForWindow(ctx, len(data), f.dependencies.publisher, &view.lastIndex)
+	default:
+		return nil
+	}
 }
 
 // checkMessage requires that senderID is the authenticated caller. term is this replica's.
@@ -79,6 +116,10 @@ func (f *nonVoterFilter) checkEntry(data []byte) error {
 	if f.isForeignOrigin(decodeHeader(data).ID.Origin) {
 		return errors.New("the entry has the request ID of a voter")
 	}
+	return nil
+}
+
+func (f *nonVoterFilter) verifyEntry(data []byte) (cosignatureCount int, err error) {
 	f.verifyMutex.Lock()
 	defer f.verifyMutex.Unlock()
 	return f.dependencies.options.CheckNonVoterEntry(data)

@@ -156,7 +156,7 @@ func (s *peerService) receiveMessages(
 				message.GetFrom())
 		}
 		if s.dependencies.isNonVoting(callerID) {
-			if err := s.nonVoters.checkMessage(callerID, current.view.term.Load(), message); err != nil {
+			if err := s.nonVoters.admitMessage(stream.GetContext(), callerID, current.view, message); err != nil {
 				return protocol.Errorf(protocol.ReasonUnauthorized, "%q: %v", name, err)
 			}
 		}

@@ -67,26 +67,27 @@ func (p *pendingCommand) Complete(result any, index int, err error) {
 }
 
 // checkNonVoterEntry lets a non-voting replica, which faces the public, propose only what a client could submit.
-func (r *Replica) checkNonVoterEntry(data []byte) error {
+func (r *Replica) checkNonVoterEntry(data []byte) (cosignatureCount int, err error) {
 	decoded, err := decodeEntry(data)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	version := r.host.GetState().RuleVersion
 	for _, command := range decoded.commands {
 		if version < getRequiredVersion(command) {
-			return newUpgradeError("command "+command.ID.Hex(), version)
+			return 0, newUpgradeError("command "+command.ID.Hex(), version)
 		}
 		identified, err := r.Domain().Identify(command.Submission) // It refuses internal commands.
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if identified.ID != command.ID || identified.ClaimID != command.ClaimID {
-			return fmt.Errorf("the hashes of command %s do not match its content", command.ID)
+			return 0, fmt.Errorf("the hashes of command %s do not match its content", command.ID)
 		}
 		if err := r.Domain().VerifySignature(identified); err != nil {
-			return err
+			return 0, err
 		}
+		cosignatureCount += command.CountCosignatures()
 	}
-	return nil
+	return cosignatureCount, nil
 }

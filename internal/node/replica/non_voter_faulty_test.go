@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -84,8 +85,8 @@ func TestAnswersOfANonVotingReplicaStopNoVoter(t *testing.T) {
 	}
 }
 
-// sendMessage sends message from the stopped replica n, and returns why receiver ended the stream.
-func (n *testNode) sendMessage(receiver *testNode, message *raftpb.Message) error {
+// sendMessages sends messages from the stopped replica n, and returns why receiver ended the stream.
+func (n *testNode) sendMessages(receiver *testNode, messages ...*raftpb.Message) error {
 	client, err := peerapi.Dial(receiver.member.Address, n.settings.ClientTLS(receiver.member.Name))
 	require.NoError(n.cluster, err)
 	defer client.Close()
@@ -93,8 +94,10 @@ func (n *testNode) sendMessage(receiver *testNode, message *raftpb.Message) erro
 	defer cancel()
 	stream, _, err := client.OpenRaftStream(ctx, n.getHandshake())
 	require.NoError(n.cluster, err)
-	message.From, message.To = new(n.host.GetID()), new(receiver.host.GetID())
-	require.NoError(n.cluster, stream.Send(message))
+	for _, message := range messages {
+		message.From, message.To = new(n.host.GetID()), new(receiver.host.GetID())
+		require.NoError(n.cluster, stream.Send(message))
+	}
 	return stream.WaitForEnd()
 }
 
@@ -126,7 +129,7 @@ func TestMalformedMessagesOfANonVotingReplicaStopNoVoter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, voter := range voters {
-				err := nonVoter.sendMessage(voter, newMessage(uint64(voter.GetStatus().Term)))
+				err := nonVoter.sendMessages(voter, newMessage(uint64(voter.GetStatus().Term)))
 				require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(err), err)
 			}
 		})
@@ -143,5 +146,41 @@ func TestNonVotingReplicaCannotProposeACommandOfALaterRuleVersion(t *testing.T) 
 	command, err := voter.newCommand(protocol.Submission{Governance: action})
 	require.NoError(t, err)
 	proposed := &entry{commands: []tournament.Command{command}}
-	require.Equal(t, protocol.ReasonRuleVersion, protocol.GetReason(voter.checkNonVoterEntry(proposed.encode())))
+	_, err = voter.checkNonVoterEntry(proposed.encode())
+	require.Equal(t, protocol.ReasonRuleVersion, protocol.GetReason(err))
+}
+
+// Each case exceeds its burst by a second's worth. A slow machine only lengthens the measured time.
+func TestVoterLimitsTheRatesOfANonVotingReplica(t *testing.T) {
+	cluster := newTestCluster(t, 1)
+	voter := cluster.nodes[0]
+	nonVoter := cluster.addMember(true)
+	nonVoter.stop()
+	action := &protocol.Governance{Number: 2, Cancel: 1, Signatures: make([]protocol.Signature, 200)}
+	submission := protocol.Submission{Governance: action}
+	_, err := voter.Domain().Sign(&submission, protocol.GenerateSigner())
+	require.NoError(t, err)
+	command, err := voter.newCommand(submission)
+	require.NoError(t, err)
+	proposed := &entry{commands: []tournament.Command{command}}
+	for name, test := range map[string]struct {
+		kind         raftpb.MessageType
+		data         []byte
+		messageCount int
+	}{
+		"cosignatures": {raftpb.MsgProp, proposed.encode(), 46},
+		"reads":        {raftpb.MsgReadIndex, make([]byte, 16), 800},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var messages []*raftpb.Message
+			for range test.messageCount {
+				entries := []*raftpb.Entry{{Data: test.data}}
+				messages = append(messages, &raftpb.Message{Type: test.kind.Enum(), Entries: entries})
+			}
+			messages = append(messages, &raftpb.Message{Type: raftpb.MsgVote.Enum()}) // It ends the stream.
+			start := time.Now()
+			require.ErrorContains(t, nonVoter.sendMessages(voter, messages...), "MsgVote")
+			require.Greater(t, time.Since(start), 900*time.Millisecond)
+		})
+	}
 }

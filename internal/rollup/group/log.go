@@ -103,7 +103,7 @@ func Open(options Options) (*Log, error) {
 		Logger:       options.Logger.With("component", "input log"),
 		MetricPrefix: "arbiter_rollup_", OpenMachine: openMachine, ClientTLS: l.links.newClientConfig,
 		GetRevokedCertificates: options.GetRevokedCertificates,
-		CheckNonVoterEntry:     func([]byte) error { return errNotSequencer },
+		CheckNonVoterEntry:     func([]byte) (int, error) { return 0, errNotSequencer },
 	})
 	return l, err
 }

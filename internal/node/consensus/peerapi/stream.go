@@ -1,6 +1,8 @@
 package peerapi
 
 import (
+	"context"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +14,9 @@ import (
 type RaftStream struct {
 	stream transport.Stream
 }
+
+// GetContext returns a context that ends with the stream.
+func (s RaftStream) GetContext() context.Context { return s.stream.Context() }
 
 // Send takes ownership of message. It does not modify the entries, which other messages share.
 func (s RaftStream) Send(message *raftpb.Message) error {
