@@ -22,7 +22,7 @@ type Config struct {
 	RPCListen string             `toml:"rpc_listen" comment:"host:port of the bridge's JSON-RPC API."`
 	Hold      config.Duration    `toml:"hold" comment:"Unpaused running time from accepting a root to using it."`
 
-	TrustedReleaseHash protocol.Hash `toml:"trusted_release_hash,omitempty" comment:"Credits releases without a proof."`
+	TrustedReleaseHash protocol.Hash `toml:"trusted_release_hash,omitzero" comment:"Credits releases without a proof."`
 	service.Settings
 	Key keys.File `toml:"key" comment:"Signs releases. The parameter bridges must list its address."`
 }
