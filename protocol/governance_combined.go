@@ -34,13 +34,19 @@ func (g *Governance) IsCombined() bool {
 }
 
 // ListApprovedSigners returns the sets of the last action in history that names any. It supersedes the earlier ones.
-func ListApprovedSigners(history []GovernanceRecord) []SignerSet {
-	for index := range slices.Backward(history) {
-		if sets := history[index].SignerSets; len(sets) > 0 {
-			return sets
+// Its cancellation leaves no approval. Only signed fields count, so Status does not.
+func ListApprovedSigners(history []GovernanceRecord) (sets []SignerSet) {
+	var approvalNumber Uint64
+	for index := range history {
+		switch action := &history[index]; {
+		case len(action.SignerSets) > 0:
+			approvalNumber = action.Number
+			sets = action.SignerSets
+		case action.Cancel != 0 && action.Cancel == approvalNumber:
+			sets = nil
 		}
 	}
-	return nil
+	return sets
 }
 
 // hashCombined encodes an absent revocation or change as an empty array.

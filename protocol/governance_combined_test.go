@@ -69,3 +69,14 @@ func TestValidateRejectsMalformedCombinedActions(t *testing.T) {
 		require.ErrorContains(t, action.Validate(&domain.Genesis), expected)
 	}
 }
+
+func TestCancellationWithdrawsOnlyItsActionsApprovalOfSigners(t *testing.T) {
+	sets := []protocol.SignerSet{{Version: 1}, {Version: 2}}
+	for cancelled, expected := range map[protocol.Uint64][]protocol.SignerSet{1: sets[1:], 2: nil} {
+		require.Equal(t, expected, protocol.ListApprovedSigners([]protocol.GovernanceRecord{
+			{Governance: protocol.Governance{Number: 1, SignerSets: sets[:1]}},
+			{Governance: protocol.Governance{Number: 2, SignerSets: sets[1:]}},
+			{Governance: protocol.Governance{Number: 3, Cancel: cancelled}},
+		}))
+	}
+}

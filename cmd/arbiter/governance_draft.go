@@ -185,7 +185,7 @@ func (d *actionDraft) planSignerSets(command *cli.Command, cluster *governance.C
 	}
 	target := d.signers.GetAddresses(nil)
 	if protocol.AreSignersEqual(target, cluster.ListSigners()) {
-		return nil, errors.New("--signers lists the current signers")
+		return cluster.PlanApprovalWithdrawal(target)
 	}
 	network, err := cliutil.LoadNetwork(command)
 	if err != nil {

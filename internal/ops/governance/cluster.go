@@ -109,12 +109,7 @@ func (c *Cluster) ListSigners() (signers []protocol.Address) {
 // A replica has only claimed the current signers, so one that stays in an intermediate set must be in trusted, and each
 // set must pass checkIntermediateSet.
 func (c *Cluster) PlanSignerSets(target, trusted []protocol.Address) (sets []protocol.SignerSet, err error) {
-	version := c.NextSignerVersion
-	for index := range c.History {
-		for _, set := range c.History[index].SignerSets {
-			version = max(version, set.Version+1)
-		}
-	}
+	version := c.getUnusedSignerVersion()
 	signers := c.ListSigners()
 	initialCount := len(signers)
 	outgoing := Subtract(signers, target)
@@ -137,6 +132,24 @@ func (c *Cluster) PlanSignerSets(target, trusted []protocol.Address) (sets []pro
 		sets = append(sets, protocol.SignerSet{Version: version, Signers: signers})
 	}
 	return sets, nil
+}
+
+// PlanApprovalWithdrawal returns the sets that supersede the last approval and keep the current signers.
+func (c *Cluster) PlanApprovalWithdrawal(current []protocol.Address) ([]protocol.SignerSet, error) {
+	if len(protocol.ListApprovedSigners(c.History)) == 0 {
+		return nil, errors.New("--signers lists the current signers, and there is no approval to withdraw")
+	}
+	return []protocol.SignerSet{{Version: c.getUnusedSignerVersion(), Signers: current}}, nil
+}
+
+func (c *Cluster) getUnusedSignerVersion() protocol.Uint64 {
+	version := c.NextSignerVersion
+	for index := range c.History {
+		for _, set := range c.History[index].SignerSets {
+			version = max(version, set.Version+1)
+		}
+	}
+	return version
 }
 
 // checkIntermediateSet refuses signers of which the outgoing keys and a minority of target are a majority. A thief with

@@ -66,3 +66,16 @@ func TestPlanGivesOneHostNoMajorityWhateverSignersItReports(t *testing.T) {
 	}
 	checkReports("")
 }
+
+func TestApprovingTheCurrentSignersSupersedesAnUnusedApproval(t *testing.T) {
+	cluster := Cluster{Members: toVoters("abc"), NextSignerVersion: 1}
+	_, err := cluster.PlanApprovalWithdrawal(toSigners("abc"))
+	require.ErrorContains(t, err, "no approval")
+
+	sets, err := cluster.PlanSignerSets(toSigners("abd"), toSigners("abc"))
+	require.NoError(t, err)
+	cluster.History = []protocol.GovernanceRecord{{Governance: protocol.Governance{Number: 1, SignerSets: sets}}}
+	sets, err = cluster.PlanApprovalWithdrawal(toSigners("abc"))
+	require.NoError(t, err)
+	require.Equal(t, []protocol.SignerSet{{Version: 3, Signers: toSigners("abc")}}, sets)
+}

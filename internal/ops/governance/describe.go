@@ -132,6 +132,10 @@ func listRevocationWarnings(revocation *protocol.Revocation, current *protocol.P
 
 func listCancellationWarnings(number protocol.Uint64, pending []protocol.GovernanceRecord) (warnings []string) {
 	for _, change := range pending {
+		if change.Number == number && len(change.SignerSets) > 0 {
+			warnings = append(warnings,
+				"this also withdraws the action's approval of signers, but not a set that the voters have signed")
+		}
 		if change.Number > number {
 			warnings = append(warnings,
 				fmt.Sprintf("the later change %d stays pending, and may repeat this one", change.Number))
