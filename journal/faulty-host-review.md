@@ -5,7 +5,7 @@ Each entry says whether it was run or only read.
 
 ## Violations that were fixed
 
-Each has a test that failed before its fix.
+Each has a test. That of the first governors was written with its fix and not run without it. The others failed first.
 
 | Fault | Effect | Fix |
 |---|---|---|
@@ -55,19 +55,35 @@ Neither honest voter signed epoch 8 at any step.
 - Seals and agents need a majority of the rollup nodes. The lying rollup node and the single keys other than a non-voting
   replica's were not run again here: `chaos --faulty-host` has them.
 
+## Fixed after the review
+
+Another model wrote these fixes, and nobody has reviewed them.
+
+| Fault | Fix | Test before the fix |
+|---|---|---|
+| An empty reference bridge in an upgraded deployment paid a listed release without a proof. So did any bridge while the log reported rule version 2. | aba1e89 keeps such a release spent. It credits it only if the bridge verified the claim, or `trusted_release_hash` covers it. | The bridge credited 1 ETH. |
+| A non-voting replica's flow control was its own. | f76e56c makes the voter delay its reads, cosignatures and unapplied bytes. | A voter took 9,200 cosignatures in 13 ms, and 800 reads in 10 ms. The limit on bytes has only a unit test, written with it. |
+| Cancelling an action left its approval of signers, and `draft` refused to approve the current ones. | 5154eed lets both withdraw the approval. | The approval remained. The test of the draft was written with the fix. |
+
+### Options
+
+- **Releases without a proof.** A configured count would not bind their contents. Believing the list until a bridge first sees
+  rule version 3 fails, because the log also reports the version. The price of the fix is that bridges no longer credit each
+  other's releases under version 2, until an operator sets the hash.
+- **Flow control.** Dropping an excess proposal would cost an honest client a timeout, so the voter stops reading the stream.
+  Limits are per sender, so that a thief does not use up those of the other non-voting replicas. The rates were not measured under load.
+- **Cancellation.** Voters follow the signed cancellation, and not the record's status, which a forged state can set.
+
 ## Open
 
-1. **An empty reference bridge in an upgraded deployment pays a listed release without a proof** (run: it credited 1 ETH). Nothing
-   local says where version 2's releases end. A configured count, or the governors' signature of it, would close this.
-2. **The reference bridge believes the list of deposits** (read). A forged deposit and payout therefore credit any amount, and not
-   only the bonds. The vault on L1 compares deposits with its own.
-3. **One host can fork the reference rollup** (read). As its Raft leader, it can give the two honest nodes different inputs, and
-   each fork then gets certificates. `RootRelay` checks the order of epochs but not the chain of claim IDs, so it accepts epoch
-   n of one fork and n + 1 of the other. The thief withdraws its own balance twice. That is within the promise's wording, and
-   only the monitors' pause prevents it.
-4. **A non-voting replica's flow control is its own** (read). With its key, a thief can keep proposing entries with many receipts
-   or governors' signatures, which every voter recovers while it applies them. That may keep the voters too far behind to
-   accept the revocation. Blocking its address at the peer ports ends it.
-5. **A rollup node's certificate is as strong as a voter's in that group** (read), even a follower's. A node that lies in the Raft
+1. **The reference bridge believes the list of deposits** (read). A forged deposit and payout therefore credit any amount. The
+   stored deposits lack the custodian's signature, so a check needs a new stored format. A separate table of bond credits would
+   bound nothing. `promises.md` states the limit.
+2. **One host can fork the reference rollup** (read), and withdraw its own balance twice, because `RootRelay` does not check the
+   chain of claim IDs. `promises.md` states the limit.
+3. **A rollup node's certificate is as strong as a voter's in that group** (read), even a follower's. A node that lies in the Raft
    protocol, as opposed to its roots, can stall the chain. It belongs to the promise about a whole host.
-6. **Cancelling an action does not withdraw its approval of signers** (read). Only a later approval does.
+4. **A non-voting replica's acknowledgements have no rate limit** (read), and each of its streams can hold one delayed entry in memory.
+5. **A forged log can omit the withdrawal of an approval of signers** (read), as it can omit any last action.
+6. **The releases' hash chain omits `imported`** (read). With `trusted_release_hash`, a forged log can make an empty bridge credit
+   a covered import once, as version 2 did, or withhold a covered credit.
