@@ -42,7 +42,7 @@ func newAttestation(settings *Config, genesis *protocol.Genesis, logger *slog.Lo
 	a := &attestation{nodes: nodes, cost: time.Duration(settings.ProofCost)}
 	a.health = service.NewPoller(service.PollerOptions{
 		Task: "reading the rollup nodes", Logger: logger, Interval: healthInterval, Timeout: healthTimeout,
-	}, a.checkNodes)
+	}, nodes.CheckAnchor)
 	return a, err
 }
 
@@ -74,13 +74,4 @@ func (a *attestation) CheckHealth() (canProve bool, err error) {
 func (a *attestation) Run(ctx context.Context) {
 	defer a.nodes.Close()
 	_ = a.health.Run(ctx) // The poller has no FatalError.
-}
-
-// checkNodes returns an error unless a majority of the nodes answers.
-func (a *attestation) checkNodes(ctx context.Context) error {
-	_, err := opstack.QueryMajority(ctx, a.nodes, func(ctx context.Context, node *opstack.Node) (struct{}, error) {
-		_, err := node.GetSyncStatus(ctx)
-		return struct{}{}, err
-	})
-	return err
 }

@@ -84,6 +84,23 @@ func (c *Client) GetAnchorRoot(ctx context.Context, block protocol.Uint64) (prot
 	return root, nil
 }
 
+// CheckAnchor returns an error unless a majority of the nodes has the genesis root at the anchor block. A node that has
+// pruned that block counts as having it.
+func (c *Client) CheckAnchor(ctx context.Context) error {
+	_, err := QueryMajority(ctx, c, func(ctx context.Context, node *Node) (struct{}, error) {
+		root, err := node.GetEpochRoot(ctx, 0)
+		if errors.Is(err, ErrPruned) {
+			return struct{}{}, nil
+		}
+		if err == nil && root != c.genesis.GenesisRoot {
+			err = fmt.Errorf("%w: %s follows another chain: it has root %s at anchor block %d, expected %s",
+				ErrUnknown, node, root, c.genesis.AnchorBlock, c.genesis.GenesisRoot)
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
 // SegmentRoots are the output roots before and after a segment.
 type SegmentRoots struct{ PreRoot, PostRoot protocol.Hash }
 

@@ -71,7 +71,11 @@ func (s *sealer) runRound(ctx context.Context) error {
 		return err
 	}
 	seals, err := s.nodes.ListFinalizedSeals(ctx, summary.SealedEpoch, maxSealsPerRound)
-	if err != nil {
+	if err != nil || len(seals) == 0 {
+		return err
+	}
+	// A finalized head is only a number. That of a longer chain would seal epochs that no honest agent can judge.
+	if err := s.nodes.CheckAnchor(ctx); err != nil {
 		return err
 	}
 	for _, seal := range seals {

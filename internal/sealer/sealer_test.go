@@ -1,6 +1,7 @@
 package sealer_test
 
 import (
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -20,21 +21,28 @@ import (
 	"arbiter/protocol/protocoltest"
 )
 
+func newSettings(t *testing.T, deployment *nodetest.Deployment, arbiterURL, rollupURL string) sealer.Config {
+	directory := t.TempDir()
+	settings := sealer.DefaultConfig()
+	settings.Genesis = config.Path(filepath.Join(directory, "genesis.toml"))
+	settings.ArbiterURLs = []string{arbiterURL}
+	settings.RollupURLs = []string{rollupURL}
+	settings.Key = keys.NewFile(filepath.Join(directory, "key.json"))
+	require.NoError(t, config.SaveGenesis(string(settings.Genesis), deployment.Domain.Genesis))
+	require.NoError(t, settings.Key.Create(deployment.Sequencer))
+	return settings
+}
+
 func TestSealersResealVoidedEpochsWithTheNextKey(t *testing.T) {
 	rollup := agenttest.NewEnvironment(t, time.Hour)
 	rollup.SafeEpoch.Store(3)
 	deployment := nodetest.NewDeployment(t, protocoltest.WithLatestRules, func(genesis *protocol.Genesis) {
 		genesis.NoticePeriodMs = 1
+		genesis.GenesisRoot = rollup.Domain.GenesisRoot
 	})
 	server := nodetest.Start(t, deployment.Domain)
-	directory := t.TempDir()
-	settings := sealer.DefaultConfig()
-	settings.Genesis = config.Path(filepath.Join(directory, "genesis.toml"))
-	settings.ArbiterURLs = []string{server.URL}
-	settings.RollupURLs = []string{rollup.Config.RollupURL}
-	settings.Key = keys.NewFile(filepath.Join(directory, "key.json"))
-	require.NoError(t, config.SaveGenesis(string(settings.Genesis), deployment.Domain.Genesis))
-	require.NoError(t, settings.Key.Create(deployment.Sequencer))
+	settings := newSettings(t, deployment, server.URL, rollup.Config.RollupURL)
+	directory := filepath.Dir(string(settings.Genesis))
 	var sealers sync.WaitGroup
 	t.Cleanup(sealers.Wait)
 	for range 2 {
@@ -62,4 +70,22 @@ func TestSealersResealVoidedEpochsWithTheNextKey(t *testing.T) {
 	waitForSealedEpoch(3)
 	rollup.SafeEpoch.Store(4)
 	waitForSealedEpoch(4)
+}
+
+func TestSealerSealsNothingFromTheNodeOfAnotherChain(t *testing.T) {
+	rollup := agenttest.NewEnvironment(t, time.Hour)
+	rollup.SafeEpoch.Store(3)
+	deployment := nodetest.NewDeployment(t, func(genesis *protocol.Genesis) { genesis.GenesisRoot = protocol.Hash{7} })
+	server := nodetest.Start(t, deployment.Domain)
+	settings := newSettings(t, deployment, server.URL, rollup.Config.RollupURL)
+	runtime := service.NewRuntime(slog.New(slog.NewTextHandler(t.Output(), nil)))
+	var sealers sync.WaitGroup
+	t.Cleanup(sealers.Wait)
+	sealers.Go(func() { assert.NoError(t, sealer.Run(t.Context(), settings, runtime)) })
+	hasFinishedRound := func() bool { return !errors.Is(runtime.CheckReadiness(), service.ErrStarting) }
+	require.Eventually(t, hasFinishedRound, time.Minute, 10*time.Millisecond)
+	summary, err := server.Client.GetSummary(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, summary.SealedEpoch)
+	require.ErrorContains(t, runtime.CheckReadiness(), "follows another chain")
 }
