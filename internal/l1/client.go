@@ -47,7 +47,7 @@ func NewClient(rawURL string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	httpClient := &http.Client{Transport: secretURLTransport{target}}
+	httpClient := &http.Client{Transport: rateLimitTransport{secretURLTransport{target}}}
 	origin := target.Scheme + "://" + target.Host
 	connection, err := rpc.DialOptions(context.Background(), origin, rpc.WithHTTPClient(httpClient))
 	if err != nil {

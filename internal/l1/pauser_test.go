@@ -6,6 +6,10 @@ import (
 	"errors"
 	"log/slog"
 	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/bindings"
@@ -151,4 +156,39 @@ func TestPauseCommandFollowsATransactionThatItCannotReplace(t *testing.T) {
 	_, err = client.NewWallet(f.key).Send(f.chain.Context, call)
 	require.NoError(t, err)
 	require.True(t, readValue[bool](t, f.Portal, "paused"))
+}
+
+// A round makes more requests in sequence than the provider's burst allows.
+func TestPauseIsSentThroughARateLimit(t *testing.T) {
+	for _, statusCode := range []int{http.StatusTooManyRequests, http.StatusOK} {
+		t.Run(http.StatusText(statusCode), func(t *testing.T) {
+			f := startPauserFixture(t)
+			target, err := url.Parse(f.chain.URL)
+			require.NoError(t, err)
+			node := httputil.NewSingleHostReverseProxy(target)
+			limiter := rate.NewLimiter(10, 3)
+			provider := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if limiter.Allow() {
+					node.ServeHTTP(writer, request)
+					return
+				}
+				writer.WriteHeader(statusCode)
+				if statusCode == http.StatusOK {
+					_, _ = writer.Write(geth.NewErrorResponse(-32005, "rate limit exceeded"))
+				}
+			}))
+			t.Cleanup(provider.Close)
+			pauser := f.newPauser(provider.URL)
+			for range 10 {
+				err = pauser.RunPauseRound(f.chain.Context)
+				if err == nil {
+					break
+				}
+				time.Sleep(500 * time.Millisecond)
+			}
+			require.NoError(t, err)
+			f.chain.IncludePending()
+			require.True(t, readValue[bool](t, f.Portal, "paused"))
+		})
+	}
 }

@@ -1,0 +1,53 @@
+package l1
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"regexp"
+	"time"
+
+	"arbiter/internal/platform/service"
+)
+
+const (
+	// The retries of one request span more than a second, which is the period of most providers' limits.
+	rateLimitRetryDelay = 150 * time.Millisecond
+	maxRateLimitRetries = 8
+	// maxRefusalSize is the size in bytes above which a response is not searched for rateLimitPattern.
+	maxRefusalSize = 1024
+)
+
+// rateLimitPattern ignores the error code, because providers use the same one for a log query that is too large.
+var rateLimitPattern = regexp.MustCompile(`(?i)rate.?limit|too many requests`)
+
+// rateLimitTransport repeats a request that a provider has refused for its rate. A pause or a root needs about ten
+// requests in sequence, so repeating all of them would never get past a provider whose burst is smaller.
+type rateLimitTransport struct{ next http.RoundTripper }
+
+// RoundTrip implements http.RoundTripper.
+func (t rateLimitTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	for retryCount := 0; ; retryCount++ {
+		response, err := t.next.RoundTrip(request)
+		if err != nil {
+			return nil, err
+		}
+		body, err := io.ReadAll(response.Body)
+		if err := errors.Join(err, response.Body.Close()); err != nil {
+			return nil, err
+		}
+		response.Body = io.NopCloser(bytes.NewReader(body))
+		isRefused := response.StatusCode == http.StatusTooManyRequests ||
+			(len(body) <= maxRefusalSize && rateLimitPattern.Match(body))
+		canRetry := retryCount < maxRateLimitRetries && request.GetBody != nil
+		if !isRefused || !canRetry || !service.Sleep(request.Context(), rateLimitRetryDelay) {
+			return response, nil
+		}
+		request = request.Clone(request.Context())
+		request.Body, err = request.GetBody()
+		if err != nil {
+			return nil, err
+		}
+	}
+}
