@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"arbiter/protocol"
 )
@@ -35,6 +36,8 @@ type Call struct {
 	MinimumGas uint64 `json:"-"`
 	// IsUrgent makes Wallet.Send replace a pending transaction of the key at once.
 	IsUrgent bool `json:"-"`
+	// checkReceipt, unless it is nil, lets Wallet.Send detect a failure that does not revert the transaction.
+	checkReceipt func(*types.Receipt) error
 }
 
 // BindContract returns the contract at address.

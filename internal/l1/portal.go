@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
 	"arbiter/internal/l1/bindings"
@@ -118,7 +119,23 @@ func (c *Contracts) NewFinalizeCall(
 		return Call{}, ErrPaymentFails
 	}
 	call.MinimumGas = gas
+	call.checkReceipt = c.checkPayment
 	return call, explainRevert(err)
+}
+
+// checkPayment detects a payment that has failed although its simulation succeeded.
+func (c *Contracts) checkPayment(receipt *types.Receipt) error {
+	for _, log := range receipt.Logs {
+		if log.Address != c.Portal.Address {
+			continue
+		}
+		event, err := bindings.Portal.UnpackWithdrawalFinalizedEvent(log)
+		if err == nil && !event.Success {
+			return fmt.Errorf("transaction %s has finalized the withdrawal without paying it, because the portal's "+
+				"call to the target failed", receipt.TxHash)
+		}
+	}
+	return nil
 }
 
 func hasErrorID(err error, id protocol.Hash) bool { return bytes.Equal(getRevertData(err), id[:4]) }

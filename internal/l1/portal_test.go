@@ -101,6 +101,17 @@ func TestWithdrawalWithTheSafeGasLimitIsPaidWhoeverFinalizesIt(t *testing.T) {
 	}
 }
 
+func TestFinalizationFailsIfThePaymentFailsAfterItsSimulation(t *testing.T) {
+	chain, d := startDeployment(t)
+	// The target reverts unless the gas price is 0, as it is in a simulation.
+	const simulationOnlyCode = "3a156008575f5ffd5b"
+	withdrawal := opstack.NewWithdrawal(createTarget(chain, simulationOnlyCode), l1test.Ether, opstack.SafeGasLimit)
+	proveWithdrawal(t, chain, d, &withdrawal, 1)
+	_, err := chain.Owner.Send(chain.Context, waitForFinalizeCall(t, chain, d, &withdrawal))
+	require.Zero(t, chain.GetBalance(withdrawal.Target))
+	require.ErrorContains(t, err, "without paying it")
+}
+
 func TestGasLimitThatWouldLoseAWithdrawalIsRefused(t *testing.T) {
 	chain, d := startDeployment(t)
 	contract := createTarget(chain, twoSlotsCode)

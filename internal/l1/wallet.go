@@ -210,6 +210,9 @@ func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*t
 	if receipt.Status != types.ReceiptStatusSuccessful {
 		return nil, fmt.Errorf("%s reverted in transaction %s", call.Description, receipt.TxHash)
 	}
+	if call.checkReceipt != nil {
+		return receipt, call.checkReceipt(receipt)
+	}
 	return receipt, nil
 }
 
