@@ -87,6 +87,12 @@ func (a *attempt) recordProgress(progress executor.Progress) {
 	}
 }
 
+func (a *attempt) isProving() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.progress.Stage == executor.StageProving
+}
+
 // checkAttempt returns an attempt's state, and cancels it if it has made no progress for the executor's timeout.
 func (p *pool) checkAttempt(a *attempt) attemptState {
 	a.mutex.Lock()

@@ -91,15 +91,25 @@ func (d *dispatch) checkProgress(ctx context.Context) {
 	for index, a := range d.attempts {
 		states[index] = d.pool.checkAttempt(a)
 	}
-	queuedIndex := slices.Index(states, attemptQueued)
 	switch {
 	case slices.Contains(states, attemptAdvancing):
-		if queuedIndex >= 0 {
-			d.attempts[queuedIndex].cancel(nil)
-		}
+		d.cancelRedundantAttempts(states)
 	case !slices.Contains(states, attemptStarting):
 		d.busy = nil
 		d.offerJob(ctx)
+	}
+}
+
+// cancelRedundantAttempts requires that an attempt advances. It cancels a queued attempt, and those that have started
+// after a proving one and still wait for their data, so that a slow rollup node costs no second proof.
+func (d *dispatch) cancelRedundantAttempts(states []attemptState) {
+	hasEarlierProof := false
+	for index, a := range d.attempts {
+		isProving := a.isProving()
+		if states[index] == attemptQueued || (hasEarlierProof && !isProving) {
+			a.cancel(nil)
+		}
+		hasEarlierProof = hasEarlierProof || (isProving && states[index] == attemptAdvancing)
 	}
 }
 

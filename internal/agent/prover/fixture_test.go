@@ -34,6 +34,7 @@ type fakeExecutor struct {
 	receipts  []protocol.Receipt
 	corrupt   func(*protocol.Receipt)
 	isStalled bool
+	fetchTime time.Duration
 	jobCount  atomic.Int32
 
 	mutex     sync.Mutex
@@ -92,12 +93,12 @@ func (e *fakeExecutor) ProveWithOptions(
 	}
 	defer e.leaveTask(job.Segment)
 	for service.Sleep(ctx, heartbeatInterval) {
-		work := time.Since(task.startTime)
+		work := time.Since(task.startTime) - e.fetchTime
 		switch {
 		case e.info.Load() == nil:
 			service.Sleep(ctx, heartbeatTimeout-heartbeatInterval)
 			return protocol.Receipt{}, executor.ErrUnavailable
-		case e.isStalled:
+		case e.isStalled || work < 0:
 			options.OnProgress(executor.Progress{Stage: executor.StageFetching})
 		case work >= proofCost:
 			receipt := e.receipts[job.Segment]

@@ -189,3 +189,25 @@ func TestRestartedProverUsesTheOthersBesideOneMisconfiguredExecutor(t *testing.T
 		require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool))
 	})
 }
+
+func TestSlowRollupNodeCostsNoSecondProof(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fetchTime = 3 * stallTimeout
+		f := newPoolFixture(t)
+		for range 3 {
+			f.addExecutor(1).fetchTime = fetchTime
+		}
+		f.startPool(t)
+		duration := make(chan time.Duration)
+		go func() { duration <- f.proveSegments(t, 1, f.pool) }()
+		time.Sleep(fetchTime + stallTimeout)
+		busySlotCount := 0
+		for _, e := range f.executors {
+			e.mutex.Lock()
+			busySlotCount += len(e.tasks)
+			e.mutex.Unlock()
+		}
+		require.Equal(t, fetchTime+proofCost, <-duration)
+		require.Equal(t, 1, busySlotCount)
+	})
+}

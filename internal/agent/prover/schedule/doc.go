@@ -6,9 +6,9 @@
 // whenever a slot is free, start a job for the lowest epoch that has an uncovered attacker. Such a fault job is never
 // preempted. Validity jobs exist only with Options.ProvesEveryEpoch, or while no vanguard endorses the correct claim.
 //
-// The bounds below assume that the prover backs the correct chain, and that no job fails. N counts the attackers, S the
-// segments and C the slots. W is the window, and P the time from a wrong proposal to the commit of its proof, given a
-// free slot.
+// The bounds below are those of one prover. They assume that it backs the correct chain, that no job fails, and that no
+// other prover gives its slots different jobs. N counts the attackers, S the segments and C the slots. W is the window,
+// and P the time from a wrong proposal to the commit of its proof, given a free slot.
 //
 // # At most N fault jobs
 //
