@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -119,7 +120,7 @@ func (h *l1Harness) attackWithForkedClaim(faulty *opstack.Client, epoch protocol
 	requestReceipt := func(job executor.Job) (protocol.Receipt, error) {
 		for { // Like a prover, it repeats a call whose heartbeat timeout has expired, which doubles that timeout.
 			receipt, err := guest.Prove(h.ctx, job)
-			if !errors.Is(err, executor.ErrUnavailable) || h.ctx.Err() != nil {
+			if !errors.Is(err, executor.ErrUnavailable) || !strings.Contains(err.Error(), "no heartbeat") {
 				return receipt, err
 			}
 		}
