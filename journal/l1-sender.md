@@ -52,6 +52,13 @@ Seeds 7101-7120 then ran together on one 32-core machine. All ETH was right, and
 
 Two relayers cost 1.04-1.10 times the reference fees. The slower one's call reverts, and pays for its calldata.
 
+Seeds 7201-7220 followed, at 5cc0e2f. All ETH was right again, and 14 passed. Both causes of the others are open:
+
+| seeds | violation | cause | untried fix |
+|---|---|---|---|
+| 7202, 7206, 7208, 7210 | the backlog took 6-10 blocks | in 7202, both first batches just missed a block, which then counted as having no room | shrink only at the second miss |
+| 7204, 7213 | roots took 5 and 4 blocks after a relayer's restart | its unknown transaction had the tip of an earlier spike. The guessed tip rose slowly, while the doubling cap shrank the batch under the node's fee limit | raise the tip faster, and the cap no faster than the tip |
+
 ## Not done
 
 - Under the Osaka rules a transaction has at most 16.7 million gas, and a relayer sends one batch of roots per block. A second

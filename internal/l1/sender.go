@@ -326,8 +326,11 @@ func (s *Sender) broadcastDraft(ctx context.Context, state accountState, a *atte
 		return err
 	}
 	err = s.wallet.client.SendTransaction(ctx, transaction)
-	// A proxy can pass a transaction on and still answer with an error.
-	if !isRejectedAs(err, underpricedMessages) && !slices.Contains(a.hashes, transaction.Hash()) {
+	// A proxy can pass a transaction on and still answer with an error. One that retries can even report the
+	// transaction's own nonce as used, so that counts as a refusal only for a pause, which is safe to repeat.
+	isNonceUsed := isRejectedAs(err, []string{"nonce too low"})
+	isRefused := isRejectedAs(err, underpricedMessages) || (isNonceUsed && next.call.IsUrgent)
+	if !isRefused && !slices.Contains(a.hashes, transaction.Hash()) {
 		a.hashes = append(a.hashes, transaction.Hash())
 	}
 	if err != nil && !isRejectedAs(err, alreadyKnownMessages) {
