@@ -33,3 +33,9 @@ What only these runs showed:
 - **The benchmark called the operator's governance submissions junk**, because it knew neither their senders nor the new
   services' keys. A count of all submissions by kind and sender found no junk.
 - The machines had no systemd, so the install script ran with a stand-in for `systemctl`.
+
+## Three hosts with proofs beside the replicas
+
+Question: on three 8-core hosts with 500 Mbit/s links, do proofs and witness transfers still delay an acknowledgement? dae5c98
+took 512 ms there. On loopback with CPU affinity neither release shows that delay, so one machine cannot answer it. The
+smallest layout that can has three hosts and one machine for the load.
