@@ -22,7 +22,6 @@ var provedLine = regexp.MustCompile(`proved (0x\w+) against the root of L2 block
 
 func TestOpStackBridgesEtherAndATokenThroughDisputedEpochs(t *testing.T) {
 	skipWithoutViem(t)
-	t.Parallel()
 	buildGethBinaries(t)
 	directory := t.TempDir()
 	command := newArbiterCommand(t, "devnet", "--chain", "op-geth", "--data-dir", directory, "--proof-cost", "50ms")

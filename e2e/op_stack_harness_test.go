@@ -38,10 +38,10 @@ func newOpStackOptions() deployment.Options {
 	return options
 }
 
-// startOpStackHarness marks the test as parallel, and starts geth, three op-geth nodes and the services.
+// startOpStackHarness starts geth, three op-geth nodes and the services. Those need more than the two cores that a
+// parallel test gets, so no test of such a chain is parallel.
 func startOpStackHarness(t *testing.T, options deployment.Options, services ...deployment.Service) *l1Harness {
 	t.Helper()
-	t.Parallel()
 	gethBinary, opGethBinary := buildGethBinaries(t)
 	devnet.EnableL1(&options)
 	ctx := newHangContext(t)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 
 	"arbiter/internal/l1"
 	"arbiter/internal/ops/deployment"
@@ -96,10 +98,21 @@ func (c *L1Chain) Close() (err error) {
 		c.Beacon.Close()
 	}
 	if c.Process != nil {
-		err = c.Process.Stop()
+		err = stopGeth(c.Process)
 	}
 	if c.portLock != nil {
 		err = errors.Join(err, c.portLock.Close())
 	}
 	return errors.Join(err, os.RemoveAll(c.ipcDirectory))
+}
+
+// stopGeth also accepts an exit by SIGTERM itself, because geth serves requests before it handles that signal.
+func stopGeth(process *Process) error {
+	err := process.Stop()
+	if exit, ok := errors.AsType[*exec.ExitError](process.GetExitError()); ok {
+		if status, ok := exit.Sys().(syscall.WaitStatus); ok && status.Signal() == syscall.SIGTERM {
+			return nil
+		}
+	}
+	return err
 }
