@@ -52,12 +52,22 @@ Seeds 7101-7120 then ran together on one 32-core machine. All ETH was right, and
 
 Two relayers cost 1.04-1.10 times the reference fees. The slower one's call reverts, and pays for its calldata.
 
-Seeds 7201-7220 followed, at 5cc0e2f. All ETH was right again, and 14 passed. Both causes of the others are open:
+Seeds 7201-7220 followed, at 5cc0e2f. All ETH was right again, and 14 passed. The others had two causes:
 
-| seeds | violation | cause | untried fix |
+| seeds | violation | cause | fix |
 |---|---|---|---|
 | 7202, 7206, 7208, 7210 | the backlog took 6-10 blocks | in 7202, both first batches just missed a block, which then counted as having no room | shrink only at the second miss |
-| 7204, 7213 | roots took 5 and 4 blocks after a relayer's restart | its unknown transaction had the tip of an earlier spike. The guessed tip rose slowly, while the doubling cap shrank the batch under the node's fee limit | raise the tip faster, and the cap no faster than the tip |
+| 7204, 7213 | roots took 5 and 4 blocks after a relayer's restart | its unknown transaction had the tip of an earlier spike. The guessed tip rose slowly, while the doubling cap shrank the batch under the node's fee limit | up to six offers at one head, each with half as much tip again. The cap rises with the tip, and doubles only if all are refused |
+
+Each fix has a test on geth, but no seed has run since, so their effect on the delays and fees of a fault run is unmeasured.
+
+| test | blocks before | blocks after |
+|---|---|---|
+| `TestBatchThatArrivesTooLateForOneBlockKeepsItsSize`, 40 roots | 3 | 1 |
+| `TestRestartedRelayerReplacesItsHighTipTransactionInOneBlock`, 18 roots | 6 | 1, or 2 if each offer adds an eighth to the cap |
+
+A chain that is really crowded now costs one more block before a batch shrinks. A node that falsely answers "underpriced" can
+obtain the highest guessed tip, which is about the base fee, at one head.
 
 ## Not done
 

@@ -18,9 +18,13 @@ import (
 const (
 	// busyBlockPercent is the use of a block above which its tips count as the price of inclusion.
 	busyBlockPercent = 75
-	// After a block had no room for a batch, batches have a quarter of a block for crowdedBlockCount blocks.
+	// After crowdedMissCount blocks had no room for a batch, batches have a quarter of a block for crowdedBlockCount
+	// blocks. One miss is no evidence, because that block can have been built before the batch arrived.
+	crowdedMissCount    = 2
 	crowdedBlockDivisor = 4
 	crowdedBlockCount   = 8
+	// maxReplacementOfferCount is the number of steps in which guessReplacementFees reaches its maximum tip.
+	maxReplacementOfferCount = 6
 )
 
 // unlimitedFee is far above any fee seen so far. Pauses and commands are limited by their funds instead.
@@ -53,6 +57,10 @@ type attempt struct {
 	accepted  *types.Transaction
 	batchID   string
 	itemCount int
+	// missCount is the number of blocks that had no room for a transaction of batchID.
+	missCount int
+	// lastMiss is the number of the last such block.
+	lastMiss uint64
 	// nextCheck is the first head at which accepted is compared with the batches and the fees again.
 	nextCheck uint64
 	// minimumFees is a guess at what replaces an unknown transaction, such as one of an earlier process.
@@ -189,17 +197,36 @@ func (s *Sender) updateAttempt(ctx context.Context, state accountState, a *attem
 		replacementFees = getReplacementFees(a.accepted)
 	}
 
-	sent, err := s.sendBatch(ctx, state, a, batch, replacementFees)
-	if isRejectedAs(err, feeLimitMessages) {
-		s.nodeFeeLimit = guessNodeFeeLimit(sent)
-		sent, err = s.sendBatch(ctx, state, a, batch, replacementFees)
+	sent, err := s.sendWithinNodeFeeLimit(ctx, state, a, batch, replacementFees)
+	if !isRejectedAs(err, underpricedMessages) || headNumber < a.nextRaise {
+		return err
 	}
-	if isRejectedAs(err, underpricedMessages) && headNumber >= a.nextRaise {
-		a.nextRaise = headNumber + 1
-		a.minimumFees = guessReplacementFees(sent.fees, state)
-		_, err = s.sendBatch(ctx, state, a, batch, replacementFees)
+
+	// A refused offer costs nothing, so the search covers all tips at one head. It ends at the first accepted offer.
+	a.nextRaise = headNumber + 1
+	initialCap := sent.fees.Cap
+	for range maxReplacementOfferCount {
+		a.minimumFees = guessReplacementFees(sent.fees.Tip, initialCap, state)
+		sent, err = s.sendWithinNodeFeeLimit(ctx, state, a, batch, replacementFees)
+		if !isRejectedAs(err, underpricedMessages) {
+			return err
+		}
 	}
+	// No tip was sufficient, so the next search starts at the usual tip and twice the cap, which is not paid.
+	a.minimumFees = Fees{Tip: new(big.Int), Cap: scaleWei(initialCap, 2, 1)}
 	return err
+}
+
+// sendWithinNodeFeeLimit is sendBatch, repeated once with a lower nodeFeeLimit if the node refuses the fee as too high.
+func (s *Sender) sendWithinNodeFeeLimit(
+	ctx context.Context, state accountState, a *attempt, batch Batch, replacementFees Fees,
+) (draft, error) {
+	sent, err := s.sendBatch(ctx, state, a, batch, replacementFees)
+	if !isRejectedAs(err, feeLimitMessages) {
+		return sent, err
+	}
+	s.nodeFeeLimit = guessNodeFeeLimit(sent)
+	return s.sendBatch(ctx, state, a, batch, replacementFees)
 }
 
 // selectFees returns at least the suggested fees. It outbids the latest block if that has left out pending, which may
@@ -233,14 +260,15 @@ func getReplacementFees(transaction *types.Transaction) Fees {
 	return Fees{Tip: raiseFee(transaction.GasTipCap()), Cap: raiseFee(transaction.GasFeeCap())}
 }
 
-// guessReplacementFees returns the next offer after the node has refused one as underpriced. The cap doubles, because
-// it is not paid. The tip stops near the base fee: a transaction with a higher tip has a higher cap, and so is not
-// stuck.
-func guessReplacementFees(refused Fees, state accountState) Fees {
+// guessReplacementFees returns the next offer after the node has refused refusedTip as underpriced. The cap exceeds
+// initialCap only by an eighth plus the tip, because a higher cap shrinks the batch. The tip stops near the base fee: a
+// transaction with a higher tip has a higher cap, and so is not stuck.
+func guessReplacementFees(refusedTip, initialCap *big.Int, state accountState) Fees {
 	baseFee := GetNextBaseFee(state.head)
-	tip := addWei(raiseFee(refused.Tip), scaleWei(baseFee, 1, 16))
 	maxTip := addWei(raiseFee(baseFee), scaleWei(state.fees.Tip, 4, 1))
-	return Fees{Tip: minWei(tip, maxTip), Cap: scaleWei(refused.Cap, 2, 1)}
+	minimumIncrease := maxWei(scaleWei(baseFee, 1, 16), big.NewInt(1))
+	tip := minWei(addWei(scaleWei(refusedTip, 3, 2), minimumIncrease), maxTip)
+	return Fees{Tip: tip, Cap: addWei(raiseFee(initialCap), tip)}
 }
 
 // guessNodeFeeLimit returns geth's default of 1 ETH, or half of the refused fee if that was already within it.
@@ -252,10 +280,17 @@ func guessNodeFeeLimit(refused draft) *big.Int {
 	return scaleWei(fee, 1, 2)
 }
 
-// shrinkBatches reports whether the attempt has a large batch for which head had no room, and then limits the next
-// ones.
+// shrinkBatches reports whether the attempt has a large batch for which head and an earlier block had no room, and then
+// limits the next ones.
 func (s *Sender) shrinkBatches(head *types.Header, a *attempt) bool {
 	if a.itemCount == 1 || a.accepted.Gas() <= max(head.GasLimit-head.GasUsed, head.GasLimit/crowdedBlockDivisor) {
+		return false
+	}
+	if a.lastMiss != head.Number.Uint64() {
+		a.lastMiss = head.Number.Uint64()
+		a.missCount++
+	}
+	if a.missCount < crowdedMissCount {
 		return false
 	}
 	s.crowdedUntil = head.Number.Uint64() + crowdedBlockCount
@@ -335,6 +370,9 @@ func (s *Sender) broadcastDraft(ctx context.Context, state accountState, a *atte
 	}
 	if err != nil && !isRejectedAs(err, alreadyKnownMessages) {
 		return fmt.Errorf("send %s: %w", next.call.Description, err)
+	}
+	if a.batchID != batchID {
+		a.missCount = 0
 	}
 	a.accepted = transaction
 	a.batchID = batchID

@@ -133,3 +133,24 @@ func TestIdleRelayerIsNotReadyIfTheFactoryWouldRefuseARoot(t *testing.T) {
 	f.chain.IncludePending()
 	f.requirePayoutsCreditedOnce()
 }
+
+func TestBatchThatArrivesTooLateForOneBlockKeepsItsSize(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	f.summary.ResolvedEpoch = 40
+	require.NoError(t, r.RunRound(f.ctx))
+	f.chain.FillBlocks(1, 1)
+	require.Equal(t, 1, f.relayUntilCurrent(r), "a quarter of a block has room for only 18 roots")
+}
+
+func TestRestartedRelayerReplacesItsHighTipTransactionInOneBlock(t *testing.T) {
+	f := startFixture(t)
+	key := f.fundKey(f.keys[0], 10*params.Ether)
+	fees := l1.Fees{Tip: big.NewInt(8 * params.GWei), Cap: big.NewInt(12 * params.GWei)}
+	f.chain.Broadcast(f.chain.NewWallet(key), l1.Call{To: recipient}, 0, params.TxGas, fees)
+	f.raiseBaseFee(16)
+	// At twice the usual cap, these roots exceed the node's fee limit of 1 ETH.
+	f.summary.ResolvedEpoch = 18
+	require.Equal(t, 1, f.relayUntilCurrent(f.newRelayer(key)))
+	require.Less(t, f.getLatestTransactions()[0].GasTipCap().Int64(), 2*fees.Tip.Int64())
+}
