@@ -94,9 +94,9 @@ func TestWithdrawalWithTheSafeGasLimitIsPaidWhoeverFinalizesIt(t *testing.T) {
 		fees := l1.Fees{Tip: big.NewInt(params.GWei), Cap: big.NewInt(2 * params.GWei)}
 		chain.WaitForReceipt(chain.Broadcast(outsider, call, 0, gas, fees))
 
-		isFinalized, err := d.IsFinalized(chain.Context, withdrawal.Hash())
+		state, err := d.GetWithdrawalState(chain.Context, withdrawal.Hash())
 		require.NoError(t, err)
-		require.True(t, isFinalized)
+		require.Equal(t, l1.WithdrawalState{IsFinalized: true, IsPaid: &testCase.isPaid}, state, "case %d", index)
 		require.Equal(t, testCase.isPaid, chain.GetBalance(testCase.target) == withdrawal.Value, "case %d", index)
 	}
 }

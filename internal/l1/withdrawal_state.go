@@ -7,6 +7,8 @@ import (
 	"math/big"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
+
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
@@ -18,6 +20,8 @@ const maxProofCount = 8
 // WithdrawalState is what the portal has recorded about a withdrawal.
 type WithdrawalState struct {
 	IsFinalized bool `json:"finalized"`
+	// IsPaid is the success flag of the finalization, or nil if the node has no recent log of one.
+	IsPaid *bool `json:"paid"`
 	// TimeLeftMs is the rest of the portal's delay for the first valid proof, or nil if there is none.
 	TimeLeftMs *protocol.Uint64 `json:"timeLeftMs"`
 }
@@ -25,8 +29,11 @@ type WithdrawalState struct {
 // GetWithdrawalState reads the state of the withdrawal with a hash, whoever has proven it.
 func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) (WithdrawalState, error) {
 	isFinalized, err := c.IsFinalized(ctx, hash)
-	if err != nil || isFinalized {
-		return WithdrawalState{IsFinalized: isFinalized}, err
+	if err != nil {
+		return WithdrawalState{}, err
+	}
+	if isFinalized {
+		return WithdrawalState{IsFinalized: true, IsPaid: c.findPaymentResult(ctx, hash)}, nil
 	}
 	proofTime, err := c.findProofTime(ctx, hash)
 	if err != nil || proofTime == 0 {
@@ -41,6 +48,30 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 	paymentTime := proofTime + uint64(delay/time.Second) + 1
 	timeLeft := time.Duration(max(paymentTime, head.Time)-head.Time) * time.Second
 	return WithdrawalState{TimeLeftMs: new(protocol.Uint64(timeLeft.Milliseconds()))}, nil
+}
+
+// findPaymentResult returns the success flag of the withdrawal's WithdrawalFinalized event, which the portal does not
+// store. It returns nil if the query fails or the last initialLogRange blocks have no such event. Any visitor of the
+// dashboard can cause a call, so it makes only one log query.
+func (c *Contracts) findPaymentResult(ctx context.Context, hash protocol.Hash) *bool {
+	head, err := c.Client.BlockNumber(ctx)
+	if err != nil {
+		return nil
+	}
+	eventID := portalArtifact.ABI.Events[bindings.OptimismPortal2WithdrawalFinalizedEventName].ID
+	logs, err := c.Client.FilterLogs(ctx, ethereum.FilterQuery{
+		FromBlock: new(big.Int).SetUint64(head - min(head, initialLogRange-1)), ToBlock: new(big.Int).SetUint64(head),
+		Addresses: []protocol.Address{c.Portal.Address},
+		Topics:    [][]protocol.Hash{{eventID}, {hash}},
+	})
+	if err != nil || len(logs) == 0 {
+		return nil
+	}
+	event, err := bindings.Portal.UnpackWithdrawalFinalizedEvent(&logs[0])
+	if err != nil {
+		return nil
+	}
+	return &event.Success
 }
 
 // findProofTime returns the timestamp of the withdrawal's first valid proof, or 0.

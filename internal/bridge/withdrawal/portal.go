@@ -74,8 +74,14 @@ func describePortal(status Status, portal protocol.L1Status, state l1.Withdrawal
 	}
 	var progress Progress
 	switch blocker := portal.FindProblem(blockers...); {
+	case state.IsFinalized && state.IsPaid == nil:
+		progress = newProgress(StateFinalized, new(protocol.Uint64),
+			"the portal has finalized it, but the L1 node serves no recent log that shows whether it was paid")
+	case state.IsFinalized && *state.IsPaid:
+		progress = newProgress(StateFinalized, new(protocol.Uint64), "the portal has finalized and paid it")
 	case state.IsFinalized:
-		progress = newProgress(StateFinalized, new(protocol.Uint64), "the portal has finalized it")
+		progress = newProgress(StateFailed, nil,
+			"the portal has finalized it without paying it: the call to the target failed, and cannot be repeated")
 	case portal.HasProblem(protocol.L1PortalPaused):
 		progress = newProgress(StatePaused, nil, "the portal is paused")
 	case blocker != nil:

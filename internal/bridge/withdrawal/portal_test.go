@@ -30,6 +30,8 @@ func TestPortalStateDecidesTheProgress(t *testing.T) {
 		{1, 5, protocol.L1NotRespected, mature, StateOutage},
 		{1, 5, protocol.L1PortalPaused, mature, StatePaused},
 		{1, 6, protocol.L1PortalPaused, l1.WithdrawalState{IsFinalized: true}, StateFinalized},
+		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)}, StateFinalized},
+		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(false)}, StateFailed},
 	} {
 		status := Status{Epoch: testCase.epoch, Value: protocol.NewAmount(testCase.valueWei)}
 		portal := protocol.L1Status{

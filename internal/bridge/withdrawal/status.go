@@ -21,6 +21,8 @@ const (
 	StateRelayed     State = "relayed"
 	StateFinalized   State = "finalized"
 	StateUnderfunded State = "underfunded"
+	// StateFailed is final: the portal has finalized the withdrawal, but its call to the target failed.
+	StateFailed State = "failed"
 )
 
 // The states that delay a withdrawal for an unknown time.

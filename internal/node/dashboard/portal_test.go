@@ -54,7 +54,11 @@ func TestWithdrawalThroughThePortal(t *testing.T) {
 	p.waitForText("#notices", `^Portal paused`)
 	p.waitForText("#results", `Portal paused`)
 	state.Store(&l1.WithdrawalState{IsFinalized: true})
-	p.waitForText("#results", `Finalized The portal has finalized it`)
+	p.waitForText("#results", `Finalized The portal has finalized it.* whether it was paid`)
+	state.Store(&l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)})
+	p.waitForText("#results", `Finalized The portal has finalized and paid it`)
+	state.Store(&l1.WithdrawalState{IsFinalized: true, IsPaid: new(false)})
+	p.waitForText("#results", `Payment failed`)
 }
 
 func TestReceiptShowsEachWithdrawalOfTheMessagePasser(t *testing.T) {

@@ -50,7 +50,15 @@ export async function loadPortalAnswer(l1, hash, { value }) {
     const explanation = "This replica has no answer from its L1 node.";
     return { state: "warning", headline: problemTitles.l1_unavailable, explanation };
   }
-  if (record.finalized) return { state: "ok", headline: "Finalized", explanation: "The portal has finalized it." };
+  if (record.paid) return { state: "ok", headline: "Finalized", explanation: "The portal has finalized and paid it." };
+  if (record.paid === false) {
+    const explanation = "The portal has finalized it, but its call to the target failed and cannot be repeated.";
+    return { state: "error", headline: "Payment failed", explanation };
+  }
+  if (record.finalized) {
+    const explanation = "The portal has finalized it. The L1 node serves no recent log that shows whether it was paid.";
+    return { state: "resolved", headline: "Finalized", explanation };
+  }
   if (describeProblem(l1)) return undefined;
   if (BigInt(l1.portalBalance) < BigInt(value)) {
     const explanation = `It has only ${formatAmount(l1.portalBalance)}. Finalizing this withdrawal now would lose it.`;
