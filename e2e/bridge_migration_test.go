@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +28,8 @@ func TestBridgeOfTheFirstReleaseMigratesAndIsImported(t *testing.T) {
 	settings, err := os.ReadFile(h.process.GetConfigPath())
 	require.NoError(t, err)
 	settingsWithoutKey, _, _ := strings.Cut(string(settings), "[key]")
-	require.NoError(t, os.WriteFile(h.process.GetConfigPath(), []byte(settingsWithoutKey), 0o600))
+	oldSettings := regexp.MustCompile(`(?s)rollup_urls = \[.*?\]`).ReplaceAllString(settingsWithoutKey, "")
+	require.NoError(t, os.WriteFile(h.process.GetConfigPath(), []byte(oldSettings), 0o600))
 	h.process.Command[0] = devnettest.GetRelease1Binary(t)
 	h.restartBridge()
 	identity := protocol.GenerateSigner()

@@ -68,8 +68,9 @@ Another model wrote these fixes, and nobody has reviewed them.
 ### Options
 
 - **Releases without a proof.** A configured count would not bind their contents. Believing the list until a bridge first sees
-  rule version 3 fails, because the log also reports the version. The price of the fix is that bridges no longer credit each
-  other's releases under version 2, until an operator sets the hash.
+  rule version 3 fails, because the log also reports the version. With the hash alone, bridges no longer credited each
+  other's releases under version 2, and the rolling upgrade's test found a balance that stayed too low. A manual step was
+  rejected: every bridge can lack some credit, so none has a hash to trust. A bridge now fetches the proofs from the rollup nodes.
 - **Flow control.** Dropping an excess proposal would cost an honest client a timeout, so the voter stops reading the stream.
   Limits are per sender, so that a thief does not use up those of the other non-voting replicas. The rates were not measured under load.
 - **Cancellation.** Voters follow the signed cancellation, and not the record's status, which a forged state can set.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/client"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
@@ -75,6 +76,14 @@ func withFollower(settings Config, logger *slog.Logger, action func(*follower) e
 	for index := range settings.ArbiterURLs {
 		options.streams = append(options.streams, arbiter.SingleAttempt(index).StreamRoots)
 	}
+	for _, url := range settings.RollupURLs {
+		node, err := opstack.NewClient(url, &domain.Genesis)
+		if err != nil {
+			return err
+		}
+		defer node.Close()
+		options.proofSources = append(options.proofSources, node)
+	}
 	return withStore(string(settings.DataDir), domain.GenesisHash, &pebble.Options{}, func(s *store) error {
 		options.store = s
 		return action(newFollower(options))
@@ -95,7 +104,7 @@ func registerMetrics(registerer prometheus.Registerer, s *store) {
 	registerGauge("arbiter_bridge_unreplicated_releases", "Releases that only this bridge's data directory has.",
 		func(totals Totals) protocol.Uint64 { return totals.UnreplicatedCount })
 	registerGauge("arbiter_bridge_unpaid_releases", "Listed releases that no certified root proves.",
-		func(totals Totals) protocol.Uint64 { return totals.UnpaidCount })
+		func(totals Totals) protocol.Uint64 { return totals.UnpaidCount + totals.UncreditedCount })
 	registerGauge("arbiter_bridge_halted", "1 if the arbiter has contradicted the bridge's record, otherwise 0.",
 		func(totals Totals) protocol.Uint64 { return protocol.Uint64(min(1, len(totals.HaltCause))) })
 }

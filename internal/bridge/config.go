@@ -22,6 +22,7 @@ type Config struct {
 	RPCListen string             `toml:"rpc_listen" comment:"host:port of the bridge's JSON-RPC API."`
 	Hold      config.Duration    `toml:"hold" comment:"Unpaused running time from accepting a root to using it."`
 
+	RollupURLs         []string      `toml:"rollup_urls,omitempty" comment:"Nodes that prove version 2 releases."`
 	TrustedReleaseHash protocol.Hash `toml:"trusted_release_hash,omitzero" comment:"Credits releases without a proof."`
 	service.Settings
 	Key keys.File `toml:"key" comment:"Signs releases. The parameter bridges must list its address."`
@@ -34,7 +35,10 @@ func DefaultConfig() Config {
 
 // Validate returns an error that names the first invalid field.
 func (c *Config) Validate() error {
-	var keyError error
+	var keyError, rollupError error
+	if len(c.RollupURLs) > 0 {
+		rollupError = config.CheckURLs("rollup_urls", c.RollupURLs...)
+	}
 	if c.Key != (keys.File{}) {
 		keyError = c.Key.Validate("key")
 	}
@@ -46,6 +50,7 @@ func (c *Config) Validate() error {
 		config.CheckAddress("rpc_listen", c.RPCListen),
 		config.CheckRange("hold", c.Hold, 0, config.Duration(protocol.MaxWindow)),
 		keyError,
+		rollupError,
 	)
 }
 

@@ -58,6 +58,7 @@ type followerOptions struct {
 	logger *slog.Logger
 	// trustedReleaseHash is zero if the configuration has none.
 	trustedReleaseHash protocol.Hash
+	proofSources       []proofSource
 }
 
 // follower keeps the record in step with the arbiter. Roots, releases and the bond lists each have their own poller, so
@@ -139,6 +140,9 @@ func (f *follower) followArbiter(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, poller := range []*service.Poller{f.controlPoller, f.rootPoller, f.releasePoller, f.custodyPoller} {
 		group.Go(func() error { return poller.Run(ctx) })
+	}
+	for _, source := range f.proofSources {
+		group.Go(func() error { return proofFetcher{f.followerOptions, source}.run(ctx) })
 	}
 	group.Go(func() error { return f.followStreams(ctx) })
 	return group.Wait()

@@ -27,7 +27,7 @@ const (
 	tableUnpaid       table = 'o' // epoch and withdrawal hash: Release
 	tableReplicated   table = 'n' // number in the arbiter's list: replicatedRelease
 	tableUnreplicated table = 'u' // number and withdrawal hash: Release
-	tableUncredited   table = 'c' // withdrawal hash: true
+	tableUncredited   table = 'c' // withdrawal hash: the same hash
 	tableVerified     table = 'v' // withdrawal hash: protocol.Release that this bridge submits without its proof
 )
 

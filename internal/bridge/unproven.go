@@ -3,8 +3,8 @@ package bridge
 import "arbiter/protocol"
 
 // This file handles the releases of rule version 2, which have no proof. A forged log can list any such release and
-// report any rule version, so only local evidence gets one credited: a claim that this bridge has verified, or the
-// configured trusted_release_hash.
+// report any rule version, so only local evidence gets one credited: a claim that this bridge has verified, a proof
+// that a proofFetcher has verified, or the configured trusted_release_hash.
 
 func makeVerifiedKey(withdrawalHash protocol.Hash) []byte {
 	return tableVerified.makeKey(withdrawalHash[:]...)
@@ -32,13 +32,13 @@ func (t *transaction) payUnproven(release Release) {
 		return
 	}
 	t.header.UncreditedCount++
-	t.setValue(makeUncreditedKey(release.WithdrawalHash), true)
+	t.setValue(makeUncreditedKey(release.WithdrawalHash), release.WithdrawalHash)
 }
 
-// creditTrusted credits release if it is in tableUncredited.
-func (t *transaction) creditTrusted(release replicatedRelease) {
+// creditOnce credits release if it is in tableUncredited.
+func (t *transaction) creditOnce(release Release) {
 	key := makeUncreditedKey(release.WithdrawalHash)
-	if t.getValue(key, new(bool)) {
+	if t.getValue(key, new(protocol.Hash)) {
 		t.header.UncreditedCount--
 		t.deleteValue(key)
 		t.creditBalance(release.Target, release.Value)
@@ -56,13 +56,12 @@ func (f *follower) creditTrustedReleases() error {
 		return err
 	}
 	err = f.store.visitReplicated(trustedCount, func(releases []replicatedRelease) error {
-		return saveItems(f.store, releases, (*transaction).creditTrusted)
+		return saveItems(f.store, releases, func(t *transaction, item replicatedRelease) { t.creditOnce(item.Release) })
 	})
 	f.hasCreditedTrusted = err == nil
-	if count := f.store.getHeader().UncreditedCount; err == nil && count > 0 {
-		f.logger.Warn("releases without a proof are spent but not credited, because trusted_release_hash does not "+
-			"cover them: set it to releaseHash from bridge_getStatus of a bridge whose uncreditedCount is 0, or from "+
-			"arbiter_getSummary once you have checked those releases, and restart",
+	if count := f.store.getHeader().UncreditedCount; err == nil && count > 0 && len(f.proofSources) == 0 {
+		f.logger.Warn("releases without a proof are spent but not credited, because rollup_urls is empty and "+
+			"trusted_release_hash does not cover them",
 			"uncredited_count", uint64(count), "covered_count", uint64(trustedCount))
 	}
 	return err

@@ -99,6 +99,9 @@ func (i *injector) readFinalWithdrawals() {
 					len(acknowledged),
 				)
 			}
+			if err == nil && status.UncreditedCount > 0 {
+				return fmt.Errorf("%s has %d uncredited releases, expected 0", source.Name, status.UncreditedCount)
+			}
 			return err
 		})
 		for _, withdrawal := range acknowledged {

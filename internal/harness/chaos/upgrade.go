@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"arbiter/internal/bridge"
 	"arbiter/internal/harness/history"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
@@ -92,6 +93,10 @@ func (i *injector) upgradeGroup(group []*devnet.Process, staged devnet.StagedCon
 		// The other services' new files name the private listeners, which an old replica does not have.
 		if process.Service == deployment.Node {
 			i.abortOnError(staged.Install(process))
+		}
+		if process.Service == deployment.Bridge {
+			addRollupURLs := func(settings *bridge.Config) { settings.RollupURLs = i.GetNetwork().GetRollupURLs() }
+			i.abortOnError(deployment.EditConfig(process.Instance, addRollupURLs))
 		}
 		process.Command = i.getCommand(process)
 	}

@@ -3,6 +3,7 @@ package deployment
 import (
 	"arbiter/internal/agent/monitor"
 	"arbiter/internal/bridge"
+	"arbiter/protocol"
 )
 
 func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *bridge.Config {
@@ -13,6 +14,10 @@ func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *brid
 	c.ArbiterURLs = d.getArbiterURLs(instance)
 	c.ArbiterCA = d.getArbiterCA()
 	c.Signers = d.GetNetwork().Signers
+	// Only a deployment with an earlier genesis can have releases without a proof.
+	if d.Domain.RuleVersion < protocol.RuleVersion3 && len(d.GetInstances(Rollup)) > 0 {
+		c.RollupURLs = d.getRollupURLs(instance)
+	}
 	return c
 }
 
