@@ -17,7 +17,10 @@ func newCompareCommand() *cli.Command {
 		Usage: "measure writes, reads and failover of arbiter and of etcd",
 		Flags: []cli.Flag{
 			&cli.StringFlag{Name: "etcd", Value: "etcd", TakesFile: true, Usage: "`PATH` of the etcd server, or none"},
-			&cli.StringSliceFlag{Name: "phases", Value: compare.AllPhases, Usage: "comma-separated `NAMES` of the measurements"},
+			&cli.StringSliceFlag{
+				Name: "phases", Value: compare.DefaultPhases,
+				Usage: "comma-separated `NAMES` of the measurements; partition and snapshot measure only arbiter",
+			},
 			&cli.Uint64Flag{Name: "seed", Value: 1, Destination: &options.Seed, Usage: "seed of the payloads"},
 			&cli.IntFlag{Name: "clients", Value: 256, Destination: &options.Clients, Usage: "concurrent requests"},
 			&cli.IntFlag{

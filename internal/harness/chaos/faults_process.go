@@ -2,8 +2,6 @@ package chaos
 
 import (
 	"context"
-	"io/fs"
-	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -124,11 +122,9 @@ func (i *injector) outlastRetention() {
 	i.abort(errNoSnapshot)
 }
 
-// listGenerations returns the names of the targets' generation directories. Installing a snapshot creates a new one.
 func listGenerations(targets []*host) (generations []string) {
 	for _, target := range targets {
-		names, _ := fs.Glob(os.DirFS(target.GetDataDirectory()), "generation-*") // Only an invalid pattern is an error.
-		generations = append(generations, names...)
+		generations = append(generations, target.ListGenerations()...)
 	}
 	return generations
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"time"
@@ -68,4 +69,10 @@ func (p *Process) ReadLogTail() string {
 	}
 	lines := bytes.SplitAfter(bytes.TrimSpace(log), []byte("\n"))
 	return string(bytes.Join(lines[max(0, len(lines)-logTailLines):], nil))
+}
+
+// ListGenerations returns the names of a replica's generation directories. Installing a snapshot creates a new one.
+func (p *Process) ListGenerations() []string {
+	names, _ := fs.Glob(os.DirFS(p.GetDataDirectory()), "generation-*") // Only an invalid pattern is an error.
+	return names
 }

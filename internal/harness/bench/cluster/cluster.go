@@ -38,6 +38,8 @@ type Options struct {
 	Replicas          int
 	// ReplicaRoundTrip is added to every link between two replicas.
 	ReplicaRoundTrip time.Duration
+	// HasPeerProxies relays those links through proxies even if ReplicaRoundTrip is 0.
+	HasPeerProxies bool
 	// Segments is the number of checkpoints per epoch. Each segment is one block, unless IsFullSize is set.
 	Segments   int
 	IsFullSize bool
@@ -84,6 +86,8 @@ type Cluster struct {
 	cancel   context.CancelFunc
 	// killed holds the processes whose exit is expected.
 	killed sync.Map
+	// peerProxies holds the proxies of the links from and to each replica.
+	peerProxies map[*devnet.Process][]*tcpproxy.Proxy
 }
 
 // Start generates a deployment and returns once its replicas are ready.
@@ -109,8 +113,10 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 				return err
 			}
 		}
-		if err := c.delayLinks(options.ReplicaRoundTrip); err != nil {
-			return err
+		if options.HasPeerProxies || options.ReplicaRoundTrip > 0 {
+			if err := c.proxyLinks(options.ReplicaRoundTrip); err != nil {
+				return err
+			}
 		}
 		return c.StartServices(ctx, deployment.Node)
 	})
@@ -160,25 +166,32 @@ func (c *Cluster) loadKeys() error {
 	return errors.Join(sequencerError, executorError, tlsError)
 }
 
-// delayLinks makes the replicas dial each other through proxies.
-func (c *Cluster) delayLinks(roundTrip time.Duration) (err error) {
-	if roundTrip == 0 {
-		return nil
-	}
-	addresses := map[string]string{}
-	for _, replica := range c.Replicas {
-		proxy, err := tcpproxy.Listen(deployment.Loopback+":0", replica.PeerAddress)
-		if err != nil {
-			return err
+// proxyLinks makes the replicas dial each other through one proxy per ordered pair.
+func (c *Cluster) proxyLinks(roundTrip time.Duration) (err error) {
+	c.peerProxies = map[*devnet.Process][]*tcpproxy.Proxy{}
+	for _, source := range c.Replicas {
+		addresses := map[string]string{}
+		for _, target := range c.Replicas {
+			proxy, err := tcpproxy.Listen(deployment.Loopback+":0", target.PeerAddress)
+			if err != nil {
+				return err
+			}
+			context.AfterFunc(c.lifetime, func() { _ = proxy.Close() })
+			proxy.SetDelay(roundTrip / 2)
+			addresses[target.Name] = proxy.Address()
+			c.peerProxies[source] = append(c.peerProxies[source], proxy)
+			c.peerProxies[target] = append(c.peerProxies[target], proxy)
 		}
-		context.AfterFunc(c.lifetime, func() { _ = proxy.Close() })
-		proxy.SetDelay(roundTrip / 2)
-		addresses[replica.Name] = proxy.Address()
-	}
-	for _, replica := range c.Replicas {
-		err = errors.Join(err, editConfig(replica, func(keys map[string]any) { keys["peers"] = addresses }))
+		err = errors.Join(err, editConfig(source, func(keys map[string]any) { keys["peers"] = addresses }))
 	}
 	return err
+}
+
+// IsolateReplica silently blocks all traffic between replica and its peers. It needs Options.HasPeerProxies.
+func (c *Cluster) IsolateReplica(replica *devnet.Process) {
+	for _, proxy := range c.peerProxies[replica] {
+		proxy.SetBlocked(true)
+	}
 }
 
 func (c *Cluster) readInitialTerm(ctx context.Context) error {

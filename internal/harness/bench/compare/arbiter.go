@@ -22,20 +22,22 @@ type arbiterSystem struct {
 	connections []*client.Client
 }
 
-func (c *comparison) startArbiter(ctx context.Context, directory string, size workloadSize) (system, error) {
-	replicas, err := cluster.Start(ctx, cluster.Options{
-		Binary: c.ArbiterBinary, Directory: directory, Logger: c.Logger,
-		Replicas: replicaCount, Segments: size.segmentCount, Window: time.Hour, MaxExtraProposals: size.writeCount,
-	})
-	if err != nil {
-		return nil, err
+func (c *comparison) newArbiterStarter(hasPeerProxies bool) startFunc {
+	return func(ctx context.Context, directory string, size workloadSize) (system, error) {
+		replicas, err := cluster.Start(ctx, cluster.Options{
+			Binary: c.ArbiterBinary, Directory: directory, Logger: c.Logger, HasPeerProxies: hasPeerProxies,
+			Replicas: replicaCount, Segments: size.segmentCount, Window: time.Hour, MaxExtraProposals: size.writeCount,
+		})
+		if err != nil {
+			return nil, err
+		}
+		s := &arbiterSystem{cluster: replicas}
+		if err := s.prepareWorkload(ctx, c.Options, size); err != nil {
+			s.destroy()
+			return nil, err
+		}
+		return s, nil
 	}
-	s := &arbiterSystem{cluster: replicas}
-	if err := s.prepareWorkload(ctx, c.Options, size); err != nil {
-		s.destroy()
-		return nil, err
-	}
-	return s, nil
 }
 
 func (s *arbiterSystem) prepareWorkload(ctx context.Context, options Options, size workloadSize) error {

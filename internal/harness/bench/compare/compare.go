@@ -26,8 +26,12 @@ const (
 	phaseTimeout          = 10 * time.Minute
 )
 
-// AllPhases names the measurements: 2 KB writes and reads, 115 KB writes, and two kinds of failover.
-var AllPhases = []string{"small", "large", "kill", "pause"}
+// AllPhases names the measurements: 2 KB writes and reads, 115 KB writes, three kinds of failover, and a majority that
+// must install a snapshot. The last two measure only arbiter.
+var AllPhases = []string{"small", "large", "kill", "pause", "partition", "snapshot"}
+
+// DefaultPhases are those that measure both systems.
+var DefaultPhases = AllPhases[:4]
 
 // Options configures a comparison. docs/benchmarks.md explains each field under the name of its flag.
 type Options struct {
@@ -55,6 +59,8 @@ type Report struct {
 	Etcd                     Figures   `json:"etcd"`
 	EtcdWithArbiterTimeouts  Failovers `json:"etcdWithArbiterTimeouts"`
 	DiskSyncedBytesPerSecond int       `json:"diskSyncedBytesPerSecond"`
+	PartitionTrialsMs        []float64 `json:"partitionTrialsMs,omitzero"`
+	SnapshotTrialsMs         []float64 `json:"snapshotTrialsMs,omitzero"`
 }
 
 // Figures are the results of one system.
@@ -91,7 +97,7 @@ type comparison struct {
 }
 
 // Run measures both systems. Every phase has a new cluster, and only one cluster runs at a time.
-func Run(ctx context.Context, options Options) (_ *Report, err error) {
+func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := errors.Join(
 		config.CheckRange("--clients", options.Clients, 1, 100_000),
 		config.CheckRange("--connections", options.Connections, replicaCount, 10_000),
@@ -109,11 +115,6 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	}
 	c := &comparison{Options: options}
 	report := &c.report
-	largeBytes := replicaCount * c.Writes / largeWriteFraction * largePayloadBytes
-	report.DiskSyncedBytesPerSecond, err = measureDiskBandwidth(c.Directory, largeBytes)
-	if err != nil {
-		return nil, fmt.Errorf("measure the disk: %w", err)
-	}
 	for _, phase := range c.Phases {
 		if err := c.runPhase(ctx, phase); err != nil {
 			return nil, err
@@ -123,15 +124,31 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	return report, nil
 }
 
-func (c *comparison) runPhase(ctx context.Context, phase string) error {
+func (c *comparison) runPhase(ctx context.Context, phase string) (err error) {
 	report := &c.report
+	arbiter := systemUnderTest{"arbiter", c.newArbiterStarter(phase == "partition")}
+	switch phase {
+	case "partition":
+		report.PartitionTrialsMs, err = c.runFailoverTrials(ctx, arbiter, isolateReplica)
+		return err
+	case "snapshot":
+		size := workloadSize{c.Writes + reservedWriteCount, smallSegmentCount}
+		report.SnapshotTrialsMs, err = c.runTrials(ctx, arbiter, size, c.runSnapshotTrial)
+		return err
+	case "large":
+		largeBytes := replicaCount * c.Writes / largeWriteFraction * largePayloadBytes
+		report.DiskSyncedBytesPerSecond, err = c.measureDiskBandwidth(largeBytes)
+		if err != nil {
+			return fmt.Errorf("measure the disk: %w", err)
+		}
+	}
 	hasEtcd := c.EtcdBinary != ""
 	if hasEtcd {
 		if err := c.measurePhase(ctx, phase, systemUnderTest{"etcd", c.newEtcdStarter(0)}, &report.Etcd); err != nil {
 			return err
 		}
 	}
-	err := c.measurePhase(ctx, phase, systemUnderTest{"arbiter", c.startArbiter}, &report.Arbiter)
+	err = c.measurePhase(ctx, phase, arbiter, &report.Arbiter)
 	if err != nil || !hasEtcd {
 		return err
 	}

@@ -1,14 +1,16 @@
 package compare
 
 import (
+	"context"
 	"log/slog"
 	"os/exec"
-	"syscall"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
 )
 
@@ -22,7 +24,7 @@ func newComparison() *comparison {
 	}
 }
 
-func checkSystem(t *testing.T, c *comparison, start startFunc) {
+func checkSystem(t *testing.T, c *comparison, start startFunc, injectFault faultFunc) {
 	t.Helper()
 	running, err := start(t.Context(), t.TempDir(), workloadSize{writeCount: 100 + reservedWriteCount, segmentCount: 2})
 	require.NoError(t, err)
@@ -30,7 +32,7 @@ func checkSystem(t *testing.T, c *comparison, start startFunc) {
 
 	_, err = c.measureReads(t.Context(), running)
 	require.NoError(t, err)
-	elapsed, err := c.runFailoverTrial(t.Context(), running, syscall.SIGKILL)
+	elapsed, err := c.runFailoverTrial(t.Context(), running, injectFault)
 	require.NoError(t, err)
 	require.Positive(t, elapsed)
 	require.NoError(t, verifyWrites(t.Context(), running))
@@ -42,7 +44,20 @@ func checkSystem(t *testing.T, c *comparison, start startFunc) {
 func TestArbiterKeepsWritesAcrossAFailover(t *testing.T) {
 	c := newComparison()
 	c.ArbiterBinary = devnettest.GetBinary(t)
-	checkSystem(t, c, c.startArbiter)
+	checkSystem(t, c, c.newArbiterStarter(false), killReplica)
+}
+
+func TestArbiterKeepsWritesAcrossAPartition(t *testing.T) {
+	c := newComparison()
+	c.ArbiterBinary = devnettest.GetBinary(t)
+	checkSystem(t, c, c.newArbiterStarter(true), func(running system, leader *devnet.Process) {
+		isolateReplica(running, leader)
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		index := slices.Index(running.getReplicas(), leader)
+		_, err := running.(*arbiterSystem).cluster.Client.SingleAttempt(index).GetLatestRoot(ctx)
+		require.Error(t, err, "an isolated replica must not answer a linearizable read")
+	})
 }
 
 func TestEtcdKeepsWritesAcrossAFailover(t *testing.T) {
@@ -52,7 +67,7 @@ func TestEtcdKeepsWritesAcrossAFailover(t *testing.T) {
 	}
 	c := newComparison()
 	c.EtcdBinary = binary
-	checkSystem(t, c, c.newEtcdStarter(0))
+	checkSystem(t, c, c.newEtcdStarter(0), killReplica)
 }
 
 func TestReleaseBinaryDoesNotLinkTheEtcdClient(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/ops/devnet"
 )
 
 const (
@@ -18,41 +19,72 @@ const (
 	reservedWriteCount = int(failoverTimeout / failoverProbeInterval)
 )
 
+// faultFunc makes one replica of a running system fail.
+type faultFunc func(running system, replica *devnet.Process)
+
+func killReplica(_ system, replica *devnet.Process) { replica.Signal(syscall.SIGKILL) }
+
+func pauseReplica(_ system, replica *devnet.Process) { replica.Signal(syscall.SIGSTOP) }
+
+// isolateReplica leaves the replica running and reachable by clients. It supports only arbiter.
+func isolateReplica(running system, replica *devnet.Process) {
+	running.(*arbiterSystem).cluster.IsolateReplica(replica)
+}
+
 // measureFailovers does nothing in a phase without a failover.
 func (c *comparison) measureFailovers(
 	ctx context.Context, phase string, subject systemUnderTest, f *Failovers,
 ) (err error) {
-	switch {
-	case c.FailoverTrials == 0:
-	case phase == "kill":
-		f.FailoverMs, f.FailoverTrialsMs, err = c.runFailoverTrials(ctx, subject, syscall.SIGKILL)
-	case phase == "pause":
-		f.PausedFailoverMs, f.PausedFailoverTrialsMs, err = c.runFailoverTrials(ctx, subject, syscall.SIGSTOP)
+	switch phase {
+	case "kill":
+		f.FailoverTrialsMs, err = c.runFailoverTrials(ctx, subject, killReplica)
+		f.FailoverMs = computeMedian(f.FailoverTrialsMs)
+	case "pause":
+		f.PausedFailoverTrialsMs, err = c.runFailoverTrials(ctx, subject, pauseReplica)
+		f.PausedFailoverMs = computeMedian(f.PausedFailoverTrialsMs)
 	}
 	return err
 }
 
-func (c *comparison) runFailoverTrials(
-	ctx context.Context, subject systemUnderTest, signal syscall.Signal,
-) (medianMs float64, trialsMs []float64, err error) {
-	c.Logger.Info("measuring failover", "system", subject.name, "signal", signal)
-	size := workloadSize{c.Writes/failoverWriteFraction + reservedWriteCount, smallSegmentCount}
+// computeMedian returns 0 if values is empty.
+func computeMedian(values []float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(values))[len(values)/2]
+}
+
+// runTrials runs trial FailoverTrials times, each on a new cluster.
+func (c *comparison) runTrials(
+	ctx context.Context, subject systemUnderTest, size workloadSize,
+	trial func(context.Context, system) (time.Duration, error),
+) (trialsMs []float64, err error) {
 	for range c.FailoverTrials {
 		err := c.withSystem(ctx, subject, size, func(ctx context.Context, running system) error {
-			elapsed, err := c.runFailoverTrial(ctx, running, signal)
+			elapsed, err := trial(ctx, running)
 			trialsMs = append(trialsMs, measure.ToMilliseconds(elapsed))
 			return err
 		})
 		if err != nil {
-			return 0, nil, err
+			return nil, err
 		}
 	}
-	return slices.Sorted(slices.Values(trialsMs))[len(trialsMs)/2], trialsMs, nil
+	return trialsMs, nil
 }
 
-// runFailoverTrial signals the leader halfway through a closed-loop write phase.
+func (c *comparison) runFailoverTrials(
+	ctx context.Context, subject systemUnderTest, injectFault faultFunc,
+) (trialsMs []float64, err error) {
+	c.Logger.Info("measuring failover", "system", subject.name)
+	size := workloadSize{c.Writes/failoverWriteFraction + reservedWriteCount, smallSegmentCount}
+	return c.runTrials(ctx, subject, size, func(ctx context.Context, running system) (time.Duration, error) {
+		return c.runFailoverTrial(ctx, running, injectFault)
+	})
+}
+
+// runFailoverTrial makes the leader fail halfway through a closed-loop write phase.
 func (c *comparison) runFailoverTrial(
-	ctx context.Context, running system, signal syscall.Signal,
+	ctx context.Context, running system, injectFault faultFunc,
 ) (time.Duration, error) {
 	workload := running.getWorkload()
 	writers := cluster.NewBackground(ctx)
@@ -76,7 +108,7 @@ func (c *comparison) runFailoverTrial(
 		return 0, err
 	}
 	defer running.getReplicas()[leader].Kill()
-	running.getReplicas()[leader].Signal(signal)
+	injectFault(running, running.getReplicas()[leader])
 	return waitForNextWrite(ctx, running, leader, time.Now())
 }
 
@@ -93,7 +125,7 @@ func waitForNextWrite(ctx context.Context, running system, failedReplica int, st
 		case elapsed := <-acknowledgements:
 			return elapsed, nil
 		case <-ctx.Done():
-			return 0, fmt.Errorf("no write was acknowledged after the leader failed: %w", ctx.Err())
+			return 0, fmt.Errorf("no write was acknowledged after the fault: %w", ctx.Err())
 		case <-time.After(failoverProbeInterval):
 		}
 		survivor := (failedReplica + 1 + count%(replicaCount-1)) % replicaCount

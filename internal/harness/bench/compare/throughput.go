@@ -57,10 +57,14 @@ func runClosedLoop(
 	}, err
 }
 
+func (c *comparison) hasWriteDurationElapsed(start time.Time) bool {
+	return c.WriteDuration > 0 && time.Since(start) > c.WriteDuration
+}
+
 func (c *comparison) measureWrites(ctx context.Context, running system) (loadResult, error) {
 	start := time.Now()
 	return runClosedLoop(ctx, running, c.Clients, func(ctx context.Context, client int) error {
-		if c.WriteDuration > 0 && time.Since(start) > c.WriteDuration {
+		if c.hasWriteDurationElapsed(start) {
 			return errExhausted
 		}
 		return sendNextWrite(ctx, running, client%c.Connections)
