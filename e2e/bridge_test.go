@@ -34,7 +34,11 @@ func (h *bridgeHarness) prepareClaims(target protocol.Address, count int) []brid
 	}
 	h.waitForBridge(func(status bridge.Status) bool { return status.Epoch >= claims[count-1].Epoch })
 	for index, claim := range claims {
-		claims[index].Proof, err = h.rollup.BuildProof(h.ctx, claim.Withdrawal.Hash(), h.Domain.EpochEndBlock(claim.Epoch))
+		claims[index].Proof, err = h.rollup.BuildProof(
+			h.ctx,
+			claim.Withdrawal.Hash(),
+			h.Domain.EpochEndBlock(claim.Epoch),
+		)
 		require.NoError(h.t, err)
 	}
 	return claims

@@ -51,7 +51,15 @@ func TestDrillRotateKeysAndDoubleTheBondUnderAttack(t *testing.T) {
 		runArbiter(t, "deposit", "--network", d.Directory, "--account", agent.Signer.Hex(),
 			"--amount", d.Domain.Bond.String(), "--keystore", string(d.GetAdminKey(deployment.CustodianKey).Keystore))
 	}
-	path := d.draftAndSign("draft", "--sequencer", sequencer.Hex(), "--executors", executor.Hex(), "--bond", bond.String())
+	path := d.draftAndSign(
+		"draft",
+		"--sequencer",
+		sequencer.Hex(),
+		"--executors",
+		executor.Hex(),
+		"--bond",
+		bond.String(),
+	)
 	accepted := d.submitFile(path)
 	require.Equal(t, accepted.Sequence, d.submitFile(path).Sequence, "a second submission has no effect")
 	d.waitUntil("the change takes effect", func() bool { return d.getSummary().PendingChangeCount == 0 })
@@ -140,7 +148,12 @@ func TestDrillStolenVanguardKeyBacksAWrongRoot(t *testing.T) {
 func TestDrillRestoreFromBeforeARevocation(t *testing.T) {
 	d := drill{startHarness(t, newQuickOptions(), settlementServices...)}
 	nodes, directory := d.GetProcesses(deployment.Node), t.TempDir()
-	operatorDirectory, backupPath := filepath.Dir(string(d.GetOperatorTLS().Key)), filepath.Join(directory, "old.backup")
+	operatorDirectory, backupPath := filepath.Dir(
+		string(d.GetOperatorTLS().Key),
+	), filepath.Join(
+		directory,
+		"old.backup",
+	)
 	withCertificate := func(tlsDirectory string, arguments ...string) []string {
 		return append(arguments, "--peer", nodes[0].PeerAddress, "--tls-dir", tlsDirectory)
 	}

@@ -191,7 +191,11 @@ func TestNodeOpensReleasedDataDirectories(t *testing.T) {
 		backuptest.AdoptDirectory(t, dataDir)
 		require.NoError(t, key.Create(backuptest.ReplicaSigner))
 		require.NoError(t, deployment.EditConfig(process.Instance, func(c *node.Config) {
-			c.Genesis, c.DataDir, c.Key = config.Path(filepath.Join(fixturePath, "genesis.toml")), config.Path(dataDir), key
+			c.Genesis, c.DataDir, c.Key = config.Path(
+				filepath.Join(fixturePath, "genesis.toml"),
+			), config.Path(
+				dataDir,
+			), key
 		}))
 		require.NoError(t, process.Start())
 		require.NoError(t, process.WaitUntilReady(newHangContext(t)))

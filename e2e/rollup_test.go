@@ -48,7 +48,11 @@ func (h *harness) requireRollupHistory(nodes []*devnet.Process, withdrawals ...*
 
 func (h *harness) runRollupCommand(node *devnet.Process, arguments ...string) (nodes []group.NodeInfo) {
 	directory := strings.TrimSuffix(string(h.GetOperatorTLS().CA), "ca.crt")
-	arguments = slices.Concat([]string{"rollup"}, arguments, []string{"--peer", node.PeerAddress, "--tls-dir", directory})
+	arguments = slices.Concat(
+		[]string{"rollup"},
+		arguments,
+		[]string{"--peer", node.PeerAddress, "--tls-dir", directory},
+	)
 	require.NoError(h.t, json.Unmarshal([]byte(runArbiter(h.t, append(arguments, "--json")...)), &nodes))
 	return nodes
 }

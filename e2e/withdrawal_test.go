@@ -26,7 +26,11 @@ func (h *bridgeHarness) waitForWithdrawal(hash string, expected withdrawal.State
 
 func (h *bridgeHarness) requireClaimRefusal(hash string, expected protocol.Reason) {
 	h.t.Helper()
-	require.Contains(h.t, runFailingArbiter(h.t, "withdrawal", "claim", hash, "--network", h.Directory), string(expected))
+	require.Contains(
+		h.t,
+		runFailingArbiter(h.t, "withdrawal", "claim", hash, "--network", h.Directory),
+		string(expected),
+	)
 }
 
 // The window and the hold last an hour, so each state persists until the test ends it.
@@ -48,7 +52,11 @@ func TestWithdrawalCommandReportsEachDelayAndClaimsOnce(t *testing.T) {
 		string(h.GetAdminKey(deployment.UserKey).Keystore),
 	).Hash.Hex()
 	unknownHash := protocol.Hash{1}.Hex()
-	require.Contains(t, runFailingArbiter(t, "withdrawal", "status", unknownHash, "--network", h.Directory), unknownHash)
+	require.Contains(
+		t,
+		runFailingArbiter(t, "withdrawal", "status", unknownHash, "--network", h.Directory),
+		unknownHash,
+	)
 	h.waitForWithdrawal(hash, withdrawal.StateUnproposed)
 
 	require.NoError(t, h.Start(h.ctx, deployment.Proposer))

@@ -41,7 +41,9 @@ func TestAmountJSONIsAHexQuantity(t *testing.T) {
 	data, err := json.Marshal(protocol.NewAmount(255))
 	require.NoError(t, err)
 	require.Equal(t, `"0xff"`, string(data))
-	for _, invalid := range []string{`255`, `"255"`, `"0x"`, `"0x01"`, `"-0x1"`, `"0x1` + strings.Repeat("0", 64) + `"`} {
+	for _, invalid := range []string{
+		`255`, `"255"`, `"0x"`, `"0x01"`, `"-0x1"`, `"0x1` + strings.Repeat("0", 64) + `"`,
+	} {
 		require.Error(t, json.Unmarshal([]byte(invalid), new(protocol.Amount)), invalid)
 	}
 }

@@ -17,9 +17,11 @@ func TestCheckShapeRejectsMalformedSubmissions(t *testing.T) {
 		"two bodies":           {Seal: &protocol.Seal{}, Withdraw: &protocol.Withdraw{}},
 		"too few checkpoints":  {Propose: &protocol.Propose{Checkpoints: make([]protocol.Hash, 1)}},
 		"too many checkpoints": {Propose: &protocol.Propose{Checkpoints: make([]protocol.Hash, 3)}},
-		"too many targets":     {ProveFault: &protocol.ProveFault{Targets: make([]protocol.Hash, protocol.MaxTargets+1)}},
-		"too few receipts":     {ProveValidity: &protocol.ProveValidity{Receipts: make([]protocol.Receipt, 1)}},
-		"zero deposit":         {Deposit: &protocol.Deposit{}},
+		"too many targets": {
+			ProveFault: &protocol.ProveFault{Targets: make([]protocol.Hash, protocol.MaxTargets+1)},
+		},
+		"too few receipts": {ProveValidity: &protocol.ProveValidity{Receipts: make([]protocol.Receipt, 1)}},
+		"zero deposit":     {Deposit: &protocol.Deposit{}},
 	} {
 		_, err := domain.Identify(&submission)
 		require.Equal(t, protocol.ReasonMalformed, protocol.GetReason(err), name)
@@ -95,7 +97,13 @@ func TestVerifyCertificateNeedsAMajorityOfDistinctSigners(t *testing.T) {
 	var signatures []protocol.Signature
 	for range 4 {
 		signer := protocol.GenerateSigner()
-		signers, signatures = append(signers, signer.Address()), append(signatures, signer.SignDigest(domain.HashRoot(root)))
+		signers, signatures = append(
+			signers,
+			signer.Address(),
+		), append(
+			signatures,
+			signer.SignDigest(domain.HashRoot(root)),
+		)
 	}
 	verifySignatures := func(certificate ...protocol.Signature) error {
 		root.Signatures = certificate
@@ -139,7 +147,13 @@ func TestNewDomainRejectsInvalidGenesis(t *testing.T) {
 
 func TestBlockNumbersAtEpochBoundaries(t *testing.T) {
 	genesis := newGenesis()
-	expectedEpochs := map[protocol.Uint64]protocol.Uint64{0: 0, 1: 1, 10: 1, 11: 2, math.MaxUint64: math.MaxUint64/10 + 1}
+	expectedEpochs := map[protocol.Uint64]protocol.Uint64{
+		0:              0,
+		1:              1,
+		10:             1,
+		11:             2,
+		math.MaxUint64: math.MaxUint64/10 + 1,
+	}
 	for block, expected := range expectedEpochs {
 		require.Equal(t, expected, genesis.EpochOfBlock(block), "block %d", block)
 	}

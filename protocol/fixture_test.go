@@ -14,10 +14,20 @@ var testSigner = protocol.GenerateSigner()
 
 func newGenesis() protocol.Genesis {
 	return protocol.Genesis{
-		ChainID: 901, GenesisRoot: protocol.Hash{1}, BlocksPerEpoch: 10, BlocksPerSegment: 5, WindowMs: 5000,
-		Bond: protocol.NewAmount(1000), ProverSharePercent: 50, MaxExtraProposals: 4096, Sequencer: testSigner.Address(),
-		Custodian: testSigner.Address(), Treasury: protocol.Address{2},
-		Executors: []protocol.Address{{3}, testSigner.Address()},
+		ChainID:          901,
+		GenesisRoot:      protocol.Hash{1},
+		BlocksPerEpoch:   10,
+		BlocksPerSegment: 5,
+		WindowMs:         5000,
+		Bond: protocol.NewAmount(
+			1000,
+		),
+		ProverSharePercent: 50,
+		MaxExtraProposals:  4096,
+		Sequencer:          testSigner.Address(),
+		Custodian:          testSigner.Address(),
+		Treasury:           protocol.Address{2},
+		Executors:          []protocol.Address{{3}, testSigner.Address()},
 	}
 }
 
@@ -43,7 +53,8 @@ func signExamples(t testing.TB, domain *protocol.Domain) map[protocol.Kind]proto
 	for _, submission := range []protocol.Submission{
 		{Seal: &protocol.Seal{Epoch: 7, InputsRoot: protocol.Hash{4}}},
 		{Deposit: &protocol.Deposit{
-			DepositID: protocol.Hash{8}, Account: protocol.Address{9}, Amount: protocol.AmountFromBytes([32]byte{0xff, 31: 1}),
+			DepositID: protocol.Hash{8}, Account: protocol.Address{9},
+			Amount: protocol.AmountFromBytes([32]byte{0xff, 31: 1}),
 		}},
 		{Propose: &protocol.Propose{
 			Parent: protocol.Hash{10}, Checkpoints: []protocol.Hash{{11}, {12}}, Nonce: math.MaxUint64,

@@ -88,7 +88,9 @@ func TestSubmissionIDsMatchGenericEIP712(t *testing.T) {
 	for kind, example := range signExamples(t, domain) {
 		body := mergeMessage(t, example.Submission)[string(kind)]
 		if propose := example.Propose; propose != nil {
-			claimID := sha256.Sum256(slices.Concat(propose.Parent[:], propose.Checkpoints[0][:], propose.Checkpoints[1][:]))
+			claimID := sha256.Sum256(
+				slices.Concat(propose.Parent[:], propose.Checkpoints[0][:], propose.Checkpoints[1][:]),
+			)
 			body = map[string]any{"claimId": protocol.Hash(claimID), "nonce": propose.Nonce}
 		}
 		if action := example.Governance; action != nil {
@@ -98,8 +100,12 @@ func TestSubmissionIDsMatchGenericEIP712(t *testing.T) {
 			body = map[string]any{"action": structHash}
 		}
 		primaryType := strings.ToUpper(string(kind[:1])) + string(kind[1:])
-		require.Equal(t, hashTypedData(t, domain, primaryType, map[string]any{"sender": example.Sender}, body), example.ID,
-			kind)
+		require.Equal(
+			t,
+			hashTypedData(t, domain, primaryType, map[string]any{"sender": example.Sender}, body),
+			example.ID,
+			kind,
+		)
 	}
 }
 
@@ -120,7 +126,12 @@ func TestOtherDigestsMatchGenericEIP712(t *testing.T) {
 	require.Equal(t, hashTypedData(t, domain, "Root", root), domain.HashRoot(root))
 	require.Equal(
 		t,
-		hashTypedData(t, domain, "Challenge", map[string]any{"sender": protocol.Address{1}, "challenge": protocol.Hash{2}}),
+		hashTypedData(
+			t,
+			domain,
+			"Challenge",
+			map[string]any{"sender": protocol.Address{1}, "challenge": protocol.Hash{2}},
+		),
 		domain.HashChallenge(protocol.Address{1}, protocol.Hash{2}),
 	)
 

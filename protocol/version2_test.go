@@ -118,9 +118,13 @@ func TestCheckShapeRejectsMalformedVersion2Submissions(t *testing.T) {
 		"revoked and appointed": newRevoke(func(r *protocol.Revocation) { r.Vanguards = r.Keys }),
 		"expected pause":        {BridgeControl: &protocol.BridgeControl{Action: "stop"}},
 		"positive for deny":     {BridgeControl: &protocol.BridgeControl{Action: protocol.BridgeDeny}},
-		"control characters":    {BridgeControl: &protocol.BridgeControl{Action: protocol.BridgePause, Note: "\x1b[2J"}},
-		"limit 512":             {BridgeControl: &protocol.BridgeControl{Action: "pause", Note: strings.Repeat("x", 513)}},
-		"zero address":          {Deposit: &protocol.Deposit{Amount: protocol.NewAmount(1)}},
+		"control characters": {
+			BridgeControl: &protocol.BridgeControl{Action: protocol.BridgePause, Note: "\x1b[2J"},
+		},
+		"limit 512": {
+			BridgeControl: &protocol.BridgeControl{Action: "pause", Note: strings.Repeat("x", 513)},
+		},
+		"zero address": {Deposit: &protocol.Deposit{Amount: protocol.NewAmount(1)}},
 	} {
 		err := domain.CheckShape(&submission)
 		require.ErrorContains(t, err, expected)

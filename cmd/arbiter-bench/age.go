@@ -15,7 +15,10 @@ func newAgeCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "age",
 		Usage: "measure a replica's restart, rejoin and memory after many resolved epochs",
-		Flags: append(newClusterFlags(&options), &cli.IntFlag{Name: "epochs", Value: 88_000, Usage: "epochs to resolve"}),
+		Flags: append(
+			newClusterFlags(&options),
+			&cli.IntFlag{Name: "epochs", Value: 88_000, Usage: "epochs to resolve"},
+		),
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) error {
 			options.Binary = space.binary
 			options.Directory = space.directory

@@ -19,7 +19,12 @@ func newRollupCommand() *cli.Command {
 		Name:  "rollup",
 		Usage: "measure the reference rollup and the re-execution of its segments, by default at full size",
 		Flags: []cli.Flag{
-			&cli.IntFlag{Name: "accounts", Usage: "`COUNT` of ledger accounts", Value: 4_000_000, Destination: &chain.Accounts},
+			&cli.IntFlag{
+				Name:        "accounts",
+				Usage:       "`COUNT` of ledger accounts",
+				Value:       4_000_000,
+				Destination: &chain.Accounts,
+			},
 			&cli.IntFlag{
 				Name:        "tx-per-block",
 				Usage:       "`COUNT` of transfers per block",
@@ -56,12 +61,19 @@ func newRollupCommand() *cli.Command {
 				Value:       2,
 				Destination: &options.Executor.Slots,
 			},
-			cliutil.NewTextFlag("proof-cost", "minimum CPU time of one proof, as a `DURATION`", &options.Executor.ProofCost),
+			cliutil.NewTextFlag(
+				"proof-cost",
+				"minimum CPU time of one proof, as a `DURATION`",
+				&options.Executor.ProofCost,
+			),
 		},
 		Action: withWorkspace(func(ctx context.Context, command *cli.Command, space workspace) error {
 			report, err := rollupbench.Run(ctx, rollupbench.Options{
-				Binary: space.binary, Directory: space.directory, Deployment: options, BlockCount: command.Uint64("blocks"),
-				Logger: space.logger,
+				Binary:     space.binary,
+				Directory:  space.directory,
+				Deployment: options,
+				BlockCount: command.Uint64("blocks"),
+				Logger:     space.logger,
 			})
 			if err != nil {
 				return err

@@ -28,16 +28,20 @@ func newBridgeCommand() *cli.Command {
 	}
 	command.Commands = []*cli.Command{
 		{
-			Name:   "pause",
-			Usage:  "stop all releases and holds on every bridge, with the key of a guardian, a monitor or a bridge",
-			Flags:  newGuardianFlags(&cli.StringFlag{Name: "note", Usage: "one line of public `TEXT` that gives the cause"}),
+			Name:  "pause",
+			Usage: "stop all releases and holds on every bridge, with the key of a guardian, a monitor or a bridge",
+			Flags: newGuardianFlags(
+				&cli.StringFlag{Name: "note", Usage: "one line of public `TEXT` that gives the cause"},
+			),
 			Action: cliutil.WithSigner(pauseBridge),
 		},
 		newBridgeDenyCommand(),
 		{
-			Name:  "resume",
-			Usage: "end a pause, with a guardian's --keystore; or clear the halt of a stopped bridge, with its --config",
-			Flags: makeFlagsOptional(newGuardianFlags()), Action: resumeBridge,
+			Name: "resume",
+			Usage: "end a pause, with a guardian's --keystore; " +
+				"or clear the halt of a stopped bridge, with its --config",
+			Flags:  makeFlagsOptional(newGuardianFlags()),
+			Action: resumeBridge,
 		},
 		newBridgeImportCommand(),
 	}
@@ -77,7 +81,11 @@ func newBridgeDenyCommand() *cli.Command {
 		Usage: "permanently refuse releases against a resolved root and all later ones, with a guardian's key",
 		Flags: newGuardianFlags(
 			&cli.Uint64Flag{Name: "epoch", Usage: "first denied `EPOCH`", HideDefault: true},
-			cliutil.NewTextFlag("root", "the `ROOT` to which --epoch resolved, which guards against a mistyped epoch", &root),
+			cliutil.NewTextFlag(
+				"root",
+				"the `ROOT` to which --epoch resolved, which guards against a mistyped epoch",
+				&root,
+			),
 			&cli.BoolFlag{Name: "all", Usage: "deny every root, so that another deployment can replace this one"},
 		),
 		Action: cliutil.WithSigner(deny),
@@ -112,7 +120,9 @@ func resumeBridge(ctx context.Context, command *cli.Command) error {
 		return clearBridgeHalt(ctx, command)
 	}
 	if !command.IsSet("keystore") {
-		return errors.New("give a guardian's --keystore to end a pause, or a stopped bridge's --config to clear its halt")
+		return errors.New(
+			"give a guardian's --keystore to end a pause, or a stopped bridge's --config to clear its halt",
+		)
 	}
 	resume := func(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
 		return controlBridge(ctx, command, arbiter, signer, protocol.BridgeControl{Action: protocol.BridgeResume})

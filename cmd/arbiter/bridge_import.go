@@ -19,9 +19,17 @@ import (
 
 func newBridgeImportCommand() *cli.Command {
 	flags := newGuardianFlags(
-		&cli.StringFlag{Name: "from-network", Usage: "`PATH` of the replaced deployment's network.toml", TakesFile: true},
+		&cli.StringFlag{
+			Name:      "from-network",
+			Usage:     "`PATH` of the replaced deployment's network.toml",
+			TakesFile: true,
+		},
 		&cli.StringFlag{Name: "from-bridge", Usage: "configuration `FILE` of a stopped bridge", TakesFile: true},
-		&cli.StringFlag{Name: "from-file", Usage: "JSON `FILE` with [{withdrawalHash, target, value}]", TakesFile: true},
+		&cli.StringFlag{
+			Name:      "from-file",
+			Usage:     "JSON `FILE` with [{withdrawalHash, target, value}]",
+			TakesFile: true,
+		},
 		&cli.BoolFlag{Name: "none", Usage: "state that the chain has released no withdrawal"},
 	)
 	return &cli.Command{

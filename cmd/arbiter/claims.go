@@ -20,7 +20,13 @@ func newClaimsCommand() *cli.Command {
 		Usage:     "list the pending claims, or show one claim",
 		ArgsUsage: "[CLAIM_ID]",
 		Flags: cliutil.NewClientFlags(
-			cliutil.NewTextFlag("parent", "list only the children of this `CLAIM_ID`", &parent), newLimitFlag(), newCursorFlag(),
+			cliutil.NewTextFlag(
+				"parent",
+				"list only the children of this `CLAIM_ID`",
+				&parent,
+			),
+			newLimitFlag(),
+			newCursorFlag(),
 		),
 		Action: cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
 			summary, err := arbiter.GetSummary(ctx)
@@ -32,7 +38,9 @@ func newClaimsCommand() *cli.Command {
 			}
 			getPage := arbiter.GetClaims
 			if command.IsSet("parent") {
-				getPage = func(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Claim], error) {
+				getPage = func(
+					ctx context.Context, cursor protocol.Uint64, limit int,
+				) (protocol.Page[protocol.Claim], error) {
 					return arbiter.GetChildClaims(ctx, parent, cursor, limit)
 				}
 			}

@@ -46,8 +46,11 @@ func newDeploymentFlags(options *deployment.Options) []cli.Flag {
 			Destination: &options.Prover.Validity,
 		},
 		cliutil.NewTextFlag("window", "challenge window, as a `DURATION`", &genesis.Window),
-		cliutil.NewTextFlag("vanguards",
-			"`ADDRESSES` whose backing endorses a claim, or none (default: the proposer and provers)", &options.Vanguards),
+		cliutil.NewTextFlag(
+			"vanguards",
+			"`ADDRESSES` whose backing endorses a claim, or none (default: the proposer and provers)",
+			&options.Vanguards,
+		),
 		cliutil.NewTextFlag("fallback-window",
 			"window of a claim that no vanguard endorses, as a `DURATION` (default: 7d)", &genesis.FallbackWindow),
 		cliutil.NewTextFlag("notice-period",

@@ -13,8 +13,14 @@ import (
 
 func newKeysCommand() *cli.Command {
 	newCreateFlags := func(ownFlags ...cli.Flag) []cli.Flag {
-		return append(cliutil.NewKeyFlags(ownFlags...),
-			&cli.BoolFlag{Name: "random-password", Usage: "generate the password and create its file"}, cliutil.NewJSONFlag())
+		return append(
+			cliutil.NewKeyFlags(ownFlags...),
+			&cli.BoolFlag{
+				Name:  "random-password",
+				Usage: "generate the password and create its file",
+			},
+			cliutil.NewJSONFlag(),
+		)
 	}
 	return &cli.Command{
 		Name:  "keys",

@@ -14,7 +14,11 @@ import (
 func checkMayAttach(ctx context.Context, s *l1Session, isTrial bool) error {
 	isKnownPortal := s.network.Portal != protocol.Address{}
 	if isKnownPortal && s.portal != s.network.Portal {
-		return fmt.Errorf("--portal is %s, but the deployment settles the chain of portal %s", s.portal, s.network.Portal)
+		return fmt.Errorf(
+			"--portal is %s, but the deployment settles the chain of portal %s",
+			s.portal,
+			s.network.Portal,
+		)
 	}
 	wasAttached, err := wasEverAttached(ctx, s)
 	if err != nil || wasAttached {

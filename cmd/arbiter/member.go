@@ -23,7 +23,9 @@ const (
 type memberOperation func(context.Context, *cli.Command, replica.Admin) (replica.Membership, error)
 
 func newMemberCommand() *cli.Command {
-	newNameFlag := func() cli.Flag { return &cli.StringFlag{Name: "name", Usage: "`NAME` of the replica", Required: true} }
+	newNameFlag := func() cli.Flag {
+		return &cli.StringFlag{Name: "name", Usage: "`NAME` of the replica", Required: true}
+	}
 	return &cli.Command{Name: "member", Usage: "list and change the replicas of a cluster", Commands: []*cli.Command{
 		newMemberSubcommand("list", "show the members as one replica sees them",
 			func(ctx context.Context, _ *cli.Command, admin replica.Admin) (replica.Membership, error) {
@@ -158,7 +160,12 @@ func newAdminFlags() []cli.Flag {
 		&cli.StringSliceFlag{
 			Name: "peer", Usage: "`HOST:PORT` of a replica's peer listener; repeat it for failover", Required: true,
 		},
-		&cli.StringFlag{Name: "tls-dir", Usage: "`DIR` with an operator's certificate", Required: true, TakesFile: true},
+		&cli.StringFlag{
+			Name:      "tls-dir",
+			Usage:     "`DIR` with an operator's certificate",
+			Required:  true,
+			TakesFile: true,
+		},
 	}
 }
 
@@ -167,5 +174,8 @@ func loadAdmin(command *cli.Command) (replica.Admin, error) {
 	if err != nil {
 		return replica.Admin{}, err
 	}
-	return replica.Admin{Addresses: command.StringSlice("peer"), TLS: identity.NewClientConfig(pki.RoleReplica, "")}, nil
+	return replica.Admin{
+		Addresses: command.StringSlice("peer"),
+		TLS:       identity.NewClientConfig(pki.RoleReplica, ""),
+	}, nil
 }

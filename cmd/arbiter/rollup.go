@@ -36,10 +36,16 @@ func newRollupCommand() *cli.Command {
 		{Name: "member", Usage: "list and change the rollup nodes that vote", Commands: []*cli.Command{
 			newRollupSubcommand("list", "show the nodes as one of them sees them",
 				func(*cli.Command) group.Command { return group.Command{} }),
-			newRollupSubcommand("add", "give a running follower a vote", readMemberChange, newNameFlag(), &cli.StringFlag{
-				Name: "address", Usage: "`HOST:PORT` of the new node's replication listener", Required: true,
-				Validator: func(address string) error { return config.CheckAddress("--address", address) },
-			}),
+			newRollupSubcommand(
+				"add",
+				"give a running follower a vote",
+				readMemberChange,
+				newNameFlag(),
+				&cli.StringFlag{
+					Name: "address", Usage: "`HOST:PORT` of the new node's replication listener", Required: true,
+					Validator: func(address string) error { return config.CheckAddress("--address", address) },
+				},
+			),
 			newRollupSubcommand("remove", "remove a member", readMemberChange, newNameFlag()),
 		}},
 	}
@@ -58,9 +64,15 @@ func readMemberChange(command *cli.Command) group.Command {
 func newRollupSubcommand(
 	name, usage string, readRequest func(*cli.Command) group.Command, flags ...cli.Flag,
 ) *cli.Command {
-	flags = append(flags,
+	flags = append(
+		flags,
 		&cli.StringFlag{Name: "peer", Usage: "`HOST:PORT` of a rollup node's replication listener", Required: true},
-		&cli.StringFlag{Name: "tls-dir", Usage: "`DIR` with an operator's certificate", Required: true, TakesFile: true},
+		&cli.StringFlag{
+			Name:      "tls-dir",
+			Usage:     "`DIR` with an operator's certificate",
+			Required:  true,
+			TakesFile: true,
+		},
 		cliutil.NewJSONFlag(),
 	)
 	action := func(ctx context.Context, command *cli.Command) error {
@@ -75,7 +87,13 @@ func newRollupSubcommand(
 		return cliutil.Print(command, nodes, func(table *cliutil.Table) {
 			table.AddRow("NAME", "ROLE", "ADDRESS", "TERM", "BLOCK")
 			for _, node := range nodes {
-				table.AddRow(node.Name, describeRollupRole(node), node.Address, uint64(node.Term), uint64(node.ExecutedBlock))
+				table.AddRow(
+					node.Name,
+					describeRollupRole(node),
+					node.Address,
+					uint64(node.Term),
+					uint64(node.ExecutedBlock),
+				)
 			}
 		})
 	}

@@ -19,10 +19,22 @@ func newRootsCommand() *cli.Command {
 		Usage:     "show resolved roots, after verifying their certificates",
 		ArgsUsage: "[EPOCH | latest]",
 		Flags: cliutil.NewClientFlags(
-			&cli.Uint64Flag{Name: "from", Usage: "first `EPOCH`", DefaultText: "so that the list ends with the latest root"},
+			&cli.Uint64Flag{
+				Name:        "from",
+				Usage:       "first `EPOCH`",
+				DefaultText: "so that the list ends with the latest root",
+			},
 			newLimitFlag(),
-			&cli.BoolFlag{Name: "follow", Aliases: []string{"f"}, Usage: "print each root as it resolves, until interrupted"},
-			&cli.Uint64Flag{Name: "block", Usage: "show when the L2 block with this `NUMBER` is final", HideDefault: true},
+			&cli.BoolFlag{
+				Name:    "follow",
+				Aliases: []string{"f"},
+				Usage:   "print each root as it resolves, until interrupted",
+			},
+			&cli.Uint64Flag{
+				Name:        "block",
+				Usage:       "show when the L2 block with this `NUMBER` is final",
+				HideDefault: true,
+			},
 		),
 		Action: func(ctx context.Context, command *cli.Command) error {
 			action := listRoots
@@ -129,7 +141,12 @@ func showEpochOfBlock(ctx context.Context, command *cli.Command, arbiter *client
 func checkCertified(ctx context.Context, arbiter *client.Client, epoch protocol.Epoch) error {
 	certified, err := arbiter.GetRoot(ctx, epoch.Epoch)
 	if err == nil && (certified == nil || certified.Root != *epoch.Root) {
-		return fmt.Errorf("%w: root %s of epoch %d has no certificate", client.ErrInvalidResponse, epoch.Root, epoch.Epoch)
+		return fmt.Errorf(
+			"%w: root %s of epoch %d has no certificate",
+			client.ErrInvalidResponse,
+			epoch.Root,
+			epoch.Epoch,
+		)
 	}
 	return err
 }
@@ -147,7 +164,11 @@ func followRoots(ctx context.Context, command *cli.Command) error {
 	for root, err := range arbiter.StreamRoots(ctx, from) {
 		if err == nil {
 			err = cliutil.Print(command, root, func(table *cliutil.Table) {
-				table.AddRow(fmt.Sprintf("epoch %d", root.Epoch), fmt.Sprintf("L2 block %d", root.L2BlockNumber), root.Root)
+				table.AddRow(
+					fmt.Sprintf("epoch %d", root.Epoch),
+					fmt.Sprintf("L2 block %d", root.L2BlockNumber),
+					root.Root,
+				)
 			})
 		}
 		if err != nil && ctx.Err() == nil {

@@ -20,7 +20,11 @@ func newDepositCommand() *cli.Command {
 		Usage: "credit funds to an account, with the custodian's key",
 		Flags: cliutil.NewClientFlags(cliutil.NewKeyFlags(
 			cliutil.NewRequiredTextFlag("account", "`ADDRESS` to credit", &deposit.Account),
-			cliutil.NewRequiredTextFlag("amount", "`AMOUNT` with a unit, such as 1.5ETH", (*config.Amount)(&deposit.Amount)),
+			cliutil.NewRequiredTextFlag(
+				"amount",
+				"`AMOUNT` with a unit, such as 1.5ETH",
+				(*config.Amount)(&deposit.Amount),
+			),
 			cliutil.NewTextFlag("deposit-id", "unique 32-byte `ID`, such as the L1 transaction hash (default: random)",
 				&deposit.DepositID),
 		)...),

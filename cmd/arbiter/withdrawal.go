@@ -48,7 +48,8 @@ func newWithdrawalStartCommand() *cli.Command {
 			cliutil.NewRequiredTextFlag("amount", "`AMOUNT` with a unit, such as 0.5ETH", &amount),
 			cliutil.NewTextFlag("target", "`ADDRESS` to pay (default: the sender)", &target),
 			&cli.Uint64Flag{
-				Name: "gas-limit", Usage: "`GAS` that the target is guaranteed on L1; with too little, it may not be paid",
+				Name:        "gas-limit",
+				Usage:       "`GAS` that the target is guaranteed on L1; with too little, it may not be paid",
 				DefaultText: fmt.Sprintf("%d, or twice what the target needs", opstack.SafeGasLimit),
 			},
 		)...),

@@ -59,7 +59,10 @@ func (a *fakeArbiter) appendItems(count int) {
 			Epoch: number, Root: protocol.Hash{byte(number)}, Signatures: []protocol.Signature{{1}},
 		})
 		a.deposits = append(a.deposits, protocol.DepositRecord{Number: number, Deposit: deposit})
-		a.payouts = append(a.payouts, protocol.Payout{Number: number, Recipient: recipient, Amount: protocol.NewAmount(3)})
+		a.payouts = append(
+			a.payouts,
+			protocol.Payout{Number: number, Recipient: recipient, Amount: protocol.NewAmount(3)},
+		)
 	}
 }
 

@@ -67,12 +67,18 @@ func TestInvalidClaimIsRefusedAndChangesNothing(t *testing.T) {
 		change   func(*WithdrawalClaim)
 		expected protocol.Reason
 	}{
-		"other value":      {func(c *WithdrawalClaim) { c.Withdrawal.Value = protocol.NewAmount(8) }, ReasonInvalidProof},
-		"other target":     {func(c *WithdrawalClaim) { c.Withdrawal.Target[0]++ }, ReasonInvalidProof},
-		"other nonce":      {func(c *WithdrawalClaim) { c.Withdrawal.Nonce = opstack.EncodeNonce(99) }, ReasonInvalidProof},
-		"other data":       {func(c *WithdrawalClaim) { c.Withdrawal.Data = []byte{0} }, ReasonInvalidProof},
-		"other storage":    {func(c *WithdrawalClaim) { c.Proof = newClaim(t, 3, 1).Proof }, ReasonInvalidProof},
-		"truncated proof":  {func(c *WithdrawalClaim) { c.WithdrawalProof = c.WithdrawalProof[:1] }, ReasonInvalidProof},
+		"other value": {func(c *WithdrawalClaim) {
+			c.Withdrawal.Value = protocol.NewAmount(8)
+		}, ReasonInvalidProof},
+		"other target": {func(c *WithdrawalClaim) { c.Withdrawal.Target[0]++ }, ReasonInvalidProof},
+		"other nonce": {func(c *WithdrawalClaim) {
+			c.Withdrawal.Nonce = opstack.EncodeNonce(99)
+		}, ReasonInvalidProof},
+		"other data":    {func(c *WithdrawalClaim) { c.Withdrawal.Data = []byte{0} }, ReasonInvalidProof},
+		"other storage": {func(c *WithdrawalClaim) { c.Proof = newClaim(t, 3, 1).Proof }, ReasonInvalidProof},
+		"truncated proof": {func(c *WithdrawalClaim) {
+			c.WithdrawalProof = c.WithdrawalProof[:1]
+		}, ReasonInvalidProof},
 		"other epoch":      {func(c *WithdrawalClaim) { c.Epoch = 2 }, ReasonInvalidProof},
 		"unresolved epoch": {func(c *WithdrawalClaim) { *c = newClaim(t, 3, 1) }, ReasonEpochUnresolved},
 		"no epoch":         {func(c *WithdrawalClaim) { c.Epoch = 0 }, protocol.ReasonMalformed},

@@ -113,7 +113,10 @@ func TestEmptyNodeStartsAtTheResolvedEpochAndReplacesItsSource(t *testing.T) {
 	}
 	require.Equal(t, getReceipt(source), getReceipt(successor))
 	source.stop()
-	require.NoError(t, verifyAtEpoch(t, successor.Node, early.Withdrawal, source.Domain.EpochOfBlock(early.BlockNumber)))
+	require.NoError(
+		t,
+		verifyAtEpoch(t, successor.Node, early.Withdrawal, source.Domain.EpochOfBlock(early.BlockNumber)),
+	)
 
 	executing := g.addNode(successor.Clone(t), map[string]string{successor.name: successor.Config.Replication.Listen})
 	g.startReady(executing)

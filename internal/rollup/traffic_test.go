@@ -33,7 +33,11 @@ func TestChainMatchesFormatVersion(t *testing.T) {
 	require.NoError(t, err)
 	block, err := state.FinishBlock(settings.generateTransfers(nil, 1))
 	require.NoError(t, err)
-	require.Equal(t, "0xcb3fef6f7d2c65a9610abe250559793436b62ed8cddfbbef0d8783bf671d5d2b", block.ComputeOutputRoot().Hex())
+	require.Equal(
+		t,
+		"0xcb3fef6f7d2c65a9610abe250559793436b62ed8cddfbbef0d8783bf671d5d2b",
+		block.ComputeOutputRoot().Hex(),
+	)
 }
 
 func BenchmarkBlock(b *testing.B) {

@@ -80,16 +80,31 @@ func TestRepeatedTransactionTakesEffectOnce(t *testing.T) {
 	require.Nil(t, callMethod[*types.Receipt](t, connection, "eth_getTransactionReceipt", transaction.Hash()))
 	require.NoError(t, sendTransaction(t, connection, transaction))
 	require.NoError(t, sendTransaction(t, connection, transaction))
-	require.Error(t,
-		sendTransaction(t, connection, opstack.SignWithdrawal(node.User, node.Domain.ChainID, 0, protocol.Address{}, value)))
+	require.Error(
+		t,
+		sendTransaction(
+			t,
+			connection,
+			opstack.SignWithdrawal(node.User, node.Domain.ChainID, 0, protocol.Address{}, value),
+		),
+	)
 	require.Error(t, connection.Call(nil, "eth_sendRawTransaction", "0x02c0"))
 
 	require.Equal(t, protocol.Amount(node.Config.Chain.UserBalance).Sub(value),
 		callMethod[protocol.Amount](t, connection, "eth_getBalance", node.User.Address(), "latest"))
-	require.Zero(t, callMethod[protocol.Uint64](t, connection, "eth_getTransactionCount", node.User.Address(), "earliest"))
+	require.Zero(
+		t,
+		callMethod[protocol.Uint64](t, connection, "eth_getTransactionCount", node.User.Address(), "earliest"),
+	)
 	receipt := callMethod[types.Receipt](t, connection, "eth_getTransactionReceipt", transaction.Hash())
 	require.Len(t, receipt.Logs, 1)
-	header := callMethod[types.Header](t, connection, "eth_getBlockByNumber", (*hexutil.Big)(receipt.BlockNumber), false)
+	header := callMethod[types.Header](
+		t,
+		connection,
+		"eth_getBlockByNumber",
+		(*hexutil.Big)(receipt.BlockNumber),
+		false,
+	)
 	require.Equal(t, receipt.BlockHash, header.Hash())
 	block := callMethod[struct{ Transactions types.Transactions }](
 		t,
@@ -168,7 +183,12 @@ func TestPowerLossKeepsServedBlocksAndAcknowledgedWithdrawals(t *testing.T) {
 	}
 	node.Start(t)
 	for round, included := range withdrawals {
-		output := callMethod[opstack.Output](t, connection, "optimism_outputAtBlock", protocol.Uint64(heads[round].Number))
+		output := callMethod[opstack.Output](
+			t,
+			connection,
+			"optimism_outputAtBlock",
+			protocol.Uint64(heads[round].Number),
+		)
 		require.Equal(t, heads[round], output.BlockRef)
 		require.Equal(t, opstack.EncodeNonce(uint64(round)), included.Withdrawal.Nonce)
 		epoch := node.Domain.EpochOfBlock(included.BlockNumber)

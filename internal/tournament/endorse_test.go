@@ -75,7 +75,11 @@ func TestEntryClosesAtTheDeadlineOfAnEndorsedClaim(t *testing.T) {
 	h.requireAccepted(h.makeProposal("v2", first), h.makeProposal("v1", correct), h.makeProposal("a0", last))
 	h.advanceTo(testWindowMs)
 	h.requireRejected(protocol.ReasonEntryClosed, h.makeProposal("a1", late))
-	h.requireAccepted(h.makeProposal("a1", last), h.makeProposal("a1", h.makeCorrect(correct)), h.makeProposal("v2", late))
+	h.requireAccepted(
+		h.makeProposal("a1", last),
+		h.makeProposal("a1", h.makeCorrect(correct)),
+		h.makeProposal("v2", late),
+	)
 	h.requireAccepted(h.makeConviction(0, first))
 	h.requireRejected(protocol.ReasonClaimFaulty, h.makeProposal("a2", first))
 	h.requireRejected(protocol.ReasonEntryClosed, h.makeProposal("a2", late))

@@ -18,8 +18,16 @@ func TestFailureCaseWrongClaimsInTwoEpochsForfeitOnce(t *testing.T) {
 		h := newBondedHarness(t, "alice", "mallory")
 		first := h.makeCorrect(h.genesis)
 		second, wrong := h.makeCorrect(first), []*testClaim{h.makeWrong(first, 0, "x"), h.makeWrong(h.genesis, 0, "x")}
-		h.requireAccepted(h.makeProposal("alice", first), h.makeProposal("alice", second),
-			h.makeProposal("mallory", wrong[0]), h.makeProposal("mallory", wrong[1]), h.makeConviction(0, wrong[provedIndex]))
+		h.requireAccepted(
+			h.makeProposal("alice", first),
+			h.makeProposal("alice", second),
+			h.makeProposal(
+				"mallory",
+				wrong[0],
+			),
+			h.makeProposal("mallory", wrong[1]),
+			h.makeConviction(0, wrong[provedIndex]),
+		)
 
 		require.Equal(t, protocol.StatusCancelled, h.getStatus(wrong[1-provedIndex]))
 		h.requireRejected(protocol.ReasonNoFault, h.makeConviction(0, wrong[1-provedIndex]))
@@ -89,7 +97,11 @@ func TestFailureCaseDuplicateAndLateBackersCanWithdraw(t *testing.T) {
 	h.advanceTo(testWindowMs)
 	h.requireRejected(protocol.ReasonEpochResolved, h.makeProposal("carol", correct))
 
-	h.requireAccepted(h.makeCurrentWithdrawal("alice"), h.makeCurrentWithdrawal("bob"), h.makeCurrentWithdrawal("carol"))
+	h.requireAccepted(
+		h.makeCurrentWithdrawal("alice"),
+		h.makeCurrentWithdrawal("bob"),
+		h.makeCurrentWithdrawal("carol"),
+	)
 	require.EqualValues(t, 1, h.Summary().ResolvedEpoch)
 	require.Zero(t, h.Summary().Ledger.Held)
 }
@@ -160,7 +172,8 @@ func TestFailureCaseWithdrawalUnderAnothersChild(t *testing.T) {
 
 func TestFailureCaseSubmissionAtDeadline(t *testing.T) {
 	for timeMs, expected := range map[uint64]protocol.Reason{
-		testWindowMs - 1: "", testWindowMs: protocol.ReasonEpochResolved, testWindowMs + 1: protocol.ReasonEpochResolved,
+		testWindowMs - 1: "",
+		testWindowMs:     protocol.ReasonEpochResolved, testWindowMs + 1: protocol.ReasonEpochResolved,
 	} {
 		h := newBondedHarness(t, "alice", "bob")
 		h.requireAccepted(h.makeProposal("alice", h.makeCorrect(h.genesis)))

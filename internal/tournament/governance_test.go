@@ -62,7 +62,11 @@ func TestChangeAppliesAtItsPositionInTheLog(t *testing.T) {
 	for _, outcome := range h.applyEntry(admitted...) {
 		reasons = append(reasons, protocol.GetReason(outcome.Err))
 	}
-	require.Equal(t, []protocol.Reason{"unauthorized", "invalid_receipt", "insufficient_bond", "proposal_limit"}, reasons)
+	require.Equal(
+		t,
+		[]protocol.Reason{"unauthorized", "invalid_receipt", "insufficient_bond", "proposal_limit"},
+		reasons,
+	)
 	require.True(t, h.submitCommand(seal).IsRetry)
 
 	h.executor = "executor2"
@@ -119,7 +123,12 @@ func TestRevocationAsCompromisedUndoesAForgedProof(t *testing.T) {
 		proposals := []Command{h.makeProposal("v1", correct), h.makeProposal("v2", correct)}
 		forged := h.makeForgedValidityProof(wrong)
 		revocation := h.makeAction(h.Machine, protocol.Governance{Revoke: &protocol.Revocation{
-			Keys: toAddresses("executor"), Compromised: true, Executors: toAddresses("e2"), Vanguards: toAddresses("alice"),
+			Keys: toAddresses(
+				"executor",
+			),
+			Compromised: true,
+			Executors:   toAddresses("e2"),
+			Vanguards:   toAddresses("alice"),
 		}})
 		commands := []Command{proposals[0], proposals[1], h.makeProposal("a0", wrong), forged}
 		if isCollected {
@@ -147,7 +156,10 @@ func TestRevocationAsCompromisedUndoesAForgedProof(t *testing.T) {
 }
 
 func TestUndoneProofTakesEffectAgain(t *testing.T) {
-	h := newVersion2Harness(t, func(genesis *protocol.Genesis) { genesis.Executors = toAddresses("executor", "stolen") })
+	h := newVersion2Harness(
+		t,
+		func(genesis *protocol.Genesis) { genesis.Executors = toAddresses("executor", "stolen") },
+	)
 	wrong := h.makeWrong(h.genesis, 0, "x")
 	conviction := h.makeConviction(0, wrong)
 	h.requireAccepted(h.makeProposal("a0", wrong), conviction)

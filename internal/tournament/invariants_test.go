@@ -85,7 +85,8 @@ func checkTree(t testingT, m *Machine) {
 			return m.GetBackers(c.ID, from, limit)
 		})
 		parentEpoch, hasParent := epochs[c.Parent]
-		if !hasParent || c.Epoch != parentEpoch+1 || int(c.BackerCount) != len(backers) || (len(backers) == 0 && !c.Proven) {
+		if !hasParent || c.Epoch != parentEpoch+1 || int(c.BackerCount) != len(backers) ||
+			(len(backers) == 0 && !c.Proven) {
 			require.Failf(t, "invalid pending claim", "%+v", c)
 		}
 		epochs[c.ID] = c.Epoch

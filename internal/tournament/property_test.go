@@ -83,20 +83,32 @@ func TestRandomCommandsKeepInvariantsAndTakeEffectOnce(t *testing.T) {
 		}
 		accounts := readAll(g.h.GetAccounts)
 		t.Repeat(map[string]func(*rapid.T){
-			"advance": func(t *rapid.T) { g.h.advanceTo(g.h.timeMs + rapid.Uint64Range(0, testWindowMs).Draw(t, "elapsedMs")) },
+			"advance": func(t *rapid.T) {
+				g.h.advanceTo(g.h.timeMs + rapid.Uint64Range(0, testWindowMs).Draw(t, "elapsedMs"))
+			},
 			"single": func(t *rapid.T) {
 				command := g.drawCommand(t)
 				checkOutcome(command, g.h.submitCommand(command))
 			},
 			"batch": func(t *rapid.T) {
-				commands := []Command{g.drawCommand(t), g.drawCommand(t), g.drawCommand(t), g.drawCommand(t), g.drawCommand(t)}
+				commands := []Command{
+					g.drawCommand(t),
+					g.drawCommand(t),
+					g.drawCommand(t),
+					g.drawCommand(t),
+					g.drawCommand(t),
+				}
 				for index, outcome := range g.h.applyEntry(commands...) {
 					checkOutcome(commands[index], outcome)
 				}
 			},
 			"": func(t *rapid.T) {
 				for index, account := range readAll(g.h.GetAccounts) {
-					require.True(t, account == accounts[index] || account.Version > accounts[index].Version, "version did not rise")
+					require.True(
+						t,
+						account == accounts[index] || account.Version > accounts[index].Version,
+						"version did not rise",
+					)
 					accounts[index] = account
 				}
 			},

@@ -83,7 +83,10 @@ func TestRestoreUndoesNoRuleAndNoRelease(t *testing.T) {
 
 		restored.requireRejected(protocol.ReasonUnauthorized, h.makeSeal(4))
 		restored.requireRejected(protocol.ReasonAlreadyReleased, h.makeRelease("bridge", "w1", 1, false))
-		restored.requireRejected(protocol.ReasonStaleVersion, h.makeControl(h.Machine, "guardian", protocol.BridgeResume, 0))
+		restored.requireRejected(
+			protocol.ReasonStaleVersion,
+			h.makeControl(h.Machine, "guardian", protocol.BridgeResume, 0),
+		)
 	}
 }
 

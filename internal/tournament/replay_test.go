@@ -141,7 +141,19 @@ func TestEvidenceHasEachBackersOwnProposalAndTheProof(t *testing.T) {
 // A restart rebuilds an account's proposals in the order of their claims, which need not be the order of proposing.
 func TestCancellationOrderDoesNotDependOnRestart(t *testing.T) {
 	h := newBondedHarness(t, "a0", "a1")
-	older, newer, proved := h.makeWrong(h.genesis, 0, "x"), h.makeWrong(h.genesis, 0, "y"), h.makeWrong(h.genesis, 0, "z")
+	older, newer, proved := h.makeWrong(
+		h.genesis,
+		0,
+		"x",
+	), h.makeWrong(
+		h.genesis,
+		0,
+		"y",
+	), h.makeWrong(
+		h.genesis,
+		0,
+		"z",
+	)
 	h.requireAccepted(h.makeProposal("a0", older), h.makeProposal("a1", newer), h.makeProposal("a1", older),
 		h.makeProposal("a0", proved), h.makeProposal("a1", proved))
 	h.requireAccepted(h.makeConviction(0, proved))

@@ -30,7 +30,12 @@ type history struct {
 
 func newHistory(t *testing.T, domain *protocol.Domain, seed uint64) *history {
 	store := &recordingStore{MemoryStore: NewMemoryStore()}
-	h := &history{builder: newBuilder(t, domain), Machine: Open(domain, store), store: store, source: rand.NewPCG(seed, 0)}
+	h := &history{
+		builder: newBuilder(t, domain),
+		Machine: Open(domain, store),
+		store:   store,
+		source:  rand.NewPCG(seed, 0),
+	}
 	h.claims = []*testClaim{h.makeCorrect(h.genesis)}
 	h.sent = []Command{h.makeSeal(1)}
 	return h
@@ -114,7 +119,11 @@ func (h *history) runFlood() {
 			commands = append(commands, h.makeDeposit(name, testBond))
 		}
 		wrong = append(wrong, h.makeWrong(h.genesis, 0, fmt.Sprint("x", index)))
-		commands = append(commands, h.makeProposal(name, wrong[index]), h.makeProposal(name, h.makeCorrect(wrong[index])))
+		commands = append(
+			commands,
+			h.makeProposal(name, wrong[index]),
+			h.makeProposal(name, h.makeCorrect(wrong[index])),
+		)
 	}
 	commands = append(
 		commands,

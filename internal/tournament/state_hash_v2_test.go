@@ -109,7 +109,11 @@ func TestVersion2WritesArePinned(t *testing.T) {
 		require.Equal(t, "0x8b7531e4c11aafa800d2b5344738fac87f962952db380a6aee857ba10b540812", digest.Hex())
 	})
 	t.Run("flood", func(t *testing.T) {
-		h := newHistory(t, newVersion2Domain(t, func(genesis *protocol.Genesis) { genesis.MaxExtraProposals = 4096 }), 0)
+		h := newHistory(
+			t,
+			newVersion2Domain(t, func(genesis *protocol.Genesis) { genesis.MaxExtraProposals = 4096 }),
+			0,
+		)
 		h.runFlood()
 		require.Equal(t, "0x11f9f10c97f5e3df8cf031b6f8645c7c37d4ffcda9867868ac4ba72c9e5db7a6", h.store.digest.Hex())
 	})
@@ -124,7 +128,11 @@ func TestRandomVersion2CommandsKeepInvariants(t *testing.T) {
 		source.Machine = h.Machine
 		for range 250 {
 			h.timeMs += uint64(source.drawIndex(testWindowMs / 2))
-			commands := []Command{source.drawVersion2Command(), source.drawVersion2Command(), source.drawVersion2Command()}
+			commands := []Command{
+				source.drawVersion2Command(),
+				source.drawVersion2Command(),
+				source.drawVersion2Command(),
+			}
 			source.sent = append(source.sent, commands...)
 			canResolve := h.timeMs >= h.EarliestResolutionMs()
 			for _, command := range commands {
@@ -132,7 +140,11 @@ func TestRandomVersion2CommandsKeepInvariants(t *testing.T) {
 			}
 			resolvedEpoch := h.Summary().ResolvedEpoch
 			h.applyEntry(commands...)
-			require.True(t, canResolve || h.Summary().ResolvedEpoch == resolvedEpoch, "a root read would miss this entry")
+			require.True(
+				t,
+				canResolve || h.Summary().ResolvedEpoch == resolvedEpoch,
+				"a root read would miss this entry",
+			)
 		}
 		h.drainGarbage()
 		for _, elimination := range readAll(h.GetEliminations) {

@@ -61,7 +61,8 @@ func TestFloodIsDeletedInBoundedSteps(t *testing.T) {
 	h := newHarness(t, newTestDomain(t, 3, claimCount))
 	f := h.makeFlood(identityCount, claimCount)
 	cancelled := f.wrong[identityCount]
-	h.requireAccepted(slices.Concat(f.setup, f.proposals, []Command{h.makeConviction(0, f.wrong[:identityCount]...)})...)
+	h.requireAccepted(
+		slices.Concat(f.setup, f.proposals, []Command{h.makeConviction(0, f.wrong[:identityCount]...)})...)
 	drainInSteps := func() {
 		stepCount := 0
 		for ; h.HasGarbage(); stepCount++ {

@@ -93,7 +93,10 @@ func makeVectorCommand(h *namedHarness, step vectorStep) Command {
 		receipt.PostRoot = toHash(step.PostRoot)
 		return h.makeFaultProof(receipt, h.findClaims(step.Targets)...)
 	case "proveValidity":
-		return h.makeValidityProof(h.claimsByName[step.Claim], makeReceipts(h.claimsByName[step.Claim], step.Beneficiary))
+		return h.makeValidityProof(
+			h.claimsByName[step.Claim],
+			makeReceipts(h.claimsByName[step.Claim], step.Beneficiary),
+		)
 	default:
 		require.Equal(h.t, "withdraw", step.Op)
 		return h.makeCurrentWithdrawal(step.Address)

@@ -92,7 +92,11 @@ func describePortal(status Status, portal protocol.L1Status, state l1.Withdrawal
 	case state.TimeLeftMs != nil && *state.TimeLeftMs > 0:
 		progress = newProgress(StateHeld, state.TimeLeftMs, "it is proven, and within the portal's delay")
 	case state.TimeLeftMs != nil:
-		progress = newProgress(StateClaimable, state.TimeLeftMs, "the portal's delay has ended: run `arbiter l1 finalize`")
+		progress = newProgress(
+			StateClaimable,
+			state.TimeLeftMs,
+			"the portal's delay has ended: run `arbiter l1 finalize`",
+		)
 	case status.Epoch <= portal.RelayedEpoch:
 		progress = newProgress(StateRelayed, &portal.WithdrawalDelayMs,
 			"the root of epoch %d is on L1: run `arbiter l1 finalize`", status.Epoch)

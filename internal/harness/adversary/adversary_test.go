@@ -41,7 +41,11 @@ func TestFloodAddsDistinctClaimsThatOneProofPerIdentityRemoves(t *testing.T) {
 func newSerialAttack(t *testing.T, arbiter *adversarytest.Arbiter) adversary.SerialAttack {
 	t.Helper()
 	attackers := bondAttackers(t, arbiter, adversary.Plan{RootCounts: slices.Repeat([]int{1}, 5)})
-	return adversary.SerialAttack{Attackers: attackers, Connections: []adversary.Arbiter{arbiter}, Interval: time.Minute}
+	return adversary.SerialAttack{
+		Attackers:   attackers,
+		Connections: []adversary.Arbiter{arbiter},
+		Interval:    time.Minute,
+	}
 }
 
 func TestSelfEliminationKeepsTheTournamentOpenPastItsDeadline(t *testing.T) {

@@ -55,7 +55,10 @@ func (s Seed) NewIdentity() *protocol.Signer { return protocol.NewSigner(crypto.
 
 // NewIdentities returns count distinct signers.
 func (s Seed) NewIdentities(count int) []*protocol.Signer {
-	return GenerateInParallel(count, func(index int) *protocol.Signer { return s.Derive("identity", index).NewIdentity() })
+	return GenerateInParallel(
+		count,
+		func(index int) *protocol.Signer { return s.Derive("identity", index).NewIdentity() },
+	)
 }
 
 // GenerateInParallel returns generate(0) to generate(count - 1), computed on all cores.

@@ -34,7 +34,11 @@ func (s *ReceiptSigner) SignAllReceipts(beneficiary protocol.Address) []protocol
 // SignFaultProof returns a proof that convicts a proposal and rewards the sender.
 func (s *ReceiptSigner) SignFaultProof(sender *protocol.Signer, proposal *Proposal) *protocol.Submission {
 	proof := &protocol.ProveFault{
-		Receipt: s.SignReceipt(proposal.GetFaultSegment(), sender.Address()), Targets: []protocol.Hash{proposal.ClaimID},
+		Receipt: s.SignReceipt(
+			proposal.GetFaultSegment(),
+			sender.Address(),
+		),
+		Targets: []protocol.Hash{proposal.ClaimID},
 	}
 	return MustSign(s.Domain, sender, protocol.Submission{ProveFault: proof}).Submission
 }

@@ -81,7 +81,11 @@ func (s *sybilAttack) attackNextEpoch(ctx context.Context, domain *protocol.Doma
 		return err
 	}
 	if len(checkpoints) != domain.SegmentCount() {
-		return fmt.Errorf("GetCheckpoints returned %d checkpoints, expected %d", len(checkpoints), domain.SegmentCount())
+		return fmt.Errorf(
+			"GetCheckpoints returned %d checkpoints, expected %d",
+			len(checkpoints),
+			domain.SegmentCount(),
+		)
 	}
 	extended := s.chain
 	extended.Claims = nil

@@ -83,11 +83,17 @@ func MeasureAge(ctx context.Context, options cluster.Options, epochCount int) (*
 	for _, sample := range []*AgeSample{&report.Young, &report.Old} {
 		options.Logger.Info("resolving epochs", "last_epoch", sample.ResolvedEpochs)
 		for int(r.chain.LastEpoch) < sample.ResolvedEpochs {
-			if err := r.resolveEpochs(ctx, min(epochsPerBatch, sample.ResolvedEpochs-int(r.chain.LastEpoch))); err != nil {
+			if err := r.resolveEpochs(
+				ctx,
+				min(epochsPerBatch, sample.ResolvedEpochs-int(r.chain.LastEpoch)),
+			); err != nil {
 				return nil, err
 			}
 			if int(r.chain.LastEpoch) >= (len(report.RunningRSSSeriesBytes)+1)*epochCount/youngFraction {
-				report.RunningRSSSeriesBytes = append(report.RunningRSSSeriesBytes, readRSSBytes(ctx, replicas.Replicas[0]))
+				report.RunningRSSSeriesBytes = append(
+					report.RunningRSSSeriesBytes,
+					readRSSBytes(ctx, replicas.Replicas[0]),
+				)
 			}
 		}
 		if err := r.measureReplica(ctx, sample); err != nil {

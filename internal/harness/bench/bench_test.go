@@ -17,8 +17,15 @@ func newScenario(t *testing.T) Scenario {
 	t.Helper()
 	return Scenario{
 		Options: cluster.Options{
-			Binary: devnettest.GetBinary(t), Directory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-			Replicas: 3, Segments: 4, ExecutorSlots: 1, ProofCost: 50 * time.Millisecond,
+			Binary: devnettest.GetBinary(
+				t,
+			),
+			Directory:     t.TempDir(),
+			Logger:        slog.New(slog.NewTextHandler(t.Output(), nil)),
+			Replicas:      3,
+			Segments:      4,
+			ExecutorSlots: 1,
+			ProofCost:     50 * time.Millisecond,
 		},
 		Depth: 1, Rounds: 1, RootsPerIdentity: 1, Entry: EntryLast,
 	}

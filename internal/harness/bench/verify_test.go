@@ -19,7 +19,10 @@ func TestVerificationDetectsEachViolation(t *testing.T) {
 	chain, identity := replicas.NewGenesisChain(), protocol.GenerateSigner()
 	require.NoError(t, replicas.BondIdentities(t.Context(), identity))
 	require.NoError(t, replicas.SealSyntheticEpochs(t.Context(), &chain, 1))
-	require.NoError(t, cluster.SubmitAll(t.Context(), replicas.Client, replicas.SignProposal(identity, chain.Claims[0])))
+	require.NoError(
+		t,
+		cluster.SubmitAll(t.Context(), replicas.Client, replicas.SignProposal(identity, chain.Claims[0])),
+	)
 	verifyRecord := func(change func(*runner)) []string {
 		r := &runner{cluster: replicas, recorder: newRecorder(), attackers: map[protocol.Address]protocol.Uint64{}}
 		r.custodian = r.connectClient(0, replicas.Custodian)
@@ -33,7 +36,12 @@ func TestVerificationDetectsEachViolation(t *testing.T) {
 
 	require.Empty(t, verifyRecord(func(*runner) {}))
 	require.Len(t, verifyRecord(func(r *runner) { r.recorder.acknowledged[protocol.Hash{1}] = 1 }), 1, "lost write")
-	require.Len(t, verifyRecord(func(r *runner) { delete(r.recorder.senders, identity.Address()) }), 1, "committed junk")
+	require.Len(
+		t,
+		verifyRecord(func(r *runner) { delete(r.recorder.senders, identity.Address()) }),
+		1,
+		"committed junk",
+	)
 	require.Len(t, verifyRecord(func(r *runner) { r.attackers[identity.Address()] = 1 }), 1, "surviving attacker")
 	require.Len(t, verifyRecord(func(r *runner) { r.jobCounts = []cluster.JobCounts{{ValidityCount: 1}} }), 1, "job")
 

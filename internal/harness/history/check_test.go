@@ -38,7 +38,9 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.addCall(f.results[1], methodSubmit).Params = f.findCall(methodSubmit).Params
 		}},
 		"wrong sender is accepted": {PromiseRules, func(f *fixture) {
-			f.insertSubmission(protocol.Submission{BridgeControl: &protocol.BridgeControl{Action: protocol.BridgeResume}})
+			f.insertSubmission(protocol.Submission{
+				BridgeControl: &protocol.BridgeControl{Action: protocol.BridgeResume},
+			})
 		}},
 		"wrong sender gets another submission's result": {PromiseRules, func(f *fixture) {
 			seal := f.sign(f.attacker, protocol.Submission{Seal: &protocol.Seal{Epoch: 2}})
@@ -67,7 +69,8 @@ func TestCheckReportsEachViolation(t *testing.T) {
 		}},
 		"root resolves before its deadline": {PromiseWindow, func(f *fixture) {
 			editItems(f, "arbiter_getEvents", func(events []protocol.Event) []protocol.Event {
-				index := slices.IndexFunc(events, func(event protocol.Event) bool { return event.Kind == protocol.EventResolved })
+				index := slices.IndexFunc(events,
+					func(event protocol.Event) bool { return event.Kind == protocol.EventResolved })
 				events[index].TimeMs = events[index].DeadlineMs - 1
 				return events
 			})
@@ -155,10 +158,14 @@ func TestCheckReportsEachViolation(t *testing.T) {
 			f.addRecord(Record{BridgeClaim: &BridgeClaim{Target: testWithdrawal.Target, ReleaseNumber: 1}})
 		}},
 		"release has no withdrawal": {PromiseReleasedOnce, func(f *fixture) {
-			f.insertSubmission(protocol.Submission{Release: &protocol.Release{WithdrawalHash: hashName("false"), Epoch: 1}})
+			f.insertSubmission(protocol.Submission{
+				Release: &protocol.Release{WithdrawalHash: hashName("false"), Epoch: 1},
+			})
 		}},
 		"bridge pauses itself": {PromiseNoFalsePause, func(f *fixture) {
-			f.insertSubmission(protocol.Submission{BridgeControl: &protocol.BridgeControl{Action: protocol.BridgePause}})
+			f.insertSubmission(protocol.Submission{
+				BridgeControl: &protocol.BridgeControl{Action: protocol.BridgePause},
+			})
 		}},
 		"rule version rises early": {PromiseRuleVersion, func(f *fixture) {
 			f.addPeriod(PeriodOldReplica, 0, time.Minute)

@@ -14,7 +14,8 @@ import (
 )
 
 func TestProxyRecordsEachCallOfABatch(t *testing.T) {
-	const responses = `[{"id":2,"error":{"message":"no leader","data":{"reason":"no_quorum"}}},{"id":"a","result":null}]`
+	const responses = `[{"id":2,"error":{"message":"no leader","data":{"reason":"no_quorum"}}},` +
+		`{"id":"a","result":null}]`
 	replica := httptest.NewServer(
 		http.HandlerFunc(
 			func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, responses) },

@@ -81,7 +81,9 @@ func (c *capacity) newQueue(owner class, kind Kind) *fairqueue.Queue {
 	parameters := classParameters[owner]
 	shared := &c.tiers[parameters.tier]
 	options := fairqueue.QueueOptions{
-		Weight: parameters.weight, CPU: shared.cpu[kind.getDependency()], Bandwidth: shared.output[kind.getDependency()],
+		Weight:    parameters.weight,
+		CPU:       shared.cpu[kind.getDependency()],
+		Bandwidth: shared.output[kind.getDependency()],
 	}
 	if owner != classDemoted && !kind.isCapped() {
 		options.Weight *= urgentWeightFactor

@@ -147,7 +147,13 @@ func TestCredentialGivesOneHandshakePriorityAndNothingElse(t *testing.T) {
 		for index, session := range sessions {
 			h.openSession().Schedule(admission.KindTLSHandshake, time.Second, func() {})
 			synctest.Wait()
-			require.Equal(t, index == 0, measureWait(t, session, admission.KindTLSHandshake) == 0, "credential %d", index)
+			require.Equal(
+				t,
+				index == 0,
+				measureWait(t, session, admission.KindTLSHandshake) == 0,
+				"credential %d",
+				index,
+			)
 			time.Sleep(time.Second)
 		}
 
@@ -173,7 +179,8 @@ func TestJunkInputIsLimitedButAdmittedSubmissionsAreNot(t *testing.T) {
 			attacker := h.authenticateSession(h.bondIdentity())
 			attacker.EnableMetering()
 			go func() {
-				for allowedBytes, err := attacker.WaitForInput(); err == nil; allowedBytes, err = attacker.WaitForInput() {
+				allowedBytes, err := attacker.WaitForInput()
+				for ; err == nil; allowedBytes, err = attacker.WaitForInput() {
 					attacker.RecordInput(allowedBytes)
 					junkBytes.Add(int64(allowedBytes))
 				}

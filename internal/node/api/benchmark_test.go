@@ -86,5 +86,8 @@ func BenchmarkPropose(b *testing.B) {
 		proposals[index] = chain.SignProposal(chain.Prover, chain.GenerateFaultyChild(chain.Head), 0)
 	}
 	var sentCount atomic.Int64
-	runCallers(b, func() error { _, err := chain.Client.Submit(b.Context(), proposals[sentCount.Add(1)-1]); return err })
+	runCallers(
+		b,
+		func() error { _, err := chain.Client.Submit(b.Context(), proposals[sentCount.Add(1)-1]); return err },
+	)
 }

@@ -58,7 +58,11 @@ func TestLargestQuantityOverflowsNothing(t *testing.T) {
 		require.JSONEq(t, `{"items":[],"next":null}`, response.Get("result").Raw, name)
 	}
 	for name := range strings.FieldsSeq("Root RootForBlock Epoch Evidence") {
-		require.True(t, postMessage(t, chain.URL, formatRequest("arbiter_get"+name, largest)).Get("result").Exists(), name)
+		require.True(
+			t,
+			postMessage(t, chain.URL, formatRequest("arbiter_get"+name, largest)).Get("result").Exists(),
+			name,
+		)
 	}
 }
 
@@ -95,7 +99,9 @@ func TestMalformedMessagesGetStableErrors(t *testing.T) {
 		},
 		"oversized request": {formatRequest("arbiter_submit", strings.Repeat("a", 1<<20)), -32602},
 	} {
-		for _, response := range []gjson.Result{postMessage(t, chain.URL, test.message), socket.exchangeText(test.message)} {
+		for _, response := range []gjson.Result{
+			postMessage(t, chain.URL, test.message), socket.exchangeText(test.message),
+		} {
 			require.Equal(t, test.code, response.Get("error.code").Int(), "%s: %s", name, response.Raw)
 			require.Equal(t, protocol.ReasonMalformed, getReason(response), name)
 		}
@@ -106,8 +112,14 @@ func TestBatchKeepsOrderAndOmitsNotifications(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	const notification = `{"jsonrpc":"2.0","method":"arbiter_ping"}`
 	response := postMessage(t, chain.URL, formatBatch(
-		formatRequest("arbiter_submit", chain.SignSeal(1)), notification, formatRequest("arbiter_submit", chain.SignSeal(2)),
-		"5", `{"jsonrpc":"2.0","id":"a\"b","method":"arbiter_subscribe"}`,
+		formatRequest(
+			"arbiter_submit",
+			chain.SignSeal(1),
+		),
+		notification,
+		formatRequest("arbiter_submit", chain.SignSeal(2)),
+		"5",
+		`{"jsonrpc":"2.0","id":"a\"b","method":"arbiter_subscribe"}`,
 	))
 	require.JSONEq(t, `[7,7,null,"a\"b"]`, response.Get("#.id").Raw)
 	require.JSONEq(t, `["0x1","0x2"]`, response.Get("#.result.epoch").Raw)

@@ -189,7 +189,9 @@ func TestEventsOfADiscardedStateAreNeverServedAgain(t *testing.T) {
 	rebuilt := &rebuiltReplica{Replica: diverged.Replica, replacement: correct.Replica}
 	socket := dialSocket(t, nodetest.ServeAPI(t, api.Options{Replica: rebuilt}))
 	requireFirstEvent := func(chain *nodetest.Chain) {
-		socket.exchangeText(formatRequest("arbiter_subscribe", "events", "0x1", protocol.StreamOptions{HeartbeatMs: 50}))
+		socket.exchangeText(
+			formatRequest("arbiter_subscribe", "events", "0x1", protocol.StreamOptions{HeartbeatMs: 50}),
+		)
 		account := socket.readJSON().Get("params.result.items.0.account").Str
 		require.Equal(t, strings.ToLower(chain.Prover.Address().Hex()), account)
 	}

@@ -22,6 +22,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		errors: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "arbiter_api_errors_total", Help: "JSON-RPC errors by reason.",
 		}, []string{"reason"}),
-		subscriptions: factory.NewGauge(prometheus.GaugeOpts{Name: "arbiter_api_subscriptions", Help: "Open subscriptions."}),
+		subscriptions: factory.NewGauge(
+			prometheus.GaugeOpts{Name: "arbiter_api_subscriptions", Help: "Open subscriptions."},
+		),
 	}
 }

@@ -58,10 +58,15 @@ func newSubscribeMethod(namespace string) Method {
 }
 
 func newUnsubscribeMethod(namespace string) Method {
-	return newMethod(namespace+"_unsubscribe", admission.KindStatus, 1, func(c *call, params *struct{ ID string }) error {
-		c.answerLocally(cost.Request, func() (any, error) {
-			return c.exchange.socket.removeSubscription(`"` + params.ID + `"`), nil
-		})
-		return nil
-	}).requireWebSocket()
+	return newMethod(
+		namespace+"_unsubscribe",
+		admission.KindStatus,
+		1,
+		func(c *call, params *struct{ ID string }) error {
+			c.answerLocally(cost.Request, func() (any, error) {
+				return c.exchange.socket.removeSubscription(`"` + params.ID + `"`), nil
+			})
+			return nil
+		},
+	).requireWebSocket()
 }

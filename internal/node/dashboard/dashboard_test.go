@@ -112,7 +112,8 @@ func TestLargeTreeIsSummarizedAndNavigable(t *testing.T) {
 	p.waitForText("#tree", `\+19,997 more of 20,001 claims`)
 	require.Equal(t, 200, p.countElements("#backlog button"))
 	require.Less(t, p.countElements("*"), 500)
-	const largestResponse = `Math.max(...performance.getEntriesByType("resource").map((entry) => entry.decodedBodySize))`
+	const largestResponse = `Math.max(...performance.getEntriesByType("resource")
+		.map((entry) => entry.decodedBodySize))`
 	require.Less(t, evaluateScript[int](p, largestResponse), 100<<10)
 	p.submitSearch("epoch 2", `After an earlier dispute`)
 	p.setColorScheme("dark")
@@ -149,7 +150,10 @@ func TestLinksHistoryAndFocus(t *testing.T) {
 	correct := proposeEpochs(t, chain, 1)[0]
 	eliminateProposers := func(count int) {
 		for range count {
-			chain.Submit(t, chain.SignFaultProof(chain.Prover, correct, proposeFaultyClaims(t, chain, chain.Head, 1).ID))
+			chain.Submit(
+				t,
+				chain.SignFaultProof(chain.Prover, correct, proposeFaultyClaims(t, chain, chain.Head, 1).ID),
+			)
 		}
 	}
 	eliminateProposers(1)
@@ -198,6 +202,10 @@ func TestAmountsAndDurationsAreFormatted(t *testing.T) {
 		`formatDuration(59_999)`:             "1m",
 		`formatDuration(7 * 24 * 3_600_000)`: "7d",
 	} {
-		require.Equal(t, expected, evaluateScript[string](p, `import("/assets/format.js").then((format) => format.%s)`, call))
+		require.Equal(
+			t,
+			expected,
+			evaluateScript[string](p, `import("/assets/format.js").then((format) => format.%s)`, call),
+		)
 	}
 }

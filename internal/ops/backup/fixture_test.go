@@ -112,9 +112,17 @@ func (f *fixture) writeHistory(t *testing.T, d *protocoltest.Deployment, dataDir
 
 	h = restartAndFlush(t, h, d.Domain, dataDir)
 	rival := d.GenerateFaultyChild(second)
-	h.submitAll(t, d.SignProposal(bondSigner(), d.GenerateFaultyChild(first), 0), d.SignValidityProof(honest, second),
-		d.SignBond(attacker.Address()), d.Sign(bondSigner(), protocol.Submission{Withdraw: &protocol.Withdraw{Version: 1}}),
-		d.SignProposal(bondSigner(), rival, 0), d.SignProposal(bondSigner(), rival, 1))
+	h.submitAll(
+		t,
+		d.SignProposal(bondSigner(), d.GenerateFaultyChild(first), 0),
+		d.SignValidityProof(honest, second),
+		d.SignBond(
+			attacker.Address(),
+		),
+		d.Sign(bondSigner(), protocol.Submission{Withdraw: &protocol.Withdraw{Version: 1}}),
+		d.SignProposal(bondSigner(), rival, 0),
+		d.SignProposal(bondSigner(), rival, 1),
+	)
 	writeJSON(
 		t,
 		f.getPath(continuationFile),
@@ -140,8 +148,15 @@ func TestWriteFixture(t *testing.T) {
 	t.Parallel()
 	d, dataDir := protocoltest.NewDeployment(t, protocoltest.WithLatestRules, appointVanguard), t.TempDir()
 	f := &fixture{path: t.TempDir(), domain: d.Domain}
-	members := []replica.Member{{Name: replicaName, Address: "127.0.0.1:7545", Signer: backuptest.ReplicaSigner.Address()}}
-	options := replica.BootstrapOptions{Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: members}
+	members := []replica.Member{
+		{Name: replicaName, Address: "127.0.0.1:7545", Signer: backuptest.ReplicaSigner.Address()},
+	}
+	options := replica.BootstrapOptions{
+		Domain:    d.Domain,
+		ClusterID: protocol.Hash{1},
+		Name:      replicaName,
+		Members:   members,
+	}
 	require.NoError(t, replica.Bootstrap(dataDir, options))
 	h := f.writeHistory(t, d, dataDir)
 	_, err := backup.Save(t.Context(), h.admin, f.getPath(currentBackup))

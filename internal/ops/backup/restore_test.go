@@ -114,7 +114,9 @@ func TestRestoreRefusesBadInputAndWritesNothing(t *testing.T) {
 			o.Domain = nodetest.NewDeployment(t).Domain
 			o.Records = nil
 		}},
-		{"forged root", protocol.ErrInvalidCertificate, func(_ *fixture, o *options) { o.Records[0].Roots[1].Root[0]++ }},
+		{"forged root", protocol.ErrInvalidCertificate, func(_ *fixture, o *options) {
+			o.Records[0].Roots[1].Root[0]++
+		}},
 		{"other history", backup.ErrConflict, func(_ *fixture, o *options) {
 			o.Records[0].Payouts[0].Amount = protocol.NewAmount(1)
 		}},

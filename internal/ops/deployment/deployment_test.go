@@ -46,8 +46,13 @@ func TestCreateWritesRelocatableInstances(t *testing.T) {
 	assert.NoFileExists(t, string(d.GetAdminKey(TreasuryKey).Keystore))
 	reward, err := d.GetAdminKey(RewardKey).Load()
 	require.NoError(t, err)
-	require.NoError(t,
-		EditConfig(d.GetInstances(Prover)[0], func(c *prover.Config) { assert.Equal(t, reward.Address(), c.RewardAddress) }))
+	require.NoError(
+		t,
+		EditConfig(
+			d.GetInstances(Prover)[0],
+			func(c *prover.Config) { assert.Equal(t, reward.Address(), c.RewardAddress) },
+		),
+	)
 
 	added, err := d.AddNode("d.example")
 	require.NoError(t, err)
@@ -106,7 +111,12 @@ func TestLoadDistinguishesAMissingManifestFromAnInvalidOne(t *testing.T) {
 	directory := t.TempDir()
 	_, err := Load(directory)
 	assert.ErrorIs(t, err, ErrNotFound)
-	manifests := []string{`{"formatVersion": 3}`, `{"formatVersion": 1, "instances": [null]}`, `{"formatVersion": 1}`, `{`}
+	manifests := []string{
+		`{"formatVersion": 3}`,
+		`{"formatVersion": 1, "instances": [null]}`,
+		`{"formatVersion": 1}`,
+		`{`,
+	}
 	for _, manifest := range manifests {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(manifest), 0o600))
 		_, err = Load(directory)

@@ -113,7 +113,10 @@ func (i *Instance) saveConfig(value config.Validator) error {
 	if err := value.Validate(); err != nil {
 		return fmt.Errorf("configuration of %s: %w", i.Name, err)
 	}
-	title := fmt.Sprintf("Run with: arbiter %s --config FILE. A relative path starts at this file's directory.", i.Service)
+	title := fmt.Sprintf(
+		"Run with: arbiter %s --config FILE. A relative path starts at this file's directory.",
+		i.Service,
+	)
 	return config.Save(i.GetConfigPath(), title, value)
 }
 

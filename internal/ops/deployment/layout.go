@@ -60,7 +60,8 @@ func (d *Deployment) checkMajorities() error {
 			count := hostCounts[voter.Host]
 			if len(voters)-count < protocol.Majority(len(voters)) {
 				return fmt.Errorf("host %s would run %d of %d %s instances, so its loss would leave no majority: "+
-					"use at least three hosts and three instances, or one host", voter.Host, count, len(voters), service)
+					"use at least three hosts and three instances, or one host",
+					voter.Host, count, len(voters), service)
 			}
 		}
 	}

@@ -84,7 +84,10 @@ func (o *Options) validate() error {
 
 func checkHost(host string) error {
 	if ip := net.ParseIP(host); ip.IsUnspecified() || ip == nil && !hostNamePattern.MatchString(host) {
-		return fmt.Errorf("host %q: expected the DNS name or IP address at which other hosts reach it, without a port", host)
+		return fmt.Errorf(
+			"host %q: expected the DNS name or IP address at which other hosts reach it, without a port",
+			host,
+		)
 	}
 	return nil
 }

@@ -61,7 +61,11 @@ func (d *Deployment) countInstances(service Service) (count int) {
 
 // appendInstance assigns the next name and the host's next ports to a new instance.
 func (d *Deployment) appendInstance(service Service, host string) *Instance {
-	instance := &Instance{Service: service, Name: fmt.Sprintf("%s-%d", service, d.countInstances(service)+1), Host: host}
+	instance := &Instance{
+		Service: service,
+		Name:    fmt.Sprintf("%s-%d", service, d.countInstances(service)+1),
+		Host:    host,
+	}
 	instance.setDirectory(d.Directory)
 	d.Instances = append(d.Instances, instance)
 	d.assignPorts(instance)

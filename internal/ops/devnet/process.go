@@ -86,7 +86,8 @@ func (p *Process) Start() error {
 }
 
 func (p *Process) runCommand(command *exec.Cmd, started chan<- error, exited chan<- struct{}) {
-	// The kernel sends the parent-death signal when the thread that forked exits, so that thread must outlive the child.
+	// The kernel sends the parent-death signal when the thread that forked exits, so that thread must
+	// outlive the child.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	err := command.Start()

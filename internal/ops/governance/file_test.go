@@ -42,7 +42,9 @@ func TestSignaturesOfSeveralCopiesAreMerged(t *testing.T) {
 		Vanguards:   []protocol.Address{{2}},
 	}
 	other := createSignedFile(t, d.Domain, &protocol.Governance{Number: 9, Cancel: 8})
-	for _, action := range []*protocol.Governance{newChange(d), {Number: 2, Cancel: 1}, {Number: 3, Revoke: revocation}} {
+	for _, action := range []*protocol.Governance{
+		newChange(d), {Number: 2, Cancel: 1}, {Number: 3, Revoke: revocation},
+	} {
 		first := createSignedFile(t, d.Domain, action, d.Governor, d.Governor)
 		second := createSignedFile(t, d.Domain, action, d.Guardian, d.Governor)
 		merged, err := governance.LoadCopies([]string{first, second}, d.Domain)

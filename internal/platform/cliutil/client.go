@@ -25,7 +25,11 @@ func NewClientFlags(ownFlags ...cli.Flag) []cli.Flag {
 			TakesFile: true,
 		},
 		&cli.StringSliceFlag{Name: "rpc-url", Usage: "`URL` of a replica; overrides the URLs of --network"},
-		&cli.DurationFlag{Name: "timeout", Usage: "time limit for the command, retries included", Value: 10 * time.Second},
+		&cli.DurationFlag{
+			Name:  "timeout",
+			Usage: "time limit for the command, retries included",
+			Value: 10 * time.Second,
+		},
 		NewJSONFlag(),
 	)
 }
@@ -93,7 +97,10 @@ func WithSigner(action func(context.Context, *cli.Command, *client.Client, *prot
 }
 
 func useClient(
-	ctx context.Context, command *cli.Command, identity *protocol.Signer, use func(context.Context, *client.Client) error,
+	ctx context.Context,
+	command *cli.Command,
+	identity *protocol.Signer,
+	use func(context.Context, *client.Client) error,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 	defer cancel()

@@ -44,7 +44,9 @@ func applyConventions(command *cli.Command) {
 	for _, flag := range command.Flags {
 		// cli.Flag has no setter for its sources, but every flag type is an instance of cli.FlagBase.
 		sources := reflect.ValueOf(flag).Elem().FieldByName("Sources")
-		sources.Set(reflect.ValueOf(cli.EnvVars("ARBITER_" + strings.ToUpper(strings.ReplaceAll(flag.Names()[0], "-", "_")))))
+		sources.Set(
+			reflect.ValueOf(cli.EnvVars("ARBITER_" + strings.ToUpper(strings.ReplaceAll(flag.Names()[0], "-", "_")))),
+		)
 	}
 	for _, subcommand := range command.Commands {
 		applyConventions(subcommand)

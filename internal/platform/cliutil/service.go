@@ -25,7 +25,12 @@ func NewServiceCommand[Config any, Pointer ServiceConfig[Config]](
 		Usage:    usage,
 		Category: "Services",
 		Flags: []cli.Flag{
-			&cli.StringFlag{Name: "config", Usage: "TOML `FILE`, as written by arbiter init", Required: true, TakesFile: true},
+			&cli.StringFlag{
+				Name:      "config",
+				Usage:     "TOML `FILE`, as written by arbiter init",
+				Required:  true,
+				TakesFile: true,
+			},
 		},
 		Action: func(ctx context.Context, command *cli.Command) error {
 			loaded := getDefaults()

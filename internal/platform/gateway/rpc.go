@@ -17,7 +17,8 @@ const (
 	invalidRequestCode = -32600
 	// batchQueueName is the method queue in which batches are validated.
 	batchQueueName = "batch"
-	// requestCopyCount covers a request's body, the call taken from it, and the handler's buffer, which grows by doubling.
+	// requestCopyCount covers a request's body, the call taken from it, and the handler's buffer, which
+	// grows by doubling.
 	requestCopyCount = 4
 )
 
@@ -125,7 +126,10 @@ func parseBatch(body []byte, maxSize int) (batch gjson.Result, errorResponse []b
 	}
 	batch = gjson.ParseBytes(body)
 	if size := int(batch.Get("#").Int()); size == 0 || size > maxSize {
-		return batch, encodeError(invalidRequestCode, fmt.Sprintf("the batch has %d calls, expected 1 to %d", size, maxSize))
+		return batch, encodeError(
+			invalidRequestCode,
+			fmt.Sprintf("the batch has %d calls, expected 1 to %d", size, maxSize),
+		)
 	}
 	return batch, nil
 }

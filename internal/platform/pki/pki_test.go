@@ -89,7 +89,12 @@ func TestPublicCertificateIsVerifiedByAddressAndHasNoRole(t *testing.T) {
 		require.NoError(t, authority.IssuePublic(host, string(files.Cert), string(files.Key)))
 		pair, err := LoadKeyPair(string(files.Cert), string(files.Key))
 		require.NoError(t, err)
-		assert.Equal(t, isValid, runHandshake(t, &tls.Config{Certificates: []tls.Certificate{pair}}, client) == nil, host)
+		assert.Equal(
+			t,
+			isValid,
+			runHandshake(t, &tls.Config{Certificates: []tls.Certificate{pair}}, client) == nil,
+			host,
+		)
 		_, err = files.Load(RoleReplica)
 		assert.ErrorIs(t, err, ErrWrongRole)
 	}

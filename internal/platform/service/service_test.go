@@ -49,8 +49,13 @@ func TestProfilesAreServedOnlyOnLoopback(t *testing.T) {
 	runtime := NewRuntime(slog.New(slog.DiscardHandler))
 	assert.HTTPSuccess(t, runtime.newHandler(&net.TCPAddr{IP: net.IPv6loopback}).ServeHTTP, http.MethodGet,
 		"/debug/pprof/heap", nil)
-	assert.HTTPError(t, runtime.newHandler(&net.TCPAddr{IP: net.IPv6zero}).ServeHTTP, http.MethodGet, "/debug/pprof/heap",
-		nil)
+	assert.HTTPError(
+		t,
+		runtime.newHandler(&net.TCPAddr{IP: net.IPv6zero}).ServeHTTP,
+		http.MethodGet,
+		"/debug/pprof/heap",
+		nil,
+	)
 }
 
 func TestRunReturnsFailuresButNotCancellation(t *testing.T) {

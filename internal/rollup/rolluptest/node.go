@@ -61,9 +61,16 @@ func NewNode(t testing.TB, changes ...func(*protocol.Genesis)) *Node {
 	root, err := n.Config.Chain.ComputeGenesisRoot()
 	require.NoError(t, err)
 	genesis := protocol.Genesis{
-		ChainID: 901, GenesisRoot: root, BlocksPerEpoch: 12, BlocksPerSegment: 4, WindowMs: 1, Bond: protocol.NewAmount(1),
-		Sequencer: n.Sequencer.Address(), Custodian: n.User.Address(), Treasury: n.User.Address(),
-		Executors: []protocol.Address{n.Executor.Address()},
+		ChainID:          901,
+		GenesisRoot:      root,
+		BlocksPerEpoch:   12,
+		BlocksPerSegment: 4,
+		WindowMs:         1,
+		Bond:             protocol.NewAmount(1),
+		Sequencer:        n.Sequencer.Address(),
+		Custodian:        n.User.Address(),
+		Treasury:         n.User.Address(),
+		Executors:        []protocol.Address{n.Executor.Address()},
 	}
 	for _, change := range changes {
 		change(&genesis)

@@ -47,7 +47,10 @@ func FuzzClientDecoding(f *testing.F) {
 			return
 		}
 		reply := Reply{ID: "12", Result: json.RawMessage(compact)}
-		messages := map[uint64][]byte{12: AppendReplies(nil, []Reply{reply}, false), 0: AppendNotification(nil, "m", reply)}
+		messages := map[uint64][]byte{
+			12: AppendReplies(nil, []Reply{reply}, false),
+			0:  AppendNotification(nil, "m", reply),
+		}
 		for expectedID, message := range messages {
 			response, err = DecodeResponse(message)
 			require.NoError(t, err)

@@ -46,7 +46,11 @@ func viewBytes(text string) []byte  { return unsafe.Slice(unsafe.StringData(text
 // SplitMessage validates a message and returns its requests, which share memory with data.
 func SplitMessage(data []byte) (requests []string, isBatch bool, err error) {
 	if exceedsNestingDepth(data) {
-		return nil, false, NewMalformedError(CodeInvalidRequest, "JSON is nested deeper than %d levels", MaxNestingDepth)
+		return nil, false, NewMalformedError(
+			CodeInvalidRequest,
+			"JSON is nested deeper than %d levels",
+			MaxNestingDepth,
+		)
 	}
 	if !gjson.ValidBytes(data) {
 		return nil, false, NewMalformedError(CodeParseError, "message of %d bytes is not valid JSON", len(data))

@@ -38,7 +38,10 @@ type Conn struct {
 // Upgrade accepts a connection from any origin. On failure it has already sent an HTTP error.
 func Upgrade(writer http.ResponseWriter, request *http.Request, writeTimeout time.Duration) (*Conn, error) {
 	corked := &corkedConn{buffers: serverCorkBuffers}
-	upgrader := websocket.Upgrader{WriteBufferPool: &frameBuffers, CheckOrigin: func(*http.Request) bool { return true }}
+	upgrader := websocket.Upgrader{
+		WriteBufferPool: &frameBuffers,
+		CheckOrigin:     func(*http.Request) bool { return true },
+	}
 	socket, err := upgrader.Upgrade(corkingHijacker{writer, corked}, request, nil)
 	if err != nil {
 		return nil, err

@@ -64,7 +64,10 @@ func TestJunkReachesLateChecksAndNeverTakesEffect(t *testing.T) {
 		protocol.ReasonNoFault,
 	})
 	require.ElementsMatch(t, collectReasons(bondedKinds, spammer), []protocol.Reason{
-		protocol.ReasonInvalidParent, protocol.ReasonStaleVersion, protocol.ReasonInvalidReceipt, protocol.ReasonNoFault,
+		protocol.ReasonInvalidParent,
+		protocol.ReasonStaleVersion,
+		protocol.ReasonInvalidReceipt,
+		protocol.ReasonNoFault,
 	})
 	require.Equal(t, submissionCount, arbiter.Machine.Summary().SubmissionCount)
 }

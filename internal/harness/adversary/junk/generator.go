@@ -79,7 +79,9 @@ func Start(ctx context.Context, options Options, target Target) *Generator {
 	}
 	for index := range stalledConnectionsPerKind {
 		for _, stall := range stallKinds {
-			g.workers.Go(func() { repeatConnection(ctx, func(ctx context.Context) { stall(ctx, g.chooseEndpoint(index)) }) })
+			g.workers.Go(
+				func() { repeatConnection(ctx, func(ctx context.Context) { stall(ctx, g.chooseEndpoint(index)) }) },
+			)
 		}
 	}
 	g.startTime = time.Now()

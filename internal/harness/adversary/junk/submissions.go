@@ -31,7 +31,11 @@ type builder struct {
 }
 
 func newBuilder(target Target, seed adversary.Seed) *builder {
-	b := &builder{Target: target, domain: target.Receipts.Domain, receipts: target.Receipts.SignAllReceipts(target.Prover)}
+	b := &builder{
+		Target:   target,
+		domain:   target.Receipts.Domain,
+		receipts: target.Receipts.SignAllReceipts(target.Prover),
+	}
 	unconvicted := []protocol.Hash{target.Receipts.Correct.ID}
 	for _, attacker := range target.Attackers {
 		for index := range attacker.Proposals {

@@ -61,7 +61,10 @@ func listKnownMixes() []Mix {
 		},
 		{Name: "rollup-batches", Loads: []load.Load{rollupBatches}},
 		{Name: "large-junk", Loads: []load.Load{largeJunk}},
-		{Name: "handshakes", Loads: []load.Load{newHandshakes(load.IdentityBonded), newHandshakes(load.IdentityUnbonded)}},
+		{
+			Name:  "handshakes",
+			Loads: []load.Load{newHandshakes(load.IdentityBonded), newHandshakes(load.IdentityUnbonded)},
+		},
 		// These identities have pending proposals, so they share the class of the honest agents.
 		{Name: "competing-proposers", Loads: []load.Load{
 			newLoad("arbiter_submit", load.VariantCorrectClaim, load.IdentityBonded, load.PatternLoop, 1000),

@@ -109,7 +109,8 @@ func runTrial(ctx context.Context, scenario bench.Scenario, mix Mix) (*Trial, er
 	scenario.Rounds = roundCount
 	scenario.Entry = bench.EntryLast
 	scenario.RestartAgents = true
-	if mix.Descendants > 0 { // The prover starts after them. The proposer runs meanwhile, because they outlast a window.
+	// The prover starts after them. The proposer runs meanwhile, because they outlast a window.
+	if mix.Descendants > 0 {
 		scenario.Descendants = mix.Descendants
 		scenario.Depth = 2
 		scenario.Rounds = 1
