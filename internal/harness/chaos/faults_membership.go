@@ -76,10 +76,7 @@ func (h *host) checkVoter(ctx context.Context, name string) error {
 // transferLeadership makes each replica the leader in turn.
 func (i *injector) transferLeadership() {
 	for _, target := range shuffle(i.random, i.replicas) {
-		i.waitUntil(func(ctx context.Context) error {
-			_, err := i.admin.TransferLeadership(ctx, target.Name)
-			return err
-		})
+		i.waitUntil(func(ctx context.Context) error { return i.requestTransfer(ctx, target) })
 		i.waitForProgress()
 	}
 	i.waitForRecovery()

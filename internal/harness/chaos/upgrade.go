@@ -3,6 +3,8 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -41,6 +43,21 @@ func (c *cluster) getCommand(process *devnet.Process) []string {
 		program = c.options.HostCommand
 	}
 	return slices.Concat(program, []string{"--config", process.GetConfigPath()})
+}
+
+// requestTransfer makes target the leader. The releases have different admin APIs, so it runs the previous release's
+// command until a voter is upgraded.
+func (c *cluster) requestTransfer(ctx context.Context, target *host) error {
+	isUpgraded := func(voter *host) bool { return voter.Command[0] != c.options.OldBinary }
+	if slices.ContainsFunc(c.replicas, isUpgraded) {
+		return discardResult(c.admin.TransferLeadership(ctx, target.Name))
+	}
+	command := exec.CommandContext(ctx, c.options.OldBinary, "member", "transfer", "--name", target.Name,
+		"--peer", target.PeerAddress, "--tls-dir", filepath.Dir(string(c.GetOperatorTLS().Cert)))
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", command, err, output)
+	}
+	return nil
 }
 
 // upgradeProcesses moves one process at a time to this release, in a random order and with a fault before each. The
