@@ -69,3 +69,16 @@ for the other. The transaction rate is the fixture's: the building node executes
   is the token's, and a transaction can start several. Both now filter the receipt by the message passer's address.
 - The first test of the operator's steps had an outsider's validity proof resolve epoch 1. An unendorsed claim waits for its window
   even when proven, so the test waited for an hour-long window and timed out.
+
+## Assumptions about other programs
+
+op-node, kona-node and op-reth were never run. These assumptions come from reading their source:
+
+| assumption | read in |
+|---|---|
+| outputs and sync status have op-node's JSON fields, with block numbers as JSON numbers | kona at 2586fc5: `rpc/src/output.rs`, `protocol/src/block.rs` |
+| since Isthmus, an output needs no state | op-node's `L2Client.outputV0`; kona's `engine/src/query.rs` |
+| the rollup configuration names the portal as `deposit_contract_address` | op-node's `rollup.Config`; kona's `genesis/src/rollup.rs` |
+| kona-node reports a well-known chain by name; `init` then asks for `--chain-id` | the same file, and `alloy-chains` |
+| execution-layer sync finalizes an underived block | op-node's engine controller |
+| the proof window defaults to 0 | reth's `DEFAULT_ETH_PROOF_WINDOW` |
