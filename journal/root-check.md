@@ -57,3 +57,10 @@ saves the record's certificates in the state, and a voter verifies them against 
 names the old set after the keys have changed. Checkpoints in the record would need no such key, but records of the second
 release and roots from L1 have none, and a rollup node may have pruned them. A state that the second release restored has
 neither checkpoints nor certificates for those epochs, and checking voters don't serve them.
+
+## Upgrading all voters at once
+
+A rollup node of dae5c98 stored a pruned epoch like a copied one, so after its upgrade it confirms neither. In a rolling
+upgrade the other voters' certificate covers those epochs. Without another voter nothing does. One run had a single voter and
+`retained_epochs = 4`, and was upgraded after epoch 19. It resolved up to epoch 32 and signed nothing. With that epoch 19
+as `trusted_epoch` and `trusted_claim_id`, it served epochs 1 and 50. `init --upgrade` neither sets these keys nor mentions them.
