@@ -39,3 +39,17 @@ What only these runs showed:
 Question: on three 8-core hosts with 500 Mbit/s links, do proofs and witness transfers still delay an acknowledgement? dae5c98
 took 512 ms there. On loopback with CPU affinity neither release shows that delay, so one machine cannot answer it. The
 smallest layout that can has three hosts and one machine for the load.
+
+One run each at 00779ce, with a full-size epoch every 130 s, P = 20 s, 7 slots a host, 500 identities and 100,000 junk messages
+a minute. Neither had a violation. dae5c98 was not run beside them.
+
+| mode | measure | result | target | worst honest acknowledgement |
+|---|---|---|---|---|
+| on demand | excess delay | 95.0 s | 65 s | 386 ms |
+| `--validity` | seal to the bridge | 28.0 s | 22 s | 198 ms |
+
+Both miss, although both met their targets on loopback. The schedule was at its floor: three rounds on demand, and one proof
+after the seal with validity. But a proof of 20 CPU-seconds took about 31 s and 26 s. The links between these machines are
+tunnels, which used more than 80 CPU-seconds on each host, and proofs now yield to every other process. That probably explains
+part of the difference, which was not isolated. The lower priority is a trade: dae5c98's earlier figures on such machines were
+78.1 s and 512 ms.
