@@ -116,3 +116,10 @@ before the acknowledgement, because the other order leaves a window. The rollup'
 The simulation went with the protocol. `chaos` with twelve kinds of rollup, host and disk faults passed seeds 4101, 4102 and 4104 on that VM
 at 6f82f97. On an 8-core machine with a load above 50, at c86d94b, seeds 4101 and 4102 had missed the time limits of `honest_proposal` and
 `resumption`, and 4103 had passed. No run lost or changed a block.
+
+## A copy over the chain store
+
+The test that writes a recent copy over a member's files failed once with "missing trie node". The log's guard was not reached:
+the copy had left old and new files of the chain's Pebble store side by side, and the node exited while opening it. Nothing was
+lost, but it needed an operator. The log has every input, so a member now moves such a store aside and executes the chain again.
+It does so only with a log of the configured chain, because a changed `[chain]` table can give the same error.

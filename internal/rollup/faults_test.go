@@ -186,3 +186,21 @@ func TestRecentCopyWrittenOverACrashedNodeCountsTowardNoMajority(t *testing.T) {
 	g.waitUntilReady(b, c)
 	g.requireHistory(a, b, c)
 }
+
+// A copy that is written over a node's files leaves a mixture of old and new ones, which need not be a valid store.
+func TestMemberWithADamagedChainStoreExecutesTheChainAgain(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, newPacedNode(t), 3)
+	a, b, c := g.members[0], g.members[1], g.members[2]
+	g.startReady(a, b, c)
+	g.withdrawAt(b)
+	b.stop()
+	paths, err := filepath.Glob(filepath.Join(string(b.Config.DataDir), "chain", "MANIFEST-*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
+	g.startReady(b)
+	g.requireHistory(a, b, c)
+	require.DirExists(t, filepath.Join(string(b.Config.DataDir), "chain.damaged"))
+}

@@ -58,12 +58,24 @@ func runNode(ctx context.Context, settings *Config, runtime *service.Runtime, ch
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	store, err := openStore(chainFS, string(settings.DataDir), &domain.Genesis, &settings.Chain)
-	if err != nil {
+	n := &node{settings: settings, runtime: runtime, domain: domain}
+	err = n.runChain(ctx, chainFS, logFS)
+	if ctx.Err() != nil || !n.canExecuteAgain(logFS, err) {
 		return err
 	}
+	if moveErr := n.moveStoreAside(chainFS, err); moveErr != nil {
+		return errors.Join(err, moveErr)
+	}
+	return n.runChain(ctx, chainFS, logFS)
+}
+
+func (n *node) runChain(ctx context.Context, chainFS, logFS vfs.FS) (err error) {
+	store, err := openStore(chainFS, string(n.settings.DataDir), &n.domain.Genesis, &n.settings.Chain)
+	if err != nil {
+		return unusableStoreError{err}
+	}
 	defer func() { err = errors.Join(err, store.close()) }()
-	n := &node{settings: settings, runtime: runtime, domain: domain, store: store}
+	n.store = store
 	writer, err := n.openChain(ctx)
 	if err != nil {
 		return err
@@ -79,7 +91,7 @@ func (n *node) openChain(ctx context.Context) (*writer, error) {
 	}
 	writer, err := openWriter(ctx, n.store, retainedEpochs)
 	if err != nil {
-		return nil, err
+		return nil, unusableStoreError{err}
 	}
 	n.revocations, err = loadRevocations(n.store)
 	if err := errors.Join(err, n.store.initializeCopied(), n.store.saveShape()); err != nil {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"arbiter/internal/node/consensus"
@@ -71,6 +72,16 @@ func (l *Log) adaptSeed(seed *grouppb.Seed) error {
 
 func hasLog(directory *storage.Directory) bool {
 	return !errors.Is(directory.Verify(), storage.ErrEmpty)
+}
+
+// HasLogOfChain reports whether dataDir, which no Log may have open, has an input log for chainHash.
+func HasLogOfChain(fs vfs.FS, dataDir string, chainHash protocol.Hash) bool {
+	directory, err := storage.OpenDirectory(fs, filepath.Join(dataDir, logDirectoryName))
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	return directory.Manifest().GenesisHash == chainHash
 }
 
 // discardUnusableLog replaces a log with a seed if the host could neither run it nor recover it from a majority: it

@@ -1,0 +1,36 @@
+package rollup
+
+import (
+	"errors"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"arbiter/internal/rollup/group"
+)
+
+// unusableStoreError is a failure to open the store or to rebuild the state from it.
+type unusableStoreError struct{ error }
+
+func (e unusableStoreError) Unwrap() error { return e.error }
+
+// canExecuteAgain reports whether err is damage that the group's input log can repair. A log of the configured chain
+// rules out a changed configuration, and a store that has not been migrated.
+func (n *node) canExecuteAgain(logFS vfs.FS, err error) bool {
+	_, isUnusable := errors.AsType[unusableStoreError](err)
+	replication := n.settings.Replication
+	if !isUnusable || errors.Is(err, ErrChainMismatch) || replication == nil || len(replication.Peers) < 2 {
+		return false
+	}
+	chainHash := computeChainHash(n.domain.GenesisHash, &n.settings.Chain)
+	return group.HasLogOfChain(logFS, string(n.settings.DataDir), chainHash)
+}
+
+// moveStoreAside deletes nothing, and fails while the store of an earlier repair is still there.
+func (n *node) moveStoreAside(fs vfs.FS, cause error) error {
+	path := filepath.Join(string(n.settings.DataDir), databaseName)
+	damagedPath := path + ".damaged"
+	n.runtime.Logger.Error("the chain store is unusable, so the chain is executed again",
+		"kept_in", damagedPath, "error", cause)
+	return fs.Rename(path, damagedPath)
+}
