@@ -44,7 +44,7 @@ const (
 	timeoutSlack      = 30 * time.Second
 )
 
-// Scenario describes one run. docs/benchmarks.md explains each field under the name of its flag.
+// Scenario describes one run. `arbiter-bench run --help` explains each field under the name of its flag.
 // A zero Window, ProofCost or FloodLead is derived from the size of the attack.
 type Scenario struct {
 	cluster.Options

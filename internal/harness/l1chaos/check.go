@@ -18,7 +18,7 @@ import (
 	"arbiter/protocol"
 )
 
-// The limits of docs/l1.md.
+// The limits of docs/fault-testing.md.
 const (
 	maxRootBlocks           = 2
 	maxRootBlocksAfterFault = 3
