@@ -153,7 +153,7 @@ linters:
       min-complexity: 30
     lll:
       line-length: 120
-      tab-width: 1
+      tab-width: 4
     misspell:
       ignore-rules: [cancelled]
     testifylint:

@@ -38,8 +38,8 @@ func TestClientCommandsSettleAnEpochWithoutAgents(t *testing.T) {
 	assert.Equal(t, proposal.ClaimID, root.ClaimID)
 
 	for _, arguments := range [][]string{
-		{
-			"roots"}, {"roots", "1"}, {"roots", "latest"}, {"roots", "--block", "7"}, {"claims", root.ClaimID.Hex()}, {"status"},
+		{"roots"}, {"roots", "1"}, {"roots", "latest"}, {"roots", "--block", "7"},
+		{"claims", root.ClaimID.Hex()}, {"status"},
 	} {
 		assert.Contains(t, runArbiter(t, append(arguments, "--network", h.Directory)...), root.Root.Hex(), "arbiter %q",
 			arguments)

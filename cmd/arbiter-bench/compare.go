@@ -24,7 +24,10 @@ func newCompareCommand() *cli.Command {
 			&cli.Uint64Flag{Name: "seed", Value: 1, Destination: &options.Seed, Usage: "seed of the payloads"},
 			&cli.IntFlag{Name: "clients", Value: 256, Destination: &options.Clients, Usage: "concurrent requests"},
 			&cli.IntFlag{
-				Name: "connections", Value: 12, Destination: &options.Connections, Usage: "connections that the clients share",
+				Name:        "connections",
+				Value:       12,
+				Destination: &options.Connections,
+				Usage:       "connections that the clients share",
 			},
 			&cli.IntFlag{
 				Name: "writes", Value: 100_000, Destination: &options.Writes,

@@ -63,7 +63,10 @@ func (s *arbiterSystem) prepareWorkload(ctx context.Context, options Options, si
 	receipts := adversary.ReceiptSigner{
 		Domain: s.cluster.Domain, Executor: s.cluster.Executor, Correct: s.resolved, InputsRoot: s.resolved.ID,
 	}
-	proof := &protocol.ProveValidity{ClaimID: s.resolved.ID, Receipts: receipts.SignAllReceipts(identities[0].Address())}
+	proof := &protocol.ProveValidity{
+		ClaimID:  s.resolved.ID,
+		Receipts: receipts.SignAllReceipts(identities[0].Address()),
+	}
 	_, err := s.cluster.Client.SignAndSubmit(ctx, identities[0], &protocol.Submission{ProveValidity: proof})
 	return err
 }

@@ -33,7 +33,7 @@ var AllPhases = []string{"small", "large", "kill", "pause", "partition", "snapsh
 // DefaultPhases are those that measure both systems.
 var DefaultPhases = AllPhases[:4]
 
-// Options configures a comparison. docs/benchmarks.md explains each field under the name of its flag.
+// Options configures a comparison. `arbiter-bench compare --help` explains each field under the name of its flag.
 type Options struct {
 	ArbiterBinary string
 	// EtcdBinary is empty if only arbiter is measured.

@@ -19,7 +19,12 @@ func TestMain(m *testing.M) { devnettest.RunTests(m) }
 func newComparison() *comparison {
 	return &comparison{
 		Options: Options{
-			Logger: slog.New(slog.DiscardHandler), Clients: 4, Connections: replicaCount, ReadDuration: 100 * time.Millisecond,
+			Logger: slog.New(
+				slog.DiscardHandler,
+			),
+			Clients:      4,
+			Connections:  replicaCount,
+			ReadDuration: 100 * time.Millisecond,
 		},
 	}
 }

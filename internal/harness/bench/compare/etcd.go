@@ -30,7 +30,11 @@ func (s *etcdSystem) sendWrite(ctx context.Context, connection int, w *write) er
 	value, err := w.buildSubmission().AppendBinary(nil)
 	if err == nil {
 		// A conversion would charge etcd's client for a copy that arbiter's does not make.
-		_, err = s.connections[connection].Put(ctx, makeClaimKey(w.proposal.ClaimID), unsafe.String(&value[0], len(value)))
+		_, err = s.connections[connection].Put(
+			ctx,
+			makeClaimKey(w.proposal.ClaimID),
+			unsafe.String(&value[0], len(value)),
+		)
 	}
 	return err
 }

@@ -89,10 +89,23 @@ func (s *etcdSystem) startProcesses(command []string) error {
 	}
 	for _, process := range s.processes {
 		peerURL := "http://" + process.PeerAddress
-		process.Command = append(slices.Clone(command), "--name", process.Name, "--data-dir", process.GetDataDirectory(),
-			"--listen-client-urls", process.GetRPCURL(), "--advertise-client-urls", process.GetRPCURL(),
-			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster",
-			strings.Join(members, ","))
+		process.Command = append(
+			slices.Clone(command),
+			"--name",
+			process.Name,
+			"--data-dir",
+			process.GetDataDirectory(),
+			"--listen-client-urls",
+			process.GetRPCURL(),
+			"--advertise-client-urls",
+			process.GetRPCURL(),
+			"--listen-peer-urls",
+			peerURL,
+			"--initial-advertise-peer-urls",
+			peerURL,
+			"--initial-cluster",
+			strings.Join(members, ","),
+		)
 		err = errors.Join(err, os.MkdirAll(process.Directory, 0o700), process.Start())
 	}
 	return err

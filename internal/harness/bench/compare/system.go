@@ -78,7 +78,11 @@ func newWorkload(seed uint64, domain *protocol.Domain, sibling *agent.Claim, wri
 		}
 	}
 	plan.Seed.NewRandom().Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })
-	return &workload{parent: sibling.Parent, identities: adversary.ListIdentities(attackers), writes: writes[:writeCount]}
+	return &workload{
+		parent:     sibling.Parent,
+		identities: adversary.ListIdentities(attackers),
+		writes:     writes[:writeCount],
+	}
 }
 
 // takeWrite returns the next write, or nil if none is left.
