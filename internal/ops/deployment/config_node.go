@@ -39,14 +39,20 @@ func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Con
 	return c
 }
 
-// getTrustedRollupURLs returns the node on the caller's host. A host without one follows the majority of all nodes,
-// because two voters must not depend on one machine.
+// getTrustedRollupURLs returns the node on the caller's host. A host with none, or with several of the
+// reference rollup, follows the majority of all nodes, because two voters must not depend on one of them.
 func (d *Deployment) getTrustedRollupURLs(caller *Instance) []string {
 	urls := d.getRollupURLs(caller)
 	if d.Chain != nil && len(d.findLocalNodes(caller.Host)) > 0 {
 		return urls[:1]
 	}
-	if nodes := d.getNearestInstances(Rollup, caller); len(nodes) > 0 && nodes[0].Host == caller.Host {
+	localCount := 0
+	for _, rollupNode := range d.getVoters(Rollup) {
+		if rollupNode.Host == caller.Host {
+			localCount++
+		}
+	}
+	if localCount == 1 {
 		return urls[:1]
 	}
 	return urls
