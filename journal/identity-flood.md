@@ -63,3 +63,4 @@ log's latency would have been a simpler signal, but it is also high between dist
 The worst is now a proof's, and one run of three still misses. Small writes ran at 42,600 and 35,900 a second, against 41,200 and
 42,100 for dae5c98 in alternation; two runs can't show whether the low one is this change. With 1,000,000 roots, single entries take
 145-167 ms to apply. Two runs on 16 cores gave 163 ms before the change and 342 ms after it, which I did not diagnose.
+Later [runs in alternation](third-release-figures.md#did-the-shrinking-window-slow-anything) showed neither slowdown.

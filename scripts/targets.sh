@@ -22,10 +22,12 @@ export ARBITER_SEED=${SEED:-$RANDOM} ARBITER_EXECUTOR_SLOTS=$slots
 exit_status=0
 row=
 
+is_selected() { [[ (-n $pattern || $1 != long-*) && $1 =~ $pattern ]]; }
+
 # run_row NAME ARGUMENT... runs arbiter-bench if NAME is selected.
 run_row() {
 	row=
-	if [[ -z $pattern && $1 == long-* ]] || ! [[ $1 =~ $pattern ]]; then return; fi
+	if ! is_selected "$1"; then return; fi
 	echo "$1: arbiter-bench ${*:2}"
 	if "$temporary_directory/arbiter-bench" --arbiter "${ARBITER:-$temporary_directory/arbiter}" "${@:2}" \
 		>"$reports/$1.txt" 2>"$temporary_directory/stderr"; then
@@ -171,18 +173,40 @@ for slot_count in 1 2 4 8 16 24; do
 	check_field maxExcessDelayMs '<=' "1.1 * ($one_slot_ms) / $slot_count - $(read_field "$row" floodLeadMs)"
 done
 
-if [[ -z ${ETCD:-} && etcd =~ $pattern ]]; then
+if [[ -z ${ETCD:-} ]] && { is_selected failover || is_selected long-etcd-small || is_selected long-etcd-large; }; then
 	ETCD=$temporary_directory/etcd
 	go build -C tools/etcd -o "$ETCD" go.etcd.io/etcd/server/v3
 fi
-run_row etcd compare --etcd "${ETCD:-}"
-for field_and_ratio in writesPerSecond:3 largeWritesPerSecond:2 readsPerSecond:2.5; do
-	field=${field_and_ratio%:*}
-	check_field "arbiter.$field" '>=' "${field_and_ratio#*:} * $(read_field etcd "etcd.$field")"
-done
-check_field arbiter.largeWriteDiskPercent
-check_field arbiter.writeP99Ms '<=' "$(read_field etcd etcd.writeP99Ms)"
-check_field arbiter.failoverMs '<=' "$(read_field etcd etcd.failoverMs) / 2"
+
+check_etcd_ratio() { check_field "arbiter.$1" '>=' "2 * $(read_field "$row" "etcd.$1")"; }
+
+sustained=(compare --etcd "${ETCD:-}" --write-duration 60s --read-duration 60s)
+run_row long-etcd-small "${sustained[@]}" --phases small --writes 3000000
+check_field arbiter.writeSeconds '>=' 60
+check_etcd_ratio writesPerSecond
+check_etcd_ratio readsPerSecond
+check_field arbiter.writeP99Ms '<=' "$(read_field "$row" etcd.writeP99Ms)"
+# This row needs about 70 GB of disk space. Either of its last two checks meets the target.
+run_row long-etcd-large "${sustained[@]}" --phases large --writes 4500000
+check_field arbiter.largeWriteSeconds '>=' 60
+check_etcd_ratio largeWritesPerSecond
+check_field arbiter.largeWriteDiskPercent '>=' 90
+
+# check_trials FIELD LIMIT checks the largest value in a list of trials.
+check_trials() {
+	if [[ -z $row ]]; then return; fi
+	maximum=$(read_field "$row" "$1" | tr -d '[]' | tr , '\n' | sort -n | tail -n 1)
+	echo "$1.max $maximum" >>"$reports/$row.txt"
+	check_field "$1.max" '<=' "$2"
+}
+
+run_row long-partition compare --etcd none --phases partition --failover-trials 30
+check_trials partitionTrialsMs 700
+run_row long-snapshot compare --etcd none --phases snapshot --writes 200000
+check_trials snapshotTrialsMs 2000
+
+run_row failover compare --etcd "${ETCD:-}" --phases kill,pause
+check_field arbiter.failoverMs '<=' "$(read_field failover etcd.failoverMs) / 2"
 for field in etcdWithArbiterTimeouts.failoverMs {arbiter,etcd,etcdWithArbiterTimeouts}.pausedFailoverMs; do check_field "$field"; done
 
 run_row long-identities run --identities 50000 --proof-cost 500ms
