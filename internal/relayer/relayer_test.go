@@ -117,6 +117,19 @@ func TestRelayerWaitsWhileTheBaseFeeExceedsItsMaximum(t *testing.T) {
 	require.Zero(t, f.getNonce(f.keys[0]))
 }
 
+func TestFeeCapStaysWithinTheMaximum(t *testing.T) {
+	f := startFixture(t)
+	head, err := f.Client.HeaderByNumber(f.ctx, nil)
+	require.NoError(t, err)
+	suggested, err := f.Client.SuggestFees(f.ctx, head)
+	require.NoError(t, err)
+	maxFee := suggested.Cap.Uint64() - 1
+	r := f.newRelayer(f.keys[0], func(c *relayer.Config) { c.MaxFeePerGas = config.Amount(protocol.NewAmount(maxFee)) })
+	f.summary.ResolvedEpoch++
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	require.Equal(t, maxFee, f.getLatestTransactions()[0].GasFeeCap().Uint64())
+}
+
 func TestRootReplacesAnObsoleteTransaction(t *testing.T) {
 	f := startFixture(t)
 	r := f.newRelayer(f.keys[0])

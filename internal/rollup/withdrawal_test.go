@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/big"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/harness/faultfs"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/service"
@@ -167,20 +169,34 @@ func TestOneOfConcurrentTransactionsWithEqualNoncesIsIncluded(t *testing.T) {
 func TestPowerLossKeepsServedBlocksAndAcknowledgedWithdrawals(t *testing.T) {
 	t.Parallel()
 	node, fs, random := newPacedNode(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	logDirectory := filepath.Join(string(node.Config.DataDir), "log")
+	var logFS *faultfs.FS
+	openLogFS := func() (journalDirectory string) {
+		journalDirectory = filepath.Join(t.TempDir(), "journal")
+		var err error
+		logFS, err = faultfs.Open(logDirectory, journalDirectory)
+		require.NoError(t, err)
+		return journalDirectory
+	}
+	node.Start(t)() // A new data_dir must be empty, and faultfs.Open creates the log's directory.
 	node.Run = func(ctx context.Context, settings rollup.Config, runtime *service.Runtime) error {
-		return rollup.RunNode(ctx, &settings, runtime, fs, vfs.Default)
+		return rollup.RunNode(ctx, &settings, runtime, fs, logFS)
 	}
 	connection := dialNode(t, node)
 	var withdrawals []*opstack.IncludedWithdrawal
 	var heads []opstack.L2BlockRef
 	for round := range 12 {
+		journalDirectory := openLogFS()
 		stop := node.Start(t)
 		withdrawals = append(withdrawals, startWithdrawal(t, node))
 		heads = append(heads, callMethod[opstack.SyncStatus](t, connection, "optimism_syncStatus").UnsafeL2)
 		survivor := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: round % 2 * 50, RNG: random})
+		logFS.CutPower()
 		stop()
 		fs = survivor
+		require.NoError(t, faultfs.DropUnsynced(logDirectory, journalDirectory, nil))
 	}
+	openLogFS()
 	node.Start(t)
 	for round, included := range withdrawals {
 		output := callMethod[opstack.Output](

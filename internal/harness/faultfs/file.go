@@ -87,6 +87,9 @@ func (f *file) Sync() error {
 	f.lock.Lock()
 	defer f.lock.Unlock()
 	f.fs.waitForDisk()
+	if f.fs.isPowerCut.Load() {
+		return nil
+	}
 	return ignoreNotExist(os.Remove(f.fs.journal.getUndoPath(f.inode)))
 }
 
@@ -108,6 +111,9 @@ type directory struct {
 
 func (d *directory) Sync() error {
 	d.fs.waitForDisk()
+	if d.fs.isPowerCut.Load() {
+		return nil
+	}
 	d.fs.mutex.Lock()
 	defer d.fs.mutex.Unlock()
 	if err := d.fs.journal.saveListing(d.root.FS()); err != nil {

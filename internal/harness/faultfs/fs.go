@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,8 +30,9 @@ type Conditions struct {
 // FS implements vfs.FS for the files under one root directory.
 type FS struct {
 	vfs.FS
-	root    string
-	journal journal
+	root       string
+	journal    journal
+	isPowerCut atomic.Bool
 
 	// mutex orders changes to directories and guards the fields below.
 	mutex             sync.Mutex
@@ -61,6 +63,9 @@ func Open(root, journalDirectory string) (*FS, error) {
 	}
 	return f, f.journal.initialize(root)
 }
+
+// CutPower makes every later sync ineffective, so that a process can stop cleanly before DropUnsynced.
+func (f *FS) CutPower() { f.isPowerCut.Store(true) }
 
 // SetConditions replaces the conditions.
 func (f *FS) SetConditions(conditions Conditions) {
