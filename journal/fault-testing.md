@@ -239,3 +239,29 @@ Seeds 5081-5100 ran under the combined attack, three at a time on 32 cores, and 
 
 An earlier attempt ran four attack seeds on one 8-core machine each. That is too little CPU for them, and the report of
 seed 3083, with five violations, was lost unread.
+
+## The third release's series
+
+All ran on one 32-core VM. No limit was changed, no failed seed was run again, and only time limits were broken.
+
+| seeds | commit | layout | passed | violations |
+|---|---|---|---|---|
+| 31001-31008 | 2c2f9b8 | 8 at once, unpinned | 1 of 8 | `honest_proposal` in 7, `resumption` in 2, `delay_bound` in 1. About 450 threads were runnable, so the series was stopped, with 8 more seeds unfinished |
+| 32001-32025 | 2c2f9b8 | 6 cores each, by `taskset` | 18 of 25 | `delay_bound` in 32005, 32007, 32013, 32015 and 32025. `honest_proposal` in 32012 and 32024: 271 and 268 ms against 250, not diagnosed |
+| 34001-34003, combined attack | 2b47f2f | 8 cores each | 2 of 3 | `honest_proposal` in 34002: at least 3.8 s against 2.25, not diagnosed |
+| 35001, `--faulty-host`; 35003, `--upgrade-from` | 2b47f2f | 8 cores | both | |
+| 37001-37020 | b604467 | 6 cores each | 20 of 20 | |
+
+The logs of 32005, 32015 and 32025 show one cause. All instances of a fault run share one host, and `init` gave every voter the
+first rollup node of its host. While that node was down, no root was certified. Voters now follow the majority when their host
+has several nodes. 32007 and 32013 were late just after `rollup_wiped`, which fits, but their logs were not read. The first guess,
+that the check lacked the new assumption about current rollup nodes, was wrong.
+
+A model that had changed no test compared the tests with dae5c98's, by reading. Two assertions had been lost, and are restored: the
+power loss of the rollup's log, and the relayer's maximum fee. These gaps remain:
+
+- The seeded simulation went with the rollup's own consensus. No test cuts the power of a whole rollup group.
+- `TestGasPerRoot` checks neither a factory's first root nor batched roots.
+- The replica's tests use an election timeout of 1.5 s. Those of `consensus` use the default.
+- `--faulty-host` records no history, forges no Raft message and has no L1.
+- No fault run removes the last vanguard or revokes the sequencer, and `run --hosts` does not count rejected entries as junk.

@@ -59,7 +59,8 @@ Seeds 7201-7220 followed, at 5cc0e2f. All ETH was right again, and 14 passed. Th
 | 7202, 7206, 7208, 7210 | the backlog took 6-10 blocks | in 7202, both first batches just missed a block, which then counted as having no room | shrink only at the second miss |
 | 7204, 7213 | roots took 5 and 4 blocks after a relayer's restart | its unknown transaction had the tip of an earlier spike. The guessed tip rose slowly, while the doubling cap shrank the batch under the node's fee limit | up to six offers at one head, each with half as much tip again. The cap rises with the tip, and doubles only if all are refused |
 
-Each fix has a test on geth, but no seed has run since, so their effect on the delays and fees of a fault run is unmeasured.
+With both fixes, all of seeds 33001-33020 passed at 2b47f2f, four at a time on each 6 of 32 cores. A root took at most 2 blocks,
+also after a fault, and the backlog 3 to 4. Fees were 1.04 to 1.10 times the reference. Each fix also has a test on geth:
 
 | test | blocks before | blocks after |
 |---|---|---|
