@@ -73,7 +73,7 @@ func (a *Agent) pollReplica(ctx context.Context, replica *client.Client) error {
 
 // followEvents keeps one event stream open, until ctx ends.
 func (a *Agent) followEvents(ctx context.Context) error {
-	for backoff := new(Backoff); ctx.Err() == nil; backoff.Wait(ctx) {
+	for backoff := NewBackoff(); ctx.Err() == nil; backoff.Wait(ctx) {
 		a.streamEvents(ctx)
 	}
 	return ctx.Err()

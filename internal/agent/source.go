@@ -63,7 +63,7 @@ func (s *source) restartAfter(epoch protocol.Uint64) {
 
 // followSource reads one node until ctx ends. Between seals it reads ahead and checks that the node still answers.
 func (t *Tracker) followSource(ctx context.Context, s *source) {
-	var backoff Backoff
+	backoff := NewBackoff()
 	for ctx.Err() == nil {
 		view := t.trimSource(s)
 		previousEpoch := s.lastEpoch

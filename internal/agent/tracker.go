@@ -124,7 +124,7 @@ func (t *Tracker) run(ctx context.Context) error {
 
 // repeatAfterChanges calls step at once, after each change of the view, and after each failure, until ctx ends.
 func (t *Tracker) repeatAfterChanges(ctx context.Context, step func(context.Context) error) {
-	var backoff Backoff
+	backoff := NewBackoff()
 	for ctx.Err() == nil {
 		_, changed := t.Watch()
 		if err := step(ctx); err != nil {

@@ -2,20 +2,26 @@ package opstack
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
+
+// hedgeDelay is the time without an answer after which the next node is asked too.
+const hedgeDelay = time.Second
 
 // Client reads from one or more rollup nodes. It is safe for concurrent use.
 //
 // Roots, checkpoints and seals are those of a majority of the nodes: see QueryMajorityList. For other data it uses one
-// node until that fails, and then tries the others in order. Such a call ends when a node has answered, every node has
-// failed other than by a timeout, or its context ends.
+// node until that fails or is slow, and then the others in order. Such a call ends when a node has answered, every node
+// has failed other than by a timeout, or its context ends.
 type Client struct {
 	genesis *protocol.Genesis
 	nodes   []*Node
@@ -49,7 +55,9 @@ func (c *Client) Close() {
 
 // GetSyncStatus returns the heads of one node.
 func (c *Client) GetSyncStatus(ctx context.Context) (SyncStatus, error) {
-	return queryNodes(ctx, c, func(node *Node) (SyncStatus, error) { return node.GetSyncStatus(ctx) })
+	return queryNodes(ctx, c, func(ctx context.Context, node *Node) (SyncStatus, error) {
+		return node.GetSyncStatus(ctx)
+	})
 }
 
 // GetSafeEpoch returns the last epoch whose blocks are all safe. Safe blocks can still be replaced.
@@ -98,30 +106,43 @@ func (c *Client) GetSeals(ctx context.Context, firstEpoch protocol.Uint64, count
 	})
 }
 
+// callMethod decodes the first answer of any node into result, unless result is nil.
 func (c *Client) callMethod(ctx context.Context, result any, method string, arguments ...any) error {
-	_, err := queryNodes(ctx, c, func(node *Node) (any, error) {
-		return nil, node.callMethod(ctx, result, method, arguments...)
+	encoded, err := queryNodes(ctx, c, func(ctx context.Context, node *Node) (encoded json.RawMessage, err error) {
+		err = node.callMethod(ctx, &encoded, method, arguments...)
+		return encoded, err
 	})
-	return err
+	if err != nil || result == nil {
+		return err
+	}
+	if err := json.Unmarshal(encoded, result); err != nil {
+		return fmt.Errorf("%w: result of %s: %w", ErrUnknown, method, err)
+	}
+	return nil
 }
 
-// queryNodes returns the first result of query. Its error wraps ErrPruned only if that of every node does.
-func queryNodes[T any](ctx context.Context, c *Client, query func(*Node) (T, error)) (result T, err error) {
-	errs := make([]error, len(c.nodes))
-	for {
-		firstIndex := int(c.preferredIndex.Load())
-		for offset := range c.nodes {
-			index := (firstIndex + offset) % len(c.nodes)
-			result, errs[index] = query(c.nodes[index])
-			if errs[index] == nil {
-				c.preferredIndex.Store(int64(index))
-				return result, nil
+// queryNodes returns the first result of query, which may run on several nodes concurrently. Its error wraps ErrPruned
+// only if that of every node does.
+func queryNodes[T any](ctx context.Context, c *Client, query func(context.Context, *Node) (T, error)) (T, error) {
+	firstIndex := int(c.preferredIndex.Load())
+	hedge := service.Hedge[T]{
+		TargetCount: len(c.nodes), Delay: hedgeDelay, DelayFactor: 4,
+		Attempt: func(ctx context.Context, number int) (T, error) {
+			index := (firstIndex + number) % len(c.nodes)
+			result, err := query(ctx, c.nodes[index])
+			for errors.Is(err, errTimeout) && ctx.Err() == nil {
+				result, err = query(ctx, c.nodes[index])
 			}
-		}
-		err = errors.Join(errs...)
-		if ctx.Err() != nil || !errors.Is(err, errTimeout) {
-			break
-		}
+			if err == nil {
+				c.preferredIndex.Store(int64(index))
+			}
+			return result, err
+		},
+	}
+	result, errs := hedge.Run(ctx)
+	err := errors.Join(errs...)
+	if err != nil && ctx.Err() != nil {
+		return result, fmt.Errorf("%w: no answer from %s: %w", ErrUnknown, c, err)
 	}
 	others := slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ErrPruned) })
 	if len(others) > 0 {

@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
 )
 
 // The delay before QueryMajorityList repeats the query of a node that failed doubles within these bounds.
@@ -41,7 +44,7 @@ func FindMajority[T any](answers []T, nodeCount int, isEqual func(a, b T) bool) 
 }
 
 // IsMajority reports whether count nodes are a majority of the nodeCount configured ones.
-func IsMajority(count, nodeCount int) bool { return 2*count > nodeCount }
+func IsMajority(count, nodeCount int) bool { return count >= protocol.Majority(nodeCount) }
 
 // IsEqual is the isEqual argument for comparable answers.
 func IsEqual[T comparable](a, b T) bool { return a == b }
@@ -114,7 +117,8 @@ type nodeResult[T any] struct {
 
 // repeatQuery sends each outcome of query to results, until ctx ends.
 func repeatQuery[T any](ctx context.Context, nodeIndex int, query func() ([]T, error), results chan<- nodeResult[T]) {
-	for delay := minRequeryDelay; ; delay = min(2*delay, maxRequeryDelay) {
+	backoff := service.Backoff{Min: minRequeryDelay, Max: maxRequeryDelay}
+	for ctx.Err() == nil {
 		list, err := query()
 		if err != nil {
 			list = nil
@@ -125,12 +129,9 @@ func repeatQuery[T any](ctx context.Context, nodeIndex int, query func() ([]T, e
 			return
 		}
 		if err == nil {
-			delay = maxAnswerAge
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return
+			service.Sleep(ctx, maxAnswerAge)
+		} else {
+			backoff.Wait(ctx)
 		}
 	}
 }

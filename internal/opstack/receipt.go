@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -46,16 +47,16 @@ func decodeLog(log receiptLog) (*Withdrawal, error) {
 // listWithdrawals returns the withdrawals that the transaction with hash has started, in order. The reference rollup
 // also finds a withdrawal by its own hash. The result is empty if no node that answers has any.
 func (c *Client) listWithdrawals(ctx context.Context, hash protocol.Hash) ([]*IncludedWithdrawal, error) {
-	isMissing := false
-	withdrawals, err := queryNodes(ctx, c, func(node *Node) ([]*IncludedWithdrawal, error) {
+	var isMissing atomic.Bool
+	withdrawals, err := queryNodes(ctx, c, func(ctx context.Context, node *Node) ([]*IncludedWithdrawal, error) {
 		withdrawals, err := node.listWithdrawals(ctx, hash)
-		isMissing = isMissing || (err == nil && len(withdrawals) == 0)
-		if len(withdrawals) == 0 && isMissing {
+		if len(withdrawals) == 0 && (err == nil || isMissing.Load()) {
+			isMissing.Store(true)
 			return nil, errWithdrawalNotFound
 		}
 		return withdrawals, err
 	})
-	if isMissing {
+	if isMissing.Load() {
 		return withdrawals, nil
 	}
 	return withdrawals, err

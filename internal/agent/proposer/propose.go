@@ -19,7 +19,7 @@ const (
 // ProposeClaims backs each claim of the correct chain as soon as it is known, until ctx ends.
 func (p *Proposer) ProposeClaims(ctx context.Context) error {
 	batchSize := min(maxClaimsPerBatch, maxCheckpointsPerBatch/p.Domain.SegmentCount())
-	var backoff agent.Backoff
+	backoff := agent.NewBackoff()
 	for ctx.Err() == nil {
 		view, changed := p.Tracker.Watch()
 		claims := view.Chain.GetClaimsAfter(view.BackedEpoch)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/wire/redact"
 )
@@ -36,12 +37,11 @@ type downloader struct {
 	preferred atomic.Int64
 }
 
-// reply is an open response of the node at index, or that node's error.
+// reply is an open response of the node at index.
 type reply struct {
 	index    int
 	response *http.Response
 	cancel   context.CancelCauseFunc
-	err      error
 }
 
 // download returns the object at path. It keeps the received bytes when a node fails or stalls, so it ends with an
@@ -81,66 +81,33 @@ func (d *downloader) describeError(index int, err error) error {
 	return fmt.Errorf("%s: %w", redact.URL(d.urls[index]), redact.Error(err, d.urls[index]))
 }
 
-// openAny returns the first successful response. While any request is unanswered it keeps asking the nodes in turn,
-// at longer intervals in each pass, because a request can be lost while its node works.
+// openAny returns the first successful response of any node. The response lasts until ctx ends.
 func (d *downloader) openAny(ctx context.Context, path string, offset int) (reply, error) {
-	decided, finish := context.WithCancel(ctx)
-	defer finish()
-	replies := make(chan reply)
-	errs := make([]error, len(d.urls))
-	first := int(d.preferred.Load())
-	delay := hedgeDelay
-	next := time.NewTimer(0)
-	defer next.Stop()
-	var startedCount, failedCount int
-	for failedCount < max(startedCount, len(d.urls)) {
-		select {
-		case <-next.C:
-			go d.sendRequest(ctx, decided, (first+startedCount)%len(d.urls), path, offset, replies)
-			startedCount++
-			if startedCount%len(d.urls) == 0 {
-				delay *= 4
+	firstIndex := int(d.preferred.Load())
+	hedge := service.Hedge[reply]{
+		TargetCount: len(d.urls), Delay: hedgeDelay, DelayFactor: 4, Discard: reply.close,
+		Attempt: func(undecided context.Context, number int) (reply, error) {
+			index := (firstIndex + number) % len(d.urls)
+			ctx, cancel := context.WithCancelCause(ctx)
+			detach := context.AfterFunc(undecided, func() { cancel(nil) })
+			defer detach()
+			response, err := d.openResponse(ctx, d.urls[index], path, offset) //nolint:bodyclose // See reply.close.
+			if err != nil {
+				cancel(nil)
+				return reply{}, d.describeError(index, err)
 			}
-			next.Reset(delay)
-		case opened := <-replies:
-			if opened.err == nil {
-				d.preferred.Store(int64(opened.index))
-				return opened, nil
-			}
-			errs[opened.index] = d.describeError(opened.index, opened.err)
-			failedCount++
-			if startedCount%len(d.urls) != 0 {
-				next.Reset(0)
-			}
-		case <-ctx.Done():
-			return reply{}, errors.Join(append(errs, ctx.Err())...)
-		}
+			return reply{index: index, response: response, cancel: cancel}, nil
+		},
 	}
-	return reply{}, errors.Join(errs...)
-}
-
-// sendRequest delivers one reply, unless decided ends first. A delivered response lasts until ctx ends.
-func (d *downloader) sendRequest(ctx, decided context.Context, index int, path string, offset int, replies chan reply) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	detach := context.AfterFunc(decided, func() { cancel(nil) })
-	opened := reply{index: index, cancel: cancel}
-	//nolint:bodyclose // See reply.close.
-	opened.response, opened.err = d.openResponse(ctx, d.urls[index], path, offset)
-	detach()
-	select {
-	case replies <- opened:
-		if opened.err == nil {
-			return
-		}
-	case <-decided.Done():
+	opened, errs := hedge.Run(ctx)
+	if errs == nil {
+		d.preferred.Store(int64(opened.index))
 	}
-	opened.close()
+	return opened, errors.Join(errs...)
 }
 
 func (r reply) close() {
-	if r.response != nil {
-		_ = r.response.Body.Close()
-	}
+	_ = r.response.Body.Close()
 	r.cancel(nil)
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"time"
 
@@ -48,41 +49,22 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 // dialHedged returns the first result of one long attempt and a series of short ones. The long attempt succeeds on a
 // slow path. A short one succeeds soon after a partition has ended, when TCP's retransmissions have backed off.
 func dialHedged(ctx context.Context, dialer *tls.Dialer, address string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		connection net.Conn
-		err        error
-	}
-	results := make(chan result)
-	attempt := func(attemptContext context.Context) {
-		connection, err := dialer.DialContext(attemptContext, "tcp", address)
-		if err != nil && attemptContext.Err() != nil {
-			return
-		}
-		select {
-		case results <- result{connection, err}:
-		case <-ctx.Done():
-			if err == nil {
-				connection.Close()
+	hedge := service.Hedge[net.Conn]{
+		TargetCount: 1, Delay: hedgeInterval, DelayFactor: 1,
+		Attempt: func(ctx context.Context, number int) (net.Conn, error) {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			if number > 0 {
+				time.AfterFunc(hedgeInterval, cancel) // A deadline would fail the socket before it sets ctx.Err.
 			}
-		}
+			connection, err := dialer.DialContext(ctx, "tcp", address)
+			if err != nil && ctx.Err() == nil {
+				return nil, service.MarkPermanent(err)
+			}
+			return connection, err
+		},
+		Discard: func(connection net.Conn) { connection.Close() },
 	}
-	go attempt(ctx)
-	go func() {
-		service.Sleep(ctx, hedgeInterval)
-		for ctx.Err() == nil {
-			attemptContext, cancelAttempt := context.WithCancel(ctx)
-			timer := time.AfterFunc(hedgeInterval, cancelAttempt)
-			attempt(attemptContext)
-			timer.Stop()
-			cancelAttempt()
-		}
-	}()
-	select {
-	case first := <-results:
-		return first.connection, first.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	connection, errs := hedge.Run(ctx)
+	return connection, errors.Join(errs...)
 }

@@ -58,7 +58,7 @@ func (c *computedRoots) refresh(ctx context.Context, epoch protocol.Uint64) (pro
 
 func (c *computedRoots) run(ctx context.Context) {
 	var lastReadEpoch protocol.Uint64
-	delay := minReadDelay
+	backoff := service.Backoff{Min: minReadDelay, Max: maxReadDelay}
 	for ctx.Err() == nil {
 		summary, changed := c.state.Watch()
 		confirmedEpoch := c.getConfirmedEpoch()
@@ -74,16 +74,15 @@ func (c *computedRoots) run(ctx context.Context) {
 		}
 		c.deleteThrough(confirmedEpoch)
 		lastEpoch := min(summary.SealedEpoch, confirmedEpoch+maxReadAhead, lastReadEpoch+maxConcurrentReads)
-		if delay > minReadDelay {
+		if backoff.HasWaited() {
 			lastEpoch = min(lastEpoch, lastReadEpoch+1) // A node that fails gets one request at a time.
 		}
 		if count := c.readRange(ctx, lastReadEpoch+1, lastEpoch); count > 0 {
 			lastReadEpoch += count
-			delay = minReadDelay
+			backoff.Reset()
 			continue
 		}
-		service.Sleep(ctx, delay)
-		delay = min(2*delay, maxReadDelay)
+		backoff.Wait(ctx)
 	}
 }
 

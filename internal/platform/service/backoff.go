@@ -1,0 +1,24 @@
+package service
+
+import (
+	"context"
+	"time"
+)
+
+// Backoff is a delay between attempts that doubles from Min to Max. One goroutine owns it.
+type Backoff struct {
+	Min, Max time.Duration
+	delay    time.Duration
+}
+
+// Wait sleeps for the next delay, and reports whether ctx is still active.
+func (b *Backoff) Wait(ctx context.Context) bool {
+	b.delay = min(max(2*b.delay, b.Min), b.Max)
+	return Sleep(ctx, b.delay)
+}
+
+// Reset makes the next delay Min.
+func (b *Backoff) Reset() { b.delay = 0 }
+
+// HasWaited reports whether Wait was called since the last Reset.
+func (b *Backoff) HasWaited() bool { return b.delay != 0 }
