@@ -44,8 +44,8 @@ type Log struct {
 	boundsFile  vfs.File
 	bounds      logBounds
 
-	// idleReader is the segment that was read last. A goroutine takes it out while it reads.
-	idleReader atomic.Pointer[segmentReader]
+	// idleReaders holds open segments by their number modulo its length. A goroutine takes one out while it reads.
+	idleReaders [maxIdleReaders]atomic.Pointer[segmentReader]
 
 	mutex               sync.Mutex
 	baseIndex, baseTerm uint64
@@ -193,7 +193,7 @@ func (l *Log) evict(position int) {
 
 // Close closes the files.
 func (l *Log) Close() (err error) {
-	l.replaceIdleReader(nil)
+	l.CloseIdleReaders()
 	for _, file := range []vfs.File{l.active, l.boundsFile} {
 		if file != nil {
 			err = errors.Join(err, file.Close())

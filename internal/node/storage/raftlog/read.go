@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"arbiter/internal/node/storage/record"
 )
+
+// maxIdleReaders covers 4 GiB of segments.
+const maxIdleReaders = 256
 
 type segmentReader struct {
 	number uint64
@@ -21,16 +25,18 @@ func (l *Log) ReadExtent(source Extent) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer l.replaceIdleReader(reader)
+	defer replaceReader(&l.idleReaders[source.Segment%maxIdleReaders], reader)
 	data := make([]byte, source.Size)
 	_, err = reader.file.ReadAt(data, int64(source.Offset))
 	return data, record.ClassifyReadError(err)
 }
 
-// takeReader avoids an open for consecutive reads, such as those of a fault proof's targets.
+// takeReader avoids an open for each read. A snapshot reads the bodies in the order of their hashes, so consecutive
+// reads are in different segments.
 func (l *Log) takeReader(number uint64) (*segmentReader, error) {
-	reader := l.idleReader.Load()
-	if reader != nil && reader.number == number && l.idleReader.CompareAndSwap(reader, nil) {
+	slot := &l.idleReaders[number%maxIdleReaders]
+	reader := slot.Load()
+	if reader != nil && reader.number == number && slot.CompareAndSwap(reader, nil) {
 		return reader, nil
 	}
 	file, err := l.fs.Open(l.getSegmentPath(number))
@@ -40,8 +46,15 @@ func (l *Log) takeReader(number uint64) (*segmentReader, error) {
 	return &segmentReader{number, file}, err
 }
 
-func (l *Log) replaceIdleReader(reader *segmentReader) {
-	if previous := l.idleReader.Swap(reader); previous != nil {
+// CloseIdleReaders makes later reads open their segments again, and so detect one that has been deleted or replaced.
+func (l *Log) CloseIdleReaders() {
+	for index := range l.idleReaders {
+		replaceReader(&l.idleReaders[index], nil)
+	}
+}
+
+func replaceReader(slot *atomic.Pointer[segmentReader], reader *segmentReader) {
+	if previous := slot.Swap(reader); previous != nil {
 		previous.file.Close()
 	}
 }
