@@ -16,7 +16,6 @@ import (
 const (
 	generationPrefix = "generation-"
 	divergedName     = "diverged"
-	installBatchSize = 1 << 20
 )
 
 // Initialize fills an empty directory. The result has no marker, so it may be copied until it is first updated.
@@ -120,25 +119,18 @@ func (d *Directory) fillGeneration(path string, snapshot Snapshot, state raftlog
 func (d *Directory) writeState(path string, snapshot Snapshot) error {
 	failureContext, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	db, err := pebble.Open(path, newPebbleOptions(d.fs, fail))
+	db, err := openDatabase(path, newPebbleOptions(d.fs, fail), fail)
 	if err != nil {
 		return err
 	}
 	err = Catch(func() {
-		batch := db.NewBatch()
+		Abort(db.ingestPairs(snapshot.Pairs))
+		batch := db.pebble.NewBatch()
 		defer batch.Close()
-		for key, value := range snapshot.Pairs {
-			setTagged(batch, key, tagInline, value)
-			if batch.Len() >= installBatchSize {
-				Abort(context.Cause(failureContext))
-				Abort(batch.Commit(pebble.NoSync))
-				batch.Reset()
-			}
-		}
 		setPosition(batch, snapshot.Position)
 		Abort(batch.Set(clusterKey, snapshot.Cluster, nil))
 		Abort(batch.Commit(pebble.NoSync))
-		Abort(flushDatabase(failureContext, db))
+		Abort(flushDatabase(failureContext, db.pebble))
 	})
-	return errors.Join(err, db.Close())
+	return errors.Join(err, db.pebble.Close())
 }

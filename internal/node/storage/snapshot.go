@@ -26,7 +26,7 @@ type Snapshot struct {
 	Position    Position      `json:"position"`
 	// Cluster is the record of State.SetCluster.
 	Cluster []byte `json:"cluster"`
-	// Pairs yields the state machine's keys and values once. It must run under Catch.
+	// Pairs yields the state machine's keys and values once, in ascending key order. It must run under Catch.
 	Pairs iter.Seq2[[]byte, []byte] `json:"-"`
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -226,20 +227,28 @@ func (l *Log) newFirstSnapshot(seed *grouppb.Seed) (storage.Snapshot, error) {
 	}, err
 }
 
-// scanSeed yields the replicated state with the executed blocks, followed by those of the seed.
+// scanSeed yields the replicated state in key order: the executed blocks, those of the seed, and the head.
 func (l *Log) scanSeed(seed *grouppb.Seed) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		head := l.newBatch(0, seed.GetLastBlock())
-		isOpen := yield([]byte{prefixHead}, encodeValue(head))
+		isOpen := true
 		yieldInputs := func(inputs *grouppb.BlockInputs) bool {
 			isOpen = isOpen && yield(makeInputsKey(inputs.GetBlock()), encodeValue(inputs))
 			return isOpen
 		}
 		storage.Abort(l.options.Chain.ScanInputs(head.GetExecutedBlock(), yieldInputs))
+		// A migrated seed concatenates several lists. The last occurrence of a block counts.
+		unexecuted := map[uint64]*grouppb.BlockInputs{}
 		for _, inputs := range seed.GetInputs() {
 			if inputs.GetBlock() > head.GetExecutedBlock() {
-				yieldInputs(inputs)
+				unexecuted[inputs.GetBlock()] = inputs
 			}
+		}
+		for _, block := range slices.Sorted(maps.Keys(unexecuted)) {
+			yieldInputs(unexecuted[block])
+		}
+		if isOpen {
+			yield([]byte{prefixHead}, encodeValue(head))
 		}
 	}
 }
