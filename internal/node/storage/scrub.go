@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -34,28 +35,33 @@ func (m *maintainer) scrub() {
 		size += len(key) + len(value)
 	}
 	if !m.scrubAt.IsZero() { // OpenStore has verified the tables for the first cycle.
-		Abort(m.db.verifyTables())
+		Abort(m.db.verifyTables(1))
 	}
 	m.scrubKey = nil
 	m.scrubAt = time.Now().Add(scrubInterval)
 }
 
 // verifyTables checks the newest tables on disk. A scan can find their blocks in the cache instead.
-func (d *database) verifyTables() error {
+func (d *database) verifyTables(concurrency int) error {
 	levels, err := d.pebble.SSTables()
+	var verifiers errgroup.Group
+	verifiers.SetLimit(concurrency)
 	size := uint64(0)
 	for _, table := range slices.Concat(levels...) {
 		size += table.Size
 		if size > startupVerifySize {
 			break
 		}
-		// A compaction can have replaced the table.
 		path := filepath.Join(d.path, table.BackingSSTNum.String()+".sst")
-		if err := verifyTable(d.options, path); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+		verifiers.Go(func() error {
+			// A compaction can have replaced the table.
+			if err := verifyTable(d.options, path); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			return nil
+		})
 	}
-	return err
+	return errors.Join(err, verifiers.Wait())
 }
 
 func verifyTable(options *pebble.Options, path string) error {
