@@ -111,6 +111,16 @@ func TestScrubFindsDamageInACachedBlock(t *testing.T) {
 	require.ErrorIs(t, Catch(m.scrub), ErrDamaged)
 }
 
+func TestScrubFindsTheDeletionOfAnOpenSegment(t *testing.T) {
+	f, data := newFixture(t), []byte("a signed proposal")
+	f.commit(data, func(state *State) { state.SetBodyAt([]byte("body"), data[1:], 1) })
+	require.Len(t, f.readPairs(), 1)
+	paths := f.findFiles("*/log/*.segment")
+	require.NoError(t, vfs.Default.Remove(paths[len(paths)-1]))
+	m := maintainer{Store: f.store, retention: DefaultRetention}
+	require.ErrorIs(t, Catch(func() { m.runPass(t.Context()) }), ErrDamaged)
+}
+
 func TestInstallReplacesTheStateOnlyWithACompleteSnapshot(t *testing.T) {
 	source, target := newFixture(t), newFixture(t)
 	var position Position
