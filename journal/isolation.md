@@ -12,7 +12,7 @@ not to limit eight loads, but to leave no work outside a queue and no queue shar
 ## Design
 
 A queue exists for each pair of a class (who) and a kind (what). Classes form three tiers with separate workers and budgets.
-[api.md](../docs/api.md#priority) has the tables. The alternatives below were rejected by reasoning unless they have numbers.
+The [package comment](../internal/node/admission/doc.go) lists them. The alternatives below were rejected by reasoning unless they have numbers.
 
 | question | choice | alternatives |
 |---|---|---|

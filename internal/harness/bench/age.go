@@ -25,7 +25,7 @@ const (
 	youngFraction = 10
 )
 
-// AgeReport compares a replica at two ages. docs/benchmarks.md defines each field.
+// AgeReport compares a replica at two ages. The package comment defines each field.
 type AgeReport struct {
 	Violations []string  `json:"violations"`
 	Young      AgeSample `json:"young"`

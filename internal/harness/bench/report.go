@@ -2,7 +2,7 @@ package bench
 
 import "arbiter/internal/harness/adversary/load"
 
-// Report is the result of a run. docs/benchmarks.md defines each field.
+// Report is the result of a run. The package comment defines each field.
 type Report struct {
 	Violations              []string `json:"violations"`
 	ResolvedEpochs          int      `json:"resolvedEpochs"`

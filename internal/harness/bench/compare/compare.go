@@ -52,7 +52,7 @@ type Options struct {
 	FailoverTrials int
 }
 
-// Report is the result of a comparison. docs/benchmarks.md defines each field.
+// Report is the result of a comparison. The package comment defines each field.
 type Report struct {
 	Violations               []string  `json:"violations"`
 	Arbiter                  Figures   `json:"arbiter"`
