@@ -103,6 +103,7 @@ linters:
             - arbiter/internal/opstack
             - arbiter/internal/platform
             - arbiter/internal/l1
+            - arbiter/internal/tournament
             - arbiter/internal/bridge
         executor:
           files: ["**/internal/executor/**", "!$test", "!**/*test/*.go"]

@@ -15,11 +15,17 @@ import (
 // consumeOutbox is the payer of docs/bridge.md, after the loss of its cursor. payments stands for a payment system that
 // takes an idempotency key.
 func (h *harness) consumeOutbox(payments map[protocol.Hash]protocol.Amount) {
+	accepted := []protocol.Root{{ClaimID: h.Domain.GenesisHash}}
 	for release, err := range client.IterateItems(h.ctx, h.Client.GetReleases, 1) {
 		require.NoError(h.t, err)
-		err := h.Client.VerifyRelease(h.ctx, release.Release)
-		if protocol.GetReason(err) != protocol.ReasonInvalidProof {
+		for epoch := protocol.Uint64(len(accepted)); epoch <= release.Epoch; epoch++ {
+			root, err := h.Client.GetRoot(h.ctx, epoch)
 			require.NoError(h.t, err)
+			_, err = h.Client.VerifyLink(h.ctx, accepted[epoch-1].ClaimID, *root)
+			require.NoError(h.t, err)
+			accepted = append(accepted, *root)
+		}
+		if client.VerifyRelease(accepted[release.Epoch], release.Release) == nil {
 			payments[release.WithdrawalHash] = release.Value
 		}
 	}

@@ -19,6 +19,15 @@ type Root struct {
 	Signatures []Signature `json:"signatures,omitempty"`
 }
 
+// Extends reports whether checkpoints show that the root's claim is a child of the claim parentID. A faulty host can
+// get two forks of a chain certified, so a certificate alone does not show that a root continues the accepted ones.
+func (r Root) Extends(parentID Hash, checkpoints []Hash) bool {
+	if len(checkpoints) == 0 || checkpoints[len(checkpoints)-1] != r.Root {
+		return false
+	}
+	return ComputeClaimID(parentID, checkpoints) == r.ClaimID
+}
+
 // Majority returns the smallest majority of memberCount members.
 func Majority(memberCount int) int { return memberCount/2 + 1 }
 

@@ -23,6 +23,21 @@ type DepositRecord struct {
 	Deposit
 	// Sequence is the Result.Sequence of the deposit.
 	Sequence Uint64 `json:"sequence"`
+	// Signature is the custodian's. It is zero for a deposit from before rule version 3, and for one into a vault.
+	Signature Signature `json:"signature,omitzero"`
+}
+
+// WithoutSignature returns the part of the record that every rule version has.
+func (r DepositRecord) WithoutSignature() DepositRecord {
+	r.Signature = Signature{}
+	return r
+}
+
+// IsDepositSignedBy reports whether the record has the signature of custodian. That does not cover Number, so a payer
+// must count each DepositID once.
+func (d *Domain) IsDepositSignedBy(record DepositRecord, custodian Address) bool {
+	submission := &Submission{Sender: custodian, Signature: record.Signature, Deposit: &record.Deposit}
+	return d.VerifySignature(d.ComputeHashes(submission)) == nil
 }
 
 // PayoutKind is the cause of a payout.

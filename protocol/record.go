@@ -6,6 +6,8 @@ type BridgeRecord struct {
 	GenesisHash Hash `json:"genesisHash"`
 	// Roots are the accepted roots, with their certificates.
 	Roots []Root `json:"roots"`
+	// Checkpoints maps the claim ID of a root to its checkpoints, which link it to the previous root.
+	Checkpoints map[Hash][]Hash `json:"checkpoints,omitempty"`
 	// Deposits include every deposit whose Sequence is at most that of the last payout.
 	Deposits []DepositRecord `json:"deposits"`
 	// Payouts are the executed payouts.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,7 +59,12 @@ func withFollower(settings Config, logger *slog.Logger, action func(*follower) e
 	if err != nil {
 		return err
 	}
-	options := followerOptions{domain: domain, logger: logger, trustedReleaseHash: settings.TrustedReleaseHash}
+	options := followerOptions{domain: domain, logger: logger}
+	options.trusted, err = config.LoadTrustedHistory(filepath.Dir(string(settings.Genesis)), domain.GenesisHash)
+	if err != nil {
+		return err
+	}
+	options.trusted.Roots = options.trusted.SelectRoots(domain, settings.Signers)
 	if settings.Key != (keys.File{}) {
 		options.signer, err = settings.Key.Load()
 		if err != nil {
@@ -74,7 +80,7 @@ func withFollower(settings Config, logger *slog.Logger, action func(*follower) e
 	defer arbiter.Close()
 	options.arbiter = arbiter
 	for index := range settings.ArbiterURLs {
-		options.streams = append(options.streams, arbiter.SingleAttempt(index).StreamRoots)
+		options.replicas = append(options.replicas, arbiter.SingleAttempt(index))
 	}
 	for _, url := range settings.RollupURLs {
 		node, err := opstack.NewClient(url, &domain.Genesis)
@@ -105,6 +111,8 @@ func registerMetrics(registerer prometheus.Registerer, s *store) {
 		func(totals Totals) protocol.Uint64 { return totals.UnreplicatedCount })
 	registerGauge("arbiter_bridge_unpaid_releases", "Listed releases that no certified root proves.",
 		func(totals Totals) protocol.Uint64 { return totals.UnpaidCount + totals.UncreditedCount })
+	registerGauge("arbiter_bridge_unpaid_payouts", "Listed payouts that the verified deposits do not cover.",
+		func(totals Totals) protocol.Uint64 { return totals.UncreditedPayoutCount })
 	registerGauge("arbiter_bridge_halted", "1 if the arbiter has contradicted the bridge's record, otherwise 0.",
 		func(totals Totals) protocol.Uint64 { return protocol.Uint64(min(1, len(totals.HaltCause))) })
 }

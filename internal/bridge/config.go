@@ -22,8 +22,7 @@ type Config struct {
 	RPCListen string             `toml:"rpc_listen" comment:"host:port of the bridge's JSON-RPC API."`
 	Hold      config.Duration    `toml:"hold" comment:"Unpaused running time from accepting a root to using it."`
 
-	RollupURLs         []string      `toml:"rollup_urls,omitempty" comment:"Nodes that prove version 2 releases."`
-	TrustedReleaseHash protocol.Hash `toml:"trusted_release_hash,omitzero" comment:"Credits releases without a proof."`
+	RollupURLs []string `toml:"rollup_urls,omitempty" comment:"Nodes that prove version 2 releases."`
 	service.Settings
 	Key keys.File `toml:"key" comment:"Signs releases. The parameter bridges must list its address."`
 }

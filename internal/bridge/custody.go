@@ -13,6 +13,8 @@ type custody struct {
 	fetchSummary func(context.Context) (protocol.Summary, error)
 	deposits     list[protocol.DepositRecord]
 	payouts      list[protocol.Payout]
+	// verifier is nil if the vault pays.
+	verifier *depositVerifier
 }
 
 func newCustody(f *follower) *custody {
@@ -33,6 +35,8 @@ func newCustody(f *follower) *custody {
 	}
 	if f.domain.Vault != nil {
 		c.payouts.saveItem = (*transaction).recordPayout // The vault pays on L1.
+	} else {
+		c.verifier = newDepositVerifier(f)
 	}
 	return c
 }
@@ -44,6 +48,10 @@ func (c *custody) synchronizeLists(ctx context.Context) error {
 	// A restore needs every deposit that precedes an executed payout, so deposits are saved before payouts.
 	if err == nil {
 		err = c.deposits.extendRecord(ctx, recorded.DepositCount, summary.DepositCount)
+	}
+	hasDuePayouts := summary.PayoutCount > recorded.PayoutCount || recorded.UncreditedPayoutCount > 0
+	if err == nil && hasDuePayouts && c.verifier != nil {
+		err = c.verifier.verifyDeposits(ctx, summary.ConfigVersion)
 	}
 	if err == nil {
 		err = c.payouts.extendRecord(ctx, recorded.PayoutCount, summary.PayoutCount)
@@ -93,5 +101,20 @@ func (t *transaction) recordPayout(payout protocol.Payout) {
 
 func (t *transaction) executePayout(payout protocol.Payout) {
 	t.recordPayout(payout)
-	t.creditBalance(payout.Recipient, payout.Amount)
+	t.header.UncreditedPayoutCount++
+	t.creditPayouts()
+}
+
+// creditPayouts credits the waiting payouts in order, as far as the verified deposits cover them.
+func (t *transaction) creditPayouts() {
+	for t.header.UncreditedPayoutCount > 0 {
+		var payout protocol.Payout
+		number := t.header.PayoutCount - t.header.UncreditedPayoutCount + 1
+		if !t.getValue(tablePayouts.makeNumberKey(number), &payout) || payout.Amount.Cmp(t.header.VerifiedFunds) > 0 {
+			return
+		}
+		t.header.UncreditedPayoutCount--
+		t.header.VerifiedFunds = t.header.VerifiedFunds.Sub(payout.Amount)
+		t.creditBalance(payout.Recipient, payout.Amount)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -90,7 +91,12 @@ func ReadRecord(dataDir string, genesisHash protocol.Hash) (protocol.BridgeRecor
 			record.Governance = rules.Governance
 			record.RevokedCertificates = rules.RevokedCertificates
 		}
-		return cmp.Or(rootsError, depositsError, payoutsError, releasesError, rulesError)
+		links, linksError := scanTable[rootLink](s.db, tableCheckpoints.makeKey(), math.MaxInt)
+		record.Checkpoints = map[protocol.Hash][]protocol.Hash{}
+		for _, link := range links {
+			record.Checkpoints[link.ClaimID] = protocol.BytesToHashes(link.Checkpoints)
+		}
+		return cmp.Or(rootsError, linksError, depositsError, payoutsError, releasesError, rulesError)
 	})
 	return record, err
 }

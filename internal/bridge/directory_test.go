@@ -42,7 +42,12 @@ func TestReadRecord(t *testing.T) {
 
 	record, err := ReadRecord(dataDir, genesisHash)
 	require.NoError(t, err)
+	checkpoints := map[protocol.Hash][]protocol.Hash{}
+	for _, root := range arbiter.roots {
+		checkpoints[root.ClaimID] = []protocol.Hash{root.Root}
+	}
 	require.Equal(t, protocol.BridgeRecord{
+		Checkpoints: checkpoints,
 		GenesisHash: genesisHash, Roots: arbiter.roots, Deposits: arbiter.deposits, Payouts: arbiter.payouts,
 		RuleVersion: protocol.RuleVersion3, Releases: arbiter.releases, Bridge: arbiter.control,
 	}, record)

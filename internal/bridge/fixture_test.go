@@ -22,6 +22,7 @@ import (
 
 var (
 	recipient    = protocol.Address{0xaa}
+	custodian    = protocol.GenerateSigner()
 	bridgeSigner = protocol.GenerateSigner()
 )
 
@@ -38,6 +39,8 @@ type fakeArbiter struct {
 	err         error
 	// uncertifiedCount is the number of last roots that have resolved and are not served.
 	uncertifiedCount int
+	// unlinkedEpoch has no checkpoints, as after a restore. It is immutable while a follower runs.
+	unlinkedEpoch protocol.Uint64
 	// servedCount counts the items of all pages.
 	servedCount int
 }
@@ -54,23 +57,63 @@ func newArbiter() *fakeArbiter {
 func (a *fakeArbiter) appendItems(count int) {
 	for range count {
 		number := protocol.Uint64(len(a.roots) + 1)
-		deposit := protocol.Deposit{Amount: protocol.NewAmount(10)}
-		a.roots = append(a.roots, protocol.Root{
-			Epoch: number, Root: protocol.Hash{byte(number)}, Signatures: []protocol.Signature{{1}},
-		})
-		a.deposits = append(a.deposits, protocol.DepositRecord{Number: number, Deposit: deposit})
-		a.payouts = append(
-			a.payouts,
-			protocol.Payout{Number: number, Recipient: recipient, Amount: protocol.NewAmount(3)},
-		)
+		a.appendRoot(protocol.Hash{byte(number)})
+		a.listDeposit(signDeposit(custodian, byte(number), 10))
+		a.listPayout(3)
 	}
+}
+
+// appendRoot resolves a claim whose only checkpoint is root.
+func (a *fakeArbiter) appendRoot(root protocol.Hash) {
+	var parent protocol.Root
+	if len(a.roots) > 0 {
+		parent = a.roots[len(a.roots)-1]
+	}
+	a.roots = append(a.roots, protocol.Root{
+		Epoch: parent.Epoch + 1, Root: root, ClaimID: protocol.ComputeClaimID(parent.ClaimID, []protocol.Hash{root}),
+		Signatures: []protocol.Signature{{1}},
+	})
+}
+
+func (a *fakeArbiter) VerifyLink(
+	_ context.Context, parentID protocol.Hash, root protocol.Root,
+) ([]protocol.Hash, error) {
+	checkpoints := []protocol.Hash{root.Root}
+	if root.Epoch == a.unlinkedEpoch || !root.Extends(parentID, checkpoints) {
+		return nil, client.ErrInvalidResponse
+	}
+	return checkpoints, nil
+}
+
+func newTestDomain() *protocol.Domain {
+	domain := new(protocol.Domain)
+	domain.Custodian = custodian.Address()
+	return domain
+}
+
+func signDeposit(signer *protocol.Signer, depositID byte, wei uint64) *protocol.Submission {
+	deposit := &protocol.Deposit{DepositID: protocol.Hash{depositID}, Amount: protocol.NewAmount(wei)}
+	submission := &protocol.Submission{Sender: signer.Address(), Deposit: deposit}
+	submission.Signature = signer.SignDigest(newTestDomain().ComputeHashes(submission).ID)
+	return submission
+}
+
+func (a *fakeArbiter) listDeposit(submission *protocol.Submission) {
+	a.deposits = append(a.deposits, protocol.DepositRecord{
+		Number: protocol.Uint64(len(a.deposits) + 1), Deposit: *submission.Deposit, Signature: submission.Signature,
+	})
+}
+
+func (a *fakeArbiter) listPayout(wei uint64) {
+	a.payouts = append(a.payouts, protocol.Payout{
+		Number: protocol.Uint64(len(a.payouts) + 1), Recipient: recipient, Amount: protocol.NewAmount(wei),
+	})
 }
 
 // resolveEpoch adds a root against which newClaim is valid.
 func (a *fakeArbiter) resolveEpoch(t testing.TB) {
 	a.applyChange(func(*fakeArbiter) {
-		epoch := protocol.Uint64(len(a.roots) + 1)
-		a.roots = append(a.roots, protocol.Root{Epoch: epoch, Root: newClaim(t, epoch, 1).OutputRootProof.Hash()})
+		a.appendRoot(newClaim(t, protocol.Uint64(len(a.roots)+1), 1).OutputRootProof.Hash())
 	})
 }
 
@@ -201,8 +244,8 @@ func (a *fakeArbiter) ControlBridge(_ context.Context, _ *protocol.Signer, contr
 	return nil
 }
 
-// streamRoots delivers each root within a nanosecond.
-func (a *fakeArbiter) streamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error] {
+// StreamRoots delivers each root within a nanosecond.
+func (a *fakeArbiter) StreamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error] {
 	return func(yield func(protocol.Root, error) bool) {
 		for service.Sleep(ctx, time.Nanosecond) {
 			page, _ := a.GetRoots(ctx, from, 1)
@@ -228,9 +271,9 @@ func reopenAfterPowerLoss(t *testing.T, fs *vfs.MemFS) *store {
 	return openTestStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 }
 
-func newTestFollower(arbiter *fakeArbiter, s *store, streams ...rootStream) *follower {
+func newTestFollower(arbiter *fakeArbiter, s *store, replicas ...replicaClient) *follower {
 	return newFollower(followerOptions{
-		domain: &protocol.Domain{}, arbiter: arbiter, streams: streams, signer: bridgeSigner, store: s,
+		domain: newTestDomain(), arbiter: arbiter, replicas: replicas, signer: bridgeSigner, store: s,
 		logger: slog.New(slog.DiscardHandler),
 	})
 }
@@ -249,8 +292,8 @@ func runFollower(t *testing.T, f *follower) (stop func()) {
 }
 
 // startFollower runs a follower in the current synctest bubble, and waits until it is idle.
-func startFollower(t *testing.T, arbiter *fakeArbiter, s *store, streams ...rootStream) (f *follower, stop func()) {
-	f = newTestFollower(arbiter, s, streams...)
+func startFollower(t *testing.T, arbiter *fakeArbiter, s *store, replicas ...replicaClient) (f *follower, stop func()) {
+	f = newTestFollower(arbiter, s, replicas...)
 	stop = runFollower(t, f)
 	synctest.Wait()
 	return f, stop

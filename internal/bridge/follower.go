@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"arbiter/client"
+	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -31,6 +32,7 @@ const (
 
 // arbiterClient is the part of client.Client that the bridge uses. It returns only roots with a verified certificate.
 type arbiterClient interface {
+	linkVerifier
 	GetConfig(ctx context.Context) (protocol.Config, error)
 	GetSummary(ctx context.Context) (protocol.Summary, error)
 	GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
@@ -44,21 +46,28 @@ type arbiterClient interface {
 	ControlBridge(ctx context.Context, signer *protocol.Signer, control protocol.BridgeControl) error
 }
 
-// rootStream is client.Client.StreamRoots for one replica.
-type rootStream func(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error]
+type linkVerifier interface {
+	VerifyLink(ctx context.Context, parentID protocol.Hash, root protocol.Root) ([]protocol.Hash, error)
+}
+
+// replicaClient is the part of client.Client with which the bridge follows the roots of one replica.
+type replicaClient interface {
+	linkVerifier
+	StreamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error]
+}
 
 // followerOptions are the immutable dependencies of a follower.
 type followerOptions struct {
-	domain  *protocol.Domain
-	arbiter arbiterClient
-	streams []rootStream
+	domain   *protocol.Domain
+	arbiter  arbiterClient
+	replicas []replicaClient
 	// signer is nil if the bridge has no key.
 	signer *protocol.Signer
 	store  *store
 	logger *slog.Logger
-	// trustedReleaseHash is zero if the configuration has none.
-	trustedReleaseHash protocol.Hash
-	proofSources       []proofSource
+	// trusted has only the roots that SelectRoots returns.
+	trusted      config.TrustedHistory
+	proofSources []proofSource
 }
 
 // follower keeps the record in step with the arbiter. Roots, releases and the bond lists each have their own poller, so
@@ -75,8 +84,8 @@ type follower struct {
 	custody *custody
 	// claims holds the releases in progress, by withdrawal hash.
 	claims singleflight.Group
-	// hasCreditedTrusted is owned by the release poller.
-	hasCreditedTrusted bool
+	// trustedRoots maps the epoch of each of trusted.Roots to it, and is immutable.
+	trustedRoots map[protocol.Uint64]protocol.Root
 
 	controlPoller *service.Poller
 	rootPoller    *service.Poller
@@ -89,6 +98,10 @@ func newFollower(options followerOptions) *follower {
 	f.clock.elapsed = options.store.getHeader().HoldTime
 	f.rootsCurrentAt.Store(new(time.Time))
 	f.custody = newCustody(f)
+	f.trustedRoots = map[protocol.Uint64]protocol.Root{}
+	for _, root := range f.trusted.Roots {
+		f.trustedRoots[root.Epoch] = root
+	}
 	newPoller := func(task string, timeout time.Duration, runRound func(context.Context) error) *service.Poller {
 		return service.NewPoller(service.PollerOptions{
 			Task: task, Logger: f.logger, Interval: pollInterval, Timeout: timeout, FatalError: ErrContradiction,
@@ -119,6 +132,9 @@ func (f *follower) checkReadiness() error {
 // run follows the arbiter until ctx ends. A halted bridge keeps running, so that it can report the cause.
 func (f *follower) run(ctx context.Context) error {
 	if f.store.getHeader().HaltCause == "" {
+		if err := saveItems(f.store, f.trusted.Releases, (*transaction).trustRelease); err != nil {
+			return err
+		}
 		contradiction := f.followArbiter(ctx)
 		if contradiction == nil {
 			return nil
@@ -144,7 +160,9 @@ func (f *follower) followArbiter(ctx context.Context) error {
 	for _, source := range f.proofSources {
 		group.Go(func() error { return proofFetcher{f.followerOptions, source}.run(ctx) })
 	}
-	group.Go(func() error { return f.followStreams(ctx) })
+	for _, replica := range f.replicas {
+		group.Go(func() error { return f.followReplica(ctx, replica) })
+	}
 	return group.Wait()
 }
 

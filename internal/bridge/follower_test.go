@@ -38,15 +38,17 @@ func TestPayoutsExecuteOnceAcrossPowerLoss(t *testing.T) {
 	})
 }
 
-func streamNothing(ctx context.Context, _ protocol.Uint64) iter.Seq2[protocol.Root, error] {
+type silentReplica struct{ linkVerifier }
+
+func (silentReplica) StreamRoots(ctx context.Context, _ protocol.Uint64) iter.Seq2[protocol.Root, error] {
 	return func(func(protocol.Root, error) bool) { <-ctx.Done() }
 }
 
 func TestRootsArriveFromAnyStreamOrWithoutOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		arbiter := newArbiter()
-		streaming, stop := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()), streamNothing, arbiter.streamRoots)
-		polling, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()), streamNothing)
+		streaming, stop := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()), silentReplica{}, arbiter)
+		polling, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()), silentReplica{})
 		arbiter.resolveEpoch(t)
 		advanceClock(time.Nanosecond)
 		require.EqualValues(t, 1, streaming.store.getHeader().Epoch)

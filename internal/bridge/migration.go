@@ -7,15 +7,27 @@ import (
 	"arbiter/protocol"
 )
 
-// migrateRecord converts a record to formatVersion. Version 3 only adds fields and tables, which start empty.
+// migrateRecord converts a record to formatVersion.
 func (t *transaction) migrateRecord() error {
-	isVersion1 := t.header.FormatVersion == 0
-	t.header.FormatVersion = formatVersion
-	if !isVersion1 {
+	storedVersion := t.header.FormatVersion
+	if storedVersion == formatVersion {
 		return nil
 	}
+	t.header.FormatVersion = formatVersion
+	// The earlier release has credited payouts against these deposits, so they count as verified.
+	deposits, err := scanTable[protocol.DepositRecord](t.batch, tableDeposits.makeKey(), math.MaxInt)
+	for _, deposit := range deposits {
+		t.setValue(makeVerifiedDepositKey(deposit), deposit.Number)
+	}
+	t.header.VerifiedFunds = t.header.Deposited.Sub(t.header.Paid)
+	if err != nil || storedVersion > 0 {
+		return err
+	}
+	return t.migrateVersion1(deposits)
+}
+
+func (t *transaction) migrateVersion1(deposits []protocol.DepositRecord) error {
 	roots, rootsError := scanTable[acceptedRoot](t.batch, tableRoots.makeKey(), math.MaxInt)
-	deposits, depositsError := scanTable[protocol.DepositRecord](t.batch, tableDeposits.makeKey(), math.MaxInt)
 	payouts, payoutsError := scanTable[protocol.Payout](t.batch, tablePayouts.makeKey(), math.MaxInt)
 	releases, releasesError := scanTable[Release](t.batch, tableReleases.makeKey(), math.MaxInt)
 	// The bridge is known to have run until it accepted its last root, so the holds continue from that moment.
@@ -33,5 +45,5 @@ func (t *transaction) migrateRecord() error {
 	for _, release := range releases {
 		t.markUnreplicated(release)
 	}
-	return cmp.Or(rootsError, depositsError, payoutsError, releasesError)
+	return cmp.Or(rootsError, payoutsError, releasesError)
 }

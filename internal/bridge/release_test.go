@@ -224,7 +224,7 @@ func FuzzVerifyClaim(f *testing.F) {
 	arbiter := newArbiter()
 	arbiter.resolveEpoch(f)
 	s := openTestStore(f, vfs.NewMem())
-	require.NoError(f, newTestFollower(arbiter, s).acceptRoots(arbiter.roots))
+	require.NoError(f, newTestFollower(arbiter, s).acceptRoots(f.Context(), arbiter, arbiter.roots))
 	seed, err := json.Marshal(newClaim(f, 1, 1))
 	require.NoError(f, err)
 	f.Add(seed)

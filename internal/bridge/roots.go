@@ -1,15 +1,21 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
+
+// maxLinkRequests limits the concurrent requests for checkpoints to one replica.
+const maxLinkRequests = 32
 
 // acceptedRoot is a certified root and the start of its hold.
 type acceptedRoot struct {
@@ -19,17 +25,21 @@ type acceptedRoot struct {
 	HoldStart time.Duration `json:"holdStart"`
 }
 
-// followStreams accepts each root from the replica that delivers it first. It returns the first ErrContradiction, or
-// nil once ctx ends. Any other failure recurs in fetchRoots, which reports it.
-func (f *follower) followStreams(ctx context.Context) error {
-	var readers sync.WaitGroup
-	defer readers.Wait()
+// rootLink holds the checkpoints that link a claim to its parent. A restore returns them to the arbiter.
+type rootLink struct {
+	ClaimID     protocol.Hash `json:"claimId"`
+	Checkpoints []byte        `json:"checkpoints"`
+}
+
+// followReplica accepts the roots that this replica delivers and links before any other. It returns the first
+// ErrContradiction, or nil once ctx ends. Any other failure recurs in fetchRoots, which reports it.
+func (f *follower) followReplica(ctx context.Context, replica replicaClient) error {
+	var reader sync.WaitGroup
+	defer reader.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	received := make(chan protocol.Root, protocol.MaxPageSize)
-	for _, stream := range f.streams {
-		readers.Go(func() { f.readStream(ctx, stream, received) })
-	}
+	reader.Go(func() { f.readStream(ctx, replica, received) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -40,16 +50,19 @@ func (f *follower) followStreams(ctx context.Context) error {
 			for range len(received) {
 				batch = append(batch, <-received)
 			}
-			if err := f.acceptRoots(batch); errors.Is(err, ErrContradiction) {
+			batchContext, cancelBatch := context.WithTimeout(ctx, rootTimeout)
+			err := f.acceptRoots(batchContext, replica, batch)
+			cancelBatch()
+			if errors.Is(err, ErrContradiction) {
 				return err
 			}
 		}
 	}
 }
 
-func (f *follower) readStream(ctx context.Context, stream rootStream, received chan<- protocol.Root) {
+func (f *follower) readStream(ctx context.Context, replica replicaClient, received chan<- protocol.Root) {
 	for ctx.Err() == nil {
-		for root, err := range stream(ctx, f.getOverlapEpoch()) {
+		for root, err := range replica.StreamRoots(ctx, f.getOverlapEpoch()) {
 			if err != nil {
 				break
 			}
@@ -63,8 +76,8 @@ func (f *follower) readStream(ctx context.Context, stream rootStream, received c
 	}
 }
 
-// getOverlapEpoch returns the epoch from which roots are requested. The last recorded root is read again, because its
-// claim ID commits to all earlier ones, and so shows that the roots after it continue the recorded history.
+// getOverlapEpoch returns the epoch from which roots are requested. The last recorded root is read again, so that an
+// arbiter with another history halts the bridge.
 func (f *follower) getOverlapEpoch() protocol.Uint64 { return max(1, f.store.getHeader().Epoch) }
 
 // fetchRoots records the resolved roots that no stream has delivered.
@@ -75,7 +88,7 @@ func (f *follower) fetchRoots(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := f.acceptRoots(roots); err != nil {
+		if err := f.acceptRoots(ctx, f.arbiter, roots); err != nil {
 			return err
 		}
 		if f.store.getHeader().Epoch == recordedEpoch {
@@ -95,21 +108,62 @@ func (f *follower) getRootSource() source[protocol.Root] {
 	}
 }
 
-// acceptRoots saves the roots that follow the last recorded one, and compares those that are recorded.
-func (f *follower) acceptRoots(roots []protocol.Root) error {
+// acceptRoots saves those of the consecutive roots that extend the last recorded one, up to the first without a link.
+func (f *follower) acceptRoots(ctx context.Context, verifier linkVerifier, roots []protocol.Root) error {
+	parent := protocol.Root{ClaimID: f.domain.GenesisHash}
+	last, err := readValue[protocol.Root](f.store, tableRoots.makeNumberKey(f.store.getHeader().Epoch))
+	if err != nil {
+		return err
+	}
+	if last != nil {
+		parent = *last
+	}
+	checkpoints := make([][]protocol.Hash, len(roots))
+	var requests errgroup.Group
+	requests.SetLimit(maxLinkRequests)
+	for index, root := range roots {
+		if root.Epoch != parent.Epoch+1 {
+			continue
+		}
+		parentID := parent.ClaimID
+		parent = root
+		if !f.isLinkTrusted(root.Epoch) {
+			requests.Go(func() (err error) {
+				checkpoints[index], err = verifier.VerifyLink(ctx, parentID, root)
+				return err
+			})
+		}
+	}
+	linkError := requests.Wait()
+	return cmp.Or(f.saveRoots(roots, checkpoints), linkError)
+}
+
+// isLinkTrusted reports whether the trusted history has the roots of epoch and of its parent.
+func (f *follower) isLinkTrusted(epoch protocol.Uint64) bool {
+	_, hasRoot := f.trustedRoots[epoch]
+	_, hasParent := f.trustedRoots[epoch-1]
+	return hasRoot && (hasParent || epoch == 1)
+}
+
+// saveRoots compares the roots that are recorded, and appends the others. It checks each link again, because another
+// goroutine may have appended a root of another fork meanwhile.
+func (f *follower) saveRoots(roots []protocol.Root, checkpoints [][]protocol.Hash) error {
 	var acceptedEpoch protocol.Uint64
 	err := f.store.updateState(func(t *transaction) error {
-		for _, root := range roots {
-			key := tableRoots.makeNumberKey(root.Epoch)
-			var recorded protocol.Root
-			if root.Epoch == t.header.Epoch+1 {
+		for index, root := range roots {
+			known, isKnown := f.trustedRoots[root.Epoch]
+			if isKnown || t.getValue(tableRoots.makeNumberKey(root.Epoch), &known) {
+				t.recordError(compareRoots(known, root))
+			}
+			if root.Epoch != t.header.Epoch+1 {
+				continue
+			}
+			parent := protocol.Root{ClaimID: f.domain.GenesisHash}
+			t.getValue(tableRoots.makeNumberKey(t.header.Epoch), &parent)
+			if f.isLinkTrusted(root.Epoch) || root.Extends(parent.ClaimID, checkpoints[index]) {
 				acceptedEpoch = root.Epoch
-				t.header.Epoch = root.Epoch
 				t.header.HoldTime = f.clock.getTime()
-				t.setValue(key, acceptedRoot{Root: root, AcceptedAt: time.Now(), HoldStart: t.header.HoldTime})
-				t.payWaitingReleases(root.Epoch)
-			} else if t.getValue(key, &recorded) {
-				t.recordError(compareRoots(recorded, root))
+				t.appendRoot(root, checkpoints[index])
 			}
 		}
 		return nil
@@ -118,6 +172,17 @@ func (f *follower) acceptRoots(roots []protocol.Root) error {
 		f.logger.Info("accepted a root", "epoch", uint64(acceptedEpoch))
 	}
 	return err
+}
+
+func (t *transaction) appendRoot(root protocol.Root, checkpoints []protocol.Hash) {
+	t.header.Epoch = root.Epoch
+	accepted := acceptedRoot{Root: root, AcceptedAt: time.Now(), HoldStart: t.header.HoldTime}
+	t.setValue(tableRoots.makeNumberKey(root.Epoch), accepted)
+	if checkpoints != nil {
+		link := rootLink{ClaimID: root.ClaimID, Checkpoints: protocol.HashesToBytes(checkpoints)}
+		t.setValue(tableCheckpoints.makeNumberKey(root.Epoch), link)
+	}
+	t.payWaitingReleases(root.Epoch)
 }
 
 // checkLastRoot compares the last root that both the summary's history and the record have.

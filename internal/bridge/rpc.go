@@ -47,9 +47,7 @@ func (r *rpcService) GetStatus() Status {
 	if err := r.follower.checkReadiness(); err != nil {
 		status.NotReadyCause = convertOutage(err).Error() // The client's errors can hold a private URL.
 	}
-	recorded := r.follower.store.getHeader()
-	status.Totals = recorded.Totals
-	status.ReleaseHash = recorded.ReleaseHash
+	status.Totals = r.follower.store.getHeader().Totals
 	return status
 }
 

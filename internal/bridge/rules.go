@@ -34,13 +34,9 @@ func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.
 	if known := f.rules.Load(); known != nil && known.ConfigVersion == configVersion {
 		return nil
 	}
-	settings, err := f.arbiter.GetConfig(ctx)
-	received := recordedRules{Rules: settings.Rules}
-	if err == nil && settings.GovernanceCount > 0 {
-		received.Governance, err = client.CollectItems(ctx, f.arbiter.GetGovernance, 1)
-	}
+	received, err := f.fetchRules(ctx)
 	if err != nil {
-		return fmt.Errorf("read the arbiter's rules: %w", err)
+		return err
 	}
 	err = f.store.updateState(func(t *transaction) error {
 		var recorded recordedRules
@@ -54,4 +50,16 @@ func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.
 		f.rules.Store(&received.Rules)
 	}
 	return err
+}
+
+func (f *follower) fetchRules(ctx context.Context) (recordedRules, error) {
+	settings, err := f.arbiter.GetConfig(ctx)
+	received := recordedRules{Rules: settings.Rules}
+	if err == nil && settings.GovernanceCount > 0 {
+		received.Governance, err = client.CollectItems(ctx, f.arbiter.GetGovernance, 1)
+	}
+	if err != nil {
+		return received, fmt.Errorf("read the arbiter's rules: %w", err)
+	}
+	return received, nil
 }

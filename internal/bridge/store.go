@@ -24,6 +24,8 @@ type header struct {
 	DepositHash protocol.Hash `json:"depositHash"`
 	PayoutHash  protocol.Hash `json:"payoutHash"`
 	ReleaseHash protocol.Hash `json:"releaseHash"`
+	// VerifiedFunds is the sum of the verified deposits, less the credited payouts.
+	VerifiedFunds protocol.Amount `json:"verifiedFunds"`
 	// HoldTime is a past reading of the holdClock, not before the start of any hold.
 	HoldTime time.Duration `json:"holdTime"`
 	// RequiresProofs is set once the record has every release from before rule version 3.

@@ -32,6 +32,8 @@ type Totals struct {
 	UnpaidCount protocol.Uint64 `json:"unpaidCount"`
 	// UncreditedCount is the part of ReleaseCount that is spent, but has no proof and no local evidence.
 	UncreditedCount protocol.Uint64 `json:"uncreditedCount"`
+	// UncreditedPayoutCount is the number of last payouts that the verified deposits do not cover.
+	UncreditedPayoutCount protocol.Uint64 `json:"uncreditedPayoutCount"`
 	// Deposited and Paid are the sums of the bond deposits and payouts. Paid never exceeds Deposited.
 	Deposited protocol.Amount `json:"deposited"`
 	Paid      protocol.Amount `json:"paid"`
@@ -61,8 +63,6 @@ type Status struct {
 	Genesis protocol.Genesis   `json:"genesis"`
 	Signers []protocol.Address `json:"signers"`
 	HoldMs  protocol.Uint64    `json:"holdMs"`
-	// ReleaseHash is the hash chain over the recorded prefix of the arbiter's releases.
-	ReleaseHash protocol.Hash `json:"releaseHash"`
 	// NotReadyCause is empty while /readyz succeeds.
 	NotReadyCause string `json:"notReadyCause,omitzero"`
 	Totals

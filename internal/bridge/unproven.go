@@ -4,7 +4,7 @@ import "arbiter/protocol"
 
 // This file handles the releases of rule version 2, which have no proof. A forged log can list any such release and
 // report any rule version, so only local evidence gets one credited: a claim that this bridge has verified, a proof
-// that a proofFetcher has verified, or the configured trusted_release_hash.
+// that a proofFetcher has verified, or the trusted history.
 
 func makeVerifiedKey(withdrawalHash protocol.Hash) []byte {
 	return tableVerified.makeKey(withdrawalHash[:]...)
@@ -45,55 +45,14 @@ func (t *transaction) creditOnce(release Release) {
 	}
 }
 
-// creditTrustedReleases credits the uncredited releases that trustedReleaseHash covers, and logs the remainder.
-// It reads the whole record, so it runs only once after a start.
-func (f *follower) creditTrustedReleases() error {
-	if f.hasCreditedTrusted || f.store.getHeader().UncreditedCount == 0 {
-		return nil
+// trustRelease credits a release of the trusted history, now or as soon as it is listed.
+func (t *transaction) trustRelease(trusted protocol.Release) {
+	var recorded Release
+	switch {
+	case trusted.Imported:
+	case !t.getValue(makeReleaseKey(trusted.WithdrawalHash), &recorded):
+		t.setValue(makeVerifiedKey(trusted.WithdrawalHash), trusted)
+	case recorded.Target == trusted.Target && recorded.Value == trusted.Value:
+		t.creditOnce(recorded)
 	}
-	trustedCount, err := f.store.findPrefixLength(f.trustedReleaseHash)
-	if err != nil {
-		return err
-	}
-	err = f.store.visitReplicated(trustedCount, func(releases []replicatedRelease) error {
-		return saveItems(f.store, releases, func(t *transaction, item replicatedRelease) { t.creditOnce(item.Release) })
-	})
-	f.hasCreditedTrusted = err == nil
-	if count := f.store.getHeader().UncreditedCount; err == nil && count > 0 && len(f.proofSources) == 0 {
-		f.logger.Warn("releases without a proof are spent but not credited, because rollup_urls is empty and "+
-			"trusted_release_hash does not cover them",
-			"uncredited_count", uint64(count), "covered_count", uint64(trustedCount))
-	}
-	return err
-}
-
-// findPrefixLength returns the length of the replicated prefix whose hash chain ends in hash, or 0 if there is none.
-func (s *store) findPrefixLength(hash protocol.Hash) (length protocol.Uint64, err error) {
-	if hash == (protocol.Hash{}) {
-		return 0, nil
-	}
-	err = s.visitReplicated(s.getHeader().getReplicatedCount(), func(releases []replicatedRelease) error {
-		for _, release := range releases {
-			if protocol.ChainRelease(release.PreviousHash, release.Release.Release) == hash {
-				length = release.Number
-			}
-		}
-		return nil
-	})
-	return length, err
-}
-
-// visitReplicated passes the first count replicated releases to visit, in pages.
-func (s *store) visitReplicated(count protocol.Uint64, visit func([]replicatedRelease) error) error {
-	for first := protocol.Uint64(1); first <= count; first += protocol.MaxPageSize {
-		last := min(count, first+protocol.MaxPageSize-1)
-		releases, err := readRange[replicatedRelease](s, tableReplicated, first, last)
-		if err != nil {
-			return err
-		}
-		if err := visit(releases); err != nil {
-			return err
-		}
-	}
-	return nil
 }

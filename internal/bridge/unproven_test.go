@@ -38,32 +38,32 @@ func TestUnprovenReleaseOfAnUpgradedDeploymentIsSpentButNotCredited(t *testing.T
 	}
 }
 
-func TestTrustedReleaseHashCreditsOnlyItsPrefixOnce(t *testing.T) {
+func TestTrustedHistoryCreditsItsReleasesOnceAndNoImport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		genuine := newUnprovenRelease(t, 1)
-		forged := genuine
-		forged.Value = protocol.NewAmount(1e18)
+		inflated := newUnprovenRelease(t, 2)
+		imported := newUnprovenRelease(t, 3)
+		imported.Imported = true
+		trusted := []protocol.Release{genuine, inflated, imported}
+		inflated.Value = protocol.NewAmount(1e18)
+		imported.Imported = false
 		arbiter := newArbiter()
-		arbiter.ruleVersion = protocol.RuleVersion2
 		arbiter.resolveEpoch(t)
-		s := openTestStore(t, vfs.NewMem())
-		runWithList := func(releases ...protocol.Release) {
-			arbiter.releases = nil
-			for _, release := range releases {
-				arbiter.listRelease(release)
-			}
-			f := newTestFollower(arbiter, s)
-			f.trustedReleaseHash = protocol.ChainRelease(protocol.Hash{}, genuine)
-			stop := runFollower(t, f)
-			advanceClock(3 * pollInterval)
-			stop()
+		for _, release := range []protocol.Release{genuine, inflated, imported} {
+			arbiter.listRelease(release)
 		}
-		runWithList(forged)
-		requireBalance(t, s, 0)
-		for range 2 {
-			runWithList(genuine, newUnprovenRelease(t, 2))
+		// The history arrives before the list, or after it.
+		for _, firstHistory := range [][]protocol.Release{trusted, nil} {
+			s := openTestStore(t, vfs.NewMem())
+			for _, history := range [][]protocol.Release{firstHistory, trusted, trusted} {
+				f := newTestFollower(arbiter, s)
+				f.trusted.Releases = history
+				stop := runFollower(t, f)
+				advanceClock(3 * pollInterval)
+				stop()
+			}
 			requireBalance(t, s, withdrawalWei)
-			require.EqualValues(t, 1, s.getHeader().UncreditedCount)
+			require.EqualValues(t, 2, s.getHeader().UncreditedCount)
 		}
 	})
 }

@@ -51,7 +51,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 			return fmt.Errorf("rollup_urls: %w", err)
 		}
 		defer nodes.Close()
-		options.RootCheck = c.newCheckOptions(nodes, runtime.Logger)
+		options.RootCheck = c.newCheckOptions(options.Domain, nodes, runtime.Logger)
 	}
 	apiOptions := api.Options{
 		Dashboard: dashboard.New(c.Dashboard, nil), MaxConnections: c.MaxConnections,

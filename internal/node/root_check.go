@@ -20,12 +20,8 @@ const (
 
 // RootCheckConfig is the part of Config that decides which roots a voter signs.
 type RootCheckConfig struct {
-	RollupURLs     []string           `toml:"rollup_urls,omitempty" comment:"This host's rollup node. The voter signs only roots that it has computed, or a majority of several."`
-	Signers        []protocol.Address `toml:"signers,omitempty" comment:"Key addresses of the voters. Their certificate replaces the check of epochs that the rollup node lacks."`
-	TrustedEpoch   uint64             `toml:"trusted_epoch,omitempty" comment:"Epoch of a certified root from which the check starts, if the rollup nodes have pruned earlier ones."`
-	TrustedClaimID *protocol.Hash     `toml:"trusted_claim_id,omitempty" comment:"Claim ID of that root."`
-
-	RestoredSigners []protocol.Address `toml:"restored_signers,omitempty" comment:"The voters before a restore, once signers no longer has a majority of them."`
+	RollupURLs []string           `toml:"rollup_urls,omitempty" comment:"This host's rollup node. The voter signs only roots that it has computed, or a majority of several."`
+	Signers    []protocol.Address `toml:"signers,omitempty" comment:"Key addresses of the voters. Their certificate replaces the check of epochs that the rollup node lacks."`
 }
 
 func (c *RootCheckConfig) validateRootCheck() (err error) {
@@ -35,26 +31,42 @@ func (c *RootCheckConfig) validateRootCheck() (err error) {
 			config.CheckRequired("signers", len(c.Signers)),
 		)
 	}
-	if (c.TrustedEpoch > 0) != (c.TrustedClaimID != nil) {
-		err = errors.Join(err, errors.New("trusted_epoch and trusted_claim_id must be set together"))
-	}
 	return err
 }
 
-func (c *Config) newCheckOptions(nodes *opstack.Client, logger *slog.Logger) certify.CheckOptions {
+func (c *Config) newCheckOptions(
+	domain *protocol.Domain, nodes *opstack.Client, logger *slog.Logger,
+) certify.CheckOptions {
 	options := certify.CheckOptions{
-		Signers: c.Signers, RestoredSigners: c.RestoredSigners,
-		Path: filepath.Join(string(c.DataDir), confirmedRootName), Logger: logger,
+		Signers: c.Signers, Path: filepath.Join(string(c.DataDir), confirmedRootName), Logger: logger,
 	}
-	if c.TrustedClaimID != nil {
-		options.TrustedRoot = protocol.Root{Epoch: protocol.Uint64(c.TrustedEpoch), ClaimID: *c.TrustedClaimID}
+	// An upgrade writes the first file, and a restore the second.
+	for _, directory := range []string{filepath.Dir(string(c.Genesis)), string(c.DataDir)} {
+		history, err := config.LoadTrustedHistory(directory, domain.GenesisHash)
+		if err != nil {
+			logger.Error("ignoring the trusted history", "error", err)
+		}
+		options.TrustedRoots = append(options.TrustedRoots, history.SelectRoots(domain, c.Signers)...)
 	}
-	options.ReadRoot = func(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	options.ReadRoot = func(ctx context.Context, epoch protocol.Uint64) (certify.ComputedRoot, error) {
 		ctx, cancel := context.WithTimeout(ctx, rootReadTimeout)
 		defer cancel()
-		return opstack.QueryMajority(ctx, nodes, func(ctx context.Context, node *opstack.Node) (protocol.Hash, error) {
-			return node.GetExecutedRoot(ctx, epoch)
-		})
+		query := func(ctx context.Context, node *opstack.Node) (certify.ComputedRoot, error) {
+			return readComputedRoot(ctx, domain, node, epoch)
+		}
+		return opstack.QueryMajority(ctx, nodes, query)
 	}
 	return options
+}
+
+// readComputedRoot accepts a parent that the node has copied, because it has executed the epoch from that state.
+func readComputedRoot(
+	ctx context.Context, domain *protocol.Domain, node *opstack.Node, epoch protocol.Uint64,
+) (computed certify.ComputedRoot, err error) {
+	computed.ParentRoot = domain.GenesisRoot
+	computed.Root, err = node.GetExecutedRoot(ctx, epoch)
+	if err == nil && epoch > 1 {
+		computed.ParentRoot, err = node.GetEpochRoot(ctx, epoch-1)
+	}
+	return computed, err
 }

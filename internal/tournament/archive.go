@@ -101,7 +101,12 @@ func (a Archive) GetResults(from protocol.Uint64, limit int) protocol.Page[proto
 
 // GetDeposits returns deposits by number.
 func (a Archive) GetDeposits(from protocol.Uint64, limit int) protocol.Page[protocol.DepositRecord] {
-	return collectPage(depositList.scanItems(a.reader, from), limit)
+	page := collectPage(depositList.scanItems(a.reader, from), limit)
+	for index := range page.Items {
+		deposit := &page.Items[index]
+		copy(deposit.Signature[:], a.reader.Get(tableDepositProof.makeKey(deposit.Number)))
+	}
+	return page
 }
 
 // GetPayouts returns payouts by number.

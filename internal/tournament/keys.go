@@ -14,7 +14,6 @@ const (
 	tableAccountIndex table = 'A' // account number: address
 	tableBody         table = 'b' // claim ID: the signed proposal that created the claim
 	tableClaim        table = 'c' // claim ID: claimRecord of a resolved claim or of evidence, permanent
-	tableCertificate  table = 'C' // epoch: the signatures of a restored root; nothing: the last such epoch
 	tableDeposit      table = 'd' // list of protocol.DepositRecord
 	tableDepositID    table = 'D' // deposit ID: protocol.Result, permanent
 	tableEvent        table = 'e' // list of protocol.Event
@@ -42,6 +41,7 @@ const (
 	tableReleaseHash  table = 'W' // withdrawal hash: release number
 	tableEvidenceBody table = 'B' // claim ID and creator: the signed proposal of evidence that was proposed again
 	tableReleaseProof table = 'V' // release number: protocol.ReleaseProof, from rule version 3
+	tableDepositProof table = 'S' // deposit number: the custodian's signature, from rule version 3
 )
 
 const (

@@ -31,6 +31,9 @@ func addAmount(total *protocol.Amount, amount protocol.Amount) { *total, _ = tot
 
 func (m *Machine) applyDeposit(command *Command, result *protocol.Result) {
 	m.creditDeposit(command.Deposit, result)
+	if m.hasVersion3() {
+		m.store.Set(tableDepositProof.makeKey(m.deposits.count), command.Signature[:])
+	}
 }
 
 func (m *Machine) creditDeposit(deposit *protocol.Deposit, result *protocol.Result) {

@@ -2,6 +2,7 @@ package tournament
 
 import (
 	"fmt"
+	"math"
 
 	"arbiter/protocol"
 )
@@ -46,7 +47,11 @@ func (m *Machine) Reconcile(record *protocol.BridgeRecord, numberOffset protocol
 
 // compareLists returns an error unless each list of the state starts with that of record.
 func (m *Machine) compareLists(record *protocol.BridgeRecord) error {
-	if err := compareItems(m.store, depositList, record.Deposits); err != nil {
+	deposits := make([]protocol.DepositRecord, len(record.Deposits))
+	for index, deposit := range record.Deposits {
+		deposits[index] = deposit.WithoutSignature()
+	}
+	if err := compareItems(m.store, depositList, deposits); err != nil {
 		return fmt.Errorf("deposit %w", err)
 	}
 	if err := compareItems(m.store, payoutList, record.Payouts); err != nil {
@@ -65,11 +70,8 @@ func (m *Machine) compareLists(record *protocol.BridgeRecord) error {
 func (m *Machine) replayRecord(record *protocol.BridgeRecord) error {
 	backup := m.Summary()
 	for _, root := range record.Roots {
-		if err := m.replayRoot(root); err != nil {
+		if err := m.replayRoot(root, record.Checkpoints[root.ClaimID]); err != nil {
 			return err
-		}
-		if root.Epoch >= backup.ResolvedEpoch {
-			m.saveRestoredCertificate(root)
 		}
 	}
 	// An action can append releases too, whose position only the recorded list shows.
@@ -96,7 +98,8 @@ func (m *Machine) replayRecord(record *protocol.BridgeRecord) error {
 	return nil
 }
 
-func (m *Machine) replayRoot(root protocol.Root) error {
+// replayRoot resolves the next epoch. checkpoints is nil if the record lacks them.
+func (m *Machine) replayRoot(root protocol.Root, checkpoints []protocol.Hash) error {
 	if known := m.archive.GetRoot(root.Epoch); known != nil {
 		if known.Root != root.Root || known.ClaimID != root.ClaimID {
 			return fmt.Errorf("epoch %d resolved to claim %s in the bridge record, but to claim %s in the state",
@@ -106,6 +109,11 @@ func (m *Machine) replayRoot(root protocol.Root) error {
 	}
 	if expected := m.header.resolvedEpoch + 1; root.Epoch != expected {
 		return fmt.Errorf("the bridge record has the root of epoch %d, but not that of epoch %d", root.Epoch, expected)
+	}
+	if checkpoints != nil {
+		if err := m.restoreCheckpoints(root, checkpoints); err != nil {
+			return err
+		}
 	}
 	if root.Epoch > m.header.sealedEpoch {
 		m.header.sealedEpoch = root.Epoch
@@ -122,6 +130,24 @@ func (m *Machine) replayRoot(root protocol.Root) error {
 	}
 	m.appendRoot(winner)
 	return nil
+}
+
+// restoreCheckpoints stores the link from the last resolved claim to root, as a proposal without a signature.
+func (m *Machine) restoreCheckpoints(root protocol.Root, checkpoints []protocol.Hash) error {
+	if !root.Extends(m.resolved.id, checkpoints) {
+		return fmt.Errorf("epoch %d of the bridge record does not extend claim %s", root.Epoch, m.resolved.id)
+	}
+	// The backup may hold a removed instance of this claim, whose later collection would delete the body.
+	m.flushEntry()
+	m.collectClaims(math.MaxInt)
+	key := tableBody.makeHashKey(root.ClaimID)
+	if m.store.Get(key) != nil {
+		return nil
+	}
+	proposal := protocol.Submission{Propose: &protocol.Propose{Parent: m.resolved.id, Checkpoints: checkpoints}}
+	body, err := proposal.AppendBinary(nil)
+	m.store.Set(key, body)
+	return err
 }
 
 // replayLedger applies the lost deposits and payouts in the order of their submissions.
@@ -156,7 +182,7 @@ func (m *Machine) replayDeposit(history []protocol.GovernanceRecord, record *pro
 		return nil
 	}
 	custodian := m.domain.FindParametersAt(history, record.Sequence).Custodian
-	submission := &protocol.Submission{Sender: custodian, Deposit: &record.Deposit}
+	submission := &protocol.Submission{Sender: custodian, Signature: record.Signature, Deposit: &record.Deposit}
 	command := Command{Identified: m.domain.ComputeHashes(submission)}
 	if m.domain.Vault != nil {
 		deposit := protocol.VaultDeposit{Number: record.Number, Account: record.Account, Amount: record.Amount}

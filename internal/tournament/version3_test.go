@@ -225,5 +225,5 @@ func TestVersion3WritesArePinned(t *testing.T) {
 		})
 		digest = chainDigests(digest, h.store.digest)
 	}
-	require.Equal(t, "0x05e8053555949e1326fbbcfbf45a403d22c98a8d91332fa0570b6deb8ac102b8", digest.Hex())
+	require.Equal(t, "0xfb3babf1ef173da793f3eca9342bdd283624a0c024af5d628f1cc23efa953fa5", digest.Hex())
 }

@@ -86,7 +86,11 @@ func (c *checker) checkRuleVersion() {
 // checkLedgerLists compares the deposits, payouts and eliminations with the model's. The rules do not order the
 // entries that one submission causes, nor choose among an identity's faulty claims.
 func (c *checker) checkLedgerLists() {
-	compareMultisets(c, PromiseConservation, c.deposits.listValues(), c.model.deposits)
+	deposits := c.deposits.listValues()
+	for index, deposit := range deposits {
+		deposits[index] = deposit.WithoutSignature()
+	}
+	compareMultisets(c, PromiseConservation, deposits, c.model.deposits)
 
 	payouts := c.payouts.listValues()
 	for index := range payouts {

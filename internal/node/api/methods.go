@@ -41,7 +41,7 @@ func init() {
 		newMachinePage("arbiter_getEpochs", admission.KindDispute, (*machine).GetEpochs),
 		newMethod("arbiter_getClaims", admission.KindDispute, 0, getClaims),
 		newMethod("arbiter_getDivergences", admission.KindDispute, 2, getDivergences),
-		newArchiveLookup("arbiter_getCheckpoints", admission.KindDispute, archive.GetCheckpoints),
+		newMethod("arbiter_getCheckpoints", admission.KindDispute, 1, getCheckpoints),
 
 		newMethod("arbiter_getBackers", admission.KindPage, 1, getBackers),
 		newMachinePage("arbiter_getTournaments", admission.KindPage, (*machine).GetTournaments),

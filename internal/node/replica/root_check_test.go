@@ -17,14 +17,24 @@ import (
 	"arbiter/protocol"
 )
 
-// testRollupNode maps each epoch that it serves to a root.
-type testRollupNode struct{ sync.Map }
+// testRollupNode maps each epoch that it has executed to a root. It has copied the correct root of any other parent.
+type testRollupNode struct {
+	sync.Map
+	genesisRoot protocol.Hash
+}
 
-func (n *testRollupNode) readRoot(_ context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
-	if root, exists := n.Load(epoch); exists {
-		return root.(protocol.Hash), nil
+func (n *testRollupNode) readRoot(_ context.Context, epoch protocol.Uint64) (certify.ComputedRoot, error) {
+	root, exists := n.Load(epoch)
+	if !exists {
+		return certify.ComputedRoot{}, errors.New("block not found")
 	}
-	return protocol.Hash{}, errors.New("block not found")
+	computed := certify.ComputedRoot{ParentRoot: getCorrectRoot(epoch - 1), Root: root.(protocol.Hash)}
+	if epoch == 1 {
+		computed.ParentRoot = n.genesisRoot
+	} else if parent, exists := n.Load(epoch - 1); exists {
+		computed.ParentRoot = parent.(protocol.Hash)
+	}
+	return computed, nil
 }
 
 func (n *testRollupNode) executeEpochs(epochs ...protocol.Uint64) {
@@ -46,7 +56,7 @@ func newCheckingCluster(t *testing.T, epochs ...protocol.Uint64) (*testCluster, 
 	}
 	var rollupNodes []*testRollupNode
 	for _, n := range c.nodes {
-		rollupNode := new(testRollupNode)
+		rollupNode := &testRollupNode{genesisRoot: c.domain.GenesisRoot}
 		rollupNode.executeEpochs(epochs...)
 		rollupNodes = append(rollupNodes, rollupNode)
 		n.settings.RootCheck = certify.CheckOptions{
@@ -119,6 +129,18 @@ func TestOneWrongRollupNodeCertifiesNeitherAWrongRootNorItsDescendant(t *testing
 	c.nodes[1].requireUncertified(wrong, "but the rollup node has")
 	c.nodes[2].requireUncertified(descendant, "but the rollup node has")
 	c.nodes[1].requireCertified(first)
+}
+
+func TestVoterDoesNotAttachItsForkToACertifiedRootOfAnother(t *testing.T) {
+	c, rollupNodes := newCheckingCluster(t, 1)
+	rollupNodes[2].Store(protocol.Uint64(1), wrongRoot)
+	rollupNodes[2].executeEpochs(2)
+	rollupNodes[0].executeEpochs(2) // The faulty host signs both forks.
+	c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+	c.nodes[2].waitForConfirmation(1)
+	spliced := c.resolveRoot(getCorrectRoot(2), protocol.Hash{})
+	c.nodes[0].waitForConfirmation(2)
+	c.nodes[2].requireUncertified(spliced, "epoch 1 has resolved to")
 }
 
 func TestVotersRecomputeTheClaimID(t *testing.T) {
@@ -201,7 +223,7 @@ func TestAllVotersRestartAfterTheirNodesHavePruned(t *testing.T) {
 
 	restartVoters(func(check *certify.CheckOptions) { require.NoError(t, os.Remove(check.Path)) })
 	c.nodes[0].requireUncertified(second, "no root for epoch 1")
-	restartVoters(func(check *certify.CheckOptions) { check.TrustedRoot = first })
+	restartVoters(func(check *certify.CheckOptions) { check.TrustedRoots = []protocol.Root{first} })
 	c.nodes[0].requireCertified(second)
 }
 

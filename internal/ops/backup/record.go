@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -38,7 +39,7 @@ func LoadRecord(path string, genesisHash protocol.Hash) (record protocol.BridgeR
 
 // mergeRecords returns everything that any record has. It fails unless they are prefixes of one history.
 func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (protocol.BridgeRecord, error) {
-	merged := protocol.BridgeRecord{GenesisHash: domain.GenesisHash}
+	merged := protocol.BridgeRecord{GenesisHash: domain.GenesisHash, Checkpoints: map[protocol.Hash][]protocol.Hash{}}
 	isSameRoot := func(a, b protocol.Root) bool { return domain.HashRoot(a) == domain.HashRoot(b) }
 	isSameAction := func(a, b protocol.GovernanceRecord) bool {
 		return domain.HashGovernance(&a.Governance) == domain.HashGovernance(&b.Governance)
@@ -51,7 +52,7 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 		}
 		err := errors.Join(
 			extendList("root", &merged.Roots, record.Roots, isSameRoot),
-			extendList("deposit", &merged.Deposits, record.Deposits, isEqual),
+			extendList("deposit", &merged.Deposits, record.Deposits, isSameDeposit),
 			extendList("payout", &merged.Payouts, record.Payouts, isEqual),
 			extendList("release", &merged.Releases, record.Releases, isSameRelease),
 			extendList("governance action", &merged.Governance, record.Governance, isSameAction),
@@ -68,6 +69,10 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 			// A bridge of the second release records no proofs, also after the rule version has risen.
 			merged.Releases[position].Proof = cmp.Or(merged.Releases[position].Proof, release.Proof)
 		}
+		for position, deposit := range record.Deposits {
+			merged.Deposits[position].Signature = cmp.Or(merged.Deposits[position].Signature, deposit.Signature)
+		}
+		maps.Copy(merged.Checkpoints, record.Checkpoints)
 		merged.RuleVersion = max(merged.RuleVersion, record.RuleVersion)
 		merged.RevokedCertificates = append(merged.RevokedCertificates, record.RevokedCertificates...)
 		merged.Bridge = merged.Bridge.Merge(record.Bridge)
@@ -76,6 +81,10 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 }
 
 func isEqual[T comparable](a, b T) bool { return a == b }
+
+func isSameDeposit(a, b protocol.DepositRecord) bool {
+	return a.WithoutSignature() == b.WithoutSignature()
+}
 
 func isSameRelease(a, b protocol.ReleaseRecord) bool { return a.WithoutProof() == b.WithoutProof() }
 

@@ -12,6 +12,7 @@ import (
 
 	"arbiter/internal/node/replica"
 	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/config"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -92,7 +93,27 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 		Domain: options.Domain, ClusterID: report.ClusterID, Members: options.Members, State: old.state,
 		SignerChanges: old.signerChanges, MinSignerVersion: numberOffset,
 	}
-	return report, writeDirectories(filepath.Clean(options.OutputPath), cluster)
+	trusted := selectTrustedRoots(&options, tournament.NewArchive(options.Domain, old.state), record.Roots)
+	return report, writeDirectories(filepath.Clean(options.OutputPath), cluster, trusted)
+}
+
+// selectTrustedRoots returns the recorded roots from which the restored voters can verify all earlier ones: the last,
+// each one without checkpoints, and the parent of such a root. The source may be forged, and with it the members, so
+// only options.Signers can vouch for a certificate here. Each voter checks any other against its own configuration.
+func selectTrustedRoots(
+	options *RestoreOptions, archive tournament.Archive, roots []protocol.Root,
+) (trusted config.TrustedHistory) {
+	isLinked := func(index int) bool { return index < len(roots) && archive.GetCheckpoints(roots[index].ClaimID) != nil }
+	for index, root := range roots {
+		if len(root.Signatures) == 0 || (isLinked(index) && isLinked(index+1)) {
+			continue
+		}
+		if options.Domain.VerifyCertificate(root, options.Signers) == nil {
+			root.Signatures = nil
+		}
+		trusted.Roots = append(trusted.Roots, root)
+	}
+	return trusted
 }
 
 // ErrConflict means that the source and the bridge's record are not parts of one history.
@@ -123,7 +144,7 @@ func listSigners(members []replica.Member) []protocol.Address {
 	return signers
 }
 
-func writeDirectories(outputPath string, cluster replica.BootstrapOptions) error {
+func writeDirectories(outputPath string, cluster replica.BootstrapOptions, trusted config.TrustedHistory) error {
 	staging, err := os.MkdirTemp(filepath.Dir(outputPath), ".restore-")
 	if err != nil {
 		return fmt.Errorf("create the output directory %s: %w", outputPath, err)
@@ -131,7 +152,12 @@ func writeDirectories(outputPath string, cluster replica.BootstrapOptions) error
 	defer os.RemoveAll(staging)
 	for _, member := range cluster.Members {
 		cluster.Name = member.Name
-		if err := replica.Bootstrap(filepath.Join(staging, member.Name), cluster); err != nil {
+		directory := filepath.Join(staging, member.Name)
+		err := replica.Bootstrap(directory, cluster)
+		if err == nil {
+			err = config.SaveTrustedHistory(directory, cluster.Domain.GenesisHash, trusted)
+		}
+		if err != nil {
 			return fmt.Errorf("write the data directory of %q: %w", member.Name, err)
 		}
 	}

@@ -3,6 +3,7 @@ package certify
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,8 +18,11 @@ import (
 // adoptionInterval is how long a resolved root stays unconfirmed before the other voters' certificate is requested.
 const adoptionInterval = 100 * time.Millisecond
 
-// ReadRoot returns the root of an epoch that the rollup node has executed and finalized, within a timeout.
-type ReadRoot = func(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error)
+// ComputedRoot is one rollup node's root of an epoch, and of the epoch before it.
+type ComputedRoot struct{ ParentRoot, Root protocol.Hash }
+
+// ReadRoot returns the roots of an epoch that the rollup node has executed and finalized, within a timeout.
+type ReadRoot = func(ctx context.Context, epoch protocol.Uint64) (ComputedRoot, error)
 
 // CheckOptions is all that a voter trusts when it signs a root. None of it comes from the log.
 type CheckOptions struct {
@@ -26,10 +30,8 @@ type CheckOptions struct {
 	ReadRoot ReadRoot
 	// Signers are the addresses of which a majority can certify a root to this voter.
 	Signers []protocol.Address
-	// RestoredSigners is a further set whose certificates count, but only those that a restore has saved.
-	RestoredSigners []protocol.Address
-	// TrustedRoot has the Epoch and the ClaimID of a certified root that the operator has configured, or is zero.
-	TrustedRoot protocol.Root
+	// TrustedRoots are the roots that the operator vouches for.
+	TrustedRoots []protocol.Root
 	// Path is the file in FS that keeps the last confirmed root across restarts.
 	Path   string
 	FS     vfs.FS
@@ -38,12 +40,13 @@ type CheckOptions struct {
 
 // checker decides which resolved roots this voter may sign. A claim ID becomes trusted in one of these ways:
 //
-//   - Its parent's ID is trusted, and the rollup node has computed its root.
+//   - Its parent's ID is trusted, and the rollup node has computed its root from the parent's root.
 //   - A majority of CheckOptions.Signers has signed it, so an honest voter trusts it.
 //   - This voter trusted it before a restart, or the operator has configured it.
 //   - It is an ancestor of a trusted ID.
 //
-// By induction, an honest host has computed every root that a trusted ID commits to.
+// By induction, an honest host has computed every root that a trusted ID commits to, and they are
+// roots of one chain.
 type checker struct {
 	options  Options
 	settings CheckOptions
@@ -69,18 +72,15 @@ func newChecker(roots *Roots, settings CheckOptions) *checker {
 	options := roots.options
 	c := &checker{
 		options: options, settings: settings, roots: roots, wake: make(chan struct{}, 1),
-		claims: newTrustedClaims(options.State.Domain(), settings.Signers, settings.RestoredSigners),
+		claims: newTrustedClaims(options.State.Domain(), settings.TrustedRoots),
 	}
 	c.computed = &computedRoots{
 		state: options.State, readRoot: settings.ReadRoot, getConfirmedEpoch: c.getConfirmedEpoch,
-		notify: c.notify, roots: map[protocol.Uint64]protocol.Hash{},
+		notify: c.notify, roots: map[protocol.Uint64]ComputedRoot{},
 	}
 	c.adopted.Store(new(protocol.Root))
 	c.confirmed.Store(&confirmation{replaced: make(chan struct{})})
 	c.problem.Store(new(""))
-	if settings.TrustedRoot.Epoch > 0 {
-		c.claims.add(settings.TrustedRoot)
-	}
 	return c
 }
 
@@ -159,23 +159,31 @@ func (c *checker) advance(archive tournament.Archive, previous protocol.Root) pr
 		return protocol.Root{Epoch: summary.ResolvedEpoch, ClaimID: summary.ResolvedClaimID}
 	}
 	confirmed := *archive.GetRoot(0)
-	startEpochs := []protocol.Uint64{
-		previous.Epoch, c.adopted.Load().Epoch, c.settings.TrustedRoot.Epoch, archive.GetLastRestoredEpoch(),
-	}
-	for _, epoch := range startEpochs {
-		root := archive.GetRoot(epoch)
-		if root != nil && root.Epoch > confirmed.Epoch && c.claims.isTrusted(archive, *root) {
+	skipTo := func(trusted protocol.Root) {
+		if trusted.Epoch <= confirmed.Epoch {
+			return
+		}
+		if root := archive.GetRoot(trusted.Epoch); root != nil && toKey(*root) == toKey(trusted) {
 			confirmed = *root
 		}
+	}
+	skipTo(previous)
+	skipTo(*c.adopted.Load())
+	for _, trusted := range slices.Backward(c.settings.TrustedRoots) {
+		skipTo(trusted)
 	}
 	for {
 		epoch := confirmed.Epoch + 1
 		next := archive.GetRoot(epoch)
 		computed, isComputed := c.computed.find(epoch)
-		if next == nil || next.Epoch != epoch || !isComputed || next.Root != computed {
+		if next == nil || next.Epoch != epoch || !isComputed {
 			return confirmed
 		}
-		if parent := c.claims.findParent(archive, *next); parent == nil || !c.claims.contains(*parent) {
+		// The confirmed root may come from a certificate, and belong to another fork than that of this voter's node.
+		if computed != (ComputedRoot{ParentRoot: confirmed.Root, Root: next.Root}) {
+			return confirmed
+		}
+		if parent := c.claims.findParent(archive, *next); parent == nil || parent.ClaimID != confirmed.ClaimID {
 			return confirmed
 		}
 		c.claims.add(*next)

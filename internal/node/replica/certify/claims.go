@@ -1,9 +1,9 @@
 package certify
 
 import (
-	"slices"
 	"sync"
 
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -15,16 +15,21 @@ import (
 // preimages, and no entry here depends on it. trustedClaims is safe for concurrent use.
 type trustedClaims struct {
 	domain *protocol.Domain
-	// signerSets are the configured sets whose majority may have certified a restored root.
-	signerSets [][]protocol.Address
+	// configured holds the roots that need no checkpoints. It is immutable.
+	configured map[peerapi.RootKey]bool
 
 	mutex  sync.Mutex
 	epochs map[protocol.Hash]protocol.Uint64
 }
 
-func newTrustedClaims(domain *protocol.Domain, signerSets ...[]protocol.Address) *trustedClaims {
+func newTrustedClaims(domain *protocol.Domain, configured []protocol.Root) *trustedClaims {
 	epochs := map[protocol.Hash]protocol.Uint64{domain.GenesisHash: 0}
-	return &trustedClaims{domain: domain, signerSets: signerSets, epochs: epochs}
+	t := &trustedClaims{domain: domain, configured: map[peerapi.RootKey]bool{}, epochs: epochs}
+	for _, root := range configured {
+		t.configured[toKey(root)] = true
+		t.add(root)
+	}
+	return t
 }
 
 func (t *trustedClaims) add(root protocol.Root) {
@@ -40,24 +45,12 @@ func (t *trustedClaims) contains(root protocol.Root) bool {
 	return exists && epoch == root.Epoch
 }
 
-// adoptRestored trusts an entry of the archive if a restore has saved a valid certificate for it, and reports that.
-func (t *trustedClaims) adoptRestored(archive tournament.Archive, root protocol.Root) bool {
-	root.Signatures = archive.GetRestoredCertificate(root.Epoch)
-	hasSigned := func(signers []protocol.Address) bool { return t.domain.VerifyCertificate(root, signers) == nil }
-	if len(root.Signatures) == 0 || !slices.ContainsFunc(t.signerSets, hasSigned) {
-		return false
-	}
-	t.add(root)
-	return true
-}
-
-func (t *trustedClaims) isTrusted(archive tournament.Archive, root protocol.Root) bool {
-	return t.contains(root) || t.adoptRestored(archive, root)
-}
-
 // matchesID reports whether the root and the block of an entry are those that its claim ID commits to.
 func (t *trustedClaims) matchesID(archive tournament.Archive, root protocol.Root) bool {
-	return t.findParent(archive, root) != nil || t.adoptRestored(archive, root)
+	if t.configured[toKey(root)] {
+		return root.L2BlockNumber == t.domain.EpochEndBlock(root.Epoch)
+	}
+	return t.findParent(archive, root) != nil
 }
 
 // findParent returns the previous epoch's entry, or nil unless root.ClaimID commits to that entry's ID and to root.
@@ -81,7 +74,7 @@ func (t *trustedClaims) isLinked(archive tournament.Archive, root protocol.Root)
 		return toKey(root) == toKey(*archive.GetRoot(0))
 	}
 	current := &root
-	for epoch := root.Epoch + 1; current != nil && !t.isTrusted(archive, *current); epoch++ {
+	for epoch := root.Epoch + 1; current != nil && !t.contains(*current); epoch++ {
 		current = archive.GetRoot(epoch)
 	}
 	for current != nil && current.Epoch > root.Epoch {

@@ -30,10 +30,10 @@ type computedRoots struct {
 	notify func()
 
 	mutex sync.Mutex
-	roots map[protocol.Uint64]protocol.Hash
+	roots map[protocol.Uint64]ComputedRoot
 }
 
-func (c *computedRoots) find(epoch protocol.Uint64) (protocol.Hash, bool) {
+func (c *computedRoots) find(epoch protocol.Uint64) (ComputedRoot, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	root, exists := c.roots[epoch]
@@ -41,7 +41,7 @@ func (c *computedRoots) find(epoch protocol.Uint64) (protocol.Hash, bool) {
 }
 
 // refresh reads one epoch's root, and discards all earlier answers if the node has changed this one.
-func (c *computedRoots) refresh(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+func (c *computedRoots) refresh(ctx context.Context, epoch protocol.Uint64) (ComputedRoot, error) {
 	root, err := c.readRoot(ctx, epoch)
 	if err != nil {
 		return root, err
@@ -107,5 +107,5 @@ func (c *computedRoots) readRange(ctx context.Context, firstEpoch, lastEpoch pro
 func (c *computedRoots) deleteThrough(lastEpoch protocol.Uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.roots, func(epoch protocol.Uint64, _ protocol.Hash) bool { return epoch <= lastEpoch })
+	maps.DeleteFunc(c.roots, func(epoch protocol.Uint64, _ ComputedRoot) bool { return epoch <= lastEpoch })
 }

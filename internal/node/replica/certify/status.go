@@ -57,13 +57,21 @@ func (c *checker) compareRoot(ctx context.Context, epoch protocol.Uint64) error 
 	}
 	// A replica without a readable state says so in its readiness.
 	_ = c.options.State.ReadArchive(func(archive tournament.Archive) {
+		parent := archive.GetRoot(epoch - 1)
 		switch root := archive.GetRoot(epoch); {
 		case root == nil:
-		case root.Root != computed:
-			err = fmt.Errorf("epoch %d has resolved to root %s, but the rollup node has %s", epoch, root.Root, computed)
+		case root.Root != computed.Root:
+			err = newMismatchError(*root, computed.Root)
+		case epoch > 0 && parent != nil && parent.Root != computed.ParentRoot:
+			err = newMismatchError(*parent, computed.ParentRoot)
 		case epoch > 0 && !c.claims.matchesID(archive, *root):
 			err = fmt.Errorf("epoch %d has resolved to claim ID %s, which is not its hash", epoch, root.ClaimID)
 		}
 	})
 	return err
+}
+
+func newMismatchError(resolved protocol.Root, computed protocol.Hash) error {
+	return fmt.Errorf("epoch %d has resolved to root %s, but the rollup node has %s",
+		resolved.Epoch, resolved.Root, computed)
 }
