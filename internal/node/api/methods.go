@@ -43,7 +43,7 @@ func init() {
 		newMethod("arbiter_getDivergences", admission.KindDispute, 2, getDivergences),
 		newMethod("arbiter_getCheckpoints", admission.KindDispute, 1, getCheckpoints),
 
-		newMethod("arbiter_getBackers", admission.KindPage, 1, getBackers),
+		newMethod("arbiter_getBackers", admission.KindDispute, 1, getBackers),
 		newMachinePage("arbiter_getTournaments", admission.KindPage, (*machine).GetTournaments),
 		newMachinePage("arbiter_getAccounts", admission.KindPage, (*machine).GetAccounts),
 		newArchivePage("arbiter_getDeposits", admission.KindPage, archive.GetDeposits),
