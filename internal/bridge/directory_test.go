@@ -68,10 +68,13 @@ func writeVersion1Record(t *testing.T, directory string, fileSystem vfs.FS) {
 	setText(makeReleaseKey(hash), `{"number":"0x1","withdrawalHash":"%s","epoch":"0x1","target":"%s","value":"0x7"}`,
 		hash, recipient)
 	setText(tableBalances.makeKey(recipient[:]...), `"0x7"`)
-	for index, epoch := range []protocol.Uint64{1, 2} {
+	arbiter := newArbiter()
+	for index := range 2 {
+		arbiter.resolveEpoch(t)
+		root := arbiter.roots[index]
 		acceptedAt := time.Now().Add(time.Duration(index) * time.Hour)
-		setText(tableRoots.makeNumberKey(epoch), `{"epoch":"%s","root":"%s","acceptedAt":"%s"}`,
-			epoch, newClaim(t, epoch, 1).OutputRootProof.Hash(), acceptedAt.Format(time.RFC3339Nano))
+		setText(tableRoots.makeNumberKey(root.Epoch), `{"epoch":"%s","root":"%s","claimId":"%s","acceptedAt":"%s"}`,
+			root.Epoch, root.Root, root.ClaimID, acceptedAt.Format(time.RFC3339Nano))
 	}
 	require.NoError(t, s.Close())
 }
