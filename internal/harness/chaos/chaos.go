@@ -35,6 +35,7 @@ func Run(ctx context.Context, options Options) (*history.History, error) {
 	c.recordFailure(c.runPhases(ctx, selected))
 	c.recordFailure(c.readFinalStates(ctx))
 	c.recordFailure(c.close())
+	c.logUsage()
 	return c.recorder.BuildHistory(c.newHeader()), ctx.Err()
 }
 

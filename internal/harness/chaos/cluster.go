@@ -175,6 +175,15 @@ func (c *cluster) recordFailure(err error) {
 	}
 }
 
+// logUsage logs the CPU time of each process over all its runs.
+func (c *cluster) logUsage() {
+	attributes := []any{"at", c.recorder.Now()}
+	for _, process := range c.Processes {
+		attributes = append(attributes, process.Name, process.GetUsage().CPUTime.Round(retryInterval))
+	}
+	c.logger.Info("measured the CPU time", attributes...)
+}
+
 // addCleanup makes close call a function that cannot fail.
 func (c *cluster) addCleanup(cleanUp func()) {
 	c.closers = append(c.closers, func() error {

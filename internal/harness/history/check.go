@@ -43,6 +43,7 @@ func newChecker(header Header, domain *protocol.Domain) *checker {
 		lists:  newLists(),
 		report: Report{
 			Violations: []Violation{}, FaultsInjected: map[string]int{}, Rejections: map[protocol.Reason]int{},
+			Margins: map[TimeCheck]Margin{},
 		},
 		violationCounts: map[Promise]int{},
 		periods:         map[PeriodKind][]Period{},

@@ -122,10 +122,13 @@ func (d *delayChecker) checkProposalDelay(opening, proposal protocol.Result) {
 	start := d.writes[opening.ID].firstSent
 	end := d.findCommitTime(proposal)
 	limit := d.header.ProofTime
+	check := CheckProposal
 	if d.overlapsFault(start, end) {
 		limit += ResumeLimit
+		check = CheckProposalDuringFault
 	}
 	delay := d.measureCounted(start, end)
+	d.recordMargin(check, start, delay, limit)
 	d.report.MaxProposalDelayMs = max(d.report.MaxProposalDelayMs, delay.Milliseconds())
 	if delay > limit {
 		d.reportViolation(PromiseHonestProposal,
@@ -143,7 +146,9 @@ func (d *delayChecker) checkResolutionDelay(seal, proposal protocol.Result) {
 	end := d.roots.items[seal.Epoch].firstSeen
 	delay := d.measureCounted(start, end)
 	d.report.MaxExcessDelayMs = max(d.report.MaxExcessDelayMs, (delay - window).Milliseconds())
-	if limit := window + time.Duration(max(1, len(attackers)))*d.header.ProofTime; delay > limit {
+	limit := window + time.Duration(max(1, len(attackers)))*d.header.ProofTime
+	d.recordMargin(CheckDelivery, start, delay, limit)
+	if delay > limit {
 		d.reportViolation(PromiseDelayBound,
 			"epoch %d was proposed at %s and delivered at %s: %s outside outages, limit %s for %d attackers",
 			seal.Epoch, start, end, delay, limit, len(attackers))
@@ -156,7 +161,12 @@ func (d *delayChecker) checkResolutionDelay(seal, proposal protocol.Result) {
 	}
 	excludedTime := max(0, end-start) - delay
 	arbiterDelay := toDuration(d.model.resolved[seal.Epoch].resolvedMs-proposal.TimeMs) - excludedTime
-	if limit := window + time.Duration(len(attackers))*d.header.ProofTime; arbiterDelay > limit {
+	limit = window + time.Duration(len(attackers))*d.header.ProofTime
+	// Without an attacker, the rules resolve an epoch exactly at this limit.
+	if len(attackers) > 0 || arbiterDelay > limit {
+		d.recordMargin(CheckResolution, start, arbiterDelay, limit)
+	}
+	if arbiterDelay > limit {
 		d.reportViolation(PromiseDelayBound,
 			"epoch %d was proposed at %s and resolved after %s of arbiter time outside outages, "+
 				"limit %s for %d bonded attackers", seal.Epoch, start, arbiterDelay, limit, len(attackers))

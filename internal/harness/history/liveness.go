@@ -23,6 +23,7 @@ func (c *checker) checkResumption() {
 	for _, stall := range c.listStalls() {
 		for _, part := range subtractPeriods(stall, degraded) {
 			duration := measureOverlap(c.periods[PeriodLoad], part.Start, part.End)
+			c.recordMargin(CheckResumption, part.Start, duration, ResumeLimit)
 			if duration.Milliseconds() > c.report.MaxResumeMs {
 				c.report.MaxResumeMs = duration.Milliseconds()
 				c.report.MaxResumeStartMs = part.Start.Milliseconds()

@@ -69,6 +69,8 @@ type Report struct {
 	MaxExcessDelayMs int64 `json:"maxExcessDelayMs"`
 	// MaxProposalDelayMs is the longest time from a seal to its honest proposal, less the outages.
 	MaxProposalDelayMs int64 `json:"maxProposalDelayMs"`
+	// Margins holds the smallest margin of each time check that had anything to measure.
+	Margins map[TimeCheck]Margin `json:"margins"`
 	// WritesPerSecond is the mean rate of AcknowledgedWrites under load, outages included.
 	WritesPerSecond int `json:"writesPerSecond"`
 	// StarvedMs is the sum of the periods of kind PeriodStarved.
