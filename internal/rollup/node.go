@@ -45,13 +45,16 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	return runNode(ctx, &settings, runtime, vfs.Default, vfs.Default)
 }
 
+func newPin(domain *protocol.Domain) datadir.Pin {
+	return datadir.Pin{Service: "rollup", FormatVersion: formatVersion, GenesisHash: domain.GenesisHash}
+}
+
 func runNode(ctx context.Context, settings *Config, runtime *service.Runtime, chainFS, logFS vfs.FS) (err error) {
 	domain, err := config.LoadGenesis(settings.Genesis)
 	if err != nil {
 		return err
 	}
-	pin := datadir.Pin{Service: "rollup", FormatVersion: formatVersion, GenesisHash: domain.GenesisHash}
-	lock, err := datadir.OpenAndMigrate(string(settings.DataDir), pin, func(stored datadir.Pin) error {
+	lock, err := datadir.OpenAndMigrate(string(settings.DataDir), newPin(domain), func(stored datadir.Pin) error {
 		return migrateDirectory(chainFS, settings, domain, stored)
 	})
 	if err != nil {
@@ -169,6 +172,7 @@ func (n *node) openLog(fs vfs.FS) (err error) {
 	}
 	if n.sealer != nil {
 		options.RefreshRevocations = n.sealer.refreshRevocations
+		options.GetSealedBlock = n.sealer.sealedBlock.Load
 	}
 	if replication := n.settings.Replication; replication != nil {
 		options.Peers = replication.Peers

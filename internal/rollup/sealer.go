@@ -19,6 +19,8 @@ import (
 const (
 	// pollInterval is the time between checks of the arbiter's summary.
 	pollInterval = 250 * time.Millisecond
+	// hedgeDelay is the time after which a request also goes to the next replica, so that a slow one delays no seal.
+	hedgeDelay = 250 * time.Millisecond
 	// roundTimeout is the initial timeout of a round of requests.
 	roundTimeout = 5 * time.Second
 	// A round sends its seals in one pipelined submission and checks one page, so its round trips don't grow with them.
@@ -42,6 +44,8 @@ type sealer struct {
 	disagreements *disagreements
 	// confirmedEpoch is the last epoch up to which a majority of the members has computed this node's seals.
 	confirmedEpoch atomic.Uint64
+	// sealedBlock is the last block of the sealed epoch in the last summary, and nil before the first.
+	sealedBlock atomic.Pointer[protocol.Uint64]
 
 	// The goroutine of the poller owns the remaining fields.
 	rules protocol.Rules
@@ -145,6 +149,7 @@ func (s *sealer) followArbiter(ctx context.Context) error {
 		s.checkedEpoch = min(s.checkedEpoch, summary.ResolvedEpoch)
 	}
 	s.sealedEpoch = summary.SealedEpoch
+	s.sealedBlock.Store(new(s.domain.EpochEndBlock(summary.SealedEpoch)))
 	if err := s.disagreements.withSeals.recordResult(s.checkSeals(ctx)); err != nil {
 		return err
 	}
@@ -227,6 +232,7 @@ func (s *sealer) newClient(signer *protocol.Signer) (*client.Client, error) {
 	sequencer := s.settings.Sequencer
 	endpoints := connect.Endpoints{ArbiterURLs: sequencer.Endpoints, ArbiterCA: sequencer.CA}
 	options := client.Options{GenesisHash: s.domain.GenesisHash, Signers: sequencer.Signers, Identity: signer}
+	options.GetHedgeDelay = func() time.Duration { return hedgeDelay }
 	return endpoints.NewClient(options)
 }
 

@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"time"
@@ -83,10 +84,15 @@ func (l *snapshotLoader) installFromAnyMember(ctx context.Context, target resolv
 	}
 }
 
-// ReadValues implements group.Chain.
+// ReadValues implements group.Chain. Pebble shows a batch while its fsync runs, but an inputs root is withheld until
+// its epoch is served. A majority therefore serves each epoch before its seal, and no proposal waits for a disk.
 func (s *store) ReadValues(_ context.Context, keys [][]byte) ([][]byte, error) {
+	lastServedKey := makeKey(prefixInputsRoot, s.layout.EpochOfBlock(s.head.Load().Number+1)-1)
 	values := make([][]byte, len(keys))
 	for index, key := range keys {
+		if bytes.HasPrefix(key, []byte{prefixInputsRoot}) && bytes.Compare(key, lastServedKey) > 0 {
+			return nil, errNotProduced
+		}
 		var err error
 		values[index], err = s.readBytes(key)
 		if err != nil {

@@ -34,6 +34,7 @@ type elector struct {
 	logger          *slog.Logger
 	electionTimeout time.Duration
 	view            *leaderView
+	canCampaign     func() bool
 
 	// silentTickCount counts the ticks since the last message of a leader.
 	silentTickCount int
@@ -129,7 +130,7 @@ func (e *elector) campaignIfDue() {
 		return
 	}
 	if node.now >= e.campaignAt {
-		if !e.isWaitingForDisks() {
+		if !e.isWaitingForDisks() && (e.canCampaign == nil || e.canCampaign()) {
 			_ = node.raw.Campaign() // It ignores a replica that is not a voter.
 			node.router.inbox.wake()
 		}

@@ -26,6 +26,7 @@
 // Step 2 misses the rollback of a whole volume while no reachable peer has seen the member since that image. The
 // reachable disks are then identical to those after a crash, from which the group must continue. A member that
 // returns with the lost entries finds its state hash in the minority, and keeps that state on disk for the operator.
+// A group with a witness outside itself narrows that case with Options.CanCampaign.
 //
 // # Lock order
 //
@@ -82,6 +83,8 @@ type Options struct {
 	OpenMachine func(*storage.State, *membership.Record) (Machine, error)
 	// GetRevokedCertificates returns the serial numbers of the TLS certificates that get no connection.
 	GetRevokedCertificates func() []protocol.Hash
+	// CanCampaign, if set, keeps the member from starting an election while it returns false. It must not block.
+	CanCampaign func() bool
 	// CheckNonVoterEntry returns an error unless a non-voting member may propose an entry with this data.
 	// cosignatureCount is the number of signatures that each replica recovers to apply it.
 	CheckNonVoterEntry func(data []byte) (cosignatureCount int, err error)

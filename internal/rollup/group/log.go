@@ -64,6 +64,9 @@ type Options struct {
 	Chain    Chain
 	// GetProductionLimit returns the last block that the node could produce.
 	GetProductionLimit func() protocol.Uint64
+	// GetSealedBlock returns the last block that the arbiter has sealed, or nil while that is unknown. The field is nil
+	// if the node has no arbiter.
+	GetSealedBlock func() *protocol.Uint64
 	// GetRevokedCertificates returns the last known revocations, and RefreshRevocations makes those current.
 	GetRevokedCertificates func() []protocol.Hash
 	RefreshRevocations     func(context.Context) error
@@ -80,6 +83,8 @@ type Log struct {
 	seedMutex sync.Mutex
 	// joinErr is why the last attempt to create or join a log failed.
 	joinErr atomic.Pointer[error]
+	// isEligible is set once the node may campaign, and stays set.
+	isEligible atomic.Bool
 }
 
 // Open locks the log's directory. The caller must call Run, which releases it.
@@ -103,6 +108,7 @@ func Open(options Options) (*Log, error) {
 		Logger:       options.Logger.With("component", "input log"),
 		MetricPrefix: "arbiter_rollup_", OpenMachine: openMachine, ClientTLS: l.links.newClientConfig,
 		GetRevokedCertificates: options.GetRevokedCertificates,
+		CanCampaign:            l.canCampaign,
 		CheckNonVoterEntry:     func([]byte) (int, error) { return 0, errNotSequencer },
 	})
 	return l, err
@@ -116,7 +122,9 @@ func (l *Log) Run(ctx context.Context, listener net.Listener) error {
 	if listener == nil {
 		return l.host.Run(ctx, l.maintainMembership)
 	}
-	return l.host.Run(ctx, l.maintainMembership, func(ctx context.Context) error { return l.serveCalls(ctx, listener) })
+	return l.host.Run(ctx, l.maintainMembership,
+		l.grantEligibility(l.hasSealedBlock), l.grantEligibility(l.hasLongestChain),
+		func(ctx context.Context) error { return l.serveCalls(ctx, listener) })
 }
 
 // View is the end of the committed inputs. Changed is closed when a newer view exists.
@@ -161,7 +169,8 @@ func (l *Log) IsSequencer() bool {
 func (l *Log) CheckReady() error {
 	current, err := l.getIncarnation()
 	if err != nil {
-		return fmt.Errorf("the node has not caught up with a majority: %w", cmp.Or(*l.joinErr.Load(), err))
+		cause := cmp.Or(*l.joinErr.Load(), l.explainIneligibility(), err)
+		return fmt.Errorf("the node has not caught up with a majority: %w", cause)
 	}
 	if self := current.GetState().Members.FindMember(l.host.GetID()); self != nil && isAwaitingVote(*self) {
 		return errors.New("the node has not received its vote yet")
