@@ -41,8 +41,7 @@ type Agent struct {
 	replicas        []*client.Client
 	trackerNodes    []*opstack.Node
 	lastSummaryTime atomic.Pointer[time.Time]
-	// pollLatency is the duration of the last successful poll.
-	pollLatency atomic.Int64
+	pollLatencies   latencyWindow
 }
 
 // New makes no request. identity may be nil. The caller calls Agent.Connect before Agent.Run, and Agent.Close.

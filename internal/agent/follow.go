@@ -62,7 +62,7 @@ func (a *Agent) pollReplica(ctx context.Context, replica *client.Client) error {
 	if err != nil {
 		return err
 	}
-	a.pollLatency.Store(int64(time.Since(startTime)))
+	a.pollLatencies.addSample(time.Since(startTime))
 	a.lastSummaryTime.Store(new(time.Now()))
 	a.Tracker.observeSummary(summary, requestPosition)
 	if a.Observer != nil {

@@ -16,7 +16,7 @@ func (t *Tracker) getPosition() position {
 }
 
 // observeSummary takes a linearizable summary and the tracker's position from before its request. A summary that is
-// behind that position shows a restore; one that was only overtaken in flight is ignored.
+// behind that position shows a restore; one that was only overtaken in flight does not.
 func (t *Tracker) observeSummary(summary protocol.Summary, requestPosition position) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -24,6 +24,12 @@ func (t *Tracker) observeSummary(summary protocol.Summary, requestPosition posit
 	case summary.EventCount < requestPosition.eventCount || summary.SubmissionCount < requestPosition.submissionCount:
 		t.replaceHistory(summary)
 	case summary.EventCount < t.position.eventCount:
+		// Under load the stream overtakes most summaries, and it does not report the claims that a revocation orphans.
+		t.nowMs = max(t.nowMs, summary.NowMs)
+		if summary.FrozenUntilMs > t.frozenUntilMs {
+			t.frozenUntilMs = summary.FrozenUntilMs
+			t.discardConclusions()
+		}
 	case summary.SealedEpoch < t.view.SealedEpoch || summary.ResolvedEpoch < t.view.ResolvedEpoch,
 		summary.ResolvedEpoch == t.view.ResolvedEpoch && summary.ResolvedClaimID != t.resolved.LastID:
 		t.replaceHistory(summary)

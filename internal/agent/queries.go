@@ -2,21 +2,43 @@ package agent
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"arbiter/protocol"
 )
 
-// The client's hedge delay is a multiple of the last poll's latency, within these bounds. So a healthy cluster gets one
-// attempt at any distance.
+// The client's hedge delay is a multiple of the lowest latency of the recent polls, within these bounds. So a healthy
+// cluster gets one attempt at any distance, and a slow replica does not postpone the attempt that bypasses it.
 const (
 	hedgeLatencyFactor = 4
 	minHedgeDelay      = 100 * time.Millisecond
 	maxHedgeDelay      = time.Second
 )
 
+// latencyWindow holds the latest samples, which are 0 at first. It is safe for concurrent use.
+type latencyWindow struct {
+	mutex     sync.Mutex
+	samples   [8]time.Duration
+	nextIndex int
+}
+
+func (w *latencyWindow) addSample(latency time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.samples[w.nextIndex] = latency
+	w.nextIndex = (w.nextIndex + 1) % len(w.samples)
+}
+
+func (w *latencyWindow) getMinimum() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Min(w.samples[:])
+}
+
 func (a *Agent) getHedgeDelay() time.Duration {
-	return min(max(hedgeLatencyFactor*time.Duration(a.pollLatency.Load()), minHedgeDelay), maxHedgeDelay)
+	return min(max(hedgeLatencyFactor*a.pollLatencies.getMinimum(), minHedgeDelay), maxHedgeDelay)
 }
 
 func (a *Agent) getEpochs(ctx context.Context, firstEpoch protocol.Uint64, limit int) ([]protocol.Epoch, error) {

@@ -159,3 +159,30 @@ func TestRulesAreReadAgainUntilTheyAreCurrent(t *testing.T) {
 		require.EqualValues(t, 2, f.waitForView().Rules.ConfigVersion)
 	})
 }
+
+func TestOvertakenSummaryWithARevocationDiscardsTheBackingOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{nodes: []nodeState{healthyNode}}
+		f.tracker.RecordBacking(f.startTracker(t, newSummary(1, 0, 4)).Generation, 4, nil)
+		requestPosition := f.tracker.getPosition()
+		f.tracker.observeEvents([]protocol.Event{{Number: 2}, {Number: 3}})
+		summary := newSummary(2, 0, 4)
+		summary.FrozenUntilMs = 1000
+		f.tracker.observeSummary(summary, requestPosition)
+		view := f.waitForView()
+		require.Zero(t, view.BackedEpoch)
+		requireCorrectChain(t, view)
+
+		summary.EventCount = 3
+		require.Equal(t, view.Generation, f.observeSummary(summary).Generation)
+	})
+}
+
+func TestSlowReplicaDoesNotRaiseTheHedgeDelay(t *testing.T) {
+	var a Agent
+	for range 10 {
+		a.pollLatencies.addSample(80 * time.Millisecond)
+		a.pollLatencies.addSample(2 * time.Second)
+	}
+	require.Equal(t, 320*time.Millisecond, a.getHedgeDelay())
+}

@@ -86,7 +86,8 @@ func (r *epochReader) readEpochs(ctx context.Context, firstEpoch, count protocol
 			epochs = withInputs
 		}
 	}
-	r.isHeadStale = err == nil || isDataError(err)
+	// A timeout counts against rollup_getEpochs again only once the node has answered another request.
+	r.isHeadStale = err == nil || isDataError(err) || (isAvailable && errors.Is(err, errTimeout))
 	if err == nil && len(epochs) == 0 {
 		return nil, newLaggingError(firstEpoch, finalizedBlock)
 	}
