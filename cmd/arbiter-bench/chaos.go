@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/urfave/cli/v3"
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/harness/chaos"
 	"arbiter/internal/harness/chaos/faultyhost"
@@ -133,5 +134,8 @@ func runChaos(ctx context.Context, command *cli.Command, workspace workspace, op
 	if err != nil {
 		return err
 	}
-	return errors.Join(output.Truncate(0), recorded.Write(output), checkHistory(command, recorded))
+	var writer errgroup.Group
+	writer.Go(func() error { return errors.Join(output.Truncate(0), recorded.Write(output)) })
+	checkErr := checkHistory(command, recorded)
+	return errors.Join(writer.Wait(), checkErr)
 }

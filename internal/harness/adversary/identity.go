@@ -63,8 +63,13 @@ func (s Seed) NewIdentities(count int) []*protocol.Signer {
 
 // GenerateInParallel returns generate(0) to generate(count - 1), computed on all cores.
 func GenerateInParallel[T any](count int, generate func(index int) T) []T {
+	return GenerateOnCores(runtime.GOMAXPROCS(0), count, generate)
+}
+
+// GenerateOnCores is GenerateInParallel on at most coreCount cores.
+func GenerateOnCores[T any](coreCount, count int, generate func(index int) T) []T {
 	values := make([]T, count)
-	workerCount := min(count, runtime.GOMAXPROCS(0))
+	workerCount := min(count, coreCount)
 	var workers sync.WaitGroup
 	for first := range workerCount {
 		workers.Go(func() {

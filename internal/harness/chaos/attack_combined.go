@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"arbiter/client"
 	"arbiter/internal/agent"
@@ -41,7 +42,7 @@ func (w *workload) sendJunk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := junk.Options{PerMinute: junkPerMinute, Seed: w.seed.Derive("junk")}
+	options := junk.Options{PerMinute: junkPerMinute, Seed: w.seed.Derive("junk"), RebuildsOnOneCore: true}
 	options.Spammers = options.Seed.NewIdentities(spammerCount)
 	for _, h := range w.hosts {
 		options.URLs = append(options.URLs, h.GetRPCURL())
@@ -66,12 +67,13 @@ func (w *workload) sendJunk(ctx context.Context) error {
 			Prover:   w.provers[0].Signer,
 			Accepted: []*protocol.Submission{adversary.SignBond(w.Domain, w.Custodian, options.Spammers[0].Address())},
 		}
+		nextTargetTime := time.Now().Add(w.window / 2)
 		if generator == nil {
 			generator = junk.Start(context.WithoutCancel(ctx), options, target)
 		} else {
 			generator.SetTarget(target)
 		}
-		service.Sleep(ctx, w.window/2)
+		service.Sleep(ctx, time.Until(nextTargetTime))
 	}
 	if generator != nil {
 		w.recorder.Add(history.Record{Junk: generator.Stop().SentPerMinute})

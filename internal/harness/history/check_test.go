@@ -221,6 +221,16 @@ func TestCheckAcceptsCorrectHistories(t *testing.T) {
 	}
 }
 
+func TestReportShowsTheSmallestMargin(t *testing.T) {
+	f := newFixture(t)
+	addOutageAndSilence(f, ResumeLimit-30*time.Millisecond)
+	report, err := Check(f.History)
+	require.NoError(t, err)
+	require.Equal(t, Margin{MarginMs: 30, LimitMs: 2000, StartMs: 60_000}, report.Margins[CheckResumption])
+	require.Positive(t, report.Margins[CheckProposal].MarginMs)
+	require.Positive(t, report.Margins[CheckDelivery].MarginMs)
+}
+
 func addReadsDuringFirstDeposit(f *fixture, totals ...uint64) {
 	for index, total := range totals {
 		call := f.addCall(

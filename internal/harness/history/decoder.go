@@ -125,14 +125,8 @@ func (d *decoder) recordDeliveries(subscribe *Call, payload json.RawMessage) err
 	} else if err := json.Unmarshal(payload, &update); err != nil {
 		return err
 	}
+	session := fmt.Sprintf("subscription %s of %s to %s at %s", subscribe.Result, d.client, d.replica, subscribe.Start)
 	for _, item := range update.Items {
-		session := fmt.Sprintf(
-			"subscription %s of %s to %s at %s",
-			subscribe.Result,
-			d.client,
-			d.replica,
-			subscribe.Start,
-		)
 		delivery := &Delivery{Session: session, Time: d.recorder.Now(), Cursor: cursor}
 		target := any(&delivery.Event)
 		if topic == protocol.TopicRoots {

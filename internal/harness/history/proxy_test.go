@@ -36,7 +36,7 @@ func TestProxyRecordsEachCallOfABatch(t *testing.T) {
 
 	require.JSONEq(t, responses, response.Body.String())
 	var outcomes []string
-	for _, record := range recorder.records {
+	for _, record := range recorder.BuildHistory(Header{}).Records {
 		outcomes = append(outcomes, record.Call.Method+":"+string(record.Call.Result)+string(record.Call.Reason))
 	}
 	require.Equal(t, []string{"refused:no_quorum", "answered:null", "unanswered:"}, outcomes)
@@ -50,8 +50,9 @@ func TestDecoderRecordsBinarySubmissions(t *testing.T) {
 	d.decodeRequest(websocket.BinaryMessage, request)
 	d.decodeResponse(websocket.TextMessage, []byte(`{"id":256,"result":{}}`))
 
-	require.Len(t, d.recorder.records, 1)
-	require.NoError(t, d.recorder.records[0].Call.decodeParams(decoded))
+	records := d.recorder.BuildHistory(Header{}).Records
+	require.Len(t, records, 1)
+	require.NoError(t, records[0].Call.decodeParams(decoded))
 	require.Equal(t, sent, decoded)
 }
 
@@ -66,8 +67,9 @@ func TestDecoderRecordsEachStreamedItem(t *testing.T) {
 		{"params":{"subscription":"b","result":{"items":[{"number":"0x7"}]}}},
 		{"params":{"subscription":"b","error":{}}}]`))
 
-	require.Len(t, d.recorder.records, 4)
-	root, event := d.recorder.records[2].Delivery, d.recorder.records[3].Delivery
+	records := d.recorder.BuildHistory(Header{}).Records
+	require.Len(t, records, 4)
+	root, event := records[2].Delivery, records[3].Delivery
 	require.Equal(
 		t,
 		[]protocol.Uint64{4, 5, 7, 7},
@@ -81,8 +83,9 @@ func TestDecoderReportsANotificationWithoutResultOrError(t *testing.T) {
 	d.decodeRequest(websocket.TextMessage, []byte(`{"id":1,"method":"arbiter_subscribe","params":["roots"]}`))
 	d.decodeResponse(websocket.TextMessage, []byte(`[{"id":1,"result":"a"},{"params":{"subscription":"a"}}]`))
 
-	require.Len(t, d.recorder.records, 2)
-	require.NotEmpty(t, d.recorder.records[1].Failure)
+	records := d.recorder.BuildHistory(Header{}).Records
+	require.Len(t, records, 2)
+	require.NotEmpty(t, records[1].Failure)
 }
 
 func FuzzDecoder(f *testing.F) {

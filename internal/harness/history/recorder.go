@@ -6,11 +6,14 @@ import (
 	"time"
 )
 
+const recordsPerChunk = 4096
+
 // Recorder collects the records of one run. It is safe for concurrent use.
 type Recorder struct {
 	startTime time.Time
 	mutex     sync.Mutex
-	records   []Record
+	// chunks holds the records. Growing a single slice would block every proxy while it is copied.
+	chunks [][]Record
 }
 
 // NewRecorder starts the clock of a run.
@@ -23,7 +26,11 @@ func (r *Recorder) Now() time.Duration { return time.Since(r.startTime) }
 func (r *Recorder) Add(record Record) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.records = append(r.records, record)
+	if len(r.chunks) == 0 || len(r.chunks[len(r.chunks)-1]) == recordsPerChunk {
+		r.chunks = append(r.chunks, make([]Record, 0, recordsPerChunk))
+	}
+	last := &r.chunks[len(r.chunks)-1]
+	*last = append(*last, record)
 }
 
 // BeginPeriod sets the period's start to now. The first call of end sets its end and records it.
@@ -40,5 +47,5 @@ func (r *Recorder) BuildHistory(header Header) *History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	header.Version = Version
-	return &History{Header: header, Records: slices.Clip(r.records)}
+	return &History{Header: header, Records: slices.Concat(r.chunks...)}
 }

@@ -67,12 +67,15 @@ func (p *Proxy) computeResult(ctx context.Context, faults *Faults, c call) (any,
 	case outputMethod:
 		p.delayOutput(ctx, faults)
 		block, _ := c.getNumber(0)
-		output, err := p.getOutput(ctx, faults, block)
+		output, err := p.relayOutput(ctx, faults, block)
 		if err == nil {
 			p.outputCount.Add(1)
 		}
 		return output, err
 	case statusMethod:
+		if faults.ForkBlock == 0 {
+			break
+		}
 		var status opstack.SyncStatus
 		err := p.forwardCall(ctx, c, &status)
 		faults.limitFinalizedHead(&status)
@@ -112,6 +115,16 @@ func (f *Faults) limitFinalizedHead(status *opstack.SyncStatus) {
 		status.FinalizedL2 = opstack.L2BlockRef{}
 		status.FinalizedL2.Number = uint64(f.ForkBlock - 1)
 	}
+}
+
+// relayOutput is getOutput, but does not decode an output that no fault changes.
+func (p *Proxy) relayOutput(ctx context.Context, faults *Faults, block protocol.Uint64) (any, error) {
+	if faults.ForkBlock > 0 || block < faults.FirstRetainedBlock {
+		return p.getOutput(ctx, faults, block)
+	}
+	var output json.RawMessage
+	err := p.upstream.CallContext(ctx, &output, outputMethod, block)
+	return output, err
 }
 
 func (p *Proxy) getOutput(ctx context.Context, faults *Faults, block protocol.Uint64) (*opstack.Output, error) {

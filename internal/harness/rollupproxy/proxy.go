@@ -22,6 +22,9 @@ import (
 	"arbiter/protocol"
 )
 
+// maxIdleConnections exceeds the concurrent calls of a deployment's agents, so that no call needs a new connection.
+const maxIdleConnections = 128
+
 // Faults is the behaviour of a Proxy. The zero value forwards every request.
 type Faults struct {
 	// OutputDelay is added to each optimism_outputAtBlock. As in op-node, the calls of one batch run in sequence.
@@ -70,6 +73,7 @@ type Proxy struct {
 	URL string
 
 	server    *httptest.Server
+	transport *http.Transport
 	upstream  *rpc.Client
 	downloads *httputil.ReverseProxy
 	genesis   *protocol.Genesis
@@ -86,11 +90,14 @@ func Listen(nodeURL string, genesis *protocol.Genesis) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	upstream, err := rpc.DialHTTP(nodeURL)
+	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections}
+	upstream, err := rpc.DialOptions(context.Background(), nodeURL,
+		rpc.WithHTTPClient(&http.Client{Transport: transport}))
 	if err != nil {
 		return nil, err
 	}
 	p := &Proxy{upstream: upstream, downloads: httputil.NewSingleHostReverseProxy(target), genesis: genesis}
+	p.transport = transport
 	p.downloads.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) {
 		writer.WriteHeader(http.StatusBadGateway)
 	}
@@ -106,6 +113,7 @@ func (p *Proxy) Close() {
 	p.server.CloseClientConnections()
 	p.server.Close()
 	p.upstream.Close()
+	p.transport.CloseIdleConnections()
 }
 
 // SetFaults replaces the faults of all later requests.

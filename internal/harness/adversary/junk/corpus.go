@@ -56,7 +56,7 @@ var bondedKinds = []kind{
 // buildCorpus encodes all messages in advance, so that sending one costs only the write. If sender is nil,
 // each message has a new key.
 func (b *builder) buildCorpus(kinds []kind, sender *protocol.Signer, seed adversary.Seed) []wsconn.Message {
-	return slices.Concat(adversary.GenerateInParallel(len(kinds), func(kindIndex int) []wsconn.Message {
+	return slices.Concat(adversary.GenerateOnCores(b.coreCount, len(kinds), func(kindIndex int) []wsconn.Message {
 		var messages []wsconn.Message
 		for size := 0; len(messages) < kinds[kindIndex].weight && (size < maxBytesPerKind || len(messages) < 4); {
 			messageSeed, messageSender := seed.Derive(kindIndex, len(messages)), sender

@@ -42,6 +42,8 @@ type Options struct {
 	Seed      adversary.Seed
 	// Spammers are bonded identities, at least one. They never propose a claim, so they stay bonded.
 	Spammers []*protocol.Signer
+	// RebuildsOnOneCore keeps SetTarget from occupying every core of a process that also relays measured traffic.
+	RebuildsOnOneCore bool
 }
 
 // Generator sends junk open-loop: it never waits for an answer, and drops a message only if every connection is full.
@@ -93,6 +95,9 @@ func Start(ctx context.Context, options Options, target Target) *Generator {
 func (g *Generator) SetTarget(target Target) {
 	seed := g.options.Seed.Derive(target.Receipts.Correct.Epoch)
 	builder := newBuilder(target, seed)
+	if g.options.RebuildsOnOneCore && g.corpora.Load() != nil {
+		builder.coreCount = 1
+	}
 	next := &corpora{anonymous: builder.buildCorpus(anonymousKinds, nil, seed)}
 	for index, spammer := range g.options.Spammers {
 		next.bonded = append(next.bonded, builder.buildCorpus(bondedKinds, spammer, seed.Derive("spammer", index)))

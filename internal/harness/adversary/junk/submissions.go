@@ -2,6 +2,7 @@ package junk
 
 import (
 	"math"
+	"runtime"
 	"slices"
 
 	"arbiter/internal/harness/adversary"
@@ -28,13 +29,16 @@ type builder struct {
 	receipts []protocol.Receipt
 	// paddedTargets has MaxTargets claims, pending ones if there are enough, none of which the last receipt convicts.
 	paddedTargets []protocol.Hash
+	// coreCount is the number of goroutines that build a corpus.
+	coreCount int
 }
 
 func newBuilder(target Target, seed adversary.Seed) *builder {
 	b := &builder{
-		Target:   target,
-		domain:   target.Receipts.Domain,
-		receipts: target.Receipts.SignAllReceipts(target.Prover),
+		coreCount: runtime.GOMAXPROCS(0),
+		Target:    target,
+		domain:    target.Receipts.Domain,
+		receipts:  target.Receipts.SignAllReceipts(target.Prover),
 	}
 	unconvicted := []protocol.Hash{target.Receipts.Correct.ID}
 	for _, attacker := range target.Attackers {
