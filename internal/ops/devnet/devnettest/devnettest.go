@@ -28,6 +28,8 @@ var buildBinary = sync.OnceValues(func() (path string, err error) {
 
 // RunTests is the TestMain of a package that uses this one. It deletes the binary after the tests.
 func RunTests(m *testing.M) {
+	// By default the race detector delays every exit by a second, and the tests run thousands of processes.
+	os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	m.Run()
 	os.RemoveAll(binaryDirectory)
 }
