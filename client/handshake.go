@@ -34,10 +34,7 @@ func (d *deployment) dialReplica(ctx context.Context, url string) (*wsconn.Conn,
 	stopInterruption := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	defer stopInterruption()
 	h := handshake{deployment: d, conn: conn, roundTrip: time.Since(startedAt)}
-	err = h.loadConfig()
-	if err == nil && d.options.Identity != nil {
-		err = h.authenticate(d.options.Identity)
-	}
+	err = h.run()
 	if err == nil {
 		return conn, h.roundTrip, nil
 	}
@@ -63,37 +60,63 @@ func (d *deployment) newDialer() wsconn.Dialer {
 	return dialer
 }
 
-func (h *handshake) loadConfig() error {
+// run takes one round trip, and a second one for an identity.
+func (h *handshake) run() error {
 	var config protocol.Config
-	if err := h.callMethod(&config, "arbiter_getConfig"); err != nil {
+	var challenge protocol.Hash
+	identity := h.deployment.options.Identity
+	calls := []handshakeCall{{method: "arbiter_getConfig", result: &config}}
+	if identity != nil {
+		calls = append(calls, handshakeCall{method: "arbiter_getChallenge", result: &challenge})
+	}
+	if err := h.callMethods(calls...); err != nil {
 		return err
 	}
-	return h.deployment.acceptConfig(&config)
-}
-
-func (h *handshake) authenticate(identity *protocol.Signer) error {
-	var challenge protocol.Hash
-	if err := h.callMethod(&challenge, "arbiter_getChallenge"); err != nil {
+	if err := h.deployment.acceptConfig(&config); err != nil || identity == nil {
 		return err
 	}
 	signature := identity.SignDigest(h.deployment.domain.Load().HashChallenge(identity.Address(), challenge))
-	return h.callMethod(new(any), "arbiter_authenticate", identity.Address(), signature)
+	return h.callMethods(handshakeCall{
+		method: "arbiter_authenticate", params: []any{identity.Address(), signature}, result: new(any),
+	})
 }
 
-func (h *handshake) callMethod(result any, method string, params ...any) error {
-	request, err := jsonrpc.EncodeRequest(1, method, params...)
-	if err != nil {
-		return err
-	}
+type handshakeCall struct {
+	method string
+	params []any
+	result any
+}
+
+// callMethods sends all calls before it reads a response. The responses can arrive in any order.
+func (h *handshake) callMethods(calls ...handshakeCall) error {
 	sentAt := time.Now()
-	h.conn.Send(wsconn.Message{Data: request})
-	response, err := readResponse(h.conn)
-	if err != nil {
-		return fmt.Errorf("%s: %w", method, err)
+	pending := map[uint64]handshakeCall{}
+	for index, call := range calls {
+		id := uint64(index + 1)
+		request, err := jsonrpc.EncodeRequest(id, call.method, call.params...)
+		if err != nil {
+			return err
+		}
+		pending[id] = call
+		h.conn.Send(wsconn.Message{Data: request})
 	}
-	h.roundTrip = min(h.roundTrip, time.Since(sentAt))
-	if response.Err != nil {
-		return response.Err
+	for len(pending) > 0 {
+		response, err := readResponse(h.conn)
+		if err != nil {
+			return fmt.Errorf("%s: %w", calls[0].method, err)
+		}
+		h.roundTrip = min(h.roundTrip, time.Since(sentAt))
+		if response.Err != nil {
+			return response.Err
+		}
+		call, isPending := pending[response.ID]
+		if !isPending {
+			return fmt.Errorf("%w: no call has the ID %d", ErrInvalidResponse, response.ID)
+		}
+		delete(pending, response.ID)
+		if err := decodeResult(response.Result, call.result); err != nil {
+			return err
+		}
 	}
-	return decodeResult(response.Result, result)
+	return nil
 }

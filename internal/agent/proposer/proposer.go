@@ -52,6 +52,7 @@ func Connect(ctx context.Context, config Config, runtime *service.Runtime) (*Pro
 		return nil, err
 	}
 	p := &Proposer{Agent: connection, Signer: signer}
+	p.Arbiter.Preconnect()
 	err = p.Connect(ctx)
 	if err == nil {
 		err = p.checkInitialBond(ctx)

@@ -58,6 +58,15 @@ func (c *client) getFlow(kind Kind, queue *fairqueue.Queue) *fairqueue.Flow {
 	return c.flows[queue]
 }
 
+func (c *client) getUsage(kind Kind) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.usages[kind] == nil {
+		return 0
+	}
+	return c.usages[kind].GetValue()
+}
+
 // selectClass applies penalties only to submissions and to input, so that junk from one user of a proxy's shared
 // connection does not delay the reads of another.
 func (c *client) selectClass(kind Kind) class {

@@ -67,6 +67,26 @@ func TestAbandonedHandshakesDoNotDelayAnHonestOne(t *testing.T) {
 	}
 }
 
+func TestUnusedBondedIdentitiesDoNotDelayAnIdentityInAnotherNetwork(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	runHarness(t, func(t *testing.T, h *harness) {
+		sendFlood := func(handshakeCount int) {
+			for count := range handshakeCount {
+				time.Sleep(cost.TLSHandshake / 4)
+				h.startHandshake(count%10, h.bondIdentity())
+			}
+		}
+		sendFlood(150)
+		// An agent opens several connections at once, so it has more unfinished handshakes than any attacker.
+		honest := h.bondIdentity()
+		_, hasFirstStarted := h.startHandshake(honestNetwork, honest)
+		_, hasSecondStarted := h.startHandshake(honestNetwork, honest)
+		sendFlood(50)
+		require.True(t, hasFirstStarted.Load())
+		require.True(t, hasSecondStarted.Load())
+	})
+}
+
 func TestHandshakesEvictNoSessionWithAPendingProposal(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		proposer := h.bondIdentity()

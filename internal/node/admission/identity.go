@@ -14,6 +14,8 @@ const (
 	standingLifetime = time.Second
 	credentialCost   = cost.Signature + cost.StoreRead
 	serverHelloBytes = 4 << 10
+	// maxSourceHandshakes caps getSourceRankOffset, so that their own usage orders the identities of a flooded network.
+	maxSourceHandshakes = 64
 )
 
 // cachedRules are the rules of one state generation.
@@ -67,14 +69,25 @@ func (s *Session) PresentCredential(credential string) {
 // ScheduleHandshake verifies the credential unless it is empty, and calls start when a TLS handshake may do its key
 // exchange. start must not block. No goroutine waits meanwhile, because a flood keeps thousands of handshakes queued.
 func (s *Session) ScheduleHandshake(credential string, start func()) {
+	handshake := fairqueue.Job{Cost: cost.TLSHandshake, ByteCount: serverHelloBytes, Run: start}
 	if credential == "" {
-		s.addJob(KindTLSHandshake, fairqueue.Job{Cost: cost.TLSHandshake, ByteCount: serverHelloBytes, Run: start})
+		s.addJob(KindTLSHandshake, handshake)
 		return
 	}
 	s.addJob(KindCredential, fairqueue.Job{Cost: credentialCost, Run: func() {
 		s.verifyCredential(credential)
-		s.ScheduleHandshake("", start)
+		if s.selectClass(KindTLSHandshake).hasPriority() {
+			handshake.RankOffset = s.getSourceRankOffset()
+		}
+		s.addJob(KindTLSHandshake, handshake)
 	}})
+}
+
+// getSourceRankOffset counts the unfinished handshakes that presented a credential from the session's network. Unused
+// identities all have the same usage, so only this ranks a flood of them behind an identity in another network.
+func (s *Session) getSourceRankOffset() time.Duration {
+	unfinishedCount := int(s.source.getUsage(KindCredential) / credentialCost)
+	return cost.Multiply(min(unfinishedCount, maxSourceHandshakes), cost.TLSHandshake)
 }
 
 func (s *Session) verifyCredential(credential string) {

@@ -12,6 +12,7 @@ import (
 
 	"arbiter/internal/node/admission"
 	"arbiter/internal/node/admission/cost"
+	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/headerlimit"
 	"arbiter/protocol"
 )
@@ -25,8 +26,9 @@ const (
 // sessionConn accounts for the I/O of one connection, below TLS.
 type sessionConn struct {
 	net.Conn
-	session *admission.Session
-	usesTLS bool
+	listener *connlimit.FairListener
+	session  *admission.Session
+	usesTLS  bool
 	// isInHandshake is set from the turn of the TLS handshake to the first request.
 	isInHandshake atomic.Bool
 	// The goroutine that reads the connection owns the remaining fields.

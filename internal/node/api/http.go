@@ -58,6 +58,7 @@ func admitRequest(request *http.Request) error {
 	conn := getConn(request)
 	if conn.isInHandshake.Swap(false) {
 		conn.session.FinishHandshake()
+		conn.listener.DiscountConnection(conn.RemoteAddr())
 	}
 	if request.Header.Get("X-Forwarded-For") != "" { // A proxy on this host relays traffic that crosses the link.
 		conn.session.EnableMetering()

@@ -30,7 +30,7 @@ const (
 // It withholds a TLS connection from net/http until its handshake has had its turn. Until then the connection holds
 // about 4 KB and no goroutine, instead of 40 KB whose collection would slow the accept loop below the rate of a flood.
 type sessionListener struct {
-	net.Listener
+	*connlimit.FairListener
 	admission *admission.Controller
 	// tlsConfig is nil for plain HTTP.
 	tlsConfig *tls.Config
@@ -39,13 +39,15 @@ type sessionListener struct {
 	stopped chan struct{}
 }
 
-func newListener(listener net.Listener, controller *admission.Controller, tlsConfig *tls.Config) *sessionListener {
+func newListener(
+	listener *connlimit.FairListener, controller *admission.Controller, tlsConfig *tls.Config,
+) *sessionListener {
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"http/1.1"} // HTTP/2 would let one connection hold many blocked handlers.
 	}
 	return &sessionListener{
-		Listener: listener, admission: controller, tlsConfig: tlsConfig,
+		FairListener: listener, admission: controller, tlsConfig: tlsConfig,
 		admitted: make(chan net.Conn), stopped: make(chan struct{}),
 	}
 }
@@ -65,7 +67,7 @@ func (l *sessionListener) acceptConnections() {
 	accepts := rate.NewLimiter(rate.Limit(acceptsPerProcessor*runtime.GOMAXPROCS(0)), acceptBurst)
 	for {
 		time.Sleep(accepts.Reserve().Delay())
-		switch conn, err := l.Listener.Accept(); {
+		switch conn, err := l.FairListener.Accept(); {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil: // The host lacks descriptors or memory.
@@ -77,8 +79,8 @@ func (l *sessionListener) acceptConnections() {
 }
 
 func (l *sessionListener) openSession(conn net.Conn) {
-	accepted := &sessionConn{Conn: conn, usesTLS: l.tlsConfig != nil}
-	accepted.session = l.admission.OpenSession(connlimit.GetSource(conn.RemoteAddr()), func() { _ = conn.Close() })
+	accepted := &sessionConn{Conn: conn, listener: l.FairListener, usesTLS: l.tlsConfig != nil}
+	accepted.session = l.admission.OpenSession(l.GetSource(conn.RemoteAddr()), func() { _ = conn.Close() })
 	if address, isTCP := conn.RemoteAddr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() {
 		accepted.session.EnableMetering()
 	}

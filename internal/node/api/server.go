@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/node/admission"
+	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/headerlimit"
 	"arbiter/internal/wire/jsonrpc"
 	"arbiter/protocol"
@@ -64,7 +64,7 @@ type servedMethod struct {
 }
 
 // Serve serves the API on listener until ctx ends, and then closes the listener and all connections.
-func Serve(ctx context.Context, listener net.Listener, options Options) error {
+func Serve(ctx context.Context, listener *connlimit.FairListener, options Options) error {
 	s := newServer(options)
 	httpServer := &http.Server{
 		Handler: s.newRouter(), ConnContext: attachConn, MaxHeaderBytes: maxHeaderBytes,

@@ -18,6 +18,7 @@ import (
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
@@ -70,7 +71,8 @@ func ServeAPI(t testing.TB, options api.Options) string {
 	t.Helper()
 	listener := listenOnLoopback(t)
 	options.Logger = newLogger(t)
-	runUntilCleanup(t, func(ctx context.Context) error { return api.Serve(ctx, listener, options) })
+	fairListener := connlimit.NewFairListener(listener)
+	runUntilCleanup(t, func(ctx context.Context) error { return api.Serve(ctx, fairListener, options) })
 	if options.TLS != nil {
 		return "https://" + listener.Addr().String()
 	}

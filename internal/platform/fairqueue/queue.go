@@ -118,7 +118,8 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 
 // requeueFlow makes a flow that has a job the newest arrival.
 func (q *Queue) requeueFlow(now time.Time, f *Flow) {
-	f.rank = f.usage.add(now, 0) + f.getNextBacklog().jobs[0].Cost
+	next := &f.getNextBacklog().jobs[0]
+	f.rank = f.usage.add(now, 0) + next.Cost + next.RankOffset
 	q.arrivalCount++
 	f.arrivalNumber = q.arrivalCount
 	if f.arrival != nil {

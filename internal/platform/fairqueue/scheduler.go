@@ -26,7 +26,9 @@ const minJobDuration = 25 * time.Microsecond
 type Job struct {
 	Cost      time.Duration
 	ByteCount int
-	Run       func()
+	// RankOffset is added to the usage by which the flow is ranked while this is its next job. It is not charged.
+	RankOffset time.Duration
+	Run        func()
 }
 
 // Scheduler is safe for concurrent use, as are its queues, flows and backlogs.

@@ -16,6 +16,9 @@ type Usage struct {
 	decayedAt time.Time
 }
 
+// GetValue returns the current usage.
+func (u *Usage) GetValue() time.Duration { return u.add(time.Now(), 0) }
+
 // add returns the new value, which is never negative.
 func (u *Usage) add(now time.Time, cost time.Duration) time.Duration {
 	u.mutex.Lock()

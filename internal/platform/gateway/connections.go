@@ -18,7 +18,7 @@ const (
 
 // Listener keeps its connections within the limits of package connlimit.
 type Listener struct {
-	net.Listener
+	*connlimit.FairListener
 	table *connlimit.Table
 
 	mutex sync.Mutex
@@ -46,7 +46,8 @@ func LimitConnections(listener net.Listener, maxCount int) *Listener {
 
 func newListener(listener net.Listener, table *connlimit.Table) *Listener {
 	return &Listener{
-		Listener: listener, table: table, open: map[string]*connection{}, retained: map[string]*connection{},
+		FairListener: connlimit.NewFairListener(listener), table: table,
+		open: map[string]*connection{}, retained: map[string]*connection{},
 	}
 }
 
@@ -62,6 +63,7 @@ func (l *Listener) Retain(address net.Addr, owner string) {
 		l.mutex.Unlock()
 		return
 	}
+	l.DiscountConnection(address)
 	current.owner = owner
 	current.entry.Remove()
 	l.retained[owner] = current
@@ -74,7 +76,7 @@ func (l *Listener) Retain(address net.Addr, owner string) {
 
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
+	socket, err := l.FairListener.Accept()
 	if err != nil {
 		return nil, err
 	}

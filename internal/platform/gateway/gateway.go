@@ -141,6 +141,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	}
 	if current.lane == s.priority {
 		current.connection.entry.Remove()
+		current.connection.listener.DiscountConnection(current.connection.RemoteAddr())
 	} else {
 		current.connection.entry.Insert()
 	}
