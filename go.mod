@@ -2,7 +2,7 @@ module arbiter
 
 go 1.26.8
 
-// A Multipath TCP listener takes no socket filter, which connlimit.FairListener needs.
+// A Multipath TCP listener takes no BPF program, which connlimit.FairListener needs.
 godebug multipathtcp=0
 
 require (

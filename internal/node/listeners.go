@@ -45,22 +45,22 @@ func (c *Config) serveAPIs(ctx context.Context, publicListener net.Listener, opt
 	fairListener := connlimit.NewFairListener(publicListener)
 	startServer("public", fairListener, options)
 	group.Go(func() error {
-		exemptPeerHosts(ctx, fairListener, c.Peers)
+		reservePeerBacklog(ctx, fairListener, c.Peers)
 		return nil
 	})
 	return group.Wait()
 }
 
-// exemptPeerHosts keeps the hosts of the other replicas exempt from the listener's filter until ctx ends, because the
+// reservePeerBacklog reserves a backlog for the hosts of the other replicas until ctx ends, because the
 // deployment's services run there. A host whose name does not resolve keeps its last addresses.
-func exemptPeerHosts(ctx context.Context, listener *connlimit.FairListener, peers map[string]string) {
+func reservePeerBacklog(ctx context.Context, listener *connlimit.FairListener, peers map[string]string) {
 	addressesByHost := map[string][]netip.Addr{}
 	for ctx.Err() == nil {
 		for _, peerAddress := range peers {
 			host, _, _ := net.SplitHostPort(peerAddress) // An invalid address fails the lookup.
 			if addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host); err == nil {
 				addressesByHost[host] = addresses
-				listener.SetExemptAddresses(slices.Concat(slices.Collect(maps.Values(addressesByHost))...))
+				listener.ReserveBacklog(slices.Concat(slices.Collect(maps.Values(addressesByHost))...))
 			}
 		}
 		service.Sleep(ctx, peerLookupInterval)

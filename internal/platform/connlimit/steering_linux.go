@@ -1,6 +1,7 @@
 package connlimit
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -13,53 +14,64 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A socket filter's offsets start at the TCP header. Those from ipHeaderOffset (SKF_NET_OFF) address the IP header.
+// A program's offsets from ipHeaderOffset (SKF_NET_OFF) address the IP header.
 const (
-	tcpFlagsOffset   = 13
 	ipHeaderOffset   = 1<<32 - 0x100000
 	ipv4SourceOffset = ipHeaderOffset + 12
 	ipv6SourceOffset = ipHeaderOffset + 8
 
-	synFlag = 0x02
 	// ipv6KeyFactor and keyMask hash a /48 network to 31 bits. The kernel needs two instructions to compare 32.
 	ipv6KeyFactor = 0x9e3779b1
 	keyMask       = math.MaxInt32
 )
 
-var (
-	acceptSegment = bpf.RetConstant{Val: math.MaxUint32}
-	dropSegment   = bpf.RetConstant{Val: 0}
-)
-
-func controlSocket(socket any, control func(descriptor int) error) error {
-	conn, isSocket := socket.(syscall.Conn)
-	if !isSocket {
+func controlListener(listener net.Listener, control func(descriptor int) error) error {
+	socket, isTCP := listener.(*net.TCPListener)
+	if !isTCP {
 		return errors.ErrUnsupported
 	}
-	raw, err := conn.SyscallConn()
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}
+	return controlSocket(raw, control)
+}
+
+func controlSocket(raw syscall.RawConn, control func(descriptor int) error) error {
 	var controlError error
-	err = raw.Control(func(descriptor uintptr) { controlError = control(int(descriptor)) })
+	err := raw.Control(func(descriptor uintptr) { controlError = control(int(descriptor)) })
 	return errors.Join(err, controlError)
 }
 
-// getBacklogLength returns the number of connections that wait for Accept, or 0 if listener is no open TCP socket.
-func getBacklogLength(listener net.Listener) (length int) {
-	_ = controlSocket(listener, func(descriptor int) error {
-		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil {
-			length = int(info.Unacked) // The field has this meaning for a listening socket.
-		}
-		return err
-	})
-	return length
+func enablePortReuse(descriptor int) error {
+	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 }
 
-// attachFilter replaces the filter of listener. It needs no privilege.
-func attachFilter(listener net.Listener, filter synFilter) error {
-	assembled, err := bpf.Assemble(filter.compile())
+// addBacklogs returns the sockets that follow listener in its SO_REUSEPORT group. listener was bound without that
+// option, so a second process that is started on the same port still fails.
+func addBacklogs(listener net.Listener) (added []net.Listener, err error) {
+	if err := controlListener(listener, enablePortReuse); err != nil {
+		return nil, err
+	}
+	config := net.ListenConfig{
+		Control: func(_, _ string, raw syscall.RawConn) error { return controlSocket(raw, enablePortReuse) },
+	}
+	for range backlogCount - 1 {
+		socket, err := config.Listen(context.Background(), "tcp", listener.Addr().String())
+		if err != nil {
+			return nil, errors.Join(err, closeSockets(added))
+		}
+		added = append(added, socket)
+	}
+	if err := new(steering).attach(listener); err != nil {
+		return nil, errors.Join(err, closeSockets(added))
+	}
+	return added, nil
+}
+
+// attach replaces the program of the listener's group. It needs no privilege.
+func (s steering) attach(listener net.Listener) error {
+	assembled, err := bpf.Assemble(s.compile())
 	if err != nil {
 		return err
 	}
@@ -68,54 +80,41 @@ func attachFilter(listener net.Listener, filter synFilter) error {
 		instructions[index] = unix.SockFilter{Code: raw.Op, Jt: raw.Jt, Jf: raw.Jf, K: raw.K}
 	}
 	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]}
-	return controlSocket(listener, func(descriptor int) error {
-		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
+	return controlListener(listener, func(descriptor int) error {
+		return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program)
 	})
 }
 
-func detachFilter(socket any) {
-	// This fails only if the socket is closed or has no filter.
-	_ = controlSocket(socket, func(descriptor int) error {
-		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-	})
-}
-
-// compile returns a classic BPF program. It accepts every segment but a SYN, so it affects no open connection.
-func (f synFilter) compile() []bpf.Instruction {
+// compile returns a classic BPF program whose result is the index of a backlog.
+func (s steering) compile() []bpf.Instruction {
+	// These instructions load the IP version into register X.
 	program := []bpf.Instruction{
-		bpf.LoadAbsolute{Off: tcpFlagsOffset, Size: 1},
-		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: synFlag, SkipTrue: 1},
-		acceptSegment,
-		// Register X holds the IP version from here on.
 		bpf.LoadAbsolute{Off: ipHeaderOffset, Size: 1},
 		bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 4},
 		bpf.TAX{},
 	}
-	for _, address := range f.exemptAddresses {
-		program = append(program, compileExemption(address)...)
-	}
-	if f.blocksAllSources {
-		return append(program, dropSegment)
+	for _, address := range s.reservedAddresses {
+		program = append(program, compileReservation(address)...)
 	}
 	program = append(program, compileSourceKey()...)
-	// A conditional jump skips at most 255 instructions, so each group of comparisons has its own dropSegment.
-	for sources := range slices.Chunk(f.blockedSources, math.MaxUint8) {
+	// A conditional jump skips at most 255 instructions, so each group of comparisons has its own return instruction.
+	for sources := range slices.Chunk(s.floodSources, math.MaxUint8) {
 		for index, source := range sources {
 			skipCount := uint8(len(sources) - index)
 			program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: getSourceKey(source), SkipTrue: skipCount})
 		}
-		program = append(program, bpf.Jump{Skip: 1}, dropSegment)
+		program = append(program, bpf.Jump{Skip: 1}, bpf.RetConstant{Val: floodBacklog})
 	}
-	return append(program, acceptSegment)
+	return append(program, bpf.RetConstant{Val: defaultBacklog})
 }
 
-// compileExemption accepts a segment from address, and otherwise continues after its last instruction.
-func compileExemption(address netip.Addr) []bpf.Instruction {
+// compileReservation returns reservedBacklog for address, and otherwise continues after its last instruction.
+func compileReservation(address netip.Addr) []bpf.Instruction {
 	var version, offset uint32 = 6, ipv6SourceOffset
 	if address.Is4() {
 		version, offset = 4, ipv4SourceOffset
 	}
-	program := []bpf.Instruction{acceptSegment}
+	program := []bpf.Instruction{bpf.RetConstant{Val: reservedBacklog}}
 	prependCheck := func(load bpf.Instruction, expected uint32) {
 		check := bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: expected, SkipTrue: uint8(len(program))}
 		program = append([]bpf.Instruction{load, check}, program...)
