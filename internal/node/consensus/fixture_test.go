@@ -64,7 +64,8 @@ func (*counter) ApplyMemberChange(_, _ *membership.Record, _ membership.Change) 
 
 func (c *counter) SummarizeState() Summary { return Summary{Time: c.time, Details: c.count} }
 
-func (*counter) PreviewEntries([]*raftpb.Entry, *AppliedState) bool { return false }
+// PreviewEntries reports that no entry changes ScopePartial, which is empty.
+func (*counter) PreviewEntries([]*raftpb.Entry, *AppliedState) bool { return true }
 
 // increment is a Command whose result is the log time of its entry.
 type increment func(result any, err error)

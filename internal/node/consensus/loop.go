@@ -30,6 +30,8 @@ type loop struct {
 	barriers *barriers
 	// highestIndex bounds the log indexes that this replica has held since it booted.
 	highestIndex uint64
+	// unpreviewedIndex is the last entry that Machine.PreviewEntries has not seen: one from the disk or in a snapshot.
+	unpreviewedIndex uint64
 	// dropsPeerMessages makes a follower with a stalled disk look like one that is down.
 	dropsPeerMessages bool
 	// failure ends the loop before it sends another message.
@@ -44,7 +46,7 @@ func newLoop(n *Incarnation) (*loop, error) {
 	lastIndex, _ := node.log.LastIndex()
 	d := n.dependencies
 	l := &loop{
-		node: node, earlyCommit: newEarlyCommit(node, lastIndex), highestIndex: lastIndex,
+		node: node, earlyCommit: newEarlyCommit(node, lastIndex), highestIndex: lastIndex, unpreviewedIndex: lastIndex,
 		machine: n.applier.machine, peers: d.peers, disk: d.disk,
 		store: n.store, pending: n.pending, barriers: n.barriers,
 	}
@@ -126,6 +128,10 @@ func (l *loop) step(message *raftpb.Message) {
 	}
 	l.elector.observeMessage(message)
 	l.earlyCommit.observeMessage(message)
+	if response := l.newDirectReadResponse(message); response != nil {
+		l.dispatchMessage(response)
+		return
+	}
 	// Step fails only for a response from a removed member.
 	_ = l.node.raw.Step(message)
 }
@@ -155,19 +161,6 @@ func (l *loop) tick() {
 }
 
 func (l *loop) isVoter() bool { return l.node.getApplied().Members.IsVoter(l.node.id) }
-
-// sendReadRequest asks the leader for a read index, if that is due.
-func (l *loop) sendReadRequest(isLeaderNew bool) {
-	minInterval := NonVoterReadInterval
-	if l.isVoter() {
-		minInterval = 0
-	}
-	request, delay := l.barriers.takeRequest(l.node.now, minInterval, isLeaderNew)
-	l.node.wakeAfter(delay)
-	if request != nil {
-		l.step(&raftpb.Message{Type: raftpb.MsgReadIndex.Enum(), Entries: []*raftpb.Entry{{Data: request}}})
-	}
-}
 
 // sendProposals passes this replica's new entries to the leader.
 func (l *loop) sendProposals() {
@@ -200,6 +193,7 @@ func (l *loop) dispatchReady() {
 		l.elector.view.lastIndex.Store(ready.Entries[count-1].GetIndex())
 		l.earlyCommit.observeEntries(ready.Entries)
 	}
+	l.previewEntries(&ready)
 	for _, answer := range ready.ReadStates {
 		answer.Index = l.earlyCommit.raiseReadIndex(answer.RequestCtx, answer.Index)
 		l.barriers.confirm(answer)
@@ -218,9 +212,6 @@ func (l *loop) dispatchMessage(message *raftpb.Message) {
 		return
 	case raftpb.MsgStorageApply:
 		router.commits.push(message)
-		if entries := message.GetEntries(); l.machine.PreviewEntries(entries, l.node.getApplied()) {
-			l.barriers.advance(ScopePartial, entries[len(entries)-1].GetIndex())
-		}
 		return
 	case raftpb.MsgReadIndexResp:
 		message.Index = new(l.earlyCommit.raiseReadIndex(message.GetEntries()[0].GetData(), message.GetIndex()))

@@ -21,8 +21,8 @@ type Machine interface {
 	ApplyMemberChange(before, after *membership.Record, change membership.Change) (refusal error)
 	// SummarizeState describes the current state.
 	SummarizeState() Summary
-	// PreviewEntries runs on the Raft loop, and sees each committed entry before ApplyEntry does. It reports whether
-	// ScopePartial of applied is still current after all entries that it has seen.
+	// PreviewEntries runs on the Raft loop, and sees each new entry before it is on disk. Some never commit. It
+	// reports whether ScopePartial of applied stays current, whichever of the entries that it has seen are applied.
 	PreviewEntries(entries []*raftpb.Entry, applied *AppliedState) (isUnchanged bool)
 }
 

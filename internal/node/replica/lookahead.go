@@ -8,7 +8,7 @@ import (
 	"arbiter/protocol"
 )
 
-// lookahead summarizes the committed entries that have been passed to the applier. During a flood the applier is
+// lookahead summarizes the entries that Raft has appended, replaced ones included. During a flood the applier is
 // tens of milliseconds behind, but a proposal resolves no epoch before a deadline, so readers of the latest root need
 // not wait for it until then. The Raft loop owns it.
 type lookahead struct {
@@ -19,16 +19,16 @@ type lookahead struct {
 
 // PreviewEntries reports whether no entry after the applied state can resolve an epoch.
 func (a *lookahead) PreviewEntries(entries []*raftpb.Entry, applied *consensus.AppliedState) bool {
-	for _, committed := range entries {
-		if !consensus.HasCommands(committed) {
+	for _, appended := range entries {
+		if !consensus.HasCommands(appended) {
 			continue
 		}
 		var header entry
-		header.visitFields(new(codec.NewDecoder(committed.GetData())))
+		header.visitFields(new(codec.NewDecoder(appended.GetData())))
 		a.nowMs = max(a.nowMs, header.NowMs)
 		for index := range header.commands {
 			if protocol.CanResolveAtAnyTime(header.commands[index].Encoded) {
-				a.resolvingIndex = committed.GetIndex()
+				a.resolvingIndex = max(a.resolvingIndex, appended.GetIndex())
 			}
 		}
 	}
