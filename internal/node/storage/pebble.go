@@ -33,6 +33,16 @@ const (
 	tagReference
 )
 
+// Two keys of each proposal are hashes, so every compaction of level 0 rewrites all such keys of the base level, on the
+// disk whose fsyncs the writers wait for. These values make compactions rare and cheap. See journal/write-path.md.
+const (
+	// level0CompactionThreshold starts a compaction after half as many flushes.
+	level0CompactionThreshold = 16
+	baseLevelSize             = 256 << 20
+	// blockSize is also the size of a compaction's system calls. The other levels inherit it from level 0.
+	blockSize = 16 << 10
+)
+
 // backgroundRetryDelay keeps Pebble's retries from using a whole core until the database is closed.
 const backgroundRetryDelay = 5 * time.Millisecond
 
@@ -48,6 +58,8 @@ func newPebbleOptions(fs vfs.FS, fail func(error)) *pebble.Options {
 		CacheSize:                   64 << 20,
 		MemTableSize:                16 << 20,
 		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       level0CompactionThreshold,
+		LBaseMaxBytes:               baseLevelSize,
 		L0StopWritesThreshold:       64,
 		Logger:                      pebblelog.Logger{},
 		EventListener: &pebble.EventListener{
@@ -60,6 +72,7 @@ func newPebbleOptions(fs vfs.FS, fail func(error)) *pebble.Options {
 			},
 		},
 	}
+	options.Levels[0].BlockSize = blockSize
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The data is mostly hashes and signatures.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
