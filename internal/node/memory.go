@@ -7,6 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"arbiter/internal/node/replica"
 	"arbiter/internal/platform/service"
 )
 
@@ -15,6 +16,10 @@ const (
 	minMemoryLimit = 300 << 20
 	// minGarbageBytes also covers the runtime's own structures.
 	minGarbageBytes = 48 << 20
+	// Each collection marks every pending claim. The bound of 512 MB covers budgetedClaimCount of them, and each further
+	// one allows garbageBytesPerClaim, about its own size, so that the collector's cost per write stops growing.
+	budgetedClaimCount   = 1 << 20
+	garbageBytesPerClaim = 192
 	// gcPercent makes collections of a small heap rare. The limit takes over for a large one.
 	gcPercent           = 400
 	memoryLimitInterval = 100 * time.Millisecond
@@ -23,7 +28,7 @@ const (
 // limitGarbage keeps the collector from doubling a large heap, until ctx ends. The limit follows the live memory,
 // because a fixed one would make the collector run continuously once the state outgrew it.
 // It leaves an operator's GOMEMLIMIT or GOGC as it is.
-func limitGarbage(ctx context.Context) error {
+func limitGarbage(ctx context.Context, member *replica.Replica) error {
 	if os.Getenv("GOMEMLIMIT") != "" || os.Getenv("GOGC") != "" {
 		return nil
 	}
@@ -38,7 +43,10 @@ func limitGarbage(ctx context.Context) error {
 		metrics.Read(samples)
 		liveBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64()
 		fragmentedBytes := samples[2].Value.Uint64()
-		debug.SetMemoryLimit(int64(max(minMemoryLimit, liveBytes+liveBytes/8+fragmentedBytes+minGarbageBytes)))
+		summary, _ := member.Watch()
+		excessClaimCount := max(uint64(summary.PendingClaimCount), budgetedClaimCount) - budgetedClaimCount
+		garbageBytes := minGarbageBytes + liveBytes/8 + excessClaimCount*garbageBytesPerClaim
+		debug.SetMemoryLimit(int64(max(minMemoryLimit, liveBytes+fragmentedBytes+garbageBytes)))
 	}
 	return nil
 }

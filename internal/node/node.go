@@ -100,7 +100,7 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	if observer != nil {
 		group.Go(func() error { return observer.Run(ctx) })
 	}
-	group.Go(func() error { return limitGarbage(ctx) })
+	group.Go(func() error { return limitGarbage(ctx, member) })
 	return group.Wait()
 }
 
