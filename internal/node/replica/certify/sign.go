@@ -2,7 +2,11 @@ package certify
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peerapi"
@@ -15,6 +19,8 @@ const (
 	nonVoterRootsPerSecond = 2000
 	// maxPushCount is the number of newest roots that are pushed when many resolve at once.
 	maxPushCount = 256
+	// pushChunkLength roots take about a millisecond to sign, and two to verify.
+	pushChunkLength = 32
 )
 
 // SignRoots answers a member's request. It waits until this voter has confirmed the first epoch, and then returns its
@@ -89,9 +95,23 @@ func (r *Roots) pushNewRoots(ctx context.Context) {
 		}
 		next = last + 1
 		if members := r.options.GetMembers(); members.IsVoter(selfID) {
-			r.pushSignatures(ctx, members, r.signEpochs(epochs))
+			r.signAndPush(ctx, members, epochs)
 		}
 	}
+}
+
+// signAndPush sends one push per chunk, so that signing and the receivers' verification use several processors.
+// Readers of the latest root wait for the whole range.
+func (r *Roots) signAndPush(ctx context.Context, members *membership.Record, epochs []protocol.Uint64) {
+	var signers errgroup.Group
+	signers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for chunk := range slices.Chunk(epochs, pushChunkLength) {
+		signers.Go(func() error {
+			r.pushSignatures(ctx, members, r.signEpochs(chunk))
+			return nil
+		})
+	}
+	_ = signers.Wait() // No goroutine returns an error.
 }
 
 func (r *Roots) pushSignatures(ctx context.Context, members *membership.Record, roots []peerapi.SignedRoot) {
