@@ -71,6 +71,8 @@ func (f *nonVoterFilter) admitMessage(
 			return err
 		}
 		return flow.waitForWindow(ctx, len(data), f.dependencies.publisher, &view.lastIndex)
+	case raftpb.MsgAppResp:
+		return flow.acks.Wait(ctx)
 	default:
 		return nil
 	}

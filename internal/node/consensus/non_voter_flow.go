@@ -13,13 +13,20 @@ import (
 const (
 	// nonVoterReadsPerSecond is twice the rate that NonVoterReadInterval allows.
 	nonVoterReadsPerSecond = 400
+	// nonVoterAcksPerSecond exceeds the rate at which a leader sends entries and commit indexes to one replica.
+	nonVoterAcksPerSecond = 40_000
+	nonVoterAckBurst      = 4000
+	// Each linearizable read causes a heartbeat, but a non-voting replica's response only shows that it is alive.
+	nonVoterHeartbeatsPerSecond = 100
 	// nonVoterCosignaturesPerSecond takes about a tenth of each voter's applier.
 	nonVoterCosignaturesPerSecond = 2000
 )
 
 // nonVoterFlow is a voter's flow control of one non-voting replica, shared by all of that replica's streams. It delays
-// messages instead of dropping them, which blocks only the sender.
+// messages, which blocks only the sender, and drops only responses to heartbeats.
 type nonVoterFlow struct {
+	acks         *rate.Limiter
+	heartbeats   *rate.Limiter
 	reads        *rate.Limiter
 	cosignatures *rate.Limiter
 
@@ -32,7 +39,9 @@ type nonVoterFlow struct {
 
 func newNonVoterFlow() *nonVoterFlow {
 	return &nonVoterFlow{
-		reads: rate.NewLimiter(nonVoterReadsPerSecond, nonVoterReadsPerSecond),
+		acks:       rate.NewLimiter(nonVoterAcksPerSecond, nonVoterAckBurst),
+		heartbeats: rate.NewLimiter(nonVoterHeartbeatsPerSecond, nonVoterHeartbeatsPerSecond),
+		reads:      rate.NewLimiter(nonVoterReadsPerSecond, nonVoterReadsPerSecond),
 		// The burst admits the largest validity proof without a delay.
 		cosignatures: rate.NewLimiter(nonVoterCosignaturesPerSecond, protocol.MaxSegmentCount),
 		windowLock:   semaphore.NewWeighted(1),

@@ -159,6 +159,9 @@ func (s *peerService) receiveMessages(
 			if err := s.nonVoters.admitMessage(stream.GetContext(), callerID, current.view, message); err != nil {
 				return protocol.Errorf(protocol.ReasonUnauthorized, "%q: %v", name, err)
 			}
+			if kind == raftpb.MsgHeartbeatResp && !s.nonVoters.getFlow(callerID).heartbeats.Allow() {
+				continue
+			}
 		}
 		if current.ctx.Err() != nil || !s.dependencies.progress.observeMessage(name, request.Start.Boot, message) {
 			return ErrIncarnationEnded

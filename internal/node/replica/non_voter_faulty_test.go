@@ -168,8 +168,9 @@ func TestVoterLimitsTheRatesOfANonVotingReplica(t *testing.T) {
 		data         []byte
 		messageCount int
 	}{
-		"cosignatures": {raftpb.MsgProp, proposed.encode(), 46},
-		"reads":        {raftpb.MsgReadIndex, make([]byte, 16), 800},
+		"cosignatures":     {raftpb.MsgProp, proposed.encode(), 46},
+		"acknowledgements": {raftpb.MsgAppResp, nil, 44000},
+		"reads":            {raftpb.MsgReadIndex, make([]byte, 16), 800},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var messages []*raftpb.Message
