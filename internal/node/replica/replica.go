@@ -61,6 +61,7 @@ type Replica struct {
 	host       *consensus.Host
 	roots      *certify.Roots
 	statements *certify.Statements
+	governance *governancePin
 	server     *transport.Server
 	// logRejectionCount counts the committed submissions that the state machine has rejected.
 	logRejectionCount atomic.Uint64
@@ -89,6 +90,7 @@ func New(options Options) (*Replica, error) {
 	options.RootCheck.FS = options.FS
 	r.roots = certify.NewRoots(certifyOptions, options.RootCheck)
 	r.statements = certify.NewStatements(certifyOptions)
+	r.governance = newGovernancePin(&r.options)
 	r.RegisterStatement(signersTopic, r.checkSignerChange)
 
 	r.server.SetCertificateCheck(r.host.CheckCertificate)
@@ -108,7 +110,7 @@ func (r *Replica) Run(ctx context.Context, listener net.Listener) error {
 		r.roots.Run(ctx)
 		return nil
 	}
-	return r.host.Run(ctx, serve, certifyRoots, coordinator{r}.run)
+	return r.host.Run(ctx, serve, certifyRoots, r.pinGovernance, coordinator{r}.run)
 }
 
 func (r *Replica) getRevokedCertificates() []protocol.Hash {

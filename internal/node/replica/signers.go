@@ -20,6 +20,8 @@ type signerApprovals struct {
 	// isGoverned is false in a deployment without governors, which may change to any set.
 	isGoverned bool
 	sets       []protocol.SignerSet
+	// history holds the verified actions.
+	history []protocol.GovernanceRecord
 	// ruleVersion only explains a refusal. No permission depends on it, because the state may lie about it.
 	ruleVersion protocol.Uint64
 }
@@ -49,6 +51,7 @@ func (r *Replica) loadSignerApprovals() (signerApprovals, error) {
 	return signerApprovals{
 		isGoverned:  len(options.Domain.Governors) > 0 || len(options.FirstGovernors.Governors) > 0,
 		sets:        protocol.ListApprovedSigners(history),
+		history:     history,
 		ruleVersion: r.host.GetState().RuleVersion,
 	}, nil
 }
@@ -104,6 +107,9 @@ func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protoc
 	}
 	approvals, err := r.loadSignerApprovals()
 	if err != nil {
+		return protocol.Hash{}, err
+	}
+	if err := r.governance.extendHistory(approvals.history); err != nil {
 		return protocol.Hash{}, err
 	}
 	expected, err := approvals.findVersion(members, change.Signers)

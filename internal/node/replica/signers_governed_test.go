@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -119,6 +121,41 @@ func TestVoterVerifiesTheGovernanceHistoryOfItsState(t *testing.T) {
 			require.ErrorContains(t, voter.signSigners(1, signers), expected)
 		})
 	}
+}
+
+func TestVoterRefusesAStateThatOmitsTheWithdrawalOfAnApproval(t *testing.T) {
+	cluster := newGovernedCluster(t, 2)
+	voter := cluster.nodes[0]
+	signers := []protocol.Address{cluster.nodes[1].member.Signer}
+	approval := cluster.signApproval(cluster.governor, signers)
+	current := protocol.SignerSet{Version: 2, Signers: voter.GetSigners()}
+	withdrawal := &protocol.Governance{Number: 3, SignerSets: []protocol.SignerSet{current}}
+	withdrawal.Signatures = []protocol.Signature{
+		cluster.governor.SignDigest(cluster.domain.HashGovernance(withdrawal)),
+	}
+	voter.commit(approval)
+	voter.commit(protocol.Submission{Governance: withdrawal})
+	require.ErrorContains(t, voter.signSigners(1, signers), "governors have not approved")
+
+	command, err := voter.newCommand(approval)
+	require.NoError(t, err)
+	appointment := protocol.Internal{FirstGovernors: &voter.settings.FirstGovernors}
+	forged := tournament.NewMemoryStore()
+	commands := []tournament.Command{tournament.NewInternalCommand(cluster.domain, appointment), command}
+	require.NoError(t, tournament.Open(cluster.domain, forged).Apply(0, commands)[1].Err)
+	for _, n := range cluster.nodes {
+		n.stop()
+		savedPath := filepath.Join(n.settings.DataDir, "seen-governance.json")
+		n.settings.DataDir += "-forged"
+		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{
+			Domain: cluster.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, State: forged,
+			Members: []Member{voter.member, cluster.nodes[1].member},
+		}))
+		// The installation of a snapshot keeps this file. The other replica may not have written it yet.
+		_ = os.Rename(savedPath, filepath.Join(n.settings.DataDir, filepath.Base(savedPath)))
+	}
+	cluster.startNodes()
+	require.ErrorContains(t, voter.signSigners(1, signers), "lacks governance actions")
 }
 
 func TestLogEntryWithoutAMajoritysSignaturesChangesNoVoter(t *testing.T) {

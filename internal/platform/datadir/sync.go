@@ -26,3 +26,14 @@ func SyncDirectory(fs vfs.FS, path string) error {
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
+
+// ReplaceSyncedFile replaces the content of a file atomically and durably.
+func ReplaceSyncedFile(fs vfs.FS, path string, content []byte) error {
+	if err := WriteSyncedFile(fs, path+".new", content); err != nil {
+		return err
+	}
+	if err := fs.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"arbiter/internal/platform/atomicfile"
@@ -76,12 +75,5 @@ func (c *checker) saveRoot(epoch protocol.Uint64) error {
 	if err != nil {
 		return err
 	}
-	path := c.settings.Path
-	if err := datadir.WriteSyncedFile(c.settings.FS, path+".new", encoded); err != nil {
-		return err
-	}
-	if err := c.settings.FS.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return datadir.SyncDirectory(c.settings.FS, filepath.Dir(path))
+	return datadir.ReplaceSyncedFile(c.settings.FS, c.settings.Path, encoded)
 }
