@@ -35,6 +35,10 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	u.runOldCommand("withdrawal claim --network . --wait " + u.startWithdrawal().Hex())
 
 	u.upgradeWorkstation()
+	trusted, err := config.LoadTrustedHistory(u.running["bridge-1"].Directory, u.Domain.GenesisHash)
+	require.NoError(t, err)
+	require.Len(t, trusted.Roots, 1)
+	require.NotEmpty(t, trusted.Deposits)
 	acknowledged := u.startWithdrawal()
 	u.upgradeRollupNodes()
 	u.claimWithdrawal(acknowledged)

@@ -51,7 +51,7 @@ func newInitCommand() *cli.Command {
 			if err := cliutil.RejectFlags(command, "--"+selected, excluded...); err != nil {
 				return err
 			}
-			return changeDeployment(command, selected)
+			return changeDeployment(ctx, command, selected)
 		},
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -34,7 +35,7 @@ func newChangeFlags() []cli.Flag {
 	)
 }
 
-func changeDeployment(command *cli.Command, flagName string) error {
+func changeDeployment(ctx context.Context, command *cli.Command, flagName string) error {
 	loaded, err := deployment.Load(command.String("dir"))
 	if err != nil {
 		return err
@@ -52,6 +53,11 @@ func changeDeployment(command *cli.Command, flagName string) error {
 	change, err := applyChangeFlag(loaded, flagName, command.String(flagName))
 	if err != nil {
 		return err
+	}
+	if flagName == "upgrade" {
+		if err := recordTrustedHistory(ctx, command.Root().ErrWriter, loaded, change); err != nil {
+			return err
+		}
 	}
 	change.IsCompromised = command.Bool("compromised")
 	return printChange(command, loaded, change, loaded.ListSteps(change))

@@ -91,6 +91,7 @@ func (d *Deployment) ReplaceHost(oldHost, newHost string) (*Change, error) {
 	if err := d.checkMajorities(); err != nil && previous.checkMajorities() == nil {
 		return nil, err
 	}
+	d.ReplacedHostCount++
 	return d.applyChange(previous, &Change{Added: added})
 }
 

@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,7 +67,9 @@ func TestReplaceHostKeepsSettingsAndForgetsTheHost(t *testing.T) {
 		require.NoError(t, EditConfig(instance, func(c *bridge.Config) { c.Hold = expectedHold }))
 	}
 	instanceCount := len(d.Instances)
+	var stolenTokens []string
 	for _, name := range []string{"a", "b", "c"} {
+		stolenTokens = append(stolenTokens, d.derivePriorityToken())
 		change, err := d.ReplaceHost(name+".example", name+".test")
 		require.NoError(t, err)
 		assert.Empty(t, change.Conflicts)
@@ -82,6 +85,7 @@ func TestReplaceHostKeepsSettingsAndForgetsTheHost(t *testing.T) {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
 		assert.NotRegexp(t, `[abc]\.example`, string(text), path)
+		assert.NotRegexp(t, strings.Join(stolenTokens, "|"), string(text), path)
 	}
 	require.NoError(t, EditConfig(d.GetInstances(Bridge)[0], func(c *bridge.Config) {
 		assert.Equal(t, expectedHold, c.Hold)

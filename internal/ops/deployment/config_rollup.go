@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"arbiter/internal/executor"
 	"arbiter/internal/platform/gateway"
@@ -50,7 +51,7 @@ func (d *Deployment) getRollupURLs(caller *Instance) []string {
 	return urls
 }
 
-// derivePriorityToken returns a secret that depends only on the authority's key, so that the manifest need not hold it.
+// derivePriorityToken returns a secret that is derived from the authority's key, so that the manifest need not hold it.
 // It returns "" without that key, and for a deployment that predates replication.
 func (d *Deployment) derivePriorityToken() string {
 	key, err := os.ReadFile(filepath.Join(d.getAuthorityDirectory(), "ca.key"))
@@ -59,6 +60,9 @@ func (d *Deployment) derivePriorityToken() string {
 	}
 	digest := hmac.New(sha256.New, key)
 	digest.Write([]byte("rollup priority token"))
+	if d.ReplacedHostCount > 0 {
+		digest.Write([]byte(strconv.Itoa(d.ReplacedHostCount)))
+	}
 	return hex.EncodeToString(digest.Sum(nil)[:16])
 }
 

@@ -70,6 +70,9 @@ func (d *Deployment) writeConfig(instance *Instance, templates Templates) error 
 	if err := instance.saveConfig(d.buildConfig(instance, templates)); err != nil {
 		return err
 	}
+	if _, err := d.copyTrustedHistory(instance); err != nil {
+		return err
+	}
 	return config.SaveGenesis(filepath.Join(instance.Directory, genesisName), d.Domain.Genesis)
 }
 

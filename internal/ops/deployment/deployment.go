@@ -62,6 +62,8 @@ type Deployment struct {
 	Instances        []*Instance `json:"instances"`
 	// Chain is nil if the deployment runs the reference rollup.
 	Chain *ExistingChain `json:"chain,omitzero"`
+	// ReplacedHostCount selects the rollup nodes' priority token, which every host knows.
+	ReplacedHostCount int `json:"replacedHostCount,omitzero"`
 	// RetiredInstances have been removed or replaced. Their names are never used again.
 	RetiredInstances []*Instance `json:"retiredInstances,omitzero"`
 }

@@ -68,7 +68,7 @@ func (i *Instance) listKeys() (addresses []protocol.Address, err error) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != ".json" {
+		if filepath.Ext(entry.Name()) != ".json" || entry.Name() == config.TrustedHistoryName {
 			continue
 		}
 		address, err := readKeystoreAddress(filepath.Join(i.Directory, entry.Name()))

@@ -25,8 +25,9 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 		}
 	}
 	previous := d.clone()
-	var keyFlags, memberFlags []string
+	var keyFlags, restoreFlags []string
 	for _, voter := range voters {
+		restoreFlags = append(restoreFlags, "--signer", voter.Signer.Hex())
 		oldPath := filepath.Join(retiredName, fmt.Sprintf("%s-%x.json", voter.Name, voter.Signer[:4]))
 		newPath, pathError := filepath.Rel(d.Directory, string(voter.GetKey().Keystore))
 		if err := errors.Join(pathError,
@@ -34,11 +35,11 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 			return nil, nil, err
 		}
 		keyFlags = append(keyFlags, "--old-key", oldPath, "--new-key", newPath)
-		memberFlags = append(memberFlags, "--member",
+		restoreFlags = append(restoreFlags, "--member",
 			fmt.Sprintf("%s=%s@%s", voter.Name, voter.Signer, voter.PeerAddress))
 	}
 	change, err := d.applyChange(previous, &Change{})
-	return change, d.listRestoreSteps(strings.Join(keyFlags, " "), strings.Join(memberFlags, " ")), err
+	return change, d.listRestoreSteps(strings.Join(keyFlags, " "), strings.Join(restoreFlags, " ")), err
 }
 
 func (i *Instance) replaceKey(retired keys.File) error {
@@ -56,7 +57,7 @@ func (i *Instance) replaceKey(retired keys.File) error {
 	return generateKey(current, &i.Signer)
 }
 
-func (d *Deployment) listRestoreSteps(keyFlags, memberFlags string) []Step {
+func (d *Deployment) listRestoreSteps(keyFlags, restoreFlags string) []Step {
 	owner := "--keystore " + filepath.Join(adminName, L1OwnerKey+".json")
 	return []Step{
 		{Title: "Stop every service, and the old replicas for good"},
@@ -69,7 +70,7 @@ func (d *Deployment) listRestoreSteps(keyFlags, memberFlags string) []Step {
 			Title: "Create the data directories. Prefer one --bridge for each bridge's data directory to --no-bridge",
 			Commands: []string{fmt.Sprintf(
 				"arbiter restore --genesis %s --source arbiter.backup --no-bridge --output restored %s",
-				genesisName, memberFlags)},
+				genesisName, restoreFlags)},
 		},
 		{Title: "Replace each replica's data directory with its own from restored/"},
 		newInstallStep("Install the new keys and pins, and start every service", d.Instances),

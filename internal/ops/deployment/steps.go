@@ -71,9 +71,11 @@ func (d *Deployment) listUpgradeSteps() (steps []Step) {
 	}
 	hostsStep := Step{Title: "On one host at a time, install this release with the instances' directories, " +
 		"and restart every service: " + strings.Join(listHosts(d.Instances), ", ")}
-	prunedStep := Step{Title: "If arbiter status says that no voter signs the latest epoch, because its rollup " +
-		"node has pruned or copied an old one, set trusted_epoch and trusted_claim_id: see docs/operations.md"}
-	return append(steps, hostsStep, prunedStep, auditStep)
+	historyStep := Step{
+		Title:    "If this command updates a bridge's file, because bonds were deposited meanwhile, install it too",
+		Commands: []string{"arbiter init --dir . --upgrade"},
+	}
+	return append(steps, hostsStep, historyStep, auditStep)
 }
 
 func (i *Instance) isVotingReplica() bool { return i.Service == Node && !i.IsNonVoting }

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"arbiter/client"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/reconcile"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
+	"arbiter/protocol"
+)
+
+// recordTrustedHistory only warns if the voters do not answer, because a stopped deployment can be upgraded too.
+func recordTrustedHistory(
+	ctx context.Context, output io.Writer, loaded *deployment.Deployment, change *deployment.Change,
+) error {
+	domain := loaded.Domain
+	history, historyError := config.LoadTrustedHistory(loaded.Directory, domain.GenesisHash)
+	network, networkError := config.LoadNetwork(loaded.Directory)
+	if err := errors.Join(historyError, networkError); err != nil {
+		return err
+	}
+	endpoints := connect.Endpoints{ArbiterURLs: loaded.GetVoterURLs(), ArbiterCA: network.ArbiterCA}
+	arbiter, err := endpoints.NewClient(client.Options{GenesisHash: domain.GenesisHash, Signers: network.Signers})
+	if err != nil {
+		return err
+	}
+	defer arbiter.Close()
+	var voters []reconcile.HistorySource
+	for index := range endpoints.ArbiterURLs {
+		voters = append(voters, arbiter.SingleAttempt(index))
+	}
+	if err := reconcile.ExtendTrustedHistory(ctx, &history, voters); err != nil {
+		fmt.Fprintf(output, "Warning: %s was not updated. Without it, voters may certify nothing, and bridges may "+
+			"withhold bond payouts. Repeat this command while the earlier release runs. Cause: %v\n",
+			config.TrustedHistoryName, err)
+		return nil
+	}
+	// A vault checks its own deposits, and under a genesis of rule version 3 only a forged deposit lacks a signature.
+	if domain.Vault != nil || domain.RuleVersion >= protocol.RuleVersion3 {
+		history.Deposits = nil
+	}
+	history.Governors = network.Governors
+	history.GovernorThreshold = protocol.Uint64(network.GovernorThreshold)
+	var total protocol.Amount
+	for _, deposit := range history.Deposits {
+		var overflow bool
+		if total, overflow = total.Add(deposit.Amount); overflow {
+			return errors.New("the voters report deposits whose sum overflows uint256")
+		}
+	}
+	fmt.Fprintf(output, "%s vouches for %d roots and for %d deposits, of %s in all. Install it only if the "+
+		"custodian has received that much.\n",
+		config.TrustedHistoryName, len(history.Roots), len(history.Deposits), total)
+	return loaded.SetTrustedHistory(history, change)
+}

@@ -1,0 +1,188 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/client"
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+const (
+	// historyPageTimeout limits the requests to one voter for one page of a list.
+	historyPageTimeout = 30 * time.Second
+	// historyPageSize is below the size for which a replica demotes a client without a role.
+	historyPageSize       = 100
+	maxCheckpointRequests = 16
+)
+
+// HistorySource is the part of client.Client that reads the history of one voter. It verifies certificates.
+type HistorySource interface {
+	GetSummary(ctx context.Context) (protocol.Summary, error)
+	GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
+	GetCheckpoints(ctx context.Context, claimID protocol.Hash) ([]protocol.Hash, error)
+	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
+}
+
+// rootKey is a root without its certificate.
+type rootKey struct {
+	epoch, block  protocol.Uint64
+	root, claimID protocol.Hash
+}
+
+func toRootKey(root protocol.Root) rootKey {
+	return rootKey{epoch: root.Epoch, block: root.L2BlockNumber, root: root.Root, claimID: root.ClaimID}
+}
+
+// ExtendTrustedHistory adds what an earlier release has left without evidence, as far as a majority of the voters
+// reports it: the deposits without a signature, and each root without checkpoints with its parent. Until the rule
+// version is 3 it also adds the last root, because the upgraded rollup nodes may confirm no earlier one.
+func ExtendTrustedHistory(ctx context.Context, history *config.TrustedHistory, voters []HistorySource) error {
+	summaries, err := queryVoters(voters, func(voter HistorySource) (protocol.Summary, error) {
+		ctx, cancel := context.WithTimeout(ctx, historyPageTimeout)
+		defer cancel()
+		return voter.GetSummary(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	majority := protocol.Majority(len(voters))
+	// findReached returns the highest value that a majority has reached, so no minority can prolong a scan.
+	findReached := func(getValue func(protocol.Summary) protocol.Uint64) protocol.Uint64 {
+		slices.SortFunc(summaries, func(a, b protocol.Summary) int { return cmp.Compare(getValue(b), getValue(a)) })
+		return getValue(summaries[majority-1])
+	}
+	lastEpoch := findReached(func(s protocol.Summary) protocol.Uint64 { return s.ResolvedEpoch })
+	depositCount := findReached(func(s protocol.Summary) protocol.Uint64 { return s.DepositCount })
+	ruleVersion := findReached(func(s protocol.Summary) protocol.Uint64 { return s.RuleVersion })
+
+	roots, rootsError := queryVoters(voters, func(voter HistorySource) (map[rootKey]bool, error) {
+		return findUnlinkedRoots(ctx, voter, lastEpoch, ruleVersion < protocol.RuleVersion3)
+	})
+	deposits, depositsError := queryVoters(voters, func(voter HistorySource) (map[protocol.Deposit]bool, error) {
+		return findUnsignedDeposits(ctx, voter, depositCount)
+	})
+	if err := errors.Join(rootsError, depositsError); err != nil {
+		return err
+	}
+	for _, key := range selectReported(roots, majority) {
+		root := protocol.Root{Epoch: key.epoch, L2BlockNumber: key.block, Root: key.root, ClaimID: key.claimID}
+		history.Roots = append(history.Roots, root)
+	}
+	// The sorts are stable, so an earlier entry wins over a new one with the same epoch or deposit ID.
+	slices.SortStableFunc(history.Roots, func(a, b protocol.Root) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	history.Roots = slices.CompactFunc(history.Roots, func(a, b protocol.Root) bool { return a.Epoch == b.Epoch })
+	merged := slices.Concat(history.Deposits, selectReported(deposits, majority))
+	slices.SortStableFunc(merged, func(a, b protocol.Deposit) int { return a.DepositID.Cmp(b.DepositID) })
+	hasSameID := func(a, b protocol.Deposit) bool { return a.DepositID == b.DepositID }
+	history.Deposits = slices.CompactFunc(merged, hasSameID)
+	return nil
+}
+
+// queryVoters returns the successful answers, unless they are fewer than a majority.
+func queryVoters[T any](voters []HistorySource, query func(HistorySource) (T, error)) (answers []T, err error) {
+	var failures []error
+	for _, voter := range voters {
+		answer, err := query(voter)
+		if err == nil {
+			answers = append(answers, answer)
+		}
+		failures = append(failures, err)
+	}
+	if len(answers) < protocol.Majority(len(voters)) {
+		return nil, fmt.Errorf("%d of %d voters have answered: %w", len(answers), len(voters), errors.Join(failures...))
+	}
+	return answers, nil
+}
+
+// selectReported returns the items that at least minCount of the reports have.
+func selectReported[T comparable](reports []map[T]bool, minCount int) (selected []T) {
+	counts := map[T]int{}
+	for _, report := range reports {
+		for item := range report {
+			counts[item]++
+			if counts[item] == minCount {
+				selected = append(selected, item)
+			}
+		}
+	}
+	return selected
+}
+
+// visitPages passes the first count items of a list to visit.
+func visitPages[T any](
+	ctx context.Context, getPage client.PageFunc[T], count protocol.Uint64, visit func(context.Context, []T) error,
+) error {
+	for next := protocol.Uint64(1); next <= count; {
+		pageContext, cancel := context.WithTimeout(ctx, historyPageTimeout)
+		page, err := getPage(pageContext, next, int(min(count-next+1, historyPageSize)))
+		if err == nil && len(page.Items) == 0 {
+			err = fmt.Errorf("%w: the page at item %d is empty", client.ErrInvalidResponse, next)
+		}
+		if err == nil {
+			err = visit(pageContext, page.Items)
+		}
+		cancel()
+		if err != nil {
+			return err
+		}
+		next += protocol.Uint64(len(page.Items))
+	}
+	return nil
+}
+
+func findUnsignedDeposits(
+	ctx context.Context, voter HistorySource, count protocol.Uint64,
+) (map[protocol.Deposit]bool, error) {
+	found := map[protocol.Deposit]bool{}
+	err := visitPages(ctx, voter.GetDeposits, count, func(_ context.Context, deposits []protocol.DepositRecord) error {
+		for _, deposit := range deposits {
+			if deposit.Signature == (protocol.Signature{}) {
+				found[deposit.Deposit] = true
+			}
+		}
+		return nil
+	})
+	return found, err
+}
+
+func findUnlinkedRoots(
+	ctx context.Context, voter HistorySource, lastEpoch protocol.Uint64, includesLast bool,
+) (map[rootKey]bool, error) {
+	found := map[rootKey]bool{}
+	var parent protocol.Root
+	err := visitPages(ctx, voter.GetRoots, lastEpoch, func(ctx context.Context, roots []protocol.Root) error {
+		checkpoints := make([][]protocol.Hash, len(roots))
+		var requests errgroup.Group
+		requests.SetLimit(maxCheckpointRequests)
+		for index, root := range roots {
+			requests.Go(func() (err error) {
+				checkpoints[index], err = voter.GetCheckpoints(ctx, root.ClaimID)
+				return err
+			})
+		}
+		if err := requests.Wait(); err != nil {
+			return err
+		}
+		for index, root := range roots {
+			if checkpoints[index] == nil {
+				found[toRootKey(parent)] = true
+				found[toRootKey(root)] = true
+			}
+			parent = root
+		}
+		return nil
+	})
+	if includesLast {
+		found[toRootKey(parent)] = true
+	}
+	delete(found, rootKey{}) // The genesis needs no entry.
+	return found, err
+}
