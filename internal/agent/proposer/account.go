@@ -58,17 +58,6 @@ func (p *Proposer) checkNotEliminated() error {
 		"account %s has been eliminated: check the rollup nodes and the executors, then bond a new key", p.Signer)
 }
 
-// exitAfterElimination returns an error once the identity is eliminated.
-func (p *Proposer) exitAfterElimination(ctx context.Context) error {
-	ticks := time.Tick(auditInterval)
-	for !p.isEliminated.Load() {
-		if !agent.Receive(ctx, ticks) {
-			return nil
-		}
-	}
-	return p.checkNotEliminated()
-}
-
 // readAccount records the balance, and whether the identity is eliminated.
 func (p *Proposer) readAccount(ctx context.Context) (protocol.Account, error) {
 	account, err := p.Arbiter.GetAccount(ctx, p.Signer.Address())

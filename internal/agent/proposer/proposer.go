@@ -30,14 +30,14 @@ type Proposer struct {
 	maxAckTime time.Duration
 }
 
-// Run runs a proposer until ctx ends or its identity is eliminated.
+// Run runs a proposer until ctx ends. An elimination, which one replica can report falsely, only makes it unready.
 func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	p, err := Connect(ctx, config, runtime)
 	if err != nil {
 		return err
 	}
 	defer p.Close()
-	return p.Run(ctx, p.CheckReadiness, p.ProposeClaims, p.AuditAccount, p.exitAfterElimination)
+	return p.Run(ctx, p.CheckReadiness, p.ProposeClaims, p.AuditAccount)
 }
 
 // Connect returns an error with the reason insufficient_bond if the identity is neither bonded nor eliminated.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent/agenttest"
@@ -89,15 +90,22 @@ func TestAuditRestoresLostProposals(t *testing.T) {
 }
 
 func TestProposerRefusesToStartWithoutABond(t *testing.T) {
+	settings := writeConfig(t, agenttest.NewEnvironment(t, time.Hour), protocol.GenerateSigner())
+	err := Run(t.Context(), settings, service.NewRuntime(slog.New(slog.DiscardHandler)))
+	require.Equal(t, protocol.ReasonInsufficientBond, protocol.GetReason(err))
+}
+
+func TestEliminatedProposerKeepsRunningAndIsNotReady(t *testing.T) {
 	e := agenttest.NewEnvironment(t, time.Hour)
 	eliminated, wrong := e.BondIdentity(), e.GenerateFaultyChild(e.Claims[0])
 	e.RequireAccepted(
 		e.SignSeal(1), e.SignProposal(eliminated, wrong, 0), e.SignFaultProof(eliminated, e.Claims[1], wrong.ID),
 	)
-	for expected, signer := range map[protocol.Reason]*protocol.Signer{
-		protocol.ReasonInsufficientBond: protocol.GenerateSigner(), protocol.ReasonEliminated: eliminated,
-	} {
-		err := Run(t.Context(), writeConfig(t, e, signer), service.NewRuntime(slog.New(slog.DiscardHandler)))
-		require.Equal(t, expected, protocol.GetReason(err))
-	}
+	settings := writeConfig(t, e, eliminated)
+	runtime := e.StartService(func(ctx context.Context, runtime *service.Runtime) error {
+		err := Run(ctx, settings, runtime)
+		assert.Error(t, ctx.Err(), "the proposer has exited")
+		return err
+	})
+	e.WaitUntil(func() bool { return protocol.GetReason(runtime.CheckReadiness()) == protocol.ReasonEliminated })
 }
