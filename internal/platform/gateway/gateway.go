@@ -131,13 +131,12 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	current.lane = s.public
 	if suffix, hasPrefix := strings.CutPrefix(request.URL.Path, priorityPrefix); hasPrefix {
 		token, path, _ := strings.Cut(suffix, "/")
-		if token == "" || subtle.ConstantTimeCompare([]byte(token), []byte(s.options.PriorityToken)) != 1 {
-			http.Error(writer, "the URL's priority token differs from priority_token", http.StatusForbidden)
-			return
+		// Another token only loses its priority, so that the hosts can change to a new one in turn.
+		if token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(s.options.PriorityToken)) == 1 {
+			current.lane = s.priority
 		}
 		request.URL.Path = "/" + path
 		request.URL.RawPath = ""
-		current.lane = s.priority
 	}
 	if current.lane == s.priority {
 		current.connection.entry.Remove()

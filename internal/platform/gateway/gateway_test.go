@@ -144,8 +144,20 @@ func TestPriorityRequestIsServedWhilePublicCapacityIsExhausted(t *testing.T) {
 	require.Contains(t, actual, `"xx"`)
 	connectionCount, _ := f.getUsage()
 	require.LessOrEqual(t, connectionCount, 4)
-	status, _ := f.postBody(t, FormatPriorityURL("", "other"), formatCall("repeat", "2"))
-	require.Equal(t, http.StatusForbidden, status)
+}
+
+func TestRequestWithAnotherTokenIsServedWithoutPriority(t *testing.T) {
+	f := startServer(t, Options{PriorityToken: "secret"})
+	body := formatCall("block", "")
+	socket, err := net.Dial("tcp", f.address)
+	require.NoError(t, err)
+	defer socket.Close()
+	format := strings.Replace(requestFormat, "/", FormatPriorityURL("", "former"), 1)
+	_, err = fmt.Fprintf(socket, format, len(body), body)
+	require.NoError(t, err)
+	f.waitForCalls(t, 1)
+	connectionCount, _ := f.getUsage()
+	require.Equal(t, 1, connectionCount, "only a connection without priority can be evicted")
 }
 
 func TestWaitingCallsHoldNoSlot(t *testing.T) {
