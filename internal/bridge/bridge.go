@@ -78,6 +78,7 @@ func withFollower(settings Config, logger *slog.Logger, action func(*follower) e
 		return err
 	}
 	defer arbiter.Close()
+	arbiter.Preconnect()
 	options.arbiter = arbiter
 	for index := range settings.ArbiterURLs {
 		options.replicas = append(options.replicas, arbiter.SingleAttempt(index))
