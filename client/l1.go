@@ -20,6 +20,14 @@ func (c *Client) GetPayoutCertificate(
 	return query[*protocol.PayoutCertificate](ctx, c, "arbiter_getPayoutCertificate", payoutCount)
 }
 
+// GetTransitions returns the certificates with which the root relay accepts the roots from firstEpoch on. There are at
+// most limit and protocol.MaxTransitionCount, and none only if firstEpoch is unresolved. The result is not verified.
+func (c *Client) GetTransitions(
+	ctx context.Context, firstEpoch protocol.Uint64, limit int,
+) ([]protocol.Transition, error) {
+	return query[[]protocol.Transition](ctx, c, "arbiter_getTransitions", firstEpoch, encodeLimit(limit))
+}
+
 // GetL1Status returns what the replica in use has last read from L1, or nil if it knows no portal.
 func (c *Client) GetL1Status(ctx context.Context) (*protocol.L1Status, error) {
 	return query[*protocol.L1Status](ctx, c, "arbiter_getL1Status")

@@ -57,6 +57,9 @@ const opStackMembers = {
   SystemConfig: ["initialize"],
 };
 
+/** The files whose interfaces get a binding. */
+const boundInterfaces = ["src/CurrentOpStack.sol", "src/ReplacementRelay.sol"];
+
 const settings = {
   evmVersion: "cancun",
   viaIR: true,
@@ -101,7 +104,7 @@ function compileContracts(directory) {
   const contracts = {};
   for (const path of paths) {
     for (const [name, { abi, evm }] of Object.entries(output.contracts[path])) {
-      if (evm.bytecode.object || path === "src/CurrentOpStack.sol") contracts[name] = { abi, bin: evm.bytecode.object };
+      if (evm.bytecode.object || boundInterfaces.includes(path)) contracts[name] = { abi, bin: evm.bytecode.object };
     }
   }
   return contracts;

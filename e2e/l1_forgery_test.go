@@ -10,6 +10,17 @@ import (
 	"arbiter/protocol"
 )
 
+// forgeRoots posts roots to L1 as a chain that starts at parentRoot, with the key of the only voter.
+func (h *l1Harness) forgeRoots(stolenKey *protocol.Signer, parentRoot protocol.Hash, roots ...protocol.Root) {
+	forger := &l1test.Deployment{Contracts: h.contracts}
+	var transitions []protocol.Transition
+	for _, root := range roots {
+		transitions = append(transitions, forger.SignTransition(parentRoot, root, stolenKey))
+		parentRoot = root.Root
+	}
+	h.sendAsUser(h.contracts.NewTransitionsCall(transitions...))
+}
+
 func TestL1RootThatStolenKeysPostPausesThePortal(t *testing.T) {
 	options := newQuickOptions()
 	options.Counts[deployment.Node] = 1
@@ -17,8 +28,7 @@ func TestL1RootThatStolenKeysPostPausesThePortal(t *testing.T) {
 	stolenKey, err := h.GetInstances(deployment.Node)[0].GetKey().Load()
 	require.NoError(t, err)
 	root := protocol.Root{Epoch: 1, L2BlockNumber: h.Domain.EpochEndBlock(1_000_000), Root: protocol.Hash{1}}
-	root.Signatures = l1test.SignDigest(h.Domain.HashRoot(root), stolenKey)
-	h.sendAsUser(h.contracts.NewRootsCall(root))
+	h.forgeRoots(stolenKey, h.Domain.GenesisRoot, root)
 	h.waitUntilPortalIsPaused()
 	h.requireCommandFails("wrong root on L1", h.withAdminKey(deployment.L1OwnerKey, "l1", "unpause")...)
 

@@ -131,7 +131,7 @@ func TestL1WrongRootPausesThePortalAndASuccessorPaysTheWithdrawals(t *testing.T)
 	genuine, genuineError := old.Client.GetRoot(old.ctx, wrongEpoch+1)
 	require.NoError(t, errors.Join(anchorError, genuineError))
 	forger := &l1test.Deployment{Contracts: old.contracts}
-	old.sendAsUser(old.contracts.NewRootsCall(forger.NewRoot(wrongEpoch, stolenKey), *genuine))
+	old.forgeRoots(stolenKey, anchor.Root, forger.NewRoot(wrongEpoch), *genuine)
 	require.NoError(t, old.Start(old.ctx, deployment.Monitor))
 	old.waitUntilPortalIsPaused()
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )
@@ -20,8 +19,7 @@ func TestMonitorThatStartsWithoutAnyReplicaPausesThePortal(t *testing.T) {
 	stolenKey, err := replica.GetKey().Load()
 	require.NoError(t, err)
 	forged := protocol.Root{Epoch: 1, L2BlockNumber: h.Domain.EpochEndBlock(1), Root: protocol.Hash{1}}
-	forged.Signatures = l1test.SignDigest(h.Domain.HashRoot(forged), stolenKey)
-	h.sendAsUser(h.contracts.NewRootsCall(forged))
+	h.forgeRoots(stolenKey, h.Domain.GenesisRoot, forged)
 
 	monitor := h.GetProcesses(deployment.Monitor)[0]
 	require.NoError(t, monitor.Start())

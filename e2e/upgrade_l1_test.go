@@ -18,29 +18,45 @@ import (
 	"arbiter/protocol/protocoltest"
 )
 
-func TestL1DeploymentOfTheSecondReleaseUpgradesAndKeepsItsContracts(t *testing.T) {
+func TestL1DeploymentOfTheSecondReleaseUpgradesUnderLoad(t *testing.T) {
 	gethBinary := l1test.GetGethBinary(t)
 	u := newUpgrader(t, devnettest.GetRelease2Binary)
-	attackers := []*protocol.Signer{protocol.GenerateSigner(), protocol.GenerateSigner(), protocol.GenerateSigner()}
+	attackers := l1test.NewSigners(4)
 	h := u.deployToL1(gethBinary, attackers)
-	withdrawal := u.startWithdrawal()
-	u.requireSettled(1)
-	h.waitForL1()
+	load := h.startL1Load()
+	load.waitForPayments()
 
 	u.upgradeWorkstation()
 	u.upgradeRollupNodes()
-	for index, replica := range u.GetProcesses(deployment.Node) {
+	runDuringDispute := func(index int, step func()) {
 		u.proposeWrongClaim(attackers[index])
-		u.upgradeHost(replica.Host)
+		step()
 		u.waitUntil(func() bool { return int(u.getSummary().Ledger.EliminatedCount) > index })
 		h.waitForL1()
 	}
+	for index, replica := range u.GetProcesses(deployment.Node) {
+		runDuringDispute(index, func() { u.upgradeHost(replica.Host) })
+	}
 	u.waitForLatestRules()
+	const oldRelayFinding = "accepts roots of different forks"
+	require.Contains(t, u.runCommand("audit --network ."), oldRelayFinding)
+
+	// No service restarts, and the users keep the addresses that they have.
+	runDuringDispute(3, func() {
+		u.runCommand("l1 deploy --network . --keystore admin/l1-owner.json")
+		contracts, err := u.L1.Client.FindContracts(u.ctx, u.Domain, protocol.Address{})
+		require.NoError(t, err)
+		require.True(t, contracts.IsChained)
+		h = &l1Harness{harness: h.harness, contracts: contracts}
+	})
 	u.requireUnharmed()
+	load.finishPayments()
 	h.waitForL1()
-	u.runCommand("l1 finalize --network . --keystore admin/l1-owner.json " + withdrawal.Hex())
-	require.EqualValues(t, 1, h.getL1Balance(operatorPayee).Int64())
-	u.runCommand("audit --network .")
+	require.NotContains(t, u.runCommand("audit --network ."), oldRelayFinding)
+	u.waitUntil(func() bool {
+		status, err := u.Client.GetL1Status(u.ctx)
+		return err == nil && len(status.Problems) == 0
+	})
 }
 
 // deployToL1 follows the earlier release's docs/l1.md with that release, and also bonds the attackers.
@@ -60,7 +76,8 @@ func (u *upgrader) deployToL1(gethBinary string, attackers []*protocol.Signer) *
 	u.createDeployment(fmt.Sprint("--l1-chain-id ", geth.ChainID))
 	owner, err := u.GetAdminKey(deployment.L1OwnerKey).Load()
 	require.NoError(u.t, err)
-	sendEther(owner.Address(), 18)
+	sendEther(owner.Address(), 10) // the portal
+	sendEther(owner.Address(), 10) // bonds and gas
 	require.NoError(u.t, u.Start(u.ctx, deployment.Node))
 	u.runOldCommand("l1 deploy --portal-balance 10ETH --withdrawal-delay 1s" + ownerFlags)
 
@@ -82,7 +99,7 @@ func (u *upgrader) deployToL1(gethBinary string, attackers []*protocol.Signer) *
 	contracts, err := chain.Client.FindContracts(u.ctx, u.Domain, protocol.Address{})
 	require.NoError(u.t, err)
 	u.L1 = &devnet.L1{L1Chain: chain, Contracts: contracts}
-	return &l1Harness{harness: &u.harness, contracts: contracts}
+	return &l1Harness{harness: &u.harness, contracts: contracts, user: funder}
 }
 
 // proposeWrongClaim repeats its proposal until an epoch is open to it.

@@ -8,6 +8,8 @@ var (
 	signersType = hashText(signersDefinition)
 	payoutsType = hashText("Payouts(uint64 l1ChainId,address vault,uint64 payoutCount,bytes32 payoutHash," +
 		"uint64 depositCount,bytes32 depositHash)")
+	transitionType = hashText(
+		"Transition(uint64 epoch,uint64 l2BlockNumber,bytes32 parentRoot,bytes32 root,bytes32 claimId)")
 
 	// payoutKinds is indexed by the code that the bond vault uses.
 	payoutKinds = []PayoutKind{PayoutWithdrawal, PayoutRefund, PayoutReward, PayoutTreasury}
@@ -33,6 +35,35 @@ type PayoutCertificate struct {
 	DepositHash  Hash    `json:"depositHash"`
 	// Signatures are those of a majority of the voters, over Domain.HashPayouts.
 	Signatures []Signature `json:"signatures,omitempty"`
+}
+
+// MaxTransitionCount limits the result of arbiter_getTransitions.
+const MaxTransitionCount = 128
+
+// Transition states that the resolved root of an epoch was computed from the state of ParentRoot. The root relay
+// accepts it only after ParentRoot. A claim ID also commits to that link, but its preimage has up to 230 KB.
+type Transition struct {
+	Epoch         Uint64 `json:"epoch"`
+	L2BlockNumber Uint64 `json:"l2BlockNumber"`
+	ParentRoot    Hash   `json:"parentRoot"`
+	Root          Hash   `json:"root"`
+	ClaimID       Hash   `json:"claimId"`
+	// Signatures are those of a majority of the voters, over Domain.HashTransition.
+	Signatures []Signature `json:"signatures,omitempty"`
+}
+
+// NewTransition returns the transition from parentRoot to root, without signatures.
+func NewTransition(parentRoot Hash, root Root) Transition {
+	return Transition{
+		Epoch: root.Epoch, L2BlockNumber: root.L2BlockNumber, ParentRoot: parentRoot, Root: root.Root,
+		ClaimID: root.ClaimID,
+	}
+}
+
+// HashTransition returns the digest that a voter signs once it has checked the transition.
+func (d *Domain) HashTransition(t Transition) Hash {
+	return d.computeDigest(
+		hashWords(transitionType, encodeUint(t.Epoch), encodeUint(t.L2BlockNumber), t.ParentRoot, t.Root, t.ClaimID))
 }
 
 // HashSigners returns the digest with which the outgoing voters approve a new signer set.

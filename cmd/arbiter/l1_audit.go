@@ -43,6 +43,10 @@ func (a l1Audit) checkContracts(ctx context.Context, report *audit.Report) error
 	} else if err != nil {
 		return err
 	}
+	if !contracts.IsChained {
+		report.Unverified = append(report.Unverified, audit.Finding{Subject: "relay", Detail: "the root relay " +
+			"accepts roots of different forks: upgrade every replica and relayer, and run `arbiter l1 deploy` again"})
+	}
 	return errors.Join(
 		a.checkGames(ctx, contracts, report),
 		a.checkSigners(ctx, contracts, report),

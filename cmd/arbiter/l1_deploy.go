@@ -23,7 +23,8 @@ func newL1DeployCommand() *cli.Command {
 		Name:  "deploy",
 		Usage: "deploy the vault, the root relay and a portal, or attach them to --portal",
 		Description: "Start the replicas first, and pass admin/l1-owner.json as --keystore.\n" +
-			"Running it again resumes an interrupted run, and updates who may pause the portal.",
+			"Running it again resumes an interrupted run, updates who may pause the portal, and replaces\n" +
+			"the root relay of the second release once the cluster has rule version 3.",
 		Flags: newL1Flags(2*time.Hour, cliutil.NewKeyFlags(
 			cliutil.NewTextFlag("portal-balance",
 				"`AMOUNT` that --keystore pays into a new portal: all ETH that exists on the rollup",
@@ -115,6 +116,7 @@ func readClusterState(ctx context.Context, s *l1Session, options *l1.DeployOptio
 		return fmt.Errorf("a new portal would pay the %d withdrawals again that the bridge has released",
 			summary.ReleaseCount)
 	}
+	options.ReplacesRelay = summary.RuleVersion >= protocol.RuleVersion3
 	options.Signers = changes[len(changes)-1]
 	options.Pausers = slices.Concat(current.Parameters.Monitors, current.Parameters.Guardians)
 	if !protocol.AreSignersEqual(options.Signers.Signers, s.network.Signers) {

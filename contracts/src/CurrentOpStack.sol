@@ -12,6 +12,7 @@ interface IAnchorStateRegistry {
 /// @dev A SuperchainConfig whose pauses expire. An identifier is a portal, its lockbox, or zero for every chain.
 interface IExpiringPause {
     function pause(address identifier) external;
+    function extend(address identifier) external;
     function unpause(address identifier) external;
     /// @return The time at which the pause ends by itself, or zero if there is none.
     function expiration(address identifier) external view returns (uint256);

@@ -3,6 +3,8 @@ pragma solidity ^0.8.28;
 
 import {Ownable, Ownable2Step} from "@openzeppelin/contracts/access/Ownable2Step.sol";
 import {Address} from "@openzeppelin/contracts/utils/Address.sol";
+import {Bytes} from "@openzeppelin/contracts/utils/Bytes.sol";
+import {IExpiringPause} from "./CurrentOpStack.sol";
 
 /// @title The guardian of an OP Stack portal, which lets online keys pause it and do nothing else.
 /// @notice The portal has one guardian, which can also unpause it and choose the games that it trusts. The monitors'
@@ -25,10 +27,19 @@ contract PortalGuardian is Ownable2Step {
         pauseData = pauseData_;
     }
 
+    /// @notice Pauses the portal, or restarts the duration of a pause that can expire.
     function pause(string calldata reason) external {
         require(isPauser[msg.sender], NotPauser(msg.sender));
         emit PauseRequested(msg.sender, reason);
-        Address.functionCall(pauseTarget, pauseData);
+        bytes memory data = pauseData;
+        if (bytes4(data) == IExpiringPause.pause.selector) {
+            address identifier = abi.decode(Bytes.slice(data, 4), (address));
+            // The target refuses a second pause, also after the first one has expired.
+            if (IExpiringPause(pauseTarget).expiration(identifier) != 0) {
+                data = abi.encodeCall(IExpiringPause.extend, (identifier));
+            }
+        }
+        Address.functionCall(pauseTarget, data);
     }
 
     /// @notice Makes any call as the guardian, such as `unpause` or `blacklistDisputeGame`.

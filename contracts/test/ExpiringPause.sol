@@ -3,18 +3,43 @@ pragma solidity ^0.8.28;
 
 import {IExpiringPause} from "../src/CurrentOpStack.sol";
 
-/// @title A mock of a current SuperchainConfig, without access control, whose pauses last a day.
+/// @title A mock of a current SuperchainConfig, with the getters that portal 3.10.0 reads.
+/// @dev As there, a pause ends by itself, and even then `pause` reverts until the guardian has called `unpause`.
 contract ExpiringPause is IExpiringPause {
+    uint256 private constant PAUSE_DURATION = 7_884_000;
+
+    address public immutable guardian;
     mapping(address identifier => uint256 timestamp) public expiration;
 
     error AlreadyPaused();
+    error NotGuardian();
+    error NotPaused();
 
-    function pause(address identifier) external {
-        require(expiration[identifier] == 0, AlreadyPaused());
-        expiration[identifier] = block.timestamp + 1 days;
+    modifier onlyGuardian() {
+        require(msg.sender == guardian, NotGuardian());
+        _;
     }
 
-    function unpause(address identifier) external {
+    constructor(address guardian_) {
+        guardian = guardian_;
+    }
+
+    function pause(address identifier) external onlyGuardian {
+        require(expiration[identifier] == 0, AlreadyPaused());
+        expiration[identifier] = block.timestamp + PAUSE_DURATION;
+    }
+
+    function extend(address identifier) external onlyGuardian {
+        require(expiration[identifier] != 0, NotPaused());
+        expiration[identifier] = block.timestamp + PAUSE_DURATION;
+    }
+
+    function unpause(address identifier) external onlyGuardian {
         delete expiration[identifier];
+    }
+
+    /// @notice Whether the portal that calls it is paused.
+    function paused() external view returns (bool) {
+        return block.timestamp < expiration[msg.sender];
     }
 }

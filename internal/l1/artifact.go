@@ -1,5 +1,5 @@
-// Package l1 deploys, reads and calls the arbiter's L1 contracts and the OP Stack's. Only a restore searches
-// logs. Everything else reads contract state, and so works with nodes that limit or prune their log index.
+// Package l1 deploys, reads and calls the arbiter's L1 contracts and the OP Stack's. Only a restore and the status of
+// a finalized withdrawal search logs. Everything else works with nodes that limit or prune their log index.
 package l1
 
 import (
@@ -22,6 +22,11 @@ var (
 	gameArtifact     = &Artifact{"ArbiterGame", bindings.Game.GetABI(), bindings.ArbiterGameMetaData.Bin}
 	vaultArtifact    = &Artifact{"BondVault", bindings.Vault.GetABI(), bindings.BondVaultMetaData.Bin}
 	guardianArtifact = &Artifact{"PortalGuardian", bindings.Guardian.GetABI(), bindings.PortalGuardianMetaData.Bin}
+
+	replacementArtifact = &Artifact{
+		"ReplacementRelay", bindings.Replacement.GetABI(), bindings.ReplacementRelayMetaData.Bin,
+	}
+	unchainedRelayArtifact = &Artifact{Name: "RootRelay", ABI: bindings.UnchainedRelay.GetABI()}
 
 	portalArtifact  = &Artifact{"OptimismPortal2", bindings.Portal.GetABI(), bindings.OptimismPortal2MetaData.Bin}
 	factoryArtifact = &Artifact{

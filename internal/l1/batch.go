@@ -11,6 +11,9 @@ import (
 	"arbiter/protocol"
 )
 
+// minIncludedTip is the tip in wei below which geth's default builder leaves a transaction out.
+const minIncludedTip = params.GWei / 1000
+
 // Batch is a list of items, of which one transaction can carry any prefix.
 type Batch struct {
 	// ID changes whenever a pending transaction of the batch becomes obsolete, such as with its first item.
@@ -75,7 +78,7 @@ func addGasMargin(estimate uint64) uint64 {
 }
 
 // draftTransaction returns the largest prefix of batch that fits b. If the funds are short even for one item, it
-// lowers the cap and then drops the gas margin, down to what the next block demands.
+// lowers the cap, then drops the gas margin, and then lowers the tip, down to the least that a block includes.
 func (w *Wallet) draftTransaction(ctx context.Context, batch Batch, b budget) (draft, error) {
 	price, err := b.getPrice()
 	if err != nil {
@@ -88,7 +91,8 @@ func (w *Wallet) draftTransaction(ctx context.Context, batch Batch, b budget) (d
 
 	estimate := result.gas
 	value := ToWei(result.call.Value)
-	if required := addWei(value, scaleWei(price, estimate, 1)); b.funds.Cmp(required) < 0 {
+	lowestPrice := minWei(price, addWei(GetNextBaseFee(b.head), big.NewInt(minIncludedTip)))
+	if required := addWei(value, scaleWei(lowestPrice, estimate, 1)); b.funds.Cmp(required) < 0 {
 		return draft{}, w.newFundsError(b.funds, result.call.Description, required)
 	}
 	feeFunds := new(big.Int).Sub(b.funds, value)

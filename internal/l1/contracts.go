@@ -1,10 +1,13 @@
 package l1
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/ethereum/go-ethereum"
 
 	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
@@ -14,7 +17,10 @@ import (
 type Contracts struct {
 	Client *Client
 	Domain *protocol.Domain
-	Relay  Contract
+	// Relay accepts the roots. SignerSet is the same contract, unless Relay has replaced it.
+	Relay, SignerSet Contract
+	// IsChained is false for the relay of release 2, which takes roots without checking their parents.
+	IsChained bool
 	// Vault has the zero address in a deployment with a custodian.
 	Vault   Contract
 	Portal  Contract
@@ -50,10 +56,13 @@ func (c *Client) FindContracts(
 		return nil, err
 	}
 	contracts, err := c.bindContracts(ctx, domain, relay)
-	if err == nil && portal != (protocol.Address{}) && portal != contracts.Portal.Address {
+	if err != nil {
+		return nil, err
+	}
+	if portal != (protocol.Address{}) && portal != contracts.Portal.Address {
 		return nil, fmt.Errorf("the deployment is bound to portal %s, not %s", contracts.Portal.Address, portal)
 	}
-	return contracts, err
+	return contracts.followReplacement(ctx)
 }
 
 // CheckChainID returns an error if the genesis names a vault on another chain than the node's.
@@ -96,7 +105,11 @@ func (c *Client) findRegisteredRelay(
 func (c *Client) bindContracts(
 	ctx context.Context, domain *protocol.Domain, relayAddress protocol.Address,
 ) (*Contracts, error) {
-	relay := c.BindContract(relayArtifact, relayAddress)
+	replaced, err := c.readReplacedRelay(ctx, relayAddress)
+	if err != nil {
+		return nil, err
+	}
+	relay := c.BindContract(relayArtifact, cmp.Or(replaced, relayAddress))
 	genesisHash, hashError := Read(ctx, relay, bindings.Relay.PackGenesisHash(), bindings.Relay.UnpackGenesisHash)
 	portal, portalError := Read(ctx, relay, bindings.Relay.PackPortal(), bindings.Relay.UnpackPortal)
 	factory, factoryError := Read(ctx, relay,
@@ -108,10 +121,20 @@ func (c *Client) bindContracts(
 		return nil, fmt.Errorf("root relay %s belongs to genesis %s, expected %s",
 			relayAddress, protocol.Hash(genesisHash), domain.GenesisHash)
 	}
-	return &Contracts{
-		Client: c, Domain: domain, Relay: relay, Vault: c.bindVault(domain),
+	// An empty batch has no effect, and reverts only if the relay lacks the method.
+	probe := ethereum.CallMsg{To: &relay.Address, Data: bindings.Relay.PackRelayTransitions(nil)}
+	_, err = c.CallContract(ctx, probe, nil)
+	if err != nil && !isRevert(err) {
+		return nil, fmt.Errorf("probe root relay %s: %w", relay.Address, err)
+	}
+	contracts := &Contracts{
+		Client: c, Domain: domain, Relay: relay, SignerSet: relay, IsChained: err == nil, Vault: c.bindVault(domain),
 		Portal: c.BindContract(portalArtifact, portal), Factory: c.BindContract(factoryArtifact, factory),
-	}, nil
+	}
+	if relay.Address != relayAddress {
+		return contracts.withReplacement(relayAddress), nil
+	}
+	return contracts, nil
 }
 
 // readDeployedAddress reads an address that is zero until a step of the deployment sets it.

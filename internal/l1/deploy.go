@@ -28,6 +28,9 @@ type DeployOptions struct {
 	AcceptsDeposits bool
 	// IsTrial deploys only the vault and the relay, and changes nothing at the existing Portal.
 	IsTrial bool
+	// ReplacesRelay moves the roots from a relay that is not chained to one that is. Every replica and every relayer
+	// must be of release 3 or later.
+	ReplacesRelay bool
 	// ReportCall is called before each transaction.
 	ReportCall func(Call)
 }
@@ -62,10 +65,16 @@ func Deploy(ctx context.Context, wallet *Wallet, options DeployOptions) (*Contra
 		return nil, nil, err
 	}
 	contracts, err := d.deployRelay(ctx)
+	if err == nil {
+		err = d.checkNotReplaced(ctx, contracts)
+	}
+	if err == nil && !contracts.IsChained && d.ReplacesRelay && !d.IsTrial {
+		contracts, err = d.deployReplacement(ctx, contracts)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	steps := []func(context.Context, *Contracts) error{d.checkNotReplaced, d.initializeVault}
+	steps := []func(context.Context, *Contracts) error{d.initializeVault}
 	if !d.IsTrial {
 		steps = append(steps, d.setPausers, d.registerGame)
 	}
@@ -116,7 +125,8 @@ func (d *deployer) deployRelay(ctx context.Context) (*Contracts, error) {
 	if errors.Is(err, ErrNotDeployed) {
 		var relay Contract
 		relay, err = d.createContract(ctx, d.Domain.GenesisHash, relayArtifact, bindings.Relay.PackConstructor(
-			uint64(d.Domain.ChainID), d.Domain.GenesisHash, uint64(d.Signers.Version), d.Signers.Signers, portal))
+			uint64(d.Domain.ChainID), d.Domain.GenesisHash, d.Domain.GenesisRoot,
+			uint64(d.Signers.Version), d.Signers.Signers, portal))
 		address = relay.Address
 	}
 	if err != nil {
@@ -154,13 +164,15 @@ func (c *Client) readRegistry(ctx context.Context, address protocol.Address) (pr
 	return registry, err
 }
 
-// deployGame keeps a registered game, also one of an earlier release, unless the portal has got another registry.
+// deployGame keeps a registered game, also one of an earlier release, unless the registry or the relay is another.
 func (d *deployer) deployGame(
 	ctx context.Context, contracts *Contracts, registeredGame, registry protocol.Address,
 ) (protocol.Address, error) {
 	if registeredGame != (protocol.Address{}) {
-		gameRegistry, err := d.client.readRegistry(ctx, registeredGame)
-		if err != nil || gameRegistry == registry {
+		gameRegistry, registryError := d.client.readRegistry(ctx, registeredGame)
+		gameRelay, relayError := contracts.getRegisteredRelay(ctx)
+		err := errors.Join(registryError, relayError)
+		if err != nil || (gameRegistry == registry && gameRelay == contracts.Relay.Address) {
 			return registeredGame, err
 		}
 	}
@@ -176,10 +188,10 @@ func (d *deployer) initializeVault(ctx context.Context, contracts *Contracts) er
 	relay, relayError := Read(ctx, contracts.Vault, bindings.Vault.PackRelay(), bindings.Vault.UnpackRelay)
 	initializer, initializerError := Read(ctx, contracts.Vault,
 		bindings.Vault.PackInitializer(), bindings.Vault.UnpackInitializer)
-	if err := errors.Join(relayError, initializerError); err != nil || relay == contracts.Relay.Address {
+	if err := errors.Join(relayError, initializerError); err != nil || relay == contracts.SignerSet.Address {
 		return err
 	}
-	call := contracts.Vault.NewCall(bindings.Vault.PackInitialize(contracts.Relay.Address))
+	call := contracts.Vault.NewCall(bindings.Vault.PackInitialize(contracts.SignerSet.Address))
 	return d.sendIfAuthorized(ctx, AuthorizedCall{From: initializer, Call: call})
 }
 

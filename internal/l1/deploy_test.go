@@ -50,7 +50,7 @@ func TestDeployResumesAfterEveryTransaction(t *testing.T) {
 	require.EqualValues(t, 20, nonce)
 	require.Equal(t, 20, runCount)
 	require.Equal(t, l1test.Ether, chain.GetBalance(d.Portal.Address))
-	chain.SendCall(d.NewRootsCall(d.NewRoot(1, d.Replicas...)))
+	chain.SendCall(d.NewTransitionsCall(d.NewTransition(1, d.Replicas...)))
 
 	// A later run changes nothing, although the cluster has other signers and the flags differ.
 	d.Options.Signers = protocol.SignerChange{Version: 2, Signers: []protocol.Address{{1}}}
@@ -124,7 +124,7 @@ func TestDeployRefusesWhatWouldLoseFunds(t *testing.T) {
 
 func TestDeployAttachesToAnExistingPortal(t *testing.T) {
 	chain, predecessor := startDeployment(t)
-	chain.SendCall(predecessor.NewRootsCall(predecessor.NewRoot(1, predecessor.Replicas...)))
+	chain.SendCall(predecessor.NewTransitionsCall(predecessor.NewTransition(1, predecessor.Replicas...)))
 
 	// The successor has a custodian, and its deployer has no right over the portal.
 	d := chain.NewDeployment(l1test.NewSigners(3)...)
@@ -145,7 +145,7 @@ func TestDeployAttachesToAnExistingPortal(t *testing.T) {
 	d.Options.ReportCall = func(call l1.Call) { t.Errorf("unexpected call %s", call.Description) }
 	chain.Deploy(d)
 	require.Equal(t, l1.GetGameType(d.Domain), readValue[uint32](t, d.Portal, "respectedGameType"))
-	chain.SendCall(d.NewRootsCall(d.NewRoot(1, d.Replicas...))) // The predecessor had the same root and block.
+	chain.SendCall(d.NewTransitionsCall(d.NewTransition(1, d.Replicas...))) // The predecessor had the same root and block.
 }
 
 func TestPausersCanOnlyPause(t *testing.T) {

@@ -9,6 +9,8 @@ func (p *Pauser) RunIdleRound(ctx context.Context) error { return p.runRound(ctx
 
 func (p *Pauser) RunPauseRound(ctx context.Context) error { return p.runRound(ctx, "wrong root") }
 
+func (o *Observer) RunRound(ctx context.Context) error { return o.runRound(ctx) }
+
 // AdvanceTime makes the undecided claims as overdue as they would be after duration.
 func (w *GameWatcher) AdvanceTime(duration time.Duration) {
 	for claim, dueTime := range w.undecided {

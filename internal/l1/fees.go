@@ -22,7 +22,8 @@ func GetNextBaseFee(head *types.Header) *big.Int {
 	return addWei(head.BaseFee, maxWei(scaleWei(head.BaseFee, head.GasUsed-target, denominator), big.NewInt(1)))
 }
 
-// SuggestFees returns the node's suggested tip, and a cap that allows the base fee to double.
+// SuggestFees returns a tip, and a cap that allows the base fee to double. The tip is the node's suggestion, but at most
+// 2 gwei or a quarter of the base fee, unless head is busy with transactions that pay more.
 func (c *Client) SuggestFees(ctx context.Context, head *types.Header) (Fees, error) {
 	if head.BaseFee == nil {
 		return Fees{}, fmt.Errorf("L1 block %d has no base fee", head.Number)
@@ -31,7 +32,20 @@ func (c *Client) SuggestFees(ctx context.Context, head *types.Header) (Fees, err
 	if err != nil {
 		return Fees{}, fmt.Errorf("read the suggested tip: %w", err)
 	}
-	return newFees(head, tip), nil
+	maxTip := maxWei(big.NewInt(2*params.GWei), scaleWei(GetNextBaseFee(head), 1, 4))
+	if tip.Cmp(maxTip) > 0 && isBusy(head) {
+		// Without this evidence the offer is only lower, and a block that leaves it out raises it.
+		if competingTip, err := c.readCompetingTip(ctx, head); err == nil {
+			maxTip = maxWei(maxTip, competingTip)
+		}
+	}
+	return newFees(head, minWei(tip, maxTip)), nil
+}
+
+// isBusy reports whether a block is so full that its tips count as the price of inclusion.
+func isBusy(header *types.Header) bool {
+	const busyPercent = 75
+	return header.GasUsed >= header.GasLimit/100*busyPercent
 }
 
 func newFees(head *types.Header, tip *big.Int) Fees {

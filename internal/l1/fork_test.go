@@ -16,7 +16,7 @@ import (
 	"arbiter/protocol"
 )
 
-// deployRelease2 attaches the relay and the game of dae5c98 to a new portal. Its other contracts are unchanged.
+// deployRelease2 attaches the relay and the game of dae5c98 to a new portal. Its vault is unchanged.
 func deployRelease2(t *testing.T, chain *l1test.Chain) *l1test.Deployment {
 	stock := chain.Deploy(chain.NewDeployment(l1test.NewSigners(3)...))
 	d := chain.NewDeployment(stock.Replicas...)
@@ -27,8 +27,8 @@ func deployRelease2(t *testing.T, chain *l1test.Chain) *l1test.Deployment {
 		return address
 	}
 	domain := d.Options.Domain
-	relay := createContract("RootRelay", bindings.Relay.PackConstructor(
-		uint64(domain.ChainID), domain.GenesisHash, 0, d.Options.Signers.Signers, d.Options.Portal))
+	relay := createContract("RootRelay", loadTestArtifact(t, "dae5c98/RootRelay").PackNamed("",
+		uint64(domain.ChainID), domain.GenesisHash, uint64(0), d.Options.Signers.Signers, d.Options.Portal))
 	game := createContract("ArbiterGame", bindings.Game.PackConstructor(relay, protocol.Address{}))
 	callAsGuardian(t, chain, stock, bindings.Portal.PackSetRespectedGameType(l1.GetGameType(domain)))
 	chain.SendCall(stock.Factory.NewCall(bindings.Factory.PackSetImplementation(l1.GetGameType(domain), game)))
@@ -39,9 +39,9 @@ func deployRelease2(t *testing.T, chain *l1test.Chain) *l1test.Deployment {
 }
 
 // The genesis of a deployment fixes the vault's address, and so its code.
-func TestVaultAndGuardianHaveTheCodeOfRelease2(t *testing.T) {
-	hash := sha256.Sum256([]byte(l1.VaultArtifact.Bytecode + l1.GuardianArtifact.Bytecode))
-	require.Equal(t, "0x6e9bd96b63a11485d4c262d8cca8e57153f984c888cb9c391559357f22c9a9ff", hexutil.Encode(hash[:]))
+func TestVaultHasTheCodeOfRelease2(t *testing.T) {
+	hash := sha256.Sum256([]byte(l1.VaultArtifact.Bytecode))
+	require.Equal(t, "0xe88a11a30795d6401fed9ca68e2ee436ec4b23b4497d2f429524c4d41415e252", hexutil.Encode(hash[:]))
 }
 
 func TestContractsOfRelease2CrossTheAmsterdamFork(t *testing.T) {

@@ -53,11 +53,10 @@ func (f *gamesFixture) findProblem(watcher *l1.GameWatcher) string {
 	return problem
 }
 
+var forgedRoot = protocol.Hash{0xf0}
+
 func (f *gamesFixture) relayForgedRoot(epoch protocol.Uint64) {
-	root := f.NewRoot(epoch)
-	root.Root[0]++
-	root.Signatures = l1test.SignDigest(f.Domain.HashRoot(root), f.Replicas...)
-	f.chain.SendCall(f.NewRootsCall(root))
+	f.chain.SendCall(f.NewRelayCall(epoch, forgedRoot))
 }
 
 func TestWatcherFindsAWrongGameThatAReorganizationSubstitutes(t *testing.T) {
@@ -65,7 +64,7 @@ func TestWatcherFindsAWrongGameThatAReorganizationSubstitutes(t *testing.T) {
 	key := f.chain.NewFundedSigner()
 	unfinalized := geth.Schedule{Interval: l1test.QuickBlocks.Interval, FinalityDepth: 1 << 30}
 	f.chain.SetSchedule(geth.Schedule{})
-	hash, err := f.chain.NewWallet(key).Submit(f.chain.Context, f.NewRootsCall(f.NewRoot(1, f.Replicas...)))
+	hash, err := f.chain.NewWallet(key).Submit(f.chain.Context, f.NewTransitionsCall(f.NewTransition(1, f.Replicas...)))
 	require.NoError(t, err)
 	var block uint64
 	for receiptError := errors.New("pending"); receiptError != nil; {
@@ -86,11 +85,11 @@ func TestWatcherFindsAWrongGameThatAReorganizationSubstitutes(t *testing.T) {
 func TestNewWatcherFindsAWrongGameBehindManyCorrectOnes(t *testing.T) {
 	f := startGames(t)
 	f.relayForgedRoot(1)
-	var roots []protocol.Root
-	for epoch := range protocol.Uint64(40) {
-		roots = append(roots, f.NewRoot(epoch+2, f.Replicas...))
+	roots := []protocol.Transition{f.SignTransition(forgedRoot, f.NewRoot(2), f.Replicas...)}
+	for epoch := range protocol.Uint64(39) {
+		roots = append(roots, f.NewTransition(epoch+3, f.Replicas...))
 	}
-	f.chain.SendCall(f.NewRootsCall(roots...))
+	f.chain.SendCall(f.NewTransitionsCall(roots...))
 	f.chain.SetSchedule(geth.Schedule{})
 	watcher := f.newWatcher()
 	require.Empty(t, f.findProblem(watcher))
@@ -104,7 +103,7 @@ func TestNewWatcherFindsAWrongGameBehindManyCorrectOnes(t *testing.T) {
 
 func TestWatcherJudgesAGameThatTheRollupCannot(t *testing.T) {
 	f := startGames(t)
-	f.chain.SendCall(f.NewRootsCall(f.NewRoot(1, f.Replicas...)))
+	f.chain.SendCall(f.NewTransitionsCall(f.NewTransition(1, f.Replicas...)))
 	f.rollupError = opstack.ErrLagging
 	restoredWatcher := f.newWatcher()
 	require.Contains(t, f.findProblem(restoredWatcher), "which the arbiter has not resolved")
@@ -150,7 +149,7 @@ func TestRestartDoesNotPostponeThePauseBeyondTheWithdrawalDelay(t *testing.T) {
 	_, err := chain.BuildBlockAt(chain.Context, uint64(time.Now().Add(-50*time.Minute).Unix()))
 	require.NoError(t, err)
 	f.resolvedEpoch = 2
-	receipt := chain.SendCall(d.NewRootsCall(d.NewRoot(2, d.Replicas...)))
+	receipt := chain.SendCall(d.NewTransitionsCall(d.NewTransition(2, d.Replicas...)))
 	block, err := chain.Client.HeaderByNumber(chain.Context, receipt.BlockNumber)
 	require.NoError(t, err)
 	timeToFirstPayment := time.Until(time.Unix(int64(block.Time), 0).Add(time.Hour))

@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"arbiter/internal/l1/bindings"
 	"arbiter/protocol"
@@ -149,18 +152,28 @@ func (c *Contracts) getPauseControl(ctx context.Context) (pauseControl, error) {
 	return control, err
 }
 
-// getPauseExpiry returns the timestamp at which the PortalGuardian's pause ends or has ended by itself, or 0.
-func (c *Contracts) getPauseExpiry(ctx context.Context) (uint64, error) {
+// getPauseExpiry returns the timestamp at which the PortalGuardian's pause ends or has ended by itself. That is 0 if it
+// has no pause, and nil if its pauses never expire.
+func (c *Contracts) getPauseExpiry(ctx context.Context) (*big.Int, error) {
 	control, err := c.getPauseControl(ctx)
 	if err != nil || control.identifier == nil {
-		return 0, err
+		return nil, err
 	}
-	expiry, err := Read(ctx, control.Contract,
+	return Read(ctx, control.Contract,
 		bindings.ExpiringPause.PackExpiration(*control.identifier), bindings.ExpiringPause.UnpackExpiration)
-	if err != nil {
-		return 0, err
+}
+
+// isExtensionDue reports whether a paused portal needs the pause call again. If the pause is not the PortalGuardian's,
+// but one of all chains, it can end at any time. That matters only to a caller that has a reason of its own.
+func (c *Contracts) isExtensionDue(ctx context.Context, head *types.Header, hasReason bool) (bool, error) {
+	expiry, err := c.getPauseExpiry(ctx)
+	if expiry == nil {
+		return false, err
 	}
-	return expiry.Uint64(), nil
+	if expiry.Uint64() <= head.Time {
+		return hasReason, nil
+	}
+	return expiry.Uint64()-head.Time < uint64(pauseExtensionLead/time.Second), nil
 }
 
 // NewUnpauseCall returns the call that lets the portal process withdrawals again.

@@ -3,7 +3,6 @@ package l1
 import (
 	"context"
 	"fmt"
-	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum"
@@ -13,12 +12,8 @@ import (
 	"arbiter/protocol"
 )
 
-const (
-	// DepositPageSize keeps one read of deposits below 2,000,000 gas.
-	DepositPageSize = 256
-	// initialLogRange is the number of blocks in a log query, until the node refuses one.
-	initialLogRange = 10_000
-)
+// DepositPageSize keeps one read of deposits below 2,000,000 gas.
+const DepositPageSize = 256
 
 // ListFinalizedDeposits returns all finalized deposits that follow the first skipCount.
 func (c *Contracts) ListFinalizedDeposits(ctx context.Context, skipCount protocol.Uint64) ([]Deposit, error) {
@@ -41,45 +36,35 @@ func listDeposits(ctx context.Context, vault Contract, skipCount protocol.Uint64
 	}
 }
 
-// ListCreditedPayouts returns the payouts numbered first to last, which the vault must have credited. Their Sequence is
-// 0. It searches the logs backward from the latest block, and halves the range of a query that the node refuses.
+// ListCreditedPayouts returns the payouts numbered first to last, which the vault must have credited.
+// Their Sequence is 0.
 func (c *Contracts) ListCreditedPayouts(ctx context.Context, first, last protocol.Uint64) ([]protocol.Payout, error) {
-	head, err := c.Client.BlockNumber(ctx)
-	if err != nil {
-		return nil, err
+	if last < first {
+		return nil, nil
 	}
 	var payouts []protocol.Payout
-	blockCount := uint64(initialLogRange)
-	for end := head + 1; last >= first; {
-		if end == 0 {
-			return nil, fmt.Errorf("the L1 node has no log of payout %d", last)
+	for log, err := range c.Client.searchLogs(ctx, ethereum.FilterQuery{
+		Addresses: []protocol.Address{c.Vault.Address},
+		Topics:    [][]protocol.Hash{{vaultArtifact.ABI.Events[bindings.BondVaultCreditedEventName].ID}},
+	}) {
+		if err != nil {
+			return nil, err
 		}
-		start := end - min(end, blockCount)
-		logs, err := c.Client.FilterLogs(ctx, ethereum.FilterQuery{
-			FromBlock: new(big.Int).SetUint64(start), ToBlock: new(big.Int).SetUint64(end - 1),
-			Addresses: []protocol.Address{c.Vault.Address},
-			Topics:    [][]protocol.Hash{{vaultArtifact.ABI.Events[bindings.BondVaultCreditedEventName].ID}},
-		})
-		if err != nil && blockCount == 1 {
-			return nil, fmt.Errorf("read the logs of L1 block %d: %w", start, err)
-		} else if err != nil {
-			blockCount /= 2
+		payout, err := decodePayout(log)
+		if err != nil {
+			return nil, err
+		}
+		if payout.Number != last {
 			continue
 		}
-		for _, log := range slices.Backward(logs) {
-			payout, err := decodePayout(log)
-			if err != nil {
-				return nil, err
-			}
-			if payout.Number == last && last >= first {
-				payouts = append(payouts, payout)
-				last--
-			}
+		payouts = append(payouts, payout)
+		if last == first {
+			slices.Reverse(payouts)
+			return payouts, nil
 		}
-		end = start
+		last--
 	}
-	slices.Reverse(payouts)
-	return payouts, nil
+	return nil, fmt.Errorf("the L1 node has no log of payout %d", last)
 }
 
 func decodePayout(log types.Log) (protocol.Payout, error) {

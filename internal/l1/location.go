@@ -42,3 +42,15 @@ func (l *Locator) GetContracts(ctx context.Context) (*Contracts, error) {
 	}
 	return contracts, err
 }
+
+// RefreshContracts is GetContracts, and also finds a relay that has replaced the cached one.
+func (l *Locator) RefreshContracts(ctx context.Context) (*Contracts, error) {
+	contracts, err := l.GetContracts(ctx)
+	if err == nil {
+		contracts, err = contracts.followReplacement(ctx)
+	}
+	if err == nil {
+		l.contracts.Store(contracts)
+	}
+	return contracts, err
+}

@@ -2,14 +2,20 @@ package l1_test
 
 import (
 	"bytes"
+	"fmt"
+	"math"
+	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/devnet/geth"
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
@@ -33,7 +39,7 @@ func TestDeployThroughANodeWithAnotherRevertCodeAndATrailingHead(t *testing.T) {
 	chain.IncludePending()
 	chain.IncludePending()
 	d := chain.Deploy(chain.NewDeployment(l1test.NewSigners(1)...))
-	chain.RequireRevert(d.NewRootsCall(d.NewRoot(1)), "InvalidCertificate")
+	chain.RequireRevert(d.NewTransitionsCall(d.NewTransition(1)), "InvalidCertificate")
 }
 
 func TestPaymentIsMadeOnceIfTheNodeAcceptsItAndReportsAFailure(t *testing.T) {
@@ -57,4 +63,42 @@ func TestDeployExplainsABlockGasLimitThatIsTooLow(t *testing.T) {
 	})
 	_, _, err := l1.Deploy(chain.Context, chain.Owner, chain.NewDeployment(l1test.NewSigners(1)...).Options)
 	require.ErrorContains(t, err, "needs a block gas limit of 34000000")
+}
+
+func TestOldPaymentIsFoundThroughANodeThatLimitsLogRanges(t *testing.T) {
+	chain, d := startDeployment(t)
+	withdrawal := opstack.NewWithdrawal(protocol.Address{0xaa}, protocol.NewAmount(1), opstack.SafeGasLimit)
+	proveWithdrawal(t, chain, d, &withdrawal, 1)
+	paymentBlock := chain.SendCall(waitForFinalizeCall(t, chain, d, &withdrawal)).BlockNumber.Uint64()
+
+	// The proxy adds 200,000 blocks without logs.
+	for maxRange, maxQueryCount := range map[uint64]int64{math.MaxUint64: 5, 2000: 170} {
+		var queryCount atomic.Int64
+		url := l1test.StartProxy(t, chain.URL, func(request []byte, forward l1test.Handler) []byte {
+			const response = `{"jsonrpc": "2.0", "id": 1, "result": %s}`
+			switch gjson.GetBytes(request, "method").String() {
+			case "eth_blockNumber":
+				return fmt.Appendf(nil, response, strconv.Quote(hexutil.EncodeUint64(paymentBlock+200_000)))
+			case "eth_getLogs":
+				queryCount.Add(1)
+				firstBlock := hexutil.MustDecodeUint64(gjson.GetBytes(request, "params.0.fromBlock").String())
+				toBlock := gjson.GetBytes(request, "params.0.toBlock")
+				if hexutil.MustDecodeUint64(toBlock.String())-firstBlock >= maxRange {
+					return geth.NewErrorResponse(-32602, "the range is too large")
+				}
+				if firstBlock > paymentBlock {
+					return fmt.Appendf(nil, response, "[]")
+				}
+				request = bytes.ReplaceAll(request, []byte(toBlock.Raw), []byte(`"latest"`))
+			}
+			return forward(request)
+		})
+		var err error
+		d.Client, err = l1.NewClient(url)
+		require.NoError(t, err)
+		state, err := d.GetWithdrawalState(chain.Context, withdrawal.Hash())
+		require.NoError(t, err)
+		require.Equal(t, l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)}, state)
+		require.LessOrEqual(t, queryCount.Load(), maxQueryCount)
+	}
 }

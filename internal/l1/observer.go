@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -23,8 +24,10 @@ const (
 // ObserverOptions configures an Observer.
 type ObserverOptions struct {
 	Locator *Locator
-	// MinPortalBalance is the argument of Contracts.GetStatus.
+	// MinPortalBalance is the balance at which the portal counts as underfunded. Zero means a tenth of its peak
+	// balance, which the file at PeakBalancePath keeps.
 	MinPortalBalance protocol.Amount
+	PeakBalancePath  string
 	// GetResolvedEpoch returns the arbiter's last resolved epoch. The goroutine of Observer.Run calls it.
 	GetResolvedEpoch func() protocol.Uint64
 }
@@ -43,11 +46,13 @@ type Observer struct {
 	// waitingEpoch is the first resolved epoch that L1 lacks, or 0. It has been that since the block waitingSince.
 	waitingEpoch protocol.Uint64
 	waitingSince uint64
+	peak         peakTracker
 }
 
 // NewObserver returns an observer that reports L1Unavailable until its first read.
 func NewObserver(options ObserverOptions, runtime *service.Runtime) *Observer {
 	o := &Observer{options: options}
+	o.peak = peakTracker{file: atomicfile.JSONFile[peakBalance](options.PeakBalancePath), logger: runtime.Logger}
 	o.poller = service.NewPoller(service.PollerOptions{
 		Task: "observing L1", Logger: runtime.Logger, Interval: observerInterval, Timeout: observerTimeout,
 	}, o.runRound)
@@ -90,18 +95,22 @@ func (o *Observer) runRound(ctx context.Context) error {
 }
 
 func (o *Observer) readStatus(ctx context.Context) error {
-	contracts, err := o.options.Locator.GetContracts(ctx)
-	if err != nil {
-		return err
-	}
-	head, err := contracts.Client.GetHead(ctx)
+	head, err := o.options.Locator.Client.GetHead(ctx)
 	if err != nil {
 		return err
 	}
 	if err := CheckHeadAge(head); err != nil || head.Hash() == o.headHash {
 		return err
 	}
-	status, err := contracts.GetStatus(ctx, o.options.MinPortalBalance)
+	contracts, err := o.options.Locator.RefreshContracts(ctx)
+	if err != nil {
+		return err
+	}
+	minBalance, err := o.getMinBalance(ctx, contracts)
+	if err != nil {
+		return err
+	}
+	status, err := contracts.GetStatus(ctx, minBalance)
 	if err != nil {
 		return err
 	}
@@ -109,6 +118,17 @@ func (o *Observer) readStatus(ctx context.Context) error {
 	o.headHash = head.Hash()
 	o.publishStatus(status)
 	return nil
+}
+
+func (o *Observer) getMinBalance(ctx context.Context, contracts *Contracts) (protocol.Amount, error) {
+	if !o.options.MinPortalBalance.IsZero() {
+		return o.options.MinPortalBalance, nil
+	}
+	balance, err := contracts.GetPortalBalance(ctx)
+	if err != nil {
+		return protocol.Amount{}, err
+	}
+	return o.peak.computeMinBalance(contracts.Portal.Address, balance), nil
 }
 
 func (o *Observer) findDelay(status protocol.L1Status, headNumber uint64) []protocol.L1Problem {

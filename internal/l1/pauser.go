@@ -20,9 +20,11 @@ const (
 	pauserCheckInterval = 15 * time.Second
 	// pauseReserveFactor is the rise of the fees after which an idle pauser must still be able to pay for a pause.
 	pauseReserveFactor = 10
+	// pauseExtensionLead is the time before its expiry at which a pause is extended. It exceeds pauseExpiryNotice.
+	pauseExtensionLead = 30 * 24 * time.Hour
 )
 
-// Pauser keeps the portal paused for as long as there is a reason. It never unpauses.
+// Pauser keeps the portal paused for as long as there is a reason. It never unpauses, and lets no pause expire.
 type Pauser struct {
 	locator *Locator
 	wallet  *Wallet
@@ -85,8 +87,15 @@ func (p *Pauser) runRound(ctx context.Context, reason string) error {
 	if err := cmp.Or(headError, pausedError, attachedError); err != nil {
 		return err
 	}
-	if isPaused || !isAttached {
+	if !isAttached {
 		return CheckHeadAge(head)
+	}
+	if isPaused {
+		isDue, err := contracts.isExtensionDue(ctx, head, reason != "")
+		if err != nil || !isDue {
+			return errors.Join(CheckHeadAge(head), err)
+		}
+		reason = cmp.Or(reason, "the pause was about to expire")
 	}
 	call, err := contracts.NewPauseCall(ctx, p.wallet.Address(), reason)
 	switch {

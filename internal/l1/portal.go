@@ -46,7 +46,7 @@ func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64)
 	epoch := max(1, c.Domain.EpochOfBlock(l2BlockNumber))
 	var games []bindings.IDisputeGameFactoryGameSearchResult
 	var err error
-	if uint64(epoch) < nextEpoch && count.Sign() > 0 {
+	if nextEpoch > 1 && count.Sign() > 0 {
 		one := big.NewInt(1)
 		games, err = Read(ctx, c.Factory,
 			bindings.Factory.PackFindLatestGames(GetGameType(c.Domain), count.Sub(count, one), one),
@@ -55,7 +55,12 @@ func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64)
 	if err != nil {
 		return Game{}, err
 	}
-	if len(games) == 0 {
+	var block protocol.Uint64
+	if len(games) > 0 {
+		extraData := games[0].ExtraData
+		block = protocol.Uint64(new(big.Int).SetBytes(extraData[:min(len(extraData), common.HashLength)]).Uint64())
+	}
+	if len(games) == 0 || block < l2BlockNumber {
 		return Game{}, fmt.Errorf("the root of epoch %d is %w", epoch, errNoGame)
 	}
 	entry, err := Read(ctx, c.Factory,
@@ -66,8 +71,7 @@ func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64)
 	if err != nil {
 		return Game{}, err
 	}
-	block := new(big.Int).SetBytes(games[0].ExtraData[:min(len(games[0].ExtraData), common.HashLength)])
-	return Game{Index: games[0].Index, L2BlockNumber: protocol.Uint64(block.Uint64())}, nil
+	return Game{Index: games[0].Index, L2BlockNumber: block}, nil
 }
 
 // checkGame returns a game's creation time, or errVoidGame if the portal finalizes no withdrawal against it.

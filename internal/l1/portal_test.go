@@ -38,13 +38,10 @@ func proveWithdrawal(
 	t *testing.T, chain *l1test.Chain, d *l1test.Deployment, withdrawal *opstack.Withdrawal, epoch protocol.Uint64,
 ) protocol.Address {
 	proof := buildProof(t, withdrawal)
-	root := d.NewRoot(epoch)
-	root.Root = proof.OutputRootProof.Hash()
-	root.Signatures = l1test.SignDigest(d.Domain.HashRoot(root), d.Replicas...)
-	receipt := chain.SendCall(d.NewRootsCall(root))
+	receipt := chain.SendCall(d.NewRelayCall(epoch, proof.OutputRootProof.Hash()))
 	game, err := d.FindGame(chain.Context, 1)
 	require.NoError(t, err)
-	require.Equal(t, root.L2BlockNumber, game.L2BlockNumber)
+	require.Equal(t, d.Domain.EpochEndBlock(epoch), game.L2BlockNumber)
 	chain.SendCall(d.NewProveCall(withdrawal, game, proof))
 	return receipt.Logs[0].Address
 }
@@ -165,7 +162,7 @@ func TestWithdrawalIsProvenAgainOnceItsGameIsVoid(t *testing.T) {
 
 func TestFactoryBondDelaysRootsAndLosesNone(t *testing.T) {
 	chain, d := startDeployment(t)
-	call := d.NewRootsCall(d.NewRoot(1, d.Replicas...))
+	call := d.NewTransitionsCall(d.NewTransition(1, d.Replicas...))
 	chain.SendCall(d.Factory.NewNamedCall("setInitBond", l1.GetGameType(d.Domain), big.NewInt(1)))
 	chain.RequireRevert(call, "IncorrectBondAmount")
 	chain.SendCall(d.Factory.NewNamedCall("setInitBond", l1.GetGameType(d.Domain), new(big.Int)))

@@ -22,7 +22,7 @@ func loadTestArtifact(t *testing.T, name string) *l1.Artifact {
 
 // relayFirstRoot returns the address of the new game.
 func relayFirstRoot(chain *l1test.Chain, d *l1test.Deployment) protocol.Address {
-	return chain.SendCall(d.NewRootsCall(d.NewRoot(1, d.Replicas...))).Logs[0].Address
+	return chain.SendCall(d.NewTransitionsCall(d.NewTransition(1, d.Replicas...))).Logs[0].Address
 }
 
 // A game that precedes the guardian's call would be void, and the relay creates only one per epoch.

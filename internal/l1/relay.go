@@ -25,13 +25,13 @@ type Progress struct {
 // GetProgress reads the progress after an L1 block, or after the latest one if block is nil.
 func (c *Contracts) GetProgress(ctx context.Context, block *big.Int) (Progress, error) {
 	var progress Progress
-	relay := c.Relay.AtBlock(block)
+	signerSet := c.SignerSet.AtBlock(block)
 	var group errgroup.Group
-	group.Go(newReadTask(ctx, &progress.NextEpoch, relay,
+	group.Go(newReadTask(ctx, &progress.NextEpoch, c.Relay.AtBlock(block),
 		bindings.Relay.PackNextEpoch(), bindings.Relay.UnpackNextEpoch))
-	group.Go(newReadTask(ctx, &progress.SignerVersion, relay,
+	group.Go(newReadTask(ctx, &progress.SignerVersion, signerSet,
 		bindings.Relay.PackSignerVersion(), bindings.Relay.UnpackSignerVersion))
-	group.Go(newReadTask(ctx, &progress.Signers, relay,
+	group.Go(newReadTask(ctx, &progress.Signers, signerSet,
 		bindings.Relay.PackGetSigners(), bindings.Relay.UnpackGetSigners))
 	if c.Domain.Vault != nil {
 		group.Go(newReadTask(ctx, &progress.PayoutCount, c.Vault.AtBlock(block),
@@ -43,31 +43,33 @@ func (c *Contracts) GetProgress(ctx context.Context, block *big.Int) (Progress, 
 
 // CheckSignersFinalized returns an error while a reorganization can undo the latest change of the signers.
 func (c *Contracts) CheckSignersFinalized(ctx context.Context) error {
-	latest, latestError := c.GetProgress(ctx, nil)
-	finalized, finalizedError := c.GetProgress(ctx, finalizedBlock)
+	calldata := bindings.Relay.PackSignerVersion()
+	latest, latestError := Read(ctx, c.SignerSet, calldata, bindings.Relay.UnpackSignerVersion)
+	finalized, finalizedError := Read(ctx, c.SignerSet.AtBlock(finalizedBlock), calldata,
+		bindings.Relay.UnpackSignerVersion)
 	err := errors.Join(latestError, finalizedError)
-	if err == nil && finalized.SignerVersion != latest.SignerVersion {
-		return fmt.Errorf("signer version %d is not finalized", latest.SignerVersion)
+	if err == nil && finalized != latest {
+		return fmt.Errorf("signer version %d is not finalized", latest)
 	}
 	return err
 }
 
-// NewRootsCall returns the call that creates a game for each of the consecutive, certified roots.
-func (c *Contracts) NewRootsCall(roots ...protocol.Root) Call {
-	arguments := make([]bindings.RootRelayCertifiedRoot, len(roots))
-	for index, root := range roots {
-		arguments[index] = bindings.RootRelayCertifiedRoot{
-			Epoch: uint64(root.Epoch), L2BlockNumber: uint64(root.L2BlockNumber), Root: root.Root,
-			ClaimId: root.ClaimID, Signatures: encodeSignatures(root.Signatures),
+// NewTransitionsCall returns the call that creates a game for each of the consecutive, certified transitions.
+func (c *Contracts) NewTransitionsCall(transitions ...protocol.Transition) Call {
+	arguments := make([]bindings.RootChainTransition, len(transitions))
+	for index, t := range transitions {
+		arguments[index] = bindings.RootChainTransition{
+			Epoch: uint64(t.Epoch), L2BlockNumber: uint64(t.L2BlockNumber), ParentRoot: t.ParentRoot, Root: t.Root,
+			ClaimId: t.ClaimID, Signatures: encodeSignatures(t.Signatures),
 		}
 	}
-	return c.Relay.NewCall(bindings.Relay.PackRelayRoots(arguments))
+	return c.Relay.NewCall(bindings.Relay.PackRelayTransitions(arguments))
 }
 
 // NewSignersCall returns the call that applies a certified signer change.
 func (c *Contracts) NewSignersCall(change protocol.SignerChange) Call {
 	signatures := encodeSignatures(change.Signatures)
-	return c.Relay.NewCall(bindings.Relay.PackChangeSigners(uint64(change.Version), change.Signers, signatures))
+	return c.SignerSet.NewCall(bindings.Relay.PackChangeSigners(uint64(change.Version), change.Signers, signatures))
 }
 
 func encodeSignatures(signatures []protocol.Signature) [][]byte {

@@ -40,32 +40,34 @@ func TestRelayAcceptsOnlyTheNextCertifiedRoot(t *testing.T) {
 	chain, d := startDeployment(t)
 	outsiders := l1test.NewSigners(2)
 
-	altered := d.NewRoot(1, d.Replicas...)
+	altered := d.NewTransition(1, d.Replicas...)
 	altered.Root[0]++
-	otherBlock := d.NewRoot(1, d.Replicas...)
+	otherBlock := d.NewTransition(1, d.Replicas...)
 	otherBlock.L2BlockNumber++
-	otherEpoch := d.NewRoot(2, d.Replicas...)
+	otherEpoch := d.SignTransition(d.Domain.GenesisRoot, d.NewRoot(2), d.Replicas...)
 	otherEpoch.Epoch = 1
-	malleated := d.NewRoot(1, d.Replicas[0])
+	otherParent := d.SignTransition(forgedRoot, d.NewRoot(1), d.Replicas...)
+	otherParent.ParentRoot = d.Domain.GenesisRoot
+	malleated := d.NewTransition(1, d.Replicas[0])
 	malleated.Signatures = append(malleated.Signatures, negateSignature(malleated.Signatures[0]), protocol.Signature{})
 	otherDeployment := chain.Deploy(chain.NewDeployment(d.Replicas...))
-	for _, root := range []protocol.Root{
-		d.NewRoot(1),
-		d.NewRoot(1, d.Replicas[0]),
-		d.NewRoot(1, d.Replicas[0], d.Replicas[0]),
-		d.NewRoot(1, d.Replicas[0], outsiders[0], outsiders[1]),
-		altered, otherBlock, otherEpoch, malleated,
-		otherDeployment.NewRoot(1, d.Replicas...),
+	for _, root := range []protocol.Transition{
+		d.NewTransition(1),
+		d.NewTransition(1, d.Replicas[0]),
+		d.NewTransition(1, d.Replicas[0], d.Replicas[0]),
+		d.NewTransition(1, d.Replicas[0], outsiders[0], outsiders[1]),
+		altered, otherBlock, otherEpoch, otherParent, malleated,
+		otherDeployment.NewTransition(1, d.Replicas...),
 	} {
-		chain.RequireRevert(d.NewRootsCall(root), "InvalidCertificate")
+		chain.RequireRevert(d.NewTransitionsCall(root), "InvalidCertificate")
 	}
 
-	first := d.NewRoot(1, outsiders[0], d.Replicas[2], d.Replicas[0])
-	chain.RequireRevert(d.NewRootsCall(d.NewRoot(0, d.Replicas...)), "UnexpectedEpoch[0 1]")
-	chain.RequireRevert(d.NewRootsCall(d.NewRoot(2, d.Replicas...)), "UnexpectedEpoch[2 1]")
-	chain.RequireRevert(d.NewRootsCall(first, d.NewRoot(3, d.Replicas...)), "UnexpectedEpoch[3 2]")
-	chain.SendCall(d.NewRootsCall(first, d.NewRoot(2, d.Replicas[1:]...)))
-	chain.RequireRevert(d.NewRootsCall(first), "UnexpectedEpoch[1 3]")
+	first := d.NewTransition(1, outsiders[0], d.Replicas[2], d.Replicas[0])
+	chain.RequireRevert(d.NewTransitionsCall(d.NewTransition(0, d.Replicas...)), "UnexpectedEpoch[0 1]")
+	chain.RequireRevert(d.NewTransitionsCall(d.NewTransition(2, d.Replicas...)), "UnexpectedEpoch[2 1]")
+	chain.RequireRevert(d.NewTransitionsCall(first, d.NewTransition(3, d.Replicas...)), "UnexpectedEpoch[3 2]")
+	chain.SendCall(d.NewTransitionsCall(first, d.NewTransition(2, d.Replicas[1:]...)))
+	chain.RequireRevert(d.NewTransitionsCall(first), "UnexpectedEpoch[1 3]")
 	require.EqualValues(t, 2, readValue[*big.Int](t, d.Factory, "gameCount").Int64())
 }
 
@@ -94,9 +96,9 @@ func TestRelayFollowsOnlyTheOutgoingMajority(t *testing.T) {
 
 	change := d.NewSignersCall(d.NewSignerChange(1, addresses, d.Replicas[:2]...))
 	chain.SendCall(change)
-	chain.RequireRevert(d.NewRootsCall(d.NewRoot(1, d.Replicas...)), "InvalidCertificate")
-	chain.RequireRevert(d.NewRootsCall(d.NewRoot(1, incoming[:2]...)), "InvalidCertificate[2 4]")
-	chain.SendCall(d.NewRootsCall(d.NewRoot(1, incoming[1:]...)))
+	chain.RequireRevert(d.NewTransitionsCall(d.NewTransition(1, d.Replicas...)), "InvalidCertificate")
+	chain.RequireRevert(d.NewTransitionsCall(d.NewTransition(1, incoming[:2]...)), "InvalidCertificate[2 4]")
+	chain.SendCall(d.NewTransitionsCall(d.NewTransition(1, incoming[1:]...)))
 
 	// The first change is signed by the current set again, and only its version prevents a replay.
 	chain.SendCall(d.NewSignersCall(d.NewSignerChange(9, d.Options.Signers.Signers, incoming...)))
@@ -106,7 +108,6 @@ func TestRelayFollowsOnlyTheOutgoingMajority(t *testing.T) {
 func TestOnlyTheRelayCreatesGames(t *testing.T) {
 	chain, d := startDeployment(t)
 	gameType := l1.GetGameType(d.Domain)
-	forgedRoot := protocol.Hash{1}
 	block := common.BigToHash(big.NewInt(60)).Bytes()
 	chain.RequireRevert(d.Factory.NewNamedCall("create", gameType, forgedRoot, block), "UnauthorizedCreator")
 
@@ -126,11 +127,11 @@ func TestOnlyTheRelayCreatesGames(t *testing.T) {
 func TestGameHasWhatNewerPortalsRead(t *testing.T) {
 	chain, d := startDeployment(t)
 	gameType := l1.GetGameType(d.Domain)
-	relayRoot := func(root protocol.Root) (l1.Contract, *big.Int) {
-		receipt := chain.SendCall(d.NewRootsCall(root))
+	relayRoot := func(root protocol.Transition) (l1.Contract, *big.Int) {
+		receipt := chain.SendCall(d.NewTransitionsCall(root))
 		return chain.Client.BindContract(l1.GameArtifact, receipt.Logs[0].Address), receipt.BlockNumber
 	}
-	root := d.NewRoot(1, d.Replicas...)
+	root := d.NewTransition(1, d.Replicas...)
 	game, blockNumber := relayRoot(root)
 	block, err := chain.Client.HeaderByNumber(chain.Context, blockNumber)
 	require.NoError(t, err)
@@ -152,37 +153,39 @@ func TestGameHasWhatNewerPortalsRead(t *testing.T) {
 
 	respectOtherType := d.Portal.NewNamedCall("setRespectedGameType", uint32(0))
 	chain.SendCall(bindGuardian(t, d).NewNamedCall("execute", d.Portal.Address, []byte(respectOtherType.Data)))
-	game, _ = relayRoot(d.NewRoot(2, d.Replicas...))
+	game, _ = relayRoot(d.NewTransition(2, d.Replicas...))
 	require.False(t, readValue[bool](t, game, "wasRespectedGameTypeWhenCreated"))
 }
 
 func TestGasPerRoot(t *testing.T) {
 	chain := l1test.StartChain(t)
-	floor := measureGasFloor(chain)
-	t.Logf("floor: %d", floor)
+	firstFloor, floor := measureGasFloors(chain)
+	t.Logf("floor: first root %d, later root %d", firstFloor, floor)
 	for _, replicaCount := range []int{3, 5, 7} {
 		d := chain.Deploy(chain.NewDeployment(l1test.NewSigners(replicaCount)...))
 		majority := d.Replicas[replicaCount/2:] // The last signers cost the most to find.
-		first := chain.SendCall(d.NewRootsCall(d.NewRoot(1, majority...))).GasUsed
-		later := chain.SendCall(d.NewRootsCall(d.NewRoot(2, majority...))).GasUsed
-		var roots []protocol.Root
+		first := chain.SendCall(d.NewTransitionsCall(d.NewTransition(1, majority...))).GasUsed
+		later := chain.SendCall(d.NewTransitionsCall(d.NewTransition(2, majority...))).GasUsed
+		var roots []protocol.Transition
 		for epoch := range protocol.Uint64(10) {
-			roots = append(roots, d.NewRoot(epoch+3, majority...))
+			roots = append(roots, d.NewTransition(epoch+3, majority...))
 		}
-		batched := chain.SendCall(d.NewRootsCall(roots...)).GasUsed / 10
+		batched := chain.SendCall(d.NewTransitionsCall(roots...)).GasUsed / 10
 		t.Logf("%d replicas: first root %d, later root %d, in a batch of 10 %d", replicaCount, first, later, batched)
+		require.LessOrEqual(t, first, firstFloor+firstFloor/10)
 		require.LessOrEqual(t, later, floor+floor/10)
+		require.Less(t, batched, later)
 	}
 }
 
-// measureGasFloor returns the least gas for which the stock factory creates a game that wallets can use: an account
+// measureGasFloors returns the least gas for which the stock factory creates a game that wallets can use: an account
 // calls it directly, nothing is verified, the extra data is only the block number, and the game has no code.
-func measureGasFloor(chain *l1test.Chain) (gas uint64) {
+func measureGasFloors(chain *l1test.Chain) (firstGas, laterGas uint64) {
 	factory := chain.Deploy(chain.NewDeployment(l1test.NewSigners(1)...)).Factory
 	chain.SendCall(factory.NewCall(bindings.Factory.PackSetImplementation(1, protocol.Address{0xaa})))
-	for root := range byte(2) { // The first game also creates the slot of the list's length.
-		gas = chain.SendCall(factory.NewCall(bindings.Factory.PackCreate(1, protocol.Hash{root},
-			make([]byte, 32)))).GasUsed
+	createGame := func(root byte) uint64 {
+		calldata := bindings.Factory.PackCreate(1, protocol.Hash{root}, make([]byte, 32))
+		return chain.SendCall(factory.NewCall(calldata)).GasUsed
 	}
-	return gas
+	return createGame(0), createGame(1) // The first game also creates the slot of the list's length.
 }

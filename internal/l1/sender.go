@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// busyBlockPercent is the use of a block above which its tips count as the price of inclusion.
-	busyBlockPercent = 75
 	// After crowdedMissCount blocks had no room for a batch, batches have a quarter of a block for crowdedBlockCount
 	// blocks. One miss is no evidence, because that block can have been built before the batch arrived.
 	crowdedMissCount    = 2
@@ -236,7 +234,7 @@ func (s *Sender) selectFees(ctx context.Context, state accountState, pending *ty
 	formerCap := state.fees.Cap
 	if pending != nil {
 		formerCap = pending.GasFeeCap()
-	} else if state.head.GasUsed < state.head.GasLimit/100*busyBlockPercent {
+	} else if !isBusy(state.head) {
 		return state.fees
 	}
 	competingTip, err := s.wallet.client.readCompetingTip(ctx, state.head)

@@ -11,7 +11,7 @@ import (
 	"arbiter/protocol"
 )
 
-// pauseExpiryNotice is the time that the guardian's owner gets to extend a pause.
+// pauseExpiryNotice is the time that an operator gets to extend a pause that no monitor has extended.
 const pauseExpiryNotice = 14 * 24 * time.Hour
 
 func newProblem(kind protocol.L1ProblemKind, format string, arguments ...any) []protocol.L1Problem {
@@ -53,10 +53,7 @@ func (c *Contracts) FindRegistrationProblems(ctx context.Context) ([]protocol.L1
 	isRespected, respectedError := c.IsRespected(ctx)
 	isAttached, attachedError := c.IsAttached(ctx)
 	bond, bondError := Read(ctx, c.Factory, bindings.Factory.PackInitBonds(gameType), bindings.Factory.UnpackInitBonds)
-	relay, relayError := c.Client.findRegisteredRelay(ctx, c.Domain, c.Portal.Address)
-	if errors.Is(relayError, ErrNotDeployed) || isRevert(relayError) {
-		relayError = nil // The type has no implementation, or one that is no ArbiterGame.
-	}
+	relay, relayError := c.getRegisteredRelay(ctx)
 	switch err := cmp.Or(respectedError, attachedError, bondError, relayError); {
 	case err != nil:
 		return nil, err
@@ -80,11 +77,17 @@ func (c *Contracts) findPauseProblems(ctx context.Context) (problems []protocol.
 	if isPaused {
 		problems = newProblem(protocol.L1PortalPaused, "the portal is paused")
 	}
-	if expiryTime := time.Unix(int64(expiry), 0); expiry != 0 && time.Until(expiryTime) < pauseExpiryNotice {
-		problems = append(problems, newProblem(protocol.L1PauseExpiring,
-			"the portal's pause lasts until %s, and no monitor can renew it", expiryTime.UTC().Format(time.RFC3339))...)
+	if expiry == nil || expiry.Sign() == 0 {
+		return problems, cmp.Or(pausedError, expiryError)
 	}
-	return problems, cmp.Or(pausedError, expiryError)
+	head, err := c.Client.GetHead(ctx)
+	expiryTime := time.Unix(expiry.Int64(), 0)
+	if err == nil && expiryTime.Sub(time.Unix(int64(head.Time), 0)) < pauseExpiryNotice {
+		problems = append(problems, newProblem(protocol.L1PauseExpiring,
+			"the portal's pause lasts until %s, and no monitor has extended it",
+			expiryTime.UTC().Format(time.RFC3339))...)
+	}
+	return problems, cmp.Or(pausedError, err)
 }
 
 func (c *Contracts) findGameProblems(ctx context.Context) ([]protocol.L1Problem, error) {

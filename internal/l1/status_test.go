@@ -45,15 +45,12 @@ func TestStatusNamesEachProblemOfTheContracts(t *testing.T) {
 	}
 
 	pauseAndUnpause(protocol.L1PortalPaused)
-	creation, target := l1.NewCreationCall(protocol.Hash{}, loadTestArtifact(t, "ExpiringPause"), nil)
-	chain.SendCall(creation)
-	expiringPause := bindings.ExpiringPause.PackPause(d.Portal.Address)
-	chain.SendCall(bindGuardian(t, d).NewCall(bindings.Guardian.PackSetPauseCall(target, expiringPause)))
-	pauseAndUnpause(protocol.L1PauseExpiring)
+	installExpiringPause(t, chain, d)
+	pauseAndUnpause(protocol.L1PortalPaused)
 
 	callAsGuardian(t, chain, d, bindings.Portal.PackBlacklistDisputeGame(relayFirstRoot(chain, d)))
 	requireProblems(d, protocol.L1GameVoid)
-	chain.SendCall(d.NewRootsCall(d.NewRoot(2, d.Replicas...)))
+	chain.SendCall(d.NewTransitionsCall(d.NewTransition(2, d.Replicas...)))
 
 	trial := chain.NewDeployment(d.Replicas...)
 	trial.Options.Portal = d.Portal.Address

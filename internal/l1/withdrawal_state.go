@@ -17,10 +17,13 @@ import (
 // maxProofCount bounds the reads for one withdrawal, which anyone can prove from any number of addresses.
 const maxProofCount = 8
 
+// paymentSearchTimeout covers a year of blocks at 10,000 a request and 75 ms for each.
+const paymentSearchTimeout = 20 * time.Second
+
 // WithdrawalState is what the portal has recorded about a withdrawal.
 type WithdrawalState struct {
 	IsFinalized bool `json:"finalized"`
-	// IsPaid is the success flag of the finalization, or nil if the node has no recent log of one.
+	// IsPaid is the success flag of the finalization, or nil if the node serves no log of one.
 	IsPaid *bool `json:"paid"`
 	// TimeLeftMs is the rest of the portal's delay for the first valid proof, or nil if there is none.
 	TimeLeftMs *protocol.Uint64 `json:"timeLeftMs"`
@@ -51,27 +54,22 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 }
 
 // findPaymentResult returns the success flag of the withdrawal's WithdrawalFinalized event, which the portal does not
-// store. It returns nil if the query fails or the last initialLogRange blocks have no such event. Any visitor of the
-// dashboard can cause a call, so it makes only one log query.
+// store. It returns nil if the node does not serve that event within paymentSearchTimeout.
 func (c *Contracts) findPaymentResult(ctx context.Context, hash protocol.Hash) *bool {
-	head, err := c.Client.BlockNumber(ctx)
-	if err != nil {
-		return nil
-	}
+	ctx, cancel := context.WithTimeout(ctx, paymentSearchTimeout)
+	defer cancel()
 	eventID := portalArtifact.ABI.Events[bindings.OptimismPortal2WithdrawalFinalizedEventName].ID
-	logs, err := c.Client.FilterLogs(ctx, ethereum.FilterQuery{
-		FromBlock: new(big.Int).SetUint64(head - min(head, initialLogRange-1)), ToBlock: new(big.Int).SetUint64(head),
-		Addresses: []protocol.Address{c.Portal.Address},
-		Topics:    [][]protocol.Hash{{eventID}, {hash}},
-	})
-	if err != nil || len(logs) == 0 {
-		return nil
+	for log, err := range c.Client.searchLogs(ctx, ethereum.FilterQuery{
+		Addresses: []protocol.Address{c.Portal.Address}, Topics: [][]protocol.Hash{{eventID}, {hash}},
+	}) {
+		if err != nil {
+			break
+		}
+		if event, err := bindings.Portal.UnpackWithdrawalFinalizedEvent(&log); err == nil {
+			return &event.Success
+		}
 	}
-	event, err := bindings.Portal.UnpackWithdrawalFinalizedEvent(&logs[0])
-	if err != nil {
-		return nil
-	}
-	return &event.Success
+	return nil
 }
 
 // findProofTime returns the timestamp of the withdrawal's first valid proof, or 0.

@@ -1,18 +1,41 @@
 package node
 
 import (
+	"context"
+	"path/filepath"
+	"sync"
+
 	"arbiter/internal/l1"
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/dashboard"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
-// addL1Observer lets the API and the dashboard report the portal's state. It returns nil if the deployment has no
-// portal.
+// l1Observer is what a replica runs for a deployment that has a portal.
+type l1Observer struct {
+	observer    *l1.Observer
+	transitions *certify.Transitions
+}
+
+// Run reads L1 and certifies the transitions that the relayers will request, until ctx ends.
+func (o *l1Observer) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { o.transitions.Prefetch(ctx) })
+	return o.observer.Run(ctx)
+}
+
+// addL1Observer lets the API serve transitions, and lets it and the dashboard report the portal's state. It returns nil
+// if the deployment has no portal.
 func (c *Config) addL1Observer(
 	options *api.Options, domain *protocol.Domain, runtime *service.Runtime,
-) (*l1.Observer, error) {
+) (*l1Observer, error) {
+	member := options.Replica.(*replica.Replica)
+	transitions := member.RegisterTransitions()
+	options.Transitions = transitions
 	if domain.Vault == nil && c.Portal == (protocol.Address{}) {
 		return nil, nil
 	}
@@ -20,9 +43,9 @@ func (c *Config) addL1Observer(
 	if err != nil {
 		return nil, err
 	}
-	member := options.Replica
 	observer := l1.NewObserver(l1.ObserverOptions{
 		Locator: locator, MinPortalBalance: protocol.Amount(c.MinPortalBalance),
+		PeakBalancePath: filepath.Join(string(c.DataDir), "portal-peak.json"),
 		GetResolvedEpoch: func() protocol.Uint64 {
 			summary, _ := member.Watch()
 			return summary.ResolvedEpoch
@@ -30,5 +53,5 @@ func (c *Config) addL1Observer(
 	}, runtime)
 	options.GetL1Status = observer.GetStatus
 	options.Dashboard = dashboard.New(c.Dashboard, observer.GetWithdrawalState)
-	return observer, nil
+	return &l1Observer{observer, transitions}, nil
 }

@@ -154,3 +154,28 @@ func TestRestartedRelayerReplacesItsHighTipTransactionInOneBlock(t *testing.T) {
 	require.Equal(t, 1, f.relayUntilCurrent(f.newRelayer(key)))
 	require.Less(t, f.getLatestTransactions()[0].GasTipCap().Int64(), 2*fees.Tip.Int64())
 }
+
+func TestHighSuggestedTipIsPaidOnlyAsFarAsABusyBlockConfirmsIt(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	f.suggestedTipWei.Store(400 * params.GWei)
+	f.summary.ResolvedEpoch++
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	require.EqualValues(t, 2*params.GWei, f.getLatestTransactions()[0].GasTipCap().Int64())
+
+	f.chain.FillBlocks(1, 30*params.GWei)
+	f.summary.ResolvedEpoch++
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	require.EqualValues(t, 30*params.GWei, f.getLatestTransactions()[0].GasTipCap().Int64())
+}
+
+func TestRootIsSentWithALowerTipIfTheWalletCannotPayTheSuggestedOne(t *testing.T) {
+	f := startFixture(t)
+	// The base fee is below 1 gwei, and the first root needs about 1,000,000 gas.
+	r := f.newRelayer(f.fundKey(protocol.GenerateSigner(), 1_500_000*params.GWei))
+	f.suggestedTipWei.Store(2 * params.GWei)
+	f.summary.ResolvedEpoch++
+	require.ErrorIs(t, r.RunRound(f.ctx), l1.ErrInsufficientFunds, "the relayer is not ready")
+	f.chain.IncludePending()
+	require.True(t, f.isCurrent())
+}

@@ -38,7 +38,9 @@ type fixture struct {
 	proxyURL string
 	// laggingBlock, unless it is 0, is the block that the proxy reports as the latest.
 	laggingBlock atomic.Uint64
-	isDown       atomic.Bool
+	// suggestedTipWei, unless it is 0, replaces the node's suggestion.
+	suggestedTipWei atomic.Uint64
+	isDown          atomic.Bool
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -59,6 +61,9 @@ func (f *fixture) startProxy() {
 		assert.NotRegexp(f.t, "Logs|Filter", gjson.GetBytes(request, "method").String())
 		if f.isDown.Load() {
 			return nil
+		}
+		if tip := f.suggestedTipWei.Load(); tip > 0 && bytes.Contains(request, []byte("eth_maxPriorityFeePerGas")) {
+			return l1test.ReplaceQuantity(forward(request), "result", tip)
 		}
 		if block := f.laggingBlock.Load(); block > 0 {
 			request = bytes.ReplaceAll(request, []byte("latest"), []byte(hexutil.EncodeUint64(block)))
@@ -149,6 +154,14 @@ func (f *fixture) GetSummary(context.Context) (protocol.Summary, error) { return
 
 func (f *fixture) GetRoot(_ context.Context, epoch protocol.Uint64) (*protocol.Root, error) {
 	return new(f.NewRoot(epoch, f.Replicas...)), nil
+}
+
+func (f *fixture) GetTransitions(_ context.Context, first protocol.Uint64, limit int) ([]protocol.Transition, error) {
+	var transitions []protocol.Transition
+	for offset := range protocol.Uint64(limit) {
+		transitions = append(transitions, f.NewTransition(first+offset, f.Replicas...))
+	}
+	return transitions, nil
 }
 
 func (f *fixture) GetSignerChanges(context.Context) ([]protocol.SignerChange, error) {

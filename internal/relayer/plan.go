@@ -12,7 +12,7 @@ import (
 
 // The sender takes as many items of a batch as gas and funds allow. These limits bound only what a round reads.
 const (
-	maxRootCount   = 128
+	maxRootCount   = protocol.MaxTransitionCount
 	maxPayoutCount = 100
 )
 
@@ -23,6 +23,7 @@ const payoutReadTimeout = 3 * time.Second
 type source interface {
 	GetSummary(ctx context.Context) (protocol.Summary, error)
 	GetRoot(ctx context.Context, epoch protocol.Uint64) (*protocol.Root, error)
+	GetTransitions(ctx context.Context, firstEpoch protocol.Uint64, limit int) ([]protocol.Transition, error)
 	GetSignerChanges(ctx context.Context) ([]protocol.SignerChange, error)
 	GetPayouts(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	GetPayoutCertificate(ctx context.Context, payoutCount protocol.Uint64) (*protocol.PayoutCertificate, error)
@@ -78,31 +79,6 @@ func selectSignerChange(
 		}
 	}
 	return nil, err
-}
-
-// newRootBatch reads single roots instead of a page, because replicas serve those first under load.
-func (r *relayer) newRootBatch(contracts *l1.Contracts, summary protocol.Summary) l1.Batch {
-	first := protocol.Uint64(r.progress.NextEpoch)
-	var roots []protocol.Root
-	newCall := func(ctx context.Context, count int) (l1.Call, error) {
-		for len(roots) < count {
-			epoch := first + protocol.Uint64(len(roots))
-			root, err := r.arbiter.GetRoot(ctx, epoch)
-			if err != nil {
-				return l1.Call{}, fmt.Errorf("read the root of epoch %d: %w", epoch, err)
-			}
-			if root == nil {
-				return l1.Call{}, fmt.Errorf("the arbiter serves no root of the resolved epoch %d", epoch)
-			}
-			// Each further signature would cost gas.
-			digest := contracts.Domain.HashRoot(*root)
-			root.Signatures = protocol.SelectMajority(digest, root.Signatures, r.progress.Signers)
-			roots = append(roots, *root)
-		}
-		return contracts.NewRootsCall(roots[:count]...), nil
-	}
-	count := min(summary.ResolvedEpoch+1-first, maxRootCount)
-	return l1.Batch{ID: fmt.Sprintf("roots from %d", first), Count: int(count), NewCall: newCall}
 }
 
 func (r *relayer) newPayoutBatch(contracts *l1.Contracts, summary protocol.Summary) l1.Batch {

@@ -31,10 +31,11 @@ type relayer struct {
 	sender  *l1.Sender
 	metrics *metrics
 
-	// head is the latest L1 block, and progress and balance are the state after it.
-	head     *types.Header
-	progress l1.Progress
-	balance  protocol.Amount
+	// head is the latest L1 block, and contracts, progress and balance are the state after it.
+	head      *types.Header
+	contracts *l1.Contracts
+	progress  l1.Progress
+	balance   protocol.Amount
 	// isAttached is false while the deployment only runs beside a chain, whose factory takes none of its roots.
 	isAttached bool
 	// deliveryError is why a root that resolved now could not be delivered after head, or nil.
@@ -88,15 +89,10 @@ func newRelayer(
 
 // runRound sends what L1 lacks. Its error is the relayer's readiness.
 func (r *relayer) runRound(ctx context.Context) error {
-	contracts, err := r.locator.GetContracts(ctx)
-	if err != nil {
+	if err := r.readHead(ctx); err != nil {
 		return err
 	}
-	err = r.readHead(ctx, contracts)
-	if err != nil {
-		return err
-	}
-	batches, planError := r.planBatches(ctx, contracts)
+	batches, planError := r.planBatches(ctx, r.contracts)
 	if len(batches) == 0 && planError == nil {
 		r.progressTime = time.Now()
 	}
@@ -105,13 +101,17 @@ func (r *relayer) runRound(ctx context.Context) error {
 }
 
 // readHead reads the L1 state once per block.
-func (r *relayer) readHead(ctx context.Context, contracts *l1.Contracts) error {
-	head, err := contracts.Client.GetHead(ctx)
+func (r *relayer) readHead(ctx context.Context) error {
+	head, err := r.locator.Client.GetHead(ctx)
 	if err != nil {
 		return err
 	}
 	if r.head != nil && head.Hash() == r.head.Hash() {
 		return nil
+	}
+	contracts, err := r.locator.RefreshContracts(ctx)
+	if err != nil {
+		return err
 	}
 	progress, progressError := contracts.GetProgress(ctx, head.Number)
 	balance, balanceError := contracts.Client.BalanceAt(ctx, r.wallet.Address(), head.Number)
@@ -123,6 +123,7 @@ func (r *relayer) readHead(ctx context.Context, contracts *l1.Contracts) error {
 		r.progressTime = time.Now()
 	}
 	r.head = head
+	r.contracts = contracts
 	r.deliveryError = r.checkDelivery(ctx, contracts)
 	r.progress = progress
 	r.balance = l1.ToAmount(balance)

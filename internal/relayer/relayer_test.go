@@ -22,7 +22,7 @@ func TestRootReachesL1WithinTwoBlocks(t *testing.T) {
 	r := f.newRelayer(f.keys[0])
 	f.summary.ResolvedEpoch++
 	require.Equal(t, 1, f.relayUntilCurrent(r))
-	expected := f.NewRootsCall(f.NewRoot(1, f.Replicas[:2]...))
+	expected := f.NewTransitionsCall(f.NewTransition(1, f.Replicas[:2]...))
 	require.EqualValues(t, expected.Data, f.getLatestTransactions()[0].Data(), "only a majority's signatures")
 
 	f.addPayouts(1)

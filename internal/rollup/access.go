@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/gateway"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/group"
@@ -18,6 +19,11 @@ const (
 	readTimeout      = 10 * time.Second
 	inclusionTimeout = time.Minute
 )
+
+// errPlainWithdrawal is a rule of admission and not of execution, so stored blocks with such a transfer stay valid.
+var errPlainWithdrawal = fmt.Errorf("%w: a plain transfer to the message passer gets only %d gas on L1, which can lose "+
+	"it: call initiateWithdrawal with a gas limit of %d",
+	chain.ErrInvalidTransaction, opstack.DefaultGasLimit, opstack.SafeGasLimit)
 
 // chainAccess gives users the same answers on every node. It is safe for concurrent use.
 type chainAccess struct {
@@ -74,6 +80,9 @@ func (a *chainAccess) includeMessage(ctx context.Context, message *chain.Message
 func (a *chainAccess) offerMessage(ctx context.Context, message *chain.Message, encoded []byte) error {
 	if err := a.waitUntilCurrent(ctx); err != nil {
 		return err
+	}
+	if message.Withdrawal != nil && len(message.Transaction.Data()) == 0 {
+		return errPlainWithdrawal
 	}
 	unlock, err := a.lockSender(ctx, message.Sender)
 	if err != nil {

@@ -129,8 +129,11 @@ func TestUnusualTransactionsStayProvable(t *testing.T) {
 	), big.NewInt(
 		1,
 	)
+	plainTransfer := &types.LegacyTx{To: &opstack.MessagePasser, Value: value}
+	err := sendTransaction(t, connection, types.MustSignNewTx(node.User.PrivateKey(), signer, plainTransfer))
+	require.ErrorContains(t, err, "call initiateWithdrawal", "its gas limit on L1 is unsafe")
 	for _, content := range []types.TxData{
-		&types.LegacyTx{Nonce: 0, To: &opstack.MessagePasser, Value: value},
+		&types.LegacyTx{Nonce: 0, To: &opstack.MessagePasser, Value: value, Data: opstack.Withdrawal{}.EncodeCall()},
 		&types.AccessListTx{Nonce: 1, To: &target, Value: value, AccessList: types.AccessList{{}}},
 		&types.DynamicFeeTx{Nonce: 2, To: &target, Value: value, GasFeeCap: new(big.Int).Lsh(value, 300)},
 	} {

@@ -39,10 +39,20 @@ type BondVaultPayout struct {
 	Amount    *big.Int
 }
 
-// RootRelayCertifiedRoot is an auto generated low-level Go binding around an user-defined struct.
-type RootRelayCertifiedRoot struct {
+// IUnchainedRelayCertifiedRoot is an auto generated low-level Go binding around an user-defined struct.
+type IUnchainedRelayCertifiedRoot struct {
 	Epoch         uint64
 	L2BlockNumber uint64
+	Root          [32]byte
+	ClaimId       [32]byte
+	Signatures    [][]byte
+}
+
+// RootChainTransition is an auto generated low-level Go binding around an user-defined struct.
+type RootChainTransition struct {
+	Epoch         uint64
+	L2BlockNumber uint64
+	ParentRoot    [32]byte
 	Root          [32]byte
 	ClaimId       [32]byte
 	Signatures    [][]byte
@@ -1887,7 +1897,7 @@ func (iAnchorStateRegistry *IAnchorStateRegistry) TryPackUpdateRetirementTimesta
 
 // IExpiringPauseMetaData contains all meta data concerning the IExpiringPause contract.
 var IExpiringPauseMetaData = bind.MetaData{
-	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"expiration\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"unpause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"expiration\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"extend\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"unpause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
 	ID:  "073ad337b92bf65614d8c9523222a330a3",
 }
 
@@ -1949,6 +1959,28 @@ func (iExpiringPause *IExpiringPause) UnpackExpiration(data []byte) (*big.Int, e
 	}
 	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
 	return out0, nil
+}
+
+// PackExtend is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x82005715.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function extend(address identifier) returns()
+func (iExpiringPause *IExpiringPause) PackExtend(identifier common.Address) []byte {
+	enc, err := iExpiringPause.abi.Pack("extend", identifier)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackExtend is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x82005715.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function extend(address identifier) returns()
+func (iExpiringPause *IExpiringPause) TryPackExtend(identifier common.Address) ([]byte, error) {
+	return iExpiringPause.abi.Pack("extend", identifier)
 }
 
 // PackPause is the Go binding used to pack the parameters required for calling
@@ -2093,11 +2125,191 @@ func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalGasEstimationError(raw
 	return out, nil
 }
 
+// IUnchainedRelayMetaData contains all meta data concerning the IUnchainedRelay contract.
+var IUnchainedRelayMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[],\"name\":\"genesisHash\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structIUnchainedRelay.CertifiedRoot[]\",\"name\":\"roots\",\"type\":\"tuple[]\"}],\"name\":\"relayRoots\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"structHash\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"verifyCertificate\",\"outputs\":[],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "c3c12c6e4c9229e5ae20af28f00c6b14ed",
+}
+
+// IUnchainedRelay is an auto generated Go binding around an Ethereum contract.
+type IUnchainedRelay struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *IUnchainedRelay) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewIUnchainedRelay creates a new instance of IUnchainedRelay.
+func NewIUnchainedRelay() *IUnchainedRelay {
+	parsed, err := IUnchainedRelayMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &IUnchainedRelay{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *IUnchainedRelay) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackGenesisHash is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x94391a6d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function genesisHash() view returns(bytes32)
+func (iUnchainedRelay *IUnchainedRelay) PackGenesisHash() []byte {
+	enc, err := iUnchainedRelay.abi.Pack("genesisHash")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGenesisHash is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x94391a6d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function genesisHash() view returns(bytes32)
+func (iUnchainedRelay *IUnchainedRelay) TryPackGenesisHash() ([]byte, error) {
+	return iUnchainedRelay.abi.Pack("genesisHash")
+}
+
+// UnpackGenesisHash is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x94391a6d.
+//
+// Solidity: function genesisHash() view returns(bytes32)
+func (iUnchainedRelay *IUnchainedRelay) UnpackGenesisHash(data []byte) ([32]byte, error) {
+	out, err := iUnchainedRelay.abi.Unpack("genesisHash", data)
+	if err != nil {
+		return *new([32]byte), err
+	}
+	out0 := *abi.ConvertType(out[0], new([32]byte)).(*[32]byte)
+	return out0, nil
+}
+
+// PackNextEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xaea0e78b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (iUnchainedRelay *IUnchainedRelay) PackNextEpoch() []byte {
+	enc, err := iUnchainedRelay.abi.Pack("nextEpoch")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackNextEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xaea0e78b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (iUnchainedRelay *IUnchainedRelay) TryPackNextEpoch() ([]byte, error) {
+	return iUnchainedRelay.abi.Pack("nextEpoch")
+}
+
+// UnpackNextEpoch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xaea0e78b.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (iUnchainedRelay *IUnchainedRelay) UnpackNextEpoch(data []byte) (uint64, error) {
+	out, err := iUnchainedRelay.abi.Unpack("nextEpoch", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function portal() view returns(address)
+func (iUnchainedRelay *IUnchainedRelay) PackPortal() []byte {
+	enc, err := iUnchainedRelay.abi.Pack("portal")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function portal() view returns(address)
+func (iUnchainedRelay *IUnchainedRelay) TryPackPortal() ([]byte, error) {
+	return iUnchainedRelay.abi.Pack("portal")
+}
+
+// UnpackPortal is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x6425666b.
+//
+// Solidity: function portal() view returns(address)
+func (iUnchainedRelay *IUnchainedRelay) UnpackPortal(data []byte) (common.Address, error) {
+	out, err := iUnchainedRelay.abi.Unpack("portal", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRelayRoots is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3acb4b7c.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function relayRoots((uint64,uint64,bytes32,bytes32,bytes[])[] roots) returns()
+func (iUnchainedRelay *IUnchainedRelay) PackRelayRoots(roots []IUnchainedRelayCertifiedRoot) []byte {
+	enc, err := iUnchainedRelay.abi.Pack("relayRoots", roots)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRelayRoots is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x3acb4b7c.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function relayRoots((uint64,uint64,bytes32,bytes32,bytes[])[] roots) returns()
+func (iUnchainedRelay *IUnchainedRelay) TryPackRelayRoots(roots []IUnchainedRelayCertifiedRoot) ([]byte, error) {
+	return iUnchainedRelay.abi.Pack("relayRoots", roots)
+}
+
+// PackVerifyCertificate is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7678af62.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function verifyCertificate(bytes32 structHash, bytes[] signatures) view returns()
+func (iUnchainedRelay *IUnchainedRelay) PackVerifyCertificate(structHash [32]byte, signatures [][]byte) []byte {
+	enc, err := iUnchainedRelay.abi.Pack("verifyCertificate", structHash, signatures)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackVerifyCertificate is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x7678af62.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function verifyCertificate(bytes32 structHash, bytes[] signatures) view returns()
+func (iUnchainedRelay *IUnchainedRelay) TryPackVerifyCertificate(structHash [32]byte, signatures [][]byte) ([]byte, error) {
+	return iUnchainedRelay.abi.Pack("verifyCertificate", structHash, signatures)
+}
+
 // PortalGuardianMetaData contains all meta data concerning the PortalGuardian contract.
 var PortalGuardianMetaData = bind.MetaData{
 	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner_\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"pauseTarget_\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"pauseData_\",\"type\":\"bytes\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"}],\"name\":\"AddressEmptyCode\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"}],\"name\":\"NotPauser\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"OwnableInvalidOwner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"OwnableUnauthorizedAccount\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferStarted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferred\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"PauseCallChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"pauser\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"string\",\"name\":\"reason\",\"type\":\"string\"}],\"name\":\"PauseRequested\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address[]\",\"name\":\"pausers\",\"type\":\"address[]\"}],\"name\":\"PausersChanged\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"acceptOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"execute\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPausers\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"\",\"type\":\"address[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"isPauser\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"owner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"reason\",\"type\":\"string\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pauseData\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pauseTarget\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pendingOwner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"renounceOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"setPauseCall\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"pausers\",\"type\":\"address[]\"}],\"name\":\"setPausers\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"transferOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
 	ID:  "73daebaa016f8cfd371ed560dfd6260ccc",
-	Bin: "0x6080604052346102ac576111ba80380380610019816102b0565b9283398101906060818303126102ac57610032816102d5565b61003e602083016102d5565b604083015190926001600160401b0382116102ac570183601f820112156102ac578051906001600160401b03821161028557610083601f8301601f19166020016102b0565b94828652602083830101116102ac57815f9260208093018388015e850101526001600160a01b0316801561029957600180546001600160a01b03199081169091555f8054918216831781556001600160a01b03909116907f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e09080a3600280546001600160a01b0319166001600160a01b039290921691909117905580516001600160401b03811161028557600354600181811c9116801561027b575b602082101461026757601f81116101f9575b50602091601f8211600114610199579181925f9261018e575b50508160011b915f199060031b1c1916176003555b604051610ed090816102ea8239f35b015190505f8061016a565b601f1982169260035f52805f20915f5b8581106101e1575083600195106101c9575b505050811b0160035561017f565b01515f1960f88460031b161c191690555f80806101bb565b919260206001819286850151815501940192016101a9565b818111156101515760035f52601f820160051c7fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b6020841061025f575b81601f9101920160051c03905f5b828110610252575050610151565b5f82820155600101610244565b5f9150610236565b634e487b7160e01b5f52602260045260245ffd5b90607f169061013f565b634e487b7160e01b5f52604160045260245ffd5b631e4fbdf760e01b5f525f60045260245ffd5b5f80fd5b6040519190601f01601f191682016001600160401b0381118382101761028557604052565b51906001600160a01b03821682036102ac5756fe608060405260033611610010575f80fd5b5f3560e01c806304280b921461090e5780631cff79cd1461088f57806346fbf68e146108455780636da6635514610768578063715018a6146106c457806379ba5097146105da5780638da5cb5b146105a85780639ddc3f5c146104c6578063a53b9f1414610216578063acaee38c146101b0578063c0bcd7d71461017d578063e30c39781461014a5763f2fde38b146100a7575f80fd5b346101465760206003193601126101465773ffffffffffffffffffffffffffffffffffffffff6100d5610b65565b6100dd610de8565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600154161760015573ffffffffffffffffffffffffffffffffffffffff5f54167f38d16b8cac22d99fc7c124b9cd0de2d3fa1faef420bfe791d8c362d765e227005f80a3005b5f80fd5b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff60015416604051908152f35b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff60025416604051908152f35b34610146575f60031936011261014657602060406101cc610c99565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f835194859381855280519182918282880152018686015e5f85828601015201168101030190f35b346101465760206003193601126101465760043567ffffffffffffffff8111610146573660238201121561014657806004013567ffffffffffffffff81116101465760248201903660248260051b8501011161014657610274610de8565b5f5b6005548110156102f45760019073ffffffffffffffffffffffffffffffffffffffff817f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db00154165f52600460205260405f207fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00815416905501610276565b50905f5b828110156103635760019073ffffffffffffffffffffffffffffffffffffffff61032960248360051b880101610dc7565b165f52600460205260405f20827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00825416179055016102f8565b5090680100000000000000008111610499576005548160055581818110610465575b50508160055f525f5b82811061042a57505060405190806020830160208452526040820192905f905b8082106103dd577f12b4124f0aadf0d2bc2bdf100dd2e3f209beac41008cf631a80979943db2623584860385a1005b90919384359073ffffffffffffffffffffffffffffffffffffffff82168203610146576020809173ffffffffffffffffffffffffffffffffffffffff6001941681520195019201906103ae565b600190602061043884610dc7565b930192817f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db001550161038e565b6104929103827f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db001610d6e565b8281610385565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b34610146575f600319360112610146576040518060206005549283815201809260055f527f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db0905f5b81811061057c5750505081610524910382610c58565b604051918291602083019060208452518091526040830191905f5b81811061054d575050500390f35b825173ffffffffffffffffffffffffffffffffffffffff1684528594506020938401939092019160010161053f565b825473ffffffffffffffffffffffffffffffffffffffff1684526020909301926001928301920161050e565b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff5f5416604051908152f35b34610146575f600319360112610146573373ffffffffffffffffffffffffffffffffffffffff6001541603610698577fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f54337fffffffffffffffffffffffff00000000000000000000000000000000000000008216175f5573ffffffffffffffffffffffffffffffffffffffff3391167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e05f80a3005b7f118cdaa7000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b34610146575f600319360112610146576106dc610de8565b7fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f73ffffffffffffffffffffffffffffffffffffffff81547fffffffffffffffffffffffff000000000000000000000000000000000000000081168355167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e08280a3005b346101465760206003193601126101465760043567ffffffffffffffff811161014657610799903690600401610b88565b90335f52600460205260ff60405f20541615610819576107ea7f3ce41dd7bb4484dc267bd0f3ef20ba425442444be7b2a07a6232d2510f934a6d916040519182916020835233956020840191610d89565b0390a261081773ffffffffffffffffffffffffffffffffffffffff60025416610811610c99565b90610e08565b005b7f206a346e000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b346101465760206003193601126101465773ffffffffffffffffffffffffffffffffffffffff610873610b65565b165f526004602052602060ff60405f2054166040519015158152f35b346101465761089d36610bb6565b90916108a7610de8565b67ffffffffffffffff821161049957604051916108ec60207fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f8401160184610c58565b8083523681850111610146576020815f92610817968387013784010152610e08565b346101465773ffffffffffffffffffffffffffffffffffffffff61093136610bb6565b9161093d939193610de8565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600254161760025567ffffffffffffffff821161049957610982600354610c07565b601f8111610b05575b505f92601f8311600114610a2357610a1390837f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f4955f91610a18575b508460011b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8660031b1c1916176003555b6040519384938452604060208501526040840191610d89565b0390a1005b9050810135866109c7565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0831660035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b905f5b818110610aed5750907f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f49585610a13949310610ab5575b5050600184811b016003556109fa565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff60f88760031b161c19908301351690558580610aa5565b83870135835560209687019660019093019201610a6e565b8281111561098b57610b579060035f52601f840160051c9060208510610b5d575b601f82910160051c03907fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b01610d6e565b8361098b565b5f9150610b26565b6004359073ffffffffffffffffffffffffffffffffffffffff8216820361014657565b9181601f840112156101465782359167ffffffffffffffff8311610146576020838186019501011161014657565b9060406003198301126101465760043573ffffffffffffffffffffffffffffffffffffffff8116810361014657916024359067ffffffffffffffff821161014657610c0391600401610b88565b9091565b90600182811c92168015610c4e575b6020831014610c2157565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602260045260245ffd5b91607f1691610c16565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff82111761049957604052565b604051905f8260035491610cac83610c07565b8083529260018116908115610d315750600114610cd2575b610cd092500383610c58565b565b5060035f90815290917fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b5b818310610d15575050906020610cd092820101610cc4565b6020919350806001915483858901015201910190918492610cfd565b60209250610cd09491507fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff001682840152151560051b820101610cc4565b5f5b828110610d7c57505050565b5f82820155600101610d70565b601f82602094937fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe093818652868601375f8582860101520116010190565b3573ffffffffffffffffffffffffffffffffffffffff811681036101465790565b73ffffffffffffffffffffffffffffffffffffffff5f5416330361069857565b905f809160208151910182855af18080610ebd575b15610e3d5750506040513d81523d5f602083013e60203d82010160405290565b15610e845773ffffffffffffffffffffffffffffffffffffffff907f9996b315000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b3d15610e95576040513d5f823e3d90fd5b7fd6bda275000000000000000000000000000000000000000000000000000000005f5260045ffd5b503d151580610e1d5750813b1515610e1d56",
+	Bin: "0x6080604052346102ac5761133a80380380610019816102b0565b9283398101906060818303126102ac57610032816102d5565b61003e602083016102d5565b604083015190926001600160401b0382116102ac570183601f820112156102ac578051906001600160401b03821161028557610083601f8301601f19166020016102b0565b94828652602083830101116102ac57815f9260208093018388015e850101526001600160a01b0316801561029957600180546001600160a01b03199081169091555f8054918216831781556001600160a01b03909116907f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e09080a3600280546001600160a01b0319166001600160a01b039290921691909117905580516001600160401b03811161028557600354600181811c9116801561027b575b602082101461026757601f81116101f9575b50602091601f8211600114610199579181925f9261018e575b50508160011b915f199060031b1c1916176003555b60405161105090816102ea8239f35b015190505f8061016a565b601f1982169260035f52805f20915f5b8581106101e1575083600195106101c9575b505050811b0160035561017f565b01515f1960f88460031b161c191690555f80806101bb565b919260206001819286850151815501940192016101a9565b818111156101515760035f52601f820160051c7fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b6020841061025f575b81601f9101920160051c03905f5b828110610252575050610151565b5f82820155600101610244565b5f9150610236565b634e487b7160e01b5f52602260045260245ffd5b90607f169061013f565b634e487b7160e01b5f52604160045260245ffd5b631e4fbdf760e01b5f525f60045260245ffd5b5f80fd5b6040519190601f01601f191682016001600160401b0381118382101761028557604052565b51906001600160a01b03821682036102ac5756fe608060405260033611610010575f80fd5b5f3560e01c806304280b9214610acc5780631cff79cd14610a7b57806346fbf68e14610a315780636da663551461074a578063715018a6146106a657806379ba5097146105bc5780638da5cb5b1461058a5780639ddc3f5c146104a8578063a53b9f14146101f8578063acaee38c146101b0578063c0bcd7d71461017d578063e30c39781461014a5763f2fde38b146100a7575f80fd5b346101465760206003193601126101465773ffffffffffffffffffffffffffffffffffffffff6100d5610d05565b6100dd610f68565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600154161760015573ffffffffffffffffffffffffffffffffffffffff5f54167f38d16b8cac22d99fc7c124b9cd0de2d3fa1faef420bfe791d8c362d765e227005f80a3005b5f80fd5b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff60015416604051908152f35b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff60025416604051908152f35b34610146575f60031936011261014657602060406101cc610e1b565b601f19601f835194859381855280519182918282880152018686015e5f85828601015201168101030190f35b346101465760206003193601126101465760043567ffffffffffffffff8111610146573660238201121561014657806004013567ffffffffffffffff81116101465760248201903660248260051b8501011161014657610256610f68565b5f5b6005548110156102d65760019073ffffffffffffffffffffffffffffffffffffffff817f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db00154165f52600460205260405f207fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00815416905501610258565b50905f5b828110156103455760019073ffffffffffffffffffffffffffffffffffffffff61030b60248360051b880101610f47565b165f52600460205260405f20827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00825416179055016102da565b509068010000000000000000811161047b576005548160055581818110610447575b50508160055f525f5b82811061040c57505060405190806020830160208452526040820192905f905b8082106103bf577f12b4124f0aadf0d2bc2bdf100dd2e3f209beac41008cf631a80979943db2623584860385a1005b90919384359073ffffffffffffffffffffffffffffffffffffffff82168203610146576020809173ffffffffffffffffffffffffffffffffffffffff600194168152019501920190610390565b600190602061041a84610f47565b930192817f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db0015501610370565b6104749103827f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db001610ef0565b8281610367565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b34610146575f600319360112610146576040518060206005549283815201809260055f527f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db0905f5b81811061055e5750505081610506910382610df8565b604051918291602083019060208452518091526040830191905f5b81811061052f575050500390f35b825173ffffffffffffffffffffffffffffffffffffffff16845285945060209384019390920191600101610521565b825473ffffffffffffffffffffffffffffffffffffffff168452602090930192600192830192016104f0565b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff5f5416604051908152f35b34610146575f600319360112610146573373ffffffffffffffffffffffffffffffffffffffff600154160361067a577fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f54337fffffffffffffffffffffffff00000000000000000000000000000000000000008216175f5573ffffffffffffffffffffffffffffffffffffffff3391167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e05f80a3005b7f118cdaa7000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b34610146575f600319360112610146576106be610f68565b7fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f73ffffffffffffffffffffffffffffffffffffffff81547fffffffffffffffffffffffff000000000000000000000000000000000000000081168355167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e08280a3005b346101465760206003193601126101465760043567ffffffffffffffff81116101465761077b903690600401610d28565b90335f52600460205260ff60405f20541615610a05576107cc7f3ce41dd7bb4484dc267bd0f3ef20ba425442444be7b2a07a6232d2510f934a6d916040519182916020835233956020840191610f0b565b0390a26107d7610e1b565b80517f76a67a51000000000000000000000000000000000000000000000000000000007fffffffff00000000000000000000000000000000000000000000000000000000602084015181811690600485106109f1575b501614610859575b6108578273ffffffffffffffffffffffffffffffffffffffff60025416610f88565b005b8060041081600418028118908181039081116109c4578061087b602092610f2b565b906108896040519283610df8565b8082528261089682610f2b565b94601f198285019601368737860101845e80518101031261014657519073ffffffffffffffffffffffffffffffffffffffff821680920361014657602491602073ffffffffffffffffffffffffffffffffffffffff60025416604051948580927f04dbe3fe0000000000000000000000000000000000000000000000000000000082528560048301525afa80156109b9575f90610985575b610857935061093f575b5090610835565b9050604051907f8200571500000000000000000000000000000000000000000000000000000000602083015260248201526024815261097f604482610df8565b82610938565b506020833d6020116109b1575b8161099f60209383610df8565b8101031261014657610857925161092e565b3d9150610992565b6040513d5f823e3d90fd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b828092508560040360031b1b16168561082d565b7f206a346e000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b346101465760206003193601126101465773ffffffffffffffffffffffffffffffffffffffff610a5f610d05565b165f526004602052602060ff60405f2054166040519015158152f35b3461014657610a8936610d56565b9091610a93610f68565b610a9c82610f2b565b91610aaa6040519384610df8565b8083523681850111610146576020815f92610857968387013784010152610f88565b346101465773ffffffffffffffffffffffffffffffffffffffff610aef36610d56565b91610afb939193610f68565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600254161760025567ffffffffffffffff821161047b57610b40600354610da7565b601f8111610ca5575b505f92601f8311600114610be157610bd190837f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f4955f91610bd6575b508460011b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8660031b1c1916176003555b6040519384938452604060208501526040840191610f0b565b0390a1005b905081013586610b85565b601f19831660035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b905f5b818110610c8d5750907f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f49585610bd1949310610c55575b5050600184811b01600355610bb8565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff60f88760031b161c19908301351690558580610c45565b83870135835560209687019660019093019201610c0e565b82811115610b4957610cf79060035f52601f840160051c9060208510610cfd575b601f82910160051c03907fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b01610ef0565b83610b49565b5f9150610cc6565b6004359073ffffffffffffffffffffffffffffffffffffffff8216820361014657565b9181601f840112156101465782359167ffffffffffffffff8311610146576020838186019501011161014657565b9060406003198301126101465760043573ffffffffffffffffffffffffffffffffffffffff8116810361014657916024359067ffffffffffffffff821161014657610da391600401610d28565b9091565b90600182811c92168015610dee575b6020831014610dc157565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602260045260245ffd5b91607f1691610db6565b90601f601f19910116810190811067ffffffffffffffff82111761047b57604052565b604051905f8260035491610e2e83610da7565b8083529260018116908115610eb35750600114610e54575b610e5292500383610df8565b565b5060035f90815290917fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b5b818310610e97575050906020610e5292820101610e46565b6020919350806001915483858901015201910190918492610e7f565b60209250610e529491507fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff001682840152151560051b820101610e46565b5f5b828110610efe57505050565b5f82820155600101610ef2565b601f8260209493601f1993818652868601375f8582860101520116010190565b67ffffffffffffffff811161047b57601f01601f191660200190565b3573ffffffffffffffffffffffffffffffffffffffff811681036101465790565b73ffffffffffffffffffffffffffffffffffffffff5f5416330361067a57565b905f809160208151910182855af1808061103d575b15610fbd5750506040513d81523d5f602083013e60203d82010160405290565b156110045773ffffffffffffffffffffffffffffffffffffffff907f9996b315000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b3d15611015576040513d5f823e3d90fd5b7fd6bda275000000000000000000000000000000000000000000000000000000005f5260045ffd5b503d151580610f9d5750813b1515610f9d56",
 }
 
 // PortalGuardian is an auto generated Go binding around an Ethereum contract.
@@ -2893,11 +3105,387 @@ func (portalGuardian *PortalGuardian) UnpackOwnableUnauthorizedAccountError(raw 
 	return out, nil
 }
 
+// ReplacementRelayMetaData contains all meta data concerning the ReplacementRelay contract.
+var ReplacementRelayMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"contractIUnchainedRelay\",\"name\":\"replacedRelay_\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"genesisRoot\",\"type\":\"bytes32\"},{\"internalType\":\"uint64\",\"name\":\"blocksPerEpoch\",\"type\":\"uint64\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"expectedEpoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedEpoch\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedParentRoot\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"game\",\"type\":\"address\"}],\"name\":\"RootRelayed\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"disputeGameFactory\",\"outputs\":[{\"internalType\":\"contractIDisputeGameFactory\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"gameType\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"parentRoot\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structRootChain.Transition[]\",\"name\":\"transitions\",\"type\":\"tuple[]\"}],\"name\":\"relayTransitions\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"replacedRelay\",\"outputs\":[{\"internalType\":\"contractIUnchainedRelay\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "5ca9962ca68edf105f6864a576912370a8",
+	Bin: "0x61012080604052346101cf57606081610ea580380380916100208285610260565b8339810103126101cf5780516001600160a01b038116918282036101cf576020810151604090910151926001600160401b03841684036101cf57604051636425666b60e01b8152602081600481855afa9081156101db575f9161021b575b506020600492604051938480926394391a6d60e01b82525afa9182156101db575f926101e6575b50608081905260405163f2b4e61760e01b81529190602090839060049082906001600160a01b03165afa80156101db575f9061018f575b633fffffff925060a05260e01c1663400000000163ffffffff811161017b5760c05260401c60018060c01b03195f5416175f5560e05261010052604051610c0d90816102988239608051816107e7015260a0518181816089015281816101d80152610b36015260c05181818160cd015281816101fb0152610af5015260e05181818161014901528181610257015261096e01526101005181610a6d0152f35b634e487b7160e01b5f52601160045260245ffd5b50906020813d6020116101d3575b816101aa60209383610260565b810103126101cf5751906001600160a01b03821682036101cf57633fffffff916100dc565b5f80fd5b3d915061019d565b6040513d5f823e3d90fd5b91506020823d602011610213575b8161020160209383610260565b810103126101cf5790519060206100a5565b3d91506101f4565b90506020813d602011610258575b8161023660209383610260565b810103126101cf5751906001600160a01b03821682036101cf5790602061007e565b3d9150610229565b601f909101601f19168101906001600160401b0382119082101761028357604052565b634e487b7160e01b5f52604160045260245ffdfe60808060405260033611610011575f80fd5b5f3560e01c9081636425666b146107bd5750806364c4d1dd1461016d57806381e618a61461011d578063aea0e78b146100f1578063bbdc02db146100b15763f2b4e6171461005d575f80fd5b346100ad575f6003193601126100ad57602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b5f80fd5b346100ad575f6003193601126100ad57602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100ad575f6003193601126100ad57602061010b610920565b67ffffffffffffffff60405191168152f35b346100ad575f6003193601126100ad57602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100ad5760206003193601126100ad5760043567ffffffffffffffff81116100ad57366023820112156100ad57806004013567ffffffffffffffff81116100ad573660248260051b840101116100ad57905f9173ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016917f00000000000000000000000000000000000000000000000000000000000000007fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff1d823603019073ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000169163ffffffff4211907fffffffff000000000000000000000000000000000000000000000000000000004260e01b16945b868910156107bb5760248960051b82010135828112156100ad5781019860248a01996102f36102d5610920565b8c67ffffffffffffffff806102e98361080b565b931693849261080b565b9216036107825750506103058b610a2a565b61030e8c61080b565b901561074c575061031e8b61080b565b90604481019161032d8361080b565b9160848101359160a48201359367ffffffffffffffff604051918160208401947f368a0fcb259bcdb503cfe15f5ba5cfb286b5b433cfde0343417dfb0ee04f1e668652166040840152166060820152606483013560808201528360a08201528460c082015260c081526103a160e082610820565b5190209060c48101357fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffbd36839003018112156100ad570160240180359067ffffffffffffffff82116100ad5760208101918060051b9081360384136100ad578d3b156100ad579182604051957f7678af6200000000000000000000000000000000000000000000000000000000875260448701906004880152604060248801525260648086019286010193925f917fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc181360301905b8284106106a257505050505050818b9e9f9798999a9b9d9e819d9e9d805f9403915afa801561065657899467ffffffffffffffff926104ef92610692575b507fffffffffffffffff0000000000000000000000000000000000000000000000006104df8961080b565b60c01b168460401c175f5561080b565b169261066157610552928d60209260405192848401528d60408401526024835261051a604484610820565b5f8c604051978895869485937f82ecf2f6000000000000000000000000000000000000000000000000000000008552600485016108af565b03925af1918215610656575f926105ce575b5060407ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc9173ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff6105b260019861080b565b16948351928352166020820152a20197969594939291906102a8565b9391506020843d821161064e575b816105e960209383610820565b810103126100ad5760407ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc9173ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff6105b261064160019961088e565b9698505050509150610564565b3d91506105dc565b6040513d5f823e3d90fd5b7f6dfcc650000000000000000000000000000000000000000000000000000000005f5260206004524260245260445ffd5b5f61069c91610820565b5f6104b4565b9091929394957fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff9c8882030186528635838112156100ad578201906040602083013592019167ffffffffffffffff81116100ad5780360383136100ad576020827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f8480600198869897879852868601375f85828601015201160101980196019401929190610476565b67ffffffffffffffff907f710d4eb9000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b67ffffffffffffffff907f3e481fd3000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b005b346100ad575f6003193601126100ad5760209073ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b3567ffffffffffffffff811681036100ad5790565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff82111761086157604052565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b519073ffffffffffffffffffffffffffffffffffffffff821682036100ad57565b916020608094601f9263ffffffff7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe09516865282860152606060408601528051918291826060880152018686015e5f8582860101520116010190565b519067ffffffffffffffff821682036100ad57565b5f5460c01c806109d857506040517faea0e78b00000000000000000000000000000000000000000000000000000000815260208160048173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa908115610656575f916109a1575090565b90506020813d6020116109d0575b816109bc60209383610820565b810103126100ad576109cd9061090b565b90565b3d91506109af565b6109cd905b67ffffffffffffffff60019116019067ffffffffffffffff82116109fd57565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b610a338161080b565b5f549067ffffffffffffffff80610a4c8460c01c6109dd565b16911614610bdd5750610a616020820161080b565b67ffffffffffffffff807f0000000000000000000000000000000000000000000000000000000000000000169116039067ffffffffffffffff82116109fd576040809167ffffffffffffffff82519416602085015260208452610ac48285610820565b610b1d825194859384937f5f0150cb00000000000000000000000000000000000000000000000000000000855201357f0000000000000000000000000000000000000000000000000000000000000000600485016108af565b038173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa8015610656575f90610b82575b73ffffffffffffffffffffffffffffffffffffffff915016151590565b506040813d604011610bd5575b81610b9c60409383610820565b810103126100ad5780610bcf6020610bc873ffffffffffffffffffffffffffffffffffffffff9461088e565b920161090b565b50610b65565b3d9150610b8f565b60407fffffffffffffffffffffffffffffffffffffffffffffffff00000000000000008092821b1692013516149056",
+}
+
+// ReplacementRelay is an auto generated Go binding around an Ethereum contract.
+type ReplacementRelay struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *ReplacementRelay) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewReplacementRelay creates a new instance of ReplacementRelay.
+func NewReplacementRelay() *ReplacementRelay {
+	parsed, err := ReplacementRelayMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &ReplacementRelay{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *ReplacementRelay) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address replacedRelay_, bytes32 genesisRoot, uint64 blocksPerEpoch) returns()
+func (replacementRelay *ReplacementRelay) PackConstructor(replacedRelay_ common.Address, genesisRoot [32]byte, blocksPerEpoch uint64) []byte {
+	enc, err := replacementRelay.abi.Pack("", replacedRelay_, genesisRoot, blocksPerEpoch)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackDisputeGameFactory is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2b4e617.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (replacementRelay *ReplacementRelay) PackDisputeGameFactory() []byte {
+	enc, err := replacementRelay.abi.Pack("disputeGameFactory")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDisputeGameFactory is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2b4e617.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (replacementRelay *ReplacementRelay) TryPackDisputeGameFactory() ([]byte, error) {
+	return replacementRelay.abi.Pack("disputeGameFactory")
+}
+
+// UnpackDisputeGameFactory is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf2b4e617.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (replacementRelay *ReplacementRelay) UnpackDisputeGameFactory(data []byte) (common.Address, error) {
+	out, err := replacementRelay.abi.Unpack("disputeGameFactory", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbbdc02db.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function gameType() view returns(uint32)
+func (replacementRelay *ReplacementRelay) PackGameType() []byte {
+	enc, err := replacementRelay.abi.Pack("gameType")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbbdc02db.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function gameType() view returns(uint32)
+func (replacementRelay *ReplacementRelay) TryPackGameType() ([]byte, error) {
+	return replacementRelay.abi.Pack("gameType")
+}
+
+// UnpackGameType is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbbdc02db.
+//
+// Solidity: function gameType() view returns(uint32)
+func (replacementRelay *ReplacementRelay) UnpackGameType(data []byte) (uint32, error) {
+	out, err := replacementRelay.abi.Unpack("gameType", data)
+	if err != nil {
+		return *new(uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	return out0, nil
+}
+
+// PackNextEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xaea0e78b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (replacementRelay *ReplacementRelay) PackNextEpoch() []byte {
+	enc, err := replacementRelay.abi.Pack("nextEpoch")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackNextEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xaea0e78b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (replacementRelay *ReplacementRelay) TryPackNextEpoch() ([]byte, error) {
+	return replacementRelay.abi.Pack("nextEpoch")
+}
+
+// UnpackNextEpoch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xaea0e78b.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (replacementRelay *ReplacementRelay) UnpackNextEpoch(data []byte) (uint64, error) {
+	out, err := replacementRelay.abi.Unpack("nextEpoch", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function portal() view returns(address)
+func (replacementRelay *ReplacementRelay) PackPortal() []byte {
+	enc, err := replacementRelay.abi.Pack("portal")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function portal() view returns(address)
+func (replacementRelay *ReplacementRelay) TryPackPortal() ([]byte, error) {
+	return replacementRelay.abi.Pack("portal")
+}
+
+// UnpackPortal is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x6425666b.
+//
+// Solidity: function portal() view returns(address)
+func (replacementRelay *ReplacementRelay) UnpackPortal(data []byte) (common.Address, error) {
+	out, err := replacementRelay.abi.Unpack("portal", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRelayTransitions is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x64c4d1dd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function relayTransitions((uint64,uint64,bytes32,bytes32,bytes32,bytes[])[] transitions) returns()
+func (replacementRelay *ReplacementRelay) PackRelayTransitions(transitions []RootChainTransition) []byte {
+	enc, err := replacementRelay.abi.Pack("relayTransitions", transitions)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRelayTransitions is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x64c4d1dd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function relayTransitions((uint64,uint64,bytes32,bytes32,bytes32,bytes[])[] transitions) returns()
+func (replacementRelay *ReplacementRelay) TryPackRelayTransitions(transitions []RootChainTransition) ([]byte, error) {
+	return replacementRelay.abi.Pack("relayTransitions", transitions)
+}
+
+// PackReplacedRelay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x81e618a6.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function replacedRelay() view returns(address)
+func (replacementRelay *ReplacementRelay) PackReplacedRelay() []byte {
+	enc, err := replacementRelay.abi.Pack("replacedRelay")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackReplacedRelay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x81e618a6.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function replacedRelay() view returns(address)
+func (replacementRelay *ReplacementRelay) TryPackReplacedRelay() ([]byte, error) {
+	return replacementRelay.abi.Pack("replacedRelay")
+}
+
+// UnpackReplacedRelay is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x81e618a6.
+//
+// Solidity: function replacedRelay() view returns(address)
+func (replacementRelay *ReplacementRelay) UnpackReplacedRelay(data []byte) (common.Address, error) {
+	out, err := replacementRelay.abi.Unpack("replacedRelay", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// ReplacementRelayRootRelayed represents a RootRelayed event raised by the ReplacementRelay contract.
+type ReplacementRelayRootRelayed struct {
+	Epoch   uint64
+	ClaimId [32]byte
+	Game    common.Address
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const ReplacementRelayRootRelayedEventName = "RootRelayed"
+
+// ContractEventName returns the user-defined event name.
+func (ReplacementRelayRootRelayed) ContractEventName() string {
+	return ReplacementRelayRootRelayedEventName
+}
+
+// UnpackRootRelayedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event RootRelayed(uint64 indexed epoch, bytes32 claimId, address game)
+func (replacementRelay *ReplacementRelay) UnpackRootRelayedEvent(log *types.Log) (*ReplacementRelayRootRelayed, error) {
+	event := "RootRelayed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != replacementRelay.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(ReplacementRelayRootRelayed)
+	if len(log.Data) > 0 {
+		if err := replacementRelay.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range replacementRelay.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (replacementRelay *ReplacementRelay) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], replacementRelay.abi.Errors["SafeCastOverflowedUintDowncast"].ID.Bytes()[:4]) {
+		return replacementRelay.UnpackSafeCastOverflowedUintDowncastError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], replacementRelay.abi.Errors["UnexpectedEpoch"].ID.Bytes()[:4]) {
+		return replacementRelay.UnpackUnexpectedEpochError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], replacementRelay.abi.Errors["UnexpectedParentRoot"].ID.Bytes()[:4]) {
+		return replacementRelay.UnpackUnexpectedParentRootError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// ReplacementRelaySafeCastOverflowedUintDowncast represents a SafeCastOverflowedUintDowncast error raised by the ReplacementRelay contract.
+type ReplacementRelaySafeCastOverflowedUintDowncast struct {
+	Bits  uint8
+	Value *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func ReplacementRelaySafeCastOverflowedUintDowncastErrorID() common.Hash {
+	return common.HexToHash("0x6dfcc6503a32754ce7a89698e18201fc5294fd4aad43edefee786f88423b1a12")
+}
+
+// UnpackSafeCastOverflowedUintDowncastError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func (replacementRelay *ReplacementRelay) UnpackSafeCastOverflowedUintDowncastError(raw []byte) (*ReplacementRelaySafeCastOverflowedUintDowncast, error) {
+	out := new(ReplacementRelaySafeCastOverflowedUintDowncast)
+	if err := replacementRelay.abi.UnpackIntoInterface(out, "SafeCastOverflowedUintDowncast", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ReplacementRelayUnexpectedEpoch represents a UnexpectedEpoch error raised by the ReplacementRelay contract.
+type ReplacementRelayUnexpectedEpoch struct {
+	Epoch         uint64
+	ExpectedEpoch uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnexpectedEpoch(uint64 epoch, uint64 expectedEpoch)
+func ReplacementRelayUnexpectedEpochErrorID() common.Hash {
+	return common.HexToHash("0x3e481fd340804db7457b2d0e18cf2de1f9db349866f5e54b2f0b60e097708c52")
+}
+
+// UnpackUnexpectedEpochError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnexpectedEpoch(uint64 epoch, uint64 expectedEpoch)
+func (replacementRelay *ReplacementRelay) UnpackUnexpectedEpochError(raw []byte) (*ReplacementRelayUnexpectedEpoch, error) {
+	out := new(ReplacementRelayUnexpectedEpoch)
+	if err := replacementRelay.abi.UnpackIntoInterface(out, "UnexpectedEpoch", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ReplacementRelayUnexpectedParentRoot represents a UnexpectedParentRoot error raised by the ReplacementRelay contract.
+type ReplacementRelayUnexpectedParentRoot struct {
+	Epoch uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnexpectedParentRoot(uint64 epoch)
+func ReplacementRelayUnexpectedParentRootErrorID() common.Hash {
+	return common.HexToHash("0x710d4eb9d73649e0a2a125255d2b472b299066b0bf5f646fcda9e716b5e8b17c")
+}
+
+// UnpackUnexpectedParentRootError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnexpectedParentRoot(uint64 epoch)
+func (replacementRelay *ReplacementRelay) UnpackUnexpectedParentRootError(raw []byte) (*ReplacementRelayUnexpectedParentRoot, error) {
+	out := new(ReplacementRelayUnexpectedParentRoot)
+	if err := replacementRelay.abi.UnpackIntoInterface(out, "UnexpectedParentRoot", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RootRelayMetaData contains all meta data concerning the RootRelay contract.
 var RootRelayMetaData = bind.MetaData{
-	ABI: "[{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"l2ChainId\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"genesisHash_\",\"type\":\"bytes32\"},{\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"internalType\":\"address\",\"name\":\"portal_\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"validSignatureCount\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"signerCount\",\"type\":\"uint256\"}],\"name\":\"InvalidCertificate\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidSigners\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"currentVersion\",\"type\":\"uint64\"}],\"name\":\"StaleSignerVersion\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"expectedEpoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedEpoch\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"game\",\"type\":\"address\"}],\"name\":\"RootRelayed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"}],\"name\":\"SignersChanged\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"changeSigners\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"disputeGameFactory\",\"outputs\":[{\"internalType\":\"contractIDisputeGameFactory\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"gameType\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"genesisHash\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getSigners\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"\",\"type\":\"address[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structRootRelay.CertifiedRoot[]\",\"name\":\"roots\",\"type\":\"tuple[]\"}],\"name\":\"relayRoots\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"signerVersion\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"structHash\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"verifyCertificate\",\"outputs\":[],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ABI: "[{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"l2ChainId\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"genesisHash_\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"genesisRoot\",\"type\":\"bytes32\"},{\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"internalType\":\"contractIOptimismPortal\",\"name\":\"portal_\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"validSignatureCount\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"signerCount\",\"type\":\"uint256\"}],\"name\":\"InvalidCertificate\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidSigners\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"currentVersion\",\"type\":\"uint64\"}],\"name\":\"StaleSignerVersion\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"expectedEpoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedEpoch\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedParentRoot\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"game\",\"type\":\"address\"}],\"name\":\"RootRelayed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"}],\"name\":\"SignersChanged\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"},{\"internalType\":\"address[]\",\"name\":\"signers\",\"type\":\"address[]\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"changeSigners\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"disputeGameFactory\",\"outputs\":[{\"internalType\":\"contractIDisputeGameFactory\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"gameType\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"genesisHash\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getSigners\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"\",\"type\":\"address[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"parentRoot\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structRootChain.Transition[]\",\"name\":\"transitions\",\"type\":\"tuple[]\"}],\"name\":\"relayTransitions\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"signerVersion\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"structHash\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"verifyCertificate\",\"outputs\":[],\"stateMutability\":\"view\",\"type\":\"function\"}]",
 	ID:  "bf38b9f9369f541fc4090e6dcf25805e1d",
-	Bin: "0x6101208060405234610426576114cc803803809161001d82856104db565b833981019060a08183031261042657610035816104fe565b90602081015190610048604082016104fe565b60608201519092906001600160401b0381116104265782019185601f84011215610426578251956001600160401b0387116104a3578660051b9360405197610093602087018a6104db565b885260208801906020829682010192831161042657602001905b8282106104c35750505060806100c39101610512565b938160805260405160208101917fa604fff5a27d5951f334ccda7abff3286a8af29caeeb196a6f2b40a1dce7612b83527f66ae3b283a48f831e498ed19b34104a55fcc846c8f57a7483d05db3950b34f1160408301527fc89efdaa54c0f20c7adf612882df0950f5a951637e0307cdcb4c672f298b8bc6606083015260018060401b031660808201528260a082015260a0815261016160c0826104db565b51902060a052845180151590816104b7575b5015610224575f5b5f548110156101ca577f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e5638101546001600160a01b03165f9081526001602081905260408220919091550161017b565b5084935f5b855181101561025a576001600160a01b036101ea8288610526565b5116151580610233575b15610224576001906001600160a01b0361020e8289610526565b51165f528160205281811b60405f2055016101cf565b635e231fff60e01b5f5260045ffd5b506001600160a01b036102468288610526565b51165f52600160205260405f2054156101f4565b508451849086906001600160401b0381116104a3576801000000000000000081116104a3575f54815f55808210610479575b50855f805260205f205f5b83811061045c575050505060ff815116906002549060405190602082019060208352518091526040820197905f5b81811061043d575050509160209493916004977ff68809c9e58d8f93e7e212a969d45f677af011615eac711c10647e51a436d8d48569010000000000000000009660018060401b038716930390a260089290921b68ffffffffffffffff00166001600160881b0319929092161717176002556001600160a01b031660c081905260405163f2b4e61760e01b815293849182905afa8015610432575f906103e6575b633fffffff925060e05260e01c1663400000000163ffffffff81116103d25761010052604051610f7d908161054f8239608051816101f3015260a05181610d1c015260c0518161071a015260e05181818160b201526107b201526101005181818160f601526108080152f35b634e487b7160e01b5f52601160045260245ffd5b50906020813d60201161042a575b81610401602093836104db565b810103126104265751906001600160a01b038216820361042657633fffffff91610366565b5f80fd5b3d91506103f4565b6040513d5f823e3d90fd5b82516001600160a01b03168a526020998a0199909201916001016102c5565b82516001600160a01b031681830155602090920191600101610297565b5f8052818060205f20019103905f5b82811061049657505061028c565b5f82820155600101610488565b634e487b7160e01b5f52604160045260245ffd5b6020915011155f610173565b602080916104d084610512565b8152019101906100ad565b601f909101601f19168101906001600160401b038211908210176104a357604052565b51906001600160401b038216820361042657565b51906001600160a01b038216820361042657565b805182101561053a5760209160051b010190565b634e487b7160e01b5f52603260045260245ffdfe608060405260033611610010575f80fd5b5f3560e01c80633acb4b7c1461076857806347f7b0111461073e5780636425666b146106ee578063650fdc9e146102555780637678af621461021657806394391a6d146101dc57806394cf795e14610144578063aea0e78b1461011a578063bbdc02db146100da5763f2b4e61714610086575f80fd5b346100d6575f6003193601126100d657602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b5f80fd5b346100d6575f6003193601126100d657602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100d6575f6003193601126100d657602067ffffffffffffffff60025460481c16604051908152f35b346100d6575f6003193601126100d6576040518060205f549182815201905f80527f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e563905f5b8181106101b0576101ac856101a081870382610c8e565b60405191829182610c2a565b0390f35b825473ffffffffffffffffffffffffffffffffffffffff16845260209093019260019283019201610189565b346100d6575f6003193601126100d65760206040517f00000000000000000000000000000000000000000000000000000000000000008152f35b346100d65760406003193601126100d65760243567ffffffffffffffff81116100d65761024a610253913690600401610bf9565b90600435610cf0565b005b346100d65760606003193601126100d65760043567ffffffffffffffff8116908181036100d65760243567ffffffffffffffff81116100d65761029c903690600401610bf9565b919060443567ffffffffffffffff81116100d6576102be903690600401610bf9565b67ffffffffffffffff60029692965460081c16808311156106bf575060405195602087018097855f5b89811061068c57505061032881610378969798999a037fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe08101835282610c8e565b51902060405160208101917f57f3f2d6c8d62ac4141c6e6308f25328d192c1b3ee0e321c745462683362f4d38352866040830152606082015260608152610370608082610c8e565b519020610cf0565b67ffffffffffffffff841161063b578360051b916040519461039d6020850187610c8e565b85526020850180938201913683116100d657905b8282106106745750505083518015159081610668575b501561049b575f5b5f548110156104275760019073ffffffffffffffffffffffffffffffffffffffff817f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e5630154165f52816020525f6040812055016103cf565b5090915f5b84518110156104f75773ffffffffffffffffffffffffffffffffffffffff6104548287610e79565b51161515806104c3575b1561049b578073ffffffffffffffffffffffffffffffffffffffff61048560019388610e79565b51165f528160205281811b60405f20550161042c565b7f5e231fff000000000000000000000000000000000000000000000000000000005f5260045ffd5b5073ffffffffffffffffffffffffffffffffffffffff6104e38287610e79565b51165f52600160205260405f20541561045e565b5090929182519067ffffffffffffffff821161063b5768010000000000000000821161063b57815f54815f558082106105fa575b50505f80525f5b8281106105b057857ff68809c9e58d8f93e7e212a969d45f677af011615eac711c10647e51a436d8d46105ab878760ff8251167fffffffffffffffffffffffffffffffffffffffffffffff00000000000000000068ffffffffffffffff006002549360081b169216171760025560405191829182610c2a565b0390a2005b600190602073ffffffffffffffffffffffffffffffffffffffff845116930192817f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e563015501610532565b035f5b81811061060c5783915061052b565b5f8482017f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e56301556001016105fd565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b602091501115856103c7565b6020809161068184610ccf565b8152019101906103b1565b909960208060019273ffffffffffffffffffffffffffffffffffffffff6106b28f610ccf565b168152019b0191016102e7565b827f16f6f56c000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b346100d6575f6003193601126100d657602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100d6575f6003193601126100d657602067ffffffffffffffff60025460081c16604051908152f35b346100d65760206003193601126100d65760043567ffffffffffffffff81116100d657610799903690600401610bf9565b5f9173ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016927fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff61823603019163ffffffff42119263ffffffff7f000000000000000000000000000000000000000000000000000000000000000016917fffffffff000000000000000000000000000000000000000000000000000000004260e01b16935b86811015610253578060051b820135838112156100d65782019061087482610c79565b916002549067ffffffffffffffff8260481c16938467ffffffffffffffff61089b84610c79565b921603610bbf57506108ac81610c79565b60208201926108ba84610c79565b9560408401359260608501359767ffffffffffffffff604051918160208401947f407b48f5fe657c818e42d51ec5220c097ee9d5997ab272f2a4cdf0010ba390f986521660408401521660608201528460808201528860a082015260a0815261092460c082610c8e565b51902060808501357fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe1863603018112156100d657850180359067ffffffffffffffff82116100d6576020018160051b360381136100d65761098492610cf0565b67ffffffffffffffff8114610b92578b9467ffffffffffffffff927fffffffffffffffffffffffffffffff0000000000000000ffffffffffffffffff70ffffffffffffffff00000000000000000060016109e8950160481b16911617600255610c79565b1692610b61576020908c604051918383019586528b604084015260248352610a11604484610c8e565b5f60848c7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f6040519a8b98899788957f82ecf2f600000000000000000000000000000000000000000000000000000000875260048701526024860152606060448601525180918160648701528686015e85858286010152011681010301925af1918215610b56575f92610b03575b50604060019473ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff610aef7ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc95610c79565b16948351928352166020820152a201610851565b9091506020813d8211610b4e575b81610b1e60209383610c8e565b810103126100d657519273ffffffffffffffffffffffffffffffffffffffff841684036100d65792906040610aa1565b3d9150610b11565b6040513d5f823e3d90fd5b7f6dfcc650000000000000000000000000000000000000000000000000000000005f5260206004524260245260445ffd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b67ffffffffffffffff85917f3e481fd3000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b9181601f840112156100d65782359167ffffffffffffffff83116100d6576020808501948460051b0101116100d657565b60206040818301928281528451809452019201905f5b818110610c4d5750505090565b825173ffffffffffffffffffffffffffffffffffffffff16845260209384019390920191600101610c40565b3567ffffffffffffffff811681036100d65790565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff82111761063b57604052565b359073ffffffffffffffffffffffffffffffffffffffff821682036100d657565b604290604051907f190100000000000000000000000000000000000000000000000000000000000082527f00000000000000000000000000000000000000000000000000000000000000006002830152602282015220905f915f905f92600254907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe18136030191607f8160011c16965b88871015610e46578660051b830135848112156100d657830180359067ffffffffffffffff82116100d65760200181360381136100d65773ffffffffffffffffffffffffffffffffffffffff91610dd79188610eba565b5050165f52600160205260405f2054811916908115610e3b5717947fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8114610b925760010195878711610e30576001905b019594610d80565b505050505050505050565b959660019150610e28565b60ff82877fc83491b4000000000000000000000000000000000000000000000000000000005f526004521660245260445ffd5b8051821015610e8d5760209160051b010190565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52603260045260245ffd5b9060418303610ee457610edd9250602081013591604082359201355f1a90610eee565b9192909190565b50505f9160029190565b91907f7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a08411610f72579160209360809260ff5f9560405194855216868401526040830152606082015282805260015afa15610b56575f5173ffffffffffffffffffffffffffffffffffffffff811615610f6857905f905f90565b505f906001905f90565b5050505f916003919056",
+	Bin: "0x610120806040523461042e5761156c803803809161001d82856104eb565b8339810160c08282031261042e576100348261050e565b90602083015190604084015161004c6060860161050e565b60808601519093906001600160401b03811161042e5786019583601f8801121561042e578651966001600160401b0388116104ab578760051b9460405198610097602088018b6104eb565b895260208901916020839782010191821161042e57602001915b8183106104cb5750505060a00151946001600160a01b0386169081870361042e578260805260405160208101917fa604fff5a27d5951f334ccda7abff3286a8af29caeeb196a6f2b40a1dce7612b83527f66ae3b283a48f831e498ed19b34104a55fcc846c8f57a7483d05db3950b34f1160408301527fc89efdaa54c0f20c7adf612882df0950f5a951637e0307cdcb4c672f298b8bc6606083015260018060401b031660808201528360a082015260a0815261016f60c0826104eb565b51902060a052865180151590816104bf575b5015610232575f5b5f548110156101d8577f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e5638101546001600160a01b03165f90815260016020819052604082209190915501610189565b5086955f5b8751811015610268576001600160a01b036101f8828a610522565b5116151580610241575b15610232576001906001600160a01b0361021c828b610522565b51165f528160205281811b60405f2055016101dd565b635e231fff60e01b5f5260045ffd5b506001600160a01b03610254828a610522565b51165f52600160205260405f205415610202565b508651879087906001600160401b0381116104ab576801000000000000000081116104ab575f54815f55808210610481575b50875f805260205f205f5b8381106104645750508351600280546001600160481b03191660ff9290921691909117600885901b68ffffffffffffffff0016179055505060408051602080825293519381018490529081019790925f5b818110610445578860048960208a8a8f7ff68809c9e58d8f93e7e212a969d45f677af011615eac711c10647e51a436d8d48c808d60018060401b0316930390a260c05260405163f2b4e61760e01b815293849182905afa801561043a575f906103ee575b633fffffff925060e05260e01c1663400000000163ffffffff81116103da5761010052600380546001600160c01b031916604092831c17905551611021908161054b8239608051816101f8015260a05181610d78015260c05181610c0a015260e05181818160b5015261073d01526101005181818160f901526107930152f35b634e487b7160e01b5f52601160045260245ffd5b50906020813d602011610432575b81610409602093836104eb565b8101031261042e5751906001600160a01b038216820361042e57633fffffff9161035a565b5f80fd5b3d91506103fc565b6040513d5f823e3d90fd5b82516001600160a01b03168a526020998a0199909201916001016102f6565b82516001600160a01b0316818301556020909201916001016102a5565b5f8052818060205f20019103905f5b82811061049e57505061029a565b5f82820155600101610490565b634e487b7160e01b5f52604160045260245ffd5b6020915011155f610181565b82516001600160a01b038116810361042e578152602092830192016100b1565b601f909101601f19168101906001600160401b038211908210176104ab57604052565b51906001600160401b038216820361042e57565b80518210156105365760209160051b010190565b634e487b7160e01b5f52603260045260245ffdfe60808060405260033611610011575f80fd5b5f3560e01c90816347f7b01114610c2e575080636425666b14610bde57806364c4d1dd146106f3578063650fdc9e1461025a5780637678af621461021b57806394391a6d146101e157806394cf795e14610149578063aea0e78b1461011d578063bbdc02db146100dd5763f2b4e61714610089575f80fd5b346100d9575f6003193601126100d957602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b5f80fd5b346100d9575f6003193601126100d957602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100d9575f6003193601126100d9576020610137610f02565b67ffffffffffffffff60405191168152f35b346100d9575f6003193601126100d9576040518060205f549182815201905f80527f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e563905f5b8181106101b5576101b1856101a581870382610cea565b60405191829182610c86565b0390f35b825473ffffffffffffffffffffffffffffffffffffffff1684526020909301926001928301920161018e565b346100d9575f6003193601126100d95760206040517f00000000000000000000000000000000000000000000000000000000000000008152f35b346100d95760406003193601126100d95760243567ffffffffffffffff81116100d95761024f610258913690600401610c55565b90600435610d4c565b005b346100d95760606003193601126100d95760043567ffffffffffffffff8116908181036100d95760243567ffffffffffffffff81116100d9576102a1903690600401610c55565b919060443567ffffffffffffffff81116100d9576102c3903690600401610c55565b67ffffffffffffffff60029692965460081c16808311156106c4575060405195602087018097855f5b89811061069157505061032d8161037d969798999a037fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe08101835282610cea565b51902060405160208101917f57f3f2d6c8d62ac4141c6e6308f25328d192c1b3ee0e321c745462683362f4d38352866040830152606082015260608152610375608082610cea565b519020610d4c565b67ffffffffffffffff8411610640578360051b91604051946103a26020850187610cea565b85526020850180938201913683116100d957905b828210610679575050508351801515908161066d575b50156104a0575f5b5f5481101561042c5760019073ffffffffffffffffffffffffffffffffffffffff817f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e5630154165f52816020525f6040812055016103d4565b5090915f5b84518110156104fc5773ffffffffffffffffffffffffffffffffffffffff6104598287610f1d565b51161515806104c8575b156104a0578073ffffffffffffffffffffffffffffffffffffffff61048a60019388610f1d565b51165f528160205281811b60405f205501610431565b7f5e231fff000000000000000000000000000000000000000000000000000000005f5260045ffd5b5073ffffffffffffffffffffffffffffffffffffffff6104e88287610f1d565b51165f52600160205260405f205415610463565b5090929182519067ffffffffffffffff82116106405768010000000000000000821161064057815f54815f558082106105ff575b50505f80525f5b8281106105b557857ff68809c9e58d8f93e7e212a969d45f677af011615eac711c10647e51a436d8d46105b0878760ff8251167fffffffffffffffffffffffffffffffffffffffffffffff00000000000000000068ffffffffffffffff006002549360081b169216171760025560405191829182610c86565b0390a2005b600190602073ffffffffffffffffffffffffffffffffffffffff845116930192817f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e563015501610537565b035f5b81811061061157839150610530565b5f8482017f290decd9548b62a8d60345a988386fc84ba6bc95484008f6362f93160ef3e5630155600101610602565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b602091501115856103cc565b6020809161068684610d2b565b8152019101906103b6565b909960208060019273ffffffffffffffffffffffffffffffffffffffff6106b78f610d2b565b168152019b0191016102ec565b827f16f6f56c000000000000000000000000000000000000000000000000000000005f5260045260245260445ffd5b346100d95760206003193601126100d95760043567ffffffffffffffff81116100d957610724903690600401610c55565b5f9173ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016927fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff41823603019163ffffffff42119263ffffffff7f000000000000000000000000000000000000000000000000000000000000000016917fffffffff000000000000000000000000000000000000000000000000000000004260e01b16935b86811015610258578060051b820135838112156100d9578201906107fe610f02565b67ffffffffffffffff61081084610cd5565b9116908167ffffffffffffffff61082686610cd5565b921603610ba55750506040820135917fffffffffffffffffffffffffffffffffffffffffffffffff000000000000000060035460401b167fffffffffffffffffffffffffffffffffffffffffffffffff000000000000000084161461088a82610cd5565b9015610b6f575061089a81610cd5565b9060208101916108a983610cd5565b9060608301359160808401359667ffffffffffffffff604051928160208501957f368a0fcb259bcdb503cfe15f5ba5cfb286b5b433cfde0343417dfb0ee04f1e66875216604085015216606083015260808201528260a08201528660c082015260c0815261091860e082610cea565b5190209260a08301357fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe1843603018112156100d95783019081359167ffffffffffffffff83116100d957602001908260051b360382136100d95761098a67ffffffffffffffff936109c5938f98610d4c565b7fffffffffffffffff0000000000000000000000000000000000000000000000006109b486610cd5565b60c01b168460401c17600355610cd5565b1692610b3e576020908c604051918383019586528b6040840152602483526109ee604484610cea565b5f60848c7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f6040519a8b98899788957f82ecf2f600000000000000000000000000000000000000000000000000000000875260048701526024860152606060448601525180918160648701528686015e85858286010152011681010301925af1918215610b33575f92610ae0575b50604060019473ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff610acc7ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc95610cd5565b16948351928352166020820152a2016107dc565b9091506020813d8211610b2b575b81610afb60209383610cea565b810103126100d957519273ffffffffffffffffffffffffffffffffffffffff841684036100d95792906040610a7e565b3d9150610aee565b6040513d5f823e3d90fd5b7f6dfcc650000000000000000000000000000000000000000000000000000000005f5260206004524260245260445ffd5b67ffffffffffffffff907f710d4eb9000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b67ffffffffffffffff907f3e481fd3000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b346100d9575f6003193601126100d957602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100d9575f6003193601126100d95760209067ffffffffffffffff60025460081c168152f35b9181601f840112156100d95782359167ffffffffffffffff83116100d9576020808501948460051b0101116100d957565b60206040818301928281528451809452019201905f5b818110610ca95750505090565b825173ffffffffffffffffffffffffffffffffffffffff16845260209384019390920191600101610c9c565b3567ffffffffffffffff811681036100d95790565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff82111761064057604052565b359073ffffffffffffffffffffffffffffffffffffffff821682036100d957565b604290604051907f190100000000000000000000000000000000000000000000000000000000000082527f00000000000000000000000000000000000000000000000000000000000000006002830152602282015220905f915f905f92600254907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe18136030191607f8160011c16965b88871015610ecf578660051b830135848112156100d957830180359067ffffffffffffffff82116100d95760200181360381136100d95773ffffffffffffffffffffffffffffffffffffffff91610e339188610f5e565b5050165f52600160205260405f2054811916908115610ec45717947fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8114610e975760010195878711610e8c576001905b019594610ddc565b505050505050505050565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b959660019150610e84565b60ff82877fc83491b4000000000000000000000000000000000000000000000000000000005f526004521660245260445ffd5b600160035460c01c0167ffffffffffffffff8111610e975790565b8051821015610f315760209160051b010190565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52603260045260245ffd5b9060418303610f8857610f819250602081013591604082359201355f1a90610f92565b9192909190565b50505f9160029190565b91907f7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a08411611016579160209360809260ff5f9560405194855216868401526040830152606082015282805260015afa15610b33575f5173ffffffffffffffffffffffffffffffffffffffff81161561100c57905f905f90565b505f906001905f90565b5050505f916003919056",
 }
 
 // RootRelay is an auto generated Go binding around an Ethereum contract.
@@ -2928,9 +3516,9 @@ func (c *RootRelay) Instance(backend bind.ContractBackend, addr common.Address) 
 // PackConstructor is the Go binding used to pack the parameters required for
 // contract deployment.
 //
-// Solidity: constructor(uint64 l2ChainId, bytes32 genesisHash_, uint64 version, address[] signers, address portal_) returns()
-func (rootRelay *RootRelay) PackConstructor(l2ChainId uint64, genesisHash_ [32]byte, version uint64, signers []common.Address, portal_ common.Address) []byte {
-	enc, err := rootRelay.abi.Pack("", l2ChainId, genesisHash_, version, signers, portal_)
+// Solidity: constructor(uint64 l2ChainId, bytes32 genesisHash_, bytes32 genesisRoot, uint64 version, address[] signers, address portal_) returns()
+func (rootRelay *RootRelay) PackConstructor(l2ChainId uint64, genesisHash_ [32]byte, genesisRoot [32]byte, version uint64, signers []common.Address, portal_ common.Address) []byte {
+	enc, err := rootRelay.abi.Pack("", l2ChainId, genesisHash_, genesisRoot, version, signers, portal_)
 	if err != nil {
 		panic(err)
 	}
@@ -3169,26 +3757,26 @@ func (rootRelay *RootRelay) UnpackPortal(data []byte) (common.Address, error) {
 	return out0, nil
 }
 
-// PackRelayRoots is the Go binding used to pack the parameters required for calling
-// the contract method with ID 0x3acb4b7c.  This method will panic if any
+// PackRelayTransitions is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x64c4d1dd.  This method will panic if any
 // invalid/nil inputs are passed.
 //
-// Solidity: function relayRoots((uint64,uint64,bytes32,bytes32,bytes[])[] roots) returns()
-func (rootRelay *RootRelay) PackRelayRoots(roots []RootRelayCertifiedRoot) []byte {
-	enc, err := rootRelay.abi.Pack("relayRoots", roots)
+// Solidity: function relayTransitions((uint64,uint64,bytes32,bytes32,bytes32,bytes[])[] transitions) returns()
+func (rootRelay *RootRelay) PackRelayTransitions(transitions []RootChainTransition) []byte {
+	enc, err := rootRelay.abi.Pack("relayTransitions", transitions)
 	if err != nil {
 		panic(err)
 	}
 	return enc
 }
 
-// TryPackRelayRoots is the Go binding used to pack the parameters required for calling
-// the contract method with ID 0x3acb4b7c.  This method will return an error
+// TryPackRelayTransitions is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x64c4d1dd.  This method will return an error
 // if any inputs are invalid/nil.
 //
-// Solidity: function relayRoots((uint64,uint64,bytes32,bytes32,bytes[])[] roots) returns()
-func (rootRelay *RootRelay) TryPackRelayRoots(roots []RootRelayCertifiedRoot) ([]byte, error) {
-	return rootRelay.abi.Pack("relayRoots", roots)
+// Solidity: function relayTransitions((uint64,uint64,bytes32,bytes32,bytes32,bytes[])[] transitions) returns()
+func (rootRelay *RootRelay) TryPackRelayTransitions(transitions []RootChainTransition) ([]byte, error) {
+	return rootRelay.abi.Pack("relayTransitions", transitions)
 }
 
 // PackSignerVersion is the Go binding used to pack the parameters required for calling
@@ -3357,6 +3945,9 @@ func (rootRelay *RootRelay) UnpackError(raw []byte) (any, error) {
 	if bytes.Equal(raw[:4], rootRelay.abi.Errors["UnexpectedEpoch"].ID.Bytes()[:4]) {
 		return rootRelay.UnpackUnexpectedEpochError(raw[4:])
 	}
+	if bytes.Equal(raw[:4], rootRelay.abi.Errors["UnexpectedParentRoot"].ID.Bytes()[:4]) {
+		return rootRelay.UnpackUnexpectedParentRootError(raw[4:])
+	}
 	return nil, errors.New("Unknown error")
 }
 
@@ -3478,6 +4069,30 @@ func RootRelayUnexpectedEpochErrorID() common.Hash {
 func (rootRelay *RootRelay) UnpackUnexpectedEpochError(raw []byte) (*RootRelayUnexpectedEpoch, error) {
 	out := new(RootRelayUnexpectedEpoch)
 	if err := rootRelay.abi.UnpackIntoInterface(out, "UnexpectedEpoch", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// RootRelayUnexpectedParentRoot represents a UnexpectedParentRoot error raised by the RootRelay contract.
+type RootRelayUnexpectedParentRoot struct {
+	Epoch uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnexpectedParentRoot(uint64 epoch)
+func RootRelayUnexpectedParentRootErrorID() common.Hash {
+	return common.HexToHash("0x710d4eb9d73649e0a2a125255d2b472b299066b0bf5f646fcda9e716b5e8b17c")
+}
+
+// UnpackUnexpectedParentRootError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnexpectedParentRoot(uint64 epoch)
+func (rootRelay *RootRelay) UnpackUnexpectedParentRootError(raw []byte) (*RootRelayUnexpectedParentRoot, error) {
+	out := new(RootRelayUnexpectedParentRoot)
+	if err := rootRelay.abi.UnpackIntoInterface(out, "UnexpectedParentRoot", raw); err != nil {
 		return nil, err
 	}
 	return out, nil

@@ -9,6 +9,9 @@ var (
 	Vault    = NewBondVault()
 	Guardian = NewPortalGuardian()
 
+	Replacement    = NewReplacementRelay()
+	UnchainedRelay = NewIUnchainedRelay()
+
 	Portal     = NewOptimismPortal2()
 	Factory    = NewDisputeGameFactory()
 	AdminProxy = NewProxy()

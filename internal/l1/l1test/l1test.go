@@ -2,6 +2,7 @@
 package l1test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -189,8 +190,9 @@ func (c *Chain) GetBalance(address protocol.Address) protocol.Amount {
 type Deployment struct {
 	// Contracts is nil until Deploy.
 	*l1.Contracts
-	Options  l1.DeployOptions
-	Replicas []*protocol.Signer
+	Options     l1.DeployOptions
+	Replicas    []*protocol.Signer
+	postedRoots map[protocol.Uint64]protocol.Hash
 }
 
 // NewDeployment returns a deployment with a unique genesis, and deploys nothing.
@@ -199,15 +201,16 @@ func (c *Chain) NewDeployment(replicas ...*protocol.Signer) *Deployment {
 	genesis := protocol.Genesis{
 		RuleVersion: protocol.RuleVersion2, ChainID: 901, BlocksPerEpoch: 60, BlocksPerSegment: 10, WindowMs: 1000,
 		Bond: Ether, Sequencer: role, Treasury: role, Executors: []protocol.Address{role},
-		Vault: &protocol.Vault{L1ChainID: geth.ChainID},
+		GenesisRoot: computeRoot(0), Vault: &protocol.Vault{L1ChainID: geth.ChainID},
 	}
 	genesis.Vault.Address = l1.ComputeVaultAddress(genesis, c.Owner.Address())
 	domain, err := protocol.NewDomain(genesis)
 	require.NoError(c.t, err)
-	return &Deployment{Replicas: replicas, Options: l1.DeployOptions{
+	options := l1.DeployOptions{
 		Domain: domain, Signers: protocol.SignerChange{Signers: ListAddresses(replicas...)},
 		PortalBalance: Ether, WithdrawalDelay: time.Second, ReportCall: func(l1.Call) {},
-	}}
+	}
+	return &Deployment{Replicas: replicas, Options: options, postedRoots: map[protocol.Uint64]protocol.Hash{}}
 }
 
 // Deploy deploys the contracts as Owner, which must leave no call to another key.
@@ -222,12 +225,44 @@ func (c *Chain) Deploy(d *Deployment) *Deployment {
 
 // NewRoot returns the root of an epoch, with the signatures of signers.
 func (d *Deployment) NewRoot(epoch protocol.Uint64, signers ...*protocol.Signer) protocol.Root {
-	hash := crypto.Keccak256Hash(big.NewInt(int64(epoch)).Bytes())
+	hash := computeRoot(epoch)
 	root := protocol.Root{
 		Epoch: epoch, L2BlockNumber: d.Domain.EpochEndBlock(epoch), Root: hash, ClaimID: crypto.Keccak256Hash(hash[:]),
 	}
 	root.Signatures = SignDigest(d.Domain.HashRoot(root), signers...)
 	return root
+}
+
+func computeRoot(epoch protocol.Uint64) protocol.Hash {
+	return crypto.Keccak256Hash(big.NewInt(int64(epoch)).Bytes())
+}
+
+// NewTransition returns the transition between two results of NewRoot, with the signatures of signers.
+func (d *Deployment) NewTransition(epoch protocol.Uint64, signers ...*protocol.Signer) protocol.Transition {
+	return d.SignTransition(computeRoot(epoch-1), d.NewRoot(epoch), signers...)
+}
+
+// SignTransition returns the transition from parentRoot to root, with the signatures of signers.
+func (d *Deployment) SignTransition(
+	parentRoot protocol.Hash, root protocol.Root, signers ...*protocol.Signer,
+) protocol.Transition {
+	transition := protocol.NewTransition(parentRoot, root)
+	transition.Signatures = SignDigest(d.Domain.HashTransition(transition), signers...)
+	return transition
+}
+
+// NewRelayCall returns the call with which the replicas post root for an epoch, on either kind of relay. Its parent is
+// the root of the last call for the previous epoch, or else that of NewRoot.
+func (d *Deployment) NewRelayCall(epoch protocol.Uint64, root protocol.Hash) l1.Call {
+	d.postedRoots[epoch] = root
+	certified := d.NewRoot(epoch)
+	certified.Root = root
+	if d.IsChained {
+		parentRoot := cmp.Or(d.postedRoots[epoch-1], computeRoot(epoch-1))
+		return d.NewTransitionsCall(d.SignTransition(parentRoot, certified, d.Replicas...))
+	}
+	certified.Signatures = SignDigest(d.Domain.HashRoot(certified), d.Replicas...)
+	return d.NewRootsCall(certified)
 }
 
 // NewSignerChange returns the change to the set incoming, with the signatures of signers.

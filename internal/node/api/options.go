@@ -15,6 +15,8 @@ type Options struct {
 	Replica Replica
 	// L1 is optional. Without it, the API has no signer changes and no payout certificates.
 	L1 L1Certifier
+	// Transitions is optional. Without it, the API has no transitions.
+	Transitions TransitionCertifier
 	// GetL1Status is nil if the deployment has no portal. It must not block.
 	GetL1Status func() *protocol.L1Status
 	// Dashboard serves the GET requests that match no other route.

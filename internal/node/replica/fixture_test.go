@@ -57,10 +57,11 @@ type testCluster struct {
 
 type testNode struct {
 	*Replica
-	cluster  *testCluster
-	member   Member
-	settings Options
-	disk     *faultfs.FS
+	transitions *certify.Transitions
+	cluster     *testCluster
+	member      Member
+	settings    Options
+	disk        *faultfs.FS
 	// socket keeps the port while the replica is stopped.
 	socket       *os.File
 	stop         func()
@@ -175,6 +176,7 @@ func (n *testNode) start() {
 	n.Replica, err = New(n.settings)
 	require.NoError(c, err)
 	n.RegisterStatement("test", n.checkStatement)
+	n.transitions = n.RegisterTransitions()
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- n.Run(ctx, listener) }()

@@ -1,0 +1,183 @@
+package certify
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"arbiter/internal/platform/service"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+// TransitionTopic is the topic of the statement that Transitions.Check verifies. Its payload is an epoch in JSON.
+const TransitionTopic = "transition"
+
+const (
+	transitionCacheSize = 1024
+	// transitionTimeout bounds the wait for voters whose rollup nodes lack the epoch.
+	transitionTimeout = 2 * time.Second
+	maxPrefetchCount  = 16
+	prefetchInterval  = 100 * time.Millisecond
+)
+
+// Transitions certifies that a resolved root was computed from the previous one. It is safe for concurrent use.
+type Transitions struct {
+	options            Options
+	checker            *checker
+	statements         *Statements
+	getStateGeneration func() uint64
+	cache              *lru.Cache[protocol.Uint64, cachedTransition]
+}
+
+// cachedTransition is valid until the state is discarded or the signers change.
+type cachedTransition struct {
+	transition      *protocol.Transition
+	stateGeneration uint64
+	signers         []protocol.Address
+}
+
+// NewTransitions returns a collector with an empty cache. The caller registers Check with statements.
+func NewTransitions(roots *Roots, statements *Statements, getStateGeneration func() uint64) *Transitions {
+	return &Transitions{
+		options: roots.options, checker: roots.checker, statements: statements, getStateGeneration: getStateGeneration,
+		cache: lru.NewCache[protocol.Uint64, cachedTransition](transitionCacheSize),
+	}
+}
+
+// ListCached returns the longest prefix of count transitions that has been certified recently. It never blocks.
+func (t *Transitions) ListCached(firstEpoch protocol.Uint64, count int) []*protocol.Transition {
+	transitions := []*protocol.Transition{}
+	for offset := range protocol.Uint64(count) {
+		cached := t.findCached(firstEpoch + offset)
+		if cached == nil {
+			break
+		}
+		transitions = append(transitions, cached)
+	}
+	return transitions
+}
+
+// Certify returns the transitions of count resolved epochs, up to the first that no majority signs. It returns an error
+// only if that is firstEpoch. The requests to the voters are concurrent. The caller must not modify the transitions.
+func (t *Transitions) Certify(
+	ctx context.Context, firstEpoch protocol.Uint64, count int,
+) ([]*protocol.Transition, error) {
+	transitions := make([]*protocol.Transition, count)
+	failures := make([]error, count)
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() {
+			transitions[index], failures[index] = t.certifyEpoch(ctx, firstEpoch+protocol.Uint64(index))
+		})
+	}
+	group.Wait()
+	if index := slices.Index(transitions, nil); index >= 0 {
+		return transitions[:index], failures[0]
+	}
+	return transitions, nil
+}
+
+func (t *Transitions) findCached(epoch protocol.Uint64) *protocol.Transition {
+	entry, _ := t.cache.Get(epoch)
+	if entry.stateGeneration != t.getStateGeneration() || !slices.Equal(entry.signers, t.options.GetMembers().Signers) {
+		return nil
+	}
+	return entry.transition
+}
+
+// certifyEpoch returns nil if the epoch is 0 or unresolved.
+func (t *Transitions) certifyEpoch(ctx context.Context, epoch protocol.Uint64) (*protocol.Transition, error) {
+	if cached := t.findCached(epoch); cached != nil {
+		return cached, nil
+	}
+	stateGeneration := t.getStateGeneration()
+	members := t.options.GetMembers()
+	transition, _, err := t.readTransition(epoch)
+	if transition == nil {
+		return nil, err
+	}
+	payload, err := json.Marshal(epoch)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
+	defer cancel()
+	transition.Signatures, err = t.statements.Collect(ctx, members, TransitionTopic, payload)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.ReasonNoQuorum,
+			"no majority of the voters has confirmed and signed the transition of epoch %d; see arbiter status", epoch)
+	}
+	t.cache.Add(epoch, cachedTransition{transition, stateGeneration, members.Signers})
+	return transition, nil
+}
+
+// Prefetch keeps the newest transitions cached until ctx ends, so that they depend on no queue of the API.
+func (t *Transitions) Prefetch(ctx context.Context) {
+	for service.Sleep(ctx, prefetchInterval) {
+		summary, _ := t.options.State.Watch()
+		lastEpoch := summary.ResolvedEpoch
+		count := int(min(lastEpoch, maxPrefetchCount))
+		firstEpoch := lastEpoch + 1 - protocol.Uint64(count)
+		if len(t.ListCached(firstEpoch, count)) < count {
+			_, _ = t.Certify(ctx, firstEpoch, count) // The root check's status reports a lasting failure.
+		}
+	}
+}
+
+// Check returns the digest of an epoch's transition, once this voter knows that an honest host has executed it.
+func (t *Transitions) Check(ctx context.Context, payload []byte) (protocol.Hash, error) {
+	var epoch protocol.Uint64
+	if err := json.Unmarshal(payload, &epoch); err != nil {
+		return protocol.Hash{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, transitionTimeout)
+	defer cancel()
+	if _, err := t.checker.waitForEpoch(ctx, epoch); err != nil {
+		return protocol.Hash{}, err
+	}
+	transition, isTrusted, err := t.readTransition(epoch)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	if !isTrusted {
+		return protocol.Hash{}, fmt.Errorf("the state has no confirmed transition for epoch %d", epoch)
+	}
+	return t.options.State.Domain().HashTransition(*transition), nil
+}
+
+// readTransition returns nil if the epoch is 0 or unresolved.
+func (t *Transitions) readTransition(epoch protocol.Uint64) (result *protocol.Transition, isTrusted bool, err error) {
+	err = t.options.State.ReadArchive(func(archive tournament.Archive) {
+		root := archive.GetRoot(epoch)
+		parent := archive.GetRoot(epoch - 1)
+		if epoch > 0 && root != nil && root.Epoch == epoch && parent != nil && parent.Epoch == epoch-1 {
+			result = new(protocol.NewTransition(parent.Root, *root))
+			isTrusted = t.checker.canSignTransition(archive, *parent, *root)
+		}
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	return result, isTrusted, nil
+}
+
+// canSignTransition reports whether two consecutive entries of the archive are of one chain. That both are trusted is
+// not enough, because a faulty voter can write the roots of two forks to the archive.
+func (c *checker) canSignTransition(archive tournament.Archive, parent, root protocol.Root) bool {
+	switch {
+	case !c.hasNode():
+		return true
+	case !c.canSign(archive, root) || !c.canSign(archive, parent):
+		return false
+	case c.claims.findParent(archive, root) != nil:
+		return true
+	}
+	// A root without checkpoints is trusted only if the operator has configured it, together with its parent.
+	return parent.Epoch == 0 || c.claims.configured[toKey(parent)]
+}
