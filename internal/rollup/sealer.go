@@ -53,9 +53,7 @@ type sealer struct {
 	isContinuing bool
 	// overdueEpoch is the last epoch that was complete at the end of the last round.
 	overdueEpoch protocol.Uint64
-	// arbiter is authenticated with signer.
-	arbiter *client.Client
-	signer  *protocol.Signer
+	arbiter      *connect.Sequencer
 	// sealedEpoch is the arbiter's last sealed epoch at its last answer.
 	sealedEpoch protocol.Uint64
 	// checkedEpoch is the last epoch whose seal is known to match the store.
@@ -77,11 +75,12 @@ func newSealer(n *node) (*sealer, error) {
 	return s, nil
 }
 
-func (s *sealer) run(ctx context.Context) error {
-	if err := s.connectWith(s.keys.Configured); err != nil {
+func (s *sealer) run(ctx context.Context) (err error) {
+	s.arbiter, err = connect.NewSequencer(s.keys, s.logger, s.newClient)
+	if err != nil {
 		return err
 	}
-	defer func() { s.arbiter.Close() }()
+	defer s.arbiter.Close()
 	return s.poller.Run(ctx)
 }
 
@@ -175,20 +174,7 @@ func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64)
 		}
 		s.rules = current.Rules
 	}
-	if err := s.keys.Refresh(); err != nil {
-		s.logger.Warn("a keystore beside sequencer.key is unreadable", "error", err)
-	}
-	sequencer := s.rules.Parameters.Sequencer
-	switch signer := s.keys.FindSigner(sequencer); signer {
-	case nil:
-		return fmt.Errorf("the sequencer is %s, and no keystore in the directory of sequencer.key has that key",
-			sequencer)
-	case s.signer:
-		return nil
-	default:
-		s.logger.Info("the sequencer key has changed", "address", sequencer)
-		return s.connectWith(signer)
-	}
+	return s.arbiter.SelectKey(s.rules.Parameters.Sequencer)
 }
 
 // getCertifiedOutput returns the latest root that a majority of the voters has signed. Any goroutine may call it.
@@ -236,19 +222,6 @@ func (s *sealer) newClient(signer *protocol.Signer) (*client.Client, error) {
 	return endpoints.NewClient(options)
 }
 
-func (s *sealer) connectWith(signer *protocol.Signer) error {
-	arbiter, err := s.newClient(signer)
-	if err != nil {
-		return err
-	}
-	if s.arbiter != nil {
-		s.arbiter.Close()
-	}
-	s.arbiter = arbiter
-	s.signer = signer
-	return nil
-}
-
 // sendSeals extends the arbiter's seals toward lastEpoch, if they are known to match the store.
 func (s *sealer) sendSeals(ctx context.Context, lastEpoch protocol.Uint64) error {
 	if s.checkedEpoch != s.sealedEpoch {
@@ -261,7 +234,7 @@ func (s *sealer) sendSeals(ctx context.Context, lastEpoch protocol.Uint64) error
 			return err
 		}
 		submission := &protocol.Submission{Seal: &seal}
-		if _, err := s.domain.Sign(submission, s.signer); err != nil {
+		if _, err := s.domain.Sign(submission, s.arbiter.Signer); err != nil {
 			return err
 		}
 		submissions = append(submissions, submission)

@@ -16,6 +16,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
@@ -28,14 +29,9 @@ const (
 
 // sealer belongs to the goroutine of its poller.
 type sealer struct {
-	config Config
-	domain *protocol.Domain
-	keys   *keys.Ring
-	nodes  *opstack.Client
-	logger *slog.Logger
-	// arbiter is authenticated with signer, which gives it the sequencer's priority under congestion.
-	arbiter *client.Client
-	signer  *protocol.Signer
+	nodes   *opstack.Client
+	logger  *slog.Logger
+	arbiter *connect.Sequencer
 }
 
 // Run seals until ctx ends.
@@ -50,11 +46,14 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 		return err
 	}
 	defer nodes.Close()
-	s := &sealer{config: c, domain: domain, keys: ring, nodes: nodes, logger: runtime.Logger}
-	if err := s.setSigner(ring.Configured); err != nil {
+	arbiter, err := connect.NewSequencer(ring, runtime.Logger, func(identity *protocol.Signer) (*client.Client, error) {
+		return c.NewClient(client.Options{GenesisHash: domain.GenesisHash, Identity: identity})
+	})
+	if err != nil {
 		return err
 	}
-	defer func() { s.arbiter.Close() }()
+	defer arbiter.Close()
+	s := &sealer{nodes: nodes, logger: runtime.Logger, arbiter: arbiter}
 	poller := service.NewPoller(service.PollerOptions{
 		Task: "sealing", Logger: runtime.Logger, Interval: time.Duration(c.PollInterval), Timeout: roundTimeout,
 	}, s.runRound)
@@ -79,7 +78,7 @@ func (s *sealer) runRound(ctx context.Context) error {
 		return err
 	}
 	for _, seal := range seals {
-		_, err := s.arbiter.SignAndSubmit(ctx, s.signer, &protocol.Submission{Seal: &seal})
+		_, err := s.arbiter.SignAndSubmit(ctx, s.arbiter.Signer, &protocol.Submission{Seal: &seal})
 		if protocol.GetReason(err) == protocol.ReasonSealOutOfOrder {
 			return nil // Another sealer was first, or the governors have voided seals.
 		}
@@ -96,29 +95,5 @@ func (s *sealer) followSequencerKey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.keys.Refresh(); err != nil {
-		s.logger.Warn("a keystore beside key.keystore is unreadable", "error", err)
-	}
-	address := current.Parameters.Sequencer
-	switch signer := s.keys.FindSigner(address); signer {
-	case nil:
-		return fmt.Errorf("the sequencer is %s, and no keystore beside key.keystore has that key", address)
-	case s.signer:
-		return nil
-	default:
-		return s.setSigner(signer)
-	}
-}
-
-func (s *sealer) setSigner(signer *protocol.Signer) error {
-	arbiter, err := s.config.NewClient(client.Options{GenesisHash: s.domain.GenesisHash, Identity: signer})
-	if err != nil {
-		return err
-	}
-	if s.arbiter != nil {
-		s.arbiter.Close()
-	}
-	s.arbiter = arbiter
-	s.signer = signer
-	return nil
+	return s.arbiter.SelectKey(current.Parameters.Sequencer)
 }
