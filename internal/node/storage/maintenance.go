@@ -84,7 +84,7 @@ func (m *maintainer) runPass(ctx context.Context) {
 	}
 	m.compactLog()
 	m.reclaimSegments(ctx)
-	m.Log.CloseIdleReaders()
+	m.Log.CloseReaders()
 	m.scrub()
 	if isCompactionDue {
 		Abort(m.db.waitForCommits().Compact(ctx, []byte{0}, []byte{0xff}, false))

@@ -3,7 +3,6 @@ package storage
 import (
 	"bufio"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
@@ -27,48 +26,8 @@ type Snapshot struct {
 	// Cluster is the record of State.SetCluster.
 	Cluster []byte `json:"cluster"`
 	// Pairs yields the state machine's keys and values once, in ascending key order. It must run under Catch.
+	// The yielded slices are valid until the next iteration.
 	Pairs iter.Seq2[[]byte, []byte] `json:"-"`
-}
-
-// Export writes a snapshot of the current state without blocking Update.
-func (s *Store) Export(output io.Writer, genesisHash protocol.Hash) error {
-	s.countExport(1)
-	defer s.countExport(-1)
-	var writeErr error
-	if err := s.readSnapshot(func(r *reader) {
-		writeErr = writeSnapshot(output, Snapshot{
-			Version: FormatVersion, GenesisHash: genesisHash, Position: r.getPosition(),
-			Cluster: r.getStored(clusterKey), Pairs: r.Scan(nil, nil),
-		})
-	}); err != nil {
-		return err
-	}
-	return writeErr
-}
-
-func (s *Store) countExport(delta int) {
-	s.readersMutex.Lock()
-	defer s.readersMutex.Unlock()
-	s.exportCount += delta
-}
-
-func writeSnapshot(output io.Writer, snapshot Snapshot) error {
-	header, err := json.Marshal(snapshot)
-	if err != nil {
-		return err
-	}
-	buffer := record.Append([]byte(snapshotMagic), header)
-	for key, value := range snapshot.Pairs {
-		buffer = record.Append(buffer, binary.AppendUvarint(nil, uint64(len(key))), key, value)
-		if len(buffer) >= snapshotBufferSize {
-			if _, err := output.Write(buffer); err != nil {
-				return err
-			}
-			buffer = buffer[:0]
-		}
-	}
-	_, err = output.Write(record.Append(buffer))
-	return err
 }
 
 // ReadSnapshot reads the header. Pairs reads the rest, and aborts with ErrDamaged if that is altered or incomplete.
@@ -91,8 +50,10 @@ func ReadSnapshot(input io.Reader) (snapshot Snapshot, err error) {
 }
 
 func readPairs(input io.Reader, yield func(key, value []byte) bool) {
+	var payload []byte
 	for {
-		payload, err := record.Read(input)
+		var err error
+		payload, err = record.ReadInto(payload, input)
 		Abort(err)
 		if len(payload) == 0 {
 			return

@@ -53,6 +53,6 @@ func (l *Log) ListCompactedSegments() ([]uint64, error) {
 
 // RemoveSegment deletes a segment that ListCompactedSegments has returned.
 func (l *Log) RemoveSegment(number uint64) error {
-	l.CloseIdleReaders()
+	l.CloseReaders()
 	return l.fs.Remove(l.getSegmentPath(number))
 }

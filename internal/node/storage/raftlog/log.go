@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -44,8 +43,8 @@ type Log struct {
 	boundsFile  vfs.File
 	bounds      logBounds
 
-	// idleReaders holds open segments by their number modulo its length. A goroutine takes one out while it reads.
-	idleReaders [maxIdleReaders]atomic.Pointer[segmentReader]
+	// readers holds the open segments by their number modulo its length.
+	readers [maxOpenSegments]segmentReader
 
 	mutex               sync.Mutex
 	baseIndex, baseTerm uint64
@@ -193,7 +192,7 @@ func (l *Log) evict(position int) {
 
 // Close closes the files.
 func (l *Log) Close() (err error) {
-	l.CloseIdleReaders()
+	l.CloseReaders()
 	for _, file := range []vfs.File{l.active, l.boundsFile} {
 		if file != nil {
 			err = errors.Join(err, file.Close())

@@ -4,57 +4,72 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"arbiter/internal/node/storage/record"
 )
 
-// maxIdleReaders covers 4 GiB of segments.
-const maxIdleReaders = 256
+// maxOpenSegments covers 4 GiB. A snapshot reads the bodies in the order of their hashes, so consecutive reads are in
+// different segments.
+const maxOpenSegments = 256
 
+// segmentReader keeps one segment open. Reads hold its mutex, and no other of the log.
 type segmentReader struct {
+	mutex  sync.RWMutex
 	number uint64
-	file   vfs.File
+	// file is nil if no segment is open.
+	file vfs.File
 }
 
 // ReadExtent returns a byte range, which can be in a compacted segment.
 func (l *Log) ReadExtent(source Extent) ([]byte, error) {
-	reader, err := l.takeReader(source.Segment)
-	if err != nil {
-		return nil, err
+	reader := &l.readers[source.Segment%maxOpenSegments]
+	if data, isOpen, err := reader.readIfOpen(source); isOpen {
+		return data, err
 	}
-	defer replaceReader(&l.idleReaders[source.Segment%maxIdleReaders], reader)
-	data := make([]byte, source.Size)
-	_, err = reader.file.ReadAt(data, int64(source.Offset))
-	return data, record.ClassifyReadError(err)
-}
-
-// takeReader avoids an open for each read. A snapshot reads the bodies in the order of their hashes, so consecutive
-// reads are in different segments.
-func (l *Log) takeReader(number uint64) (*segmentReader, error) {
-	slot := &l.idleReaders[number%maxIdleReaders]
-	reader := slot.Load()
-	if reader != nil && reader.number == number && slot.CompareAndSwap(reader, nil) {
-		return reader, nil
-	}
-	file, err := l.fs.Open(l.getSegmentPath(number))
+	file, err := l.fs.Open(l.getSegmentPath(source.Segment))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", record.ErrDamaged, err)
 	}
-	return &segmentReader{number, file}, err
-}
-
-// CloseIdleReaders makes later reads open their segments again, and so detect one that has been deleted or replaced.
-func (l *Log) CloseIdleReaders() {
-	for index := range l.idleReaders {
-		replaceReader(&l.idleReaders[index], nil)
+	if err != nil {
+		return nil, err
 	}
+	defer reader.replaceFile(source.Segment, file)
+	return readFromFile(file, source)
 }
 
-func replaceReader(slot *atomic.Pointer[segmentReader], reader *segmentReader) {
-	if previous := slot.Swap(reader); previous != nil {
-		previous.file.Close()
+func (r *segmentReader) readIfOpen(source Extent) (data []byte, isOpen bool, err error) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.file == nil || r.number != source.Segment {
+		return nil, false, nil
+	}
+	data, err = readFromFile(r.file, source)
+	return data, true, err
+}
+
+func readFromFile(file vfs.File, source Extent) ([]byte, error) {
+	data := make([]byte, source.Size)
+	_, err := file.ReadAt(data, int64(source.Offset))
+	return data, record.ClassifyReadError(err)
+}
+
+// replaceFile takes ownership of file, which can be nil.
+func (r *segmentReader) replaceFile(number uint64, file vfs.File) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.file != nil {
+		r.file.Close()
+	}
+	r.number = number
+	r.file = file
+}
+
+// CloseReaders makes later reads open their segments again, and so detect one that has been deleted or replaced.
+func (l *Log) CloseReaders() {
+	for index := range l.readers {
+		l.readers[index].replaceFile(0, nil)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"arbiter/internal/wire/codec"
 
@@ -42,7 +43,10 @@ func Append(buffer []byte, parts ...[]byte) []byte {
 }
 
 // Read returns the next payload. A missing, incomplete or altered record is ErrDamaged.
-func Read(reader io.Reader) ([]byte, error) {
+func Read(reader io.Reader) ([]byte, error) { return ReadInto(nil, reader) }
+
+// ReadInto is Read, but overwrites buffer if that has the capacity for the payload.
+func ReadInto(buffer []byte, reader io.Reader) ([]byte, error) {
 	var header [HeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return nil, ClassifyReadError(err)
@@ -51,7 +55,7 @@ func Read(reader io.Reader) ([]byte, error) {
 	if size > maxRecordSize {
 		return nil, fmt.Errorf("%w: record of %d bytes, limit %d", ErrDamaged, size, maxRecordSize)
 	}
-	payload := make([]byte, size)
+	payload := slices.Grow(buffer[:0], int(size))[:size]
 	if _, err := io.ReadFull(reader, payload); err != nil {
 		return nil, ClassifyReadError(err)
 	}
