@@ -128,7 +128,12 @@ func (a Archive) GetEliminations(from protocol.Uint64, limit int) protocol.Page[
 // GetCheckpoints returns the checkpoints of a claim that is pending, resolved or cited as evidence. For other
 // claims it returns nil once their garbage is collected. The caller must not modify the result.
 func (a Archive) GetCheckpoints(claimID protocol.Hash) []protocol.Hash {
-	if proposal := a.readSubmission(tableBody.makeHashKey(claimID)); proposal != nil {
+	return decodeCheckpoints(claimID, a.reader.Get(tableBody.makeHashKey(claimID)))
+}
+
+// decodeCheckpoints returns nil if body, the claim's value in tableBody, is nil.
+func decodeCheckpoints(claimID protocol.Hash, body []byte) []protocol.Hash {
+	if proposal := decodeSubmission(tableBody.makeHashKey(claimID), body); proposal != nil {
 		return proposal.Propose.Checkpoints
 	}
 	return nil
@@ -155,7 +160,10 @@ func (a Archive) GetDivergences(referenceID protocol.Hash, claimIDs []protocol.H
 }
 
 func (a Archive) readSubmission(key []byte) *protocol.Submission {
-	data := a.reader.Get(key)
+	return decodeSubmission(key, a.reader.Get(key))
+}
+
+func decodeSubmission(key, data []byte) *protocol.Submission {
 	if data == nil {
 		return nil
 	}

@@ -77,13 +77,18 @@ func (m *Machine) hasExpiredEvents() bool {
 
 // collectClaims works through the garbage queue and returns the remaining budget.
 func (m *Machine) collectClaims(budget int) int {
+	// Only the last instance of a claim changes its body, so a prefetched one stays current until it is used.
+	var bodies map[*claim][]byte
 	count := 0
 	for ; count < len(m.garbageQueue) && budget > 0; count++ {
 		c := m.garbageQueue[count]
+		if _, isPrefetched := bodies[c]; c.isArchived() && !isPrefetched {
+			bodies = m.prefetchArchivedBodies(m.garbageQueue[count:], budget)
+		}
 		budget -= m.deletePendingKeys(c)
 		// If the claim was proposed again, the keys under its ID belong to the later instance.
 		if m.claims.deleteClaim(c) {
-			budget -= m.archiveClaim(c)
+			budget -= m.archiveClaim(c, bodies[c])
 			budget -= m.writeTombstone(c)
 		}
 		c.parent = nil
@@ -106,13 +111,12 @@ func (m *Machine) deletePendingKeys(c *claim) (cost int) {
 }
 
 // archiveClaim copies the body of a resolved claim or of evidence out of the log, and deletes any other body.
-func (m *Machine) archiveClaim(c *claim) (cost int) {
+func (m *Machine) archiveClaim(c *claim, body []byte) (cost int) {
 	bodyKey := tableBody.makeHashKey(c.id)
-	if c.status != statusResolved && !c.isEvidence {
+	if !c.isArchived() {
 		m.store.Delete(bodyKey)
 		return 1
 	}
-	body := m.store.Get(bodyKey)
 	m.store.Set(bodyKey, body)
 	m.writeClaim(tableClaim.makeHashKey(c.id), c)
 	return 3 + len(body)/copiedBytesPerOperation

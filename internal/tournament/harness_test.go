@@ -200,6 +200,11 @@ func (s *recordingStore) Get(key []byte) []byte {
 	return s.MemoryStore.Get(key)
 }
 
+func (s *recordingStore) GetAll(keys [][]byte) [][]byte {
+	s.readCount += len(keys)
+	return s.MemoryStore.GetAll(keys)
+}
+
 func (s *recordingStore) Set(key, value []byte) {
 	s.recordWrite("set", key, value)
 	s.MemoryStore.Set(key, value)

@@ -24,6 +24,15 @@ func (s *MemoryStore) Get(key []byte) []byte {
 	return value
 }
 
+// GetAll implements Store.
+func (s *MemoryStore) GetAll(keys [][]byte) [][]byte {
+	values := make([][]byte, len(keys))
+	for index, key := range keys {
+		values[index] = s.Get(key)
+	}
+	return values
+}
+
 // Scan implements Reader.
 func (s *MemoryStore) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	if upper == nil {

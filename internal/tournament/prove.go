@@ -33,7 +33,7 @@ func (m *Machine) checkFaultProof(command *Command) error {
 	if err := m.checkReceiptSeal(&proof.Receipt); err != nil {
 		return err
 	}
-	for range m.findContradictedTargets(proof) {
+	for range m.findContradictedTargets(proof, 1) {
 		return nil
 	}
 	return protocol.Errorf(protocol.ReasonNoFault,
@@ -41,27 +41,38 @@ func (m *Machine) checkFaultProof(command *Command) error {
 		proof.Receipt.Epoch, proof.Receipt.Segment)
 }
 
-// findContradictedTargets yields each target that the proof convicts, once.
-func (m *Machine) findContradictedTargets(proof *protocol.ProveFault) iter.Seq[*claim] {
+// findContradictedTargets yields each target that the proof convicts, once. It reads batchLength bodies at a time.
+func (m *Machine) findContradictedTargets(proof *protocol.ProveFault, batchLength int) iter.Seq[*claim] {
 	return func(yield func(*claim) bool) {
-		visited := map[*claim]bool{}
-		for _, id := range proof.Targets {
-			c := m.findPending(id)
-			if c == nil || c.epoch != proof.Receipt.Epoch || visited[c] {
-				continue
-			}
-			visited[c] = true
-			if proof.Receipt.Contradicts(c.parent.root, m.archive.GetCheckpoints(id)) && !yield(c) {
-				return
+		for batch := range slices.Chunk(m.listPendingTargets(proof), batchLength) {
+			for index, body := range m.readBodies(batch) {
+				c := batch[index]
+				checkpoints := decodeCheckpoints(c.id, body)
+				if proof.Receipt.Contradicts(c.parent.root, checkpoints) && !yield(c) {
+					return
+				}
 			}
 		}
 	}
 }
 
+// listPendingTargets returns the distinct targets that are pending in the receipt's epoch.
+func (m *Machine) listPendingTargets(proof *protocol.ProveFault) (targets []*claim) {
+	visited := map[*claim]bool{}
+	for _, id := range proof.Targets {
+		if c := m.findPending(id); c != nil && c.epoch == proof.Receipt.Epoch && !visited[c] {
+			visited[c] = true
+			targets = append(targets, c)
+		}
+	}
+	return targets
+}
+
 func (m *Machine) applyFaultProof(command *Command, result *protocol.Result) {
 	proof := command.ProveFault
 	result.Epoch = proof.Receipt.Epoch
-	m.convictClaims(slices.Collect(m.findContradictedTargets(proof)), proof.Receipt.Beneficiary, result)
+	convicted := slices.Collect(m.findContradictedTargets(proof, m.getBodyBatchLength()))
+	m.convictClaims(convicted, proof.Receipt.Beneficiary, result)
 	m.saveProof(&protocol.Submission{ProveFault: &protocol.ProveFault{Receipt: proof.Receipt}}, result)
 }
 

@@ -16,6 +16,8 @@ type Reader interface {
 // The writes of one log entry are saved atomically.
 type Store interface {
 	Reader
+	// GetAll returns the result of Get for each key. A store may read them in parallel.
+	GetAll(keys [][]byte) [][]byte
 	Set(key, value []byte)
 	// SetBodyAt is Set for the Encoded field and the Offset of a command that is being applied. A store may keep a
 	// reference into the replicated log instead of a second copy.
