@@ -117,6 +117,8 @@ func (m *Machine) orphanSubtrees(claims []*claim) {
 // removeClaims ends those of the claims that are still pending, and returns their children.
 // It visits each claim once, because cache misses dominate a large removal.
 func (m *Machine) removeClaims(claims []*claim, status claimStatus) (children []*claim) {
+	m.store.Reserve(len(claims) * (hashSize + endedClaimSize))
+	m.garbageQueue = slices.Grow(m.garbageQueue, len(claims))
 	ids := make([]protocol.Hash, 0, min(len(claims), protocol.MaxTargets))
 	for batch := range slices.Chunk(claims, protocol.MaxTargets) {
 		ids = ids[:0]

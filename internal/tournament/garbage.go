@@ -33,6 +33,8 @@ type endedClaim struct {
 	isEvidence       bool
 }
 
+const endedClaimSize = 2*numberSize + 2
+
 func (e *endedClaim) visitFields(c *codec.Codec) {
 	visitNumbers(c, &e.number, &e.sequence)
 	e.status.visitFields(c)

@@ -51,3 +51,6 @@ func (s *MemoryStore) SetBodyAt(key, encoded []byte, _ int) { s.Set(key, encoded
 
 // Delete implements Store.
 func (s *MemoryStore) Delete(key []byte) { s.tree.Delete(key) }
+
+// Reserve implements Store.
+func (*MemoryStore) Reserve(int) {}

@@ -23,4 +23,6 @@ type Store interface {
 	// reference into the replicated log instead of a second copy.
 	SetBodyAt(key, encoded []byte, offset int)
 	Delete(key []byte)
+	// Reserve announces writes of about byteCount bytes, so that a store can allocate their memory at once.
+	Reserve(byteCount int)
 }

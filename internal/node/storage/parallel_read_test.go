@@ -36,6 +36,7 @@ func TestGetAllEqualsGetInTablesMemtablesAndTheRunningBatch(t *testing.T) {
 				state.SetBodyAt(newKey(), data[1:], 1)
 				state.Delete(newKey())
 			}
+			state.Reserve(random.IntN(4 << 20))
 			requireEqualReads(state)
 		})
 		if number%8 == 0 {

@@ -47,11 +47,27 @@ func (s *State) getReader() pebble.Reader {
 	if s.batch == nil || s.batch.Empty() {
 		return db
 	}
-	if unindexed := s.batch; !unindexed.Indexed() {
-		s.batch = db.NewIndexedBatch()
-		Abort(errors.Join(s.batch.Apply(unindexed, nil), unindexed.Close()))
+	if !s.batch.Indexed() {
+		s.replaceBatch(db.NewIndexedBatch())
 	}
 	return s.batch
+}
+
+// replaceBatch moves the writes of the running Update to an empty batch.
+func (s *State) replaceBatch(empty *pebble.Batch) {
+	previous := s.batch
+	s.batch = empty
+	Abort(errors.Join(empty.Apply(previous, nil), previous.Close()))
+}
+
+// Reserve implements tournament.Store. A batch that grows by doubling allocates two to four times its final size.
+func (s *State) Reserve(byteCount int) {
+	// slackSize covers the keys, and the later writes of the same Update.
+	const slackSize = 2 << 20
+	// Below the present size, one doubling suffices.
+	if size := s.batch.Len(); byteCount > max(size, slackSize) {
+		s.replaceBatch(s.db.pebble.NewIndexedBatchWithSize(size + byteCount + slackSize))
+	}
 }
 
 // ApplyEntry calls apply, which makes the writes of one committed entry, and advances the position.

@@ -73,6 +73,18 @@ func TestWritesAndPositionAreSavedAtomically(t *testing.T) {
 	require.Equal(t, flushed.Index+1, f.store.Log.HardState().Commit, "the log replays the rest")
 }
 
+func TestReserveKeepsTheEarlierWritesOfItsUpdate(t *testing.T) {
+	f := newFixture(t)
+	f.commit(nil, func(state *State) {
+		state.Reserve(4 << 20)
+		state.Set([]byte("before"), []byte("1"))
+		state.Reserve(8 << 20)
+		state.Set([]byte("after"), state.Get([]byte("before")))
+		require.Greater(t, cap(state.batch.Repr()), 8<<20)
+	})
+	require.Equal(t, map[string]string{"before": "1", "after": "1"}, f.readPairs())
+}
+
 func TestDamagedFileFailsTheStore(t *testing.T) {
 	for _, pattern := range []string{"*/log/*.segment", "*/state/*.sst"} {
 		f, data := newFixture(t), make([]byte, 1000)
