@@ -209,12 +209,19 @@ run_row failover compare --etcd "${ETCD:-}" --phases kill,pause
 check_field arbiter.failoverMs '<=' "$(read_field failover etcd.failoverMs) / 2"
 for field in etcdWithArbiterTimeouts.failoverMs {arbiter,etcd,etcdWithArbiterTimeouts}.pausedFailoverMs; do check_field "$field"; done
 
-run_row long-identities run --identities 50000 --proof-cost 500ms
-check_field maxHonestAckMs '<=' 250
-check_field replicaPeakRssBytes '<=' 512e6
+check_large_state() {
+	check_field attackProposalsAccepted == "$1"
+	check_field maxHonestAckMs '<=' 250
+	check_field replicaPeakRssBytes '<=' 512e6
+}
+
+# The flood must end before the prover has all 60 receipts, whose validity proof would close the epoch.
+run_row long-identities run --identities 50000 --flood-lead 20s --proof-cost 2s
+check_large_state 50000
+run_row long-identities-early run --identities 50000 --entry early --flood-lead 1s --window 30s --proof-cost 500ms
+check_large_state 50000
 run_row long-roots run --identities 250 --roots-per-identity 4000 --entry early --flood-lead 1s --window 60s --proof-cost 500ms
-check_field maxHonestAckMs '<=' 250
-check_field replicaPeakRssBytes '<=' 512e6
+check_large_state 1000000
 run_row long-full-cost run "${combined[@]}" --kill-leader --proof-cost 20s
 check_flood 1250 512e6
 run_row long-3600-segments run "${flood[@]}" --segments 3600
