@@ -158,6 +158,9 @@ func (o *operator) reloadManifest() {
 	require.NoError(o.t, err)
 	o.t.Cleanup(attached.Client.Close)
 	o.Devnet = attached
+	if o.Chain != nil {
+		return // network.toml does not publish the nodes of an existing chain.
+	}
 	o.rollup, err = opstack.NewFailoverClient(o.GetNetwork().GetRollupURLs(), &o.Domain.Genesis)
 	require.NoError(o.t, err)
 	o.t.Cleanup(o.rollup.Close)

@@ -53,6 +53,10 @@ func newRestoreCommand() *cli.Command {
 				Name:  "committed-only",
 				Usage: "skip the last second of a data directory's log, which a majority may have replaced",
 			},
+			&cli.BoolFlag{
+				Name:  "trust-unlinked-roots",
+				Usage: "confirm that recorded roots without checkpoints belong to one chain",
+			},
 			newL1URLFlag(),
 			cliutil.NewJSONFlag(),
 		},
@@ -67,6 +71,10 @@ func newRestoreCommand() *cli.Command {
 					return err
 				}
 				options.ExtendRecord = backup.NewVaultExtender(ctx, options.Domain, contracts)
+				options.L1Roots, err = contracts.ReadGameRoots(ctx)
+				if err != nil {
+					return fmt.Errorf("read the roots on L1: %w", err)
+				}
 			}
 			report, err := backup.Restore(options)
 			if err != nil {
@@ -83,6 +91,7 @@ func loadRestoreOptions(command *cli.Command) (options backup.RestoreOptions, er
 	options.SourcePath = command.String("source")
 	options.OutputPath = command.String("output")
 	options.CommittedOnly = command.Bool("committed-only")
+	options.TrustsUnlinkedRoots = command.Bool("trust-unlinked-roots")
 	if command.IsSet("bridge") == command.Bool("no-bridge") {
 		return options, errors.New("exactly one of --bridge and --no-bridge is required: " +
 			"without the bridge's record, a restore can pay a bond twice")

@@ -35,6 +35,10 @@ type RestoreOptions struct {
 	// Signers is a further set whose majority may have certified a recorded root.
 	// The old and the new members always count.
 	Signers []protocol.Address
+	// L1Roots maps the L2 block of each of the deployment's games on L1 to its root.
+	L1Roots map[protocol.Uint64]protocol.Hash
+	// TrustsUnlinkedRoots accepts recorded roots whose checkpoints neither the source nor a record has.
+	TrustsUnlinkedRoots bool
 	// Members are the new cluster's replicas. If it is empty, the source's voters are used.
 	Members []replica.Member
 	// OutputPath must not exist. It becomes a directory with one data directory per member.
@@ -93,27 +97,11 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 		Domain: options.Domain, ClusterID: report.ClusterID, Members: options.Members, State: old.state,
 		SignerChanges: old.signerChanges, MinSignerVersion: numberOffset,
 	}
-	trusted := selectTrustedRoots(&options, tournament.NewArchive(options.Domain, old.state), record.Roots)
-	return report, writeDirectories(filepath.Clean(options.OutputPath), cluster, trusted)
-}
-
-// selectTrustedRoots returns the recorded roots from which the restored voters can verify all earlier ones: the last,
-// each one without checkpoints, and the parent of such a root. The source may be forged, and with it the members, so
-// only options.Signers can vouch for a certificate here. Each voter checks any other against its own configuration.
-func selectTrustedRoots(
-	options *RestoreOptions, archive tournament.Archive, roots []protocol.Root,
-) (trusted config.TrustedHistory) {
-	isLinked := func(index int) bool { return index < len(roots) && archive.GetCheckpoints(roots[index].ClaimID) != nil }
-	for index, root := range roots {
-		if len(root.Signatures) == 0 || (isLinked(index) && isLinked(index+1)) {
-			continue
-		}
-		if options.Domain.VerifyCertificate(root, options.Signers) == nil {
-			root.Signatures = nil
-		}
-		trusted.Roots = append(trusted.Roots, root)
+	trusted, err := selectTrustedRoots(&options, tournament.NewArchive(options.Domain, old.state), &record)
+	if err != nil {
+		return RestoreReport{}, err
 	}
-	return trusted
+	return report, writeDirectories(filepath.Clean(options.OutputPath), cluster, config.TrustedHistory{Roots: trusted})
 }
 
 // ErrConflict means that the source and the bridge's record are not parts of one history.

@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/ops/backup"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 
@@ -34,6 +35,29 @@ func TestStaleBackupCatchesUpWithRecord(t *testing.T) {
 	h := f.restoreAndStart(t, options)
 	require.Equal(t, options.Records[0], h.readAnswers(t).Record)
 	require.Len(t, f.runAudit(t, h).Unverified, 4, "expected 3 eliminations and the root of epoch 2")
+}
+
+func TestRecordOfRuleVersion3MustLinkItsRoots(t *testing.T) {
+	f := copyFixture(t, firstFixture)
+	options := f.newStaleOptions(t)
+	record := &options.Records[0]
+	record.RuleVersion = protocol.RuleVersion3
+	_, err := backup.Restore(options)
+	require.ErrorIs(t, err, backup.ErrUnlinkedRoot)
+
+	options.TrustsUnlinkedRoots = true
+	record.Checkpoints = map[protocol.Hash][]protocol.Hash{record.Roots[1].ClaimID: {record.Roots[1].Root}}
+	_, err = backup.Restore(options)
+	require.ErrorIs(t, err, backup.ErrConflict)
+
+	record.Checkpoints = nil
+	report, err := backup.Restore(options)
+	require.NoError(t, err)
+	member := report.Members[0]
+	trusted, err := config.LoadTrustedHistory(filepath.Join(options.OutputPath, member.Name), f.domain.GenesisHash)
+	require.NoError(t, err)
+	require.Equal(t, record.Roots, trusted.SelectRoots(f.domain, []protocol.Address{member.Signer}))
+	require.Empty(t, trusted.SelectRoots(f.domain, []protocol.Address{{1}}), "only the source names that signer")
 }
 
 func TestEachRestoreIsANewClusterWithTheGivenMembers(t *testing.T) {
