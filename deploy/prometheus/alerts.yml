@@ -236,11 +236,11 @@ groups:
         annotations:
           summary: "Bridge {{ $labels.instance }} has the only record of some releases."
       - alert: ArbiterReleasesUnpaid
-        expr: arbiter_bridge_unpaid_releases > 0
+        expr: arbiter_bridge_unpaid_releases > 0 or arbiter_bridge_unpaid_payouts > 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Bridge {{ $labels.instance }} refuses to pay releases that no certified root proves."
+          summary: "Bridge {{ $labels.instance }} refuses to pay releases or bond payouts that it cannot verify."
       - alert: ArbiterBridgeBehind
         expr: arbiter_bridge_accepted_epoch < scalar(max(arbiter_replica_resolved_epoch offset 1m))
         for: 1m

@@ -386,13 +386,16 @@ tests:
   - interval: 30s
     input_series:
       - {series: 'arbiter_bridge_unpaid_releases{instance="a"}', values: 0x9 1x20}
+      - {series: 'arbiter_bridge_unpaid_payouts{instance="b"}', values: 0x9 1x20}
     alert_rule_test:
       - {alertname: ArbiterReleasesUnpaid, eval_time: 4m}
       - alertname: ArbiterReleasesUnpaid
         eval_time: 14m
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
-            exp_annotations: {summary: "Bridge a refuses to pay releases that no certified root proves."}
+            exp_annotations: {summary: "Bridge a refuses to pay releases or bond payouts that it cannot verify."}
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations: {summary: "Bridge b refuses to pay releases or bond payouts that it cannot verify."}
 
   - interval: 30s
     input_series:
