@@ -77,6 +77,18 @@ export class Arbiter {
     }
   }
 
+  /**
+   * Throws unless the root extends the claim parentId. Two forks of a chain can both have certificates.
+   * @param {import("viem").Hex} parentId
+   * @param {{epoch: import("viem").Hex, root: import("viem").Hex, claimId: import("viem").Hex}} root
+   */
+  async verifyLink(parentId, root) {
+    const checkpoints = (await this.callMethod("getCheckpoints", root.claimId)) ?? [];
+    if (checkpoints.at(-1) !== root.root || sha256(concat([parentId, ...checkpoints])) !== root.claimId) {
+      throw new Error(`epoch ${BigInt(root.epoch)} does not extend claim ${parentId}`);
+    }
+  }
+
   /** Waits until the epoch has resolved, and returns its verified root. */
   async waitForRoot(epoch) {
     const root = await waitUntil(() => this.callMethod("getRoot", epoch));
