@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -17,6 +18,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
@@ -34,6 +36,7 @@ func startPruningProxy(t *testing.T, nodeURL string, first, last *atomic.Uint64)
 	target, err := url.Parse(nodeURL)
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // Callers cancel the requests that a majority makes unnecessary.
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body) // The node refuses a truncated request.
 		for _, match := range outputRequest.FindAllSubmatch(body, -1) {
@@ -75,7 +78,10 @@ func TestOpStackHostIsReplacedAndTheClusterRestored(t *testing.T) {
 	requireNextEpochOnL1()
 
 	o.destroyHost("127.0.0.2")
-	o.followSteps(o.runCommand("init --dir . --replace-host 127.0.0.2=127.0.0.5 --rollup-urls " + urls[3]))
+	steps := o.runCommand("init --dir . --replace-host 127.0.0.2=127.0.0.5 --rollup-urls " + urls[3])
+	o.sendPrintedCall = chain.sendAsGuardian
+	o.followSteps(steps)
+	require.NotContains(t, o.runCommand("audit --network ."), "UNVERIFIED")
 	o.reloadManifest()
 	requireNextEpochOnL1()
 
@@ -87,6 +93,22 @@ func TestOpStackHostIsReplacedAndTheClusterRestored(t *testing.T) {
 		requireNextEpochOnL1()
 		firstRetainedBlock.Store(0) // The audit reads every epoch.
 	})
+}
+
+var printedCall = regexp.MustCompile(`must call (0x\w+) with (0x\w+)`)
+
+// sendAsGuardian makes the call that a failed command has printed for the chain's guardian, and reports if it has one.
+func (h *l1Harness) sendAsGuardian(output string) bool {
+	match := printedCall.FindStringSubmatch(output)
+	if match == nil {
+		return false
+	}
+	guardian, err := h.GetAdminKey(deployment.L1OwnerKey).Load()
+	require.NoError(h.t, err)
+	call := l1.Call{To: common.HexToAddress(match[1]), Data: common.FromHex(match[2])}
+	_, err = h.L1.Client.NewWallet(guardian).Send(h.t.Context(), call)
+	require.NoError(h.t, err)
+	return true
 }
 
 func installOnExistingChain(chain *l1Harness, rollupURLs []string) *operator {

@@ -37,6 +37,8 @@ type operator struct {
 	running   map[string]*devnet.Process
 	// environment holds the variables that the operator has exported.
 	environment []string
+	// sendPrintedCall, if set, lets the owner of another key complete a failed command, which then runs again.
+	sendPrintedCall func(output string) bool
 	// withdrawals were acknowledged by the rollup. Each pays one wei to operatorPayee.
 	withdrawals []protocol.Hash
 }
@@ -149,6 +151,9 @@ func (o *operator) newCommand(line string) *exec.Cmd {
 func (o *operator) runCommand(line string) string {
 	o.t.Helper()
 	output, err := o.newCommand(line).CombinedOutput()
+	if err != nil && o.sendPrintedCall != nil && o.sendPrintedCall(string(output)) {
+		output, err = o.newCommand(line).CombinedOutput()
+	}
 	require.NoError(o.t, err, "arbiter %s: %s", line, output)
 	return string(output)
 }

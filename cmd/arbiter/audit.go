@@ -84,7 +84,12 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 	}
 	defer source.Close()
 	var rollup *opstack.Client
-	if urls := network.GetRollupURLs(); len(urls) > 0 && !command.Bool("no-rollup") {
+	urls := network.GetRollupURLs()
+	// The nodes of an existing chain are only in the directory of init. The comparison reports a damaged one.
+	if reconciler, err := loadReconciler(command, arbiter); err == nil && len(urls) == 0 {
+		urls = reconciler.GetChainURLs()
+	}
+	if len(urls) > 0 && !command.Bool("no-rollup") {
 		rollup, err = opstack.NewFailoverClient(urls, &domain.Genesis)
 		if err != nil {
 			return audit.Report{}, err

@@ -82,6 +82,14 @@ func (d *Deployment) getRollupNodes() []RollupNode {
 	return slices.DeleteFunc(slices.Clone(d.Chain.RollupNodes), isUnused)
 }
 
+// GetChainURLs returns the URLs of the existing chain's nodes on the present hosts, or nil for the reference rollup.
+func (d *Deployment) GetChainURLs() []string {
+	if d.Chain == nil {
+		return nil
+	}
+	return listURLs(d.getRollupNodes())
+}
+
 // findLocalNodes returns the indices in getRollupNodes of the nodes on host.
 func (d *Deployment) findLocalNodes(host string) (indices []int) {
 	for index, node := range d.getRollupNodes() {

@@ -28,6 +28,9 @@ type gasAccount struct {
 	minimum protocol.Amount
 }
 
+// GetChainURLs returns the rollup URLs of an existing chain, which network.toml omits.
+func (r *Reconciler) GetChainURLs() []string { return r.files.GetChainURLs() }
+
 func (r *Reconciler) compareL1(ctx context.Context, cluster *governance.Cluster, found *Differences) error {
 	progress, progressError := r.Contracts.GetProgress(ctx, nil)
 	pausers, pausersError := r.Contracts.GetPausers(ctx)
@@ -38,8 +41,11 @@ func (r *Reconciler) compareL1(ctx context.Context, cluster *governance.Cluster,
 	if signers := cluster.ListSigners(); !protocol.AreSignersEqual(progress.Signers, signers) {
 		found.addf(SubjectSigners, "L1 has %v, but the cluster has %v", progress.Signers, signers)
 	}
-	for _, address := range governance.Subtract(listPausers(cluster), pausers) {
-		found.addf(SubjectPausers, "the monitor or guardian %s cannot pause the portal", address)
+	// Only a PortalGuardian has pausers, and only once the portal respects the deployment's games.
+	if pausers != nil {
+		for _, address := range governance.Subtract(listPausers(cluster), pausers) {
+			found.addf(SubjectPausers, "the monitor or guardian %s cannot pause the portal", address)
+		}
 	}
 	for _, address := range governance.Subtract(pausers, listPausers(cluster)) {
 		found.addf(SubjectPausers, "%s can pause the portal, but is no monitor or guardian", address)
