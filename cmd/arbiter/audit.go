@@ -11,9 +11,11 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/audit"
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/reconcile"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
 )
 
@@ -84,12 +86,7 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 	}
 	defer source.Close()
 	var rollup *opstack.Client
-	urls := network.GetRollupURLs()
-	// The nodes of an existing chain are only in the directory of init. The comparison reports a damaged one.
-	if reconciler, err := loadReconciler(command, arbiter); err == nil && len(urls) == 0 {
-		urls = reconciler.GetChainURLs()
-	}
-	if len(urls) > 0 && !command.Bool("no-rollup") {
+	if urls := findRollupURLs(command, network); len(urls) > 0 && !command.Bool("no-rollup") {
 		rollup, err = opstack.NewFailoverClient(urls, &domain.Genesis)
 		if err != nil {
 			return audit.Report{}, err
@@ -99,6 +96,15 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 	onL1 := l1Audit{command: command, network: network, domain: domain, arbiter: source, rollup: rollup}
 	checks := []audit.Check{audit.NewRollupCheck(source, rollup), onL1.checkContracts}
 	return audit.Run(ctx, source, domain, network.Signers, checks...)
+}
+
+// findRollupURLs also finds the nodes of an existing chain, which only the manifest in the directory of init lists.
+func findRollupURLs(command *cli.Command, network config.Network) []string {
+	urls := network.GetRollupURLs()
+	if loaded, err := deployment.Load(command.String("network")); err == nil && len(urls) == 0 {
+		return loaded.GetChainURLs()
+	}
+	return urls
 }
 
 func addAuditRows(table *cliutil.Table, report *audit.Report) {

@@ -74,7 +74,7 @@ func (s *l1Session) newRollupClient() (*opstack.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return opstack.NewFailoverClient(network.GetRollupURLs(), &s.domain.Genesis)
+	return opstack.NewFailoverClient(findRollupURLs(s.command, network), &s.domain.Genesis)
 }
 
 var errAlreadyFinalized = errors.New("the portal has already finalized the withdrawal")

@@ -28,9 +28,6 @@ type gasAccount struct {
 	minimum protocol.Amount
 }
 
-// GetChainURLs returns the rollup URLs of an existing chain, which network.toml omits.
-func (r *Reconciler) GetChainURLs() []string { return r.files.GetChainURLs() }
-
 func (r *Reconciler) compareL1(ctx context.Context, cluster *governance.Cluster, found *Differences) error {
 	progress, progressError := r.Contracts.GetProgress(ctx, nil)
 	pausers, pausersError := r.Contracts.GetPausers(ctx)
