@@ -57,7 +57,7 @@ Neither honest voter signed epoch 8 at any step.
 
 ## Fixed after the review
 
-Another model wrote these fixes, and nobody has reviewed them.
+Another model wrote these fixes. A third has read them, and found only what the next section lists.
 
 | Fault | Fix | Test before the fix |
 |---|---|---|
@@ -75,16 +75,59 @@ Another model wrote these fixes, and nobody has reviewed them.
   Limits are per sender, so that a thief does not use up those of the other non-voting replicas. The rates were not measured under load.
 - **Cancellation.** Voters follow the signed cancellation, and not the record's status, which a forged state can set.
 
-## Open
+## Closing the open list
 
-1. **The reference bridge believes the list of deposits** (read). A forged deposit and payout therefore credit any amount. The
-   stored deposits lack the custodian's signature, so a check needs a new stored format. A separate table of bond credits would
-   bound nothing. `promises.md` states the limit.
-2. **One host can fork the reference rollup** (read), and withdraw its own balance twice, because `RootRelay` does not check the
-   chain of claim IDs. `promises.md` states the limit.
-3. **A rollup node's certificate is as strong as a voter's in that group** (read), even a follower's. A node that lies in the Raft
-   protocol, as opposed to its roots, can stall the chain. It belongs to the promise about a whole host.
-4. **A non-voting replica's acknowledgements have no rate limit** (read), and each of its streams can hold one delayed entry in memory.
-5. **A forged log can omit the withdrawal of an approval of signers** (read), as it can omit any last action.
-6. **The releases' hash chain omits `imported`** (read). With `trusted_release_hash`, a forged log can make an empty bridge credit
-   a covered import once, as version 2 did, or withhold a covered credit.
+A third model did this. "Before" says what was seen without the fix. Where it says "read", the test came with the fix.
+
+| Fault | Fix | Before |
+|---|---|---|
+| A forged deposit made the reference bridge credit any payout. | b9d2d45 stores the custodian's signature under rule version 3. The bridge credits payouts only up to the verified deposits, each ID once. | With the check removed, `TestPayoutsNeverExceedTheVerifiedDeposits` fails. |
+| The bridge accepted epoch n of one fork and n + 1 of another. | b9d2d45 checks the link with `getCheckpoints`. Bridges record the checkpoints, and a restore serves them again. | With the check removed, `TestCertifiedRootOfAnotherForkIsRefused` fails. |
+| A voter on fork Y adopted the certificate of X at n, and then signed Y's root of n + 1 as its child. Claim IDs would have linked the two forks. | b9d2d45 also compares the parent's root with the voter's node. | With the comparison removed, `TestVoterDoesNotAttachItsForkToACertifiedRootOfAnother` fails. |
+| `trusted_release_hash` did not cover `imported`. | b9d2d45 removes the key. The trusted history lists whole releases. | read |
+| Roots that dae5c98 had restored could not be certified, and three keys had to be set by hand. | `restore` and `init --upgrade` (8303f20) write `trusted-history.json`. | read |
+| A forged state omitted the withdrawal of an approval. | a28b25d keeps the hash of the verified actions in a local file. | The voter signed the withdrawn set. |
+| A non-voting replica's acknowledgements had no limit. | a8c32c9 admits 40,000 a second, and drops heartbeat responses above 100. | A voter took 12,000 in 48 ms. |
+| A replaced host kept the priority token. | 8303f20 changes it. | The new files had the old token. |
+| One replica's false report of an elimination ended a proposer. | c3690b4 only makes it unready. | An earlier test required the exit. |
+| A thief's bridge record could give a restore another fork's root without its checkpoints. | Under rule version 3, `restore` refuses such a root without `--trust-unlinked-roots`. | read |
+
+### Options
+
+- **One file instead of four keys and a table.** A trusted epoch below which links are not checked would have let a bridge mix
+  forks there. A limit on the unsigned deposits, or their hash chain, which omits the IDs, would have counted a deposit twice:
+  once unsigned, and once with its signature from the old log. So the file lists the items themselves.
+- **Who vouches in a restore.** The members come from the source, which may be forged. The restore therefore removes a
+  certificate only if `--signer` verifies it, and leaves every other to each voter's own pins.
+- **Uncovered payouts wait** instead of halting the bridge, because a deposit during a rolling upgrade has no signature.
+- **The link costs a call.** `getCheckpoints` was linearizable, which would have added a round trip between the voters to each
+  epoch. It is now local for the last resolved claim. The remaining cost was not measured.
+- **Heartbeat responses are dropped, not delayed.** Every linearizable read causes one, so a delay would have queued an honest
+  replica's reads behind them.
+- **A wrong priority token is now public, not refused.** With 403, a host lacked a majority of the rollup nodes during the
+  rolling restart. The price is that a mistyped token goes unnoticed.
+
+### The drill on an existing chain
+
+`TestOpStackHostIsReplacedAndTheClusterRestored` replaces a host with `--rollup-urls`, and then restores with `--no-bridge` while
+the nodes refuse epoch 1. The printed `l1 unpause` failed for lack of a rollup URL, and the printed `audit` had none either, so
+it compared no root. Both now read the manifest. `apply` fails once by design, with the call that the chain's guardian must make.
+By reading, no voter had a root to start from, so the restore now takes the backup's longest prefix that the games on L1 confirm.
+
+### What remains, and why it is within the promise
+
+All of this was read, not run.
+
+- **A rollup node's certificate** is as strong as a voter's in that group, so its thief can stall or fork the chain. It cannot seal,
+  propose or sign. Seals and bonds need a majority of the nodes, and payers follow one fork. The cost is time, and the acknowledged
+  transactions of the other forks, which `promises.md` states. A sequencer's key adds false seals, which `chaos --faulty-host` runs.
+- **Each stream or call of a non-voting replica holds a message in a voter's memory**, and their number has no limit per
+  certificate. That costs time. If the voters can't commit the revocation, the operator must block the address first.
+- **A voter with a new disk** has verified no action yet, and a faulty leader can keep a withdrawal from every honest voter. They
+  then sign only a set that the governors did approve, in which the thief has no majority.
+- **Executors and rollup nodes believe one voter's list of revoked certificates**, for good. A faulty host can thus force the
+  renewal of honest certificates. That costs time.
+- **The relayer** believes one replica's summary, which can only delay it. The contracts verify everything that it sends.
+- **A restore believes each record's** deposits, payouts and releases. That equals a forged log, which the payers' checks cover.
+- **`init --upgrade` believes a majority of the voters**, whose state a faulty host may have forged. It prints the sum of the
+  deposits for the operator to check.

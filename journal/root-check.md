@@ -64,3 +64,6 @@ A rollup node of dae5c98 stored a pruned epoch like a copied one, so after its u
 upgrade the other voters' certificate covers those epochs. Without another voter nothing does. One run had a single voter and
 `retained_epochs = 4`, and was upgraded after epoch 19. It resolved up to epoch 32 and signed nothing. With that epoch 19
 as `trusted_epoch` and `trusted_claim_id`, it served epochs 1 and 50. `init --upgrade` neither sets these keys nor mentions them.
+
+`trusted_claim_id`, `restored_signers` and the saved certificates have since been replaced by one file. The
+[review](faulty-host-review.md#closing-the-open-list) says why.
