@@ -89,7 +89,12 @@ func TestOpStackHostIsReplacedAndTheClusterRestored(t *testing.T) {
 		process.Kill()
 	}
 	firstRetainedBlock.Store(uint64(o.Domain.EpochEndBlock(1)) + 1)
-	o.followRestoreSteps(o.runCommand("init --dir . --replace-signers"), func() {
+	// Only the chain's guardian can unpause an existing portal.
+	const unpause = "unpause --network . --keystore "
+	guardianKeystore := string(chain.GetAdminKey(deployment.L1OwnerKey).Keystore)
+	steps = o.runCommand("init --dir . --replace-signers")
+	steps = strings.Replace(steps, unpause+"admin/l1-owner.json", unpause+guardianKeystore, 1)
+	o.followRestoreSteps(steps, func() {
 		requireNextEpochOnL1()
 		firstRetainedBlock.Store(0) // The audit reads every epoch.
 	})
