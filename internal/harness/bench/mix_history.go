@@ -9,6 +9,7 @@ import (
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/harness/adversary/load"
 	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/ops/deployment"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	historyRootCount = 4000
 	// historyConnectionCount is the number of former provers that deliver their proofs at once.
 	historyConnectionCount = 16
+	// bondSenderCount is the number of batches of deposits in flight.
+	bondSenderCount = 4
 )
 
 // prepareHistory disputes epoch 1 before any agent runs. That gives a mix its bonded identities and its former provers,
@@ -37,14 +40,16 @@ func (r *runner) prepareHistory(ctx context.Context) error {
 	for _, attacker := range attackers {
 		r.attackers[attacker.Identity.Address()] = 1
 	}
-	identities := slices.Concat(bonded, adversary.ListIdentities(attackers))
-	if err := adversary.BondIdentities(ctx, r.custodian, r.cluster.Custodian, identities...); err != nil {
+	// These steps are independent, and each mostly waits for commits.
+	var steps errgroup.Group
+	steps.Go(func() error { return r.cluster.StartServices(ctx, deployment.Bridge) })
+	for identities := range slices.Chunk(bonded, len(bonded)/bondSenderCount) {
+		steps.Go(func() error { return adversary.BondIdentities(ctx, r.custodian, r.cluster.Custodian, identities...) })
+	}
+	steps.Go(func() error { return r.attackFirstEpoch(ctx, attackers) })
+	if err := steps.Wait(); err != nil {
 		return err
 	}
-	if err := cluster.SubmitAll(ctx, r.sequencer, r.cluster.SignSeal(r.seals[1])); err != nil {
-		return err
-	}
-	adversary.SendFlood(ctx, []adversary.Arbiter{r.custodian}, attackers)
 	if err := cluster.SubmitAll(ctx, r.custodian, r.cluster.SignProposal(bonded[0], first.claims[0])); err != nil {
 		return err
 	}
@@ -59,4 +64,16 @@ func (r *runner) prepareHistory(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+func (r *runner) attackFirstEpoch(ctx context.Context, attackers []*adversary.Attacker) error {
+	identities := adversary.ListIdentities(attackers)
+	if err := adversary.BondIdentities(ctx, r.custodian, r.cluster.Custodian, identities...); err != nil {
+		return err
+	}
+	if err := cluster.SubmitAll(ctx, r.sequencer, r.cluster.SignSeal(r.seals[1])); err != nil {
+		return err
+	}
+	adversary.SendFlood(ctx, []adversary.Arbiter{r.custodian}, attackers)
+	return nil
 }
