@@ -186,7 +186,8 @@ func (e *Entry) AddHeldBytes(byteCount int) int {
 	}
 	heldBytes := e.heldBytes
 	e.mutex.Unlock()
-	if byteCount > 0 {
+	// An entry that no scan would evict, such as one outside the table, must not wait for the scans of a flood.
+	if options := &e.table.options; byteCount > 0 && heldBytes > options.MaxHeldBytes/2/options.MaxConnections {
 		e.table.enforceMemoryLimit()
 	}
 	return heldBytes
