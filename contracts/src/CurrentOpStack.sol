@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
-// These interfaces exist for their Go bindings. The OP Stack's npm package predates them.
+// These interfaces exist for their Go bindings. The OP Stack's npm package predates most of them.
 
 /// @dev The part of the AnchorStateRegistry, which portals have from version 4 on, that a deployment calls.
 interface IAnchorStateRegistry {
@@ -23,4 +23,11 @@ interface ILockboxPortal {
     error OptimismPortal_GasEstimation();
 
     function ethLockbox() external view returns (address);
+}
+
+/// @dev L1CrossDomainMessenger, which does not revert if its own call fails.
+interface IMessenger {
+    event FailedRelayedMessage(bytes32 indexed messageHash);
+
+    function successfulMessages(bytes32 messageHash) external view returns (bool);
 }

@@ -38,7 +38,8 @@ var (
 	}
 	systemConfigArtifact = &Artifact{"SystemConfig", bindings.System.GetABI(), bindings.SystemConfigMetaData.Bin}
 
-	registryArtifact = &Artifact{Name: "AnchorStateRegistry", ABI: bindings.Registry.GetABI()}
+	registryArtifact  = &Artifact{Name: "AnchorStateRegistry", ABI: bindings.Registry.GetABI()}
+	messengerArtifact = &Artifact{Name: "L1CrossDomainMessenger", ABI: bindings.Messenger.GetABI()}
 )
 
 // GetMulticallCode returns the runtime code of Multicall3, which viem expects on every L1.

@@ -76,10 +76,10 @@ func TestOldPaymentIsFoundThroughANodeThatLimitsLogRanges(t *testing.T) {
 		var queryCount atomic.Int64
 		url := l1test.StartProxy(t, chain.URL, func(request []byte, forward l1test.Handler) []byte {
 			const response = `{"jsonrpc": "2.0", "id": 1, "result": %s}`
-			switch gjson.GetBytes(request, "method").String() {
-			case "eth_blockNumber":
+			switch {
+			case bytes.Contains(request, []byte("eth_blockNumber")):
 				return fmt.Appendf(nil, response, strconv.Quote(hexutil.EncodeUint64(paymentBlock+200_000)))
-			case "eth_getLogs":
+			case bytes.Contains(request, []byte("fromBlock")):
 				queryCount.Add(1)
 				firstBlock := hexutil.MustDecodeUint64(gjson.GetBytes(request, "params.0.fromBlock").String())
 				toBlock := gjson.GetBytes(request, "params.0.toBlock")

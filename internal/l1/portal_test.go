@@ -168,3 +168,21 @@ func TestFactoryBondDelaysRootsAndLosesNone(t *testing.T) {
 	chain.SendCall(d.Factory.NewNamedCall("setInitBond", l1.GetGameType(d.Domain), new(big.Int)))
 	chain.SendCall(call)
 }
+
+func TestWithdrawalIsUnpaidWhileItsMessengerKeepsAFailedMessage(t *testing.T) {
+	chain, d := startDeployment(t)
+	artifact := loadTestArtifact(t, "FailingMessenger")
+	creation, messenger := l1.NewCreationCall(protocol.Hash{}, artifact, nil)
+	chain.SendCall(creation)
+	withdrawal := opstack.NewWithdrawal(messenger, protocol.NewAmount(1), opstack.SafeGasLimit)
+	proveWithdrawal(t, chain, d, &withdrawal, 1)
+	chain.SendCall(waitForFinalizeCall(t, chain, d, &withdrawal))
+	state, err := d.GetWithdrawalState(chain.Context, withdrawal.Hash())
+	require.NoError(t, err)
+	require.Equal(t, l1.WithdrawalState{IsFinalized: true, IsPaid: new(false), IsReplayable: true}, state)
+
+	chain.SendCall(l1.Call{To: messenger, Data: artifact.PackNamed("relayAgain")})
+	state, err = d.GetWithdrawalState(chain.Context, withdrawal.Hash())
+	require.NoError(t, err)
+	require.Equal(t, l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)}, state)
+}

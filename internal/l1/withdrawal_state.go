@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/opstack"
@@ -23,8 +24,10 @@ const paymentSearchTimeout = 20 * time.Second
 // WithdrawalState is what the portal has recorded about a withdrawal.
 type WithdrawalState struct {
 	IsFinalized bool `json:"finalized"`
-	// IsPaid is the success flag of the finalization, or nil if the node serves no log of one.
+	// IsPaid is the result of the finalization, or nil if the node serves no log of one.
 	IsPaid *bool `json:"paid"`
+	// IsReplayable means that it is unpaid, but its target is a messenger that keeps the message for another attempt.
+	IsReplayable bool `json:"replayable,omitempty"`
 	// TimeLeftMs is the rest of the portal's delay for the first valid proof, or nil if there is none.
 	TimeLeftMs *protocol.Uint64 `json:"timeLeftMs"`
 }
@@ -36,7 +39,7 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 		return WithdrawalState{}, err
 	}
 	if isFinalized {
-		return WithdrawalState{IsFinalized: true, IsPaid: c.findPaymentResult(ctx, hash)}, nil
+		return c.getFinalizedState(ctx, hash), nil
 	}
 	proofTime, err := c.findProofTime(ctx, hash)
 	if err != nil || proofTime == 0 {
@@ -53,9 +56,9 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 	return WithdrawalState{TimeLeftMs: new(protocol.Uint64(timeLeft.Milliseconds()))}, nil
 }
 
-// findPaymentResult returns the success flag of the withdrawal's WithdrawalFinalized event, which the portal does not
-// store. It returns nil if the node does not serve that event within paymentSearchTimeout.
-func (c *Contracts) findPaymentResult(ctx context.Context, hash protocol.Hash) *bool {
+// getFinalizedState reads the result of a finalization from its events, because the portal does not store it. IsPaid is
+// nil if the node does not serve them within paymentSearchTimeout.
+func (c *Contracts) getFinalizedState(ctx context.Context, hash protocol.Hash) WithdrawalState {
 	ctx, cancel := context.WithTimeout(ctx, paymentSearchTimeout)
 	defer cancel()
 	eventID := portalArtifact.ABI.Events[bindings.OptimismPortal2WithdrawalFinalizedEventName].ID
@@ -65,11 +68,31 @@ func (c *Contracts) findPaymentResult(ctx context.Context, hash protocol.Hash) *
 		if err != nil {
 			break
 		}
-		if event, err := bindings.Portal.UnpackWithdrawalFinalizedEvent(&log); err == nil {
-			return &event.Success
+		event, eventError := bindings.Portal.UnpackWithdrawalFinalizedEvent(&log)
+		hasFailed, messageError := c.hasFailedMessage(ctx, log)
+		if eventError != nil || messageError != nil {
+			break
 		}
+		return WithdrawalState{IsFinalized: true, IsPaid: new(event.Success && !hasFailed), IsReplayable: hasFailed}
 	}
-	return nil
+	return WithdrawalState{IsFinalized: true}
+}
+
+// hasFailedMessage reports whether the event before a finalization is a messenger's failure that nobody has repaired.
+func (c *Contracts) hasFailedMessage(ctx context.Context, finalization types.Log) (bool, error) {
+	eventID := messengerArtifact.ABI.Events[bindings.IMessengerFailedRelayedMessageEventName].ID
+	logs, err := c.Client.FilterLogs(ctx,
+		ethereum.FilterQuery{BlockHash: &finalization.BlockHash, Topics: [][]protocol.Hash{{eventID}}})
+	for _, log := range logs {
+		event, err := bindings.Messenger.UnpackFailedRelayedMessageEvent(&log)
+		if err != nil || log.TxHash != finalization.TxHash || log.Index+1 != finalization.Index {
+			continue
+		}
+		isRepaired, err := Read(ctx, c.Client.BindContract(messengerArtifact, log.Address),
+			bindings.Messenger.PackSuccessfulMessages(event.MessageHash), bindings.Messenger.UnpackSuccessfulMessages)
+		return !isRepaired, err
+	}
+	return false, err
 }
 
 // findProofTime returns the timestamp of the withdrawal's first valid proof, or 0.

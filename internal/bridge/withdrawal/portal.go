@@ -76,9 +76,12 @@ func describePortal(status Status, portal protocol.L1Status, state l1.Withdrawal
 	switch blocker := portal.FindProblem(blockers...); {
 	case state.IsFinalized && state.IsPaid == nil:
 		progress = newProgress(StateFinalized, new(protocol.Uint64),
-			"the portal has finalized it, but the L1 node serves no recent log that shows whether it was paid")
+			"the portal has finalized it, but the L1 node serves no log that shows whether it was paid")
 	case state.IsFinalized && *state.IsPaid:
 		progress = newProgress(StateFinalized, new(protocol.Uint64), "the portal has finalized and paid it")
+	case state.IsReplayable:
+		progress = newProgress(StateOutage, nil,
+			"the portal has finalized it, but the messenger's call failed: anyone can repeat its relayMessage")
 	case state.IsFinalized:
 		progress = newProgress(StateFailed, nil,
 			"the portal has finalized it without paying it: the call to the target failed, and cannot be repeated")

@@ -32,6 +32,7 @@ func TestPortalStateDecidesTheProgress(t *testing.T) {
 		{1, 6, protocol.L1PortalPaused, l1.WithdrawalState{IsFinalized: true}, StateFinalized},
 		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)}, StateFinalized},
 		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(false)}, StateFailed},
+		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(false), IsReplayable: true}, StateOutage},
 	} {
 		status := Status{Epoch: testCase.epoch, Value: protocol.NewAmount(testCase.valueWei)}
 		portal := protocol.L1Status{

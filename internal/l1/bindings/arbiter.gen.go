@@ -2125,6 +2125,116 @@ func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalGasEstimationError(raw
 	return out, nil
 }
 
+// IMessengerMetaData contains all meta data concerning the IMessenger contract.
+var IMessengerMetaData = bind.MetaData{
+	ABI: "[{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"messageHash\",\"type\":\"bytes32\"}],\"name\":\"FailedRelayedMessage\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"messageHash\",\"type\":\"bytes32\"}],\"name\":\"successfulMessages\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "108f4084b50acd67eb384ead7736cdf51c",
+}
+
+// IMessenger is an auto generated Go binding around an Ethereum contract.
+type IMessenger struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *IMessenger) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewIMessenger creates a new instance of IMessenger.
+func NewIMessenger() *IMessenger {
+	parsed, err := IMessengerMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &IMessenger{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *IMessenger) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackSuccessfulMessages is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb1b1b209.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function successfulMessages(bytes32 messageHash) view returns(bool)
+func (iMessenger *IMessenger) PackSuccessfulMessages(messageHash [32]byte) []byte {
+	enc, err := iMessenger.abi.Pack("successfulMessages", messageHash)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSuccessfulMessages is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb1b1b209.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function successfulMessages(bytes32 messageHash) view returns(bool)
+func (iMessenger *IMessenger) TryPackSuccessfulMessages(messageHash [32]byte) ([]byte, error) {
+	return iMessenger.abi.Pack("successfulMessages", messageHash)
+}
+
+// UnpackSuccessfulMessages is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xb1b1b209.
+//
+// Solidity: function successfulMessages(bytes32 messageHash) view returns(bool)
+func (iMessenger *IMessenger) UnpackSuccessfulMessages(data []byte) (bool, error) {
+	out, err := iMessenger.abi.Unpack("successfulMessages", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// IMessengerFailedRelayedMessage represents a FailedRelayedMessage event raised by the IMessenger contract.
+type IMessengerFailedRelayedMessage struct {
+	MessageHash [32]byte
+	Raw         *types.Log // Blockchain specific contextual infos
+}
+
+const IMessengerFailedRelayedMessageEventName = "FailedRelayedMessage"
+
+// ContractEventName returns the user-defined event name.
+func (IMessengerFailedRelayedMessage) ContractEventName() string {
+	return IMessengerFailedRelayedMessageEventName
+}
+
+// UnpackFailedRelayedMessageEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event FailedRelayedMessage(bytes32 indexed messageHash)
+func (iMessenger *IMessenger) UnpackFailedRelayedMessageEvent(log *types.Log) (*IMessengerFailedRelayedMessage, error) {
+	event := "FailedRelayedMessage"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != iMessenger.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(IMessengerFailedRelayedMessage)
+	if len(log.Data) > 0 {
+		if err := iMessenger.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range iMessenger.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
 // IUnchainedRelayMetaData contains all meta data concerning the IUnchainedRelay contract.
 var IUnchainedRelayMetaData = bind.MetaData{
 	ABI: "[{\"inputs\":[],\"name\":\"genesisHash\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structIUnchainedRelay.CertifiedRoot[]\",\"name\":\"roots\",\"type\":\"tuple[]\"}],\"name\":\"relayRoots\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"structHash\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"verifyCertificate\",\"outputs\":[],\"stateMutability\":\"view\",\"type\":\"function\"}]",

@@ -21,4 +21,5 @@ var (
 	Registry      = NewIAnchorStateRegistry()
 	ExpiringPause = NewIExpiringPause()
 	LockboxPortal = NewILockboxPortal()
+	Messenger     = NewIMessenger()
 )

@@ -2,9 +2,14 @@ package dashboard_test
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/assert"
 
 	"arbiter/internal/l1"
@@ -59,6 +64,8 @@ func TestWithdrawalThroughThePortal(t *testing.T) {
 	p.waitForText("#results", `Finalized The portal has finalized and paid it`)
 	state.Store(&l1.WithdrawalState{IsFinalized: true, IsPaid: new(false)})
 	p.waitForText("#results", `Payment failed`)
+	state.Store(&l1.WithdrawalState{IsFinalized: true, IsPaid: new(false), IsReplayable: true})
+	p.waitForText("#results", `Message failed`)
 }
 
 func TestReceiptShowsEachWithdrawalOfTheMessagePasser(t *testing.T) {
@@ -66,9 +73,35 @@ func TestReceiptShowsEachWithdrawalOfTheMessagePasser(t *testing.T) {
 	imitation.Address = protocol.Address{0xbb}
 	first := opstack.Withdrawal{Value: protocol.NewAmount(1e18)}.NewLog()
 	second := opstack.Withdrawal{Value: protocol.NewAmount(2e18)}.NewLog()
+	const tokenTransfer = "finalizeBridgeERC20(address,address,address,address,uint256,bytes)"
+	const standardBridge = "4200000000000000000000000000000000000010"
+	token := encodeCall(tokenTransfer, "a1", "a2", "a3", "a4", "3e8", "c0", "0")
+	ether := encodeCall("finalizeBridgeETH(address,address,uint256,bytes)", "a3", "a5", "29a2241af62c0000", "80", "0")
+	logs := []any{
+		imitation, first, second, newMessengerLog(standardBridge, token), newMessengerLog(standardBridge, ether),
+		newMessengerLog("bb", token),
+	}
 	rollup := startFaultProxy(t, "")
-	receipt := map[string]any{"blockNumber": "0x7", "logs": []any{imitation, first, second}}
+	receipt := map[string]any{"blockNumber": "0x7", "logs": logs}
 	rollup.overrideResult("eth_getTransactionReceipt", receipt)
 	p := openPage(t, nodetest.StartChain(t).Replica, dashboard.Config{RollupURLs: []string{rollup.URL}})
-	p.submitSearch(nodetest.GenerateHash().Hex(), `^Withdrawal \S+ of 1 ETH .* block 7 .*Withdrawal \S+ of 2 ETH`)
+	p.submitSearch(nodetest.GenerateHash().Hex(), `^Withdrawal \S+ of 1 ETH .* block 7 .*Withdrawal \S+ of 2 ETH`+
+		`.* of 1,000 base units of L1 token 0x0+a1 to \S+a4 .* of 3 ETH to \S+a5 .* of a message to `)
+}
+
+// encodeCall takes each word in hexadecimal.
+func encodeCall(signature string, words ...string) []byte {
+	callData := crypto.Keccak256([]byte(signature))[:4]
+	for _, word := range words {
+		callData = append(callData, common.HexToHash(word).Bytes()...)
+	}
+	return callData
+}
+
+// newMessengerLog returns the withdrawal with which L2CrossDomainMessenger sends a message of sender.
+func newMessengerLog(sender string, message []byte) *types.Log {
+	relay := encodeCall("relayMessage(uint256,address,address,uint256,uint256,bytes)",
+		"0", sender, "0", "0", "0", "c0", strconv.FormatInt(int64(len(message)), 16))
+	messenger := common.HexToAddress("4200000000000000000000000000000000000007")
+	return opstack.Withdrawal{Sender: messenger, Data: slices.Concat(relay, message)}.NewLog()
 }

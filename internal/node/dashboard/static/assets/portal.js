@@ -51,12 +51,16 @@ export async function loadPortalAnswer(l1, hash, { value }) {
     return { state: "warning", headline: problemTitles.l1_unavailable, explanation };
   }
   if (record.paid) return { state: "ok", headline: "Finalized", explanation: "The portal has finalized and paid it." };
+  if (record.replayable) {
+    const explanation = "The portal has finalized it, but the messenger's call failed. Anyone can repeat relayMessage.";
+    return { state: "error", headline: "Message failed", explanation };
+  }
   if (record.paid === false) {
     const explanation = "The portal has finalized it, but its call to the target failed and cannot be repeated.";
     return { state: "error", headline: "Payment failed", explanation };
   }
   if (record.finalized) {
-    const explanation = "The portal has finalized it. The L1 node serves no recent log that shows whether it was paid.";
+    const explanation = "The portal has finalized it. The L1 node serves no log that shows whether it was paid.";
     return { state: "resolved", headline: "Finalized", explanation };
   }
   if (describeProblem(l1)) return undefined;

@@ -9,8 +9,10 @@ import { callMethod, lookUpValue } from "./rpc.js";
 import { createAnswer, findEpochOfBlock, loadSettlement } from "./settlement.js";
 import { loadConfig, loadL1Status } from "./state.js";
 import { getDeadlineMs, needsEndorsement } from "./tree.js";
+import { describeTransfer, listWithdrawals } from "./withdrawal.js";
 /** @import { Content } from "./dom.js" */
 /** @import { Answer } from "./settlement.js" */
+/** @import { Transfer } from "./withdrawal.js" */
 
 /** @param {Content[]} subject @param {Answer} answer */
 export function createResult(subject, { state, headline, explanation }) {
@@ -60,7 +62,7 @@ export async function loadTransactionResult(hash, findOtherResult = async () => 
   }
   const epoch = await findEpochOfBlock(BigInt(receipt.blockNumber));
   const createLocation = () => [` in block ${formatInteger(receipt.blockNumber)} of `, createEpochLink(epoch)];
-  const withdrawals = receipt.logs.filter(isWithdrawalLog).map(decodeWithdrawal);
+  const withdrawals = listWithdrawals(receipt.logs);
   if (withdrawals.length === 0) {
     const link = createLink(`transaction/${hash}`, `Transaction ${abbreviateHash(hash)}`);
     return createResult([link, ...createLocation()], await loadSettlement(epoch));
@@ -70,7 +72,7 @@ export async function loadTransactionResult(hash, findOtherResult = async () => 
     const paidResult = await loadPaidResult(hash, withdrawal.hash);
     if (paidResult) return paidResult;
     const portalAnswer = l1 && (await loadPortalAnswer(l1, withdrawal.hash, withdrawal));
-    const subject = [...describeWithdrawal(hash, withdrawal.hash, withdrawal), ...createLocation()];
+    const subject = [...describeWithdrawal(hash, withdrawal.hash, withdrawal.transfer), ...createLocation()];
     return createResult(subject, portalAnswer ?? (await loadSettlement(epoch)));
   });
   return results.length === 1 ? results[0] : createElement("div", {}, ...(await Promise.all(results)));
@@ -82,19 +84,6 @@ async function loadReceipt(hash) {
   if (receipt !== null) return receipt;
   const withdrawal = await lookUpValue("withdrawal", hash);
   return withdrawal ? lookUpValue("receipt", withdrawal.transactionHash) : null;
-}
-
-/** @param {Api.Log} log */
-function isWithdrawalLog({ address, topics }) {
-  const messagePasser = "0x4200000000000000000000000000000000000016";
-  const messagePassedTopic = "0x02a52367d10742d8032712c1bb8e0144ff1ec5ffda1ed7d70bb05a2744955054";
-  return address === messagePasser && topics[0] === messagePassedTopic;
-}
-
-/** @param {Api.Log} log a MessagePassed event */
-function decodeWithdrawal({ topics, data }) {
-  const getWord = (/** @type {number} */ index) => `0x${data.slice(2 + index * 64, 2 + (index + 1) * 64)}`;
-  return { hash: getWord(3), value: getWord(0), target: `0x${topics[3].slice(-40)}` };
 }
 
 /** Returns undefined unless the reference bridge pays, and has. @param {Api.Hex} query @param {Api.Hex} hash */
@@ -110,10 +99,10 @@ async function loadRelease(hash) {
   return (await lookUpValue("release", hash)) ?? (await callMethod("getRelease", hash));
 }
 
-/** @param {Api.Hex} query the hash that found it @param {Api.Hex} hash @param {Api.Payment} payment */
-function describeWithdrawal(query, hash, { value, target }) {
+/** @param {Api.Hex} query the hash that found it @param {Api.Hex} hash @param {Transfer} transfer */
+function describeWithdrawal(query, hash, transfer) {
   const link = createLink(`withdrawal/${query}`, `Withdrawal ${abbreviateHash(hash)}`);
-  return [link, ` of ${formatAmount(value)} to `, createLink(`address/${target}`, abbreviateHash(target))];
+  return [link, ...describeTransfer(transfer)];
 }
 
 /** @param {Api.Claim} claim */
