@@ -73,10 +73,14 @@ func (l *snapshotLoader) skipBacklog(ctx context.Context, view group.View) {
 }
 
 func (l *snapshotLoader) installFromAnyMember(ctx context.Context, target resolvedOutput) {
-	for name, source := range l.log.ListValueReaders() {
-		logger := l.logger.With("peer", name, "block", uint64(target.block))
+	var members []snapshotSource
+	for name, readValues := range l.log.ListValueReaders() {
+		members = append(members, snapshotSource{name, readValues})
+	}
+	for _, source := range members {
+		logger := l.logger.With("peer", source.name, "block", uint64(target.block))
 		logger.Info("loading a snapshot")
-		err := l.writer.installSnapshot(ctx, source, target)
+		err := l.writer.installSnapshot(ctx, source.readValues, members, target)
 		if err == nil || ctx.Err() != nil {
 			return
 		}

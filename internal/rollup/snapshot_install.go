@@ -1,13 +1,16 @@
 package rollup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"arbiter/internal/opstack"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
@@ -19,15 +22,31 @@ const (
 	epochsPerCall       = 4096
 )
 
+// confirmationTimeout ends the wait for a member that does not answer.
+const confirmationTimeout = 30 * time.Second
+
+// snapshotSource is another member of the group.
+type snapshotSource struct {
+	name       string
+	readValues group.ValueReader
+}
+
+func (s snapshotSource) String() string { return s.name }
+
 // installSnapshot moves the head to target, the end of an epoch whose inputs the log has.
 //
 // The ledger and each epoch's last block and seal come from source. The node executes the signed transactions itself,
 // and checks the resulting state against the certified root. The head moves last, and what precedes it is invisible and
 // equal to what execution writes, so the node can continue from its former head after an error or a crash.
-func (w *writer) installSnapshot(ctx context.Context, source group.ValueReader, target resolvedOutput) error {
+func (w *writer) installSnapshot(
+	ctx context.Context, source group.ValueReader, members []snapshotSource, target resolvedOutput,
+) error {
 	defer func() { w.batch.Reset() }()
 	block, err := w.fetchCertifiedBlock(ctx, source, target)
 	if err != nil {
+		return err
+	}
+	if err := w.copyEpochs(ctx, source, members, block); err != nil {
 		return err
 	}
 	ledger, err := w.fetchLedger(ctx, source, target.block)
@@ -41,16 +60,12 @@ func (w *writer) installSnapshot(ctx context.Context, source group.ValueReader, 
 	if err != nil {
 		return err
 	}
-	lastEpoch := w.store.layout.EpochOfBlock(target.block)
-	if err := w.copyEpochs(ctx, source, lastEpoch); err != nil {
-		return err
-	}
 	w.store.skippedBlockCount.Add(uint64(target.block - w.state.GetHead().Number))
 	w.state = state
 	w.bodyHashes = nil
 	w.segmentHashes = nil
 	w.checkpoints = nil
-	w.pruneEpochs(lastEpoch)
+	w.pruneEpochs(w.store.layout.EpochOfBlock(target.block))
 	w.putLedger(target.block)
 	w.putEncoded([]byte{prefixCopied}, json.Marshal, target.block)
 	return w.commitBatch()
@@ -148,9 +163,13 @@ func (w *writer) replayPage(
 	return w.commitBatch()
 }
 
-// copyEpochs stores the last block and the inputs root of each unfinished epoch up to lastEpoch. The sealer later
-// compares the inputs roots with the arbiter's seals.
-func (w *writer) copyEpochs(ctx context.Context, source group.ValueReader, lastEpoch protocol.Uint64) error {
+// copyEpochs stores the last block and the inputs root of each unfinished epoch up to the certified block.
+// The node reports their roots as its own, so a majority of the other members must have the same values. Otherwise
+// source would count twice in the majority on which monitors pause.
+func (w *writer) copyEpochs(
+	ctx context.Context, source group.ValueReader, members []snapshotSource, certified *chain.Block,
+) error {
+	lastEpoch := w.store.layout.EpochOfBlock(certified.Number)
 	var keys [][]byte
 	for epoch := w.store.layout.EpochOfBlock(w.state.GetHead().Number + 1); epoch <= lastEpoch; epoch++ {
 		keys = append(keys, makeKey(prefixLastBlock, epoch), makeKey(prefixInputsRoot, epoch))
@@ -160,6 +179,9 @@ func (w *writer) copyEpochs(ctx context.Context, source group.ValueReader, lastE
 		if err != nil {
 			return err
 		}
+		if err := confirmValues(ctx, members, page, values); err != nil {
+			return err
+		}
 		for index, key := range page {
 			w.putValue(key, values[index])
 		}
@@ -167,5 +189,25 @@ func (w *writer) copyEpochs(ctx context.Context, source group.ValueReader, lastE
 			return err
 		}
 	}
-	return nil
+	// The host's voter signs this block's root as the parent of the next epoch, so it depends on no other member.
+	copied, err := w.store.readBlock(makeKey(prefixLastBlock, lastEpoch))
+	if err == nil && *copied != *certified {
+		return fmt.Errorf("the copied block %d differs from the certified one", certified.Number)
+	}
+	return err
+}
+
+// confirmValues returns nil if a majority of members has the expected values for keys.
+func confirmValues(ctx context.Context, members []snapshotSource, keys, expected [][]byte) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	compareValues := func(ctx context.Context, member snapshotSource) (bool, error) {
+		values, err := member.readValues(ctx, keys)
+		return slices.EqualFunc(values, expected, bytes.Equal), err
+	}
+	isEqual, err := opstack.QueryMajorityOf(ctx, members, compareValues)
+	if err == nil && !isEqual {
+		return fmt.Errorf("%w: a majority of the other members has other epochs than the source", ErrChainMismatch)
+	}
+	return err
 }

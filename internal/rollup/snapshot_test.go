@@ -1,6 +1,7 @@
 package rollup_test
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -8,12 +9,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/nodetest"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup"
+	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/group"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
@@ -132,6 +136,36 @@ func TestSnapshotThatContradictsTheResolvedRootIsNotInstalled(t *testing.T) {
 	require.Zero(t, countSkippedBlocks(t, follower))
 	g.withdrawAt(follower)
 	g.requireHistory(g.members...)
+}
+
+// forgeLastBlock returns a reader that changes the state root of epoch, except in the request for one block.
+func forgeLastBlock(t *testing.T, read group.ValueReader, epoch protocol.Uint64) group.ValueReader {
+	return func(ctx context.Context, keys [][]byte) ([][]byte, error) {
+		values, err := read(ctx, keys)
+		for index := range values {
+			if len(keys) > 1 && bytes.Equal(keys[index], rollup.MakeLastBlockKey(epoch)) {
+				var block chain.Block
+				assert.NoError(t, rlp.DecodeBytes(values[index], &block))
+				block.StateRoot[0]++
+				values[index], err = rlp.EncodeToBytes(block)
+			}
+		}
+		return values, err
+	}
+}
+
+// A copied root counts in the monitors' majority, and is the parent root that the host's voter signs.
+func TestSnapshotWithAForgedEpochRootIsNotInstalled(t *testing.T) {
+	g, resolvedEpoch := startOldChain(t, func([]protocol.Hash) {})
+	follower := g.addFollower()
+	checkInstaller := func(honest group.ValueReader, install rollup.SnapshotInstaller) {
+		otherFork := forgeLastBlock(t, honest, resolvedEpoch)
+		require.ErrorContains(t, install(otherFork, otherFork), "differs from the certified one")
+		require.ErrorIs(t, install(forgeLastBlock(t, honest, 2), honest), opstack.ErrNoMajority)
+		require.NoError(t, install(honest, otherFork, honest))
+	}
+	require.NoError(t, rollup.UseSnapshotInstaller(
+		t.Context(), &follower.Config, follower.Domain, rolluptest.NewRuntime(), g.members[0].name, checkInstaller))
 }
 
 // Without pinned signers one host could certify a ledger of its own, and this node's voter would sign what follows it.
