@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,13 +31,19 @@ type earlyCommit struct {
 	// durableIndexes holds the last announcement of each voter, this replica included.
 	durableIndexes map[uint64]uint64
 	// minReadIndexes holds the leader's last announcement as of the arrival of each unanswered read request.
-	minReadIndexes map[string]uint64
+	minReadIndexes map[readKey]uint64
+}
+
+// readKey identifies a read request. It includes the sender, because a non-voting replica can copy another's request.
+type readKey struct {
+	senderID uint64
+	request  string
 }
 
 func newEarlyCommit(node *raftNode, lastIndex uint64) *earlyCommit {
 	return &earlyCommit{
 		node: node, confChangeIndex: lastIndex, durableIndexes: map[uint64]uint64{},
-		minReadIndexes: map[string]uint64{},
+		minReadIndexes: map[readKey]uint64{},
 	}
 }
 
@@ -58,7 +65,9 @@ func (c *earlyCommit) observeMessage(message *raftpb.Message) {
 		}
 	case raftpb.MsgReadIndex:
 		if announced := c.durableIndexes[node.id]; node.isLeader() && announced > node.status.GetCommit() {
-			c.minReadIndexes[string(message.GetEntries()[0].GetData())] = announced
+			// This replica's own requests have no sender.
+			key := readKey{cmp.Or(from, node.id), string(message.GetEntries()[0].GetData())}
+			c.minReadIndexes[key] = announced
 		}
 	}
 }
@@ -73,9 +82,10 @@ func (c *earlyCommit) observeEntries(entries []*raftpb.Entry) {
 }
 
 // raiseReadIndex returns the index for which a read must wait, given Raft's answer.
-func (c *earlyCommit) raiseReadIndex(request []byte, index uint64) uint64 {
-	minIndex := c.minReadIndexes[string(request)]
-	delete(c.minReadIndexes, string(request))
+func (c *earlyCommit) raiseReadIndex(senderID uint64, request []byte, index uint64) uint64 {
+	key := readKey{senderID, string(request)}
+	minIndex := c.minReadIndexes[key]
+	delete(c.minReadIndexes, key)
 	return max(index, minIndex)
 }
 

@@ -135,3 +135,17 @@ func TestFollowerDoesNotCommitWithAnOutdatedMajority(t *testing.T) {
 		require.NoError(t, node.log.Close())
 	}
 }
+
+// A non-voting replica can send the request ID of another one.
+func TestReadRequestWithACopiedIDLowersNoReadIndex(t *testing.T) {
+	node := &raftNode{id: 1}
+	node.status.RaftState = raft.StateLeader
+	commit := newEarlyCommit(node, 0)
+	commit.durableIndexes[node.id] = 5
+	for _, senderID := range []uint64{2, 3, raft.None} {
+		commit.observeMessage(newReadRequest(senderID, 0))
+	}
+	for _, senderID := range []uint64{2, 3, node.id} {
+		require.EqualValues(t, 5, commit.raiseReadIndex(senderID, nil, 4), senderID)
+	}
+}

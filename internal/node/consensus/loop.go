@@ -195,7 +195,7 @@ func (l *loop) dispatchReady() {
 	}
 	l.previewEntries(&ready)
 	for _, answer := range ready.ReadStates {
-		answer.Index = l.earlyCommit.raiseReadIndex(answer.RequestCtx, answer.Index)
+		answer.Index = l.earlyCommit.raiseReadIndex(node.id, answer.RequestCtx, answer.Index)
 		l.barriers.confirm(answer)
 	}
 	for _, message := range ready.Messages {
@@ -214,7 +214,8 @@ func (l *loop) dispatchMessage(message *raftpb.Message) {
 		router.commits.push(message)
 		return
 	case raftpb.MsgReadIndexResp:
-		message.Index = new(l.earlyCommit.raiseReadIndex(message.GetEntries()[0].GetData(), message.GetIndex()))
+		request := message.GetEntries()[0].GetData()
+		message.Index = new(l.earlyCommit.raiseReadIndex(message.GetTo(), request, message.GetIndex()))
 	case raftpb.MsgSnap:
 		// The message carries no state: the follower downloads that itself.
 		l.node.raw.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
