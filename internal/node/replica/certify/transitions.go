@@ -141,43 +141,68 @@ func (t *Transitions) Check(ctx context.Context, payload []byte) (protocol.Hash,
 	if _, err := t.checker.waitForEpoch(ctx, epoch); err != nil {
 		return protocol.Hash{}, err
 	}
-	transition, isTrusted, err := t.readTransition(epoch)
+	transition, evidence, err := t.readTransition(epoch)
+	switch {
+	case err != nil:
+	case evidence == evidenceNone:
+		err = fmt.Errorf("the state has no confirmed transition for epoch %d", epoch)
+	case evidence == evidenceRoots:
+		err = t.checkExecuted(ctx, transition)
+	}
 	if err != nil {
 		return protocol.Hash{}, err
-	}
-	if !isTrusted {
-		return protocol.Hash{}, fmt.Errorf("the state has no confirmed transition for epoch %d", epoch)
 	}
 	return t.options.State.Domain().HashTransition(*transition), nil
 }
 
+// checkExecuted returns nil if this voter's rollup node has computed the transition's root from its parent root.
+func (t *Transitions) checkExecuted(ctx context.Context, transition *protocol.Transition) error {
+	computed, err := t.checker.settings.ReadRoot(ctx, transition.Epoch)
+	if err == nil && computed != (ComputedRoot{ParentRoot: transition.ParentRoot, Root: transition.Root}) {
+		return fmt.Errorf("epoch %d leads from %s to %s, but the rollup node has %s and %s",
+			transition.Epoch, transition.ParentRoot, transition.Root, computed.ParentRoot, computed.Root)
+	}
+	return err
+}
+
 // readTransition returns nil if the epoch is 0 or unresolved.
-func (t *Transitions) readTransition(epoch protocol.Uint64) (result *protocol.Transition, isTrusted bool, err error) {
+func (t *Transitions) readTransition(
+	epoch protocol.Uint64,
+) (result *protocol.Transition, evidence transitionEvidence, err error) {
 	err = t.options.State.ReadArchive(func(archive tournament.Archive) {
 		root := archive.GetRoot(epoch)
 		parent := archive.GetRoot(epoch - 1)
 		if epoch > 0 && root != nil && root.Epoch == epoch && parent != nil && parent.Epoch == epoch-1 {
 			result = new(protocol.NewTransition(parent.Root, *root))
-			isTrusted = t.checker.canSignTransition(archive, *parent, *root)
+			evidence = t.checker.findEvidence(archive, *parent, *root)
 		}
 	})
 	if err != nil {
-		return nil, false, err
+		return nil, evidenceNone, err
 	}
-	return result, isTrusted, nil
+	return result, evidence, nil
 }
 
-// canSignTransition reports whether two consecutive entries of the archive are of one chain. That both are trusted is
-// not enough, because a faulty voter can write the roots of two forks to the archive.
-func (c *checker) canSignTransition(archive tournament.Archive, parent, root protocol.Root) bool {
+// transitionEvidence is what the trusted claim IDs show about two consecutive entries of the archive.
+type transitionEvidence int
+
+const (
+	evidenceNone transitionEvidence = iota
+	// evidenceRoots means that both roots are trusted, but no checkpoints link them. They can be of two forks, because
+	// a restore trusts each certified root in a bridge's record, and that bridge may be on a faulty host.
+	evidenceRoots
+	// evidenceLink means that an honest host has computed the second root from the first.
+	evidenceLink
+)
+
+func (c *checker) findEvidence(archive tournament.Archive, parent, root protocol.Root) transitionEvidence {
 	switch {
 	case !c.hasNode():
-		return true
+		return evidenceLink
 	case !c.canSign(archive, root) || !c.canSign(archive, parent):
-		return false
-	case c.claims.findParent(archive, root) != nil:
-		return true
+		return evidenceNone
+	case c.claims.findParent(archive, root) == nil:
+		return evidenceRoots
 	}
-	// A root without checkpoints is trusted only if the operator has configured it, together with its parent.
-	return parent.Epoch == 0 || c.claims.configured[toKey(parent)]
+	return evidenceLink
 }
