@@ -32,6 +32,9 @@ another relayer is faster.
 | Batch size | a binary search | up to seven simulations of 60 million gas |
 | | **proportional guesses within a bracket** | 200 roots take 3 blocks. Their state alone needs 2.4 |
 
+A suggestion of 400 gwei cost 0.4 ETH a root. It now counts only up to 2 gwei or a quarter of the base fee, unless the latest block
+is busy and pays more. A wallet that can't pay the tip offers what it has above the base fee.
+
 A command may not repeat its call, so it keeps one nonce, and takes another only if the node refused every transaction
 as underpriced.
 
@@ -75,5 +78,3 @@ obtain the highest guessed tip, which is about the base fee, at one head.
 - Under the Osaka rules a transaction has at most 16.7 million gas, and a relayer sends one batch of roots per block. A second
   would have to be simulated on top of the first.
 - The texts of other clients' rejections are untested. Only geth ran.
-- A replica cannot know the portal's liabilities without the logs of both chains. It compares the balance with
-  `min_portal_balance`, and `withdrawal status` compares it with the one withdrawal.

@@ -25,10 +25,6 @@ Cancelling every other attempt of a proving job was rejected: a stalled attempt 
 
 - A refusal with status 200 is repeated only if its text names a rate limit or too many requests. A bare `limit exceeded` can
   also mean that a log query is too large.
-- The sender trusts `eth_maxPriorityFeePerGas` up to `max_fee_per_gas`. A suggestion of 400 gwei costs about 0.4 ETH a root. A wallet
-  that cannot pay the suggested tip sends nothing, although it could pay the base fee. It is then not ready.
-- `withdrawal status` and the dashboard find out whether a finalized withdrawal was paid with one log query of the last 10,000
-  blocks. After that, or if the node refuses the range, they say that they cannot tell.
 - The schedule's bounds are those of one prover. Provers that share executors but choose different segments queue behind each
   other, and an executor serves them in order of arrival, not of epoch. `schedule/doc.go` now states that assumption.
 - A real chain finalizes in steps of at least one L1 epoch, which is 192 two-second blocks, and of one batch. The pipeline gets

@@ -145,7 +145,7 @@ func TestDeployAttachesToAnExistingPortal(t *testing.T) {
 	d.Options.ReportCall = func(call l1.Call) { t.Errorf("unexpected call %s", call.Description) }
 	chain.Deploy(d)
 	require.Equal(t, l1.GetGameType(d.Domain), readValue[uint32](t, d.Portal, "respectedGameType"))
-	chain.SendCall(d.NewTransitionsCall(d.NewTransition(1, d.Replicas...))) // The predecessor had the same root and block.
+	chain.SendCall(d.NewTransitionsCall(d.NewTransition(1, d.Replicas...))) // The predecessor had the same root.
 }
 
 func TestPausersCanOnlyPause(t *testing.T) {

@@ -22,8 +22,8 @@ func GetNextBaseFee(head *types.Header) *big.Int {
 	return addWei(head.BaseFee, maxWei(scaleWei(head.BaseFee, head.GasUsed-target, denominator), big.NewInt(1)))
 }
 
-// SuggestFees returns a tip, and a cap that allows the base fee to double. The tip is the node's suggestion, but at most
-// 2 gwei or a quarter of the base fee, unless head is busy with transactions that pay more.
+// SuggestFees returns a tip, and a cap that allows the base fee to double. The tip is the node's suggestion, but at
+// most 2 gwei or a quarter of the base fee, unless head is busy with transactions that pay more.
 func (c *Client) SuggestFees(ctx context.Context, head *types.Header) (Fees, error) {
 	if head.BaseFee == nil {
 		return Fees{}, fmt.Errorf("L1 block %d has no base fee", head.Number)

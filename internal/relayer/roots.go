@@ -27,7 +27,9 @@ func (r *relayer) newRootBatch(contracts *l1.Contracts, summary protocol.Summary
 	return batch
 }
 
-func (r *relayer) readTransitions(ctx context.Context, first protocol.Uint64, limit int) ([]protocol.Transition, error) {
+func (r *relayer) readTransitions(
+	ctx context.Context, first protocol.Uint64, limit int,
+) ([]protocol.Transition, error) {
 	transitions, err := r.arbiter.GetTransitions(ctx, first, limit)
 	for index, transition := range transitions {
 		digest := r.contracts.Domain.HashTransition(transition)

@@ -21,8 +21,8 @@ const (
 )
 
 // errPlainWithdrawal is a rule of admission and not of execution, so stored blocks with such a transfer stay valid.
-var errPlainWithdrawal = fmt.Errorf("%w: a plain transfer to the message passer gets only %d gas on L1, which can lose "+
-	"it: call initiateWithdrawal with a gas limit of %d",
+var errPlainWithdrawal = fmt.Errorf("%w: a plain transfer to the message passer gets only %d gas on L1, which can "+
+	"lose it: call initiateWithdrawal with a gas limit of %d",
 	chain.ErrInvalidTransaction, opstack.DefaultGasLimit, opstack.SafeGasLimit)
 
 // chainAccess gives users the same answers on every node. It is safe for concurrent use.
