@@ -53,3 +53,9 @@ after the seal with validity. But a proof of 20 CPU-seconds took about 31 s and 
 tunnels, which used more than 80 CPU-seconds on each host, and proofs now yield to every other process. That probably explains
 part of the difference, which was not isolated. The lower priority is a trade: dae5c98's earlier figures on such machines were
 78.1 s and 512 ms.
+
+## Where the CPU time of three hosts goes
+
+Question: why does a proof of 20 CPU-seconds take 31 s on three real hosts, and 21 s on loopback? One machine does not show it.
+The layout is the same three hosts and one machine for the load, now with each process's CPU time, the time that its threads
+wait for a core, and each link's bytes sampled every second.
