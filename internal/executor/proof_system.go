@@ -41,7 +41,7 @@ type Assignment struct {
 	Job
 	// IsBackground means that the job must not compete with others for any resource besides its core.
 	IsBackground bool
-	// ReportWork sets the job's stage and adds to Progress.Work.
+	// ReportWork sets the job's stage and adds to Progress.Work. In StageProving it blocks while the job is paused.
 	ReportWork func(stage Stage, amount int)
 }
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/prometheus/client_golang/prometheus"
@@ -88,6 +89,7 @@ func (s *scheduler) nextSequence() uint64 {
 }
 
 func (s *scheduler) assignSlots() {
+	defer s.pauseBackups()
 	for next := s.selectQueued(); next != nil && s.slotCount > 0; next = s.selectQueued() {
 		if len(s.running) == s.slotCount {
 			// Among the tasks of the lowest priority, the newest loses the least work.
@@ -101,6 +103,15 @@ func (s *scheduler) assignSlots() {
 			s.releaseSlot(preempted)
 		}
 		s.startAttempt(next)
+	}
+}
+
+// pauseBackups stops the backups exactly while a job with a seal runs. A slot is a whole core only on an otherwise idle
+// host, so they would slow that job. They keep their slots and their work.
+func (s *scheduler) pauseBackups() {
+	hasSealedJob := slices.ContainsFunc(s.running, func(t *task) bool { return t.getPriority() == priorityOwn })
+	for _, t := range s.running {
+		t.attempt.setPaused(hasSealedJob && t.getPriority() == priorityBackup)
 	}
 }
 
@@ -128,7 +139,9 @@ func (s *scheduler) selectQueued() *task {
 
 func (s *scheduler) startAttempt(t *task) {
 	ctx, cancel := context.WithCancel(context.Background())
-	current := &attempt{cancel: cancel, start: s.nextSequence(), isBackground: t.getPriority() <= priorityGuest}
+	current := &attempt{
+		cancel: cancel, start: s.nextSequence(), startTime: time.Now(), isBackground: t.getPriority() <= priorityGuest,
+	}
 	t.attempt = current
 	t.stage.Store(int32(StageFetching))
 	s.running = append(s.running, t)
@@ -136,10 +149,7 @@ func (s *scheduler) startAttempt(t *task) {
 		owner.lastStart = current.start
 	}
 	assignment := Assignment{Job: t.job, IsBackground: current.isBackground, ReportWork: func(stage Stage, amount int) {
-		if ctx.Err() == nil {
-			t.stage.Store(int32(stage))
-			t.work.Add(uint64(amount))
-		}
+		t.reportWork(ctx, current, stage, amount)
 	}}
 	s.attempts.Go(func() {
 		transition, err := s.runAttempt(ctx, assignment)
@@ -170,7 +180,9 @@ func (s *scheduler) finishAttempt(t *task, finished *attempt, transition Transit
 	s.jobCount.WithLabelValues(status.Code(err).String()).Inc()
 	logger := s.logger.With("epoch", uint64(t.job.Epoch), "segment", uint64(t.job.Segment))
 	if err == nil {
-		logger.Info("proved a segment", "before_seal", t.job.IsBeforeSeal)
+		logger.Info("proved a segment", "before_seal", t.job.IsBeforeSeal,
+			"duration", time.Since(finished.startTime).Round(time.Millisecond),
+			"fetch_duration", time.Duration(finished.fetchDuration.Load()).Round(time.Millisecond))
 		s.results.Add(t.job, t)
 	} else {
 		logger.Warn("job failed", "error", err)

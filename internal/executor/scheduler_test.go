@@ -164,3 +164,29 @@ func TestCancelledJobsOfGuestsStayWithinTheSlots(t *testing.T) {
 		s.expectProof(ownCall, 50, proofTime)
 	})
 }
+
+// steppingSystem reports work once per second of the simulated clock, so it can be paused.
+type steppingSystem struct{ ProofSystem }
+
+func (steppingSystem) Prove(ctx context.Context, assignment Assignment) (Transition, error) {
+	for range proofTime / time.Second {
+		assignment.ReportWork(StageProving, 1)
+		time.Sleep(time.Second)
+	}
+	return Transition{}, ctx.Err()
+}
+
+func TestBackupsPauseBesideAJobWithASealAndKeepTheirWork(t *testing.T) {
+	simulateScheduler(t, 4, func(s *simulation) {
+		s.system = steppingSystem{}
+		const sealTime = 4500 * time.Millisecond
+		const remainingWork = proofTime - 5*time.Second
+		s.expectProof(call{priority: priorityBeforeSeal}, 0, proofTime)
+		s.expectProof(call{priority: priorityBackup}, 1, sealTime+proofTime+remainingWork)
+		s.expectProof(call{priority: priorityBackup}, 2, sealTime+time.Second+remainingWork)
+		time.Sleep(sealTime)
+		s.expectProof(ownCall, 3, sealTime+proofTime)
+		time.Sleep(time.Second)
+		s.expectProof(ownCall, 2, sealTime+time.Second+remainingWork)
+	})
+}

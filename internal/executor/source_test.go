@@ -3,11 +3,14 @@ package executor
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -15,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -213,4 +217,39 @@ func TestUnusableNodeIsReportedWithoutItsAPIKey(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, info.NotReadyReason, "no rollup node is usable")
 	require.NotContains(t, info.NotReadyReason+f.runtime.CheckReadiness().Error(), apiKey)
+}
+
+// requirePrefetchOrigins prefetches two epochs, and compares the large objects that the second node has supplied with
+// expectedPaths. The first node's responses pass through change.
+func requirePrefetchOrigins(t *testing.T, change func(*http.Response) io.Reader, expectedPaths ...string) {
+	f := newLargeFixture(t)
+	f.config.CacheEpochs = 2
+	f.config.RollupURL = f.startProxy(t, "/", change)
+	var suppliedPaths sync.Map
+	f.config.RollupURLs = []string{f.startProxy(t, "/", func(response *http.Response) io.Reader {
+		if response.ContentLength > 1000 {
+			suppliedPaths.Store(response.Request.URL.Path, true)
+		}
+		return response.Body
+	})}
+	f.startExecutor(t).waitForGauge(t, "arbiter_executor_cached_segments", 16)
+	require.ElementsMatch(t, expectedPaths, slices.Collect(maps.Keys(maps.Collect(suppliedPaths.Range))))
+}
+
+func TestPrefetchReturnsToTheFirstNode(t *testing.T) {
+	failedPath := chain.FormatSegmentPath(1, 6)
+	failWith := func(statusCode int) func(*http.Response) io.Reader {
+		return func(response *http.Response) io.Reader {
+			if response.Request.URL.Path == failedPath {
+				response.StatusCode = statusCode
+			}
+			return response.Body
+		}
+	}
+	t.Run("after an object that it lacks", func(t *testing.T) {
+		requirePrefetchOrigins(t, failWith(http.StatusNotFound), failedPath)
+	})
+	t.Run("in the epoch after a failure", func(t *testing.T) {
+		requirePrefetchOrigins(t, failWith(http.StatusBadGateway), failedPath, chain.FormatSegmentPath(1, 7))
+	})
 }

@@ -67,6 +67,42 @@ type attempt struct {
 	cancel       context.CancelFunc
 	start        uint64
 	isBackground bool
+	// resumed is not nil while the attempt is paused, and is closed when the pause ends.
+	resumed atomic.Pointer[chan struct{}]
+	// startTime is when the attempt got its slot, and fetchDuration the nanoseconds from then until StageProving.
+	startTime     time.Time
+	fetchDuration atomic.Int64
+}
+
+// setPaused requires the scheduler's mutex.
+func (a *attempt) setPaused(isPaused bool) {
+	if isPaused {
+		a.resumed.CompareAndSwap(nil, new(make(chan struct{})))
+	} else if resumed := a.resumed.Swap(nil); resumed != nil {
+		close(*resumed)
+	}
+}
+
+// reportWork implements Assignment.ReportWork for the attempt whose context is ctx. Only the proving stage pauses,
+// because a paused download would time out.
+func (t *task) reportWork(ctx context.Context, a *attempt, stage Stage, amount int) {
+	if ctx.Err() != nil {
+		return
+	}
+	previousStage := Stage(t.stage.Swap(int32(stage)))
+	t.work.Add(uint64(amount))
+	if stage != StageProving {
+		return
+	}
+	if previousStage != StageProving {
+		a.fetchDuration.Store(int64(time.Since(a.startTime)))
+	}
+	if resumed := a.resumed.Load(); resumed != nil {
+		select {
+		case <-*resumed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (t *task) getPriority() priority {

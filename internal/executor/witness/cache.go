@@ -32,6 +32,7 @@ type cachedSegment struct {
 // format nor a clean-up.
 type epochCache struct {
 	epoch         protocol.Uint64
+	segmentCount  int
 	file          *os.File
 	segmentHashes atomic.Pointer[[]protocol.Hash]
 	// verifiedCount is the number of leading segments that have been executed against the seal.
@@ -41,23 +42,28 @@ type epochCache struct {
 	segments []cachedSegment
 
 	// The prefetching goroutine owns the remaining fields. ledger is the ledger after the last of segments.
-	ledger   chain.Ledger
-	fileSize int64
+	ledger chain.Ledger
+	// storedLedger is the copy of ledger in the file. Its size is 0 if there is none.
+	storedLedger extent
+	fileSize     int64
 	// replaySize is the size of the segments since the last stored ledger.
 	replaySize int
 	// verifiedRoot is the root after the verified segments.
 	verifiedRoot protocol.Hash
 }
 
-func newEpochCache(directory string, epoch protocol.Uint64, ledger chain.Ledger) (*epochCache, error) {
+func newEpochCache(
+	directory string, epoch protocol.Uint64, segmentCount int, ledger chain.Ledger,
+) (*epochCache, error) {
 	file, err := os.CreateTemp(directory, "epoch-")
 	if err != nil {
 		return nil, err
 	}
-	if err := os.Remove(file.Name()); err != nil {
+	cache := &epochCache{epoch: epoch, segmentCount: segmentCount, file: file, ledger: ledger}
+	if err := errors.Join(os.Remove(file.Name()), cache.storeLedger()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &epochCache{epoch: epoch, file: file, ledger: ledger, replaySize: len(ledger)}, nil
+	return cache, nil
 }
 
 func (c *epochCache) listSegments() []cachedSegment {
@@ -68,33 +74,56 @@ func (c *epochCache) listSegments() []cachedSegment {
 
 func (c *epochCache) countSegments() int { return len(c.listSegments()) }
 
-// appendSegment stores the next segment. It also stores the ledger whenever the segments since the last copy are as
-// large as the ledger, so that copies take at most half of the file and a job replays at most a ledger's size.
+// appendSegment stores the next segment, and then prepares for the following one while jobs can already use this one.
+//
+// It stores the ledger whenever the segments since the last copy are as large as the ledger, so that copies take about
+// half of the file and a job replays at most a ledger's size. The last segment always has a copy, because a validity
+// proof waits for its job.
 func (c *epochCache) appendSegment(encoding []byte) error {
 	witness, err := chain.DecodeWitness(encoding)
 	if err != nil {
 		return err
 	}
-	segment := cachedSegment{ledger: extent{offset: c.fileSize}}
-	if c.replaySize >= len(c.ledger) {
-		segment.ledger.size = len(c.ledger)
+	stored, err := c.appendData(encoding)
+	if err != nil {
+		return err
 	}
-	segment.encoding = extent{offset: c.fileSize + int64(segment.ledger.size), size: len(encoding)}
-	_, ledgerErr := c.file.WriteAt(c.ledger[:segment.ledger.size], segment.ledger.offset)
-	_, encodingErr := c.file.WriteAt(encoding, segment.encoding.offset)
-	if err := errors.Join(ledgerErr, encodingErr); err != nil {
-		return fmt.Errorf("write to cache_dir: %w", err)
-	}
-	if segment.ledger.size > 0 {
-		c.replaySize = 0
-	}
-	c.replaySize += len(encoding)
-	c.fileSize = segment.encoding.offset + int64(len(encoding))
-	applyTransfers(c.ledger, witness)
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.segments = append(c.segments, segment)
+	c.segments = append(c.segments, cachedSegment{encoding: stored, ledger: c.storedLedger})
+	c.mutex.Unlock()
+
+	missingCount := c.segmentCount - c.countSegments()
+	if missingCount == 0 {
+		c.ledger = nil
+		return nil
+	}
+	applyTransfers(c.ledger, witness)
+	c.storedLedger = extent{}
+	c.replaySize += len(encoding)
+	if c.replaySize < len(c.ledger) && missingCount > 1 {
+		return nil
+	}
+	return c.storeLedger()
+}
+
+// storeLedger leaves the cache usable if it fails, unless the cache is empty.
+func (c *epochCache) storeLedger() error {
+	stored, err := c.appendData(c.ledger)
+	if err != nil {
+		return err
+	}
+	c.storedLedger = stored
+	c.replaySize = 0
 	return nil
+}
+
+func (c *epochCache) appendData(data []byte) (extent, error) {
+	stored := extent{offset: c.fileSize, size: len(data)}
+	if _, err := c.file.WriteAt(data, stored.offset); err != nil {
+		return extent{}, fmt.Errorf("write to cache_dir: %w", err)
+	}
+	c.fileSize += int64(len(data))
+	return stored, nil
 }
 
 // buildWitness returns a witness without SegmentHashes.

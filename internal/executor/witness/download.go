@@ -82,8 +82,10 @@ func (d *downloader) describeError(index int, err error) error {
 }
 
 // openAny returns the first successful response of any node. The response lasts until ctx ends.
+// That node becomes the preferred one, unless the preferred one works and only lacks the object.
 func (d *downloader) openAny(ctx context.Context, path string, offset int) (reply, error) {
 	firstIndex := int(d.preferred.Load())
+	var isFirstBehind atomic.Bool
 	hedge := service.Hedge[reply]{
 		TargetCount: len(d.urls), Delay: hedgeDelay, DelayFactor: 4, Discard: reply.close,
 		Attempt: func(undecided context.Context, number int) (reply, error) {
@@ -94,13 +96,16 @@ func (d *downloader) openAny(ctx context.Context, path string, offset int) (repl
 			response, err := d.openResponse(ctx, d.urls[index], path, offset) //nolint:bodyclose // See reply.close.
 			if err != nil {
 				cancel(nil)
+				if number == 0 && errors.Is(err, errNotFound) {
+					isFirstBehind.Store(true)
+				}
 				return reply{}, d.describeError(index, err)
 			}
 			return reply{index: index, response: response, cancel: cancel}, nil
 		},
 	}
 	opened, errs := hedge.Run(ctx)
-	if errs == nil {
+	if errs == nil && !isFirstBehind.Load() {
 		d.preferred.Store(int64(opened.index))
 	}
 	return opened, errors.Join(errs...)

@@ -20,13 +20,14 @@ const (
 	// and has received data within prefetchIdleTimeout.
 	maxAwaitedSegments  = 3
 	prefetchIdleTimeout = 800 * time.Millisecond
+	// maxCatchUpDelay is about the time that a full-size segment takes from another host.
+	maxCatchUpDelay = 500 * time.Millisecond
 	// MinPrefetchSize is the witness size below which a download at the time of the job costs only milliseconds.
 	MinPrefetchSize = 256 << 10
 )
 
 func (s *Source) prefetchEpochs(ctx context.Context) {
 	defer s.dropEpochs(func(protocol.Uint64) bool { return true })
-	var wrongCacheCount int64
 	for ctx.Err() == nil {
 		s.waitForUrgentDownloads(ctx)
 		hasAdvanced, err := s.prefetchNext(ctx)
@@ -41,13 +42,16 @@ func (s *Source) prefetchEpochs(ctx context.Context) {
 			service.Sleep(ctx, pollInterval)
 		}
 		if errors.Is(err, errWrongCache) {
-			service.Sleep(ctx, min(time.Duration(wrongCacheCount)*retryInterval, maxWrongCacheDelay))
-			// The cache may have had several origins, so the nodes take turns regardless of the current preference.
-			wrongCacheCount++
-			s.downloader.preferred.Store(wrongCacheCount)
+			service.Sleep(ctx, min(time.Duration(s.wrongCacheCount)*retryInterval, maxWrongCacheDelay))
+			s.wrongCacheCount++
+			s.resetPreferredNode()
 		}
 	}
 }
+
+// resetPreferredNode selects the first node, which is on the executor's host if any is. Each wrong cache moves that
+// choice on by one, regardless of the current preference, because the cache may have had several origins.
+func (s *Source) resetPreferredNode() { s.downloader.preferred.Store(s.wrongCacheCount) }
 
 // prefetchNext downloads at most one object, for the oldest unresolved epoch that lacks one. That epoch's dispute is
 // the first to delay settlement.
@@ -68,7 +72,6 @@ func (s *Source) prefetchNext(ctx context.Context) (hasAdvanced bool, err error)
 		case !isStarted:
 			err = s.startEpoch(ctx, epoch)
 		case cache.countSegments() == domain.SegmentCount() && cache.segmentHashes.Load() != nil:
-			cache.ledger = nil
 			continue
 		case cache.countSegments() == domain.SegmentCount():
 			_, err = s.loadSegmentHashes(ctx, cache)
@@ -83,11 +86,13 @@ func (s *Source) prefetchNext(ctx context.Context) (hasAdvanced bool, err error)
 }
 
 func (s *Source) startEpoch(ctx context.Context, epoch protocol.Uint64) error {
+	s.resetPreferredNode()
+	s.waitForPreferredNode(ctx, s.options.Domain.EpochEndBlock(epoch-1))
 	ledger, err := s.downloader.download(ctx, chain.FormatLedgerPath(epoch), func(int) {})
 	if err != nil {
 		return err
 	}
-	cache, err := newEpochCache(s.options.CacheDirectory, epoch, ledger)
+	cache, err := newEpochCache(s.options.CacheDirectory, epoch, s.options.Domain.SegmentCount(), ledger)
 	if err != nil {
 		return err
 	}
@@ -96,12 +101,30 @@ func (s *Source) startEpoch(ctx context.Context, epoch protocol.Uint64) error {
 }
 
 func (s *Source) extendEpoch(ctx context.Context, cache *epochCache) error {
-	path := chain.FormatSegmentPath(cache.epoch, protocol.Uint64(cache.countSegments()))
+	segment := protocol.Uint64(cache.countSegments())
+	s.waitForPreferredNode(ctx, s.options.Domain.SegmentEndBlock(cache.epoch, segment))
+	path := chain.FormatSegmentPath(cache.epoch, segment)
 	encoding, err := s.downloader.download(ctx, path, func(size int) { s.prefetchedSize.Add(int64(size)) })
 	if err != nil {
 		return err
 	}
 	return cache.appendSegment(encoding)
+}
+
+// waitForPreferredNode waits up to maxCatchUpDelay for a node that is less than one segment before block. Otherwise
+// every host's download would go to the node that executes blocks first, and cross its link.
+func (s *Source) waitForPreferredNode(ctx context.Context, block protocol.Uint64) {
+	ctx, cancel := context.WithTimeout(ctx, maxCatchUpDelay)
+	defer cancel()
+	preferred := s.nodes[int(s.downloader.preferred.Load())%len(s.nodes)]
+	poll := *preferred.lastPoll.Load()
+	for poll.err == nil {
+		head := poll.availability.HeadBlock
+		if head >= block || head+s.options.Domain.BlocksPerSegment <= block || !service.Sleep(ctx, pollInterval/10) {
+			return
+		}
+		poll.availability, poll.err = preferred.readAvailability(ctx, s.options.Domain.GenesisHash)
+	}
 }
 
 // waitForPrefetch returns once a segment that is about to be cached is cached, or the prefetch has stopped.

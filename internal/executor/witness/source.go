@@ -58,6 +58,8 @@ type Source struct {
 	requestCount atomic.Int64
 	// prefetchedSize counts the bytes of segments that the prefetch has received.
 	prefetchedSize atomic.Int64
+	// wrongCacheCount counts the caches that failed their verification. The goroutine of prefetchEpochs owns it.
+	wrongCacheCount int64
 	// lastSealed is the last result of GetSealedHashes.
 	lastSealed atomic.Pointer[sealedHashes]
 	// settlement is the last result of readSettlement.

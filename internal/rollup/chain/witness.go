@@ -35,17 +35,59 @@ type Witness struct {
 // EncodePrefix returns the part of the encoding that precedes Ledger.
 func (w *Witness) EncodePrefix() ([]byte, error) { return rlp.EncodeToBytes(w) }
 
-// DecodeWitness returns a witness whose Ledger shares memory with data.
+// DecodeWitness returns a witness whose Ledger and transfers share memory with data.
 func DecodeWitness(data []byte) (*Witness, error) {
 	_, ledger, err := rlp.SplitList(data)
 	witness := &Witness{Ledger: ledger}
 	if err == nil {
-		err = rlp.DecodeBytes(data[:len(data)-len(ledger)], witness)
+		prefix := data[:len(data)-len(ledger)]
+		err = decodeFields(prefix, &witness.Parent, &witness.Nodes, &witness.Bodies, &witness.SegmentHashes)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("malformed witness: %w", err)
 	}
 	return witness, nil
+}
+
+// decodeFields decodes the elements of an RLP list. Unlike rlp.DecodeBytes, it does not copy transfers.
+func decodeFields(list []byte, fields ...any) error {
+	elements, err := rlp.SplitListValues(list)
+	if err != nil {
+		return err
+	}
+	if len(elements) != len(fields) {
+		return fmt.Errorf("list has %d elements, expected %d", len(elements), len(fields))
+	}
+	for index, element := range elements {
+		switch field := fields[index].(type) {
+		case *[]Body:
+			*field, err = decodeBodies(element)
+		case *Transfers:
+			*field, _, err = rlp.SplitString(element)
+		default:
+			err = rlp.DecodeBytes(element, field)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decodeBodies(list []byte) ([]Body, error) {
+	elements, err := rlp.SplitListValues(list)
+	if err != nil {
+		return nil, err
+	}
+	var bodies []Body
+	for _, element := range elements {
+		var body Body
+		if err := decodeFields(element, &body.Transactions, &body.Transfers); err != nil {
+			return nil, err
+		}
+		bodies = append(bodies, body)
+	}
+	return bodies, nil
 }
 
 // CollectNodes sets Nodes by executing the signed transactions of Bodies on Parent.
