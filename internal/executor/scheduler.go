@@ -89,7 +89,7 @@ func (s *scheduler) nextSequence() uint64 {
 }
 
 func (s *scheduler) assignSlots() {
-	defer s.pauseBackups()
+	defer s.pauseJobsBeforeSeal()
 	for next := s.selectQueued(); next != nil && s.slotCount > 0; next = s.selectQueued() {
 		if len(s.running) == s.slotCount {
 			// Among the tasks of the lowest priority, the newest loses the least work.
@@ -106,12 +106,13 @@ func (s *scheduler) assignSlots() {
 	}
 }
 
-// pauseBackups stops the backups exactly while a job with a seal runs. A slot is a whole core only on an otherwise idle
-// host, so they would slow that job. They keep their slots and their work.
-func (s *scheduler) pauseBackups() {
+// pauseJobsBeforeSeal stops those jobs exactly while a prover's job with a seal runs. A slot is a whole core only on an
+// otherwise idle host, so they would slow that job. They keep their slots and their work.
+func (s *scheduler) pauseJobsBeforeSeal() {
 	hasSealedJob := slices.ContainsFunc(s.running, func(t *task) bool { return t.getPriority() == priorityOwn })
 	for _, t := range s.running {
-		t.attempt.setPaused(hasSealedJob && t.getPriority() == priorityBackup)
+		isBeforeSeal := t.getPriority() == priorityBackup || t.getPriority() == priorityBeforeSeal
+		t.attempt.setPaused(hasSealedJob && isBeforeSeal)
 	}
 }
 

@@ -176,12 +176,13 @@ func (steppingSystem) Prove(ctx context.Context, assignment Assignment) (Transit
 	return Transition{}, ctx.Err()
 }
 
-func TestBackupsPauseBesideAJobWithASealAndKeepTheirWork(t *testing.T) {
-	simulateScheduler(t, 4, func(s *simulation) {
+func TestJobsBeforeTheSealPauseBesideAJobWithASealAndKeepTheirWork(t *testing.T) {
+	simulateScheduler(t, 5, func(s *simulation) {
 		s.system = steppingSystem{}
 		const sealTime = 4500 * time.Millisecond
 		const remainingWork = proofTime - 5*time.Second
-		s.expectProof(call{priority: priorityBeforeSeal}, 0, proofTime)
+		s.expectProof(call{priority: priorityBeforeSeal}, 0, sealTime+proofTime+remainingWork)
+		s.expectProof(firstGuest, 4, proofTime)
 		s.expectProof(call{priority: priorityBackup}, 1, sealTime+proofTime+remainingWork)
 		s.expectProof(call{priority: priorityBackup}, 2, sealTime+time.Second+remainingWork)
 		time.Sleep(sealTime)
