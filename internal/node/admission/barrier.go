@@ -17,9 +17,15 @@ const (
 	scopeCount
 )
 
+// demotedBarrierDelay lets the rejections of demoted clients share barriers. Each barrier costs every voter a round
+// trip, which takes more CPU time than the rejection itself.
+const demotedBarrierDelay = 25 * time.Millisecond
+
 // barrierQueue runs callbacks after read barriers, in the order of their arrival, without a goroutine for each.
 type barrierQueue struct {
 	waitForBarrier func(context.Context) error
+	// delay is the time for which the first callback of a batch waits for others.
+	delay time.Duration
 
 	mutex sync.Mutex
 	// waiting holds the callbacks whose barrier has not been requested yet.
@@ -31,13 +37,13 @@ type barrierQueue struct {
 // ScheduleAfterBarrier queues a job once the local state includes every write that was acknowledged before this call.
 // If the replica can't confirm that, run gets a retryable error.
 func (s *Session) ScheduleAfterBarrier(scope Scope, kind Kind, estimate time.Duration, run func(error)) {
-	s.afterBarrier(scope, func(err error) { s.Schedule(kind, estimate, func() { run(err) }) })
+	s.afterBarrier(s.selectClass(KindStatus), scope, func(err error) { s.Schedule(kind, estimate, func() { run(err) }) })
 }
 
 // afterBarrier calls resume, which must not block.
-func (s *Session) afterBarrier(scope Scope, resume func(error)) {
+func (s *Session) afterBarrier(owner class, scope Scope, resume func(error)) {
 	s.addPending(&s.barrierWaitCount, 1)
-	s.controller.barriers[s.selectClass(KindStatus)][scope].addCallback(func(err error) {
+	s.controller.barriers[owner][scope].addCallback(func(err error) {
 		resume(err)
 		s.addPending(&s.barrierWaitCount, -1)
 	})
@@ -53,6 +59,7 @@ func (q *barrierQueue) addCallback(resume func(error)) {
 }
 
 func (q *barrierQueue) serveBatch() {
+	time.Sleep(q.delay)
 	done := make(chan struct{})
 	defer close(done)
 	q.mutex.Lock()

@@ -77,6 +77,7 @@ func New(options Options) *Controller {
 		c.barriers[owner][ScopeState].waitForBarrier = options.Replica.WaitForReadIndex
 		c.barriers[owner][ScopeRoots].waitForBarrier = options.Replica.WaitForRootIndex
 	}
+	c.barriers[classDemoted][ScopeState].delay = demotedBarrierDelay
 	c.rules.Store(&cachedRules{Rules: c.domain.GetInitialRules()})
 	c.sessions = connlimit.NewTable(connlimit.Options{
 		MaxConnections: options.MaxSessions, MaxHeldBytes: computeMemoryLimit(c.domain),

@@ -30,7 +30,8 @@ type steppedReplica struct {
 	machine      *tournament.Machine
 	store        *tournament.MemoryStore
 	// lagging holds commands that a majority has committed and that the next barrier applies.
-	lagging []tournament.Command
+	lagging      []tournament.Command
+	barrierCount int
 
 	logMutex   sync.Mutex
 	commands   []tournament.Command
@@ -51,6 +52,7 @@ func (r *steppedReplica) WaitForReadIndex(context.Context) error {
 	defer r.machineMutex.Unlock()
 	r.machine.Apply(0, r.lagging)
 	r.lagging = nil
+	r.barrierCount++
 	return r.barrierErr
 }
 

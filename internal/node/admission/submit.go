@@ -47,7 +47,11 @@ func (o submissionOrigin) Schedule(estimate time.Duration, run func()) {
 func (o submissionOrigin) Charge(extra time.Duration) { o.session.Charge(KindSubmission, extra, 0) }
 
 func (o submissionOrigin) AfterBarrier(resume func(error)) {
-	o.session.afterBarrier(ScopeState, resume)
+	owner := classDemoted
+	if o.session.selectClass(KindSubmission) != classDemoted {
+		owner = o.session.selectClass(KindStatus)
+	}
+	o.session.afterBarrier(owner, ScopeState, resume)
 }
 
 func (o submissionOrigin) RecordAdmission(admission precheck.Admission) {
