@@ -10,8 +10,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -145,11 +143,7 @@ func (o *operator) followRestoreSteps(output string, waitForSettlement func()) {
 		case strings.HasPrefix(line, "arbiter "):
 			o.runCommand(strings.TrimPrefix(line, "arbiter "))
 		case strings.Contains(line, "Replace each replica's data directory"):
-			for _, node := range o.GetInstances(deployment.Node) {
-				require.NoError(o.t, os.RemoveAll(node.GetDataDirectory()))
-				restored := filepath.Join(o.directory, "restored", node.Name)
-				require.NoError(o.t, os.Rename(restored, node.GetDataDirectory()))
-			}
+			o.installRestoredDirectories()
 		case strings.Contains(line, "start every service"):
 			for _, process := range o.running {
 				require.NoError(o.t, process.Start())

@@ -85,7 +85,7 @@ A third model did this. "Before" says what was seen without the fix. Where it sa
 | The bridge accepted epoch n of one fork and n + 1 of another. | b9d2d45 checks the link with `getCheckpoints`. Bridges record the checkpoints, and a restore serves them again. | With the check removed, `TestCertifiedRootOfAnotherForkIsRefused` fails. |
 | A voter on fork Y adopted the certificate of X at n, and then signed Y's root of n + 1 as its child. Claim IDs would have linked the two forks. | b9d2d45 also compares the parent's root with the voter's node. | With the comparison removed, `TestVoterDoesNotAttachItsForkToACertifiedRootOfAnother` fails. |
 | `trusted_release_hash` did not cover `imported`. | b9d2d45 removes the key. The trusted history lists whole releases. | read |
-| Roots that dae5c98 had restored could not be certified, and three keys had to be set by hand. | `restore` and `init --upgrade` (8303f20) write `trusted-history.json`. | read |
+| Roots that dae5c98 had restored could not be certified, and three keys had to be set by hand. | `restore` and `init --upgrade` (8303f20) write `trusted-history.json`. `TestClusterThatTheSecondReleaseRestoredUpgradesAllAtOnce` runs it. | read |
 | A forged state omitted the withdrawal of an approval. | a28b25d keeps the hash of the verified actions in a local file. | The voter signed the withdrawn set. |
 | A non-voting replica's acknowledgements had no limit. | a8c32c9 admits 40,000 a second, and drops heartbeat responses above 100. | A voter took 12,000 in 48 ms. |
 | A replaced host kept the priority token. | 8303f20 changes it. | The new files had the old token. |
