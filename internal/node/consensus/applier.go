@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/node/storage"
 )
 
@@ -16,12 +17,15 @@ const applyBatchSize = 256 << 10
 
 // applier is the only goroutine that changes the state. Others may call getState, and read machine in Store.View.
 type applier struct {
-	dependencies *dependencies
-	store        *storage.Store
-	router       *router
-	pending      *pendingEntries
-	barriers     *barriers
-	hashes       *hashHistory
+	options   *Options
+	peers     *peers.Set
+	publisher *publisher
+	disk      *diskMonitor
+	store     *storage.Store
+	router    *router
+	pending   *pendingEntries
+	barriers  *barriers
+	hashes    *hashHistory
 
 	machine Machine
 	members *membership.Record
@@ -46,18 +50,17 @@ func (a *applier) loadState() error {
 }
 
 func (a *applier) openMachine(state *storage.State) error {
-	options := &a.dependencies.options
 	members, err := membership.Decode(state.Cluster())
 	if err != nil {
 		return err
 	}
-	a.machine, err = options.OpenMachine(state, members)
+	a.machine, err = a.options.OpenMachine(state, members)
 	if err != nil {
 		return err
 	}
 	a.members = members
 	a.hashes.add(state.Position())
-	a.dependencies.peers.SetMembers(members)
+	a.peers.SetMembers(members)
 	a.publishState(a.describeState(state.Position()))
 	return nil
 }
@@ -80,7 +83,7 @@ func (a *applier) applyEntries(ctx context.Context, entries []*raftpb.Entry) err
 		for size := 0; count < len(entries) && size < applyBatchSize; count++ {
 			size += len(entries[count].GetData())
 		}
-		if err := a.dependencies.disk.updates.measure(func() error {
+		if err := a.disk.updates.measure(func() error {
 			return a.applyBatch(entries[:count])
 		}); err != nil {
 			return err
@@ -143,9 +146,9 @@ func (a *applier) applyMemberChange(state *storage.State, data []byte) error {
 	}
 	state.SetCluster(encoded)
 	a.members = changed
-	a.dependencies.peers.SetMembers(changed)
+	a.peers.SetMembers(changed)
 	a.router.inbox.push(func(l *loop) { l.node.raw.ApplyConfChange(confChange) })
-	a.dependencies.options.Logger.Info("membership changed", "member", change.Member.Name,
+	a.options.Logger.Info("membership changed", "member", change.Member.Name,
 		"voters", len(changed.VoterIDs), "learners", len(changed.IDs)-len(changed.VoterIDs))
 	return nil
 }
@@ -157,7 +160,7 @@ func (a *applier) describeState(position storage.Position) *AppliedState {
 
 func (a *applier) publishState(state *AppliedState) {
 	// The Raft loop releases readers of ScopePartial on the strength of a.applied, so they must see the state before.
-	a.dependencies.publisher.publishState(state)
+	a.publisher.publishState(state)
 	a.applied.Store(state)
 	a.barriers.advance(ScopeState, state.Index)
 }

@@ -62,7 +62,8 @@ func runIncarnation(ctx context.Context, d *dependencies, store *storage.Store, 
 		quorumTimeout: d.options.ElectionTimeout*3/2 + probeInterval,
 	}
 	n.applier = &applier{
-		dependencies: d, store: store, router: n.router, pending: n.pending, barriers: n.barriers, hashes: n.hashes,
+		options: &d.options, peers: d.peers, publisher: d.publisher, disk: d.disk,
+		store: store, router: n.router, pending: n.pending, barriers: n.barriers, hashes: n.hashes,
 	}
 	if err := n.applier.loadState(); err != nil {
 		return err
