@@ -219,37 +219,29 @@ func TestUnusableNodeIsReportedWithoutItsAPIKey(t *testing.T) {
 	require.NotContains(t, info.NotReadyReason+f.runtime.CheckReadiness().Error(), apiKey)
 }
 
-// requirePrefetchOrigins prefetches two epochs, and compares the large objects that the second node has supplied with
-// expectedPaths. The first node's responses pass through change.
-func requirePrefetchOrigins(t *testing.T, change func(*http.Response) io.Reader, expectedPaths ...string) {
-	f := newLargeFixture(t)
-	f.config.CacheEpochs = 2
-	f.config.RollupURL = f.startProxy(t, "/", change)
-	var suppliedPaths sync.Map
-	f.config.RollupURLs = []string{f.startProxy(t, "/", func(response *http.Response) io.Reader {
-		if response.ContentLength > 1000 {
-			suppliedPaths.Store(response.Request.URL.Path, true)
-		}
-		return response.Body
-	})}
-	f.startExecutor(t).waitForGauge(t, "arbiter_executor_cached_segments", 16)
-	require.ElementsMatch(t, expectedPaths, slices.Collect(maps.Keys(maps.Collect(suppliedPaths.Range))))
-}
-
 func TestPrefetchReturnsToTheFirstNode(t *testing.T) {
+	t.Parallel()
 	failedPath := chain.FormatSegmentPath(1, 6)
-	failWith := func(statusCode int) func(*http.Response) io.Reader {
-		return func(response *http.Response) io.Reader {
-			if response.Request.URL.Path == failedPath {
+	for statusCode, expectedPaths := range map[int][]string{
+		http.StatusNotFound:   {failedPath},
+		http.StatusBadGateway: {failedPath, chain.FormatSegmentPath(1, 7)},
+	} {
+		t.Run(http.StatusText(statusCode), func(t *testing.T) {
+			f := newLargeFixture(t)
+			f.config.CacheEpochs = 2
+			f.config.RollupURL = f.startProxy(t, failedPath, func(response *http.Response) io.Reader {
 				response.StatusCode = statusCode
-			}
-			return response.Body
-		}
+				return response.Body
+			})
+			var secondNodePaths sync.Map
+			f.config.RollupURLs = []string{f.startProxy(t, "/", func(response *http.Response) io.Reader {
+				if response.ContentLength > 1000 {
+					secondNodePaths.Store(response.Request.URL.Path, true)
+				}
+				return response.Body
+			})}
+			f.startExecutor(t).waitForGauge(t, "arbiter_executor_cached_segments", 16)
+			require.ElementsMatch(t, expectedPaths, slices.Collect(maps.Keys(maps.Collect(secondNodePaths.Range))))
+		})
 	}
-	t.Run("after an object that it lacks", func(t *testing.T) {
-		requirePrefetchOrigins(t, failWith(http.StatusNotFound), failedPath)
-	})
-	t.Run("in the epoch after a failure", func(t *testing.T) {
-		requirePrefetchOrigins(t, failWith(http.StatusBadGateway), failedPath, chain.FormatSegmentPath(1, 7))
-	})
 }

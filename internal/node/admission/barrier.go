@@ -37,7 +37,8 @@ type barrierQueue struct {
 // ScheduleAfterBarrier queues a job once the local state includes every write that was acknowledged before this call.
 // If the replica can't confirm that, run gets a retryable error.
 func (s *Session) ScheduleAfterBarrier(scope Scope, kind Kind, estimate time.Duration, run func(error)) {
-	s.afterBarrier(s.selectClass(KindStatus), scope, func(err error) { s.Schedule(kind, estimate, func() { run(err) }) })
+	owner := s.selectClass(KindStatus)
+	s.afterBarrier(owner, scope, func(err error) { s.Schedule(kind, estimate, func() { run(err) }) })
 }
 
 // afterBarrier calls resume, which must not block.
