@@ -95,7 +95,10 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return member.Run(ctx, peerListener) })
-	group.Go(func() error { return c.serveAPIs(ctx, rpcListener, apiOptions) })
+	group.Go(func() error {
+		waitForStartup(ctx, member)
+		return c.serveAPIs(ctx, rpcListener, apiOptions)
+	})
 	group.Go(func() error { return bonds.Run(ctx) })
 	if observer != nil {
 		group.Go(func() error { return observer.Run(ctx) })

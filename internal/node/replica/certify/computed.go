@@ -16,6 +16,9 @@ const (
 	// maxReadAhead bounds the roots that are kept for epochs after the confirmed one.
 	maxReadAhead       = 4096
 	maxConcurrentReads = 16
+	// For startupPeriod, only the epochs that resolve next are read. Reading all pending ones would compete with the
+	// election and the log's replay after a restart of all voters.
+	startupPeriod = 2 * time.Second
 	// The delay before a failed read is repeated doubles within these bounds.
 	minReadDelay = 2 * time.Millisecond
 	maxReadDelay = 100 * time.Millisecond
@@ -59,21 +62,28 @@ func (c *computedRoots) refresh(ctx context.Context, epoch protocol.Uint64) (Com
 func (c *computedRoots) run(ctx context.Context) {
 	var lastReadEpoch protocol.Uint64
 	backoff := service.Backoff{Min: minReadDelay, Max: maxReadDelay}
+	startupEnd := time.After(startupPeriod) // It is nil once it has fired.
 	for ctx.Err() == nil {
 		summary, changed := c.state.Watch()
 		confirmedEpoch := c.getConfirmedEpoch()
 		if _, exists := c.find(lastReadEpoch); !exists || lastReadEpoch < confirmedEpoch {
 			lastReadEpoch = confirmedEpoch
 		}
-		if lastReadEpoch >= summary.SealedEpoch {
+		targetEpoch := summary.SealedEpoch
+		if startupEnd != nil {
+			targetEpoch = min(targetEpoch, summary.ResolvedEpoch+maxConcurrentReads)
+		}
+		if lastReadEpoch >= targetEpoch {
 			select {
+			case <-startupEnd:
+				startupEnd = nil
 			case <-changed:
 			case <-ctx.Done():
 			}
 			continue
 		}
 		c.deleteThrough(confirmedEpoch)
-		lastEpoch := min(summary.SealedEpoch, confirmedEpoch+maxReadAhead, lastReadEpoch+maxConcurrentReads)
+		lastEpoch := min(targetEpoch, confirmedEpoch+maxReadAhead, lastReadEpoch+maxConcurrentReads)
 		if backoff.HasWaited() {
 			lastEpoch = min(lastEpoch, lastReadEpoch+1) // A node that fails gets one request at a time.
 		}
