@@ -52,7 +52,7 @@ var errBackgroundFailure = errors.New("a flush or compaction of the state failed
 // fail receives damage, and the error of a flush or a compaction, which Pebble would otherwise retry without end.
 func newPebbleOptions(fs vfs.FS, fail func(error)) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          fs,
+		FS:                          tableBufferingFS{fs},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		DisableWAL:                  true,
 		CacheSize:                   64 << 20,
