@@ -26,6 +26,7 @@ func (t *Tracker) opposeRivals(ctx context.Context) {
 			for _, claim := range claims {
 				t.view.Chain.AppendSealedEpoch(claim.InputsRoot, claim.Checkpoints)
 			}
+			t.requireAllVotes(t.view.Chain.LastEpoch)
 			t.extendChain()
 			t.notifyWatchers()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"arbiter/internal/opstack"
@@ -22,22 +23,25 @@ const (
 	idleReadInterval = 500 * time.Millisecond
 )
 
-// source is what one rollup node has reported. Its epochs and roots are consecutive and belong to one chain.
+// source is what one rollup node has reported. Consecutive epochs and roots belong to one chain.
 // Only the source's goroutine writes the fields, under the tracker's mutex. Other goroutines need it to read them.
 type source struct {
 	node RollupNode
 
-	// epochs holds the unresolved epochs up to lastEpoch.
+	// epochs holds the unresolved epochs that have been read. skipJudgedEpochs leaves gaps in it.
 	epochs map[protocol.Uint64]sourceEpoch
 	// roots holds the root of each of those epochs, and that of the one before unless the node has pruned it.
-	roots     map[protocol.Uint64]protocol.Hash
+	roots map[protocol.Uint64]protocol.Hash
+	// lastEpoch is the epoch after which the next read starts.
 	lastEpoch protocol.Uint64
 	// unconfirmed holds epochs after lastEpoch, until the node has shown that it still has the root of lastEpoch.
 	unconfirmed []opstack.FinalizedEpoch
 	// err is the failure of the last read.
 	err error
-	// isRereadDue is the one field that another goroutine sets, in Rejudge.
-	isRereadDue bool
+
+	// Other goroutines also set the fields below. No epoch up to unskippableEpoch is skipped.
+	isRereadDue      bool
+	unskippableEpoch protocol.Uint64
 }
 
 type sourceEpoch struct {
@@ -61,13 +65,25 @@ func (s *source) restartAfter(epoch protocol.Uint64) {
 	s.isRereadDue = false
 }
 
+// setRoot records the root of an epoch. If that has changed, it discards the later epochs, which continued the old one.
+func (s *source) setRoot(epoch protocol.Uint64, root protocol.Hash) {
+	if s.checkRoot(epoch, root) != nil {
+		maps.DeleteFunc(s.epochs, func(other protocol.Uint64, _ sourceEpoch) bool { return other >= epoch })
+		maps.DeleteFunc(s.roots, func(other protocol.Uint64, _ protocol.Hash) bool { return other > epoch })
+	}
+	s.roots[epoch] = root
+}
+
 // followSource reads one node until ctx ends. Between seals it reads ahead and checks that the node still answers.
 func (t *Tracker) followSource(ctx context.Context, s *source) {
 	backoff := NewBackoff()
 	for ctx.Err() == nil {
 		view := t.trimSource(s)
 		previousEpoch := s.lastEpoch
-		err := t.readSource(ctx, s, view.SealedEpoch)
+		err := t.skipJudgedEpochs(ctx, s, view.Chain)
+		if err == nil {
+			err = t.readSource(ctx, s, view.SealedEpoch)
+		}
 		t.mutex.Lock()
 		s.err = err
 		t.extendChain()
@@ -80,20 +96,30 @@ func (t *Tracker) followSource(ctx context.Context, s *source) {
 		if hasReadAhead := s.lastEpoch > max(previousEpoch, view.SealedEpoch); hasReadAhead {
 			continue
 		}
-		t.waitForView(ctx, idleReadInterval, func(view View) bool { return view.SealedEpoch > s.lastEpoch })
+		t.waitForView(ctx, idleReadInterval, func(view View) bool {
+			return view.SealedEpoch > s.lastEpoch || s.hasSkipped(view.Chain.LastEpoch+1)
+		})
 	}
 }
 
-// trimSource makes a source start at the resolved epoch, and returns the current view.
+func (s *source) hasSkipped(epoch protocol.Uint64) bool {
+	_, hasAnswer := s.epochs[epoch]
+	return !hasAnswer && epoch <= s.lastEpoch
+}
+
+// trimSource drops a source's resolved epochs, returns it to an epoch that the chain needs, and returns the view.
 func (t *Tracker) trimSource(s *source) View {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	resolvedEpoch := t.view.ResolvedEpoch
-	_, hasNext := s.epochs[resolvedEpoch+1]
 	// New epochs come first, so that repeated calls of Rejudge can't keep one from being judged.
 	isIdle := min(s.lastEpoch, t.view.Chain.LastEpoch) >= t.view.SealedEpoch
-	if (!hasNext && s.lastEpoch != resolvedEpoch) || (s.isRereadDue && isIdle) {
+	if s.lastEpoch < resolvedEpoch || (s.isRereadDue && isIdle) {
 		s.restartAfter(resolvedEpoch)
+	}
+	if judgedEpoch := t.view.Chain.LastEpoch; s.hasSkipped(judgedEpoch + 1) {
+		s.lastEpoch = judgedEpoch
+		s.unconfirmed = nil
 	}
 	deleteBefore(s.epochs, resolvedEpoch+1)
 	deleteBefore(s.roots, resolvedEpoch)
@@ -136,8 +162,8 @@ func (t *Tracker) readSource(ctx context.Context, s *source, sealedEpoch protoco
 	firstEpoch := s.lastEpoch
 	for _, epoch := range s.unconfirmed {
 		s.lastEpoch++
+		s.setRoot(s.lastEpoch, epoch.GetRoot())
 		s.epochs[s.lastEpoch] = sourceEpoch{FinalizedEpoch: epoch, readTime: time.Now()}
-		s.roots[s.lastEpoch] = epoch.GetRoot()
 	}
 	s.unconfirmed = nil
 	t.discardIfOutvoted(firstEpoch, s.lastEpoch)

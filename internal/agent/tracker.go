@@ -94,8 +94,9 @@ func (t *Tracker) RecordBacking(generation uint64, backedEpoch protocol.Uint64, 
 func (t *Tracker) Rejudge(epoch protocol.Uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.requireAllVotes(epoch)
 	for _, s := range t.sources {
-		if _, hasAnswer := s.epochs[epoch]; hasAnswer {
+		if t.view.ResolvedEpoch < epoch && epoch <= s.lastEpoch {
 			s.isRereadDue = true
 		}
 	}
