@@ -49,7 +49,7 @@ func (l *Log) readLastBlock() (uint64, error) {
 	seed := new(grouppb.Seed)
 	viewErr := store.View(func(state *storage.State) {
 		// A leader can replace the entries during this read, which must not fail the store.
-		err = storage.Catch(func() { readSeed(seed, state, store.Log, math.MaxInt64) })
+		err = storage.Catch(func() { readSeed(seed, state, store.Log, math.MaxInt64, 0) })
 	})
 	return seed.GetLastBlock(), errors.Join(viewErr, err)
 }

@@ -140,7 +140,8 @@ func (l *Log) extractSeed(directory *storage.Directory) (seed *grouppb.Seed, isR
 	store, err := directory.OpenStore()
 	if err == nil {
 		executedBlock := l.options.Chain.GetHead().Number
-		err = store.View(func(state *storage.State) { readSeed(seed, state, store.Log, executedBlock) })
+		commitIndex := store.Log.HardState().Commit
+		err = store.View(func(state *storage.State) { readSeed(seed, state, store.Log, executedBlock, commitIndex) })
 		err = errors.Join(err, store.Close())
 	}
 	if err != nil {
@@ -150,7 +151,7 @@ func (l *Log) extractSeed(directory *storage.Directory) (seed *grouppb.Seed, isR
 }
 
 // readSeed adds the state and every later entry to seed. A lost node may have committed the last ones.
-func readSeed(seed *grouppb.Seed, state *storage.State, log *raftlog.Log, executedBlock uint64) {
+func readSeed(seed *grouppb.Seed, state *storage.State, log *raftlog.Log, executedBlock, commitIndex uint64) {
 	lastBlock := readHead(state).GetLastBlock()
 	seed.Inputs = slices.Collect(scanInputs(state, executedBlock, lastBlock))
 	seed.LastBlock = lastBlock // It follows the inputs, so that a failed read leaves no blocks without theirs.
@@ -168,7 +169,7 @@ func readSeed(seed *grouppb.Seed, state *storage.State, log *raftlog.Log, execut
 		if consensus.HasCommands(entry) {
 			extendSeed(seed, entry.GetData())
 		}
-		if entry.GetIndex() <= log.HardState().Commit {
+		if entry.GetIndex() <= commitIndex {
 			seed.CommittedBlock = seed.GetLastBlock()
 		}
 	}
