@@ -16,8 +16,8 @@ const (
 	minMemoryLimit = 300 << 20
 	// minGarbageBytes also covers the runtime's own structures.
 	minGarbageBytes = 48 << 20
-	// Each collection marks every pending claim. The bound of 512 MB covers budgetedClaimCount of them, and each further
-	// one allows garbageBytesPerClaim, about its own size, so that the collector's cost per write stops growing.
+	// Each collection marks every pending claim. The bound of 512 MB covers budgetedClaimCount of them, and each
+	// further one allows garbageBytesPerClaim, about its own size, so that the cost per write stops growing.
 	budgetedClaimCount   = 1 << 20
 	garbageBytesPerClaim = 192
 	// gcPercent makes collections of a small heap rare. The limit takes over for a large one.
