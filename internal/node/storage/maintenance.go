@@ -77,6 +77,7 @@ func (m *maintainer) runPass(ctx context.Context) {
 	}
 	m.stateMutex.Unlock()
 
+	m.Log.TrimCache(m.flushedIndex) // Only a follower that is a whole pass behind still needs those entries.
 	if isFlushDue {
 		Abort(flushDatabase(ctx, m.db.waitForCommits()))
 		m.flushedAt = time.Now()

@@ -31,6 +31,20 @@ func (l *Log) Compact(index uint64, retainedCount int) error {
 	})
 }
 
+// TrimCache frees the memory of the entries up to index, but keeps about trimmedCacheSize bytes of the newest.
+func (l *Log) TrimCache(index uint64) {
+	const trimmedCacheSize = entryCacheSize / 8
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.cachedSize > trimmedCacheSize {
+		oldest := len(l.locations) - l.cachedCount
+		if l.baseIndex+1+uint64(oldest) > index {
+			return
+		}
+		l.evict(oldest)
+	}
+}
+
 // ListCompactedSegments makes the bounds durable, and returns the segments before them in ascending order.
 func (l *Log) ListCompactedSegments() ([]uint64, error) {
 	l.boundsMutex.Lock()

@@ -139,3 +139,22 @@ func TestCommitIndexPrecedesAConfigurationChange(t *testing.T) {
 func newEntry(index, term uint64, data []byte) *raftpb.Entry {
 	return &raftpb.Entry{Index: &index, Term: &term, Data: data}
 }
+
+func TestTrimmedCacheKeepsLaterEntriesAndAllStayReadable(t *testing.T) {
+	_, log := newMemoryLog(t)
+	const entryCount, entrySize = 8, 1 << 20
+	for index := range uint64(entryCount) {
+		data := bytes.Repeat([]byte{byte(index)}, entrySize)
+		log.Stage(HardState{Term: 1}, []*raftpb.Entry{newEntry(index+1, 1, data)})
+	}
+	require.NoError(t, log.Sync())
+	log.TrimCache(2)
+	require.Equal(t, entryCount-2, log.cachedCount)
+	log.TrimCache(entryCount)
+	require.Equal(t, 3, log.cachedCount)
+	entries, err := log.Entries(1, entryCount+1, math.MaxUint64)
+	require.NoError(t, err)
+	for index := range entryCount {
+		require.Equal(t, entrySize, bytes.Count(entries[index].GetData(), []byte{byte(index)}))
+	}
+}
