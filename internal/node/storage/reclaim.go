@@ -17,6 +17,8 @@ const (
 	minLiveSize = raftlog.SegmentSize / 4
 	// maxKeptPerPass bounds the work that a pass spends on segments that stay.
 	maxKeptPerPass = 1
+	// maxInlinedPerUpdate bounds the time for which copying bodies delays the applier, to about 5 ms.
+	maxInlinedPerUpdate = 128
 )
 
 // reclaimSegments deletes compacted segments that are mostly dead, after copying their live bodies into Pebble.
@@ -31,7 +33,7 @@ func (m *maintainer) reclaimSegments(ctx context.Context) {
 		}
 		m.sweptSegment = segment
 		if keys, isSparse := m.listLiveKeys(segment); isSparse {
-			Abort(m.Update(func(state *State) { state.inlineSegmentBodies(segment, keys) }))
+			m.inlineSegmentBodies(segment, keys)
 			evacuated = append(evacuated, segment)
 		}
 	}
@@ -76,11 +78,18 @@ func (r *reader) getReferencedSize(key []byte, segment uint64) uint64 {
 }
 
 // inlineSegmentBodies replaces references to a segment by the bodies. The logical state and its hash do not change.
-func (s *State) inlineSegmentBodies(segment uint64, keys [][]byte) {
-	for _, key := range keys {
-		if s.getReferencedSize(key, segment) > 0 {
-			setTagged(s.batch, key, tagInline, s.Get(key))
-		}
+func (m *maintainer) inlineSegmentBodies(segment uint64, keys [][]byte) {
+	for chunk := range slices.Chunk(keys, maxInlinedPerUpdate) {
+		Abort(m.Update(func(state *State) {
+			for _, key := range chunk {
+				if state.getReferencedSize(key, segment) > 0 {
+					setTagged(state.batch, key, tagInline, state.Get(key))
+				}
+			}
+		}))
 	}
-	Abort(s.batch.DeleteRange(newBodiesKey(segment, 0), newBodiesKey(segment+1, 0), pebble.NoSync))
+	// The lists of keys are deleted last, so that a pass after a crash still finds the remaining references.
+	Abort(m.Update(func(state *State) {
+		Abort(state.batch.DeleteRange(newBodiesKey(segment, 0), newBodiesKey(segment+1, 0), pebble.NoSync))
+	}))
 }
