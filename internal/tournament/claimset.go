@@ -3,6 +3,7 @@ package tournament
 import (
 	"cmp"
 	"iter"
+	"math/rand/v2"
 	"slices"
 
 	"arbiter/protocol"
@@ -16,6 +17,13 @@ type claimSet struct {
 }
 
 func (s *claimSet) addClaim(c *claim) {
+	// A flood fills three sets in step. Random capacities keep one log entry from copying all three.
+	const minRandomizedLength = 1 << 14
+	if length := len(s.entries); length == cap(s.entries) && length >= minRandomizedLength {
+		grown := make([]*claim, length, length+length/8+rand.IntN(length/4))
+		copy(grown, s.entries)
+		s.entries = grown
+	}
 	s.entries = append(s.entries, c)
 	s.count++
 }
