@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -12,8 +13,10 @@ import (
 )
 
 const (
-	// minMemoryLimit leaves room below 512 MB for Pebble's cache and memtables, which are outside the Go heap.
-	minMemoryLimit = 300 << 20
+	// Garbage may fill the Go runtime's memory up to smallHeapLimit, and the whole process up to residentBudget.
+	// The executable and Pebble's cache and memtables take 90 to 200 MB of the latter.
+	smallHeapLimit = 300 << 20
+	residentBudget = 425 << 20
 	// minGarbageBytes also covers the runtime's own structures.
 	minGarbageBytes = 48 << 20
 	// Each collection marks every pending claim. The bound of 512 MB covers budgetedClaimCount of them, and each
@@ -32,7 +35,7 @@ func limitGarbage(ctx context.Context, member *replica.Replica) error {
 	if os.Getenv("GOMEMLIMIT") != "" || os.Getenv("GOGC") != "" {
 		return nil
 	}
-	debug.SetMemoryLimit(minMemoryLimit)
+	debug.SetMemoryLimit(smallHeapLimit)
 	debug.SetGCPercent(gcPercent)
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"},
@@ -46,7 +49,20 @@ func limitGarbage(ctx context.Context, member *replica.Replica) error {
 		summary, _ := member.Watch()
 		excessClaimCount := max(uint64(summary.PendingClaimCount), budgetedClaimCount) - budgetedClaimCount
 		garbageBytes := minGarbageBytes + liveBytes/8 + excessClaimCount*garbageBytesPerClaim
-		debug.SetMemoryLimit(int64(max(minMemoryLimit, liveBytes+fragmentedBytes+garbageBytes)))
+		minLimit := min(smallHeapLimit, residentBudget-min(residentBudget, measureExternalBytes()))
+		debug.SetMemoryLimit(int64(max(minLimit, liveBytes+fragmentedBytes+garbageBytes)))
 	}
 	return nil
+}
+
+// measureExternalBytes returns the resident memory that the Go runtime does not manage. It is 0 without /proc.
+func measureExternalBytes() uint64 {
+	var totalPageCount, residentPageCount uint64
+	content, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(content), &totalPageCount, &residentPageCount)
+	residentBytes := residentPageCount * uint64(os.Getpagesize())
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	runtimeBytes := samples[0].Value.Uint64() - samples[1].Value.Uint64()
+	return residentBytes - min(residentBytes, runtimeBytes)
 }
