@@ -16,6 +16,9 @@ import (
 	"arbiter/protocol"
 )
 
+// maxRetainedStall is the duration of a voter's fsync after which its peers stop keeping their logs for it.
+const maxRetainedStall = 15 * StallTimeout
+
 // peerService handles what other replicas send and answer. It has no state of its own.
 type peerService struct {
 	dependencies *dependencies
@@ -62,7 +65,9 @@ func (s *peerService) getStatus() peerapi.Status {
 	if status.IsReady {
 		s.supervisor.neededIndex.CompareAndSwap(status.NeededIndex, 0)
 	}
-	if status.NeededIndex != 0 {
+	// The next failure can make a lagging voter part of the majority, which would then wait for its snapshot.
+	isActiveVoter := applied.Members.IsVoter(d.id) && status.RunningSync < maxRetainedStall
+	if status.NeededIndex != 0 || isActiveVoter {
 		status.NeededIndex = applied.Index
 	}
 	return status

@@ -99,3 +99,20 @@ func TestFullDiskIsLogged(t *testing.T) {
 		return strings.Contains(string(log), "disk is full")
 	}, testTimeout, pollInterval)
 }
+
+// The follower drops its messages for three times as long as the leader retains its log for an unreachable one.
+func TestFollowerWhoseDiskStalledNeedsNoSnapshot(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	leader, others := cluster.findLeader()
+	stalled := others[0]
+	stalled.commit(cluster.newDeposit())
+	generation := stalled.host.GetDirectory().Manifest().Generation
+	stalled.disk.SetConditions(faultfs.Conditions{Stalled: true})
+	stopLoad := leader.startLoad()
+	time.Sleep(consensus.StallTimeout + 1500*time.Millisecond)
+	stopLoad()
+	stalled.disk.SetConditions(faultfs.Conditions{})
+	index := leader.GetStatus().AppliedIndex
+	require.Eventually(t, func() bool { return stalled.GetStatus().AppliedIndex >= index }, testTimeout, pollInterval)
+	require.Equal(t, generation, stalled.host.GetDirectory().Manifest().Generation)
+}
