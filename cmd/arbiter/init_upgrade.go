@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"arbiter/client"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/reconcile"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
@@ -34,7 +36,19 @@ func recordTrustedHistory(
 	for index := range endpoints.ArbiterURLs {
 		voters = append(voters, arbiter.SingleAttempt(index))
 	}
-	if err := reconcile.ExtendTrustedHistory(ctx, &history, voters); err != nil {
+	previousRoots := slices.Clone(history.Roots)
+	err = reconcile.ExtendTrustedHistory(ctx, &history, voters)
+	// The first file describes an earlier release, which tolerated no faulty host, and whose epochs may be pruned.
+	if err == nil && (history.Version > 0 || domain.RuleVersion >= protocol.RuleVersion3) {
+		var nodes []reconcile.RootSource
+		for _, url := range opstack.RemoveDuplicateURLs(append(loaded.GetChainURLs(), network.GetRollupURLs()...)) {
+			node := opstack.NewNode(url, &domain.Genesis)
+			defer node.Close()
+			nodes = append(nodes, node)
+		}
+		err = reconcile.CheckNewLinks(ctx, previousRoots, history.Roots, nodes)
+	}
+	if err != nil {
 		fmt.Fprintf(output, "Warning: %s was not updated. Without it, voters may certify nothing, and bridges may "+
 			"withhold bond payouts. Repeat this command while the earlier release runs. Cause: %v\n",
 			config.TrustedHistoryName, err)

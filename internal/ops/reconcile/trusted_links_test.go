@@ -1,0 +1,41 @@
+package reconcile
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// forkNode is a rollup node that has executed the fork with this number.
+type forkNode byte
+
+func (n forkNode) String() string { return fmt.Sprint("fork ", byte(n)) }
+
+func (n forkNode) newRoot(epoch protocol.Uint64) protocol.Root {
+	return protocol.Root{Epoch: epoch, Root: protocol.Hash{byte(n), byte(epoch)}}
+}
+
+func (n forkNode) GetEpochRoot(_ context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	return n.newRoot(epoch).Root, nil
+}
+
+func (n forkNode) GetExecutedRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	return n.GetEpochRoot(ctx, epoch)
+}
+
+func TestTrustedHistoryLinksNoRootsOfTwoForks(t *testing.T) {
+	first, second := forkNode(1), forkNode(2)
+	nodes := []RootSource{first, second, second}
+	linked := []protocol.Root{first.newRoot(1), second.newRoot(3), second.newRoot(4)}
+	require.NoError(t, CheckNewLinks(t.Context(), nil, linked, nodes))
+	require.ErrorIs(t, CheckNewLinks(t.Context(), nil, linked, nodes[:2]), opstack.ErrNoMajority)
+
+	spliced := []protocol.Root{first.newRoot(3), second.newRoot(4)}
+	require.ErrorContains(t, CheckNewLinks(t.Context(), spliced[:1], spliced, nodes), "but the rollup nodes have")
+	require.NoError(t, CheckNewLinks(t.Context(), spliced, spliced, nodes), "an existing pair may have been pruned")
+}
