@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -59,6 +60,29 @@ func (e *elector) observeMessage(message *raftpb.Message) {
 	kind := message.GetType()
 	if (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && message.GetTerm() >= e.node.status.GetTerm() {
 		e.silentTickCount = 0
+	}
+	if kind == raftpb.MsgVote {
+		e.orderRivals(message)
+	}
+}
+
+// orderRivals keeps two candidates of one term from splitting the next vote too. The one with the more recent log, or
+// else the lower ID, campaigns again first. The other follows in case that one cannot reach a majority.
+func (e *elector) orderRivals(request *raftpb.Message) {
+	node := e.node
+	if node.status.RaftState != raft.StateCandidate || request.GetTerm() != node.status.GetTerm() {
+		return
+	}
+	lastIndex, _ := node.log.LastIndex()
+	lastTerm, _ := node.log.Term(lastIndex)
+	precedence := cmp.Or(cmp.Compare(lastTerm, request.GetLogTerm()), cmp.Compare(lastIndex, request.GetIndex()),
+		cmp.Compare(request.GetFrom(), node.id))
+	firstCampaignAt := node.now + e.electionTimeout/4 + 2*e.getRoundTrip()
+	if precedence < 0 {
+		e.campaignAt = max(e.campaignAt, firstCampaignAt+e.electionTimeout/2+2*e.getRoundTrip())
+	} else if e.leaderlessTermCount <= quickTermCount {
+		e.campaignAt = min(e.campaignAt, firstCampaignAt)
+		e.voteEndsAt = min(e.voteEndsAt, firstCampaignAt)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -47,4 +48,27 @@ func TestPreCandidateIgnoresOnlyAnEqualPreVoteFromAHigherID(t *testing.T) {
 		})
 		require.Equal(t, request.isAnswered, <-hasResponse, name)
 	}
+}
+
+func TestCandidatesOfASplitVoteCampaignAgainInOrder(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	leader, _ := cluster.findLeader()
+	leader.commit()
+	delays := make(chan time.Duration, 2)
+	leader.getIncarnation().router.inbox.push(func(l *loop) {
+		actual := l.node.status
+		defer func() { l.node.status = actual }()
+		l.node.status.RaftState = raft.StateCandidate
+		lastIndex, _ := l.store.Log.LastIndex()
+		lastTerm, _ := l.store.Log.Term(lastIndex)
+		for _, rivalLogTerm := range []uint64{lastTerm - 1, lastTerm + 1} {
+			l.elector.campaignAt = l.node.now + testElectionTimeout/2
+			l.elector.observeMessage(&raftpb.Message{
+				Type: raftpb.MsgVote.Enum(), Term: new(actual.GetTerm()), Index: &lastIndex, LogTerm: &rivalLogTerm,
+			})
+			delays <- l.elector.campaignAt - l.node.now
+		}
+	})
+	firstDelay := <-delays
+	require.GreaterOrEqual(t, <-delays-firstDelay, testElectionTimeout/2)
 }

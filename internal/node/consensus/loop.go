@@ -56,6 +56,7 @@ func newLoop(n *Incarnation) (*loop, error) {
 	l.elector = &elector{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
 		electionTimeout: d.options.ElectionTimeout, view: n.view, canCampaign: d.options.CanCampaign,
+		leaderKnownAt: node.now, // Voters that start together need the precedence of ignorePreVote too.
 	}
 	l.elector.postponeCampaign(0)
 	return l, nil
