@@ -30,10 +30,10 @@ func MakeLastBlockKey(epoch protocol.Uint64) []byte { return makeKey(prefixLastB
 // SnapshotInstaller installs the certified snapshot from the first of the members' readers.
 type SnapshotInstaller func(readers ...group.ValueReader) error
 
-// UseSnapshotInstaller runs only the input log of an empty node, and calls use with the reader of the named member.
-func UseSnapshotInstaller(
-	ctx context.Context, settings *Config, domain *protocol.Domain, runtime *service.Runtime, memberName string,
-	use func(group.ValueReader, SnapshotInstaller),
+// useEmptyNode opens the chain and the input log of a node, but starts none of its tasks. use must run the log.
+func useEmptyNode(
+	ctx context.Context, settings *Config, domain *protocol.Domain, runtime *service.Runtime,
+	use func(*node, *writer) error,
 ) (err error) {
 	n := &node{settings: settings, runtime: runtime, domain: domain}
 	n.store, err = openStore(vfs.Default, string(settings.DataDir), &domain.Genesis, &settings.Chain)
@@ -45,32 +45,57 @@ func UseSnapshotInstaller(
 	if err != nil {
 		return err
 	}
+	if err := n.openLog(vfs.Default); err != nil {
+		return err
+	}
+	writer.log = n.log
+	return use(n, writer)
+}
+
+// UseSnapshotInstaller runs only the input log of an empty node, and calls use with the reader of the named member.
+func UseSnapshotInstaller(
+	ctx context.Context, settings *Config, domain *protocol.Domain, runtime *service.Runtime, memberName string,
+	use func(group.ValueReader, SnapshotInstaller),
+) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.Replication.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	target, err := n.sealer.getCertifiedOutput(ctx)
-	if err := errors.Join(err, n.openLog(vfs.Default)); err != nil {
-		return err
-	}
-	writer.log = n.log
-	var task sync.WaitGroup
-	defer task.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	task.Go(func() { _ = n.log.Run(ctx, listener) })
-	for n.log.GetView().CommittedBlock < target.block {
-		if !service.Sleep(ctx, commitInterval) {
-			return ctx.Err()
+	return useEmptyNode(ctx, settings, domain, runtime, func(n *node, writer *writer) error {
+		var task sync.WaitGroup
+		defer task.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		task.Go(func() { _ = n.log.Run(ctx, listener) })
+		target, err := n.sealer.getCertifiedOutput(ctx)
+		if err != nil {
+			return err
 		}
-	}
-	use(n.log.ListValueReaders()[memberName], func(readers ...group.ValueReader) error {
-		var members []snapshotSource
-		for _, reader := range readers {
-			members = append(members, snapshotSource{memberName, reader})
+		for n.log.GetView().CommittedBlock < target.block {
+			if !service.Sleep(ctx, commitInterval) {
+				return ctx.Err()
+			}
 		}
-		return writer.installSnapshot(ctx, readers[0], members, target)
+		use(n.log.ListValueReaders()[memberName], func(readers ...group.ValueReader) error {
+			var members []snapshotSource
+			for _, reader := range readers {
+				members = append(members, snapshotSource{memberName, reader})
+			}
+			return writer.installSnapshot(ctx, readers[0], members, target)
+		})
+		return nil
 	})
-	return nil
+}
+
+// CheckSealsWithoutLeader compares an empty node, whose log has not started, with a seal of epoch 1.
+func CheckSealsWithoutLeader(
+	ctx context.Context, settings *Config, domain *protocol.Domain, runtime *service.Runtime,
+) error {
+	return useEmptyNode(ctx, settings, domain, runtime, func(n *node, _ *writer) error {
+		err := (&sealer{domain: domain, log: n.log, sealedEpoch: 1}).checkSeals(ctx)
+		ctx, cancel := context.WithCancel(ctx)
+		cancel()
+		return errors.Join(err, n.log.Run(ctx, nil))
+	})
 }

@@ -12,7 +12,10 @@ import (
 func (s *sealer) checkSeals(ctx context.Context) error {
 	sealedBlock := s.domain.EpochEndBlock(s.sealedEpoch)
 	if s.sealedEpoch > 0 && s.log.GetView().CommittedBlock < sealedBlock {
-		committedBlock, err := s.log.ReadCommittedBlock(ctx)
+		// The round's own timeout grows to minutes, and an election may depend on the next round's summary.
+		readContext, cancel := context.WithTimeout(ctx, roundTimeout)
+		committedBlock, err := s.log.ReadCommittedBlock(readContext)
+		cancel()
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package rollup_test
 
 import (
+	"context"
 	"net/http"
 	"path/filepath"
 	"testing"
@@ -173,4 +174,15 @@ func TestNodeOutlivesFalseSealsAndSealsAgainOnceTheyAreVoided(t *testing.T) {
 			require.Equal(t, &expected.InputsRoot, sealed.InputsRoot)
 		})
 	}
+}
+
+// A false seal can prevent the election, and only the next round learns that the governors have voided it.
+func TestSealCheckStopsWaitingForALeaderBeforeItsRoundEnds(t *testing.T) {
+	t.Parallel()
+	node := rolluptest.NewNode(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	err := rollup.CheckSealsWithoutLeader(ctx, &node.Config, node.Domain, rolluptest.NewRuntime())
+	require.ErrorContains(t, err, "no sequencer has a majority")
+	require.NoError(t, ctx.Err())
 }
