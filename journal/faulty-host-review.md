@@ -130,4 +130,59 @@ All of this was read, not run.
 - **The relayer** believes one replica's summary, which can only delay it. The contracts verify everything that it sends.
 - **A restore believes each record's** deposits, payouts and releases. That equals a forged log, which the payers' checks cover.
 - **`init --upgrade` believes a majority of the voters**, whose state a faulty host may have forged. It prints the sum of the
-  deposits for the operator to check.
+  deposits for the operator to check. For roots this was a violation: see the second review.
+
+## The second review: two real forks
+
+A fourth model, which had written none of the code, reviewed the changes from ca4cd08 to 00e27db, and 0757122. It wrote the
+fixes below, and nobody has reviewed them.
+
+The runs used `init --hosts` on three loopback addresses, with the monitors stopped. One host ran a build that signs everything and
+accepts a copied data directory. With the third host down, it settled a withdrawal together with the first (fork A). It then went
+back to its earlier disks, and settled another withdrawal with the same nonce together with the third (fork B). Both forks had
+certified roots for the same epochs. Stopped hosts stood in for partitions. That build and its driver are not in the repository.
+
+### Violations that were fixed
+
+| Fault | Fix | Before the fix |
+|---|---|---|
+| The voters' state has epoch n of fork A and n + 1 of fork B, without checkpoints. `init --upgrade` told the bridges to accept that pair. | 45dc98e requires that a majority of the rollup nodes has executed each new pair. | Run, after `restore --trust-unlinked-roots` with the thief's record: one honest bridge paid withdrawals of both forks. With the fix it paid only A's. That a forged snapshot gives the same state was only read. |
+| Voters signed the `Transition` between two trusted roots without checkpoints, which would join the forks on L1. | 5e7bdd2 requires that the voter's own node has executed it. | A unit test failed. The run, with the fix, got transitions for n and n + 2, and none for n + 1. |
+| A rollup snapshot stored the certified block from a second, unverified read. The voter takes its parent root from that block, so it could sign a root of B as the child of one of A. | 9d54beb compares the two. | Run on nodes in one process: the honest node served the forged root. The signature and the theft were only read. |
+| It also copied all earlier epochs' roots from one source. One lying node then had two votes of three, enough for a false pause. | 9d54beb requires a majority of the other members. | Run as above. The pause was only read. |
+| After false seals, two restarted rollup nodes without the third elect no leader. They saw the voided seals only after a round whose timeout doubles up to 160 s. | 67918a0 limits that wait to 5 s. | Run, once each on a busy machine: with the governors acting after 6 s, the next transaction took 9.3 s. With the fix and after 37 s, it took 5.1 s. A unit test failed too. |
+| A non-voting replica repeats another one's read request. The first answer deleted the bound that early commits need, so the other's read could be stale. | a4c82e8 adds the sender to the key. | A unit test failed. No stale read was produced on a cluster. |
+
+### Options
+
+- **Copied roots.** Treating them as pruned would have left monitors and the audit without any old root after an upgrade,
+  because the migration marks every pruned epoch as copied. A certificate for each would cost signatures for the whole history.
+  With the majority, a node executes its backlog instead while one of the two others is down or lies.
+- **Transitions without checkpoints.** The first plan accepted copied roots. A thief who forges the rollup's membership can still
+  choose those, so only executed ones count. The price: L1 can't pass such a root if no majority of the nodes has executed
+  its epoch and still serves it.
+
+### What held
+
+| Attempt | How | Result |
+|---|---|---|
+| B's next transition, sent to a `RootRelay` at A, on geth | run | `UnexpectedParentRoot`. The relayers stayed at that epoch while B resolved three more. |
+| The same with A's parent, the thief's signature twice, and the honest signatures of B's transition and root | run | `InvalidCertificate`, 1 of 3 |
+| `relayRoots` with B's certificate, and `changeSigners` with the thief's signature twice | run | Both reverted. |
+| B's withdrawal at the portal, after A's was paid | run | Its proof was refused. |
+| A's bridge, started against B | run | It halted, and paid nothing. |
+| `restore` with a record that joins the forks | run | Refused without `--trust-unlinked-roots` |
+| The executor's key, and all of a host's keys | run, as `chaos --faulty-host` with those two faults | No violation. The executor's handler was only read. |
+| `ReplacementRelay` before, at and after its first root | read | The factory admits one relay, and the old one made one game per epoch. |
+| Repeated or unsigned deposits, and a forged custodian, at the bridge | read | Each ID counts once, and custodians need the governors' signatures. |
+| A forged history for the governance pin | read | It pins only verified actions. If reading them fails, it tries again only at the next action or signature. |
+| Reads without heartbeats: a deposed leader, forwarded requests, early commits, a non-voter's `LogTerm` | read | The sender is authenticated and must be a voter, and the answer is raised like any other. |
+
+### Open
+
+- **Without an L1, two honest bridges pay two forks** (run). The first host's bridge paid A's withdrawal, and the third host's paid
+  B's. The promise assumes one chain for all payers, and `promises.md` now says that this layout doesn't enforce it. Enforcing it
+  needs all three signatures, or agreement between the bridges, and either stops payments while one host is down.
+- **`init --upgrade` still takes unsigned deposits from the voters' state** in an upgraded deployment without a vault (read). Only the
+  operator's comparison of the printed sum stops a forged one. Its first run also checks no link, because the second release
+  tolerated no faulty host.
