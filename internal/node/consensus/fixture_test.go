@@ -201,12 +201,18 @@ func (n *testNode) submit(done increment) { _ = n.getIncarnation().SubmitCommand
 
 func ignoreResult(any, error) {}
 
-func (n *testNode) commit() {
+// commit returns the number of attempts with an unknown outcome, each of which may have committed too.
+func (n *testNode) commit() (unknownCount uint64) {
 	n.retryWhenReady(func(ctx context.Context, _ *Incarnation) error {
 		result := make(chan error, 1)
 		n.submit(func(_ any, err error) { result <- err })
-		return WaitForResult(ctx, result)
+		err := WaitForResult(ctx, result)
+		if errors.Is(err, errOutcomeUnknown) {
+			unknownCount++
+		}
+		return err
 	})
+	return unknownCount
 }
 
 func (n *testNode) getCount() uint64 { return n.GetState().Details.(uint64) }

@@ -57,11 +57,12 @@ func TestAppliedEntryIsNotSentToTheNextLeader(t *testing.T) {
 	successor.retryWhenReady(func(ctx context.Context, current *Incarnation) error {
 		return current.TransferLeadership(ctx, successor.member.Name)
 	})
-	successor.commit()
+	unknownCount := successor.commit()
 	successor.readCount()
 	sender.disk.SetConditions(faultfs.Conditions{})
-	sender.commit()
-	require.EqualValues(t, entryCount+2, sender.getCount())
+	unknownCount += sender.commit()
+	require.GreaterOrEqual(t, sender.getCount(), uint64(entryCount+2))
+	require.LessOrEqual(t, sender.getCount(), entryCount+2+unknownCount)
 }
 
 // A preemption of the Raft loop must not give an entry a time from before its submission.
