@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/retry"
 )
 
 // The first retry is almost immediate, because a rollup node often learns of a seal a moment after the agent does.
@@ -14,7 +14,7 @@ const (
 )
 
 // NewBackoff returns the delay between an agent's attempts.
-func NewBackoff() *service.Backoff { return &service.Backoff{Min: minBackoff, Max: maxBackoff} }
+func NewBackoff() *retry.Backoff { return &retry.Backoff{Min: minBackoff, Max: maxBackoff} }
 
 // Receive waits for one value of a channel. It returns false if ctx ends first.
 func Receive[T any](ctx context.Context, channel <-chan T) bool {

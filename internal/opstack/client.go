@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
 
@@ -125,7 +125,7 @@ func (c *Client) callMethod(ctx context.Context, result any, method string, argu
 // only if that of every node does.
 func queryNodes[T any](ctx context.Context, c *Client, query func(context.Context, *Node) (T, error)) (T, error) {
 	firstIndex := int(c.preferredIndex.Load())
-	hedge := service.Hedge[T]{
+	hedge := retry.Hedge[T]{
 		TargetCount: len(c.nodes), Delay: hedgeDelay, DelayFactor: 4,
 		Attempt: func(ctx context.Context, number int) (T, error) {
 			index := (firstIndex + number) % len(c.nodes)

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
 
@@ -117,7 +117,8 @@ type nodeResult[T any] struct {
 
 // repeatQuery sends each outcome of query to results, until ctx ends.
 func repeatQuery[T any](ctx context.Context, nodeIndex int, query func() ([]T, error), results chan<- nodeResult[T]) {
-	backoff := service.Backoff{Min: minRequeryDelay, Max: maxRequeryDelay}
+	backoff := retry.Backoff{Min: minRequeryDelay, Max: maxRequeryDelay}
+	answerAge := retry.Backoff{Min: maxAnswerAge, Max: maxAnswerAge}
 	for ctx.Err() == nil {
 		list, err := query()
 		if err != nil {
@@ -129,7 +130,7 @@ func repeatQuery[T any](ctx context.Context, nodeIndex int, query func() ([]T, e
 			return
 		}
 		if err == nil {
-			service.Sleep(ctx, maxAnswerAge)
+			answerAge.Wait(ctx)
 		} else {
 			backoff.Wait(ctx)
 		}

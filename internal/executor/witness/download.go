@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
 	"arbiter/internal/wire/redact"
+	"arbiter/internal/wire/retry"
 )
 
 const (
@@ -86,7 +86,7 @@ func (d *downloader) describeError(index int, err error) error {
 func (d *downloader) openAny(ctx context.Context, path string, offset int) (reply, error) {
 	firstIndex := int(d.preferred.Load())
 	var isFirstBehind atomic.Bool
-	hedge := service.Hedge[reply]{
+	hedge := retry.Hedge[reply]{
 		TargetCount: len(d.urls), Delay: hedgeDelay, DelayFactor: 4, Discard: reply.close,
 		Attempt: func(undecided context.Context, number int) (reply, error) {
 			index := (firstIndex + number) % len(d.urls)

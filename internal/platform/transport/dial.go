@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
-	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/retry"
 )
 
 const (
@@ -49,7 +49,7 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 // dialHedged returns the first result of one long attempt and a series of short ones. The long attempt succeeds on a
 // slow path. A short one succeeds soon after a partition has ended, when TCP's retransmissions have backed off.
 func dialHedged(ctx context.Context, dialer *tls.Dialer, address string) (net.Conn, error) {
-	hedge := service.Hedge[net.Conn]{
+	hedge := retry.Hedge[net.Conn]{
 		TargetCount: 1, Delay: hedgeInterval, DelayFactor: 1,
 		Attempt: func(ctx context.Context, number int) (net.Conn, error) {
 			ctx, cancel := context.WithCancel(ctx)
@@ -58,11 +58,12 @@ func dialHedged(ctx context.Context, dialer *tls.Dialer, address string) (net.Co
 				time.AfterFunc(hedgeInterval, cancel) // A deadline would fail the socket before it sets ctx.Err.
 			}
 			connection, err := dialer.DialContext(ctx, "tcp", address)
-			if err != nil && ctx.Err() == nil {
-				return nil, service.MarkPermanent(err)
+			if err != nil && ctx.Err() != nil {
+				return nil, context.Canceled
 			}
 			return connection, err
 		},
+		IsFinal: func(err error) bool { return !errors.Is(err, context.Canceled) },
 		Discard: func(connection net.Conn) { connection.Close() },
 	}
 	connection, errs := hedge.Run(ctx)

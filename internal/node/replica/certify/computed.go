@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
 
@@ -61,7 +61,7 @@ func (c *computedRoots) refresh(ctx context.Context, epoch protocol.Uint64) (Com
 
 func (c *computedRoots) run(ctx context.Context) {
 	var lastReadEpoch protocol.Uint64
-	backoff := service.Backoff{Min: minReadDelay, Max: maxReadDelay}
+	backoff := retry.Backoff{Min: minReadDelay, Max: maxReadDelay}
 	startupEnd := time.After(startupPeriod) // It is nil once it has fired.
 	for ctx.Err() == nil {
 		summary, changed := c.state.Watch()

@@ -1,4 +1,4 @@
-package service_test
+package retry_test
 
 import (
 	"context"
@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/retry"
 )
 
 type scriptedAttempt struct {
@@ -19,7 +19,7 @@ type scriptedAttempt struct {
 }
 
 func TestHedge(t *testing.T) {
-	errFirst, errSecond := errors.New("first"), errors.New("second")
+	errFirst, errSecond, errFinal := errors.New("first"), errors.New("second"), errors.New("final")
 	silent := scriptedAttempt{duration: time.Hour, err: errFirst}
 	for name, test := range map[string]struct {
 		attempts          []scriptedAttempt
@@ -46,8 +46,8 @@ func TestHedge(t *testing.T) {
 			attempts: []scriptedAttempt{{err: errFirst}, {err: errSecond}}, expectedErrors: []error{errFirst, errSecond},
 		},
 		"a permanent error ends a pending attempt": {
-			attempts:       []scriptedAttempt{silent, {err: service.MarkPermanent(errSecond)}},
-			expectedErrors: []error{errSecond}, expectedDuration: time.Second,
+			attempts:       []scriptedAttempt{silent, {err: errFinal}},
+			expectedErrors: []error{errFinal}, expectedDuration: time.Second,
 		},
 		"the context ends": {
 			attempts:       []scriptedAttempt{silent, {err: errSecond}, silent},
@@ -57,12 +57,13 @@ func TestHedge(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var discarded []string
-				hedge := service.Hedge[string]{
+				hedge := retry.Hedge[string]{
 					TargetCount: 2, Delay: time.Second, DelayFactor: 4,
 					Attempt: func(_ context.Context, number int) (string, error) {
 						time.Sleep(test.attempts[number].duration)
 						return fmt.Sprint("attempt ", number), test.attempts[number].err
 					},
+					IsFinal: func(err error) bool { return errors.Is(err, errFinal) },
 					Discard: func(result string) { discarded = append(discarded, result) },
 				}
 				ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
@@ -82,7 +83,7 @@ func TestHedge(t *testing.T) {
 
 func TestBackoffDoublesUntilReset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		backoff := service.Backoff{Min: time.Second, Max: 3 * time.Second}
+		backoff := retry.Backoff{Min: time.Second, Max: 3 * time.Second}
 		for range 2 {
 			require.False(t, backoff.HasWaited())
 			for _, expectedSeconds := range []time.Duration{1, 2, 3, 3} {

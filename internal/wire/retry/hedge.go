@@ -1,8 +1,7 @@
-package service
+package retry
 
 import (
 	"context"
-	"errors"
 	"time"
 )
 
@@ -20,6 +19,8 @@ type Hedge[T any] struct {
 	Attempt func(ctx context.Context, number int) (T, error)
 	// Discard, if set, releases the result of a successful attempt that did not win.
 	Discard func(T)
+	// IsFinal, if set, selects the errors that end Run at once.
+	IsFinal func(error) bool
 }
 
 type attemptOutcome[T any] struct {
@@ -29,7 +30,7 @@ type attemptOutcome[T any] struct {
 }
 
 // Run returns the first successful result and no errors. It returns the last error of each target once a whole pass
-// has started and every attempt has failed, or ctx ends. An error from MarkPermanent is returned alone and at once.
+// has started and every attempt has failed, or ctx ends. A final error is returned alone.
 func (h Hedge[T]) Run(ctx context.Context) (result T, errs []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -52,8 +53,8 @@ func (h Hedge[T]) Run(ctx context.Context) (result T, errs []error) {
 			if outcome.err == nil {
 				return outcome.result, nil
 			}
-			if permanent, ok := errors.AsType[permanentError](outcome.err); ok {
-				return result, []error{permanent.error}
+			if h.IsFinal != nil && h.IsFinal(outcome.err) {
+				return result, []error{outcome.err}
 			}
 			errs[outcome.number%h.TargetCount] = outcome.err
 			failedCount++

@@ -1,4 +1,5 @@
-package service
+// Package retry repeats requests that fail or are slow.
+package retry
 
 import (
 	"context"
@@ -14,7 +15,11 @@ type Backoff struct {
 // Wait sleeps for the next delay, and reports whether ctx is still active.
 func (b *Backoff) Wait(ctx context.Context) bool {
 	b.delay = min(max(2*b.delay, b.Min), b.Max)
-	return Sleep(ctx, b.delay)
+	select {
+	case <-time.After(b.delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 // Reset makes the next delay Min.
