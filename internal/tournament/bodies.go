@@ -4,7 +4,7 @@ package tournament
 const maxBodyBatchBytes = 1 << 20
 
 // getCheckpointBytes returns the size of one claim's checkpoints.
-func (m *Machine) getCheckpointBytes() int { return int(m.domain.SegmentCount()) * hashSize }
+func (m *Machine) getCheckpointBytes() int { return m.domain.SegmentCount() * hashSize }
 
 // getBodyBatchLength returns the largest number of claims for one call of readBodies.
 func (m *Machine) getBodyBatchLength() int { return max(1, maxBodyBatchBytes/m.getCheckpointBytes()) }

@@ -86,7 +86,7 @@ func (r *reader) writePairs(output io.Writer) error {
 			return err
 		}
 	}
-	for range len(chunks) {
+	for range exportChunkCount {
 		if err := advanceRing(); err != nil {
 			return err
 		}
