@@ -11,7 +11,7 @@ type Hedge[T any] struct {
 	// TargetCount attempts make one pass. Attempt n goes to target n % TargetCount.
 	TargetCount int
 	// Delay is the time without a result after which the next attempt starts. A failure starts the next attempt of the
-	// same pass at once. Further passes run while an attempt is unanswered, because a working target can lose a request.
+	// same pass at once. Further passes run while an attempt is unanswered, because a target can lose a request.
 	Delay time.Duration
 	// DelayFactor multiplies Delay after each pass. It is at least 1.
 	DelayFactor int

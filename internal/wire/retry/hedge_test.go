@@ -43,7 +43,8 @@ func TestHedge(t *testing.T) {
 			expectedResult: "attempt 2", expectedDuration: 5 * time.Second,
 		},
 		"every target fails": {
-			attempts: []scriptedAttempt{{err: errFirst}, {err: errSecond}}, expectedErrors: []error{errFirst, errSecond},
+			attempts:       []scriptedAttempt{{err: errFirst}, {err: errSecond}},
+			expectedErrors: []error{errFirst, errSecond},
 		},
 		"a permanent error ends a pending attempt": {
 			attempts:       []scriptedAttempt{silent, {err: errFinal}},
