@@ -13,7 +13,8 @@ const (
 	maxBarrierWaits    = 256
 	sessionWindowBytes = 8 << 20
 	// While all sessions together have more than congestedPendingCount jobs and waits, a connection may have one.
-	// A client with priority may then have maxCongestedPending, divided between its connections.
+	// A client with priority may then have maxCongestedPending, divided between its connections, unless memory is
+	// scarce: the requests of thousands of such clients would exceed its limit.
 	congestedPendingCount = 4096
 	maxCongestedPending   = 16
 
@@ -23,6 +24,8 @@ const (
 	maxInputBytes       = 1 << 20
 	// maxUnchargedReads bounds the system calls that a client can cause with tiny packets.
 	maxUnchargedReads = 32
+	// scarceByteCost applies while memory is scarce. More input then causes eviction scans, and garbage to collect.
+	scarceByteCost = 10 * cost.RawByte
 )
 
 // addPending changes one of the session's counters, and the controller's sum.
@@ -76,7 +79,7 @@ func (s *Session) canStartCall() bool {
 	}
 	owner := s.selectClass(KindSubmission)
 	isBelowShare := (jobCount+waitCount)*s.client.Load().sessionCount.Load() < maxCongestedPending
-	return owner == classReserved || owner.hasPriority() && isBelowShare
+	return owner == classReserved || owner.hasPriority() && isBelowShare && !s.controller.sessions.IsMemoryScarce()
 }
 
 // inputAllowance is what a connection may read without a job of KindReceive. Small requests and admitted submissions
@@ -103,11 +106,16 @@ func (s *Session) WaitForInput() (int, error) {
 		return allowedBytes, nil
 	}
 	grantBytes := unmeteredGrantBytes
+	byteCost := cost.RawByte
 	if s.isMetered.Load() {
 		grantBytes = inputGrantBytes
 	}
+	if s.controller.sessions.IsMemoryScarce() {
+		grantBytes = inputGrantBytes
+		byteCost = scarceByteCost
+	}
 	grantBytes = max(0, grantBytes-allowedBytes)
-	estimate := cost.Multiply(unchargedReadCount, cost.SocketCall) + cost.Multiply(grantBytes, cost.RawByte)
+	estimate := cost.Multiply(unchargedReadCount, cost.SocketCall) + cost.Multiply(grantBytes, byteCost)
 	if err := s.WaitUntilScheduled(KindReceive, estimate, grantBytes); err != nil {
 		return 0, err
 	}

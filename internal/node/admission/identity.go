@@ -14,6 +14,8 @@ const (
 	standingLifetime = time.Second
 	credentialCost   = cost.Signature + cost.StoreRead
 	serverHelloBytes = 4 << 10
+	// scarceHandshakeCost applies while memory is scarce, when most handshakes replace a connection just evicted.
+	scarceHandshakeCost = 3 * cost.TLSHandshake
 	// maxSourceHandshakes caps getSourceRankOffset, so that their own usage orders the identities of a flooded network.
 	maxSourceHandshakes = 64
 )
@@ -70,6 +72,9 @@ func (s *Session) PresentCredential(credential string) {
 // exchange. start must not block. No goroutine waits meanwhile, because a flood keeps thousands of handshakes queued.
 func (s *Session) ScheduleHandshake(credential string, start func()) {
 	handshake := fairqueue.Job{Cost: cost.TLSHandshake, ByteCount: serverHelloBytes, Run: start}
+	if s.controller.sessions.IsMemoryScarce() {
+		handshake.Cost = scarceHandshakeCost
+	}
 	if credential == "" {
 		s.addJob(KindTLSHandshake, handshake)
 		return

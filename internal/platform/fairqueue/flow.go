@@ -19,6 +19,12 @@ type Flow struct {
 	arrivalNumber uint64
 	rank          time.Duration
 	heapIndex     int
+	// resumption is the position in Queue.resumed, or nil.
+	resumption *list.Element
+	// resumedJobCount is the number of further jobs that may wait in Queue.resumed.
+	resumedJobCount int
+	// servedAt is when the flow's last job started.
+	servedAt time.Time
 }
 
 // NewFlow returns a flow that is ranked by usage, and adds its jobs to it. An idle flow needs no clean-up.

@@ -6,12 +6,20 @@ import (
 	"time"
 )
 
+// After minPause without a job, a flow counts as resumed for jobsPerResumption, which cover the steps of one call.
+const (
+	minPause          = 10 * time.Millisecond
+	jobsPerResumption = 3
+)
+
 // Order selects the flow that a queue serves next.
 type Order int
 
 const (
 	// LeastUsedFirst gives half of the service to the flows with the least recent usage, and half to those that have
 	// waited longest. A light client overtakes any number of heavy ones, and no client waits for more than two rounds.
+	// The first half alternates with the flows that resume after minPause. Thousands of clients that call in a loop
+	// each get so little service that a client which polls would otherwise be the heaviest.
 	LeastUsedFirst Order = iota
 	// RoundRobin serves the flows in turn, so that a new flow has no advantage.
 	RoundRobin
@@ -54,6 +62,9 @@ type Queue struct {
 	arrivalCount uint64
 	// arrivalCredit is the service by which byUsage has run ahead of byArrival.
 	arrivalCredit time.Duration
+	// resumed holds the flows that have resumed after a pause, oldest first.
+	resumed       list.List
+	isResumedTurn bool
 
 	queuedCost, totalCost time.Duration
 }
@@ -92,7 +103,15 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 		f = q.byArrival.Back().Value.(*Flow)
 	} else if isArrivalTurn {
 		f = q.byArrival.Front().Value.(*Flow)
+	} else {
+		q.isResumedTurn = !q.isResumedTurn && q.resumed.Len() > 0
+		if q.isResumedTurn {
+			f = q.resumed.Front().Value.(*Flow)
+		}
 	}
+	q.removeResumption(f)
+	f.resumedJobCount = max(0, f.resumedJobCount-1)
+	f.servedAt = now
 	backlog, job := f.takeJob()
 	if isArrivalTurn {
 		q.arrivalCredit -= job.Cost
@@ -122,6 +141,9 @@ func (q *Queue) requeueFlow(now time.Time, f *Flow) {
 	f.rank = f.usage.add(now, 0) + next.Cost + next.RankOffset
 	q.arrivalCount++
 	f.arrivalNumber = q.arrivalCount
+	if q.options.Order == LeastUsedFirst {
+		q.addResumption(now, f)
+	}
 	if f.arrival != nil {
 		q.byArrival.MoveToBack(f.arrival)
 		heap.Fix(&q.byUsage, f.heapIndex)
@@ -134,7 +156,24 @@ func (q *Queue) requeueFlow(now time.Time, f *Flow) {
 	heap.Push(&q.byUsage, f)
 }
 
+func (q *Queue) addResumption(now time.Time, f *Flow) {
+	if f.arrival == nil && !f.servedAt.IsZero() && now.Sub(f.servedAt) >= minPause {
+		f.resumedJobCount = jobsPerResumption
+	}
+	if f.resumedJobCount > 0 && f.resumption == nil {
+		f.resumption = q.resumed.PushBack(f)
+	}
+}
+
+func (q *Queue) removeResumption(f *Flow) {
+	if f.resumption != nil {
+		q.resumed.Remove(f.resumption)
+		f.resumption = nil
+	}
+}
+
 func (q *Queue) removeFlow(f *Flow) {
+	q.removeResumption(f)
 	q.byArrival.Remove(f.arrival)
 	f.arrival = nil
 	heap.Remove(&q.byUsage, f.heapIndex)
