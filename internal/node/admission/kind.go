@@ -103,12 +103,13 @@ var classParameters = [classCount]struct {
 	tier        tier
 	weight      int
 	// logWindowCount is the number of log windows that may be in flight when a submission's job starts.
+	// It is equal within tierBonded, or a flood of participants would starve a bonded agent's first proposal.
 	logWindowCount int
 	// protectionLevel is connlimit.Protection.Level.
 	protectionLevel int
 }{
 	classReserved:    {"reserved", tierReserved, 4, 5, 3},
-	classParticipant: {"participant", tierBonded, 8, 4, 2},
+	classParticipant: {"participant", tierBonded, 8, 3, 2},
 	classBonded:      {"bonded", tierBonded, 4, 3, 1},
 	classDefault:     {"default", tierPublic, 4, 2, 0},
 	classBulk:        {"bulk", tierPublic, 2, 1, 0},

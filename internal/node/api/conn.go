@@ -43,7 +43,11 @@ type sessionConn struct {
 func (c *sessionConn) Read(data []byte) (int, error) {
 	// crypto/tls grows its buffer for a large record, and never shrinks it.
 	if c.usesTLS && len(data) > c.tlsBufferBytes {
-		c.session.AddFootprint(len(data) - c.tlsBufferBytes)
+		growthBytes := len(data) - c.tlsBufferBytes
+		if !c.isInHandshake.Load() {
+			growthBytes *= 2 // Such records also leave a grown stack, and decoded copies of the queued request.
+		}
+		c.session.AddFootprint(growthBytes)
 		c.tlsBufferBytes = len(data)
 	}
 	if len(c.clientHello) > 0 {

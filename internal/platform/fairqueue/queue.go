@@ -6,11 +6,8 @@ import (
 	"time"
 )
 
-// After minPause without a job, a flow counts as resumed for jobsPerResumption, which cover the steps of one call.
-const (
-	minPause          = 10 * time.Millisecond
-	jobsPerResumption = 3
-)
+// maxIdleBalance bounds Flow.idleBalance in both directions.
+const maxIdleBalance = 500 * time.Millisecond
 
 // Order selects the flow that a queue serves next.
 type Order int
@@ -18,8 +15,8 @@ type Order int
 const (
 	// LeastUsedFirst gives half of the service to the flows with the least recent usage, and half to those that have
 	// waited longest. A light client overtakes any number of heavy ones, and no client waits for more than two rounds.
-	// The first half alternates with the flows that resume after minPause. Thousands of clients that call in a loop
-	// each get so little service that a client which polls would otherwise be the heaviest.
+	// The first half alternates with the sparse flows, which are idle for longer than they wait. Thousands of clients
+	// that call in a loop each get so little service that a client which polls would otherwise be the heaviest.
 	LeastUsedFirst Order = iota
 	// RoundRobin serves the flows in turn, so that a new flow has no advantage.
 	RoundRobin
@@ -62,9 +59,9 @@ type Queue struct {
 	arrivalCount uint64
 	// arrivalCredit is the service by which byUsage has run ahead of byArrival.
 	arrivalCredit time.Duration
-	// resumed holds the flows that have resumed after a pause, oldest first.
-	resumed       list.List
-	isResumedTurn bool
+	// sparse holds the flows that have a job and a positive idleBalance, oldest first.
+	sparse       list.List
+	isSparseTurn bool
 
 	queuedCost, totalCost time.Duration
 }
@@ -104,14 +101,11 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 	} else if isArrivalTurn {
 		f = q.byArrival.Front().Value.(*Flow)
 	} else {
-		q.isResumedTurn = !q.isResumedTurn && q.resumed.Len() > 0
-		if q.isResumedTurn {
-			f = q.resumed.Front().Value.(*Flow)
+		q.isSparseTurn = !q.isSparseTurn && q.sparse.Len() > 0
+		if q.isSparseTurn {
+			f = q.sparse.Front().Value.(*Flow)
 		}
 	}
-	q.removeResumption(f)
-	f.resumedJobCount = max(0, f.resumedJobCount-1)
-	f.servedAt = now
 	backlog, job := f.takeJob()
 	if isArrivalTurn {
 		q.arrivalCredit -= job.Cost
@@ -124,7 +118,7 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 	q.chargeFlow(now, f, job.Cost, job.ByteCount)
 	switch {
 	case f.backlogs.Len() == 0:
-		q.removeFlow(f)
+		q.removeFlow(now, f)
 	case q.options.Order == FewestUnfinishedFirst: // The flow's older jobs must not overtake another flow's newest.
 		f.arrivalNumber = 0
 		q.byArrival.MoveToFront(f.arrival)
@@ -141,8 +135,10 @@ func (q *Queue) requeueFlow(now time.Time, f *Flow) {
 	f.rank = f.usage.add(now, 0) + next.Cost + next.RankOffset
 	q.arrivalCount++
 	f.arrivalNumber = q.arrivalCount
-	if q.options.Order == LeastUsedFirst {
-		q.addResumption(now, f)
+	f.updateIdleBalance(now)
+	q.removeSparseFlow(f)
+	if q.options.Order == LeastUsedFirst && f.idleBalance > 0 {
+		f.sparseElement = q.sparse.PushBack(f)
 	}
 	if f.arrival != nil {
 		q.byArrival.MoveToBack(f.arrival)
@@ -156,24 +152,16 @@ func (q *Queue) requeueFlow(now time.Time, f *Flow) {
 	heap.Push(&q.byUsage, f)
 }
 
-func (q *Queue) addResumption(now time.Time, f *Flow) {
-	if f.arrival == nil && !f.servedAt.IsZero() && now.Sub(f.servedAt) >= minPause {
-		f.resumedJobCount = jobsPerResumption
-	}
-	if f.resumedJobCount > 0 && f.resumption == nil {
-		f.resumption = q.resumed.PushBack(f)
+func (q *Queue) removeSparseFlow(f *Flow) {
+	if f.sparseElement != nil {
+		q.sparse.Remove(f.sparseElement)
+		f.sparseElement = nil
 	}
 }
 
-func (q *Queue) removeResumption(f *Flow) {
-	if f.resumption != nil {
-		q.resumed.Remove(f.resumption)
-		f.resumption = nil
-	}
-}
-
-func (q *Queue) removeFlow(f *Flow) {
-	q.removeResumption(f)
+func (q *Queue) removeFlow(now time.Time, f *Flow) {
+	f.updateIdleBalance(now)
+	q.removeSparseFlow(f)
 	q.byArrival.Remove(f.arrival)
 	f.arrival = nil
 	heap.Remove(&q.byUsage, f.heapIndex)

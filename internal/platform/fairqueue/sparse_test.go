@@ -17,7 +17,7 @@ func TestPollingFlowOvertakesThousandsThatCallInALoop(t *testing.T) {
 			addBacklog(queue.NewFlow(new(Usage)), 1, smallCost)
 		}
 		for range 2000 {
-			time.Sleep(minPause)
+			time.Sleep(10 * time.Millisecond)
 			poller.AddJob(Job{Cost: smallCost})
 			for served := range measureService(s, 4) {
 				if served != poller {
