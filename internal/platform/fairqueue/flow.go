@@ -19,30 +19,12 @@ type Flow struct {
 	arrivalNumber uint64
 	rank          time.Duration
 	heapIndex     int
-	// sparseElement is the position in Queue.sparse, or nil.
-	sparseElement *list.Element
-	// idleBalance is the time without a queued job minus the time with one, up to balancedAt.
-	idleBalance time.Duration
-	balancedAt  time.Time
 }
 
 // NewFlow returns a flow that is ranked by usage, and adds its jobs to it. An idle flow needs no clean-up.
 func (q *Queue) NewFlow(usage *Usage) *Flow { return &Flow{queue: q, usage: usage} }
 
 func (f *Flow) getNextBacklog() *Backlog { return f.backlogs.Front().Value.(*Backlog) }
-
-// updateIdleBalance must precede each change of whether the flow has a queued job.
-func (f *Flow) updateIdleBalance(now time.Time) {
-	var change time.Duration
-	if !f.balancedAt.IsZero() {
-		change = now.Sub(f.balancedAt)
-	}
-	if f.arrival != nil {
-		change = -change
-	}
-	f.idleBalance = min(max(f.idleBalance+change, -maxIdleBalance), maxIdleBalance)
-	f.balancedAt = now
-}
 
 func (f *Flow) takeJob() (*Backlog, Job) {
 	backlog := f.getNextBacklog()
@@ -163,7 +145,7 @@ func (b *Backlog) Close() int {
 	}
 	b.flow.backlogs.Remove(b.element)
 	if b.flow.backlogs.Len() == 0 {
-		queue.removeFlow(time.Now(), b.flow)
+		queue.removeFlow(b.flow)
 	}
 	return len(discarded)
 }

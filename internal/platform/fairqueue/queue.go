@@ -6,17 +6,12 @@ import (
 	"time"
 )
 
-// maxIdleBalance bounds Flow.idleBalance in both directions.
-const maxIdleBalance = 500 * time.Millisecond
-
 // Order selects the flow that a queue serves next.
 type Order int
 
 const (
 	// LeastUsedFirst gives half of the service to the flows with the least recent usage, and half to those that have
 	// waited longest. A light client overtakes any number of heavy ones, and no client waits for more than two rounds.
-	// The first half alternates with the sparse flows, which are idle for longer than they wait. Thousands of clients
-	// that call in a loop each get so little service that a client which polls would otherwise be the heaviest.
 	LeastUsedFirst Order = iota
 	// RoundRobin serves the flows in turn, so that a new flow has no advantage.
 	RoundRobin
@@ -59,9 +54,6 @@ type Queue struct {
 	arrivalCount uint64
 	// arrivalCredit is the service by which byUsage has run ahead of byArrival.
 	arrivalCredit time.Duration
-	// sparse holds the flows that have a job and a positive idleBalance, oldest first.
-	sparse       list.List
-	isSparseTurn bool
 
 	queuedCost, totalCost time.Duration
 }
@@ -100,11 +92,6 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 		f = q.byArrival.Back().Value.(*Flow)
 	} else if isArrivalTurn {
 		f = q.byArrival.Front().Value.(*Flow)
-	} else {
-		q.isSparseTurn = !q.isSparseTurn && q.sparse.Len() > 0
-		if q.isSparseTurn {
-			f = q.sparse.Front().Value.(*Flow)
-		}
 	}
 	backlog, job := f.takeJob()
 	if isArrivalTurn {
@@ -118,7 +105,7 @@ func (q *Queue) takeJob(now time.Time) (*Backlog, Job) {
 	q.chargeFlow(now, f, job.Cost, job.ByteCount)
 	switch {
 	case f.backlogs.Len() == 0:
-		q.removeFlow(now, f)
+		q.removeFlow(f)
 	case q.options.Order == FewestUnfinishedFirst: // The flow's older jobs must not overtake another flow's newest.
 		f.arrivalNumber = 0
 		q.byArrival.MoveToFront(f.arrival)
@@ -135,11 +122,6 @@ func (q *Queue) requeueFlow(now time.Time, f *Flow) {
 	f.rank = f.usage.add(now, 0) + next.Cost + next.RankOffset
 	q.arrivalCount++
 	f.arrivalNumber = q.arrivalCount
-	f.updateIdleBalance(now)
-	q.removeSparseFlow(f)
-	if q.options.Order == LeastUsedFirst && f.idleBalance > 0 {
-		f.sparseElement = q.sparse.PushBack(f)
-	}
 	if f.arrival != nil {
 		q.byArrival.MoveToBack(f.arrival)
 		heap.Fix(&q.byUsage, f.heapIndex)
@@ -152,16 +134,7 @@ func (q *Queue) requeueFlow(now time.Time, f *Flow) {
 	heap.Push(&q.byUsage, f)
 }
 
-func (q *Queue) removeSparseFlow(f *Flow) {
-	if f.sparseElement != nil {
-		q.sparse.Remove(f.sparseElement)
-		f.sparseElement = nil
-	}
-}
-
-func (q *Queue) removeFlow(now time.Time, f *Flow) {
-	f.updateIdleBalance(now)
-	q.removeSparseFlow(f)
+func (q *Queue) removeFlow(f *Flow) {
 	q.byArrival.Remove(f.arrival)
 	f.arrival = nil
 	heap.Remove(&q.byUsage, f.heapIndex)
