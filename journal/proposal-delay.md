@@ -57,3 +57,38 @@ This build has the mutex, and the rollup on etcd/raft. Two runs under the combin
 |---|---|---|---|---|
 | 77101 | passed | 892 ms | 602 ms | 0.5 s |
 | 5099 | passed | 355 ms | 956 ms | 0.2 s |
+
+## Margins, and seed 34002
+
+Reports now have `margins`, the closest approach to each time limit. The logs of 32012, 32024 and 34002 were gone, so we ran those
+seeds again to diagnose them. All runs below had 6 pinned cores, or 8 under the combined attack, on a VM whose other 16 cores ran load tests.
+
+Seed 34002 failed again, with 2.50 s against 2.25 s. `rollup_lie` ended, and `rollup_batch_limit` and `rollup_crash` began in the same
+instant. The former liar had changed its history, so each agent read its 200 pending epochs again, one output a call, before that node's vote on
+a new epoch counted. With another node down, no majority existed until then. The same happened when the crashed node returned and the third
+was wiped. A source now skips the epochs that a majority has judged, if it has the root at their end (d3223d5).
+
+| seed | build | fault-free proposal | proposal during a fault | resumption |
+|---|---|---|---|---|
+| 34002, combined | before d3223d5 | 179 ms | -249 ms | 1,347 ms |
+| 34002, combined | with it | 123 ms | 945 ms | 1,052 ms |
+| 3082, combined | before it | 133 ms | 1,778 ms | 1,098 ms |
+| 32012, 32024 | before it | 198, 173 ms | 2,026, 2,081 ms | 762, 924 ms |
+| 41003, 41004, 41005 | before it | 219, 218, 181 ms | 1,998, 2,062, 1,998 ms | 1,277, 1,094, 522 ms |
+
+Reading had found other waits first, and all these builds lack them. None was the cause of 34002, and none was measured alone.
+
+| wait | change |
+|---|---|
+| Pebble shows a batch during its fsync, so a follower confirmed a seal before it served the epoch. Agents then retried after 63, 127 and 227 ms | A node confirms only epochs that it serves |
+| The hedge delay followed the last poll, which could be that of the slow replica, up to 1 s | It follows the fastest of eight polls. The rollup's sealer, which had none, hedges after 250 ms |
+| A summary that the event stream had overtaken was ignored, even if it showed a revocation | It ends the generation |
+| An outage that began during `rollup_getEpochs` could disable that method for 170 s | A timeout counts again only after another request has been answered |
+| The run rebuilt its junk on all cores every 6 s, copied all records under the recorder's mutex, and dialed for most proxied rollup calls | One core for the same junk, records in chunks, pooled connections |
+
+The first row probably explains 32012, 32024 and the four seeds of the earlier series: all six took 261 to 289 ms, which is the retry at
+227 ms plus two commits. That is an inference, since no run reproduced them.
+
+One cause remains. Seed 41022 (combined, five voters, five kinds of fault for 35 s) took 273 ms with no fault in progress. Commits took up to 200 ms
+and a local `getStatus` up to 58 ms, so 8 cores are too few for 18 processes under that attack. A proposer waits for one batch before it sends the next,
+which costs up to one more commit. We did not pipeline it: a child that overtakes its parent is rejected, and counts as junk.

@@ -123,3 +123,25 @@ The test that writes a recent copy over a member's files failed once with "missi
 the copy had left old and new files of the chain's Pebble store side by side, and the node exited while opening it. Nothing was
 lost, but it needed an operator. The log has every input, so a member now moves such a store aside and executes the chain again.
 It does so only with a log of the configured chain, because a changed `[chain]` table can give the same error.
+
+## A rolled-back volume, with the seals as a witness
+
+A and B acknowledge a withdrawal while C is down. Both stop, B's volume goes back in time, and B and C start. They used to elect a sequencer and replace the
+block, even if the arbiter had sealed it.
+
+| Option | Result |
+|---|---|
+| Stop producing while the seals are ahead of the chain | Not built. The election alone gives C a newer term than A's log, and a false seal would halt the chain. |
+| Keep a node out of Raft until a peer has the sealed block | Not built. Once A answers, B and C can still elect each other first. |
+| A started node campaigns only if its log has the last sealed block | Built (9e01634). B and C wait, A wins, and its unsealed blocks survive too. |
+
+A node also campaigns if every member answers and none has executed more than its log has, so a false seal or an unreachable arbiter does not stop a complete
+group. With one member down, restarted nodes now need a replica's answer before they elect, as they already did before they produced.
+`TestMajorityWithARolledBackVolumeWaitsForTheMemberWithTheSealedBlocks` fails without the rule.
+
+One case is left: none of the lost blocks was sealed, and no reachable node saw B's later state. The disks of B and C and the arbiter's state are then
+exactly those of a run in which A and B crashed at the time of the image. A group that survives the loss of A must continue in that run, so it continues in this one.
+Only a third copy before each acknowledgement would tell them apart, and the group has none while C is down. A keeps its chain and alerts when it returns.
+With epochs of an hour, that covers most rollbacks of a few minutes.
+
+`TestPowerLossOfTheWholeGroupKeepsServedBlocksAndAcknowledgedWithdrawals` drops the unsynced writes of all three nodes, and restarts the two followers first. It found no defect.
