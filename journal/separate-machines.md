@@ -59,3 +59,6 @@ part of the difference, which was not isolated. The lower priority is a trade: d
 Question: why does a proof of 20 CPU-seconds take 31 s on three real hosts, and 21 s on loopback? One machine does not show it.
 The layout is the same three hosts and one machine for the load, now with each process's CPU time, the time that its threads
 wait for a core, and each link's bytes sampled every second.
+
+Further question: do acknowledgements stay within 250 ms on 13 machines, and what does a lost host cost with `--validity`? The
+first needs 13 machines and one for the load. The same 14 run four three-host deployments at once.
