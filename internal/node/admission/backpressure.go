@@ -28,9 +28,10 @@ const (
 	scarceByteCost = 10 * cost.RawByte
 )
 
-// addPending changes one of the session's counters, and the controller's sum.
+// addPending changes one of the session's counters, and the sums of the controller and of the source.
 func (s *Session) addPending(counter *atomic.Int32, delta int32) {
 	s.controller.pendingCount.Add(delta)
+	s.source.pendingCount.Add(delta)
 	count := counter.Add(delta)
 	// Waking the reader at half of a limit lets it read many requests per wake-up.
 	if delta < 0 && (count < maxCongestedPending || count == maxQueuedJobs/2 || count == maxBarrierWaits/2) {

@@ -29,6 +29,8 @@ type client struct {
 	referenceCount int
 	// sessionCount counts the authenticated sessions, so that a replayed credential does not change it.
 	sessionCount atomic.Int32
+	// pendingCount counts the queued jobs and the barrier waits of the sessions that have it as their source.
+	pendingCount atomic.Int32
 
 	mutex sync.Mutex
 	flows map[*fairqueue.Queue]*fairqueue.Flow

@@ -87,6 +87,29 @@ func TestUnusedBondedIdentitiesDoNotDelayAnIdentityInAnotherNetwork(t *testing.T
 	})
 }
 
+func TestUnusedBondedIdentitiesDoNotDelayAJobFromAnotherNetwork(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	runHarness(t, func(t *testing.T, h *harness) {
+		identity := h.bondIdentity()
+		honest := h.openSessionFrom(honestNetwork)
+		challenge := h.Domain.HashChallenge(identity.Address(), honest.GetChallenge())
+		require.NoError(t, honest.Authenticate(identity.Address(), identity.SignDigest(challenge)))
+		measureWait(t, honest, admission.KindSubmission)
+
+		// The first job exhausts the tier's budget, so the others are queued together.
+		h.authenticateSession(h.bondIdentity()).Schedule(admission.KindLookup, time.Second, func() {})
+		synctest.Wait()
+		var servedCount atomic.Int32
+		for range 100 {
+			attacker := h.authenticateSession(h.bondIdentity())
+			attacker.Schedule(admission.KindSubmission, cost.Signature, func() { servedCount.Add(1) })
+		}
+		precedingCount := make(chan int32, 1)
+		honest.Schedule(admission.KindSubmission, cost.Signature, func() { precedingCount <- servedCount.Load() })
+		require.Less(t, <-precedingCount, int32(20))
+	})
+}
+
 func TestHandshakesEvictNoSessionWithAPendingProposal(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		proposer := h.bondIdentity()

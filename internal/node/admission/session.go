@@ -23,6 +23,10 @@ const (
 	contendedFlowCount = 16
 	// maxHandshakeJobs is twice what a handshake needs. It bounds what a copied credential can charge to its signer.
 	maxHandshakeJobs = 16
+	// Unused identities all have the same usage, so each pending job of their network adds rankPerPendingJob. The
+	// total is capped at the cost of a few jobs, after which an identity's own usage decides.
+	rankPerPendingJob = 25 * time.Microsecond
+	maxRankedJobs     = 16
 )
 
 // Session is the admission state of one connection. It is safe for concurrent use.
@@ -171,6 +175,8 @@ func (s *Session) addJob(kind Kind, job fairqueue.Job) {
 	}
 	if kind.isHandshake() {
 		s.handshakeJobCount.Add(1)
+	} else {
+		job.RankOffset = cost.Multiply(min(int(s.source.pendingCount.Load()), maxRankedJobs), rankPerPendingJob)
 	}
 	backlog := s.getBacklog(kind)
 	s.addPending(&s.queuedJobCount, 1)
