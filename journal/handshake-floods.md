@@ -63,6 +63,8 @@ Loopback has none of these problems. Its price is that a service whose own repli
 
 ## Still open
 
+[accept-queue.md](accept-queue.md) and [bonded-floods.md](bonded-floods.md) continue this section.
+
 - `connection-limit` has 18,000 connections for a table of 15,000, which is what the VM's 20,000 descriptors allow. The evicted
   ones return at once, faster than two processors accept them, and the kernel counted overflows of the backlog. Counting a
   waiting connection as 6 KB instead of 18 took a new anonymous client from 1,896 ms to 615-758. A prover's restart still takes
