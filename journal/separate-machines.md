@@ -62,3 +62,5 @@ wait for a core, and each link's bytes sampled every second.
 
 Further question: do acknowledgements stay within 250 ms on 13 machines, and what does a lost host cost with `--validity`? The
 first needs 13 machines and one for the load. The same 14 run four three-host deployments at once.
+
+[three-host-cpu.md](three-host-cpu.md) has the answers.
