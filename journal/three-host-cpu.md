@@ -27,7 +27,7 @@ This is the host that gets most of the junk, and one machine in all three rows.
 |---|---|---|---|---|---|---|
 | ca4cd08, an epoch every 130 s | 4.5 | 1.1 | 0.9 | 0.9 | 0.1 | 0.4 |
 | ca4cd08, the real block rate after the seal | 5.0 | 1.15 | 0.15 | 0.85 | 0.2 | 0.6 |
-| with the changes below, the same rate | 5.7 | 1.0 | 0.1 | 0.65 | 0.15 | 0.3 |
+| with the changes below and the C loop, the same rate | 5.7 | 1.0 | 0.1 | 0.65 | 0.15 | 0.3 |
 
 The first row has a fault of the method. To keep a run short, the rollup produces an epoch in 130 s, and it kept that rate, 28 times
 the real one, throughout the dispute. On loopback it stops after one epoch. The on-demand runs now restart the rollup nodes with
@@ -45,20 +45,21 @@ the previous load generator was still attacking them. So no pair compares both r
 | Jobs before the seal pause beside a job with a seal (38b5e85, 63c4f94) | Backups and the next epoch filled all 7 slots while the last segment was proved | 28.0 s to 24.8 s by pausing backups, and 21.0 s by pausing the next epoch too. The machines differed, and the other changes are included |
 | Witnesses are decoded without a copy, a segment is published before its replay, and the last one has its own ledger (38b5e85) | Two replays lay between the seal and the last proof | Not measured alone. The last witness takes 0.2-0.3 s, and took 1.35 s on a slow host |
 | Rejections of demoted clients share a read barrier every 25 ms (5f809b9) | About 40% of the junk is rejected by the state, and each such rejection asked the voters | About 0.35 cores in the replica and the tunnel: rows 2 and 3 above |
-| The rest of a proof's cost is native code (fc2022d) | Go preempts the locked thread every 10 ms, and it sleeps until another thread wakes it | 3% more CPU time for the executors, and 7-9% on the busiest host |
 
-The last change was compared on two sets of machines, in opposite orders, at 56ebe9f. Those runs used a prototype that returned to Go
-after 70 ms of work. fc2022d returns after 100 ms of real time, and ends exactly at the cost.
+**A cost loop in C was rejected** (fc2022d, since reverted), because the system is written in Go. The Go runtime preempts the locked
+thread every 10 ms, and it sleeps until another thread wakes it. On two sets of machines, in opposite orders, a prototype in C gave the
+executors 3% more CPU time, and 7-9% on the busiest host. The third row of cores and the 24.8 s above also had that prototype, so
+they are not figures of the product.
 
 ## Results
 
 | On demand, real block rate | Machines | Proofs | Excess delay | Worst honest acknowledgement |
 |---|---|---|---|---|
 | ca4cd08 | first set | | 85.0 s | 171 ms |
-| all changes that affect this mode | the same, one replaced | 60 | 76.3 s | 114 ms |
+| the changes and the C loop | the same, one replaced | 60 | 76.3 s | 114 ms |
 | 56ebe9f | set A | 63 | 91.0 s | 187 ms |
-| with native code | set A | 60 | 80.6 s | **304 ms** |
-| with native code | set B | 60 | 75.2 s | 164 ms |
+| with the C loop | set A | 60 | 80.6 s | **304 ms** |
+| with the C loop | set B | 60 | 75.2 s | 164 ms |
 | 56ebe9f | set B | 60 | 79.4 s | 202 ms |
 
 | At 56ebe9f, an epoch every 130 s | Result | Target | Worst honest acknowledgement |
@@ -80,10 +81,10 @@ The times are those of 3 CPU-seconds a thread, on the three hosts beside the jun
 | The idle scheduling class | 4.30, 6.16 and 4.47 s | Worse |
 | Confining the proofs to seven cores | 3.92, 4.91 and 3.68 s | Worse |
 | Ten slots, for two rounds | Ten processes got 5.8, 5.3 and 6.4 cores, and seven got 5.6, 5.2 and 6.2 | 3% more work, but every proof of a large dispute takes 35 s |
-| A Go loop that yields, or does not lock its thread | No faster than the locked one, without junk | Rejected |
-| Native calls of 1 ms | Three times as many sleeps as the Go loop | The calls must be long |
+| A Go loop that yields, or does not lock its thread | No faster than the locked one, without junk | Rejected. It would also leave the thread that has nice 10 |
+| Calls to C of 1 ms | Three times as many sleeps as the Go loop | The calls must be long |
 
-Without junk, even long native calls showed no gain in this test. Only the whole runs did.
+Without junk, even long calls to C showed no gain in this test. Only the whole runs did.
 
 ## What is left
 
