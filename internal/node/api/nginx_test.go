@@ -21,6 +21,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/programtest"
 	"arbiter/protocol"
 )
 
@@ -34,6 +35,7 @@ http {
 
 // startNginx runs the shipped configuration in front of a replica, and returns its URL and a client that trusts it.
 func startNginx(t *testing.T, replicaURL string) (string, *http.Client) {
+	binary := programtest.FindProgram(t, "nginx")
 	directory := t.TempDir()
 	writeFile := func(name string, content []byte) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
@@ -61,13 +63,13 @@ func startNginx(t *testing.T, replicaURL string) (string, *http.Client) {
 		"/etc/ssl/arbiter", directory, "/var/cache", directory,
 	).Replace(string(shipped))))
 
-	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")
+	command := exec.CommandContext(t.Context(), binary, "-p", directory, "-c", "nginx.conf", "-e", "stderr")
 	// nginx adopts the listening sockets that this variable names, so no other process can take the port.
 	command.Env = []string{"NGINX=3;"}
 	command.ExtraFiles = []*os.File{socketFile}
 	command.Stderr = t.Output()
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // This also stops its worker.
-	require.NoError(t, command.Start(), "run scripts/install-test-tools")
+	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	return "https://" + listener.Addr().String(), certificateSource.Client()
 }

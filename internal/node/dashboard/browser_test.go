@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -18,6 +17,7 @@ import (
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/programtest"
 )
 
 const waitTimeout = 30 * time.Second
@@ -36,8 +36,9 @@ func openPage(t *testing.T, replica api.Replica, settings dashboard.Config) *pag
 
 func openPageOf(t *testing.T, server api.Options) *page {
 	proxy := startFaultProxy(t, nodetest.ServeAPI(t, server))
+	browser := programtest.FindProgram(t, "chromium", "chromium-browser", "google-chrome")
 	options := []chromedp.ExecAllocatorOption{
-		chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU, chromedp.Flag("disable-component-update", true),
+		chromedp.ExecPath(browser), chromedp.DisableGPU, chromedp.Flag("disable-component-update", true),
 	}
 	options = append(options, chromedp.DefaultExecAllocatorOptions[:]...)
 	allocator, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
@@ -60,17 +61,6 @@ func openPageOf(t *testing.T, server api.Options) *page {
 	p.runActions(chromedp.EmulateViewport(1280, 800), chromedp.Navigate(proxy.URL))
 	p.waitForText("#totals", `Resolved epoch`)
 	return p
-}
-
-func findBrowser(t *testing.T) string {
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	require.Empty(t, os.Getenv("CI"), "chromium is not on PATH")
-	t.Skip("chromium is not on PATH")
-	return ""
 }
 
 func (p *page) runActions(actions ...chromedp.Action[chromedp.Void]) {

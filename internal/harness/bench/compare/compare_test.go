@@ -12,6 +12,7 @@ import (
 
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
+	"arbiter/internal/platform/programtest"
 )
 
 func TestMain(m *testing.M) { devnettest.RunTests(m) }
@@ -66,12 +67,8 @@ func TestArbiterKeepsWritesAcrossAPartition(t *testing.T) {
 }
 
 func TestEtcdKeepsWritesAcrossAFailover(t *testing.T) {
-	binary, err := exec.LookPath("etcd")
-	if err != nil {
-		t.Skip("etcd is not on PATH")
-	}
 	c := newComparison()
-	c.EtcdBinary = binary
+	c.EtcdBinary = programtest.FindProgram(t, "etcd")
 	checkSystem(t, c, c.newEtcdStarter(0), killReplica)
 }
 
