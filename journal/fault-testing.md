@@ -190,7 +190,7 @@ A model that wrote neither the product nor the checker ran this one, and then ma
 
 | run | result |
 |---|---|
-| Seed 3083, combined attack, 8 cores, d3776ab | Passed: 102,642 writes, slowest resumption 1.39 s, starved for 23 s. An earlier run of this seed had five violations, whose report was lost. They remain unexplained |
+| Seed 3083, combined attack, 8 cores, a commit that was later rebased | Passed: 102,642 writes, slowest resumption 1.39 s, starved for 23 s. An earlier run of this seed had five violations, whose report was lost. They remain unexplained |
 | Seed 3084, combined attack, 8 cores, an earlier run | `honest_proposal`, 254 ms against 250 ms, starved for 18.6 s. Not diagnosed |
 | Seeds 4081-4086, combined attack, 32 cores | Five passed. Seed 4082 broke `delay_bound`: 10.32 s against 10.25 s |
 | Seed 1, before and after the fix; seed 3101 with an upgrade, after it | Passed |
