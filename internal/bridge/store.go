@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"arbiter/internal/platform/pebblelog"
+	"arbiter/internal/platform/pebbledb"
 	"arbiter/protocol"
 )
 
@@ -56,8 +56,7 @@ type commit struct {
 
 func openStore(directory string, options *pebble.Options) (*store, error) {
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
-	options.Logger = pebblelog.Logger{}
-	db, err := pebble.Open(directory, options)
+	db, err := pebbledb.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}

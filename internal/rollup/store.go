@@ -15,7 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"arbiter/internal/opstack"
-	"arbiter/internal/platform/pebblelog"
+	"arbiter/internal/platform/pebbledb"
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
 )
@@ -95,10 +95,9 @@ type store struct {
 
 func openStore(fs vfs.FS, directory string, genesis *protocol.Genesis, config *ChainConfig) (*store, error) {
 	options := &pebble.Options{
-		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebblelog.Logger{},
-		CacheSize: 32 << 20, MemTableSize: 8 << 20,
+		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 32 << 20, MemTableSize: 8 << 20,
 	}
-	db, err := pebble.Open(filepath.Join(directory, databaseName), options)
+	db, err := pebbledb.Open(filepath.Join(directory, databaseName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open data_dir %s: %w", directory, err)
 	}

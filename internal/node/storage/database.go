@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"arbiter/internal/platform/pebbledb"
 )
 
 const maxQueuedCommits = 8
@@ -23,7 +25,7 @@ type database struct {
 }
 
 func openDatabase(path string, options *pebble.Options, fail func(error)) (*database, error) {
-	db, err := pebble.Open(path, options)
+	db, err := pebbledb.Open(path, options)
 	return &database{
 		pebble: db, options: options, path: path, fail: fail, slots: make(chan struct{}, maxQueuedCommits),
 	}, err

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"arbiter/internal/platform/pebblelog"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,7 +59,6 @@ func newPebbleOptions(fs vfs.FS, fail func(error)) *pebble.Options {
 		L0CompactionThreshold:       level0CompactionThreshold,
 		LBaseMaxBytes:               baseLevelSize,
 		L0StopWritesThreshold:       64,
-		Logger:                      pebblelog.Logger{},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))

@@ -1,5 +1,4 @@
-// Package pebblelog holds the logger of every Pebble database.
-package pebblelog
+package pebbledb
 
 import (
 	"fmt"
@@ -8,18 +7,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Logger implements pebble.Logger. It sends errors to the process's logger.
-type Logger struct{}
+// logger implements pebble.Logger. It sends errors to the process's logger.
+type logger struct{}
 
 // Infof drops the message.
-func (Logger) Infof(string, ...any) {}
+func (logger) Infof(string, ...any) {}
 
 // Errorf logs the message.
-func (Logger) Errorf(format string, arguments ...any) {
+func (logger) Errorf(format string, arguments ...any) {
 	slog.Error("database error", "error", fmt.Sprintf(format, arguments...))
 }
 
 // Fatalf logs the message and terminates the process, as Pebble requires.
-func (Logger) Fatalf(format string, arguments ...any) {
+func (logger) Fatalf(format string, arguments ...any) {
 	pebble.DefaultLogger.Fatalf(format, arguments...)
 }
