@@ -20,3 +20,60 @@ With 256 closed-loop clients, a rate is 256 divided by the mean latency.
 | | two round trips through every replica | 365,000 |
 
 The round trip is an estimate: a write in memory has three, and takes 1.5 ms with its signature check and its application.
+
+## Where the time went
+
+Single runs of ca4cd08 on 32 cores, with 800,000 small or 32,000 large writes:
+
+| setting | 2 KB writes a second | their CPU time, us | 115 KB writes a second, for 6-7 s |
+|---|---|---|---|
+| default | 31,900 | 429 | 4,300 |
+| `GOGC=400`, which also removes the memory limit | 36,700 | 367 | |
+| that, with the data directories in memory | 54,900 | 331 | 5,460 |
+
+So the disk and the collector were the two large costs. Profiles on a busy 8-core machine, with up to 200,000 claims, divided a small
+write's CPU time into the signature 18%, Pebble's compactions and flushes 16%, the log 10%, the applier 6% and the memtable 4%. Two
+thirds of Pebble's part were system calls that wrote 4 KiB each. Four copies of the payload were half of the allocated bytes.
+
+A read had no large part: parsing 15%, the Go scheduler 15%, writing the reply 13%, admission 8%. The client needed 14 us, equally
+spread. Reads are bound by their round trips.
+
+## Changes
+
+| commit | change | cost elsewhere |
+|---|---|---|
+| 65740ff | The leader answers a voter's read request without heartbeats where two voters are a majority. The request has its sender's term, so both were in that term after the read began. | None. Five voters, and requests of the second release, take the old path. |
+| 65740ff | Entries are previewed when Raft appends them, not when it applies them, so a read of the latest root waits for no local fsync. | An uncommitted proof already ends the shortcut. |
+| 7b9c256 | Pebble compacts level 0 after 8 flushes instead of 2, into a base level of 256 MiB, with blocks of 16 KiB. | A look-up that misses the cache takes a quarter longer. |
+| 74f334e | Beyond 1,048,576 pending claims, each further one allows 192 bytes of garbage. | Up to 200 MB more at two million claims, and nothing at one million. |
+| 53a736b | A long range of new roots is signed and verified in chunks of 32, on several processors. | Seven pushes instead of one for 200 roots. |
+
+Pebble alone, with the keys of 1,500,000 proposals (850 MB), a flush every 18,000, and one run each on the busy machine. The chosen base
+level lies between the last two rows.
+
+| threshold; base level, MiB; block, KiB | compacted, MB | CPU time, s | look-up, us |
+|---|---|---|---|
+| 4; 64; 4 (the defaults) | 2,329 | 37 | 14.7 |
+| 8; 1,024; 4 | 2,123 | 39 | 13.6 |
+| 16; 64; 16 | 1,516 | 22 | 18.5 |
+| 16; 1,024; 16 | 1,251 | 23 | 17.7 |
+
+Ending each file at a table's boundary would let Pebble move the sequential tables without rewriting them. It was not built: an
+idle deployment would then leave several tiny files for each epoch.
+
+## Results
+
+1e4915a and dae5c98 ran alternately on one 32-core VM, with new seeds. Each phase lasted 60 s, except the reads of dae5c98, which lasted
+15 s. A cell has requests a second, p99 in ms, and the replicas' CPU time per request in us. No run had a violation.
+
+| phase | 1e4915a | etcd | ratio | dae5c98 |
+|---|---|---|---|---|
+| 2 KB writes | 31,123; 23; 450 | 16,588; 58; 687 | **1.88x** | 28,877; 27; 549 |
+| | 36,710; 19; 416 | 16,191; 68; 654 | 2.27x | 30,789; 30; 531 |
+| | 38,745; 17; 398 | 16,086; 67; 650 | 2.41x | 31,766; 27; 513 |
+| reads | 195,530; 2.9; 44 | 67,934; 9.6; 181 | 2.88x | 159,586; 3.2; 45 |
+| | 205,607; 2.7; 43 | 75,982; 8.4; 173 | 2.71x | 157,470; 3.3; 45 |
+| | 210,110; 2.6; 43 | 68,198; 9.6; 180 | 3.08x | 160,109; 3.3; 44 |
+
+The first run misses the target. The VM's CPUs waited 208 s for the host in it, against 50 and 88 s in the other two and 14-19 s in the
+shorter runs of dae5c98. Which phase had that wait is not known.
