@@ -27,7 +27,9 @@ type barrierQueue struct {
 	// delay is the time for which the first callback of a batch waits for others.
 	delay time.Duration
 
-	mutex sync.Mutex
+	mutex, runMutex sync.Mutex
+	isRequestDue    bool
+	takenCount      int
 	// waiting holds the callbacks whose barrier has not been requested yet.
 	waiting []func(error)
 	// lastBatchDone is closed once the callbacks of the last requested barrier have run.
@@ -53,6 +55,10 @@ func (s *Session) afterBarrier(owner class, scope Scope, resume func(error)) {
 func (q *barrierQueue) addCallback(resume func(error)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if xBarrier == 1 {
+		q.addUnchained(resume)
+		return
+	}
 	q.waiting = append(q.waiting, resume)
 	if len(q.waiting) == 1 {
 		go q.serveBatch()
@@ -61,6 +67,10 @@ func (q *barrierQueue) addCallback(resume func(error)) {
 
 func (q *barrierQueue) serveBatch() {
 	time.Sleep(q.delay)
+	if xBarrier == 2 {
+		xSlots <- struct{}{}
+		defer func() { <-xSlots }()
+	}
 	done := make(chan struct{})
 	defer close(done)
 	q.mutex.Lock()

@@ -44,10 +44,13 @@ func (l *Log) Sync() error {
 	if !l.HasStaged() {
 		return nil
 	}
-	if _, err := l.active.Write(l.buffer); err != nil {
+	if xDirect > 0 {
+		if err := l.writeDirect(); err != nil {
+			return err
+		}
+	} else if _, err := l.active.Write(l.buffer); err != nil {
 		return err
-	}
-	if err := l.active.SyncData(); err != nil {
+	} else if err := l.active.SyncData(); err != nil {
 		return err
 	}
 	l.activeSize += uint64(len(l.buffer))

@@ -31,6 +31,7 @@ type Log struct {
 
 	// The appending goroutine owns these fields.
 	active       vfs.File
+	direct       directWriter
 	activeNumber uint64
 	activeSize   uint64
 	buffer       []byte
