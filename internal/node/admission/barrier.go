@@ -27,9 +27,7 @@ type barrierQueue struct {
 	// delay is the time for which the first callback of a batch waits for others.
 	delay time.Duration
 
-	mutex, runMutex sync.Mutex
-	isRequestDue    bool
-	takenCount      int
+	mutex sync.Mutex
 	// waiting holds the callbacks whose barrier has not been requested yet.
 	waiting []func(error)
 	// lastBatchDone is closed once the callbacks of the last requested barrier have run.
@@ -55,10 +53,6 @@ func (s *Session) afterBarrier(owner class, scope Scope, resume func(error)) {
 func (q *barrierQueue) addCallback(resume func(error)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if xBarrier == 1 {
-		q.addUnchained(resume)
-		return
-	}
 	q.waiting = append(q.waiting, resume)
 	if len(q.waiting) == 1 {
 		go q.serveBatch()
@@ -67,10 +61,6 @@ func (q *barrierQueue) addCallback(resume func(error)) {
 
 func (q *barrierQueue) serveBatch() {
 	time.Sleep(q.delay)
-	if xBarrier == 2 {
-		xSlots <- struct{}{}
-		defer func() { <-xSlots }()
-	}
 	done := make(chan struct{})
 	defer close(done)
 	q.mutex.Lock()

@@ -58,8 +58,8 @@ func newCapacity(processorCount, bytesPerSecond int) *capacity {
 	for index := range tierCount {
 		created := &c.tiers[index]
 		created.schedulers = [dependencyCount]*fairqueue.Scheduler{
-			dependsOnNothing:  fairqueue.NewScheduler(xStatus),
-			dependsOnStore:    fairqueue.NewScheduler(xWorkers),
+			dependsOnNothing:  fairqueue.NewScheduler(max(1, processorCount/4)),
+			dependsOnStore:    fairqueue.NewScheduler(max(1, processorCount/2)),
 			dependsOnAccounts: fairqueue.NewScheduler(max(1, processorCount/2)),
 			dependsOnPeers:    fairqueue.NewScheduler(2),
 		}

@@ -15,6 +15,7 @@ const (
 	// probeInterval is the longest time between two ReadIndex requests. Their answers keep the replica ready.
 	probeInterval = 100 * time.Millisecond
 	// While maxUnansweredCount requests are unanswered, the next one waits for up to readPipelineInterval.
+	maxUnansweredCount   = 3
 	readPipelineInterval = 5 * time.Millisecond
 	// NonVoterReadInterval bounds the requests of a non-voting replica, each of which costs every voter a heartbeat.
 	NonVoterReadInterval = readPipelineInterval

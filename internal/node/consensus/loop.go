@@ -151,7 +151,7 @@ func (l *loop) tick() {
 	} else if !l.dropsPeerMessages {
 		l.elector.tick()
 	}
-	l.earlyCommit.isDistant = l.elector.getRoundTrip() >= earlyCommitRoundTrip || xEarly == 1
+	l.earlyCommit.isDistant = l.elector.getRoundTrip() >= earlyCommitRoundTrip
 	l.store.RetainEntriesAfter(l.peers.GetNeededIndex())
 	l.barriers.expire(now)
 	if errors.Is(l.barriers.checkRecent(now), ErrNoQuorum) || diskErr != nil {

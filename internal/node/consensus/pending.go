@@ -114,8 +114,8 @@ func (p *pendingEntries) add(entryType raftpb.EntryType, data []byte, complete f
 func (p *pendingEntries) closeBatches(now time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.commands) > 0 && len(p.inFlight) > xInFlight {
-		if delay := p.inFlight[len(p.inFlight)-1].createdAt + time.Duration(xInterval)*time.Microsecond - now; delay > 0 {
+	if len(p.commands) > 0 && len(p.inFlight) > 1 {
+		if delay := p.inFlight[len(p.inFlight)-1].createdAt + batchInterval - now; delay > 0 {
 			return delay
 		}
 	}

@@ -44,13 +44,10 @@ func (l *Log) Sync() error {
 	if !l.HasStaged() {
 		return nil
 	}
-	if xDirect > 0 {
-		if err := l.writeDirect(); err != nil {
-			return err
-		}
-	} else if _, err := l.active.Write(l.buffer); err != nil {
+	if _, err := l.active.Write(l.buffer); err != nil {
 		return err
-	} else if err := l.active.SyncData(); err != nil {
+	}
+	if err := l.active.SyncData(); err != nil {
 		return err
 	}
 	l.activeSize += uint64(len(l.buffer))

@@ -31,7 +31,6 @@ type Log struct {
 
 	// The appending goroutine owns these fields.
 	active       vfs.File
-	direct       directWriter
 	activeNumber uint64
 	activeSize   uint64
 	buffer       []byte
