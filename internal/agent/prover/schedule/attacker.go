@@ -55,6 +55,7 @@ func (s *Schedule) queueConviction(t target) {
 
 func (s *Schedule) removeAttacker(address protocol.Address) {
 	s.eliminated[address] = s.scanNumber
+	delete(s.unreported, address)
 	a := s.attackers[address]
 	if a == nil {
 		return
@@ -69,6 +70,7 @@ func (s *Schedule) removeAttacker(address protocol.Address) {
 func (s *Schedule) removeTarget(t target) {
 	if s.attackers[t.attacker.address] == t.attacker {
 		s.removeAttacker(t.attacker.address)
+		s.unreported[t.attacker.address] = true
 	}
 }
 

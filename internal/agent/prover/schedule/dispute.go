@@ -121,6 +121,7 @@ func (s *Schedule) closeOldestDispute() {
 	for _, g := range d.segments {
 		for _, t := range g.targets {
 			s.removeTarget(t)
+			delete(s.unreported, t.attacker.address)
 		}
 	}
 	for _, job := range slices.Clone(s.runningJobs) {

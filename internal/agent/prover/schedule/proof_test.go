@@ -29,6 +29,26 @@ func TestTargetsShareTheNextProofOfTheirSegment(t *testing.T) {
 	require.Len(t, s.actions.Proofs[2].Submission.ProveFault.Targets, 3)
 }
 
+// A revocation orphans all claims, and the rejection of a proof can arrive before the reload that follows.
+func TestJobIsLostUnlessAnEventReportsItsAttacker(t *testing.T) {
+	for hasEvent, expectedCount := range map[bool]int{false: 1, true: 0} {
+		s := Schedule{storedReceipts: map[protocol.Uint64][]protocol.Receipt{}}
+		s.reload(acceptReceipt)
+		g := newProvenSegment()
+		g.dispute.segments = map[protocol.Uint64]*segment{0: g}
+		s.disputes = []*dispute{g.dispute}
+		backer := protocol.Address{1}
+		s.addTarget(g, proposal{backer: backer})
+		s.planProofs()
+		s.FinishProof(s.actions.Proofs[0], ProofDone)
+		if hasEvent {
+			s.removeAttacker(backer)
+		}
+		s.reload(acceptReceipt)
+		require.Equal(t, expectedCount, s.GetStatus().LostJobCount)
+	}
+}
+
 func newProvenSegment() *segment {
 	claim := &agent.Claim{Checkpoints: make([]protocol.Hash, 2)}
 	return &segment{dispute: &dispute{claim: claim}, receipt: new(protocol.Receipt)}

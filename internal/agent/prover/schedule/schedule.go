@@ -71,7 +71,9 @@ type Schedule struct {
 
 	attackers map[protocol.Address]*attacker
 	// eliminated maps an identity to the value of scanNumber when its elimination became known.
-	eliminated     map[protocol.Address]uint64
+	eliminated map[protocol.Address]uint64
+	// unreported holds the attackers that a proof's outcome has removed, and whose elimination is not known.
+	unreported     map[protocol.Address]bool
 	storedReceipts map[protocol.Uint64][]protocol.Receipt
 	// runningJobs is in order of start.
 	runningJobs []*Job
@@ -146,7 +148,7 @@ func (s *Schedule) reload(isValid func(*protocol.Receipt) bool) {
 	for _, d := range s.disputes {
 		d.isClosed = true
 		for _, g := range d.segments {
-			isLive := func(t target) bool { return !t.attacker.isEliminated }
+			isLive := func(t target) bool { return !t.attacker.isEliminated || s.unreported[t.attacker.address] }
 			if g.isCovering() && slices.ContainsFunc(g.targets, isLive) {
 				s.lostJobCount++
 			}
@@ -159,6 +161,7 @@ func (s *Schedule) reload(isValid func(*protocol.Receipt) bool) {
 	s.disputes = nil
 	s.targets = nil
 	s.attackers = map[protocol.Address]*attacker{}
+	s.unreported = map[protocol.Address]bool{}
 	s.eliminated = map[protocol.Address]uint64{}
 	s.openDisputes()
 	for _, job := range slices.Clone(s.runningJobs) {
