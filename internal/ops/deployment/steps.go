@@ -72,7 +72,7 @@ func (d *Deployment) listUpgradeSteps() (steps []Step) {
 	hostsStep := Step{Title: "On one host at a time, install this release with the instances' directories, " +
 		"and restart every service: " + strings.Join(listHosts(d.Instances), ", ")}
 	historyStep := Step{
-		Title:    "If this command updates a bridge's file, because bonds were deposited meanwhile, install it too",
+		Title:    "Record the bonds deposited meanwhile, and install any updated file. Do not repeat the steps above",
 		Commands: []string{"arbiter init --dir . --upgrade"},
 	}
 	return append(steps, hostsStep, historyStep, auditStep)

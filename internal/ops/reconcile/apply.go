@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -175,9 +176,15 @@ func (a *application) repeatUntilDone(ctx context.Context, step func(context.Con
 	isReported := map[string]bool{}
 	return service.WaitUntil(ctx, retryInterval, func() error {
 		err := step(ctx)
-		if err != nil && !isReported[err.Error()] {
-			isReported[err.Error()] = true
-			a.ReportProgress("waiting: " + err.Error())
+		if err == nil {
+			return nil
+		}
+		// A joined error has one reason on each line, and several nodes can give the same one.
+		for reason := range strings.SplitSeq(err.Error(), "\n") {
+			if !isReported[reason] {
+				isReported[reason] = true
+				a.ReportProgress("waiting: " + reason)
+			}
 		}
 		return err
 	})
