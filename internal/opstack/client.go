@@ -2,9 +2,9 @@ package opstack
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,11 +17,14 @@ import (
 // hedgeDelay is the time without an answer after which the next node is asked too.
 const hedgeDelay = time.Second
 
+// majorityTimeout is the time for which one node's data of a withdrawal waits for that of the others.
+const majorityTimeout = 5 * time.Second
+
 // Client reads from one or more rollup nodes. It is safe for concurrent use.
 //
-// Roots, checkpoints and seals are those of a majority of the nodes: see QueryMajorityList. For other data it uses one
-// node until that fails or is slow, and then the others in order. Such a call ends when a node has answered, every node
-// has failed other than by a timeout, or its context ends.
+// Roots, checkpoints and seals are those of a majority of the nodes: see QueryMajorityList. So is the data of a
+// withdrawal, if a majority exists. Otherwise it uses one node until that fails or is slow, and then the others in
+// order. Such a call ends when a node has answered, every node has failed other than by a timeout, or its context ends.
 type Client struct {
 	genesis *protocol.Genesis
 	nodes   []*Node
@@ -106,19 +109,40 @@ func (c *Client) GetSeals(ctx context.Context, firstEpoch protocol.Uint64, count
 	})
 }
 
-// callMethod decodes the first answer of any node into result, unless result is nil.
-func (c *Client) callMethod(ctx context.Context, result any, method string, arguments ...any) error {
-	encoded, err := queryNodes(ctx, c, func(ctx context.Context, node *Node) (encoded json.RawMessage, err error) {
-		err = node.callMethod(ctx, &encoded, method, arguments...)
-		return encoded, err
+// callNodes is queryPreferringMajority for one method.
+func callNodes[T any](ctx context.Context, c *Client, method string, arguments ...any) (T, error) {
+	return queryPreferringMajority(ctx, c, func(ctx context.Context, node *Node) (result T, err error) {
+		err = node.callMethod(ctx, &result, method, arguments...)
+		return result, err
 	})
-	if err != nil || result == nil {
-		return err
+}
+
+// queryPreferringMajority returns the result of a majority, so that a faulty minority blocks no withdrawal. Without a
+// majority it returns that of any node, so it suits only data that the rollup or a payer verifies.
+func queryPreferringMajority[T any](
+	ctx context.Context, c *Client, query func(context.Context, *Node) (T, error),
+) (T, error) {
+	if canOutvoteOne := IsMajority(len(c.nodes)-1, len(c.nodes)); !canOutvoteOne {
+		return queryNodes(ctx, c, query)
 	}
-	if err := json.Unmarshal(encoded, result); err != nil {
-		return fmt.Errorf("%w: result of %s: %w", ErrUnknown, method, err)
+	majorityContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var first atomic.Pointer[T]
+	queryNode := func(ctx context.Context, node *Node) ([]T, error) {
+		result, err := query(ctx, node)
+		if err == nil && first.CompareAndSwap(nil, &result) {
+			time.AfterFunc(majorityTimeout, cancel)
+		}
+		return []T{result}, err
 	}
-	return nil
+	isEqual := func(a, b T) bool { return reflect.DeepEqual(a, b) }
+	if results, err := QueryMajorityList(majorityContext, c, isEqual, queryNode); err == nil {
+		return results[0], nil
+	}
+	if result := first.Load(); result != nil {
+		return *result, nil
+	}
+	return queryNodes(ctx, c, query)
 }
 
 // queryNodes returns the first result of query, which may run on several nodes concurrently. Its error wraps ErrPruned

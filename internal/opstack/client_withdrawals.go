@@ -66,9 +66,9 @@ func NewWithdrawal(target protocol.Address, value protocol.Amount, gasLimit uint
 type gasPrices struct{ total, tip hexutil.Big }
 
 func (c *Client) getGasPrices(ctx context.Context) (prices gasPrices, err error) {
-	err = c.callMethod(ctx, &prices.total, "eth_gasPrice")
+	prices.total, err = callNodes[hexutil.Big](ctx, c, "eth_gasPrice")
 	if err == nil && prices.total.ToInt().Sign() > 0 {
-		err = c.callMethod(ctx, &prices.tip, "eth_maxPriorityFeePerGas")
+		prices.tip, err = callNodes[hexutil.Big](ctx, c, "eth_maxPriorityFeePerGas")
 	}
 	return prices, err
 }
@@ -96,8 +96,8 @@ func (c *Client) StartWithdrawal(
 func (c *Client) SendWithdrawal(
 	ctx context.Context, signer *protocol.Signer, withdrawal Withdrawal,
 ) (*IncludedWithdrawal, error) {
-	var nonce protocol.Uint64
-	if err := c.callMethod(ctx, &nonce, "eth_getTransactionCount", signer.Address(), "pending"); err != nil {
+	nonce, err := callNodes[protocol.Uint64](ctx, c, "eth_getTransactionCount", signer.Address(), "pending")
+	if err != nil {
 		return nil, err
 	}
 	prices, err := c.getGasPrices(ctx)
@@ -110,7 +110,7 @@ func (c *Client) SendWithdrawal(
 		return nil, err
 	}
 	// A transaction takes effect at most once, so it may be sent to several nodes.
-	if err := c.callMethod(ctx, nil, "eth_sendRawTransaction", hexutil.Bytes(encoded)); err != nil {
+	if _, err := callNodes[protocol.Hash](ctx, c, "eth_sendRawTransaction", hexutil.Bytes(encoded)); err != nil {
 		return nil, fmt.Errorf("send transaction %s: %w", transaction.Hash(), err)
 	}
 	return c.waitForWithdrawal(ctx, transaction.Hash())
@@ -154,13 +154,19 @@ func (c *Client) SelectWithdrawal(ctx context.Context, hash protocol.Hash, index
 
 // BuildProof returns the proof of a withdrawal against the output root of block. It does not verify the proof.
 func (c *Client) BuildProof(ctx context.Context, withdrawalHash protocol.Hash, block protocol.Uint64) (Proof, error) {
+	return queryPreferringMajority(ctx, c, func(ctx context.Context, node *Node) (Proof, error) {
+		return node.buildProof(ctx, withdrawalHash, block)
+	})
+}
+
+func (n *Node) buildProof(ctx context.Context, withdrawalHash protocol.Hash, block protocol.Uint64) (Proof, error) {
 	var account AccountProof
 	slots := []protocol.Hash{GetStorageSlot(withdrawalHash)}
-	if err := c.callMethod(ctx, &account, "eth_getProof", MessagePasser, slots, block); err != nil {
+	if err := n.callMethod(ctx, &account, "eth_getProof", MessagePasser, slots, block); err != nil {
 		return Proof{}, err
 	}
 	var header *struct{ Hash, StateRoot protocol.Hash }
-	if err := c.callMethod(ctx, &header, "eth_getBlockByNumber", block, false); err != nil {
+	if err := n.callMethod(ctx, &header, "eth_getBlockByNumber", block, false); err != nil {
 		return Proof{}, err
 	}
 	if header == nil || len(account.StorageProof) != 1 {

@@ -53,7 +53,7 @@ func (c *connection) close() {
 
 // callMethod returns an ErrUnknown after any failure.
 func (c *connection) callMethod(ctx context.Context, result any, method string, arguments ...any) error {
-	err := c.sendRequest(ctx, func(ctx context.Context, client *rpc.Client) error {
+	err := c.sendRequest(ctx, method, func(ctx context.Context, client *rpc.Client) error {
 		return client.CallContext(ctx, result, method, arguments...)
 	})
 	return c.wrapError(method, err)
@@ -71,7 +71,8 @@ func (c *connection) wrapError(method string, err error) error {
 	return fmt.Errorf("%w: %s on %s: %w", class, method, redact.URL(c.url), redact.Error(err, c.url))
 }
 
-func (c *connection) sendRequest(ctx context.Context, request requestFunc) error {
+func (c *connection) sendRequest(ctx context.Context, method string, request requestFunc) error {
+	ctx = withResponseLimit(ctx, method)
 	for delay := minRateLimitDelay; ; delay *= 2 {
 		err := c.attemptRequest(ctx, request)
 		if !isRateLimited(err) || delay > maxRateLimitDelay {
@@ -115,7 +116,8 @@ func (c *connection) attemptRequest(ctx context.Context, request requestFunc) er
 }
 
 func (c *connection) dial(ctx context.Context) (*rpc.Client, error) {
-	client, err := rpc.DialOptions(ctx, c.url, rpc.WithHTTPClient(&http.Client{Transport: c.transport}))
+	httpClient := &http.Client{Transport: limitedTransport{c.transport}}
+	client, err := rpc.DialOptions(ctx, c.url, rpc.WithHTTPClient(httpClient))
 	if err != nil {
 		return nil, err
 	}

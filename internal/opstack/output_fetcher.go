@@ -112,7 +112,7 @@ func (f *outputFetcher) fetchBatch(ctx context.Context, results []outputResult) 
 	for index, result := range results {
 		batch[index] = rpc.BatchElem{Method: outputMethod, Args: []any{result.block}, Result: &outputs[index]}
 	}
-	batchErr := f.node.sendRequest(ctx, func(ctx context.Context, client *rpc.Client) error {
+	batchErr := f.node.sendRequest(ctx, outputMethod, func(ctx context.Context, client *rpc.Client) error {
 		return client.BatchCallContext(ctx, batch)
 	})
 	for index := range results {

@@ -48,14 +48,15 @@ func decodeLog(log receiptLog) (*Withdrawal, error) {
 // also finds a withdrawal by its own hash. The result is empty if no node that answers has any.
 func (c *Client) listWithdrawals(ctx context.Context, hash protocol.Hash) ([]*IncludedWithdrawal, error) {
 	var isMissing atomic.Bool
-	withdrawals, err := queryNodes(ctx, c, func(ctx context.Context, node *Node) ([]*IncludedWithdrawal, error) {
+	queryNode := func(ctx context.Context, node *Node) ([]*IncludedWithdrawal, error) {
 		withdrawals, err := node.listWithdrawals(ctx, hash)
 		if len(withdrawals) == 0 && (err == nil || isMissing.Load()) {
 			isMissing.Store(true)
 			return nil, errWithdrawalNotFound
 		}
 		return withdrawals, err
-	})
+	}
+	withdrawals, err := queryPreferringMajority(ctx, c, queryNode)
 	if isMissing.Load() {
 		return withdrawals, nil
 	}
