@@ -14,8 +14,11 @@ import (
 
 const (
 	// stallTimeout is the time without progress after which a job is offered to the other executors.
-	stallTimeout    = time.Second
-	penaltyDuration = time.Minute
+	stallTimeout = time.Second
+	// maxFetchDuration is the time after which a job that still downloads is offered to them too. A faulty rollup node
+	// can send data forever.
+	maxFetchDuration = time.Minute
+	penaltyDuration  = time.Minute
 )
 
 var (
@@ -98,12 +101,13 @@ func (p *pool) checkAttempt(a *attempt) attemptState {
 	a.mutex.Lock()
 	progress := a.progress
 	idleTime := time.Since(a.progressTime)
+	isFetchOverdue := progress.Stage == executor.StageFetching && time.Since(a.startTime) >= maxFetchDuration
 	a.mutex.Unlock()
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	m := a.member
-	p.setStalled(a, idleTime >= stallTimeout && progress.Stage != executor.StageQueued)
+	p.setStalled(a, isFetchOverdue || (idleTime >= stallTimeout && progress.Stage != executor.StageQueued))
 	switch {
 	case a.isStalled:
 		if timeout := max(time.Duration(p.config.JobTimeout), m.timeout); idleTime >= timeout {

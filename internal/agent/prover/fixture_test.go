@@ -36,6 +36,8 @@ type fakeExecutor struct {
 	isStalled bool
 	fetchTime time.Duration
 	jobCount  atomic.Int32
+	// isFetchEndless makes every job receive data forever.
+	isFetchEndless bool
 
 	mutex     sync.Mutex
 	slotCount int
@@ -98,6 +100,8 @@ func (e *fakeExecutor) ProveWithOptions(
 		case e.info.Load() == nil:
 			service.Sleep(ctx, heartbeatTimeout-heartbeatInterval)
 			return protocol.Receipt{}, executor.ErrUnavailable
+		case e.isFetchEndless:
+			options.OnProgress(executor.Progress{Stage: executor.StageFetching, Work: uint64(work)})
 		case e.isStalled || work < 0:
 			options.OnProgress(executor.Progress{Stage: executor.StageFetching})
 		case work >= proofCost:

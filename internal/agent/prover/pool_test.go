@@ -97,6 +97,19 @@ func TestStalledJobMovesToAnIdleExecutor(t *testing.T) {
 	})
 }
 
+func TestJobWithAnEndlessDownloadMovesToAnotherExecutor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		faulty := f.addExecutor(1)
+		faulty.isFetchEndless = true
+		f.addExecutor(1)
+		f.startPool(t)
+		defer time.AfterFunc(time.Hour, func() { faulty.info.Store(nil) }).Stop()
+		require.Less(t, f.proveSegments(t, 1, f.pool), time.Minute+proofCost+time.Second)
+		require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool))
+	})
+}
+
 func TestTwoProversShareEveryJob(t *testing.T) {
 	for _, slotCounts := range [][]int{{20, 20, 20}, {32, 8, 24}} {
 		synctest.Test(t, func(t *testing.T) {
