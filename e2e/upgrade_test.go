@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/client"
+	"arbiter/internal/l1"
 	"arbiter/internal/node"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
@@ -72,6 +74,29 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 		u.runOldCommand(command + " --network .")
 	}
 	u.runCommand("audit --network . --strict")
+	u.requireLaterDepositsNeedConfirmation(trusted.Deposits)
+}
+
+// A faulty host can forge deposits that look like those of the rolling upgrade.
+func (u *upgrader) requireLaterDepositsNeedConfirmation(recorded []protocol.Deposit) {
+	repeatUpgrade := func(flags string) []protocol.Deposit {
+		u.runCommand("init --dir . --upgrade " + flags)
+		trusted, err := config.LoadTrustedHistory(u.running["bridge-1"].Directory, u.Domain.GenesisHash)
+		require.NoError(u.t, err)
+		return trusted.Deposits
+	}
+	require.Equal(u.t, recorded, repeatUpgrade(""))
+	require.Equal(u.t, recorded, repeatUpgrade("--deposit-total 1wei"))
+
+	deposits, err := client.CollectItems(u.ctx, u.Client.GetDeposits, 1)
+	require.NoError(u.t, err)
+	isSigned := func(deposit protocol.DepositRecord) bool { return deposit.Signature != protocol.Signature{} }
+	deposits = slices.DeleteFunc(deposits, isSigned)
+	var total protocol.Amount
+	for _, deposit := range deposits {
+		total, _ = total.Add(deposit.Amount)
+	}
+	require.Len(u.t, repeatUpgrade("--deposit-total "+l1.ToWei(total).String()+"wei"), len(deposits))
 }
 
 // startDeposits runs a stream of deposits. stop returns the acknowledged ones.

@@ -15,16 +15,20 @@ import (
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/rollup"
+	"arbiter/protocol"
 )
 
 func newInitCommand() *cli.Command {
 	options := deployment.DefaultOptions()
 	creationFlags := slices.Concat(newCreationFlags(&options), newVaultFlags(), newDeploymentFlags(&options))
+	var depositTotal config.Amount
 	commonFlags := []cli.Flag{
 		&cli.StringFlag{Name: "dir", Usage: "`DIR` of the deployment", Required: true, TakesFile: true},
 		cliutil.NewJSONFlag(),
 		newRollupURLsFlag(),
 		&cli.BoolFlag{Name: "compromised", Usage: "with --replace-host or --remove: the old keys may be stolen"},
+		cliutil.NewTextFlag("deposit-total",
+			"with --upgrade: `AMOUNT` that the custodian received before rule version 3", &depositTotal),
 	}
 	return &cli.Command{
 		Name:  "init",
@@ -39,6 +43,9 @@ func newInitCommand() *cli.Command {
 			if command.Bool("compromised") && !command.IsSet("replace-host") && !command.IsSet("remove") {
 				return errors.New("--compromised requires --replace-host or --remove")
 			}
+			if command.IsSet("deposit-total") && !command.IsSet("upgrade") {
+				return errors.New("--deposit-total requires --upgrade")
+			}
 			if index < 0 {
 				return createDeployment(ctx, command, &options)
 			}
@@ -51,7 +58,7 @@ func newInitCommand() *cli.Command {
 			if err := cliutil.RejectFlags(command, "--"+selected, excluded...); err != nil {
 				return err
 			}
-			return changeDeployment(ctx, command, selected)
+			return changeDeployment(ctx, command, selected, protocol.Amount(depositTotal))
 		},
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/ops/deployment"
+	"arbiter/protocol"
 )
 
 // newChangeFlags returns the flags with which init changes an existing deployment. They exclude each other.
@@ -35,7 +36,7 @@ func newChangeFlags() []cli.Flag {
 	)
 }
 
-func changeDeployment(ctx context.Context, command *cli.Command, flagName string) error {
+func changeDeployment(ctx context.Context, command *cli.Command, flagName string, depositTotal protocol.Amount) error {
 	loaded, err := deployment.Load(command.String("dir"))
 	if err != nil {
 		return err
@@ -55,7 +56,7 @@ func changeDeployment(ctx context.Context, command *cli.Command, flagName string
 		return err
 	}
 	if flagName == "upgrade" {
-		if err := recordTrustedHistory(ctx, command.Root().ErrWriter, loaded, change); err != nil {
+		if err := recordTrustedHistory(ctx, command.Root().ErrWriter, loaded, change, depositTotal); err != nil {
 			return err
 		}
 	}

@@ -19,6 +19,7 @@ import (
 // recordTrustedHistory only warns if the voters do not answer, because a stopped deployment can be upgraded too.
 func recordTrustedHistory(
 	ctx context.Context, output io.Writer, loaded *deployment.Deployment, change *deployment.Change,
+	confirmedTotal protocol.Amount,
 ) error {
 	domain := loaded.Domain
 	history, historyError := config.LoadTrustedHistory(loaded.Directory, domain.GenesisHash)
@@ -36,6 +37,7 @@ func recordTrustedHistory(
 	for index := range endpoints.ArbiterURLs {
 		voters = append(voters, arbiter.SingleAttempt(index))
 	}
+	previousDeposits := slices.Clone(history.Deposits)
 	previousRoots := slices.Clone(history.Roots)
 	err = reconcile.ExtendTrustedHistory(ctx, &history, voters)
 	// The first file describes an earlier release, which tolerated no faulty host, and whose epochs may be pruned.
@@ -66,6 +68,15 @@ func recordTrustedHistory(
 		if total, overflow = total.Add(deposit.Amount); overflow {
 			return errors.New("the voters report deposits whose sum overflows uint256")
 		}
+	}
+	// Once this release may have run, a faulty host may have written deposits to every voter's state.
+	precedesUpgrade := history.Version == 0 && len(change.Updated) > 0
+	if !precedesUpgrade && len(history.Deposits) > len(previousDeposits) && total != confirmedTotal {
+		fmt.Fprintf(output, "Warning: the voters report new deposits without a signature, which were not recorded, so "+
+			"bridges may withhold bond payouts. If the custodian received %s before rule version 3, repeat this "+
+			"command with that amount as --deposit-total. Otherwise a host is compromised.\n", total)
+		history.Deposits = previousDeposits
+		return loaded.SetTrustedHistory(history, change)
 	}
 	fmt.Fprintf(output, "%s vouches for %d roots and for %d deposits, of %s in all. Install it only if the "+
 		"custodian has received that much.\n",
