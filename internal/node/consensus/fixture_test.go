@@ -41,21 +41,28 @@ var countKey = []byte("count")
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m, goleak.IgnoreCurrent()) }
 
-// counter is a Machine that counts its commands.
+// counter is a Machine that counts its commands. It panics if one incarnation applies an entry's commands twice.
 type counter struct {
-	state *storage.State
-	count uint64
-	time  time.Duration
+	state      *storage.State
+	count      uint64
+	time       time.Duration
+	appliedIDs map[RequestID]bool
 }
 
 func openCounter(state *storage.State, _ *membership.Record) (Machine, error) {
 	count, _ := binary.Uvarint(state.Get(countKey))
-	return &counter{state: state, count: count}, nil
+	return &counter{state: state, count: count, appliedIDs: map[RequestID]bool{}}, nil
 }
 
 func (c *counter) ApplyEntry(data []byte) (any, error) {
-	c.count += uint64(len(data) - EntryHeaderSize)
-	c.time = time.Duration(decodeHeader(data).NowMs) * time.Millisecond
+	header := decodeHeader(data)
+	commandCount := uint64(len(data) - EntryHeaderSize)
+	if commandCount > 0 && c.appliedIDs[header.ID] {
+		panic(fmt.Sprintf("the entry with ID %v is in the log twice", header.ID))
+	}
+	c.appliedIDs[header.ID] = true
+	c.count += commandCount
+	c.time = time.Duration(header.NowMs) * time.Millisecond
 	c.state.Set(countKey, binary.AppendUvarint(nil, c.count))
 	return c.time, nil
 }
