@@ -73,6 +73,13 @@ also after a fault, and the backlog 3 to 4. Fees were 1.04 to 1.10 times the ref
 A chain that is really crowded now costs one more block before a batch shrinks. A node that falsely answers "underpriced" can
 obtain the highest guessed tip, which is about the base fee, at one head.
 
+With transitions and the limit on suggested tips, all of seeds 43001-43020 passed at 1e4915a, four at a time on 8 shared cores.
+They relayed 6,651 roots, and paid 382 withdrawals and 349 bonds to the wei. A root took at most 2 blocks, also after a fault,
+a pause 1 and the backlog 3. Fees were 1.04 to 1.09 times the reference.
+
+Of two earlier trials, 42001 passed. In 42002 all ETH was right, but 29 roots were late, and one took 5 blocks. Other work had
+raised the load average to 190 by its end, and the relayer was sending for heads that were no longer the latest. It was not repeated.
+
 ## Not done
 
 - Under the Osaka rules a transaction has at most 16.7 million gas, and a relayer sends one batch of roots per block. A second
