@@ -52,6 +52,22 @@ snapshot carries its state hash, and each record has only a CRC.
 
 The format is unchanged, byte for byte, so snapshots travel to and from the second release.
 
+## Results
+
+In three alternating runs on 32 cores, dae5c98 took 5,415, 5,410 and 4,937 ms, and 2db7a15 took 1,505, 1,565 and 1,477 ms.
+
+Each change's own gain is clearest in the steps above, which it alone touches: 2.3 s for the first, 0.7 s for the second, 0.2 s for
+the third and 0.8 s for the fourth. I also timed each commit on 8 cores at a load average of 9 to 57. That resolves only the first two:
+
+| commit | seconds |
+|---|---|
+| before (bb99114) | no result, probably the trial's timeout of 15 s; 6.2; 11.9 |
+| change 1 | 9.5; 4.5; 6.5 |
+| change 2 | 2.7; 2.6; 5.1 |
+| change 3 | 2.0; 3.2; 2.8 |
+| before change 4 (00e27db) | 2.8; 2.9 |
+| change 4 | 2.3; 7.7 |
+
 ## Not tried
 
 The receiver's single stream is now the limit, at about 520 MB/s. Rebuilding the tree during the download would save 0.27 s, but its
