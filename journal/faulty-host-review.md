@@ -186,3 +186,68 @@ certified roots for the same epochs. Stopped hosts stood in for partitions. That
 - **`init --upgrade` still takes unsigned deposits from the voters' state** in an upgraded deployment without a vault (read). Only the
   operator's comparison of the printed sum stops a forged one. Its first run also checks no link, because the second release
   tolerated no faulty host.
+
+## The third review: a rollup node that lies about more than roots
+
+A fifth model, which had written none of the code, reviewed 1e4915a. It wrote the fixes below, and nobody has reviewed them.
+
+The runs used `init --hosts` on three loopback addresses, with geth where an L1 is named. The modified rollup node changed one
+account in every block, and a proxy altered its answers. The modified replica signed everything, edited its state, and made both
+honest voters install that state. Neither build is in the repository. The machine was busy, and each time is from one run.
+
+### Violations
+
+`chaos --faulty-host` missed the first three, because its proxy falsifies only roots, and neither users nor executors read through it.
+
+| Fault | Before (run) | Fix | After (run) |
+|---|---|---|---|
+| The first node of `network.toml` computes a wrong state. | `withdrawal claim` failed with `invalid_proof`. By reading, so did `l1 finalize`, and a wrong nonce or receipt had the same effect. | 2a9fdfb prefers a majority's answer. | The withdrawal was paid. |
+| It answers with 100 MiB. | A monitor grew from 53 to 459 MB. Nothing bounded that, but no process was driven out of memory. | 2a9fdfb limits each response. | 51 MB |
+| It sends a witness of 10 bytes a second, forever. | Its host's executor reported progress, so no prover moved the job. No disputed epoch resolved in the 80 s of the run. | 455343f also offers a job elsewhere once it has downloaded for a minute. | Settlement resumed after 61 s. **The delay recurs:** see below. |
+| A forged state has unsigned deposits, and the operator repeats `init --upgrade`, as the runbook says. | Only read: the bridges would pay against them, which exceeds "every bond". | af9083d records further deposits only with a matching `--deposit-total`. | The rolling upgrade's test covers it, with real deposits. |
+
+The first three have unit tests that failed first. The test of the fourth was not run without its fix.
+
+### Options
+
+- **Withdrawals.** Requiring a majority would stop claims that one surviving node can prove. Verifying the proof against the root
+  would cover neither the nonce nor the receipt. So a client waits up to 5 s for a majority, and then takes any answer.
+- **Endless downloads.** A minimum rate would fail honest slow links, and a liar could stay just above it. A second executor
+  cancels nothing. The minute is a guess at what no honest download takes, and was not measured.
+- **Wrong guess.** The first attempt sent wrong prefetch data at once, and slowed only witnesses. The executor then left that
+  node, and nothing stalled.
+
+### What held
+
+| Attempt | How | Result |
+|---|---|---|
+| The wrong node alone, and with randomly altered JSON and downloads, under a Sybil attack | run | Every 2 s epoch resolved on time. No pause, honest elimination or exit. |
+| A forged state with another root under a true claim ID, under a new ID, and under the ID of another epoch | run | The honest voters signed only correct roots, and one correct transition. |
+| A forged release, and 8 ETH of payouts against 3 ETH of real deposits, padded with repeated, renamed, unsigned and self-signed ones | run | Each bridge paid 3 ETH, which is every bond, and not the release. |
+| The same with a custodian whom one governor named, and with an empty bridge | run | Still 3 ETH |
+| A forged state omits the action that superseded an approval of signers | run | Both voters refused, one also after a restart. The other signed once its `seen-governance.json` was deleted. |
+| The vault, with each of nine keys: a deposit, an action, and a payout certificate on geth | run | All were refused. |
+| The vault, with each role's TLS certificate: statements, a non-voter's deposit entry and Raft messages, and the operator's member changes | run | All were refused, and the vault credited nothing. |
+| The vault, with a whole host | run | The thief was credited all 3 ETH. The third row allows that. |
+| `ReplacementRelay` at its first and second root: a planted parent game, another fork, an older parent, other epochs, a repeated signer, root signatures and the old relay | run on geth, without replicas | All 24 calls reverted. |
+| `PortalGuardian` with a monitor's key, on the mock of an expiring pause | run on geth, without replicas | It can pause and extend. It can't unpause or reconfigure, and can do nothing after its removal. |
+| 9d54beb, 5e7bdd2, a4c82e8, 45dc98e and 67918a0 | read, and their tests run | No defect. No two forks were built again. |
+| A witness with another ledger under the same root, and a seal whose L1 hash one node chose | read | The root commits to the size, and no receipt depends on that hash. |
+
+### The accepted losses, compared with the promise
+
+| Loss | Within it? |
+|---|---|
+| Without an L1, two bridges pay two forks. | Only by its condition that payers share one chain. Each payment has a certified root, but the loss exceeds "every bond". So the third row holds with `RootRelay` or one payer, and not for the two bridges that `init --hosts` writes without an L1. |
+| `init --upgrade` takes unsigned deposits. | It was not, and is fixed above. Its first run precedes the promise. If that run writes no file, a later one still checks no link. |
+| A rollup node's certificate forks the chain. | It reaches nothing under "never". But lost acknowledged transactions exceed the second row's cost, which is why `promises.md` names the exception. |
+| A voter with a new disk signs a superseded set. | Yes: the governors did approve that set. |
+| A non-voter's memory, false revocations of certificates, the relayer's summary and a restore's records | Yes. They cost time or bonds, although the first two may need the operator as well as the governors. |
+
+### Open
+
+- **An endless download still delays a dispute by a minute, repeatedly** (run). The executor's penalty also lasts a minute, after
+  which it gets jobs again. In 200 s of constant attack, settlement stopped twice for about 60 s, and caught up in between. The
+  first row allows only an alert. An executor that leaves a node which is much slower than the others would remove the delay.
+- **A rollup snapshot's source has no timeout** (read). A faulty node that never answers keeps a node that is far behind from
+  catching up until its restart. That needs two faults.
