@@ -13,7 +13,7 @@ import (
 )
 
 // stallCheck measures the oldest unresolved epoch's excess delay. It uses the monitor's clock, because arbiter time
-// stands still during an outage.
+// does not advance during an outage.
 type stallCheck struct {
 	monitor     *monitor
 	excessDelay prometheus.Gauge

@@ -27,7 +27,7 @@ func (i *injector) getRules() protocol.Rules {
 	})
 }
 
-// waitForArbiterTime fails only if arbiter time stands still for a whole timeout.
+// waitForArbiterTime fails only if arbiter time does not advance for a whole timeout.
 func (i *injector) waitForArbiterTime(timeMs protocol.Uint64) {
 	for nowMs := protocol.Uint64(0); nowMs < timeMs && i.ctx.Err() == nil; {
 		i.waitUntil(func(context.Context) error {

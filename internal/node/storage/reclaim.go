@@ -26,23 +26,23 @@ func (m *maintainer) reclaimSegments(ctx context.Context) {
 	segments, err := m.Log.ListCompactedSegments()
 	Abort(err)
 	start, _ := slices.BinarySearch(segments, m.sweptSegment+1)
-	var evacuated []uint64
+	var inlinedSegments []uint64
 	for examinedCount, segment := range slices.Concat(segments[start:], segments[:start]) {
-		if examinedCount-len(evacuated) == maxKeptPerPass {
+		if examinedCount-len(inlinedSegments) == maxKeptPerPass {
 			break
 		}
 		m.sweptSegment = segment
 		if keys, isSparse := m.listLiveKeys(segment); isSparse {
 			m.inlineSegmentBodies(segment, keys)
-			evacuated = append(evacuated, segment)
+			inlinedSegments = append(inlinedSegments, segment)
 		}
 	}
-	if len(evacuated) == 0 {
+	if len(inlinedSegments) == 0 {
 		return
 	}
 	Abort(flushDatabase(ctx, m.db.waitForCommits()))
 	m.waitForReaders()
-	for _, segment := range evacuated {
+	for _, segment := range inlinedSegments {
 		Abort(m.Log.RemoveSegment(segment))
 	}
 }
