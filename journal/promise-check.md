@@ -1,6 +1,7 @@
 # Independent check of the promises
 
-This is a model's check, by one that had not written the code. It found no wrong answer and no loss in 3d7c632.
+This is a model's check, by one that had not written the code. It found no wrong answer and no loss, in 3d7c632 or, with seed
+910806, in 67903d8.
 
 ## What was run
 
@@ -19,6 +20,7 @@ process; and restored old copies of data directories.
 | 910802 | 3 | 28, of all kinds | 10,560 | 32,932 | 116 | 717 | 921 | 0 |
 | 910803 | 3, with 8 ms round trips for the early commit | 12 | 4,754 | 14,551 | 56 | 365 | 380 | 0 |
 | 910804 | 5 | 11 | 6,833 | 21,488 | 48 | 330 | 393 | 0 |
+| 910806 | 3 | 23, of all kinds | 13,824 | 39,236 | 89 | 651 | 1,043 | 0 |
 | 910805 | 5, **with planted defects** | 4 | 2,485 | 8,611 | 22 | 137 | 129 | 206 |
 
 No run was repeated or omitted. The last binary answered direct reads whatever the size of the majority, and its lookahead always
@@ -34,7 +36,7 @@ reported no change. The checker also caught each of 13 violations that were plan
 | `rollup_durability`, `released_once`, `no_false_pause` | Every node has each acknowledged withdrawal in the same block. It is released once, and both bridges have the exact balances |
 | `linearizability`, `monotonic_reads` | No summary, account, submission, root or rollup nonce is older than what any client had received before the call |
 | `streams`, `state_hash` | No gap or repeat. Lists are equal on all replicas, and so are hashes at equal index |
-| `recovery` | No process exited. All were ready within 3.7 s of each fault's end |
+| `recovery` | No process exited. All were ready within 5.7 s of each fault's end |
 
 **Not checked:** the three time limits, because the machine was overloaded; the promises about a lying node or a stolen key; `rules` and
 `withdrawal` beyond the above; `rule_version`; L1; and power loss, since SIGKILL keeps the page cache. Wiped replicas installed snapshots,
