@@ -71,6 +71,16 @@ they are not figures of the product.
 No finished run had a violation. In the validity runs the generator needed 3 s after the seal to bond its attackers, and 9 s with the
 lost host, so junk and probes covered only the rest. The cause of the 304 ms is unknown; that host lost up to 0.9 cores to other tenants.
 
+### Against dae5c98 on one machine
+
+The two binaries alternated on a 32-core VM, with three loopback hosts of 8 cores and the same attack. To save time, each segment was
+**one small block**, so these runs omit the witnesses. The lists are in the order of the runs, and none had a violation.
+
+| On demand | Slots | Excess delay | Proofs | Replicas' CPU time | Worst honest acknowledgement |
+|---|---|---|---|---|---|
+| dae5c98 | 24 | 66.3, 65.3, 64.6 s | 61, 61, 60 | 164, 153, 144 s | 36, 27, 32 ms |
+| 3d7c632 | 21 | 63.2, 62.5, 61.8 s | 61, 60, 60 | 124, 122, 110 s | 48, 25, 24 ms |
+
 ## Wrong guesses and rejected options
 
 The times are those of 3 CPU-seconds a thread, on the three hosts beside the junk.
