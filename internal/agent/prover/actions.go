@@ -91,7 +91,7 @@ func (p *prover) runProof(ctx context.Context, proof *schedule.Proof) {
 		p.metrics.eliminations.Add(float64(result.EliminatedCount))
 		p.Logger.Info("proof accepted",
 			"kind", result.Kind, "epoch", uint64(result.Epoch), "eliminated_count", uint64(result.EliminatedCount))
-	case outcome == schedule.ProofDone:
+	case outcome == schedule.ProofObsolete:
 		// Another proof was first.
 	case errors.Is(err, errProofHeld):
 		outcome = schedule.ProofHeld

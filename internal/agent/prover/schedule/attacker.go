@@ -70,7 +70,6 @@ func (s *Schedule) removeAttacker(address protocol.Address) {
 func (s *Schedule) removeTarget(t target) {
 	if s.attackers[t.attacker.address] == t.attacker {
 		s.removeAttacker(t.attacker.address)
-		s.unreported[t.attacker.address] = true
 	}
 }
 

@@ -27,16 +27,21 @@ const (
 	ProofFailed ProofOutcome = iota
 	// ProofHeld means that Proof.IsSafe returned false.
 	ProofHeld
-	// ProofDone means that the proof was accepted, or rejected because it has nothing left to prove.
+	// ProofDone means that the proof was accepted.
 	ProofDone
+	// ProofObsolete means that the proof was rejected because it has nothing left to prove.
+	ProofObsolete
 )
 
 // ClassifyOutcome returns the outcome of a proof that the arbiter has answered with err, which may be nil.
 func ClassifyOutcome(err error) ProofOutcome {
-	reason := protocol.GetReason(err)
-	if err == nil || reason == protocol.ReasonNoFault || reason == protocol.ReasonClaimNotPending ||
-		reason == protocol.ReasonAlreadyProven {
+	if err == nil {
 		return ProofDone
+	}
+	reason := protocol.GetReason(err)
+	if reason == protocol.ReasonNoFault || reason == protocol.ReasonClaimNotPending ||
+		reason == protocol.ReasonAlreadyProven {
+		return ProofObsolete
 	}
 	return ProofFailed
 }
@@ -137,14 +142,15 @@ func buildValidityProof(d *dispute) *Proof {
 	return proof
 }
 
-// FinishProof reports the outcome of a proof. Unless that is ProofDone, the next Plan repeats what is still needed.
+// FinishProof reports the outcome of a proof. If it failed or was held, the next Plan repeats what is still needed.
 func (s *Schedule) FinishProof(proof *Proof, outcome ProofOutcome) {
+	isFinal := outcome == ProofDone || outcome == ProofObsolete
 	s.proofCount--
 	s.retriedTargetCount -= proof.retriedCount
 	if d := proof.dispute; d != nil && !d.isClosed {
 		d.isProofInFlight = false
 		d.isProofHeld = outcome == ProofHeld
-		if outcome == ProofDone {
+		if isFinal {
 			d.record.Proven = true
 			s.refreshRecord(d)
 		}
@@ -158,8 +164,12 @@ func (s *Schedule) FinishProof(proof *Proof, outcome ProofOutcome) {
 	}
 	for _, t := range proof.targets {
 		t.isHeld = outcome == ProofHeld
-		if outcome == ProofDone {
+		if isFinal {
+			isUnreported := outcome == ProofObsolete && s.attackers[t.attacker.address] == t.attacker
 			s.removeTarget(t)
+			if isUnreported {
+				s.unreported[t.attacker.address] = true
+			}
 		} else {
 			s.targets = append(s.targets, t)
 		}

@@ -31,7 +31,11 @@ func TestTargetsShareTheNextProofOfTheirSegment(t *testing.T) {
 
 // A revocation orphans all claims, and the rejection of a proof can arrive before the reload that follows.
 func TestJobIsLostUnlessAnEventReportsItsAttacker(t *testing.T) {
-	for hasEvent, expectedCount := range map[bool]int{false: 1, true: 0} {
+	for _, test := range []struct {
+		outcome       ProofOutcome
+		hasEvent      bool
+		expectedCount int
+	}{{ProofObsolete, false, 1}, {ProofObsolete, true, 0}, {ProofDone, false, 0}} {
 		s := Schedule{storedReceipts: map[protocol.Uint64][]protocol.Receipt{}}
 		s.reload(acceptReceipt)
 		g := newProvenSegment()
@@ -40,12 +44,12 @@ func TestJobIsLostUnlessAnEventReportsItsAttacker(t *testing.T) {
 		backer := protocol.Address{1}
 		s.addTarget(g, proposal{backer: backer})
 		s.planProofs()
-		s.FinishProof(s.actions.Proofs[0], ProofDone)
-		if hasEvent {
+		s.FinishProof(s.actions.Proofs[0], test.outcome)
+		if test.hasEvent {
 			s.removeAttacker(backer)
 		}
 		s.reload(acceptReceipt)
-		require.Equal(t, expectedCount, s.GetStatus().LostJobCount)
+		require.Equal(t, test.expectedCount, s.GetStatus().LostJobCount)
 	}
 }
 

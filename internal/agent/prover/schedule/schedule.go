@@ -72,7 +72,7 @@ type Schedule struct {
 	attackers map[protocol.Address]*attacker
 	// eliminated maps an identity to the value of scanNumber when its elimination became known.
 	eliminated map[protocol.Address]uint64
-	// unreported holds the attackers that a proof's outcome has removed, and whose elimination is not known.
+	// unreported holds the attackers that a rejected proof has removed, and whose elimination is not known.
 	unreported     map[protocol.Address]bool
 	storedReceipts map[protocol.Uint64][]protocol.Receipt
 	// runningJobs is in order of start.
