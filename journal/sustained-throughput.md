@@ -77,3 +77,42 @@ idle deployment would then leave several tiny files for each epoch.
 
 The first run misses the target. The VM's CPUs waited 208 s for the host in it, against 50 and 88 s in the other two and 14-19 s in the
 shorter runs of dae5c98. Which phase had that wait is not known.
+
+The large writes ran on a second VM, without dae5c98. No change was aimed at them.
+
+| 1e4915a | etcd | ratio | stored, MB/s | plain synced appends, MB/s |
+|---|---|---|---|---|
+| 2,436; 318; 2,748 | 1,390; 739; 2,441 | 1.75x | 842 | 551 |
+| 2,677; 311; 2,616 | 1,417; 774; 2,275 | 1.89x | 925 | 922 |
+| 2,046; 365; 3,012 | 1,113; 740; 2,011 | 1.84x | **707** | 989 |
+
+No run reaches 2x, and the third also misses 90% of the disk. The probe runs two minutes before arbiter's phase and varies by a factor
+of 1.8, so it is weak evidence either way. That bursts reach 4,300 a second supports the disk as the limit.
+
+On that VM, a cut-off leader at peak load was replaced in 515-611 ms in 30 trials, against a target of 700 ms.
+
+## Each change's own gain
+
+Without the leader's direct answer, and with all else, reads for 3 s reached 166,400, 152,500 and 160,500 a second. With it, alternately,
+they reached 196,400, 188,300 and 196,000, which is 18-23% more. [reads-under-attack.md](reads-under-attack.md) has the preview and the chunks.
+
+Pebble's settings and the garbage allowance were **not timed separately** on a cluster, because each sustained run takes two minutes. With
+the rest of this release they raised the median from 30,800 to 36,700 writes a second, and cut its CPU time from 531 to 416 us. The
+Pebble table and the `GOGC` row above are the only evidence for how that divides.
+
+## Tried and not kept
+
+d90b9ba has the switches. Each setting had three runs of 100,000 writes and 1.5 s of reads, but the host was oversubscribed, and the same
+binary varied by a factor of three. These are the third and quietest round's figures, in thousands a second. They justify no change.
+
+| writes | | reads, in the same run | |
+|---|---|---|---|
+| no switch | 31.4 | no switch | 134 |
+| `O_DIRECT` and `O_DSYNC` for the log | 28.9 | a barrier also resumes all earlier batches of readers | 135 |
+| that, with `fallocate` | 32.2 | at most three batches wait for a barrier | 157 |
+| early commit on a LAN | 32.8 | one unanswered read request instead of three | 135 |
+| no batch interval, at 10% more CPU | 32.2 | two, and resuming earlier batches | 147 |
+| eight workers for submissions instead of five | 33.4 | one worker for queries, and resuming earlier batches | 162 |
+| direct writes with `fallocate`, early commit and no interval | 36.6 | that, with one unanswered request | 149 |
+
+Small writes are still at half of their roofline. The last row's write settings are the next thing to time on a quiet host.
