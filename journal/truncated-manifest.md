@@ -33,14 +33,15 @@ directory was not kept, so the match with that run rests on its logs. The rollup
 
 A replica that fails the check recovers from its peers, like any whose store does not open.
 
-## What the check misses
+## What the first check missed
 
 A review truncated the manifests of five small histories at every length: without a WAL, with one, and read-only.
 
 - Without a WAL, each open failed, or yielded an earlier state and kept new writes. No refused directory opened later.
-- **With a WAL, a state that never existed can open. This is not fixed.** After write, flush, reopen, write, flush, write, flush,
+- **With a WAL, a state that never existed could open.** After write, flush, reopen, write, flush, write, flush,
   write, lengths 78 to 140 of 191 drop the last two flush records. The second write is then missing, while the remaining WAL files
-  restore the third and the fourth. The bridge and the rollup node use a WAL. A fix could require that the first replayed batch
-  continues the manifest's last sequence number.
+  restore the third and the fourth. The bridge and the rollup node use a WAL. `checkWAL` now requires that the batches of the WAL
+  continue the manifest's last sequence number without a gap. The test has that history, and fails without the check. Nobody has
+  reviewed it. By reading, it misses a lost WAL file that was written entirely before the manifest's last surviving record.
 - A simulated power loss at each write of `Open` was harmless if all or none of the unsynced data survived. With a random half,
   Pebble itself refused one directory, whose marker named a manifest that did not exist.

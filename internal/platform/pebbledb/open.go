@@ -2,16 +2,21 @@
 package pebbledb
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Open is pebble.Open with the process's logger. It refuses a database whose manifest has lost the sequence number.
+// Open is pebble.Open with the process's logger. It refuses a database whose manifest contradicts its other files.
 func Open(directory string, options *pebble.Options) (*pebble.DB, error) {
 	options.Logger = logger{}
+	if err := checkWAL(directory, cmp.Or(options.FS, vfs.Default)); err != nil {
+		return nil, err
+	}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, err
@@ -31,9 +36,7 @@ func checkSequenceNumber(db *pebble.DB) error {
 	if err != nil {
 		return err
 	}
-	snapshot := db.NewSnapshot()
-	defer snapshot.Close()
-	nextNumber := db.Metrics().Snapshots.EarliestSeqNum
+	nextNumber := getNextSequenceNumber(db)
 	for _, table := range slices.Concat(levels...) {
 		if table.LargestSeqNum >= nextNumber {
 			return fmt.Errorf("%w: table %s has sequence number %d, expected less than %d",
@@ -41,4 +44,10 @@ func checkSequenceNumber(db *pebble.DB) error {
 		}
 	}
 	return nil
+}
+
+func getNextSequenceNumber(db *pebble.DB) pebble.SeqNum {
+	snapshot := db.NewSnapshot()
+	defer snapshot.Close()
+	return db.Metrics().Snapshots.EarliestSeqNum
 }

@@ -74,11 +74,10 @@ func readManifest(t *testing.T, fs vfs.FS) (path string, content []byte) {
 	return description.ManifestFilename, content
 }
 
-// With a WAL, steps "wfrwfwfw" still yield a state that never existed. See journal/truncated-manifest.md.
 func TestTruncatedManifestFailsOrYieldsAnEarlierState(t *testing.T) {
 	for hasWAL, histories := range map[bool][]string{
 		false: {"wfwfcwfr", "wfwfcwfwfwfwfwfr", "wfrwfwfw"},
-		true:  {"wfwfcwfr", "wfwfcwfwfwfwfwfr", "wfwfcwfrw", "wfwfcwfwr"},
+		true:  {"wfwfcwfr", "wfwfcwfwfwfwfwfr", "wfwfcwfrw", "wfwfcwfwr", "wfrwfwfw", "wfwfwfw"},
 	} {
 		for _, steps := range histories {
 			original, states := createDatabase(t, steps, hasWAL)
