@@ -260,8 +260,27 @@ that the check lacked the new assumption about current rollup nodes, was wrong.
 A model that had changed no test compared the tests with dae5c98's, by reading. Two assertions had been lost, and are restored: the
 power loss of the rollup's log, and the relayer's maximum fee. These gaps remain:
 
-- The seeded simulation went with the rollup's own consensus. No test cuts the power of a whole rollup group.
-- `TestGasPerRoot` checks neither a factory's first root nor batched roots.
+- The seeded simulation went with the rollup's own consensus.
 - The replica's tests use an election timeout of 1.5 s. Those of `consensus` use the default.
 - `--faulty-host` records no history, forges no Raft message and has no L1.
 - No fault run removes the last vanguard or revokes the sequencer, and `run --hosts` does not count rejected entries as junk.
+
+## Two further series
+
+These ran on one 32-core VM, with 6 pinned cores a seed, or 10 under the combined attack. No limit was changed, and no seed was run again.
+
+| seeds | commit | passed | violations | starved time a seed: median, maximum |
+|---|---|---|---|---|
+| 44001-44080 | 1e4915a | 78 of 80 | 44029, 44052 | 0.9 s, 7.0 s |
+| 44101-44120, combined attack | 1e4915a | 20 of 20 | | 8.5 s, 23.2 s |
+| 45001-45080 | e773a58 | 79 of 80 | 45046 | 0.7 s, 3.8 s |
+
+- **44052 broke `durability`, `linearizability` and `state_hash`** after a [truncated manifest](truncated-manifest.md). adc6cc8 fixes that.
+- **44029** counted 3 jobs against 2 attackers. A revocation had orphaned the targets of two. Their proofs were rejected with
+  `no_fault` just before the prover learned of the revocation, so it took the attackers for eliminated and reported no lost job.
+  47ca42f counts such jobs as lost. A review found that it also counted some accepted proofs, which b602e0a corrects.
+- **45046** took 252 ms for a proposal, against 250. It is not diagnosed. In the second before, proofs of 20 ms took up to 203 ms,
+  which suggests that five voters and the restarted rollup nodes had saturated the six cores.
+
+The combined series was meant to have both fixes, but was started with the earlier build by mistake. That build also had the cost loop
+in C. No series has run with b602e0a or with the check of the WAL.

@@ -251,3 +251,9 @@ The first three have unit tests that failed first. The test of the fourth was no
   first row allows only an alert. An executor that leaves a node which is much slower than the others would remove the delay.
 - **A rollup snapshot's source has no timeout** (read). A faulty node that never answers keeps a node that is far behind from
   catching up until its restart. That needs two faults.
+
+## Review of the third review's fixes
+
+**Open (run):** a node's answer that it has no such withdrawal casts no vote in `queryPreferringMajority`. With two such answers and
+one invented receipt, `GetWithdrawal` returned the invented withdrawal, which `withdrawal start` accepts while its transaction is
+pending. No payer would pay it. Counting those answers needs care, because a majority that lags must not hide a real withdrawal.

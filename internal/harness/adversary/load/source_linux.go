@@ -9,7 +9,7 @@ import (
 )
 
 // maxUnsentBytes keeps the receiver's window full. By default each blocked sender buffers megabytes, and thousands of
-// them exhaust the TCP memory of the kernel, which a remote attacker would not share with the replicas.
+// them could exhaust the kernel's TCP memory, which a remote attacker would not share with the replicas.
 const maxUnsentBytes = 64 << 10
 
 // newLoopbackDialer returns a dialer whose source is in one of 256 /24 networks. The honest clients use 127.0.0.0/24.
