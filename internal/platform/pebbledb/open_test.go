@@ -82,7 +82,7 @@ func TestTruncatedManifestFailsOrYieldsAnEarlierState(t *testing.T) {
 		for _, steps := range histories {
 			original, states := createDatabase(t, steps, hasWAL)
 			path, content := readManifest(t, original)
-			for length := range len(content) {
+			for length := range content {
 				fs := cloneFS(original, 100)
 				file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 				require.NoError(t, err)
