@@ -89,3 +89,15 @@ three replicas sent 830-870 MB in a run. The replicas' bandwidth limit slows the
 
 A trial applies load for 11.4 s, and its set-up and verification take 2.9 s on 16 cores. Bonding and the bridge's start now overlap the
 first dispute; I have no figure from before that on the same machine. Three searches at once used a median of 54% of 32 cores, and 91% at the 99th percentile.
+
+## The series of seed 46001
+
+At e773a58, the even new mixes ran at GOMAXPROCS=2, the odd ones unrestricted, and the 22 named ones in both ways. None of the 244
+trials had a violation, and 15 missed a target. The VM's CPU use had a median of 72%. No miss is diagnosed or fixed.
+
+| mixes | miss |
+|---|---|
+| `large-long-polls`, both ways | bridge: 664 and 813 MB. The earlier series had at most 406 MB |
+| `random-66`, `random-132`, and the seven from `mutated-152` to `mutated-164` | bridge: 528-2,193 MB |
+| `random-120` | rollup node: 625 MB |
+| `mutated-195`, `mutated-197`, `mutated-199` | prover restart: 1,392-2,061 ms |
