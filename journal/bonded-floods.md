@@ -101,3 +101,6 @@ trials had a violation, and 15 missed a target. The VM's CPU use had a median of
 | `random-66`, `random-132`, and the seven from `mutated-152` to `mutated-164` | bridge: 528-2,193 MB |
 | `random-120` | rollup node: 625 MB |
 | `mutated-195`, `mutated-197`, `mutated-199` | prover restart: 1,392-2,061 ms |
+
+I suspected e39d87c, which lets small requests skip the scans for memory. On 8 cores, with 4 for the load, `large-long-polls` gave
+203 and 205 MB with it, and 220 and 210 MB without. That machine does not reproduce the miss, so the test decides nothing.
