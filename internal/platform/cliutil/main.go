@@ -21,7 +21,8 @@ func Main(root *cli.Command) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := Run(ctx, root, os.Args); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name, err)
+		_, _ = fmt.Fprintf(service.Stderr, "%s: %v\n", root.Name, err)
+		service.Stderr.Flush()
 		os.Exit(1)
 	}
 }

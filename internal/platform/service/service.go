@@ -57,7 +57,8 @@ func (r *Runtime) CheckReadiness() error {
 // Run calls run with a new runtime, and serves the runtime's metrics and health checks until run returns.
 // The cancellation of ctx is not an error.
 func Run(ctx context.Context, name string, settings Settings, run func(context.Context, *Runtime) error) error {
-	runtime := NewRuntime(NewLogger(os.Stderr, settings).With("service", name))
+	defer Stderr.Flush()
+	runtime := NewRuntime(NewLogger(Stderr, settings).With("service", name))
 	slog.SetDefault(runtime.Logger) // Libraries such as net/http then log with the same format and rate limit.
 	runtime.registerProcessMetrics(name)
 	group, groupContext := errgroup.WithContext(ctx)
@@ -107,5 +108,9 @@ func (r *Runtime) registerProcessMetrics(name string) {
 		return 1
 	})
 	processCollector := collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})
-	r.Registry.MustRegister(ready, collectors.NewGoCollector(), processCollector)
+	droppedRecords := prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "arbiter_log_dropped_records_total",
+		Help: "Log records that were dropped because standard error was blocked.",
+	}, func() float64 { return float64(Stderr.droppedCount.Load()) })
+	r.Registry.MustRegister(ready, droppedRecords, collectors.NewGoCollector(), processCollector)
 }
