@@ -4,18 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"arbiter/internal/wire/httpconn"
 	"arbiter/protocol"
 )
+
+var httpClient = &http.Client{Transport: httpconn.NewTransport()}
 
 // Client calls a bridge's API. It does not retry. protocol.GetReason returns the reason for a refusal.
 type Client struct{ rpc *rpc.Client }
 
 // NewClient returns a client for the bridge at an HTTP URL. The bridge need not be running yet.
 func NewClient(url string) (*Client, error) {
-	connection, err := rpc.DialHTTP(url)
+	connection, err := rpc.DialHTTPWithClient(url, httpClient) //nolint:staticcheck // DialOptions dials ws URLs.
 	if err != nil {
 		return nil, err
 	}

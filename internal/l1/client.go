@@ -14,6 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"arbiter/internal/wire/httpconn"
 )
 
 const (
@@ -73,6 +75,8 @@ func CheckHeadAge(head *types.Header) error {
 	return nil
 }
 
+var sharedTransport = httpconn.NewTransport()
+
 // secretURLTransport sends each request to target. It works below http.Client, whose errors quote the request's URL.
 type secretURLTransport struct{ target *url.URL }
 
@@ -83,7 +87,7 @@ func (t secretURLTransport) RoundTrip(request *http.Request) (*http.Response, er
 		password, _ := user.Password()
 		request.SetBasicAuth(user.Username(), password)
 	}
-	return http.DefaultTransport.RoundTrip(request)
+	return sharedTransport.RoundTrip(request)
 }
 
 // Nodes report these cases with one error code, and each implementation has its own words for them.

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/gorilla/websocket"
 
+	"arbiter/internal/wire/httpconn"
 	"arbiter/internal/wire/redact"
 )
 
@@ -25,7 +27,7 @@ const (
 // connection sends requests to one URL. It is safe for concurrent use.
 type connection struct {
 	url       string
-	transport *http.Transport
+	transport httpconn.Transport
 
 	mutex sync.Mutex
 	// client is nil until a dial has succeeded. It then reconnects by itself.
@@ -36,7 +38,7 @@ type connection struct {
 type requestFunc func(context.Context, *rpc.Client) error
 
 func newConnection(url string) *connection {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := httpconn.NewTransport()
 	transport.MaxIdleConnsPerHost = maxConcurrency
 	transport.TLSHandshakeTimeout = maxTimeout
 	return &connection{url: url, transport: transport, timeout: minTimeout}
@@ -117,7 +119,8 @@ func (c *connection) attemptRequest(ctx context.Context, request requestFunc) er
 
 func (c *connection) dial(ctx context.Context) (*rpc.Client, error) {
 	httpClient := &http.Client{Transport: limitedTransport{c.transport}}
-	client, err := rpc.DialOptions(ctx, c.url, rpc.WithHTTPClient(httpClient))
+	dialer := websocket.Dialer{NetDialContext: httpconn.Dial, Proxy: c.transport.Proxy}
+	client, err := rpc.DialOptions(ctx, c.url, rpc.WithHTTPClient(httpClient), rpc.WithWebsocketDialer(dialer))
 	if err != nil {
 		return nil, err
 	}

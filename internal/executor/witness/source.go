@@ -16,6 +16,7 @@ import (
 
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
+	"arbiter/internal/wire/httpconn"
 	"arbiter/protocol"
 )
 
@@ -68,7 +69,11 @@ type Source struct {
 
 // NewSource returns a source that prefetches nothing until Run is called.
 func NewSource(options Options) *Source {
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}}
+	transport := httpconn.NewTransport()
+	transport.Proxy = nil
+	transport.MaxIdleConnsPerHost = 64
+	transport.DisableCompression = true
+	client := &http.Client{Transport: transport}
 	s := &Source{
 		options: options, downloader: &downloader{client: client, urls: options.URLs},
 		backgroundSlot: semaphore.NewWeighted(1),

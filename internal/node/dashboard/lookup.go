@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/wire/httpconn"
 	"arbiter/protocol"
 )
 
@@ -39,7 +40,11 @@ type upstream struct {
 }
 
 func newUpstream(urls []string) *upstream {
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxLookups, IdleConnTimeout: time.Second}}
+	transport := httpconn.NewTransport()
+	transport.Proxy = nil
+	transport.MaxIdleConnsPerHost = maxLookups
+	transport.IdleConnTimeout = time.Second
+	client := &http.Client{Transport: transport}
 	return &upstream{urls: urls, slots: semaphore.NewWeighted(maxLookups), client: client}
 }
 

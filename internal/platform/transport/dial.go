@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"time"
 
@@ -15,12 +14,8 @@ import (
 	"arbiter/internal/wire/retry"
 )
 
-const (
-	// connectTimeout covers name resolution through silent nameservers, and both handshakes.
-	connectTimeout = 30 * time.Second
-	// hedgeInterval is the time between the short attempts that run beside a connection's first attempt.
-	hedgeInterval = time.Second
-)
+// connectTimeout covers name resolution through silent nameservers, and both handshakes.
+const connectTimeout = 30 * time.Second
 
 // Dial returns a connection that is established on first use, and again soon after each failure.
 // Calls on it return the handler's *protocol.Error unchanged.
@@ -29,7 +24,9 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	dialer.Config.NextProtos = []string{"h2"}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			return dialHedged(ctx, dialer, address)
+			return retry.DialHedged(ctx, func(ctx context.Context) (net.Conn, error) {
+				return dialer.DialContext(ctx, "tcp", address)
+			})
 		}),
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // The dialer has made the TLS handshake.
 		grpc.WithUnaryInterceptor(interceptClientCall), grpc.WithStreamInterceptor(interceptClientStream),
@@ -44,28 +41,4 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 			MinConnectTimeout: connectTimeout,
 		}),
 	)
-}
-
-// dialHedged returns the first result of one long attempt and a series of short ones. The long attempt succeeds on a
-// slow path. A short one succeeds soon after a partition has ended, when TCP's retransmissions have backed off.
-func dialHedged(ctx context.Context, dialer *tls.Dialer, address string) (net.Conn, error) {
-	hedge := retry.Hedge[net.Conn]{
-		TargetCount: 1, Delay: hedgeInterval, DelayFactor: 1,
-		Attempt: func(ctx context.Context, number int) (net.Conn, error) {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			if number > 0 {
-				time.AfterFunc(hedgeInterval, cancel) // A deadline would fail the socket before it sets ctx.Err.
-			}
-			connection, err := dialer.DialContext(ctx, "tcp", address)
-			if err != nil && ctx.Err() != nil {
-				return nil, context.Canceled
-			}
-			return connection, err
-		},
-		IsFinal: func(err error) bool { return !errors.Is(err, context.Canceled) },
-		Discard: func(connection net.Conn) { connection.Close() },
-	}
-	connection, errs := hedge.Run(ctx)
-	return connection, errors.Join(errs...)
 }

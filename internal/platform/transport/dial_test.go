@@ -13,6 +13,7 @@ import (
 
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/retry"
 )
 
 // delayingListener delays the first read of each connection, and so its TLS handshake.
@@ -38,7 +39,7 @@ func (c delayedConnection) Read(buffer []byte) (int, error) {
 
 func TestDialSucceedsOnASlowPathAndAfterALostAttempt(t *testing.T) {
 	for name, delays := range map[string]struct{ first, others time.Duration }{
-		"slow path":    {2*hedgeInterval + hedgeInterval/2, 2*hedgeInterval + hedgeInterval/2},
+		"slow path":    {5 * retry.DialInterval / 2, 5 * retry.DialInterval / 2},
 		"lost attempt": {time.Hour, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
