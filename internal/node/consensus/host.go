@@ -85,6 +85,8 @@ type Options struct {
 	GetRevokedCertificates func() []protocol.Hash
 	// CanCampaign, if set, keeps the member from starting an election while it returns false. It must not block.
 	CanCampaign func() bool
+	// CanVoteFor, if set, makes the member ignore a candidate's requests while it returns false. It must not block.
+	CanVoteFor func(candidateID uint64) bool
 	// CheckNonVoterEntry returns an error unless a non-voting member may propose an entry with this data.
 	// cosignatureCount is the number of signatures that each replica recovers to apply it.
 	CheckNonVoterEntry func(data []byte) (cosignatureCount int, err error)

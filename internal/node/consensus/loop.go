@@ -28,6 +28,8 @@ type loop struct {
 	store    *storage.Store
 	pending  *pendingEntries
 	barriers *barriers
+	// canVoteFor is Options.CanVoteFor.
+	canVoteFor func(candidateID uint64) bool
 	// highestIndex bounds the log indexes that this replica has held since it booted.
 	highestIndex uint64
 	// unpreviewedIndex is the last entry that Machine.PreviewEntries has not seen: one from the disk or in a snapshot.
@@ -48,7 +50,7 @@ func newLoop(n *Incarnation) (*loop, error) {
 	l := &loop{
 		node: node, earlyCommit: newEarlyCommit(node, lastIndex), highestIndex: lastIndex, unpreviewedIndex: lastIndex,
 		machine: n.applier.machine, peers: d.peers, disk: d.disk,
-		store: n.store, pending: n.pending, barriers: n.barriers,
+		store: n.store, pending: n.pending, barriers: n.barriers, canVoteFor: d.options.CanVoteFor,
 	}
 	l.leadership = &leadership{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger, hashes: n.hashes,
@@ -115,6 +117,9 @@ func (l *loop) step(message *raftpb.Message) {
 		return
 	case kind == raftpb.MsgForgetLeader:
 		l.elector.forgetLeader(message.GetFrom())
+		return
+	case (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && l.canVoteFor != nil &&
+		!l.canVoteFor(message.GetFrom()):
 		return
 	case kind == raftpb.MsgPreVote && l.elector.ignorePreVote(message):
 		return
