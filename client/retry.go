@@ -161,7 +161,8 @@ type stalledAttempts[T any] struct {
 func (s *stalledAttempts[T]) permitsAttempt(candidate *link, endpointCount int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if slices.Contains(s.links, candidate) {
+	// After an outcome, a further attempt of a stream would read the next update, and replace that outcome.
+	if s.hasOutcome || slices.Contains(s.links, candidate) {
 		return false
 	}
 	surplusCount := len(s.links) - endpointCount
