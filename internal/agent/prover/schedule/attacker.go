@@ -67,13 +67,15 @@ func (s *Schedule) removeAttacker(address protocol.Address) {
 }
 
 // removeTarget removes the attacker of a claim that is no longer pending, without waiting for the event.
+// In an unbacked epoch the claim may only be orphaned, which rescanDisputes finds out.
 func (s *Schedule) removeTarget(t target) {
 	if s.attackers[t.attacker.address] == t.attacker {
 		s.removeAttacker(t.attacker.address)
+		s.hasPresumedElimination = true
 	}
 }
 
-// getClaimAddress returns the attacker that stands for a proven claim, which no elimination cancels.
+// getClaimAddress returns the attacker that stands for a claim that needs a conviction of its own.
 func getClaimAddress(claimID protocol.Hash) protocol.Address { return protocol.Address(claimID[:]) }
 
 // changeCoverage adds delta, which is 1 or -1, to an attacker's coverCount.

@@ -35,13 +35,11 @@ func (p *Proof) IsSafe(ctx context.Context, reader Reader) (bool, error) {
 		}
 	}
 	for _, correct := range unbacked {
-		survivor, err := p.findLoneSurvivor(ctx, reader, correct.Parent, convicted)
-		switch {
-		case err != nil:
-			return false, err
-		case survivor == nil || horizonMs < getResolutionMs(survivor):
-			return true, nil
-		case survivor.ID != correct.ID:
+		released, err := p.findReleasedClaim(ctx, reader, correct, convicted, horizonMs)
+		if err != nil || released == nil {
+			return err == nil, err
+		}
+		if released.ID != correct.ID {
 			return false, nil
 		}
 	}
@@ -103,28 +101,62 @@ func (p *Proof) convictsClaim(claim *protocol.Claim) bool {
 	return slices.Contains(p.Submission.ProveFault.Targets, claim.ID)
 }
 
-// findLoneSurvivor returns the only child of parent that the proof leaves pending, or nil if it leaves none or several.
-func (p *Proof) findLoneSurvivor(
-	ctx context.Context, reader Reader, parent protocol.Hash, convicted map[protocol.Address]bool,
-) (survivor *protocol.Claim, err error) {
-	for claim, err := range client.IterateItems(ctx, listChildren(reader, parent), 0) {
+// findReleasedClaim returns a claim in the tournament of correct that the proof could let resolve by horizonMs, or nil.
+//
+// The proof publishes its receipts, with which attackers can convict their own claims. So a wrong claim counts as
+// blocked only by the correct claim, and not by wrong siblings. If it is endorsed and the correct claim is not, the
+// prover can't back the latter, whose backers may be attackers too. A validity proof then decides the epoch.
+func (p *Proof) findReleasedClaim(
+	ctx context.Context, reader Reader, correct *agent.Claim, convicted map[protocol.Address]bool,
+	horizonMs protocol.Uint64,
+) (*protocol.Claim, error) {
+	blocker, err := reader.GetClaim(ctx, correct.ID)
+	if err != nil || (blocker != nil && blocker.Status == protocol.StatusResolved) {
+		return blocker, err
+	}
+	blocker, err = p.predictClaim(ctx, reader, blocker, convicted)
+	if err != nil {
+		return nil, err
+	}
+	hasWrongSurvivor := false
+	for claim, err := range client.IterateItems(ctx, listChildren(reader, correct.Parent), 0) {
 		if err != nil {
 			return nil, err
 		}
-		claim.Proven = claim.Proven || (p.dispute != nil && claim.ID == p.dispute.claim.ID)
-		if err := completeBackers(ctx, reader, &claim); err != nil {
+		survivor, err := p.predictClaim(ctx, reader, &claim, convicted)
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		keepsBacker := slices.ContainsFunc(claim.Backers, func(a protocol.Address) bool { return !convicted[a] })
-		if p.convictsClaim(&claim) || (!keepsBacker && !claim.Proven) {
-			continue
-		}
-		if survivor != nil {
+		case survivor == nil || survivor.ID == correct.ID:
+		case blocker != nil && !blocker.NeedsEndorsement():
 			return nil, nil
+		case horizonMs >= getResolutionMs(survivor) && (blocker == nil || survivor.Endorsed):
+			return survivor, nil
+		default:
+			hasWrongSurvivor = true
 		}
-		survivor = &claim
 	}
-	return survivor, nil
+	if blocker == nil || hasWrongSurvivor || horizonMs < getResolutionMs(blocker) {
+		return nil, nil
+	}
+	return blocker, nil
+}
+
+// predictClaim updates claim, which may be nil, to its state after the proof. It returns nil unless that is pending.
+func (p *Proof) predictClaim(
+	ctx context.Context, reader Reader, claim *protocol.Claim, convicted map[protocol.Address]bool,
+) (*protocol.Claim, error) {
+	if claim == nil || claim.Status != protocol.StatusPending || p.convictsClaim(claim) {
+		return nil, nil
+	}
+	if err := completeBackers(ctx, reader, claim); err != nil {
+		return nil, err
+	}
+	claim.Proven = claim.Proven || (p.dispute != nil && claim.ID == p.dispute.claim.ID)
+	if !claim.Proven && !slices.ContainsFunc(claim.Backers, func(a protocol.Address) bool { return !convicted[a] }) {
+		return nil, nil
+	}
+	return claim, nil
 }
 
 func listChildren(reader Reader, parent protocol.Hash) client.PageFunc[protocol.Claim] {

@@ -36,7 +36,7 @@ type scanState struct {
 	// cursor is the sequence from which claims are still to be read, or nil.
 	cursor                   *protocol.Uint64
 	isInFlight, hasFirstPage bool
-	// hasMissedEvents is set if events were lost since the last request of a complete read.
+	// hasMissedEvents is set if events were lost or disregarded since the last request of a complete read.
 	hasMissedEvents bool
 	// requestMs is the arbiter time since which isActive is true.
 	requestMs protocol.Uint64
@@ -102,13 +102,25 @@ func (s *Schedule) requestScan(d *dispute, cursor protocol.Uint64) {
 	s.scanQueue.addDispute(d)
 }
 
-// rescanOldestDispute finds what no cursor shows: a further backer of an old claim, whose event was missed. After lost
-// events it reads as soon as every known attacker is covered. It also reads whenever the dispute has no work left.
-func (s *Schedule) rescanOldestDispute() {
-	if len(s.disputes) == 0 {
-		return
+// rescanDisputes reads the oldest tournament again, and each unbacked one whose attackers may be incompletely known.
+// A wrong claim in any other tournament is blocked until that becomes the oldest.
+func (s *Schedule) rescanDisputes() {
+	for index, d := range s.disputes {
+		if !s.isBacked(d) && s.hasPresumedElimination {
+			d.scan.hasMissedEvents = true
+		}
+		if index == 0 || (!s.isBacked(d) && d.scan.hasMissedEvents) {
+			s.rescanDispute(d)
+		}
 	}
-	d := s.disputes[0]
+	s.hasPresumedElimination = false
+}
+
+func (s *Schedule) isBacked(d *dispute) bool { return d.claim.Epoch <= s.view.BackedEpoch }
+
+// rescanDispute finds what no cursor shows: a further backer of an old claim, whose event was missed. After lost
+// events it reads as soon as every known attacker is covered. It also reads whenever the dispute has no work left.
+func (s *Schedule) rescanDispute(d *dispute) {
 	if d.uncoveredCount > 0 || len(d.uncompared) > 0 || d.scan.isActive() {
 		return
 	}
@@ -168,8 +180,12 @@ func (s *Schedule) FinishScan(scan *Scan, result *ScanResult) {
 
 func (s *Schedule) addListedClaim(scan *Scan, claim *protocol.Claim) {
 	backers := claim.Backers
-	if claim.Proven {
+	switch {
+	case claim.Proven:
 		backers = append(slices.Clip(backers), getClaimAddress(claim.ID))
+	case claim.Endorsed && !s.isBacked(scan.dispute):
+		// The guard holds every proof that leaves this claim pending, such as one against a backer's other claim.
+		backers = []protocol.Address{getClaimAddress(claim.ID)}
 	}
 	for _, backer := range backers {
 		// A read that started after the supposed elimination is the better evidence.

@@ -72,6 +72,8 @@ type Schedule struct {
 	attackers map[protocol.Address]*attacker
 	// eliminated maps an identity to the value of scanNumber when its elimination became known.
 	eliminated map[protocol.Address]uint64
+	// hasPresumedElimination is set if removeTarget has removed an attacker since the last rescanDisputes.
+	hasPresumedElimination bool
 	// unreported holds the attackers that a rejected proof has removed, and whose elimination is not known.
 	unreported     map[protocol.Address]bool
 	storedReceipts map[protocol.Uint64][]protocol.Receipt

@@ -36,6 +36,10 @@ func (s *Schedule) applyEvent(event *protocol.Event) {
 		s.requestScan(d, 0) // The event does not name the parent. A proven claim has no sibling.
 	case event.Kind != protocol.EventProposed || event.Parent != d.claim.Parent:
 	case event.ClaimID != d.claim.ID:
+		// Only a scan can tell whether the event is older than the elimination, or the elimination never happened.
+		if _, isEliminated := s.eliminated[event.Account]; !s.isBacked(d) && (isEliminated || event.Endorsed) {
+			d.scan.hasMissedEvents = true
+		}
 		s.addProposal(d, event.Account, event.ClaimID)
 	case !d.isPending() || d.record.Endorsed != event.Endorsed:
 		s.refreshRecord(d)
@@ -59,7 +63,7 @@ func (s *Schedule) ObserveSummary(summary protocol.Summary) {
 	case s.stream.coveredSequence < summary.SubmissionCount:
 		s.scanNewClaims()
 	}
-	s.rescanOldestDispute()
+	s.rescanDisputes()
 	s.startFallbacks()
 }
 

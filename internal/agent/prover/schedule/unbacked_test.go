@@ -1,0 +1,72 @@
+package schedule_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/protocol"
+)
+
+// With any public receipt, one vanguard can convict itself, which leaves the other's claim alone.
+func TestRefusedProverPublishesNoReceiptBesideTwoEndorsedWrongClaims(t *testing.T) {
+	for _, hasCorrectClaim := range []bool{false, true} {
+		s := newSimulation(t, parameters{role: outsideProver})
+		s.sealEpochs(1)
+		s.proposeWrongClaim(s.takeVanguard(), 1, 1)
+		s.proposeWrongClaim(s.takeVanguard(), 1, 2)
+		s.proposeWrongClaim(s.addAttacker(), 1, 7)
+		if hasCorrectClaim {
+			s.Propose(s.addAttacker(), s.chain.Claims[0].Parent, s.chain.Claims[0].Checkpoints)
+		}
+		s.advanceTime(2 * s.windowMs)
+		s.startProver()
+		s.advanceTime(3 * jobMs)
+		require.Zero(t, s.Machine.Summary().Ledger.EliminatedCount)
+
+		// A pending correct claim gets a validity proof, which removes both wrong claims at once.
+		if !hasCorrectClaim {
+			s.Propose(s.takeVanguard(), s.chain.Claims[0].Parent, s.chain.Claims[0].Checkpoints)
+		}
+		s.settleEpochs()
+	}
+}
+
+func TestRefusedProverTargetsTheEndorsedClaimAlthoughItsBackersAreCovered(t *testing.T) {
+	s := newSimulation(t, parameters{role: outsideProver, segmentCount: 8})
+	s.sealEpochs(1)
+	vanguard, accomplice := s.takeVanguard(), s.addAttacker()
+	endorsed := s.proposeWrongClaim(vanguard, 1, 7)
+	s.Propose(accomplice, endorsed.parent, endorsed.checkpoints)
+	for segment, backer := range []protocol.Address{vanguard, accomplice} {
+		for _, attacker := range []protocol.Address{backer, s.addAttacker(), s.addAttacker()} {
+			s.proposeWrongClaim(attacker, 1, segment)
+		}
+	}
+	s.advanceTime(2 * s.windowMs)
+	s.startProver()
+	s.advanceTime(5 * jobMs)
+	require.EqualValues(t, 6, s.Machine.Summary().Ledger.EliminatedCount)
+	s.settleEpochs()
+}
+
+func TestUnderfundedProverConvictsAClaimThatWasOrphanedAndProposedAgain(t *testing.T) {
+	// The second proposal comes during the job against the orphaned claim, or after the rejection of its proof.
+	for _, delayMs := range []uint64{0, 2 * jobMs} {
+		s := newSimulation(t, parameters{windowMs: 10 * jobMs})
+		s.sealEpochs(2)
+		s.restartProver(protocol.Address{1, 2, 3}, nil)
+		parent, parentBacker, attacker := s.chain.Claims[0], s.addAttacker(), s.addAttacker()
+		s.Propose(parentBacker, parent.Parent, parent.Checkpoints)
+		s.proposeWrongClaim(parentBacker, 1, 3)
+		s.advanceTime(jobMs / 2)
+		s.proposeWrongClaim(attacker, 2, 7)
+		s.advanceTime(3*jobMs/4 + delayMs)
+		require.Zero(t, s.Machine.Summary().PendingClaimCount)
+
+		s.Propose(attacker, parent.Parent, parent.Checkpoints)
+		s.proposeWrongClaim(attacker, 2, 8)
+		s.advanceTime(2 * s.windowMs)
+		require.EqualValues(t, 2, s.Machine.Summary().Ledger.EliminatedCount)
+	}
+}
