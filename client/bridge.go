@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"arbiter/protocol"
 )
@@ -20,7 +21,11 @@ func (c *Client) ControlBridge(ctx context.Context, signer *protocol.Signer, con
 		}
 		control.Version = summary.Bridge.Version
 		_, err = c.SignAndSubmit(ctx, signer, &protocol.Submission{BridgeControl: &control})
-		if protocol.GetReason(err) != protocol.ReasonStaleVersion || control.Action == protocol.BridgeResume {
+		if isOutcomeUnknown(err) && control.Action == protocol.BridgeResume {
+			return fmt.Errorf("%w; resume again only if the bridge state still has version %d, "+
+				"because a later pause may have another cause", err, control.Version)
+		}
+		if GetRejection(err) != protocol.ReasonStaleVersion || control.Action == protocol.BridgeResume {
 			return err
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
+
 	"arbiter/protocol"
 )
 
@@ -65,6 +67,8 @@ type Client struct {
 	selector           *selector
 	// seenEpoch is the highest resolved epoch that the client has returned.
 	seenEpoch atomic.Uint64
+	// unanswered holds the signatures of the submissions that got outcome_unknown. A SingleAttempt client has none.
+	unanswered *lru.Cache[protocol.Signature, struct{}]
 }
 
 // selector holds the index of the endpoint in use. It is safe for concurrent use.
@@ -107,6 +111,7 @@ func New(options Options) (*Client, error) {
 		urls = append(urls, parsed.String())
 	}
 	client := &Client{deployment: newDeployment(options, urls), selector: newSelector(0, false)}
+	client.unanswered = lru.NewCache[protocol.Signature, struct{}](unansweredCapacity)
 	client.mainPool = newPool(client.lifetime, client.deployment)
 	client.pagePool = client.mainPool
 	if options.Identity != nil {

@@ -50,7 +50,7 @@ func TestCallsFailOver(t *testing.T) {
 		)
 		reasons := []protocol.Reason{"", protocol.ReasonSealOutOfOrder, "", protocol.ReasonMalformed}
 		for index, expected := range reasons {
-			require.Equal(t, expected, protocol.GetReason(outcomes[index].Err))
+			require.Equal(t, expected, client.GetRejection(outcomes[index].Err))
 		}
 		require.EqualValues(t, 2, requireValue(c.GetSummary(t.Context())).SealedEpoch)
 	})
@@ -136,4 +136,26 @@ func TestErrorTellsWhetherSubmissionMayBeSaved(t *testing.T) {
 	_, err = c.SingleAttempt(0).Submit(ctx, chain.SignSeal(2))
 	require.ErrorIs(t, err, client.ErrUnreachable)
 	require.Empty(t, protocol.GetReason(err))
+}
+
+func TestRejectionIsInconclusiveWhileACopyCanStillAct(t *testing.T) {
+	chain := nodetest.StartChain(t)
+	ctx := newTestContext(t)
+	proxy := requireValue(tcpproxy.Listen("127.0.0.1:0", strings.TrimPrefix(chain.URL, "http://")))
+	defer proxy.Close()
+	c := nodetest.OpenClient(t, client.Options{Endpoints: []string{"http://" + proxy.Address(), chain.URL}})
+	require.NoError(t, c.SingleAttempt(0).Connect(ctx))
+	proxy.SetBlocked(true)
+
+	// The second call sends nothing to the proxy.
+	for range 2 {
+		outcomes := c.SubmitAll(ctx, []*protocol.Submission{chain.SignSeal(2), {}})
+		require.Equal(t, protocol.ReasonOutcomeUnknown, protocol.GetReason(outcomes[0].Err))
+		require.Equal(t, protocol.ReasonSealOutOfOrder, client.GetRejection(outcomes[0].Err))
+		require.Equal(t, protocol.ReasonMalformed, protocol.GetReason(outcomes[1].Err))
+	}
+
+	direct := nodetest.OpenClient(t, client.Options{Endpoints: []string{chain.URL}, FailoverTimeout: time.Minute})
+	_, err := direct.Submit(ctx, chain.SignSeal(3))
+	require.Equal(t, protocol.ReasonSealOutOfOrder, protocol.GetReason(err))
 }

@@ -19,8 +19,8 @@ type Outcome struct {
 }
 
 // Submit sends a signed submission and returns its effect once it is committed. It takes effect at most once,
-// however often it is sent. An error with the reason outcome_unknown means that it may have taken effect:
-// submit the same value again to find out.
+// however often it is sent. An error with the reason outcome_unknown means that it may have taken effect, or still
+// may: submit the same value again to find out. After any other error, no copy that this client has sent can act.
 func (c *Client) Submit(ctx context.Context, submission *protocol.Submission) (protocol.Result, error) {
 	outcome := c.SubmitAll(ctx, []*protocol.Submission{submission})[0]
 	return outcome.Result, outcome.Err
@@ -49,9 +49,22 @@ func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submissi
 	_, err := submit.run(ctx)
 	outcomes := make([]Outcome, len(submissions))
 	for index := range outcomes {
-		outcomes[index] = batch.deliveries[index].getOutcome(err)
+		outcomes[index] = c.concludeDelivery(submissions[index], &batch.deliveries[index], err)
 	}
 	return outcomes
+}
+
+// concludeDelivery returns the outcome of a delivery, given the unanswered copies of earlier calls.
+func (c *Client) concludeDelivery(submission *protocol.Submission, d *delivery, failure error) Outcome {
+	if c.selector.isSingleAttempt {
+		return d.getOutcome(failure)
+	}
+	d.mayBeSaved = d.mayBeSaved || c.unanswered.Contains(submission.Signature)
+	outcome := d.getOutcome(failure)
+	if isOutcomeUnknown(outcome.Err) {
+		c.unanswered.Add(submission.Signature, struct{}{})
+	}
+	return outcome
 }
 
 // submissionBatch tracks the submissions of one SubmitAll over attempts that can run concurrently.
@@ -67,7 +80,8 @@ type submissionBatch struct {
 type delivery struct {
 	outcome Outcome
 	// isSettled is set once outcome holds the result or a final rejection.
-	isSettled  bool
+	isSettled bool
+	// mayBeSaved is set if a copy was sent and not refused. An abandoned attempt sets it too.
 	mayBeSaved bool
 }
 
@@ -122,15 +136,18 @@ func (b *submissionBatch) recordAnswer(index int, answer *delivery) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	recorded := &b.deliveries[index]
+	recorded.mayBeSaved = recorded.mayBeSaved || answer.mayBeSaved
 	if !recorded.isSettled || answer.outcome.Err == nil {
-		answer.mayBeSaved = answer.mayBeSaved || recorded.mayBeSaved
-		*recorded = *answer
+		recorded.outcome, recorded.isSettled = answer.outcome, answer.isSettled
 	}
 }
 
 // getOutcome returns the outcome after the last attempt, which failed with failure if the delivery is unsettled.
 func (d *delivery) getOutcome(failure error) Outcome {
 	if d.isSettled {
+		if err := d.outcome.Err; err != nil && d.mayBeSaved && !isPermanentRejection(err) {
+			return Outcome{Err: &inconclusiveRejectionError{rejection: err}}
+		}
 		return d.outcome
 	}
 	if !d.mayBeSaved || isOutcomeUnknown(failure) {

@@ -48,7 +48,7 @@ func newProposeCommand() *cli.Command {
 			}
 			result, err := arbiter.SignAndSubmit(ctx, signer, &protocol.Submission{Propose: &propose})
 			if err != nil {
-				return err
+				return addRetryAdvice(err, "to retry for the same epoch, add --parent %s", propose.Parent)
 			}
 			windowLeft := getTimeLeft(result.DeadlineMs, result.TimeMs).String()
 			// The proposal is saved, so a failure to read its endorsement must not fail the command.
@@ -70,7 +70,11 @@ func loadCheckpoints(
 	ctx context.Context, command *cli.Command, arbiter *client.Client, parentID protocol.Hash,
 ) ([]protocol.Hash, error) {
 	if command.IsSet("checkpoints") {
-		return config.ReadHashes(command.String("checkpoints"))
+		checkpoints, err := config.ReadHashes(command.String("checkpoints"))
+		if err != nil || len(checkpoints) == 0 || command.IsSet("parent") {
+			return checkpoints, err
+		}
+		return checkpoints, checkRootUnresolved(ctx, arbiter, checkpoints[len(checkpoints)-1])
 	}
 	network, networkError := cliutil.LoadNetwork(command)
 	domain, domainError := arbiter.GetDomain(ctx)
@@ -108,6 +112,22 @@ func loadCheckpoints(
 		return nil, err
 	}
 	return epochs[0], nil
+}
+
+// checkRootUnresolved refuses the file of an earlier epoch. The default parent moves with each resolution, so a
+// repeated command would otherwise propose that file for a later epoch, and forfeit the balance.
+func checkRootUnresolved(ctx context.Context, arbiter *client.Client, root protocol.Hash) error {
+	for epoch, err := range client.IterateItems(ctx, arbiter.GetEpochs, 1) {
+		if err != nil || epoch.Root == nil {
+			return err
+		}
+		if *epoch.Root == root {
+			return protocol.Errorf(protocol.ReasonEpochResolved,
+				"--checkpoints ends with the root to which epoch %d has resolved, so this run has sent nothing; "+
+					"to propose the file for another epoch, add --parent", epoch.Epoch)
+		}
+	}
+	return nil
 }
 
 // readSealedCheckpoints refuses a node of another chain, whose checkpoints would forfeit the bond.

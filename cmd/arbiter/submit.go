@@ -13,6 +13,14 @@ import (
 	"arbiter/protocol"
 )
 
+// addRetryAdvice appends to an outcome_unknown how to repeat the command safely. It returns other errors unchanged.
+func addRetryAdvice(err error, format string, arguments ...any) error {
+	if protocol.GetReason(err) != protocol.ReasonOutcomeUnknown {
+		return err
+	}
+	return fmt.Errorf("%w; %s", err, fmt.Sprintf(format, arguments...))
+}
+
 func newDepositCommand() *cli.Command {
 	var deposit protocol.Deposit
 	return &cli.Command{
@@ -35,10 +43,8 @@ func newDepositCommand() *cli.Command {
 				rand.Read(deposit.DepositID[:])
 			}
 			result, err := arbiter.SignAndSubmit(ctx, signer, &protocol.Submission{Deposit: &deposit})
-			if protocol.GetReason(err) == protocol.ReasonOutcomeUnknown {
-				return fmt.Errorf("%w; to retry without a second credit, add --deposit-id %s", err, deposit.DepositID)
-			} else if err != nil {
-				return err
+			if err != nil {
+				return addRetryAdvice(err, "to retry without a second credit, add --deposit-id %s", deposit.DepositID)
 			}
 			return cliutil.Print(command, result, func(table *cliutil.Table) {
 				table.AddRow("deposited", result.Amount)
@@ -64,7 +70,8 @@ func newWithdrawCommand() *cli.Command {
 			submission := &protocol.Submission{Withdraw: &protocol.Withdraw{Version: account.Version}}
 			result, err := arbiter.SignAndSubmit(ctx, signer, submission)
 			if err != nil {
-				return err
+				return addRetryAdvice(err, "it is safe to run the command again, and no_balance then means that "+
+					"'arbiter ledger payouts' lists the payout")
 			}
 			return cliutil.Print(command, result, func(table *cliutil.Table) {
 				table.AddRow("withdrawn", result.Amount)

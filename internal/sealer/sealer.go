@@ -79,7 +79,7 @@ func (s *sealer) runRound(ctx context.Context) error {
 	}
 	for _, seal := range seals {
 		_, err := s.arbiter.SignAndSubmit(ctx, s.arbiter.Signer, &protocol.Submission{Seal: &seal})
-		if protocol.GetReason(err) == protocol.ReasonSealOutOfOrder {
+		if client.GetRejection(err) == protocol.ReasonSealOutOfOrder {
 			return nil // Another sealer was first, or the governors have voided seals.
 		}
 		if err != nil {

@@ -51,7 +51,7 @@ func (p *Proposer) ProposeClaims(ctx context.Context) error {
 
 // selectRefusal returns err if the same proposal will be rejected until someone else acts, and otherwise nil.
 func selectRefusal(err error) error {
-	switch protocol.GetReason(err) {
+	switch client.GetRejection(err) {
 	case protocol.ReasonEntryClosed, protocol.ReasonInsufficientBond, protocol.ReasonClaimFaulty,
 		protocol.ReasonEliminated:
 		return err
@@ -93,7 +93,7 @@ func (p *Proposer) proposeBatch(ctx context.Context, claims []*agent.Claim) (int
 func countBackedClaims(outcomes []client.Outcome) (int, error) {
 	var parentSequence protocol.Uint64
 	for index, outcome := range outcomes {
-		reason := protocol.GetReason(outcome.Err)
+		reason := client.GetRejection(outcome.Err)
 		if outcome.Err != nil && reason != protocol.ReasonAlreadyProposed && reason != protocol.ReasonEpochResolved {
 			return index, outcome.Err
 		}

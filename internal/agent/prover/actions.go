@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"arbiter/client"
 	"arbiter/internal/agent"
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/protocol"
@@ -102,7 +103,7 @@ func (p *prover) runProof(ctx context.Context, proof *schedule.Proof) {
 	p.sendInput(ctx, func() {
 		p.schedule.FinishProof(proof, outcome)
 		// A job can deliver a receipt just after the review that followed the revocation of its executor.
-		if protocol.GetReason(err) == protocol.ReasonInvalidReceipt {
+		if client.GetRejection(err) == protocol.ReasonInvalidReceipt {
 			p.schedule.ReviewRules(p.pool.isReceiptUsable)
 		}
 	})

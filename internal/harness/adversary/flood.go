@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"arbiter/client"
 	"arbiter/protocol"
 )
 
@@ -30,7 +31,7 @@ func sendProposals(ctx context.Context, arbiter Arbiter, attackers ...*Attacker)
 	isFirstBatch := true
 	flushBatch := func() {
 		if outcomes := arbiter.SubmitAll(ctx, batch); isFirstBatch {
-			reason = protocol.GetReason(outcomes[0].Err)
+			reason = client.GetRejection(outcomes[0].Err)
 		}
 		batch = nil
 		isFirstBatch = false

@@ -43,7 +43,7 @@ func (r *recorder) recordOutcomes(sentAt time.Time, submissions []*protocol.Subm
 	defer r.mutex.Unlock()
 	for index, outcome := range outcomes {
 		r.senders[submissions[index].Sender] = true
-		if reason := protocol.GetReason(outcome.Err); reason != "" && !reason.IsRetryable() {
+		if reason := client.GetRejection(outcome.Err); reason != "" && !reason.IsRetryable() {
 			r.rejectionCounts[submissions[index].Sender]++
 		}
 		if outcome.Err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"arbiter/client"
 	"arbiter/internal/agent"
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/harness/history"
@@ -75,7 +76,7 @@ func (w *workload) sendWrongProposals(ctx context.Context, attacker *adversary.A
 		submission := attacker.BuildSubmission(&attacker.Proposals[index])
 		for {
 			_, err := w.Client.Submit(ctx, submission)
-			if protocol.GetReason(err) != protocol.ReasonInvalidParent || !service.Sleep(retryContext, retryInterval) {
+			if client.GetRejection(err) != protocol.ReasonInvalidParent || !service.Sleep(retryContext, retryInterval) {
 				break
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"arbiter/client"
 	"arbiter/internal/harness/adversary"
 	"arbiter/internal/ops/devnet"
 	"arbiter/protocol"
@@ -44,7 +45,7 @@ func (i *injector) waitForArbiterTime(timeMs protocol.Uint64) {
 func (i *injector) submitUntilAccepted(sender *protocol.Signer, submission protocol.Submission) protocol.Result {
 	return waitForResult(i, func(ctx context.Context) (protocol.Result, error) {
 		result, err := i.Client.SignAndSubmit(ctx, sender, &submission)
-		if protocol.GetReason(err) == protocol.ReasonChangeNotPending {
+		if client.GetRejection(err) == protocol.ReasonChangeNotPending {
 			return result, nil // A fault delayed a cancellation past the notice period. The checker verifies that.
 		}
 		return result, err

@@ -3,6 +3,7 @@ package schedule
 import (
 	"slices"
 
+	"arbiter/client"
 	"arbiter/protocol"
 )
 
@@ -38,7 +39,7 @@ func ClassifyOutcome(err error) ProofOutcome {
 	if err == nil {
 		return ProofDone
 	}
-	reason := protocol.GetReason(err)
+	reason := client.GetRejection(err)
 	if reason == protocol.ReasonNoFault || reason == protocol.ReasonClaimNotPending ||
 		reason == protocol.ReasonAlreadyProven {
 		return ProofObsolete
