@@ -19,6 +19,10 @@ type BridgeRecord struct {
 	RevokedCertificates []Hash             `json:"revokedCertificates,omitempty"`
 	Releases            []ReleaseRecord    `json:"releases,omitempty"`
 	Bridge              BridgeState        `json:"bridge,omitzero"`
+	// EndedFreezeMs is the last Summary.FrozenUntilMs that the bridge has seen arbiter time reach.
+	EndedFreezeMs Uint64 `json:"endedFreezeMs,omitzero"`
+	// Signer is the address of the bridge's key, or zero if the record does not identify its bridge.
+	Signer Address `json:"signer,omitzero"`
 }
 
 // GetLastLedgerSequence returns the highest Sequence of a deposit or a payout, or 0 if there is none.

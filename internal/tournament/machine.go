@@ -44,6 +44,9 @@ type Machine struct {
 	// lists holds all the writers above, in the order of their tables.
 	lists []chunkWriter
 
+	// isResolutionAllowed is nil except after RestrictResolutions.
+	isResolutionAllowed func(epoch protocol.Uint64) bool
+
 	// These fields are reused, so that a proposal does not allocate them.
 	encoder codec.Codec
 	result  protocol.Result

@@ -18,6 +18,9 @@ func NewMemoryStore() *MemoryStore {
 	return &MemoryStore{tree: btreemap.New[[]byte, []byte](degree, bytes.Compare)}
 }
 
+// Clone returns an independent copy in constant time. It counts as a write.
+func (s *MemoryStore) Clone() *MemoryStore { return &MemoryStore{tree: s.tree.Clone()} }
+
 // Get implements Reader.
 func (s *MemoryStore) Get(key []byte) []byte {
 	_, value, _ := s.tree.Get(key)

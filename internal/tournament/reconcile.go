@@ -13,7 +13,9 @@ import (
 //
 // numberOffset must exceed every event number and version that the lost history can have reached. They continue from
 // it, so that no earlier withdrawal, bridge control or event cursor applies to the new history.
-func (m *Machine) Reconcile(record *protocol.BridgeRecord, numberOffset protocol.Uint64) error {
+func (m *Machine) Reconcile(
+	record *protocol.BridgeRecord, numberOffset protocol.Uint64, notices ...NoticeStatus,
+) error {
 	if record.GenesisHash != m.domain.GenesisHash {
 		return fmt.Errorf("the bridge record belongs to genesis %s, expected %s",
 			record.GenesisHash, m.domain.GenesisHash)
@@ -24,7 +26,7 @@ func (m *Machine) Reconcile(record *protocol.BridgeRecord, numberOffset protocol
 	m.header.versionOffset = numberOffset
 	m.events.count = numberOffset
 	m.events.trimThrough(numberOffset)
-	if err := m.replayRecord(record); err != nil {
+	if err := m.replayRecord(record, notices); err != nil {
 		return err
 	}
 	if m.results.count > numberOffset {
@@ -43,6 +45,16 @@ func (m *Machine) Reconcile(record *protocol.BridgeRecord, numberOffset protocol
 	m.resolveReadyClaims()
 	m.flushEntry()
 	return m.compareLists(record)
+}
+
+// RestrictResolutions makes the end of a window resolve only the epochs that isAllowed accepts.
+// A restore uses it for log entries that may be uncommitted.
+func (m *Machine) RestrictResolutions(isAllowed func(epoch protocol.Uint64) bool) {
+	m.isResolutionAllowed = isAllowed
+}
+
+func (m *Machine) isResolutionWithheld(c *claim) bool {
+	return m.isResolutionAllowed != nil && m.getWindowEndMs(c, c.isEndorsed) != 0 && !m.isResolutionAllowed(c.epoch)
 }
 
 // compareLists returns an error unless each list of the state starts with that of record.
@@ -67,7 +79,7 @@ func (m *Machine) compareLists(record *protocol.BridgeRecord) error {
 	return nil
 }
 
-func (m *Machine) replayRecord(record *protocol.BridgeRecord) error {
+func (m *Machine) replayRecord(record *protocol.BridgeRecord, notices []NoticeStatus) error {
 	backup := m.Summary()
 	for _, root := range record.Roots {
 		if err := m.replayRoot(root, record.Checkpoints[root.ClaimID]); err != nil {
@@ -78,7 +90,7 @@ func (m *Machine) replayRecord(record *protocol.BridgeRecord) error {
 	if err := m.replayReleases(record.Releases); err != nil {
 		return err
 	}
-	lastSequence, err := m.replayRules(record)
+	lastSequence, err := m.replayRules(record, notices)
 	if err != nil {
 		return err
 	}

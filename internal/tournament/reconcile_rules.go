@@ -1,7 +1,6 @@
 package tournament
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,58 +9,86 @@ import (
 
 // replayRules repeats the rise of the rule version, the governance actions and the certificate revocations that record
 // has and the state lacks. It returns the highest sequence that those actions imply.
-func (m *Machine) replayRules(record *protocol.BridgeRecord) (lastSequence protocol.Uint64, err error) {
+func (m *Machine) replayRules(record *protocol.BridgeRecord, notices []NoticeStatus) (protocol.Uint64, error) {
 	if err := checkVersionSupported(record.RuleVersion); err != nil {
 		return 0, err
 	}
-	version := record.RuleVersion
-	if len(record.Governance)+len(record.RevokedCertificates)+len(record.Releases) > 0 {
-		version = max(version, protocol.RuleVersion2)
-	}
-	if version > m.rules.RuleVersion {
+	if version := inferRuleVersion(record); version > m.rules.RuleVersion {
 		m.raiseRuleVersion(version)
 	}
-	replay := governanceReplay{machine: m, recorded: map[protocol.Uint64]*protocol.GovernanceRecord{}}
-	replay.lastSequence = m.results.count
+	replay := governanceReplay{
+		machine: m, recorded: map[protocol.Uint64]*protocol.GovernanceRecord{}, ledger: *record,
+		hasNoticeEnded: map[protocol.Uint64]bool{}, lastSequence: m.results.count, effectSequence: m.getSequence(),
+	}
+	for _, notice := range notices {
+		replay.hasNoticeEnded[notice.Number] = notice.HasEnded
+	}
 	if err := replay.replayActions(record); err != nil {
 		return 0, err
 	}
-	for _, serial := range record.RevokedCertificates {
-		if !slices.Contains(m.rules.RevokedCertificates, serial) {
-			m.rules.RevokedCertificates = append(slices.Clip(m.rules.RevokedCertificates), serial)
+	for _, notice := range notices {
+		if notice.Number == 0 || notice.Number > m.rules.GovernanceCount {
+			return 0, fmt.Errorf("governance action %d is named as applied or pending, but the last action is %d",
+				notice.Number, m.rules.GovernanceCount)
 		}
 	}
+	m.revokeCertificates(record.RevokedCertificates...)
 	return replay.lastSequence, nil
+}
+
+// inferRuleVersion returns the lowest version that can have produced record. A signed file states no version.
+func inferRuleVersion(record *protocol.BridgeRecord) protocol.Uint64 {
+	isCombined := func(action protocol.GovernanceRecord) bool { return action.IsCombined() }
+	switch {
+	case slices.ContainsFunc(record.Governance, isCombined):
+		return max(record.RuleVersion, protocol.RuleVersion3)
+	case len(record.Governance)+len(record.RevokedCertificates)+len(record.Releases) > 0, record.Bridge.DeniedEpoch > 0:
+		return max(record.RuleVersion, protocol.RuleVersion2)
+	}
+	return record.RuleVersion
 }
 
 // governanceReplay executes lost actions again at their recorded times. It checks their signatures, so a record that
 // was tampered with can't change the parameters.
 type governanceReplay struct {
-	machine      *Machine
-	recorded     map[protocol.Uint64]*protocol.GovernanceRecord
-	lastSequence protocol.Uint64
+	machine  *Machine
+	recorded map[protocol.Uint64]*protocol.GovernanceRecord
+	// ledger holds the recorded deposits and payouts.
+	ledger protocol.BridgeRecord
+	// hasNoticeEnded holds each NoticeStatus by its number.
+	hasNoticeEnded map[protocol.Uint64]bool
+	lastSequence   protocol.Uint64
+	// effectSequence is the lowest sequence from which the next change can be in force.
+	effectSequence protocol.Uint64
 }
 
+// replayActions requires the actions with a Sequence to precede those without one.
 func (r *governanceReplay) replayActions(record *protocol.BridgeRecord) error {
-	var lastEffectMs protocol.Uint64
-	for index := range record.Governance {
-		action := &record.Governance[index]
-		r.recorded[action.Number] = action
-		if action.Status == protocol.GovernanceApplied {
-			lastEffectMs = max(lastEffectMs, action.EffectiveMs)
+	m := r.machine
+	var timed, untimed []protocol.GovernanceRecord
+	for _, action := range record.Governance {
+		if action.Sequence == 0 {
+			untimed = append(untimed, action)
+		} else {
+			timed = append(timed, action)
+			r.recorded[action.Number] = &action
 		}
 	}
-	for _, action := range record.Governance {
-		if action.Sequence == 0 { // Only its signed file is known, so it follows everything that the bridge has read.
-			r.advanceTime(lastEffectMs)
-			action.Sequence = max(r.lastSequence, record.GetLastLedgerSequence()) + 1
-		}
+	for _, action := range timed {
 		if err := r.replayAction(&action); err != nil {
 			return fmt.Errorf("governance action %d: %w", action.Number, err)
 		}
 	}
-	r.advanceTime(lastEffectMs)
-	return nil
+	// The state's own times count, because they differ from the recorded ones if an earlier restore had only a file.
+	for _, change := range m.rules.PendingChanges {
+		if recorded := r.recorded[change.Number]; recorded != nil && recorded.Status == protocol.GovernanceApplied {
+			r.advanceTime(change.EffectiveMs)
+		}
+	}
+	if record.EndedFreezeMs == m.header.frozenUntilMs {
+		r.advanceTime(record.EndedFreezeMs)
+	}
+	return r.replayUntimedActions(untimed)
 }
 
 func (r *governanceReplay) replayAction(action *protocol.GovernanceRecord) error {
@@ -94,10 +121,9 @@ func (r *governanceReplay) advanceTime(timeMs protocol.Uint64) {
 	m := r.machine
 	m.advanceTime(timeMs)
 	for m.hasDueChange() {
-		if recorded := r.recorded[m.rules.PendingChanges[0].Number]; recorded != nil && recorded.Effect != nil {
-			r.lastSequence = max(r.lastSequence, cmp.Or(recorded.Effect.FromSequence, 1)-1)
-		}
-		m.activateChange(r.lastSequence + 1)
+		r.effectSequence = r.findEffectSequence()
+		r.lastSequence = max(r.lastSequence, r.effectSequence-1)
+		m.activateChange(r.effectSequence)
 	}
 }
 

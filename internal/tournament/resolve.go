@@ -56,7 +56,7 @@ func (m *Machine) EarliestResolutionMs() uint64 {
 func (m *Machine) resolveReadyClaims() {
 	for {
 		c := m.resolved.getChildren().getOnlyClaim()
-		if c == nil || m.nowMs < m.getResolutionMs(c) {
+		if c == nil || m.nowMs < m.getResolutionMs(c) || m.isResolutionWithheld(c) {
 			return
 		}
 		m.endClaim(c, statusResolved)
