@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"os"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"arbiter/internal/agent/prover"
 	"arbiter/internal/bridge"
 	"arbiter/internal/harness/adversary"
+	"arbiter/internal/ops/backup"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -180,7 +182,14 @@ func TestDrillRestoreFromBeforeARevocation(t *testing.T) {
 	runArbiter(t, withCertificate(operatorDirectory, "member", "list")...)
 	d.requireCorrectHistory(report.Restored.ResolvedEpoch + 1)
 
-	// If the bridge is lost too, the signed file carries the revocation.
+	// If the bridge is lost too, the operator's record has both revocations.
+	d.restoreCluster(nodes, "--source", backupPath, "--no-bridge")
+	require.NoError(t, d.Start(d.ctx, deployment.Node))
+	require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(d.forgeValidityProof(stolen, protocol.Hash{})))
+	require.Contains(t, runFailingArbiter(t, withCertificate(directory, "member", "list")...), "certificate")
+
+	// Without that record, the signed file carries the revocation.
+	require.NoError(t, os.Remove(filepath.Join(d.Directory, backup.OperatorRecordName)))
 	d.restoreCluster(nodes, "--source", backupPath, "--no-bridge", "--governance", revocationPath)
 	require.NoError(t, d.Start(d.ctx, deployment.Node))
 	require.Equal(t, protocol.ReasonInvalidReceipt, protocol.GetReason(d.forgeValidityProof(stolen, protocol.Hash{})))

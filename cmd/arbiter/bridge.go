@@ -154,6 +154,9 @@ func controlBridge(
 	if err != nil {
 		return fmt.Errorf("%s has taken effect, but reading the new state failed: %w", control.Action, err)
 	}
+	if err := recordBridgeState(ctx, command, arbiter, summary.Bridge); err != nil {
+		return err
+	}
 	return cliutil.Print(command, summary.Bridge, func(table *cliutil.Table) {
 		table.AddRow("paused", summary.Bridge.Paused)
 		if summary.Bridge.DeniedEpoch != 0 {

@@ -121,6 +121,7 @@ func newCertificateRevokeCommand() *cli.Command {
 		Flags: append(newAdminFlags(),
 			&cli.StringFlag{Name: "cert", Usage: "certificate `FILE` to revoke", TakesFile: true},
 			cliutil.NewTextFlag("serial", "its `SERIAL` number instead, as certificate list prints it", &serial),
+			newDeploymentDirectoryFlag(),
 			&cli.DurationFlag{Name: "timeout", Usage: "time limit for the command", Value: time.Minute},
 			cliutil.NewJSONFlag(),
 		),
@@ -148,6 +149,10 @@ func revokeCertificate(ctx context.Context, command *cli.Command, serial protoco
 	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 	defer cancel()
 	if err := admin.RevokeCertificate(ctx, serial); err != nil {
+		return err
+	}
+	revocation := protocol.BridgeRecord{RevokedCertificates: []protocol.Hash{serial}}
+	if err := recordKnownChange(command, nil, revocation); err != nil {
 		return err
 	}
 	return cliutil.Print(command, map[string]any{"revoked": serial}, func(table *cliutil.Table) {

@@ -92,6 +92,9 @@ func submitAction(ctx context.Context, command *cli.Command, arbiter *client.Cli
 	if err != nil {
 		return err
 	}
+	if err := recordRules(ctx, command, arbiter); err != nil {
+		return err
+	}
 	summary, err := arbiter.GetSummary(ctx)
 	if err != nil {
 		return fmt.Errorf("action %d was accepted, but reading its status failed: %w", record.Number, err)
@@ -119,6 +122,10 @@ func submitActionFiles(
 	page, err := arbiter.GetGovernance(ctx, action.Number, 1)
 	if err != nil {
 		return nil, fmt.Errorf("%w; it is safe to run the command again", errors.Join(submitError, err))
+	}
+	if len(page.Items) == 0 && protocol.GetReason(submitError) == protocol.ReasonOutcomeUnknown {
+		return nil, fmt.Errorf("action %d may still be accepted: %w; it is safe to run the command again",
+			action.Number, submitError)
 	}
 	if len(page.Items) == 0 || domain.HashGovernance(&page.Items[0].Governance) != domain.HashGovernance(action) {
 		return nil, fmt.Errorf("action %d was not accepted: %w", action.Number, submitError)

@@ -100,7 +100,11 @@ func removeMember(ctx context.Context, command *cli.Command, admin replica.Admin
 	if err := checkPinnedSigners(ctx, command, admin); err != nil {
 		return replica.Membership{}, err
 	}
-	return admin.Remove(ctx, command.String("name"))
+	remaining, err := admin.Remove(ctx, command.String("name"))
+	if err != nil {
+		return remaining, err
+	}
+	return remaining, recordMemberRemoval(ctx, command)
 }
 
 // checkPinnedSigners checks the replacement of the signer of --name by added against the signers of --network, if any.

@@ -15,6 +15,8 @@ import (
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
 )
 
 func newRestoreCommand() *cli.Command {
@@ -41,6 +43,19 @@ func newRestoreCommand() *cli.Command {
 			},
 			&cli.StringSliceFlag{
 				Name: "governance", Usage: "signed `FILE` of each governance action after the source", TakesFile: true,
+			},
+			&cli.Uint64SliceFlag{
+				Name:  "applied",
+				Usage: "`NUMBER` of each action whose notice period had ended, if no record shows that",
+			},
+			&cli.Uint64SliceFlag{
+				Name:  "pending",
+				Usage: "`NUMBER` of each action whose change was still pending at a later revocation",
+			},
+			newDeploymentDirectoryFlag(),
+			&cli.BoolFlag{
+				Name:  "no-operator-record",
+				Usage: "confirm that the directory of init is lost, and that you will repeat the revocations",
 			},
 			&cli.StringSliceFlag{
 				Name: "member", Usage: "`NAME=SIGNER@HOST:PORT` of each new replica (default: the source's voters)",
@@ -112,6 +127,16 @@ func loadRestoreOptions(command *cli.Command) (options backup.RestoreOptions, er
 		}
 		options.Signers = append(options.Signers, signer)
 	}
+	for _, number := range command.Uint64Slice("applied") {
+		if slices.Contains(command.Uint64Slice("pending"), number) {
+			return options, fmt.Errorf("action %d is named by both --applied and --pending", number)
+		}
+		notice := tournament.NoticeStatus{Number: protocol.Uint64(number), HasEnded: true}
+		options.Notices = append(options.Notices, notice)
+	}
+	for _, number := range command.Uint64Slice("pending") {
+		options.Notices = append(options.Notices, tournament.NoticeStatus{Number: protocol.Uint64(number)})
+	}
 	err = loadRestoreFiles(command, &options)
 	return options, err
 }
@@ -121,12 +146,17 @@ func loadRestoreFiles(command *cli.Command, options *backup.RestoreOptions) (err
 	if err != nil {
 		return err
 	}
-	for _, path := range slices.Compact(slices.Sorted(slices.Values(command.StringSlice("bridge")))) {
-		record, err := backup.LoadRecord(path, options.Domain.GenesisHash)
-		if err != nil {
-			return err
+	options.Deployment, err = findDeployment(command, options.Domain)
+	if err != nil {
+		if !command.Bool("no-operator-record") {
+			return fmt.Errorf("%w: without %s a restore can undo revocations; pass the directory that init wrote as "+
+				"--network, or --no-operator-record if it is lost", err, backup.OperatorRecordName)
 		}
-		options.Records = append(options.Records, record)
+		options.Deployment = nil
+	}
+	options.Records, err = backup.LoadRecords(command.StringSlice("bridge"), options.Domain.GenesisHash)
+	if err != nil {
+		return err
 	}
 	for _, path := range command.StringSlice("governance") {
 		action, err := governance.LoadFile(path, options.Domain)
@@ -151,9 +181,40 @@ func addRestoreRows(table *cliutil.Table, report *backup.RestoreReport, outputPa
 	table.AddRow("bridge paused", source.Bridge.Paused, restored.Bridge.Paused)
 	table.AddRow("rule version", source.RuleVersion, restored.RuleVersion)
 	table.AddRow("governance actions", source.GovernanceCount, restored.GovernanceCount)
+	table.AddRow("denied from epoch", source.Bridge.DeniedEpoch, restored.Bridge.DeniedEpoch)
+	table.AddRow("revoked certificates", "", len(report.RevokedCertificates))
+	table.AddRow()
+	addRestoreNotes(table, report)
 	table.AddRow()
 	table.AddRow("REPLICA", "ADDRESS", "NEW DATA DIRECTORY")
 	for _, member := range report.Members {
 		table.AddRow(member.Name, member.Address, filepath.Join(outputPath, member.Name))
 	}
+}
+
+// addRestoreNotes lists what the operator must check, because the inputs may not show it.
+func addRestoreNotes(table *cliutil.Table, report *backup.RestoreReport) {
+	restored := &report.Restored
+	var freezeNumber protocol.Uint64
+	for index := range report.Actions {
+		action := &report.Actions[index]
+		status := fmt.Sprintf("Action %d is %s.", action.Number, describeActionStatus(action, restored.NowMs))
+		if action.Status == protocol.GovernancePending {
+			table.AddRow(fmt.Sprintf("%s If it had taken effect, restore with --applied %d.", status, action.Number))
+		} else if action.Number > report.Source.GovernanceCount {
+			table.AddRow(status)
+		}
+		if action.Revoke != nil && action.Revoke.Compromised {
+			freezeNumber = action.Number
+		}
+	}
+	if restored.FrozenUntilMs > restored.NowMs {
+		table.AddRow(fmt.Sprintf("Nothing resolves for %s. If that freeze had ended, restore with --applied %d.",
+			config.NewDurationFromMs(restored.FrozenUntilMs-restored.NowMs), freezeNumber))
+	}
+	if report.ReopenedEpoch != 0 {
+		table.AddRow(fmt.Sprintf("Epoch %d is contested anew: nothing shows that its resolution was committed.",
+			report.ReopenedEpoch))
+	}
+	table.AddRow("A revocation or denial from another machine is lost unless the source or a record has it: repeat it.")
 }

@@ -50,6 +50,7 @@ func Bootstrap(dataDir string, options BootstrapOptions) error {
 	if err != nil {
 		return err
 	}
+	directory.StopWaiting() // A command reports a full disk.
 	return errors.Join(directory.Initialize(options.Name, storage.Snapshot{
 		GenesisHash: options.Domain.GenesisHash,
 		Position:    storage.Position{Index: 1, Term: 1, StateHash: options.ClusterID},

@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"slices"
 
 	"arbiter/internal/bridge"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
@@ -35,6 +36,27 @@ func LoadRecord(path string, genesisHash protocol.Hash) (record protocol.BridgeR
 		return record, fmt.Errorf("the bridge record %s has data after its JSON object", path)
 	}
 	return record, nil
+}
+
+// LoadRecords calls LoadRecord once for each distinct file or directory among paths.
+func LoadRecords(paths []string, genesisHash protocol.Hash) (records []protocol.BridgeRecord, err error) {
+	var loaded []os.FileInfo
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(loaded, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
+			continue
+		}
+		record, err := LoadRecord(path, genesisHash)
+		if err != nil {
+			return nil, err
+		}
+		loaded = append(loaded, info)
+		records = append(records, record)
+	}
+	return records, nil
 }
 
 // mergeRecords returns everything that any record has. It fails unless they are prefixes of one history.
@@ -74,6 +96,7 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 		}
 		maps.Copy(merged.Checkpoints, record.Checkpoints)
 		merged.RuleVersion = max(merged.RuleVersion, record.RuleVersion)
+		merged.EndedFreezeMs = max(merged.EndedFreezeMs, record.EndedFreezeMs)
 		merged.RevokedCertificates = append(merged.RevokedCertificates, record.RevokedCertificates...)
 		merged.Bridge = merged.Bridge.Merge(record.Bridge)
 	}
@@ -100,24 +123,62 @@ func extendList[T any](itemName string, merged *[]T, other []T, isSame func(a, b
 	return nil
 }
 
-// appendActions adds signed actions to the record, in order and without a position in the lost log.
-func appendActions(record *protocol.BridgeRecord, actions []protocol.Governance) {
+// appendActions adds the signed actions that the record lacks, in order and without a position in the lost log.
+// Copies of one action contribute their signatures.
+func appendActions(domain *protocol.Domain, record *protocol.BridgeRecord, actions []protocol.Governance) error {
 	compareNumbers := func(a, b protocol.Governance) int { return cmp.Compare(a.Number, b.Number) }
 	for _, action := range slices.SortedFunc(slices.Values(actions), compareNumbers) {
-		record.Governance = append(record.Governance, protocol.GovernanceRecord{Governance: action})
+		index := slices.IndexFunc(record.Governance, func(known protocol.GovernanceRecord) bool {
+			return known.Number == action.Number
+		})
+		if index < 0 {
+			record.Governance = append(record.Governance, protocol.GovernanceRecord{Governance: action})
+			continue
+		}
+		known := &record.Governance[index]
+		if domain.HashGovernance(&known.Governance) != domain.HashGovernance(&action) {
+			return fmt.Errorf("a --governance file differs from action %d of a record or of another file: "+
+				"pass only files that the cluster accepted", action.Number)
+		}
+		if known.Sequence == 0 {
+			known.Signatures = slices.Concat(known.Signatures, governance.Subtract(action.Signatures, known.Signatures))
+		}
 	}
+	return nil
 }
 
-// pauseIfIncomplete pauses the bridge unless there is a record for each bridge. One without a record may have paid a
-// withdrawal that the others would pay again. With a vault, only the portal pays.
+// pauseIfIncomplete pauses the bridge unless there is a record for each key that can have been a bridge's since the
+// source. One without a record may have paid a withdrawal that the others would pay again. With a vault, only the
+// portal pays.
 func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, source protocol.Rules) {
-	parameters := source.Parameters
-	if protocol.Uint64(len(record.Governance)) >= source.GovernanceCount {
-		parameters = options.Domain.FindParametersAt(record.Governance, math.MaxUint64)
+	bridges := slices.Clone(source.Parameters.Bridges)
+	if options.Deployment != nil {
+		for _, instance := range options.Deployment.GetInstances(deployment.Bridge) {
+			if instance.HasKey() {
+				bridges = protocol.AppendMissing(bridges, instance.Signer)
+			}
+		}
 	}
-	bridgeCount := max(len(parameters.Bridges), len(source.Parameters.Bridges))
-	if len(options.Records) < bridgeCount && options.Domain.Vault == nil {
-		note := fmt.Sprintf("restored with the records of %d of %d bridges", len(options.Records), bridgeCount)
+	laterActions := slices.DeleteFunc(slices.Clone(record.Governance), func(action protocol.GovernanceRecord) bool {
+		return action.Number <= source.GovernanceCount || action.Status == protocol.GovernanceCancelled
+	})
+	for _, action := range slices.Concat(source.PendingChanges, laterActions) {
+		if action.Change != nil {
+			bridges = protocol.AppendMissing(bridges, action.Change.Bridges...)
+		}
+	}
+	// Copies of one bridge's record count once, and the record of a former bridge does not count.
+	unrecorded := bridges
+	anonymousCount := 0
+	for index := range options.Records {
+		signer := options.Records[index].Signer
+		if signer == (protocol.Address{}) {
+			anonymousCount++
+		}
+		unrecorded = governance.Subtract(unrecorded, []protocol.Address{signer})
+	}
+	if missingCount := len(unrecorded) - anonymousCount; missingCount > 0 && options.Domain.Vault == nil {
+		note := fmt.Sprintf("restored with the records of %d of %d bridges", len(bridges)-missingCount, len(bridges))
 		record.Bridge = record.Bridge.Merge(protocol.BridgeState{Paused: true, Note: note})
 	}
 }

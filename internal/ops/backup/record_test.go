@@ -48,3 +48,16 @@ func TestRestoreWithoutABridgePausesAndTakesSignedActions(t *testing.T) {
 	require.False(t, report.Source.Bridge.Paused)
 	require.True(t, report.Restored.Bridge.Paused)
 }
+
+func TestSourceOfRuleVersion3RequiresLinkedRoots(t *testing.T) {
+	f := copyFixture(t, firstFixture)
+	upgrade := f.newOptions(staleBackup)
+	upgrade.Records = []protocol.BridgeRecord{{GenesisHash: f.domain.GenesisHash, RuleVersion: protocol.RuleVersion3}}
+	_, err := backup.Restore(upgrade)
+	require.NoError(t, err)
+
+	options := f.newStaleOptions(t)
+	options.SourcePath = f.getPath("restored/" + replicaName)
+	_, err = runRestore(t, options)
+	require.ErrorIs(t, err, backup.ErrUnlinkedRoot)
+}

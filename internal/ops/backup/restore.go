@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/tournament"
@@ -22,14 +23,17 @@ type RestoreOptions struct {
 	Domain *protocol.Domain
 	// SourcePath is a backup file, or the data directory of a stopped replica.
 	SourcePath string
-	// CommittedOnly skips the last second of a data directory's log, which a majority may have replaced. It is off
-	// because that second usually holds acknowledged submissions. Turn it on if the replica was a leader that lost
-	// contact while the others went on. See journal/restore.md.
+	// CommittedOnly skips the last second of a data directory's log. That second usually holds acknowledged
+	// submissions, but conflicts with the records if a majority has replaced it.
 	CommittedOnly bool
 	// Records hold what each bridge and the custodian have acted on.
 	Records []protocol.BridgeRecord
 	// Actions are signed governance actions that the old cluster accepted, in case no record has them.
 	Actions []protocol.Governance
+	// Notices state which changes had taken effect and which freezes had ended, where no record does.
+	Notices []tournament.NoticeStatus
+	// Deployment is the directory of init, which holds the operator's record. It is nil if that directory is lost.
+	Deployment *deployment.Deployment
 	// ExtendRecord adds what L1 has. It is required if the genesis has a vault; see NewVaultExtender.
 	ExtendRecord RecordExtender
 	// Signers is a further set whose majority may have certified a recorded root.
@@ -52,6 +56,11 @@ type RestoreReport struct {
 	// Source and Restored are the state before and after its reconciliation with the bridge's record.
 	Source   protocol.Summary `json:"source"`
 	Restored protocol.Summary `json:"restored"`
+	// Actions and RevokedCertificates are those of the restored state.
+	Actions             []protocol.GovernanceRecord `json:"actions,omitempty"`
+	RevokedCertificates []protocol.Hash             `json:"revokedCertificates,omitempty"`
+	// ReopenedEpoch is the first epoch that only log entries which may be uncommitted had resolved, or 0.
+	ReopenedEpoch protocol.Uint64 `json:"reopenedEpoch,omitzero"`
 }
 
 // Restore writes the data directories of a new cluster whose state agrees with the bridge's record.
@@ -66,38 +75,51 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 	}
 	oldVoters := slices.DeleteFunc(old.members, func(member replica.Member) bool { return member.IsLearner })
 	if len(options.Members) == 0 {
+		if err := checkVotersAreCurrent(options.Deployment, oldVoters); err != nil {
+			return RestoreReport{}, err
+		}
 		options.Members = oldVoters
 	}
 	machine := tournament.Open(options.Domain, old.state)
+	archive := tournament.NewArchive(options.Domain, old.state)
 	report := RestoreReport{Members: options.Members, Source: machine.Summary()}
-	record, err := mergeRecords(options.Domain, options.Records)
+	record, err := mergeAllRecords(&options)
 	if err != nil {
-		return RestoreReport{}, fmt.Errorf("%w: %w", ErrConflict, err)
+		return RestoreReport{}, err
 	}
 	if options.ExtendRecord != nil {
-		archive := tournament.NewArchive(options.Domain, old.state)
 		err := options.ExtendRecord(&record, RestorePlan{archive, report.Source, oldVoters, options.Members})
+		if errors.Is(err, errPayoutsDiffer) {
+			err = old.suggestCommittedOnly(err)
+		}
 		if err != nil {
 			return RestoreReport{}, fmt.Errorf("add the vault's payouts: %w", err)
 		}
 	}
 	pauseIfIncomplete(&record, &options, machine.GetRules())
-	appendActions(&record, options.Actions)
 	if err := verifyRootsAfter(report.Source.ResolvedEpoch, record.Roots, &options, oldVoters); err != nil {
 		return RestoreReport{}, err
 	}
 	// No cluster sustains one event per microsecond, so this also exceeds the numbers that follow an earlier restore.
 	numberOffset := protocol.Uint64(time.Now().UnixMicro())
-	if err := machine.Reconcile(&record, numberOffset); err != nil {
-		return RestoreReport{}, fmt.Errorf("%w: %w", ErrConflict, err)
+	if err := machine.Reconcile(&record, numberOffset, options.Notices...); err != nil {
+		return RestoreReport{}, old.explainConflict(err)
 	}
 	report.Restored = machine.Summary()
+	if err := checkNoOmittedAction(options.Deployment, report.Restored.GovernanceCount); err != nil {
+		return RestoreReport{}, err
+	}
+	report.Actions = appendRemainingItems(nil, archive.GetGovernance)
+	report.RevokedCertificates = machine.GetRules().RevokedCertificates
+	if old.lastLoggedEpoch > report.Restored.ResolvedEpoch {
+		report.ReopenedEpoch = report.Restored.ResolvedEpoch + 1
+	}
 	rand.Read(report.ClusterID[:])
 	cluster := replica.BootstrapOptions{
 		Domain: options.Domain, ClusterID: report.ClusterID, Members: options.Members, State: old.state,
 		SignerChanges: old.signerChanges, MinSignerVersion: numberOffset,
 	}
-	trusted, err := selectTrustedRoots(&options, tournament.NewArchive(options.Domain, old.state), &record)
+	trusted, err := selectTrustedRoots(&options, archive, record.Roots, report.Restored.RuleVersion)
 	if err != nil {
 		return RestoreReport{}, err
 	}
@@ -106,6 +128,22 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 
 // ErrConflict means that the source and the bridge's record are not parts of one history.
 var ErrConflict = errors.New("the source conflicts with the bridge's record")
+
+// explainConflict adds the operator's remedy to an error of Reconcile.
+func (s *source) explainConflict(err error) error {
+	if ambiguous, ok := errors.AsType[*tournament.AmbiguousChangeError](err); ok {
+		return fmt.Errorf("%w: keep every --governance file, and add --applied %d if it had, or --pending %[2]d if not",
+			ambiguous, ambiguous.ChangeNumber)
+	}
+	return s.suggestCommittedOnly(fmt.Errorf("%w: %w", ErrConflict, err))
+}
+
+func (s *source) suggestCommittedOnly(conflict error) error {
+	if !s.hasTail {
+		return conflict
+	}
+	return fmt.Errorf("%w; if the other replicas went on without the source's, add --committed-only", conflict)
+}
 
 // verifyRootsAfter checks the certificates of the roots that the restore takes from the record.
 func verifyRootsAfter(

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +28,11 @@ type source struct {
 	state         *tournament.MemoryStore
 	members       []replica.Member
 	signerChanges []protocol.SignerChange
+	// confirmedRoots were resolved by committed entries.
+	confirmedRoots []protocol.Root
+	// hasTail is set if the state includes entries that may be uncommitted. lastLoggedEpoch is the last that they resolve.
+	hasTail         bool
+	lastLoggedEpoch protocol.Uint64
 }
 
 func loadSource(options *RestoreOptions) (*source, error) {
@@ -38,6 +42,7 @@ func loadSource(options *RestoreOptions) (*source, error) {
 		return nil, err
 	}
 	if info.IsDir() {
+		s.confirmedRoots = listConfirmedRoots(options)
 		return s, s.loadDirectory(options.SourcePath, options.CommittedOnly)
 	}
 	return s, s.loadFile(options.SourcePath)
@@ -72,6 +77,7 @@ func (s *source) loadDirectory(path string, committedOnly bool) error {
 		return err
 	}
 	defer directory.Close()
+	directory.StopWaiting()
 	manifest := directory.Manifest()
 	if manifest.UntrustedReason != "" {
 		return fmt.Errorf("its replica has rejected it: %s", manifest.UntrustedReason)
@@ -96,14 +102,13 @@ func (s *source) loadDirectory(path string, committedOnly bool) error {
 
 // replayLog applies the entries after the flushed state. It must run under storage.Catch.
 func (s *source) replayLog(entries iter.Seq[decodedEntry], clusterRecord []byte, committedOnly bool) {
-	endMs := uint64(math.MaxUint64)
-	if committedOnly {
-		endMs = findCommittedTime(entries)
-	}
+	committedMs := findCommittedTime(entries)
 	machine := tournament.Open(s.domain, s.state)
 	var memberChanges []*raftpb.Entry
+	var tail []decodedEntry
 	for entry := range entries {
-		if entry.nowMs >= endMs {
+		isInTail := len(tail) > 0 || entry.nowMs >= committedMs
+		if isInTail && committedOnly {
 			break
 		}
 		if entry.GetType() == raftpb.EntryConfChange {
@@ -112,8 +117,14 @@ func (s *source) replayLog(entries iter.Seq[decodedEntry], clusterRecord []byte,
 		for index := range entry.commands {
 			storage.Abort(entry.commands[index].CheckSupported())
 		}
-		machine.Apply(entry.nowMs, entry.commands)
+		if isInTail {
+			tail = append(tail, entry)
+		} else {
+			machine.Apply(entry.nowMs, entry.commands)
+		}
 	}
+	s.hasTail = len(tail) > 0
+	s.replayTail(tail)
 	storage.Abort(s.loadMembership(clusterRecord, memberChanges))
 }
 

@@ -17,9 +17,8 @@ var ErrUnlinkedRoot = errors.New("no checkpoints link a recorded root to the pre
 // The source may be forged, and with it the members, so only options.Signers can vouch for a certificate here.
 // Each voter checks any other against its own configuration.
 func selectTrustedRoots(
-	options *RestoreOptions, archive tournament.Archive, record *protocol.BridgeRecord,
+	options *RestoreOptions, archive tournament.Archive, roots []protocol.Root, ruleVersion protocol.Uint64,
 ) (trusted []protocol.Root, err error) {
-	roots := record.Roots
 	isLinked := func(index int) bool {
 		if index == len(roots) {
 			return false
@@ -28,7 +27,7 @@ func selectTrustedRoots(
 		return parent != nil && roots[index].Extends(parent.ClaimID, archive.GetCheckpoints(roots[index].ClaimID))
 	}
 	// Bridges of the earlier releases record no checkpoints.
-	requiresLinks := max(record.RuleVersion, options.Domain.RuleVersion) >= protocol.RuleVersion3
+	requiresLinks := ruleVersion >= protocol.RuleVersion3
 	for index, root := range roots {
 		if requiresLinks && !options.TrustsUnlinkedRoots && !isLinked(index) {
 			return nil, fmt.Errorf("epoch %d: %w: omit a record that a thief may have written, "+

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 
@@ -14,6 +15,8 @@ import (
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
+
+var errPayoutsDiffer = errors.New("payouts differ from those of the source or a bridge")
 
 // Vault is the part of *l1.Contracts that a restore reads.
 type Vault interface {
@@ -42,16 +45,14 @@ func NewVaultExtender(ctx context.Context, domain *protocol.Domain, vault Vault)
 		if err := checkOldCertificatesAreVoid(ctx, vault, plan); err != nil {
 			return err
 		}
-		record.Deposits = appendRemainingItems(record.Deposits, plan.Archive.GetDeposits)
-		record.Payouts = appendRemainingItems(record.Payouts, plan.Archive.GetPayouts)
+		record.Deposits = mergeSourceItems(record.Deposits, plan.Archive.GetDeposits,
+			func(deposit *protocol.DepositRecord) *protocol.Uint64 { return &deposit.Sequence })
+		record.Payouts = mergeSourceItems(record.Payouts, plan.Archive.GetPayouts,
+			func(payout *protocol.Payout) *protocol.Uint64 { return &payout.Sequence })
 		sequence := plan.Summary.SubmissionCount
 		if count := len(record.Payouts); count > 0 {
 			sequence = max(sequence, record.Payouts[count-1].Sequence)
 		}
-		// A lost payout can precede the deposits that a bridge recorded last, so those are taken from L1 as well.
-		isLater := func(deposit protocol.DepositRecord) bool { return deposit.Sequence > sequence }
-		record.Deposits = slices.DeleteFunc(record.Deposits, isLater)
-
 		state, err := vault.GetVaultState(ctx)
 		if err != nil {
 			return err
@@ -71,7 +72,7 @@ func NewVaultExtender(ctx context.Context, domain *protocol.Domain, vault Vault)
 			hash = protocol.ChainPayout(hash, payout)
 		}
 		if hash != state.PayoutHash {
-			return fmt.Errorf("the vault's %d payouts differ from those of the source or a bridge", state.PayoutCount)
+			return fmt.Errorf("the vault's %d %w", state.PayoutCount, errPayoutsDiffer)
 		}
 		return nil
 	}
@@ -109,38 +110,109 @@ func appendRemainingItems[T any](items []T, getPage func(protocol.Uint64, int) p
 	}
 }
 
-// appendLostPayouts reconstructs an order of deposits and payouts, which L1 does not record. Each payout is a known
-// share of its source's balance, so the deposits that bring that share to its amount must precede it.
+// mergeSourceItems returns the longer of the recorded list and the source's, with the source's sequences. An earlier
+// restore has assigned those anew to what it took from L1, and a bridge keeps the ones that it read first.
+func mergeSourceItems[T any](
+	recorded []T, getPage func(protocol.Uint64, int) protocol.Page[T], getSequence func(*T) *protocol.Uint64,
+) []T {
+	items := appendRemainingItems(nil, getPage)
+	commonCount := min(len(recorded), len(items))
+	for index := range commonCount {
+		*getSequence(&recorded[index]) = *getSequence(&items[index])
+	}
+	return append(recorded, items[commonCount:]...)
+}
+
+// ledgerBuilder reconstructs an order of deposits and payouts, which L1 does not record. Each item gets the lowest
+// sequence that it can have had, so a recorded deposit keeps its own.
+type ledgerBuilder struct {
+	record *protocol.BridgeRecord
+	// sequence is that of the last item in record.
+	sequence protocol.Uint64
+	balances map[protocol.Address]protocol.Amount
+	// deposits follow those in record. The recorded ones come first, and the others have Sequence 0.
+	deposits []protocol.DepositRecord
+}
+
+// appendLostPayouts adds payouts after sequence. Each is a known share of its source's balance, so the deposits that
+// bring that share to its amount must precede it. deposits follow the last recorded one.
 func appendLostPayouts(
 	domain *protocol.Domain, record *protocol.BridgeRecord, sequence protocol.Uint64,
 	deposits []l1.Deposit, payouts []protocol.Payout,
 ) error {
-	balances := sumBalances(record)
+	b := &ledgerBuilder{record: record, sequence: sequence}
+	// A lost payout can precede the deposits that a bridge recorded last.
+	isLater := func(deposit protocol.DepositRecord) bool { return deposit.Sequence > sequence }
+	if index := slices.IndexFunc(record.Deposits, isLater); index >= 0 {
+		b.deposits = slices.Clone(record.Deposits[index:])
+		record.Deposits = record.Deposits[:index]
+	}
+	for _, deposit := range deposits {
+		b.deposits = append(b.deposits, protocol.DepositRecord{Number: deposit.Number, Deposit: deposit.ToDeposit()})
+	}
+	b.balances = sumBalances(record)
 	for index, payout := range payouts {
-		for !isFunded(domain, balances[payout.Source], payouts[index:]) {
-			if len(deposits) == 0 {
+		for !isFunded(domain, b.balances[payout.Source], payouts[index:]) {
+			if len(b.deposits) == 0 {
 				return fmt.Errorf("the L1 node has not finalized the deposits that fund payout %d", payout.Number)
 			}
-			deposit := deposits[0]
-			deposits = deposits[1:]
-			sequence++
-			entry := protocol.DepositRecord{Number: deposit.Number, Deposit: deposit.ToDeposit(), Sequence: sequence}
-			record.Deposits = append(record.Deposits, entry)
-			balances[deposit.Account], _ = balances[deposit.Account].Add(deposit.Amount)
+			b.appendDeposit()
 		}
-		switch count := len(record.Payouts); {
-		case payout.Kind == protocol.PayoutRefund: // It shares the sequence of its deposit.
-			payout.Sequence = record.Deposits[len(record.Deposits)-1].Sequence
-		case count > 0 && record.Payouts[count-1].Kind == protocol.PayoutReward: // It is the rest of that forfeit.
-			payout.Sequence = record.Payouts[count-1].Sequence
-		default:
-			sequence++
-			payout.Sequence = sequence
-		}
-		record.Payouts = append(record.Payouts, payout)
-		balances[payout.Source] = balances[payout.Source].Sub(payout.Amount)
+		b.appendPayout(payout, findTreasurySequence(domain, record.Governance, b.sequence+1, payouts[index:]))
 	}
+	b.skipToSequence(math.MaxUint64)
 	return nil
+}
+
+func (b *ledgerBuilder) appendDeposit() {
+	deposit := b.deposits[0]
+	b.deposits = b.deposits[1:]
+	b.sequence = max(b.sequence+1, deposit.Sequence)
+	deposit.Sequence = b.sequence
+	b.record.Deposits = append(b.record.Deposits, deposit)
+	b.balances[deposit.Account], _ = b.balances[deposit.Account].Add(deposit.Amount)
+}
+
+// skipToSequence moves to the first unused sequence from minimum on, and appends the recorded deposits before it.
+func (b *ledgerBuilder) skipToSequence(minimum protocol.Uint64) {
+	for len(b.deposits) > 0 && b.deposits[0].Sequence != 0 && b.deposits[0].Sequence <= max(minimum, b.sequence+1) {
+		b.appendDeposit()
+	}
+	b.sequence = max(minimum, b.sequence+1)
+}
+
+func (b *ledgerBuilder) appendPayout(payout protocol.Payout, minSequence protocol.Uint64) {
+	count := len(b.record.Payouts)
+	// A refund shares the sequence of its deposit, and the rest of a forfeit that of the reward.
+	followsReward := count > 0 && b.record.Payouts[count-1].Kind == protocol.PayoutReward
+	if payout.Kind != protocol.PayoutRefund && !followsReward {
+		b.skipToSequence(minSequence)
+	}
+	payout.Sequence = b.sequence
+	b.record.Payouts = append(b.record.Payouts, payout)
+	b.balances[payout.Source] = b.balances[payout.Source].Sub(payout.Amount)
+}
+
+// findTreasurySequence returns the first sequence from first on at which history has the treasury of the forfeit that
+// starts payouts. It returns first if there is no such forfeit or sequence.
+func findTreasurySequence(
+	domain *protocol.Domain, history []protocol.GovernanceRecord, first protocol.Uint64, payouts []protocol.Payout,
+) protocol.Uint64 {
+	payout := payouts[0]
+	if payout.Kind == protocol.PayoutReward && len(payouts) > 1 {
+		payout = payouts[1]
+	}
+	if payout.Kind != protocol.PayoutTreasury || domain.FindParametersAt(history, first).Treasury == payout.Recipient {
+		return first
+	}
+	for index := range history {
+		action := &history[index]
+		if action.Change != nil && action.Change.Treasury == payout.Recipient &&
+			action.Effect != nil && action.Effect.FromSequence > first {
+			return action.Effect.FromSequence
+		}
+	}
+	return first
 }
 
 // isFunded reports whether a balance is high enough to yield the first of the payouts.

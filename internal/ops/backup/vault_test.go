@@ -12,6 +12,7 @@ import (
 	"arbiter/internal/l1"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
+	"arbiter/protocol/protocoltest"
 )
 
 // modelVault holds the first payoutCount payouts of a random ledger.
@@ -105,6 +106,7 @@ func TestRestoredLedgerHasEveryPayoutOfTheVault(t *testing.T) {
 		record.Deposits = slices.DeleteFunc(slices.Clone(vault.Deposits), isLostDeposit)
 		record.Payouts = slices.DeleteFunc(slices.Clone(vault.Payouts), isLostPayout)
 		record.Payouts = record.Payouts[:random.IntN(len(record.Payouts)+1)]
+		recordedDeposits := slices.Clone(record.Deposits)
 
 		store := tournament.NewMemoryStore()
 		machine := tournament.Open(domain, store)
@@ -114,5 +116,30 @@ func TestRestoredLedgerHasEveryPayoutOfTheVault(t *testing.T) {
 		state, _ := vault.GetVaultState(t.Context())
 		require.Equal(t, &state.PayoutHash, plan.Archive.GetPayoutHash(protocol.Uint64(state.PayoutCount)), "seed %d",
 			seed)
+		require.Subset(t, appendRemainingItems(nil, plan.Archive.GetDeposits), recordedDeposits, "seed %d", seed)
+
+		// A bridge that this restore omitted has other sequences, and a later restore accepts its record.
+		plan.Summary = machine.Summary()
+		record.Deposits = slices.Clone(vault.Deposits[:plan.Summary.DepositCount])
+		record.Payouts = slices.Clone(vault.Payouts[:vault.payoutCount])
+		require.NoError(t, NewVaultExtender(t.Context(), domain, vault)(&record, plan), "seed %d", seed)
+		require.NoError(t, machine.Reconcile(&record, 1<<21), "seed %d", seed)
 	}
+}
+
+func TestLostForfeitFollowsTheChangeThatAppointedItsTreasury(t *testing.T) {
+	domain := protocoltest.NewDeployment(t, protocoltest.WithLatestRules).Domain
+	parameters := domain.GetInitialParameters()
+	parameters.Treasury = protocol.Address{7}
+	record := protocol.BridgeRecord{Governance: []protocol.GovernanceRecord{{
+		Governance: protocol.Governance{Number: 1, Change: &parameters},
+		Effect:     &protocol.GovernanceEffect{Parameters: parameters, FromSequence: 20, ConfigVersion: 2},
+	}}}
+	deposit := protocol.VaultDeposit{Number: 1, Account: protocol.Address{1}, Amount: protocol.NewAmount(1)}
+	forfeit := protocol.Payout{
+		Kind: protocol.PayoutTreasury, Source: deposit.Account, Recipient: parameters.Treasury, Amount: deposit.Amount,
+	}
+	err := appendLostPayouts(domain, &record, 0, []l1.Deposit{{VaultDeposit: deposit}}, []protocol.Payout{forfeit})
+	require.NoError(t, err)
+	require.EqualValues(t, 20, record.Payouts[0].Sequence)
 }

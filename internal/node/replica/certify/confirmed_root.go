@@ -1,0 +1,20 @@
+package certify
+
+import (
+	"path/filepath"
+
+	"arbiter/internal/platform/atomicfile"
+	"arbiter/protocol"
+)
+
+// ConfirmedRootName is the file in a voter's data directory that holds the last root which it has confirmed.
+const ConfirmedRootName = "confirmed-root.json"
+
+// ReadConfirmedRoot returns the root in that file, or the zero value if the file is absent or unreadable.
+func ReadConfirmedRoot(dataDir string) protocol.Root {
+	saved, err := atomicfile.JSONFile[savedRoot](filepath.Join(dataDir, ConfirmedRootName)).LoadValue()
+	if err != nil || saved.Version != savedRootVersion {
+		return protocol.Root{}
+	}
+	return saved.Root
+}

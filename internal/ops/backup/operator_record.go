@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/governance"
+	"arbiter/internal/platform/atomicfile"
+	"arbiter/protocol"
+)
+
+// OperatorRecordName is the file in a deployment's directory that holds the governance actions, certificate
+// revocations, pause and denial which the operator's commands have seen. It has the format of a bridge's record.
+const OperatorRecordName = "operator-record.json"
+
+func getOperatorRecordFile(d *deployment.Deployment) atomicfile.JSONFile[*protocol.BridgeRecord] {
+	return atomicfile.JSONFile[*protocol.BridgeRecord](filepath.Join(d.Directory, OperatorRecordName))
+}
+
+// ExtendOperatorRecord durably adds what a command has read from the cluster. Concurrent commands lose no addition.
+func ExtendOperatorRecord(d *deployment.Deployment, added protocol.BridgeRecord) error {
+	file := getOperatorRecordFile(d)
+	lock := flock.New(string(file) + ".lock")
+	defer lock.Close()
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	saved, err := file.LoadValue()
+	if err != nil {
+		return err
+	}
+	added.GenesisHash = d.Domain.GenesisHash
+	if saved == nil {
+		saved = &protocol.BridgeRecord{GenesisHash: added.GenesisHash}
+	}
+	merged, err := mergeRecords(d.Domain, []protocol.BridgeRecord{*saved, added})
+	if err != nil {
+		return fmt.Errorf("%s has another history than the cluster; repeat its revocations and delete it: %w", file, err)
+	}
+	slices.SortFunc(merged.RevokedCertificates, protocol.Hash.Cmp)
+	merged.RevokedCertificates = slices.Compact(merged.RevokedCertificates)
+	// A pause can end, but a denial can't.
+	denial := protocol.BridgeState{DeniedEpoch: merged.Bridge.DeniedEpoch}
+	merged.Bridge = saved.Bridge.Merge(denial)
+	if added.Bridge.Version > saved.Bridge.Version {
+		merged.Bridge = added.Bridge.Merge(denial)
+	}
+	// Only a record with the imported releases may open their list.
+	merged.Bridge.Open = false
+	return file.SaveValue(&merged)
+}
+
+// mergeAllRecords returns the bridges' records, the operator's record and the signed actions as one.
+func mergeAllRecords(options *RestoreOptions) (protocol.BridgeRecord, error) {
+	record, err := mergeRecords(options.Domain, options.Records)
+	if err != nil {
+		return record, fmt.Errorf("%w: %w", ErrConflict, err)
+	}
+	if options.Deployment != nil {
+		saved, err := getOperatorRecordFile(options.Deployment).LoadValue()
+		if saved != nil && err == nil {
+			record, err = mergeRecords(options.Domain, []protocol.BridgeRecord{record, *saved})
+		}
+		if err != nil {
+			return record, fmt.Errorf("merge %s: %w", OperatorRecordName, err)
+		}
+	}
+	err = appendActions(options.Domain, &record, options.Actions)
+	return record, err
+}
+
+// checkNoOmittedAction returns an error if the deployment's directory has a signed action after restoredCount. It may
+// have been submitted from another machine, by an earlier release, or just before the loss of the cluster.
+func checkNoOmittedAction(d *deployment.Deployment, restoredCount protocol.Uint64) error {
+	if d == nil {
+		return nil
+	}
+	entries, err := os.ReadDir(d.Directory)
+	for _, entry := range entries {
+		path := filepath.Join(d.Directory, entry.Name())
+		if filepath.Ext(path) != ".toml" {
+			continue
+		}
+		action, err := governance.LoadFile(path, d.Domain)
+		if err == nil && action.Number > restoredCount && len(action.Signatures) > 0 {
+			return fmt.Errorf("%s holds the signed action %d, but the restored state has %d actions: pass it as "+
+				"--governance, or move it out of that directory if it was never submitted",
+				path, action.Number, restoredCount)
+		}
+	}
+	return err
+}
+
+// checkVotersAreCurrent returns an error if the deployment has retired one of the source's voters, or replaced its key.
+func checkVotersAreCurrent(d *deployment.Deployment, voters []replica.Member) error {
+	if d == nil {
+		return nil
+	}
+	retired := governance.Subtract(listSigners(voters), d.GetNetwork().Signers)
+	if len(retired) == 0 {
+		return nil
+	}
+	var flags []string
+	for _, node := range d.GetInstances(deployment.Node) {
+		if !node.IsNonVoting {
+			flags = append(flags, fmt.Sprintf("--member %s=%s@%s", node.Name, node.Signer, node.PeerAddress))
+		}
+	}
+	return fmt.Errorf("the source's signers %v are not voters in %s: name the replicas, such as with %s",
+		retired, d.Directory, strings.Join(flags, " "))
+}

@@ -1,0 +1,129 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/backup"
+	"arbiter/internal/ops/backup/backuptest"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/governance"
+	"arbiter/protocol"
+	"arbiter/protocol/protocoltest"
+)
+
+// newGenesisOptions restores a replica that has applied nothing.
+func newGenesisOptions(t *testing.T) (*protocoltest.Deployment, backup.RestoreOptions) {
+	d := protocoltest.NewDeployment(t, protocoltest.WithLatestRules)
+	node := &deployment.Instance{
+		Service: deployment.Node, Name: replicaName, PeerAddress: "a:1", Signer: backuptest.ReplicaSigner.Address(),
+	}
+	options := backup.RestoreOptions{Domain: d.Domain, SourcePath: t.TempDir(), Deployment: &deployment.Deployment{
+		Directory: t.TempDir(), Domain: d.Domain, Instances: []*deployment.Instance{node},
+	}}
+	require.NoError(t, replica.Bootstrap(options.SourcePath, replica.BootstrapOptions{
+		Domain: d.Domain, ClusterID: protocol.Hash{1}, Name: replicaName, Members: []replica.Member{node.GetMember()},
+	}))
+	return d, options
+}
+
+func runRestore(t *testing.T, options backup.RestoreOptions) (backup.RestoreReport, error) {
+	options.OutputPath = filepath.Join(t.TempDir(), "restored")
+	return backup.Restore(options)
+}
+
+func requireRestore(t *testing.T, options backup.RestoreOptions) backup.RestoreReport {
+	report, err := runRestore(t, options)
+	require.NoError(t, err)
+	return report
+}
+
+func TestRestorePausesUnlessEachBridgeHasItsOwnRecord(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	first := protocol.BridgeRecord{GenesisHash: d.Domain.GenesisHash, Signer: d.Bridge.Address()}
+	second := protocol.BridgeRecord{GenesisHash: d.Domain.GenesisHash, Signer: protocol.Address{2}}
+	options.Records = []protocol.BridgeRecord{first}
+	require.False(t, requireRestore(t, options).Restored.Bridge.Paused)
+
+	parameters := d.Domain.GetInitialParameters()
+	parameters.Bridges = []protocol.Address{first.Signer, second.Signer}
+	action := d.SignGovernance(protocol.Governance{Number: 1, Change: &parameters}).Governance
+	options.Actions = []protocol.Governance{*action}
+	require.True(t, requireRestore(t, options).Restored.Bridge.Paused)
+	options.Records = []protocol.BridgeRecord{first, first}
+	require.True(t, requireRestore(t, options).Restored.Bridge.Paused)
+	options.Records = []protocol.BridgeRecord{first, second}
+	require.False(t, requireRestore(t, options).Restored.Bridge.Paused)
+}
+
+func TestTwoPathsOfOneRecordCountOnce(t *testing.T) {
+	directory := t.TempDir()
+	writeJSON(t, directory+"/record.json", protocol.BridgeRecord{})
+	records, err := backup.LoadRecords([]string{directory + "/record.json", directory + "/./record.json"}, protocol.Hash{})
+	require.NoError(t, err)
+	require.Len(t, records, 1)
+}
+
+func TestFileOfARecordedActionKeepsItsRecordedEffect(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	action := *d.SignGovernance(protocol.Governance{Number: 1, Change: new(d.Domain.GetInitialParameters())}).Governance
+	recorded := protocol.GovernanceRecord{
+		Governance: action, Status: protocol.GovernanceApplied, Sequence: 3,
+		EffectiveMs: d.Domain.GetNoticePeriodMs(), Effect: &protocol.GovernanceEffect{FromSequence: 10},
+	}
+	options.Records = []protocol.BridgeRecord{
+		{GenesisHash: d.Domain.GenesisHash, Governance: []protocol.GovernanceRecord{recorded}},
+	}
+	options.Actions = []protocol.Governance{action}
+	require.EqualValues(t, 10, requireRestore(t, options).Actions[0].Effect.FromSequence)
+}
+
+func TestRestoreRefusesToOmitASignedFileOrToReviveARetiredVoter(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	revocation := &protocol.Revocation{Keys: d.Domain.Executors}
+	action := d.SignGovernance(protocol.Governance{Number: 1, Revoke: revocation}).Governance
+	path := filepath.Join(options.Deployment.Directory, "revoke.toml")
+	require.NoError(t, governance.CreateFile(path, d.Domain, action))
+	require.Zero(t, requireRestore(t, options).Restored.GovernanceCount, "an unsigned draft can't have been accepted")
+	require.NoError(t, governance.SignFile(path, d.Domain, new(*action), protocol.GenerateSigner()))
+	_, err := runRestore(t, options)
+	require.ErrorContains(t, err, "revoke.toml holds the signed action 1")
+	options.Actions = []protocol.Governance{*action}
+	require.EqualValues(t, 1, requireRestore(t, options).Restored.GovernanceCount)
+
+	options.Deployment.Instances[0].Signer = protocol.Address{9}
+	_, err = runRestore(t, options)
+	require.ErrorContains(t, err, "--member node-1=0x09")
+}
+
+func TestRestoreKeepsWhatTheOperatorHasRecorded(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	revocation := &protocol.Revocation{Keys: d.Domain.Executors}
+	action := d.SignGovernance(protocol.Governance{Number: 1, Revoke: revocation}).Governance
+	var commands errgroup.Group
+	for _, change := range []protocol.BridgeRecord{
+		{Governance: []protocol.GovernanceRecord{{Governance: *action, Sequence: 1}}},
+		{RevokedCertificates: []protocol.Hash{{1}}},
+		{RevokedCertificates: []protocol.Hash{{1}, {2}}},
+		{Bridge: protocol.BridgeState{Version: 2, Paused: true, DeniedEpoch: 7}},
+		{Bridge: protocol.BridgeState{Version: 3}},
+	} {
+		commands.Go(func() error { return backup.ExtendOperatorRecord(options.Deployment, change) })
+	}
+	require.NoError(t, commands.Wait())
+	options.Records = []protocol.BridgeRecord{{GenesisHash: d.Domain.GenesisHash}}
+	report := requireRestore(t, options)
+	require.Empty(t, report.Actions[0].Effect.Parameters.Executors)
+	require.Equal(t, []protocol.Hash{{1}, {2}}, report.RevokedCertificates)
+	require.EqualValues(t, 7, report.Restored.Bridge.DeniedEpoch)
+	require.False(t, report.Restored.Bridge.Paused)
+
+	require.NoError(t, os.WriteFile(filepath.Join(options.Deployment.Directory, backup.OperatorRecordName), nil, 0o600))
+	_, err := runRestore(t, options)
+	require.ErrorContains(t, err, backup.OperatorRecordName)
+}
