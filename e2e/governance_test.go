@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"os"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
