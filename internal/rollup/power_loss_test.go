@@ -56,6 +56,20 @@ func (d *simulatedDisk) cutPower(random *rand.Rand) {
 	d.logFS.CutPower()
 }
 
+// cutPowerSimultaneously stalls every log's syncs during the cuts. A disk that is cut reports false syncs, and no peer
+// may save the acknowledgements that follow from them.
+func cutPowerSimultaneously(disks []*simulatedDisk, random *rand.Rand) {
+	for _, disk := range disks {
+		disk.logFS.SetConditions(faultfs.Conditions{Stalled: true})
+	}
+	for _, disk := range disks {
+		disk.cutPower(random)
+	}
+	for _, disk := range disks {
+		disk.logFS.SetConditions(faultfs.Conditions{})
+	}
+}
+
 // restorePower returns the disk of a stopped node to its state at cutPower. Every file keeps its birth time.
 func (d *simulatedDisk) restorePower() {
 	d.chainFS = d.durableChainFS
@@ -77,9 +91,7 @@ func TestPowerLossOfTheWholeGroupKeepsServedBlocksAndAcknowledgedWithdrawals(t *
 		g.promoteNode(last, group.Promotion{})
 		g.withdrawAt(first, second, last)
 		head := callMethod[opstack.SyncStatus](t, dialNode(t, last.Node), "optimism_syncStatus").FinalizedL2
-		for _, disk := range disks {
-			disk.cutPower(random)
-		}
+		cutPowerSimultaneously(disks, random)
 		for index, m := range g.members {
 			m.stop()
 			disks[index].restorePower()
