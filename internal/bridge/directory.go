@@ -20,8 +20,8 @@ const (
 	storeDirectoryName = "record"
 )
 
-// withStore calls action while it holds the lock of a data directory with this genesis. Unless the store is read-only,
-// a directory of an earlier format is migrated first.
+// withStore calls action while it holds the lock of a data directory with this genesis. A read-only store must have
+// reached its watermark. A writable one is migrated first, and reads what it has lost from the arbiter again.
 func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Options, action func(*store) error) error {
 	lock, err := lockDirectory(dataDir, genesisHash, options.ReadOnly)
 	if err != nil {
@@ -32,7 +32,11 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 	if err != nil {
 		return err
 	}
-	if !options.ReadOnly {
+	if options.ReadOnly {
+		err = checkWatermark(dataDir, s.getHeader())
+	} else {
+		s.watermark = loadWatermarkFile(dataDir)
+		s.watermark.raiseTo(s.getHeader())
 		err = s.updateState((*transaction).migrateRecord)
 	}
 	if err == nil {

@@ -43,6 +43,7 @@ func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.
 		t.getValue(tableRules.makeKey(), &recorded)
 		if received.ConfigVersion >= recorded.ConfigVersion {
 			t.setValue(tableRules.makeKey(), received)
+			t.header.ConfigVersion = received.ConfigVersion
 		}
 		return nil
 	})

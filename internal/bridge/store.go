@@ -30,6 +30,8 @@ type header struct {
 	HoldTime time.Duration `json:"holdTime"`
 	// RequiresProofs is set once the record has every release from before rule version 3.
 	RequiresProofs bool `json:"requiresProofs"`
+	// ConfigVersion is that of the recorded rules, or 0 if an earlier release has recorded them.
+	ConfigVersion protocol.Uint64 `json:"configVersion,omitzero"`
 }
 
 // getReplicatedCount returns the length of the recorded prefix of the arbiter's list of releases.
@@ -46,6 +48,8 @@ type store struct {
 	mutex     sync.RWMutex
 	db        *pebble.DB
 	committed atomic.Pointer[commit]
+	// watermark is nil unless the store is writable and has a data directory.
+	watermark *watermarkFile
 }
 
 // commit is a synced header. epochChanged closes when a later commit has another epoch.
@@ -111,6 +115,9 @@ func (s *store) updateState(body func(*transaction) error) error {
 		defer close(previous.epochChanged)
 	}
 	s.committed.Store(next)
+	if s.watermark != nil {
+		s.watermark.raiseTo(next.header)
+	}
 	return nil
 }
 

@@ -1,0 +1,92 @@
+package bridge
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"arbiter/internal/platform/atomicfile"
+	"arbiter/protocol"
+)
+
+const watermarkName = "watermark.json"
+
+// watermark holds the highest counters that a data directory has committed. It is stored outside the database, because
+// Pebble opens an earlier state without an error after damage to its WAL, or among the files of an earlier copy.
+type watermark struct {
+	Epoch         protocol.Uint64 `json:"epoch"`
+	DepositCount  protocol.Uint64 `json:"depositCount"`
+	PayoutCount   protocol.Uint64 `json:"payoutCount"`
+	ReleaseCount  protocol.Uint64 `json:"releaseCount"`
+	ConfigVersion protocol.Uint64 `json:"configVersion"`
+}
+
+func (w watermark) mergeHeader(h header) watermark {
+	return watermark{
+		Epoch:         max(w.Epoch, h.Epoch),
+		DepositCount:  max(w.DepositCount, h.DepositCount),
+		PayoutCount:   max(w.PayoutCount, h.PayoutCount),
+		ReleaseCount:  max(w.ReleaseCount, h.getReplicatedCount()),
+		ConfigVersion: max(w.ConfigVersion, h.ConfigVersion),
+	}
+}
+
+func (w watermark) String() string {
+	return fmt.Sprintf("epoch %d, %d deposits, %d payouts, %d releases and configuration version %d",
+		w.Epoch, w.DepositCount, w.PayoutCount, w.ReleaseCount, w.ConfigVersion)
+}
+
+// watermarkFile is written only after a commit, so it never exceeds an intact record. It is not synced: a file that is
+// old or unreadable after a power loss only detects less.
+type watermarkFile struct {
+	path  string
+	saved watermark
+}
+
+func loadWatermarkFile(dataDir string) *watermarkFile {
+	path := filepath.Join(dataDir, watermarkName)
+	saved, _ := atomicfile.JSONFile[watermark](path).LoadValue()
+	return &watermarkFile{path: path, saved: saved}
+}
+
+// raiseTo does not fail, because the commit has taken effect. The next call repeats a failed write.
+func (f *watermarkFile) raiseTo(committed header) {
+	raised := f.saved.mergeHeader(committed)
+	if raised == f.saved {
+		return
+	}
+	if err := f.overwriteValue(raised); err != nil {
+		slog.Warn("cannot save the watermark", "error", err)
+		return
+	}
+	f.saved = raised
+}
+
+// overwriteValue truncates after it has written, so that the end of the process leaves no empty file.
+func (f *watermarkFile) overwriteValue(value watermark) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(encoded)
+	return errors.Join(err, file.Truncate(int64(len(encoded))), file.Close())
+}
+
+// checkWatermark returns an error if the record lacks something that the data directory has committed.
+func checkWatermark(dataDir string, recorded header) error {
+	file := loadWatermarkFile(dataDir)
+	actual := watermark{}.mergeHeader(recorded)
+	if expected := file.saved.mergeHeader(recorded); actual != expected {
+		return fmt.Errorf("the record has %s, but the bridge had recorded %s. It is damaged, or was copied over an "+
+			"earlier copy: copy it to an empty directory, or use another bridge's. To accept the loss, delete %s",
+			actual, expected, file.path)
+	}
+	return nil
+}
