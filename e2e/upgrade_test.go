@@ -79,14 +79,16 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 
 // A faulty host can forge deposits that look like those of the rolling upgrade.
 func (u *upgrader) requireLaterDepositsNeedConfirmation(recorded []protocol.Deposit) {
-	repeatUpgrade := func(flags string) []protocol.Deposit {
-		u.runCommand("init --dir . --upgrade " + flags)
+	readTrustedDeposits := func() []protocol.Deposit {
 		trusted, err := config.LoadTrustedHistory(u.running["bridge-1"].Directory, u.Domain.GenesisHash)
 		require.NoError(u.t, err)
 		return trusted.Deposits
 	}
-	require.Equal(u.t, recorded, repeatUpgrade(""))
-	require.Equal(u.t, recorded, repeatUpgrade("--deposit-total 1wei"))
+	for _, flags := range [][]string{nil, {"--deposit-total", "1wei"}} {
+		arguments := append([]string{"init", "--dir", u.directory, "--upgrade"}, flags...)
+		require.Contains(u.t, runFailingArbiter(u.t, arguments...), "as --deposit-total")
+		require.Equal(u.t, recorded, readTrustedDeposits())
+	}
 
 	deposits, err := client.CollectItems(u.ctx, u.Client.GetDeposits, 1)
 	require.NoError(u.t, err)
@@ -96,7 +98,8 @@ func (u *upgrader) requireLaterDepositsNeedConfirmation(recorded []protocol.Depo
 	for _, deposit := range deposits {
 		total, _ = total.Add(deposit.Amount)
 	}
-	require.Len(u.t, repeatUpgrade("--deposit-total "+l1.ToWei(total).String()+"wei"), len(deposits))
+	u.runCommand("init --dir . --upgrade --deposit-total " + l1.ToWei(total).String() + "wei")
+	require.Len(u.t, readTrustedDeposits(), len(deposits))
 }
 
 // startDeposits runs a stream of deposits. stop returns the acknowledged ones.
@@ -165,11 +168,16 @@ func TestDataOfTheFirstReleaseOpensInEveryService(t *testing.T) {
 }
 
 func TestUpgradeWritesEverySettingOfANewDeployment(t *testing.T) {
-	const flags = " --l1-chain-id 1337 --l1-url http://127.0.0.1:1" // No command here connects to that URL.
+	const flags = " --l1-chain-id 1337 --l1-url http://127.0.0.1:1" // Nothing here needs an answer from that URL.
 	u := newUpgrader(t, devnettest.GetRelease2Binary)
 	u.createDeployment(flags)
+	require.NoError(t, u.Start(u.ctx, deployment.Node))
 	assert.Contains(t, u.runCommand("init --dir . --upgrade"), "node-1/config.toml")
 	assert.NotContains(t, u.runCommand("init --dir . --upgrade"), "config.toml")
+	for _, voter := range u.GetProcesses(deployment.Node) {
+		require.NoError(t, voter.Stop())
+	}
+	assert.Contains(t, runFailingArbiter(t, "init", "--dir", u.directory, "--upgrade"), "Start the voters")
 
 	newDirectory := t.TempDir()
 	u.runCommand(strings.Replace(u.initCommand, "--dir .", "--dir "+newDirectory, 1) + flags)
@@ -203,6 +211,7 @@ func TestUpgradeNamesWhatADeploymentOfTheFirstReleaseLacks(t *testing.T) {
 	secondBinary := devnettest.GetRelease2Binary(t)
 	u := newUpgrader(t, devnettest.GetRelease1Binary)
 	u.createDeployment("")
+	require.NoError(t, u.Start(u.ctx, deployment.Node))
 	assert.Contains(t, runFailingArbiter(t, "init", "--dir", u.directory, "--upgrade"), "second release")
 
 	// The first release's guide moved the certificates to their hosts, and the second's did not copy them back.

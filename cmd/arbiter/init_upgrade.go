@@ -16,7 +16,7 @@ import (
 	"arbiter/protocol"
 )
 
-// recordTrustedHistory only warns if the voters do not answer, because a stopped deployment can be upgraded too.
+// recordTrustedHistory fails unless the history is complete. A repeated upgrade completes it.
 func recordTrustedHistory(
 	ctx context.Context, output io.Writer, loaded *deployment.Deployment, change *deployment.Change,
 	confirmedTotal protocol.Amount,
@@ -27,34 +27,11 @@ func recordTrustedHistory(
 	if err := errors.Join(historyError, networkError); err != nil {
 		return err
 	}
-	endpoints := connect.Endpoints{ArbiterURLs: loaded.GetVoterURLs(), ArbiterCA: network.ArbiterCA}
-	arbiter, err := endpoints.NewClient(client.Options{GenesisHash: domain.GenesisHash, Signers: network.Signers})
-	if err != nil {
-		return err
-	}
-	defer arbiter.Close()
-	var voters []reconcile.HistorySource
-	for index := range endpoints.ArbiterURLs {
-		voters = append(voters, arbiter.SingleAttempt(index))
-	}
 	previousDeposits := slices.Clone(history.Deposits)
-	previousRoots := slices.Clone(history.Roots)
-	err = reconcile.ExtendTrustedHistory(ctx, &history, voters)
-	// The first file describes an earlier release, which tolerated no faulty host, and whose epochs may be pruned.
-	if err == nil && (history.Version > 0 || domain.RuleVersion >= protocol.RuleVersion3) {
-		var nodes []reconcile.RootSource
-		for _, url := range opstack.RemoveDuplicateURLs(append(loaded.GetChainURLs(), network.GetRollupURLs()...)) {
-			node := opstack.NewNode(url, &domain.Genesis)
-			defer node.Close()
-			nodes = append(nodes, node)
-		}
-		err = reconcile.CheckNewLinks(ctx, previousRoots, history.Roots, nodes)
-	}
-	if err != nil {
-		fmt.Fprintf(output, "Warning: %s was not updated. Without it, voters may certify nothing, and bridges may "+
-			"withhold bond payouts. Repeat this command while the earlier release runs. Cause: %v\n",
-			config.TrustedHistoryName, err)
-		return nil
+	if err := readVotersHistory(ctx, loaded, network, &history); err != nil {
+		return fmt.Errorf("the settings are upgraded, but %s is not. Without it, voters may certify nothing, and bridges "+
+			"may withhold bond payouts. Start the voters and the rollup nodes, with either release, and repeat this "+
+			"command. Cause: %w", config.TrustedHistoryName, err)
 	}
 	// A vault checks its own deposits, and under a genesis of rule version 3 only a forged deposit lacks a signature.
 	if domain.Vault != nil || domain.RuleVersion >= protocol.RuleVersion3 {
@@ -72,14 +49,50 @@ func recordTrustedHistory(
 	// Once this release may have run, a faulty host may have written deposits to every voter's state.
 	precedesUpgrade := history.Version == 0 && len(change.Updated) > 0
 	if !precedesUpgrade && len(history.Deposits) > len(previousDeposits) && total != confirmedTotal {
-		fmt.Fprintf(output, "Warning: the voters report new deposits without a signature, which were not recorded, so "+
-			"bridges may withhold bond payouts. If the custodian received %s before rule version 3, repeat this "+
-			"command with that amount as --deposit-total. Otherwise a host is compromised.\n", total)
 		history.Deposits = previousDeposits
-		return loaded.SetTrustedHistory(history, change)
+		if err := loaded.SetTrustedHistory(history, change); err != nil {
+			return err
+		}
+		return fmt.Errorf("the voters report new deposits without a signature, which %s omits, so bridges may withhold "+
+			"bond payouts. If the custodian received %s before rule version 3, repeat this command with that amount "+
+			"as --deposit-total. Otherwise a host is compromised", config.TrustedHistoryName, total)
 	}
 	fmt.Fprintf(output, "%s vouches for %d roots and for %d deposits, of %s in all. Install it only if the "+
 		"custodian has received that much.\n",
 		config.TrustedHistoryName, len(history.Roots), len(history.Deposits), total)
 	return loaded.SetTrustedHistory(history, change)
+}
+
+// readVotersHistory extends history by what a majority of the voters reports.
+func readVotersHistory(
+	ctx context.Context, loaded *deployment.Deployment, network config.Network, history *config.TrustedHistory,
+) error {
+	domain := loaded.Domain
+	endpoints := connect.Endpoints{ArbiterURLs: loaded.GetVoterURLs(), ArbiterCA: network.ArbiterCA}
+	arbiter, err := endpoints.NewClient(client.Options{GenesisHash: domain.GenesisHash, Signers: network.Signers})
+	if err != nil {
+		return err
+	}
+	defer arbiter.Close()
+	var voters []reconcile.HistorySource
+	for index := range endpoints.ArbiterURLs {
+		voters = append(voters, arbiter.SingleAttempt(index))
+	}
+	var nodes []reconcile.RootSource
+	for _, url := range opstack.RemoveDuplicateURLs(append(loaded.GetChainURLs(), network.GetRollupURLs()...)) {
+		node := opstack.NewNode(url, &domain.Genesis)
+		defer node.Close()
+		nodes = append(nodes, node)
+	}
+	// The first file describes an earlier release, which tolerated no faulty host, and whose epochs may be pruned.
+	isFirstFile := history.Version == 0 && domain.RuleVersion < protocol.RuleVersion3
+	previousRoots := slices.Clone(history.Roots)
+	err = reconcile.ExtendTrustedHistory(ctx, history, voters)
+	switch {
+	case isFirstFile && err != nil:
+		return reconcile.ExtendUncertifiedHistory(ctx, history, domain, voters, nodes)
+	case !isFirstFile && err == nil:
+		return reconcile.CheckNewLinks(ctx, previousRoots, history.Roots, nodes)
+	}
+	return err
 }

@@ -27,6 +27,7 @@ const (
 type HistorySource interface {
 	GetSummary(ctx context.Context) (protocol.Summary, error)
 	GetRoots(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
+	GetClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error)
 	GetCheckpoints(ctx context.Context, claimID protocol.Hash) ([]protocol.Hash, error)
 	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
 }
@@ -45,6 +46,12 @@ func toRootKey(root protocol.Root) rootKey {
 // reports it: the deposits without a signature, and each root without checkpoints with its parent. Until the rule
 // version is 3 it also adds the last root, because the upgraded rollup nodes may confirm no earlier one.
 func ExtendTrustedHistory(ctx context.Context, history *config.TrustedHistory, voters []HistorySource) error {
+	return extendHistory(ctx, history, voters, false)
+}
+
+func extendHistory(
+	ctx context.Context, history *config.TrustedHistory, voters []HistorySource, includesLast bool,
+) error {
 	summaries, err := queryVoters(voters, func(voter HistorySource) (protocol.Summary, error) {
 		ctx, cancel := context.WithTimeout(ctx, historyPageTimeout)
 		defer cancel()
@@ -64,7 +71,7 @@ func ExtendTrustedHistory(ctx context.Context, history *config.TrustedHistory, v
 	ruleVersion := findReached(func(s protocol.Summary) protocol.Uint64 { return s.RuleVersion })
 
 	roots, rootsError := queryVoters(voters, func(voter HistorySource) (map[rootKey]bool, error) {
-		return findUnlinkedRoots(ctx, voter, lastEpoch, ruleVersion < protocol.RuleVersion3)
+		return findUnlinkedRoots(ctx, voter, lastEpoch, includesLast || ruleVersion < protocol.RuleVersion3)
 	})
 	deposits, depositsError := queryVoters(voters, func(voter HistorySource) (map[protocol.Deposit]bool, error) {
 		return findUnsignedDeposits(ctx, voter, depositCount)
