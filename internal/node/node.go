@@ -45,7 +45,8 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	if err != nil {
 		return err
 	}
-	if len(c.RollupURLs) > 0 {
+	options.RootCheck.IsDisabled = c.UnsafeSkipRootCheck
+	if len(c.RollupURLs) > 0 && !c.UnsafeSkipRootCheck {
 		nodes, err := opstack.NewFailoverClient(c.RollupURLs, &options.Domain.Genesis)
 		if err != nil {
 			return fmt.Errorf("rollup_urls: %w", err)

@@ -17,6 +17,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/replica"
+	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/pki"
@@ -100,6 +101,7 @@ func startReplica(t testing.TB, domain *protocol.Domain) *replica.Replica {
 		Retention:       storage.DefaultRetention,
 		Logger:          newLogger(t),
 		Version:         "test",
+		RootCheck:       certify.CheckOptions{IsDisabled: true},
 	})
 	require.NoError(t, err)
 	runUntilCleanup(t, func(ctx context.Context) error { return started.Run(ctx, listener) })

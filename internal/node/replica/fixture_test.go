@@ -149,6 +149,7 @@ func (c *testCluster) addNode() *testNode {
 		ClientTLS: func(peer string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, peer) },
 		Retention: storage.Retention{Interval: 50 * time.Millisecond, PassCount: 10, EntryCount: 10},
 		Logger:    slog.New(slog.NewTextHandler(c.Output(), nil)).With("replica", name),
+		RootCheck: certify.CheckOptions{IsDisabled: true},
 	}
 	c.nodes = append(c.nodes, n)
 	c.Cleanup(func() {

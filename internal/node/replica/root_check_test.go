@@ -199,6 +199,18 @@ func TestRootIsCertifiedOnceTheRollupNodesAreRepaired(t *testing.T) {
 	c.nodes[2].waitForProblem("no root for epoch 1")
 }
 
+func TestVotersWithoutARollupNodeSignNothing(t *testing.T) {
+	c := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
+	for _, n := range c.nodes {
+		n.settings.RootCheck = certify.CheckOptions{}
+	}
+	c.startNodes()
+	root := c.resolveRoot(wrongRoot, protocol.Hash{})
+	c.nodes[0].requireUncertified(root, "rollup_urls is not set")
+	_, err := c.nodes[0].transitions.Certify(t.Context(), root.Epoch, 1)
+	require.Equal(t, protocol.ReasonNoQuorum, protocol.GetReason(err))
+}
+
 func TestAllVotersRestartAfterTheirNodesHavePruned(t *testing.T) {
 	c, rollupNodes := newCheckingCluster(t, 1, 2)
 	first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})

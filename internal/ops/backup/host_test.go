@@ -16,6 +16,7 @@ import (
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/nodetest"
 	"arbiter/internal/node/replica"
+	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/ops/backup/backuptest"
 	"arbiter/internal/platform/pki"
@@ -60,7 +61,7 @@ func startHost(t *testing.T, domain *protocol.Domain, dataDir string) *host {
 		ServerTLS:       identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator),
 		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
 		ElectionTimeout: replica.DefaultElectionTimeout, Retention: storage.DefaultRetention,
-		Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler), RootCheck: certify.CheckOptions{IsDisabled: true},
 	})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())

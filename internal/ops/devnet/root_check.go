@@ -11,7 +11,7 @@ import (
 // which no rollup node has.
 func (d *Devnet) DisableRootChecks() (err error) {
 	for _, instance := range d.GetInstances(deployment.Node) {
-		err = errors.Join(err, deployment.EditConfig(instance, func(c *node.Config) { c.RollupURLs = nil }))
+		err = errors.Join(err, deployment.EditConfig(instance, func(c *node.Config) { c.UnsafeSkipRootCheck = true }))
 	}
 	return err
 }

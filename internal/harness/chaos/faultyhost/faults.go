@@ -232,8 +232,8 @@ func (c *cluster) useWholeHost(ctx context.Context) error {
 func (c *cluster) disableRootCheck(ctx context.Context) error {
 	voter := c.findVictim(deployment.Node)
 	voter.Kill()
-	removeNodes := func(config *node.Config) { config.RollupURLs = nil }
-	if err := errors.Join(deployment.EditConfig(voter.Instance, removeNodes), voter.Start()); err != nil {
+	skipCheck := func(config *node.Config) { config.UnsafeSkipRootCheck = true }
+	if err := errors.Join(deployment.EditConfig(voter.Instance, skipCheck), voter.Start()); err != nil {
 		return err
 	}
 	return waitUntil(ctx, "the thief's voter is ready", voter.CheckReadiness)

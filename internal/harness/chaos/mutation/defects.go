@@ -87,7 +87,7 @@ var defects = []defect{
 		{"internal/rollup/access.go", "waitUntilCurrent(ctx context.Context) error {", "$0 return nil;"},
 	}},
 	{"voters-sign-unchecked", "stolen_host", faultyhost.PromiseComputedRoot, []substitution{
-		{"internal/node/replica/certify/checker.go", "return c.settings.ReadRoot != nil", "return false"},
+		{"internal/node/node.go", "options.RootCheck.IsDisabled =", "c.UnsafeSkipRootCheck = true; $0"},
 	}},
 	{"voters-sign-any-signers", "stolen_replica_certificate", faultyhost.PromiseGovernedSigners, []substitution{
 		{"internal/node/replica/signers.go", "if !a.isGoverned {", "if true {"},

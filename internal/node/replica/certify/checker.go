@@ -26,8 +26,10 @@ type ReadRoot = func(ctx context.Context, epoch protocol.Uint64) (ComputedRoot, 
 
 // CheckOptions is all that a voter trusts when it signs a root. None of it comes from the log.
 type CheckOptions struct {
-	// ReadRoot is nil for a replica without a rollup node, which signs every root that it has resolved.
+	// ReadRoot is nil for a replica without a rollup node, which signs only the genesis root.
 	ReadRoot ReadRoot
+	// IsDisabled makes the voter sign every root that it has resolved.
+	IsDisabled bool
 	// Signers are the addresses of which a majority can certify a root to this voter.
 	Signers []protocol.Address
 	// TrustedRoots are the roots that the operator vouches for.
@@ -97,7 +99,7 @@ func (c *checker) notify() {
 
 // canSign reports whether this voter may sign an entry of the archive.
 func (c *checker) canSign(archive tournament.Archive, root protocol.Root) bool {
-	return !c.hasNode() || (root.Epoch <= c.getConfirmedEpoch() && c.claims.isLinked(archive, root))
+	return c.settings.IsDisabled || (root.Epoch <= c.getConfirmedEpoch() && c.claims.isLinked(archive, root))
 }
 
 // waitForEpoch returns the last confirmed epoch, once that is at least epoch.
@@ -154,7 +156,7 @@ func (c *checker) confirmRoots(ctx context.Context) {
 // advance returns the newest entry of the archive that can be confirmed. That precedes previous only if the archive has
 // been replaced.
 func (c *checker) advance(archive tournament.Archive, previous protocol.Root) protocol.Root {
-	if !c.hasNode() {
+	if c.settings.IsDisabled {
 		summary, _ := c.options.State.Watch()
 		return protocol.Root{Epoch: summary.ResolvedEpoch, ClaimID: summary.ResolvedClaimID}
 	}

@@ -18,8 +18,16 @@ const probeInterval = time.Second
 // GetStatus says which roots this replica may sign, and what is wrong with its check.
 func (r *Roots) GetStatus() protocol.RootCheck {
 	status := protocol.RootCheck{ConfirmedEpoch: r.checker.getConfirmedEpoch(), Problem: *r.checker.problem.Load()}
-	if !r.checker.hasNode() && r.options.GetMembers().IsVoter(membership.ComputeID(r.options.Name)) {
-		status.Problem = "rollup_urls is not set, so this voter signs roots unchecked"
+	switch {
+	case r.checker.hasNode():
+	case !r.options.GetMembers().IsVoter(membership.ComputeID(r.options.Name)):
+		// No certificate waits for this replica.
+		summary, _ := r.options.State.Watch()
+		status.ConfirmedEpoch = summary.ResolvedEpoch
+	case r.checker.settings.IsDisabled:
+		status.Problem = "unsafe_skip_root_check is set, so this voter signs roots unchecked"
+	default:
+		status.Problem = "rollup_urls is not set, so this voter signs no root: run arbiter init --upgrade"
 	}
 	return status
 }

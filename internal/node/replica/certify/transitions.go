@@ -197,7 +197,7 @@ const (
 
 func (c *checker) findEvidence(archive tournament.Archive, parent, root protocol.Root) transitionEvidence {
 	switch {
-	case !c.hasNode():
+	case c.settings.IsDisabled:
 		return evidenceLink
 	case !c.canSign(archive, root) || !c.canSign(archive, parent):
 		return evidenceNone
