@@ -104,7 +104,7 @@ func loadCheckpoints(
 	}
 	defer rollup.Close()
 	readCheckpoints := func(ctx context.Context, node *opstack.Node) ([][]protocol.Hash, error) {
-		checkpoints, err := readSealedCheckpoints(ctx, node, parent, *epoch.InputsRoot)
+		checkpoints, err := readSealedCheckpoints(ctx, arbiter, node, parent, *epoch.InputsRoot)
 		return [][]protocol.Hash{checkpoints}, err
 	}
 	epochs, err := opstack.QueryMajorityList(ctx, rollup, slices.Equal, readCheckpoints)
@@ -132,18 +132,21 @@ func checkRootUnresolved(ctx context.Context, arbiter *client.Client, root proto
 
 // readSealedCheckpoints refuses a node of another chain, whose checkpoints would forfeit the bond.
 func readSealedCheckpoints(
-	ctx context.Context, node *opstack.Node, parent *protocol.Claim, seal protocol.Hash,
+	ctx context.Context, arbiter *client.Client, node *opstack.Node, parent *protocol.Claim, seal protocol.Hash,
 ) ([]protocol.Hash, error) {
 	epochs, err := node.GetEpochs(ctx, parent.Epoch+1, 1)
 	if err != nil {
 		return nil, err
 	}
 	root, err := node.GetEpochRoot(ctx, parent.Epoch)
+	if errors.Is(err, opstack.ErrPruned) {
+		root, err = parent.Root, checkParentCertified(ctx, arbiter, parent)
+	}
 	inputsRoot := epochs[0].InputsRoot
 	switch {
-	case err != nil && !errors.Is(err, opstack.ErrPruned):
+	case err != nil:
 		return nil, err
-	case err == nil && root != parent.Root:
+	case root != parent.Root:
 		return nil, fmt.Errorf("parent claim has root %s, but the rollup node has %s for epoch %d",
 			parent.Root, root, parent.Epoch)
 	case inputsRoot != nil && *inputsRoot != seal:
@@ -151,4 +154,14 @@ func readSealedCheckpoints(
 			seal, inputsRoot, parent.Epoch+1)
 	}
 	return epochs[0].Checkpoints, nil
+}
+
+// checkParentCertified returns an error unless the voters' rollup nodes have computed the root of parent.
+func checkParentCertified(ctx context.Context, arbiter *client.Client, parent *protocol.Claim) error {
+	certified, err := arbiter.GetRoot(ctx, parent.Epoch)
+	if err == nil && certified != nil && certified.Root == parent.Root {
+		return nil
+	}
+	return fmt.Errorf("the rollup node has pruned epoch %d, and no certificate confirms the parent claim's root %s",
+		parent.Epoch, parent.Root)
 }

@@ -2,7 +2,7 @@
 // if:
 //
 //   - It reports every block of the epoch as finalized. Safe blocks can still be replaced.
-//   - It has the parent claim's root before the epoch, unless it has pruned that block.
+//   - It has the parent claim's root before the epoch, or has pruned that block and the root is certified.
 //   - Its inputs equal the seal, if it reports them. The reference rollup does, and op-node does not.
 //
 // # Resolved roots
@@ -14,6 +14,6 @@
 //
 // This comparison never leaves an epoch undefended. The first proposal waits for the newest 8 roots and for as many
 // more as take 250 ms, but no longer than a quarter of W or 2 s once a node answers. The rest continues in the
-// background. So an agent can propose before it finds an old wrong root, or on a parent that its nodes have pruned. The
-// monitor compares all history, and reports what it can't.
+// background. So an agent can propose before it finds an old wrong root, but only on a confirmed parent, which risks no
+// bond. The monitor compares all history, and reports what it can't.
 package agent

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -106,12 +108,14 @@ type fixture struct {
 	// wrongEpoch, if positive, has resolved to a wrong root.
 	wrongEpoch protocol.Uint64
 	rules      protocol.Rules
-	// pendingClaims holds the claims that getEpochs lists.
+	// pendingClaims holds the claims that getChildClaims lists.
 	pendingClaims []protocol.Claim
 	// hasFalseSeals gives every epoch inputs that no node has.
 	hasFalseSeals bool
 	// record is that of an earlier run.
 	record HistoryRecord
+	// isProposer leaves Tracker.Executors nil, and hasNoExecutors fails every job.
+	isProposer, hasNoExecutors bool
 }
 
 // newSummary returns a summary whose resolved claim has the correct root and an ID that no chain contains.
@@ -130,6 +134,9 @@ func (f *fixture) startTracker(t *testing.T, summary protocol.Summary) View {
 	genesis := &protocol.Genesis{BlocksPerEpoch: 1, BlocksPerSegment: 1, WindowMs: 5000}
 	f.tracker = newTracker(genesis, f, nodes, summary)
 	f.tracker.SetHistoryRecord(f.record)
+	if !f.isProposer {
+		f.tracker.Executors = f
+	}
 	go func() { _ = f.tracker.run(t.Context()) }()
 	return f.waitForView()
 }
@@ -166,22 +173,19 @@ func (f *fixture) getEpochs(_ context.Context, firstEpoch protocol.Uint64, limit
 		if f.hasFalseSeals {
 			listed.InputsRoot = &protocol.Hash{}
 		}
-		for _, claim := range f.pendingClaims {
-			if claim.Epoch == epoch {
-				listed.Claims = append(listed.Claims, claim)
-				listed.ClaimCount++
-			}
-		}
 		epochs = append(epochs, listed)
 	}
 	return epochs, nil
 }
 
-// getClaim knows the resolved claims of newSummary.
+// getClaim knows pendingClaims and the resolved claims of newSummary.
 func (f *fixture) getClaim(_ context.Context, id protocol.Hash) (claim *protocol.Claim, _ error) {
 	epoch := protocol.Uint64(binary.BigEndian.Uint64(id[:]))
 	if id == computeRoot(epoch, 9) {
 		claim = &protocol.Claim{Epoch: epoch, Status: protocol.StatusResolved}
+	}
+	if slices.ContainsFunc(f.pendingClaims, func(pending protocol.Claim) bool { return pending.ID == id }) {
+		claim = &protocol.Claim{ID: id, Status: protocol.StatusPending}
 	}
 	return claim, nil
 }
@@ -191,3 +195,34 @@ func (f *fixture) getRules(context.Context) (protocol.Rules, error) {
 	defer f.mutex.Unlock()
 	return f.rules, nil
 }
+
+// getChildClaims lists one claim per page. A pending claim is the child of each known claim of the epoch before it.
+func (f *fixture) getChildClaims(
+	_ context.Context, parent protocol.Hash, cursor protocol.Uint64, _ int,
+) (page protocol.Page[protocol.Claim], _ error) {
+	for index := cursor; int(index) < len(f.pendingClaims) && page.Next == nil; index++ {
+		claim := f.pendingClaims[index]
+		isParent := func(other protocol.Claim) bool { return other.ID == parent && other.Epoch+1 == claim.Epoch }
+		if parent == computeRoot(claim.Epoch-1, 9) || slices.ContainsFunc(f.pendingClaims, isParent) {
+			page = protocol.Page[protocol.Claim]{Items: []protocol.Claim{claim}, Next: new(index + 1)}
+		}
+	}
+	return page, nil
+}
+
+func (f *fixture) findCertifiedRoot(_ context.Context, epoch protocol.Uint64) *protocol.Root {
+	if f.wrongEpoch > 0 && epoch >= f.wrongEpoch {
+		return nil
+	}
+	return &protocol.Root{Epoch: epoch, Root: computeRoot(epoch, 0), ClaimID: computeRoot(epoch, 9)}
+}
+
+func (f *fixture) ComputePostRoot(ctx context.Context, claim *Claim, _ protocol.Uint64) (protocol.Hash, error) {
+	service.Sleep(ctx, 100*time.Millisecond)
+	if f.hasNoExecutors || claim.ParentRoot != computeRoot(claim.Epoch-1, 0) {
+		return protocol.Hash{}, errors.New("no executor has a witness for the pre-root")
+	}
+	return computeRoot(claim.Epoch, 0), nil
+}
+
+func (f *fixture) GetSlotCount() int { return 1 }

@@ -22,7 +22,7 @@ func (t *Tracker) extendChain() {
 	for view.Chain.LastEpoch < view.SealedEpoch {
 		epoch := view.Chain.LastEpoch + 1
 		checkpoints, err := t.judgeEpoch(epoch, view.Chain.LastRoot)
-		if err != nil {
+		if err := errors.Join(err, t.checkParent()); err != nil {
 			view.Err = err
 			break
 		}

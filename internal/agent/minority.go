@@ -6,32 +6,93 @@ import (
 	"slices"
 	"time"
 
+	"arbiter/client"
 	"arbiter/protocol"
 )
 
 // Without a majority of its nodes an agent waits, because a wrong claim forfeits its bond. This file holds the one
-// exception: once a rival claim is half a window from resolving, the agent follows a node that has answered. A dispute
-// then lets a proof decide the epoch, whereas silence would let the rival resolve unchecked.
+// exception, which only a prover makes: once a rival claim is half a window from resolving, the executors check the
+// claim of each node that has answered, and the prover follows a claim whose every segment has a receipt.
+//
+// If the receipts are still missing shortly before the rival resolves, the prover follows a claim that none has
+// refuted. That risks the bond, whereas silence would let the rival resolve unchecked.
 
-// rivalCheckInterval is the time between two searches for a rival claim while the nodes have no majority.
-const rivalCheckInterval = 200 * time.Millisecond
+const (
+	// rivalCheckInterval is the time between two searches for a rival claim while the nodes have no majority.
+	rivalCheckInterval = 200 * time.Millisecond
+	// The checks start W / checkLeadDivisor before a rival can resolve, and time out W / timeoutLeadDivisor before.
+	checkLeadDivisor   = 2
+	timeoutLeadDivisor = 8
+	// minProposalLead is the time that late checks leave for the proposal.
+	minProposalLead = 2 * time.Second
+)
 
 // opposeRivals runs until ctx ends.
 func (t *Tracker) opposeRivals(ctx context.Context) {
-	for ticks := time.Tick(rivalCheckInterval); Receive(ctx, ticks); {
-		view, chains := t.listMinorityChains()
-		claims := t.findOpposingClaims(ctx, view, chains)
-		t.mutex.Lock()
-		if len(claims) > 0 && t.view.Generation == view.Generation && t.view.Chain.LastID == view.Chain.LastID {
-			for _, claim := range claims {
-				t.view.Chain.AppendSealedEpoch(claim.InputsRoot, claim.Checkpoints)
-			}
-			t.requireAllVotes(t.view.Chain.LastEpoch)
-			t.extendChain()
-			t.notifyWatchers()
-		}
-		t.mutex.Unlock()
+	if t.Executors == nil {
+		return
 	}
+	checks := &claimChecks{executors: t.Executors, byClaimID: map[protocol.Hash]*claimCheck{}}
+	defer checks.workers.Wait()
+	for ticks := time.Tick(rivalCheckInterval); Receive(ctx, ticks); {
+		for hasAdvanced := true; hasAdvanced; {
+			view, chains := t.listMinorityChains()
+			hasAdvanced = t.appendMinorityClaims(view, t.selectMinorityClaims(ctx, view, chains, checks))
+		}
+	}
+}
+
+// appendMinorityClaims extends the chain, unless it has changed since view, and reports whether it has.
+func (t *Tracker) appendMinorityClaims(view View, claims []*Claim) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(claims) == 0 || t.view.Generation != view.Generation || t.view.Chain.LastID != view.Chain.LastID {
+		return false
+	}
+	for _, claim := range claims {
+		t.view.Chain.AppendSealedEpoch(claim.InputsRoot, claim.Checkpoints)
+	}
+	t.requireAllVotes(t.view.Chain.LastEpoch)
+	t.extendChain()
+	t.notifyWatchers()
+	return true
+}
+
+// selectMinorityClaims returns the prefix of one of the chains that the agent must follow now, or nil.
+func (t *Tracker) selectMinorityClaims(ctx context.Context, view View, chains []Chain, checks *claimChecks) []*Claim {
+	checks.retainChecks(chains)
+	chains = slices.DeleteFunc(chains, func(chain Chain) bool { return checks.hasVerdict(chain, verdictRefuted) })
+	window := view.Rules.Parameters.Window()
+	checkHorizonMs := t.getHorizonMs(window / checkLeadDivisor)
+	isUnconfirmed := func(chain Chain) bool { return !checks.hasVerdict(chain, verdictConfirmed) }
+	if confirmed := slices.DeleteFunc(slices.Clone(chains), isUnconfirmed); len(confirmed) > 0 {
+		claims := t.findOpposingClaims(ctx, confirmed, checkHorizonMs)
+		return claims[:min(len(claims), 1)]
+	}
+	if t.findOpposingClaims(ctx, chains, checkHorizonMs) == nil {
+		return nil
+	}
+	checks.startChecks(ctx, chains)
+	// Checks that start late get about half of the remaining time.
+	timeoutHorizonMs := t.getHorizonMs(min(window/timeoutLeadDivisor, minProposalLead+time.Since(checks.startTime)))
+	if errors.Is(view.Err, errParentUnconfirmed) && !t.hasNodeWithRoot(view.Chain) {
+		return nil
+	}
+	return t.findOpposingClaims(ctx, t.selectPlausibleChains(ctx, chains), timeoutHorizonMs)
+}
+
+// hasNodeWithRoot reports whether any node has reported the last root of chain.
+func (t *Tracker) hasNodeWithRoot(chain Chain) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.sources, func(s *source) bool { return s.hasLastRoot(chain) })
+}
+
+// getHorizonMs returns the arbiter time that is lead from now.
+func (t *Tracker) getHorizonMs(lead time.Duration) protocol.Uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.nowMs + protocol.Uint64(lead.Milliseconds())
 }
 
 // listMinorityChains returns the view, and each node's continuation of its chain. It omits the answers that the other
@@ -72,57 +133,61 @@ func (t *Tracker) isRefutedByMajority(epoch protocol.Uint64, parentRoot, seal pr
 
 // findOpposingClaims returns the shortest prefix of one of the chains whose last claim has an urgent rival, or nil.
 // It searches all their epochs, because a wrong child can resolve in the same instant as its correct parent.
-func (t *Tracker) findOpposingClaims(ctx context.Context, view View, chains []Chain) []*Claim {
-	for nextEpoch := view.Chain.LastEpoch + 1; len(chains) > 0; {
-		epochs, err := t.arbiter.getEpochs(ctx, nextEpoch, maxSealsPerQuery)
-		if err != nil || len(epochs) == 0 {
-			return nil
-		}
-		t.mutex.Lock()
-		horizonMs := t.nowMs + view.Rules.Parameters.WindowMs/2
-		t.mutex.Unlock()
-		for _, epoch := range epochs {
-			chains = selectPlausibleChains(chains, &epoch)
-			for _, chain := range chains {
-				if hasUrgentRival(&epoch, chain.FindClaim(epoch.Epoch).ID, horizonMs) {
-					return chain.Claims[:epoch.Epoch-view.Chain.LastEpoch]
-				}
+func (t *Tracker) findOpposingClaims(ctx context.Context, chains []Chain, horizonMs protocol.Uint64) []*Claim {
+	for _, chain := range chains {
+		for index, own := range chain.Claims {
+			hasRival, isPending := t.searchTournament(ctx, own, horizonMs)
+			if hasRival {
+				return chain.Claims[:index+1]
+			}
+			if !isPending {
+				break // The claim has no children.
 			}
 		}
-		nextEpoch += protocol.Uint64(len(epochs))
 	}
 	return nil
 }
 
-// selectPlausibleChains keeps the chains that reach an epoch. If a vanguard has endorsed the claim of some, it keeps
-// only those, so that one wrong node and one dead node forfeit no bond against the correct claim.
-func selectPlausibleChains(chains []Chain, epoch *protocol.Epoch) []Chain {
-	var all, endorsed []Chain
-	for _, chain := range chains {
-		own := chain.FindClaim(epoch.Epoch)
-		if own == nil {
-			continue
-		}
-		all = append(all, chain)
-		if slices.ContainsFunc(epoch.Claims, func(c protocol.Claim) bool { return c.ID == own.ID && c.Endorsed }) {
-			endorsed = append(endorsed, chain)
-		}
+// searchTournament reports whether a sibling of own could resolve by horizonMs, and if not, whether own is pending.
+// Both are false after an error.
+func (t *Tracker) searchTournament(
+	ctx context.Context, own *Claim, horizonMs protocol.Uint64,
+) (hasRival, isPending bool) {
+	getPage := func(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Claim], error) {
+		return t.arbiter.getChildClaims(ctx, own.Parent, cursor, limit)
 	}
-	if len(endorsed) > 0 {
-		return endorsed
-	}
-	return all
-}
-
-// hasUrgentRival reports whether a claim of the epoch other than ownID could resolve by horizonMs.
-func hasUrgentRival(epoch *protocol.Epoch, ownID protocol.Hash, horizonMs protocol.Uint64) bool {
-	// An unlisted claim is younger than the listed ones, and may be endorsed.
-	isListComplete := epoch.ClaimCount == protocol.Uint64(len(epoch.Claims))
-	return slices.ContainsFunc(epoch.Claims, func(claim protocol.Claim) bool {
+	readCount := 0
+	for claim, err := range client.IterateItems(ctx, getPage, 0) {
+		if err != nil {
+			return false, false
+		}
+		if readCount++; readCount > protocol.MaxListedClaims && claim.DeadlineMs > horizonMs {
+			break // The remaining claims and their children are younger.
+		}
 		deadlineMs := claim.DeadlineMs
-		if isListComplete && claim.NeedsEndorsement() {
+		if claim.NeedsEndorsement() {
 			deadlineMs = claim.FallbackDeadlineMs
 		}
-		return claim.ID != ownID && deadlineMs <= horizonMs
+		if claim.ID != own.ID && deadlineMs <= horizonMs {
+			return true, false
+		}
+		isPending = isPending || claim.ID == own.ID
+	}
+	return false, isPending
+}
+
+// selectPlausibleChains returns the chains that may be followed without receipts: those that contradict no pending
+// claim of another chain. So one wrong node and one dead node forfeit no bond against the correct claim.
+func (t *Tracker) selectPlausibleChains(ctx context.Context, chains []Chain) []Chain {
+	return slices.DeleteFunc(slices.Clone(chains), func(chain Chain) bool {
+		return slices.ContainsFunc(chains, func(other Chain) bool {
+			for index := range min(len(chain.Claims), len(other.Claims)) {
+				if id := other.Claims[index].ID; id != chain.Claims[index].ID {
+					claim, err := t.arbiter.getClaim(ctx, id)
+					return err != nil || (claim != nil && claim.Status == protocol.StatusPending)
+				}
+			}
+			return false
+		})
 	})
 }

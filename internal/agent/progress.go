@@ -115,6 +115,7 @@ func (t *Tracker) advanceResolution(resolved Chain) {
 		t.discardChain()
 		return
 	}
+	t.confirmedClaimID = claim.ID
 	view.Chain.Claims = view.Chain.GetClaimsAfter(resolved.LastEpoch)
 	if view.BackedEpoch < resolved.LastEpoch {
 		view.BackedEpoch = resolved.LastEpoch

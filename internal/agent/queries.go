@@ -50,6 +50,22 @@ func (a *Agent) getClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim
 	return a.Arbiter.GetClaim(ctx, id)
 }
 
+func (a *Agent) getChildClaims(
+	ctx context.Context, parent protocol.Hash, cursor protocol.Uint64, limit int,
+) (protocol.Page[protocol.Claim], error) {
+	return a.Arbiter.GetChildClaims(ctx, parent, cursor, limit)
+}
+
+// findCertifiedRoot makes single attempts, because a root may never get a certificate.
+func (a *Agent) findCertifiedRoot(ctx context.Context, epoch protocol.Uint64) *protocol.Root {
+	for _, replica := range a.replicas {
+		if root, err := replica.GetRoot(ctx, epoch); err == nil && root != nil {
+			return root
+		}
+	}
+	return nil
+}
+
 func (a *Agent) getRules(ctx context.Context) (protocol.Rules, error) {
 	config, err := a.Arbiter.GetConfig(ctx)
 	return config.Rules, err

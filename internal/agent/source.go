@@ -215,3 +215,8 @@ func (s *source) checkRoot(epoch protocol.Uint64, expected protocol.Hash) error 
 	}
 	return nil
 }
+
+func (s *source) hasLastRoot(chain Chain) bool {
+	root, isKnown := s.roots[chain.LastEpoch]
+	return isKnown && root == chain.LastRoot
+}

@@ -22,6 +22,11 @@ type RollupNode interface {
 type arbiterReader interface {
 	getEpochs(ctx context.Context, firstEpoch protocol.Uint64, limit int) ([]protocol.Epoch, error)
 	getClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error)
+	getChildClaims(
+		ctx context.Context, parent protocol.Hash, cursor protocol.Uint64, limit int,
+	) (protocol.Page[protocol.Claim], error)
+	// findCertifiedRoot returns nil if no replica serves a valid certificate for the epoch.
+	findCertifiedRoot(ctx context.Context, epoch protocol.Uint64) *protocol.Root
 	getRules(ctx context.Context) (protocol.Rules, error)
 }
 
@@ -30,10 +35,13 @@ type position struct{ eventCount, submissionCount protocol.Uint64 }
 
 // Tracker derives the correct chain from the arbiter's progress and the rollup nodes. It is safe for concurrent use.
 //
-// Each rollup node has a goroutine of its own, so none waits for another. Four more read the seals, read the rules,
-// verify the resolved roots and watch for rival claims. Whichever learns something calls extendChain under the mutex.
-// No I/O holds the mutex.
+// Each rollup node has a goroutine of its own, so none waits for another. Five more read the seals, the rules and
+// certificates, verify the resolved roots and watch for rival claims. Whichever learns something calls extendChain
+// under the mutex. No I/O holds the mutex.
 type Tracker struct {
+	// Executors is nil unless the agent is a prover. Set it before Agent.Run.
+	Executors Executors
+
 	genesis *protocol.Genesis
 	arbiter arbiterReader
 	sources []*source
@@ -43,7 +51,9 @@ type Tracker struct {
 	changed chan struct{}
 	// resolved is the empty chain that ends at the resolved claim.
 	resolved Chain
-	position position
+	// confirmedClaimID is the last resolved claim that was in the chain, or whose certificate has been read.
+	confirmedClaimID protocol.Hash
+	position         position
 	// configVersion is the newest version that the arbiter has reported. view.Rules may be older.
 	configVersion protocol.Uint64
 	// seals holds inputs roots of unresolved epochs.
@@ -119,6 +129,7 @@ func (t *Tracker) run(ctx context.Context) error {
 	tasks.Go(func() { t.repeatAfterChanges(ctx, t.loadRules) })
 	tasks.Go(func() { t.repeatAfterChanges(ctx, (&historyCheck{tracker: t}).verifyRoots) })
 	tasks.Go(func() { t.opposeRivals(ctx) })
+	tasks.Go(func() { t.pollCertificates(ctx) })
 	tasks.Wait()
 	return ctx.Err()
 }

@@ -87,8 +87,5 @@ func (t *Tracker) findDivergence() error {
 
 // isResolvedRootConfirmed reports whether a majority has the last resolved root, which commits to all earlier blocks.
 func (t *Tracker) isResolvedRootConfirmed() bool {
-	return t.isTrueForMajority(func(s *source) bool {
-		root, isKnown := s.roots[t.resolved.LastEpoch]
-		return isKnown && root == t.resolved.LastRoot
-	})
+	return t.isTrueForMajority(func(s *source) bool { return s.hasLastRoot(t.resolved) })
 }

@@ -166,6 +166,10 @@ func (p *pool) verifyReceipt(job *schedule.Job, receipt *protocol.Receipt) error
 	if err := p.verifySigner(receipt); err != nil {
 		return err
 	}
+	if job.Kind == jobCheck {
+		job = new(*job)
+		job.PostRoot = receipt.PostRoot
+	}
 	if job.IsProvenBy(receipt) && receipt.Beneficiary == p.config.RewardAddress {
 		return nil
 	}

@@ -56,6 +56,7 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	p.Observer = p
 	p.pool = newPool(&config, p.Domain, p.getRules, p.Logger)
 	p.pool.reportContradiction = p.Tracker.Rejudge
+	p.Tracker.Executors = p.pool
 	defer p.pool.close()
 	p.store, p.options.Receipts, err = openReceiptStore(string(config.DataDir), p.Domain, p.pool.isReceiptUsable)
 	if err != nil {

@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/protocol"
+)
+
+func TestWrongMinorityCostsNoBondAndIsOpposed(t *testing.T) {
+	// The window is 5 s and the arbiter's time is 0.
+	correct := protocol.Claim{
+		ID: computeClaimID(0), Epoch: 1, Status: protocol.StatusPending, DeadlineMs: 2000, Endorsed: true,
+	}
+	wrong, other, overdueCorrect := correct, correct, correct
+	wrong.ID = computeClaimID(1)
+	other.ID = computeClaimID(2)
+	overdueCorrect.DeadlineMs = 0
+	overdueOther := other
+	overdueOther.DeadlineMs = 0
+	decoy := protocol.Claim{Epoch: 1, Status: protocol.StatusPending, FallbackDeadlineMs: 60_000}
+	for name, test := range map[string]struct {
+		secondNode                 nodeState
+		claims                     []protocol.Claim
+		isProposer, hasNoExecutors bool
+		expectedEpoch              protocol.Uint64
+	}{
+		"proposer with only a wrong node":  {claims: []protocol.Claim{overdueCorrect}, isProposer: true},
+		"prover with only a wrong node":    {claims: []protocol.Claim{correct}},
+		"no receipts, but time left":       {claims: []protocol.Claim{correct}, hasNoExecutors: true},
+		"a rival that no node has":         {secondNode: healthyNode, claims: []protocol.Claim{other}, expectedEpoch: 1},
+		"an endorsement of the wrong node": {secondNode: healthyNode, claims: []protocol.Claim{wrong}, expectedEpoch: 1},
+		"older claims hide the correct one": {
+			secondNode: healthyNode, hasNoExecutors: true, expectedEpoch: 1,
+			claims: []protocol.Claim{decoy, decoy, decoy, decoy, overdueOther, overdueCorrect},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := &fixture{
+					nodes: []nodeState{lyingNode, test.secondNode, emptyNode}, pendingClaims: test.claims,
+					isProposer: test.isProposer, hasNoExecutors: test.hasNoExecutors,
+				}
+				f.startTracker(t, newSummary(1, 0, 3))
+				require.Equal(t, computeRoot(test.expectedEpoch, 0), f.waitForView().Chain.LastRoot)
+			})
+		})
+	}
+}
+
+func TestPrunedParentWithoutACertificateIsNotExtended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{
+			nodes: []nodeState{{finalizedEpoch: 99, firstRetainedEpoch: 51}}, wrongEpoch: 50,
+			pendingClaims: []protocol.Claim{{Epoch: 51}},
+		}
+		summary := newSummary(1, 50, 52)
+		summary.ResolvedRoot = computeRoot(50, 2)
+		f.startTracker(t, summary)
+		time.Sleep(time.Minute)
+		view := f.waitForView()
+		require.Empty(t, view.Chain.Claims)
+		require.ErrorContains(t, view.Err, "certificate")
+	})
+}
