@@ -33,7 +33,8 @@ type Pauser struct {
 	// getReason is nil until Run.
 	getReason func() string
 	// nextCheck is the time of the next request while there is no reason to pause.
-	nextCheck time.Time
+	nextCheck      time.Time
+	lastPausedTime time.Time
 }
 
 // NewPauser returns a pauser whose transactions signer pays for.
@@ -59,6 +60,9 @@ func (p *Pauser) Run(ctx context.Context, getReason func() string) {
 	p.getReason = getReason
 	_ = p.poller.Run(ctx) // No error is fatal.
 }
+
+// GetLastPausedTime returns when the pauser last saw the portal paused. Only Run's getReason may call it.
+func (p *Pauser) GetLastPausedTime() time.Time { return p.lastPausedTime }
 
 func (p *Pauser) runRoundIfDue(ctx context.Context) error {
 	reason := p.getReason()
@@ -91,6 +95,7 @@ func (p *Pauser) runRound(ctx context.Context, reason string) error {
 		return CheckHeadAge(head)
 	}
 	if isPaused {
+		p.lastPausedTime = time.Now()
 		isDue, err := contracts.isExtensionDue(ctx, head, reason != "")
 		if err != nil || !isDue {
 			return errors.Join(CheckHeadAge(head), err)

@@ -60,6 +60,8 @@ type alert struct {
 	monitor  *monitor
 	name     string
 	isFiring atomic.Bool
+	// updateTime is that of the last setProblem. It is set if isFiring is.
+	updateTime atomic.Pointer[time.Time]
 }
 
 func (m *monitor) newAlert(name string) *alert { return &alert{monitor: m, name: name} }
@@ -67,6 +69,7 @@ func (m *monitor) newAlert(name string) *alert { return &alert{monitor: m, name:
 // setProblem fires the alert, or ends it if problem is empty.
 func (a *alert) setProblem(problem string) {
 	isFiring := problem != ""
+	a.updateTime.Store(new(time.Now()))
 	wasFiring := a.isFiring.Swap(isFiring)
 	value := 0.0
 	if isFiring {
@@ -79,6 +82,16 @@ func (a *alert) setProblem(problem string) {
 	case wasFiring && !isFiring:
 		a.monitor.Logger.Info("alert has ended", "alert", a.name)
 	}
+}
+
+// needsAction reports whether the alert fires, and has been confirmed recently or since lastActionTime. An alert keeps
+// its state while its source is unreachable, which is no reason to act a second time.
+func (a *alert) needsAction(lastActionTime time.Time) bool {
+	if !a.isFiring.Load() {
+		return false
+	}
+	updateTime := *a.updateTime.Load()
+	return updateTime.After(lastActionTime) || time.Since(updateTime) < 2*time.Duration(a.monitor.settings.Interval)
 }
 
 // errUnjudged keeps an alert's state while an epoch can't be judged. The agent's own readiness reports that.

@@ -64,7 +64,7 @@ func (m *monitor) addPortalPause(roots *wrongRoots, bridgePaused *alert) (err er
 		if wrongGame.isFiring.Load() {
 			return "a root on L1 is wrong or cannot be verified"
 		}
-		if bridgePaused.isFiring.Load() {
+		if bridgePaused.needsAction(m.portal.GetLastPausedTime()) {
 			return "the arbiter's bridge is paused or a root is denied"
 		}
 		return ""

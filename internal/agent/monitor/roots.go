@@ -21,6 +21,7 @@ func (m *monitor) addRootChecks(historyRollup *opstack.Client) (*wrongRoots, err
 	if err != nil {
 		return nil, err
 	}
+	m.addCheck("save_wrong_root", wrong.saveClaim).getTrigger = wrong.getChanged
 	history := &historyCheck{file: newStateFile[protocol.Root](m, "verified_root")}
 	history.cursor = rootCursor{monitor: m, rollup: historyRollup, wrong: wrong}
 	history.cursor.last, err = history.file.LoadValue()
@@ -55,10 +56,10 @@ func (c *rootCursor) followRecentEpochs(ctx context.Context) error {
 	for err == nil && c.last.Epoch < resolvedEpoch {
 		_, err = c.compareNextEpochs(ctx, resolvedEpoch)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		c.wrong.recordComparison(1, audit.Comparison{})
 	}
-	return c.wrong.recordComparison(1, audit.Comparison{})
+	return err
 }
 
 // resetIfHistoryChanged returns the last resolved epoch. It moves the cursor to epoch 0 if the arbiter or the rollup
@@ -98,12 +99,10 @@ func (c *rootCursor) hasLastRootChanged(ctx context.Context) (bool, error) {
 func (c *rootCursor) compareNextEpochs(ctx context.Context, lastEpoch protocol.Uint64) (audit.Comparison, error) {
 	firstEpoch := c.last.Epoch + 1
 	comparison, err := audit.CompareRoots(ctx, c.monitor.Arbiter, c.rollup, firstEpoch, lastEpoch)
-	if err == nil {
-		err = c.wrong.recordComparison(firstEpoch, comparison)
-	}
 	if err != nil {
 		return comparison, fmt.Errorf("compare epoch %d: %w", firstEpoch, err)
 	}
+	c.wrong.recordComparison(firstEpoch, comparison)
 	c.last = comparison.Last
 	return comparison, nil
 }

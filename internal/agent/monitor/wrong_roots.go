@@ -1,23 +1,24 @@
 package monitor
 
 import (
+	"context"
 	"sync"
 
 	"arbiter/internal/audit"
-	"arbiter/internal/platform/atomicfile"
 	"arbiter/protocol"
 )
 
 // wrongRoots holds the most severe wrong claim that has resolved: the first with a wrong root, or else the first.
 // It is safe for concurrent use.
 type wrongRoots struct {
-	file atomicfile.JSONFile[audit.WrongClaim]
+	// The goroutine of saveClaim owns these two fields, so that a stalled disk delays no pause.
+	saveValue func(audit.WrongClaim) error
+	saved     audit.WrongClaim
 
 	mutex sync.Mutex
 	alert *alert
 	// claim has epoch 0 if no claim is known to be wrong.
 	claim audit.WrongClaim
-	saved audit.WrongClaim
 	// isLoaded is set while claim comes from an earlier run, whose rollup node the operator may have replaced.
 	isLoaded bool
 	// changed closes when claim changes.
@@ -25,11 +26,12 @@ type wrongRoots struct {
 }
 
 func loadWrongRoots(m *monitor) (w *wrongRoots, err error) {
+	file := newStateFile[audit.WrongClaim](m, AlertWrongRootResolved)
 	w = &wrongRoots{
-		file:  newStateFile[audit.WrongClaim](m, AlertWrongRootResolved),
-		alert: m.newAlert(AlertWrongRootResolved), isLoaded: true, changed: make(chan struct{}),
+		saveValue: file.SaveValue,
+		alert:     m.newAlert(AlertWrongRootResolved), isLoaded: true, changed: make(chan struct{}),
 	}
-	w.saved, err = w.file.LoadValue()
+	w.saved, err = file.LoadValue()
 	w.claim = w.saved
 	if w.claim.Epoch != 0 {
 		w.alert.setProblem(w.claim.Detail)
@@ -50,9 +52,10 @@ func (w *wrongRoots) getChanged() <-chan struct{} {
 }
 
 // recordComparison updates the alert with the result for the epochs from firstEpoch.
-func (w *wrongRoots) recordComparison(firstEpoch protocol.Uint64, comparison audit.Comparison) error {
+func (w *wrongRoots) recordComparison(firstEpoch protocol.Uint64, comparison audit.Comparison) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	previous := w.claim
 	if w.isLoaded && !comparison.IsPruned && firstEpoch <= w.claim.Epoch && w.claim.Epoch <= comparison.Last.Epoch {
 		w.claim = audit.WrongClaim{}
 	}
@@ -63,15 +66,23 @@ func (w *wrongRoots) recordComparison(firstEpoch protocol.Uint64, comparison aud
 		}
 	}
 	w.alert.setProblem(w.claim.Detail)
-	if w.claim == w.saved {
+	if w.claim != previous {
+		close(w.changed)
+		w.changed = make(chan struct{})
+	}
+}
+
+// saveClaim stores the claim if it has changed. A monitor that crashes first finds the claim again, because its record
+// of the verified history ends before it.
+func (w *wrongRoots) saveClaim(context.Context) error {
+	claim := w.getWrongClaim()
+	if claim == w.saved {
 		return nil
 	}
-	close(w.changed)
-	w.changed = make(chan struct{})
-	if err := w.file.SaveValue(w.claim); err != nil {
+	if err := w.saveValue(claim); err != nil {
 		return err
 	}
-	w.saved = w.claim
+	w.saved = claim
 	return nil
 }
 
