@@ -25,31 +25,59 @@ var errPlainWithdrawal = fmt.Errorf("%w: a plain transfer to the message passer 
 	"lose it: call initiateWithdrawal with a gas limit of %d",
 	chain.ErrInvalidTransaction, opstack.DefaultGasLimit, opstack.SafeGasLimit)
 
+var errLogMismatch = fmt.Errorf("%w: no majority of the rollup nodes has this node's blocks; use another node",
+	ErrChainMismatch)
+
 // chainAccess gives users the same answers on every node. It is safe for concurrent use.
 type chainAccess struct {
 	store *store
 	log   *group.Log
+	// withLog is active while compareWithGroup reports a mismatch.
+	withLog        *disagreement
+	checkCanSettle func() error
 	// senders maps the protocol.Address of each sender with a transaction in flight to a channel that is closed at its
 	// end. The sender's next transaction is then checked against the nonce after that one.
 	senders sync.Map
 }
 
-// waitUntilCurrent returns nil once the store has every block that any node had served before the call.
+// waitUntilCurrent returns nil once the store has every block that any node had served before the call, unless its
+// chain is not the one that the group commits and the arbiter settles.
 func (a *chainAccess) waitUntilCurrent(ctx context.Context) error {
-	_, err := a.waitForCommittedBlock(ctx)
-	return err
+	if a.withLog.isActive.Load() {
+		return errLogMismatch
+	}
+	if err := a.compareWithGroup(ctx); err != nil {
+		return err
+	}
+	return a.checkCanSettle()
 }
 
-// waitForCommittedBlock is waitUntilCurrent, and returns the block for which it has waited.
-func (a *chainAccess) waitForCommittedBlock(ctx context.Context) (protocol.Uint64, error) {
+// compareWithGroup waits for the committed blocks, and returns an ErrChainMismatch if the store has others. If the node
+// and the sequencer differ, a majority decides. It must also clear a node that has differed, which may lead by now.
+func (a *chainAccess) compareWithGroup(ctx context.Context) error {
 	gateway.ReleaseSlot(ctx)
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	head := a.store.head.Load().Number
 	block, err := a.log.ReadCommittedBlock(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return block, a.store.waitForBlock(ctx, block)
+	if head > block {
+		return fmt.Errorf("%w: data_dir has %d blocks, and the group has %d", ErrChainMismatch, head, block)
+	}
+	leaderHead := a.log.GetView().SequencerHead
+	if err := a.store.waitForBlock(ctx, block); err != nil {
+		return err
+	}
+	err = a.store.checkLeaderHead(leaderHead)
+	if !errors.Is(err, ErrChainMismatch) && !a.withLog.isActive.Load() {
+		return err
+	}
+	if !a.log.ConfirmValues(ctx, [][]byte{a.store.makeBlockKey(block)}) {
+		return errLogMismatch
+	}
+	return nil
 }
 
 // findInclusion is like store.findInclusion, but never returns nil for an acknowledged transaction.
@@ -69,6 +97,10 @@ func (a *chainAccess) includeMessage(ctx context.Context, message *chain.Message
 	ctx, cancel := context.WithTimeout(ctx, inclusionTimeout)
 	defer cancel()
 	rejection := a.offerMessage(ctx, message, encoded)
+	// A block of a chain that does not settle confirms nothing.
+	if errors.Is(rejection, ErrChainMismatch) || errors.Is(rejection, errSealMismatch) {
+		return rejection
+	}
 	found, err := a.store.findInclusion(message.Transaction.Hash())
 	if found != nil || err != nil {
 		return err

@@ -101,6 +101,11 @@ func (n *node) openChain(ctx context.Context) (*writer, error) {
 		return nil, err
 	}
 	n.disagreements = newDisagreements(n.runtime)
+	var hasLogMismatch bool
+	if err := n.store.readJSON([]byte{prefixLogMismatch}, &hasLogMismatch); err != nil {
+		return nil, err
+	}
+	n.disagreements.withLog.isActive.Store(hasLogMismatch)
 	n.producer = &producer{
 		store: n.store, logger: n.runtime.Logger, epochInterval: time.Duration(n.settings.EpochInterval),
 	}
@@ -113,7 +118,7 @@ func (n *node) openChain(ctx context.Context) (*writer, error) {
 }
 
 func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) error {
-	access := &chainAccess{store: n.store}
+	access := &chainAccess{store: n.store, withLog: n.disagreements.withLog, checkCanSettle: n.checkCanSettle}
 	server, err := newGateway(n.settings, access)
 	if err != nil {
 		return err
@@ -172,7 +177,8 @@ func (n *node) openLog(fs vfs.FS) (err error) {
 	}
 	if n.sealer != nil {
 		options.RefreshRevocations = n.sealer.refreshRevocations
-		options.GetSealedBlock = n.sealer.sealedBlock.Load
+		options.GetSeals = n.sealer.seals.Load
+		options.CheckAdmission = n.sealer.checkCanSettle
 	}
 	if replication := n.settings.Replication; replication != nil {
 		options.Peers = replication.Peers
@@ -188,20 +194,28 @@ func (n *node) openLog(fs vfs.FS) (err error) {
 	return err
 }
 
-// watchSync checks that the node is current, and that it has no block which the log lacks. The log soon has other
-// blocks with those numbers, so that disagreement lasts until a restart.
+// watchSync checks that the node is current, and stores whether its chain differs from the group's.
 func (n *node) watchSync(ctx context.Context, access *chainAccess) error {
+	withLog := n.disagreements.withLog
 	for ctx.Err() == nil {
-		head := n.store.head.Load().Number
-		committedBlock, err := access.waitForCommittedBlock(ctx)
-		if err == nil && head > committedBlock {
-			_ = n.disagreements.withLog.recordResult(fmt.Errorf("%w: data_dir has %d blocks, and the group has %d",
-				ErrChainMismatch, head, committedBlock))
+		wasActive := withLog.isActive.Load()
+		err := withLog.recordResult(access.compareWithGroup(ctx))
+		if withLog.isActive.Load() != wasActive {
+			if err := n.store.writeJSON(prefixLogMismatch, !wasActive); err != nil {
+				return err
+			}
 		}
 		n.syncErr.Store(&err)
 		service.Sleep(ctx, pollInterval)
 	}
 	return nil
+}
+
+func (n *node) checkCanSettle() error {
+	if n.sealer == nil {
+		return nil
+	}
+	return n.sealer.checkCanSettle()
 }
 
 func (n *node) checkReadiness() error {

@@ -23,13 +23,13 @@ const (
 	hedgeDelay = 250 * time.Millisecond
 	// roundTimeout is the initial timeout of a round of requests.
 	roundTimeout = 5 * time.Second
-	// A round sends its seals in one pipelined submission and checks one page, so its round trips don't grow with them.
-	maxSealsPerRound  = 64
-	maxChecksPerRound = 500
+	// A round sends its seals in one pipelined submission and checks them in pages, to save round trips.
+	maxSealsPerRound = 64
+	maxChecksPerPage = 500
 )
 
 // sealer checks the store against the arbiter's seals, sends the missing seals, and limits production to the epochs
-// that the store can retain. It stores nothing: the arbiter says which epoch is next. All nodes compute equal seals,
+// that the store can retain. The arbiter says which epoch is next. All nodes compute equal seals,
 // so a follower sends those that the sequencer has left unsent for a pollInterval.
 type sealer struct {
 	settings      *Config
@@ -44,8 +44,10 @@ type sealer struct {
 	disagreements *disagreements
 	// confirmedEpoch is the last epoch up to which a majority of the members has computed this node's seals.
 	confirmedEpoch atomic.Uint64
-	// sealedBlock is the last block of the sealed epoch in the last summary, and nil before the first.
-	sealedBlock atomic.Pointer[protocol.Uint64]
+	// seals follows from the last summary, and is nil before the first.
+	seals atomic.Pointer[group.Seals]
+	// mismatch is the value under prefixSealMismatch.
+	mismatch atomic.Pointer[sealMismatch]
 
 	// The goroutine of the poller owns the remaining fields.
 	rules protocol.Rules
@@ -68,8 +70,17 @@ func newSealer(n *node) (*sealer, error) {
 	s := &sealer{
 		settings: n.settings, domain: n.domain, keys: ring, store: n.store, producer: n.producer,
 		logger: n.runtime.Logger, revocations: n.revocations, disagreements: n.disagreements,
-		rules: n.domain.GetInitialRules(), checkedEpoch: n.store.getCompletedEpoch(),
+		rules: n.domain.GetInitialRules(),
 	}
+	var mismatch sealMismatch
+	if err := n.store.readJSON([]byte{prefixSealMismatch}, &mismatch); err != nil {
+		return nil, err
+	}
+	if mismatch.GenesisHash != n.domain.GenesisHash {
+		mismatch = sealMismatch{}
+	}
+	s.mismatch.Store(&mismatch)
+	n.disagreements.withSeals.isActive.Store(mismatch != sealMismatch{})
 	options := service.PollerOptions{Task: "sealing", Logger: s.logger, Interval: pollInterval, Timeout: roundTimeout}
 	s.poller = service.NewPoller(options, s.runRound)
 	return s, nil
@@ -140,7 +151,7 @@ func (s *sealer) followArbiter(ctx context.Context) error {
 		return err
 	}
 	if !s.isContinuing || summary.SealedEpoch < s.sealedEpoch {
-		// The node has just started, or the arbiter may have been restored: check the last common epoch again.
+		// The arbiter may have been restored: check the last common epoch again.
 		s.checkedEpoch = max(min(s.checkedEpoch, summary.SealedEpoch), 1) - 1
 	}
 	if summary.ConfigVersion != s.rules.ConfigVersion {
@@ -148,16 +159,15 @@ func (s *sealer) followArbiter(ctx context.Context) error {
 		s.checkedEpoch = min(s.checkedEpoch, summary.ResolvedEpoch)
 	}
 	s.sealedEpoch = summary.SealedEpoch
-	s.sealedBlock.Store(new(s.domain.EpochEndBlock(summary.SealedEpoch)))
-	if err := s.disagreements.withSeals.recordResult(s.checkSeals(ctx)); err != nil {
+	s.publishSeals(summary)
+	if err := s.compareChain(ctx, summary); err != nil {
 		return err
 	}
 	limit := uint64(summary.ResolvedEpoch) + s.settings.RetainedEpochs
 	if s.settings.EpochLimit > 0 {
 		limit = min(limit, s.settings.EpochLimit)
 	}
-	resolved := resolvedOutput{block: s.domain.EpochEndBlock(summary.ResolvedEpoch), root: summary.ResolvedRoot}
-	s.store.resolved.Store(&resolved)
+	s.store.resolved.Store(new(s.getResolvedOutput(summary)))
 	s.producer.epochLimit.Store(limit)
 	return s.followRules(ctx, summary.ConfigVersion)
 }

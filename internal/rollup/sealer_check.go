@@ -2,10 +2,35 @@ package rollup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"arbiter/protocol"
 )
+
+// compareChain records whether the chain contradicts the seals. A disagreement ends only once every seal has matched.
+func (s *sealer) compareChain(ctx context.Context, summary protocol.Summary) error {
+	// An output root commits to all earlier blocks, but an inputs root only to those of its epoch.
+	if s.store.hasOutput(s.getResolvedOutput(summary)) {
+		s.checkedEpoch = max(s.checkedEpoch, min(summary.ResolvedEpoch, summary.SealedEpoch))
+	}
+	result := s.checkSeals(ctx)
+	hasMismatch := errors.Is(result, ErrChainMismatch)
+	if !hasMismatch && (result != nil || s.checkedEpoch < s.sealedEpoch) {
+		return result
+	}
+	return errors.Join(s.saveMismatch(summary, hasMismatch), s.disagreements.withSeals.recordResult(result))
+}
+
+func (s *sealer) getResolvedOutput(summary protocol.Summary) resolvedOutput {
+	return resolvedOutput{block: s.domain.EpochEndBlock(summary.ResolvedEpoch), root: summary.ResolvedRoot}
+}
+
+// hasOutput reports whether the chain has output.block with output.root.
+func (s *store) hasOutput(output resolvedOutput) bool {
+	block, err := s.getBlock(output.block)
+	return err == nil && block.ComputeOutputRoot() == output.root
+}
 
 // checkSeals returns an ErrChainMismatch if the chain contradicts a seal or ends before the last one. checkedEpoch
 // then stays before that seal, so the node seals nothing after it, and compares it again in each round.
@@ -26,18 +51,21 @@ func (s *sealer) checkSeals(ctx context.Context) error {
 		}
 	}
 	lastEpoch := min(s.sealedEpoch, s.store.getCompletedEpoch())
-	if s.checkedEpoch >= lastEpoch {
-		return nil
-	}
-	page, err := s.arbiter.GetEpochs(ctx, s.checkedEpoch+1, int(min(lastEpoch-s.checkedEpoch, maxChecksPerRound)))
-	if err != nil {
-		return err
-	}
-	for _, sealed := range page.Items {
-		if err := s.checkSeal(sealed); err != nil {
+	for s.checkedEpoch < lastEpoch {
+		count := int(min(lastEpoch-s.checkedEpoch, maxChecksPerPage))
+		page, err := s.arbiter.GetEpochs(ctx, s.checkedEpoch+1, count)
+		if err != nil || len(page.Items) == 0 {
 			return err
 		}
-		s.checkedEpoch = sealed.Epoch
+		for _, sealed := range page.Items {
+			if sealed.Epoch != s.checkedEpoch+1 || (sealed.InputsRoot == nil && sealed.Root == nil) {
+				return nil // The replica lags behind the summary.
+			}
+			if err := s.checkSeal(sealed); err != nil {
+				return err
+			}
+			s.checkedEpoch = sealed.Epoch
+		}
 	}
 	return nil
 }

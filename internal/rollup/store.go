@@ -30,17 +30,19 @@ const databaseName = "chain"
 // The first byte of a key. Only keys under prefixEpoch are ever deleted.
 // The epochs in keys count from block 0, whatever the deployment's anchor block.
 const (
-	prefixRevoked     = 'v' // the serial numbers of the revoked TLS certificates
-	prefixShape       = 's' // the fields of the genesis on which the content depends
-	prefixCopied      = 'p' // the last block that a snapshot has covered
-	prefixConfig      = 'c' // the ChainConfig
-	prefixHead        = 'h' // the last block
-	prefixLastBlock   = 'l' // epoch: its last block
-	prefixInputsRoot  = 'i' // epoch: its inputs root
-	prefixMessages    = 'm' // block number: its inclusions, if it has any
-	prefixTransaction = 't' // transaction hash or withdrawal hash: the inclusion
-	prefixNode        = 'n' // hash: a trie node
-	prefixEpoch       = 'z' // epoch, then one of the following
+	prefixRevoked      = 'v' // the serial numbers of the revoked TLS certificates
+	prefixSealMismatch = 'a' // the sealMismatch
+	prefixLogMismatch  = 'd' // whether the chain differs from that of the group
+	prefixShape        = 's' // the fields of the genesis on which the content depends
+	prefixCopied       = 'p' // the last block that a snapshot has covered
+	prefixConfig       = 'c' // the ChainConfig
+	prefixHead         = 'h' // the last block
+	prefixLastBlock    = 'l' // epoch: its last block
+	prefixInputsRoot   = 'i' // epoch: its inputs root
+	prefixMessages     = 'm' // block number: its inclusions, if it has any
+	prefixTransaction  = 't' // transaction hash or withdrawal hash: the inclusion
+	prefixNode         = 'n' // hash: a trie node
+	prefixEpoch        = 'z' // epoch, then one of the following
 )
 
 // Only format version 2 wrote these keys.

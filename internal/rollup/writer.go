@@ -203,7 +203,12 @@ func (w *writer) finishEpoch(epoch protocol.Uint64) {
 	w.putValue(makeEpochKey(epoch, kindSegmentHashes, 0), protocol.HashesToBytes(w.segmentHashes))
 	w.segmentHashes = w.segmentHashes[:0]
 	w.checkpoints = w.checkpoints[:0]
-	if resolved := w.store.resolved.Load(); resolved != nil && w.retainedEpochs > 0 && epoch > w.retainedEpochs {
+	resolved := w.store.resolved.Load()
+	if resolved == nil || w.retainedEpochs == 0 || epoch <= w.retainedEpochs {
+		return
+	}
+	// After a wrong root, a new deployment settles the epochs from the first wrong one again.
+	if resolved.block > w.store.head.Load().Number || w.store.hasOutput(*resolved) {
 		w.pruneEpochs(min(epoch-w.retainedEpochs, w.store.layout.EpochOfBlock(resolved.block)))
 	}
 }

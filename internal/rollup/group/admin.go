@@ -217,7 +217,7 @@ func (l *Log) replaceLostLog(ctx context.Context) error {
 		}
 		seeds = append(seeds, seed)
 	}
-	return l.runOnNode(ctx, slices.MaxFunc(seeds, compareSeeds).GetName(), l.createLog, grouppb.NodeClient.CreateLog)
+	return l.runOnNode(ctx, selectBestSeed(seeds).GetName(), l.createLog, grouppb.NodeClient.CreateLog)
 }
 
 type emptyMethod = func(grouppb.NodeClient, context.Context, *grouppb.Empty, ...grpc.CallOption) (*grouppb.Empty, error)

@@ -1,10 +1,14 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"sync"
+	"time"
 
 	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/service"
@@ -12,71 +16,138 @@ import (
 )
 
 // The host cannot tell a rolled-back volume from a crash unless it reaches a peer that saw the later state. The seals
-// are a second witness: a majority had stored each sealed block. So a node that has started does not campaign until
-// its log has the last sealed block. A majority that lacks the block elects nobody, and waits for the member with it.
+// are a second witness: a majority had stored each sealed block. So from the opening of its log until it has caught up
+// with a majority, a node campaigns and votes only for a log with the last sealed block. A majority that lacks the block
+// includes a rolled-back member, so it elects nobody, and waits for the member with the block.
 //
-// An intact majority always has an eligible member, because its most recent log has every committed block.
+// An intact majority always has an eligible member, because its most recent log has every committed block. Members
+// that have caught up check nothing, so a false seal cannot prevent their election of a new sequencer.
 
-var errSealUnknown = errors.New("no replica has reported the last seal, and not all rollup nodes have answered")
+// sealTimeout is the time after its start for which a node waits for the arbiter before it votes without its answer.
+const sealTimeout = 5 * time.Second
 
-// canCampaign is consensus.Options.CanCampaign. The only voter of a new log has the best copy that was available.
-func (l *Log) canCampaign() bool {
-	return l.isEligible.Load() || len(l.host.GetState().Members.VoterIDs) == 1
-}
+var errSealUnknown = errors.New("no replica has reported the last seal")
 
-// grantEligibility returns a task that makes the node eligible once check accepts the last block of its log.
-func (l *Log) grantEligibility(check func(ctx context.Context, lastBlock uint64) bool) func(context.Context) error {
-	return func(ctx context.Context) error {
-		for !l.isEligible.Load() && ctx.Err() == nil {
-			_, readyErr := l.getIncarnation()
-			lastBlock, err := l.readLastBlock()
-			if readyErr == nil || (err == nil && check(ctx, lastBlock)) {
-				l.isEligible.Store(true)
-			}
-			service.Sleep(ctx, retryInterval)
-		}
-		return nil
-	}
-}
+// Seals holds the last blocks of the arbiter's sealed and resolved epochs.
+type Seals struct{ SealedBlock, ResolvedBlock uint64 }
 
-// readLastBlock returns the last block in the node's log, which need not be committed.
-func (l *Log) readLastBlock() (uint64, error) {
-	current, err := l.host.GetIncarnation()
-	if err != nil {
-		return 0, err
-	}
-	store := current.GetStore()
-	seed := new(grouppb.Seed)
-	viewErr := store.View(func(state *storage.State) {
-		// A leader can replace the entries during this read, which must not fail the store.
-		err = storage.Catch(func() { readSeed(seed, state, store.Log, math.MaxInt64, 0) })
-	})
-	return seed.GetLastBlock(), errors.Join(viewErr, err)
-}
-
-func (l *Log) hasSealedBlock(_ context.Context, lastBlock uint64) bool {
-	return l.checkSealedBlock(lastBlock) == nil
-}
-
-func (l *Log) checkSealedBlock(lastBlock uint64) error {
-	if l.options.GetSealedBlock == nil {
-		return nil
-	}
-	sealedBlock := l.options.GetSealedBlock()
-	if sealedBlock == nil {
+func (s *Seals) checkLength(lastBlock uint64) error {
+	if s == nil {
 		return errSealUnknown
 	}
-	if lastBlock < uint64(*sealedBlock) {
-		return fmt.Errorf("block %d is sealed and the log ends at block %d: waiting for a rollup node that has it",
-			*sealedBlock, lastBlock)
+	if lastBlock < s.SealedBlock {
+		return fmt.Errorf("block %d is sealed and the log ends at block %d: "+
+			"waiting for a rollup node that has it, or see arbiter rollup promote --help", s.SealedBlock, lastBlock)
 	}
 	return nil
 }
 
-// hasLongestChain reports whether every member answers, and none has executed a block after lastBlock. No better copy
+// memberStatuses holds the last answer of each member by name, or nil after a failure. It is safe for concurrent use.
+type memberStatuses struct {
+	mutex  sync.Mutex
+	byName map[string]*grouppb.Status
+}
+
+func (m *memberStatuses) setStatus(name string, status *grouppb.Status) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.byName[name] = status
+}
+
+func (m *memberStatuses) clearStatuses() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clear(m.byName)
+}
+
+func (m *memberStatuses) cloneStatuses() map[string]*grouppb.Status {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return maps.Clone(m.byName)
+}
+
+// needsWitness reports whether the log may have been rolled back. The creator of a log had the best available copy.
+func (l *Log) needsWitness() bool {
+	_, err := l.host.GetServingIncarnation()
+	return err != nil && !l.isCreator.Load() && l.name != loneName
+}
+
+// listCandidates returns this node and the host's peers, which include members that the log does not list yet.
+func (l *Log) listCandidates() []string {
+	names := []string{l.name}
+	for _, peer := range l.host.GetPeers().List() {
+		names = append(names, peer.Name)
+	}
+	return names
+}
+
+// watchWitnesses supplies checkCandidate until ctx ends.
+func (l *Log) watchWitnesses(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if l.needsWitness() {
+			var requests sync.WaitGroup
+			for _, name := range l.listCandidates() {
+				requests.Go(func() {
+					ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+					defer cancel()
+					l.witnesses.setStatus(name, l.requestStatus(ctx, name))
+				})
+			}
+			requests.Wait()
+		} else {
+			l.witnesses.clearStatuses()
+		}
+		service.Sleep(ctx, retryInterval)
+	}
+	return nil
+}
+
+// canCampaign is consensus.Options.CanCampaign.
+func (l *Log) canCampaign() bool { return l.checkCandidate(l.name) == nil }
+
+// canVoteFor is consensus.Options.CanVoteFor.
+func (l *Log) canVoteFor(candidateID uint64) bool {
+	var name string
+	if candidate := l.host.GetPeers().Find(candidateID); candidate != nil {
+		name = candidate.Name
+	}
+	return l.checkCandidate(name) == nil
+}
+
+// checkCandidate returns nil if this node may help to elect the named one.
+func (l *Log) checkCandidate(name string) error {
+	if !l.needsWitness() {
+		return nil
+	}
+	statuses := l.witnesses.cloneStatuses()
+	seals := l.options.GetSeals()
+	isSealKnown := seals != nil
+	if !isSealKnown {
+		if time.Since(l.openedAt) < sealTimeout {
+			return errSealUnknown
+		}
+		seals = new(Seals)
+		for member := range getMemberAddresses(l.host.GetState().Members) {
+			seals.SealedBlock = max(seals.SealedBlock, statuses[member].GetSealedBlock())
+		}
+	}
+	lastBlock := l.lastBlock.Load()
+	if name != l.name {
+		// An earlier release reports only its executed block.
+		lastBlock = cmp.Or(statuses[name].GetLastBlock(), statuses[name].GetExecutedBlock())
+	}
+	if lastBlock >= seals.ResolvedBlock && l.isLongestChain(lastBlock, statuses) {
+		return nil
+	}
+	if !isSealKnown && name == l.name {
+		return fmt.Errorf("%w, and not all rollup nodes have answered", errSealUnknown)
+	}
+	return seals.checkLength(lastBlock)
+}
+
+// isLongestChain reports whether every member answers, and none has executed a block after lastBlock. No better copy
 // exists then, so neither a false seal nor an outage of the arbiter keeps a complete group from starting.
-func (l *Log) hasLongestChain(ctx context.Context, lastBlock uint64) bool {
-	statuses := l.collectStatuses(ctx)
+func (l *Log) isLongestChain(lastBlock uint64, statuses map[string]*grouppb.Status) bool {
 	for name := range getMemberAddresses(l.host.GetState().Members) {
 		if statuses[name] == nil || statuses[name].GetExecutedBlock() > lastBlock {
 			return false
@@ -85,14 +156,37 @@ func (l *Log) hasLongestChain(ctx context.Context, lastBlock uint64) bool {
 	return true
 }
 
-// explainIneligibility returns nil unless the seals keep the node from campaigning.
-func (l *Log) explainIneligibility() error {
-	if l.canCampaign() {
-		return nil
-	}
-	lastBlock, err := l.readLastBlock()
+// readLastBlock returns the last block in the node's log, which need not be committed, or 0 if the log is unreadable.
+func (l *Log) readLastBlock() uint64 {
+	current, err := l.host.GetIncarnation()
 	if err != nil {
+		return 0
+	}
+	store := current.GetStore()
+	seed := new(grouppb.Seed)
+	viewErr := store.View(func(state *storage.State) {
+		// A leader can replace the entries during this read, which must not fail the store.
+		err = storage.Catch(func() { readSeed(seed, state, store.Log, math.MaxInt64, 0) })
+	})
+	if errors.Join(viewErr, err) != nil {
+		return 0
+	}
+	return seed.GetLastBlock()
+}
+
+// watchLastBlock updates lastBlock until ctx ends, so that no status waits for the log's disk.
+func (l *Log) watchLastBlock(ctx context.Context) error {
+	for ctx.Err() == nil {
+		l.lastBlock.Store(l.readLastBlock())
+		service.Sleep(ctx, retryInterval)
+	}
+	return nil
+}
+
+// explainIneligibility returns nil unless the seals keep a running log from campaigning.
+func (l *Log) explainIneligibility() error {
+	if _, err := l.host.GetIncarnation(); err != nil {
 		return err
 	}
-	return l.checkSealedBlock(lastBlock)
+	return l.checkCandidate(l.name)
 }

@@ -64,9 +64,11 @@ type Options struct {
 	Chain    Chain
 	// GetProductionLimit returns the last block that the node could produce.
 	GetProductionLimit func() protocol.Uint64
-	// GetSealedBlock returns the last block that the arbiter has sealed, or nil while that is unknown. The field is nil
-	// if the node has no arbiter.
-	GetSealedBlock func() *protocol.Uint64
+	// GetSeals returns the blocks that the arbiter requires of the chain, or nil while they are unknown. This field and
+	// CheckAdmission are nil if the node has no arbiter.
+	GetSeals func() *Seals
+	// CheckAdmission returns an error with ReasonOverloaded while the sequencer must not order transactions.
+	CheckAdmission func() error
 	// GetRevokedCertificates returns the last known revocations, and RefreshRevocations makes those current.
 	GetRevokedCertificates func() []protocol.Hash
 	RefreshRevocations     func(context.Context) error
@@ -83,12 +85,21 @@ type Log struct {
 	seedMutex sync.Mutex
 	// joinErr is why the last attempt to create or join a log failed.
 	joinErr atomic.Pointer[error]
-	// isEligible is set once the node may campaign, and stays set.
-	isEligible atomic.Bool
+	// isCreator is set from the node's creation of a log until that log has been ready.
+	isCreator atomic.Bool
+	// lastBlock is a recent result of readLastBlock.
+	lastBlock atomic.Uint64
+	openedAt  time.Time
+	witnesses memberStatuses
+	callers   foreignCallers
 }
 
 // Open locks the log's directory. The caller must call Run, which releases it.
 func Open(options Options) (*Log, error) {
+	if options.GetSeals == nil {
+		options.GetSeals = func() *Seals { return new(Seals) }
+		options.CheckAdmission = func() error { return nil }
+	}
 	l := &Log{options: options, name: loneName, links: links{identity: options.Identity}}
 	if options.Identity != nil {
 		l.name = options.Identity.Name
@@ -98,9 +109,11 @@ func Open(options Options) (*Log, error) {
 	l.joinErr.Store(new(error))
 	l.links.connections = map[[2]string]*grpc.ClientConn{}
 	l.queue.bySender = map[string]*submission{}
+	l.witnesses.byName = map[string]*grouppb.Status{}
 	if err := l.discardUnusableLog(); err != nil {
 		return nil, err
 	}
+	l.openedAt = time.Now()
 	var err error
 	l.host, err = consensus.New(consensus.Options{
 		Name: l.name, GenesisHash: options.ChainHash, DataDir: l.getLogPath(), FS: options.FS, Peers: options.Peers,
@@ -109,6 +122,7 @@ func Open(options Options) (*Log, error) {
 		MetricPrefix: "arbiter_rollup_", OpenMachine: openMachine, ClientTLS: l.links.newClientConfig,
 		GetRevokedCertificates: options.GetRevokedCertificates,
 		CanCampaign:            l.canCampaign,
+		CanVoteFor:             l.canVoteFor,
 		CheckNonVoterEntry:     func([]byte) (int, error) { return 0, errNotSequencer },
 	})
 	return l, err
@@ -123,7 +137,7 @@ func (l *Log) Run(ctx context.Context, listener net.Listener) error {
 		return l.host.Run(ctx, l.maintainMembership)
 	}
 	return l.host.Run(ctx, l.maintainMembership,
-		l.grantEligibility(l.hasSealedBlock), l.grantEligibility(l.hasLongestChain),
+		l.watchLastBlock, l.watchWitnesses,
 		func(ctx context.Context) error { return l.serveCalls(ctx, listener) })
 }
 
@@ -201,6 +215,10 @@ func (l *Log) getStatus() *grouppb.Status {
 		Name: l.name, ChainHash: l.options.ChainHash[:], ClusterId: members.ClusterID[:],
 		ExecutedBlock: l.options.Chain.GetHead().Number, ProductionLimit: uint64(l.options.GetProductionLimit()),
 		Ready: readyErr == nil, Follower: self != nil && self.IsNonVoting, Sequencer: l.IsSequencer(),
+		LastBlock: l.lastBlock.Load(),
+	}
+	if seals := l.options.GetSeals(); seals != nil {
+		status.SealedBlock = seals.SealedBlock
 	}
 	if current, err := l.host.GetIncarnation(); err == nil {
 		status.Term = current.GetTerm()

@@ -42,7 +42,10 @@ func (l *Log) maintainMembership(ctx context.Context) error {
 		var joinErr error
 		if current, err := l.host.GetReadyIncarnation(); err != nil {
 			joinErr = l.joinLog(ctx)
+		} else if l.belongsToAnotherGroup(ctx) {
+			joinErr = l.discardLog(ctx)
 		} else {
+			l.isCreator.Store(false)
 			l.removeSeed()
 			l.promoteLearners(ctx, current)
 		}
@@ -87,6 +90,7 @@ func commitChange(
 
 // joinLog takes one step toward a working log. The host itself copies the log of a group that lists this node.
 func (l *Log) joinLog(ctx context.Context) error {
+	hasAwaitedCallers := time.Since(l.openedAt) >= callerTimeout
 	statuses := l.collectStatuses(ctx)
 	if l.isSuperseded(statuses) {
 		return l.discardLog(ctx)
@@ -107,6 +111,16 @@ func (l *Log) joinLog(ctx context.Context) error {
 	}
 	if err := checkCreator(own, statuses, l.options.Peers); err != nil {
 		return err
+	}
+	// No intact majority vouches for an unshared seed. A node without [replication] has nobody to wait for, so it
+	// produces blocks, and Options.CheckAdmission keeps transactions out of them.
+	if !own.GetShared() && l.name != loneName {
+		if len(own.GetMembers()) == 1 && !hasAwaitedCallers {
+			return errors.New("waiting for calls from a group that lists this node")
+		}
+		if err := l.options.GetSeals().checkLength(own.GetLastBlock()); err != nil {
+			return err
+		}
 	}
 	return l.createLog(ctx)
 }
@@ -188,6 +202,18 @@ func compareSeeds(first, second *grouppb.Seed) int {
 		cmp.Compare(first.GetPosition(), second.GetPosition()),
 		cmp.Compare(second.GetName(), first.GetName()),
 	)
+}
+
+// selectBestSeed is the maximum of compareSeeds, unless a node that has lost its log has executed later blocks. That
+// node's seed has no chain hash, like one from another group, but it has no position either.
+func selectBestSeed(seeds []*grouppb.Seed) *grouppb.Seed {
+	best := slices.MaxFunc(seeds, compareSeeds)
+	for _, seed := range seeds {
+		if seed.GetPosition() == "" && seed.GetCommittedBlock() > best.GetCommittedBlock() {
+			best = seed
+		}
+	}
+	return best
 }
 
 // addFollower adds a non-voting learner, unless the named node is a member or follows at that address.

@@ -71,7 +71,7 @@ func (l *links) close() {
 
 // getAddresses returns every known node by name. A configured address overrides a stored one.
 func (l *Log) getAddresses() map[string]string {
-	addresses := map[string]string{}
+	addresses := l.callers.getAddresses()
 	if seed, err := l.getCurrentSeed(); err == nil {
 		maps.Copy(addresses, seed.GetMembers())
 	}
@@ -121,21 +121,21 @@ func (l *Log) collectStatuses(ctx context.Context) map[string]*grouppb.Status {
 	}
 	statuses := map[string]*grouppb.Status{}
 	for range addresses {
-		if status := <-answers; bytes.Equal(status.GetChainHash(), l.options.ChainHash[:]) {
+		if status := <-answers; status != nil {
 			statuses[status.GetName()] = status
 		}
 	}
 	return statuses
 }
 
-// requestStatus returns nil if the named node does not answer. The host logs unreachable nodes.
+// requestStatus returns nil if the named node does not answer, or has another chain. The host logs unreachable nodes.
 func (l *Log) requestStatus(ctx context.Context, name string) (status *grouppb.Status) {
 	if name == l.name {
 		status, _ = nodeServer{log: l}.GetStatus(ctx, nil)
 	} else if client, err := l.getClient(name); err == nil {
 		status, _ = client.GetStatus(ctx, &grouppb.Empty{})
 	}
-	if status.GetName() != name {
+	if status.GetName() != name || !bytes.Equal(status.GetChainHash(), l.options.ChainHash[:]) {
 		return nil
 	}
 	return status
@@ -208,7 +208,7 @@ func (l *Log) ConfirmValues(ctx context.Context, keys [][]byte) bool {
 func (l *Log) serveCalls(ctx context.Context, listener net.Listener) error {
 	server := transport.NewServer()
 	server.SetCertificateCheck(l.host.CheckCertificate)
-	peerapi.Register(server, pki.RoleRollup, l.host.GetPeerHandlers())
+	peerapi.Register(server, pki.RoleRollup, l.getPeerHandlers())
 	grouppb.RegisterNodeServer(server.ForRole(pki.RoleRollup), nodeServer{log: l})
 	grouppb.RegisterAdminServer(server.ForRole(pki.RoleOperator), adminServer{log: l})
 	return server.Serve(ctx, listener, l.options.Identity.NewServerConfig(pki.RoleRollup, pki.RoleOperator))

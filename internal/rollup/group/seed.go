@@ -117,6 +117,7 @@ func (l *Log) discardLog(ctx context.Context) error {
 		if !hasLog(directory) {
 			return nil
 		}
+		l.isCreator.Store(false)
 		seed, _ := l.extractSeed(directory)
 		return l.replaceLog(directory, seed)
 	})
@@ -203,6 +204,7 @@ func (l *Log) createLog(ctx context.Context) error {
 			return err
 		}
 		l.options.Logger.Info("creating the input log", "block", seed.GetLastBlock(), "members", len(seed.GetMembers()))
+		l.isCreator.Store(true)
 		setName := func(manifest *storage.Manifest) { manifest.Name = l.name }
 		return directory.Install(snapshot, raftlog.HardState{Term: snapshot.Position.Term}, setName)
 	})

@@ -138,6 +138,10 @@ func (l *Log) AppendBlocks(ctx context.Context, baseBlock, lastBlock protocol.Ui
 	batch := l.newBatch(uint64(baseBlock), uint64(lastBlock))
 	var taken []*submission
 	for block := uint64(baseBlock) + 1; block <= uint64(lastBlock) && len(taken) < maxQueuedTransactions; block++ {
+		if refusal := l.options.CheckAdmission(); refusal != nil {
+			l.RefuseQueued(refusal)
+			break
+		}
 		inputs := &grouppb.BlockInputs{Block: block}
 		for _, queued := range l.queue.takeSubmissions(maxTransactionsPerBlock) {
 			queued.block = block

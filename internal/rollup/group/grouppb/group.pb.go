@@ -468,10 +468,14 @@ type Status struct {
 	ClusterId []byte `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Term      uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	// The node is in contact with a majority.
-	Ready         bool `protobuf:"varint,8,opt,name=ready,proto3" json:"ready,omitempty"`
-	Follower      bool `protobuf:"varint,9,opt,name=follower,proto3" json:"follower,omitempty"`
-	Voting        bool `protobuf:"varint,10,opt,name=voting,proto3" json:"voting,omitempty"`
-	Sequencer     bool `protobuf:"varint,11,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	Ready     bool `protobuf:"varint,8,opt,name=ready,proto3" json:"ready,omitempty"`
+	Follower  bool `protobuf:"varint,9,opt,name=follower,proto3" json:"follower,omitempty"`
+	Voting    bool `protobuf:"varint,10,opt,name=voting,proto3" json:"voting,omitempty"`
+	Sequencer bool `protobuf:"varint,11,opt,name=sequencer,proto3" json:"sequencer,omitempty"`
+	// The last block in the log, which need not be committed.
+	LastBlock uint64 `protobuf:"varint,12,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	// The last sealed block that the arbiter has reported to the node since its start, or 0.
+	SealedBlock   uint64 `protobuf:"varint,13,opt,name=sealed_block,json=sealedBlock,proto3" json:"sealed_block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +585,20 @@ func (x *Status) GetSequencer() bool {
 		return x.Sequencer
 	}
 	return false
+}
+
+func (x *Status) GetLastBlock() uint64 {
+	if x != nil {
+		return x.LastBlock
+	}
+	return 0
+}
+
+func (x *Status) GetSealedBlock() uint64 {
+	if x != nil {
+		return x.SealedBlock
+	}
+	return 0
 }
 
 // BlockInputs is the encoded signed transactions that are offered to a block. Execution skips the invalid ones.
@@ -857,7 +875,7 @@ const file_rollup_group_grouppb_group_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\bR\x06member\x121\n" +
-	"\x06status\x18\x04 \x01(\v2\x19.arbiter.rollup.v2.StatusR\x06status\"\xd5\x02\n" +
+	"\x06status\x18\x04 \x01(\v2\x19.arbiter.rollup.v2.StatusR\x06status\"\x97\x03\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -872,7 +890,10 @@ const file_rollup_group_grouppb_group_proto_rawDesc = "" +
 	"\bfollower\x18\t \x01(\bR\bfollower\x12\x16\n" +
 	"\x06voting\x18\n" +
 	" \x01(\bR\x06voting\x12\x1c\n" +
-	"\tsequencer\x18\v \x01(\bR\tsequencer\"G\n" +
+	"\tsequencer\x18\v \x01(\bR\tsequencer\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\f \x01(\x04R\tlastBlock\x12!\n" +
+	"\fsealed_block\x18\r \x01(\x04R\vsealedBlock\"G\n" +
 	"\vBlockInputs\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\x04R\x05block\x12\"\n" +
 	"\ftransactions\x18\x02 \x03(\fR\ftransactions\"\xc9\x01\n" +
