@@ -102,13 +102,13 @@ func selectDeniedEpoch(
 	if epoch == 0 {
 		return 0, errors.New("give --epoch and --root, or --all")
 	}
-	resolved, err := arbiter.GetRoot(ctx, epoch)
+	resolved, err := arbiter.GetEpoch(ctx, epoch) // GetRoot needs a certificate, which a wrong root lacks.
 	switch {
 	case err != nil:
 		return 0, err
-	case resolved == nil:
+	case resolved.Root == nil:
 		return 0, fmt.Errorf("epoch %d has not resolved", epoch)
-	case resolved.Root != root:
+	case *resolved.Root != root:
 		return 0, fmt.Errorf("a denial of epoch %d and all later ones is permanent: confirm it with --root %s",
 			epoch, resolved.Root)
 	}

@@ -61,12 +61,12 @@ func importReleases(ctx context.Context, command *cli.Command, arbiter *client.C
 	source := bridge.VisitNoReleases
 	switch selected[0] {
 	case "from-network":
-		previous, err := openPreviousDeployment(path)
+		previous, network, err := openPreviousDeployment(path)
 		if err != nil {
 			return fmt.Errorf("--from-network: %w", err)
 		}
 		defer previous.Close()
-		source = bridge.NewDeploymentSource(previous)
+		source = bridge.NewDeploymentSource(previous, network)
 	case "from-bridge":
 		settings := bridge.DefaultConfig()
 		if err := config.Load(path, &settings); err != nil {
@@ -85,10 +85,11 @@ func importReleases(ctx context.Context, command *cli.Command, arbiter *client.C
 	})
 }
 
-func openPreviousDeployment(path string) (*client.Client, error) {
+func openPreviousDeployment(path string) (*client.Client, config.Network, error) {
 	network, err := config.LoadNetwork(path)
 	if err != nil {
-		return nil, err
+		return nil, network, err
 	}
-	return connect.NewNetworkClient(network, nil)
+	previous, err := connect.NewNetworkClient(network, nil)
+	return previous, network, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/bridge"
 	"arbiter/internal/l1"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/platform/cliutil"
@@ -42,6 +43,9 @@ func newL1DeployCommand() *cli.Command {
 			options.Portal = s.portal
 			options.ReportCall = func(call l1.Call) { s.printProgress("sending %s", call.Description) }
 			err := checkPortalFlags(s, options)
+			if err == nil && s.domain.Vault == nil && !options.IsTrial {
+				err = bridge.CheckNoBridgePays(ctx, s.network.GetBridgeURLs())
+			}
 			if err == nil {
 				err = readClusterState(ctx, s, &options)
 			}

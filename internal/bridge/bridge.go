@@ -81,7 +81,11 @@ func withFollower(settings Config, logger *slog.Logger, action func(*follower) e
 	arbiter.Preconnect()
 	options.arbiter = arbiter
 	for index := range settings.ArbiterURLs {
-		options.replicas = append(options.replicas, arbiter.SingleAttempt(index))
+		replica := arbiter.SingleAttempt(index)
+		options.replicas = append(options.replicas, replica)
+		if domain.Vault == nil {
+			options.portalSources = append(options.portalSources, replica)
+		}
 	}
 	for _, url := range settings.RollupURLs {
 		node, err := opstack.NewClient(url, &domain.Genesis)
@@ -92,6 +96,9 @@ func withFollower(settings Config, logger *slog.Logger, action func(*follower) e
 		options.proofSources = append(options.proofSources, node)
 	}
 	return withStore(string(settings.DataDir), domain.GenesisHash, &pebble.Options{}, func(s *store) error {
+		if err := s.saveOtherPayers(settings); err != nil {
+			return err
+		}
 		options.store = s
 		return action(newFollower(options))
 	})

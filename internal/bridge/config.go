@@ -23,6 +23,9 @@ type Config struct {
 	Hold      config.Duration    `toml:"hold" comment:"Unpaused running time from accepting a root to using it."`
 
 	RollupURLs []string `toml:"rollup_urls,omitempty" comment:"Nodes that prove version 2 releases."`
+
+	Portal         protocol.Address `toml:"portal,omitzero" comment:"The L1 portal of a deployment without a vault. The bridge then never pays a withdrawal."`
+	SuccessorEpoch uint64           `toml:"successor_epoch,omitempty" comment:"First epoch whose releases the bridge never pays. Set it only if arbiter bridge import names it."`
 	service.Settings
 	Key keys.File `toml:"key" comment:"Signs releases. The parameter bridges must list its address."`
 }

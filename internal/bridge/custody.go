@@ -15,6 +15,8 @@ type custody struct {
 	payouts      list[protocol.Payout]
 	// verifier is nil if the vault pays.
 	verifier *depositVerifier
+	// comparedCount is the number of deposits at the last success of compareDeposits.
+	comparedCount protocol.Uint64
 }
 
 func newCustody(f *follower) *custody {
@@ -25,6 +27,8 @@ func newCustody(f *follower) *custody {
 			getNumber: func(deposit protocol.DepositRecord) protocol.Uint64 { return deposit.Number },
 		},
 		store: c.store, table: tableDeposits, extendHash: chainDeposit, saveItem: (*transaction).recordDeposit,
+		// A custodian that reports a lost deposit again changes its sequence number, and can change its signature.
+		isEqual: func(recorded, received protocol.DepositRecord) bool { return recorded.Deposit == received.Deposit },
 	}
 	c.payouts = list[protocol.Payout]{
 		source: source[protocol.Payout]{
@@ -32,6 +36,7 @@ func newCustody(f *follower) *custody {
 			getNumber: func(payout protocol.Payout) protocol.Uint64 { return payout.Number },
 		},
 		store: c.store, table: tablePayouts, extendHash: protocol.ChainPayout, saveItem: (*transaction).executePayout,
+		isEqual: func(recorded, received protocol.Payout) bool { return recorded == received },
 	}
 	if f.domain.Vault != nil {
 		c.payouts.saveItem = (*transaction).recordPayout // The vault pays on L1.
@@ -68,11 +73,25 @@ func (c *custody) checkLists(ctx context.Context) (protocol.Summary, error) {
 	recorded := c.store.getHeader()
 	deposits := listHead{summary.DepositCount, summary.DepositHash}
 	err = c.deposits.checkPrefix(ctx, listHead{recorded.DepositCount, recorded.DepositHash}, deposits)
+	// A record that has one ID twice counts it once, so a payout waits.
+	if err == nil && recorded.UncreditedPayoutCount > 0 && c.comparedCount < recorded.DepositCount {
+		err = c.compareDeposits(ctx)
+	}
 	if err != nil {
 		return summary, err
 	}
 	payouts := listHead{summary.PayoutCount, summary.PayoutHash}
 	return summary, c.payouts.checkPrefix(ctx, listHead{recorded.PayoutCount, recorded.PayoutHash}, payouts)
+}
+
+// compareDeposits reads every recorded deposit again, because the hash chain omits their IDs.
+func (c *custody) compareDeposits(ctx context.Context) error {
+	count := c.store.getHeader().DepositCount
+	err := c.deposits.visitPages(ctx, 1, count, c.deposits.compareItems)
+	if err == nil {
+		c.comparedCount = count
+	}
+	return err
 }
 
 func chainDeposit(previous protocol.Hash, deposit protocol.DepositRecord) protocol.Hash {

@@ -66,8 +66,9 @@ type followerOptions struct {
 	store  *store
 	logger *slog.Logger
 	// trusted has only the roots that SelectRoots returns.
-	trusted      config.TrustedHistory
-	proofSources []proofSource
+	trusted       config.TrustedHistory
+	proofSources  []proofSource
+	portalSources []portalSource
 }
 
 // follower keeps the record in step with the arbiter. Roots, releases and the bond lists each have their own poller, so
@@ -79,6 +80,9 @@ type follower struct {
 	resolvedEpoch atomic.Uint64
 	// rootsCurrentAt is when fetchRoots last succeeded.
 	rootsCurrentAt atomic.Pointer[time.Time]
+	// portalReportCount is the number of portalSources that have reported a portal.
+	portalReportCount atomic.Int32
+	rootProgress      rootProgress
 	// rules is nil until the control poller has read them.
 	rules   atomic.Pointer[protocol.Rules]
 	custody *custody
@@ -115,13 +119,20 @@ func newFollower(options followerOptions) *follower {
 }
 
 // checkReadiness returns nil if the bridge would release a valid claim, unless an operator has paused or denied it.
-func (f *follower) checkReadiness() error {
-	if err := cmp.Or(f.store.getHeader().CheckNotHalted(), f.controlPoller.CheckReadiness()); err != nil {
-		return err
-	}
+func (f *follower) checkReadiness() error { return cmp.Or(f.checkCanPay(), f.checkRootsCurrent()) }
+
+func (f *follower) checkRootsCurrent() error {
 	nextEpoch := uint64(f.store.getHeader().Epoch) + 1
 	if nextEpoch <= f.resolvedEpoch.Load() && time.Since(*f.rootsCurrentAt.Load()) > 2*pollInterval {
 		return fmt.Errorf("no replica has sent the root of epoch %d with a majority of the pinned signers", nextEpoch)
+	}
+	return nil
+}
+
+// checkCanPay is checkReadiness for a claim against a recorded root.
+func (f *follower) checkCanPay() error {
+	if err := cmp.Or(f.store.getHeader().CheckNotHalted(), f.controlPoller.CheckReadiness()); err != nil {
+		return err
 	}
 	if idleTime := f.clock.getTimeSinceRenewal(); idleTime > holdLease {
 		return fmt.Errorf("no replica with a majority has answered for %s", idleTime.Round(time.Second))
@@ -160,6 +171,12 @@ func (f *follower) followArbiter(ctx context.Context) error {
 	for _, source := range f.proofSources {
 		group.Go(func() error { return proofFetcher{f.followerOptions, source}.run(ctx) })
 	}
+	for _, source := range f.portalSources {
+		group.Go(func() error {
+			f.watchForPortal(ctx, source)
+			return nil
+		})
+	}
 	for _, replica := range f.replicas {
 		group.Go(func() error { return f.followReplica(ctx, replica) })
 	}
@@ -193,6 +210,7 @@ func (f *follower) synchronizeControl(ctx context.Context) error {
 	if err := f.saveControl(summary.Bridge); err != nil {
 		return err
 	}
+	f.rootProgress.observeSummary(f.store.getHeader().Epoch, summary.ResolvedEpoch)
 	if summary.ResolvedEpoch > f.store.getHeader().Epoch {
 		f.rootPoller.Wake()
 	}
@@ -216,6 +234,9 @@ func (f *follower) saveControl(control protocol.BridgeState) error {
 // clearHalt resumes a halted bridge if the arbiter agrees with the whole record.
 func (f *follower) clearHalt(ctx context.Context) error {
 	if _, err := f.custody.checkLists(ctx); err != nil {
+		return err
+	}
+	if err := f.custody.compareDeposits(ctx); err != nil {
 		return err
 	}
 	return f.setHaltCause("")

@@ -55,35 +55,53 @@ func ImportReleases(
 	return releaseCount, sender.openList(ctx)
 }
 
-// NewDeploymentSource returns the releases of an earlier deployment, all of whose roots must be denied.
-func NewDeploymentSource(previous *client.Client) ReleaseSource {
-	return func(ctx context.Context, target *protocol.Domain, visit func([]Release) error) error {
-		domain, err := previous.GetDomain(ctx)
-		if err != nil {
-			return fmt.Errorf("connect to the earlier deployment: %w", err)
-		}
-		summary, err := previous.GetSummary(ctx)
-		switch {
-		case err != nil:
-			return fmt.Errorf("read the earlier deployment: %w", err)
-		case !summary.Bridge.Open:
-			return errors.New("the earlier deployment's own list of releases is incomplete: import from its bridge")
-		case summary.Bridge.DeniedEpoch != 1:
-			return errors.New(
-				"the earlier deployment can still release withdrawals: run 'arbiter bridge deny --all' on it")
-		}
-		if err := checkSameChain(domain, target); err != nil {
-			return err
-		}
-		return newReleaseSource(previous).visitPages(ctx, 1, summary.ReleaseCount, func(releases []Release) error {
-			return visit(removeProofs(releases))
-		})
+// newIncompleteListError names the source of the releases that a deployment with a closed list lacks.
+func newIncompleteListError(domain *protocol.Domain) error {
+	advice := "import from the deployment that it has replaced"
+	if domain.RuleVersion < protocol.RuleVersion2 {
+		advice = "import from its bridge"
 	}
+	return fmt.Errorf("the source deployment's own list of releases is incomplete: %s", advice)
+}
+
+// checkRecordIsComplete returns nil if an import may open the list of target with a record of the source deployment.
+// Only a bridge of rule version 1 has paid withdrawals while its arbiter's list was closed.
+func checkRecordIsComplete(recorded header, releases []Release, source, target *protocol.Domain) error {
+	// A restore from before the first import closes the list of a deployment whose bridges have paid since.
+	isOwnPayment := func(release Release) bool {
+		return !release.Imported && (release.Proof == nil || source.GenesisHash == target.GenesisHash)
+	}
+	switch {
+	case recorded.Control.Open && source.GenesisHash != target.GenesisHash:
+		return errLaterReleases
+	case recorded.Control.Open, slices.ContainsFunc(releases, isOwnPayment):
+		return nil
+	case source.RuleVersion >= protocol.RuleVersion2:
+		return newIncompleteListError(source)
+	case recorded.ReleaseCount == 0:
+		return errors.New("the bridge has recorded no release: use the bridge that has paid them, or --none")
+	}
+	return nil
+}
+
+var errLaterReleases = errors.New("other bridges may have later releases: import from this bridge's deployment")
+
+// hasOpenList reports whether the bridge's arbiter answers, and has opened its list since the bridge stopped.
+func hasOpenList(ctx context.Context, settings Config, domain *protocol.Domain) bool {
+	arbiter, err := settings.NewClient(client.Options{GenesisHash: domain.GenesisHash, Signers: settings.Signers})
+	if err != nil {
+		return false
+	}
+	defer arbiter.Close()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	summary, err := arbiter.GetSummary(ctx)
+	return err == nil && summary.Bridge.Open
 }
 
 // NewBridgeSource returns the releases of a stopped bridge whose arbiter has no complete list.
 func NewBridgeSource(settings Config) ReleaseSource {
-	return func(_ context.Context, target *protocol.Domain, visit func([]Release) error) error {
+	return func(ctx context.Context, target *protocol.Domain, visit func([]Release) error) error {
 		domain, err := config.LoadGenesis(settings.Genesis)
 		if err != nil {
 			return err
@@ -94,12 +112,9 @@ func NewBridgeSource(settings Config) ReleaseSource {
 		}
 		var releases []Release
 		err = withStore(dataDir, domain.GenesisHash, &pebble.Options{}, func(s *store) error {
-			if s.getHeader().Control.Open && domain.GenesisHash != target.GenesisHash {
-				return errors.New("other bridges may have later releases: import from this bridge's deployment")
-			}
 			return s.viewState(func(reader pebble.Reader) (err error) {
 				releases, err = listSpentReleases(reader)
-				return err
+				return cmp.Or(err, checkRecordIsComplete(s.getHeader(), releases, domain, target))
 			})
 		})
 		if err != nil {
@@ -107,6 +122,9 @@ func NewBridgeSource(settings Config) ReleaseSource {
 		}
 		slices.SortFunc(releases, func(first, second Release) int { return cmp.Compare(first.Number, second.Number) })
 		if domain.GenesisHash != target.GenesisHash {
+			if hasOpenList(ctx, settings, domain) {
+				return errLaterReleases
+			}
 			releases = removeProofs(releases)
 		}
 		return visit(releases)

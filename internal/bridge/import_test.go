@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -55,4 +56,20 @@ func TestImportOpensAnAnchoredDeploymentOnlyAfterAValidSource(t *testing.T) {
 	require.NoError(t, importText(fmt.Sprintf(format, hash, hash)))
 	require.ErrorContains(t, importText(fmt.Sprintf(format, hash, protocol.Hash{1}.Hex())), "governance draft --spent")
 	requireList(1, true)
+}
+
+func TestImportRefusesTheBridgeOfADeploymentThatHasImportedNothing(t *testing.T) {
+	genesis := nodetest.NewDeployment(t).Domain.Genesis
+	genesis.RuleVersion = protocol.RuleVersion3
+	genesis.AnchorBlock = 400
+	source, err := protocol.NewDomain(genesis)
+	require.NoError(t, err)
+	dataDir := t.TempDir()
+	settings := Config{Genesis: config.Path(filepath.Join(t.TempDir(), "genesis.toml")), DataDir: config.Path(dataDir)}
+	require.NoError(t, config.SaveGenesis(string(settings.Genesis), genesis))
+	require.NoError(t, withStore(dataDir, source.GenesisHash, &pebble.Options{}, func(*store) error { return nil }))
+	for _, target := range []*protocol.Domain{source, nodetest.NewDeployment(t).Domain} {
+		err := NewBridgeSource(settings)(t.Context(), target, func([]Release) error { return nil })
+		require.ErrorContains(t, err, "import from the deployment that it has replaced")
+	}
 }

@@ -14,12 +14,13 @@ type listHead struct {
 }
 
 // list copies the arbiter's deposits or payouts to a table.
-type list[T comparable] struct {
+type list[T any] struct {
 	source[T]
 	store      *store
 	table      table
 	extendHash func(protocol.Hash, T) protocol.Hash
 	saveItem   func(*transaction, T)
+	isEqual    func(recorded, received T) bool
 }
 
 // checkPrefix returns ErrContradiction unless the recorded list is a prefix of the arbiter's. With a hash chain it
@@ -57,7 +58,7 @@ func (l *list[T]) compareItems(items []T) error {
 		return err
 	}
 	for index, item := range items {
-		if item != recorded[index] {
+		if !l.isEqual(recorded[index], item) {
 			return newDifferenceError(l.itemName, l.getNumber(item), recorded[index], item)
 		}
 	}

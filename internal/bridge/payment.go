@@ -36,9 +36,10 @@ func (t *transaction) payRelease(release Release) {
 }
 
 // isProven reports whether a recorded root, and so a certified one, contains the release's withdrawal.
+// The roots that belong to another payer prove nothing.
 func (t *transaction) isProven(release Release) bool {
 	var root protocol.Root
-	return t.getValue(tableRoots.makeNumberKey(release.Epoch), &root) &&
+	return !t.header.hasOtherPayer(release.Epoch) && t.getValue(tableRoots.makeNumberKey(release.Epoch), &root) &&
 		opstack.VerifyRelease(root.Root, &release.Release) == nil
 }
 

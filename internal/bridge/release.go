@@ -78,7 +78,7 @@ func (f *follower) commitRelease(ctx context.Context, release protocol.Release) 
 // checkClaim returns the first reason to refuse a claim that the record shows. The arbiter repeats the checks of its
 // own state when it commits the release.
 func (f *follower) checkClaim(ctx context.Context, claim WithdrawalClaim, hold time.Duration) error {
-	if f.domain.Vault != nil {
+	if f.domain.Vault != nil || f.store.getHeader().PaidOnL1 {
 		return protocol.Errorf(ReasonPaidOnL1, "prove and finalize the withdrawal at the portal on L1")
 	}
 	previous, err := f.store.findRelease(claim.Withdrawal.Hash())

@@ -44,8 +44,11 @@ func (r *rpcService) GetStatus() Status {
 		Signers: r.settings.Signers,
 		HoldMs:  roundUpToMilliseconds(time.Duration(r.settings.Hold)),
 	}
-	if err := r.follower.checkReadiness(); err != nil {
+	if err := r.follower.checkCanPay(); err != nil {
 		status.NotReadyCause = convertOutage(err).Error() // The client's errors can hold a private URL.
+	} else if err := r.follower.checkRootsCurrent(); err != nil {
+		status.NotReadyCause = err.Error()
+		status.LacksLaterRoot = true
 	}
 	status.Totals = r.follower.store.getHeader().Totals
 	return status
@@ -131,6 +134,9 @@ func (r *rpcService) waitUntilCaughtUp(ctx context.Context, pollers ...*service.
 		if poller.RequestRound(ctx) != nil {
 			return newRPCError(errCatchingUp)
 		}
+	}
+	if r.follower.isWaitingForRoots() {
+		return newRPCError(errCatchingUp)
 	}
 	return nil
 }

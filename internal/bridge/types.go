@@ -39,6 +39,10 @@ type Totals struct {
 	Paid      protocol.Amount `json:"paid"`
 	// HaltCause describes the contradiction that halted the bridge. It is empty otherwise.
 	HaltCause string `json:"haltCause,omitzero"`
+	// PaidOnL1 is set once a deployment without a vault has a portal. The bridge then pays no withdrawal.
+	PaidOnL1 bool `json:"paidOnL1,omitzero"`
+	// SuccessorEpoch is the first epoch whose releases a successor deployment pays, or 0.
+	SuccessorEpoch protocol.Uint64 `json:"successorEpoch,omitzero"`
 	// Control is the arbiter's bridge state as last read, except that a denial is never forgotten.
 	Control protocol.BridgeState `json:"control"`
 }
@@ -65,6 +69,8 @@ type Status struct {
 	HoldMs  protocol.Uint64    `json:"holdMs"`
 	// NotReadyCause is empty while /readyz succeeds.
 	NotReadyCause string `json:"notReadyCause,omitzero"`
+	// LacksLaterRoot is set if the only cause is a resolved root after Epoch, so that claims up to Epoch succeed.
+	LacksLaterRoot bool `json:"lacksLaterRoot,omitzero"`
 	Totals
 }
 

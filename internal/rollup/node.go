@@ -66,8 +66,8 @@ func runNode(ctx context.Context, settings *Config, runtime *service.Runtime, ch
 	if ctx.Err() != nil || !n.canExecuteAgain(logFS, err) {
 		return err
 	}
-	if moveErr := n.moveStoreAside(chainFS, err); moveErr != nil {
-		return errors.Join(err, moveErr)
+	if moveErr := n.moveStoreAside(chainFS, err); moveErr != nil || n.log != nil {
+		return errors.Join(err, moveErr) // A node that has served executes the chain at its next start.
 	}
 	return n.runChain(ctx, chainFS, logFS)
 }
@@ -80,10 +80,10 @@ func (n *node) runChain(ctx context.Context, chainFS, logFS vfs.FS) (err error) 
 	defer func() { err = errors.Join(err, store.close()) }()
 	n.store = store
 	writer, err := n.openChain(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		err = n.serveChain(ctx, writer, logFS)
 	}
-	return n.serveChain(ctx, writer, logFS)
+	return cmp.Or(context.Cause(store.intact), err)
 }
 
 // openChain sets up the parts that need neither a socket nor the input log.
@@ -164,6 +164,7 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 	tasks.Go(func() error { return writer.applyLog(ctx, snapshots, n.disagreements.withSequencer) })
 	tasks.Go(func() error { return n.producer.produceBlocks(ctx) })
 	tasks.Go(func() error { return n.producer.transferWhenStalled(ctx) })
+	tasks.Go(func() error { return n.store.waitForDamage(ctx) })
 	tasks.Go(func() error { return n.watchSync(ctx, access) })
 	return tasks.Wait()
 }

@@ -90,20 +90,28 @@ type store struct {
 	resolved atomic.Pointer[resolvedOutput]
 	// skippedBlockCount is the number of blocks that snapshots have covered since the start.
 	skippedBlockCount atomic.Uint64
+	// intact ends with an unusableStoreError once a read has found a damaged table.
+	intact context.Context
 	// closeMutex keeps a request that outlives the HTTP server's shutdown from reading a closed database.
 	closeMutex sync.RWMutex
 	isClosed   bool
 }
 
 func openStore(fs vfs.FS, directory string, genesis *protocol.Genesis, config *ChainConfig) (*store, error) {
+	s := &store{genesis: genesis, layout: *genesis, config: config}
+	var reportDamage context.CancelCauseFunc
+	s.intact, reportDamage = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 32 << 20, MemTableSize: 8 << 20,
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			reportDamage(unusableStoreError{fmt.Errorf("%s: %w", info.Path, info.Details)})
+		}},
 	}
 	db, err := pebbledb.Open(filepath.Join(directory, databaseName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open data_dir %s: %w", directory, err)
 	}
-	s := &store{db: db, genesis: genesis, layout: *genesis, config: config}
+	s.db = db
 	s.layout.AnchorBlock = 0
 	s.headChanged.Store(new(make(chan struct{})))
 	return s, nil

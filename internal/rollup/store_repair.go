@@ -1,6 +1,7 @@
 package rollup
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 
@@ -26,10 +27,25 @@ func (n *node) canExecuteAgain(logFS vfs.FS, err error) bool {
 	return group.HasLogOfChain(logFS, string(n.settings.DataDir), chainHash)
 }
 
-// moveStoreAside deletes nothing, and fails while the store of an earlier repair is still there.
+// waitForDamage returns the store's unusableStoreError, or nil once ctx ends.
+func (s *store) waitForDamage(ctx context.Context) error {
+	select {
+	case <-s.intact.Done():
+	case <-ctx.Done():
+	}
+	return context.Cause(s.intact)
+}
+
+// moveStoreAside keeps the first damaged store and the latest one. Those in between were executed from the group's log.
 func (n *node) moveStoreAside(fs vfs.FS, cause error) error {
 	path := filepath.Join(string(n.settings.DataDir), databaseName)
 	damagedPath := path + ".damaged"
+	if _, err := fs.Stat(damagedPath); err == nil {
+		damagedPath += ".latest"
+		if err := fs.RemoveAll(damagedPath); err != nil {
+			return err
+		}
+	}
 	n.runtime.Logger.Error("the chain store is unusable, so the chain is executed again",
 		"kept_in", damagedPath, "error", cause)
 	return fs.Rename(path, damagedPath)

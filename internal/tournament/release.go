@@ -16,6 +16,14 @@ func visitBridge(b *protocol.BridgeState, c *codec.Codec) {
 	codec.String(c, &b.Note)
 }
 
+// NewContinuedState returns the first state of a deployment that continues a chain: its list of releases is closed.
+// The genesis alone implies that only for an anchor block after 0.
+func NewContinuedState(domain *protocol.Domain) *MemoryStore {
+	store := NewMemoryStore()
+	writeRecord(Open(domain, store), tableBridge.makeKey(), visitBridge, &protocol.BridgeState{})
+	return store
+}
+
 func (m *Machine) checkRelease(command *Command) error {
 	release := command.Release
 	if release.Proof != nil && !m.hasVersion3() {

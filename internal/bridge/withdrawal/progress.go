@@ -60,7 +60,7 @@ func describeView(view *bridgeView, epoch protocol.Uint64) (progress Progress, i
 			status.Control.PausedBy, status.Control.Note)
 	case view.root == nil:
 		return progress, false
-	case status.NotReadyCause != "":
+	case status.NotReadyCause != "" && !status.LacksLaterRoot:
 		progress = newProgress(StateOutage, nil, "no bridge is ready: %s", status.NotReadyCause)
 	case view.root.HoldLeftMs > 0:
 		progress = newProgress(StateHeld, &view.root.HoldLeftMs,

@@ -6,6 +6,8 @@ import (
 	"arbiter/internal/node"
 	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/replica"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
 )
 
 func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Config {
@@ -58,8 +60,11 @@ func (d *Deployment) getTrustedRollupURLs(caller *Instance) []string {
 	return urls
 }
 
-func (d *Deployment) bootstrapReplicas() error {
+func (d *Deployment) bootstrapReplicas(isAnchored bool) error {
 	options := replica.BootstrapOptions{Domain: d.Domain}
+	if isAnchored && d.Domain.AnchorBlock == 0 && d.Domain.RuleVersion >= protocol.RuleVersion2 {
+		options.State = tournament.NewContinuedState(d.Domain)
+	}
 	rand.Read(options.ClusterID[:])
 	options.Members = mapInstances(d, Node, (*Instance).GetMember)
 	for _, instance := range d.GetInstances(Node) {

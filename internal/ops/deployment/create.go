@@ -57,7 +57,7 @@ func (d *Deployment) generateFiles(options Options) error {
 	for _, instance := range d.Instances {
 		group.Go(func() error { return d.writeConfig(instance, options.Templates) })
 	}
-	group.Go(d.bootstrapReplicas)
+	group.Go(func() error { return d.bootstrapReplicas(options.isAnchored()) })
 	group.Go(d.saveManifest)
 	group.Go(func() error { return d.saveNetwork(d.GetNetwork()) })
 	return group.Wait()

@@ -1,0 +1,68 @@
+package bridge
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/config"
+	"arbiter/protocol"
+)
+
+func (*fakeArbiter) GetDomain(context.Context) (*protocol.Domain, error) { return newTestDomain(), nil }
+
+func (a *fakeArbiter) GetRecentRoot(context.Context) (protocol.Root, error) {
+	return a.roots[len(a.roots)-1-a.uncertifiedCount], nil
+}
+
+func TestImportRefusesAReleaseUntilItsRootIsCertified(t *testing.T) {
+	arbiter := newArbiter()
+	arbiter.appendItems(2)
+	arbiter.control.DeniedEpoch = 1
+	arbiter.uncertifiedCount = 1
+	arbiter.listRelease(newClaim(t, 2, 1).toRelease())
+	var imported []Release
+	visit := func(releases []Release) error {
+		imported = append(imported, releases...)
+		return nil
+	}
+	source := NewDeploymentSource(arbiter, config.Network{})
+	require.ErrorContains(t, source(t.Context(), newTestDomain(), visit), "successor_epoch = 2")
+	require.Empty(t, imported)
+	arbiter.uncertifiedCount = 0
+	require.NoError(t, source(t.Context(), newTestDomain(), visit))
+	require.Len(t, imported, 1)
+
+	source = NewDeploymentSource(arbiter, config.Network{Portal: protocol.Address{1}})
+	require.ErrorContains(t, source(t.Context(), newTestDomain(), visit), "pays through a portal")
+}
+
+func TestImportOmitsAReleaseOnlyIfNoEarlierBridgeCanPayIt(t *testing.T) {
+	releases := []Release{{Release: newClaim(t, 1, 1).toRelease()}, {Release: newClaim(t, 2, 2).toRelease()}}
+	retired := &Status{Totals: Totals{SuccessorEpoch: 2}}
+	payers := previousPayers{certifiedEpoch: 1, bridges: []*Status{retired, retired}}
+	spent, err := payers.selectSpent(releases)
+	require.NoError(t, err)
+	require.Equal(t, releases[:1], spent)
+	for _, other := range []*Status{nil, {}} {
+		payers.bridges[1] = other
+		_, err = payers.selectSpent(releases)
+		require.ErrorContains(t, err, "successor_epoch = 2")
+	}
+	payers.certifiedEpoch = 2
+	_, err = payers.selectSpent(releases)
+	require.ErrorContains(t, err, "1 of 2 bridges")
+}
+
+func TestImportNeedsABridgeThatHasCreditedTheReleasesWithoutProofs(t *testing.T) {
+	releases := []Release{{Release: protocol.Release{Epoch: 1}}}
+	status := &Status{Totals: Totals{ReleaseCount: 1, UncreditedCount: 1}}
+	payers := previousPayers{releaseCount: 1, certifiedEpoch: 1, bridges: []*Status{nil, status}}
+	_, err := payers.selectSpent(releases)
+	require.ErrorContains(t, err, "has no proof")
+	status.UncreditedCount = 0
+	spent, err := payers.selectSpent(releases)
+	require.NoError(t, err)
+	require.Equal(t, releases, spent)
+}

@@ -1,0 +1,106 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+// This file keeps the bridge from paying a withdrawal that a portal or a successor deployment pays.
+
+const (
+	portalPollInterval = time.Second
+	// statusTimeout limits a request for the status of a replica or of a bridge.
+	statusTimeout = 10 * time.Second
+)
+
+// portalSource is the part of client.Client that reports whether one replica knows a portal.
+type portalSource interface {
+	GetL1Status(ctx context.Context) (*protocol.L1Status, error)
+}
+
+// hasOtherPayer reports whether the bridge leaves a release against the root of epoch to another payer.
+func (t Totals) hasOtherPayer(epoch protocol.Uint64) bool {
+	return t.PaidOnL1 || (t.SuccessorEpoch != 0 && epoch >= t.SuccessorEpoch)
+}
+
+// saveOtherPayers records the payers that settings names. Removing them from the configuration has no effect.
+func (s *store) saveOtherPayers(settings Config) error {
+	return s.updateState(func(t *transaction) error {
+		t.header.PaidOnL1 = t.header.PaidOnL1 || settings.Portal != protocol.Address{}
+		switch epoch, recorded := protocol.Uint64(settings.SuccessorEpoch), t.header.SuccessorEpoch; {
+		case epoch == 0, epoch == recorded:
+		case recorded != 0 && epoch > recorded:
+			return fmt.Errorf("successor_epoch is %d, but data_dir has recorded %d", epoch, recorded)
+		case epoch <= t.header.Epoch:
+			return fmt.Errorf("successor_epoch is %d, but the bridge has paid the releases up to epoch %d",
+				epoch, t.header.Epoch)
+		default:
+			t.header.SuccessorEpoch = epoch
+		}
+		return nil
+	})
+}
+
+// watchForPortal records a portal once a majority of the replicas has reported one, so that no single replica can stop
+// the payments. It returns when ctx ends or source has reported one.
+func (f *follower) watchForPortal(ctx context.Context, source portalSource) {
+	if service.WaitUntil(ctx, portalPollInterval, func() error { return checkReportsPortal(ctx, source) }) != nil ||
+		int(f.portalReportCount.Add(1)) < protocol.Majority(len(f.portalSources)) {
+		return
+	}
+	_ = service.WaitUntil(ctx, portalPollInterval, func() error {
+		return f.store.updateState(func(t *transaction) error {
+			t.header.PaidOnL1 = true
+			return nil
+		})
+	})
+}
+
+func checkReportsPortal(ctx context.Context, source portalSource) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := source.GetL1Status(ctx)
+	if err == nil && status == nil {
+		return errors.New("the replica knows no portal")
+	}
+	return err
+}
+
+// fetchStatuses returns the status of the bridge at each of urls, or nil for one that does not answer.
+func fetchStatuses(ctx context.Context, urls []string) []*Status {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	statuses := make([]*Status, len(urls))
+	var requests sync.WaitGroup
+	for index, url := range urls {
+		requests.Go(func() {
+			bridge, err := NewClient(url)
+			if err != nil {
+				return
+			}
+			defer bridge.rpc.Close()
+			if status, err := bridge.GetStatus(ctx); err == nil {
+				statuses[index] = &status
+			}
+		})
+	}
+	requests.Wait()
+	return statuses
+}
+
+// CheckNoBridgePays returns an error if a bridge at one of urls runs, and would pay a withdrawal beside a portal.
+func CheckNoBridgePays(ctx context.Context, urls []string) error {
+	for index, status := range fetchStatuses(ctx, urls) {
+		if status != nil && !status.PaidOnL1 {
+			return fmt.Errorf("the bridge at %s and the portal would both pay each withdrawal: "+
+				"stop every bridge, and set portal in its configuration before it starts again", urls[index])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package bridge
+
+import (
+	"context"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/protocol"
+)
+
+type fakePortalSource struct{ status *protocol.L1Status }
+
+func (s fakePortalSource) GetL1Status(context.Context) (*protocol.L1Status, error) {
+	return s.status, nil
+}
+
+func TestBridgePaysNothingOnceMostReplicasReportAPortal(t *testing.T) {
+	withPortal := fakePortalSource{new(protocol.L1Status)}
+	for expected, third := range map[protocol.Reason]fakePortalSource{"": {}, ReasonPaidOnL1: withPortal} {
+		synctest.Test(t, func(t *testing.T) {
+			arbiter := newArbiter()
+			arbiter.resolveEpoch(t)
+			f := newTestFollower(arbiter, openTestStore(t, vfs.NewMem()))
+			f.portalSources = []portalSource{withPortal, fakePortalSource{}, third}
+			runFollower(t, f)
+			advanceClock(3 * portalPollInterval)
+			requireOutcome(t, f, newClaim(t, 1, 1), 0, expected)
+		})
+	}
+}
+
+func TestBridgeNeverPaysAListedReleaseOfAnotherPayer(t *testing.T) {
+	for paidCount, settings := range []Config{{Portal: protocol.Address{1}}, {SuccessorEpoch: 2}, {}} {
+		synctest.Test(t, func(t *testing.T) {
+			arbiter := newArbiter()
+			for number := range uint64(2) {
+				arbiter.resolveEpoch(t)
+				arbiter.listRelease(newClaim(t, protocol.Uint64(number+1), number+1).toRelease())
+			}
+			s := openTestStore(t, vfs.NewMem())
+			require.NoError(t, s.saveOtherPayers(settings))
+			require.NoError(t, s.saveOtherPayers(Config{}))
+			startFollower(t, arbiter, s)
+			advanceClock(3 * pollInterval)
+			requireBalance(t, s, uint64(paidCount)*withdrawalWei)
+			require.ErrorContains(t, s.saveOtherPayers(Config{SuccessorEpoch: 1}), "up to epoch 2")
+		})
+	}
+}
+
+func TestPortalIsRefusedWhileABridgeWouldPay(t *testing.T) {
+	f := newTestFollower(newArbiter(), openTestStore(t, vfs.NewMem()))
+	handler := rpc.NewServer()
+	require.NoError(t, handler.RegisterName("bridge", &rpcService{follower: f}))
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	require.ErrorContains(t, CheckNoBridgePays(t.Context(), []string{server.URL}), "would both pay")
+	require.NoError(t, f.store.saveOtherPayers(Config{Portal: protocol.Address{1}}))
+	require.NoError(t, CheckNoBridgePays(t.Context(), []string{server.URL}))
+}

@@ -1,0 +1,17 @@
+package withdrawal
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/bridge"
+)
+
+func TestLaterRootWithoutACertificateIsNoOutageOfAnEarlierWithdrawal(t *testing.T) {
+	for lacksLaterRoot, expected := range map[bool]State{true: StateClaimable, false: StateOutage} {
+		status := bridge.Status{NotReadyCause: "unready", LacksLaterRoot: lacksLaterRoot}
+		progress, _ := describeView(&bridgeView{status: status, root: new(bridge.HeldRoot)}, 1)
+		require.Equal(t, expected, progress.State)
+	}
+}
