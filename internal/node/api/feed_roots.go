@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,10 @@ type rootFeed struct {
 	signal  feedSignal
 	// prefetched is written by followReplica before each signal.
 	prefetched atomic.Pointer[prefetchPosition]
+
+	incompleteMutex sync.Mutex
+	// incompleteEpochs holds the cached roots that lack a signature which an earlier set of signers needs.
+	incompleteEpochs map[protocol.Uint64]bool
 }
 
 // prefetchPosition says that the prefetched roots before next have been cached with tag.
@@ -94,7 +99,7 @@ func (f *rootFeed) loadRoots(ctx context.Context, from protocol.Uint64, count in
 		roots = roots[:certifiedCount]
 	}
 	items, err := encodeItems(roots, from, math.MaxInt)
-	f.cache.addItems(tag, from, items)
+	f.cacheRoots(tag, from, roots, items)
 	return items, err
 }
 

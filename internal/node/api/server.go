@@ -42,6 +42,7 @@ type Replica interface {
 	admission.Replica
 	Watch() (protocol.Summary, <-chan struct{})
 	Certify(ctx context.Context, roots []protocol.Root) error
+	IsCertificateComplete(root protocol.Root) bool
 	GetSigners() []protocol.Address
 	CheckReady() error
 	GetStatus() protocol.Status
@@ -74,7 +75,9 @@ func Serve(ctx context.Context, listener *connlimit.FairListener, options Option
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, followReplica := range []func(context.Context){s.roots.followReplica, s.events.followReplica} {
+	for _, followReplica := range []func(context.Context){
+		s.roots.followReplica, s.roots.refreshCertificates, s.events.followReplica,
+	} {
 		group.Go(func() error {
 			followReplica(ctx)
 			return nil

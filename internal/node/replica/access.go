@@ -139,6 +139,9 @@ func (r *Replica) Certify(ctx context.Context, roots []protocol.Root) error {
 	return r.roots.Certify(ctx, roots)
 }
 
+// IsCertificateComplete reports whether no earlier set of signers can gain from a further signature of root.
+func (r *Replica) IsCertificateComplete(root protocol.Root) bool { return r.roots.IsComplete(root) }
+
 // RegisterStatement makes this replica sign the statements of a topic that pass check, while its state is trusted.
 // It must be called before Run.
 func (r *Replica) RegisterStatement(topic string, check certify.Check) {
