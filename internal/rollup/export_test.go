@@ -72,10 +72,12 @@ func UseSnapshotInstaller(
 		if err != nil {
 			return err
 		}
-		for n.log.GetView().CommittedBlock < target.block {
-			if !service.Sleep(ctx, commitInterval) {
-				return ctx.Err()
-			}
+		err = service.WaitUntil(ctx, commitInterval, func() error {
+			_, err := n.log.ReadInputs(target.block, target.block)
+			return err
+		})
+		if err != nil {
+			return err
 		}
 		use(n.log.ListValueReaders()[memberName], func(readers ...group.ValueReader) error {
 			var members []snapshotSource

@@ -31,7 +31,7 @@ func (s *sealer) identifySeals(summary protocol.Summary) sealIdentity {
 	return sealIdentity{s.domain.GenesisHash, summary.ConfigVersion, summary.SealedEpoch}
 }
 
-// publishSeals sets the blocks that the log must have. Seals that a majority's chain has contradicted prove no rollback.
+// publishSeals sets the blocks that the log must have. Seals that the group has contradicted prove no rollback.
 func (s *sealer) publishSeals(summary protocol.Summary) {
 	sealedBlock := s.domain.EpochEndBlock(summary.SealedEpoch)
 	if mismatch := s.mismatch.Load(); mismatch.sealIdentity == s.identifySeals(summary) {

@@ -32,7 +32,7 @@ func sealFalsely(t *testing.T, server *nodetest.Server, node *rolluptest.Node, l
 	for epoch := getSealedEpoch(server) + 1; epoch <= lastEpoch; epoch = getSealedEpoch(server) + 1 {
 		seal := &protocol.Seal{Epoch: epoch, InputsRoot: protocol.Hash{1}}
 		_, err := server.Client.SignAndSubmit(ctx, node.Sequencer, &protocol.Submission{Seal: seal})
-		require.NoError(t, ctx.Err(), err)
+		require.NoError(t, ctx.Err(), "last result: %v", err)
 	}
 }
 

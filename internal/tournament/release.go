@@ -20,7 +20,9 @@ func visitBridge(b *protocol.BridgeState, c *codec.Codec) {
 // The genesis alone implies that only for an anchor block after 0.
 func NewContinuedState(domain *protocol.Domain) *MemoryStore {
 	store := NewMemoryStore()
-	writeRecord(Open(domain, store), tableBridge.makeKey(), visitBridge, &protocol.BridgeState{})
+	if m := Open(domain, store); m.bridge.Open {
+		writeRecord(m, tableBridge.makeKey(), visitBridge, &protocol.BridgeState{})
+	}
 	return store
 }
 

@@ -21,6 +21,8 @@ type BootstrapOptions struct {
 	Members   []Member
 	// State is the content of the state machine's store. Nil means genesis.
 	State tournament.Reader
+	// ContinuesChain closes the list of releases of the genesis state, also if the anchor block is 0.
+	ContinuesChain bool
 	// SignerChanges is the history of a restored cluster's signers. Its later versions are at least MinSignerVersion,
 	// which must exceed every version that the lost cluster can have used.
 	SignerChanges    []protocol.SignerChange
@@ -45,6 +47,9 @@ func Bootstrap(dataDir string, options BootstrapOptions) error {
 	}
 	if options.State == nil {
 		options.State = tournament.NewMemoryStore()
+		if options.ContinuesChain {
+			options.State = tournament.NewContinuedState(options.Domain)
+		}
 	}
 	directory, err := storage.OpenDirectory(vfs.Default, dataDir)
 	if err != nil {

@@ -6,8 +6,6 @@ import (
 	"arbiter/internal/node"
 	"arbiter/internal/node/dashboard"
 	"arbiter/internal/node/replica"
-	"arbiter/internal/tournament"
-	"arbiter/protocol"
 )
 
 func (d *Deployment) configureNode(instance *Instance, c *node.Config) *node.Config {
@@ -61,10 +59,7 @@ func (d *Deployment) getTrustedRollupURLs(caller *Instance) []string {
 }
 
 func (d *Deployment) bootstrapReplicas(isAnchored bool) error {
-	options := replica.BootstrapOptions{Domain: d.Domain}
-	if isAnchored && d.Domain.AnchorBlock == 0 && d.Domain.RuleVersion >= protocol.RuleVersion2 {
-		options.State = tournament.NewContinuedState(d.Domain)
-	}
+	options := replica.BootstrapOptions{Domain: d.Domain, ContinuesChain: isAnchored}
 	rand.Read(options.ClusterID[:])
 	options.Members = mapInstances(d, Node, (*Instance).GetMember)
 	for _, instance := range d.GetInstances(Node) {

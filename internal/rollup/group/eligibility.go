@@ -17,7 +17,7 @@ import (
 
 // The host cannot tell a rolled-back volume from a crash unless it reaches a peer that saw the later state. The seals
 // are a second witness: a majority had stored each sealed block. So from the opening of its log until it has caught up
-// with a majority, a node campaigns and votes only for a log with the last sealed block. A majority that lacks the block
+// with a majority, a node campaigns and votes only for a log with the last sealed block. A majority that lacks it
 // includes a rolled-back member, so it elects nobody, and waits for the member with the block.
 //
 // An intact majority always has an eligible member, because its most recent log has every committed block. Members
