@@ -301,7 +301,8 @@ func (o *operator) startWithdrawal() protocol.Hash {
 	o.t.Helper()
 	signer, err := o.GetAdminKey(deployment.UserKey).Load()
 	require.NoError(o.t, err)
-	status, err := o.connectUser().Start(o.ctx, signer, operatorPayee, protocol.NewAmount(1), 0)
+	status, err := o.connectUser().Start(o.ctx, signer,
+		withdrawal.StartOptions{Target: operatorPayee, Value: protocol.NewAmount(1)})
 	require.NoError(o.t, err)
 	require.NotContains(o.t, o.withdrawals, status.Hash)
 	o.withdrawals = append(o.withdrawals, status.Hash)

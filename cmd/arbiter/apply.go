@@ -74,7 +74,7 @@ func applyDeployment(
 	if err := findReconciledContracts(ctx, command, arbiter, reconciler); err != nil {
 		return err
 	}
-	return reconciler.Apply(ctx, options)
+	return adviseRepetition(reconciler.Apply(ctx, options))
 }
 
 // loadReconciler reads the directory of --network. The error wraps deployment.ErrNotFound unless init has written it.

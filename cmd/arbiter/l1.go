@@ -79,8 +79,20 @@ func withL1Session(action func(context.Context, *l1Session) error) cli.ActionFun
 		if err != nil {
 			return err
 		}
-		return action(ctx, s)
+		err = action(ctx, s)
+		if slices.Contains(getFlagNames(command.Flags), "nonce") {
+			return err
+		}
+		return adviseRepetition(err)
 	}
+}
+
+// adviseRepetition completes the error of a command that derives its transactions from the state on L1.
+func adviseRepetition(err error) error {
+	if _, isUnconfirmed := errors.AsType[*l1.UnconfirmedError](err); isUnconfirmed || errors.Is(err, l1.ErrNonceTaken) {
+		return fmt.Errorf("%w; it is safe to run this command again with the same key", err)
+	}
+	return err
 }
 
 // withContracts is withL1Session for a command that needs the deployed contracts.
@@ -163,9 +175,13 @@ func (s *l1Session) sendAndPrint(ctx context.Context, call l1.Call) error {
 	if err != nil {
 		return err
 	}
-	return cliutil.Print(s.command, map[string]any{"transactionHash": receipt.TxHash}, func(table *cliutil.Table) {
+	return s.printCall(call, receipt.TxHash)
+}
+
+func (s *l1Session) printCall(call l1.Call, transactionHash protocol.Hash) error {
+	return cliutil.Print(s.command, map[string]any{"transactionHash": transactionHash}, func(table *cliutil.Table) {
 		table.AddRow("called", call.Description)
-		table.AddRow("transaction", receipt.TxHash)
+		table.AddRow("transaction", transactionHash)
 	})
 }
 

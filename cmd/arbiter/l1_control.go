@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -34,29 +35,69 @@ func newL1PauseCommand() *cli.Command {
 
 func newL1UnpauseCommand() *cli.Command {
 	return &cli.Command{
-		Name:  "unpause",
-		Usage: "let the portal process withdrawals again, with the key of its owner",
-		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(newRollupURLFlag())...),
-		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
-			// The portal's delay runs during a pause, so a false withdrawal would be paid right after this call.
-			summary, summaryError := s.getSummary(ctx)
-			isRespected, respectedError := contracts.IsRespected(ctx)
-			call, callError := contracts.NewUnpauseCall(ctx)
-			switch err := errors.Join(summaryError, respectedError, callError, checkBridgeIsActive(summary)); {
-			case err != nil:
-				return err
-			case !isRespected:
-				return errors.New("the portal trusts the roots of another deployment; finish `arbiter l1 deploy` first")
-			}
-			if err := verifyAllGames(ctx, s, contracts); err != nil {
-				return err
-			}
-			if call.From != s.wallet.Address() {
-				return reportRemainingCalls(s.command, call)
-			}
-			return s.sendAndPrint(ctx, call.Call)
-		}),
+		Name:   "unpause",
+		Usage:  "let the portal process withdrawals again, with the key of its owner",
+		Flags:  newL1Flags(time.Hour, cliutil.NewKeyFlags(newRollupURLFlag())...),
+		Action: withContracts(unpausePortal),
 	}
+}
+
+// unpausePortal verifies the roots first: the portal's delay runs during a pause, so a false withdrawal would be paid
+// right after the call. A paused portal accepts no proof, so a root after the verified block gets the whole delay.
+func unpausePortal(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+	sequence, err := s.wallet.StartSequence(ctx)
+	if err != nil {
+		return err
+	}
+	block, err := waitForBlockAfter(ctx, s.client, sequence.Block)
+	if err != nil {
+		return err
+	}
+	contracts = contracts.AtBlock(block)
+	summary, summaryError := s.getSummary(ctx)
+	isPaused, pausedError := contracts.IsPaused(ctx)
+	isRespected, respectedError := contracts.IsRespected(ctx)
+	call, callError := contracts.NewUnpauseCall(ctx)
+	switch err := errors.Join(summaryError, pausedError, respectedError, callError, checkBridgeIsActive(summary)); {
+	case err != nil:
+		return err
+	case !isRespected:
+		return errors.New("the portal trusts the roots of another deployment; finish `arbiter l1 deploy` first")
+	}
+	switch err := verifyAllGames(ctx, s, contracts); {
+	case err != nil:
+		return err
+	case !isPaused: // The call could end a pause that begins before its block.
+		return cliutil.Print(s.command, map[string]any{"transactionHash": nil}, func(table *cliutil.Table) {
+			table.AddRow(fmt.Sprintf("The portal is not paused in L1 block %d.", block))
+		})
+	case call.From != s.wallet.Address():
+		return reportRemainingCalls(s.command, call)
+	}
+	receipt, err := sequence.Send(ctx, call.Call)
+	if err != nil {
+		return err
+	}
+	return s.printCall(call.Call, receipt.TxHash)
+}
+
+// waitForBlockAfter returns the number of a recent block after previous, which shows that the node follows the chain.
+func waitForBlockAfter(ctx context.Context, node *l1.Client, previous *big.Int) (block *big.Int, err error) {
+	err = service.WaitUntil(ctx, l1PollInterval, func() error {
+		head, err := node.GetHead(ctx)
+		if err != nil {
+			return err
+		}
+		if err := l1.CheckHeadAge(head); err != nil {
+			return service.MarkPermanent(err)
+		}
+		block = head.Number
+		if block.Cmp(previous) <= 0 {
+			return fmt.Errorf("the L1 node has no block after %d", previous)
+		}
+		return nil
+	})
+	return block, err
 }
 
 // verifyAllGames returns an error unless every root on L1 is known to be correct.

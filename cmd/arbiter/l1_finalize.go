@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -110,10 +111,15 @@ func (w *portalWithdrawal) proveAndWait(ctx context.Context) (call l1.Call, err 
 			return errProofLost
 		}
 		call, err = w.contracts.NewFinalizeCall(ctx, &w.Withdrawal, w.wallet.Address())
+		if err == nil {
+			call, err = w.contracts.GuardPayment(ctx, call)
+		}
 		return errors.Join(w.checkNotFinalized(ctx), err)
 	})
 	return call, err
 }
+
+var errAlreadyProven = errors.New("the key has already proven the withdrawal")
 
 // proveWithdrawal sends no second proof, which would restart the portal's delay.
 func (w *portalWithdrawal) proveWithdrawal(ctx context.Context) error {
@@ -133,8 +139,19 @@ func (w *portalWithdrawal) proveWithdrawal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := w.wallet.Send(ctx, w.contracts.NewProveCall(&w.Withdrawal, game, proof))
-	if err == nil {
+	call := w.contracts.NewProveCall(&w.Withdrawal, game, proof)
+	// The proof of an interrupted run can have been pending, or the node behind, at the read above.
+	call.CheckState = func(ctx context.Context, block *big.Int) error {
+		isProven, err := w.contracts.AtBlock(block).IsProven(ctx, &w.Withdrawal, w.wallet.Address())
+		if isProven {
+			return service.MarkPermanent(errAlreadyProven)
+		}
+		return err
+	}
+	receipt, err := w.wallet.Send(ctx, call)
+	if errors.Is(err, errAlreadyProven) {
+		return nil
+	} else if err == nil {
 		w.printProgress("proved in transaction %s", receipt.TxHash)
 	}
 	return err

@@ -46,6 +46,7 @@ func newL1DepositCommand() *cli.Command {
 				(*config.Amount)(&transfer.Amount)),
 			cliutil.NewTextFlag("account", "`ADDRESS` to credit (default: that of --keystore)", &transfer.Account),
 			&cli.BoolFlag{Name: "wait", Usage: "return only once the arbiter has credited the deposit"},
+			newNonceFlag(),
 		)...),
 		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
 			transfer.Account = cmp.Or(transfer.Account, s.wallet.Address())
@@ -56,21 +57,56 @@ func newL1DepositCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			receipt, err := s.wallet.Send(ctx, contracts.NewDepositCall(transfer.Account, transfer.Amount))
+			err = sendDeposit(ctx, s, contracts, &transfer)
 			if err != nil {
 				return err
 			}
-			transfer.TransactionHash = receipt.TxHash
 			err = transfer.print(s.command, "deposited")
 			if err != nil || !s.command.Bool("wait") {
 				return err
 			}
 			s.printProgress("Waiting until L1 has finalized the deposit. It is credited even if you stop waiting.")
-			return service.WaitUntil(ctx, l1PollInterval, func() error {
-				return checkDepositCredited(ctx, s, receipt.TxHash)
+			err = service.WaitUntil(ctx, l1PollInterval, func() error {
+				return checkDepositCredited(ctx, s, transfer.TransactionHash)
 			})
+			if err != nil {
+				return fmt.Errorf("%w: %w", protocol.Errorf(protocol.ReasonOutcomeUnknown,
+					"transaction %s has made the deposit, so do not repeat it, but its credit is unconfirmed",
+					transfer.TransactionHash), err)
+			}
+			return nil
 		}),
 	}
+}
+
+// sendDeposit sets transfer.TransactionHash. With --nonce, transfer can instead become the deposit of an earlier run.
+func sendDeposit(ctx context.Context, s *l1Session, contracts *l1.Contracts, transfer *vaultTransfer) (err error) {
+	call := contracts.NewDepositCall(transfer.Account, transfer.Amount)
+	var receipt *types.Receipt
+	nonce := readNonceFlag(s.command)
+	if nonce == nil {
+		receipt, err = s.wallet.Send(ctx, call)
+	} else {
+		receipt, err = s.wallet.Resend(ctx, call, *nonce)
+	}
+	switch unconfirmed, isUnconfirmed := errors.AsType[*l1.UnconfirmedError](err); {
+	case err == nil:
+		transfer.TransactionHash = receipt.TxHash
+		return nil
+	case isUnconfirmed:
+		return fmt.Errorf("%w; to retry without a second deposit, add --nonce %d", err, unconfirmed.Nonce)
+	case nonce == nil:
+		return err
+	}
+	earlier, searchError := contracts.FindDeposit(ctx, transfer.Account, s.wallet.Address(), *nonce)
+	if earlier == nil {
+		unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown,
+			"this run deposited nothing, and has not found a deposit of an earlier run with nonce %d", *nonce)
+		return errors.Join(unknown, err, searchError)
+	}
+	transfer.Amount = l1.ToAmount(earlier.Value())
+	transfer.TransactionHash = earlier.Hash()
+	return nil
 }
 
 func checkDepositAccount(ctx context.Context, s *l1Session, account protocol.Address) error {

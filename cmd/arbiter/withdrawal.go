@@ -52,6 +52,7 @@ func newWithdrawalStartCommand() *cli.Command {
 				Usage:       "`GAS` that the target is guaranteed on L1; with too little, it may not be paid",
 				DefaultText: fmt.Sprintf("%d, or twice what the target needs", opstack.SafeGasLimit),
 			},
+			newNonceFlag(),
 		)...),
 		Action: withWithdrawalClient(func(ctx context.Context, command *cli.Command,
 			withdrawals *withdrawal.Client) error {
@@ -61,14 +62,51 @@ func newWithdrawalStartCommand() *cli.Command {
 			}
 			ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 			defer cancel()
-			target = cmp.Or(target, signer.Address())
-			status, err := withdrawals.Start(ctx, signer, target, protocol.Amount(amount), command.Uint64("gas-limit"))
-			if err != nil {
-				return err
-			}
-			return printWithdrawal(command, status)
+			return startWithdrawal(ctx, command, withdrawals, signer, withdrawal.StartOptions{
+				Target: cmp.Or(target, signer.Address()), Value: protocol.Amount(amount),
+				GasLimit: command.Uint64("gas-limit"), Nonce: readNonceFlag(command),
+			})
 		}),
 	}
+}
+
+func startWithdrawal(
+	ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client, signer *protocol.Signer,
+	options withdrawal.StartOptions,
+) error {
+	var retryAdvice string
+	options.ReportTransaction = func(hash protocol.Hash, nonce uint64) {
+		// A claim needs the hash, also if this process is killed.
+		fmt.Fprintf(command.Root().ErrWriter, "sending transaction %s with nonce %d\n", hash, nonce)
+		retryAdvice = fmt.Sprintf("Run `arbiter withdrawal status %s`. To retry without a second withdrawal, "+
+			"add --nonce %d", hash, nonce)
+	}
+	status, err := withdrawals.Start(ctx, signer, options)
+	switch {
+	case err == nil:
+		return printWithdrawal(command, status)
+	case protocol.GetReason(err) == protocol.ReasonOutcomeUnknown:
+		return fmt.Errorf("%w\n%s", err, retryAdvice)
+	case options.Nonce != nil:
+		return fmt.Errorf("%w. This run: %w", protocol.Errorf(protocol.ReasonOutcomeUnknown,
+			"the earlier run with nonce %d may have withdrawn: pass its hash to `arbiter withdrawal status`",
+			*options.Nonce), err)
+	}
+	return err
+}
+
+func newNonceFlag() cli.Flag {
+	return &cli.Uint64Flag{
+		Name: "nonce", Usage: "`NONCE` of a run that ended with outcome_unknown, so that at most one of the two acts",
+		HideDefault: true,
+	}
+}
+
+func readNonceFlag(command *cli.Command) *uint64 {
+	if !command.IsSet("nonce") {
+		return nil
+	}
+	return new(command.Uint64("nonce"))
 }
 
 func newWithdrawalFlags(ownFlags ...cli.Flag) []cli.Flag {

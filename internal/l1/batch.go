@@ -2,6 +2,7 @@ package l1
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 
@@ -13,6 +14,9 @@ import (
 
 // minIncludedTip is the tip in wei below which geth's default builder leaves a transaction out.
 const minIncludedTip = params.GWei / 1000
+
+// errBatchUnavailable marks an error of Batch.NewCall, which says nothing about the account, the node or other batches.
+var errBatchUnavailable = errors.New("build the call")
 
 // Batch is a list of items, of which one transaction can carry any prefix.
 type Batch struct {
@@ -145,6 +149,8 @@ func (w *Wallet) findLargestPrefix(ctx context.Context, batch Batch, maxGas uint
 		call, err := batch.NewCall(ctx, count)
 		if err == nil {
 			gas, err = w.EstimateGas(ctx, call)
+		} else {
+			err = fmt.Errorf("%w: %w", errBatchUnavailable, err)
 		}
 		switch {
 		case err != nil && count == 1:

@@ -67,6 +67,15 @@ func (c *Client) GetHead(ctx context.Context) (*types.Header, error) {
 	return head, nil
 }
 
+// GetCurrentHead is GetHead followed by CheckHeadAge.
+func (c *Client) GetCurrentHead(ctx context.Context) (*types.Header, error) {
+	head, err := c.GetHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return head, CheckHeadAge(head)
+}
+
 // CheckHeadAge returns an error if head is too old to be the chain's latest block.
 func CheckHeadAge(head *types.Header) error {
 	if time.Since(time.Unix(int64(head.Time), 0)) > maxHeadAge {

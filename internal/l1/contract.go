@@ -36,6 +36,9 @@ type Call struct {
 	MinimumGas uint64 `json:"-"`
 	// IsUrgent makes Wallet.Send replace a pending transaction of the key at once.
 	IsUrgent bool `json:"-"`
+	// CheckState, unless it is nil, must succeed before each signature of Wallet.Send. block includes all earlier
+	// transactions of the key. An error from service.MarkPermanent ends Send.
+	CheckState func(ctx context.Context, block *big.Int) error `json:"-"`
 	// checkReceipt, unless it is nil, lets Wallet.Send detect a failure that does not revert the transaction.
 	checkReceipt func(*types.Receipt) error
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/big"
 
 	"github.com/ethereum/go-ethereum"
 
@@ -25,6 +26,17 @@ type Contracts struct {
 	Vault   Contract
 	Portal  Contract
 	Factory Contract
+}
+
+// AtBlock returns a copy whose contracts read the state after a block, or after the latest one if number is nil.
+func (c *Contracts) AtBlock(number *big.Int) *Contracts {
+	pinned := *c
+	for _, contract := range []*Contract{
+		&pinned.Relay, &pinned.SignerSet, &pinned.Vault, &pinned.Portal, &pinned.Factory,
+	} {
+		contract.block = number
+	}
+	return &pinned
 }
 
 // GetGameType returns the dispute game type of a deployment, as RootRelay derives it.

@@ -38,10 +38,9 @@ type DeployOptions struct {
 // deployer holds one run of Deploy.
 type deployer struct {
 	DeployOptions
-	wallet *Wallet
-	client *Client
-	// nonce is that of the next transaction.
-	nonce uint64
+	wallet   *Wallet
+	client   *Client
+	sequence *Sequence
 	// remainingCalls start with the first call that needs another key than the wallet's.
 	remainingCalls []AuthorizedCall
 }
@@ -55,9 +54,8 @@ func Deploy(ctx context.Context, wallet *Wallet, options DeployOptions) (*Contra
 	if err := d.client.CheckChainID(ctx, d.Domain); err != nil {
 		return nil, nil, err
 	}
-	// A stuck transaction of an interrupted run is not in the state. Its repetition gets the same nonce.
 	var err error
-	d.nonce, err = wallet.waitForNonce(ctx, false)
+	d.sequence, err = wallet.StartSequence(ctx)
 	if err == nil && d.Domain.Vault != nil {
 		err = d.deployVault(ctx)
 	}
@@ -245,7 +243,6 @@ func (d *deployer) sendIfAuthorized(ctx context.Context, call AuthorizedCall) er
 
 func (d *deployer) sendCall(ctx context.Context, call Call) error {
 	d.ReportCall(call)
-	_, err := d.wallet.sendWithNonce(ctx, call, d.nonce)
-	d.nonce++
+	_, err := d.sequence.Send(ctx, call)
 	return err
 }

@@ -134,7 +134,7 @@ func (d *deployer) fundPortal(ctx context.Context, portal Contract) error {
 	if !errors.Is(err, ErrNotDeployed) {
 		return err
 	}
-	balance, err := d.client.BalanceAt(ctx, portal.Address, nil)
+	balance, err := d.client.BalanceAt(ctx, portal.Address, d.sequence.Block)
 	if err != nil || ToAmount(balance).Cmp(d.PortalBalance) >= 0 {
 		return err
 	}

@@ -92,8 +92,8 @@ func (s RootSources) verifyClaim(ctx context.Context, domain *protocol.Domain, c
 // VerifyGames compares every game of the deployment with the sources. It returns an error for each game that is wrong
 // or undecided, and err if it cannot read L1.
 func (c *Contracts) VerifyGames(ctx context.Context, sources RootSources) (findings []error, err error) {
-	count, err := c.getGameCount(ctx, nil)
-	for index := uint64(0); err == nil && index < count; index++ {
+	count, err := Read(ctx, c.Factory, bindings.Factory.PackGameCount(), bindings.Factory.UnpackGameCount)
+	for index := uint64(0); err == nil && index < count.Uint64(); index++ {
 		var claim *gameClaim
 		claim, err = c.readGameClaim(ctx, index)
 		if claim == nil {

@@ -16,6 +16,7 @@ import (
 
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -96,17 +97,13 @@ func (c *Contracts) checkGame(ctx context.Context, address protocol.Address) (ui
 
 // NewProveCall returns the call that proves a withdrawal against a game.
 func (c *Contracts) NewProveCall(withdrawal *opstack.Withdrawal, game Game, proof opstack.Proof) Call {
-	var nodes [][]byte
-	for _, node := range proof.WithdrawalProof {
-		nodes = append(nodes, node)
-	}
 	output := proof.OutputRootProof
 	outputRootProof := bindings.TypesOutputRootProof{
 		Version: output.Version, StateRoot: output.StateRoot, MessagePasserStorageRoot: output.MessagePasserStorageRoot,
 		LatestBlockhash: output.LatestBlockhash,
 	}
 	return c.Portal.NewCall(bindings.Portal.PackProveWithdrawalTransaction(
-		encodeWithdrawal(withdrawal), game.Index, outputRootProof, nodes))
+		encodeWithdrawal(withdrawal), game.Index, outputRootProof, proof.ListPortalNodes(withdrawal.Hash())))
 }
 
 // NewFinalizeCall returns the call that pays a withdrawal which submitter has proven. It fails unless the portal would
@@ -116,15 +113,27 @@ func (c *Contracts) NewFinalizeCall(
 ) (Call, error) {
 	call := c.Portal.NewCall(bindings.Portal.PackFinalizeWithdrawalTransactionExternalProof(
 		encodeWithdrawal(withdrawal), submitter))
-	// Only this estimate includes the target's gas: for another sender, the call also succeeds if the target fails.
+	call.checkReceipt = c.checkPayment
+	call.CheckState = func(ctx context.Context, _ *big.Int) error {
+		_, err := c.estimateFinalization(ctx, call)
+		if errors.Is(err, ErrPaymentFails) {
+			return service.MarkPermanent(err)
+		}
+		return err
+	}
+	var err error
+	call.MinimumGas, err = c.estimateFinalization(ctx, call)
+	return call, err
+}
+
+// estimateFinalization includes the target's gas. For any other sender, the call also succeeds if the target fails.
+func (c *Contracts) estimateFinalization(ctx context.Context, call Call) (uint64, error) {
 	gas, err := c.Client.EstimateGas(ctx, ethereum.CallMsg{From: estimationAddress, To: &call.To, Data: call.Data})
 	if hasErrorID(err, bindings.OptimismPortal2GasEstimationErrorID()) ||
 		hasErrorID(err, bindings.ILockboxPortalOptimismPortalGasEstimationErrorID()) {
-		return Call{}, ErrPaymentFails
+		return 0, ErrPaymentFails
 	}
-	call.MinimumGas = gas
-	call.checkReceipt = c.checkPayment
-	return call, explainRevert(err)
+	return gas, explainRevert(err)
 }
 
 // checkPayment detects a payment that has failed although its simulation succeeded.
@@ -149,6 +158,10 @@ func hasErrorID(err error, id protocol.Hash) bool { return bytes.Equal(getRevert
 func (c *Contracts) SelectGasLimit(
 	ctx context.Context, target protocol.Address, value protocol.Amount, requested uint64,
 ) (uint64, error) {
+	// A node that lags can lack the target's code.
+	if _, err := c.Client.GetCurrentHead(ctx); err != nil {
+		return 0, fmt.Errorf("simulate the payment to %s on L1: %w", target, err)
+	}
 	// The override gives the portal the value, which it may hold in a lockbox or receive later.
 	wei := (*hexutil.Big)(ToWei(value))
 	payment := map[string]any{"from": c.Portal.Address, "to": target, "value": wei}
@@ -156,6 +169,9 @@ func (c *Contracts) SelectGasLimit(
 	var estimate hexutil.Uint64
 	err := c.Client.Client.Client().CallContext(ctx, &estimate, "eth_estimateGas", payment, "latest", override)
 	gasLimit := cmp.Or(requested, min(max(2*uint64(estimate), opstack.SafeGasLimit), opstack.MaxGasLimit))
+	if err == nil && gasLimit >= uint64(estimate) {
+		err = c.simulatePayment(ctx, target, wei, gasLimit)
+	}
 	switch {
 	case isRevert(err) || target == c.Portal.Address:
 		return 0, fmt.Errorf("target %s rejects the payment on L1, so the withdrawal would be lost", target)

@@ -67,6 +67,14 @@ type attempt struct {
 	nextRaise uint64
 }
 
+// getLastHash returns the hash of the transaction that is most likely to be included. hashes must not be empty.
+func (a *attempt) getLastHash() protocol.Hash {
+	if a.accepted != nil {
+		return a.accepted.Hash()
+	}
+	return a.hashes[len(a.hashes)-1]
+}
+
 // accountState is the wallet's state after head, and the fees that the node suggests.
 type accountState struct {
 	head    *types.Header
@@ -103,13 +111,18 @@ func (s *Sender) SendBatches(ctx context.Context, head *types.Header, batches ..
 		for s.getAttempt(nonce).nextCheck > head.Number.Uint64() {
 			nonce++
 		}
-		err := s.updateAttempt(ctx, state, s.getAttempt(nonce), batch)
+		a := s.getAttempt(nonce)
+		err := s.updateAttempt(ctx, state, a, batch)
 		if errors.Is(err, ErrInsufficientFunds) && s.cancelLaterAttempts(ctx, state, nonce) {
-			err = s.updateAttempt(ctx, state, s.getAttempt(nonce), batch)
+			err = s.updateAttempt(ctx, state, a, batch)
 		}
 		failures = append(failures, err)
-		if err != nil && !isRevert(err) {
+		isUnavailable := errors.Is(err, errBatchUnavailable)
+		if err != nil && !isRevert(err) && !isUnavailable {
 			break // The nonce stays free for this batch.
+		}
+		if isUnavailable && a.accepted != nil && a.batchID == batch.ID && !isUnderpriced(a.accepted, state) {
+			a.nextCheck = head.Number.Uint64() + 1 // A less urgent batch must not replace a viable transaction.
 		}
 	}
 	return errors.Join(failures...)
@@ -359,11 +372,8 @@ func (s *Sender) broadcastDraft(ctx context.Context, state accountState, a *atte
 		return err
 	}
 	err = s.wallet.client.SendTransaction(ctx, transaction)
-	// A proxy can pass a transaction on and still answer with an error. One that retries can even report the
-	// transaction's own nonce as used, so that counts as a refusal only for a pause, which is safe to repeat.
-	isNonceUsed := isRejectedAs(err, []string{"nonce too low"})
-	isRefused := isRejectedAs(err, underpricedMessages) || (isNonceUsed && next.call.IsUrgent)
-	if !isRefused && !slices.Contains(a.hashes, transaction.Hash()) {
+	// A load balancer can pass a transaction to one node, and answer with any error of another.
+	if !slices.Contains(a.hashes, transaction.Hash()) {
 		a.hashes = append(a.hashes, transaction.Hash())
 	}
 	if err != nil && !isRejectedAs(err, alreadyKnownMessages) {

@@ -101,14 +101,23 @@ func (c *Contracts) findGameProblems(ctx context.Context) ([]protocol.L1Problem,
 	return nil, err
 }
 
-// GetPortalBalance returns the ETH from which the portal pays. A current portal can keep it in a lockbox.
-func (c *Contracts) GetPortalBalance(ctx context.Context) (protocol.Amount, error) {
+// getEtherHolder returns the account from which the portal pays. A current portal can keep its ETH in a lockbox.
+func (c *Contracts) getEtherHolder(ctx context.Context) (protocol.Address, error) {
 	lockbox, err := Read(ctx, c.Portal, bindings.LockboxPortal.PackEthLockbox(),
 		bindings.LockboxPortal.UnpackEthLockbox)
 	if err != nil && !isRevert(err) {
+		return protocol.Address{}, err
+	}
+	return cmp.Or(lockbox, c.Portal.Address), nil
+}
+
+// GetPortalBalance returns the ETH from which the portal pays.
+func (c *Contracts) GetPortalBalance(ctx context.Context) (protocol.Amount, error) {
+	holder, err := c.getEtherHolder(ctx)
+	if err != nil {
 		return protocol.Amount{}, err
 	}
-	balance, err := c.Client.BalanceAt(ctx, cmp.Or(lockbox, c.Portal.Address), nil)
+	balance, err := c.Client.BalanceAt(ctx, holder, nil)
 	if err != nil {
 		return protocol.Amount{}, err
 	}

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/l1/bindings"
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
@@ -35,7 +38,7 @@ var finalizedBlock = big.NewInt(rpc.FinalizedBlockNumber.Int64())
 
 // NewDepositCall returns the call that adds amount to the arbiter balance of account.
 func (c *Contracts) NewDepositCall(account protocol.Address, amount protocol.Amount) Call {
-	call := c.Vault.NewCall(bindings.Vault.PackDeposit(account))
+	call := c.Vault.NewCall(opstack.AppendRandomSuffix(bindings.Vault.PackDeposit(account)))
 	call.Value = amount
 	return call
 }
@@ -56,7 +59,7 @@ func (c *Contracts) NewPayoutsCall(payouts []protocol.Payout, certificate protoc
 
 // NewClaimCall returns the call that sends the whole credit of recipient to that address.
 func (c *Contracts) NewClaimCall(recipient protocol.Address) Call {
-	return c.Vault.NewCall(bindings.Vault.PackClaim(recipient))
+	return c.Vault.NewCall(opstack.AppendRandomSuffix(bindings.Vault.PackClaim(recipient)))
 }
 
 // GetDepositNumber returns the number of the deposit that a transaction of NewDepositCall currently has.
@@ -70,6 +73,30 @@ func (c *Client) GetDepositNumber(ctx context.Context, transactionHash protocol.
 		return 0, fmt.Errorf("transaction %s made no deposit", transactionHash)
 	}
 	return protocol.Uint64(event.Number.Uint64()), nil
+}
+
+// FindDeposit returns sender's transaction with nonce if that has made a deposit for account, or else nil.
+func (c *Contracts) FindDeposit(
+	ctx context.Context, account, sender protocol.Address, nonce uint64,
+) (*types.Transaction, error) {
+	eventID := vaultArtifact.ABI.Events[bindings.BondVaultDepositedEventName].ID
+	for log, err := range c.Client.searchLogs(ctx, ethereum.FilterQuery{
+		Addresses: []protocol.Address{c.Vault.Address},
+		Topics:    [][]protocol.Hash{{eventID}, nil, {common.BytesToHash(account[:])}},
+	}) {
+		if err != nil {
+			return nil, err
+		}
+		transaction, _, err := c.Client.TransactionByHash(ctx, log.TxHash)
+		if err != nil {
+			return nil, fmt.Errorf("read transaction %s: %w", log.TxHash, err)
+		}
+		from, err := types.Sender(types.LatestSignerForChainID(toBig(c.Domain.Vault.L1ChainID)), transaction)
+		if err == nil && from == sender && transaction.Nonce() == nonce {
+			return transaction, nil
+		}
+	}
+	return nil, nil
 }
 
 // GetClaimedAmount returns what a successful transaction of NewClaimCall has sent.

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -21,20 +22,26 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// stuckBlockCount is the number of blocks after which Send replaces an earlier transaction that is still pending.
 	stuckBlockCount = 3
-	// receiptTimeout is how long a node may lack the receipt of a transaction whose nonce it reports as used.
-	receiptTimeout = 30 * time.Second
 )
 
 // ErrInsufficientFunds means that a wallet cannot pay for a transaction.
 var ErrInsufficientFunds = errors.New("insufficient funds on L1")
 
-var (
-	errPending = errors.New("the transaction is pending")
-	// errNonceTaken means that a call was certainly not made.
-	errNonceTaken = errors.New("another transaction of the key has used the nonce")
-)
+// ErrNonceTaken means that a call was certainly not made.
+var ErrNonceTaken = opstack.ErrNonceTaken
 
-// Wallet sends the transactions of one key. Transactions of the same key must not be sent concurrently.
+var errPending = errors.New("the transaction is pending")
+
+// UnconfirmedError means that a call was sent, and may have been made or may still be. Its reason is outcome_unknown.
+type UnconfirmedError struct {
+	error
+	Nonce uint64
+}
+
+// Unwrap returns the reason and the cause.
+func (e *UnconfirmedError) Unwrap() error { return e.error }
+
+// Wallet sends the transactions of one key. It is not safe for concurrent use, but several wallets can share a key.
 type Wallet struct {
 	// PollInterval is the time between queries for a pending transaction.
 	PollInterval time.Duration
@@ -122,38 +129,41 @@ func (w *Wallet) Submit(ctx context.Context, call Call) (protocol.Hash, error) {
 
 // Send makes the call at most once, and returns when the node's latest block includes it. It fails if the call reverts.
 // It first waits for the key's pending transactions, unless call.IsUrgent, and replaces the first one that is stuck.
+// After any error but an UnconfirmedError, no transaction of the call is pending.
 func (w *Wallet) Send(ctx context.Context, call Call) (*types.Receipt, error) {
 	for {
-		nonce, err := w.waitForNonce(ctx, call.IsUrgent)
+		sequence, err := w.waitForNonce(ctx, call.IsUrgent)
 		if err != nil {
 			return nil, err
 		}
-		receipt, err := w.sendWithNonce(ctx, call, nonce)
-		if !errors.Is(err, errNonceTaken) {
+		receipt, err := sequence.Send(ctx, call)
+		if !errors.Is(err, ErrNonceTaken) {
 			return receipt, err
 		}
 	}
 }
 
-// waitForNonce returns the key's first unused nonce, once that has no pending transaction or a stuck one.
-func (w *Wallet) waitForNonce(ctx context.Context, isUrgent bool) (nonce uint64, err error) {
+// waitForNonce starts at the key's first unused nonce, once that has no pending transaction or a stuck one.
+func (w *Wallet) waitForNonce(ctx context.Context, isUrgent bool) (*Sequence, error) {
+	sequence := &Sequence{wallet: w}
 	// firstHeads has the head at which each nonce was first seen to be the next one.
 	firstHeads := map[uint64]uint64{}
-	err = w.pollWithWarnings(ctx, func() error {
+	err := w.pollWithWarnings(ctx, func() error {
 		header, err := w.client.GetHead(ctx)
 		if err != nil {
 			return err
 		}
 		head := header.Number.Uint64()
 		pending, pendingError := w.client.PendingNonceAt(ctx, w.Address())
-		included, includedError := w.client.NonceAt(ctx, w.Address(), header.Number)
+		nonce, includedError := w.client.NonceAt(ctx, w.Address(), header.Number)
 		if err := errors.Join(pendingError, includedError); err != nil {
 			return err
 		}
 		if head < w.lastBlock {
 			return fmt.Errorf("the L1 node is behind block %d", w.lastBlock)
 		}
-		nonce = included
+		sequence.nonce = nonce
+		sequence.Block = header.Number
 		if max(pending, w.nextNonce) <= nonce {
 			return nil
 		}
@@ -166,23 +176,36 @@ func (w *Wallet) waitForNonce(ctx context.Context, isUrgent bool) (nonce uint64,
 		w.Logger.Warn("replacing a pending L1 transaction of this key", "nonce", nonce)
 		return nil
 	})
-	return nonce, err
+	return sequence, err
 }
 
 // sendWithNonce uses no other nonce, so at most one of its transactions can be included.
 func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*types.Receipt, error) {
 	sender := NewSender(w, unlimitedFee)
 	a := sender.getAttempt(nonce)
-	var hasFailed bool
-	err := w.pollWithWarnings(ctx, func() error {
-		state, err := sender.readLatestAccount(ctx)
-		if err != nil || state.nonce > nonce {
-			return err
+	batch := NewSingleBatch(call)
+	var state accountState
+	if call.CheckState != nil {
+		batch.NewCall = func(ctx context.Context, _ int) (Call, error) {
+			return call, call.CheckState(ctx, state.head.Number)
 		}
-		if a.nextCheck > state.head.Number.Uint64() {
+	}
+	var receipt *types.Receipt
+	var hasFailed bool
+	err := w.pollWithWarnings(ctx, func() (err error) {
+		state, err = sender.readLatestAccount(ctx)
+		switch {
+		case err != nil:
+			return err
+		case state.nonce > nonce:
+			receipt, err = w.findReceipt(ctx, call, a)
+			return err
+		case state.nonce < nonce && call.CheckState != nil:
+			return fmt.Errorf("the latest L1 block lacks the key's transaction with nonce %d", state.nonce)
+		case a.nextCheck > state.head.Number.Uint64():
 			return errPending
 		}
-		err = sender.updateAttempt(ctx, state, a, NewSingleBatch(call))
+		err = sender.updateAttempt(ctx, state, a, batch)
 		// A first failure can mean that a block has just included an earlier transaction of this call.
 		isFailure := a.accepted == nil && (isRevert(err) || errors.Is(err, ErrInsufficientFunds))
 		if isFailure && (hasFailed || len(a.hashes) == 0) {
@@ -192,19 +215,15 @@ func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*t
 		return cmp.Or(err, errPending)
 	})
 	if err != nil && len(a.hashes) > 0 {
-		return nil, fmt.Errorf("%s was sent as transaction %s, which can still be included: %w",
-			call.Description, a.hashes[len(a.hashes)-1], err)
+		unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown,
+			"%s was sent as transaction %s, which can still be included", call.Description, a.getLastHash())
+		return nil, &UnconfirmedError{error: fmt.Errorf("%w: %w", unknown, err), Nonce: nonce}
 	} else if err != nil {
 		return nil, err
 	}
 	w.nextNonce = 0
-	if len(a.hashes) == 0 {
-		return nil, fmt.Errorf("send %s: %w", call.Description, errNonceTaken)
-	}
-	receipt, err := w.waitForReceipt(ctx, a.hashes)
-	if err != nil {
-		return nil, fmt.Errorf("nonce %d of %s is used, but the L1 node has no receipt of %s, sent as %v: %w",
-			nonce, w.Address(), call.Description, a.hashes, err)
+	if receipt == nil {
+		return nil, fmt.Errorf("send %s: %w", call.Description, ErrNonceTaken)
 	}
 	w.lastBlock = receipt.BlockNumber.Uint64()
 	if receipt.Status != types.ReceiptStatusSuccessful {
@@ -216,20 +235,27 @@ func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*t
 	return receipt, nil
 }
 
-// waitForReceipt returns the receipt of any of the transactions.
-func (w *Wallet) waitForReceipt(ctx context.Context, hashes []protocol.Hash) (receipt *types.Receipt, err error) {
-	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
-	defer cancel()
-	err = service.WaitUntil(ctx, w.PollInterval, func() (err error) {
-		for _, hash := range slices.Backward(hashes) {
-			receipt, err = w.client.TransactionReceipt(ctx, hash)
-			if err == nil {
-				break
-			}
+// findReceipt returns the receipt of an attempt whose nonce is used, or nil if another transaction has used it.
+func (w *Wallet) findReceipt(ctx context.Context, call Call, a *attempt) (*types.Receipt, error) {
+	if len(a.hashes) == 0 {
+		return nil, nil
+	}
+	for _, hash := range slices.Backward(a.hashes) {
+		if receipt, err := w.client.TransactionReceipt(ctx, hash); err == nil {
+			return receipt, nil
 		}
-		return err
-	})
-	return receipt, err
+	}
+	// A reorganization can still give the nonce to the attempt. Only a payment does harm if it is then made twice.
+	blockTag := "finalized"
+	if call.Value.IsZero() {
+		blockTag = "latest"
+	}
+	hash, err := opstack.FindTransaction(ctx, w.client.Client.Client().CallContext, blockTag, w.Address(), a.nonce)
+	if err == nil && (hash == protocol.Hash{} || slices.Contains(a.hashes, hash)) {
+		err = fmt.Errorf("nonce %d of %s is used: waiting for a receipt, or for another transaction in the %s blocks",
+			a.nonce, w.Address(), blockTag)
+	}
+	return nil, err
 }
 
 // pollWithWarnings is service.WaitUntil, and logs each new error of check except errPending.

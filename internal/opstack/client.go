@@ -122,7 +122,7 @@ func callNodes[T any](ctx context.Context, c *Client, method string, arguments .
 func queryPreferringMajority[T any](
 	ctx context.Context, c *Client, query func(context.Context, *Node) (T, error),
 ) (T, error) {
-	if canOutvoteOne := IsMajority(len(c.nodes)-1, len(c.nodes)); !canOutvoteOne {
+	if !c.canOutvoteOne() {
 		return queryNodes(ctx, c, query)
 	}
 	majorityContext, cancel := context.WithCancel(ctx)
@@ -135,8 +135,7 @@ func queryPreferringMajority[T any](
 		}
 		return []T{result}, err
 	}
-	isEqual := func(a, b T) bool { return reflect.DeepEqual(a, b) }
-	if results, err := QueryMajorityList(majorityContext, c, isEqual, queryNode); err == nil {
+	if results, err := QueryMajorityList(majorityContext, c, isDeepEqual, queryNode); err == nil {
 		return results[0], nil
 	}
 	if result := first.Load(); result != nil {
@@ -144,6 +143,10 @@ func queryPreferringMajority[T any](
 	}
 	return queryNodes(ctx, c, query)
 }
+
+func (c *Client) canOutvoteOne() bool { return IsMajority(len(c.nodes)-1, len(c.nodes)) }
+
+func isDeepEqual[T any](a, b T) bool { return reflect.DeepEqual(a, b) }
 
 // queryNodes returns the first result of query, which may run on several nodes concurrently. Its error wraps ErrPruned
 // only if that of every node does.

@@ -1,11 +1,9 @@
 package opstack
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/big"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -21,8 +19,6 @@ const (
 	// MaxGasLimit leaves the portal its own gas within the 16,777,216 that one L1 transaction can execute.
 	MaxGasLimit = 15_000_000
 )
-
-const receiptPollInterval = 100 * time.Millisecond
 
 // IncludedWithdrawal is a withdrawal in a block, and the result of rollup_getWithdrawal.
 type IncludedWithdrawal struct {
@@ -54,7 +50,8 @@ type StorageProof struct {
 func SignWithdrawal(
 	signer *protocol.Signer, chainID, nonce protocol.Uint64, target protocol.Address, value protocol.Amount,
 ) *types.Transaction {
-	return signWithdrawalCall(signer, chainID, nonce, NewWithdrawal(target, value, SafeGasLimit), gasPrices{})
+	withdrawal := NewWithdrawal(target, value, SafeGasLimit)
+	return signWithdrawalCall(signer, chainID, nonce, withdrawal.getValue(), withdrawal.EncodeCall(), gasPrices{})
 }
 
 // NewWithdrawal returns the part of a withdrawal of ETH that its sender chooses.
@@ -74,61 +71,15 @@ func (c *Client) getGasPrices(ctx context.Context) (prices gasPrices, err error)
 }
 
 func signWithdrawalCall(
-	signer *protocol.Signer, chainID, nonce protocol.Uint64, withdrawal Withdrawal, prices gasPrices,
+	signer *protocol.Signer, chainID, nonce protocol.Uint64, value *big.Int, calldata []byte, prices gasPrices,
 ) *types.Transaction {
 	scheme := types.NewLondonSigner(new(big.Int).SetUint64(uint64(chainID)))
 	return types.MustSignNewTx(signer.PrivateKey(), scheme, &types.DynamicFeeTx{
 		Nonce: uint64(nonce), Gas: DefaultGasLimit, To: &MessagePasser,
-		Value: withdrawal.getValue(), Data: withdrawal.EncodeCall(),
+		Value: value, Data: calldata,
 		// The cap lets the base fee double.
 		GasTipCap: prices.tip.ToInt(), GasFeeCap: new(big.Int).Lsh(prices.total.ToInt(), 1),
 	})
-}
-
-// StartWithdrawal withdraws value from the signer's account to target. It returns once that is in a block.
-func (c *Client) StartWithdrawal(
-	ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount,
-) (*IncludedWithdrawal, error) {
-	return c.SendWithdrawal(ctx, signer, NewWithdrawal(target, value, SafeGasLimit))
-}
-
-// SendWithdrawal is StartWithdrawal for a result of NewWithdrawal.
-func (c *Client) SendWithdrawal(
-	ctx context.Context, signer *protocol.Signer, withdrawal Withdrawal,
-) (*IncludedWithdrawal, error) {
-	nonce, err := callNodes[protocol.Uint64](ctx, c, "eth_getTransactionCount", signer.Address(), "pending")
-	if err != nil {
-		return nil, err
-	}
-	prices, err := c.getGasPrices(ctx)
-	if err != nil {
-		return nil, err
-	}
-	transaction := signWithdrawalCall(signer, c.genesis.ChainID, nonce, withdrawal, prices)
-	encoded, err := transaction.MarshalBinary()
-	if err != nil {
-		return nil, err
-	}
-	// A transaction takes effect at most once, so it may be sent to several nodes.
-	if _, err := callNodes[protocol.Hash](ctx, c, "eth_sendRawTransaction", hexutil.Bytes(encoded)); err != nil {
-		return nil, fmt.Errorf("send transaction %s: %w", transaction.Hash(), err)
-	}
-	return c.waitForWithdrawal(ctx, transaction.Hash())
-}
-
-func (c *Client) waitForWithdrawal(ctx context.Context, transactionHash protocol.Hash) (*IncludedWithdrawal, error) {
-	for {
-		included, err := c.GetWithdrawal(ctx, transactionHash)
-		if included != nil {
-			return included, nil
-		}
-		select {
-		case <-time.After(receiptPollInterval):
-		case <-ctx.Done():
-			return nil, fmt.Errorf("transaction %s was accepted, but reading its withdrawal failed: %w",
-				transactionHash, cmp.Or(err, ErrLagging))
-		}
-	}
 }
 
 // GetWithdrawal is SelectWithdrawal without an index.
@@ -137,13 +88,33 @@ func (c *Client) GetWithdrawal(ctx context.Context, hash protocol.Hash) (*Includ
 }
 
 // SelectWithdrawal returns the element of listWithdrawals at index, or nil if there is none at all.
-// A nil index selects the only element.
+// A nil index selects the only element. One faulty node can invent the result, so a payer must verify it.
 func (c *Client) SelectWithdrawal(ctx context.Context, hash protocol.Hash, index *uint) (*IncludedWithdrawal, error) {
 	withdrawals, err := c.listWithdrawals(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	return selectWithdrawal(withdrawals, hash, index)
+}
+
+// ConfirmWithdrawal is SelectWithdrawal for a result that nobody else verifies. Of three or more nodes, a majority
+// must have the withdrawal, or for a nil result lack it.
+func (c *Client) ConfirmWithdrawal(ctx context.Context, hash protocol.Hash, index *uint) (*IncludedWithdrawal, error) {
+	if !c.canOutvoteOne() {
+		return c.SelectWithdrawal(ctx, hash, index)
+	}
+	withdrawals, err := c.listConfirmedWithdrawals(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	return selectWithdrawal(withdrawals, hash, index)
+}
+
+func selectWithdrawal(withdrawals []*IncludedWithdrawal, hash protocol.Hash, index *uint) (*IncludedWithdrawal, error) {
 	count := uint(len(withdrawals))
 	switch {
-	case err != nil || count == 0:
-		return nil, err
+	case count == 0:
+		return nil, nil
 	case index == nil && count == 1:
 		return withdrawals[0], nil
 	case index == nil || *index >= count:

@@ -65,10 +65,13 @@ func TestFirstNodeWithAWrongStateBlocksNoWithdrawal(t *testing.T) {
 	client, err := opstack.NewFailoverClient(urls, &protocol.Genesis{ChainID: 1})
 	require.NoError(t, err)
 	defer client.Close()
+	signer := protocol.GenerateSigner()
+	started, err := client.StartWithdrawal(t.Context(), signer, signer.Address(), protocol.NewAmount(1))
+	require.NoError(t, err)
 	checkWithdrawal := func() {
-		signer := protocol.GenerateSigner()
-		included, err := client.StartWithdrawal(t.Context(), signer, signer.Address(), protocol.NewAmount(1))
+		included, err := client.GetWithdrawal(t.Context(), started.TransactionHash)
 		require.NoError(t, err)
+		assert.Equal(t, started, included)
 		assert.EqualValues(t, correct, included.BlockNumber)
 		proof, err := client.BuildProof(t.Context(), included.Withdrawal.Hash(), included.BlockNumber)
 		require.NoError(t, err)
@@ -81,6 +84,10 @@ func TestFirstNodeWithAWrongStateBlocksNoWithdrawal(t *testing.T) {
 	servers[0].Close()
 	servers[1].Close()
 	checkWithdrawal()
+
+	// Nobody verifies a confirmation, so that node cannot give one.
+	_, err = client.ConfirmWithdrawal(t.Context(), started.TransactionHash, nil)
+	require.ErrorIs(t, err, opstack.ErrNoMajority)
 }
 
 func TestOversizedResponseIsNotRead(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
 	"github.com/ethereum/go-ethereum/trie/trienode"
 
@@ -51,4 +52,43 @@ func VerifyWithdrawal(outputRoot protocol.Hash, withdrawal Withdrawal, proof Pro
 			"%w: the message passer's storage does not include withdrawal %s", ErrInvalidWithdrawalProof, hash)
 	}
 	return nil
+}
+
+// ListPortalNodes returns WithdrawalProof in the form that the portal verifies: every node on the withdrawal's path.
+// eth_getProof omits the nodes that are shorter than a hash, because their parents embed them. The result ends at the
+// first node that is missing or malformed.
+func (p Proof) ListPortalNodes(withdrawalHash protocol.Hash) (nodes [][]byte) {
+	const branchItemCount, extensionItemCount, leafFlag = 17, 2, 0x20
+	nodesByHash := map[string][]byte{}
+	for _, node := range p.WithdrawalProof {
+		nodesByHash[string(crypto.Keccak256(node))] = node
+	}
+	var nibbles []byte
+	for _, keyByte := range crypto.Keccak256(GetStorageSlot(withdrawalHash).Bytes()) {
+		nibbles = append(nibbles, keyByte>>4, keyByte&0xf)
+	}
+	node := nodesByHash[string(p.OutputRootProof.MessagePasserStorageRoot[:])]
+	for {
+		var items []rlp.RawValue
+		if rlp.DecodeBytes(node, &items) != nil {
+			return nodes
+		}
+		nodes = append(nodes, node)
+		var path, childHash []byte
+		switch {
+		case len(items) == branchItemCount && len(nibbles) > 0:
+			node = items[nibbles[0]]
+			nibbles = nibbles[1:]
+		case len(items) == extensionItemCount && rlp.DecodeBytes(items[0], &path) == nil && len(path) > 0 &&
+			path[0]&leafFlag == 0:
+			node = items[1]
+			// Bit 4 of the first byte says whether that byte holds a nibble of the path.
+			nibbles = nibbles[min(2*(len(path)-1)+int(path[0]>>4&1), len(nibbles)):]
+		default:
+			return nodes
+		}
+		if rlp.DecodeBytes(node, &childHash) == nil {
+			node = nodesByHash[string(childHash)]
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -61,6 +62,35 @@ func (c *Client) listWithdrawals(ctx context.Context, hash protocol.Hash) ([]*In
 		return withdrawals, nil
 	}
 	return withdrawals, err
+}
+
+// listConfirmedWithdrawals is listWithdrawals with the answer of a majority, which can be that there are none.
+func (c *Client) listConfirmedWithdrawals(ctx context.Context, hash protocol.Hash) ([]*IncludedWithdrawal, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var mutex sync.Mutex
+	isMissing := map[*Node]bool{}
+	queryNode := func(ctx context.Context, node *Node) ([][]*IncludedWithdrawal, error) {
+		withdrawals, err := node.listWithdrawals(ctx, hash)
+		if err != nil || len(withdrawals) > 0 {
+			return [][]*IncludedWithdrawal{withdrawals}, err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		isMissing[node] = true
+		if IsMajority(len(isMissing), len(c.nodes)) {
+			cancel(errWithdrawalNotFound)
+		}
+		return nil, errWithdrawalNotFound // The node may only lag, and an error has it queried again soon.
+	}
+	results, err := QueryMajorityList(ctx, c, isDeepEqual, queryNode)
+	switch {
+	case err == nil:
+		return results[0], nil
+	case errors.Is(context.Cause(ctx), errWithdrawalNotFound):
+		return nil, nil
+	}
+	return nil, err
 }
 
 func (n *Node) listWithdrawals(ctx context.Context, hash protocol.Hash) (withdrawals []*IncludedWithdrawal, err error) {

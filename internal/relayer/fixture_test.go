@@ -34,6 +34,8 @@ type fixture struct {
 	summary protocol.Summary
 	payouts []protocol.Payout
 	changes []protocol.SignerChange
+	// lacksTransitions means that no resolved root has a certificate.
+	lacksTransitions bool
 
 	proxyURL string
 	// laggingBlock, unless it is 0, is the block that the proxy reports as the latest.
@@ -157,6 +159,9 @@ func (f *fixture) GetRoot(_ context.Context, epoch protocol.Uint64) (*protocol.R
 }
 
 func (f *fixture) GetTransitions(_ context.Context, first protocol.Uint64, limit int) ([]protocol.Transition, error) {
+	if f.lacksTransitions {
+		return nil, assert.AnError
+	}
 	var transitions []protocol.Transition
 	for offset := range protocol.Uint64(limit) {
 		transitions = append(transitions, f.NewTransition(first+offset, f.Replicas...))

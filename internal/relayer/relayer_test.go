@@ -223,3 +223,17 @@ func TestRelayerCatchesUpWithTheReplacementOfEveryReplica(t *testing.T) {
 	f.summary.PayoutCount = 0
 	require.ErrorContains(t, r.RunRound(f.ctx), "the arbiter was rolled back")
 }
+
+func TestRootWithoutACertificateBlocksNoPayout(t *testing.T) {
+	f := startFixture(t)
+	f.summary.ResolvedEpoch = 1
+	f.lacksTransitions = true
+	f.addPayouts(1)
+	r := f.newRelayer(f.keys[0])
+	require.ErrorContains(t, r.RunRound(f.ctx), "the certificate of the resolved epoch 1")
+	f.chain.IncludePending()
+	f.requirePayoutsCreditedOnce()
+
+	f.lacksTransitions = false
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+}

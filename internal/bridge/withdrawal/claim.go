@@ -83,7 +83,7 @@ func (c *Client) newClaimant(ctx context.Context, hash protocol.Hash, report fun
 	if c.paysOnL1 {
 		return nil, ErrPaidOnL1
 	}
-	included, err := c.findWithdrawal(ctx, hash)
+	included, err := c.findWithdrawal(ctx, hash, c.rollup.SelectWithdrawal)
 	if err != nil {
 		return nil, err
 	}

@@ -100,15 +100,33 @@ func (c *Client) fetchGenesis(ctx context.Context, expectedHash protocol.Hash) (
 	return settings.Genesis, err
 }
 
-// Start withdraws value from the signer's rollup account to target. A gasLimit of 0 selects a safe one.
-func (c *Client) Start(
-	ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount, gasLimit uint64,
-) (Status, error) {
-	gasLimit, err := c.selectGasLimit(ctx, target, value, gasLimit)
+// StartOptions describes a new withdrawal.
+type StartOptions struct {
+	Target protocol.Address
+	Value  protocol.Amount
+	// GasLimit is the target's gas on L1. 0 selects a safe limit.
+	GasLimit uint64
+	// Nonce is that of an earlier attempt, so that at most one of the two withdraws. Nil selects the next nonce.
+	Nonce *uint64
+	// ReportTransaction, unless it is nil, is called before the transaction is sent.
+	ReportTransaction func(hash protocol.Hash, nonce uint64)
+}
+
+// Start withdraws from the signer's rollup account. Unless the error's reason is outcome_unknown, it withdraws nothing.
+func (c *Client) Start(ctx context.Context, signer *protocol.Signer, options StartOptions) (Status, error) {
+	gasLimit, err := c.selectGasLimit(ctx, options.Target, options.Value, options.GasLimit)
 	if err != nil {
 		return Status{}, err
 	}
-	included, err := c.rollup.SendWithdrawal(ctx, signer, opstack.NewWithdrawal(target, value, gasLimit))
+	withdrawal := opstack.NewWithdrawal(options.Target, options.Value, gasLimit)
+	transaction, err := c.rollup.PrepareWithdrawal(ctx, signer, withdrawal, options.Nonce)
+	if err != nil {
+		return Status{}, err
+	}
+	if options.ReportTransaction != nil {
+		options.ReportTransaction(transaction.Hash(), transaction.Nonce())
+	}
+	included, err := c.rollup.SendWithdrawal(ctx, signer.Address(), transaction)
 	if err != nil {
 		return Status{}, err
 	}
@@ -117,15 +135,18 @@ func (c *Client) Start(
 
 // GetStatus describes the withdrawal with a withdrawal hash or transaction hash.
 func (c *Client) GetStatus(ctx context.Context, hash protocol.Hash) (Status, error) {
-	included, err := c.findWithdrawal(ctx, hash)
+	included, err := c.findWithdrawal(ctx, hash, c.rollup.ConfirmWithdrawal)
 	if err != nil {
 		return Status{}, err
 	}
 	return c.describeWithdrawal(ctx, included), nil
 }
 
-func (c *Client) findWithdrawal(ctx context.Context, hash protocol.Hash) (*opstack.IncludedWithdrawal, error) {
-	included, err := c.rollup.SelectWithdrawal(ctx, hash, c.Index)
+func (c *Client) findWithdrawal(
+	ctx context.Context, hash protocol.Hash,
+	readWithdrawal func(context.Context, protocol.Hash, *uint) (*opstack.IncludedWithdrawal, error),
+) (*opstack.IncludedWithdrawal, error) {
+	included, err := readWithdrawal(ctx, hash, c.Index)
 	if err == nil && included == nil {
 		err = fmt.Errorf("%w: %s", ErrNotFound, hash)
 	}

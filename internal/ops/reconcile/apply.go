@@ -38,6 +38,8 @@ type application struct {
 	// cluster is the state at the start of the run.
 	cluster  *governance.Cluster
 	operator *pki.Identity
+	// wallet is nil until the first L1 transaction.
+	wallet *l1.Wallet
 }
 
 // Apply makes every change that needs no governors, and returns once the new members vote. It changes nothing while the
@@ -54,7 +56,7 @@ func (r *Reconciler) Apply(ctx context.Context, options ApplyOptions) error {
 	if err := r.checkApproved(cluster); err != nil {
 		return err
 	}
-	a := &application{r, options, cluster, operator}
+	a := &application{Reconciler: r, ApplyOptions: options, cluster: cluster, operator: operator}
 	// Neither half waits for the other: retired members and pausers must go even if L1 or a new host is down.
 	paymentError := make(chan error, 1)
 	go func() { paymentError <- a.makePayments(ctx) }()
@@ -88,69 +90,85 @@ func (a *application) makePayments(ctx context.Context) error {
 	if a.Contracts == nil {
 		return a.depositBonds(ctx)
 	}
-	pausersError := a.updatePausers(ctx)
-	gasError := a.fundGas(ctx)
+	pausersError := a.sendCalls(ctx, a.planPausers)
+	gasError := a.sendCalls(ctx, a.planGas)
 	return errors.Join(pausersError, gasError, a.depositBonds(ctx))
+}
+
+// missingBond is the amount that a proposer or prover lacks.
+type missingBond struct {
+	agent          *deployment.Instance
+	accountVersion protocol.Uint64
+	amount         protocol.Amount
+}
+
+func (b missingBond) describeDeposit() string {
+	return fmt.Sprintf("deposited %s for the bond of %s", b.amount, b.agent.Name)
 }
 
 // depositBonds raises the balance of each proposer and prover to the bond.
 func (a *application) depositBonds(ctx context.Context) error {
-	// A deposit that is credited between this read and that of its account counts twice, which only withholds money.
-	uncredited, err := a.listUncreditedDeposits(ctx)
-	if err != nil {
-		return err
+	if a.cluster.Domain.Vault != nil {
+		return a.sendCalls(ctx, a.planDeposits)
 	}
+	bonds, listError := a.listMissingBonds(ctx, nil)
+	for _, bond := range bonds {
+		if err := a.depositBond(ctx, bond); err != nil {
+			return errors.Join(listError, fmt.Errorf("bond %s: %w", bond.agent.Name, err))
+		}
+	}
+	return listError
+}
+
+// listMissingBonds can return bonds together with an error about other agents.
+func (a *application) listMissingBonds(
+	ctx context.Context, uncredited []l1.Deposit,
+) (bonds []missingBond, failure error) {
 	bond := selectLarger(a.cluster.Rules.Parameters.Bond, a.cluster.GetFutureParameters().Bond)
 	agents := slices.Concat(a.files.GetInstances(deployment.Proposer), a.files.GetInstances(deployment.Prover))
 	for _, agent := range agents {
 		account, err := a.arbiter.GetAccount(ctx, agent.Signer)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, deposit := range uncredited {
 			if deposit.Account == agent.Signer {
 				account.Balance, _ = account.Balance.Add(deposit.Amount)
 			}
 		}
-		switch {
+		isListed := slices.ContainsFunc(bonds, func(b missingBond) bool { return b.agent.Signer == agent.Signer })
+		switch err := a.checkNotRevoked(agent.Name, agent.Signer); {
 		case account.Eliminated:
 			a.ReportProgress(agent.Name + " is eliminated, and needs a new key")
-		case account.Balance.Cmp(bond) < 0:
-			if err := a.depositBond(ctx, agent, account.Version, bond.Sub(account.Balance)); err != nil {
-				return fmt.Errorf("bond %s: %w", agent.Name, err)
-			}
+		case isListed || account.Balance.Cmp(bond) >= 0:
+		case err != nil:
+			failure = errors.Join(failure, err)
+		default:
+			bonds = append(bonds, missingBond{agent, account.Version, bond.Sub(account.Balance)})
 		}
+	}
+	return bonds, failure
+}
+
+// checkNotRevoked precedes each payment, because whoever has stolen a key can withdraw what it receives.
+func (a *application) checkNotRevoked(name string, address protocol.Address) error {
+	if slices.Contains(a.cluster.Rules.RevokedKeys, address) {
+		return fmt.Errorf("%s gets no funds, because its key %s is revoked: give it a new key, and run apply again",
+			name, address)
 	}
 	return nil
 }
 
-func (a *application) listUncreditedDeposits(ctx context.Context) ([]l1.Deposit, error) {
-	if a.cluster.Domain.Vault == nil {
-		return nil, nil
-	}
-	summary, err := a.arbiter.GetSummary(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return a.Contracts.ListLatestDeposits(ctx, summary.DepositCount)
-}
-
-func (a *application) depositBond(
-	ctx context.Context, agent *deployment.Instance, accountVersion protocol.Uint64, amount protocol.Amount,
-) error {
-	report := fmt.Sprintf("deposited %s for the bond of %s", amount, agent.Name)
-	if a.cluster.Domain.Vault != nil {
-		return a.sendCall(ctx, a.Contracts.NewDepositCall(agent.Signer, amount), report)
-	}
+func (a *application) depositBond(ctx context.Context, bond missingBond) error {
 	custodian, err := a.loadPayer(deployment.CustodianKey)
 	if err != nil {
 		return err
 	}
 	// The version rises with the deposit, so a repetition after an unknown outcome has the same ID.
-	id := crypto.Keccak256Hash(fmt.Appendf(nil, "bond of %s at version %d", agent.Signer, accountVersion))
-	deposit := &protocol.Deposit{DepositID: id, Account: agent.Signer, Amount: amount}
+	id := crypto.Keccak256Hash(fmt.Appendf(nil, "bond of %s at version %d", bond.agent.Signer, bond.accountVersion))
+	deposit := &protocol.Deposit{DepositID: id, Account: bond.agent.Signer, Amount: bond.amount}
 	_, err = a.arbiter.SignAndSubmit(ctx, custodian, &protocol.Submission{Deposit: deposit})
-	return a.reportSuccess(err, report)
+	return a.reportSuccess(err, bond.describeDeposit())
 }
 
 func (a *application) loadPayer(keyName string) (*protocol.Signer, error) {

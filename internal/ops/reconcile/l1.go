@@ -31,7 +31,7 @@ type gasAccount struct {
 func (r *Reconciler) compareL1(ctx context.Context, cluster *governance.Cluster, found *Differences) error {
 	progress, progressError := r.Contracts.GetProgress(ctx, nil)
 	pausers, pausersError := r.Contracts.GetPausers(ctx)
-	underfunded, gasError := r.listUnderfunded(ctx, cluster)
+	underfunded, gasError := r.listUnderfunded(ctx, cluster, nil)
 	if err := errors.Join(progressError, pausersError, gasError); err != nil {
 		return err
 	}
@@ -77,9 +77,10 @@ func (r *Reconciler) listGasAccounts(cluster *governance.Cluster) (accounts []ga
 	return accounts
 }
 
-// listUnderfunded returns the accounts that are below their minimum or cannot buy gasReserve, with their balances.
+// listUnderfunded returns the accounts that are below their minimum or cannot buy gasReserve, with their balances
+// after block, or after the latest block if that is nil.
 func (r *Reconciler) listUnderfunded(
-	ctx context.Context, cluster *governance.Cluster,
+	ctx context.Context, cluster *governance.Cluster, block *big.Int,
 ) (selected []gasAccount, err error) {
 	node := r.Contracts.Client
 	head, err := node.HeaderByNumber(ctx, nil)
@@ -92,7 +93,7 @@ func (r *Reconciler) listUnderfunded(
 	}
 	reserve := new(big.Int).Mul(fees.Cap, big.NewInt(gasReserve))
 	for _, account := range r.listGasAccounts(cluster) {
-		balance, err := node.BalanceAt(ctx, account.address, nil)
+		balance, err := node.BalanceAt(ctx, account.address, block)
 		if err != nil {
 			return nil, err
 		}
@@ -105,50 +106,110 @@ func (r *Reconciler) listUnderfunded(
 	return selected, nil
 }
 
-// updatePausers does nothing if the portal's guardian is not the contract that has pausers.
-func (a *application) updatePausers(ctx context.Context) error {
-	pausers, err := a.Contracts.GetPausers(ctx)
+// plannedCall is an L1 call with the line that reports its success.
+type plannedCall struct {
+	l1.Call
+	report string
+}
+
+// planFunc returns the calls that the state after an L1 block requires, or after the latest one if block is nil.
+// It can return calls together with an error about those that it omits.
+type planFunc func(ctx context.Context, block *big.Int) ([]plannedCall, error)
+
+// planPausers returns nothing if the portal's guardian is not the contract that has pausers.
+func (a *application) planPausers(ctx context.Context, block *big.Int) ([]plannedCall, error) {
+	pausers, err := a.Contracts.AtBlock(block).GetPausers(ctx)
 	if err != nil || pausers == nil || protocol.AreSignersEqual(pausers, listPausers(a.cluster)) {
-		return err
+		return nil, err
 	}
 	call, err := a.Contracts.NewSetPausersCall(ctx, listPausers(a.cluster))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	payer, err := a.loadPayer(deployment.L1OwnerKey)
-	if err != nil {
-		return err
+	if err := a.loadWallet(); err != nil {
+		return nil, err
 	}
-	if call.From != payer.Address() {
-		return fmt.Errorf("to update the portal's pausers, %s must call %s with %s", call.From, call.To, call.Data)
+	if call.From != a.wallet.Address() {
+		return nil, fmt.Errorf("to update the portal's pausers, %s must call %s with %s", call.From, call.To, call.Data)
 	}
-	return a.sendCall(ctx, call.Call, "updated the portal's pausers")
+	return []plannedCall{{call.Call, "updated the portal's pausers"}}, nil
 }
 
-func (a *application) fundGas(ctx context.Context) error {
-	underfunded, err := a.listUnderfunded(ctx, a.cluster)
-	if err != nil {
-		return err
-	}
+func (a *application) planGas(ctx context.Context, block *big.Int) (calls []plannedCall, failure error) {
+	underfunded, failure := a.listUnderfunded(ctx, a.cluster, block)
 	for _, account := range underfunded {
 		if account.isForeign || account.balance.Cmp(a.Gas) >= 0 {
 			continue
 		}
+		if err := a.checkNotRevoked(account.name, account.address); err != nil {
+			failure = errors.Join(failure, err)
+			continue
+		}
 		call := l1.Call{Description: "gas for " + account.name, To: account.address, Value: a.Gas.Sub(account.balance)}
-		if err := a.sendCall(ctx, call, fmt.Sprintf("sent %s to %s for gas", call.Value, account.name)); err != nil {
+		calls = append(calls, plannedCall{call, fmt.Sprintf("sent %s to %s for gas", call.Value, account.name)})
+	}
+	return calls, failure
+}
+
+func (a *application) planDeposits(ctx context.Context, block *big.Int) (calls []plannedCall, _ error) {
+	summary, err := a.arbiter.GetSummary(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A deposit that is credited between this read and that of its account counts twice, which only withholds money.
+	uncredited, err := a.Contracts.AtBlock(block).ListLatestDeposits(ctx, summary.DepositCount)
+	if err != nil {
+		return nil, err
+	}
+	bonds, err := a.listMissingBonds(ctx, uncredited)
+	for _, bond := range bonds {
+		call := a.Contracts.NewDepositCall(bond.agent.Signer, bond.amount)
+		call.Description = "the bond of " + bond.agent.Name
+		calls = append(calls, plannedCall{call, bond.describeDeposit()})
+	}
+	return calls, err
+}
+
+// sendCalls makes the calls of plan. It needs the payer's key only if there are any. It then plans again on a state
+// that has all of that key's transactions, so it repeats none of an interrupted or a concurrent run.
+func (a *application) sendCalls(ctx context.Context, plan planFunc) error {
+	if calls, err := plan(ctx, nil); len(calls) == 0 {
+		return err
+	}
+	if err := a.loadWallet(); err != nil {
+		return err
+	}
+	for {
+		if err := a.sendSequence(ctx, plan); !errors.Is(err, l1.ErrNonceTaken) {
 			return err
 		}
 	}
-	return nil
 }
 
-func (a *application) sendCall(ctx context.Context, call l1.Call, report string) error {
-	payer, err := a.loadPayer(deployment.L1OwnerKey)
+func (a *application) sendSequence(ctx context.Context, plan planFunc) error {
+	sequence, err := a.wallet.StartSequence(ctx)
 	if err != nil {
 		return err
 	}
-	_, err = a.Contracts.Client.NewWallet(payer).Send(ctx, call)
-	return a.reportSuccess(err, report)
+	calls, planError := plan(ctx, sequence.Block)
+	for _, call := range calls {
+		if _, err := sequence.Send(ctx, call.Call); err != nil {
+			return errors.Join(planError, err)
+		}
+		a.ReportProgress(call.report)
+	}
+	return planError
+}
+
+func (a *application) loadWallet() error {
+	if a.wallet != nil {
+		return nil
+	}
+	payer, err := a.loadPayer(deployment.L1OwnerKey)
+	if err == nil {
+		a.wallet = a.Contracts.Client.NewWallet(payer)
+	}
+	return err
 }
 
 // checkL1Signers returns an error until a relayer has delivered the files' signers.

@@ -1,0 +1,118 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"regexp"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/l1"
+	"arbiter/internal/l1/bindings"
+	"arbiter/internal/l1/l1test"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/devnet/geth"
+	"arbiter/protocol"
+)
+
+func startSingleReplicaL1Harness(t *testing.T, services ...deployment.Service) *l1Harness {
+	options := newQuickOptions()
+	options.Counts[deployment.Node] = 1
+	return startL1Harness(t, options, append([]deployment.Service{deployment.Node}, services...)...)
+}
+
+// interruptAfterBroadcast stops L1, interrupts a command once keyName has a pending transaction, and returns its error.
+func (h *l1Harness) interruptAfterBroadcast(keyName string, arguments ...string) string {
+	key, err := h.GetAdminKey(keyName).Load()
+	require.NoError(h.t, err)
+	h.L1.SetSchedule(geth.Schedule{})
+	var stderr bytes.Buffer
+	command := newArbiterCommand(h.t, append(h.withAdminKey(keyName, arguments...), "--network", h.Directory)...)
+	command.Stderr = &stderr
+	require.NoError(h.t, command.Start())
+	h.waitForPendingTransaction(key.Address())
+	require.NoError(h.t, command.Process.Signal(os.Interrupt))
+	require.ErrorAs(h.t, command.Wait(), new(*exec.ExitError))
+	require.Contains(h.t, stderr.String(), string(protocol.ReasonOutcomeUnknown))
+	return stderr.String()
+}
+
+// repeatWhilePending runs a command, and restarts L1 only once that has read its key's pending nonce.
+func (h *l1Harness) repeatWhilePending(keyName string, arguments ...string) {
+	restartBlocks := sync.OnceFunc(func() { h.L1.SetSchedule(quickL1Schedule) })
+	url := l1test.StartProxy(h.t, h.L1.URL, func(request []byte, forward l1test.Handler) []byte {
+		if bytes.Contains(request, []byte(`"pending"`)) {
+			defer restartBlocks()
+		}
+		return forward(request)
+	})
+	runArbiter(h.t, append(h.withAdminKey(keyName, arguments...), "--network", h.Directory, "--l1-url", url)...)
+}
+
+func (h *l1Harness) getVaultDepositCount() uint64 {
+	state, err := h.contracts.GetVaultState(h.ctx)
+	require.NoError(h.t, err)
+	return state.DepositCount
+}
+
+func TestL1CommandsThatAreInterruptedAndRepeatedActOnce(t *testing.T) {
+	h := startSingleReplicaL1Harness(t, deployment.Rollup, deployment.Proposer, deployment.Relayer)
+	hash := h.startOneWeiWithdrawal(protocol.Address{0xaa})
+	included, err := h.rollup.GetWithdrawal(h.ctx, hash)
+	require.NoError(t, err)
+	h.requireSettled(h.Domain.EpochOfBlock(included.BlockNumber))
+	h.waitForL1()
+	h.withdrawProverBond()
+	depositCount := h.getVaultDepositCount()
+
+	h.interruptAfterBroadcast(deployment.L1OwnerKey, "apply", "--gas", "0wei")
+	h.repeatWhilePending(deployment.L1OwnerKey, "apply", "--gas", "0wei")
+	require.Equal(t, depositCount+1, h.getVaultDepositCount())
+
+	deposit := []string{"l1", "deposit", "--amount", "1wei"}
+	advice := regexp.MustCompile(`--nonce (\d+)`).FindStringSubmatch(
+		h.interruptAfterBroadcast(deployment.UserKey, deposit...))
+	require.NotNil(t, advice)
+	h.L1.SetSchedule(quickL1Schedule)
+	deposit = append(h.withAdminKey(deployment.UserKey, deposit...), "--nonce", advice[1])
+	firstResult := runClientCommand[any](h.harness, deposit...)
+	require.Equal(t, firstResult, runClientCommand[any](h.harness, deposit...))
+	require.Equal(t, depositCount+2, h.getVaultDepositCount())
+
+	h.interruptAfterBroadcast(deployment.UserKey, "l1", "finalize", hash.Hex())
+	h.repeatWhilePending(deployment.UserKey, "l1", "finalize", hash.Hex())
+	proofCount, err := l1.Read(h.ctx, h.contracts.Portal,
+		bindings.Portal.PackNumProofSubmitters(hash), bindings.Portal.UnpackNumProofSubmitters)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, proofCount.Int64())
+}
+
+// withdrawProverBond returns the first prover's address.
+func (h *l1Harness) withdrawProverBond() protocol.Address {
+	prover := h.GetInstances(deployment.Prover)[0]
+	require.NoError(h.t, h.DepositBond(h.ctx, prover.Signer))
+	runClientCommand[any](h.harness, "withdraw", "--keystore", string(prover.GetKey().Keystore))
+	return prover.Signer
+}
+
+func TestL1UnpauseRefusesANodeThatHasStalledBeforeAWrongRoot(t *testing.T) {
+	h := startSingleReplicaL1Harness(t, deployment.Rollup)
+	runClientCommand[any](h.harness, h.withAdminKey(deployment.GuardianKey, "l1", "pause")...)
+	stalledBlock, blockError := h.L1.Client.BlockNumber(h.ctx)
+	stolenKey, keyError := h.GetInstances(deployment.Node)[0].GetKey().Load()
+	require.NoError(t, errors.Join(blockError, keyError))
+	h.forgeRoots(stolenKey, h.Domain.GenesisRoot, (&l1test.Deployment{Contracts: h.contracts}).NewRoot(1))
+	url := l1test.StartProxy(t, h.L1.URL, func(request []byte, forward l1test.Handler) []byte {
+		if geth.IsBroadcast(request) {
+			t.Error("the command has sent a transaction")
+		}
+		return forward(bytes.ReplaceAll(request, []byte("latest"), []byte(hexutil.EncodeUint64(stalledBlock))))
+	})
+	h.requireCommandFails("deadline exceeded",
+		h.withAdminKey(deployment.L1OwnerKey, "l1", "unpause", "--l1-url", url, "--timeout", "5s")...)
+}
