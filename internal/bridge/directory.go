@@ -85,6 +85,8 @@ func ReadRecord(dataDir string, genesisHash protocol.Hash) (protocol.BridgeRecor
 		var rootsError, depositsError, payoutsError, releasesError error
 		recorded := s.getHeader()
 		record.Bridge = recorded.Control
+		record.Signer = recorded.Signer
+		record.EndedFreezeMs = recorded.EndedFreezeMs
 		record.Roots, rootsError = readRange[protocol.Root](s, tableRoots, 1, recorded.Epoch)
 		record.Deposits, depositsError = readRange[protocol.DepositRecord](s, tableDeposits, 1, recorded.DepositCount)
 		record.Payouts, payoutsError = readRange[protocol.Payout](s, tablePayouts, 1, recorded.PayoutCount)

@@ -47,6 +47,7 @@ func TestReadRecord(t *testing.T) {
 		checkpoints[root.ClaimID] = []protocol.Hash{root.Root}
 	}
 	require.Equal(t, protocol.BridgeRecord{
+		Signer:      bridgeSigner.Address(),
 		Checkpoints: checkpoints,
 		GenesisHash: genesisHash, Roots: arbiter.roots, Deposits: arbiter.deposits, Payouts: arbiter.payouts,
 		RuleVersion: protocol.RuleVersion3, Releases: arbiter.releases, Bridge: arbiter.control,

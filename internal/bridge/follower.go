@@ -188,13 +188,18 @@ func (f *follower) followArbiter(ctx context.Context) error {
 func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
 	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
-	recordedEpoch := f.store.getHeader().Epoch
+	recorded := f.store.getHeader()
 	summary, err := f.arbiter.GetSummary(ctx)
 	if err != nil {
 		return summary, fmt.Errorf("read the arbiter's summary: %w", err)
 	}
-	if summary.ResolvedEpoch < recordedEpoch {
-		return summary, newRollbackError("root", summary.ResolvedEpoch, recordedEpoch)
+	// Each restore raises this version above all that the replaced cluster can reach.
+	if summary.Bridge.Version < recorded.Control.Version {
+		return summary, fmt.Errorf("a replica has bridge version %d, expected at least %d: stop the cluster that a "+
+			"restore has replaced, or remove it from arbiter_urls", summary.Bridge.Version, recorded.Control.Version)
+	}
+	if summary.ResolvedEpoch < recorded.Epoch {
+		return summary, newRollbackError("root", summary.ResolvedEpoch, recorded.Epoch)
 	}
 	f.resolvedEpoch.Store(uint64(summary.ResolvedEpoch))
 	return summary, f.checkLastRoot(ctx, summary)
@@ -214,7 +219,7 @@ func (f *follower) synchronizeControl(ctx context.Context) error {
 	if summary.ResolvedEpoch > f.store.getHeader().Epoch {
 		f.rootPoller.Wake()
 	}
-	return f.synchronizeRules(ctx, summary.ConfigVersion)
+	return errors.Join(f.saveRestoreInputs(summary), f.synchronizeRules(ctx, summary.ConfigVersion))
 }
 
 func (f *follower) saveControl(control protocol.BridgeState) error {

@@ -53,6 +53,19 @@ func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.
 	return err
 }
 
+// saveRestoreInputs records whose record this is, and the end of the last freeze.
+func (f *follower) saveRestoreInputs(summary protocol.Summary) error {
+	return f.store.updateState(func(t *transaction) error {
+		if f.signer != nil {
+			t.header.Signer = f.signer.Address()
+		}
+		if summary.NowMs >= summary.FrozenUntilMs {
+			t.header.EndedFreezeMs = summary.FrozenUntilMs
+		}
+		return nil
+	})
+}
+
 func (f *follower) fetchRules(ctx context.Context) (recordedRules, error) {
 	settings, err := f.arbiter.GetConfig(ctx)
 	received := recordedRules{Rules: settings.Rules}

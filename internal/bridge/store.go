@@ -32,6 +32,9 @@ type header struct {
 	RequiresProofs bool `json:"requiresProofs"`
 	// ConfigVersion is that of the recorded rules, or 0 if an earlier release has recorded them.
 	ConfigVersion protocol.Uint64 `json:"configVersion,omitzero"`
+	// Signer and EndedFreezeMs are those of protocol.BridgeRecord.
+	Signer        protocol.Address `json:"signer,omitzero"`
+	EndedFreezeMs protocol.Uint64  `json:"endedFreezeMs,omitzero"`
 }
 
 // getReplicatedCount returns the length of the recorded prefix of the arbiter's list of releases.

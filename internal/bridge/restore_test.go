@@ -1,0 +1,50 @@
+package bridge
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/protocol"
+)
+
+func TestRecordIdentifiesItsBridgeAndTheEndOfAFreeze(t *testing.T) {
+	dataDir := t.TempDir()
+	require.NoError(t, withStore(dataDir, protocol.Hash{1}, new(pebble.Options), func(s *store) error {
+		f := newTestFollower(newArbiter(), s)
+		require.NoError(t, f.synchronizeControl(t.Context()))
+		require.Equal(t, bridgeSigner.Address(), s.getHeader().Signer)
+		require.NoError(t, f.saveRestoreInputs(protocol.Summary{NowMs: 10, FrozenUntilMs: 10}))
+		return f.saveRestoreInputs(protocol.Summary{NowMs: 20, FrozenUntilMs: 30})
+	}))
+	record, err := ReadRecord(dataDir, protocol.Hash{1})
+	require.NoError(t, err)
+	require.Equal(t, bridgeSigner.Address(), record.Signer)
+	require.EqualValues(t, 10, record.EndedFreezeMs)
+}
+
+func TestBridgeIgnoresAReplacedCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const restoredVersion = 1 << 50
+		arbiter := newArbiter()
+		arbiter.appendItems(1)
+		arbiter.control.Version = restoredVersion
+		s := openTestStore(t, vfs.NewMem())
+		f, _ := startFollower(t, arbiter, s)
+		arbiter.applyChange(func(a *fakeArbiter) {
+			a.control.Version = 0
+			a.listPayout(5)
+		})
+		advanceClock(time.Minute)
+		requireBalance(t, s, 3)
+		require.ErrorContains(t, f.checkReadiness(), "a restore has replaced")
+
+		arbiter.applyChange(func(a *fakeArbiter) { a.control.Version = restoredVersion })
+		advanceClock(time.Minute)
+		requireBalance(t, s, 8)
+	})
+}
