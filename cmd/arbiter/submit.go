@@ -41,6 +41,8 @@ func newDepositCommand() *cli.Command {
 		) error {
 			if !command.IsSet("deposit-id") {
 				rand.Read(deposit.DepositID[:])
+				// A run that is killed, or can't write its result, must have named the ID too.
+				fmt.Fprintf(command.Root().ErrWriter, "sending with --deposit-id %s\n", deposit.DepositID)
 			}
 			result, err := arbiter.SignAndSubmit(ctx, signer, &protocol.Submission{Deposit: &deposit})
 			if err != nil {
