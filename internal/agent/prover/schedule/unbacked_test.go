@@ -70,3 +70,23 @@ func TestUnderfundedProverConvictsAClaimThatWasOrphanedAndProposedAgain(t *testi
 		require.EqualValues(t, 2, s.Machine.Summary().Ledger.EliminatedCount)
 	}
 }
+
+// The rules refuse a late prover's claim, so no schedule can block an attacker that computes its own receipts.
+func TestLateProverBlocksAttackersThatHaveAnExecutor(t *testing.T) {
+	s := newSimulation(t, parameters{role: outsideProver})
+	s.sealEpochs(1)
+	s.proposeWrongClaim(s.takeVanguard(), 1, 1)
+	blocker := s.proposeWrongClaim(s.takeVanguard(), 1, 2)
+	s.advanceTime(2 * s.windowMs)
+	s.startProver()
+	s.advanceTime(20 * jobMs)
+	attacker := s.addAttacker()
+	s.Submit(protocol.Submission{Sender: attacker, ProveFault: &protocol.ProveFault{
+		Receipt: s.computeReceipt(1, 2, attacker),
+		Targets: []protocol.Hash{protocol.ComputeClaimID(blocker.parent, blocker.checkpoints)},
+	}})
+	if root := s.Archive.GetRoot(1); root != nil && root.ClaimID != s.chain.Claims[0].ID {
+		t.Skip("expected failure: a wrong root has resolved, see the README's known issues")
+	}
+	t.Fatal("no wrong root has resolved: make this a regression test, and remove the known issue")
+}
