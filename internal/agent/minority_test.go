@@ -28,11 +28,11 @@ func TestWrongMinorityCostsNoBondAndIsOpposed(t *testing.T) {
 		isProposer, hasNoExecutors bool
 		expectedEpoch              protocol.Uint64
 	}{
-		"proposer with only a wrong node":  {claims: []protocol.Claim{overdueCorrect}, isProposer: true},
-		"prover with only a wrong node":    {claims: []protocol.Claim{correct}},
-		"no receipts, but time left":       {claims: []protocol.Claim{correct}, hasNoExecutors: true},
-		"a rival that no node has":         {secondNode: healthyNode, claims: []protocol.Claim{other}, expectedEpoch: 1},
-		"an endorsement of the wrong node": {secondNode: healthyNode, claims: []protocol.Claim{wrong}, expectedEpoch: 1},
+		"proposer with a wrong node": {claims: []protocol.Claim{overdueCorrect}, isProposer: true},
+		"prover with a wrong node":   {claims: []protocol.Claim{correct}},
+		"no receipts, but time left": {claims: []protocol.Claim{correct}, hasNoExecutors: true},
+		"a rival that no node has":   {secondNode: healthyNode, claims: []protocol.Claim{other}, expectedEpoch: 1},
+		"the wrong node is endorsed": {secondNode: healthyNode, claims: []protocol.Claim{wrong}, expectedEpoch: 1},
 		"older claims hide the correct one": {
 			secondNode: healthyNode, hasNoExecutors: true, expectedEpoch: 1,
 			claims: []protocol.Claim{decoy, decoy, decoy, decoy, overdueOther, overdueCorrect},
