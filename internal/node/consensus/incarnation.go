@@ -184,6 +184,32 @@ func (n *Incarnation) saveProgress(ctx context.Context) error {
 	}
 }
 
+// checkServing returns an error unless the state may be shown to clients.
+func (n *Incarnation) checkServing() error {
+	switch {
+	case !n.barriers.hasCompleted():
+		return errCatchingUp
+	case n.hashes.hasHashMismatch.Load():
+		return ErrHashMismatch
+	}
+	return nil
+}
+
+// checkReady returns an error unless the member accepts writes and linearizable reads.
+func (n *Incarnation) checkReady() error {
+	if err := n.checkServing(); err != nil {
+		return err
+	}
+	now := getUptime()
+	if err := n.dependencies.disk.checkDisk(now); err != nil {
+		return err
+	}
+	if n.applier.getState().Members.FindMember(n.dependencies.id) == nil {
+		return errRemoved
+	}
+	return n.barriers.checkRecent(now)
+}
+
 // GetContext returns a context that ends with the incarnation.
 func (n *Incarnation) GetContext() context.Context { return n.ctx }
 

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peers"
 )
 
@@ -17,6 +18,9 @@ const (
 	// stalledLeaderTimeout is how long one fsync of a leader may run while another voter's disk is much faster. It
 	// leaves time for a transfer before the clock reaches MaxTimeLead.
 	stalledLeaderTimeout = MaxTimeLead / 2
+	// maxReadinessAge is how long a voter's report that it is ready keeps the clock running. The rest of MaxTimeLead
+	// covers the report's transit.
+	maxReadinessAge = MaxTimeLead / 2
 )
 
 // leadership is the part of the Raft loop that keeps log time, and that only a leader uses.
@@ -26,13 +30,16 @@ type leadership struct {
 	disk    *diskMonitor
 	metrics *Metrics
 	logger  *slog.Logger
-	hashes  *hashHistory
+	// checkReady is Incarnation.checkReady.
+	checkReady func() error
 
 	// waiting holds the proposals that have not been appended yet, one entry each.
 	waiting []*raftpb.Message
 	// term is the term in which clock was started.
 	term  uint64
 	clock clock
+	// isClockRunning is the result of hasReadyMajority when clock was last read.
+	isClockRunning bool
 	// stamped is the log time in the last appended entry.
 	stamped time.Duration
 	// slowSince is the uptime since which the disk has been much slower than another voter's, or 0.
@@ -61,11 +68,12 @@ func (l *leadership) appendLeaderEntries() {
 		l.clock = newClock(uptime, committed)
 		l.stamped = committed
 	}
-	if l.hashes.hasHashMismatch.Load() {
-		l.clock.skip(uptime) // No majority serves clients, so no entry may advance a challenge window.
-	} else {
+	if l.isClockRunning {
 		l.clock.advance(uptime, committed)
+	} else {
+		l.clock.skip(uptime)
 	}
+	l.isClockRunning = l.hasReadyMajority(applied.Members)
 	for len(l.waiting) > 0 {
 		message := l.waiting[0]
 		// A removed member keeps its certificate until that is revoked.
@@ -81,9 +89,21 @@ func (l *leadership) appendLeaderEntries() {
 	}
 	if due := applied.GetTimeEntryDue(l.stamped); l.clock.now >= due {
 		l.appendEntry(&raftpb.Entry{Data: encodeEntry(RequestID{}, nil)})
-	} else if l.clock.limit >= due {
+	} else if l.isClockRunning && l.clock.limit >= due {
 		node.wakeAfter(due - l.clock.now)
 	}
+}
+
+// hasReadyMajority reports whether a majority of the voters accepts writes. Raft can commit while none does, and such
+// an outage must not advance a challenge window.
+func (l *leadership) hasReadyMajority(members *membership.Record) bool {
+	readyCount := 0
+	for _, id := range members.VoterIDs {
+		if id == l.node.id && l.checkReady() == nil || l.peers.WasReadyWithin(id, maxReadinessAge) {
+			readyCount++
+		}
+	}
+	return readyCount >= members.GetMajority()
 }
 
 // appendEntry returns false during a transfer of leadership, and while too much is unapplied.

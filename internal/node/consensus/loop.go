@@ -53,7 +53,8 @@ func newLoop(n *Incarnation) (*loop, error) {
 		store: n.store, pending: n.pending, barriers: n.barriers, canVoteFor: d.options.CanVoteFor,
 	}
 	l.leadership = &leadership{
-		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger, hashes: n.hashes,
+		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
+		checkReady: n.checkReady,
 	}
 	l.elector = &elector{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,

@@ -53,31 +53,22 @@ func (s *supervisor) getIncarnation() (*Incarnation, error) {
 // getServingIncarnation returns the incarnation if its state may be shown to clients.
 func (s *supervisor) getServingIncarnation() (*Incarnation, error) {
 	current, err := s.getIncarnation()
-	switch {
-	case err != nil:
+	if err == nil {
+		err = current.checkServing()
+	}
+	if err != nil {
 		return nil, err
-	case !current.barriers.hasCompleted():
-		return nil, errCatchingUp
-	case current.hashes.hasHashMismatch.Load():
-		return nil, ErrHashMismatch
 	}
 	return current, nil
 }
 
 // getReadyIncarnation returns the incarnation if it accepts writes and linearizable reads.
 func (s *supervisor) getReadyIncarnation() (*Incarnation, error) {
-	current, err := s.getServingIncarnation()
+	current, err := s.getIncarnation()
 	if err != nil {
 		return nil, err
 	}
-	now := getUptime()
-	if err := s.dependencies.disk.checkDisk(now); err != nil {
-		return nil, err
-	}
-	if current.applier.getState().Members.FindMember(s.dependencies.id) == nil {
-		return nil, errRemoved
-	}
-	return current, current.barriers.checkRecent(now)
+	return current, current.checkReady()
 }
 
 // isFatal reports whether only another configuration or release can help.

@@ -23,6 +23,8 @@ type Status struct {
 	LastSync       time.Duration
 	RunningSync    time.Duration
 	NeededIndex    uint64
+	// ReceivedAt is when the answer to a ping arrived. It is not transmitted.
+	ReceivedAt time.Time
 }
 
 // GetSyncLatency returns the best estimate of the time that the sender's next write of its log takes.

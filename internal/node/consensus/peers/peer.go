@@ -135,6 +135,7 @@ func (p *Peer) recordFailure(err error) {
 
 func (p *Peer) recordAnswer(answer *peerapi.Status, elapsed time.Duration) {
 	p.loggedFailure = nil
+	answer.ReceivedAt = time.Now()
 	if p.status.Swap(answer) == nil {
 		p.set.options.Logger.Info("peer is reachable", "peer", p.Name)
 	}

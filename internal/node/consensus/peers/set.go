@@ -133,6 +133,12 @@ func (s *Set) IsReady(id uint64) bool {
 	return status != nil && status.IsReady
 }
 
+// WasReadyWithin is IsReady, but false if the last answer is older than maxAge.
+func (s *Set) WasReadyWithin(id uint64, maxAge time.Duration) bool {
+	status := s.GetStatus(id)
+	return status != nil && status.IsReady && time.Since(status.ReceivedAt) <= maxAge
+}
+
 // GetRoundTrip returns the round-trip time to the most distant of the peers with the IDs.
 func (s *Set) GetRoundTrip(ids []uint64) (longest time.Duration) {
 	for _, id := range ids {
