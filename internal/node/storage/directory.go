@@ -29,6 +29,7 @@ const (
 	ruleVersionFormat = 2
 
 	manifestName = "manifest"
+	lockName     = "LOCK"
 )
 
 // The causes for which a data directory cannot be trusted.
@@ -99,7 +100,7 @@ func OpenDirectory(fs vfs.FS, path string) (*Directory, error) {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
-	lock, err := fs.Lock(filepath.Join(path, "LOCK"))
+	lock, err := fs.Lock(filepath.Join(path, lockName))
 	if err != nil {
 		return nil, fmt.Errorf("lock the data directory %s, which another process may be using: %w", path, err)
 	}

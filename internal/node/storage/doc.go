@@ -6,6 +6,6 @@
 //   - generation-*/log/: the Raft log in checksummed 16 MiB segments, and bounds, which records how much was synced.
 //   - generation-*/state/: the state machine's keys and the membership, in Pebble. The Raft log is its write-ahead log.
 //
-// A directory is a copy if a marker has another inode or birth time, or if its name records more of the log than
-// exists. It is damaged if a checksum fails, a file is missing, or the log is shorter than its recorded synced size.
+// A directory is a copy if a marker has another inode or birth time. It is damaged if a checksum fails, a file is
+// missing, or the valid records of the log end before the synced size in bounds or in the name of synced-*.
 package storage

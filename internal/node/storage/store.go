@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"arbiter/internal/node/storage/raftlog"
+	"arbiter/internal/platform/datadir"
 	"arbiter/internal/tournament"
 )
 
@@ -47,6 +48,11 @@ type Store struct {
 
 // OpenStore opens the current generation.
 func (d *Directory) OpenStore() (*Store, error) {
+	if d.Manifest().Marker == (datadir.Marker{}) {
+		if err := d.syncContent(); err != nil {
+			return nil, fmt.Errorf("sync the new data directory: %w", err)
+		}
+	}
 	path := filepath.Join(d.path, d.Manifest().Generation)
 	log, err := raftlog.Open(d.fs, filepath.Join(path, logDirectoryName))
 	if err != nil {

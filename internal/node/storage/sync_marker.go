@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -29,7 +28,7 @@ type SyncMarker struct {
 	birthTimeNs int64
 }
 
-// OpenSyncMarker returns ErrCopied if the log is older than one that has been synced in this directory.
+// OpenSyncMarker returns ErrCopied or ErrDamaged if the log lacks records that have been synced in this directory.
 func (s *Store) OpenSyncMarker() (*SyncMarker, error) {
 	generationPath := filepath.Join(s.directory.path, s.directory.Manifest().Generation)
 	names, err := s.directory.fs.List(generationPath)
@@ -60,13 +59,14 @@ func (m *SyncMarker) checkFile(path string) error {
 		return nil
 	}
 	m.path = path
-	birthTimeNs, birthErr := datadir.ReadBirthTime(path)
-	isReached, logErr := m.log.HasReached(segment, size)
-	if err := errors.Join(birthErr, logErr); err != nil {
+	birthTimeNs, err := datadir.ReadBirthTime(path)
+	switch {
+	case err != nil:
 		return err
-	}
-	if birthTimeNs != expectedBirthTimeNs || !isReached {
+	case birthTimeNs != expectedBirthTimeNs:
 		return ErrCopied
+	case !m.log.HasReached(segment, size):
+		return fmt.Errorf("%w: the log ends before byte %d of segment %d, which was synced", ErrDamaged, size, segment)
 	}
 	return nil
 }

@@ -1,9 +1,6 @@
 package raftlog
 
 import (
-	"errors"
-	"os"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -71,13 +68,12 @@ func (l *Log) Sync() error {
 // GetEnd returns the last segment and its synced size. Only the appending goroutine may call it.
 func (l *Log) GetEnd() (segment, size uint64) { return l.activeNumber, l.activeSize }
 
-// HasReached reports whether an earlier result of GetEnd lies within the log, or has been compacted.
-func (l *Log) HasReached(segment, size uint64) (bool, error) {
-	info, err := l.fs.Stat(l.getSegmentPath(segment))
-	if errors.Is(err, os.ErrNotExist) {
-		return segment < l.activeNumber, nil
+// HasReached reports whether Open found valid records up to an earlier result of GetEnd, or that had been compacted.
+func (l *Log) HasReached(segment, size uint64) bool {
+	if validSize, isReplayed := l.replayedSizes[segment]; isReplayed {
+		return validSize >= size
 	}
-	return err == nil && uint64(info.Size()) >= size, err
+	return segment < l.activeNumber
 }
 
 func (l *Log) startSegment() error {

@@ -27,6 +27,8 @@ const (
 	logHeaderSize = 4 * 8
 	// entryDataOffset is the distance from the start of an entry's record to its data.
 	entryDataOffset = record.HeaderSize + logHeaderSize
+	// hardStateRecordSize is the size of the record that ends each write.
+	hardStateRecordSize = record.HeaderSize + logHeaderSize
 )
 
 func newHardStateRecord(state HardState) logRecord {

@@ -28,6 +28,8 @@ const (
 type Log struct {
 	fs   vfs.FS
 	path string
+	// replayedSizes holds the size of the valid prefix of each segment that Open has read. It does not change later.
+	replayedSizes map[uint64]uint64
 
 	// The appending goroutine owns these fields.
 	active       vfs.File

@@ -2,10 +2,12 @@ package raftlog
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,7 +26,7 @@ func Create(fs vfs.FS, path string, baseIndex, baseTerm uint64, state HardState)
 
 // Open replays the segments. It tolerates a torn tail only after the size that is known to have been synced.
 func Open(fs vfs.FS, path string) (*Log, error) {
-	l := &Log{fs: fs, path: path}
+	l := &Log{fs: fs, path: path, replayedSizes: map[uint64]uint64{}}
 	payload, err := record.ReadFile(fs, filepath.Join(path, boundsName))
 	if err != nil {
 		return nil, err
@@ -42,13 +44,52 @@ func Open(fs vfs.FS, path string) (*Log, error) {
 			break
 		}
 		l.activeNumber, l.activeSize = number, validSize
+		l.replayedSizes[number] = validSize
 	}
 	b := l.bounds
 	if l.activeNumber < b.syncedSegment || (l.activeNumber == b.syncedSegment && l.activeSize < b.syncedSize) {
 		return nil, fmt.Errorf("%w: the log ends at byte %d of segment %d, but was synced to byte %d of segment %d",
 			record.ErrDamaged, l.activeSize, l.activeNumber, b.syncedSize, b.syncedSegment)
 	}
+	if err := l.checkTail(); err != nil {
+		return nil, err
+	}
 	return l, nil
+}
+
+// checkTail returns ErrDamaged if the invalid bytes at the end of the log cannot stem from an interrupted write. No
+// durable bound covers the last Sync before a power loss, although its entries may have been acknowledged.
+func (l *Log) checkTail() error {
+	info, err := l.fs.Stat(l.getSegmentPath(l.activeNumber))
+	if err != nil || uint64(info.Size()) < l.activeSize+hardStateRecordSize {
+		return err
+	}
+	defer l.CloseReaders()
+	tail, err := l.ReadExtent(Extent{l.activeNumber, l.activeSize, uint64(info.Size()) - l.activeSize})
+	if err == nil && isCompleteWrite(tail, l.activeSize) {
+		return fmt.Errorf("%w: the record at byte %d of segment %d was written completely, but is invalid",
+			record.ErrDamaged, l.activeSize, l.activeNumber)
+	}
+	return err
+}
+
+// isCompleteWrite reports whether every sector of tail, which starts at offset in its file, has been written. Each
+// write ends with a hard state, and a file system returns zeros for an appended sector that has not reached the disk.
+func isCompleteWrite(tail []byte, offset uint64) bool {
+	const sectorSize = 512
+	aligned := append(make([]byte, offset%sectorSize), tail...)
+	for sector := range slices.Chunk(aligned, sectorSize) {
+		if slices.Max(sector) == 0 {
+			return false
+		}
+	}
+	if record.GetSize(tail) <= uint64(len(tail)) {
+		return true
+	}
+	// The length itself can be damaged. A write that ends at a sector boundary can have been interrupted within an
+	// entry that contains the bytes of a record.
+	_, err := record.Read(bytes.NewReader(tail[len(tail)-hardStateRecordSize:]))
+	return err == nil && len(aligned)%sectorSize != 0
 }
 
 // replaySegment returns the size of the segment's valid prefix, which is 0 if there is no such segment.

@@ -42,6 +42,11 @@ func Append(buffer []byte, parts ...[]byte) []byte {
 	return buffer
 }
 
+// GetSize returns the size that a record's header states, including that of the header.
+func GetSize(header []byte) uint64 {
+	return HeaderSize + uint64(binary.BigEndian.Uint32(header[checksumSize:]))
+}
+
 // Read returns the next payload. A missing, incomplete or altered record is ErrDamaged.
 func Read(reader io.Reader) ([]byte, error) { return ReadInto(nil, reader) }
 
