@@ -133,6 +133,6 @@ func (c *Config) loadReplicaOptions(runtime *service.Runtime, environment Enviro
 		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: cmp.Or(environment.Retention,
 			storage.DefaultRetention),
 		Logger: runtime.Logger, Version: service.GetVersion(), FirstGovernors: c.getFirstGovernors(),
-		MaxRuleVersion: protocol.LatestRuleVersion,
+		MaxRuleVersion: protocol.LatestRuleVersion, AbsentVoters: c.AbsentVoters,
 	}, nil
 }

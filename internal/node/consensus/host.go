@@ -13,7 +13,8 @@
 //     counts votes only once its own term is durable (logWriter.writeBatch, router.receiveAfterSync).
 //  2. A directory that is empty, damaged or copied fails storage.Directory.Verify or Store.OpenSyncMarker. One that
 //     was rolled back with its volume is reported by any peer that had seen it further ahead, in the handshake that
-//     precedes every stream (findRollback). In either case the member runs no Raft node.
+//     precedes every stream (findRollback). In either case the member runs no Raft node. It asks every reachable peer
+//     first, and every voter if its directory has never taken part in an election (supervisor.consultWitnesses).
 //  3. It returns only with a snapshot that follows an entry which was proposed after it stopped, and which a majority
 //     without it committed (supervisor.recoverFromMajority). That majority intersects every earlier one in a member
 //     that did not forget, so the snapshot has every entry that the forgotten acknowledgements helped to commit. The
@@ -59,7 +60,7 @@ import (
 // shutdownTimeout is how long Run waits for its disk. Leaving earlier is as safe as a crash.
 const shutdownTimeout = 5 * time.Second
 
-// Options configures a host. Every field but Peers, MaxRuleVersion and GovernorsHash is required.
+// Options configures a host. Every field but Peers, AbsentVoters, MaxRuleVersion and GovernorsHash is required.
 type Options struct {
 	Name string
 	// GenesisHash identifies the machine's rules. The host refuses a directory or a snapshot with another.
@@ -68,6 +69,8 @@ type Options struct {
 	FS          vfs.FS
 	// Peers maps names to addresses. It overrides the addresses in the membership record.
 	Peers map[string]string
+	// AbsentVoters names the voters for which the first start of an initial data directory does not wait.
+	AbsentVoters []string
 	// ClientTLS returns a new configuration that verifies the named peer.
 	ClientTLS       func(name string) *tls.Config
 	ElectionTimeout time.Duration

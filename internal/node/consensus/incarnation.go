@@ -45,7 +45,8 @@ type leaderView struct {
 }
 
 // runIncarnation calls expose once the replica takes part in Raft, and returns why it has ceased to.
-func runIncarnation(ctx context.Context, d *dependencies, store *storage.Store, expose func(*Incarnation)) error {
+func (s *supervisor) runIncarnation(ctx context.Context, store *storage.Store, expose func(*Incarnation)) error {
+	d := s.dependencies
 	marker, err := store.OpenSyncMarker()
 	if err != nil {
 		return err
@@ -71,11 +72,7 @@ func runIncarnation(ctx context.Context, d *dependencies, store *storage.Store, 
 	if err := n.recordBoot(nonce); err != nil {
 		return err
 	}
-	// Every reachable peer can report a rollback before this replica sends or accepts any Raft message.
-	handshakeContext, cancel := context.WithTimeout(n.ctx, d.options.ElectionTimeout)
-	defer cancel()
-	d.peers.ExchangeHandshakes(handshakeContext, n.router.sender)
-	if err := context.Cause(n.ctx); err != nil {
+	if err := s.consultWitnesses(n); err != nil {
 		return err
 	}
 	raftLoop, err := newLoop(n)

@@ -125,6 +125,13 @@ func (s *peerService) acceptStream(
 	response := peerapi.HandshakeResponse{MaxRuleVersion: s.dependencies.options.MaxRuleVersion}
 	current, err := s.supervisor.getIncarnation()
 	if err != nil {
+		// A member that is starting or recovering is still a witness.
+		if request.ClusterID == s.dependencies.directory.Manifest().ClusterID {
+			response.Rollback = findRollback(request.Start, s.dependencies.progress.clone()[name])
+		}
+		if response.Rollback != "" {
+			err = nil
+		}
 		return response, nil, err
 	}
 	if err := checkClusterID(request.ClusterID, current.applier.getState().Members); err != nil {

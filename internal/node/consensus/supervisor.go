@@ -30,6 +30,8 @@ type supervisor struct {
 	untrustedReason error
 	// downloadTimeout is how long the source of the next snapshot may send nothing.
 	downloadTimeout time.Duration
+	// hasConsultedWitnesses is set once an incarnation of this process has passed consultWitnesses.
+	hasConsultedWitnesses bool
 }
 
 func newSupervisor(d *dependencies) *supervisor {
@@ -167,7 +169,7 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 		// The cause can be transient, so the next attempt opens the store again unless the recovery has replaced it.
 		return s.recoverFromMajority(ctx, err)
 	}
-	cause := runIncarnation(ctx, d, store, func(started *Incarnation) {
+	cause := s.runIncarnation(ctx, store, func(started *Incarnation) {
 		d.options.Logger.Info("replica takes part in Raft", "store_open", openDuration, "startup", time.Since(start))
 		s.current.Store(started)
 		s.outage.Store(new("the replica is closing its data directory"))

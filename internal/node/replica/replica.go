@@ -29,7 +29,7 @@ const DefaultElectionTimeout = 500 * time.Millisecond
 // Member is one replica in the replicated membership.
 type Member = membership.Member
 
-// Options configures a replica. Every field but Peers, FirstGovernors and MaxRuleVersion is required.
+// Options configures a replica. Every field but Peers, AbsentVoters, FirstGovernors and MaxRuleVersion is required.
 type Options struct {
 	Name    string
 	Domain  *protocol.Domain
@@ -41,6 +41,8 @@ type Options struct {
 	RootCheck certify.CheckOptions
 	// Peers maps names to addresses. It overrides the addresses in the membership record.
 	Peers map[string]string
+	// AbsentVoters is consensus.Options.AbsentVoters.
+	AbsentVoters []string
 	// ServerTLS verifies callers, and ClientTLS returns a new configuration that verifies the named peer.
 	ServerTLS       *tls.Config
 	ClientTLS       func(name string) *tls.Config
@@ -78,7 +80,7 @@ func New(options Options) (*Replica, error) {
 		Retention: options.Retention, Logger: options.Logger, MetricPrefix: "arbiter_replica_",
 		MaxRuleVersion: options.MaxRuleVersion, GovernorsHash: hashGovernors(options.FirstGovernors),
 		OpenMachine: r.openMachine, CheckNonVoterEntry: r.checkNonVoterEntry,
-		GetRevokedCertificates: r.getRevokedCertificates,
+		GetRevokedCertificates: r.getRevokedCertificates, AbsentVoters: options.AbsentVoters,
 	})
 	if err != nil {
 		return nil, err

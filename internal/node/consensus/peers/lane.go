@@ -2,18 +2,21 @@ package peers
 
 import (
 	"context"
-	"sync"
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/platform/service"
+	"arbiter/protocol"
 )
 
 const (
 	laneCapacity      = 4096
 	reconnectInterval = 20 * time.Millisecond
+	// responseTimeoutFactor covers the two round trips that follow the certificate, and bounds a faulty peer's delay.
+	responseTimeoutFactor = 4
 )
 
 // Sender is one run of a Raft node. Its messages travel only on streams that were opened with its handshake.
@@ -54,21 +57,21 @@ func (s *Set) Send(sender *Sender, message *raftpb.Message) {
 	}
 }
 
-// ExchangeHandshakes passes sender the response of every peer that answers before ctx ends.
-// Each other peer responds when the first stream to it opens.
-func (s *Set) ExchangeHandshakes(ctx context.Context, sender *Sender) {
-	var group sync.WaitGroup
-	for _, known := range s.List() {
-		group.Go(func() {
-			client, err := known.Dial()
-			if err != nil {
-				return
-			}
-			defer client.Close()
-			_, _ = known.openStream(ctx, sender, client, false)
-		})
+// ExchangeHandshake passes sender the peer's response, and reports whether the peer has responded or refused. A peer
+// that presents its certificate within contactTimeout is reachable, and gets responseTimeoutFactor times as long.
+func (p *Peer) ExchangeHandshake(ctx context.Context, sender *Sender, contactTimeout time.Duration) (isAnswered bool) {
+	ctx, cancel := context.WithTimeout(ctx, responseTimeoutFactor*contactTimeout)
+	defer cancel()
+	contactTimer := time.AfterFunc(contactTimeout, cancel)
+	defer contactTimer.Stop()
+	client, err := p.dialAndNotify(func() { contactTimer.Stop() })
+	if err != nil {
+		return false
 	}
-	group.Wait()
+	defer client.Close()
+	_, err = p.openStream(ctx, sender, client, false)
+	_, isRefusal := errors.AsType[*protocol.Error](err)
+	return err == nil || isRefusal
 }
 
 func (p *Peer) runLane(ctx context.Context, client *peerapi.Client, messages lane) {

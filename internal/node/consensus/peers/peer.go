@@ -39,13 +39,17 @@ type Peer struct {
 }
 
 // Dial returns a new connection, which the caller closes.
-func (p *Peer) Dial() (*peerapi.Client, error) {
+func (p *Peer) Dial() (*peerapi.Client, error) { return p.dialAndNotify(func() {}) }
+
+// dialAndNotify is Dial, and calls onCertificate whenever the peer presents a valid certificate chain.
+func (p *Peer) dialAndNotify(onCertificate func()) (*peerapi.Client, error) {
 	config := p.set.options.ClientTLS(p.Name)
 	verifyChain := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verifyChain(state); err != nil {
 			return err
 		}
+		onCertificate()
 		p.certificate.Store(state.PeerCertificates[0])
 		return p.checkCertificate()
 	}

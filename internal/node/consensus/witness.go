@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"arbiter/internal/node/consensus/peers"
+	"arbiter/internal/platform/service"
+)
+
+const (
+	// minContactTimeout is the least time that a peer has to present its certificate before it counts as unreachable.
+	// It covers two round trips of 400 ms, and lets a majority resume within 2 s beside a silent host.
+	minContactTimeout = 800 * time.Millisecond
+	// initialTerm is the term of a data directory that has never taken part in an election.
+	initialTerm = 1
+)
+
+// consultWitnesses lets every reachable peer report a rollback before the member sends or accepts any Raft message.
+// It returns the cause if the incarnation has ended.
+func (s *supervisor) consultWitnesses(n *Incarnation) error {
+	d := s.dependencies
+	witnesses := slices.DeleteFunc(d.peers.List(), func(peer *peers.Peer) bool {
+		// After the first incarnation, the pings show which peers are reachable.
+		return d.isNonVoting(peer.ID) ||
+			(s.hasConsultedWitnesses && d.peers.GetStatus(peer.ID) == nil && !n.requiresAnswer(peer))
+	})
+	for {
+		witnesses = slices.DeleteFunc(n.exchangeHandshakes(witnesses), func(peer *peers.Peer) bool {
+			return !n.requiresAnswer(peer)
+		})
+		if err := context.Cause(n.ctx); err != nil {
+			return err
+		}
+		if len(witnesses) == 0 {
+			s.hasConsultedWitnesses = true
+			return nil
+		}
+		s.reportOutage(newFirstStartError(witnesses))
+		service.Sleep(n.ctx, recoveryRetryInterval)
+	}
+}
+
+// requiresAnswer reports whether the member must wait for the peer even if that is unreachable. An initial directory
+// can be copied, so only the other voters can tell whether another copy of it has already voted.
+func (n *Incarnation) requiresAnswer(peer *peers.Peer) bool {
+	return n.router.sender.Handshake.Start.Term <= initialTerm && n.GetState().Members.IsVoter(peer.ID) &&
+		!slices.Contains(n.dependencies.options.AbsentVoters, peer.Name)
+}
+
+// exchangeHandshakes returns the witnesses that have not answered.
+func (n *Incarnation) exchangeHandshakes(witnesses []*peers.Peer) []*peers.Peer {
+	timeout := max(n.dependencies.options.ElectionTimeout, minContactTimeout)
+	unanswered := slices.Clone(witnesses)
+	var group sync.WaitGroup
+	for index, peer := range witnesses {
+		group.Go(func() {
+			if peer.ExchangeHandshake(n.ctx, n.router.sender, timeout) {
+				unanswered[index] = nil
+			}
+		})
+	}
+	group.Wait()
+	return slices.DeleteFunc(unanswered, func(peer *peers.Peer) bool { return peer == nil })
+}
+
+func newFirstStartError(unanswered []*peers.Peer) error {
+	var names []string
+	for _, peer := range unanswered {
+		names = append(names, peer.Name)
+	}
+	slices.Sort(names)
+	return fmt.Errorf("the data directory is new, and its first start needs an answer from every voter: waiting for "+
+		"%s. If this cluster has run before, empty data_dir instead. If it has not, and a voter cannot be started, "+
+		"name that one in absent_voters", strings.Join(names, ", "))
+}

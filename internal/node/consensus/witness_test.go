@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/harness/tcpproxy"
+	"arbiter/internal/node/storage"
+)
+
+func (n *testNode) copyDirectory() string {
+	path := n.cluster.TempDir()
+	require.NoError(n.cluster, os.CopyFS(path, os.DirFS(n.settings.DataDir)))
+	return path
+}
+
+// updateManifest requires that the node is stopped.
+func (n *testNode) updateManifest(change func(*storage.Manifest)) {
+	directory, err := storage.OpenDirectory(vfs.Default, n.settings.DataDir)
+	require.NoError(n.cluster, err)
+	require.NoError(n.cluster, errors.Join(directory.Update(change), directory.Close()))
+}
+
+// requireOutage fails if the node takes part in Raft before it reports an outage with the text.
+func (n *testNode) requireOutage(text string) {
+	n.cluster.Helper()
+	var err error
+	require.Eventually(n.cluster, func() bool {
+		_, err = n.GetIncarnation()
+		return err == nil || strings.Contains(err.Error(), text)
+	}, testTimeout, pollInterval)
+	require.Error(n.cluster, err)
+}
+
+func TestInitialDirectoryWaitsForEveryVoterThatIsNotAbsent(t *testing.T) {
+	cluster := newStoppedCluster(t, 3)
+	a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+	initialPath := b.copyDirectory()
+	for _, n := range []*testNode{a, b} {
+		n.settings.AbsentVoters = []string{c.member.Name}
+		n.start()
+	}
+	a.commit()
+	a.stop()
+	b.stop()
+	b.settings.DataDir = initialPath
+	b.start()
+	c.start()
+	b.requireOutage("waiting for " + a.member.Name)
+	c.requireOutage("waiting for " + a.member.Name)
+
+	a.start()
+	for _, n := range cluster.nodes {
+		require.NotZero(t, n.readCount())
+	}
+	require.EqualValues(t, 1, b.GetMetrics().RecoveryCount.Load())
+}
+
+// newRolledBackPair returns two stopped voters. The witness has recorded a later boot of the other.
+func newRolledBackPair(t *testing.T) (witness, rolledBack *testNode) {
+	cluster := newTestCluster(t, 2)
+	witness, rolledBack = cluster.nodes[0], cluster.nodes[1]
+	witness.stop()
+	rolledBack.stop()
+	rolledBack.updateManifest(func(manifest *storage.Manifest) { manifest.Boot.Count-- })
+	return witness, rolledBack
+}
+
+// The certificate arrives after one round trip, within the election timeout, and the response after three.
+func TestStartWaitsForADistantWitness(t *testing.T) {
+	witness, rolledBack := newRolledBackPair(t)
+	proxy, err := tcpproxy.Listen("127.0.0.1:0", witness.member.Address)
+	require.NoError(t, err)
+	defer proxy.Close()
+	rolledBack.settings.ElectionTimeout *= 8
+	proxy.SetDelay(rolledBack.settings.ElectionTimeout / 4)
+	rolledBack.settings.Peers = map[string]string{witness.member.Name: proxy.Address()}
+	witness.start()
+	rolledBack.start()
+	rolledBack.requireOutage(errRolledBack.Error())
+}
+
+func TestMemberWithoutAnIncarnationReportsARollback(t *testing.T) {
+	witness, rolledBack := newRolledBackPair(t)
+	witness.updateManifest(func(manifest *storage.Manifest) { manifest.UntrustedReason = "damaged data" })
+	rolledBack.settings.ElectionTimeout = testTimeout
+	witness.start()
+	rolledBack.start()
+	rolledBack.requireOutage(errRolledBack.Error())
+}
