@@ -65,6 +65,8 @@ type barriers struct {
 	quorumTimeout time.Duration
 	// confirmedAt and completedAt hold the sentAt of the last confirmed and the last completed barrier.
 	confirmedAt, completedAt atomic.Int64
+	// firstCompletedIndex is the applied index at which the first barrier completed, or 0.
+	firstCompletedIndex atomic.Uint64
 
 	mutex      sync.Mutex
 	lastID     RequestID
@@ -76,8 +78,6 @@ type barriers struct {
 	currentIndexes [scopeCount]uint64
 	isClosed       bool
 }
-
-func (b *barriers) hasCompleted() bool { return b.completedAt.Load() != 0 }
 
 func (b *barriers) getApplyTimeout() time.Duration {
 	return b.quorumTimeout + maxApplyLag + b.getSyncTimeoutMargin()
@@ -174,6 +174,7 @@ func (b *barriers) advance(scope BarrierScope, index uint64) {
 func (b *barriers) releaseApplied() {
 	for len(b.sent) > 0 && b.sent[0].index != 0 && b.sent[0].index <= b.currentIndexes[ScopeState] {
 		b.completedAt.Store(int64(b.sent[0].sentAt))
+		b.firstCompletedIndex.CompareAndSwap(0, b.currentIndexes[ScopeState])
 		b.releaseOldest(nil)
 	}
 	for _, pending := range b.sent {

@@ -17,6 +17,10 @@ const hashHistoryLength = 4096
 type hashHistory struct {
 	// hasHashMismatch is set while a voter disagrees and no majority agrees.
 	hasHashMismatch atomic.Bool
+	// mismatchChanges signals a change of hasHashMismatch to the goroutine that saves it.
+	mismatchChanges chan struct{}
+	// wasConfirmed is set once isConfirmed has returned true.
+	wasConfirmed atomic.Bool
 
 	mutex       sync.Mutex
 	positions   [hashHistoryLength]storage.Position
@@ -27,9 +31,57 @@ type hashHistory struct {
 type comparison struct {
 	isEqual bool
 	index   uint64
+	// isPeerReady means that a majority had confirmed the peer's own state.
+	isPeerReady bool
 }
 
-func newHashHistory() *hashHistory { return &hashHistory{comparisons: map[uint64]comparison{}} }
+// newHashHistory takes the result of listMismatches from before a restart.
+func newHashHistory(mismatches map[uint64]uint64) *hashHistory {
+	h := &hashHistory{comparisons: map[uint64]comparison{}, mismatchChanges: make(chan struct{}, 1)}
+	for peerID, index := range mismatches {
+		h.comparisons[peerID] = comparison{index: index}
+	}
+	h.hasHashMismatch.Store(len(mismatches) > 0)
+	return h
+}
+
+// listMismatches maps the ID of each peer that disagrees to the index of the mismatch, unless a majority has decided.
+func (h *hashHistory) listMismatches() map[uint64]uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	mismatches := map[uint64]uint64{}
+	for peerID, last := range h.comparisons {
+		if !last.isEqual && h.hasHashMismatch.Load() {
+			mismatches[peerID] = last.index
+		}
+	}
+	return mismatches
+}
+
+// isConfirmed reports whether a majority of voterIDs, or one ready voter, has had the same state at minIndex or later.
+func (h *hashHistory) isConfirmed(minIndex, selfID uint64, voterIDs []uint64) bool {
+	if h.wasConfirmed.Load() {
+		return true
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	matchCount, hasReadyMatch := h.countMatches(minIndex, selfID, voterIDs)
+	if hasReadyMatch || matchCount >= protocol.Majority(len(voterIDs)) {
+		h.wasConfirmed.Store(true)
+	}
+	return h.wasConfirmed.Load()
+}
+
+// countMatches counts the voters that agree at minIndex or later, this replica included. It requires the mutex.
+func (h *hashHistory) countMatches(minIndex, selfID uint64, voterIDs []uint64) (matchCount int, hasReadyMatch bool) {
+	for _, id := range voterIDs {
+		if last := h.comparisons[id]; id == selfID || (last.isEqual && last.index >= minIndex) {
+			matchCount++
+			hasReadyMatch = hasReadyMatch || last.isPeerReady
+		}
+	}
+	return matchCount, hasReadyMatch
+}
 
 func (h *hashHistory) add(position storage.Position) {
 	h.mutex.Lock()
@@ -47,33 +99,32 @@ func (h *hashHistory) find(index uint64) storage.Position {
 	return storage.Position{}
 }
 
-// compare records whether a peer had the same state, and returns errDiverged once a majority of voterIDs did not.
-func (h *hashHistory) compare(peerID uint64, theirs storage.Position, selfID uint64, voterIDs []uint64) error {
-	ours := h.find(theirs.Index)
-	if ours.Index == 0 {
-		return nil
-	}
+// recordComparison returns errDiverged once a majority of voterIDs has had another state.
+func (h *hashHistory) recordComparison(peerID uint64, result comparison, selfID uint64, voterIDs []uint64) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	// Hashes are chained, so a mismatch keeps the index at which it was first seen, and a match covers all before it.
-	if previous, isKnown := h.comparisons[peerID]; ours == theirs || !isKnown || previous.isEqual {
-		h.comparisons[peerID] = comparison{isEqual: ours == theirs, index: ours.Index}
+	// A peer that replays its log matches at earlier indexes, which says nothing new.
+	previous, isKnown := h.comparisons[peerID]
+	if !isKnown || (result.isEqual && result.index >= previous.index) || (previous.isEqual && !result.isEqual) {
+		h.comparisons[peerID] = result
 	}
 	var mismatchIndex uint64
-	var mismatchCount, matchCount int
+	var mismatchCount int
 	for _, id := range voterIDs {
 		if last, isKnown := h.comparisons[id]; isKnown && !last.isEqual {
 			mismatchCount++
 			mismatchIndex = max(mismatchIndex, last.index)
 		}
 	}
-	for _, id := range voterIDs {
-		if last := h.comparisons[id]; id == selfID || (last.isEqual && last.index >= mismatchIndex) {
-			matchCount++
+	matchCount, _ := h.countMatches(mismatchIndex, selfID, voterIDs)
+	majority := protocol.Majority(len(voterIDs))
+	if isDisputed := mismatchCount > 0 && matchCount < majority; h.hasHashMismatch.Swap(isDisputed) != isDisputed {
+		select {
+		case h.mismatchChanges <- struct{}{}:
+		default:
 		}
 	}
-	majority := protocol.Majority(len(voterIDs))
-	h.hasHashMismatch.Store(mismatchCount > 0 && matchCount < majority)
 	if mismatchCount >= majority {
 		return fmt.Errorf("%w at entry %d", errDiverged, mismatchIndex)
 	}

@@ -23,6 +23,7 @@
 //     the read began (barriers).
 //  5. A leader appends a proposal only in the term for which it was sent, and it is sent again only once an entry of
 //     a later term has been applied (pendingEntries.takeUnsent). So no command is applied twice.
+//  6. After each start, a member serves only once a majority has confirmed its state hash (hashHistory.isConfirmed).
 //
 // Step 2 misses the rollback of a whole volume while no reachable peer has seen the member since that image. The
 // reachable disks are then identical to those after a crash, from which the group must continue. A member that
@@ -223,7 +224,8 @@ func (h *Host) GetPeerHandlers() peerapi.Handlers {
 	return peerapi.Handlers{AnswerPing: s.answerPing, AcceptStream: s.acceptStream, SendSnapshot: s.sendSnapshot}
 }
 
-// GetState returns the latest state. Its index is 0 before the first incarnation, and falls only in Rebuild.
+// GetState returns the latest state. Its index is 0 before the first incarnation, and falls only in Rebuild or
+// when a fork is replaced.
 func (h *Host) GetState() *AppliedState { return h.dependencies.publisher.getState() }
 
 // WatchState returns the latest state, and a channel that is closed when there is a newer one.

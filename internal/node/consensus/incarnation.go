@@ -14,7 +14,6 @@ import (
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/storage"
-	"arbiter/internal/platform/service"
 )
 
 // Incarnation is one boot: the time from opening a trusted store until a failure or the end of the process.
@@ -32,6 +31,8 @@ type Incarnation struct {
 	barriers *barriers
 	hashes   *hashHistory
 	view     *leaderView
+	// initialCommitIndex is the commit index that was on disk at the start.
+	initialCommitIndex uint64
 	// rollbackReporters holds the name of each non-voting replica whose report of a rollback has been logged.
 	rollbackReporters sync.Map
 }
@@ -52,7 +53,10 @@ func (s *supervisor) runIncarnation(ctx context.Context, store *storage.Store, e
 		return err
 	}
 	nonce := rand.Uint64() | 1
-	n := &Incarnation{dependencies: d, store: store, hashes: newHashHistory(), view: new(leaderView)}
+	n := &Incarnation{
+		dependencies: d, store: store, view: new(leaderView), initialCommitIndex: store.Log.HardState().Commit,
+		hashes: newHashHistory(d.directory.Manifest().HashMismatches),
+	}
 	n.ctx, n.end = context.WithCancelCause(ctx)
 	defer n.end(nil)
 	n.router = newRouter(d.id, d.peers, n.ctx.Done(), n.checkHandshakeResponse)
@@ -150,24 +154,33 @@ func (n *Incarnation) checkHandshakeResponse(name string, response peerapi.Hands
 	return err
 }
 
-// saveProgress updates the manifest whenever this replica or a peer has advanced.
+// saveProgress updates the manifest whenever this replica or a peer has advanced, and at once when a dispute
+// about the state hash starts or ends.
 func (n *Incarnation) saveProgress(ctx context.Context) error {
 	d := n.dependencies
 	var saved storage.Progress
 	for {
+		select {
+		case <-ctx.Done():
+		case <-n.hashes.mismatchChanges:
+		case <-time.After(progressSaveInterval):
+		}
 		// The last pass makes every copy from before a clean shutdown recognizable.
-		isLastPass := !service.Sleep(ctx, progressSaveInterval)
+		isLastPass := ctx.Err() != nil
 		if isLastPass && d.disk.checkDisk(getUptime()) != nil {
 			return nil
 		}
 		lastIndex, _ := n.store.Log.LastIndex()
 		own := storage.Progress{Term: n.view.term.Load(), Index: lastIndex}
 		others := d.progress.clone()
+		mismatches := n.hashes.listMismatches()
 		previous := d.directory.Manifest()
 		ruleVersion := max(previous.RuleVersion, uint64(n.applier.getState().RuleVersion))
-		if own != saved || ruleVersion != previous.RuleVersion || !maps.Equal(others, previous.Peers) {
+		if own != saved || ruleVersion != previous.RuleVersion || !maps.Equal(others, previous.Peers) ||
+			!maps.Equal(mismatches, previous.HashMismatches) {
 			err := d.directory.Update(func(manifest *storage.Manifest) {
 				manifest.Peers = others
+				manifest.HashMismatches = mismatches
 				manifest.RuleVersion = ruleVersion
 			})
 			if err != nil {
@@ -183,11 +196,13 @@ func (n *Incarnation) saveProgress(ctx context.Context) error {
 
 // checkServing returns an error unless the state may be shown to clients.
 func (n *Incarnation) checkServing() error {
+	firstIndex := n.barriers.firstCompletedIndex.Load()
 	switch {
-	case !n.barriers.hasCompleted():
-		return errCatchingUp
 	case n.hashes.hasHashMismatch.Load():
 		return ErrHashMismatch
+	case firstIndex == 0,
+		!n.hashes.isConfirmed(max(firstIndex, n.initialCommitIndex), n.dependencies.id, n.GetState().Members.VoterIDs):
+		return errCatchingUp
 	}
 	return nil
 }

@@ -14,13 +14,14 @@ import (
 	"arbiter/internal/node/storage"
 )
 
-// loop is the goroutine that owns the Raft node and the three parts below it. It never waits for a write, for the
+// loop is the goroutine that owns the Raft node and the four parts below it. It never waits for a write, for the
 // network or for the state machine. Other goroutines reach it through the router's inbox.
 type loop struct {
 	node        *raftNode
 	elector     *elector
 	leadership  *leadership
 	earlyCommit *earlyCommit
+	forks       *forkFilter
 
 	machine  Machine
 	peers    *peers.Set
@@ -60,6 +61,9 @@ func newLoop(n *Incarnation) (*loop, error) {
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
 		electionTimeout: d.options.ElectionTimeout, view: n.view, canCampaign: d.options.CanCampaign,
 		leaderKnownAt: node.now, // Voters that start together need the precedence of ignorePreVote too.
+	}
+	l.forks = &forkFilter{
+		node: node, initialCommitIndex: n.initialCommitIndex, falseAcks: map[uint64]storage.Position{},
 	}
 	l.elector.postponeCampaign(0)
 	return l, nil
@@ -112,6 +116,8 @@ func (l *loop) runIterations(ctx context.Context) {
 func (l *loop) step(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case l.failure != nil, l.dropsPeerMessages && !raft.IsLocalMsg(kind):
+		return
+	case l.forks.isFromForkedLeader(message), l.forks.isFalseAck(message, l.highestIndex):
 		return
 	case kind == raftpb.MsgProp:
 		l.leadership.waiting = append(l.leadership.waiting, message)

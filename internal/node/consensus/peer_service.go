@@ -83,7 +83,7 @@ func (s *peerService) answerPing(name string, caller peerapi.Status) (peerapi.St
 		s.dependencies.peers.Add(name, caller.Address)
 	}
 	if current, err := s.supervisor.getIncarnation(); err == nil {
-		own.Compared = current.hashes.find(min(own.Index, caller.Index))
+		own.Compared = current.findComparable(caller.Position)
 	}
 	return own, nil
 }
@@ -103,8 +103,10 @@ func (s *peerService) checkAnswer(peer *peers.Peer, answer *peerapi.Status, ping
 	}
 	// A replica applies only entries that are on its own disk. This is how followers learn a leader's progress.
 	shown := storage.Progress{Boot: answer.Boot, Term: answer.Term, Index: answer.Index}
-	s.dependencies.progress.advanceProgress(peer.Name, shown)
-	if err := current.hashes.compare(peer.ID, answer.Compared, s.dependencies.id, members.VoterIDs); err != nil {
+	if !s.dependencies.progress.advanceProgress(peer.Name, shown) {
+		return nil // The state of a boot that has not passed findRollback decides no dispute.
+	}
+	if err := current.compareState(peer.ID, answer); err != nil {
 		current.end(err)
 	}
 	return nil

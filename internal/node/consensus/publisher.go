@@ -13,9 +13,13 @@ type publication struct {
 	replaced chan struct{}
 }
 
-// publisher holds the state that clients see. It never moves to an earlier index, although a new incarnation
-// replays its log. The applier writes it during an incarnation, and the supervisor between two.
-type publisher struct{ current atomic.Pointer[publication] }
+// publisher holds the state that clients see. It moves to an earlier index only from a discarded state, although a new
+// incarnation replays its log. The applier writes it during an incarnation, and the supervisor between two.
+type publisher struct {
+	current atomic.Pointer[publication]
+	// isDiscarded is set until the state has been replaced. The majority's can have a lower index than a fork's.
+	isDiscarded bool
+}
 
 func newEmptyState() *AppliedState { return &AppliedState{Members: new(membership.Record)} }
 
@@ -28,13 +32,15 @@ func newPublisher() *publisher {
 func (p *publisher) getState() *AppliedState { return p.current.Load().state }
 
 func (p *publisher) publishState(state *AppliedState) {
-	if previous := p.current.Load(); state.Index >= previous.state.Index {
+	if previous := p.current.Load(); state.Index >= previous.state.Index || p.isDiscarded {
+		p.isDiscarded = false
 		p.replace(state, previous.generation)
 	}
 }
 
 // discardState starts a new generation.
 func (p *publisher) discardState() {
+	p.isDiscarded = true
 	previous := p.current.Load()
 	p.replace(previous.state, previous.generation+1)
 }

@@ -33,6 +33,10 @@ func (n *Incarnation) ExportSnapshot(ctx context.Context, request peerapi.Snapsh
 		if err := n.pending.commit(ctx, raftpb.EntryNormal, encode); err != nil {
 			return err
 		}
+		// A lagging follower needs no confirmed state, because it can be the only voter that could confirm it.
+		if err := n.checkServing(); err != nil {
+			return err
+		}
 	}
 	switch {
 	case n.hashes.hasHashMismatch.Load():

@@ -54,6 +54,9 @@ type Manifest struct {
 	// Peers holds the latest progress that each other replica of the cluster ClusterID has shown to this one.
 	ClusterID protocol.Hash       `json:"clusterId"`
 	Peers     map[string]Progress `json:"peers"`
+	// HashMismatches maps the Raft ID of each peer that disputes the state to the index at which their hashes differ.
+	// It is empty once a majority has decided.
+	HashMismatches map[uint64]uint64 `json:"hashMismatches,omitempty"`
 	// RuleVersion is the highest rule version that the replica is known to have applied.
 	RuleVersion uint64 `json:"ruleVersion,omitzero"`
 	// RecoveredAt and DivergedAt are the wall-clock times of the last recovery and divergence, for monitoring.
@@ -156,7 +159,7 @@ func (d *Directory) Verify() error {
 	return d.loadErr
 }
 
-// Manifest returns the current manifest, which is zero if none could be read. Its Peers map is read-only.
+// Manifest returns the current manifest, which is zero if none could be read. Its maps are read-only.
 func (d *Directory) Manifest() Manifest {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -48,6 +48,7 @@ func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change f
 		manifest.GenesisHash = snapshot.GenesisHash
 		manifest.Generation = generation
 		manifest.UntrustedReason = ""
+		manifest.HashMismatches = nil
 		change(manifest)
 	}); err != nil {
 		return err
