@@ -31,6 +31,8 @@ type loop struct {
 	barriers *barriers
 	// canVoteFor is Options.CanVoteFor.
 	canVoteFor func(candidateID uint64) bool
+	// leaderUptime dates the proposals that this replica forwards.
+	leaderUptime leaderUptime
 	// highestIndex bounds the log indexes that this replica has held since it booted.
 	highestIndex uint64
 	// unpreviewedIndex is the last entry that Machine.PreviewEntries has not seen: one from the disk or in a snapshot.
@@ -120,7 +122,9 @@ func (l *loop) step(message *raftpb.Message) {
 	case l.forks.isFromForkedLeader(message), l.forks.isFalseAck(message, l.highestIndex):
 		return
 	case kind == raftpb.MsgProp:
-		l.leadership.waiting = append(l.leadership.waiting, message)
+		if !hasExpired(message) {
+			l.leadership.waiting = append(l.leadership.waiting, message)
+		}
 		return
 	case kind == raftpb.MsgForgetLeader:
 		l.elector.forgetLeader(message.GetFrom())
@@ -139,6 +143,7 @@ func (l *loop) step(message *raftpb.Message) {
 			message.GetCommit())
 		return
 	}
+	l.leaderUptime.observeMessage(message)
 	l.elector.observeMessage(message)
 	l.earlyCommit.observeMessage(message)
 	if response := l.newDirectReadResponse(message); response != nil {
@@ -182,16 +187,22 @@ func (l *loop) sendProposals() {
 	if node.status.Lead == raft.None || !node.hasAppliedCurrentTerm() {
 		return
 	}
-	maxSentSize := nonVoterSentSize
+	// The leader's rate limits can delay the proposals of a non-voting replica.
+	maxSentSize, minLifetime := nonVoterSentSize, proposalTimeout
 	if l.isVoter() {
-		maxSentSize = math.MaxInt
+		maxSentSize, minLifetime = math.MaxInt, l.barriers.quorumTimeout
 	}
 	term := node.status.GetTerm()
-	for _, proposed := range l.pending.takeUnsent(term, maxSentSize) {
-		node.router.sendMessages(&raftpb.Message{
+	if node.isLeader() {
+		minLifetime = 0
+	}
+	for _, proposed := range l.pending.takeUnsent(term, maxSentSize, minLifetime) {
+		message := &raftpb.Message{
 			Type: raftpb.MsgProp.Enum(), From: &node.id, To: new(node.status.Lead), Term: &term,
-			Entries: []*raftpb.Entry{proposed},
-		})
+			Entries: []*raftpb.Entry{{Type: proposed.entryType.Enum(), Data: proposed.data}},
+		}
+		l.leaderUptime.setDeadline(message, proposed.expiresAt)
+		node.router.sendMessages(message)
 	}
 }
 
@@ -232,6 +243,9 @@ func (l *loop) dispatchMessage(message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		// The message carries no state: the follower downloads that itself.
 		l.node.raw.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+	}
+	if carriesUptime(message) {
+		message.RejectHint = new(uint64(getUptime()))
 	}
 	router.sendMessages(message)
 }

@@ -40,8 +40,18 @@ type proposal struct {
 	createdAt time.Duration
 	// term is the only term in which a leader may append the entry, or 0 until the entry is first sent.
 	term uint64
+	// expiresAt is the uptime from which the leader of term no longer accepts the entry, or 0 if it was not forwarded.
+	expiresAt time.Duration
+	// isAbandoned means that the entry is not sent again, and that its outcome is unknown from expiresAt on.
+	isAbandoned bool
 	// complete receives the machine's result, or an error for the whole entry.
 	complete func(any, error)
+}
+
+// markAbandoned reports whether the proposal has expired, and so can be completed.
+func (p *proposal) markAbandoned() bool {
+	p.isAbandoned = true
+	return getUptime() >= p.expiresAt
 }
 
 // pendingEntries batches this replica's commands into entries, and follows each entry through changes of leader.
@@ -143,8 +153,8 @@ func (p *pendingEntries) closeBatch() {
 
 // takeUnsent returns the entries to send to the leader of term. An entry of that term has been applied, so a copy
 // that was sent in an earlier term can no longer commit, and sending another cannot duplicate it.
-// An entry waits while maxSentSize bytes before it are unapplied.
-func (p *pendingEntries) takeUnsent(term uint64, maxSentSize int) (entries []*raftpb.Entry) {
+// An entry waits while maxSentSize bytes before it are unapplied. minLifetime is 0 if this replica is the leader.
+func (p *pendingEntries) takeUnsent(term uint64, maxSentSize int, minLifetime time.Duration) (entries []proposal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	sentSize := 0
@@ -156,12 +166,20 @@ func (p *pendingEntries) takeUnsent(term uint64, maxSentSize int) (entries []*ra
 		if pending.term == term {
 			continue
 		}
+		pending.expiresAt = 0
+		if pending.isAbandoned {
+			continue
+		}
+		if minLifetime != 0 {
+			lifetime := min(minLifetime+time.Duration(sentSize)*lifetimePerByte, proposalTimeout)
+			pending.expiresAt = getUptime() + lifetime
+		}
 		if pending.term != 0 {
 			// The leader sets the time in place, and the first copy can still be in use.
 			pending.data = bytes.Clone(pending.data)
 		}
 		pending.term = term
-		entries = append(entries, &raftpb.Entry{Type: pending.entryType.Enum(), Data: pending.data})
+		entries = append(entries, *pending)
 	}
 	return entries
 }
@@ -184,7 +202,8 @@ func (p *pendingEntries) remove(matches func(*proposal) bool) (removed []*propos
 // finish delivers the result of an applied entry. Entries travel in order, so earlier ones have been lost.
 func (p *pendingEntries) finish(id RequestID, result any, err error) {
 	for _, pending := range p.remove(func(pending *proposal) bool {
-		return pending.id.Origin == id.Origin && pending.id.Sequence <= id.Sequence
+		isLost := pending.id.Origin == id.Origin && pending.id.Sequence < id.Sequence
+		return pending.id == id || (isLost && pending.markAbandoned())
 	}) {
 		if pending.id == id {
 			pending.complete(result, err)
@@ -194,9 +213,12 @@ func (p *pendingEntries) finish(id RequestID, result any, err error) {
 	}
 }
 
-// abandon fails the proposals created up to limit: with err if they were never sent, otherwise as unknown.
+// abandon fails the proposals created up to limit: with err if they were never sent, otherwise as unknown once
+// they have expired.
 func (p *pendingEntries) abandon(limit time.Duration, err error) {
-	for _, pending := range p.remove(func(pending *proposal) bool { return pending.createdAt <= limit }) {
+	for _, pending := range p.remove(func(pending *proposal) bool {
+		return p.isClosed || ((pending.isAbandoned || pending.createdAt <= limit) && pending.markAbandoned())
+	}) {
 		if pending.term != 0 {
 			pending.complete(nil, errOutcomeUnknown)
 		} else {
