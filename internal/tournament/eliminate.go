@@ -114,7 +114,8 @@ func (m *Machine) orphanSubtrees(claims []*claim) {
 	}
 }
 
-// removeClaims ends those of the claims that are still pending, and returns their children.
+// removeClaims ends those of the claims that are still pending, and returns their pending children. The indexes of
+// claims determine the events, so it must not be claimSet.entries, whose ended claims depend on the last restart.
 // It visits each claim once, because cache misses dominate a large removal.
 func (m *Machine) removeClaims(claims []*claim, status claimStatus) (children []*claim) {
 	m.store.Reserve(len(claims) * (hashSize + endedClaimSize))
@@ -126,7 +127,7 @@ func (m *Machine) removeClaims(claims []*claim, status claimStatus) (children []
 			m.header.maxRemovalEpoch = max(m.header.maxRemovalEpoch, c.epoch)
 			m.endClaim(c, status)
 			ids = append(ids, c.id)
-			children = append(children, c.getChildren().entries...)
+			children = slices.AppendSeq(children, filterPending(c.getChildren().entries))
 		}
 		if len(ids) > 0 {
 			m.emitEvent(protocol.Event{Kind: protocol.EventRemoved, Status: claimStatuses[status], ClaimIDs: ids})

@@ -217,7 +217,7 @@ func (m *Machine) replayPayout(payout *protocol.Payout, treasury protocol.Addres
 	source := m.findAccount(payout.Source)
 	if source.proposals.count > 0 {
 		// These proposals have ended, but the record doesn't say how, or which other claims ended with them.
-		m.orphanSubtrees(m.resolved.getChildren().entries)
+		m.orphanSubtrees(m.resolved.findOtherChildren(nil))
 	}
 	m.results.count = payout.Sequence - 1
 	switch payout.Kind {
