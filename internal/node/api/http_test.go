@@ -220,3 +220,23 @@ func TestTLS(t *testing.T) {
 	_, err = nodetest.OpenClient(t, client.Options{Endpoints: []string{url}}).SingleAttempt(0).GetLedger(t.Context())
 	require.ErrorIs(t, err, client.ErrUnreachable)
 }
+
+// The majority may have undone a seal or a proof by a revocation, but never a deposit.
+func TestPartitionedReplicaConfirmsNoRetryThatARevocationCanUndo(t *testing.T) {
+	chain := nodetest.StartChain(t)
+	endpoint := chain.AddEndpoint(t)
+	first := chain.ComputeChild(chain.Head)
+	second := chain.ComputeChild(first)
+	seal, proof := chain.SignSeal(2), chain.SignValidityProof(chain.Prover, second)
+	deposit := chain.SignBond(protocol.Address{1})
+	chain.Submit(t, deposit, chain.SignSeal(1), seal)
+	chain.Submit(t, chain.SignProposal(chain.Prover, first, 0), chain.SignProposal(chain.Prover, second, 0))
+	chain.Submit(t, proof)
+
+	endpoint.IsPartitioned.Store(true)
+	for submission, expected := range map[*protocol.Submission]protocol.Reason{
+		seal: protocol.ReasonNoQuorum, proof: protocol.ReasonNoQuorum, deposit: "",
+	} {
+		require.Equal(t, expected, getReason(postMessage(t, endpoint.URL, formatRequest("arbiter_submit", submission))))
+	}
+}

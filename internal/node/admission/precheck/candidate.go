@@ -104,17 +104,30 @@ func (c *candidate) tryAdmit(command tournament.Command) (rejection error) {
 	case admitted != nil:
 		c.replicate(admitted)
 	case outcome.IsRetry:
-		c.finish(outcome)
+		c.answerRetry(outcome, c.checkState)
 	default:
 		return outcome.Err
 	}
 	return nil
 }
 
-// confirmRejection repeats a check behind a read barrier, because the local state may lag.
+// answerRetry returns the first result. That of a seal or a proof holds only until a revocation undoes it.
+func (c *candidate) answerRetry(outcome tournament.Outcome, check func()) {
+	if c.Seal == nil && c.ProveFault == nil && c.ProveValidity == nil {
+		c.finish(outcome)
+		return
+	}
+	c.confirmOutcome(outcome, check)
+}
+
 func (c *candidate) confirmRejection(rejection error, check func()) {
+	c.confirmOutcome(tournament.Outcome{Err: rejection}, check)
+}
+
+// confirmOutcome repeats a check behind a read barrier, because the local state may lag.
+func (c *candidate) confirmOutcome(outcome tournament.Outcome, check func()) {
 	if c.hasPassedBarrier {
-		c.fail(rejection)
+		c.finish(outcome)
 		return
 	}
 	c.origin.AfterBarrier(func(err error) {

@@ -42,7 +42,7 @@ func (c *candidate) answerEarly(check func(*tournament.Machine) tournament.Outco
 	case err != nil:
 		c.fail(err)
 	case outcome.IsRetry:
-		c.finish(outcome)
+		c.answerRetry(outcome, c.verifyProof)
 	case protocol.GetReason(outcome.Err) == protocol.ReasonInvalidReceipt:
 		c.confirmRejection(outcome.Err, c.verifyProof)
 	default:
