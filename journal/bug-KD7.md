@@ -13,6 +13,7 @@ bond payouts. A release without a proof needs a bridge that has credited all of 
 `TestImportNeedsABridgeThatHasCreditedTheReleasesWithoutProofs`.
 
 **Alternatives.** Stopping the old bridges for good was dropped, because the proposers still need their bonds.
+The first attempt read the latest root to find the last certified one, and hung, because that request waits for a certificate.
 
 **Cost and limits.** The old bridges restart once in this case. A bridge that starts empty without the key would pay if the
 root is ever certified.

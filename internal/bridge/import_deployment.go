@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 type previousArbiter interface {
 	arbiterClient
 	GetDomain(ctx context.Context) (*protocol.Domain, error)
-	GetRecentRoot(ctx context.Context) (protocol.Root, error)
+	GetRoot(ctx context.Context, epoch protocol.Uint64) (*protocol.Root, error)
 }
 
 // NewDeploymentSource returns the releases that the earlier deployment of network pays. All its roots must be denied.
@@ -42,12 +43,8 @@ func NewDeploymentSource(previous previousArbiter, network config.Network) Relea
 		payers := previousPayers{
 			releaseCount: summary.ReleaseCount, bridges: fetchStatuses(ctx, network.GetBridgeURLs()),
 		}
-		certified, err := previous.GetRecentRoot(ctx)
-		if err != nil {
-			return fmt.Errorf("read the last certified root of the earlier deployment: %w", err)
-		}
-		payers.certifiedEpoch = certified.Epoch
 		return newReleaseSource(previous).visitPages(ctx, 1, summary.ReleaseCount, func(releases []Release) error {
+			payers.readCertificates(ctx, previous, releases)
 			spent, err := payers.selectSpent(releases)
 			if err != nil {
 				return err
@@ -59,13 +56,34 @@ func NewDeploymentSource(previous previousArbiter, network config.Network) Relea
 
 // previousPayers decides which of an earlier deployment's releases its bridges pay.
 type previousPayers struct {
-	releaseCount, certifiedEpoch protocol.Uint64
+	releaseCount protocol.Uint64
+	// Among the epochs of the releases so far, certifiedEpoch is the last with a certificate, and uncertifiedEpoch is
+	// the first without one, or 0.
+	certifiedEpoch, uncertifiedEpoch protocol.Uint64
 	// bridges has nil for a bridge that does not answer.
 	bridges []*Status
 }
 
+// readCertificates extends certifiedEpoch and uncertifiedEpoch to releases. A request for an uncertified root waits.
+func (p *previousPayers) readCertificates(ctx context.Context, previous previousArbiter, releases []Release) {
+	compareEpochs := func(first, second Release) int { return cmp.Compare(first.Epoch, second.Epoch) }
+	for _, release := range slices.SortedFunc(slices.Values(releases), compareEpochs) {
+		epoch := release.Epoch
+		if release.Imported || epoch <= p.certifiedEpoch || (p.uncertifiedEpoch != 0 && epoch >= p.uncertifiedEpoch) {
+			continue
+		}
+		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		if root, err := previous.GetRoot(requestContext, epoch); err == nil && root != nil {
+			p.certifiedEpoch = epoch
+		} else {
+			p.uncertifiedEpoch = epoch
+		}
+		cancel()
+	}
+}
+
 // selectSpent omits the releases that no bridge will ever pay, and fails at one whose payer is undecided.
-func (p previousPayers) selectSpent(releases []Release) (spent []Release, err error) {
+func (p *previousPayers) selectSpent(releases []Release) (spent []Release, err error) {
 	for _, release := range releases {
 		declinedCount := 0
 		for _, status := range p.bridges {
@@ -81,7 +99,7 @@ func (p previousPayers) selectSpent(releases []Release) (spent []Release, err er
 		case !isCertified:
 			return nil, fmt.Errorf("withdrawal %s is unpaid until the root of epoch %d has a certificate: wait for "+
 				"that, or start every bridge of the earlier deployment with successor_epoch = %d",
-				release.WithdrawalHash, release.Epoch, p.certifiedEpoch+1)
+				release.WithdrawalHash, release.Epoch, p.uncertifiedEpoch)
 		case declinedCount > 0:
 			return nil, fmt.Errorf("%d of %d bridges leave withdrawal %s to another payer, although its root is "+
 				"certified: list the paid releases for --from-file",
@@ -95,6 +113,6 @@ func (p previousPayers) selectSpent(releases []Release) (spent []Release, err er
 	return spent, nil
 }
 
-func (p previousPayers) hasCreditedUnproven(status *Status) bool {
+func (p *previousPayers) hasCreditedUnproven(status *Status) bool {
 	return status != nil && status.ReleaseCount >= p.releaseCount && status.UncreditedCount == 0
 }

@@ -12,8 +12,11 @@ import (
 
 func (*fakeArbiter) GetDomain(context.Context) (*protocol.Domain, error) { return newTestDomain(), nil }
 
-func (a *fakeArbiter) GetRecentRoot(context.Context) (protocol.Root, error) {
-	return a.roots[len(a.roots)-1-a.uncertifiedCount], nil
+func (a *fakeArbiter) GetRoot(_ context.Context, epoch protocol.Uint64) (*protocol.Root, error) {
+	if int(epoch) > len(a.roots)-a.uncertifiedCount {
+		return nil, context.DeadlineExceeded
+	}
+	return &a.roots[epoch-1], nil
 }
 
 func TestImportRefusesAReleaseUntilItsRootIsCertified(t *testing.T) {
@@ -41,7 +44,7 @@ func TestImportRefusesAReleaseUntilItsRootIsCertified(t *testing.T) {
 func TestImportOmitsAReleaseOnlyIfNoEarlierBridgeCanPayIt(t *testing.T) {
 	releases := []Release{{Release: newClaim(t, 1, 1).toRelease()}, {Release: newClaim(t, 2, 2).toRelease()}}
 	retired := &Status{Totals: Totals{SuccessorEpoch: 2}}
-	payers := previousPayers{certifiedEpoch: 1, bridges: []*Status{retired, retired}}
+	payers := previousPayers{certifiedEpoch: 1, uncertifiedEpoch: 2, bridges: []*Status{retired, retired}}
 	spent, err := payers.selectSpent(releases)
 	require.NoError(t, err)
 	require.Equal(t, releases[:1], spent)
