@@ -23,6 +23,8 @@ type BridgeRecord struct {
 	EndedFreezeMs Uint64 `json:"endedFreezeMs,omitzero"`
 	// Signer is the address of the bridge's key, or zero if the record does not identify its bridge.
 	Signer Address `json:"signer,omitzero"`
+	// IsPartial means that the record has never had every release, so it may lack some that its own bridge has paid.
+	IsPartial bool `json:"partial,omitzero"`
 }
 
 // GetLastLedgerSequence returns the highest Sequence of a deposit or a payout, or 0 if there is none.

@@ -70,11 +70,15 @@ func applyDeployment(
 			return err
 		}
 		options.ReportProgress(fmt.Sprintf("submitted action %d", record.Number))
+		if err := recordRules(ctx, command, arbiter); err != nil {
+			options.ReportProgress(err.Error()) // The last step repeats it.
+		}
 	}
 	if err := findReconciledContracts(ctx, command, arbiter, reconciler); err != nil {
 		return err
 	}
-	return adviseRepetition(reconciler.Apply(ctx, options))
+	applyError := adviseRepetition(reconciler.Apply(ctx, options))
+	return errors.Join(applyError, recordRules(ctx, command, arbiter))
 }
 
 // loadReconciler reads the directory of --network. The error wraps deployment.ErrNotFound unless init has written it.

@@ -27,7 +27,7 @@ func newChangeFlags() []cli.Flag {
 		newFlag("replace-host", "replace every instance of a lost or stolen host, given as `OLD=NEW`"),
 		&cli.BoolFlag{
 			Name: "replace-signers", Category: category,
-			Usage: "give every replica a new key, in order to restore a lost cluster that has a vault",
+			Usage: "give every replica a new key, in order to restore a lost cluster",
 		},
 		&cli.BoolFlag{
 			Name: "upgrade", Category: category,

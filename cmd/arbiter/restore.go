@@ -65,6 +65,14 @@ func newRestoreCommand() *cli.Command {
 				Usage: "`ADDRESS` of each signer of the bridge's roots, if the set changed after the source",
 			},
 			&cli.BoolFlag{
+				Name:  "keep-signers",
+				Usage: "confirm that no old replica can ever start again, so that its key may run on a new host",
+			},
+			&cli.BoolFlag{
+				Name:  "never-started",
+				Usage: "confirm that no replica of an earlier restore with the same --member keys has run",
+			},
+			&cli.BoolFlag{
 				Name:  "committed-only",
 				Usage: "skip the last second of a data directory's log, which a majority may have replaced",
 			},
@@ -105,6 +113,8 @@ func newRestoreCommand() *cli.Command {
 func loadRestoreOptions(command *cli.Command) (options backup.RestoreOptions, err error) {
 	options.SourcePath = command.String("source")
 	options.OutputPath = command.String("output")
+	options.KeepsSigners = command.Bool("keep-signers")
+	options.HasNeverStarted = command.Bool("never-started")
 	options.CommittedOnly = command.Bool("committed-only")
 	options.TrustsUnlinkedRoots = command.Bool("trust-unlinked-roots")
 	if command.IsSet("bridge") == command.Bool("no-bridge") {
@@ -215,6 +225,10 @@ func addRestoreNotes(table *cliutil.Table, report *backup.RestoreReport) {
 	if report.ReopenedEpoch != 0 {
 		table.AddRow(fmt.Sprintf("Epoch %d is contested anew: nothing shows that its resolution was committed.",
 			report.ReopenedEpoch))
+	}
+	if report.RequiresOldHosts {
+		table.AddRow("The signers are unchanged, so a majority must start on their old hosts. " +
+			"For new hosts, follow `arbiter init --replace-signers`.")
 	}
 	table.AddRow("A revocation or denial from another machine is lost unless the source or a record has it: repeat it.")
 }

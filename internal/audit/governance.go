@@ -50,6 +50,21 @@ func (a *auditor) findLowestBond(sequence protocol.Uint64) protocol.Amount {
 	return bond
 }
 
+// findRequiredBond returns the least that an eliminated account must have held. A restore infers an elimination without
+// a claim from its payouts, and doesn't know which changes preceded it.
+func (a *auditor) findRequiredBond(elimination protocol.Elimination) protocol.Amount {
+	bond := a.findLowestBond(elimination.Sequence)
+	if elimination.ClaimID != (protocol.Hash{}) {
+		return bond
+	}
+	for _, record := range a.history {
+		if record.Change != nil && record.Change.Bond.Cmp(bond) < 0 {
+			bond = record.Change.Bond
+		}
+	}
+	return bond
+}
+
 func (a *auditor) isCompromised(key protocol.Address) bool {
 	return slices.ContainsFunc(a.history, func(record protocol.GovernanceRecord) bool {
 		return record.Revoke != nil && record.Revoke.Compromised && slices.Contains(record.Revoke.Keys, key)

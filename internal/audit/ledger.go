@@ -120,7 +120,7 @@ func (m *ledgerModel) applyDeposit(deposit protocol.DepositRecord) {
 
 func (m *ledgerModel) applyElimination(e protocol.Elimination) {
 	balance := m.balances[e.Account]
-	bond := m.findLowestBond(e.Sequence)
+	bond := m.findRequiredBond(e)
 	if e.Forfeited != balance || balance.Cmp(bond) < 0 {
 		m.addViolationf(SubjectElimination, e.Number,
 			"account %s forfeited %s, but its balance was %s and the bond is %s",

@@ -219,7 +219,7 @@ func (f *follower) synchronizeControl(ctx context.Context) error {
 	if summary.ResolvedEpoch > f.store.getHeader().Epoch {
 		f.rootPoller.Wake()
 	}
-	return errors.Join(f.saveRestoreInputs(summary), f.synchronizeRules(ctx, summary.ConfigVersion))
+	return f.synchronizeRules(ctx, summary.ConfigVersion)
 }
 
 func (f *follower) saveControl(control protocol.BridgeState) error {

@@ -64,7 +64,7 @@ func (f *follower) copyReleases(ctx context.Context) error {
 		err = errReleasesDiffer
 	}
 	if err == nil {
-		return f.store.requireProofsFrom(summary.RuleVersion)
+		return errors.Join(f.store.requireProofsFrom(summary.RuleVersion), f.saveRestoreInputs(summary))
 	}
 	for errors.Is(err, errReleasesDiffer) && f.store.getHeader().getReplicatedCount() > 0 {
 		if err := f.store.updateState((*transaction).truncateReplicated); err != nil {

@@ -17,6 +17,8 @@ func TestRecordIdentifiesItsBridgeAndTheEndOfAFreeze(t *testing.T) {
 	require.NoError(t, withStore(dataDir, protocol.Hash{1}, new(pebble.Options), func(s *store) error {
 		f := newTestFollower(newArbiter(), s)
 		require.NoError(t, f.synchronizeControl(t.Context()))
+		require.Zero(t, s.getHeader().Signer, "the record has not caught up")
+		require.NoError(t, f.synchronizeReleases(t.Context()))
 		require.Equal(t, bridgeSigner.Address(), s.getHeader().Signer)
 		require.NoError(t, f.saveRestoreInputs(protocol.Summary{NowMs: 10, FrozenUntilMs: 10}))
 		return f.saveRestoreInputs(protocol.Summary{NowMs: 20, FrozenUntilMs: 30})

@@ -53,7 +53,8 @@ func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.
 	return err
 }
 
-// saveRestoreInputs records whose record this is, and the end of the last freeze.
+// saveRestoreInputs records the end of the last freeze, and the bridge's key. The record must have every release
+// of summary.
 func (f *follower) saveRestoreInputs(summary protocol.Summary) error {
 	return f.store.updateState(func(t *transaction) error {
 		if f.signer != nil {

@@ -31,6 +31,10 @@ type BootstrapOptions struct {
 
 // Bootstrap creates the data directory of one founding member. Nothing else creates a cluster.
 func Bootstrap(dataDir string, options BootstrapOptions) error {
+	return bootstrapDirectory(vfs.Default, dataDir, options)
+}
+
+func bootstrapDirectory(fs vfs.FS, dataDir string, options BootstrapOptions) error {
 	initialMembers, err := membership.New(options.ClusterID, options.Members)
 	if err != nil {
 		return err
@@ -51,7 +55,7 @@ func Bootstrap(dataDir string, options BootstrapOptions) error {
 			options.State = tournament.NewContinuedState(options.Domain)
 		}
 	}
-	directory, err := storage.OpenDirectory(vfs.Default, dataDir)
+	directory, err := storage.OpenDirectory(fs, dataDir)
 	if err != nil {
 		return err
 	}

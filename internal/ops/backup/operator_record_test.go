@@ -43,10 +43,46 @@ func requireRestore(t *testing.T, options backup.RestoreOptions) backup.RestoreR
 	return report
 }
 
+func newBridgeRecord(d *protocoltest.Deployment, signer protocol.Address) protocol.BridgeRecord {
+	return protocol.BridgeRecord{
+		GenesisHash: d.Domain.GenesisHash, Signer: signer,
+		Releases: []protocol.ReleaseRecord{}, Bridge: protocol.BridgeState{Open: true},
+	}
+}
+
+func TestRecordWithoutReleasesOrBridgeStateCountsForNoBridge(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	for name, edit := range map[string]func(*protocol.BridgeRecord){
+		"no releases":     func(record *protocol.BridgeRecord) { record.Releases = nil },
+		"partial":         func(record *protocol.BridgeRecord) { record.IsPartial = true },
+		"no bridge state": func(record *protocol.BridgeRecord) { record.Bridge = protocol.BridgeState{} },
+	} {
+		options.Records = []protocol.BridgeRecord{newBridgeRecord(d, protocol.Address{})}
+		edit(&options.Records[0])
+		require.True(t, requireRestore(t, options).Restored.Bridge.Paused, name)
+	}
+}
+
+func TestKeysCountAsNewForOneRestore(t *testing.T) {
+	_, options := newGenesisOptions(t)
+	require.True(t, requireRestore(t, options).RequiresOldHosts)
+	options.Members = []replica.Member{{Name: replicaName, Address: "a:1", Signer: protocol.Address{9}}}
+	var usedSigners []protocol.Address
+	options.ExtendRecord = func(_ *protocol.BridgeRecord, plan backup.RestorePlan) error {
+		usedSigners = plan.UsedSigners
+		return nil
+	}
+	require.False(t, requireRestore(t, options).RequiresOldHosts)
+	require.True(t, requireRestore(t, options).RequiresOldHosts)
+	require.Contains(t, usedSigners, protocol.Address{9})
+	options.HasNeverStarted = true
+	require.False(t, requireRestore(t, options).RequiresOldHosts)
+}
+
 func TestRestorePausesUnlessEachBridgeHasItsOwnRecord(t *testing.T) {
 	d, options := newGenesisOptions(t)
-	first := protocol.BridgeRecord{GenesisHash: d.Domain.GenesisHash, Signer: d.Bridge.Address()}
-	second := protocol.BridgeRecord{GenesisHash: d.Domain.GenesisHash, Signer: protocol.Address{2}}
+	first := newBridgeRecord(d, d.Bridge.Address())
+	second := newBridgeRecord(d, protocol.Address{2})
 	options.Records = []protocol.BridgeRecord{first}
 	require.False(t, requireRestore(t, options).Restored.Bridge.Paused)
 
@@ -116,7 +152,7 @@ func TestRestoreKeepsWhatTheOperatorHasRecorded(t *testing.T) {
 		commands.Go(func() error { return backup.ExtendOperatorRecord(options.Deployment, change) })
 	}
 	require.NoError(t, commands.Wait())
-	options.Records = []protocol.BridgeRecord{{GenesisHash: d.Domain.GenesisHash}}
+	options.Records = []protocol.BridgeRecord{newBridgeRecord(d, protocol.Address{})}
 	report := requireRestore(t, options)
 	require.Empty(t, report.Actions[0].Effect.Parameters.Executors)
 	require.Equal(t, []protocol.Hash{{1}, {2}}, report.RevokedCertificates)

@@ -14,13 +14,16 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
 // LoadRecord reads the data directory of a stopped reference bridge, or a protocol.BridgeRecord from a JSON file.
 func LoadRecord(path string, genesisHash protocol.Hash) (record protocol.BridgeRecord, err error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return bridge.ReadRecord(path, genesisHash)
+		record, err := bridge.ReadRecord(path, genesisHash)
+		record.Releases = append([]protocol.ReleaseRecord{}, record.Releases...) // See coversReleases.
+		return record, err
 	}
 	text, err := config.ReadText(path)
 	if err != nil {
@@ -75,7 +78,7 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 		err := errors.Join(
 			extendList("root", &merged.Roots, record.Roots, isSameRoot),
 			extendList("deposit", &merged.Deposits, record.Deposits, isSameDeposit),
-			extendList("payout", &merged.Payouts, record.Payouts, isEqual),
+			extendList("payout", &merged.Payouts, record.Payouts, isSamePayout),
 			extendList("release", &merged.Releases, record.Releases, isSameRelease),
 			extendList("governance action", &merged.Governance, record.Governance, isSameAction),
 		)
@@ -103,9 +106,15 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 	return merged, nil
 }
 
-func isEqual[T comparable](a, b T) bool { return a == b }
+// Sequences can differ in one history: a bridge keeps the one that it read first if an item is repeated after a restore.
+
+func isSamePayout(a, b protocol.Payout) bool {
+	a.Sequence = b.Sequence
+	return a == b
+}
 
 func isSameDeposit(a, b protocol.DepositRecord) bool {
+	a.Sequence = b.Sequence
 	return a.WithoutSignature() == b.WithoutSignature()
 }
 
@@ -121,6 +130,26 @@ func extendList[T any](itemName string, merged *[]T, other []T, isSame func(a, b
 	}
 	*merged = append(*merged, other[commonCount:]...)
 	return nil
+}
+
+// mergeSourceLedger adds the source's deposits and payouts to record, and gives those that both have the source's
+// sequences.
+func mergeSourceLedger(record *protocol.BridgeRecord, source tournament.Archive) {
+	record.Deposits = mergeSourceItems(record.Deposits, source.GetDeposits,
+		func(deposit *protocol.DepositRecord) *protocol.Uint64 { return &deposit.Sequence })
+	record.Payouts = mergeSourceItems(record.Payouts, source.GetPayouts,
+		func(payout *protocol.Payout) *protocol.Uint64 { return &payout.Sequence })
+}
+
+func mergeSourceItems[T any](
+	recorded []T, getPage func(protocol.Uint64, int) protocol.Page[T], getSequence func(*T) *protocol.Uint64,
+) []T {
+	items := appendRemainingItems(nil, getPage)
+	commonCount := min(len(recorded), len(items))
+	for index := range commonCount {
+		*getSequence(&recorded[index]) = *getSequence(&items[index])
+	}
+	return append(recorded, items[commonCount:]...)
 }
 
 // appendActions adds the signed actions that the record lacks, in order and without a position in the lost log.
@@ -171,6 +200,9 @@ func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, s
 	unrecorded := bridges
 	anonymousCount := 0
 	for index := range options.Records {
+		if !coversReleases(&options.Records[index]) {
+			continue
+		}
 		signer := options.Records[index].Signer
 		if signer == (protocol.Address{}) {
 			anonymousCount++
@@ -181,4 +213,9 @@ func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, s
 		note := fmt.Sprintf("restored with the records of %d of %d bridges", len(bridges)-missingCount, len(bridges))
 		record.Bridge = record.Bridge.Merge(protocol.BridgeState{Paused: true, Note: note})
 	}
+}
+
+// coversReleases is false for the record of a custodian, and of a bridge that has not caught up with the arbiter.
+func coversReleases(record *protocol.BridgeRecord) bool {
+	return !record.IsPartial && record.Releases != nil && record.Bridge != (protocol.BridgeState{})
 }

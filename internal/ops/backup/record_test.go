@@ -61,3 +61,14 @@ func TestSourceOfRuleVersion3RequiresLinkedRoots(t *testing.T) {
 	_, err = runRestore(t, options)
 	require.ErrorIs(t, err, backup.ErrUnlinkedRoot)
 }
+
+func TestRestoreAcceptsARecordWithTheSequenceOfALostDeposit(t *testing.T) {
+	f := copyFixture(t, secondFixture)
+	options := f.newStaleOptions(t)
+	options.SourcePath = f.getPath(currentBackup)
+	options.Records[0].Deposits[0].Sequence += 1000
+	options.Records[0].Payouts[0].Sequence += 1000
+	options.Records = append(options.Records, f.newStaleOptions(t).Records...)
+	report := requireRestore(t, options)
+	require.Equal(t, report.Source.Ledger, report.Restored.Ledger)
+}

@@ -12,6 +12,7 @@ import (
 
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/tournament"
@@ -45,6 +46,10 @@ type RestoreOptions struct {
 	TrustsUnlinkedRoots bool
 	// Members are the new cluster's replicas. If it is empty, the source's voters are used.
 	Members []replica.Member
+	// KeepsSigners confirms that no old replica can start again, so the old keys may run on hosts without a fence.
+	KeepsSigners bool
+	// HasNeverStarted confirms that no replica of an earlier restore with the keys of Members has run.
+	HasNeverStarted bool
 	// OutputPath must not exist. It becomes a directory with one data directory per member.
 	OutputPath string
 }
@@ -61,6 +66,8 @@ type RestoreReport struct {
 	RevokedCertificates []protocol.Hash             `json:"revokedCertificates,omitempty"`
 	// ReopenedEpoch is the first epoch that only log entries which may be uncommitted had resolved, or 0.
 	ReopenedEpoch protocol.Uint64 `json:"reopenedEpoch,omitzero"`
+	// RequiresOldHosts means that a majority of the members must start on the hosts of their predecessors.
+	RequiresOldHosts bool `json:"requiresOldHosts,omitzero"`
 }
 
 // Restore writes the data directories of a new cluster whose state agrees with the bridge's record.
@@ -80,50 +87,75 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 		}
 		options.Members = oldVoters
 	}
-	machine := tournament.Open(options.Domain, old.state)
-	archive := tournament.NewArchive(options.Domain, old.state)
-	report := RestoreReport{Members: options.Members, Source: machine.Summary()}
-	record, err := mergeAllRecords(&options)
+	usedSigners, err := loadUsedSigners(&options)
 	if err != nil {
 		return RestoreReport{}, err
 	}
-	if options.ExtendRecord != nil {
-		err := options.ExtendRecord(&record, RestorePlan{archive, report.Source, oldVoters, options.Members})
-		if errors.Is(err, errPayoutsDiffer) {
-			err = old.suggestCommittedOnly(err)
-		}
-		if err != nil {
-			return RestoreReport{}, fmt.Errorf("add the vault's payouts: %w", err)
-		}
-	}
-	pauseIfIncomplete(&record, &options, machine.GetRules())
-	if err := verifyRootsAfter(report.Source.ResolvedEpoch, record.Roots, &options, oldVoters); err != nil {
-		return RestoreReport{}, err
+	plan := RestorePlan{
+		Archive: tournament.NewArchive(options.Domain, old.state), OldVoters: oldVoters, NewVoters: options.Members,
+		UsedSigners: usedSigners,
 	}
 	// No cluster sustains one event per microsecond, so this also exceeds the numbers that follow an earlier restore.
 	numberOffset := protocol.Uint64(time.Now().UnixMicro())
-	if err := machine.Reconcile(&record, numberOffset, options.Notices...); err != nil {
-		return RestoreReport{}, old.explainConflict(err)
-	}
-	report.Restored = machine.Summary()
-	if err := checkNoOmittedAction(options.Deployment, report.Restored.GovernanceCount); err != nil {
+	report, recordedRoots, err := old.reconcileState(&options, plan, numberOffset)
+	if err != nil {
 		return RestoreReport{}, err
 	}
-	report.Actions = appendRemainingItems(nil, archive.GetGovernance)
-	report.RevokedCertificates = machine.GetRules().RevokedCertificates
-	if old.lastLoggedEpoch > report.Restored.ResolvedEpoch {
-		report.ReopenedEpoch = report.Restored.ResolvedEpoch + 1
+	trusted, err := selectTrustedRoots(&options, plan.Archive, recordedRoots, report.Restored.RuleVersion)
+	if err != nil {
+		return RestoreReport{}, err
 	}
 	rand.Read(report.ClusterID[:])
 	cluster := replica.BootstrapOptions{
 		Domain: options.Domain, ClusterID: report.ClusterID, Members: options.Members, State: old.state,
 		SignerChanges: old.signerChanges, MinSignerVersion: numberOffset,
 	}
-	trusted, err := selectTrustedRoots(&options, archive, record.Roots, report.Restored.RuleVersion)
-	if err != nil {
-		return RestoreReport{}, err
+	report.RequiresOldHosts = !options.KeepsSigners && plan.keepsSignerMajority()
+	marker := replica.RestoreMarker{
+		ClusterID: report.ClusterID, ReplacedClusterID: old.clusterID, RequiresFence: report.RequiresOldHosts,
 	}
-	return report, writeDirectories(filepath.Clean(options.OutputPath), cluster, config.TrustedHistory{Roots: trusted})
+	return report, writeDirectories(&options, cluster, config.TrustedHistory{Roots: trusted}, marker)
+}
+
+// keepsSignerMajority reports whether keys of earlier clusters are a majority of the restored one.
+func (p *RestorePlan) keepsSignerMajority() bool {
+	newKeys := governance.Subtract(listSigners(p.NewVoters), slices.Concat(listSigners(p.OldVoters), p.UsedSigners))
+	return len(p.NewVoters)-len(newKeys) >= protocol.Majority(len(p.NewVoters))
+}
+
+// reconcileState replays every record and signed action on the state, and returns the recorded roots.
+func (s *source) reconcileState(
+	options *RestoreOptions, plan RestorePlan, numberOffset protocol.Uint64,
+) (RestoreReport, []protocol.Root, error) {
+	machine := tournament.Open(options.Domain, s.state)
+	plan.Summary = machine.Summary()
+	report := RestoreReport{Members: options.Members, Source: plan.Summary}
+	record, err := mergeAllRecords(options)
+	if err != nil {
+		return report, nil, err
+	}
+	if options.ExtendRecord == nil {
+		mergeSourceLedger(&record, plan.Archive)
+	} else if err := options.ExtendRecord(&record, plan); err != nil {
+		if errors.Is(err, errPayoutsDiffer) {
+			err = s.suggestCommittedOnly(err)
+		}
+		return report, nil, fmt.Errorf("add the vault's payouts: %w", err)
+	}
+	pauseIfIncomplete(&record, options, machine.GetRules())
+	if err := verifyRootsAfter(report.Source.ResolvedEpoch, record.Roots, options, plan.OldVoters); err != nil {
+		return report, nil, err
+	}
+	if err := machine.Reconcile(&record, numberOffset, options.Notices...); err != nil {
+		return report, nil, s.explainConflict(err)
+	}
+	report.Restored = machine.Summary()
+	report.Actions = appendRemainingItems(nil, plan.Archive.GetGovernance)
+	report.RevokedCertificates = machine.GetRules().RevokedCertificates
+	if s.lastLoggedEpoch > report.Restored.ResolvedEpoch {
+		report.ReopenedEpoch = report.Restored.ResolvedEpoch + 1
+	}
+	return report, record.Roots, checkNoOmittedAction(options.Deployment, report.Restored.GovernanceCount)
 }
 
 // ErrConflict means that the source and the bridge's record are not parts of one history.
@@ -170,7 +202,11 @@ func listSigners(members []replica.Member) []protocol.Address {
 	return signers
 }
 
-func writeDirectories(outputPath string, cluster replica.BootstrapOptions, trusted config.TrustedHistory) error {
+func writeDirectories(
+	options *RestoreOptions, cluster replica.BootstrapOptions, trusted config.TrustedHistory,
+	marker replica.RestoreMarker,
+) error {
+	outputPath := filepath.Clean(options.OutputPath)
 	staging, err := os.MkdirTemp(filepath.Dir(outputPath), ".restore-")
 	if err != nil {
 		return fmt.Errorf("create the output directory %s: %w", outputPath, err)
@@ -183,9 +219,15 @@ func writeDirectories(outputPath string, cluster replica.BootstrapOptions, trust
 		if err == nil {
 			err = config.SaveTrustedHistory(directory, cluster.Domain.GenesisHash, trusted)
 		}
+		if err == nil {
+			err = replica.GetRestoreMarkerFile(directory).SaveValue(marker)
+		}
 		if err != nil {
 			return fmt.Errorf("write the data directory of %q: %w", member.Name, err)
 		}
+	}
+	if err := saveUsedSigners(options); err != nil {
+		return err
 	}
 	if err := os.Rename(staging, outputPath); err != nil {
 		return err

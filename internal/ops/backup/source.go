@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/node/storage/raftlog"
@@ -26,6 +27,7 @@ const (
 type source struct {
 	domain        *protocol.Domain
 	state         *tournament.MemoryStore
+	clusterID     protocol.Hash
 	members       []replica.Member
 	signerChanges []protocol.SignerChange
 	// confirmedRoots were resolved by committed entries.
@@ -128,7 +130,12 @@ func (s *source) replayLog(entries iter.Seq[decodedEntry], clusterRecord []byte,
 	storage.Abort(s.loadMembership(clusterRecord, memberChanges))
 }
 
-func (s *source) loadMembership(clusterRecord []byte, changes []*raftpb.Entry) (err error) {
+func (s *source) loadMembership(clusterRecord []byte, changes []*raftpb.Entry) error {
+	flushed, err := membership.Decode(clusterRecord)
+	if err != nil {
+		return err
+	}
+	s.clusterID = flushed.ClusterID
 	s.members, err = replica.DecodeMembers(clusterRecord, changes)
 	if err != nil {
 		return err

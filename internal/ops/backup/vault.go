@@ -12,6 +12,7 @@ import (
 
 	"arbiter/internal/l1"
 	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/governance"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -33,6 +34,8 @@ type RestorePlan struct {
 	Summary protocol.Summary
 	// OldVoters are the source's, and NewVoters the restored cluster's.
 	OldVoters, NewVoters []replica.Member
+	// UsedSigners are those of earlier restores, whose clusters may have signed payouts.
+	UsedSigners []protocol.Address
 }
 
 // RecordExtender appends to record what neither it nor the source's state has.
@@ -45,10 +48,7 @@ func NewVaultExtender(ctx context.Context, domain *protocol.Domain, vault Vault)
 		if err := checkOldCertificatesAreVoid(ctx, vault, plan); err != nil {
 			return err
 		}
-		record.Deposits = mergeSourceItems(record.Deposits, plan.Archive.GetDeposits,
-			func(deposit *protocol.DepositRecord) *protocol.Uint64 { return &deposit.Sequence })
-		record.Payouts = mergeSourceItems(record.Payouts, plan.Archive.GetPayouts,
-			func(payout *protocol.Payout) *protocol.Uint64 { return &payout.Sequence })
+		mergeSourceLedger(record, plan.Archive)
 		sequence := plan.Summary.SubmissionCount
 		if count := len(record.Payouts); count > 0 {
 			sequence = max(sequence, record.Payouts[count-1].Sequence)
@@ -92,6 +92,9 @@ func checkOldCertificatesAreVoid(ctx context.Context, vault Vault, plan RestoreP
 	case slices.ContainsFunc(newSigners, isOldSigner):
 		return errors.New("the old keys' payout certificates are still valid: give each replica a new key " +
 			"with `arbiter init --replace-signers`, and follow its steps")
+	case len(governance.Subtract(newSigners, plan.UsedSigners)) < len(newSigners):
+		return errors.New("an earlier restore has used these keys, whose payout certificates are still valid: " +
+			"follow `arbiter init --replace-signers` again, or pass --never-started if none of its replicas has run")
 	case !protocol.AreSignersEqual(progress.Signers, newSigners):
 		return fmt.Errorf("the finalized L1 block has the signers %v: run `arbiter l1 signers` with the new keys, "+
 			"and wait until its transaction is finalized", progress.Signers)
@@ -108,19 +111,6 @@ func appendRemainingItems[T any](items []T, getPage func(protocol.Uint64, int) p
 			return items
 		}
 	}
-}
-
-// mergeSourceItems returns the longer of the recorded list and the source's, with the source's sequences. An earlier
-// restore has assigned those anew to what it took from L1, and a bridge keeps the ones that it read first.
-func mergeSourceItems[T any](
-	recorded []T, getPage func(protocol.Uint64, int) protocol.Page[T], getSequence func(*T) *protocol.Uint64,
-) []T {
-	items := appendRemainingItems(nil, getPage)
-	commonCount := min(len(recorded), len(items))
-	for index := range commonCount {
-		*getSequence(&recorded[index]) = *getSequence(&items[index])
-	}
-	return append(recorded, items[commonCount:]...)
 }
 
 // ledgerBuilder reconstructs an order of deposits and payouts, which L1 does not record. Each item gets the lowest

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/node/replica"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
@@ -142,4 +143,9 @@ func TestLostForfeitFollowsTheChangeThatAppointedItsTreasury(t *testing.T) {
 	err := appendLostPayouts(domain, &record, 0, []l1.Deposit{{VaultDeposit: deposit}}, []protocol.Payout{forfeit})
 	require.NoError(t, err)
 	require.EqualValues(t, 20, record.Payouts[0].Sequence)
+}
+
+func TestVaultRestoreRefusesTheKeysOfAnEarlierRestore(t *testing.T) {
+	plan := RestorePlan{NewVoters: []replica.Member{{Signer: protocol.Address{1}}}, UsedSigners: []protocol.Address{{1}}}
+	require.ErrorContains(t, checkOldCertificatesAreVoid(t.Context(), new(modelVault), plan), "an earlier restore")
 }

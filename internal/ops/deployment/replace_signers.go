@@ -7,16 +7,20 @@ import (
 	"path/filepath"
 	"strings"
 
+	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
+	"arbiter/protocol"
 )
 
-// ReplaceSigners gives every voting replica a new key, as the restore of a deployment with a vault requires, and pins
+// ReplaceSigners gives every voting replica a new key, as a restore with a vault or on new hosts requires, and pins
 // those keys in every file. The old keys move to the directory of retired instances. The steps are those of the
 // restore.
 func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
-	if d.Domain.Vault == nil {
-		return nil, nil, errors.New("only the restore of a deployment with a vault needs new signers")
+	network, err := config.LoadNetwork(d.GetNetworkPath())
+	if err != nil {
+		return nil, nil, err
 	}
+	hasContracts := d.Domain.Vault != nil || network.Portal != protocol.Address{}
 	voters := d.getVoters(Node)
 	for _, voter := range voters {
 		if address, err := readKeystoreAddress(string(voter.GetKey().Keystore)); err != nil || address != voter.Signer {
@@ -38,8 +42,14 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 		restoreFlags = append(restoreFlags, "--member",
 			fmt.Sprintf("%s=%s@%s", voter.Name, voter.Signer, voter.PeerAddress))
 	}
+	// The contracts still have the key of a voter that was replaced only in the files.
+	for _, retired := range d.RetiredInstances {
+		if _, err := os.Stat(string(retired.GetKey().Keystore)); err == nil && retired.isVotingReplica() {
+			keyFlags = append(keyFlags, "--old-key", filepath.Join(retiredName, retired.Name, keystoreName))
+		}
+	}
 	change, err := d.applyChange(previous, &Change{})
-	return change, d.listRestoreSteps(strings.Join(keyFlags, " "), strings.Join(restoreFlags, " ")), err
+	return change, d.listRestoreSteps(strings.Join(keyFlags, " "), strings.Join(restoreFlags, " "), hasContracts), err
 }
 
 func (i *Instance) replaceKey(retired keys.File) error {
@@ -57,27 +67,44 @@ func (i *Instance) replaceKey(retired keys.File) error {
 	return generateKey(current, &i.Signer)
 }
 
-func (d *Deployment) listRestoreSteps(keyFlags, restoreFlags string) []Step {
+func (d *Deployment) listRestoreSteps(keyFlags, restoreFlags string, hasContracts bool) []Step {
 	owner := "--keystore " + filepath.Join(adminName, L1OwnerKey+".json")
-	return []Step{
-		{Title: "Stop every service, and the old replicas for good"},
-		{
-			Title: "With ARBITER_L1_URL set, move the contracts to the new keys, and wait for finality",
-			Commands: []string{fmt.Sprintf("arbiter l1 signers --wait --genesis %s %s %s",
-				genesisName, owner, keyFlags)},
-		},
-		{
-			Title: "Create the data directories. Prefer one --bridge for each bridge's data directory to --no-bridge",
-			Commands: []string{fmt.Sprintf(
-				"arbiter restore --genesis %s --source arbiter.backup --no-bridge --output restored %s",
-				genesisName, restoreFlags)},
-		},
-		{Title: "Replace each replica's data directory with its own from restored/"},
-		newInstallStep("Install the new keys and pins, and start every service", d.Instances),
-		{
+	steps := []Step{{Title: "Stop every service, and the old replicas for good"}}
+	if hasContracts {
+		genesisFlag := "--genesis " + genesisName
+		if d.Domain.Vault == nil {
+			genesisFlag += " --network ." // Only that file names the portal.
+		}
+		steps = append(steps, Step{
+			Title:    "With ARBITER_L1_URL set, move the contracts to the new keys, and wait for finality",
+			Commands: []string{fmt.Sprintf("arbiter l1 signers --wait %s %s %s", genesisFlag, owner, keyFlags)},
+		})
+	}
+	steps = append(steps, d.newRestoreStep(restoreFlags),
+		Step{Title: "Replace each replica's data directory with its own from restored/"})
+	if d.Domain.Vault != nil && len(d.GetInstances(Bridge)) > 0 {
+		steps = append(steps, Step{Title: "Empty the data directory of each bridge whose record you did not pass"})
+	}
+	steps = append(steps, newInstallStep("Install the new keys and pins, and start every service", d.Instances))
+	if hasContracts {
+		steps = append(steps, Step{
 			Title:    "If a monitor has paused the portal only now, wait until the last epoch on L1 has resolved again",
 			Commands: []string{"arbiter l1 unpause --network . " + owner},
-		},
-		auditStep,
+		})
 	}
+	return append(steps, auditStep, Step{Title: "Take a new backup"})
+}
+
+// newRestoreStep requires the bridges' records unless L1 has every payment.
+func (d *Deployment) newRestoreStep(restoreFlags string) Step {
+	title := "Create the data directories. Prefer one --bridge for each bridge's data directory to --no-bridge"
+	recordFlags := "--no-bridge"
+	bridgeFlags := mapInstances(d, Bridge, func(bridge *Instance) string { return "--bridge record-" + bridge.Name })
+	if d.Domain.Vault == nil && len(bridgeFlags) > 0 {
+		title = "Copy each bridge's data directory to record-NAME, and create the replicas' data directories"
+		recordFlags = strings.Join(bridgeFlags, " ")
+	}
+	return Step{Title: title, Commands: []string{fmt.Sprintf(
+		"arbiter restore --genesis %s --source arbiter.backup %s --output restored %s",
+		genesisName, recordFlags, restoreFlags)}}
 }

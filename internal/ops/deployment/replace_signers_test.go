@@ -34,3 +34,16 @@ func TestHostReplacementAfterARestoreNamesNoRetiredSigner(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreStepsUseTheKeysOfReplacedVoters(t *testing.T) {
+	options := DefaultOptions()
+	options.SetL1(1, "http://127.0.0.1:8545")
+	options.SetHosts([]string{"a.example", "b.example", "c.example"})
+	d, err := Create(t.TempDir(), options)
+	require.NoError(t, err)
+	_, err = d.ReplaceHost("a.example", "d.example")
+	require.NoError(t, err)
+	_, steps, err := d.ReplaceSigners()
+	require.NoError(t, err)
+	require.Contains(t, steps[1].Commands[0], "--old-key retired/node-1/key.json")
+}
