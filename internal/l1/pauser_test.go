@@ -160,8 +160,10 @@ func TestPauseCommandFollowsATransactionThatItCannotReplace(t *testing.T) {
 
 // A round makes more requests in sequence than the provider's burst allows.
 func TestPauseIsSentThroughARateLimit(t *testing.T) {
-	for _, statusCode := range []int{http.StatusTooManyRequests, http.StatusOK} {
-		t.Run(http.StatusText(statusCode), func(t *testing.T) {
+	for message, statusCode := range map[string]int{
+		"no body": http.StatusTooManyRequests, "rate limit exceeded": http.StatusOK, "limit exceeded": http.StatusOK,
+	} {
+		t.Run(message, func(t *testing.T) {
 			f := startPauserFixture(t)
 			target, err := url.Parse(f.chain.URL)
 			require.NoError(t, err)
@@ -174,7 +176,7 @@ func TestPauseIsSentThroughARateLimit(t *testing.T) {
 				}
 				writer.WriteHeader(statusCode)
 				if statusCode == http.StatusOK {
-					_, _ = writer.Write(geth.NewErrorResponse(-32005, "rate limit exceeded"))
+					_, _ = writer.Write(geth.NewErrorResponse(-32005, message))
 				}
 			}))
 			t.Cleanup(provider.Close)

@@ -22,6 +22,28 @@ const (
 // rateLimitPattern ignores the error code, because providers use the same one for a log query that is too large.
 var rateLimitPattern = regexp.MustCompile(`(?i)rate.?limit|too many requests`)
 
+// limitExceededPattern matches the error of EIP-1474, which means a rate limit for any request but a log query.
+var limitExceededPattern = regexp.MustCompile(`(?i)"code":\s*-32005\b|"limit exceeded`)
+
+func isRateLimited(request *http.Request, response *http.Response, responseBody []byte) bool {
+	switch {
+	case response.StatusCode == http.StatusTooManyRequests:
+		return true
+	case len(responseBody) > maxRefusalSize:
+		return false
+	}
+	return rateLimitPattern.Match(responseBody) || (limitExceededPattern.Match(responseBody) && !isLogQuery(request))
+}
+
+func isLogQuery(request *http.Request) bool {
+	reader, err := request.GetBody()
+	if err != nil {
+		return false
+	}
+	body, _ := io.ReadAll(reader)
+	return bytes.Contains(body, []byte(`"eth_getLogs"`))
+}
+
 // rateLimitTransport repeats a request that a provider has refused for its rate. A pause or a root needs about ten
 // requests in sequence, so repeating all of them would never get past a provider whose burst is smaller.
 type rateLimitTransport struct{ next http.RoundTripper }
@@ -38,10 +60,9 @@ func (t rateLimitTransport) RoundTrip(request *http.Request) (*http.Response, er
 			return nil, err
 		}
 		response.Body = io.NopCloser(bytes.NewReader(body))
-		isRefused := response.StatusCode == http.StatusTooManyRequests ||
-			(len(body) <= maxRefusalSize && rateLimitPattern.Match(body))
 		canRetry := retryCount < maxRateLimitRetries && request.GetBody != nil
-		if !isRefused || !canRetry || !service.Sleep(request.Context(), rateLimitRetryDelay) {
+		isRetryDue := canRetry && isRateLimited(request, response, body)
+		if !isRetryDue || !service.Sleep(request.Context(), rateLimitRetryDelay) {
 			return response, nil
 		}
 		request = request.Clone(request.Context())
