@@ -85,12 +85,12 @@ func (c *Client) GetAnchorRoot(ctx context.Context, block protocol.Uint64) (prot
 }
 
 // CheckAnchor returns an error unless a majority of the nodes has the genesis root at the anchor block. A node that has
-// pruned that block counts as having it.
+// pruned that block counts as having it, unless it reports another chain ID.
 func (c *Client) CheckAnchor(ctx context.Context) error {
 	_, err := QueryMajority(ctx, c, func(ctx context.Context, node *Node) (struct{}, error) {
 		root, err := node.GetEpochRoot(ctx, 0)
 		if errors.Is(err, ErrPruned) {
-			return struct{}{}, nil
+			return struct{}{}, node.checkChainID(ctx, c.genesis.ChainID)
 		}
 		if err == nil && root != c.genesis.GenesisRoot {
 			err = fmt.Errorf("%w: %s follows another chain: it has root %s at anchor block %d, expected %s",
@@ -98,6 +98,19 @@ func (c *Client) CheckAnchor(ctx context.Context) error {
 		}
 		return struct{}{}, err
 	})
+	return err
+}
+
+func (n *Node) checkChainID(ctx context.Context, expected protocol.Uint64) error {
+	var config RollupConfig
+	err := n.callMethod(ctx, &config, "optimism_rollupConfig")
+	switch {
+	case isMethodRefused(err):
+		return nil
+	case err == nil && config.L2ChainID != 0 && config.L2ChainID != ChainID(expected):
+		return fmt.Errorf("%w: %s follows another chain: it has chain ID %d, expected %d",
+			ErrUnknown, n, config.L2ChainID, expected)
+	}
 	return err
 }
 

@@ -23,6 +23,7 @@ type standardNode struct {
 	chainID   string
 	stateRoot protocol.Hash
 	isSilent  bool
+	isPruned  bool
 }
 
 func (n standardNode) SyncStatus(ctx context.Context) (status opstack.SyncStatus) {
@@ -44,6 +45,9 @@ func (n standardNode) OutputAtBlock(ctx context.Context, block protocol.Uint64) 
 	if uint64(block) > n.finalizedBlock {
 		return nil, errors.New("not found")
 	}
+	if n.isPruned {
+		return nil, errors.New("missing trie node")
+	}
 	output := &opstack.Output{StateRoot: n.stateRoot, SyncStatus: new(n.SyncStatus(ctx))}
 	output.BlockRef.Number = uint64(block)
 	output.OutputRoot = output.GetProof().Hash()
@@ -60,7 +64,7 @@ func serveStandardNodes(t *testing.T, nodes ...standardNode) *opstack.Client {
 		t.Cleanup(server.Close)
 		urls = append(urls, server.URL)
 	}
-	genesis := &protocol.Genesis{AnchorBlock: 100, BlocksPerEpoch: 10, BlocksPerSegment: 5}
+	genesis := &protocol.Genesis{ChainID: 10, AnchorBlock: 100, BlocksPerEpoch: 10, BlocksPerSegment: 5}
 	client, err := opstack.NewFailoverClient(urls, genesis)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
@@ -116,4 +120,14 @@ func TestDescribeChain(t *testing.T) {
 	require.ErrorContains(t, err, "L2ChainID:11")
 	_, err = client.GetAnchorRoot(t.Context(), 0)
 	require.ErrorContains(t, err, "but the majority has")
+}
+
+func TestNodeThatHasPrunedTheAnchorMustNotFollowAnotherChain(t *testing.T) {
+	checkAnchor := func(chainID string) error {
+		node := standardNode{chainID: chainID, finalizedBlock: 900, isPruned: true}
+		return serveStandardNodes(t, node).CheckAnchor(t.Context())
+	}
+	require.NoError(t, checkAnchor("10"))
+	require.NoError(t, checkAnchor(`"optimism"`))
+	require.ErrorContains(t, checkAnchor("11"), "chain ID 11, expected 10")
 }
