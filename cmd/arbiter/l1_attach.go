@@ -9,6 +9,21 @@ import (
 	"arbiter/protocol"
 )
 
+// findTrialPortal sets a zero s.portal to the portal to which an earlier run has bound the vault of an anchored
+// deployment. Such a deployment never has a portal of its own.
+func findTrialPortal(ctx context.Context, s *l1Session) error {
+	if s.portal != (protocol.Address{}) || s.domain.Vault == nil || s.domain.AnchorBlock == 0 {
+		return nil
+	}
+	contracts, err := s.client.FindContracts(ctx, s.domain, s.portal)
+	if errors.Is(err, l1.ErrNotDeployed) {
+		return nil
+	} else if err == nil {
+		s.portal = contracts.Portal.Address
+	}
+	return err
+}
+
 // checkMayAttach returns an error unless the deployment has shown that it settles the chain of the existing portal.
 // Attaching retires the portal's games, after which no withdrawal is possible without this deployment's roots.
 func checkMayAttach(ctx context.Context, s *l1Session, isTrial bool) error {

@@ -98,9 +98,12 @@ func (a l1Audit) checkVault(ctx context.Context, contracts *l1.Contracts, report
 // checkDelivery reports what keeps roots from the portal. A pause is no violation, because an audit decides its end.
 func (a l1Audit) checkDelivery(ctx context.Context, contracts *l1.Contracts, report *audit.Report) error {
 	problems, err := contracts.FindRegistrationProblems(ctx)
-	// Only a replica knows for how long a root has waited. One of release 2 lacks the method.
-	if observed, _ := a.arbiter.GetL1Status(ctx); observed != nil && observed.HasProblem(protocol.L1RootsDelayed) {
+	// Only a replica that follows L1 knows for how long a root has waited. One of release 2 lacks the method.
+	switch observed, _ := a.arbiter.GetL1Status(ctx); {
+	case observed != nil && observed.HasProblem(protocol.L1RootsDelayed):
 		problems = append(problems, *observed.FindProblem(protocol.L1RootsDelayed))
+	case (observed == nil || observed.HasProblem(protocol.L1Unavailable)) && err == nil && len(problems) == 0:
+		problems, err = contracts.WaitForDelivery(ctx, report.Summary.ResolvedEpoch)
 	}
 	for _, problem := range problems {
 		if problem.Kind != protocol.L1NotAttached {

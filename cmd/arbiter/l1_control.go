@@ -141,28 +141,34 @@ func newL1SignersCommand() *cli.Command {
 			&cli.BoolFlag{Name: "wait", Usage: "return only once L1 has finalized the change"},
 		)...),
 		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
-			err := changeL1Signers(ctx, s, contracts)
+			incoming, err := loadSigners(s.command.StringSlice("new-key"))
+			if err != nil {
+				return err
+			}
+			var signers []protocol.Address
+			for _, signer := range incoming {
+				signers = append(signers, signer.Address())
+			}
+			err = changeL1Signers(ctx, s, contracts, signers)
 			if err != nil || !s.command.Bool("wait") {
 				return err
 			}
 			s.printProgress("Waiting until L1 has finalized the change.")
-			return service.WaitUntil(ctx, l1PollInterval, func() error { return contracts.CheckSignersFinalized(ctx) })
+			return service.WaitUntil(ctx, l1PollInterval, func() error {
+				return contracts.CheckSignersFinalized(ctx, signers)
+			})
 		}),
 	}
 }
 
-func changeL1Signers(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+func changeL1Signers(ctx context.Context, s *l1Session, contracts *l1.Contracts, signers []protocol.Address) error {
 	outgoing, outgoingError := loadSigners(s.command.StringSlice("old-key"))
-	incoming, incomingError := loadSigners(s.command.StringSlice("new-key"))
 	progress, progressError := contracts.GetProgress(ctx, nil)
-	if err := errors.Join(outgoingError, incomingError, progressError); err != nil {
+	if err := errors.Join(outgoingError, progressError); err != nil {
 		return err
 	}
 	// The next version is far below those of a restored cluster, whose own changes therefore remain acceptable.
-	change := protocol.SignerChange{Version: protocol.Uint64(progress.SignerVersion + 1)}
-	for _, signer := range incoming {
-		change.Signers = append(change.Signers, signer.Address())
-	}
+	change := protocol.SignerChange{Version: protocol.Uint64(progress.SignerVersion + 1), Signers: signers}
 	if protocol.AreSignersEqual(change.Signers, progress.Signers) {
 		s.printProgress("The contracts already have these signers.")
 		return nil

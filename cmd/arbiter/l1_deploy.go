@@ -39,6 +39,9 @@ func newL1DeployCommand() *cli.Command {
 			},
 		)...),
 		Action: withL1Session(func(ctx context.Context, s *l1Session) error {
+			if err := findTrialPortal(ctx, s); err != nil {
+				return err
+			}
 			options.Domain = s.domain
 			options.Portal = s.portal
 			options.ReportCall = func(call l1.Call) { s.printProgress("sending %s", call.Description) }

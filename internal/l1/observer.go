@@ -2,6 +2,7 @@ package l1
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"arbiter/internal/l1/bindings"
 	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
@@ -140,11 +142,44 @@ func (o *Observer) findDelay(status protocol.L1Status, headNumber uint64) []prot
 		o.waitingEpoch = nextEpoch
 		o.waitingSince = headNumber
 	case headNumber >= o.waitingSince+maxDeliveryBlockCount:
-		return newProblem(protocol.L1RootsDelayed,
-			"no relayer has delivered the root of epoch %d, which has waited since L1 block %d",
-			nextEpoch, o.waitingSince)
+		return newDelayProblem(nextEpoch, o.waitingSince)
 	}
 	return nil
+}
+
+func newDelayProblem(epoch protocol.Uint64, firstBlock uint64) []protocol.L1Problem {
+	return newProblem(protocol.L1RootsDelayed,
+		"no relayer has delivered the root of epoch %d, which has waited since L1 block %d", epoch, firstBlock)
+}
+
+// WaitForDelivery applies the Observer's rule once. It returns nothing if L1 has resolvedEpoch or receives another
+// root, and L1RootsDelayed if maxDeliveryBlockCount blocks pass first.
+func (c *Contracts) WaitForDelivery(ctx context.Context, resolvedEpoch protocol.Uint64) ([]protocol.L1Problem, error) {
+	var waitingEpoch, firstBlock uint64
+	for {
+		head, err := c.Client.GetHead(ctx)
+		if err != nil {
+			return nil, err
+		}
+		nextEpoch, readError := Read(ctx, c.Relay.AtBlock(head.Number),
+			bindings.Relay.PackNextEpoch(), bindings.Relay.UnpackNextEpoch)
+		switch err := CheckHeadAge(head); {
+		case readError != nil || nextEpoch > uint64(resolvedEpoch):
+			return nil, readError
+		case err != nil:
+			return nil, err
+		case waitingEpoch == 0:
+			waitingEpoch = nextEpoch
+			firstBlock = head.Number.Uint64()
+		case nextEpoch > waitingEpoch:
+			return nil, nil
+		case head.Number.Uint64() >= firstBlock+maxDeliveryBlockCount:
+			return newDelayProblem(protocol.Uint64(waitingEpoch), firstBlock), nil
+		}
+		if !service.Sleep(ctx, observerInterval) {
+			return nil, fmt.Errorf("wait for the root of epoch %d on L1: %w", waitingEpoch, context.Cause(ctx))
+		}
+	}
 }
 
 func (o *Observer) publishStatus(status protocol.L1Status) {

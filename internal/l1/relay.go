@@ -41,17 +41,22 @@ func (c *Contracts) GetProgress(ctx context.Context, block *big.Int) (Progress, 
 	return progress, err
 }
 
-// CheckSignersFinalized returns an error while a reorganization can undo the latest change of the signers.
-func (c *Contracts) CheckSignersFinalized(ctx context.Context) error {
-	calldata := bindings.Relay.PackSignerVersion()
-	latest, latestError := Read(ctx, c.SignerSet, calldata, bindings.Relay.UnpackSignerVersion)
+// CheckSignersFinalized returns an error unless both the finalized and the latest block have the expected signers.
+func (c *Contracts) CheckSignersFinalized(ctx context.Context, expected []protocol.Address) error {
+	calldata := bindings.Relay.PackGetSigners()
+	latest, latestError := Read(ctx, c.SignerSet, calldata, bindings.Relay.UnpackGetSigners)
 	finalized, finalizedError := Read(ctx, c.SignerSet.AtBlock(finalizedBlock), calldata,
-		bindings.Relay.UnpackSignerVersion)
-	err := errors.Join(latestError, finalizedError)
-	if err == nil && finalized != latest {
-		return fmt.Errorf("signer version %d is not finalized", latest)
+		bindings.Relay.UnpackGetSigners)
+	switch err := errors.Join(latestError, finalizedError); {
+	case err != nil:
+		return err
+	case !protocol.AreSignersEqual(latest, expected):
+		return fmt.Errorf("the latest L1 block has the signers %v, expected %v: send the change again",
+			latest, expected)
+	case !protocol.AreSignersEqual(finalized, expected):
+		return errors.New("L1 has the change of the signers, but has not finalized it")
 	}
-	return err
+	return nil
 }
 
 // NewTransitionsCall returns the call that creates a game for each of the consecutive, certified transitions.

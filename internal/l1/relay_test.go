@@ -189,3 +189,12 @@ func measureGasFloors(chain *l1test.Chain) (firstGas, laterGas uint64) {
 	}
 	return createGame(0), createGame(1) // The first game also creates the slot of the list's length.
 }
+
+func TestSignersAreFinalizedOnlyIfTheyAreTheExpectedOnes(t *testing.T) {
+	chain, d := startDeployment(t)
+	incoming := l1test.ListAddresses(l1test.NewSigners(3)...)
+	require.ErrorContains(t, d.CheckSignersFinalized(chain.Context, incoming), "send the change again")
+	chain.SendCall(d.NewSignersCall(d.NewSignerChange(1, incoming, d.Replicas...)))
+	chain.SendCall(l1.Call{}) // The previous block is finalized before this one is built.
+	require.NoError(t, d.CheckSignersFinalized(chain.Context, incoming))
+}

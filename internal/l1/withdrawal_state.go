@@ -28,7 +28,7 @@ type WithdrawalState struct {
 	IsPaid *bool `json:"paid"`
 	// IsReplayable means that it is unpaid, but its target is a messenger that keeps the message for another attempt.
 	IsReplayable bool `json:"replayable,omitempty"`
-	// TimeLeftMs is the rest of the portal's delay for the first valid proof, or nil if there is none.
+	// TimeLeftMs is the rest of the portal's delays for the proof that matures first, or nil if there is none.
 	TimeLeftMs *protocol.Uint64 `json:"timeLeftMs"`
 }
 
@@ -41,17 +41,14 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 	if isFinalized {
 		return c.getFinalizedState(ctx, hash), nil
 	}
-	proofTime, err := c.findProofTime(ctx, hash)
-	if err != nil || proofTime == 0 {
+	paymentTime, err := c.findPaymentTime(ctx, hash)
+	if err != nil || paymentTime == 0 {
 		return WithdrawalState{}, err
 	}
-	delay, delayError := c.GetWithdrawalDelay(ctx)
-	head, headError := c.Client.GetHead(ctx)
-	if err := cmp.Or(delayError, headError); err != nil {
+	head, err := c.Client.GetHead(ctx)
+	if err != nil {
 		return WithdrawalState{}, err
 	}
-	// The portal pays from the second after the delay.
-	paymentTime := proofTime + uint64(delay/time.Second) + 1
 	timeLeft := time.Duration(max(paymentTime, head.Time)-head.Time) * time.Second
 	return WithdrawalState{TimeLeftMs: new(protocol.Uint64(timeLeft.Milliseconds()))}, nil
 }
@@ -95,24 +92,36 @@ func (c *Contracts) hasFailedMessage(ctx context.Context, finalization types.Log
 	return false, err
 }
 
-// findProofTime returns the timestamp of the withdrawal's first valid proof, or 0.
-func (c *Contracts) findProofTime(ctx context.Context, hash protocol.Hash) (uint64, error) {
+// findPaymentTime returns the first timestamp at which the portal accepts any proof of the withdrawal, or 0.
+func (c *Contracts) findPaymentTime(ctx context.Context, hash protocol.Hash) (uint64, error) {
 	count, err := Read(ctx, c.Portal, bindings.Portal.PackNumProofSubmitters(hash),
 		bindings.Portal.UnpackNumProofSubmitters)
-	if err != nil {
+	if err != nil || count.Sign() == 0 {
 		return 0, err
 	}
+	proofDelay, proofError := c.GetWithdrawalDelay(ctx)
+	gameDelaySeconds, gameError := Read(ctx, c.Portal,
+		bindings.Portal.PackDisputeGameFinalityDelaySeconds(), bindings.Portal.UnpackDisputeGameFinalityDelaySeconds)
+	if err := cmp.Or(proofError, gameError); err != nil {
+		return 0, err
+	}
+	var earliest uint64
 	for index := range min(count.Int64(), maxProofCount) {
 		submitter, err := Read(ctx, c.Portal,
 			bindings.Portal.PackProofSubmitters(hash, big.NewInt(index)), bindings.Portal.UnpackProofSubmitters)
 		if err != nil {
 			return 0, err
 		}
-		if proofTime, err := c.getProofTime(ctx, hash, submitter); err != nil || proofTime > 0 {
-			return proofTime, err
+		times, err := c.getProofTimes(ctx, hash, submitter)
+		if err != nil {
+			return 0, err
+		} else if times != nil {
+			// The portal pays from the second after both delays.
+			paymentTime := max(times.proof+uint64(proofDelay/time.Second), times.game+gameDelaySeconds.Uint64()) + 1
+			earliest = min(cmp.Or(earliest, paymentTime), paymentTime)
 		}
 	}
-	return 0, nil
+	return earliest, nil
 }
 
 // IsFinalized reports whether the portal has finalized the withdrawal with a hash.
@@ -125,24 +134,29 @@ func (c *Contracts) IsFinalized(ctx context.Context, hash protocol.Hash) (bool, 
 func (c *Contracts) IsProven(
 	ctx context.Context, withdrawal *opstack.Withdrawal, submitter protocol.Address,
 ) (bool, error) {
-	proofTime, err := c.getProofTime(ctx, withdrawal.Hash(), submitter)
-	return proofTime > 0, err
+	times, err := c.getProofTimes(ctx, withdrawal.Hash(), submitter)
+	return times != nil, err
 }
 
-// getProofTime returns the timestamp of submitter's proof, or 0 if there is none or the portal would refuse it.
-func (c *Contracts) getProofTime(ctx context.Context, hash protocol.Hash, submitter protocol.Address) (uint64, error) {
+// proofTimes are the timestamps of a proof, and of the creation of its game, which is resolved from then on.
+type proofTimes struct{ proof, game uint64 }
+
+// getProofTimes returns nil if submitter has no proof, or the portal would refuse it.
+func (c *Contracts) getProofTimes(
+	ctx context.Context, hash protocol.Hash, submitter protocol.Address,
+) (*proofTimes, error) {
 	proof, err := Read(ctx, c.Portal,
 		bindings.Portal.PackProvenWithdrawals(hash, submitter), bindings.Portal.UnpackProvenWithdrawals)
 	if err != nil || proof.Timestamp == 0 {
-		return 0, err
+		return nil, err
 	}
 	creationTime, err := c.checkGame(ctx, proof.DisputeGameProxy)
 	if errors.Is(err, errVoidGame) {
-		return 0, nil
+		return nil, nil
 	}
 	// A reorganization can move a proof into the block of its game.
 	if err != nil || proof.Timestamp <= creationTime {
-		return 0, err
+		return nil, err
 	}
-	return proof.Timestamp, nil
+	return &proofTimes{proof: proof.Timestamp, game: creationTime}, nil
 }
