@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -155,6 +156,15 @@ func TestDataOfTheFirstReleaseOpensInEveryService(t *testing.T) {
 		require.NoError(t, process.Stop())
 		process.Command[0] = devnettest.GetBinary(t)
 	}
+	// These are the only new settings without which a service does not work.
+	network := u.GetNetwork()
+	added, err := toml.Marshal(node.RootCheckConfig{RollupURLs: network.GetRollupURLs(), Signers: network.Signers})
+	require.NoError(t, err)
+	for _, voter := range u.GetInstances(deployment.Node) {
+		earlier, err := os.ReadFile(voter.GetConfigPath())
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(voter.GetConfigPath(), slices.Concat(added, earlier), 0o600))
+	}
 
 	for _, process := range u.Processes {
 		require.NoError(t, process.Start())
@@ -162,7 +172,7 @@ func TestDataOfTheFirstReleaseOpensInEveryService(t *testing.T) {
 	u.waitForLatestRules()
 	u.requireSettled(u.getSummary().SealedEpoch + 1)
 	require.GreaterOrEqual(t, u.getSummary().PayoutCount, before.PayoutCount)
-	_, err := u.connectUser().Claim(u.ctx, released)
+	_, err = u.connectUser().Claim(u.ctx, released)
 	require.Equal(t, protocol.ReasonAlreadyReleased, protocol.GetReason(err), "%v", err)
 	u.runCommand("audit --network .")
 }

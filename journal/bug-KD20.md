@@ -15,6 +15,7 @@ set `unsafe_skip_root_check`, which `init` never writes and which raises the sam
 resolved roots was the alternative. It would put a request after each resolution, where real voters read at the seal, and so
 change what the benchmarks measure.
 
-**Test.** `TestVotersWithoutARollupNodeSignNothing`, in `internal/node/replica`.
+**Test.** `TestVotersWithoutARollupNodeSignNothing`, in `internal/node/replica`. `TestDataOfTheFirstReleaseOpensInEveryService`
+relied on unchecked signatures, and now gives its voters `rollup_urls` and `signers`.
 
 **Cost.** A deployment in which a majority of the voters lacks `rollup_urls` certifies nothing until it is set.
