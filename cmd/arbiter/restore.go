@@ -230,5 +230,5 @@ func addRestoreNotes(table *cliutil.Table, report *backup.RestoreReport) {
 		table.AddRow("The signers are unchanged, so a majority must start on their old hosts. " +
 			"For new hosts, follow `arbiter init --replace-signers`.")
 	}
-	table.AddRow("A revocation or denial from another machine is lost unless the source or a record has it: repeat it.")
+	table.AddRow("Repeat any revocation, denial or pause from another machine that neither the source nor a record has.")
 }

@@ -133,6 +133,7 @@ func (c *Config) loadReplicaOptions(runtime *service.Runtime, environment Enviro
 		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: cmp.Or(environment.Retention,
 			storage.DefaultRetention),
 		Logger: runtime.Logger, Version: service.GetVersion(), FirstGovernors: c.getFirstGovernors(),
-		MaxRuleVersion: protocol.LatestRuleVersion, AbsentVoters: c.AbsentVoters,
+		MaxRuleVersion: protocol.LatestRuleVersion,
+		FencePath:      string(c.Key.Keystore) + ".fence", AbsentVoters: c.AbsentVoters,
 	}, nil
 }

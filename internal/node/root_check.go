@@ -13,10 +13,7 @@ import (
 	"arbiter/protocol"
 )
 
-const (
-	confirmedRootName = "confirmed-root.json"
-	rootReadTimeout   = 30 * time.Second
-)
+const rootReadTimeout = 30 * time.Second
 
 // RootCheckConfig is the part of Config that decides which roots a voter signs.
 type RootCheckConfig struct {
@@ -41,7 +38,7 @@ func (c *Config) newCheckOptions(
 	domain *protocol.Domain, nodes *opstack.Client, logger *slog.Logger,
 ) certify.CheckOptions {
 	options := certify.CheckOptions{
-		Signers: c.Signers, Path: filepath.Join(string(c.DataDir), confirmedRootName), Logger: logger,
+		Signers: c.Signers, Path: filepath.Join(string(c.DataDir), certify.ConfirmedRootName), Logger: logger,
 	}
 	// An upgrade writes the first file, and a restore the second.
 	for _, directory := range []string{filepath.Dir(string(c.Genesis)), string(c.DataDir)} {

@@ -71,6 +71,9 @@ func (r *Replica) openMachine(state *storage.State, members *membership.Record) 
 	if err := tournament.NewArchive(options.Domain, state).CheckFormat(); err != nil {
 		return nil, fmt.Errorf("%w: %w", consensus.ErrMisconfigured, err)
 	}
+	if err := updateFence(options, members.ClusterID); err != nil {
+		return nil, err
+	}
 	m := &machine{options: options, rejectionCount: &r.logRejectionCount}
 	m.tournament = tournament.Open(options.Domain, state)
 	m.rules = new(m.tournament.GetRules())

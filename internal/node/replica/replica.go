@@ -29,7 +29,8 @@ const DefaultElectionTimeout = 500 * time.Millisecond
 // Member is one replica in the replicated membership.
 type Member = membership.Member
 
-// Options configures a replica. Every field but Peers, AbsentVoters, FirstGovernors and MaxRuleVersion is required.
+// Options configures a replica.
+// Every field but FencePath, Peers, AbsentVoters, FirstGovernors and MaxRuleVersion is required.
 type Options struct {
 	Name    string
 	Domain  *protocol.Domain
@@ -37,6 +38,8 @@ type Options struct {
 	FS      vfs.FS
 	// Signer signs certificates.
 	Signer *protocol.Signer
+	// FencePath is the file beside that key which names the clusters that a restore has replaced.
+	FencePath string
 	// RootCheck decides which roots it signs.
 	RootCheck certify.CheckOptions
 	// Peers maps names to addresses. It overrides the addresses in the membership record.
@@ -73,7 +76,10 @@ type Replica struct {
 func New(options Options) (*Replica, error) {
 	options.MaxRuleVersion = cmp.Or(options.MaxRuleVersion, peerapi.MaxRuleVersion(max(options.Domain.RuleVersion, 1)))
 	r := &Replica{options: options, server: transport.NewServer()}
-	var err error
+	err := distrustUnfencedRestore(&options)
+	if err != nil {
+		return nil, err
+	}
 	r.host, err = consensus.New(consensus.Options{
 		Name: options.Name, GenesisHash: options.Domain.GenesisHash, DataDir: options.DataDir, FS: options.FS,
 		Peers: options.Peers, ClientTLS: options.ClientTLS, ElectionTimeout: options.ElectionTimeout,
