@@ -19,6 +19,8 @@ type BridgeRecord struct {
 	RevokedCertificates []Hash             `json:"revokedCertificates,omitempty"`
 	Releases            []ReleaseRecord    `json:"releases,omitempty"`
 	Bridge              BridgeState        `json:"bridge,omitzero"`
+	// UnlistedReleases are spent, but the arbiter's list lacked them when the bridge last read it.
+	UnlistedReleases []Release `json:"unlistedReleases,omitempty"`
 	// EndedFreezeMs is the last Summary.FrozenUntilMs that the bridge has seen arbiter time reach.
 	EndedFreezeMs Uint64 `json:"endedFreezeMs,omitzero"`
 	// Signer is the address of the bridge's key, or zero if the record does not identify its bridge.

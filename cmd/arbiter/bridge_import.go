@@ -59,6 +59,7 @@ func importReleases(ctx context.Context, command *cli.Command, arbiter *client.C
 	}
 	path := command.String(selected[0])
 	source := bridge.VisitNoReleases
+	settings := bridge.DefaultConfig()
 	switch selected[0] {
 	case "from-network":
 		previous, network, err := openPreviousDeployment(path)
@@ -68,7 +69,6 @@ func importReleases(ctx context.Context, command *cli.Command, arbiter *client.C
 		defer previous.Close()
 		source = bridge.NewDeploymentSource(previous, network)
 	case "from-bridge":
-		settings := bridge.DefaultConfig()
 		if err := config.Load(path, &settings); err != nil {
 			return fmt.Errorf("--from-bridge: %w", err)
 		}
@@ -77,6 +77,9 @@ func importReleases(ctx context.Context, command *cli.Command, arbiter *client.C
 		source = bridge.NewFileSource(path)
 	}
 	releaseCount, err := bridge.ImportReleases(ctx, arbiter, signer, source)
+	if err == nil && selected[0] == "from-bridge" {
+		err = bridge.ReconcileRestore(ctx, arbiter, signer, settings)
+	}
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,13 @@ type custody struct {
 	comparedCount protocol.Uint64
 }
 
+func newPayoutSource(arbiter arbiterClient, getPageSize func() protocol.Uint64) source[protocol.Payout] {
+	return source[protocol.Payout]{
+		itemName: "payout", getPage: arbiter.GetPayouts, getPageSize: getPageSize,
+		getNumber: func(payout protocol.Payout) protocol.Uint64 { return payout.Number },
+	}
+}
+
 func newCustody(f *follower) *custody {
 	c := &custody{store: f.store, fetchSummary: f.fetchSummary}
 	c.deposits = list[protocol.DepositRecord]{
@@ -31,11 +38,8 @@ func newCustody(f *follower) *custody {
 		isEqual: func(recorded, received protocol.DepositRecord) bool { return recorded.Deposit == received.Deposit },
 	}
 	c.payouts = list[protocol.Payout]{
-		source: source[protocol.Payout]{
-			itemName: "payout", getPage: f.arbiter.GetPayouts, getPageSize: f.getPageSize,
-			getNumber: func(payout protocol.Payout) protocol.Uint64 { return payout.Number },
-		},
-		store: c.store, table: tablePayouts, extendHash: protocol.ChainPayout, saveItem: (*transaction).executePayout,
+		source: newPayoutSource(f.arbiter, f.getPageSize),
+		store:  c.store, table: tablePayouts, extendHash: protocol.ChainPayout, saveItem: (*transaction).executePayout,
 		isEqual: func(recorded, received protocol.Payout) bool { return recorded == received },
 	}
 	if f.domain.Vault != nil {

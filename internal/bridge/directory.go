@@ -103,7 +103,14 @@ func ReadRecord(dataDir string, genesisHash protocol.Hash) (protocol.BridgeRecor
 		for _, link := range links {
 			record.Checkpoints[link.ClaimID] = protocol.BytesToHashes(link.Checkpoints)
 		}
-		return cmp.Or(rootsError, linksError, depositsError, payoutsError, releasesError, rulesError)
+		unlisted, unlistedError := scanTable[Release](s.db, tableUnreplicated.makeKey(), math.MaxInt)
+		for _, release := range unlisted {
+			// The releases of rule version 1 reach the arbiter with the import that opens its list.
+			if recorded.Control.Open || release.Proof != nil {
+				record.UnlistedReleases = append(record.UnlistedReleases, release.Release)
+			}
+		}
+		return cmp.Or(rootsError, linksError, depositsError, payoutsError, releasesError, unlistedError, rulesError)
 	})
 	return record, err
 }

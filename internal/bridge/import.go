@@ -72,6 +72,8 @@ func checkRecordIsComplete(recorded header, releases []Release, source, target *
 		return !release.Imported && (release.Proof == nil || source.GenesisHash == target.GenesisHash)
 	}
 	switch {
+	case source.GenesisHash != target.GenesisHash && (source.Vault != nil || recorded.PaidOnL1):
+		return errPaidByPortal
 	case recorded.Control.Open && source.GenesisHash != target.GenesisHash:
 		return errLaterReleases
 	case recorded.Control.Open, slices.ContainsFunc(releases, isOwnPayment):
@@ -83,6 +85,9 @@ func checkRecordIsComplete(recorded header, releases []Release, source, target *
 	}
 	return nil
 }
+
+var errPaidByPortal = errors.New("the earlier deployment pays through a portal, so its list lacks the paid " +
+	"withdrawals: attach the new deployment to that portal instead")
 
 var errLaterReleases = errors.New("other bridges may have later releases: import from this bridge's deployment")
 

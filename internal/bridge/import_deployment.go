@@ -30,7 +30,10 @@ func NewDeploymentSource(previous previousArbiter, network config.Network) Relea
 		case err != nil:
 			return fmt.Errorf("read the earlier deployment: %w", err)
 		case domain.Vault != nil, network.Portal != protocol.Address{}:
-			return errors.New("the earlier deployment pays through a portal, so its list lacks the paid withdrawals")
+			return errPaidByPortal
+		case summary.Bridge.Paused && summary.Bridge.PausedBy == protocol.Address{}:
+			return fmt.Errorf("the earlier deployment's list may lack paid withdrawals (%s): restore it with every "+
+				"bridge's record, or resume it once its list is complete", summary.Bridge.Note)
 		case !summary.Bridge.Open:
 			return newIncompleteListError(domain)
 		case summary.Bridge.DeniedEpoch != 1:

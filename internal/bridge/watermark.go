@@ -29,7 +29,7 @@ func (w watermark) mergeHeader(h header) watermark {
 		Epoch:         max(w.Epoch, h.Epoch),
 		DepositCount:  max(w.DepositCount, h.DepositCount),
 		PayoutCount:   max(w.PayoutCount, h.PayoutCount),
-		ReleaseCount:  max(w.ReleaseCount, h.getReplicatedCount()),
+		ReleaseCount:  max(w.ReleaseCount, h.ReleaseCount-h.UnpaidCount),
 		ConfigVersion: max(w.ConfigVersion, h.ConfigVersion),
 	}
 }

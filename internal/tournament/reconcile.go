@@ -105,6 +105,7 @@ func (m *Machine) replayRecord(record *protocol.BridgeRecord, notices []NoticeSt
 	}
 	m.results.count = max(m.results.count, lastSequence)
 	if m.hasVersion2() {
+		m.appendUnlisted(record.UnlistedReleases)
 		m.bridge = m.bridge.Merge(record.Bridge) // It keeps a pause or a denial that either side has.
 	}
 	return nil

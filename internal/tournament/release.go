@@ -90,6 +90,16 @@ func (m *Machine) markSpent(withdrawalHashes []protocol.Hash) {
 	}
 }
 
+// appendUnlisted appends each of releases whose withdrawal has none yet. One without a proof is only marked as spent.
+func (m *Machine) appendUnlisted(releases []protocol.Release) {
+	for _, release := range releases {
+		if m.checkNotReleased(release.WithdrawalHash) == nil {
+			release.Imported = release.Proof == nil
+			m.appendRelease(release)
+		}
+	}
+}
+
 func (m *Machine) checkBridgeControl(command *Command) error {
 	if version := command.BridgeControl.Version; version != m.bridge.Version {
 		return protocol.Errorf(protocol.ReasonStaleVersion,

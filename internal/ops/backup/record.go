@@ -101,6 +101,7 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 		merged.RuleVersion = max(merged.RuleVersion, record.RuleVersion)
 		merged.EndedFreezeMs = max(merged.EndedFreezeMs, record.EndedFreezeMs)
 		merged.RevokedCertificates = append(merged.RevokedCertificates, record.RevokedCertificates...)
+		merged.UnlistedReleases = append(merged.UnlistedReleases, record.UnlistedReleases...)
 		merged.Bridge = merged.Bridge.Merge(record.Bridge)
 	}
 	return merged, nil
