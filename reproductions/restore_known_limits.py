@@ -71,7 +71,11 @@ def check_old_majority():
             deployment.stop_all()
             for name in () if IS_CONTROL else NODES:
                 deployment.set_config(name, data_dir="data.old-1")
-            deployment.start_replicas()
+            deployment.start_services(*NODES)
+            if not IS_CONTROL and poll_until(lambda: not deployment.list_running(), 10):
+                check_condition(all("a restore has replaced" in deployment.read_log(name) for name in NODES), "a replica exited for another cause")
+                break
+            deployment.wait_until_ready(*NODES)
         return len(results) == 1, "one certified claim of epoch 1, and one recipient of payout 1", f"{results}"
 
 

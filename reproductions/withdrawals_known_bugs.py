@@ -27,7 +27,7 @@ def submit_guardian_release(deployment, withdrawal):
     deployment.call_arbiter("submit", deployment.sign_submission(guardian, {"release": {**release, "proof": claim}}, RELEASE_TYPE, *release.values()))
 
 
-def withdraw_on_unreplicated_node(deployment, is_control):
+def withdraw_on_unreplicated_node(deployment, is_control, first_removed_table="replication"):
     """Restarts rollup-3 empty and, unless is_control, without [replication]. Returns its withdrawal, or None if it refuses."""
     deployment.start_and_wait(*ROLLUP_NODES, "bridge-1")
     deployment.send_payment(deployment.user, Identity().address, VALUE)
@@ -36,7 +36,8 @@ def withdraw_on_unreplicated_node(deployment, is_control):
     shutil.rmtree(deployment.get_data_directory("rollup-3"))
     if not is_control:
         path = deployment.directory / "rollup-3/config.toml"
-        path.write_text(re.split(r"(?m)^\[replication\]", path.read_text())[0])
+        path.write_text(re.split(rf"(?m)^\[{first_removed_table}\]", path.read_text())[0])
+        deployment.set_config("rollup-3", epoch_limit=1000)
     deployment.start_services("rollup-3")
     poll_until(lambda: deployment.is_ready("rollup-3"), 20)
     with contextlib.suppress(OSError):
@@ -52,7 +53,7 @@ def check_kd46(is_control):
 
 def check_kj3(is_control):
     with HostsDeployment() as deployment:
-        withdrawal = withdraw_on_unreplicated_node(deployment, is_control)
+        withdrawal = withdraw_on_unreplicated_node(deployment, is_control, "sequencer")  # Without seals the node has no witness.
         is_shown = withdrawal is not None and deployment.run_command("withdrawal", "status", withdrawal["hash"]).returncode == 0
         has_majority = withdrawal is not None and deployment.get_withdrawal(withdrawal["transactionHash"]) is not None
         return is_shown == has_majority, "status shows only a withdrawal that a majority has", f"shown: {is_shown}; a majority has it: {has_majority}"
@@ -131,6 +132,16 @@ def check_kd7(is_control):
         new.start_services(*ROLLUP_NODES, "proposer-1", "bridge-1")
         old.check_command("bridge", "deny", *GUARDIAN, "--all")
         imported = new.run_command("bridge", "import", *GUARDIAN, "--from-network", str(old.directory))
+        if match := re.search(r"successor_epoch = (\d+)", imported.stderr):
+            old.terminate_services("bridge-1")
+            for name in BRIDGES:
+                path = old.directory / name / "config.toml"
+                path.write_text(match[0] + "\n" + path.read_text())
+            old.start_services(*BRIDGES)
+            old.wait_for_hold(1)
+            new.check_command("bridge", "import", *GUARDIAN, "--from-network", str(old.directory))
+            imported.returncode = 0
+            poll_until(lambda: False, 8)  # A restarted bridge with an unpaid release answers `recovering` for 5 s.
         claim = new.run_command("withdrawal", "claim", "--wait", "--timeout", "30s", withdrawal["hash"])
         balances = [deployment.get_bridge_balance("bridge-1", target) for deployment in (old, new)]
         return (
