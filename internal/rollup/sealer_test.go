@@ -74,8 +74,7 @@ func TestOnlyResolvedEpochsArePruned(t *testing.T) {
 	node.WaitForEpoch(t, 1)
 	included := startWithdrawal(t, node)
 	waitForSeal(t, server, retainedEpochs)
-	_, err := node.Client.StartWithdrawal(t.Context(), node.User, target, protocol.NewAmount(1))
-	require.Error(t, err, "production is paused")
+	requireWithdrawalError(t, node, 1, "production is paused")
 	requireProvable(t, node, 1)
 
 	submitSigned(
@@ -98,7 +97,7 @@ func TestOnlyResolvedEpochsArePruned(t *testing.T) {
 	waitForSeal(t, server, resolvedEpoch+retainedEpochs)
 	status, _ := node.GetPath(t, chain.FormatWitnessPath(resolvedEpoch, 0))
 	require.Equal(t, http.StatusNotFound, status)
-	_, err = node.Client.GetCheckpoints(t.Context(), resolvedEpoch, 1)
+	_, err := node.Client.GetCheckpoints(t.Context(), resolvedEpoch, 1)
 	require.ErrorIs(t, err, opstack.ErrUnknown)
 	requireProvable(t, node, resolvedEpoch+1)
 	require.NoError(t, verifyAtEpoch(t, node, included.Withdrawal, resolvedEpoch))

@@ -49,9 +49,9 @@ func waitForReadinessError(t *testing.T, m *member, expected string) {
 	}, rolluptest.Timeout, rolluptest.PollInterval)
 }
 
-func requireWithdrawalError(t *testing.T, node *rolluptest.Node, expected string) {
+func requireWithdrawalError(t *testing.T, node *rolluptest.Node, nonce protocol.Uint64, expected string) {
 	t.Helper()
-	encoded, err := opstack.SignWithdrawal(node.User, node.Domain.ChainID, 0, target, protocol.NewAmount(7)).
+	encoded, err := opstack.SignWithdrawal(node.User, node.Domain.ChainID, nonce, target, protocol.NewAmount(7)).
 		MarshalBinary()
 	require.NoError(t, err)
 	err = dialNode(t, node).CallContext(t.Context(), nil, "eth_sendRawTransaction", hexutil.Bytes(encoded))
@@ -175,7 +175,7 @@ func TestSoleNodeKeepsRefusingTransactionsOnAChainThatContradictsTheSeals(t *tes
 	runtime, _ = rolluptest.StartService(t, rollup.Run, second.Config)
 	waitUntil(t, runtime.CheckReadiness)
 	assert.Positive(t, sumGauges(t, runtime, "arbiter_rollup_disagreement"))
-	requireWithdrawalError(t, second, "takes no transactions")
+	requireWithdrawalError(t, second, 0, "takes no transactions")
 	require.Equal(t, sealedEpoch, getSealedEpoch(server))
 }
 
@@ -189,12 +189,12 @@ func TestNodeWithAnotherHistoryConfirmsNothingAfterARestartOrAsTheSequencer(t *t
 	stop()
 	forked.Config.Replication = replication
 	g.startReady(forked)
-	requireWithdrawalError(t, forked.Node, "chain mismatch")
+	requireWithdrawalError(t, forked.Node, 0, "chain mismatch")
 	forked.stop()
 	g.startReady(forked)
 	g.changeMembers(a, group.MemberChange{Name: forked.name, Address: replication.Listen})
 	g.promoteNode(forked, group.Promotion{})
-	requireWithdrawalError(t, forked.Node, "chain mismatch")
+	requireWithdrawalError(t, forked.Node, 0, "chain mismatch")
 }
 
 func TestPromotionPrefersExecutedBlocksWithoutALogToOlderBackups(t *testing.T) {
