@@ -10,6 +10,11 @@ freeze's end. Without such a record the report names the freeze and the flag `--
 latest arbiter time was rejected: after two restores, a stale record could have ended the notice period of a newer
 change.
 
-**Test.** `TestRestoreRepeatsAFreezeOnlyIfItMayNotHaveEnded` and `TestRecordIdentifiesItsBridgeAndTheEndOfAFreeze`.
+My first version relied on the bridge alone, and the case still failed: it stopped the bridge just after the first later
+root, which a stream delivers before the next poll. A recorded root after the epoch at which the source or
+`operator-record.json` saw the freeze now ends it too.
+
+**Test.** `TestRecordedRootShowsThatAFreezeHasEnded`,
+`TestRestoreRepeatsAFreezeOnlyIfItMayNotHaveEnded` and `TestRecordIdentifiesItsBridgeAndTheEndOfAFreeze`.
 
 **Cost.** One optional field in the bridge's header. A deployment without a bridge needs the flag.

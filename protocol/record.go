@@ -23,6 +23,10 @@ type BridgeRecord struct {
 	UnlistedReleases []Release `json:"unlistedReleases,omitempty"`
 	// EndedFreezeMs is the last Summary.FrozenUntilMs that the bridge has seen arbiter time reach.
 	EndedFreezeMs Uint64 `json:"endedFreezeMs,omitzero"`
+	// FrozenUntilMs and FrozenEpoch are FrozenUntilMs and ResolvedEpoch of one Summary. A later root shows that this
+	// freeze has ended.
+	FrozenUntilMs Uint64 `json:"frozenUntilMs,omitzero"`
+	FrozenEpoch   Uint64 `json:"frozenEpoch,omitzero"`
 	// Signer is the address of the bridge's key, or zero if the record does not identify its bridge.
 	Signer Address `json:"signer,omitzero"`
 	// IsPartial means that the record has never had every release, so it may lack some that its own bridge has paid.

@@ -131,8 +131,10 @@ func fetchRules(ctx context.Context, arbiter *client.Client) (protocol.BridgeRec
 	if err != nil {
 		return protocol.BridgeRecord{}, err
 	}
+	summary, err := arbiter.GetSummary(ctx)
 	return protocol.BridgeRecord{
+		FrozenUntilMs: summary.FrozenUntilMs, FrozenEpoch: summary.ResolvedEpoch,
 		RuleVersion: cluster.Rules.RuleVersion, Governance: cluster.History,
 		RevokedCertificates: cluster.Rules.RevokedCertificates,
-	}, nil
+	}, err
 }

@@ -106,6 +106,9 @@ func (m *Machine) replayRecord(record *protocol.BridgeRecord, notices []NoticeSt
 	m.results.count = max(m.results.count, lastSequence)
 	if m.hasVersion2() {
 		m.appendUnlisted(record.UnlistedReleases)
+		if record.Bridge.Paused && record.Bridge.PausedBy == (protocol.Address{}) {
+			m.bridge.Paused = false // A restore's pause replaces an earlier one.
+		}
 		m.bridge = m.bridge.Merge(record.Bridge) // It keeps a pause or a denial that either side has.
 	}
 	return nil

@@ -125,3 +125,24 @@ func TestRestoreDatesAChangeByThePayoutsToItsTreasury(t *testing.T) {
 	}
 	require.Len(t, treasuries, 2)
 }
+
+func TestRecordedRootShowsThatAFreezeHasEnded(t *testing.T) {
+	h := newSignedHarness(t)
+	before := copyStore(h.store)
+	revocation := &protocol.Revocation{Keys: toAddresses("guardian"), Compromised: true}
+	h.requireSignedAction(h.makeAction(h.Machine, protocol.Governance{Revoke: revocation}))
+	isFrozen := func(backup Reader, record *protocol.BridgeRecord) bool {
+		restored, err := h.restoreBackup(backup, record)
+		require.NoError(t, err)
+		return restored.Summary().FrozenUntilMs > restored.Summary().NowMs
+	}
+	record := h.readBridgeRecord()
+	record.FrozenUntilMs = h.Summary().FrozenUntilMs
+	require.True(t, isFrozen(before, record))
+	require.True(t, isFrozen(h.store, record))
+	record.Roots = []protocol.Root{{Epoch: 1, Root: toHash("root"), ClaimID: toHash("claim")}}
+	require.False(t, isFrozen(before, record))
+	record.FrozenUntilMs = 0
+	require.False(t, isFrozen(h.store, record))
+	require.True(t, isFrozen(before, record), "the root may precede the revocation")
+}

@@ -65,6 +65,14 @@ type governanceReplay struct {
 // replayActions requires the actions with a Sequence to precede those without one.
 func (r *governanceReplay) replayActions(record *protocol.BridgeRecord) error {
 	m := r.machine
+	// The recorded roots have been replayed, and none can have resolved during a freeze of the source.
+	endedFreezes := []protocol.Uint64{record.EndedFreezeMs}
+	if m.header.resolvedEpoch > m.header.compromise.resolvedEpoch {
+		endedFreezes = append(endedFreezes, m.header.frozenUntilMs)
+	}
+	if m.header.resolvedEpoch > record.FrozenEpoch {
+		endedFreezes = append(endedFreezes, record.FrozenUntilMs)
+	}
 	var timed, untimed []protocol.GovernanceRecord
 	for _, action := range record.Governance {
 		if action.Sequence == 0 {
@@ -85,8 +93,8 @@ func (r *governanceReplay) replayActions(record *protocol.BridgeRecord) error {
 			r.advanceTime(change.EffectiveMs)
 		}
 	}
-	if record.EndedFreezeMs == m.header.frozenUntilMs {
-		r.advanceTime(record.EndedFreezeMs)
+	if slices.Contains(endedFreezes, m.header.frozenUntilMs) {
+		r.advanceTime(m.header.frozenUntilMs)
 	}
 	return r.replayUntimedActions(untimed)
 }

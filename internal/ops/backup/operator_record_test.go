@@ -63,6 +63,17 @@ func TestRecordWithoutReleasesOrBridgeStateCountsForNoBridge(t *testing.T) {
 	}
 }
 
+func TestPauseOfARestoreReplacesAnEarlierOne(t *testing.T) {
+	f := copyFixture(t, secondFixture)
+	options := f.newStaleOptions(t)
+	options.SourcePath = f.getPath(currentBackup)
+	options.Records[0].IsPartial = true
+	report := requireRestore(t, options)
+	require.NotZero(t, report.Source.Bridge.PausedBy)
+	require.Zero(t, report.Restored.Bridge.PausedBy)
+	require.Contains(t, report.Restored.Bridge.Note, "0 of 1 bridges")
+}
+
 func TestKeysCountAsNewForOneRestore(t *testing.T) {
 	_, options := newGenesisOptions(t)
 	require.True(t, requireRestore(t, options).RequiresOldHosts)

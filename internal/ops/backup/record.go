@@ -99,6 +99,10 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 		}
 		maps.Copy(merged.Checkpoints, record.Checkpoints)
 		merged.RuleVersion = max(merged.RuleVersion, record.RuleVersion)
+		if record.FrozenUntilMs > merged.FrozenUntilMs {
+			merged.FrozenUntilMs = record.FrozenUntilMs
+			merged.FrozenEpoch = record.FrozenEpoch
+		}
 		merged.EndedFreezeMs = max(merged.EndedFreezeMs, record.EndedFreezeMs)
 		merged.RevokedCertificates = append(merged.RevokedCertificates, record.RevokedCertificates...)
 		merged.UnlistedReleases = append(merged.UnlistedReleases, record.UnlistedReleases...)
@@ -212,6 +216,7 @@ func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, s
 	}
 	if missingCount := len(unrecorded) - anonymousCount; missingCount > 0 && options.Domain.Vault == nil {
 		note := fmt.Sprintf("restored with the records of %d of %d bridges", len(bridges)-missingCount, len(bridges))
+		record.Bridge.Paused = false // An earlier pause would hide the note.
 		record.Bridge = record.Bridge.Merge(protocol.BridgeState{Paused: true, Note: note})
 	}
 }
