@@ -103,15 +103,8 @@ func TestWithdrawalCommandFailsOverAndUsesALaterRootOfAPrunedNode(t *testing.T) 
 	h := startBridgeHarness(t, options, settlementServices...)
 	claim := h.prepareClaims(protocol.Address{1}, 1)[0]
 	hash := claim.Withdrawal.Hash().Hex()
-	listenWithFaults := func(faults rollupproxy.Faults) string {
-		proxy, err := rollupproxy.Listen(h.GetNetwork().RollupURL, &h.Domain.Genesis)
-		require.NoError(t, err)
-		t.Cleanup(proxy.Close)
-		proxy.SetFaults(faults)
-		return proxy.URL
-	}
-	brokenURL := listenWithFaults(rollupproxy.Faults{CloseInterval: 1})
-	prunedURL := listenWithFaults(rollupproxy.Faults{FirstRetainedBlock: h.Domain.EpochEndBlock(claim.Epoch) + 1})
+	brokenURL := h.listenWithFaults(rollupproxy.Faults{CloseInterval: 1})
+	prunedURL := h.listenWithFaults(rollupproxy.Faults{FirstRetainedBlock: h.Domain.EpochEndBlock(claim.Epoch) + 1})
 	h.process.Signal(syscall.SIGSTOP)
 	defer h.process.Kill()
 
@@ -119,4 +112,13 @@ func TestWithdrawalCommandFailsOverAndUsesALaterRootOfAPrunedNode(t *testing.T) 
 		"--rollup-url", brokenURL, "--rollup-url", prunedURL)
 	require.Greater(t, release.Epoch, claim.Epoch)
 	h.waitForWithdrawal(hash, withdrawal.StateReleased)
+}
+
+// listenWithFaults returns the URL of a proxy to the rollup node.
+func (h *harness) listenWithFaults(faults rollupproxy.Faults) string {
+	proxy, err := rollupproxy.Listen(h.GetNetwork().RollupURL, &h.Domain.Genesis)
+	require.NoError(h.t, err)
+	h.t.Cleanup(proxy.Close)
+	proxy.SetFaults(faults)
+	return proxy.URL
 }

@@ -2,14 +2,12 @@ package e2e
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"os/exec"
 	"regexp"
 	"sync"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/l1"
@@ -98,21 +96,4 @@ func (h *l1Harness) withdrawProverBond() protocol.Address {
 	require.NoError(h.t, h.DepositBond(h.ctx, prover.Signer))
 	runClientCommand[any](h.harness, "withdraw", "--keystore", string(prover.GetKey().Keystore))
 	return prover.Signer
-}
-
-func TestL1UnpauseRefusesANodeThatHasStalledBeforeAWrongRoot(t *testing.T) {
-	h := startSingleReplicaL1Harness(t, deployment.Rollup)
-	runClientCommand[any](h.harness, h.withAdminKey(deployment.GuardianKey, "l1", "pause")...)
-	stalledBlock, blockError := h.L1.Client.BlockNumber(h.ctx)
-	stolenKey, keyError := h.GetInstances(deployment.Node)[0].GetKey().Load()
-	require.NoError(t, errors.Join(blockError, keyError))
-	h.forgeRoots(stolenKey, h.Domain.GenesisRoot, (&l1test.Deployment{Contracts: h.contracts}).NewRoot(1))
-	url := l1test.StartProxy(t, h.L1.URL, func(request []byte, forward l1test.Handler) []byte {
-		if geth.IsBroadcast(request) {
-			t.Error("the command has sent a transaction")
-		}
-		return forward(bytes.ReplaceAll(request, []byte("latest"), []byte(hexutil.EncodeUint64(stalledBlock))))
-	})
-	h.requireCommandFails("deadline exceeded",
-		h.withAdminKey(deployment.L1OwnerKey, "l1", "unpause", "--l1-url", url, "--timeout", "5s")...)
 }

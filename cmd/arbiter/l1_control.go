@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -35,9 +36,12 @@ func newL1PauseCommand() *cli.Command {
 
 func newL1UnpauseCommand() *cli.Command {
 	return &cli.Command{
-		Name:   "unpause",
-		Usage:  "let the portal process withdrawals again, with the key of its owner",
-		Flags:  newL1Flags(time.Hour, cliutil.NewKeyFlags(newRollupURLFlag())...),
+		Name:  "unpause",
+		Usage: "let the portal process withdrawals again, with the key of its owner",
+		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(newRollupURLFlag(), &cli.Uint64Flag{
+			Name: "verified-epoch", HideDefault: true,
+			Usage: "`EPOCH` up to which you know the roots to be correct, if the rollup nodes have pruned them",
+		})...),
 		Action: withContracts(unpausePortal),
 	}
 }
@@ -107,7 +111,20 @@ func verifyAllGames(ctx context.Context, s *l1Session, contracts *l1.Contracts) 
 		return err
 	}
 	defer rollup.Close()
-	findings, err := contracts.VerifyGames(ctx, l1.RootSources{Rollup: rollup, Arbiter: s.arbiter})
+	var prunedEpochs []protocol.Uint64
+	findings, err := contracts.VerifyGames(ctx, l1.RootSources{
+		Rollup: rollup, Arbiter: s.arbiter,
+		ReportPruned: func(epoch protocol.Uint64) {
+			if uint64(epoch) > s.command.Uint64("verified-epoch") {
+				prunedEpochs = append(prunedEpochs, epoch)
+			}
+		},
+	})
+	if len(prunedEpochs) > 0 {
+		findings = append(findings, fmt.Errorf("the rollup nodes have pruned epochs %d to %d, so their roots on L1 "+
+			"can be wrong: pass an archive node as --rollup-url, or --verified-epoch %[2]d if correct nodes have "+
+			"verified them before", slices.Min(prunedEpochs), slices.Max(prunedEpochs)))
+	}
 	return errors.Join(append(findings, err)...)
 }
 

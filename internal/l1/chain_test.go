@@ -82,3 +82,23 @@ func TestReplacementOfTheRelayOfRelease2KeepsItsProofsAndItsVault(t *testing.T) 
 	d.Options.ReportCall = func(call l1.Call) { t.Errorf("unexpected call %s", call.Description) }
 	chain.Deploy(d)
 }
+
+func TestLocatorReturnsToTheEarlierRelayIfItsReplacementIsUndone(t *testing.T) {
+	chain := l1test.StartChain(t)
+	d := deployRelease2(t, chain)
+	oldRelay := d.Relay.Address
+	oldGame := readValue[protocol.Address](t, d.Factory, "gameImpls", l1.GetGameType(d.Domain))
+	d.Options.ReplacesRelay = true
+	chain.Deploy(d)
+	locator, err := l1.Location{L1URL: chain.URL}.NewLocator(d.Domain)
+	require.NoError(t, err)
+	found, err := locator.RefreshContracts(chain.Context)
+	require.NoError(t, err)
+	require.True(t, found.IsChained)
+
+	chain.SendCall(d.Factory.NewNamedCall("setImplementation", l1.GetGameType(d.Domain), oldGame))
+	d.Contracts, err = locator.RefreshContracts(chain.Context)
+	require.NoError(t, err)
+	require.Equal(t, oldRelay, d.Relay.Address)
+	chain.SendCall(d.NewRelayCall(1, d.NewRoot(1).Root))
+}

@@ -27,6 +27,8 @@ type RootSources struct {
 	Arbiter interface {
 		GetEpoch(ctx context.Context, epoch protocol.Uint64) (protocol.Epoch, error)
 	}
+	// ReportPruned, unless it is nil, gets each epoch whose root is accepted only because the arbiter has it too.
+	ReportPruned func(epoch protocol.Uint64)
 }
 
 // gameClaim is what one of the deployment's games asserts.
@@ -84,7 +86,10 @@ func (s RootSources) verifyClaim(ctx context.Context, domain *protocol.Domain, c
 	case err == nil && (state.Root == nil || *state.Root != claim.root):
 		return fmt.Errorf("%w: epoch %d has %s, which the arbiter has not resolved", ErrWrongGame, epoch, claim.root)
 	case err == nil && errors.Is(rollupError, opstack.ErrPruned):
-		return nil // The checks of the arbiter's own history cover this root.
+		if s.ReportPruned != nil {
+			s.ReportPruned(epoch)
+		}
+		return nil // The monitor and the audit also check the arbiter's own history.
 	}
 	return fmt.Errorf("verify the root of epoch %d on L1: %w", epoch, errors.Join(rollupError, err))
 }

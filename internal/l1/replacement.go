@@ -28,17 +28,24 @@ func (c *Contracts) getRegisteredRelay(ctx context.Context) (protocol.Address, e
 	return relay, err
 }
 
-// followReplacement returns the contracts with the relay that has replaced an unchained one, or c if there is none.
+// followReplacement returns the contracts with the relay that the factory has: an unchained one or its replacement.
+// A reorganization can undo a replacement. It returns c if the factory has neither.
 func (c *Contracts) followReplacement(ctx context.Context) (*Contracts, error) {
-	if c.IsChained {
+	if c.IsChained && c.Relay.Address == c.SignerSet.Address {
 		return c, nil
 	}
 	registered, err := c.getRegisteredRelay(ctx)
 	if err != nil || registered == c.Relay.Address {
 		return c, err
 	}
+	if registered == c.SignerSet.Address {
+		original := *c
+		original.Relay = c.SignerSet
+		original.IsChained = false
+		return &original, nil
+	}
 	replaced, err := c.Client.readReplacedRelay(ctx, registered)
-	if err != nil || replaced != c.Relay.Address {
+	if err != nil || replaced != c.SignerSet.Address {
 		return c, err
 	}
 	return c.withReplacement(registered), nil

@@ -88,16 +88,20 @@ func (c *Client) GetAnchorRoot(ctx context.Context, block protocol.Uint64) (prot
 // pruned that block counts as having it, unless it reports another chain ID.
 func (c *Client) CheckAnchor(ctx context.Context) error {
 	_, err := QueryMajority(ctx, c, func(ctx context.Context, node *Node) (struct{}, error) {
-		root, err := node.GetEpochRoot(ctx, 0)
-		if errors.Is(err, ErrPruned) {
-			return struct{}{}, node.checkChainID(ctx, c.genesis.ChainID)
-		}
-		if err == nil && root != c.genesis.GenesisRoot {
-			err = fmt.Errorf("%w: %s follows another chain: it has root %s at anchor block %d, expected %s",
-				ErrUnknown, node, root, c.genesis.AnchorBlock, c.genesis.GenesisRoot)
-		}
-		return struct{}{}, err
+		return struct{}{}, node.checkAnchor(ctx)
 	})
+	return err
+}
+
+func (n *Node) checkAnchor(ctx context.Context) error {
+	root, err := n.GetEpochRoot(ctx, 0)
+	if errors.Is(err, ErrPruned) {
+		return n.checkChainID(ctx, n.genesis.ChainID)
+	}
+	if err == nil && root != n.genesis.GenesisRoot {
+		return fmt.Errorf("%w: %s follows another chain: it has root %s at anchor block %d, expected %s",
+			ErrUnknown, n, root, n.genesis.AnchorBlock, n.genesis.GenesisRoot)
+	}
 	return err
 }
 
@@ -132,7 +136,7 @@ func (c *Client) GetSegmentRoots(ctx context.Context, epoch, segment protocol.Ui
 
 // ListFinalizedSeals returns a seal for each epoch after sealedEpoch that a majority of the nodes has finalized, up to
 // limit. Its inputs root is the hash of one of those nodes' finalized L1 block. The error wraps ErrLagging if no
-// majority has finalized sealedEpoch itself.
+// majority has finalized sealedEpoch itself. A node of another chain casts no vote for a new epoch.
 func (c *Client) ListFinalizedSeals(ctx context.Context, sealedEpoch, limit protocol.Uint64) ([]protocol.Seal, error) {
 	hasSameEpoch := func(a, b protocol.Seal) bool { return a.Epoch == b.Epoch }
 	// Each list starts with sealedEpoch, so that a node without a new epoch still gives an answer.
@@ -145,6 +149,12 @@ func (c *Client) ListFinalizedSeals(ctx context.Context, sealedEpoch, limit prot
 		lastEpoch := min(countCompleteEpochs(c.genesis, finalizedBlock), sealedEpoch+limit)
 		if lastEpoch < sealedEpoch {
 			return nil, fmt.Errorf("%s: %w", node, newLaggingError(sealedEpoch, finalizedBlock))
+		}
+		// A finalized head is only a number. That of a longer chain would seal epochs that no honest agent can judge.
+		if lastEpoch > sealedEpoch {
+			if err := node.checkAnchor(ctx); err != nil {
+				return nil, err
+			}
 		}
 		for epoch := sealedEpoch; epoch <= lastEpoch; epoch++ {
 			seals = append(seals, protocol.Seal{Epoch: epoch, InputsRoot: status.FinalizedL1.Hash})

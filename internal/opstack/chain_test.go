@@ -65,6 +65,7 @@ func serveStandardNodes(t *testing.T, nodes ...standardNode) *opstack.Client {
 		urls = append(urls, server.URL)
 	}
 	genesis := &protocol.Genesis{ChainID: 10, AnchorBlock: 100, BlocksPerEpoch: 10, BlocksPerSegment: 5}
+	genesis.GenesisRoot = opstack.OutputRootProof{}.Hash()
 	client, err := opstack.NewFailoverClient(urls, genesis)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
@@ -130,4 +131,11 @@ func TestNodeThatHasPrunedTheAnchorMustNotFollowAnotherChain(t *testing.T) {
 	require.NoError(t, checkAnchor("10"))
 	require.NoError(t, checkAnchor(`"optimism"`))
 	require.ErrorContains(t, checkAnchor("11"), "chain ID 11, expected 10")
+}
+
+func TestNodeOfAnotherChainCompletesNoMajorityForASeal(t *testing.T) {
+	foreign := standardNode{finalizedBlock: 900, stateRoot: protocol.Hash{1}}
+	client := serveStandardNodes(t, standardNode{finalizedBlock: 150}, standardNode{}, foreign)
+	_, err := client.ListFinalizedSeals(t.Context(), 1, 3)
+	require.ErrorContains(t, err, "follows another chain")
 }

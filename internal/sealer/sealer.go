@@ -73,10 +73,6 @@ func (s *sealer) runRound(ctx context.Context) error {
 	if err != nil || len(seals) == 0 {
 		return err
 	}
-	// A finalized head is only a number. That of a longer chain would seal epochs that no honest agent can judge.
-	if err := s.nodes.CheckAnchor(ctx); err != nil {
-		return err
-	}
 	for _, seal := range seals {
 		_, err := s.arbiter.SignAndSubmit(ctx, s.arbiter.Signer, &protocol.Submission{Seal: &seal})
 		if client.GetRejection(err) == protocol.ReasonSealOutOfOrder {

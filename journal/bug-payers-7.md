@@ -1,0 +1,11 @@
+# A sealer counted the finalized head of another chain's node
+
+A model that tested the payers found it.
+
+- **Symptom:** With one such node and one that lagged, five epochs were sealed that only one correct node of three had
+  finalized.
+- **Cause:** The finalized head and the anchor had separate majorities.
+- **Fix:** `ListFinalizedSeals` checks the anchor of each node that reports a new epoch, so one majority must satisfy
+  both.
+- **Test:** `TestNodeOfAnotherChainCompletesNoMajorityForASeal`.
+- **Cost and limits:** None.
