@@ -57,7 +57,9 @@ func TestRestoreOnNewHostsNeedsNewSigners(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(o.directory, "restored")))
 	replica := o.running[nodes[0].Name]
 	require.NoError(t, replica.Start())
-	o.waitUntil(func() bool { return strings.Contains(fmt.Sprint(replica.CheckReadiness(o.ctx)), "kept the old signers") })
+	o.waitUntil(func() bool {
+		return strings.Contains(fmt.Sprint(replica.CheckReadiness(o.ctx)), "kept the old signers")
+	})
 	replica.Kill()
 
 	for _, bridge := range o.GetInstances(deployment.Bridge) {

@@ -1,5 +1,7 @@
 package protocol
 
+import "strings"
+
 // BridgeRecord is what a bridge and its custodian have taken from the arbiter. A restore makes the restored state
 // agree with it. Each list is in order and has no gaps.
 type BridgeRecord struct {
@@ -42,4 +44,15 @@ func (r *BridgeRecord) GetLastLedgerSequence() (sequence Uint64) {
 		sequence = max(sequence, r.Payouts[count-1].Sequence)
 	}
 	return sequence
+}
+
+// PauseForRestore returns b with a pause by no key. It replaces an earlier pause, but keeps that one's epoch and note.
+func (b BridgeState) PauseForRestore(note string) BridgeState {
+	if b.Paused && !strings.Contains(note, b.Note) {
+		note += "; earlier: " + b.Note
+	}
+	b.Paused = true
+	b.PausedBy = Address{}
+	b.Note = note
+	return b
 }

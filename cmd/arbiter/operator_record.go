@@ -31,7 +31,8 @@ func newDeploymentDirectoryFlag() cli.Flag {
 // findDeployment returns the deployment whose directory contains the path of a flag, or else the working directory.
 // domain is nil if the command does not know the genesis. The error wraps deployment.ErrNotFound if there is none.
 func findDeployment(command *cli.Command, domain *protocol.Domain) (*deployment.Deployment, error) {
-	for _, path := range []string{command.String("tls-dir"), command.String("genesis"), command.String("network"), "."} {
+	paths := []string{command.String("tls-dir"), command.String("genesis"), command.String("network"), "."}
+	for _, path := range paths {
 		if path == "" {
 			continue
 		}

@@ -15,7 +15,6 @@ import (
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
-	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
@@ -141,11 +140,11 @@ func loadRestoreOptions(command *cli.Command) (options backup.RestoreOptions, er
 		if slices.Contains(command.Uint64Slice("pending"), number) {
 			return options, fmt.Errorf("action %d is named by both --applied and --pending", number)
 		}
-		notice := tournament.NoticeStatus{Number: protocol.Uint64(number), HasEnded: true}
+		notice := backup.NoticeStatus{Number: protocol.Uint64(number), HasEnded: true}
 		options.Notices = append(options.Notices, notice)
 	}
 	for _, number := range command.Uint64Slice("pending") {
-		options.Notices = append(options.Notices, tournament.NoticeStatus{Number: protocol.Uint64(number)})
+		options.Notices = append(options.Notices, backup.NoticeStatus{Number: protocol.Uint64(number)})
 	}
 	err = loadRestoreFiles(command, &options)
 	return options, err
@@ -230,5 +229,5 @@ func addRestoreNotes(table *cliutil.Table, report *backup.RestoreReport) {
 		table.AddRow("The signers are unchanged, so a majority must start on their old hosts. " +
 			"For new hosts, follow `arbiter init --replace-signers`.")
 	}
-	table.AddRow("Repeat any revocation, denial or pause from another machine that neither the source nor a record has.")
+	table.AddRow("Repeat any revocation, denial or pause from another machine that no record or source has.")
 }

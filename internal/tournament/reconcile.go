@@ -107,7 +107,7 @@ func (m *Machine) replayRecord(record *protocol.BridgeRecord, notices []NoticeSt
 	if m.hasVersion2() {
 		m.appendUnlisted(record.UnlistedReleases)
 		if record.Bridge.Paused && record.Bridge.PausedBy == (protocol.Address{}) {
-			m.bridge.Paused = false // A restore's pause replaces an earlier one.
+			m.bridge = m.bridge.Merge(record.Bridge).PauseForRestore(record.Bridge.Note)
 		}
 		m.bridge = m.bridge.Merge(record.Bridge) // It keeps a pause or a denial that either side has.
 	}

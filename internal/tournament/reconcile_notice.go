@@ -25,7 +25,7 @@ func (e *AmbiguousChangeError) Error() string {
 		"action %d", e.ChangeNumber, e.RevocationNumber)
 }
 
-// maxChangeSpacingMs separates the times of two changes without a recorded one, so that the first can take effect alone.
+// maxChangeSpacingMs separates two changes without a recorded time, so that the first can take effect alone.
 const maxChangeSpacingMs = 64
 
 // replayUntimedActions executes the actions of which only the signed file is known. They follow everything that a

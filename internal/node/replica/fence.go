@@ -62,7 +62,7 @@ func updateFence(options *Options, clusterID protocol.Hash) error {
 	saved := loadFence(options)
 	if slices.Contains(saved.ReplacedClusterIDs, clusterID) {
 		return fmt.Errorf("%w: data_dir belongs to cluster %s, which a restore has replaced according to %s; "+
-			"use the restored data directory, or an empty one", consensus.ErrMisconfigured, clusterID, options.FencePath)
+			"use the restored directory or an empty one", consensus.ErrMisconfigured, clusterID, options.FencePath)
 	}
 	if saved.ClusterID != clusterID {
 		if err := saveFence(options, saved, clusterID); err != nil {

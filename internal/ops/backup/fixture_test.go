@@ -194,7 +194,13 @@ func checkFixture(t *testing.T, path string) {
 	for _, source := range []string{dataDirectory, currentBackup} {
 		t.Run("restore "+source, func(t *testing.T) {
 			f := copyFixture(t, path)
-			h := f.restoreAndStart(t, f.newOptions(source))
+			options := f.newOptions(source)
+			// This record adds nothing. Without one, the restore's own pause would replace the fixture's.
+			options.Records = []protocol.BridgeRecord{{
+				GenesisHash: f.domain.GenesisHash, Releases: []protocol.ReleaseRecord{},
+				Bridge: protocol.BridgeState{Version: 1},
+			}}
+			h := f.restoreAndStart(t, options)
 			require.Equal(t, readJSON[answers](t, f.getPath(answersFile)).clearRestoredFields(),
 				h.readAnswers(t).clearRestoredFields())
 			f.checkContinuation(t, h)

@@ -42,7 +42,7 @@ func ExtendOperatorRecord(d *deployment.Deployment, added protocol.BridgeRecord)
 	}
 	merged, err := mergeRecords(d.Domain, []protocol.BridgeRecord{*saved, added})
 	if err != nil {
-		return fmt.Errorf("%s has another history than the cluster; repeat its revocations and delete it: %w", file, err)
+		return fmt.Errorf("%s differs from the cluster's history; repeat its revocations and delete it: %w", file, err)
 	}
 	slices.SortFunc(merged.RevokedCertificates, protocol.Hash.Cmp)
 	merged.RevokedCertificates = slices.Compact(merged.RevokedCertificates)

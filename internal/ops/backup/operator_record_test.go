@@ -71,7 +71,7 @@ func TestPauseOfARestoreReplacesAnEarlierOne(t *testing.T) {
 	report := requireRestore(t, options)
 	require.NotZero(t, report.Source.Bridge.PausedBy)
 	require.Zero(t, report.Restored.Bridge.PausedBy)
-	require.Contains(t, report.Restored.Bridge.Note, "0 of 1 bridges")
+	require.Contains(t, report.Restored.Bridge.Note, "0 of 1 bridges; earlier: fixture")
 }
 
 func TestKeysCountAsNewForOneRestore(t *testing.T) {
@@ -111,7 +111,8 @@ func TestRestorePausesUnlessEachBridgeHasItsOwnRecord(t *testing.T) {
 func TestTwoPathsOfOneRecordCountOnce(t *testing.T) {
 	directory := t.TempDir()
 	writeJSON(t, directory+"/record.json", protocol.BridgeRecord{})
-	records, err := backup.LoadRecords([]string{directory + "/record.json", directory + "/./record.json"}, protocol.Hash{})
+	paths := []string{directory + "/record.json", directory + "/./record.json"}
+	records, err := backup.LoadRecords(paths, protocol.Hash{})
 	require.NoError(t, err)
 	require.Len(t, records, 1)
 }

@@ -111,7 +111,7 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 	return merged, nil
 }
 
-// Sequences can differ in one history: a bridge keeps the one that it read first if an item is repeated after a restore.
+// Sequences can differ in one history: a bridge keeps the first one if an item is repeated after a restore.
 
 func isSamePayout(a, b protocol.Payout) bool {
 	a.Sequence = b.Sequence
@@ -216,8 +216,7 @@ func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, s
 	}
 	if missingCount := len(unrecorded) - anonymousCount; missingCount > 0 && options.Domain.Vault == nil {
 		note := fmt.Sprintf("restored with the records of %d of %d bridges", len(bridges)-missingCount, len(bridges))
-		record.Bridge.Paused = false // An earlier pause would hide the note.
-		record.Bridge = record.Bridge.Merge(protocol.BridgeState{Paused: true, Note: note})
+		record.Bridge = record.Bridge.PauseForRestore(note)
 	}
 }
 

@@ -17,7 +17,7 @@ func TestRestoreTakesTheLongestListsOfSeveralRecords(t *testing.T) {
 	options := f.newStaleOptions(t)
 	complete := options.Records[0]
 	first, second := complete, complete
-	first.Releases = nil
+	first.Releases = []protocol.ReleaseRecord{}
 	first.Governance = complete.Governance[:1]
 	second.Roots = complete.Roots[:1]
 	second.RevokedCertificates = nil

@@ -19,6 +19,9 @@ import (
 	"arbiter/protocol"
 )
 
+// NoticeStatus is the operator's statement about the notice period of one governance action.
+type NoticeStatus = tournament.NoticeStatus
+
 // RestoreOptions are the inputs of Restore.
 type RestoreOptions struct {
 	Domain *protocol.Domain
@@ -32,7 +35,7 @@ type RestoreOptions struct {
 	// Actions are signed governance actions that the old cluster accepted, in case no record has them.
 	Actions []protocol.Governance
 	// Notices state which changes had taken effect and which freezes had ended, where no record does.
-	Notices []tournament.NoticeStatus
+	Notices []NoticeStatus
 	// Deployment is the directory of init, which holds the operator's record. It is nil if that directory is lost.
 	Deployment *deployment.Deployment
 	// ExtendRecord adds what L1 has. It is required if the genesis has a vault; see NewVaultExtender.

@@ -32,7 +32,8 @@ type source struct {
 	signerChanges []protocol.SignerChange
 	// confirmedRoots were resolved by committed entries.
 	confirmedRoots []protocol.Root
-	// hasTail is set if the state includes entries that may be uncommitted. lastLoggedEpoch is the last that they resolve.
+	// hasTail is set if the state includes entries that may be uncommitted.
+	// lastLoggedEpoch is the last that they resolve.
 	hasTail         bool
 	lastLoggedEpoch protocol.Uint64
 }

@@ -146,6 +146,8 @@ func TestLostForfeitFollowsTheChangeThatAppointedItsTreasury(t *testing.T) {
 }
 
 func TestVaultRestoreRefusesTheKeysOfAnEarlierRestore(t *testing.T) {
-	plan := RestorePlan{NewVoters: []replica.Member{{Signer: protocol.Address{1}}}, UsedSigners: []protocol.Address{{1}}}
+	plan := RestorePlan{
+		NewVoters: []replica.Member{{Signer: protocol.Address{1}}}, UsedSigners: []protocol.Address{{1}},
+	}
 	require.ErrorContains(t, checkOldCertificatesAreVoid(t.Context(), new(modelVault), plan), "an earlier restore")
 }
