@@ -246,11 +246,24 @@ func (n *Incarnation) IsLeader() bool { return n.GetLeaderID() == n.dependencies
 // SubmitCommands proposes commands in the order of the calls. Unless it fails, each command is completed later.
 func (n *Incarnation) SubmitCommands(commands ...Command) error { return n.pending.enqueue(commands) }
 
-// CommitMemberChange returns once the change has been applied or refused.
+// CommitMemberChange returns once the change has been refused, or has been applied and survives a restart. A member
+// replays only the changes that it knows to be committed, and saves its commit index only with a later entry.
 func (n *Incarnation) CommitMemberChange(ctx context.Context, change membership.Change) error {
-	return n.pending.commit(ctx, raftpb.EntryConfChange, func(id RequestID) ([]byte, error) {
+	err := n.pending.commit(ctx, raftpb.EntryConfChange, func(id RequestID) ([]byte, error) {
 		return EncodeMemberChange(MemberChange{id, change})
 	})
+	if err != nil || n.GetState().Members.FindMember(n.dependencies.id) == nil {
+		return err // A removed member can propose nothing. The leader appends an entry by itself.
+	}
+	if n.commitEmptyEntry(ctx) != nil {
+		return errOutcomeUnknown
+	}
+	return nil
+}
+
+func (n *Incarnation) commitEmptyEntry(ctx context.Context) error {
+	encode := func(id RequestID) ([]byte, error) { return encodeEntry(id, nil), nil }
+	return n.pending.commit(ctx, raftpb.EntryNormal, encode)
 }
 
 // GetProposalTimeout returns the time after which the outcome of a proposal counts as unknown.

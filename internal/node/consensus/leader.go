@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -42,6 +43,8 @@ type leadership struct {
 	isClockRunning bool
 	// stamped is the log time in the last appended entry.
 	stamped time.Duration
+	// members is the last membership after which this leader has appended an entry.
+	members *membership.Record
 	// slowSince is the uptime since which the disk has been much slower than another voter's, or 0.
 	slowSince time.Duration
 }
@@ -67,6 +70,7 @@ func (l *leadership) appendLeaderEntries() {
 		l.term = term
 		l.clock = newClock(uptime, committed)
 		l.stamped = committed
+		l.members = cmp.Or(l.members, applied.Members)
 	}
 	if l.isClockRunning {
 		l.clock.advance(uptime, committed)
@@ -83,6 +87,10 @@ func (l *leadership) appendLeaderEntries() {
 		}
 		l.waiting[0] = nil
 		l.waiting = l.waiting[1:]
+	}
+	// The members save their commit index with this entry, and so keep the changed membership across a restart.
+	if l.members != applied.Members && l.appendEntry(&raftpb.Entry{Data: encodeEntry(RequestID{}, nil)}) {
+		l.members = applied.Members
 	}
 	if applied.GetTimeEntryDue == nil {
 		return

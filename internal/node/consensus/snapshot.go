@@ -7,8 +7,6 @@ import (
 	"io"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/consensus/peers"
@@ -29,8 +27,7 @@ var (
 // ExportSnapshot writes the whole state to output.
 func (n *Incarnation) ExportSnapshot(ctx context.Context, request peerapi.SnapshotRequest, output io.Writer) error {
 	if request.NeedsCommit {
-		encode := func(id RequestID) ([]byte, error) { return encodeEntry(id, nil), nil }
-		if err := n.pending.commit(ctx, raftpb.EntryNormal, encode); err != nil {
+		if err := n.commitEmptyEntry(ctx); err != nil {
 			return err
 		}
 		// A lagging follower needs no confirmed state, because it can be the only voter that could confirm it.
