@@ -21,6 +21,9 @@ const (
 	// slowSyncThreshold is the sustained fsync latency that is logged.
 	slowSyncThreshold = 250 * time.Millisecond
 	diskCheckInterval = 100 * time.Millisecond
+	// A slow fsync extends the timeouts for peakHoldFactor times its duration, of which at most maxPeakLatency counts.
+	peakHoldFactor = 10
+	maxPeakLatency = 4 * time.Second
 )
 
 var (
@@ -68,6 +71,21 @@ func isMuchSlower(latency, reference time.Duration) bool {
 	return latency > 4*reference+25*time.Millisecond
 }
 
+// latencyPeak remembers a recent slow fsync, so that a fast one in between does not reset the timeouts.
+type latencyPeak struct{ lastSample, latency, expiresAt time.Duration }
+
+// addSample takes the duration of the last or the running fsync, and returns the peak of those that have ended.
+func (p *latencyPeak) addSample(now, sample time.Duration) time.Duration {
+	if now >= p.expiresAt {
+		p.latency = 0
+	}
+	if ended := min(p.lastSample, maxPeakLatency); sample < p.lastSample && ended >= p.latency/2 {
+		p.latency, p.expiresAt = ended, now+peakHoldFactor*ended
+	}
+	p.lastSample = sample
+	return p.latency
+}
+
 // diskMonitor judges this replica's disk against those of the other voters. It is safe for concurrent use.
 type diskMonitor struct {
 	id        uint64
@@ -79,6 +97,8 @@ type diskMonitor struct {
 	updates stopwatch
 	// syncTimeoutMargin is written by the Raft loop.
 	syncTimeoutMargin atomic.Int64
+	// peak belongs to the Raft loop.
+	peak latencyPeak
 }
 
 // getSyncTimeoutMargin returns the time to add to each timeout that covers writes. It follows the disks that
@@ -89,7 +109,8 @@ func (d *diskMonitor) getSyncTimeoutMargin() time.Duration {
 
 func (d *diskMonitor) updateSyncTimeoutMargin(now time.Duration) {
 	latency := d.getMajorityLatency(now, func(status *peerapi.Status) time.Duration { return status.LastSync })
-	d.syncTimeoutMargin.Store(int64(4 * latency))
+	peak := d.peak.addSample(now, d.getMajorityLatency(now, (*peerapi.Status).GetSyncLatency))
+	d.syncTimeoutMargin.Store(int64(4 * max(latency, peak)))
 }
 
 // getMajorityLatency returns the highest latency in the fastest majority of the reachable voters.

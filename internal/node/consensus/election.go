@@ -43,6 +43,8 @@ type elector struct {
 	campaignAt time.Duration
 	// voteEndsAt is when the current term's vote has failed, apart from the time that the disks take. It can be 0.
 	voteEndsAt time.Duration
+	// syncSeenAt is when isWaitingForDisks last saw a running fsync that a vote needs.
+	syncSeenAt time.Duration
 	// leaderlessTermCount counts the terms that began since this replica last knew a leader, at leaderKnownAt.
 	leaderlessTermCount int
 	leaderKnownAt       time.Duration
@@ -168,11 +170,15 @@ func (e *elector) campaignIfDue() {
 func (e *elector) isWaitingForDisks() bool {
 	now := e.node.now
 	disk := e.disk
-	if disk.syncs.getRunning(now) != 0 {
-		return true
+	getRunning := func(status *peerapi.Status) time.Duration { return status.RunningSync }
+	isSyncing := disk.syncs.getRunning(now) != 0
+	if isSyncing || disk.getMajorityLatency(now, getRunning) != 0 {
+		e.syncSeenAt = now
 	}
 	latency := max(disk.getMajorityLatency(now, (*peerapi.Status).GetSyncLatency), disk.syncs.getLast())
-	return e.voteEndsAt != 0 && now < e.voteEndsAt+2*latency
+	// Once the disks are idle, no answer waits for one, however long the last fsync took.
+	deadline := min(e.voteEndsAt+2*latency, max(e.voteEndsAt, e.syncSeenAt)+e.electionTimeout)
+	return isSyncing || (e.voteEndsAt != 0 && now < deadline)
 }
 
 func (e *elector) postponeCampaign(delay time.Duration) {

@@ -117,7 +117,8 @@ func (l *loop) runIterations(ctx context.Context) {
 
 func (l *loop) step(message *raftpb.Message) {
 	switch kind := message.GetType(); {
-	case l.failure != nil, l.dropsPeerMessages && !raft.IsLocalMsg(kind):
+	case l.failure != nil, l.dropsPeerMessages && !raft.IsLocalMsg(kind) && kind != raftpb.MsgVoteResp:
+		// The log writer releases a candidate's votes when its stall ends, before the next tick notices that.
 		return
 	case l.forks.isFromForkedLeader(message), l.forks.isFalseAck(message, l.highestIndex):
 		return

@@ -1,0 +1,44 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peers"
+)
+
+func newSoleVoterDisk() *diskMonitor {
+	disk := &diskMonitor{id: 1, peers: peers.NewSet(peers.Options{}), publisher: newPublisher()}
+	disk.publisher.publishState(&AppliedState{Members: &membership.Record{VoterIDs: []uint64{disk.id}}})
+	return disk
+}
+
+func TestFastSyncDoesNotResetTheMarginOfARecentSlowOne(t *testing.T) {
+	const start, latency = time.Minute, 3 * time.Second
+	disk := newSoleVoterDisk()
+	disk.syncs.startedAt.Store(int64(start))
+	disk.updateSyncTimeoutMargin(start + latency)
+	require.Zero(t, disk.getSyncTimeoutMargin(), "a running fsync can be a stall")
+	disk.syncs.startedAt.Store(0)
+	disk.updateSyncTimeoutMargin(start + latency)
+	disk.updateSyncTimeoutMargin(start + 2*latency)
+	require.Greater(t, disk.getSyncTimeoutMargin(), latency)
+	disk.updateSyncTimeoutMargin(start + time.Minute)
+	require.Zero(t, disk.getSyncTimeoutMargin())
+}
+
+func TestVoteDoesNotWaitForAStallThatHasEnded(t *testing.T) {
+	const start, stall = time.Minute, 20 * time.Second
+	disk, node := newSoleVoterDisk(), &raftNode{now: start + stall}
+	voter := &elector{node: node, disk: disk, electionTimeout: testElectionTimeout, voteEndsAt: start}
+	disk.syncs.startedAt.Store(int64(start))
+	require.True(t, voter.isWaitingForDisks())
+	disk.syncs.startedAt.Store(0)
+	disk.syncs.last.Store(int64(stall))
+	require.True(t, voter.isWaitingForDisks(), "the released votes are in transit")
+	node.now += testElectionTimeout
+	require.False(t, voter.isWaitingForDisks())
+}
