@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"arbiter/internal/node/storage"
@@ -32,6 +33,8 @@ type supervisor struct {
 	downloadTimeout time.Duration
 	// hasConsultedWitnesses is set once an incarnation of this process has passed consultWitnesses.
 	hasConsultedWitnesses bool
+	// hasSeenIOError is set if an I/O error has ended an incarnation since the last recoverFromIOError succeeded.
+	hasSeenIOError bool
 }
 
 func newSupervisor(d *dependencies) *supervisor {
@@ -193,6 +196,19 @@ func (s *supervisor) runOnce(ctx context.Context) error {
 	if lagging, ok := errors.AsType[*laggingError](cause); ok {
 		return s.catchUp(ctx, lagging)
 	}
+	if errors.Is(cause, syscall.EIO) {
+		return s.recoverFromIOError(ctx, cause)
+	}
+	return cause
+}
+
+// recoverFromIOError replaces the content once I/O errors repeat, as those of a bad sector do. The directory stays
+// trusted, because the cause can be transient and common to a majority.
+func (s *supervisor) recoverFromIOError(ctx context.Context, cause error) error {
+	if s.hasSeenIOError {
+		cause = s.recoverFromMajority(ctx, cause)
+	}
+	s.hasSeenIOError = cause != nil
 	return cause
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -86,4 +87,36 @@ func TestFailedInstallationKeepsThePreviousState(t *testing.T) {
 		require.Equal(t, map[string]string{"key": "value"}, f.readPairs(), name)
 		require.Len(t, f.findFiles(generationPrefix+"*"), 1, name)
 	}
+}
+
+func TestInterruptedInstallationsLeaveOnePartialGeneration(t *testing.T) {
+	f := newFixture(t)
+	f.closeStore()
+	previous := f.findFiles("generation-*")[0]
+	require.NoError(t, f.directory.Clear())
+	crashing := Snapshot{Pairs: func(func(_, _ []byte) bool) { Abort(ErrDamaged) }}
+	f.close()
+	for range 3 {
+		require.Error(t, f.installThrough(&crashingFS{FS: vfs.Default}, crashing))
+	}
+	require.Len(t, f.findFiles("generation-*"), 2)
+	require.DirExists(t, previous)
+}
+
+// crashingFS cannot remove the directories that it has created, like a process that is killed before its cleanup.
+type crashingFS struct {
+	vfs.FS
+	createdPath string
+}
+
+func (f *crashingFS) MkdirAll(path string, mode os.FileMode) error {
+	f.createdPath = path
+	return f.FS.MkdirAll(path, mode)
+}
+
+func (f *crashingFS) RemoveAll(path string) error {
+	if strings.HasPrefix(f.createdPath, path) {
+		return nil
+	}
+	return f.FS.RemoveAll(path)
 }

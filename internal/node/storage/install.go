@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,6 +17,8 @@ import (
 const (
 	generationPrefix = "generation-"
 	divergedName     = "diverged"
+	// partialName is a file in a generation that is still being written.
+	partialName = "partial"
 )
 
 // Initialize fills an empty directory. The result has no marker, so it may be copied until it is first updated.
@@ -96,11 +99,15 @@ func (d *Directory) writeGeneration(snapshot Snapshot, state raftlog.HardState) 
 }
 
 func (d *Directory) fillGeneration(path string, snapshot Snapshot, state raftlog.HardState) error {
-	if current := d.Manifest().Generation; current != "" {
-		// A crash can have left a partial generation.
-		if err := d.removeOthers(generationPrefix, current); err != nil {
-			return err
-		}
+	if err := d.removeUnusedGenerations(); err != nil {
+		return err
+	}
+	if err := d.fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	partialPath := filepath.Join(path, partialName)
+	if err := datadir.WriteSyncedFile(d.fs, partialPath, nil); err != nil {
+		return err
 	}
 	logPath := filepath.Join(path, logDirectoryName)
 	if err := raftlog.Create(d.fs, logPath, snapshot.Position.Index, snapshot.Position.Term, state); err != nil {
@@ -109,12 +116,32 @@ func (d *Directory) fillGeneration(path string, snapshot Snapshot, state raftlog
 	if err := d.writeState(filepath.Join(path, stateDirectoryName), snapshot); err != nil {
 		return err
 	}
+	if err := d.fs.Remove(partialPath); err != nil {
+		return err
+	}
 	for _, parent := range []string{path, d.path, filepath.Dir(d.path)} {
 		if err := datadir.SyncDirectory(d.fs, parent); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeUnusedGenerations deletes what crashes have left. Without a manifest it keeps every complete generation,
+// because one of them can be the previous content.
+func (d *Directory) removeUnusedGenerations() error {
+	if current := d.Manifest().Generation; current != "" {
+		return d.removeOthers(generationPrefix, current)
+	}
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		path := filepath.Join(d.path, name)
+		_, statErr := d.fs.Stat(filepath.Join(path, partialName))
+		if statErr == nil && strings.HasPrefix(name, generationPrefix) {
+			err = errors.Join(err, d.fs.RemoveAll(path))
+		}
+	}
+	return err
 }
 
 func (d *Directory) writeState(path string, snapshot Snapshot) error {

@@ -103,11 +103,11 @@ func (l *Log) LocateData(index uint64) (data Extent, term uint64, err error) {
 	return Extent{found.Segment, found.Offset + entryDataOffset, found.Size - entryDataOffset}, found.term, err
 }
 
-// CountSegmentsAfter returns the number of segments with entries after index, or 0 if the next entry is not stored.
+// CountSegmentsAfter returns the number of segments with uncompacted entries after index.
 func (l *Log) CountSegmentsAfter(index uint64) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	next, err := l.locateLocked(index + 1)
+	next, err := l.locateLocked(max(index, l.baseIndex) + 1)
 	if err != nil {
 		return 0
 	}

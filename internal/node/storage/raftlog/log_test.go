@@ -158,3 +158,15 @@ func TestTrimmedCacheKeepsLaterEntriesAndAllStayReadable(t *testing.T) {
 		require.Equal(t, entrySize, bytes.Count(entries[index].GetData(), []byte{byte(index)}))
 	}
 }
+
+// The count bounds the log that is kept for a peer, also for one that is behind the first entry.
+func TestSegmentsAreCountedAfterACompactedIndex(t *testing.T) {
+	fs, log := newMemoryLog(t)
+	for index := range uint64(5) {
+		log.Stage(HardState{Term: 1}, []*raftpb.Entry{newEntry(index+1, 1, nil)})
+		require.NoError(t, log.Sync())
+		log = reopenLog(t, fs)
+	}
+	require.NoError(t, log.Compact(2, 1))
+	require.EqualValues(t, 3, log.CountSegmentsAfter(1))
+}
