@@ -122,7 +122,8 @@ type dependencies struct {
 	publisher *publisher
 	disk      *diskMonitor
 	metrics   *Metrics
-	// nonVotingIDs holds the ID of each peer that has presented the certificate of a non-voting replica.
+	// nonVotingIDs maps the ID of a peer to the last certificate of a non-voting replica that it has presented, until
+	// that is revoked and the peer presents a voter's.
 	nonVotingIDs sync.Map
 }
 

@@ -29,15 +29,15 @@ type peerService struct {
 // CheckCertificate refuses a TLS certificate that the cluster has revoked. It runs before any other use of a
 // connection, in either direction.
 func (h *Host) CheckCertificate(certificate *x509.Certificate) error {
-	if pki.IsNonVoting(certificate) {
-		h.dependencies.nonVotingIDs.LoadOrStore(membership.ComputeID(pki.GetName(certificate)), struct{}{})
-	}
 	revoked := h.dependencies.options.GetRevokedCertificates()
-	if len(revoked) == 0 {
-		return nil
-	}
 	if err := pki.CheckNotRevoked(certificate, revoked); err != nil {
 		return protocol.Errorf(protocol.ReasonUnauthorized, "%v", err)
+	}
+	id, nonVotingIDs := membership.ComputeID(pki.GetName(certificate)), &h.dependencies.nonVotingIDs
+	if pki.IsNonVoting(certificate) {
+		nonVotingIDs.Store(id, certificate)
+	} else if last, ok := nonVotingIDs.Load(id); ok && pki.CheckNotRevoked(last.(*x509.Certificate), revoked) != nil {
+		nonVotingIDs.CompareAndDelete(id, last)
 	}
 	return nil
 }
@@ -152,6 +152,8 @@ func (s *peerService) receiveMessages(
 ) error {
 	router := current.router
 	callerID := membership.ComputeID(name)
+	// A stream that a non-voting replica has opened stays filtered when its name passes to a voter.
+	_, hasNonVotingCertificate := s.dependencies.nonVotingIDs.Load(callerID)
 	if request.IsControl {
 		defer router.inbox.push(func(l *loop) { l.elector.forgetLeader(callerID) })
 	}
@@ -169,7 +171,7 @@ func (s *peerService) receiveMessages(
 			return protocol.Errorf(protocol.ReasonUnauthorized, "%q sent %v with sender %x", name, kind,
 				message.GetFrom())
 		}
-		if s.dependencies.isNonVoting(callerID) {
+		if hasNonVotingCertificate || s.dependencies.isNonVoting(callerID) {
 			if err := s.nonVoters.admitMessage(stream.GetContext(), callerID, current.view, message); err != nil {
 				return protocol.Errorf(protocol.ReasonUnauthorized, "%q: %v", name, err)
 			}

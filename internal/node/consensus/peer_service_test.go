@@ -1,0 +1,37 @@
+package consensus
+
+import (
+	"crypto/x509"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
+)
+
+func TestNameIsNonVotingUntilItsCertificateIsRevoked(t *testing.T) {
+	const name = "member"
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	loadCertificate := func(files pki.Files, err error) *x509.Certificate {
+		require.NoError(t, err)
+		certificate, err := pki.LoadCertificate(string(files.Cert))
+		require.NoError(t, err)
+		return certificate
+	}
+	nonVoting := loadCertificate(authority.IssueNonVoting(t.TempDir(), name))
+	voting := loadCertificate(authority.Issue(t.TempDir(), name, pki.RoleReplica))
+	var revoked []protocol.Hash
+	options := Options{GetRevokedCertificates: func() []protocol.Hash { return revoked }}
+	host := &Host{dependencies: &dependencies{options: options, publisher: newPublisher()}}
+	require.NoError(t, host.CheckCertificate(nonVoting))
+	require.NoError(t, host.CheckCertificate(voting))
+	require.True(t, host.IsNonVoting(membership.ComputeID(name)))
+
+	revoked = append(revoked, pki.GetSerial(nonVoting))
+	require.NoError(t, host.CheckCertificate(voting))
+	require.Error(t, host.CheckCertificate(nonVoting))
+	require.False(t, host.IsNonVoting(membership.ComputeID(name)))
+}
