@@ -117,8 +117,7 @@ func (l *loop) runIterations(ctx context.Context) {
 
 func (l *loop) step(message *raftpb.Message) {
 	switch kind := message.GetType(); {
-	case l.failure != nil, l.dropsPeerMessages && !raft.IsLocalMsg(kind) && kind != raftpb.MsgVoteResp:
-		// The log writer releases a candidate's votes when its stall ends, before the next tick notices that.
+	case l.failure != nil, l.dropsPeerMessages && !l.isReleasedBySync(message):
 		return
 	case l.forks.isFromForkedLeader(message), l.forks.isFalseAck(message, l.highestIndex):
 		return
@@ -153,6 +152,13 @@ func (l *loop) step(message *raftpb.Message) {
 	}
 	// Step fails only for a response from a removed member.
 	_ = l.node.raw.Step(message)
+}
+
+// isReleasedBySync reports whether the message has waited for this replica's disk. It is never sent again, and arrives
+// when a stall ends, before the next tick notices that.
+func (l *loop) isReleasedBySync(message *raftpb.Message) bool {
+	kind := message.GetType()
+	return raft.IsLocalMsg(kind) || kind == raftpb.MsgVoteResp || message.GetFrom() == l.node.id
 }
 
 func (l *loop) tick() {
