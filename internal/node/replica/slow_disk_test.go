@@ -15,11 +15,21 @@ import (
 	"arbiter/protocol"
 )
 
+// newDefaultTimeoutCluster starts three replicas with the shipped election timeout, which slow fsyncs exceed.
+func newDefaultTimeoutCluster(t *testing.T) *testCluster {
+	cluster := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
+	for _, n := range cluster.nodes {
+		n.settings.ElectionTimeout = DefaultElectionTimeout
+	}
+	cluster.startNodes()
+	return cluster
+}
+
 func TestElectionFinishesWithASlowVoter(t *testing.T) {
 	t.Parallel()
 	for _, latency := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond} {
 		t.Run(latency.String(), func(t *testing.T) {
-			cluster := newTestCluster(t, 3)
+			cluster := newDefaultTimeoutCluster(t)
 			leader, others := cluster.findLeader()
 			term := leader.GetStatus().Term
 			others[0].disk.SetConditions(faultfs.Conditions{SyncLatency: latency})
@@ -31,7 +41,7 @@ func TestElectionFinishesWithASlowVoter(t *testing.T) {
 }
 
 func TestSlowLeaderHandsOver(t *testing.T) {
-	cluster := newTestCluster(t, 3)
+	cluster := newDefaultTimeoutCluster(t)
 	slow, others := cluster.findLeader()
 	others[0].startDispute()
 	slow.disk.SetConditions(faultfs.Conditions{SyncLatency: 700 * time.Millisecond})
@@ -43,7 +53,7 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 
 // Arbiter time stops MaxTimeLead after the stall begins, so the transfer must not wait for StallTimeout.
 func TestStalledLeaderHandsOverBeforeTheStallTimeout(t *testing.T) {
-	cluster := newTestCluster(t, 3)
+	cluster := newDefaultTimeoutCluster(t)
 	cluster.nodes[0].startDispute()
 	stalled, others := cluster.findLeader()
 	stalled.disk.SetConditions(faultfs.Conditions{Stalled: true})
@@ -55,7 +65,7 @@ func TestStalledLeaderHandsOverBeforeTheStallTimeout(t *testing.T) {
 }
 
 func TestClusterCommitsWhileEveryDiskExceedsTheStallTimeout(t *testing.T) {
-	cluster := newTestCluster(t, 3)
+	cluster := newDefaultTimeoutCluster(t)
 	for _, n := range cluster.nodes {
 		n.disk.SetConditions(faultfs.Conditions{SyncLatency: consensus.StallTimeout + 700*time.Millisecond})
 	}
@@ -102,7 +112,7 @@ func TestFullDiskIsLogged(t *testing.T) {
 
 // The follower drops its messages for three times as long as the leader retains its log for an unreachable one.
 func TestFollowerWhoseDiskStalledNeedsNoSnapshot(t *testing.T) {
-	cluster := newTestCluster(t, 3)
+	cluster := newDefaultTimeoutCluster(t)
 	leader, others := cluster.findLeader()
 	stalled := others[0]
 	stalled.commit(cluster.newDeposit())
