@@ -1,0 +1,12 @@
+# The log that is kept for a peer had no bound
+
+**Found.** A model that tested replication found it as a lead: a follower compacted nothing for a peer that could not
+use its log.
+
+**Cause.** `CountSegmentsAfter` returned 0 once the needed entry was compacted, so the limit of 4 GiB never applied.
+
+**Fix.** It counts from the first stored entry in that case.
+
+**Test.** `TestSegmentsAreCountedAfterACompactedIndex` fails without the fix. No run wrote 4 GiB.
+
+**Cost.** None.
