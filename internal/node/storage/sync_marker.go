@@ -66,7 +66,8 @@ func (m *SyncMarker) checkFile(path string) error {
 	case birthTimeNs != expectedBirthTimeNs:
 		return ErrCopied
 	case !m.log.HasReached(segment, size):
-		return fmt.Errorf("%w: the log ends before byte %d of segment %d, which was synced", ErrDamaged, size, segment)
+		return fmt.Errorf("%w, or has %w: the log ends before byte %d of segment %d, which was synced",
+			ErrCopied, ErrDamaged, size, segment)
 	}
 	return nil
 }
