@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -55,7 +56,7 @@ type reexecution struct {
 // Prove implements ProofSystem. The cost counts from when the witness is complete, as a real prover's would.
 func (r *reexecution) Prove(ctx context.Context, assignment Assignment) (Transition, error) {
 	request := witness.Request{
-		Epoch: assignment.Epoch, Segment: assignment.Segment,
+		Epoch: assignment.Epoch, Segment: assignment.Segment, InputsRoot: assignment.InputsRoot,
 		IsBeforeSeal: assignment.IsBeforeSeal, IsBackground: assignment.IsBackground,
 		AddWork: func(size int) { assignment.ReportWork(StageFetching, size) },
 	}
@@ -81,7 +82,13 @@ func (r *reexecution) Prove(ctx context.Context, assignment Assignment) (Transit
 	return Transition{}, status.Error(code, errors.Join(errs...).Error())
 }
 
-func (r *reexecution) executeWitness(ctx context.Context, job Job, candidate *chain.Witness) (Transition, error) {
+func (r *reexecution) executeWitness(ctx context.Context, job Job, candidate *chain.Witness) (_ Transition, err error) {
+	// go-ethereum's trie asserts its invariants with panics, and it reads the nodes before their root is verified.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("malformed witness: %v", cause)
+		}
+	}()
 	if job.IsBeforeSeal {
 		inputsHash := candidate.HashInputs(r.genesis.SegmentEndBlock(job.Epoch, job.Segment))
 		postRoot, err := candidate.ExecuteWithoutSeal(ctx, r.genesis, job.Epoch, job.Segment, job.PreRoot)

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/nodetest"
@@ -244,4 +245,18 @@ func TestPrefetchReturnsToTheFirstNode(t *testing.T) {
 			require.ElementsMatch(t, expectedPaths, slices.Collect(maps.Keys(maps.Collect(secondNodePaths.Range))))
 		})
 	}
+}
+
+func TestMalformedTrieNodeUnderAJobsPreRootIsRefused(t *testing.T) {
+	f := newFixture(t)
+	witness := f.node.GetWitness(t, f.seal.Epoch, 1)
+	witness.Nodes = [][]byte{[]byte("not a trie node")}
+	witness.Parent.AccountsRoot = crypto.Keccak256Hash(witness.Nodes[0])
+	body, err := witness.EncodePrefix()
+	require.NoError(t, err)
+	f.config.RollupURL = startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = writer.Write(slices.Concat(body, witness.Ledger))
+	})
+	_, err = f.startExecutor(t).client.Prove(t.Context(), f.newJob(1))
+	require.ErrorIs(t, err, ErrRefused)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 // idleTimeout is the time after which a node that has not answered counts as failed. The request continues.
 const idleTimeout = 5 * time.Second
 
+const maxAvailabilitySize = 64 << 10
+
 // node is one rollup node, and the result of its last poll.
 type node struct {
 	downloader *downloader
@@ -25,6 +28,11 @@ type node struct {
 type pollResult struct {
 	availability chain.Availability
 	err          error
+}
+
+func (n *node) mayAnswer() bool {
+	err := n.lastPoll.Load().err
+	return err == nil || errors.Is(err, service.ErrStarting)
 }
 
 func (n *node) pollAvailability(ctx context.Context, genesisHash protocol.Hash) {
@@ -45,7 +53,7 @@ func (n *node) pollAvailability(ctx context.Context, genesisHash protocol.Hash) 
 
 func (n *node) readAvailability(ctx context.Context, genesisHash protocol.Hash) (chain.Availability, error) {
 	var availability chain.Availability
-	data, err := n.downloader.download(ctx, chain.AvailabilityPath, func(int) {})
+	data, err := n.downloader.download(ctx, object{chain.AvailabilityPath, maxAvailabilitySize}, func(int, int) {})
 	if err != nil {
 		return availability, err
 	}
@@ -72,17 +80,33 @@ func (s *Source) CheckReadiness() error {
 	return fmt.Errorf("no rollup node is usable: %w", errors.Join(errs...))
 }
 
-// getAvailability returns the highest value of each field that a node reports, so that a node which is behind the
-// chain or cut off from the arbiter has no effect. The arbiter's own resolved epoch overrules the nodes'.
-func (s *Source) getAvailability() (highest chain.Availability) {
+// getAvailability returns what to prefetch. Among three nodes, one that lags or lies has no effect on the range.
+// The arbiter's own resolved epoch overrules the nodes'. WitnessSize only enables the prefetch, and is the highest.
+func (s *Source) getAvailability() chain.Availability {
+	availability := chain.Availability{
+		HeadBlock:     s.getMedian(func(a chain.Availability) protocol.Uint64 { return a.HeadBlock }),
+		ResolvedEpoch: s.getMedian(func(a chain.Availability) protocol.Uint64 { return a.ResolvedEpoch }),
+	}
 	for _, n := range s.nodes {
-		reported := n.lastPoll.Load().availability
-		highest.HeadBlock = max(highest.HeadBlock, reported.HeadBlock)
-		highest.ResolvedEpoch = max(highest.ResolvedEpoch, reported.ResolvedEpoch)
-		highest.WitnessSize = max(highest.WitnessSize, reported.WitnessSize)
+		availability.WitnessSize = max(availability.WitnessSize, n.lastPoll.Load().availability.WitnessSize)
 	}
 	if settlement := *s.settlement.Load(); len(settlement) > 0 {
-		highest.ResolvedEpoch = settlement[0].Epoch
+		availability.ResolvedEpoch = settlement[0].Epoch
 	}
-	return highest
+	return availability
+}
+
+// getMedian returns the upper median of a field among the nodes that answer, or 0 if none does.
+func (s *Source) getMedian(getField func(chain.Availability) protocol.Uint64) protocol.Uint64 {
+	var values []protocol.Uint64
+	for _, n := range s.nodes {
+		if poll := n.lastPoll.Load(); poll.err == nil {
+			values = append(values, getField(poll.availability))
+		}
+	}
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
 }

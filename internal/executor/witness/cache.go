@@ -55,6 +55,9 @@ type epochCache struct {
 func newEpochCache(
 	directory string, epoch protocol.Uint64, segmentCount int, ledger chain.Ledger,
 ) (*epochCache, error) {
+	if err := ledger.CheckSize(); err != nil {
+		return nil, fmt.Errorf("%w for epoch %d: %w", errWrongCache, epoch, err)
+	}
 	file, err := os.CreateTemp(directory, "epoch-")
 	if err != nil {
 		return nil, err

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"arbiter/internal/rollup/chain"
 	"arbiter/internal/wire/redact"
 	"arbiter/internal/wire/retry"
 )
@@ -37,6 +36,13 @@ type downloader struct {
 	preferred atomic.Int64
 }
 
+// object is an immutable resource of the rollup nodes.
+type object struct {
+	path string
+	// maxSize limits the memory that a node's response can occupy.
+	maxSize int
+}
+
 // reply is an open response of the node at index.
 type reply struct {
 	index    int
@@ -45,18 +51,18 @@ type reply struct {
 }
 
 // download returns the object at path. It keeps the received bytes when a node fails or stalls, so it ends with an
-// error only if no node supplies a further byte. addWork receives the size of each read.
-func (d *downloader) download(ctx context.Context, path string, addWork func(int)) ([]byte, error) {
+// error only if no node supplies a further byte. observe receives the index in urls and the size of each read.
+func (d *downloader) download(ctx context.Context, target object, observe func(urlIndex, size int)) ([]byte, error) {
 	var data []byte
 	stallTimeout := minStallTimeout
 	failureCount := 0
 	for {
 		offset := len(data)
-		opened, err := d.openAny(ctx, path, offset)
+		opened, err := d.openAny(ctx, target.path, offset)
 		if err != nil {
 			return nil, err
 		}
-		data, err = readBody(opened, data, stallTimeout, addWork)
+		data, err = readBody(opened, data, target.maxSize, stallTimeout, func(size int) { observe(opened.index, size) })
 		if err == nil {
 			return data, nil
 		}
@@ -145,7 +151,7 @@ func (d *downloader) openResponse(ctx context.Context, baseURL, path string, off
 }
 
 // readBody appends the rest of the object to data and closes the reply. It returns the extended data also on an error.
-func readBody(opened reply, data []byte, stallTimeout time.Duration, addWork func(int)) ([]byte, error) {
+func readBody(opened reply, data []byte, maxSize int, stallTimeout time.Duration, addWork func(int)) ([]byte, error) {
 	defer opened.close()
 	timer := time.AfterFunc(stallTimeout, func() { opened.cancel(errStalled) })
 	defer timer.Stop()
@@ -158,7 +164,7 @@ func readBody(opened reply, data []byte, stallTimeout time.Duration, addWork fun
 			return data, err
 		}
 	}
-	sizeLimit := int64(chain.MaxWitnessSize - len(data))
+	sizeLimit := int64(maxSize - len(data))
 	if remainingSize > sizeLimit {
 		return data, fmt.Errorf("Content-Length is %d, limit %d", response.ContentLength, sizeLimit)
 	}

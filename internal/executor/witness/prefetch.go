@@ -17,7 +17,7 @@ const (
 	// maxWrongCacheDelay limits the repeated downloads if no node has the correct data.
 	maxWrongCacheDelay = time.Minute
 	// A request waits for the prefetch if that lacks at most maxAwaitedSegments, which are smaller than one witness,
-	// and has received data within prefetchIdleTimeout.
+	// and is neither idle for prefetchIdleTimeout nor that far behind expectedBytesPerSecond.
 	maxAwaitedSegments  = 3
 	prefetchIdleTimeout = 800 * time.Millisecond
 	// maxCatchUpDelay is about the time that a full-size segment takes from another host.
@@ -74,7 +74,7 @@ func (s *Source) prefetchNext(ctx context.Context) (hasAdvanced bool, err error)
 		case cache.countSegments() == domain.SegmentCount() && cache.segmentHashes.Load() != nil:
 			continue
 		case cache.countSegments() == domain.SegmentCount():
-			_, err = s.loadSegmentHashes(ctx, cache)
+			err = s.loadSegmentHashes(ctx, cache)
 		case domain.SegmentEndBlock(epoch, protocol.Uint64(cache.countSegments())) > availability.HeadBlock:
 			return false, nil
 		default:
@@ -88,7 +88,8 @@ func (s *Source) prefetchNext(ctx context.Context) (hasAdvanced bool, err error)
 func (s *Source) startEpoch(ctx context.Context, epoch protocol.Uint64) error {
 	s.resetPreferredNode()
 	s.waitForPreferredNode(ctx, s.options.Domain.EpochEndBlock(epoch-1))
-	ledger, err := s.downloader.download(ctx, chain.FormatLedgerPath(epoch), func(int) {})
+	target := object{chain.FormatLedgerPath(epoch), chain.MaxAccounts * chain.AccountSize}
+	ledger, err := s.newRace(target, true, func(int) {}).downloadNext(ctx)
 	if err != nil {
 		return err
 	}
@@ -103,12 +104,28 @@ func (s *Source) startEpoch(ctx context.Context, epoch protocol.Uint64) error {
 func (s *Source) extendEpoch(ctx context.Context, cache *epochCache) error {
 	segment := protocol.Uint64(cache.countSegments())
 	s.waitForPreferredNode(ctx, s.options.Domain.SegmentEndBlock(cache.epoch, segment))
-	path := chain.FormatSegmentPath(cache.epoch, segment)
-	encoding, err := s.downloader.download(ctx, path, func(size int) { s.prefetchedSize.Add(int64(size)) })
+	target := object{chain.FormatSegmentPath(cache.epoch, segment), chain.MaxWitnessSize}
+	encoding, err := s.newRace(target, true, func(size int) { s.prefetchedSize.Add(int64(size)) }).downloadNext(ctx)
+	if err == nil {
+		err = s.checkValueCount(encoding)
+	}
 	if err != nil {
 		return err
 	}
 	return cache.appendSegment(encoding)
+}
+
+func (s *Source) loadSegmentHashes(ctx context.Context, cache *epochCache) error {
+	target := s.describeSegmentHashes(cache.epoch)
+	data, err := s.newRace(target, true, func(int) {}).downloadNext(ctx)
+	if err != nil {
+		return err
+	}
+	hashes, err := decodeSegmentHashes(target, data)
+	if err == nil {
+		cache.segmentHashes.CompareAndSwap(nil, &hashes) // A job may have stored hashes that match the seal.
+	}
+	return err
 }
 
 // waitForPreferredNode waits up to maxCatchUpDelay for a node that is less than one segment before block. Otherwise
@@ -127,15 +144,16 @@ func (s *Source) waitForPreferredNode(ctx context.Context, block protocol.Uint64
 	}
 }
 
-// waitForPrefetch returns once a segment that is about to be cached is cached, or the prefetch has stopped.
+// waitForPrefetch returns once a segment that is about to be cached is cached, or the prefetch is too slow.
 func (s *Source) waitForPrefetch(ctx context.Context, request Request) {
 	stored, isStarted := s.epochs.Load(request.Epoch)
 	if !isStarted {
 		return
 	}
-	lastSize := s.prefetchedSize.Load()
-	progressTime := time.Now()
-	for time.Since(progressTime) < prefetchIdleTimeout {
+	startSize, startTime := s.prefetchedSize.Load(), time.Now()
+	lastSize, progressTime := startSize, startTime
+	for time.Since(progressTime) < prefetchIdleTimeout &&
+		time.Since(startTime) < prefetchIdleTimeout+s.estimateTransferTime(lastSize-startSize) {
 		missingCount := int(request.Segment) + 1 - stored.(*epochCache).countSegments()
 		if missingCount <= 0 || missingCount > maxAwaitedSegments || !service.Sleep(ctx, pollInterval/10) {
 			return

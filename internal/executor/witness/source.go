@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,6 +20,9 @@ import (
 	"arbiter/internal/wire/httpconn"
 	"arbiter/protocol"
 )
+
+// sealedHashesTimeout ends the wait for a node's segment hashes while no other node has them.
+const sealedHashesTimeout = 30 * time.Second
 
 // Options configures a Source.
 type Options struct {
@@ -37,6 +41,8 @@ type Options struct {
 // Request names the witness of one job.
 type Request struct {
 	Epoch, Segment protocol.Uint64
+	// InputsRoot is the epoch's seal, unless IsBeforeSeal is set.
+	InputsRoot protocol.Hash
 	// IsBeforeSeal omits the segment hashes, which exist only once the epoch is complete.
 	IsBeforeSeal bool
 	// IsBackground limits the request to the bandwidth that other requests leave.
@@ -61,6 +67,8 @@ type Source struct {
 	prefetchedSize atomic.Int64
 	// wrongCacheCount counts the caches that failed their verification. The goroutine of prefetchEpochs owns it.
 	wrongCacheCount int64
+	// lastHedge is the last transfer that reserveHedge has admitted.
+	lastHedge atomic.Pointer[transfer]
 	// lastSealed is the last result of GetSealedHashes.
 	lastSealed atomic.Pointer[sealedHashes]
 	// settlement is the last result of readSettlement.
@@ -123,14 +131,15 @@ func (s *Source) ListWitnesses(ctx context.Context, request Request) iter.Seq2[*
 		if !errors.Is(err, errNotCached) && !yield(cached, err) {
 			return
 		}
-		downloaded, err := s.downloadWitness(ctx, s.downloader, request)
-		if !yield(downloaded, err) || len(s.options.URLs) == 1 {
-			return
-		}
-		for _, n := range s.nodes {
-			pollErr := n.lastPoll.Load().err
-			mayAnswer := pollErr == nil || errors.Is(pollErr, service.ErrStarting)
-			if mayAnswer && !yield(s.downloadWitness(ctx, n.downloader, request)) {
+		target := object{chain.FormatWitnessPath(request.Epoch, request.Segment), chain.MaxWitnessSize}
+		downloads := s.newRace(target, request.IsBackground, request.AddWork)
+		for {
+			data, err := s.downloadWitness(ctx, downloads)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(s.decodeWitness(data)) {
 				return
 			}
 		}
@@ -147,32 +156,42 @@ func (s *Source) readCache(ctx context.Context, request Request) (*chain.Witness
 	if err != nil || request.IsBeforeSeal {
 		return witness, err
 	}
-	witness.SegmentHashes, err = s.loadSegmentHashes(ctx, cache)
-	return witness, err
-}
-
-func (s *Source) loadSegmentHashes(ctx context.Context, cache *epochCache) ([]protocol.Hash, error) {
 	if cache.segmentHashes.Load() == nil {
-		hashes, err := s.downloadSegmentHashes(ctx, s.downloader, cache.epoch)
+		// The request holds a slot, and a downloaded witness has the hashes too.
+		ctx, cancel := context.WithTimeout(ctx, overdueDelay)
+		defer cancel()
+		hashes, err := s.GetSealedHashes(ctx, protocol.Seal{Epoch: request.Epoch, InputsRoot: request.InputsRoot})
 		if err != nil {
 			return nil, err
 		}
 		cache.segmentHashes.Store(&hashes)
 	}
-	return *cache.segmentHashes.Load(), nil
+	witness.SegmentHashes = *cache.segmentHashes.Load()
+	return witness, nil
 }
 
-func (s *Source) downloadSegmentHashes(
-	ctx context.Context, nodes *downloader, epoch protocol.Uint64,
-) ([]protocol.Hash, error) {
-	data, err := nodes.download(ctx, chain.FormatSegmentHashesPath(epoch), func(int) {})
-	if err != nil {
-		return nil, err
-	}
-	if len(data) != s.options.Domain.SegmentCount()*len(protocol.Hash{}) {
+func (s *Source) describeSegmentHashes(epoch protocol.Uint64) object {
+	return object{chain.FormatSegmentHashesPath(epoch), s.options.Domain.SegmentCount() * len(protocol.Hash{})}
+}
+
+func decodeSegmentHashes(target object, data []byte) ([]protocol.Hash, error) {
+	if len(data) != target.maxSize {
 		return nil, errors.New("the rollup node's segment hashes have the wrong size")
 	}
 	return protocol.BytesToHashes(data), nil
+}
+
+func (s *Source) downloadSealedHashes(ctx context.Context, n *node, seal protocol.Seal) ([]protocol.Hash, error) {
+	target := s.describeSegmentHashes(seal.Epoch)
+	data, err := n.downloader.download(ctx, target, func(int, int) {})
+	if err != nil {
+		return nil, err
+	}
+	hashes, err := decodeSegmentHashes(target, data)
+	if err == nil && chain.ComputeInputsRoot(hashes) != seal.InputsRoot {
+		return nil, n.downloader.describeError(0, chain.ErrInputsMismatch)
+	}
+	return hashes, err
 }
 
 // sealedHashes are segment hashes that have been checked against a seal.
@@ -182,24 +201,28 @@ type sealedHashes struct {
 }
 
 // GetSealedHashes returns the segment hashes to which a seal commits. They are small, so it asks all nodes at once.
+// It fails once each node has failed, and until then repeats the failed requests.
 func (s *Source) GetSealedHashes(ctx context.Context, seal protocol.Seal) ([]protocol.Hash, error) {
 	if last := s.lastSealed.Load(); last != nil && last.seal == seal {
 		return last.hashes, nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, sealedHashesTimeout)
 	defer cancel()
 	var found atomic.Pointer[sealedHashes]
-	results := make(chan error, len(s.nodes))
+	results := make(chan error, 2*len(s.nodes))
 	for _, n := range s.nodes {
 		go func() {
-			hashes, err := s.downloadSegmentHashes(ctx, n.downloader, seal.Epoch)
-			if err == nil && chain.ComputeInputsRoot(hashes) != seal.InputsRoot {
-				err = n.downloader.describeError(0, chain.ErrInputsMismatch)
+			hashes, err := s.downloadSealedHashes(ctx, n, seal)
+			if err != nil {
+				results <- err
+			}
+			for err != nil && service.Sleep(ctx, nodeRetryInterval) {
+				hashes, err = s.downloadSealedHashes(ctx, n, seal)
 			}
 			if err == nil {
 				found.Store(&sealedHashes{seal: seal, hashes: hashes})
+				results <- nil
 			}
-			results <- err
 		}()
 	}
 	var errs []error
@@ -214,8 +237,8 @@ func (s *Source) GetSealedHashes(ctx context.Context, seal protocol.Seal) ([]pro
 	return nil, fmt.Errorf("segment hashes of epoch %d: %w", seal.Epoch, errors.Join(errs...))
 }
 
-func (s *Source) downloadWitness(ctx context.Context, nodes *downloader, request Request) (*chain.Witness, error) {
-	if request.IsBackground {
+func (s *Source) downloadWitness(ctx context.Context, downloads *race) ([]byte, error) {
+	if downloads.isBackground {
 		if err := s.backgroundSlot.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
@@ -225,11 +248,7 @@ func (s *Source) downloadWitness(ctx context.Context, nodes *downloader, request
 		s.urgentCount.Add(1)
 		defer s.urgentCount.Add(-1)
 	}
-	data, err := nodes.download(ctx, chain.FormatWitnessPath(request.Epoch, request.Segment), request.AddWork)
-	if err != nil {
-		return nil, err
-	}
-	return chain.DecodeWitness(data)
+	return downloads.downloadNext(ctx)
 }
 
 // waitForUrgentDownloads precedes every other download. One that has started is not paused, because it occupies

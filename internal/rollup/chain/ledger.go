@@ -1,6 +1,9 @@
 package chain
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"fmt"
+)
 
 const (
 	// AccountSize is the size of a ledger account: a balance and a nonce, each a little-endian uint64.
@@ -27,6 +30,14 @@ func NewLedger(accountCount int) Ledger {
 		binary.LittleEndian.PutUint64(ledger[index*AccountSize:], initialBalance)
 	}
 	return ledger
+}
+
+// CheckSize returns an error unless the ledger consists of whole accounts, which its other methods require.
+func (l Ledger) CheckSize() error {
+	if len(l) == 0 || len(l)%AccountSize != 0 {
+		return fmt.Errorf("ledger has %d bytes, expected a positive multiple of %d", len(l), AccountSize)
+	}
+	return nil
 }
 
 // Append adds one transfer.

@@ -65,8 +65,8 @@ func OpenState(load NodeLoader, head *Block, ledger Ledger) (*State, error) {
 }
 
 func newState(nodes *nodeStore, head *Block, ledger Ledger) (*State, error) {
-	if len(ledger) == 0 || len(ledger)%AccountSize != 0 {
-		return nil, fmt.Errorf("ledger has %d bytes, expected a positive multiple of %d", len(ledger), AccountSize)
+	if err := ledger.CheckSize(); err != nil {
+		return nil, err
 	}
 	state := &State{ledger: newMerkleTree(ledger), nodes: nodes}
 	if err := state.setAccountsRoot(head.AccountsRoot); err != nil {

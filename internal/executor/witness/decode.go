@@ -1,0 +1,48 @@
+package witness
+
+import (
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"arbiter/internal/rollup/chain"
+)
+
+const (
+	// maxValuesPerBlock is several times the number of transactions and trie nodes that a full block can need.
+	maxValuesPerBlock = 1 << 14
+	// witnessListDepth counts the nested lists of variable length: the witness, its bodies, a body, its transactions.
+	witnessListDepth = 4
+)
+
+func (s *Source) decodeWitness(data []byte) (*chain.Witness, error) {
+	if err := s.checkValueCount(data); err != nil {
+		return nil, err
+	}
+	return chain.DecodeWitness(data)
+}
+
+// checkValueCount precedes the decoding of a node's data, in which an RLP value of one byte takes tens of bytes.
+func (s *Source) checkValueCount(data []byte) error {
+	limit := int(s.options.Domain.BlocksPerSegment)*maxValuesPerBlock + s.options.Domain.SegmentCount()
+	if content, _, err := rlp.SplitList(data); err == nil && countValues(content, witnessListDepth, limit) > limit {
+		return fmt.Errorf("malformed witness: it has more than %d RLP values", limit)
+	}
+	return nil
+}
+
+// countValues counts the values in a list's content, to the given depth. It stops above limit or at invalid RLP.
+func countValues(content []byte, depth, limit int) (count int) {
+	for depth > 0 && count <= limit {
+		kind, inner, rest, err := rlp.Split(content)
+		if err != nil {
+			break
+		}
+		count++
+		if kind == rlp.List {
+			count += countValues(inner, depth-1, limit-count)
+		}
+		content = rest
+	}
+	return count
+}
