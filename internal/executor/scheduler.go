@@ -90,7 +90,7 @@ func (s *scheduler) nextSequence() uint64 {
 
 func (s *scheduler) assignSlots() {
 	defer s.pauseJobsBeforeSeal()
-	for next := s.selectQueued(); next != nil && s.slotCount > 0; next = s.selectQueued() {
+	for next, owner := s.selectQueued(); next != nil && s.slotCount > 0; next, owner = s.selectQueued() {
 		if len(s.running) == s.slotCount {
 			// Among the tasks of the lowest priority, the newest loses the least work.
 			preempted := slices.MinFunc(s.running, func(a, b *task) int {
@@ -102,7 +102,7 @@ func (s *scheduler) assignSlots() {
 			}
 			s.releaseSlot(preempted)
 		}
-		s.startAttempt(next)
+		s.startAttempt(next, owner)
 	}
 }
 
@@ -116,29 +116,31 @@ func (s *scheduler) pauseJobsBeforeSeal() {
 	}
 }
 
-// selectQueued returns the queued task that gets the next slot, or nil.
-func (s *scheduler) selectQueued() *task {
+// selectQueued returns the queued task that gets the next slot, or nil, and the caller whose turn it is. A task is in
+// the queue of each of its callers, so a guest cannot delay another caller's job by requesting it too.
+func (s *scheduler) selectQueued() (selected *task, owner protocol.Address) {
 	runningCounts := map[protocol.Address]uint64{}
 	for _, t := range s.running {
 		runningCounts[t.owner]++
 	}
-	var selected *task
 	var selectedRank [4]uint64
 	for _, t := range s.tasks {
-		lastStart := s.sequence
-		if owner := s.shares[t.owner]; owner != nil {
-			lastStart = owner.lastStart
-		}
-		rank := [4]uint64{uint64(priorityOwn - t.getPriority()), runningCounts[t.owner], lastStart, t.arrival}
-		if t.attempt == nil && (selected == nil || slices.Compare(rank[:], selectedRank[:]) < 0) {
-			selected = t
-			selectedRank = rank
+		for caller, queued := range t.callers {
+			// Guests have no effect on the order of the deployment's own jobs.
+			if t.attempt != nil || (caller != ownProvers && t.getPriority() > priorityGuest) {
+				continue
+			}
+			lastStart := s.shares[caller].lastStart
+			rank := [4]uint64{uint64(priorityOwn - t.getPriority()), runningCounts[caller], lastStart, queued.arrival}
+			if selected == nil || slices.Compare(rank[:], selectedRank[:]) < 0 {
+				selected, owner, selectedRank = t, caller, rank
+			}
 		}
 	}
-	return selected
+	return selected, owner
 }
 
-func (s *scheduler) startAttempt(t *task) {
+func (s *scheduler) startAttempt(t *task, owner protocol.Address) {
 	ctx, cancel := context.WithCancel(context.Background())
 	current := &attempt{
 		cancel: cancel, start: s.nextSequence(), startTime: time.Now(), isBackground: t.getPriority() <= priorityGuest,
@@ -146,9 +148,8 @@ func (s *scheduler) startAttempt(t *task) {
 	t.attempt = current
 	t.stage.Store(int32(StageFetching))
 	s.running = append(s.running, t)
-	if owner := s.shares[t.owner]; owner != nil {
-		owner.lastStart = current.start
-	}
+	t.owner = owner
+	s.shares[owner].lastStart = current.start
 	assignment := Assignment{Job: t.job, IsBackground: current.isBackground, ReportWork: func(stage Stage, amount int) {
 		t.reportWork(ctx, current, stage, amount)
 	}}

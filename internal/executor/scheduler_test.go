@@ -191,3 +191,40 @@ func TestJobsBeforeTheSealPauseBesideAJobWithASealAndKeepTheirWork(t *testing.T)
 		s.expectProof(ownCall, 2, sealTime+time.Second+remainingWork)
 	})
 }
+
+// fetchingSystem stays in StageFetching for the whole proof.
+type fetchingSystem struct{ sleepingSystem }
+
+func (f fetchingSystem) Prove(ctx context.Context, _ Assignment) (Transition, error) {
+	return f.sleepingSystem.Prove(ctx, Assignment{ReportWork: func(Stage, int) {}})
+}
+
+func TestOwnProverGetsAJobThatAGuestAbandonedDuringItsDownload(t *testing.T) {
+	for _, own := range []call{noWaitCall, ownCall} {
+		simulateScheduler(t, 1, func(s *simulation) {
+			s.system = fetchingSystem{}
+			abandoned, err := s.joinTask(Job{}, firstGuest)
+			require.NoError(s.t, err)
+			s.leaveTask(abandoned, firstGuest)
+			s.expectProof(own, 0, proofTime)
+		})
+	}
+}
+
+func TestGuestDoesNotDelayAnotherGuestsJobByRequestingItFirst(t *testing.T) {
+	simulateScheduler(t, 1, func(s *simulation) {
+		for segment, turn := range []int{1, 2, 4, 5, 3} {
+			s.expectProof(firstGuest, protocol.Uint64(segment), time.Duration(turn)*proofTime)
+		}
+		s.expectProof(secondGuest, 4, 3*proofTime)
+	})
+}
+
+func TestGuestDoesNotReorderOwnJobs(t *testing.T) {
+	simulateScheduler(t, 1, func(s *simulation) {
+		s.expectProof(ownCall, 0, proofTime)
+		s.expectProof(firstGuest, 2, 3*proofTime)
+		s.expectProof(ownCall, 1, 2*proofTime)
+		s.expectProof(ownCall, 2, 3*proofTime)
+	})
+}

@@ -51,15 +51,22 @@ type task struct {
 	transition Transition
 	err        error
 
-	// The scheduler's mutex guards the remaining fields. owner is the caller whose share the task uses.
-	owner     protocol.Address
-	arrival   uint64
+	// The scheduler's mutex guards the remaining fields. owner is the caller whose share the attempt uses.
+	owner protocol.Address
+	// callers holds those with an open call for the task.
+	callers   map[protocol.Address]*taskCaller
 	callCount int
 	// callCounts divides callCount by priority.
 	callCounts [priorityOwn + 1]int
 	// attempt is nil unless the task has a slot.
 	attempt      *attempt
 	abandonTimer *time.Timer
+}
+
+type taskCaller struct {
+	callCount int
+	// arrival is the task's position in this caller's queue.
+	arrival uint64
 }
 
 // attempt is one use of a slot.
@@ -117,6 +124,10 @@ func (t *task) getProgress() Progress {
 	return Progress{Stage: Stage(t.stage.Load()), Work: t.work.Load()}
 }
 
+func (t *task) isFetchingInBackground() bool {
+	return t.attempt != nil && t.attempt.isBackground && t.getProgress().Stage != StageProving
+}
+
 // hasTask reports whether a job is queued, is running or has a stored result.
 func (s *scheduler) hasTask(job Job) bool {
 	s.mutex.Lock()
@@ -138,9 +149,13 @@ func (s *scheduler) joinTask(job Job, c call) (*task, error) {
 		return nil, status.Errorf(codes.ResourceExhausted,
 			"%s has reached its limit of %d open calls", caller, callLimit)
 	}
+	// A background download may be waiting for others. releaseSlot can remove the task, so it precedes the lookup.
+	if t := s.tasks[job]; caller == ownProvers && t != nil && t.isFetchingInBackground() {
+		s.releaseSlot(t)
+	}
 	t, isFinished := s.results.Get(job)
 	if !isFinished && s.tasks[job] == nil {
-		s.tasks[job] = &task{job: job, finished: make(chan struct{}), owner: caller, arrival: s.nextSequence()}
+		s.tasks[job] = &task{job: job, finished: make(chan struct{}), callers: map[protocol.Address]*taskCaller{}}
 		s.tasks[job].stage.Store(int32(StageQueued))
 	}
 	if !isFinished {
@@ -148,9 +163,6 @@ func (s *scheduler) joinTask(job Job, c call) (*task, error) {
 	}
 	if t.abandonTimer != nil {
 		t.abandonTimer.Stop()
-	}
-	if caller == ownProvers && t.attempt != nil && t.attempt.isBackground && t.getProgress().Stage != StageProving {
-		s.releaseSlot(t) // A background download may be waiting for others.
 	}
 	s.countCall(t, c, 1)
 	if c.noWait && !isFinished && t.attempt == nil {
@@ -170,6 +182,13 @@ func (s *scheduler) leaveTask(t *task, c call) {
 func (s *scheduler) countCall(t *task, c call, change int) {
 	t.callCount += change
 	t.callCounts[c.priority] += change
+	if t.callers[c.caller] == nil {
+		t.callers[c.caller] = &taskCaller{arrival: s.nextSequence()}
+	}
+	t.callers[c.caller].callCount += change
+	if t.callers[c.caller].callCount == 0 {
+		delete(t.callers, c.caller)
+	}
 	s.shares[c.caller].callCount += change
 	if s.shares[c.caller].callCount == 0 {
 		delete(s.shares, c.caller)
