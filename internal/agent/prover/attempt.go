@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +19,10 @@ const (
 	// maxFetchDuration is the time after which a job that still downloads is offered to them too. A faulty rollup node
 	// can send data forever.
 	maxFetchDuration = time.Minute
-	penaltyDuration  = time.Minute
+	// maxProofTimeFactor times the fastest executor's proof time, plus maxFetchDuration, is that time for any stage.
+	// A faulty executor can report progress forever.
+	maxProofTimeFactor = 4
+	penaltyDuration    = time.Minute
 )
 
 var (
@@ -50,6 +54,8 @@ type attempt struct {
 	progress executor.Progress
 	// startTime is when the attempt left the queue, and progressTime when its work last changed.
 	startTime, progressTime time.Time
+	// firstStartTime is when the attempt first reported a slot. Unlike startTime, no later message resets it.
+	firstStartTime time.Time
 }
 
 func (p *pool) describeRequest(job *schedule.Job) executor.Job {
@@ -84,6 +90,9 @@ func (a *attempt) recordProgress(progress executor.Progress) {
 	if progress.Stage == executor.StageQueued {
 		a.startTime = time.Now()
 	}
+	if progress.Stage != executor.StageQueued && a.firstStartTime.IsZero() {
+		a.firstStartTime = time.Now()
+	}
 	if progress != a.progress {
 		a.progress = progress
 		a.progressTime = time.Now()
@@ -102,12 +111,14 @@ func (p *pool) checkAttempt(a *attempt) attemptState {
 	progress := a.progress
 	idleTime := time.Since(a.progressTime)
 	isFetchOverdue := progress.Stage == executor.StageFetching && time.Since(a.startTime) >= maxFetchDuration
+	firstStartTime := a.firstStartTime
 	a.mutex.Unlock()
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	m := a.member
-	p.setStalled(a, isFetchOverdue || (idleTime >= stallTimeout && progress.Stage != executor.StageQueued))
+	isOverdue := isFetchOverdue || (!firstStartTime.IsZero() && time.Since(firstStartTime) >= p.getMaxJobDuration(m))
+	p.setStalled(a, (isOverdue || idleTime >= stallTimeout) && progress.Stage != executor.StageQueued)
 	switch {
 	case a.isStalled:
 		if timeout := max(time.Duration(p.config.JobTimeout), m.timeout); idleTime >= timeout {
@@ -121,6 +132,23 @@ func (p *pool) checkAttempt(a *attempt) attemptState {
 		return attemptStarting
 	}
 	return attemptAdvancing
+}
+
+// getMaxJobDuration returns the time after which a job on m is overdue. It requires the pool's mutex.
+func (p *pool) getMaxJobDuration(m *member) time.Duration {
+	proofTime := m.getProofTime()
+	for _, other := range p.members {
+		if other.err == nil {
+			proofTime = min(proofTime, other.getProofTime())
+		}
+	}
+	return maxFetchDuration + maxProofTimeFactor*proofTime
+}
+
+func (p *pool) areAllStalled(attempts []*attempt) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.isStalled })
 }
 
 // setStalled requires the pool's mutex.

@@ -13,7 +13,11 @@ import (
 	"arbiter/protocol"
 )
 
-const progressCheckInterval = 100 * time.Millisecond
+const (
+	progressCheckInterval = 100 * time.Millisecond
+	// offerRetryInterval is the time after which an executor that was unavailable or had no data can get the job again.
+	offerRetryInterval = time.Second
+)
 
 // dispatch is one job and its attempts, each on another executor. One goroutine owns it.
 //
@@ -24,14 +28,16 @@ type dispatch struct {
 	job      *schedule.Job
 	attempts []*attempt
 	finished chan *attempt
-	// busy holds the executors that had no slot in the current offer, and failed those that will get no further one.
-	busy, failed []*member
-	lastErr      error
+	// busy holds the executors that had no slot in the current offer.
+	busy []*member
+	// failed maps each executor that has failed the job to the earliest time of its next offer.
+	failed  map[*member]time.Time
+	lastErr error
 }
 
 // computeReceipt returns a job's verified receipt. It fails when ctx ends or every usable executor has failed.
 func (p *pool) computeReceipt(ctx context.Context, job *schedule.Job) (*protocol.Receipt, error) {
-	d := &dispatch{pool: p, job: job, finished: make(chan *attempt, len(p.members))}
+	d := &dispatch{pool: p, job: job, finished: make(chan *attempt, len(p.members)), failed: map[*member]time.Time{}}
 	defer d.cancelAttempts()
 	ticker := time.NewTicker(progressCheckInterval)
 	defer ticker.Stop()
@@ -52,16 +58,22 @@ func (p *pool) computeReceipt(ctx context.Context, job *schedule.Job) (*protocol
 	return nil, cmp.Or(ctx.Err(), d.lastErr, errNoExecutor)
 }
 
-// offerJob asks the next executor for a free slot. If none has one, the job waits in the queue of the first.
+// offerJob asks the next executor for a free slot. If none has one and every attempt has stalled, the job waits in the
+// queue of the first. A failed executor is asked again only beside an open attempt, so that the dispatch can fail.
 func (d *dispatch) offerJob(ctx context.Context) {
-	excluded := slices.Concat(d.failed, d.busy)
+	var excluded []*member
+	for m, retryTime := range d.failed {
+		if len(d.attempts) == 0 || time.Now().Before(retryTime) {
+			excluded = append(excluded, m)
+		}
+	}
 	for _, a := range d.attempts {
 		excluded = append(excluded, a.member)
 	}
-	m := d.pool.selectMember(d.pool.describeRequest(d.job), excluded)
-	isQueued := m == nil && len(d.attempts) == 0
+	m := d.pool.selectMember(d.pool.describeRequest(d.job), slices.Concat(excluded, d.busy))
+	isQueued := m == nil && d.pool.areAllStalled(d.attempts)
 	if isQueued {
-		m = d.pool.selectMember(d.pool.describeRequest(d.job), d.failed)
+		m = d.pool.selectMember(d.pool.describeRequest(d.job), excluded)
 	}
 	if m != nil {
 		d.attempts = append(d.attempts, d.pool.startAttempt(ctx, d.job, m, isQueued, d.finished))
@@ -77,7 +89,11 @@ func (d *dispatch) finishAttempt(ctx context.Context, a *attempt) {
 	case errors.Is(a.err, executor.ErrBusy):
 		d.busy = append(d.busy, a.member)
 	case !errors.Is(a.err, context.Canceled):
-		d.failed = append(d.failed, a.member)
+		delay := penaltyDuration
+		if errors.Is(a.err, executor.ErrUnavailable) || errors.Is(a.err, executor.ErrNoData) {
+			delay = offerRetryInterval
+		}
+		d.failed[a.member] = time.Now().Add(delay)
 		d.lastErr = fmt.Errorf("epoch %d segment %d on executor %s: %w",
 			d.job.Epoch, d.job.Segment, a.member.address, a.err)
 	}

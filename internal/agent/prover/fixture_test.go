@@ -38,6 +38,10 @@ type fakeExecutor struct {
 	jobCount  atomic.Int32
 	// isFetchEndless makes every job receive data forever.
 	isFetchEndless bool
+	// isProofEndless makes every job report proving work forever.
+	isProofEndless bool
+	// isNeverIdle gives slots only to queued calls, as an executor with other callers does.
+	isNeverIdle bool
 
 	mutex     sync.Mutex
 	slotCount int
@@ -83,6 +87,9 @@ func (e *fakeExecutor) leaveTask(segment protocol.Uint64) {
 func (e *fakeExecutor) ProveWithOptions(
 	ctx context.Context, job executor.Job, options executor.ProveOptions,
 ) (protocol.Receipt, error) {
+	if options.NoWait && e.isNeverIdle {
+		return protocol.Receipt{}, executor.ErrBusy
+	}
 	task := e.joinTask(job.Segment)
 	for ; task == nil; task = e.joinTask(job.Segment) {
 		if options.NoWait {
@@ -104,7 +111,7 @@ func (e *fakeExecutor) ProveWithOptions(
 			options.OnProgress(executor.Progress{Stage: executor.StageFetching, Work: uint64(work)})
 		case e.isStalled || work < 0:
 			options.OnProgress(executor.Progress{Stage: executor.StageFetching})
-		case work >= proofCost:
+		case work >= proofCost && !e.isProofEndless:
 			receipt := e.receipts[job.Segment]
 			e.corrupt(&receipt)
 			return receipt, nil

@@ -224,3 +224,39 @@ func TestSlowRollupNodeCostsNoSecondProof(t *testing.T) {
 		require.Equal(t, 1, busySlotCount)
 	})
 }
+
+func TestRestartedExecutorGetsAStalledJobAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const restartTime = 10 * time.Second
+		f := newPoolFixture(t)
+		f.addExecutor(1).isStalled = true
+		restarted := f.addExecutor(1)
+		f.startPool(t)
+		time.AfterFunc(restartTime/2, func() { restarted.info.Store(nil) })
+		time.AfterFunc(restartTime, func() { restarted.info.Store(&f.info) })
+		require.Less(t, f.proveSegments(t, 1, f.pool), restartTime+proofCost+time.Second)
+	})
+}
+
+func TestStalledJobWaitsInTheQueueOfABusyExecutor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		f.addExecutor(1).isStalled = true
+		f.addExecutor(1).isNeverIdle = true
+		f.startPool(t)
+		require.Less(t, f.proveSegments(t, 1, f.pool), proofCost+2*stallTimeout)
+	})
+}
+
+func TestJobWithEndlessProgressMovesToAnotherExecutor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		faulty := f.addExecutor(1)
+		faulty.isProofEndless = true
+		faulty.info.Load().ProofCost = time.Hour
+		f.addExecutor(1)
+		f.startPool(t)
+		require.Less(t, f.proveSegments(t, 1, f.pool), time.Minute+5*proofCost+time.Second)
+		require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool))
+	})
+}
