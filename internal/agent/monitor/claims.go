@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sort"
@@ -20,12 +21,14 @@ type claimCheck struct {
 	timeLeft *prometheus.GaugeVec
 }
 
-// undefendedEpoch is the first epoch whose correct claim is not pending. Both fields are nil if there is none.
+// undefendedEpoch is the first epoch whose correct claim is not pending. All fields are nil if there is none.
 type undefendedEpoch struct {
 	// correct is nil unless the claim has been proposed and removed.
 	correct *protocol.Claim
 	// wrong is the oldest pending claim with the correct parent, or nil.
 	wrong *protocol.Claim
+	// descendants are the correct claims of the later epochs.
+	descendants []*agent.Claim
 }
 
 func newClaimCheck(m *monitor) *claimCheck {
@@ -64,7 +67,8 @@ func (c *claimCheck) findUnopposedProblem(ctx context.Context) (string, error) {
 // resolved.
 func (c *claimCheck) findForgedProof(ctx context.Context, resolved audit.WrongClaim) (string, error) {
 	undefended, err := c.findUndefendedEpoch(ctx)
-	if correct := undefended.correct; correct != nil && correct.Status == protocol.StatusFaulty {
+	correct, convictionErr := c.findConvictedClaim(ctx, undefended)
+	if correct != nil {
 		return fmt.Sprintf("claim %s of epoch %d is correct, but has been convicted by %s",
 			correct.ID, correct.Epoch, c.describeForger(ctx, correct.ID)), nil
 	}
@@ -75,7 +79,23 @@ func (c *claimCheck) findForgedProof(ctx context.Context, resolved audit.WrongCl
 	if wrong != nil && wrong.Proven {
 		return fmt.Sprintf("claim %s of epoch %d is wrong, but has a validity proof", wrong.ID, wrong.Epoch), nil
 	}
-	return "", err
+	return "", cmp.Or(err, convictionErr)
+}
+
+// findConvictedClaim returns the first correct claim that is faulty, or nil. A conviction cancels the earlier claims
+// of the eliminated backers, so it can follow any number of removed claims.
+func (c *claimCheck) findConvictedClaim(ctx context.Context, undefended undefendedEpoch) (*protocol.Claim, error) {
+	claim := undefended.correct
+	for index := 0; claim != nil && claim.Status != protocol.StatusFaulty; index++ {
+		if index == len(undefended.descendants) {
+			return nil, nil
+		}
+		var err error
+		if claim, err = c.Arbiter.GetClaim(ctx, undefended.descendants[index].ID); err != nil {
+			return nil, err
+		}
+	}
+	return claim, nil
 }
 
 // findUndefendedEpoch makes O(log depth) queries, whatever the number of claims.
@@ -104,7 +124,7 @@ func (c *claimCheck) findUndefendedEpoch(ctx context.Context) (undefendedEpoch, 
 	if !isMissing(chain[index]) {
 		return undefendedEpoch{}, err
 	}
-	undefended := undefendedEpoch{correct: claim}
+	undefended := undefendedEpoch{correct: claim, descendants: chain[index+1:]}
 	if tournament != nil && len(tournament.Claims) > 0 {
 		undefended.wrong = &tournament.Claims[0]
 	}

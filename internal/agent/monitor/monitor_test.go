@@ -256,6 +256,19 @@ func TestForgedProofs(t *testing.T) {
 	}
 }
 
+func TestForgedProofAfterACancelledClaim(t *testing.T) {
+	vanguard := protocol.GenerateSigner()
+	e := newGovernedEnvironment(t, vanguard)
+	e.RequireAccepted(e.SignSeal(2), e.SignSeal(3))
+	for epoch := 1; epoch <= 3; epoch++ {
+		e.Claims[epoch] = e.ComputeChild(e.Claims[epoch-1])
+		e.RequireAccepted(e.SignProposal(vanguard, e.Claims[epoch], 0))
+	}
+	f := startMonitor(t, e)
+	f.RequireAccepted(f.SignFaultProof(f.BondIdentity(), f.GenerateFaultyChild(f.Claims[2]), f.Claims[3].ID))
+	f.WaitUntil(func() bool { return f.readGauges("arbiter_monitor_alert")[AlertForgedProof] == 1 })
+}
+
 func TestPendingChangeUnderfundedVanguardAndPause(t *testing.T) {
 	operator := protocol.GenerateSigner()
 	f := startMonitor(t, newGovernedEnvironment(t, operator))
