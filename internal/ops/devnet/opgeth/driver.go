@@ -193,6 +193,9 @@ func (d *Driver) buildBlockOn(ctx context.Context, builder *rollupNode, poolDura
 	if err != nil {
 		return err
 	}
+	if builder.extraDeposit.Load() != nil { // No other node could import a child of parent.
+		return errors.New("the builder has forked since its selection")
+	}
 	position, deposits, err := d.deriveDeposits(ctx, d.log.getPositions()[parent.Number.Uint64()])
 	if err != nil {
 		return err
