@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"arbiter/protocol"
 )
 
 const (
@@ -21,9 +23,18 @@ const (
 	minVerificationTimeout = time.Minute
 )
 
-// GameWatcher compares each of the deployment's games with its sources, the newest first. It stores nothing, so a new
-// watcher reads all history again. It is not safe for concurrent use.
+// GameRecord holds the roots that a watcher has verified, across restarts.
+type GameRecord interface {
+	HasRoot(l2BlockNumber protocol.Uint64, root protocol.Hash) bool
+	AddRoot(l2BlockNumber protocol.Uint64, root protocol.Hash)
+}
+
+// GameWatcher compares each of the deployment's games with its sources, the newest first. A new watcher reads all
+// history again. It is not safe for concurrent use.
 type GameWatcher struct {
+	// Record is optional. It decides only a claim that the sources can't decide.
+	Record GameRecord
+
 	locator *Locator
 	sources RootSources
 	// verificationTimeout is how long a claim may stay undecided at most. It is 0 until the cursors are set.
@@ -72,7 +83,7 @@ func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
 	var overdue string
 	compareNewestFirst := func(a, b gameClaim) int { return cmp.Compare(b.l2BlockNumber, a.l2BlockNumber) }
 	for _, claim := range slices.SortedFunc(maps.Keys(w.undecided), compareNewestFirst) {
-		finding := w.sources.verifyClaim(ctx, contracts.Domain, claim)
+		finding := w.applyRecord(claim, w.sources.verifyClaim(ctx, contracts.Domain, claim))
 		switch {
 		case finding == nil:
 			delete(w.undecided, claim)
@@ -86,6 +97,18 @@ func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
 		err = cmp.Or(err, finding)
 	}
 	return overdue, err
+}
+
+// applyRecord records a verified claim. It returns finding, or nil for an undecided claim that was verified before.
+func (w *GameWatcher) applyRecord(claim gameClaim, finding error) error {
+	switch {
+	case w.Record == nil || errors.Is(finding, ErrWrongGame):
+	case finding == nil:
+		w.Record.AddRoot(claim.l2BlockNumber, claim.root)
+	case w.Record.HasRoot(claim.l2BlockNumber, claim.root):
+		return nil
+	}
+	return finding
 }
 
 // readGames adds the claims of all new games, and of some old ones, to undecided.

@@ -21,6 +21,9 @@ var ErrWrongGame = errors.New("wrong root on L1")
 // RootSources are what the roots on L1 are compared with. Whoever holds a majority of the replicas' keys can post a
 // root to L1 that the arbiter never resolved, so checking the arbiter alone is not enough.
 type RootSources struct {
+	// IsPrunedOrEqual is nil or that method of opstack.Client. It decides a root for which Rollup has no majority.
+	IsPrunedOrEqual func(ctx context.Context, epoch protocol.Uint64, root protocol.Hash) bool
+
 	Rollup interface {
 		GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error)
 	}
@@ -73,6 +76,9 @@ func (s RootSources) verifyClaim(ctx context.Context, domain *protocol.Domain, c
 	if domain.EpochEndBlock(epoch) != claim.l2BlockNumber {
 		return fmt.Errorf("%w: a game has L2 block %d, which ends no epoch", ErrWrongGame, claim.l2BlockNumber)
 	}
+	if s.isPrunedAndResolved(ctx, epoch, claim.root) {
+		return nil
+	}
 	expected, rollupError := s.Rollup.GetEpochRoot(ctx, epoch)
 	if rollupError == nil && expected != claim.root {
 		return fmt.Errorf("%w: epoch %d has %s, but the rollup has %s", ErrWrongGame, epoch, claim.root, expected)
@@ -92,6 +98,16 @@ func (s RootSources) verifyClaim(ctx context.Context, domain *protocol.Domain, c
 		return nil // The monitor and the audit also check the arbiter's own history.
 	}
 	return fmt.Errorf("verify the root of epoch %d on L1: %w", epoch, errors.Join(rollupError, err))
+}
+
+func (s RootSources) isPrunedAndResolved(ctx context.Context, epoch protocol.Uint64, root protocol.Hash) bool {
+	if s.IsPrunedOrEqual == nil || !s.IsPrunedOrEqual(ctx, epoch, root) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, arbiterTimeout)
+	defer cancel()
+	state, err := s.Arbiter.GetEpoch(ctx, epoch)
+	return err == nil && state.Root != nil && *state.Root == root
 }
 
 // VerifyGames compares every game of the deployment with the sources. It returns an error for each game that is wrong

@@ -1,6 +1,11 @@
 package monitor
 
-import "arbiter/internal/l1"
+import (
+	"context"
+	"errors"
+
+	"arbiter/internal/l1"
+)
 
 // AlertWrongRootOnL1 fires for a game on L1 whose root is wrong, or has been unverifiable for half the portal's delay.
 const AlertWrongRootOnL1 = "wrong_root_on_l1"
@@ -10,7 +15,15 @@ func (m *monitor) addGameCheck() (*alert, error) {
 	if err != nil {
 		return nil, err
 	}
-	watcher := l1.NewGameWatcher(locator, l1.RootSources{Rollup: m.Rollup, Arbiter: m.Arbiter})
+	watcher := l1.NewGameWatcher(locator, l1.RootSources{
+		Rollup: m.Rollup, Arbiter: m.Arbiter, IsPrunedOrEqual: m.Rollup.IsPrunedOrEqual,
+	})
+	verified := loadVerifiedGames(m)
+	watcher.Record = verified
+	save := m.newCheck("save_verified_games", verified.saveRoots)
+	m.portalTasks = append(m.portalTasks, func(ctx context.Context) error {
+		return errors.Join(save.run(ctx), verified.saveRoots(ctx))
+	})
 	state := m.newAlert(AlertWrongRootOnL1)
 	m.portalTasks = append(m.portalTasks, m.newCheck(AlertWrongRootOnL1, state.newStep(watcher.FindProblem)).run)
 	return state, nil

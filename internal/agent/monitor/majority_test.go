@@ -45,3 +45,19 @@ func TestWrongRootUnderTheCorrectClaimIDAlerts(t *testing.T) {
 	require.NoError(t, <-result)
 	f.waitForAlerts(AlertWrongRootResolved)
 }
+
+func TestUndecidableEpochHidesNoLaterWrongRoot(t *testing.T) {
+	e := agenttest.NewEnvironment(t, 50*time.Millisecond)
+	resolveEpochs(t, e, e.Claims[1], 3)
+	archiveURL := e.Config.RollupURL
+	for _, faults := range []rollupproxy.Faults{
+		{HidesEpochs: true, FirstRetainedBlock: e.Domain.EpochEndBlock(1) + 1}, {CloseInterval: 1},
+	} {
+		proxy := insertRollupProxy(t, e)
+		proxy.SetFaults(faults)
+		e.Config.RollupURL, e.Config.RollupURLs = archiveURL, append(e.Config.RollupURLs, proxy.URL)
+	}
+	f := startMonitor(t, e)
+	f.RequireAccepted(f.SignSeal(4), f.SignProposal(f.BondIdentity(), f.GenerateFaultyChild(f.Claims[3]), 0))
+	f.WaitUntil(func() bool { return f.readGauges("arbiter_monitor_alert")[AlertWrongRootResolved] == 1 })
+}

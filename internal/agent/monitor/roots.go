@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"arbiter/internal/audit"
 	"arbiter/internal/opstack"
@@ -36,6 +37,7 @@ func (m *monitor) addRootChecks(historyRollup *opstack.Client) (*wrongRoots, err
 		_, changed := m.Tracker.Watch()
 		return changed
 	}
+	m.addCheck("later_roots", (&laterRootCheck{blocked: recent}).compareNewestEpochs)
 	return wrong, nil
 }
 
@@ -46,9 +48,12 @@ type rootCursor struct {
 	wrong   *wrongRoots
 	// last is the root before the next epoch to compare. It has only its epoch if that epoch was skipped.
 	last protocol.Root
+	// attemptedEpoch is the first epoch of a comparison that runs or has failed, or 0. Other goroutines may read it.
+	attemptedEpoch atomic.Uint64
 }
 
 func (c *rootCursor) followRecentEpochs(ctx context.Context) error {
+	c.attemptedEpoch.CompareAndSwap(0, uint64(c.last.Epoch)) // The last root is compared again first.
 	resolvedEpoch, err := c.resetIfHistoryChanged(ctx)
 	if err == nil && c.last.Epoch == 0 {
 		c.last.Epoch = resolvedEpoch - min(resolvedEpoch, recentEpochCount)
@@ -57,6 +62,7 @@ func (c *rootCursor) followRecentEpochs(ctx context.Context) error {
 		_, err = c.compareNextEpochs(ctx, resolvedEpoch)
 	}
 	if err == nil {
+		c.attemptedEpoch.Store(0)
 		c.wrong.recordComparison(1, audit.Comparison{})
 	}
 	return err
@@ -98,6 +104,7 @@ func (c *rootCursor) hasLastRootChanged(ctx context.Context) (bool, error) {
 
 func (c *rootCursor) compareNextEpochs(ctx context.Context, lastEpoch protocol.Uint64) (audit.Comparison, error) {
 	firstEpoch := c.last.Epoch + 1
+	c.attemptedEpoch.Store(uint64(firstEpoch))
 	comparison, err := audit.CompareRoots(ctx, c.monitor.Arbiter, c.rollup, firstEpoch, lastEpoch)
 	if err != nil {
 		return comparison, fmt.Errorf("compare epoch %d: %w", firstEpoch, err)
