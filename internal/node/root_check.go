@@ -56,6 +56,16 @@ func (c *Config) newCheckOptions(
 		}
 		return opstack.QueryMajority(ctx, nodes, query)
 	}
+	options.ReadSnapshotRoot = func(ctx context.Context) (protocol.Root, error) {
+		query := func(ctx context.Context, node *opstack.Node) (opstack.SnapshotRoot, error) {
+			return node.GetSnapshotRoot(ctx)
+		}
+		snapshot, err := opstack.QueryMajority(ctx, nodes, query)
+		if err != nil || snapshot.GenesisHash != domain.GenesisHash {
+			return protocol.Root{}, err
+		}
+		return protocol.Root{Epoch: snapshot.Epoch, Root: snapshot.Root, ClaimID: snapshot.ClaimID}, nil
+	}
 	return options
 }
 

@@ -85,6 +85,13 @@ func (n *Node) GetExecutedRoot(ctx context.Context, epoch protocol.Uint64) (prot
 	return output.OutputRoot, checkOutput(&output, block)
 }
 
+// GetSnapshotRoot returns the zero value if the node has copied no epoch.
+func (n *Node) GetSnapshotRoot(ctx context.Context) (SnapshotRoot, error) {
+	var output Output
+	err := n.callMethod(ctx, &output, outputMethod, n.genesis.EpochEndBlock(1))
+	return output.Snapshot, err
+}
+
 // GetEpochs returns 1 to count consecutive finalized epochs from firstEpoch, or an ErrUnknown.
 //
 // If the node lacks rollup_getEpochs, as op-node does, each checkpoint costs a call. The results of those calls

@@ -51,6 +51,17 @@ type Output struct {
 	SyncStatus            *SyncStatus   `json:"syncStatus"`
 	// Copied is set by a node of the reference rollup that has the block from a snapshot, and has not executed it.
 	Copied bool `json:"copied,omitzero"`
+	// Snapshot accompanies Copied, unless an earlier release installed the snapshot.
+	Snapshot SnapshotRoot `json:"snapshot,omitzero"`
+}
+
+// SnapshotRoot is the root at which a node has installed a snapshot, after it verified the certificate against its
+// configured signers.
+type SnapshotRoot struct {
+	GenesisHash protocol.Hash   `json:"genesisHash"`
+	Epoch       protocol.Uint64 `json:"epoch"`
+	Root        protocol.Hash   `json:"root"`
+	ClaimID     protocol.Hash   `json:"claimId"`
 }
 
 // GetProof returns the preimage that the node reports for OutputRoot.

@@ -33,8 +33,14 @@ func (a *optimismAPI) OutputAtBlock(number protocol.Uint64) (*opstack.Output, er
 	if err != nil {
 		return nil, err
 	}
+	var snapshot opstack.SnapshotRoot
+	if isCopied {
+		if err := a.store.readJSON([]byte{prefixSnapshotRoot}, &snapshot); err != nil {
+			return nil, err
+		}
+	}
 	return &opstack.Output{
-		OutputRoot: block.ComputeOutputRoot(), BlockRef: newBlockRef(block), Copied: isCopied,
+		OutputRoot: block.ComputeOutputRoot(), BlockRef: newBlockRef(block), Copied: isCopied, Snapshot: snapshot,
 		WithdrawalStorageRoot: block.WithdrawalsRoot, StateRoot: block.StateRoot, SyncStatus: a.SyncStatus(),
 	}, nil
 }

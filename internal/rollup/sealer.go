@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"arbiter/client"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
@@ -198,7 +199,10 @@ func (s *sealer) getCertifiedOutput(ctx context.Context) (resolvedOutput, error)
 	}
 	defer arbiter.Close()
 	root, err := arbiter.GetRecentRoot(ctx)
-	return resolvedOutput{block: s.domain.EpochEndBlock(root.Epoch), root: root.Root}, err
+	certified := opstack.SnapshotRoot{
+		GenesisHash: s.domain.GenesisHash, Epoch: root.Epoch, Root: root.Root, ClaimID: root.ClaimID,
+	}
+	return resolvedOutput{block: s.domain.EpochEndBlock(root.Epoch), root: root.Root, certified: certified}, err
 }
 
 // refreshRevocations returns nil once revocations covers all from before the call. Any goroutine may call it.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
@@ -23,6 +24,8 @@ const (
 type resolvedOutput struct {
 	block protocol.Uint64
 	root  protocol.Hash
+	// certified is set only if the root's certificate has been verified.
+	certified opstack.SnapshotRoot
 }
 
 // snapshotLoader decides when a node skips to the last certified epoch instead of executing its backlog.

@@ -68,6 +68,7 @@ func (w *writer) installSnapshot(
 	w.pruneEpochs(w.store.layout.EpochOfBlock(target.block))
 	w.putLedger(target.block)
 	w.putEncoded([]byte{prefixCopied}, json.Marshal, target.block)
+	w.putEncoded([]byte{prefixSnapshotRoot}, json.Marshal, target.certified)
 	return w.commitBatch()
 }
 

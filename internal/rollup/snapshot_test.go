@@ -108,6 +108,17 @@ func TestEmptyNodeStartsAtTheResolvedEpochAndReplacesItsSource(t *testing.T) {
 	require.True(t, isEpochCopied(t, successor, resolvedEpoch))
 	require.False(t, isEpochCopied(t, successor, resolvedEpoch+1))
 	require.False(t, isEpochCopied(t, source, resolvedEpoch))
+	output := callMethod[opstack.Output](
+		t, dialNode(t, successor.Node), "optimism_outputAtBlock", source.Domain.EpochEndBlock(resolvedEpoch))
+	expected := opstack.SnapshotRoot{
+		GenesisHash: source.Domain.GenesisHash, Epoch: resolvedEpoch, Root: output.OutputRoot,
+		ClaimID: source.Domain.GenesisHash,
+	}
+	for epoch := range resolvedEpoch {
+		_, roots := source.GetEpoch(t, epoch+1)
+		expected.ClaimID = protocol.ComputeClaimID(expected.ClaimID, roots[1:])
+	}
+	require.Equal(t, expected, output.Snapshot)
 	g.changeMembers(successor, group.MemberChange{Name: successor.name, Address: successor.Config.Replication.Listen})
 	g.promoteNode(successor, group.Promotion{})
 	g.changeMembers(successor, group.MemberChange{Name: source.name})

@@ -35,6 +35,7 @@ const (
 	prefixLogMismatch  = 'd' // whether the chain differs from that of the group
 	prefixShape        = 's' // the fields of the genesis on which the content depends
 	prefixCopied       = 'p' // the last block that a snapshot has covered
+	prefixSnapshotRoot = 'q' // the opstack.SnapshotRoot of that block
 	prefixConfig       = 'c' // the ChainConfig
 	prefixHead         = 'h' // the last block
 	prefixLastBlock    = 'l' // epoch: its last block

@@ -273,16 +273,22 @@ func (n *testNode) getHandshake() peerapi.HandshakeRequest {
 
 // addMember adds a running replica to the cluster.
 func (c *testCluster) addMember(isNonVoting bool) *testNode {
-	admin := c.newAdmin(pki.RoleOperator)
 	n := c.addNode()
 	n.member.IsNonVoting = isNonVoting
+	c.joinNode(n)
+	return n
+}
+
+// joinNode adds the last result of addNode to the membership, and starts it.
+func (c *testCluster) joinNode(n *testNode) {
+	admin := c.newAdmin(pki.RoleOperator)
+	admin.Addresses = admin.Addresses[:len(admin.Addresses)-1]
 	c.waitUntil(func() error {
 		_, err := admin.Add(c.Context(), n.member)
 		return err
 	})
 	n.start()
 	c.waitUntilReady(n)
-	return n
 }
 
 // crash stops a node without a transfer of its leadership.

@@ -85,6 +85,12 @@ func (e memberEditor) prepareVoterChange(
 	if err := e.incarnation.CheckReadyMajority(changed); err != nil {
 		return nil, err
 	}
+	// A promotion can raise a certificate's majority. The removal of a stolen key must wait for nothing.
+	if len(changed.Signers) > len(applied.Members.Signers) {
+		if err := e.replica.roots.CheckSigningMajority(ctx, changed); err != nil {
+			return nil, err
+		}
+	}
 	if applied.RuleVersion < protocol.RuleVersion2 {
 		return nil, nil
 	}

@@ -2,15 +2,22 @@
 package backup
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/node/storage/record"
 	"arbiter/internal/platform/atomicfile"
 	"arbiter/protocol"
 )
+
+// readBufferSize is at least that of storage.ReadSnapshot, which therefore shares the buffer and reads no further.
+const readBufferSize = 1 << 20
 
 // Info describes a backup file.
 type Info struct {
@@ -25,7 +32,7 @@ func Save(ctx context.Context, admin replica.Admin, path string) (info Info, err
 	err = admin.Backup(ctx, func(stream io.Reader) error {
 		return atomicfile.WriteFunc(path, 0o600, func(file io.Writer) error {
 			info = Info{}
-			snapshot, err := readSnapshot(io.TeeReader(stream, file), func(_, _ []byte) { info.KeyCount++ })
+			snapshot, _, err := readSnapshot(io.TeeReader(stream, file), func(_, _ []byte) { info.KeyCount++ })
 			info.GenesisHash = snapshot.GenesisHash
 			info.Position = snapshot.Position
 			return err
@@ -38,14 +45,29 @@ func Save(ctx context.Context, admin replica.Admin, path string) (info Info, err
 }
 
 // readSnapshot passes each pair to visit. It fails unless the snapshot is complete and passes its checksums.
-func readSnapshot(input io.Reader, visit func(key, value []byte)) (storage.Snapshot, error) {
-	snapshot, err := storage.ReadSnapshot(input)
+// certificate is the root that follows the snapshot, unverified, or the zero value.
+func readSnapshot(
+	input io.Reader, visit func(key, value []byte),
+) (snapshot storage.Snapshot, certificate protocol.Root, err error) {
+	buffered := bufio.NewReaderSize(input, readBufferSize)
+	snapshot, err = storage.ReadSnapshot(buffered)
 	if err != nil {
-		return snapshot, err
+		return snapshot, certificate, err
 	}
-	return snapshot, storage.Catch(func() {
+	err = storage.Catch(func() {
 		for key, value := range snapshot.Pairs {
 			visit(key, value)
 		}
 	})
+	if err != nil {
+		return snapshot, certificate, err
+	}
+	if _, err := buffered.Peek(1); errors.Is(err, io.EOF) {
+		return snapshot, certificate, nil
+	}
+	encoded, err := record.Read(buffered)
+	if err == nil {
+		err = json.Unmarshal(encoded, &certificate)
+	}
+	return snapshot, certificate, err
 }

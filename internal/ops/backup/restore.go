@@ -108,6 +108,10 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 	if err != nil {
 		return RestoreReport{}, err
 	}
+	// The voters would trust a root without signatures unconditionally.
+	if len(old.certificate.Signatures) > 0 {
+		trusted = append(trusted, removeVerifiedSignatures(&options, old.certificate))
+	}
 	rand.Read(report.ClusterID[:])
 	cluster := replica.BootstrapOptions{
 		Domain: options.Domain, ClusterID: report.ClusterID, Members: options.Members, State: old.state,

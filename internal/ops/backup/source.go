@@ -11,6 +11,7 @@ import (
 
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/replica"
+	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/node/storage/raftlog"
 	"arbiter/internal/tournament"
@@ -32,6 +33,8 @@ type source struct {
 	signerChanges []protocol.SignerChange
 	// confirmedRoots were resolved by committed entries.
 	confirmedRoots []protocol.Root
+	// certificate is the last one that the source's replica knew, unverified, or the zero value.
+	certificate protocol.Root
 	// hasTail is set if the state includes entries that may be uncommitted.
 	// lastLoggedEpoch is the last that they resolve.
 	hasTail         bool
@@ -46,6 +49,7 @@ func loadSource(options *RestoreOptions) (*source, error) {
 	}
 	if info.IsDir() {
 		s.confirmedRoots = listConfirmedRoots(options)
+		s.certificate = certify.ReadLastCertificate(options.SourcePath)
 		return s, s.loadDirectory(options.SourcePath, options.CommittedOnly)
 	}
 	return s, s.loadFile(options.SourcePath)
@@ -64,10 +68,11 @@ func (s *source) loadFile(path string) error {
 		return err
 	}
 	defer file.Close()
-	snapshot, err := readSnapshot(file, s.state.Set)
+	snapshot, certificate, err := readSnapshot(file, s.state.Set)
 	if err != nil {
 		return err
 	}
+	s.certificate = certificate
 	if err := s.loadMembership(snapshot.Cluster, nil); err != nil {
 		return err
 	}

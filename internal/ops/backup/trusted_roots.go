@@ -36,15 +36,20 @@ func selectTrustedRoots(
 		if len(root.Signatures) == 0 || (isLinked(index) && isLinked(index+1)) {
 			continue
 		}
-		if options.Domain.VerifyCertificate(root, options.Signers) == nil {
-			root.Signatures = nil
-		}
-		trusted = append(trusted, root)
+		trusted = append(trusted, removeVerifiedSignatures(options, root))
 	}
 	if root := findLastRootOnL1(options, archive); root.Epoch > 0 {
 		trusted = append(trusted, root)
 	}
 	return trusted, nil
+}
+
+// removeVerifiedSignatures leaves a certificate for each voter to verify, unless it is that of options.Signers.
+func removeVerifiedSignatures(options *RestoreOptions, root protocol.Root) protocol.Root {
+	if options.Domain.VerifyCertificate(root, options.Signers) == nil {
+		root.Signatures = nil
+	}
+	return root
 }
 
 // findLastRootOnL1 returns the last root of the archive whose claim ID commits only to roots that L1 has accepted.

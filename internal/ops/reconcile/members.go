@@ -65,7 +65,8 @@ func (a *application) changeReplicas(ctx context.Context) error {
 			failures = append(failures, a.reportSuccess(err, "added "+instance.Name))
 		}
 		if !instance.IsNonVoting && (index < 0 || !current.Members[index].Voter) {
-			failures = append(failures, fmt.Errorf("%s must run and catch up before it votes", instance.Name))
+			failures = append(failures, fmt.Errorf(
+				"%s must run and catch up before it votes, also in its root check: see arbiter status", instance.Name))
 		}
 	}
 	return errors.Join(failures...)

@@ -28,6 +28,9 @@ type ReadRoot = func(ctx context.Context, epoch protocol.Uint64) (ComputedRoot, 
 type CheckOptions struct {
 	// ReadRoot is nil for a replica without a rollup node, which signs only the genesis root.
 	ReadRoot ReadRoot
+	// ReadSnapshotRoot returns the root whose certificate the rollup node verified when it installed a snapshot, or the
+	// zero value. It may be nil.
+	ReadSnapshotRoot func(context.Context) (protocol.Root, error)
 	// IsDisabled makes the voter sign every root that it has resolved.
 	IsDisabled bool
 	// Signers are the addresses of which a majority can certify a root to this voter.
@@ -44,6 +47,7 @@ type CheckOptions struct {
 //
 //   - Its parent's ID is trusted, and the rollup node has computed its root from the parent's root.
 //   - A majority of CheckOptions.Signers has signed it, so an honest voter trusts it.
+//   - The rollup node has verified such a certificate, and started from that root.
 //   - This voter trusted it before a restart, or the operator has configured it.
 //   - It is an ancestor of a trusted ID.
 //
@@ -57,13 +61,24 @@ type checker struct {
 	computed *computedRoots
 	// wake makes confirmRoots examine the state again.
 	wake chan struct{}
-	// adopted is the last root that was trusted for its certificate, or loaded from the file.
-	adopted atomic.Pointer[protocol.Root]
+	// adopted holds the last trusted root of each source, or nil. The archive may not have reached it yet.
+	adopted [sourceCount]atomic.Pointer[protocol.Root]
 	// confirmed is the newest resolved root whose ID is trusted. Only confirmRoots replaces it.
 	confirmed atomic.Pointer[confirmation]
 	// problem is the result of the last probe.
 	problem atomic.Pointer[string]
 }
+
+// rootSource is the origin of a root that is trusted without a computation.
+type rootSource int
+
+const (
+	sourceSavedRoot rootSource = iota
+	sourceSignatures
+	sourceLastCertificate
+	sourceSnapshot
+	sourceCount
+)
 
 type confirmation struct {
 	root     protocol.Root
@@ -80,7 +95,6 @@ func newChecker(roots *Roots, settings CheckOptions) *checker {
 		state: options.State, readRoot: settings.ReadRoot, getConfirmedEpoch: c.getConfirmedEpoch,
 		notify: c.notify, roots: map[protocol.Uint64]ComputedRoot{},
 	}
-	c.adopted.Store(new(protocol.Root))
 	c.confirmed.Store(&confirmation{replaced: make(chan struct{})})
 	c.problem.Store(new(""))
 	return c
@@ -120,7 +134,9 @@ func (c *checker) waitForEpoch(ctx context.Context, epoch protocol.Uint64) (prot
 func (c *checker) run(ctx context.Context) {
 	var group sync.WaitGroup
 	if c.hasNode() {
-		for _, run := range []func(context.Context){c.persistRoot, c.computed.run, c.adoptCertificates, c.probeNode} {
+		for _, run := range []func(context.Context){
+			c.persistRoot, c.computed.run, c.adoptCertificates, c.adoptStoredCertificates, c.probeNode,
+		} {
 			group.Go(func() { run(ctx) })
 		}
 	}
@@ -170,7 +186,11 @@ func (c *checker) advance(archive tournament.Archive, previous protocol.Root) pr
 		}
 	}
 	skipTo(previous)
-	skipTo(*c.adopted.Load())
+	for source := range sourceCount {
+		if adopted := c.adopted[source].Load(); adopted != nil {
+			skipTo(*adopted)
+		}
+	}
 	for _, trusted := range slices.Backward(c.settings.TrustedRoots) {
 		skipTo(trusted)
 	}
@@ -193,9 +213,9 @@ func (c *checker) advance(archive tournament.Archive, previous protocol.Root) pr
 	}
 }
 
-func (c *checker) adoptRoot(root protocol.Root) {
+func (c *checker) adoptRoot(source rootSource, root protocol.Root) {
 	c.claims.add(root)
-	c.adopted.Store(&root)
+	c.adopted[source].Store(&root)
 	c.notify()
 }
 
@@ -237,6 +257,6 @@ func (c *checker) adoptCertificate(ctx context.Context, epoch protocol.Uint64) b
 	if c.options.State.Domain().VerifyCertificate(roots[0], c.settings.Signers) != nil {
 		return false
 	}
-	c.adoptRoot(roots[0])
+	c.adoptRoot(sourceSignatures, roots[0])
 	return true
 }

@@ -11,10 +11,15 @@ import (
 const ConfirmedRootName = "confirmed-root.json"
 
 // ReadConfirmedRoot returns the root in that file, or the zero value if the file is absent or unreadable.
-func ReadConfirmedRoot(dataDir string) protocol.Root {
+func ReadConfirmedRoot(dataDir string) protocol.Root { return readSavedRoot(dataDir).Root }
+
+// ReadLastCertificate returns the certified root in that file, unverified, or the zero value.
+func ReadLastCertificate(dataDir string) protocol.Root { return readSavedRoot(dataDir).Certificate }
+
+func readSavedRoot(dataDir string) savedRoot {
 	saved, err := atomicfile.JSONFile[savedRoot](filepath.Join(dataDir, ConfirmedRootName)).LoadValue()
 	if err != nil || saved.Version != savedRootVersion {
-		return protocol.Root{}
+		return savedRoot{}
 	}
-	return saved.Root
+	return saved
 }

@@ -17,61 +17,64 @@ const (
 	minSaveInterval  = time.Second
 )
 
-// savedRoot is the last root that the voter has confirmed, with its own signature. Certificates are kept only in
-// memory, so without it the voters would depend on blocks that their nodes have pruned after they all restart.
+// savedRoot is the last root that the voter has confirmed, with its own signature. Without it, the voters would depend
+// on blocks that their nodes have pruned after they all restart.
 type savedRoot struct {
 	Version int           `json:"version"`
 	Root    protocol.Root `json:"root"`
+	// Certificate is the result of Roots.GetLastCertificate, from which other voters and a restore can start.
+	Certificate protocol.Root `json:"certificate,omitzero"`
 }
 
 // persistRoot loads the file and then keeps it current. No signature waits for it, and its loss costs only time.
 func (c *checker) persistRoot(ctx context.Context) {
 	file := atomicfile.JSONFile[savedRoot](c.settings.Path)
 	logger := c.settings.Logger
-	savedEpoch, err := c.loadRoot(file)
+	saved, err := c.loadRoot(file)
 	if err != nil {
 		logger.Warn("ignoring the saved confirmed root", "path", file, "error", err)
 	}
-	for {
-		epoch, err := c.waitForEpoch(ctx, savedEpoch+1)
-		if err != nil {
-			return
+	savedEpoch, certifiedEpoch := saved.Root.Epoch, saved.Certificate.Epoch
+	for delay := adoptionInterval; service.Sleep(ctx, delay); {
+		epoch, certificate := c.getConfirmedEpoch(), c.roots.GetLastCertificate()
+		if epoch < savedEpoch || (epoch == savedEpoch && certificate.Epoch <= certifiedEpoch) {
+			delay = adoptionInterval
+			continue
 		}
-		if err := c.saveRoot(epoch); err != nil {
+		if err := c.saveRoot(epoch, certificate); err != nil {
 			logger.Warn("cannot save the confirmed root", "epoch", epoch, "error", err)
 		} else {
-			savedEpoch = epoch
+			savedEpoch, certifiedEpoch = epoch, certificate.Epoch
 		}
-		if !service.Sleep(ctx, minSaveInterval) {
-			return
-		}
+		delay = minSaveInterval
 	}
 }
 
-func (c *checker) loadRoot(file atomicfile.JSONFile[savedRoot]) (protocol.Uint64, error) {
+func (c *checker) loadRoot(file atomicfile.JSONFile[savedRoot]) (savedRoot, error) {
 	saved, err := file.LoadValue()
 	if err != nil || saved.Version == 0 {
-		return 0, err
+		return savedRoot{}, err
 	}
 	if saved.Version != savedRootVersion {
-		return 0, fmt.Errorf("format version is %d, expected %d", saved.Version, savedRootVersion)
+		return savedRoot{}, fmt.Errorf("format version is %d, expected %d", saved.Version, savedRootVersion)
 	}
 	err = c.options.State.Domain().VerifyCertificate(saved.Root, []protocol.Address{c.options.Signer.Address()})
 	if err != nil {
-		return 0, err
+		return savedRoot{}, err
 	}
-	c.adoptRoot(saved.Root)
-	return saved.Root.Epoch, nil
+	c.adoptRoot(sourceSavedRoot, saved.Root)
+	c.roots.storeCertificate(splitCertificate(saved.Certificate))
+	return saved, nil
 }
 
-func (c *checker) saveRoot(epoch protocol.Uint64) error {
+func (c *checker) saveRoot(epoch protocol.Uint64, certificate protocol.Root) error {
 	signed := c.roots.signEpochs([]protocol.Uint64{epoch})
 	if len(signed) == 0 {
 		return fmt.Errorf("the state has no confirmed root for epoch %d", epoch)
 	}
 	root := c.roots.toRoot(signed[0].RootKey)
 	root.Signatures = []protocol.Signature{signed[0].Signature}
-	encoded, err := json.Marshal(savedRoot{Version: savedRootVersion, Root: root})
+	encoded, err := json.Marshal(savedRoot{Version: savedRootVersion, Root: root, Certificate: certificate})
 	if err != nil {
 		return err
 	}

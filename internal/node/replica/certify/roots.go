@@ -16,6 +16,8 @@ import (
 
 const (
 	cacheSize = 8192
+	// maxCertificateLength bounds the signatures that are verified for one certificate of a peer.
+	maxCertificateLength = 64
 	// certifyTimeout bounds one caller's wait. Its requests go on for requestTimeout, and their answers are cached.
 	certifyTimeout = time.Second
 	requestTimeout = 30 * time.Second
@@ -49,6 +51,8 @@ type Roots struct {
 	cache lru.BasicLRU[peerapi.RootKey, *certificate]
 	// changed is closed and replaced whenever signatures arrive.
 	changed chan struct{}
+	// lastCertificate is the result of GetLastCertificate.
+	lastCertificate protocol.Root
 }
 
 // NewRoots returns a collector with an empty cache.
@@ -80,9 +84,15 @@ func (r *Roots) hashRoot(key peerapi.RootKey) protocol.Hash {
 // earlier set of signers for days, so it also waits briefly for the majority of each set that the voters can
 // still form. After ErrUncertified, the roots without a majority have no signatures.
 func (r *Roots) Certify(ctx context.Context, roots []protocol.Root) error {
+	return r.collectSignatures(ctx, roots, r.options.GetMembers)
+}
+
+func (r *Roots) collectSignatures(
+	ctx context.Context, roots []protocol.Root, getMembers func() *membership.Record,
+) error {
 	start := time.Now()
 	for time.Since(start) < certifyTimeout {
-		members := r.options.GetMembers()
+		members := getMembers()
 		signerSets := [][]protocol.Address{members.Signers}
 		delay := retryInterval
 		if remaining := earlierSetTimeout - time.Since(start); remaining > 0 {
@@ -227,10 +237,12 @@ func (r *Roots) storeSignatures(signer protocol.Address, roots []peerapi.SignedR
 	if len(roots) == 0 {
 		return
 	}
+	pinnedSigners := r.getPinnedSigners()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, root := range roots {
 		r.getCertificate(root.RootKey).signatures[signer] = root.Signature
+		r.updateLastCertificate(root.RootKey, pinnedSigners)
 	}
 	close(r.changed)
 	r.changed = make(chan struct{})

@@ -24,10 +24,11 @@ const (
 )
 
 // SignRoots answers a member's request. It waits until this voter has confirmed the first epoch, and then returns its
-// signatures of the roots that it has confirmed for the requested epochs.
+// signatures of the roots that it has confirmed for the requested epochs. Without keys, it returns every signature of
+// its last certificate.
 func (r *Roots) SignRoots(ctx context.Context, caller string, keys []peerapi.RootKey) ([]peerapi.SignedRoot, error) {
 	if len(keys) == 0 {
-		return nil, nil
+		return splitCertificate(r.GetLastCertificate()), nil
 	}
 	if !r.options.GetMembers().IsVoter(membership.ComputeID(caller)) {
 		if err := r.nonVoterLimiter.WaitN(ctx, len(keys)); err != nil {

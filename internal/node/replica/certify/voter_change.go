@@ -1,0 +1,31 @@
+package certify
+
+import (
+	"context"
+
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+// CheckSigningMajority returns an error if the voters certify the last confirmed root, but those of changed would not.
+// A cluster that certifies nothing may change, because that can be its repair.
+func (r *Roots) CheckSigningMajority(ctx context.Context, changed *membership.Record) error {
+	epoch := r.checker.getConfirmedEpoch()
+	if epoch == 0 {
+		return nil
+	}
+	var roots []protocol.Root
+	err := r.options.State.ReadArchive(func(archive tournament.Archive) { roots = archive.GetRoots(epoch, 1).Items })
+	if err != nil {
+		return err
+	}
+	if r.collectSignatures(ctx, roots, func() *membership.Record { return changed }) == nil {
+		return nil
+	}
+	if r.Certify(ctx, roots) != nil {
+		return ctx.Err()
+	}
+	return protocol.Errorf(protocol.ReasonNoQuorum,
+		"no majority of the new voters signs the root of epoch %d: see the root check in arbiter status", epoch)
+}

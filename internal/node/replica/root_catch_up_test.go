@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/replica/certify"
+	"arbiter/protocol"
+)
+
+func TestReturningVoterContinuesFromTheSavedCertificateOfOnePeer(t *testing.T) {
+	c, rollupNodes := newCheckingCluster(t, 1, 2)
+	returning, lost, restarted := c.nodes[2], c.nodes[1], c.nodes[0]
+	returning.stop()
+	rollupNodes[2].Delete(protocol.Uint64(1))
+	first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+	require.Eventually(t, func() bool {
+		saved, _ := os.ReadFile(restarted.settings.RootCheck.Path)
+		return strings.Contains(string(saved), `"certificate"`)
+	}, testTimeout, pollInterval)
+	lost.stop()
+	restarted.stop()
+	restarted.start()
+	returning.start()
+	c.waitUntilReady(restarted, returning)
+	returning.requireCertified(c.resolveRoot(getCorrectRoot(2), protocol.Hash{}))
+	returning.requireCertified(first)
+}
+
+func TestLearnerVotesOnlyOnceTheNewMajorityCanSign(t *testing.T) {
+	c, _ := newCheckingCluster(t, 1, 2)
+	voter := c.nodes[0]
+	c.nodes[2].stop()
+	first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+	voter.requireCertified(first)
+
+	rollupNode := &testRollupNode{}
+	rollupNode.executeEpochs(2)
+	var snapshotRoot atomic.Pointer[protocol.Root]
+	snapshotRoot.Store(new(protocol.Root))
+	learner := c.addNode()
+	learner.settings.RootCheck = certify.CheckOptions{
+		ReadRoot:         rollupNode.readRoot,
+		ReadSnapshotRoot: func(context.Context) (protocol.Root, error) { return *snapshotRoot.Load(), nil },
+		Signers:          append(slices.Clone(voter.GetSigners()), learner.member.Signer),
+		Path:             filepath.Join(t.TempDir(), "root.json"), Logger: learner.settings.Logger,
+	}
+	c.joinNode(learner)
+	promotion := membership.Change{Kind: raftpb.ConfChangeAddNode, Member: learner.member}
+	require.Eventually(t, func() bool {
+		err := memberEditor{voter.getIncarnation(), voter.Replica}.commitChange(t.Context(), promotion)
+		return err != nil && strings.Contains(err.Error(), "no majority of the new voters signs")
+	}, testTimeout, pollInterval)
+	require.Len(t, voter.GetSigners(), 3)
+
+	snapshotRoot.Store(&first)
+	require.Eventually(t, func() bool { return len(voter.GetSigners()) == 4 }, testTimeout, pollInterval)
+	voter.requireCertified(c.resolveRoot(getCorrectRoot(2), protocol.Hash{}))
+}
