@@ -24,6 +24,8 @@ const (
 type feed interface {
 	getHead(*protocol.Summary) protocol.Uint64
 	getSignal() *feedSignal
+	// countLoadedItems returns the length of the prefix of a range for which readItems waits for no prefetch.
+	countLoadedItems(from protocol.Uint64, count int) int
 	// readItems passes a non-empty prefix of a range that ends at or before the head to resume, or an error.
 	// It must be called from a job of the kind work, and calls resume from that job or a later one.
 	readItems(session *admission.Session, work admission.Kind, from protocol.Uint64, count int, resume itemsFunc)

@@ -51,3 +51,5 @@ func (f *eventFeed) readItems(
 	f.cache.addItems(tag, from, items)
 	resume(items, err)
 }
+
+func (f *eventFeed) countLoadedItems(_ protocol.Uint64, count int) int { return count }

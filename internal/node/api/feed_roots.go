@@ -111,6 +111,14 @@ func (f *rootFeed) isPrefetchDue(tag cacheTag, epoch protocol.Uint64) bool {
 	return !isLoaded && epoch >= getFirstPrefetchedEpoch(summary.ResolvedEpoch) && epoch <= summary.ResolvedEpoch
 }
 
+func (f *rootFeed) countLoadedItems(from protocol.Uint64, count int) int {
+	tag := f.getTag()
+	if cachedCount := len(f.cache.getItems(tag, from, count)); f.isPrefetchDue(tag, from+protocol.Uint64(cachedCount)) {
+		return cachedCount
+	}
+	return count
+}
+
 // readItems returns the range up to its first root without a certificate.
 func (f *rootFeed) readItems(
 	session *admission.Session, work admission.Kind, from protocol.Uint64, count int, resume itemsFunc,

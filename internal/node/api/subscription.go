@@ -49,12 +49,17 @@ type subscription struct {
 	cursor protocol.Uint64
 	// failedAt is when the current series of failures began, or zero.
 	failedAt time.Time
+	// prefetchErr is the error with which the signal has just resumed the subscription.
+	prefetchErr error
 }
 
 // initialize must precede every other method.
 func (s *subscription) initialize(id string) {
 	s.id = id
-	s.waiter.resume = func(error) { s.scheduleUpdate() }
+	s.waiter.resume = func(err error) {
+		s.prefetchErr = err
+		s.scheduleUpdate()
+	}
 	s.timer = time.AfterFunc(readinessInterval, func() {
 		if s.feed.getSignal().removeWaiter(&s.waiter) {
 			s.scheduleUpdate()
@@ -87,6 +92,8 @@ func (s *subscription) sendUpdate() {
 	replica := s.socket.server.replica
 	session := s.socket.session
 	version := s.feed.getSignal().version.Load()
+	prefetchErr := s.prefetchErr
+	s.prefetchErr = nil
 	err := replica.CheckReady()
 	summary, _ := replica.Watch()
 	update := protocol.Update[json.RawMessage]{Head: s.feed.getHead(&summary), NowMs: summary.NowMs}
@@ -95,6 +102,13 @@ func (s *subscription) sendUpdate() {
 		return
 	}
 	count := int(min(update.Head-s.cursor+1, maxLoadCount))
+	// Neither earlier items nor heartbeats wait for an item's prefetch, whose end changes the signal.
+	if loadedCount := s.feed.countLoadedItems(s.cursor, count); loadedCount > 0 {
+		count = loadedCount
+	} else if s.heartbeatInterval > 0 {
+		s.finishUpdate(update, version, prefetchErr)
+		return
+	}
 	byteLimit := maxUpdateBytes
 	if count > 1 && session.IsContended(s.work) {
 		count = min(count, firstChunkLength)
@@ -137,7 +151,7 @@ func (s *subscription) finishUpdate(update protocol.Update[json.RawMessage], ver
 		return
 	}
 	s.sendNotifications(results, func() {
-		if s.cursor > update.Head {
+		if s.cursor > update.Head || len(update.Items) == 0 {
 			s.waitForChange(version)
 		} else {
 			s.scheduleUpdate()
