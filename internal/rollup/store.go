@@ -40,6 +40,7 @@ const (
 	prefixHead         = 'h' // the last block
 	prefixLastBlock    = 'l' // epoch: its last block
 	prefixInputsRoot   = 'i' // epoch: its inputs root
+	prefixCheckpoints  = 'o' // epoch: a copy of kindCheckpoints that is never pruned
 	prefixMessages     = 'm' // block number: its inclusions, if it has any
 	prefixTransaction  = 't' // transaction hash or withdrawal hash: the inclusion
 	prefixNode         = 'n' // hash: a trie node
@@ -257,6 +258,12 @@ func (s *store) getEpoch(epoch protocol.Uint64) (opstack.Epoch, error) {
 		return opstack.Epoch{}, err
 	}
 	checkpoints, err := s.readEpochValue(epoch, makeEpochKey(s.getKeyEpoch(epoch), kindCheckpoints, 0))
+	// A restore of the arbiter can reopen a pruned epoch, which agents must then propose again. A resolved one stays
+	// pruned, which bounds the history that each agent compares at its start.
+	resolved := s.resolved.Load()
+	if errors.Is(err, errPruned) && resolved != nil && resolved.block < s.genesis.EpochEndBlock(epoch) {
+		checkpoints, err = s.readEpochValue(epoch, makeKey(prefixCheckpoints, s.getKeyEpoch(epoch)))
+	}
 	return opstack.Epoch{Seal: seal, Checkpoints: checkpoints}, err
 }
 

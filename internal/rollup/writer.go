@@ -200,6 +200,7 @@ func (w *writer) accumulateHashes(block *chain.Block) {
 func (w *writer) finishEpoch(epoch protocol.Uint64) {
 	w.putValue(makeKey(prefixInputsRoot, epoch), chain.ComputeInputsRoot(w.segmentHashes).Bytes())
 	w.putValue(makeEpochKey(epoch, kindCheckpoints, 0), protocol.HashesToBytes(w.checkpoints))
+	w.putValue(makeKey(prefixCheckpoints, epoch), protocol.HashesToBytes(w.checkpoints))
 	w.putValue(makeEpochKey(epoch, kindSegmentHashes, 0), protocol.HashesToBytes(w.segmentHashes))
 	w.segmentHashes = w.segmentHashes[:0]
 	w.checkpoints = w.checkpoints[:0]
