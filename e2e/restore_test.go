@@ -201,8 +201,9 @@ func TestNodeOpensReleasedDataDirectories(t *testing.T) {
 		require.NoError(t, process.WaitUntilReady(newHangContext(t)))
 
 		var report audit.Report
-		require.NoError(t,
-			json.Unmarshal([]byte(runArbiter(t, "audit", "--json", "--rpc-url", process.GetRPCURL())), &report))
+		require.Contains(t, runFailingArbiter(t, "audit", "--rpc-url", process.GetRPCURL()), "--rollup-url")
+		output := runArbiter(t, "audit", "--no-rollup", "--json", "--rpc-url", process.GetRPCURL())
+		require.NoError(t, json.Unmarshal([]byte(output), &report))
 		require.EqualValues(t, 2, report.Summary.ResolvedEpoch)
 	}
 }

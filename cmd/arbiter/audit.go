@@ -31,9 +31,9 @@ func newAuditCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "audit",
 		Usage: "check every root against the rollup, the evidence for every elimination, and every payout",
-		Description: "Exits with a non-zero status on any violation. Only --network pins the genesis and the\n" +
-			"signers. If it is the directory of init, the audit also lists the differences between those files,\n" +
-			"the cluster and L1: signers, roles, certificates, pausers and gas.",
+		Description: "Exits with a non-zero status on any violation, and if a resolved root has no certificate.\n" +
+			"Only --network pins the genesis and the signers. If it is the directory of init, the audit also lists\n" +
+			"the differences between those files, the cluster and L1: signers, roles, certificates, pausers and gas.",
 		Flags:  setDefaultTimeout(flags, 10*time.Minute),
 		Action: cliutil.WithClient(printAudit),
 	}
@@ -49,6 +49,9 @@ func printAudit(ctx context.Context, command *cli.Command, arbiter *client.Clien
 	switch {
 	case len(report.Violations) > 0:
 		failure = fmt.Errorf("the audit found %d violations", len(report.Violations))
+	case report.FirstUncertifiedEpoch > 0:
+		failure = fmt.Errorf("the audit is incomplete: the root of epoch %d has no certificate; see arbiter status",
+			report.FirstUncertifiedEpoch)
 	case len(differences) > 0 && command.Bool("strict"):
 		failure = fmt.Errorf("the audit found %d differences", len(differences))
 	}
@@ -95,7 +98,18 @@ func runAudit(ctx context.Context, command *cli.Command, arbiter *client.Client)
 	}
 	onL1 := l1Audit{command: command, network: network, domain: domain, arbiter: source, rollup: rollup}
 	checks := []audit.Check{audit.NewRollupCheck(source, rollup), onL1.checkContracts}
+	if rollup == nil && !command.Bool("no-rollup") {
+		checks = append(checks, checkNoRootResolved)
+	}
 	return audit.Run(ctx, source, domain, network.Signers, checks...)
+}
+
+// checkNoRootResolved fails an audit that would otherwise pass a wrong root for lack of a rollup node.
+func checkNoRootResolved(_ context.Context, report *audit.Report) error {
+	if report.Summary.ResolvedEpoch == 0 {
+		return nil
+	}
+	return errors.New("the audit is incomplete: pass --rollup-url to compare the roots, or --no-rollup to omit that")
 }
 
 // findRollupURLs also finds the nodes of an existing chain, which only the manifest in the directory of init lists.

@@ -65,6 +65,10 @@ type Report struct {
 	Violations []Finding        `json:"violations"`
 	// Unverified lists the records for which the arbiter lacks data that a check needs.
 	Unverified []Finding `json:"unverified"`
+	// FirstWrongEpoch is the first epoch whose root differs from the rollup's, or 0. Its violation is the first.
+	FirstWrongEpoch protocol.Uint64 `json:"firstWrongEpoch,omitzero"`
+	// FirstUncertifiedEpoch is the first resolved epoch without a certificate, or 0. No later certificate was checked.
+	FirstUncertifiedEpoch protocol.Uint64 `json:"firstUncertifiedEpoch,omitzero"`
 }
 
 // Check compares report.Summary with something outside the arbiter, such as the rollup or the vault, and appends its
@@ -93,14 +97,15 @@ func Run(
 	if err != nil {
 		return Report{}, fmt.Errorf("read the summary: %w", err)
 	}
-	a := &auditor{source: source, domain: domain, signers: signers, Report: Report{summary, []Finding{}, []Finding{}}}
+	a := &auditor{source: source, domain: domain, signers: signers}
+	a.Report = Report{Summary: summary, Violations: []Finding{}, Unverified: []Finding{}}
 	err = a.checkArbiter(ctx)
 	if err == nil {
 		for _, check := range checks {
 			err = errors.Join(err, check(ctx, &a.Report))
 		}
 	}
-	slices.SortStableFunc(a.Violations, compareFindings)
+	slices.SortStableFunc(a.Violations, a.compareViolations)
 	slices.SortStableFunc(a.Unverified, compareFindings)
 	return a.Report, err
 }
@@ -125,6 +130,17 @@ func (a *auditor) checkArbiter(ctx context.Context) error {
 		return fmt.Errorf("read the releases: %w", err)
 	}
 	return nil
+}
+
+// compareViolations puts the first wrong root first, because the recovery takes its denial and anchor from that line.
+func (a *auditor) compareViolations(left, right Finding) int {
+	getRank := func(finding Finding) int {
+		if a.FirstWrongEpoch > 0 && finding.Subject == SubjectRoot && finding.Number == uint64(a.FirstWrongEpoch) {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(getRank(left), getRank(right)), compareFindings(left, right))
 }
 
 func compareFindings(a, b Finding) int {

@@ -40,6 +40,16 @@ func TestWrongRootWithoutACertificateIsAViolation(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"root 1"}, listSubjects(report.Violations))
 	require.Equal(t, []string{"root 1"}, listSubjects(report.Unverified))
+	require.EqualValues(t, 1, report.FirstUncertifiedEpoch)
+
+	checkPortal := func(_ context.Context, report *audit.Report) error {
+		report.Violations = append(report.Violations, audit.Finding{Subject: "portal"})
+		return nil
+	}
+	check = audit.NewRollupCheck(e.Client, rollup)
+	report, err = audit.Run(t.Context(), e.Client, e.Domain, e.Replica.GetSigners(), checkPortal, check)
+	require.NoError(t, err)
+	require.Equal(t, []string{"root 1", "portal 0"}, listSubjects(report.Violations))
 }
 
 func TestEliminationUnderAVoidedSealIsUnverified(t *testing.T) {

@@ -159,6 +159,9 @@ func NewRollupCheck(source Source, rollup *opstack.Client) Check {
 			}
 			for _, wrong := range comparison.Wrong {
 				report.Violations = append(report.Violations, Finding{SubjectRoot, uint64(wrong.Epoch), wrong.Detail})
+				if wrong.HasWrongRoot && report.FirstWrongEpoch == 0 {
+					report.FirstWrongEpoch = wrong.Epoch
+				}
 			}
 			if comparison.IsPruned {
 				detail := fmt.Sprintf("the rollup nodes have pruned epochs %d to %d", first, comparison.Last.Epoch)

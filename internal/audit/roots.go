@@ -20,6 +20,7 @@ func (a *auditor) checkRoots(ctx context.Context) error {
 	expectedCount := a.Summary.ResolvedEpoch
 	if isWithheld {
 		expectedCount = protocol.Uint64(len(roots))
+		a.FirstUncertifiedEpoch = expectedCount + 1
 		a.addFinding(&a.Unverified, SubjectRoot, expectedCount+1, "the voters have not certified this resolved root")
 	}
 	checkNumbering(a, SubjectRoot, roots, expectedCount, func(r protocol.Root) protocol.Uint64 { return r.Epoch })
