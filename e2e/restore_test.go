@@ -196,6 +196,8 @@ func TestNodeOpensReleasedDataDirectories(t *testing.T) {
 			), config.Path(
 				dataDir,
 			), key
+			// The fixtures' roots belong to no rollup, and the audit needs their certificates.
+			c.RootCheckConfig = node.RootCheckConfig{UnsafeSkipRootCheck: true}
 		}))
 		require.NoError(t, process.Start())
 		require.NoError(t, process.WaitUntilReady(newHangContext(t)))
