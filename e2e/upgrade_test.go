@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -25,9 +26,46 @@ import (
 	"arbiter/protocol"
 )
 
-// The steps are those of "Upgrade" in docs/operations.md.
 func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	u := newUpgrader(t, devnettest.GetRelease2Binary)
+	trusted := u.upgradeUnderLoad(protocol.RuleVersion2)
+	require.Len(t, trusted.Roots, 1)
+	require.NotEmpty(t, trusted.Deposits)
+	u.requireLaterDepositsNeedConfirmation(trusted.Deposits)
+}
+
+func TestRollingUpgradeFromTheThirdRelease(t *testing.T) {
+	u := newUpgrader(t, devnettest.GetRelease3Binary)
+	require.Empty(t, u.upgradeUnderLoad(protocol.RuleVersion3).Deposits)
+	u.runCommand("init --dir . --upgrade")
+}
+
+func TestServicesOfTheThirdReleaseWorkUnderTheLatestRules(t *testing.T) {
+	u := newUpgrader(t, devnettest.GetRelease3Binary)
+	u.createDeployment("")
+	require.NoError(t, u.Start(u.ctx, deployment.Services...))
+	u.upgradeWorkstation()
+	for _, replica := range u.GetProcesses(deployment.Node) {
+		u.upgradeProcess(replica)
+	}
+	u.waitForLatestRules()
+	isUpgraded := func(process *devnet.Process) bool { return process.Service == deployment.Node }
+	u.restartTogether(u.oldBinary, slices.DeleteFunc(slices.Clone(u.Processes), isUpgraded), func(*devnet.Process) {})
+
+	stopAttack := u.startAttack()
+	defer stopAttack()
+	u.runOldCommand("withdrawal claim --network . --wait " + u.startWithdrawal().Hex())
+	u.waitUntil(func() bool { return u.getSummary().Ledger.EliminatedCount > 0 })
+	stopAttack()
+	u.requireUnharmed()
+	u.requireEachReleasedOnce()
+	u.runOldCommand("audit --network . --strict")
+}
+
+// upgradeUnderLoad creates a deployment, follows "Upgrade" in docs/operations.md, and returns the history that the
+// first init --upgrade has recorded.
+func (u *upgrader) upgradeUnderLoad(oldRuleVersion protocol.Uint64) config.TrustedHistory {
+	t := u.t
 	u.createDeployment("")
 	require.NoError(t, u.Start(u.ctx, deployment.Services...))
 	nodes := u.GetProcesses(deployment.Node)
@@ -40,8 +78,6 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	u.upgradeWorkstation()
 	trusted, err := config.LoadTrustedHistory(u.running["bridge-1"].Directory, u.Domain.GenesisHash)
 	require.NoError(t, err)
-	require.Len(t, trusted.Roots, 1)
-	require.NotEmpty(t, trusted.Deposits)
 	acknowledged := u.startWithdrawal()
 	u.upgradeRollupNodes()
 	u.claimWithdrawal(acknowledged)
@@ -53,7 +89,7 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 	u.upgradeHost(nodes[1].Host)
 	u.restartTogether(u.oldBinary, nodes[2:], u.wipeData)
 	u.claimWithdrawal(u.startWithdrawal())
-	require.EqualValues(t, protocol.RuleVersion2, u.getSummary().RuleVersion)
+	require.Equal(t, oldRuleVersion, u.getSummary().RuleVersion)
 
 	oldConfig, err := os.ReadFile(nodes[2].GetConfigPath())
 	require.NoError(t, err)
@@ -75,7 +111,7 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 		u.runOldCommand(command + " --network .")
 	}
 	u.runCommand("audit --network . --strict")
-	u.requireLaterDepositsNeedConfirmation(trusted.Deposits)
+	return trusted
 }
 
 // A faulty host can forge deposits that look like those of the rolling upgrade.
@@ -121,9 +157,9 @@ func (u *upgrader) startDeposits() (stop func() []protocol.Result) {
 	}
 }
 
-// requireOldReleaseRefused downgrades a replica under rule version 3, first with its data and then without.
+// requireOldReleaseRefused downgrades a replica under the latest rules, first with its data and then without.
 func (u *upgrader) requireOldReleaseRefused(process *devnet.Process, oldConfig []byte) {
-	const refusal = "the cluster is at rule version 3"
+	refusal := fmt.Sprint("the cluster is at rule version ", protocol.LatestRuleVersion)
 	u.upgradeProcess(process) // It has applied the rise once it is ready.
 	require.NoError(u.t, process.Stop())
 	require.NoError(u.t, os.WriteFile(process.GetConfigPath(), oldConfig, 0o600))

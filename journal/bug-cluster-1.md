@@ -8,14 +8,13 @@ The parent's conviction then gave three state hashes, and the cluster accepted n
 **Cause.** `removeClaims` emits one event for each 1,024 elements of its input, and skips the ended claims afterwards. Three
 callers passed a `claimSet`'s raw entries, which keep ended claims until a compaction or a restart.
 
-**Fix.** Those callers pass only the pending claims, which is what a replica that has just restarted did. The other uses of
-the raw entries filter them, or only choose between two sorts with equal results.
+**Fix.** From rule version 4, `removeClaims` drops the ended claims first.
 
-The report suggested filtering inside `removeClaims`. That would also change the events whenever one proof both cancels and
-orphans a claim, where all releases agree, and so would need a rule version.
+**Wrong guess.** The first fix filtered in those callers under every version, on the guess that no rule version was needed
+because a restarted replica already wrote that. It made [mixed releases diverge](bug-witness-3.md).
 
 **Test.** `TestEndedClaimsDoNotShiftTheEventsOfALargeRemoval`, in `internal/tournament`. The harness has always compared a
 running machine with one that restarts before every entry, but no test had such a removal.
 
-**Cost.** One more read of each child in a cascade. During a rolling upgrade, a replica of an earlier release can still differ
-in such a removal. The replicas in the minority then fetch the majority's state.
+**Cost.** A rule version, and one more pass over each level of a cascade, which was not measured. A cluster keeps the bug until
+its last replica is upgraded.

@@ -16,8 +16,10 @@ const (
 	RuleVersion2 = 2
 	// RuleVersion3 lets no single key move funds or change the signers, and extends the entry cutoff to backers.
 	RuleVersion3 = 3
+	// RuleVersion4 makes the events of a removal independent of restarts.
+	RuleVersion4 = 4
 	// LatestRuleVersion is the highest version that this release applies, and that of a new deployment.
-	LatestRuleVersion = RuleVersion3
+	LatestRuleVersion = RuleVersion4
 )
 
 const (

@@ -193,7 +193,7 @@ def check_upgrade_lost_voter():
             deployment.stop_services(name, signal_number=signal.SIGTERM)
             deployment.start_services(name)
             deployment.wait_until_ready(name)
-        poll_until(lambda: deployment.get_counter("ruleVersion") == 3, 5)
+        poll_until(lambda: deployment.get_counter("ruleVersion") >= 3, 5)
         deployment.stop_services("node-3")
         deployment.check_command("init", "--dir", ".", "--add-node", "127.0.0.1")
         deployment.check_command("init", "--dir", ".", "--remove", "node-3")

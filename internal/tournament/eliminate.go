@@ -114,10 +114,13 @@ func (m *Machine) orphanSubtrees(claims []*claim) {
 	}
 }
 
-// removeClaims ends those of the claims that are still pending, and returns their pending children. The indexes of
-// claims determine the events, so it must not be claimSet.entries, whose ended claims depend on the last restart.
-// It visits each claim once, because cache misses dominate a large removal.
+// removeClaims ends those of the claims that are still pending, and returns their children.
 func (m *Machine) removeClaims(claims []*claim, status claimStatus) (children []*claim) {
+	// Which ended claims a claimSet holds depends on the last restart. Before version 4 they count towards the length
+	// of a batch nevertheless, because they do on the replicas of earlier releases.
+	if m.hasVersion4() {
+		claims = slices.AppendSeq(make([]*claim, 0, len(claims)), filterPending(claims))
+	}
 	m.store.Reserve(len(claims) * (hashSize + endedClaimSize))
 	m.garbageQueue = slices.Grow(m.garbageQueue, len(claims))
 	ids := make([]protocol.Hash, 0, min(len(claims), protocol.MaxTargets))
@@ -127,7 +130,7 @@ func (m *Machine) removeClaims(claims []*claim, status claimStatus) (children []
 			m.header.maxRemovalEpoch = max(m.header.maxRemovalEpoch, c.epoch)
 			m.endClaim(c, status)
 			ids = append(ids, c.id)
-			children = slices.AppendSeq(children, filterPending(c.getChildren().entries))
+			children = append(children, c.getChildren().entries...)
 		}
 		if len(ids) > 0 {
 			m.emitEvent(protocol.Event{Kind: protocol.EventRemoved, Status: claimStatuses[status], ClaimIDs: ids})

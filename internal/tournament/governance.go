@@ -80,7 +80,7 @@ func (m *Machine) revokeKeys(record *protocol.GovernanceRecord) {
 		return slices.ContainsFunc(revocation.Keys, change.Change.HasAddress)
 	})
 	if revocation.Compromised {
-		m.orphanSubtrees(m.resolved.findOtherChildren(nil))
+		m.orphanSubtrees(m.resolved.getChildren().entries)
 		m.header.compromise = compromise{sequence: record.Sequence, resolvedEpoch: m.header.resolvedEpoch}
 		m.header.frozenUntilMs = m.nowMs + m.domain.GetNoticePeriodMs()
 	}

@@ -203,10 +203,16 @@ func TestRestoreKeepsProofsSpentWithdrawalsAndVoidedSeals(t *testing.T) {
 // Once a release has this digest, a change that needs other writes is a new rule version.
 func TestVersion3WritesArePinned(t *testing.T) {
 	t.Parallel()
+	digest := hashRandomHistories(t, newVersion2Domain(t, withVersion3))
+	require.Equal(t, "0xfb3babf1ef173da793f3eca9342bdd283624a0c024af5d628f1cc23efa953fa5", digest.Hex())
+}
+
+// hashRandomHistories returns the digest of the writes of 30 fixed histories. domain needs rule version 3 or later.
+func hashRandomHistories(t *testing.T, domain *protocol.Domain) protocol.Hash {
 	root, releases := protocoltest.NewReleases(1, 20, toAddress("user"), protocol.NewAmount(7))
 	var digest protocol.Hash
 	for seed := range 30 {
-		h := newHistory(t, newVersion2Domain(t, withVersion3), uint64(seed))
+		h := newHistory(t, domain, uint64(seed))
 		first := h.genesis.makeChild("a", "b", string(root[:]))
 		h.claims = append(h.claims, first)
 		h.Apply(0, []Command{h.makeSeal(1), h.makeDeposit("v1", testBond), h.makeProposal("v1", first)})
@@ -225,5 +231,5 @@ func TestVersion3WritesArePinned(t *testing.T) {
 		})
 		digest = chainDigests(digest, h.store.digest)
 	}
-	require.Equal(t, "0xfb3babf1ef173da793f3eca9342bdd283624a0c024af5d628f1cc23efa953fa5", digest.Hex())
+	return digest
 }

@@ -25,6 +25,12 @@ func GetRelease2Binary(t testing.TB) string {
 	return getReleaseBinary(t, "dae5c980bfa0bc5af52ac4b479e18f430f5fdf2a", "ARBITER_RELEASE_2_BINARY")
 }
 
+// GetRelease3Binary returns the arbiter binary of the third release, which has rule versions 1 to 3.
+func GetRelease3Binary(t testing.TB) string {
+	t.Helper()
+	return getReleaseBinary(t, "9c0ecdee172ef9ceb56066423afc099815951717", "ARBITER_RELEASE_3_BINARY")
+}
+
 // getReleaseBinary returns the path in the environment variable. If that is unset, it builds commit from the
 // repository's history, once, into the user's cache directory.
 func getReleaseBinary(t testing.TB, commit, variable string) string {
