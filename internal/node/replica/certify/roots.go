@@ -118,7 +118,9 @@ func (r *Roots) listAttainableSets(members *membership.Record) (signerSets [][]p
 	reachable := map[protocol.Address]bool{}
 	for index, signer := range members.Signers {
 		status := r.options.Peers.GetStatus(members.VoterIDs[index])
-		if signer == r.options.Signer.Address() || (status != nil && status.Index != 0) {
+		// The status of a voter that is cut off stays until its ping times out, which takes several times as long.
+		isAnswering := status != nil && status.Index != 0 && time.Since(status.ReceivedAt) < earlierSetTimeout
+		if signer == r.options.Signer.Address() || isAnswering {
 			reachable[signer] = true
 		}
 	}
