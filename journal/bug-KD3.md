@@ -17,3 +17,6 @@ a silent voter are exactly what the bug looks like.
 
 **Attempts and limits.** A suspect or empty voter counts as an answer, so that a survivor of the old cluster does not
 block a restore. If no voter has any record, the cluster starts anew.
+
+A model that reviewed the fix found that a late voter also waited beside a running cluster. It now recovers from that
+majority (`TestLateVoterJoinsARunningClusterWithoutTheOtherAbsentOne`).

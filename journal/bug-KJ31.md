@@ -19,3 +19,4 @@ make a torn write look like damage.
 **Attempts and limits.** If the last synced batch is truncated or has a zero sector, and the power loss also reverts its
 marker, it equals a torn write. Only a peer can report that. A second fsync for each batch would cover it. That was
 rejected by calculation: an election on disks with fsyncs of 300 ms would exceed the promised 2 s.
+The same holds for a flipped bit in a record of that batch whose own data fills a sector with zeros.

@@ -20,6 +20,8 @@ const (
 	initialTerm = 1
 )
 
+var errMissedFirstStart = fmt.Errorf("%w, or has missed the first start of its cluster", errRolledBack)
+
 // consultWitnesses lets every reachable peer report a rollback before the member sends or accepts any Raft message.
 // It returns the cause if the incarnation has ended.
 func (s *supervisor) consultWitnesses(n *Incarnation) error {
@@ -40,6 +42,9 @@ func (s *supervisor) consultWitnesses(n *Incarnation) error {
 			s.hasConsultedWitnesses = true
 			return nil
 		}
+		if slices.ContainsFunc(n.GetState().Members.VoterIDs, n.isServingOwnCluster) {
+			return errMissedFirstStart
+		}
 		s.reportOutage(newFirstStartError(witnesses))
 		service.Sleep(n.ctx, recoveryRetryInterval)
 	}
@@ -50,6 +55,12 @@ func (s *supervisor) consultWitnesses(n *Incarnation) error {
 func (n *Incarnation) requiresAnswer(peer *peers.Peer) bool {
 	return n.router.sender.Handshake.Start.Term <= initialTerm && n.GetState().Members.IsVoter(peer.ID) &&
 		!slices.Contains(n.dependencies.options.AbsentVoters, peer.Name)
+}
+
+// isServingOwnCluster reports whether the peer is ready, and so has a majority from which this member can recover.
+func (n *Incarnation) isServingOwnCluster(peerID uint64) bool {
+	status := n.dependencies.peers.GetStatus(peerID)
+	return status != nil && status.IsReady && status.ClusterID == n.GetState().Members.ClusterID
 }
 
 // exchangeHandshakes returns the witnesses that have not answered.

@@ -61,6 +61,18 @@ func TestInitialDirectoryWaitsForEveryVoterThatIsNotAbsent(t *testing.T) {
 	require.EqualValues(t, 1, b.GetMetrics().RecoveryCount.Load())
 }
 
+func TestLateVoterJoinsARunningClusterWithoutTheOtherAbsentOne(t *testing.T) {
+	cluster := newStoppedCluster(t, 5)
+	late, dead := cluster.nodes[3], cluster.nodes[4]
+	for _, n := range cluster.nodes[:3] {
+		n.settings.AbsentVoters = []string{late.member.Name, dead.member.Name}
+		n.start()
+	}
+	cluster.nodes[0].commit()
+	late.start()
+	require.NotZero(t, late.readCount())
+}
+
 // newRolledBackPair returns two stopped voters. The witness has recorded a later boot of the other.
 func newRolledBackPair(t *testing.T) (witness, rolledBack *testNode) {
 	cluster := newTestCluster(t, 2)

@@ -73,17 +73,19 @@ func (l *Log) checkTail() error {
 	return err
 }
 
-// isCompleteWrite reports whether every sector of tail, which starts at offset in its file, has been written. Each
-// write ends with a hard state, and a file system returns zeros for an appended sector that has not reached the disk.
+// isCompleteWrite reports whether the first record of tail, which starts at offset in its file, has been written whole.
+// Each write ends with a hard state, and a file system returns zeros for an appended sector that was never written.
 func isCompleteWrite(tail []byte, offset uint64) bool {
 	const sectorSize = 512
+	recordSize := record.GetSize(tail)
+	tail = tail[:min(recordSize, uint64(len(tail)))]
 	aligned := append(make([]byte, offset%sectorSize), tail...)
 	for sector := range slices.Chunk(aligned, sectorSize) {
 		if slices.Max(sector) == 0 {
 			return false
 		}
 	}
-	if record.GetSize(tail) <= uint64(len(tail)) {
+	if recordSize == uint64(len(tail)) {
 		return true
 	}
 	// The length itself can be damaged. A write that ends at a sector boundary can have been interrupted within an
