@@ -139,7 +139,6 @@ func (c *Client) GetSegmentRoots(ctx context.Context, epoch, segment protocol.Ui
 // majority has finalized sealedEpoch itself. A node of another chain casts no vote for a new epoch.
 func (c *Client) ListFinalizedSeals(ctx context.Context, sealedEpoch, limit protocol.Uint64) ([]protocol.Seal, error) {
 	hasSameEpoch := func(a, b protocol.Seal) bool { return a.Epoch == b.Epoch }
-	// Each list starts with sealedEpoch, so that a node without a new epoch still gives an answer.
 	listSeals := func(ctx context.Context, node *Node) (seals []protocol.Seal, err error) {
 		status, err := node.GetSyncStatus(ctx)
 		if err != nil {
@@ -156,14 +155,26 @@ func (c *Client) ListFinalizedSeals(ctx context.Context, sealedEpoch, limit prot
 				return nil, err
 			}
 		}
-		for epoch := sealedEpoch; epoch <= lastEpoch; epoch++ {
+		for epoch := sealedEpoch + 1; epoch <= lastEpoch; epoch++ {
 			seals = append(seals, protocol.Seal{Epoch: epoch, InputsRoot: status.FinalizedL1.Hash})
 		}
 		return seals, nil
 	}
-	seals, err := QueryMajorityList(ctx, c, hasSameEpoch, listSeals)
-	if err != nil {
-		return nil, err
+	// A node without a new epoch casts no vote here. Its answer would end the query before that of a slower node.
+	seals, err := QueryMajorityList(ctx, c, hasSameEpoch,
+		func(ctx context.Context, node *Node) ([]protocol.Seal, error) {
+			seals, err := listSeals(ctx, node)
+			if len(seals) == 0 {
+				return nil, cmp.Or(err, ErrLagging)
+			}
+			return seals, nil
+		})
+	if err == nil || ctx.Err() != nil {
+		return seals, err
 	}
-	return seals[1:], nil
+	_, err = QueryMajority(ctx, c, func(ctx context.Context, node *Node) (struct{}, error) {
+		_, err := listSeals(ctx, node)
+		return struct{}{}, err
+	})
+	return nil, err
 }

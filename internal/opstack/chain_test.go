@@ -139,3 +139,14 @@ func TestNodeOfAnotherChainCompletesNoMajorityForASeal(t *testing.T) {
 	_, err := client.ListFinalizedSeals(t.Context(), 1, 3)
 	require.ErrorContains(t, err, "follows another chain")
 }
+
+// The stalled node answers first, because only the others have their anchor checked.
+func TestNodeWithoutANewEpochDelaysNoSeal(t *testing.T) {
+	current := standardNode{finalizedBlock: 120}
+	client := serveStandardNodes(t, standardNode{finalizedBlock: 110}, current, current)
+	for range 20 {
+		seals, err := client.ListFinalizedSeals(t.Context(), 1, 3)
+		require.NoError(t, err)
+		require.Len(t, seals, 1)
+	}
+}
