@@ -14,7 +14,9 @@ import (
 	"arbiter/protocol"
 )
 
-func (f *fixture) restoreTrustedHistory(t *testing.T, source string, signers ...protocol.Address) config.TrustedHistory {
+func (f *fixture) restoreTrustedHistory(
+	t *testing.T, source string, signers ...protocol.Address,
+) config.TrustedHistory {
 	options := f.newOptions(source)
 	options.OutputPath, options.Signers = filepath.Join(t.TempDir(), "restored"), signers
 	report, err := backup.Restore(options)

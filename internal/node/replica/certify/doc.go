@@ -5,7 +5,8 @@
 //   - It trusts the parent's ID, and its own rollup node has the parent's root and has executed and finalized this one.
 //     Both are read at the seal, so resolution waits for nothing.
 //   - A majority of its configured signers has signed the root. This serves a new voter, or one whose node is down, has
-//     pruned or started from a snapshot. Each voter saves and serves its last certificate, so the signers need not be up.
+//     pruned or started from a snapshot. Each voter saves and serves its last certificate, so the signers need not
+//     be up.
 //   - Its rollup node has verified the root's certificate, and installed a snapshot at that root.
 //   - It saved the root in confirmed-root.json. This serves a restart of all voters.
 //   - The root is in trusted-history.json. This serves an upgrade, a restore, and roots without checkpoints.
