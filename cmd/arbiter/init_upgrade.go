@@ -29,9 +29,9 @@ func recordTrustedHistory(
 	}
 	previousDeposits := slices.Clone(history.Deposits)
 	if err := readVotersHistory(ctx, loaded, network, &history); err != nil {
-		return fmt.Errorf("the settings are upgraded, but %s is not. Without it, voters may certify nothing, and bridges "+
-			"may withhold bond payouts. Start the voters and the rollup nodes, with either release, and repeat this "+
-			"command. Cause: %w", config.TrustedHistoryName, err)
+		return fmt.Errorf("the settings are upgraded, but %s is not. Without it, voters may certify nothing, and "+
+			"bridges may withhold bond payouts. Start the voters and the rollup nodes, with either release, and "+
+			"repeat this command. Cause: %w", config.TrustedHistoryName, err)
 	}
 	// A vault checks its own deposits, and under a genesis of rule version 3 only a forged deposit lacks a signature.
 	if domain.Vault != nil || domain.RuleVersion >= protocol.RuleVersion3 {
@@ -53,9 +53,9 @@ func recordTrustedHistory(
 		if err := loaded.SetTrustedHistory(history, change); err != nil {
 			return err
 		}
-		return fmt.Errorf("the voters report new deposits without a signature, which %s omits, so bridges may withhold "+
-			"bond payouts. If the custodian received %s before rule version 3, repeat this command with that amount "+
-			"as --deposit-total. Otherwise a host is compromised", config.TrustedHistoryName, total)
+		return fmt.Errorf("the voters report new deposits without a signature, which %s omits, so bridges may "+
+			"withhold bond payouts. If the custodian received %s before rule version 3, repeat this command with "+
+			"that amount as --deposit-total. Otherwise a host is compromised", config.TrustedHistoryName, total)
 	}
 	fmt.Fprintf(output, "%s vouches for %d roots and for %d deposits, of %s in all. Install it only if the "+
 		"custodian has received that much.\n",

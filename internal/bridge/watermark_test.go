@@ -18,7 +18,8 @@ func recordEpochs(t *testing.T, dataDir string, lastEpoch protocol.Uint64) {
 		for err == nil && s.getHeader().Epoch < lastEpoch {
 			err = s.updateState(func(change *transaction) error {
 				change.header.Epoch++
-				change.setValue(tableRoots.makeNumberKey(change.header.Epoch), protocol.Root{Epoch: change.header.Epoch})
+				root := protocol.Root{Epoch: change.header.Epoch}
+				change.setValue(tableRoots.makeNumberKey(root.Epoch), root)
 				return nil
 			})
 		}

@@ -15,7 +15,9 @@ import (
 type uncertifiedVoter struct{ fakeVoter }
 
 func (uncertifiedVoter) GetSummary(context.Context) (protocol.Summary, error) {
-	return protocol.Summary{ResolvedEpoch: 5, ResolvedClaimID: protocol.Hash{5}, RuleVersion: protocol.RuleVersion3}, nil
+	return protocol.Summary{
+		ResolvedEpoch: 5, ResolvedClaimID: protocol.Hash{5}, RuleVersion: protocol.RuleVersion3,
+	}, nil
 }
 
 func (uncertifiedVoter) GetRoots(context.Context, protocol.Uint64, int) (page protocol.Page[protocol.Root], err error) {
