@@ -234,6 +234,9 @@ func (n *Incarnation) GetMachine() Machine { return n.applier.machine }
 // GetState returns the applied state, which is behind Host.GetState while the log is replayed.
 func (n *Incarnation) GetState() *AppliedState { return n.applier.getState() }
 
+// HasReplayedLog reports whether the state includes every entry that was known to be committed at the start.
+func (n *Incarnation) HasReplayedLog() bool { return n.GetState().Index >= n.initialCommitIndex }
+
 // GetTerm returns the current Raft term.
 func (n *Incarnation) GetTerm() uint64 { return n.view.term.Load() }
 

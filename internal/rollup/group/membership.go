@@ -127,6 +127,11 @@ func (l *Log) joinLog(ctx context.Context) error {
 
 // isSuperseded reports whether a majority of the voters runs another log, so that this one can never commit again.
 func (l *Log) isSuperseded(statuses map[string]*grouppb.Status) bool {
+	// Until an intact log has been replayed, its creator can appear to be the only voter.
+	current, err := l.host.GetIncarnation()
+	if l.host.GetDirectory().Verify() == nil && (err != nil || !current.HasReplayedLog()) {
+		return false
+	}
 	members := l.host.GetState().Members
 	count := 0
 	for name, status := range statuses {
