@@ -81,6 +81,9 @@ func (m *Machine) revokeKeys(record *protocol.GovernanceRecord) {
 	})
 	if revocation.Compromised {
 		m.orphanSubtrees(m.resolved.getChildren().entries)
+		if previous := m.header.compromise; previous.sequence != 0 && m.hasVersion4() {
+			m.store.Set(tableCompromise.makeKey(previous.sequence), encodeNumber(previous.resolvedEpoch))
+		}
 		m.header.compromise = compromise{sequence: record.Sequence, resolvedEpoch: m.header.resolvedEpoch}
 		m.header.frozenUntilMs = m.nowMs + m.domain.GetNoticePeriodMs()
 	}
@@ -123,12 +126,22 @@ func (m *Machine) activateChange(fromSequence protocol.Uint64) {
 // compromise locates the latest revocation as compromised. It is zero if there has been none.
 type compromise struct{ sequence, resolvedEpoch protocol.Uint64 }
 
-// hasUndone reports whether the revocation undid what the submission with a sequence did in an epoch.
-func (c compromise) hasUndone(sequence, epoch protocol.Uint64) bool {
-	return sequence < c.sequence && epoch > c.resolvedEpoch
+// isUndone reports whether a revocation as compromised undid what the submission with a sequence did in an epoch.
+func (m *Machine) isUndone(sequence, epoch protocol.Uint64) bool {
+	switch latest := m.header.compromise; {
+	case epoch == 0 || sequence >= latest.sequence:
+		return false
+	case epoch > latest.resolvedEpoch:
+		return true
+	}
+	// Of the revocations after the submission, the first has the lowest resolvedEpoch.
+	for _, resolvedEpoch := range m.store.Scan(tableCompromise.makeKey(sequence), tableCompromise.makeUpperBound()) {
+		return epoch > decodeNumber(resolvedEpoch)
+	}
+	return false
 }
 
-// voidsConviction reports whether the record is that of a faulty claim whose conviction no longer counts.
-func (c compromise) voidsConviction(record *claimRecord) bool {
-	return record.status == statusFaulty && c.hasUndone(record.sequence, record.epoch)
+// isConvictionVoided reports whether the record is that of a faulty claim whose conviction no longer counts.
+func (m *Machine) isConvictionVoided(record *claimRecord) bool {
+	return record.status == statusFaulty && m.isUndone(record.sequence, record.epoch)
 }

@@ -42,6 +42,7 @@ const (
 	tableEvidenceBody table = 'B' // claim ID and creator: the signed proposal of evidence that was proposed again
 	tableReleaseProof table = 'V' // release number: protocol.ReleaseProof, from rule version 3
 	tableDepositProof table = 'S' // deposit number: the custodian's signature, from rule version 3
+	tableCompromise   table = 'C' // sequence of a superseded compromise: its resolvedEpoch, from rule version 4
 )
 
 const (

@@ -44,7 +44,10 @@ func (m *Machine) creditDeposit(deposit *protocol.Deposit, result *protocol.Resu
 		m.store.Set(tableAccountIndex.makeKey(a.number), a.address[:])
 	}
 	m.markDirty(a)
-	a.baseVersion++
+	// Anyone can deposit into a vault, so that must not invalidate a withdrawal that would have been accepted.
+	if a.balance.IsZero() || m.domain.Vault == nil || !m.hasVersion4() {
+		a.baseVersion++
+	}
 	addAmount(&a.balance, deposit.Amount)
 	addAmount(&m.header.deposited, deposit.Amount)
 	addAmount(&m.header.held, deposit.Amount)

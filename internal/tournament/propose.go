@@ -94,7 +94,7 @@ func (m *Machine) checkClaim(id protocol.Hash, parent *claim, proposer *account)
 	}
 	if parent.epoch < m.header.maxRemovalEpoch {
 		record := m.findRemovedClaim(id)
-		if record != nil && record.status == statusFaulty && !m.header.compromise.voidsConviction(record) {
+		if record != nil && record.status == statusFaulty && !m.isConvictionVoided(record) {
 			return protocol.Errorf(protocol.ReasonClaimFaulty, "claim %s has been proven faulty", id)
 		}
 	}

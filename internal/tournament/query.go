@@ -34,7 +34,7 @@ func (m *Machine) findClaimRecord(id protocol.Hash) *claimRecord {
 		return permanent
 	}
 	record := cmp.Or(m.findRemovedClaim(id), permanent)
-	if record != nil && m.header.compromise.voidsConviction(record) {
+	if record != nil && m.isConvictionVoided(record) {
 		record.status = statusOrphaned
 	}
 	return record
