@@ -1,6 +1,6 @@
 # KJ61: a stranger's deposits of 1 wei blocked the withdrawal of a bond
 
-**Found by** an earlier review, and reproduced by the models that tested the tournament and the L1 connectors.
+**Found by** reading this journal, which listed it, and reproduced by the models that tested the tournament and the L1 connectors.
 
 **Symptom.** With a vault deposit in each L1 block, every withdrawal that took a few blocks to sign got `stale_version`.
 

@@ -1,6 +1,6 @@
 # KJ62: a repeated validity proof was acknowledged without effect
 
-**Found by** an earlier review, and reproduced by a model that tested the tournament.
+**Found by** reading this journal, which listed it, and reproduced by a model that tested the tournament.
 
 **Symptom.** A proven claim was orphaned and proposed again. The same proof from the same sender then succeeded, but the claim
 stayed unproven.
