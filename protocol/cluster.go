@@ -55,6 +55,8 @@ type Status struct {
 	Members           []Member  `json:"members"`
 	RuleVersion       Uint64    `json:"ruleVersion,omitzero"`
 	RootCheck         RootCheck `json:"rootCheck,omitzero"`
+	// SealedEpoch is that of the replica's own state, which can lag.
+	SealedEpoch Uint64 `json:"sealedEpoch,omitzero"`
 	// NextSignerVersion is the lowest version that the next set of signers can have.
 	NextSignerVersion Uint64 `json:"nextSignerVersion,omitzero"`
 }

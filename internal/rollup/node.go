@@ -157,6 +157,7 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 			getCertifiedOutput: n.sealer.getCertifiedOutput,
 		}
 		tasks.Go(func() error { return n.sealer.run(ctx) })
+		tasks.Go(func() error { return n.sealer.watchReplicas(ctx) })
 		tasks.Go(func() error { return n.sealer.confirmSeals(ctx) })
 	}
 	tasks.Go(func() error { return n.log.Run(ctx, peerListener) })
@@ -179,6 +180,7 @@ func (n *node) openLog(fs vfs.FS) (err error) {
 	if n.sealer != nil {
 		options.RefreshRevocations = n.sealer.refreshRevocations
 		options.GetSeals = n.sealer.seals.Load
+		options.GetReportedBlock = n.sealer.reportedBlock.Load
 		options.CheckAdmission = n.sealer.checkCanSettle
 	}
 	if replication := n.settings.Replication; replication != nil {

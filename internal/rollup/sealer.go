@@ -47,6 +47,8 @@ type sealer struct {
 	confirmedEpoch atomic.Uint64
 	// seals follows from the last summary, and is nil before the first.
 	seals atomic.Pointer[group.Seals]
+	// reportedBlock is the highest sealed block that watchReplicas has read.
+	reportedBlock atomic.Uint64
 	// mismatch is the value under prefixSealMismatch.
 	mismatch atomic.Pointer[sealMismatch]
 

@@ -11,7 +11,8 @@ import (
 // compareChain records whether the chain contradicts the seals. A disagreement ends only once every seal has matched.
 func (s *sealer) compareChain(ctx context.Context, summary protocol.Summary) error {
 	// An output root commits to all earlier blocks, but an inputs root only to those of its epoch.
-	if s.store.hasOutput(s.getResolvedOutput(summary)) {
+	if resolved := s.getResolvedOutput(summary); s.store.hasOutput(resolved) {
+		s.store.matchedBlock.Store(uint64(resolved.block))
 		s.checkedEpoch = max(s.checkedEpoch, min(summary.ResolvedEpoch, summary.SealedEpoch))
 	}
 	result := s.checkSeals(ctx)
@@ -82,6 +83,7 @@ func (s *sealer) checkSeal(sealed protocol.Epoch) error {
 	}
 	root := block.ComputeOutputRoot()
 	if sealed.Root != nil && *sealed.Root == root {
+		s.store.matchedBlock.Store(uint64(block.Number))
 		return nil // The seal of a resolved epoch is never voided, and no longer matters.
 	}
 	if sealed.InputsRoot != nil && *sealed.InputsRoot != seal.InputsRoot {

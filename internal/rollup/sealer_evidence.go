@@ -1,6 +1,10 @@
 package rollup
 
 import (
+	"context"
+	"sync"
+
+	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
@@ -39,6 +43,35 @@ func (s *sealer) publishSeals(summary protocol.Summary) {
 	}
 	resolvedBlock := min(sealedBlock, s.domain.EpochEndBlock(summary.ResolvedEpoch))
 	s.seals.Store(&group.Seals{SealedBlock: uint64(sealedBlock), ResolvedBlock: uint64(resolvedBlock)})
+}
+
+// watchReplicas reads each replica's local state until the first summary, which needs a majority of them.
+func (s *sealer) watchReplicas(ctx context.Context) error {
+	arbiter, err := s.newClient(nil)
+	if err != nil {
+		return err
+	}
+	defer arbiter.Close()
+	var mutex sync.Mutex
+	var readers sync.WaitGroup
+	for index := range s.settings.Sequencer.Endpoints {
+		replica := arbiter.SingleAttempt(index)
+		readers.Go(func() {
+			for service.Sleep(ctx, pollInterval) && s.seals.Load() == nil {
+				requestContext, cancel := context.WithTimeout(ctx, roundTimeout/2)
+				status, err := replica.GetStatus(requestContext)
+				cancel()
+				if err == nil {
+					mutex.Lock()
+					block := uint64(s.domain.EpochEndBlock(status.SealedEpoch))
+					s.reportedBlock.Store(max(s.reportedBlock.Load(), block))
+					mutex.Unlock()
+				}
+			}
+		})
+	}
+	readers.Wait()
+	return nil
 }
 
 // saveMismatch stores the result of the comparison with the seals of summary.

@@ -90,6 +90,8 @@ type store struct {
 	headChanged atomic.Pointer[chan struct{}]
 	// resolved is nil until the arbiter has answered. No later block is pruned.
 	resolved atomic.Pointer[resolvedOutput]
+	// matchedBlock is the last block whose resolved root is known to be the node's own.
+	matchedBlock atomic.Uint64
 	// skippedBlockCount is the number of blocks that snapshots have covered since the start.
 	skippedBlockCount atomic.Uint64
 	// intact ends with an unusableStoreError once a read has found a damaged table.

@@ -227,10 +227,37 @@ func TestEpochOfAWrongRootIsNotPruned(t *testing.T) {
 	server := attachArbiter(t, node)
 	node.Start(t)
 	waitForSeal(t, server, 2)
-	deposit := &protocol.Deposit{Account: node.User.Address(), Amount: node.Domain.Bond}
-	submitSigned(t, server, node.User, protocol.Submission{Deposit: deposit})
-	proposal := &protocol.Propose{Parent: node.Domain.GenesisHash, Checkpoints: []protocol.Hash{{1}, {2}, {3}}}
-	submitSigned(t, server, node.User, protocol.Submission{Propose: proposal})
+	resolveWrongRoots(t, server, node, 1)
 	waitForSeal(t, server, 3)
 	requireProvable(t, node, 1)
+}
+
+func TestNodeThatCatchesUpPrunesNoEpochOfAWrongRoot(t *testing.T) {
+	t.Parallel()
+	node := rolluptest.NewNode(t)
+	server := attachArbiter(t, node)
+	node.Start(t)
+	waitForSeal(t, server, 3)
+	resolveWrongRoots(t, server, node, 3)
+	late := node.Clone(t)
+	late.Config.RetainedEpochs = 1
+	late.Start(t)
+	late.WaitForEpoch(t, 3)
+	requireProvable(t, late, 1)
+}
+
+// resolveWrongRoots returns once the first count epochs have resolved to wrong roots.
+func resolveWrongRoots(t *testing.T, server *nodetest.Server, node *rolluptest.Node, count protocol.Uint64) {
+	deposit := &protocol.Deposit{Account: node.User.Address(), Amount: node.Domain.Bond}
+	submitSigned(t, server, node.User, protocol.Submission{Deposit: deposit})
+	parent, checkpoints := node.Domain.GenesisHash, []protocol.Hash{{1}, {2}, {3}}
+	for range count {
+		proposal := &protocol.Propose{Parent: parent, Checkpoints: checkpoints}
+		submitSigned(t, server, node.User, protocol.Submission{Propose: proposal})
+		parent = protocol.ComputeClaimID(parent, checkpoints)
+	}
+	require.Eventually(t, func() bool {
+		summary, _ := server.Replica.Watch()
+		return summary.ResolvedEpoch == count
+	}, rolluptest.Timeout, rolluptest.PollInterval)
 }

@@ -209,9 +209,8 @@ func (w *writer) finishEpoch(epoch protocol.Uint64) {
 		return
 	}
 	// After a wrong root, a new deployment settles the epochs from the first wrong one again.
-	if resolved.block > w.store.head.Load().Number || w.store.hasOutput(*resolved) {
-		w.pruneEpochs(min(epoch-w.retainedEpochs, w.store.layout.EpochOfBlock(resolved.block)))
-	}
+	lastBlock := min(resolved.block, protocol.Uint64(w.store.matchedBlock.Load()))
+	w.pruneEpochs(min(epoch-w.retainedEpochs, w.store.layout.EpochOfBlock(lastBlock)))
 }
 
 // pruneEpochs deletes the data under prefixEpoch up to lastEpoch. Overlapping range deletions slow Pebble's reads,

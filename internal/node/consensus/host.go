@@ -91,6 +91,8 @@ type Options struct {
 	CanCampaign func() bool
 	// CanVoteFor, if set, makes the member ignore a candidate's requests while it returns false. It must not block.
 	CanVoteFor func(candidateID uint64) bool
+	// CanFollow, if set, does the same for the messages of a leader.
+	CanFollow func(leaderID uint64) bool
 	// CheckNonVoterEntry returns an error unless a non-voting member may propose an entry with this data.
 	// cosignatureCount is the number of signatures that each replica recovers to apply it.
 	CheckNonVoterEntry func(data []byte) (cosignatureCount int, err error)

@@ -29,8 +29,8 @@ type loop struct {
 	store    *storage.Store
 	pending  *pendingEntries
 	barriers *barriers
-	// canVoteFor is Options.CanVoteFor.
-	canVoteFor func(candidateID uint64) bool
+	// canVoteFor and canFollow are those of Options.
+	canVoteFor, canFollow func(peerID uint64) bool
 	// leaderUptime dates the proposals that this replica forwards.
 	leaderUptime leaderUptime
 	// highestIndex bounds the log indexes that this replica has held since it booted.
@@ -53,7 +53,8 @@ func newLoop(n *Incarnation) (*loop, error) {
 	l := &loop{
 		node: node, earlyCommit: newEarlyCommit(node, lastIndex), highestIndex: lastIndex, unpreviewedIndex: lastIndex,
 		machine: n.applier.machine, peers: d.peers, disk: d.disk,
-		store: n.store, pending: n.pending, barriers: n.barriers, canVoteFor: d.options.CanVoteFor,
+		store: n.store, pending: n.pending, barriers: n.barriers,
+		canVoteFor: d.options.CanVoteFor, canFollow: d.options.CanFollow,
 	}
 	l.leadership = &leadership{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
@@ -129,8 +130,7 @@ func (l *loop) step(message *raftpb.Message) {
 	case kind == raftpb.MsgForgetLeader:
 		l.elector.forgetLeader(message.GetFrom())
 		return
-	case (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && l.canVoteFor != nil &&
-		!l.canVoteFor(message.GetFrom()):
+	case l.isSenderRefused(message):
 		return
 	case kind == raftpb.MsgPreVote && l.elector.ignorePreVote(message):
 		return
@@ -152,6 +152,18 @@ func (l *loop) step(message *raftpb.Message) {
 	}
 	// Step fails only for a response from a removed member.
 	_ = l.node.raw.Step(message)
+}
+
+// isSenderRefused applies canVoteFor and canFollow.
+func (l *loop) isSenderRefused(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		return l.canVoteFor != nil && !l.canVoteFor(message.GetFrom())
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow:
+		return l.canFollow != nil && !l.canFollow(message.GetFrom())
+	default:
+		return false
+	}
 }
 
 // isReleasedBySync reports whether the message has waited for this replica's disk. It is never sent again, and arrives

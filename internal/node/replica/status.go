@@ -14,6 +14,8 @@ func (r *Replica) GetStatus() protocol.Status {
 		LogRejectionCount: protocol.Uint64(r.logRejectionCount.Load()), RootCheck: r.roots.GetStatus(),
 		NextSignerVersion: state.Members.GetNextSignerVersion(),
 	}
+	summary, _ := r.Watch()
+	status.SealedEpoch = summary.SealedEpoch
 	if err := r.CheckReady(); err != nil {
 		status.Ready = false
 		status.Detail = err.Error()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"sync"
 	"time"
@@ -17,13 +16,14 @@ import (
 
 // The host cannot tell a rolled-back volume from a crash unless it reaches a peer that saw the later state. The seals
 // are a second witness: a majority had stored each sealed block. So from the opening of its log until it has caught up
-// with a majority, a node campaigns and votes only for a log with the last sealed block. A majority that lacks it
+// with a majority, a node elects and follows only a log with the last sealed block. A majority that lacks it
 // includes a rolled-back member, so it elects nobody, and waits for the member with the block.
 //
 // An intact majority always has an eligible member, because its most recent log has every committed block. Members
 // that have caught up check nothing, so a false seal cannot prevent their election of a new sequencer.
 
-// sealTimeout is the time after its start for which a node waits for the arbiter before it votes without its answer.
+// sealTimeout is the time for which a node that reaches a candidate waits for the arbiter's summary. It starts with
+// that contact, because a partition that ends reconnects the replicas too.
 const sealTimeout = 5 * time.Second
 
 var errSealUnknown = errors.New("no replica has reported the last seal")
@@ -42,28 +42,41 @@ func (s *Seals) checkLength(lastBlock uint64) error {
 	return nil
 }
 
-// memberStatuses holds the last answer of each member by name, or nil after a failure. It is safe for concurrent use.
+// memberStatuses holds the last answer of each member by name. It is safe for concurrent use.
 type memberStatuses struct {
-	mutex  sync.Mutex
-	byName map[string]*grouppb.Status
+	// byName maps a name to its memberAnswer. A failed request deletes it.
+	byName sync.Map
 }
 
+type memberAnswer struct {
+	status *grouppb.Status
+	// firstAt is the time of the first answer after the last failure.
+	firstAt time.Time
+}
+
+// setStatus must not be called concurrently for one name. status is nil after a failure.
 func (m *memberStatuses) setStatus(name string, status *grouppb.Status) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.byName[name] = status
+	if status == nil {
+		m.byName.Delete(name)
+		return
+	}
+	m.byName.Store(name, memberAnswer{status: status, firstAt: time.Now().Add(-m.getContactDuration(name))})
 }
 
-func (m *memberStatuses) clearStatuses() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	clear(m.byName)
+// getContactDuration returns the time for which the named member has answered every request.
+func (m *memberStatuses) getContactDuration(name string) time.Duration {
+	if answer, exists := m.byName.Load(name); exists {
+		return time.Since(answer.(memberAnswer).firstAt)
+	}
+	return 0
 }
 
 func (m *memberStatuses) cloneStatuses() map[string]*grouppb.Status {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return maps.Clone(m.byName)
+	statuses := map[string]*grouppb.Status{}
+	for name, answer := range m.byName.Range {
+		statuses[name.(string)] = answer.(memberAnswer).status
+	}
+	return statuses
 }
 
 // needsWitness reports whether the log may have been rolled back. The creator of a log had the best available copy.
@@ -81,23 +94,26 @@ func (l *Log) listCandidates() []string {
 	return names
 }
 
-// watchWitnesses supplies checkCandidate until ctx ends.
+// watchWitnesses supplies checkCandidate until ctx ends. A silent member delays no request to another.
 func (l *Log) watchWitnesses(ctx context.Context) error {
-	for ctx.Err() == nil {
-		if l.needsWitness() {
-			var requests sync.WaitGroup
-			for _, name := range l.listCandidates() {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	var pendingNames sync.Map
+	for service.Sleep(ctx, retryInterval) {
+		if !l.needsWitness() {
+			l.witnesses.byName.Clear()
+			continue
+		}
+		for _, name := range l.listCandidates() {
+			if _, isPending := pendingNames.LoadOrStore(name, true); !isPending {
 				requests.Go(func() {
+					defer pendingNames.Delete(name)
 					ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 					defer cancel()
 					l.witnesses.setStatus(name, l.requestStatus(ctx, name))
 				})
 			}
-			requests.Wait()
-		} else {
-			l.witnesses.clearStatuses()
 		}
-		service.Sleep(ctx, retryInterval)
 	}
 	return nil
 }
@@ -114,6 +130,22 @@ func (l *Log) canVoteFor(candidateID uint64) bool {
 	return l.checkCandidate(name) == nil
 }
 
+// canFollow is consensus.Options.CanFollow. A suspended leader resumes without an election, so it needs the same check
+// as a candidate, unless it has a majority without this node.
+func (l *Log) canFollow(leaderID uint64) bool {
+	members := l.host.GetState().Members
+	if !members.IsVoter(l.host.GetID()) || l.canVoteFor(leaderID) {
+		return true
+	}
+	readyCount := 0
+	for name, status := range l.witnesses.cloneStatuses() {
+		if name != l.name && status.GetReady() && status.GetVoting() {
+			readyCount++
+		}
+	}
+	return readyCount >= members.GetMajority()
+}
+
 // checkCandidate returns nil if this node may help to elect the named one.
 func (l *Log) checkCandidate(name string) error {
 	if !l.needsWitness() {
@@ -123,10 +155,10 @@ func (l *Log) checkCandidate(name string) error {
 	seals := l.options.GetSeals()
 	isSealKnown := seals != nil
 	if !isSealKnown {
-		if time.Since(l.openedAt) < sealTimeout {
+		if l.witnesses.getContactDuration(name) < sealTimeout {
 			return errSealUnknown
 		}
-		seals = new(Seals)
+		seals = &Seals{SealedBlock: l.options.GetReportedBlock()}
 		for member := range getMemberAddresses(l.host.GetState().Members) {
 			seals.SealedBlock = max(seals.SealedBlock, statuses[member].GetSealedBlock())
 		}

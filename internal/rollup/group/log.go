@@ -65,8 +65,10 @@ type Options struct {
 	// GetProductionLimit returns the last block that the node could produce.
 	GetProductionLimit func() protocol.Uint64
 	// GetSeals returns the blocks that the arbiter requires of the chain, or nil while they are unknown. This field and
-	// CheckAdmission are nil if the node has no arbiter.
+	// the next two are nil if the node has no arbiter.
 	GetSeals func() *Seals
+	// GetReportedBlock returns the highest sealed block in a single replica's local state, while GetSeals returns nil.
+	GetReportedBlock func() uint64
 	// CheckAdmission returns an error with ReasonOverloaded while the sequencer must not order transactions.
 	CheckAdmission func() error
 	// GetRevokedCertificates returns the last known revocations, and RefreshRevocations makes those current.
@@ -109,7 +111,6 @@ func Open(options Options) (*Log, error) {
 	l.joinErr.Store(new(error))
 	l.links.connections = map[[2]string]*grpc.ClientConn{}
 	l.queue.bySender = map[string]*submission{}
-	l.witnesses.byName = map[string]*grouppb.Status{}
 	if err := l.discardUnusableLog(); err != nil {
 		return nil, err
 	}
@@ -123,6 +124,7 @@ func Open(options Options) (*Log, error) {
 		GetRevokedCertificates: options.GetRevokedCertificates,
 		CanCampaign:            l.canCampaign,
 		CanVoteFor:             l.canVoteFor,
+		CanFollow:              l.canFollow,
 		CheckNonVoterEntry:     func([]byte) (int, error) { return 0, errNotSequencer },
 	})
 	return l, err
