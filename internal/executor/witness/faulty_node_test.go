@@ -221,6 +221,16 @@ func TestBackgroundRequestDoesNotWaitForASlowMinority(t *testing.T) {
 	})
 }
 
+func TestSlowOnlyNodeSuppliesBackgroundRequestsAndThePrefetch(t *testing.T) {
+	openSlowBody := func(request *http.Request) io.Reader { return throttleBody(request, openCorrectBody(request)) }
+	nodes := fakeNodes{{threeSegments, openSlowBody}}
+	simulateSource(t, nodes, func(ctx context.Context, t *testing.T, source *Source) {
+		assert.True(t, hasCorrectWitness(ctx, source, true))
+		time.Sleep(5 * time.Minute)
+		assert.Equal(t, 3, source.CountCachedSegments())
+	})
+}
+
 func TestSlowLinkFinishesItsDownloadsWithFewFurtherOnes(t *testing.T) {
 	const jobCount = 20
 	var requestCount atomic.Int64

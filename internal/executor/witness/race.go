@@ -176,6 +176,9 @@ func (r *race) getOverdueTime(t *transfer) time.Duration {
 // hasOnlySlowMinority reports whether most answering nodes have failed or have supplied data that the caller has
 // rejected, and each other transfer has been overdue for minorityTimeout.
 func (r *race) hasOnlySlowMinority() bool {
+	if len(r.source.nodes) == 1 {
+		return false // The only node has no origin of its own to count.
+	}
 	undecidedCount := 0
 	for _, o := range r.origins {
 		if o.err == nil && o.running != nil && r.getOverdueTime(o.running) < minorityTimeout {
