@@ -73,7 +73,9 @@ func (q *LogQueue) writeRecords() {
 		q.records = q.records[1:]
 		q.queuedSize -= len(record)
 		q.mutex.Unlock()
-		_, _ = q.output.Write(record)
+		if _, err := q.output.Write(record); err != nil {
+			q.droppedCount.Add(1)
+		}
 		q.mutex.Lock()
 	}
 	close(q.drained)

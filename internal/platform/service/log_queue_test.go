@@ -38,7 +38,12 @@ func TestLogQueueKeepsTheOrderAndCountsDroppedRecords(t *testing.T) {
 	})
 }
 
-func TestServiceRunsAndExitsWhileStandardErrorIsBlocked(t *testing.T) {
+func TestServiceRunsAndExitsWhileStandardErrorIsBlocked(t *testing.T) { runLoggingChild(t, false) }
+
+func TestServiceRunsAfterItsLogReaderHasExited(t *testing.T) { runLoggingChild(t, true) }
+
+// runLoggingChild requires the success of a service whose standard error is a pipe that is never read.
+func runLoggingChild(t *testing.T, isReaderClosed bool) {
 	const childVariable = "BLOCKED_LOG_TEST_CHILD"
 	if os.Getenv(childVariable) != "" {
 		require.NoError(t, Run(t.Context(), "test", Settings{}, func(_ context.Context, runtime *Runtime) error {
@@ -53,6 +58,9 @@ func TestServiceRunsAndExitsWhileStandardErrorIsBlocked(t *testing.T) {
 	require.NoError(t, err)
 	defer reader.Close()
 	defer writer.Close()
+	if isReaderClosed {
+		require.NoError(t, reader.Close())
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
 	child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")

@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -57,6 +59,9 @@ func (r *Runtime) CheckReadiness() error {
 // Run calls run with a new runtime, and serves the runtime's metrics and health checks until run returns.
 // The cancellation of ctx is not an error.
 func Run(ctx context.Context, name string, settings Settings, run func(context.Context, *Runtime) error) error {
+	// Without a handler, Go ends the process at a write to standard error after its reader has exited.
+	// Unlike signal.Ignore, a handler is not inherited by child processes.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	defer Stderr.Flush()
 	runtime := NewRuntime(NewLogger(Stderr, settings).With("service", name))
 	slog.SetDefault(runtime.Logger) // Libraries such as net/http then log with the same format and rate limit.
@@ -110,7 +115,7 @@ func (r *Runtime) registerProcessMetrics(name string) {
 	processCollector := collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})
 	droppedRecords := prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "arbiter_log_dropped_records_total",
-		Help: "Log records that were dropped because standard error was blocked.",
+		Help: "Log records that were dropped because standard error was blocked or closed.",
 	}, func() float64 { return float64(Stderr.droppedCount.Load()) })
 	r.Registry.MustRegister(ready, droppedRecords, collectors.NewGoCollector(), processCollector)
 }
