@@ -9,7 +9,6 @@ A model that tested the tournament found it.
 **Fix.** HTTP clients hedge their dials every second, with the code that the gRPC clients already had. The case then proposed
 after 0.2 s.
 
-**Test.** The existing dial test of `platform/transport` covers the hedging. Only the original case, which needs a packet
-filter, shows it for an agent.
+**Test.** `TestRequestDoesNotWaitForABlockedDial` in `wire/httpconn`, whose transport the agents use.
 
 **Cost.** One more SYN a second for each pending dial.

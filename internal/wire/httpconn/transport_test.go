@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -79,4 +80,26 @@ func TestSilentConnectionsAreReplaced(t *testing.T) {
 				40*time.Second, time.Millisecond)
 		})
 	}
+}
+
+// The first connection attempt blocks, as one does whose SYN has backed off during a partition.
+func TestRequestDoesNotWaitForABlockedDial(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	transport := NewTransport()
+	defer transport.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+	defer cancel()
+	var hasDialed atomic.Bool
+	trace := &httptrace.ClientTrace{ConnectStart: func(_, _ string) {
+		if !hasDialed.Swap(true) {
+			<-ctx.Done()
+		}
+	}}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodGet, server.URL, nil)
+	require.NoError(t, err)
+	response, err := transport.RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.True(t, hasDialed.Load())
 }
