@@ -110,12 +110,14 @@ type fixture struct {
 	rules      protocol.Rules
 	// pendingClaims holds the claims that getChildClaims lists.
 	pendingClaims []protocol.Claim
+	checkpoints   map[protocol.Hash][]protocol.Hash
 	// hasFalseSeals gives every epoch inputs that no node has.
 	hasFalseSeals bool
 	// record is that of an earlier run.
 	record HistoryRecord
 	// isProposer leaves Tracker.Executors nil, and hasNoExecutors fails every job.
 	isProposer, hasNoExecutors bool
+	hasNoCertificates          bool
 }
 
 // newSummary returns a summary whose resolved claim has the correct root and an ID that no chain contains.
@@ -190,6 +192,10 @@ func (f *fixture) getClaim(_ context.Context, id protocol.Hash) (claim *protocol
 	return claim, nil
 }
 
+func (f *fixture) getCheckpoints(_ context.Context, id protocol.Hash) ([]protocol.Hash, error) {
+	return f.checkpoints[id], nil
+}
+
 func (f *fixture) getRules(context.Context) (protocol.Rules, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -211,7 +217,7 @@ func (f *fixture) getChildClaims(
 }
 
 func (f *fixture) findCertifiedRoot(_ context.Context, epoch protocol.Uint64) *protocol.Root {
-	if f.wrongEpoch > 0 && epoch >= f.wrongEpoch {
+	if f.hasNoCertificates || (f.wrongEpoch > 0 && epoch >= f.wrongEpoch) {
 		return nil
 	}
 	return &protocol.Root{Epoch: epoch, Root: computeRoot(epoch, 0), ClaimID: computeRoot(epoch, 9)}
@@ -219,8 +225,11 @@ func (f *fixture) findCertifiedRoot(_ context.Context, epoch protocol.Uint64) *p
 
 func (f *fixture) ComputePostRoot(ctx context.Context, claim *Claim, _ protocol.Uint64) (protocol.Hash, error) {
 	service.Sleep(ctx, 100*time.Millisecond)
-	if f.hasNoExecutors || claim.ParentRoot != computeRoot(claim.Epoch-1, 0) {
-		return protocol.Hash{}, errors.New("no executor has a witness for the pre-root")
+	if f.hasNoExecutors {
+		return protocol.Hash{}, errors.New("no executor is usable")
+	}
+	if claim.ParentRoot != computeRoot(claim.Epoch-1, 0) {
+		return protocol.Hash{}, ErrJobRefused
 	}
 	return computeRoot(claim.Epoch, 0), nil
 }

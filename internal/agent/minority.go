@@ -16,6 +16,8 @@ import (
 //
 // If the receipts are still missing shortly before the rival resolves, the prover follows a claim that none has
 // refuted. That risks the bond, whereas silence would let the rival resolve unchecked.
+//
+// Both apply also while a prover waits for the certificate of a parent root that its nodes have pruned.
 
 const (
 	// rivalCheckInterval is the time between two searches for a rival claim while the nodes have no majority.
@@ -25,6 +27,8 @@ const (
 	timeoutLeadDivisor = 8
 	// minProposalLead is the time that late checks leave for the proposal.
 	minProposalLead = 2 * time.Second
+	// maxComparedRivals limits the reads that precede a check.
+	maxComparedRivals = 8
 )
 
 // opposeRivals runs until ctx ends.
@@ -32,7 +36,9 @@ func (t *Tracker) opposeRivals(ctx context.Context) {
 	if t.Executors == nil {
 		return
 	}
-	checks := &claimChecks{executors: t.Executors, byClaimID: map[protocol.Hash]*claimCheck{}}
+	checks := &claimChecks{
+		executors: t.Executors, listRivalSegments: t.listRivalSegments, byClaimID: map[protocol.Hash]*claimCheck{},
+	}
 	defer checks.workers.Wait()
 	for ticks := time.Tick(rivalCheckInterval); Receive(ctx, ticks); {
 		for hasAdvanced := true; hasAdvanced; {
@@ -72,12 +78,14 @@ func (t *Tracker) selectMinorityClaims(ctx context.Context, view View, chains []
 	if t.findOpposingClaims(ctx, chains, checkHorizonMs) == nil {
 		return nil
 	}
-	checks.startChecks(ctx, chains)
-	// Checks that start late get about half of the remaining time.
-	timeoutHorizonMs := t.getHorizonMs(min(window/timeoutLeadDivisor, minProposalLead+time.Since(checks.startTime)))
-	if errors.Is(view.Err, errParentUnconfirmed) && !t.hasNodeWithRoot(view.Chain) {
+	isParentUnknown := errors.Is(view.Err, errParentUnconfirmed) && !t.hasNodeWithRoot(view.Chain)
+	checks.startChecks(ctx, chains, isParentUnknown)
+	// An executor refuses a wrong pre-root before it proves anything. Slow or absent executors refute no parent.
+	if isParentUnknown && (checks.isParentRefused() || time.Since(checks.startTime) < maxComparisonTimeout) {
 		return nil
 	}
+	// Checks that start late get about half of the remaining time.
+	timeoutHorizonMs := t.getHorizonMs(min(window/timeoutLeadDivisor, minProposalLead+time.Since(checks.startTime)))
 	return t.findOpposingClaims(ctx, t.selectPlausibleChains(ctx, chains), timeoutHorizonMs)
 }
 
@@ -153,11 +161,8 @@ func (t *Tracker) findOpposingClaims(ctx context.Context, chains []Chain, horizo
 func (t *Tracker) searchTournament(
 	ctx context.Context, own *Claim, horizonMs protocol.Uint64,
 ) (hasRival, isPending bool) {
-	getPage := func(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Claim], error) {
-		return t.arbiter.getChildClaims(ctx, own.Parent, cursor, limit)
-	}
 	readCount := 0
-	for claim, err := range client.IterateItems(ctx, getPage, 0) {
+	for claim, err := range client.IterateItems(ctx, t.listSiblings(own), 0) {
 		if err != nil {
 			return false, false
 		}
@@ -174,6 +179,33 @@ func (t *Tracker) searchTournament(
 		isPending = isPending || claim.ID == own.ID
 	}
 	return false, isPending
+}
+
+func (t *Tracker) listSiblings(own *Claim) client.PageFunc[protocol.Claim] {
+	return func(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Claim], error) {
+		return t.arbiter.getChildClaims(ctx, own.Parent, cursor, limit)
+	}
+}
+
+// listRivalSegments returns the segments at which the oldest siblings of own first differ from it. If one of them is
+// correct, the receipt of its segment refutes own. An error shortens the result, which only orders the jobs.
+func (t *Tracker) listRivalSegments(ctx context.Context, own *Claim) (segments []protocol.Uint64) {
+	for rival, err := range client.IterateItems(ctx, t.listSiblings(own), 0) {
+		if err != nil || len(segments) == maxComparedRivals {
+			break
+		}
+		checkpoints, err := t.arbiter.getCheckpoints(ctx, rival.ID)
+		if err != nil {
+			break
+		}
+		for segment := range min(len(checkpoints), len(own.Checkpoints)) {
+			if checkpoints[segment] != own.Checkpoints[segment] {
+				segments = append(segments, protocol.Uint64(segment))
+				break
+			}
+		}
+	}
+	return segments
 }
 
 // selectPlausibleChains returns the chains that may be followed without receipts: those that contradict no pending

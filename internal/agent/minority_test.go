@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,4 +66,51 @@ func TestPrunedParentWithoutACertificateIsNotExtended(t *testing.T) {
 		require.Empty(t, view.Chain.Claims)
 		require.ErrorContains(t, view.Err, "certificate")
 	})
+}
+
+func TestProverWithoutReceiptsOpposesARivalOnAnUncertifiedPrunedParent(t *testing.T) {
+	// The window is 5 s and the arbiter's time is 0, so only the deadline of 500 ms is within W / 8.
+	for deadlineMs, expectedEpoch := range map[protocol.Uint64]protocol.Uint64{2000: 50, 500: 52} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &fixture{
+				nodes:          []nodeState{{finalizedEpoch: 99, firstRetainedEpoch: 51}},
+				pendingClaims:  []protocol.Claim{{Epoch: 51, DeadlineMs: deadlineMs}},
+				hasNoExecutors: true, hasNoCertificates: true,
+			}
+			f.startTracker(t, newSummary(1, 50, 52))
+			require.Equal(t, computeRoot(expectedEpoch, 0), f.waitForView().Chain.LastRoot)
+		})
+	}
+}
+
+// recordingExecutors has one slot, and computes the zero hash for every segment.
+type recordingExecutors struct{ segments []protocol.Uint64 }
+
+func (e *recordingExecutors) GetSlotCount() int { return 1 }
+
+func (e *recordingExecutors) ComputePostRoot(
+	_ context.Context, _ *Claim, segment protocol.Uint64,
+) (protocol.Hash, error) {
+	e.segments = append(e.segments, segment)
+	return protocol.Hash{}, nil
+}
+
+func TestCheckStartsWithTheSegmentsAtWhichRivalsDiffer(t *testing.T) {
+	for isParentUnknown, expectedSegments := range map[bool][]protocol.Uint64{false: {3, 7}, true: {0, 3, 7}} {
+		f := &fixture{
+			pendingClaims: []protocol.Claim{{ID: protocol.Hash{1}, Epoch: 1}, {ID: protocol.Hash{2}, Epoch: 1}},
+			checkpoints:   map[protocol.Hash][]protocol.Hash{{1}: {3: {1}, 7: {}}, {2}: {7: {}}},
+		}
+		chain := NewChain(newSummary(1, 0, 1))
+		chain.AppendEpoch([]protocol.Hash{7: {1}})
+		executors := new(recordingExecutors)
+		checks := &claimChecks{
+			executors: executors, listRivalSegments: (&Tracker{arbiter: f}).listRivalSegments,
+			byClaimID: map[protocol.Hash]*claimCheck{},
+		}
+		checks.startChecks(t.Context(), []Chain{chain}, isParentUnknown)
+		checks.workers.Wait()
+		require.True(t, checks.hasVerdict(chain, verdictRefuted))
+		require.Equal(t, expectedSegments, executors.segments)
+	}
 }

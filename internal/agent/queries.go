@@ -50,6 +50,10 @@ func (a *Agent) getClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim
 	return a.Arbiter.GetClaim(ctx, id)
 }
 
+func (a *Agent) getCheckpoints(ctx context.Context, id protocol.Hash) ([]protocol.Hash, error) {
+	return a.Arbiter.GetCheckpoints(ctx, id)
+}
+
 func (a *Agent) getChildClaims(
 	ctx context.Context, parent protocol.Hash, cursor protocol.Uint64, limit int,
 ) (protocol.Page[protocol.Claim], error) {

@@ -22,6 +22,7 @@ type RollupNode interface {
 type arbiterReader interface {
 	getEpochs(ctx context.Context, firstEpoch protocol.Uint64, limit int) ([]protocol.Epoch, error)
 	getClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error)
+	getCheckpoints(ctx context.Context, id protocol.Hash) ([]protocol.Hash, error)
 	getChildClaims(
 		ctx context.Context, parent protocol.Hash, cursor protocol.Uint64, limit int,
 	) (protocol.Page[protocol.Claim], error)

@@ -2,9 +2,11 @@ package prover
 
 import (
 	"context"
+	"errors"
 
 	"arbiter/internal/agent"
 	"arbiter/internal/agent/prover/schedule"
+	"arbiter/internal/executor"
 	"arbiter/protocol"
 )
 
@@ -20,6 +22,9 @@ func (p *pool) ComputePostRoot(
 		Kind: jobCheck, Epoch: claim.Epoch, Segment: segment,
 		InputsRoot: claim.InputsRoot, PreRoot: claim.GetPreRoot(segment),
 	})
+	if errors.Is(err, executor.ErrRefused) {
+		err = errors.Join(agent.ErrJobRefused, err)
+	}
 	if err != nil {
 		return protocol.Hash{}, err
 	}
