@@ -31,6 +31,8 @@ type dispute struct {
 
 	// isFallback is set while the claim gets a validity proof because no vanguard endorses it.
 	isFallback bool
+	// hasHeldFaultProof is set once the guard has stopped a fault proof while this was the oldest dispute.
+	hasHeldFaultProof bool
 	// isProofInFlight and isProofHeld describe the validity proof.
 	isProofInFlight, isProofHeld bool
 }

@@ -61,8 +61,12 @@ func (s *Schedule) startFallbacks() {
 	}
 }
 
-// needsValidity reports whether a dispute gets idle slots without an escalation.
-func (s *Schedule) needsValidity(d *dispute) bool { return d.isFallback || s.options.ProvesEveryEpoch }
+// needsValidity reports whether a dispute gets idle slots without an escalation. A validity proof removes all wrong
+// claims at once, so it also replaces the fault proofs that are held in an epoch that the prover does not back.
+func (s *Schedule) needsValidity(d *dispute) bool {
+	return d.isFallback || s.options.ProvesEveryEpoch ||
+		(d.hasHeldFaultProof && d.claim.Epoch > s.view.BackedEpoch && !d.record.Endorsed)
+}
 
 // getProofMs returns P in milliseconds.
 func (s *Schedule) getProofMs() protocol.Uint64 {

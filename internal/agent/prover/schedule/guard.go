@@ -128,9 +128,10 @@ func (p *Proof) findReleasedClaim(
 		case err != nil:
 			return nil, err
 		case survivor == nil || survivor.ID == correct.ID:
-		case blocker != nil && !blocker.NeedsEndorsement():
+		case blocker != nil && p.canRelyOnBlocker(blocker):
 			return nil, nil
-		case horizonMs >= getResolutionMs(survivor) && (blocker == nil || survivor.Endorsed):
+		case horizonMs >= getResolutionMs(survivor) &&
+			(blocker == nil || survivor.Endorsed || !blocker.NeedsEndorsement()):
 			return survivor, nil
 		default:
 			hasWrongSurvivor = true
@@ -140,6 +141,20 @@ func (p *Proof) findReleasedClaim(
 		return nil, nil
 	}
 	return blocker, nil
+}
+
+// canRelyOnBlocker reports whether a correct claim counts as blocking its siblings after the proof. Without vanguards
+// its backers can be anyone, and can convict themselves with a receipt of its epoch or a later one. IsSafe reaches
+// the claim only if the earlier epochs resolve, so their proofs are not held for it, which would be a deadlock.
+func (p *Proof) canRelyOnBlocker(blocker *protocol.Claim) bool {
+	return blocker.Endorsed || blocker.Proven || (!blocker.NeedsEndorsement() && p.getEpoch() < blocker.Epoch)
+}
+
+func (p *Proof) getEpoch() protocol.Uint64 {
+	if p.dispute != nil {
+		return p.dispute.claim.Epoch
+	}
+	return p.Submission.ProveFault.Receipt.Epoch
 }
 
 // predictClaim updates claim, which may be nil, to its state after the proof. It returns nil unless that is pending.

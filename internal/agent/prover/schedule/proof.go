@@ -162,6 +162,12 @@ func (s *Schedule) FinishProof(proof *Proof, outcome ProofOutcome) {
 		g.proofCount--
 		s.targets = append(s.targets, g.queuedTargets...)
 		g.queuedTargets = nil
+		if d := g.dispute; outcome == ProofHeld && !d.isClosed && d == s.disputes[0] {
+			d.hasHeldFaultProof = true
+			if s.needsValidity(d) {
+				s.validityQueue.addDispute(d)
+			}
+		}
 	}
 	for _, t := range proof.targets {
 		t.isHeld = outcome == ProofHeld

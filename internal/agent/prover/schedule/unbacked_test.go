@@ -32,6 +32,27 @@ func TestRefusedProverPublishesNoReceiptBesideTwoEndorsedWrongClaims(t *testing.
 	}
 }
 
+// With any public receipt, the only backer of the correct claims can convict itself, which cancels them.
+func TestUnderfundedProverWithoutVanguardsRemovesOverdueClaimsAtOnce(t *testing.T) {
+	s := newSimulation(t, parameters{segmentCount: 8, slotCount: 1})
+	s.sealEpochs(2)
+	backer := s.addAttacker()
+	for index, claim := range s.chain.Claims {
+		s.Propose(backer, claim.Parent, claim.Checkpoints)
+		for _, segment := range []int{4, 7, 7} {
+			s.proposeWrongClaim(s.addAttacker(), index+1, segment)
+		}
+	}
+	s.advanceTime(2 * s.windowMs)
+	s.restartProver(protocol.Address{1, 2, 3}, nil)
+	for range 40 {
+		s.advanceTime(jobMs / 2)
+		summary := s.Machine.Summary()
+		require.Equal(t, 3*summary.ResolvedEpoch, summary.Ledger.EliminatedCount)
+	}
+	require.EqualValues(t, 2, s.Machine.Summary().ResolvedEpoch)
+}
+
 func TestRefusedProverTargetsTheEndorsedClaimAlthoughItsBackersAreCovered(t *testing.T) {
 	s := newSimulation(t, parameters{role: outsideProver, segmentCount: 8})
 	s.sealEpochs(1)

@@ -1,0 +1,17 @@
+# A prover's receipt cancelled a correct claim that only an attacker backed
+
+A model that tested the fix of KJ19 found it. Release 3 has it too.
+
+**Symptom.** Without vanguards, an underfunded prover convicted two decoys after the deadline. The only backer of the correct
+claim convicted itself with that receipt, and the last wrong claim resolved.
+
+**Cause.** The guard relied on a correct claim that needs no endorsement, whoever backed it.
+
+**Fix.** It relies only on an endorsed or proven one. Holding the proofs alone would stall an underfunded prover beside an honest
+proposer, so a held fault proof now starts a validity proof, which removes all wrong claims at once.
+
+**Test.** `TestUnderfundedProverWithoutVanguardsRemovesOverdueClaimsAtOnce`.
+
+**Cost.** Without vanguards, a prover that can't back an epoch needs up to S jobs for it, one epoch after another.
+**Limits.** A receipt that was published before the deadline serves the same attack, and so does a dishonest vanguard that alone
+endorses the correct claim. Both need an epoch without an honest backer, in which that attacker's only claim would resolve anyway.
