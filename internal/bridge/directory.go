@@ -86,7 +86,7 @@ func ReadRecord(dataDir string, genesisHash protocol.Hash) (protocol.BridgeRecor
 		recorded := s.getHeader()
 		record.Bridge = recorded.Control
 		record.Signer = recorded.Signer
-		record.IsPartial = recorded.ConfigVersion != 0 && recorded.Signer == protocol.Address{}
+		record.IsPartial = recorded.RequiresSigner && recorded.Signer == protocol.Address{}
 		record.EndedFreezeMs = recorded.EndedFreezeMs
 		record.Roots, rootsError = readRange[protocol.Root](s, tableRoots, 1, recorded.Epoch)
 		record.Deposits, depositsError = readRange[protocol.DepositRecord](s, tableDeposits, 1, recorded.DepositCount)

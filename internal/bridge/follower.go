@@ -232,6 +232,7 @@ func (f *follower) saveControl(control protocol.BridgeState) error {
 			t.header.HoldTime = holdTime
 		}
 		t.header.Control = control
+		t.header.RequiresSigner = true
 		return nil
 	})
 }

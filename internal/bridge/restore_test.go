@@ -50,3 +50,17 @@ func TestBridgeIgnoresAReplacedCluster(t *testing.T) {
 		requireBalance(t, s, 8)
 	})
 }
+
+func TestRecordIsPartialFromItsFirstSummaryUntilItHasEveryRelease(t *testing.T) {
+	dataDir := t.TempDir()
+	isPartialAfter := func(step func(*follower) error) bool {
+		require.NoError(t, withStore(dataDir, protocol.Hash{}, new(pebble.Options), func(s *store) error {
+			return step(newTestFollower(newArbiter(), s))
+		}))
+		record, err := ReadRecord(dataDir, protocol.Hash{})
+		require.NoError(t, err)
+		return record.IsPartial
+	}
+	require.True(t, isPartialAfter(func(f *follower) error { return f.saveControl(protocol.BridgeState{Open: true}) }))
+	require.False(t, isPartialAfter(func(f *follower) error { return f.copyReleases(t.Context()) }))
+}

@@ -35,6 +35,8 @@ type header struct {
 	// Signer and EndedFreezeMs are those of protocol.BridgeRecord.
 	Signer        protocol.Address `json:"signer,omitzero"`
 	EndedFreezeMs protocol.Uint64  `json:"endedFreezeMs,omitzero"`
+	// RequiresSigner means that the record counts for no bridge while Signer is zero. Earlier releases set neither.
+	RequiresSigner bool `json:"requiresSigner,omitzero"`
 }
 
 // getReplicatedCount returns the length of the recorded prefix of the arbiter's list of releases.

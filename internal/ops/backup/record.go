@@ -41,7 +41,8 @@ func LoadRecord(path string, genesisHash protocol.Hash) (record protocol.BridgeR
 	return record, nil
 }
 
-// LoadRecords calls LoadRecord once for each distinct file or directory among paths.
+// LoadRecords calls LoadRecord once for each distinct file or directory among paths. A JSON file without a signer is
+// partial, because its payer may hold no bridge key, and must not replace the record of one that does.
 func LoadRecords(paths []string, genesisHash protocol.Hash) (records []protocol.BridgeRecord, err error) {
 	var loaded []os.FileInfo
 	for _, path := range paths {
@@ -55,6 +56,9 @@ func LoadRecords(paths []string, genesisHash protocol.Hash) (records []protocol.
 		record, err := LoadRecord(path, genesisHash)
 		if err != nil {
 			return nil, err
+		}
+		if !info.IsDir() && record.Signer == (protocol.Address{}) {
+			record.IsPartial = true
 		}
 		loaded = append(loaded, info)
 		records = append(records, record)
@@ -210,7 +214,7 @@ func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, s
 		}
 		signer := options.Records[index].Signer
 		if signer == (protocol.Address{}) {
-			anonymousCount++
+			anonymousCount++ // It is the data directory of an earlier release.
 		}
 		unrecorded = governance.Subtract(unrecorded, []protocol.Address{signer})
 	}

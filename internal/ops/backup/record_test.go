@@ -72,3 +72,18 @@ func TestRestoreAcceptsARecordWithTheSequenceOfALostDeposit(t *testing.T) {
 	report := requireRestore(t, options)
 	require.Equal(t, report.Source.Ledger, report.Restored.Ledger)
 }
+
+func TestJSONRecordCountsOnlyForItsSigner(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	path := t.TempDir() + "/record.json"
+	for _, signer := range []protocol.Address{{}, {9}, d.Bridge.Address()} {
+		writeJSON(t, path, map[string]any{
+			"genesisHash": d.Domain.GenesisHash, "signer": signer,
+			"releases": []any{}, "bridge": protocol.BridgeState{Open: true},
+		})
+		var err error
+		options.Records, err = backup.LoadRecords([]string{path}, d.Domain.GenesisHash)
+		require.NoError(t, err)
+		require.Equal(t, signer != d.Bridge.Address(), requireRestore(t, options).Restored.Bridge.Paused, signer)
+	}
+}
