@@ -50,9 +50,10 @@ type linkVerifier interface {
 	VerifyLink(ctx context.Context, parentID protocol.Hash, root protocol.Root) ([]protocol.Hash, error)
 }
 
-// replicaClient is the part of client.Client with which the bridge follows the roots of one replica.
+// replicaClient is the part of client.Client with which the bridge reads one replica.
 type replicaClient interface {
 	linkVerifier
+	GetSummary(ctx context.Context) (protocol.Summary, error)
 	StreamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error]
 }
 
@@ -193,10 +194,8 @@ func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
 	if err != nil {
 		return summary, fmt.Errorf("read the arbiter's summary: %w", err)
 	}
-	// Each restore raises this version above all that the replaced cluster can reach.
-	if summary.Bridge.Version < recorded.Control.Version {
-		return summary, fmt.Errorf("a replica has bridge version %d, expected at least %d: stop the cluster that a "+
-			"restore has replaced, or remove it from arbiter_urls", summary.Bridge.Version, recorded.Control.Version)
+	if err := f.checkControlVersion(ctx, summary.Bridge.Version, recorded.Control.Version); err != nil {
+		return summary, err
 	}
 	if summary.ResolvedEpoch < recorded.Epoch {
 		return summary, newRollbackError("root", summary.ResolvedEpoch, recorded.Epoch)

@@ -38,7 +38,7 @@ func TestPayoutsExecuteOnceAcrossPowerLoss(t *testing.T) {
 	})
 }
 
-type silentReplica struct{ linkVerifier }
+type silentReplica struct{ replicaClient }
 
 func (silentReplica) StreamRoots(ctx context.Context, _ protocol.Uint64) iter.Seq2[protocol.Root, error] {
 	return func(func(protocol.Root, error) bool) { <-ctx.Done() }

@@ -64,3 +64,20 @@ func TestRecordIsPartialFromItsFirstSummaryUntilItHasEveryRelease(t *testing.T) 
 	require.True(t, isPartialAfter(func(f *follower) error { return f.saveControl(protocol.BridgeState{Open: true}) }))
 	require.False(t, isPartialAfter(func(f *follower) error { return f.copyReleases(t.Context()) }))
 }
+
+func TestOnlyAMajorityOfReplicasOverrulesTheRecordedVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, third := newArbiter(), newArbiter(), newArbiter()
+		for _, replica := range []*fakeArbiter{first, second, third} {
+			replica.control.Version = 1 << 50
+		}
+		s := openTestStore(t, vfs.NewMem())
+		f := newTestFollower(first, s, first, second, third)
+		require.NoError(t, f.synchronizeControl(t.Context()))
+		first.control.Version = 1
+		require.ErrorContains(t, f.synchronizeControl(t.Context()), "a restore has replaced")
+		second.control.Version = 1
+		require.NoError(t, f.synchronizeControl(t.Context()))
+		require.EqualValues(t, 1, s.getHeader().Control.Version)
+	})
+}

@@ -20,6 +20,10 @@ import (
 // revocations, pause and denial which the operator's commands have seen. It has the format of a bridge's record.
 const OperatorRecordName = "operator-record.json"
 
+// maxConcurrentControls bounds the bridge versions that can pass between a command's read and its save. A saved version
+// that is further ahead comes from an abandoned restore or a faulty replica.
+const maxConcurrentControls = 1000
+
 func getOperatorRecordFile(d *deployment.Deployment) atomicfile.JSONFile[*protocol.BridgeRecord] {
 	return atomicfile.JSONFile[*protocol.BridgeRecord](filepath.Join(d.Directory, OperatorRecordName))
 }
@@ -49,7 +53,9 @@ func ExtendOperatorRecord(d *deployment.Deployment, added protocol.BridgeRecord)
 	// A pause can end, but a denial can't.
 	denial := protocol.BridgeState{DeniedEpoch: merged.Bridge.DeniedEpoch}
 	merged.Bridge = saved.Bridge.Merge(denial)
-	if added.Bridge.Version > saved.Bridge.Version {
+	isLatest := added.Bridge.Version > saved.Bridge.Version ||
+		saved.Bridge.Version-added.Bridge.Version > maxConcurrentControls
+	if added.Bridge.Version != 0 && isLatest {
 		merged.Bridge = added.Bridge.Merge(denial)
 	}
 	// Only a record with the imported releases may open their list.

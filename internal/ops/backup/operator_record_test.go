@@ -175,3 +175,12 @@ func TestRestoreKeepsWhatTheOperatorHasRecorded(t *testing.T) {
 	_, err := runRestore(t, options)
 	require.ErrorContains(t, err, backup.OperatorRecordName)
 }
+
+func TestOperatorRecordKeepsAPauseAfterAnAbandonedRestore(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	for _, state := range []protocol.BridgeState{{Version: 1 << 50}, {Version: 1, Paused: true}} {
+		require.NoError(t, backup.ExtendOperatorRecord(options.Deployment, protocol.BridgeRecord{Bridge: state}))
+	}
+	options.Records = []protocol.BridgeRecord{newBridgeRecord(d, d.Bridge.Address())}
+	require.True(t, requireRestore(t, options).Restored.Bridge.Paused)
+}
