@@ -40,7 +40,7 @@ func newCustody(f *follower) *custody {
 	c.payouts = list[protocol.Payout]{
 		source: newPayoutSource(f.arbiter, f.getPageSize),
 		store:  c.store, table: tablePayouts, extendHash: protocol.ChainPayout, saveItem: (*transaction).executePayout,
-		isEqual: func(recorded, received protocol.Payout) bool { return recorded == received },
+		isEqual: isSamePayout,
 	}
 	if f.domain.Vault != nil {
 		c.payouts.saveItem = (*transaction).recordPayout // The vault pays on L1.
@@ -96,6 +96,11 @@ func (c *custody) compareDeposits(ctx context.Context) error {
 		c.comparedCount = count
 	}
 	return err
+}
+
+// isSamePayout ignores the sequence, which a restore can change.
+func isSamePayout(recorded, received protocol.Payout) bool {
+	return protocol.ChainPayout(protocol.Hash{}, recorded) == protocol.ChainPayout(protocol.Hash{}, received)
 }
 
 func chainDeposit(previous protocol.Hash, deposit protocol.DepositRecord) protocol.Hash {

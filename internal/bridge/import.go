@@ -28,19 +28,22 @@ func ImportReleases(
 	if err != nil {
 		return 0, err
 	}
-	summary, err := arbiter.GetSummary(ctx)
+	return submitter{domain: domain, arbiter: arbiter, signer: signer}.importReleases(ctx, source)
+}
+
+func (s submitter) importReleases(ctx context.Context, source ReleaseSource) (int, error) {
+	summary, err := s.arbiter.GetSummary(ctx)
 	if err != nil {
 		return 0, err
 	}
 	if summary.RuleVersion < protocol.RuleVersion2 {
 		return 0, errors.New("the cluster has rule version 1, which has no list of releases")
 	}
-	sender := submitter{domain: domain, arbiter: arbiter, signer: signer}
 	releaseCount := 0
-	err = source(ctx, domain, func(releases []Release) error {
+	err = source(ctx, s.domain, func(releases []Release) error {
 		releaseCount += len(releases)
 		for page := range slices.Chunk(releases, pageSize) {
-			if err := sender.resubmitReleases(ctx, page); err != nil {
+			if err := s.resubmitReleases(ctx, page); err != nil {
 				return err
 			}
 		}
@@ -49,10 +52,13 @@ func ImportReleases(
 	if protocol.GetReason(err) == protocol.ReasonUnauthorized && summary.Bridge.Open {
 		return 0, fmt.Errorf("%w; see 'arbiter governance draft --spent'", err)
 	}
+	if protocol.GetReason(err) == protocol.ReasonRootDenied {
+		return 0, fmt.Errorf("%w, so only a restore can list this paid withdrawal. %s", err, secondRestoreAdvice)
+	}
 	if err != nil {
 		return 0, err
 	}
-	return releaseCount, sender.openList(ctx)
+	return releaseCount, s.openList(ctx)
 }
 
 // newIncompleteListError names the source of the releases that a deployment with a closed list lacks.

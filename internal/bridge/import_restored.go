@@ -9,6 +9,8 @@ import (
 	"arbiter/protocol"
 )
 
+const secondRestoreAdvice = "Do not resume: stop the cluster, and restore it with this bridge's record"
+
 // ReconcileRestore handles what a stopped bridge of a restored deployment has recorded besides its releases. It follows
 // ImportReleases, because a denial refuses those. It does nothing for the bridge of another deployment.
 func ReconcileRestore(ctx context.Context, arbiter *client.Client, signer *protocol.Signer, settings Config) error {
@@ -48,12 +50,10 @@ func (s submitter) reconcileRecord(ctx context.Context, record *protocol.BridgeR
 	if err != nil {
 		return err
 	}
-	hashPayout := func(payout protocol.Payout) protocol.Hash { return protocol.ChainPayout(protocol.Hash{}, payout) }
 	for index, executed := range record.Payouts {
-		if index >= len(payouts) || hashPayout(payouts[index]) != hashPayout(executed) {
-			return fmt.Errorf("%w: it lacks payout %d to %s, so that bond can be paid again. "+
-				"Do not resume: stop the cluster, and restore it with this bridge's record",
-				ErrContradiction, executed.Number, executed.Recipient)
+		if index >= len(payouts) || !isSamePayout(executed, payouts[index]) {
+			return fmt.Errorf("%w: it lacks payout %d to %s, so that bond can be paid again. %s",
+				ErrContradiction, executed.Number, executed.Recipient, secondRestoreAdvice)
 		}
 	}
 	return nil

@@ -78,3 +78,14 @@ func TestListedProofHasNoPaddingOfTheClaim(t *testing.T) {
 		require.Equal(t, expected, arbiter.releases[0].Proof.WithdrawalProof)
 	})
 }
+
+func TestImportOfADeniedReleaseAdvisesASecondRestore(t *testing.T) {
+	arbiter := newArbiter()
+	arbiter.control.DeniedEpoch = 1
+	source := func(_ context.Context, _ *protocol.Domain, visit func([]Release) error) error {
+		return visit([]Release{{Release: newClaim(t, 1, 1).toRelease()}})
+	}
+	sender := submitter{domain: newTestDomain(), arbiter: arbiter, signer: bridgeSigner}
+	_, err := sender.importReleases(t.Context(), source)
+	require.ErrorContains(t, err, "restore it with this bridge's record")
+}

@@ -14,7 +14,6 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/config"
-	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
@@ -142,12 +141,40 @@ func extendList[T any](itemName string, merged *[]T, other []T, isSame func(a, b
 }
 
 // mergeSourceLedger adds the source's deposits and payouts to record, and gives those that both have the source's
-// sequences.
-func mergeSourceLedger(record *protocol.BridgeRecord, source tournament.Archive) {
+// sequences. The others follow the source's last sequence.
+func mergeSourceLedger(domain *protocol.Domain, record *protocol.BridgeRecord, plan RestorePlan) {
+	source := plan.Archive
 	record.Deposits = mergeSourceItems(record.Deposits, source.GetDeposits,
 		func(deposit *protocol.DepositRecord) *protocol.Uint64 { return &deposit.Sequence })
 	record.Payouts = mergeSourceItems(record.Payouts, source.GetPayouts,
 		func(payout *protocol.Payout) *protocol.Uint64 { return &payout.Sequence })
+	raiseSequences(domain, record, plan.Summary)
+}
+
+// raiseSequences makes the items that the source lacks follow its last sequence, and each payout follow the deposits
+// that fund it. It changes only a record with sequences of a history that an earlier restore has replaced.
+func raiseSequences(domain *protocol.Domain, record *protocol.BridgeRecord, source protocol.Summary) {
+	b := &ledgerBuilder{
+		record: record, sequence: source.SubmissionCount, deposits: slices.Clone(record.Deposits[source.DepositCount:]),
+	}
+	payouts := slices.Clone(record.Payouts[source.PayoutCount:])
+	record.Deposits = record.Deposits[:source.DepositCount]
+	record.Payouts = record.Payouts[:source.PayoutCount]
+	b.balances = sumBalances(record)
+	for index, payout := range payouts {
+		for len(b.deposits) > 0 && (b.deposits[0].Sequence <= payout.Sequence ||
+			!isFunded(domain, b.balances[payout.Source], payouts[index:])) {
+			b.appendDeposit()
+		}
+		// A refund shares the sequence of its deposit, and one submission can cause several payouts.
+		if payout.Kind != protocol.PayoutRefund && (index == 0 || payouts[index-1].Sequence != payout.Sequence) {
+			b.sequence = max(b.sequence+1, payout.Sequence)
+		}
+		b.recordPayout(payout)
+	}
+	for len(b.deposits) > 0 {
+		b.appendDeposit()
+	}
 }
 
 func mergeSourceItems[T any](

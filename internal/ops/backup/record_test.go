@@ -87,3 +87,18 @@ func TestJSONRecordCountsOnlyForItsSigner(t *testing.T) {
 		require.Equal(t, signer != d.Bridge.Address(), requireRestore(t, options).Restored.Bridge.Paused, signer)
 	}
 }
+
+func TestRestoreReplaysItemsWhoseSequencesPrecedeTheSource(t *testing.T) {
+	f := copyFixture(t, secondFixture)
+	options := f.newStaleOptions(t)
+	expected := requireRestore(t, options)
+	record := &options.Records[0]
+	for index := int(expected.Source.DepositCount); index < len(record.Deposits); index++ {
+		record.Deposits[index].Sequence -= expected.Source.SubmissionCount
+	}
+	for index := range record.Payouts {
+		record.Payouts[index].Sequence -= expected.Source.SubmissionCount
+	}
+	h := f.restoreAndStart(t, options)
+	require.Equal(t, expected.Restored.Ledger, f.runAudit(t, h).Summary.Ledger)
+}

@@ -142,7 +142,7 @@ func (s *source) reconcileState(
 		return report, nil, err
 	}
 	if options.ExtendRecord == nil {
-		mergeSourceLedger(&record, plan.Archive)
+		mergeSourceLedger(options.Domain, &record, plan)
 	} else if err := options.ExtendRecord(&record, plan); err != nil {
 		if errors.Is(err, errPayoutsDiffer) {
 			err = s.suggestCommittedOnly(err)

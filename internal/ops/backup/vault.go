@@ -48,7 +48,7 @@ func NewVaultExtender(ctx context.Context, domain *protocol.Domain, vault Vault)
 		if err := checkOldCertificatesAreVoid(ctx, vault, plan); err != nil {
 			return err
 		}
-		mergeSourceLedger(record, plan.Archive)
+		mergeSourceLedger(domain, record, plan)
 		sequence := plan.Summary.SubmissionCount
 		if count := len(record.Payouts); count > 0 {
 			sequence = max(sequence, record.Payouts[count-1].Sequence)
@@ -178,6 +178,11 @@ func (b *ledgerBuilder) appendPayout(payout protocol.Payout, minSequence protoco
 	if payout.Kind != protocol.PayoutRefund && !followsReward {
 		b.skipToSequence(minSequence)
 	}
+	b.recordPayout(payout)
+}
+
+// recordPayout appends payout at the current sequence.
+func (b *ledgerBuilder) recordPayout(payout protocol.Payout) {
 	payout.Sequence = b.sequence
 	b.record.Payouts = append(b.record.Payouts, payout)
 	b.balances[payout.Source] = b.balances[payout.Source].Sub(payout.Amount)
