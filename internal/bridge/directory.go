@@ -36,7 +36,7 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 		err = checkWatermark(dataDir, s.getHeader())
 	} else {
 		s.watermark = loadWatermarkFile(dataDir)
-		s.watermark.raiseTo(s.getHeader())
+		s.watermark.raiseTo(s.getHeader(), s.getHeader())
 		err = s.updateState((*transaction).migrateRecord)
 	}
 	if err == nil {

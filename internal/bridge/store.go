@@ -121,7 +121,7 @@ func (s *store) updateState(body func(*transaction) error) error {
 	}
 	s.committed.Store(next)
 	if s.watermark != nil {
-		s.watermark.raiseTo(next.header)
+		s.watermark.raiseTo(previous.header, next.header)
 	}
 	return nil
 }

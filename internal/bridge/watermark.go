@@ -22,21 +22,27 @@ type watermark struct {
 	PayoutCount   protocol.Uint64 `json:"payoutCount"`
 	ReleaseCount  protocol.Uint64 `json:"releaseCount"`
 	ConfigVersion protocol.Uint64 `json:"configVersion"`
+	// ControlVersion covers pauses. DeniedEpoch is the lowest denied epoch, or 0.
+	ControlVersion protocol.Uint64 `json:"controlVersion"`
+	DeniedEpoch    protocol.Uint64 `json:"deniedEpoch"`
 }
 
 func (w watermark) mergeHeader(h header) watermark {
 	return watermark{
-		Epoch:         max(w.Epoch, h.Epoch),
-		DepositCount:  max(w.DepositCount, h.DepositCount),
-		PayoutCount:   max(w.PayoutCount, h.PayoutCount),
-		ReleaseCount:  max(w.ReleaseCount, h.ReleaseCount-h.UnpaidCount),
-		ConfigVersion: max(w.ConfigVersion, h.ConfigVersion),
+		Epoch:          max(w.Epoch, h.Epoch),
+		DepositCount:   max(w.DepositCount, h.DepositCount),
+		PayoutCount:    max(w.PayoutCount, h.PayoutCount),
+		ReleaseCount:   max(w.ReleaseCount, h.ReleaseCount-h.UnpaidCount),
+		ConfigVersion:  max(w.ConfigVersion, h.ConfigVersion),
+		ControlVersion: max(w.ControlVersion, h.Control.Version),
+		DeniedEpoch:    h.Control.Merge(protocol.BridgeState{DeniedEpoch: w.DeniedEpoch}).DeniedEpoch,
 	}
 }
 
 func (w watermark) String() string {
-	return fmt.Sprintf("epoch %d, %d deposits, %d payouts, %d releases and configuration version %d",
-		w.Epoch, w.DepositCount, w.PayoutCount, w.ReleaseCount, w.ConfigVersion)
+	return fmt.Sprintf("epoch %d, %d deposits, %d payouts, %d releases, configuration version %d, "+
+		"bridge version %d and denied epoch %d",
+		w.Epoch, w.DepositCount, w.PayoutCount, w.ReleaseCount, w.ConfigVersion, w.ControlVersion, w.DeniedEpoch)
 }
 
 // watermarkFile is written only after a commit, so it never exceeds an intact record. It is not synced: a file that is
@@ -53,8 +59,11 @@ func loadWatermarkFile(dataDir string) *watermarkFile {
 }
 
 // raiseTo does not fail, because the commit has taken effect. The next call repeats a failed write.
-func (f *watermarkFile) raiseTo(committed header) {
+func (f *watermarkFile) raiseTo(previous, committed header) {
 	raised := f.saved.mergeHeader(committed)
+	if committed.Control.Version < previous.Control.Version {
+		raised.ControlVersion = committed.Control.Version // See checkControlVersion.
+	}
 	if raised == f.saved {
 		return
 	}

@@ -68,3 +68,16 @@ func TestRecordCopiedOverAnEarlierCopyIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, record.Roots, 2)
 }
+
+func TestRecordThatHasLostAPauseOrADenialIsRefused(t *testing.T) {
+	for _, control := range []protocol.BridgeState{{Version: 1, Paused: true}, {DeniedEpoch: 3}} {
+		dataDir := t.TempDir()
+		require.NoError(t, withStore(dataDir, protocol.Hash{}, &pebble.Options{}, func(s *store) error {
+			f := newTestFollower(newArbiter(), s)
+			require.NoError(t, f.saveControl(protocol.BridgeState{Version: 1 << 50}))
+			return f.saveControl(control)
+		}))
+		require.NoError(t, checkWatermark(dataDir, header{Totals: Totals{Control: control}}))
+		require.ErrorContains(t, checkWatermark(dataDir, header{}), "It is damaged")
+	}
+}
