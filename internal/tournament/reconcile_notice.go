@@ -34,9 +34,9 @@ func (r *governanceReplay) replayUntimedActions(actions []protocol.GovernanceRec
 	m := r.machine
 	r.lastSequence = max(r.lastSequence, r.ledger.GetLastLedgerSequence())
 	restartsFreeze := false
-	for _, action := range actions {
+	for index, action := range actions {
 		isNew := action.Number > m.rules.GovernanceCount
-		if err := r.replayUntimedAction(&action); err != nil {
+		if err := r.replayUntimedAction(&action, actions[index:]); err != nil {
 			return fmt.Errorf("governance action %d: %w", action.Number, err)
 		}
 		if isNew && action.Revoke != nil && action.Revoke.Compromised {
@@ -66,7 +66,9 @@ func (m *Machine) getNoticePeriodMs(action *protocol.GovernanceRecord) protocol.
 	return action.EffectiveMs - action.TimeMs
 }
 
-func (r *governanceReplay) replayUntimedAction(action *protocol.GovernanceRecord) error {
+func (r *governanceReplay) replayUntimedAction(
+	action *protocol.GovernanceRecord, remaining []protocol.GovernanceRecord,
+) error {
 	m := r.machine
 	if action.Number != m.rules.GovernanceCount+1 {
 		return r.replayAction(action) // It compares a known action, and rejects any other.
@@ -77,6 +79,9 @@ func (r *governanceReplay) replayUntimedAction(action *protocol.GovernanceRecord
 	}
 	if err := r.activateChangesBefore(action); err != nil {
 		return err
+	}
+	if action.Change != nil && !r.isStatedAsEnded(action.Number) {
+		r.skipEndedNotices(remaining)
 	}
 	if action.Change != nil && len(m.rules.PendingChanges) > 0 {
 		action.TimeMs = m.nowMs + min(maxChangeSpacingMs, (m.getNextChangeMs()-m.nowMs)/2)

@@ -146,3 +146,22 @@ func TestRecordedRootShowsThatAFreezeHasEnded(t *testing.T) {
 	require.False(t, isFrozen(h.store, record))
 	require.True(t, isFrozen(before, record), "the root may precede the revocation")
 }
+
+func TestEndedNoticeDoesNotShortenThatOfALaterChange(t *testing.T) {
+	h := newSignedHarness(t)
+	revocation := &protocol.Revocation{Keys: toAddresses("former"), Compromised: true}
+	for name, first := range map[string]Command{
+		"change":    h.makeChange(doubleBond),
+		"governors": h.makeChange(func(p *protocol.Parameters) { p.Governors = toAddresses("successor") }),
+		"freeze":    h.makeAction(h.Machine, protocol.Governance{Revoke: revocation}),
+	} {
+		record := h.readBridgeRecord()
+		h.appendFile(record, testGovernor, first)
+		h.appendFile(record, testGovernor, h.makeChange(doubleBond))
+		m := Open(h.builder.domain, copyStore(h.store))
+		require.NoError(t, m.Reconcile(record, testNumberOffset, NoticeStatus{Number: 1, HasEnded: true}), name)
+		require.Len(t, m.rules.PendingChanges, 1, name)
+		require.GreaterOrEqual(t, m.getNextChangeMs()-m.nowMs, m.domain.GetNoticePeriodMs()-maxChangeSpacingMs, name)
+		requireReplayable(t, m)
+	}
+}
