@@ -18,8 +18,8 @@ import (
 // maxGuardedGas leaves room for a creation, and for the 1/64 of the gas that each of two more call frames retains.
 const maxGuardedGas = params.MaxTxGas / 100 * 94
 
-// guardCode is creation code that calls the portal with the bytes that follow it, and deploys nothing. It reverts
-// without data if that call reverts, and with one byte if the balance of the ETH's holder has not changed.
+// guardCode is creation code that calls the portal with the bytes that follow it, and deploys nothing. It reverts if
+// that call reverts, or if the condition on the balance of the ETH's holder is false.
 var guardCode = strings.Join([]string{
 	"73%[1]x",      // 00 PUSH20 holder
 	"8031",         // 15 DUP1 BALANCE
@@ -29,10 +29,16 @@ var guardCode = strings.Join([]string{
 	"5af1604157",   // 39 GAS CALL PUSH1 0x41 JUMPI
 	"5f5ffd",       // 3e PUSH0 PUSH0 REVERT
 	"5b903114",     // 41 JUMPDEST SWAP1 BALANCE EQ
-	"15604d57",     // 45 ISZERO PUSH1 0x4d JUMPI
+	"%[3]s604d57",  // 45 condition PUSH1 0x4d JUMPI
 	"60015ffd",     // 49 PUSH1 1 PUSH0 REVERT
 	"5b00",         // 4d JUMPDEST STOP
 }, "")
+
+// The conditions of guardCode are instructions whose operand is 1 if the balance has not changed.
+const (
+	balanceChangedCondition   = "15" // ISZERO
+	balanceUnchangedCondition = "5b" // JUMPDEST, which keeps the operand
+)
 
 // forwarderCode replaces the portal's code in a simulation. Called by the transaction's sender, it pays the call's
 // value to a target, and reverts if that fails. It delegates other calls, such as the target's, to the original code.
@@ -60,21 +66,32 @@ func (c *Contracts) GuardPayment(ctx context.Context, call Call) (Call, error) {
 	if err != nil {
 		return Call{}, err
 	}
-	code := slices.Concat(common.FromHex(fmt.Sprintf(guardCode, holder[:], call.To[:])), call.Data)
-	if len(code) > params.MaxInitCodeSize || call.MinimumGas > maxGuardedGas {
+	guarded := wrapInGuard(call, holder, balanceChangedCondition)
+	if len(guarded.Data)-common.HashLength > params.MaxInitCodeSize || call.MinimumGas > maxGuardedGas {
 		return call, nil
 	}
-	_, err = c.Client.CallContract(ctx, ethereum.CallMsg{From: estimationAddress, Data: code}, nil)
-	if len(getRevertData(err)) == 1 {
-		return call, nil
-	} else if err != nil {
-		return Call{}, fmt.Errorf("simulate %s: %w", call.Description, err)
+	// A messenger keeps the ETH if its target runs out of gas, so the guard also succeeds with too little.
+	guarded.MinimumGas, err = c.estimateFinalization(ctx, guarded)
+	if err == nil {
+		return guarded, nil
 	}
+	// Only a successful simulation shows that the balance is unchanged: the format of revert data varies by node.
+	probe := wrapInGuard(call, holder, balanceUnchangedCondition)
+	message := ethereum.CallMsg{From: estimationAddress, To: &probe.To, Data: probe.Data}
+	if _, probeError := c.Client.CallContract(ctx, message, nil); probeError == nil {
+		return call, nil
+	}
+	return Call{}, fmt.Errorf("simulate %s: %w", call.Description, err)
+}
+
+// wrapInGuard returns the call that has the CREATE2 factory run guardCode around call.
+func wrapInGuard(call Call, holder protocol.Address, condition string) Call {
 	var salt protocol.Hash
 	rand.Read(salt[:])
+	code := common.FromHex(fmt.Sprintf(guardCode, holder[:], call.To[:], condition))
 	call.To = params.DeterministicFactoryAddress
-	call.Data = slices.Concat(salt[:], code)
-	return call, nil
+	call.Data = slices.Concat(salt[:], code, call.Data)
+	return call
 }
 
 // simulatePayment calls target as the portal does: with gasLimit, and in a transaction of another account.

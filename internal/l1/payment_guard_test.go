@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -17,6 +18,7 @@ import (
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
+	"arbiter/internal/ops/devnet/geth"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
@@ -62,6 +64,52 @@ func TestWithdrawalThatCannotBeGuardedIsPaid(t *testing.T) {
 		chain.SendCall(call)
 		require.Equal(t, withdrawal.Value, chain.GetBalance(withdrawal.Target))
 	}
+}
+
+func TestGuardedPaymentLeavesAMessengerTheGasOfItsTarget(t *testing.T) {
+	chain, d := startDeployment(t)
+	// With more than 500,000 gas, the code emits an event. With less, it reverts only for the estimation address.
+	const messengerCode = "5a6207a12010601657" + "32600114601157" + "00" + "5b5f5ffd00" + "5b5f5fa000"
+	messenger := createTarget(chain, messengerCode)
+	withdrawal := opstack.Withdrawal{Target: messenger, Value: l1test.Ether}
+	proveWithdrawal(t, chain, d, &withdrawal, 1)
+	call, err := d.GuardPayment(chain.Context, waitForFinalizeCall(t, chain, d, &withdrawal))
+	require.NoError(t, err)
+
+	// A wallet that is short of funds adds no margin to its estimate.
+	wallet := chain.NewWallet(chain.NewFundedSigner())
+	gas, err := wallet.EstimateGas(chain.Context, call)
+	require.NoError(t, err)
+	fees := l1.Fees{Tip: big.NewInt(params.GWei), Cap: big.NewInt(2 * params.GWei)}
+	receipt := chain.WaitForReceipt(chain.Broadcast(wallet, call, 0, gas, fees))
+	require.True(t, slices.ContainsFunc(receipt.Logs, func(log *types.Log) bool { return log.Address == messenger }))
+}
+
+func TestWithdrawalWithoutValueIsFinalizedThroughANodeThatOmitsRevertData(t *testing.T) {
+	chain, d := startDeployment(t)
+	withdrawal := opstack.Withdrawal{Target: createTarget(chain, "5f5fa0")} // LOG0
+	proveWithdrawal(t, chain, d, &withdrawal, 1)
+	contracts := findContractsThroughProxy(t, chain, d, func(request []byte, forward l1test.Handler) []byte {
+		response := forward(request)
+		if bytes.Contains(response, []byte("execution reverted")) {
+			return geth.NewErrorResponse(-32015, "VM execution error.")
+		}
+		return response
+	})
+	call, err := contracts.GuardPayment(chain.Context, waitForFinalizeCall(t, chain, d, &withdrawal))
+	require.NoError(t, err)
+	chain.SendCall(call)
+	require.True(t, readValue[bool](t, d.Portal, "finalizedWithdrawals", withdrawal.Hash()))
+}
+
+func findContractsThroughProxy(
+	t *testing.T, chain *l1test.Chain, d *l1test.Deployment, intercept geth.Interceptor,
+) *l1.Contracts {
+	client, err := l1.NewClient(l1test.StartProxy(t, chain.URL, intercept))
+	require.NoError(t, err)
+	contracts, err := client.FindContracts(chain.Context, d.Domain, d.Portal.Address)
+	require.NoError(t, err)
+	return contracts
 }
 
 func TestTargetIsSimulatedInATransactionOfAnotherAccountThanThePortal(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -136,19 +137,29 @@ func (c *Contracts) estimateFinalization(ctx context.Context, call Call) (uint64
 	return gas, explainRevert(err)
 }
 
-// checkPayment detects a payment that has failed although its simulation succeeded.
+// checkPayment returns an error unless receipt shows the payment, which can fail although its simulation succeeded.
 func (c *Contracts) checkPayment(receipt *types.Receipt) error {
-	for _, log := range receipt.Logs {
+	// The target's events precede the portal's.
+	for _, log := range slices.Backward(receipt.Logs) {
 		if log.Address != c.Portal.Address {
 			continue
 		}
-		event, err := bindings.Portal.UnpackWithdrawalFinalizedEvent(log)
-		if err == nil && !event.Success {
+		switch event, err := bindings.Portal.UnpackWithdrawalFinalizedEvent(log); {
+		case err != nil:
+			continue
+		case !event.Success:
 			return fmt.Errorf("transaction %s has finalized the withdrawal without paying it, because the portal's "+
 				"call to the target failed", receipt.TxHash)
 		}
+		for _, candidate := range receipt.Logs {
+			if decodeFailedMessage(candidate, log) != nil {
+				return fmt.Errorf("transaction %s has finalized the withdrawal, but its message failed: messenger %s "+
+					"keeps it until somebody repeats relayMessage", receipt.TxHash, candidate.Address)
+			}
+		}
+		return nil
 	}
-	return nil
+	return fmt.Errorf("transaction %s has not finalized the withdrawal", receipt.TxHash)
 }
 
 func hasErrorID(err error, id protocol.Hash) bool { return bytes.Equal(getRevertData(err), id[:4]) }

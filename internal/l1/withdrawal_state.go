@@ -81,8 +81,8 @@ func (c *Contracts) hasFailedMessage(ctx context.Context, finalization types.Log
 	logs, err := c.Client.FilterLogs(ctx,
 		ethereum.FilterQuery{BlockHash: &finalization.BlockHash, Topics: [][]protocol.Hash{{eventID}}})
 	for _, log := range logs {
-		event, err := bindings.Messenger.UnpackFailedRelayedMessageEvent(&log)
-		if err != nil || log.TxHash != finalization.TxHash || log.Index+1 != finalization.Index {
+		event := decodeFailedMessage(&log, &finalization)
+		if event == nil {
 			continue
 		}
 		isRepaired, err := Read(ctx, c.Client.BindContract(messengerArtifact, log.Address),
@@ -90,6 +90,15 @@ func (c *Contracts) hasFailedMessage(ctx context.Context, finalization types.Log
 		return !isRepaired, err
 	}
 	return false, err
+}
+
+// decodeFailedMessage returns nil unless log is a messenger's failure that directly precedes finalization.
+func decodeFailedMessage(log, finalization *types.Log) *bindings.IMessengerFailedRelayedMessage {
+	if log.TxHash != finalization.TxHash || log.Index+1 != finalization.Index {
+		return nil
+	}
+	event, _ := bindings.Messenger.UnpackFailedRelayedMessageEvent(log)
+	return event
 }
 
 // findPaymentTime returns the first timestamp at which the portal accepts any proof of the withdrawal, or 0.
