@@ -54,9 +54,10 @@ func (c *Contracts) getGameCount(ctx context.Context, block *big.Int) (uint64, e
 	return count.Uint64(), nil
 }
 
-// readGameClaim returns an entry of the factory's list, or nil if it has another game type.
+// readGameClaim returns an entry of the factory's list, or nil if it has another game type. It reads the latest
+// block: entries never change, and a node can prune the state of an earlier block during a pass over the list.
 func (c *Contracts) readGameClaim(ctx context.Context, index uint64) (*gameClaim, error) {
-	found, err := Read(ctx, c.Factory,
+	found, err := Read(ctx, c.Factory.AtBlock(nil),
 		bindings.Factory.PackGameAtIndex(new(big.Int).SetUint64(index)), bindings.Factory.UnpackGameAtIndex)
 	if err != nil || found.GameType != GetGameType(c.Domain) {
 		return nil, err

@@ -1,8 +1,11 @@
 package l1_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,6 +102,22 @@ func TestNewWatcherFindsAWrongGameBehindManyCorrectOnes(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, findings, 1)
 	require.ErrorIs(t, findings[0], l1.ErrWrongGame)
+}
+
+func TestGamesAreVerifiedAfterTheNodeHasPrunedThePinnedBlock(t *testing.T) {
+	f := startGames(t)
+	block := f.chain.SendCall(f.NewRelayCall(1, forgedRoot)).BlockNumber
+	var isPruned atomic.Bool
+	contracts := findContractsThroughProxy(t, f.chain, f.Deployment, func(request []byte, next l1test.Handler) []byte {
+		if bytes.Contains(request, fmt.Appendf(nil, `"%#x"]`, block)) && isPruned.Swap(true) {
+			return geth.NewErrorResponse(-32000, "historical state is not available")
+		}
+		return next(request)
+	})
+	findings, err := contracts.AtBlock(block).VerifyGames(f.chain.Context, l1.RootSources{Rollup: f, Arbiter: f})
+	require.NoError(t, err)
+	require.True(t, isPruned.Load(), "the game count is that of the pinned block")
+	require.ErrorIs(t, errors.Join(findings...), l1.ErrWrongGame)
 }
 
 func TestWatcherJudgesAGameThatTheRollupCannot(t *testing.T) {
