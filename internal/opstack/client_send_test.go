@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -139,4 +140,28 @@ func TestWithdrawalIsConfirmedOnlyByAMajority(t *testing.T) {
 	included, err = connectServices(t, absent, present, present).ConfirmWithdrawal(t.Context(), hash, nil)
 	require.NoError(t, err)
 	require.NotNil(t, included)
+}
+
+type delayedReceiptServer struct{}
+
+func (delayedReceiptServer) GetTransactionReceipt(protocol.Hash) map[string]any {
+	time.Sleep(100 * time.Millisecond)
+	return nil
+}
+
+func TestMajorityConfirmsTheAbsenceOfAWithdrawalWhileANodeFails(t *testing.T) {
+	client := connectServices(t, failingReceiptServer{}, receiptServer{}, delayedReceiptServer{})
+	included, err := client.ConfirmWithdrawal(t.Context(), protocol.Hash{1}, nil)
+	require.NoError(t, err)
+	require.Nil(t, included)
+
+	client = connectServices(t, failingReceiptServer{}, failingReceiptServer{}, receiptServer{})
+	_, err = client.ConfirmWithdrawal(t.Context(), protocol.Hash{1}, nil)
+	require.ErrorIs(t, err, opstack.ErrNoMajority)
+}
+
+type failingReceiptServer struct{}
+
+func (failingReceiptServer) GetTransactionReceipt(protocol.Hash) error {
+	return errors.New("database closed")
 }

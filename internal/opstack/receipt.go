@@ -81,7 +81,8 @@ func (c *Client) listConfirmedWithdrawals(ctx context.Context, hash protocol.Has
 		if IsMajority(len(isMissing), len(c.nodes)) {
 			cancel(errWithdrawalNotFound)
 		}
-		return nil, errWithdrawalNotFound // The node may only lag, and an error has it queried again soon.
+		// The node may only lag. With errTimeout it is queried again soon, and still counts towards either majority.
+		return nil, fmt.Errorf("%w that has the withdrawal from %s", errTimeout, node)
 	}
 	results, err := QueryMajorityList(ctx, c, isDeepEqual, queryNode)
 	switch {
