@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 
@@ -96,4 +98,43 @@ func (h *l1Harness) withdrawProverBond() protocol.Address {
 	require.NoError(h.t, h.DepositBond(h.ctx, prover.Signer))
 	runClientCommand[any](h.harness, "withdraw", "--keystore", string(prover.GetKey().Keystore))
 	return prover.Signer
+}
+
+func TestRepeatedL1DepositReportsOnlyItsOwnTransaction(t *testing.T) {
+	h := startSingleReplicaL1Harness(t)
+	const deposit = "l1 deposit --network . --keystore admin/user.json --amount %s %s"
+	depositCount := h.getVaultDepositCount()
+
+	// The first run is interrupted while a reorganization can still remove its deposit.
+	h.L1.SetSchedule(geth.Schedule{Interval: quickL1Schedule.Interval, FinalityDepth: 1 << 30})
+	command := newArbiterCommand(t, h.withAdminKey(deployment.UserKey,
+		"l1", "deposit", "--amount", "5wei", "--wait", "--network", h.Directory)...)
+	stderr, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	var lastLine string
+	for lines := bufio.NewScanner(stderr); lines.Scan(); {
+		lastLine = lines.Text()
+		if strings.Contains(lastLine, "Waiting until L1 has finalized") {
+			require.NoError(t, command.Process.Signal(os.Interrupt))
+		}
+	}
+	require.Error(t, command.Wait())
+	advice := regexp.MustCompile(`(--nonce \d+) --deposit-id \d+`).FindStringSubmatch(lastLine)
+	require.NotNil(t, advice, lastLine)
+	h.requireCommandLine(h.L1.URL, deposit, "5wei", advice[0])
+
+	// These runs repeat other commands, whose nonce the first run has taken.
+	otherRuns := map[string]string{"5wei": advice[1] + " --deposit-id 1", "1wei": advice[1]}
+	for amount, flags := range otherRuns {
+		_, err = h.runCommandLine(h.L1.URL, deposit, amount, flags)
+		require.ErrorContains(t, err, "is not finalized yet")
+	}
+	h.L1.SetSchedule(quickL1Schedule)
+	h.requireCommandLine(h.L1.URL, deposit, "5wei", advice[0]+" --wait")
+	for amount, flags := range otherRuns {
+		_, err = h.runCommandLine(h.L1.URL, deposit, amount, flags)
+		require.ErrorContains(t, err, "repeat it without --nonce")
+	}
+	require.Equal(t, depositCount+1, h.getVaultDepositCount())
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -47,6 +48,10 @@ func newL1DepositCommand() *cli.Command {
 			cliutil.NewTextFlag("account", "`ADDRESS` to credit (default: that of --keystore)", &transfer.Account),
 			&cli.BoolFlag{Name: "wait", Usage: "return only once the arbiter has credited the deposit"},
 			newNonceFlag(),
+			&cli.Uint64Flag{
+				Name: "deposit-id", HideDefault: true,
+				Usage: "`ID` that was printed with --nonce, which distinguishes that run's deposit from an equal one",
+			},
 		)...),
 		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
 			transfer.Account = cmp.Or(transfer.Account, s.wallet.Address())
@@ -57,7 +62,7 @@ func newL1DepositCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			err = sendDeposit(ctx, s, contracts, &transfer)
+			retryAdvice, err := sendDeposit(ctx, s, contracts, &transfer)
 			if err != nil {
 				return err
 			}
@@ -70,43 +75,64 @@ func newL1DepositCommand() *cli.Command {
 				return checkDepositCredited(ctx, s, transfer.TransactionHash)
 			})
 			if err != nil {
-				return fmt.Errorf("%w: %w", protocol.Errorf(protocol.ReasonOutcomeUnknown,
-					"transaction %s has made the deposit, so do not repeat it, but its credit is unconfirmed",
-					transfer.TransactionHash), err)
+				return fmt.Errorf("%w: %w; %s", protocol.Errorf(protocol.ReasonOutcomeUnknown,
+					"the credit of transaction %s is unconfirmed", transfer.TransactionHash), err, retryAdvice)
 			}
 			return nil
 		}),
 	}
 }
 
-// sendDeposit sets transfer.TransactionHash. With --nonce, transfer can instead become the deposit of an earlier run.
-func sendDeposit(ctx context.Context, s *l1Session, contracts *l1.Contracts, transfer *vaultTransfer) (err error) {
-	call := contracts.NewDepositCall(transfer.Account, transfer.Amount)
-	var receipt *types.Receipt
-	nonce := readNonceFlag(s.command)
-	if nonce == nil {
-		receipt, err = s.wallet.Send(ctx, call)
+// sendDeposit sets transfer.TransactionHash, and returns how to repeat the command without a second deposit.
+func sendDeposit(
+	ctx context.Context, s *l1Session, contracts *l1.Contracts, transfer *vaultTransfer,
+) (retryAdvice string, err error) {
+	if nonce := readNonceFlag(s.command); nonce != nil {
+		retryAdvice = "to retry without a second deposit, repeat this command unchanged"
+		transfer.TransactionHash, err = resendDeposit(ctx, s, contracts, *transfer, *nonce)
+	} else if s.command.IsSet("deposit-id") {
+		return "", errors.New("--deposit-id requires --nonce")
 	} else {
-		receipt, err = s.wallet.Resend(ctx, call, *nonce)
+		id := rand.Uint64()
+		var receipt *types.Receipt
+		receipt, err = s.wallet.Send(ctx, contracts.NewIdentifiedDepositCall(transfer.Account, transfer.Amount, &id))
+		if err == nil {
+			transfer.TransactionHash = receipt.TxHash
+		}
+		retryAdvice = fmt.Sprintf("to retry without a second deposit, add --nonce %d --deposit-id %d",
+			s.wallet.LastNonce, id)
 	}
-	switch unconfirmed, isUnconfirmed := errors.AsType[*l1.UnconfirmedError](err); {
-	case err == nil:
-		transfer.TransactionHash = receipt.TxHash
-		return nil
-	case isUnconfirmed:
-		return fmt.Errorf("%w; to retry without a second deposit, add --nonce %d", err, unconfirmed.Nonce)
-	case nonce == nil:
-		return err
+	if err != nil && protocol.GetReason(err) == protocol.ReasonOutcomeUnknown {
+		err = fmt.Errorf("%w; %s", err, retryAdvice)
 	}
-	earlier, searchError := contracts.FindDeposit(ctx, transfer.Account, s.wallet.Address(), *nonce)
-	if earlier == nil {
+	return retryAdvice, err
+}
+
+// resendDeposit returns the hash of the transaction with which this run or an earlier one has made the deposit.
+func resendDeposit(
+	ctx context.Context, s *l1Session, contracts *l1.Contracts, transfer vaultTransfer, nonce uint64,
+) (protocol.Hash, error) {
+	var id *uint64
+	if s.command.IsSet("deposit-id") {
+		id = new(s.command.Uint64("deposit-id"))
+	}
+	call := contracts.NewIdentifiedDepositCall(transfer.Account, transfer.Amount, id)
+	receipt, sendError := s.wallet.Resend(ctx, call, nonce)
+	if sendError == nil {
+		return receipt.TxHash, nil
+	} else if errors.As(sendError, new(*l1.UnconfirmedError)) {
+		return protocol.Hash{}, sendError
+	}
+	hash, err := contracts.FindDeposit(ctx, call, transfer.Account, s.wallet.Address(), nonce)
+	if errors.Is(err, l1.ErrNonceTaken) {
+		return hash, fmt.Errorf("no run with nonce %d has made this deposit, so repeat it without --nonce and "+
+			"--deposit-id: %w", nonce, err)
+	} else if err != nil {
 		unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown,
-			"this run deposited nothing, and has not found a deposit of an earlier run with nonce %d", *nonce)
-		return errors.Join(unknown, err, searchError)
+			"this run deposited nothing, and has not found a deposit of an earlier run with nonce %d", nonce)
+		return hash, errors.Join(unknown, sendError, err)
 	}
-	transfer.Amount = l1.ToAmount(earlier.Value())
-	transfer.TransactionHash = earlier.Hash()
-	return nil
+	return hash, nil
 }
 
 func checkDepositAccount(ctx context.Context, s *l1Session, account protocol.Address) error {

@@ -1,7 +1,9 @@
 package l1
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math/big"
 
@@ -43,6 +45,16 @@ func (c *Contracts) NewDepositCall(account protocol.Address, amount protocol.Amo
 	return call
 }
 
+// NewIdentifiedDepositCall is NewDepositCall with id as the calldata's suffix, or with no suffix if id is nil.
+func (c *Contracts) NewIdentifiedDepositCall(account protocol.Address, amount protocol.Amount, id *uint64) Call {
+	call := c.NewDepositCall(account, amount)
+	call.Data = bindings.Vault.PackDeposit(account)
+	if id != nil {
+		call.Data = binary.BigEndian.AppendUint64(call.Data, *id)
+	}
+	return call
+}
+
 // NewPayoutsCall returns the call that credits payouts, of which the last is number certificate.PayoutCount.
 func (c *Contracts) NewPayoutsCall(payouts []protocol.Payout, certificate protocol.PayoutCertificate) Call {
 	arguments := make([]bindings.BondVaultPayout, len(payouts))
@@ -75,8 +87,50 @@ func (c *Client) GetDepositNumber(ctx context.Context, transactionHash protocol.
 	return protocol.Uint64(event.Number.Uint64()), nil
 }
 
-// FindDeposit returns sender's transaction with nonce if that has made a deposit for account, or else nil.
+// FindDeposit returns the hash of sender's transaction with nonce if that has made call, which is a result of
+// NewIdentifiedDepositCall for account. The error wraps ErrNonceTaken only if L1 has finalized another transaction.
 func (c *Contracts) FindDeposit(
+	ctx context.Context, call Call, account, sender protocol.Address, nonce uint64,
+) (protocol.Hash, error) {
+	// This read comes first, so that a transaction which is found with a lower nonce is final.
+	finalizedNonce, err := c.Client.NonceAt(ctx, sender, finalizedBlock)
+	isFinal := err == nil && nonce < finalizedNonce
+	transaction, err := c.findDepositTransaction(ctx, account, sender, nonce)
+	hasDeposited := transaction != nil
+	if !hasDeposited && err == nil {
+		transaction, err = c.Client.getFinalizedTransaction(ctx, sender, nonce)
+	}
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	hash := transaction.Hash()
+	isSameCall := bytes.HasPrefix(transaction.Data(), call.Data) && ToAmount(transaction.Value()) == call.Value
+	switch {
+	case isSameCall && hasDeposited:
+		return hash, nil
+	case isSameCall:
+		return protocol.Hash{}, fmt.Errorf("the L1 node has no deposit event of transaction %s", hash)
+	case isFinal:
+		return protocol.Hash{}, fmt.Errorf("%w: L1 has finalized transaction %s", ErrNonceTaken, hash)
+	}
+	return protocol.Hash{}, fmt.Errorf("another transaction, %s, has nonce %d, but is not finalized yet", hash, nonce)
+}
+
+func (c *Client) getFinalizedTransaction(
+	ctx context.Context, sender protocol.Address, nonce uint64,
+) (*types.Transaction, error) {
+	hash, err := opstack.FindTransaction(ctx, c.Client.Client().CallContext, "finalized", sender, nonce)
+	if err != nil {
+		return nil, err
+	} else if hash == (protocol.Hash{}) {
+		return nil, fmt.Errorf("the last finalized L1 blocks have no transaction of %s with nonce %d", sender, nonce)
+	}
+	transaction, _, err := c.TransactionByHash(ctx, hash)
+	return transaction, err
+}
+
+// findDepositTransaction returns sender's transaction with nonce if that has made a deposit for account, or else nil.
+func (c *Contracts) findDepositTransaction(
 	ctx context.Context, account, sender protocol.Address, nonce uint64,
 ) (*types.Transaction, error) {
 	eventID := vaultArtifact.ABI.Events[bindings.BondVaultDepositedEventName].ID

@@ -3,9 +3,11 @@ package l1_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math/big"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
@@ -254,4 +256,15 @@ func TestVaultGas(t *testing.T) {
 	requireGas("claim to a new account", f.NewClaimCall(f.payouts[1].Recipient), 250_000)
 	incoming := l1test.ListAddresses(append(l1test.NewSigners(1), f.Replicas...)...)
 	requireGas("signer change", f.NewSignersCall(f.NewSignerChange(1, incoming, f.Replicas[1:]...)), 390_000)
+}
+
+func TestDepositIsKnownToBeLostOnceATransferWithItsNonceIsFinalized(t *testing.T) {
+	chain, d := startDeployment(t)
+	owner := chain.Owner.Address()
+	chain.SendCall(l1.Call{To: owner})
+	call := d.NewIdentifiedDepositCall(owner, l1test.Ether, nil)
+	require.Eventually(t, func() bool {
+		_, err := d.FindDeposit(chain.Context, call, owner, owner, chain.Owner.LastNonce)
+		return errors.Is(err, l1.ErrNonceTaken)
+	}, time.Minute, l1test.QuickBlocks.Interval)
 }

@@ -33,10 +33,7 @@ var ErrNonceTaken = opstack.ErrNonceTaken
 var errPending = errors.New("the transaction is pending")
 
 // UnconfirmedError means that a call was sent, and may have been made or may still be. Its reason is outcome_unknown.
-type UnconfirmedError struct {
-	error
-	Nonce uint64
-}
+type UnconfirmedError struct{ error }
 
 // Unwrap returns the reason and the cause.
 func (e *UnconfirmedError) Unwrap() error { return e.error }
@@ -47,6 +44,8 @@ type Wallet struct {
 	PollInterval time.Duration
 	// Logger gets each transaction at level Info, and each reason for which Send waits at level Warn.
 	Logger *slog.Logger
+	// LastNonce is the nonce of the last call that Send or Resend has tried to make.
+	LastNonce uint64
 
 	client *Client
 	signer *protocol.Signer
@@ -183,6 +182,7 @@ func (w *Wallet) waitForNonce(ctx context.Context, isUrgent bool) (*Sequence, er
 func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*types.Receipt, error) {
 	sender := NewSender(w, unlimitedFee)
 	a := sender.getAttempt(nonce)
+	w.LastNonce = nonce
 	batch := NewSingleBatch(call)
 	var state accountState
 	if call.CheckState != nil {
@@ -217,7 +217,7 @@ func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*t
 	if err != nil && len(a.hashes) > 0 {
 		unknown := protocol.Errorf(protocol.ReasonOutcomeUnknown,
 			"%s was sent as transaction %s, which can still be included", call.Description, a.getLastHash())
-		return nil, &UnconfirmedError{error: fmt.Errorf("%w: %w", unknown, err), Nonce: nonce}
+		return nil, &UnconfirmedError{error: fmt.Errorf("%w: %w", unknown, err)}
 	} else if err != nil {
 		return nil, err
 	}
