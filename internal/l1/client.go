@@ -26,7 +26,10 @@ const (
 )
 
 // Client is a client of one L1 node. It is safe for concurrent use.
-type Client struct{ *ethclient.Client }
+type Client struct {
+	*ethclient.Client
+	transport *rateLimitTransport
+}
 
 // CheckURL returns an error that names the field unless text is an HTTP URL. The error does not repeat the text,
 // which can contain an API key.
@@ -49,13 +52,14 @@ func NewClient(rawURL string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	httpClient := &http.Client{Transport: rateLimitTransport{secretURLTransport{target}}}
+	transport := &rateLimitTransport{next: secretURLTransport{target}, retryDelay: rateLimitRetryDelay}
+	httpClient := &http.Client{Transport: transport}
 	origin := target.Scheme + "://" + target.Host
 	connection, err := rpc.DialOptions(context.Background(), origin, rpc.WithHTTPClient(httpClient))
 	if err != nil {
 		return nil, err
 	}
-	return &Client{ethclient.NewClient(connection)}, nil
+	return &Client{Client: ethclient.NewClient(connection), transport: transport}, nil
 }
 
 // GetHead returns the header of the node's latest block.

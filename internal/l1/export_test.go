@@ -9,6 +9,8 @@ func (p *Pauser) RunIdleRound(ctx context.Context) error { return p.runRound(ctx
 
 func (p *Pauser) RunPauseRound(ctx context.Context) error { return p.runRound(ctx, "wrong root") }
 
+func (p *Pauser) DisableRetryDelay() { p.locator.Client.transport.retryDelay = 0 }
+
 func (o *Observer) RunRound(ctx context.Context) error { return o.runRound(ctx) }
 
 // AdvanceTime makes the undecided claims as overdue as they would be after duration.

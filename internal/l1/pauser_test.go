@@ -62,6 +62,7 @@ func TestDroppedAndRefusedPausesRaiseNoFee(t *testing.T) {
 		}
 		return forward(request)
 	}))
+	pauser.DisableRetryDelay()
 	for _, response := range [][]byte{
 		[]byte(`{"jsonrpc": "2.0", "id": 1, "result": null}`), geth.NewErrorResponse(-32005, "limit exceeded"), nil,
 	} {

@@ -46,7 +46,10 @@ func isLogQuery(request *http.Request) bool {
 
 // rateLimitTransport repeats a request that a provider has refused for its rate. A pause or a root needs about ten
 // requests in sequence, so repeating all of them would never get past a provider whose burst is smaller.
-type rateLimitTransport struct{ next http.RoundTripper }
+type rateLimitTransport struct {
+	next       http.RoundTripper
+	retryDelay time.Duration
+}
 
 // RoundTrip implements http.RoundTripper.
 func (t rateLimitTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -62,7 +65,7 @@ func (t rateLimitTransport) RoundTrip(request *http.Request) (*http.Response, er
 		response.Body = io.NopCloser(bytes.NewReader(body))
 		canRetry := retryCount < maxRateLimitRetries && request.GetBody != nil
 		isRetryDue := canRetry && isRateLimited(request, response, body)
-		if !isRetryDue || !service.Sleep(request.Context(), rateLimitRetryDelay) {
+		if !isRetryDue || !service.Sleep(request.Context(), t.retryDelay) {
 			return response, nil
 		}
 		request = request.Clone(request.Context())
