@@ -10,4 +10,4 @@ has.
 
 **Test.** `TestRestoreAcceptsARecordWithTheSequenceOfALostDeposit`.
 
-**Cost.** A source from before the repeated deposit can still conflict, so the manual's steps end with a new backup.
+**Cost.** None. A source from before the repeated deposit needed [a second fix](bug-records-6.md).

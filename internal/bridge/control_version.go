@@ -21,7 +21,8 @@ func (f *follower) checkControlVersion(ctx context.Context, received, recorded p
 		return nil
 	}
 	return fmt.Errorf("a replica has bridge version %d, expected at least %d: stop the cluster that a "+
-		"restore has replaced, and list only the current cluster's working replicas in arbiter_urls", received, recorded)
+		"restore has replaced, and list only the current cluster's working replicas in arbiter_urls",
+		received, recorded)
 }
 
 func (f *follower) hasMajorityBelow(ctx context.Context, version protocol.Uint64) bool {
