@@ -1,4 +1,4 @@
-# KJ62: a repeated validity proof was acknowledged without effect
+# KJ62: a repeated validity proof is acknowledged without effect
 
 **Found by** reading this journal, which listed it, and reproduced by a model that tested the tournament.
 
@@ -7,12 +7,11 @@ stayed unproven.
 
 **Cause.** A proof has no nonce, so it had the same ID and counted as a retry.
 
-**Fix.** From rule version 4, a validity proof is a new submission while a later instance of its claim is pending. The expiry of
-the first result keeps the ID of the second, as it does after a revocation.
+**Not fixed.** Commit a7fe647 counted a validity proof as a new submission while a later instance of its claim is pending. The
+case passed, but a retry could then get a second result without any revocation, which `equal_retries` rules out. That part was
+undone. The next attempt is to let the new instance of a claim inherit `proven`, so that the first result stays true.
 
-**Test.** `TestValidityProofAppliesToAClaimThatWasProposedAgain`, in `internal/tournament`.
+**Case.** `reproductions/tournament_repeated_validity_proof_has_no_effect.py`, which is expected to fail.
 
-**Cost.** A rule version, and one read when the result of a validity proof expires. Such a proof can have two results.
-
-**Still open.** A withdrawal that was signed for a future version is rejected, and anyone can send it again when that version comes
+**Also open.** A withdrawal that was signed for a future version is rejected, and anyone can send it again when that version comes
 (KD54). A signed expiry would only bound that time, and storing rejections would make each one a replicated write. Neither was tried.

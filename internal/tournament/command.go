@@ -121,15 +121,9 @@ func (m *Machine) findRetry(command *Command, ruleError error) protocol.Uint64 {
 		return 0
 	}
 	sequence := m.archive.findSequence(command.ID)
-	// A proof has no nonce. It counts as a new submission once a revocation has undone its effect, and a validity
-	// proof also while a later instance of its claim is pending.
+	// A proof has no nonce. Once a revocation has undone its effect, it counts as a new submission.
 	if sequence == 0 || m.isUndone(sequence, command.getProofEpoch()) {
 		return 0
-	}
-	if command.ProveValidity != nil && m.hasVersion4() {
-		if c := m.findPending(command.ProveValidity.ClaimID); c != nil && c.sequence > sequence {
-			return 0
-		}
 	}
 	return sequence
 }

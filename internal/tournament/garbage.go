@@ -182,10 +182,8 @@ func (m *Machine) deleteResults(budget int) {
 		if sequence > last {
 			break
 		}
-		// A proof that took effect again has a later result under the same ID.
-		isRepeatable := sequence < m.header.compromise.sequence ||
-			m.hasVersion4() && result.Kind == protocol.KindProveValidity
-		if !isRepeatable || m.archive.findSequence(result.ID) == sequence {
+		// A proof that took effect again after a revocation has a later result under the same ID.
+		if sequence >= m.header.compromise.sequence || m.archive.findSequence(result.ID) == sequence {
 			keys = append(keys, tableResultID.makeHashKey(result.ID))
 		}
 	}

@@ -10,39 +10,6 @@ import (
 
 func withVersion4(genesis *protocol.Genesis) { genesis.RuleVersion = protocol.RuleVersion4 }
 
-func TestValidityProofAppliesToAClaimThatWasProposedAgain(t *testing.T) {
-	h := newHarness(t, newVersion2Domain(t, withVersion3))
-	// Results expire in batches. Each call ends one, so that the two results of the proof are in different batches.
-	expireResults := func() {
-		for _, delayMs := range []uint64{testFallbackMs, 1, uint64(resultRetentionMs) + 1, 1, 1} {
-			h.advanceTo(uint64(h.nowMs) + delayMs)
-		}
-	}
-	first := h.makeCorrect(h.genesis)
-	h.requireAccepted(h.makeSeal(1), h.makeDeposit("alice", testBond), h.makeDeposit("a0", testBond),
-		h.makeProposal("alice", first))
-	h.requireAccepted(h.makeSeal(2), h.makeSeal(3))
-	parent := h.makeCorrect(first)
-	child := h.makeCorrect(parent)
-	proof := h.makeHonestValidityProof(child)
-	h.requireAccepted(h.makeProposal("a0", parent), h.makeProposal("a0", h.makeWrong(parent, 0, "x")),
-		h.makeProposal("alice", child), proof)
-	firstSequence := h.results.count
-	require.Equal(t, protocol.StatusOrphaned, h.getStatus(child))
-	expireResults()
-	h.requireAccepted(h.makeProposal("alice", parent), h.makeProposal("alice", child))
-	require.True(t, h.submitCommand(proof).IsRetry)
-
-	h.requireAccepted(h.makeInternal(protocol.Internal{RuleVersion: protocol.RuleVersion4}))
-	outcome := h.submitCommand(proof)
-	require.False(t, outcome.IsRetry)
-	require.True(t, h.findPending(child.id).isProven)
-
-	expireResults()
-	require.Equal(t, firstSequence, h.results.trimmed)
-	require.Equal(t, Outcome{Result: outcome.Result, IsRetry: true}, h.submitCommand(proof))
-}
-
 func TestSecondRevocationKeepsAConvictionVoided(t *testing.T) {
 	h := newVersion2Harness(t, withVersion4)
 	correct := h.makeCorrect(h.genesis)

@@ -50,9 +50,6 @@ type account struct {
 }
 
 type claim struct {
-	// sequence is that of the proposal that created this instance of the claim.
-	sequence protocol.Uint64
-
 	id               protocol.Hash
 	parent           *claim
 	epoch            protocol.Uint64
@@ -131,10 +128,6 @@ func (m *model) getResolvedEpoch() protocol.Uint64 { return protocol.Uint64(len(
 // isRetry reports whether a submission gets its earlier result.
 func (m *model) isRetry(id protocol.Hash) bool {
 	result, isAccepted := m.results[id]
-	if target := m.claims[result.ClaimID]; result.Kind == protocol.KindProveValidity && target.isPending() &&
-		target.sequence > result.Sequence && m.ruleVersion >= protocol.RuleVersion4 {
-		return false
-	}
 	return isAccepted && !m.undone[result.Sequence]
 }
 

@@ -80,7 +80,7 @@ func (m *model) createClaim(s protocol.Identified) {
 	created := &claim{
 		id: s.ClaimID, parent: parent, epoch: parent.epoch + 1, checkpoints: s.Propose.Checkpoints,
 		status: protocol.StatusPending, children: claimSet{}, markedChildren: claimSet{},
-		sequence: m.sequence, windowMs: m.parameters.WindowMs,
+		windowMs:   m.parameters.WindowMs,
 		deadlineMs: m.nowMs + m.parameters.WindowMs, fallbackDeadlineMs: m.nowMs + m.parameters.FallbackWindowMs,
 	}
 	if !m.hasTwoWindows() {
