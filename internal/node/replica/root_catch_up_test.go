@@ -66,3 +66,17 @@ func TestLearnerVotesOnlyOnceTheNewMajorityCanSign(t *testing.T) {
 	require.Eventually(t, func() bool { return len(voter.GetSigners()) == 4 }, testTimeout, pollInterval)
 	voter.requireCertified(c.resolveRoot(getCorrectRoot(2), protocol.Hash{}))
 }
+
+func TestCachedSignatureOfAStoppedVoterPromotesNoLearner(t *testing.T) {
+	c, _ := newCheckingCluster(t, 1)
+	voter := c.nodes[0]
+	roots := []protocol.Root{c.resolveRoot(getCorrectRoot(1), protocol.Hash{})}
+	hasAllSignatures := func() bool { return voter.Certify(t.Context(), roots) == nil && len(roots[0].Signatures) == 3 }
+	require.Eventually(t, hasAllSignatures, testTimeout, pollInterval)
+	c.nodes[2].stop()
+
+	members := []Member{c.nodes[0].member, c.nodes[1].member, c.nodes[2].member, c.addNode().member}
+	changed, err := membership.New(protocol.Hash{1}, members)
+	require.NoError(t, err)
+	require.ErrorContains(t, voter.roots.CheckSigningMajority(t.Context(), changed), "no majority of the new voters")
+}

@@ -20,10 +20,13 @@ func (r *Roots) CheckSigningMajority(ctx context.Context, changed *membership.Re
 	if err != nil {
 		return err
 	}
-	if r.collectSignatures(ctx, roots, func() *membership.Record { return changed }) == nil {
+	// An empty cache holds no signature of a voter that has stopped since.
+	uncached := NewRoots(r.options, CheckOptions{})
+	uncached.checker = r.checker
+	if uncached.collectSignatures(ctx, roots, func() *membership.Record { return changed }) == nil {
 		return nil
 	}
-	if r.Certify(ctx, roots) != nil {
+	if uncached.Certify(ctx, roots) != nil {
 		return ctx.Err()
 	}
 	return protocol.Errorf(protocol.ReasonNoQuorum,

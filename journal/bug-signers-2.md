@@ -1,0 +1,14 @@
+# signers-2: a promotion counted the signature of a stopped voter
+
+**Found by** a model that tested the fix of [cluster-2](bug-cluster-2.md).
+
+**Symptom.** One of three voters had stopped since the last root, and a fourth voter's rollup node was unreachable. `apply`
+promoted it and exited 0, and no further root got the three signatures that it needed.
+
+**Cause.** `CheckSigningMajority` used the cache of signatures, which still had the stopped voter's.
+
+**Fix.** It collects into an empty cache, so each voter must sign at that time.
+
+**Test.** `TestCachedSignatureOfAStoppedVoterPromotesNoLearner`, in `internal/node/replica`.
+
+**Cost.** One request to each voter for each promotion.
