@@ -27,6 +27,10 @@ def run_case():
         deployment.start_settlement("bridge-1")
         deployment.wait_for_counter("resolvedEpoch", last_epoch + 1)
         result = deployment.run_command("bridge", "import", *GUARDIAN, "--from-bridge", "bridge-2/config.toml")
+        if "restore it with this bridge's record" in result.stderr:
+            deployment.save_backup()
+            deployment.stop_all()
+            deployment.restore_cluster(*deployment.copy_record("bridge-1"), *deployment.copy_record("bridge-2"))
         release_count = deployment.get_counter("releaseCount")
         return release_count == 1, "the arbiter lists the paid withdrawal", f"{release_count} releases; {describe_result(result)}"
 
