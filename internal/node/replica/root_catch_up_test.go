@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/replica/certify"
 	"arbiter/protocol"
 )
@@ -43,7 +44,7 @@ func TestLearnerVotesOnlyOnceTheNewMajorityCanSign(t *testing.T) {
 	first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
 	voter.requireCertified(first)
 
-	rollupNode := &testRollupNode{}
+	rollupNode := &testRollupNode{copiedEpoch: 1}
 	rollupNode.executeEpochs(2)
 	var snapshotRoot atomic.Pointer[protocol.Root]
 	snapshotRoot.Store(new(protocol.Root))
@@ -79,4 +80,20 @@ func TestCachedSignatureOfAStoppedVoterPromotesNoLearner(t *testing.T) {
 	changed, err := membership.New(protocol.Hash{1}, members)
 	require.NoError(t, err)
 	require.ErrorContains(t, voter.roots.CheckSigningMajority(t.Context(), changed), "no majority of the new voters")
+}
+
+func TestLearnerWithoutAWorkingRollupNodeSignsNoAdoptedRoot(t *testing.T) {
+	c, _ := newCheckingCluster(t, 1)
+	c.nodes[2].stop()
+	root := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+	c.nodes[0].requireCertified(root)
+	learner := c.addNode()
+	learner.settings.RootCheck = certify.CheckOptions{
+		ReadRoot: new(testRollupNode).readRoot, TrustedRoots: []protocol.Root{root},
+		Path: filepath.Join(t.TempDir(), "root.json"), Logger: learner.settings.Logger,
+	}
+	c.joinNode(learner)
+	learner.waitForConfirmation(root.Epoch)
+	_, err := learner.roots.SignRoots(t.Context(), c.nodes[0].member.Name, []peerapi.RootKey{{Epoch: root.Epoch}})
+	require.ErrorContains(t, err, "the rollup node gives no root")
 }

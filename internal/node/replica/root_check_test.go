@@ -13,6 +13,7 @@ import (
 
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/replica/certify"
+	"arbiter/internal/opstack"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -21,9 +22,14 @@ import (
 type testRollupNode struct {
 	sync.Map
 	genesisRoot protocol.Hash
+	// copiedEpoch is the last epoch that a snapshot has covered.
+	copiedEpoch protocol.Uint64
 }
 
 func (n *testRollupNode) readRoot(_ context.Context, epoch protocol.Uint64) (certify.ComputedRoot, error) {
+	if epoch > 0 && epoch <= n.copiedEpoch {
+		return certify.ComputedRoot{}, opstack.ErrPruned
+	}
 	root, exists := n.Load(epoch)
 	if !exists {
 		return certify.ComputedRoot{}, errors.New("block not found")

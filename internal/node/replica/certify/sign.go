@@ -38,6 +38,12 @@ func (r *Roots) SignRoots(ctx context.Context, caller string, keys []peerapi.Roo
 	if _, err := r.checker.waitForEpoch(ctx, keys[0].Epoch); err != nil {
 		return nil, err
 	}
+	// A learner's signature counts towards its promotion, and an adopted root shows nothing about its rollup node.
+	if r.checker.hasNode() && !r.options.GetMembers().IsVoter(membership.ComputeID(r.options.Name)) {
+		if err := r.checker.compareRoot(ctx, keys[0].Epoch); err != nil {
+			return nil, err
+		}
+	}
 	return r.signEpochs(listEpochs(keys)), nil
 }
 
