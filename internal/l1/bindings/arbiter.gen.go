@@ -4207,3 +4207,4 @@ func (rootRelay *RootRelay) UnpackUnexpectedParentRootError(raw []byte) (*RootRe
 	}
 	return out, nil
 }
+
