@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,6 +14,14 @@ import (
 type recordedRules struct {
 	protocol.Rules
 	Governance []protocol.GovernanceRecord `json:"governance"`
+}
+
+// supersedes reports whether r may replace recorded. A lower ConfigVersion comes from a rollback, which must erase no
+// revocation, unless r has gained one: then recorded is from a restore that was abandoned.
+func (r *recordedRules) supersedes(recorded *recordedRules) bool {
+	return r.ConfigVersion >= recorded.ConfigVersion || cmp.Or(
+		cmp.Compare(len(r.Governance), len(recorded.Governance)),
+		cmp.Compare(len(r.RevokedCertificates), len(recorded.RevokedCertificates))) > 0
 }
 
 // hasRole reports whether the arbiter accepts releases from this bridge.
@@ -41,9 +50,9 @@ func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.
 	err = f.store.updateState(func(t *transaction) error {
 		var recorded recordedRules
 		t.getValue(tableRules.makeKey(), &recorded)
-		if received.ConfigVersion >= recorded.ConfigVersion {
+		if received.supersedes(&recorded) {
 			t.setValue(tableRules.makeKey(), received)
-			t.header.ConfigVersion = received.ConfigVersion
+			t.header.ConfigVersion = max(t.header.ConfigVersion, received.ConfigVersion)
 		}
 		return nil
 	})

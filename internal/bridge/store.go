@@ -30,7 +30,7 @@ type header struct {
 	HoldTime time.Duration `json:"holdTime"`
 	// RequiresProofs is set once the record has every release from before rule version 3.
 	RequiresProofs bool `json:"requiresProofs"`
-	// ConfigVersion is that of the recorded rules, or 0 if an earlier release has recorded them.
+	// ConfigVersion is the highest of any recorded rules, or 0 if only an earlier release has recorded them.
 	ConfigVersion protocol.Uint64 `json:"configVersion,omitzero"`
 	// Signer and EndedFreezeMs are those of protocol.BridgeRecord.
 	Signer        protocol.Address `json:"signer,omitzero"`

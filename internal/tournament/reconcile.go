@@ -73,6 +73,12 @@ func (m *Machine) compareLists(record *protocol.BridgeRecord) error {
 	for index, release := range record.Releases {
 		releases[index] = release.WithoutProof()
 	}
+	// An import has given a release a new nonce, which the hash chain omits.
+	for _, stored := range releaseList.scanItems(m.store, 0) {
+		if stored.Number <= protocol.Uint64(len(releases)) {
+			releases[stored.Number-1].Nonce = stored.Nonce
+		}
+	}
 	if err := compareItems(m.store, releaseList, releases); err != nil {
 		return fmt.Errorf("release %w", err)
 	}

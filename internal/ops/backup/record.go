@@ -114,7 +114,7 @@ func mergeRecords(domain *protocol.Domain, records []protocol.BridgeRecord) (pro
 	return merged, nil
 }
 
-// Sequences can differ in one history: a bridge keeps the first one if an item is repeated after a restore.
+// Sequences and nonces can differ in one history: a bridge keeps the first if an item is repeated after a restore.
 
 func isSamePayout(a, b protocol.Payout) bool {
 	a.Sequence = b.Sequence
@@ -126,7 +126,10 @@ func isSameDeposit(a, b protocol.DepositRecord) bool {
 	return a.WithoutSignature() == b.WithoutSignature()
 }
 
-func isSameRelease(a, b protocol.ReleaseRecord) bool { return a.WithoutProof() == b.WithoutProof() }
+func isSameRelease(a, b protocol.ReleaseRecord) bool {
+	a.Nonce = b.Nonce
+	return a.WithoutProof() == b.WithoutProof()
+}
 
 // extendList appends the items of other that follow those of merged.
 func extendList[T any](itemName string, merged *[]T, other []T, isSame func(a, b T) bool) error {

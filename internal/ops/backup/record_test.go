@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,4 +103,26 @@ func TestRestoreReplaysItemsWhoseSequencesPrecedeTheSource(t *testing.T) {
 	}
 	h := f.restoreAndStart(t, options)
 	require.Equal(t, expected.Restored.Ledger, f.runAudit(t, h).Summary.Ledger)
+}
+
+// An import gives a release a new nonce, and the bridge that paid it keeps the old one.
+func TestRestoreAcceptsAReleaseWithAnotherNonce(t *testing.T) {
+	t.Parallel()
+	f := copyFixture(t, secondFixture)
+	options := f.newStaleOptions(t)
+	imported := options.Records[0]
+	imported.Releases = slices.Clone(imported.Releases)
+	for index := range imported.Releases {
+		imported.Releases[index].Nonce++
+	}
+	options.Records = append(options.Records, imported)
+	report, err := backup.Restore(options)
+	require.NoError(t, err)
+
+	options.SourcePath = filepath.Join(options.OutputPath, report.Members[0].Name)
+	options.OutputPath = f.getPath("second")
+	options.Records = []protocol.BridgeRecord{imported}
+	report, err = backup.Restore(options)
+	require.NoError(t, err)
+	require.EqualValues(t, len(imported.Releases), report.Source.ReleaseCount)
 }
