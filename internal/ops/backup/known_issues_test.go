@@ -1,0 +1,54 @@
+package backup_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/harness/knownissue"
+	"arbiter/internal/ops/backup"
+	"arbiter/protocol"
+)
+
+func TestRestoreKeepsARevocationMadeOutsideTheDeploymentDirectory(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	h := startHost(t, d.Domain, options.SourcePath)
+	options.SourcePath = filepath.Join(t.TempDir(), "arbiter.backup")
+	_, err := backup.Save(t.Context(), h.admin, options.SourcePath)
+	require.NoError(t, err)
+	revocation := &protocol.Revocation{Keys: d.Domain.Executors}
+	h.submitAll(t, d.SignGovernance(protocol.Governance{Number: 1, Revoke: revocation}))
+	h.stop()
+
+	report, err := runRestore(t, options)
+	knownissue.ExpectFailure(t, err == nil && len(report.Actions) == 0,
+		"a restore without a bridge's record omits an acknowledged revocation")
+}
+
+func TestRestoreWithAnOldCopyOfARecordKeepsAPaidWithdrawalSpent(t *testing.T) {
+	f := copyFixture(t, secondFixture)
+	options := f.newStaleOptions(t)
+	record := &options.Records[0]
+	record.Bridge = protocol.BridgeState{Open: true}
+	paidCount := requireRestore(t, options).Restored.ReleaseCount
+	require.Positive(t, paidCount)
+
+	record.Releases = []protocol.ReleaseRecord{}
+	report, err := runRestore(t, options)
+	isPayable := report.Restored.ReleaseCount < paidCount && !report.Restored.Bridge.Paused
+	knownissue.ExpectFailure(t, err == nil && isPayable,
+		"a restore with a record from before a release omits that release, and does not pause")
+}
+
+func TestRestoreRefusesARecordWithAForgedPayout(t *testing.T) {
+	f := copyFixture(t, secondFixture)
+	options := f.newStaleOptions(t)
+	require.Zero(t, requireRestore(t, options).Source.PayoutCount)
+
+	thief := protocol.Address{0xbb}
+	options.Records[0].Payouts[0].Recipient = thief
+	_, err := runRestore(t, options)
+	isListed := err == nil && f.restoreAndStart(t, options).readAnswers(t).Record.Payouts[0].Recipient == thief
+	knownissue.ExpectFailure(t, isListed, "the restored cluster lists a payout with the recipient of a forged record")
+}

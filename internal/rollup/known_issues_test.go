@@ -1,0 +1,55 @@
+package rollup_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/harness/knownissue"
+	"arbiter/internal/ops/backup/backuptest"
+	"arbiter/internal/platform/config"
+	"arbiter/internal/rollup/rolluptest"
+	"arbiter/protocol"
+)
+
+func TestSecondSoleNodeAcknowledgesNothingBeforeTheFirstSeal(t *testing.T) {
+	t.Parallel()
+	// A block takes 100 ms, and no epoch ends during the test.
+	first := rolluptest.NewNode(t, func(genesis *protocol.Genesis) {
+		genesis.BlocksPerEpoch, genesis.BlocksPerSegment = 36_000, 1000
+	})
+	first.Config.EpochInterval = config.Duration(time.Hour)
+	server := attachArbiter(t, first)
+	first.Start(t)
+	acknowledged := startWithdrawal(t, first)
+
+	second := first.Clone(t)
+	second.Start(t)
+	rival, err := second.Client.StartWithdrawal(t.Context(), first.User, target, protocol.NewAmount(8))
+	require.Zero(t, getSealedEpoch(server))
+	knownissue.ExpectFailure(t, err == nil && rival.Withdrawal.Nonce == acknowledged.Withdrawal.Nonce,
+		"two nodes of one arbiter acknowledge different withdrawals with one nonce")
+}
+
+// The thief forms a majority with each honest node in turn, and reverts its own directory in between.
+func TestStolenCertificateCannotForkTheChain(t *testing.T) {
+	g, thief, first, second := startGroup(t)
+	g.withdrawAt(thief, first, second)
+	second.stop()
+	thief.stop()
+	earlierDirectory := copyDirectory(t, thief)
+	g.startNodes(thief)
+	g.waitUntilReady(thief, first)
+	acknowledged := startWithdrawal(t, first.Node)
+	first.stop()
+	thief.stop()
+
+	restoreDirectory(t, thief, earlierDirectory)
+	backuptest.AdoptDirectory(t, filepath.Join(string(thief.Config.DataDir), "log"))
+	g.startReady(thief, second)
+	rival, err := second.Client.StartWithdrawal(t.Context(), second.User, target, protocol.NewAmount(8))
+	knownissue.ExpectFailure(t, err == nil && rival.Withdrawal.Nonce == acknowledged.Withdrawal.Nonce,
+		"two honest nodes acknowledge different withdrawals with one nonce")
+}
