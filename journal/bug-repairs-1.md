@@ -8,10 +8,11 @@ next restore, with that bridge's current record, gave the key its role again.
 **Cause.** The bridge saved the rules only if their `ConfigVersion` had not fallen. A restore raises it above all that the old
 cluster can reach.
 
-**Fix.** Rules with a lower version replace the recorded ones if they have more actions, or as many and more revoked
-certificates. Resetting the recorded version together with the bridge's, which the report also suggested, would let a rolled-back
+**Fix.** Rules with a lower version replace the recorded ones if they have more actions. Their revoked certificates are
+[always added](bug-learners-1.md). Resetting the recorded version together with the bridge's, which the report also suggested, would let a rolled-back
 cluster erase a recorded revocation.
 
-**Test.** `TestLowerConfigVersionReplacesTheRecordedRulesOnlyIfItAddsToThem`, in `internal/bridge`.
+**Test.** `TestLowerConfigVersionOnlyAddsToTheRecordedRules`, in `internal/bridge`.
 
-**Cost.** None. Actions that only the abandoned cluster took stay in the record until the old one has more.
+**Limits.** Actions that only the abandoned cluster took stay in the record until the old one has more, and so hide as many
+of the old one's. That is learners-4, which is open.

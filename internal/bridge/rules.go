@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,12 +15,15 @@ type recordedRules struct {
 	Governance []protocol.GovernanceRecord `json:"governance"`
 }
 
-// supersedes reports whether r may replace recorded. A lower ConfigVersion comes from a rollback, which must erase no
-// revocation, unless r has gained one: then recorded is from a restore that was abandoned.
-func (r *recordedRules) supersedes(recorded *recordedRules) bool {
-	return r.ConfigVersion >= recorded.ConfigVersion || cmp.Or(
-		cmp.Compare(len(r.Governance), len(recorded.Governance)),
-		cmp.Compare(len(r.RevokedCertificates), len(recorded.RevokedCertificates))) > 0
+// mergeRules updates r without erasing a revoked certificate. A lower ConfigVersion comes from a rollback, unless
+// received has more actions: then r is from a restore that was abandoned.
+func (r *recordedRules) mergeRules(received recordedRules) {
+	serials := slices.Concat(r.RevokedCertificates, received.RevokedCertificates)
+	if received.ConfigVersion >= r.ConfigVersion || len(received.Governance) > len(r.Governance) {
+		*r = received
+	}
+	slices.SortFunc(serials, protocol.Hash.Cmp)
+	r.RevokedCertificates = slices.Compact(serials)
 }
 
 // hasRole reports whether the arbiter accepts releases from this bridge.
@@ -50,10 +52,9 @@ func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.
 	err = f.store.updateState(func(t *transaction) error {
 		var recorded recordedRules
 		t.getValue(tableRules.makeKey(), &recorded)
-		if received.supersedes(&recorded) {
-			t.setValue(tableRules.makeKey(), received)
-			t.header.ConfigVersion = max(t.header.ConfigVersion, received.ConfigVersion)
-		}
+		recorded.mergeRules(received)
+		t.setValue(tableRules.makeKey(), recorded)
+		t.header.ConfigVersion = max(t.header.ConfigVersion, recorded.ConfigVersion)
 		return nil
 	})
 	if err == nil {

@@ -8,17 +8,24 @@ import (
 	"arbiter/protocol"
 )
 
-func TestLowerConfigVersionReplacesTheRecordedRulesOnlyIfItAddsToThem(t *testing.T) {
-	newRules := func(version protocol.Uint64, actionCount, certificateCount int) *recordedRules {
-		serials := make([]protocol.Hash, certificateCount)
-		return &recordedRules{
-			Rules:      protocol.Rules{ConfigVersion: version, RevokedCertificates: serials},
-			Governance: make([]protocol.GovernanceRecord, actionCount),
-		}
+func newRules(version protocol.Uint64, actionCount int, serials ...protocol.Hash) recordedRules {
+	return recordedRules{
+		Rules:      protocol.Rules{ConfigVersion: version, RevokedCertificates: serials},
+		Governance: make([]protocol.GovernanceRecord, actionCount),
 	}
-	abandoned := newRules(1<<50, 1, 1)
-	require.True(t, newRules(5, 2, 1).supersedes(abandoned))
-	require.True(t, newRules(5, 1, 2).supersedes(abandoned))
-	require.False(t, newRules(5, 1, 1).supersedes(abandoned))
-	require.False(t, newRules(5, 0, 3).supersedes(abandoned))
+}
+
+func TestLowerConfigVersionOnlyAddsToTheRecordedRules(t *testing.T) {
+	const restoredVersion = 1 << 50
+	first, second := protocol.Hash{1}, protocol.Hash{2}
+	for _, test := range []struct{ received, expected recordedRules }{
+		{newRules(5, 2), newRules(5, 2, first)},
+		{newRules(5, 1, first, second), newRules(restoredVersion, 1, first, second)},
+		{newRules(5, 1, first), newRules(restoredVersion, 1, first)},
+		{newRules(5, 0, second), newRules(restoredVersion, 1, first, second)},
+	} {
+		recorded := newRules(restoredVersion, 1, first)
+		recorded.mergeRules(test.received)
+		require.Equal(t, test.expected, recorded)
+	}
 }

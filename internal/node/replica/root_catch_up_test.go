@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -96,4 +97,22 @@ func TestLearnerWithoutAWorkingRollupNodeSignsNoAdoptedRoot(t *testing.T) {
 	learner.waitForConfirmation(root.Epoch)
 	_, err := learner.roots.SignRoots(t.Context(), c.nodes[0].member.Name, []peerapi.RootKey{{Epoch: root.Epoch}})
 	require.ErrorContains(t, err, "the rollup node gives no root")
+}
+
+func TestLearnerWithASlowRollupNodeIsPromoted(t *testing.T) {
+	c, _ := newCheckingCluster(t, 1)
+	c.nodes[2].stop()
+	c.nodes[0].requireCertified(c.resolveRoot(getCorrectRoot(1), protocol.Hash{}))
+	rollupNode := new(testRollupNode)
+	rollupNode.executeEpochs(1)
+	learner := c.addNode()
+	learner.settings.RootCheck = certify.CheckOptions{
+		ReadRoot: func(ctx context.Context, epoch protocol.Uint64) (certify.ComputedRoot, error) {
+			time.Sleep(1500 * time.Millisecond)
+			return rollupNode.readRoot(ctx, epoch)
+		},
+		Path: filepath.Join(t.TempDir(), "root.json"), Logger: learner.settings.Logger,
+	}
+	c.joinNode(learner)
+	require.Eventually(t, func() bool { return len(c.nodes[0].GetSigners()) == 4 }, testTimeout, pollInterval)
 }

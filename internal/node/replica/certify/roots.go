@@ -84,14 +84,14 @@ func (r *Roots) hashRoot(key peerapi.RootKey) protocol.Hash {
 // earlier set of signers for days, so it also waits briefly for the majority of each set that the voters can
 // still form. After ErrUncertified, the roots without a majority have no signatures.
 func (r *Roots) Certify(ctx context.Context, roots []protocol.Root) error {
-	return r.collectSignatures(ctx, roots, r.options.GetMembers)
+	return r.collectSignatures(ctx, roots, r.options.GetMembers, certifyTimeout)
 }
 
 func (r *Roots) collectSignatures(
-	ctx context.Context, roots []protocol.Root, getMembers func() *membership.Record,
+	ctx context.Context, roots []protocol.Root, getMembers func() *membership.Record, timeout time.Duration,
 ) error {
 	start := time.Now()
-	for time.Since(start) < certifyTimeout {
+	for time.Since(start) < timeout {
 		members := getMembers()
 		signerSets := [][]protocol.Address{members.Signers}
 		delay := retryInterval

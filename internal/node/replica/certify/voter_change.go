@@ -2,11 +2,15 @@ package certify
 
 import (
 	"context"
+	"time"
 
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
+
+// promotionTimeout exceeds certifyTimeout, because a learner reads its rollup node before it signs.
+const promotionTimeout = 5 * time.Second
 
 // CheckSigningMajority returns an error if the voters certify the last confirmed root, but those of changed would not.
 // A cluster that certifies nothing may change, because that can be its repair.
@@ -23,7 +27,7 @@ func (r *Roots) CheckSigningMajority(ctx context.Context, changed *membership.Re
 	// An empty cache holds no signature of a voter that has stopped since.
 	uncached := NewRoots(r.options, CheckOptions{})
 	uncached.checker = r.checker
-	if uncached.collectSignatures(ctx, roots, func() *membership.Record { return changed }) == nil {
+	if uncached.collectSignatures(ctx, roots, func() *membership.Record { return changed }, promotionTimeout) == nil {
 		return nil
 	}
 	if uncached.Certify(ctx, roots) != nil {
