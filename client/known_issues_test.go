@@ -25,6 +25,7 @@ func (r delayingReplica) Submit(command tournament.Command, done func(tournament
 	go done(reportUnknownOutcome())
 }
 
+// Known issue KD42.
 func TestDelayedCopyHasNoEffectAfterTheRejectedRetryOfAnotherClient(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	delaying := delayingReplica{chain.Replica, make(chan tournament.Command, 1)}

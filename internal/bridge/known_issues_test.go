@@ -28,6 +28,7 @@ func newPolledReplicas(arbiters ...*fakeArbiter) (replicas []replicaClient) {
 	return replicas
 }
 
+// Known issue KD6.
 func TestOldBridgeOfAReplacedClusterPaysNothing(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {
@@ -49,6 +50,7 @@ func TestOldBridgeOfAReplacedClusterPaysNothing(t *testing.T) {
 }
 
 // The faulty replica serves each bridge the fork of that bridge's honest replica. Both honest replicas are reachable.
+// Known issue KJ1.
 func TestBridgesOfTwoCertifiedForksPayAWithdrawalOnce(t *testing.T) {
 	var paymentCount int
 	synctest.Test(t, func(t *testing.T) {
@@ -72,6 +74,7 @@ func TestBridgesOfTwoCertifiedForksPayAWithdrawalOnce(t *testing.T) {
 	knownissue.ExpectFailure(t, paymentCount == 2, "two bridges pay one withdrawal against two roots of epoch 1")
 }
 
+// Known issue denial-1.
 func TestMajorityOverrulesAFalseDenialOfOneReplica(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {
@@ -93,6 +96,7 @@ func TestMajorityOverrulesAFalseDenialOfOneReplica(t *testing.T) {
 		"a bridge keeps the false deniedEpoch of a replica that has been replaced")
 }
 
+// Known issue KJ26.
 func TestHoldDoesNotEndWhileNoMonitorRuns(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {

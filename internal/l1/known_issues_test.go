@@ -29,6 +29,7 @@ func expectUnpaidFinalization(
 		"the portal finalizes a withdrawal whose payment fails")
 }
 
+// Known issue KJ12.
 func TestOutsiderCannotFinalizeAtAnUnderfundedPortal(t *testing.T) {
 	chain, d := startDeployment(t)
 	withdrawal := opstack.NewWithdrawal(protocol.Address{0xaa}, l1test.Ether, opstack.SafeGasLimit)
@@ -40,6 +41,7 @@ func TestOutsiderCannotFinalizeAtAnUnderfundedPortal(t *testing.T) {
 	expectUnpaidFinalization(t, chain, d, withdrawal, call)
 }
 
+// Known issue KJ30.
 func TestOutsiderCannotFinalizeAPlainTransferWithTooLittleGas(t *testing.T) {
 	const plainTransferGasLimit = 100_000
 	chain, d := startDeployment(t)

@@ -14,6 +14,7 @@ import (
 	"arbiter/protocol"
 )
 
+// Known issue KD46.
 func TestSecondSoleNodeAcknowledgesNothingBeforeTheFirstSeal(t *testing.T) {
 	t.Parallel()
 	// A block takes 100 ms, and no epoch ends during the test.
@@ -34,6 +35,7 @@ func TestSecondSoleNodeAcknowledgesNothingBeforeTheFirstSeal(t *testing.T) {
 }
 
 // The thief forms a majority with each honest node in turn, and reverts its own directory in between.
+// Known issue KJ7.
 func TestStolenCertificateCannotForkTheChain(t *testing.T) {
 	g, thief, first, second := startGroup(t)
 	g.withdrawAt(thief, first, second)

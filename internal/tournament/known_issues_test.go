@@ -11,6 +11,7 @@ import (
 	"arbiter/protocol/protocoltest"
 )
 
+// Known issue KD11.
 func TestOneExecutorKeyCannotResolveAWrongRoot(t *testing.T) {
 	h := newVersion2Harness(t, protocoltest.WithLatestRules, func(genesis *protocol.Genesis) {
 		genesis.Executors = toAddresses("executor", "second", "third")
@@ -24,6 +25,7 @@ func TestOneExecutorKeyCannotResolveAWrongRoot(t *testing.T) {
 		"one executor's false validity proof eliminates every vanguard, and the wrong root resolves")
 }
 
+// Known issue cluster-1.
 func TestLargeRemovalIsIndependentOfARestartBelowVersion4(t *testing.T) {
 	h := newVersion3Harness(t, withLargeQuota)
 	parent := h.makeWrong(h.genesis, 0, "parent")
@@ -40,6 +42,7 @@ func TestLargeRemovalIsIndependentOfARestartBelowVersion4(t *testing.T) {
 		"a restarted replica writes another state when it removes more than MaxTargets children")
 }
 
+// Known issue payers-3.
 func TestReleaseWithAnEmptyProofNodeIsRejected(t *testing.T) {
 	h := newVersion2Harness(t, protocoltest.WithLatestRules)
 	releases := h.resolveWithdrawals(20)
@@ -50,6 +53,7 @@ func TestReleaseWithAnEmptyProofNodeIsRejected(t *testing.T) {
 	knownissue.ExpectFailure(t, err == nil, "the state machine lists a release whose proof has padding")
 }
 
+// Known issue KJ23.
 func TestReplayRefusesABackdatedActionOfFormerGovernors(t *testing.T) {
 	d := protocoltest.NewDeployment(t, protocoltest.WithLatestRules)
 	parameters := d.Domain.GetInitialParameters()

@@ -124,9 +124,6 @@ class WebSocket:
         header = bytes([0x80 | length]) if length < 126 else b"\xfe" + struct.pack(">H", length) if length < 65536 else b"\xff" + struct.pack(">Q", length)
         self.connection.sendall(bytes([0x80 | opcode]) + header + bytes(4) + payload)
 
-    def send_request(self, method, *params, request_id=1):
-        self.send_frame(json.dumps({"jsonrpc": "2.0", "id": request_id, "method": method, "params": params}).encode())
-
     def receive_message(self):
         """Returns the next JSON message, or {"close": code, "reason": text}. The code is 1006 without a close frame."""
         message = b""

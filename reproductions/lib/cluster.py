@@ -3,18 +3,12 @@
 import json
 import re
 import shutil
-import signal
 import subprocess
 import sys
-import time
 
-from lib.replication import Cluster
 from lib import history
-from lib.history import Domain, compute_claim_id, encode_value, load_keystore, run_program
-from lib.reports import BOND, Identity, check_condition, generate_hash
+from lib.history import run_program
 
-RETRYABLE_REASONS = ("no_quorum", "recovering", "overloaded", "outcome_unknown", "no_response")
-SEGMENT_COUNT = 10
 DELAY_PROXY_SOURCE = """
 import asyncio, contextlib, functools, sys
 
@@ -39,68 +33,6 @@ async def main():
 
 asyncio.run(main())
 """
-
-
-class TournamentCluster(Cluster):
-    def start_tournament(self, epoch_count):
-        """Starts the replicas, and seals epoch_count epochs with random inputs."""
-        self.start_replicas()
-        self.domain = Domain(self.get_result("getConfig")["genesis"]["chainId"], self.genesis_id)
-        self.sequencer, self.executor = (load_keystore(self.directory / name / "key.json") for name in ("rollup-1", "executor-1"))
-        self.genesis_root, self.inputs_root, self.prover = self.get_result("getSummary")["resolvedRoot"], generate_hash(), Identity()
-        for epoch in range(1, epoch_count + 1):
-            self.submit_body(self.sequencer, "seal", epoch=hex(epoch), inputsRoot=self.inputs_root)
-
-    def get_result(self, method, *params, names=None):
-        """Returns the first result from names, or from any replica. It repeats the call after a retryable error, for up to 30 s."""
-        deadline = time.monotonic() + 30
-        while True:
-            for name in names or self.nodes:
-                result, reason = self.call_replica(name, method, *params)
-                if reason is None:
-                    return result
-                check_condition(reason in RETRYABLE_REASONS and time.monotonic() < deadline, f"{method} on {name}: {reason}")
-            time.sleep(0.1)
-
-    def submit_body(self, identity, kind, **body):
-        return self.get_result("submit", self.domain.sign_submission(identity, kind, body)[0])
-
-    def deposit_bond(self, address):
-        return self.get_result("submit", self.sign_deposit(address, BOND))
-
-    def propose_random_claims(self, identity, parent, claim_count):
-        """Returns the IDs of claim_count new claims, which are wrong in segment 0."""
-        checkpoint_lists = [[generate_hash()] * SEGMENT_COUNT for _ in range(claim_count)]
-        proposals = self.sign_proposals(identity, parent, checkpoint_lists)
-        for offset in range(0, claim_count, 50):
-            batch = proposals[offset : offset + 50]
-            for proposal, outcome in zip(batch, self.submit_batch(self.nodes[-1], batch)):
-                if outcome != "accepted":
-                    self.get_result("submit", proposal)
-        return [compute_claim_id(parent, checkpoints) for checkpoints in checkpoint_lists]
-
-    def sign_conviction(self, targets):
-        """Returns a fault proof for segment 0 of epoch 1."""
-        receipt = {
-            "epoch": "0x1",
-            "segment": "0x0",
-            "inputsRoot": self.inputs_root,
-            "preRoot": self.genesis_root,
-            "postRoot": "0x" + "11" * 32,
-            "beneficiary": self.prover.address,
-        }
-        receipt["signature"] = self.executor.sign_digest(self.domain.compute_digest(encode_value("Receipt", receipt)))
-        return self.domain.sign_submission(self.prover, "proveFault", {"receipt": receipt, "targets": targets})[0]
-
-    def convict_claims(self, targets):
-        return self.get_result("submit", self.sign_conviction(targets))
-
-    def restart_replica(self, name):
-        """Stops a replica with SIGTERM once it has applied every acknowledged write, and starts it again."""
-        self.get_result("getSummary", names=[name])
-        self.stop_services(name, signal_number=signal.SIGTERM)
-        self.start_services(name)
-        self.wait_until_ready(*self.nodes)
 
 
 class ChangingCluster(history.Cluster):

@@ -4,17 +4,14 @@ import contextlib
 import hashlib
 import json
 import os
-import signal
 import subprocess
 import sys
-import tempfile
 import time
 import traceback
-from pathlib import Path
 
 from lib import reports
-from lib.harness import SCRATCH, build, call_rpc, wait_until
-from lib.reports import ETHER, GWEI, Identity, check_condition, encode_call, generate_hash, request_url
+from lib.harness import wait_until
+from lib.reports import ETHER, GWEI, Identity, generate_hash, request_url
 
 os.environ.setdefault("GOMAXPROCS", "2")
 
@@ -68,10 +65,6 @@ class WallClockChain(reports.L1Chain):
                 if self.is_producing:
                     self.build_block()
 
-    def set_production(self, is_producing):
-        with self.block_lock:
-            self.is_producing = is_producing
-
     def build_block(self, transactions=None):
         """Appends a block with the encoded transactions, or with the pool's if transactions is None."""
         with self.block_lock:
@@ -100,14 +93,6 @@ class WallClockChain(reports.L1Chain):
 
     def get_head_number(self):
         return int(self.get_block()["number"], 16)
-
-    def create_contract(self, runtime_code):
-        """Returns the address of a new contract with at most 255 bytes of runtime_code."""
-        nonce = self.get_nonce(self.funder.address)
-        self.send_transactions(
-            self.funder, {"recipient": "0x", "gas": 500_000, "data": bytes([0x60, len(runtime_code)]) + bytes.fromhex("8060095f395ff3") + runtime_code}
-        )
-        return "0x" + reports.compute_keccak(reports.encode_rlp([bytes.fromhex(self.funder.address[2:]), nonce]))[12:].hex()
 
 
 class PortalDeployment(reports.L1Deployment):
@@ -159,36 +144,8 @@ class PortalDeployment(reports.L1Deployment):
             self.check_command("withdrawal", "start", "--json", "--keystore", "admin/user.json", "--amount", f"{amount_wei}wei", "--target", target, *flags)
         )
 
-    def get_withdrawal_status(self, withdrawal):
-        return json.loads(self.check_command("withdrawal", "status", "--json", withdrawal["transactionHash"]))
-
-    def prove_withdrawal(self, withdrawal, keystore="admin/user.json"):
-        """Runs `arbiter l1 finalize` until it has proven the withdrawal, and returns that transaction's hash."""
-        name = "prove-" + generate_hash()[2:10]
-        self.start_command(name, "l1", "finalize", "--keystore", self.directory / keystore, withdrawal["transactionHash"])
-        wait_until(lambda: "proved in transaction" in self.read_log(name), "the proof of a withdrawal", 60)
-        self.stop_services(name, signal_number=signal.SIGINT)
-        return self.read_log(name).partition("proved in transaction ")[2][:66]
-
     def wait_for_relay(self, epoch, timeout=60):
         wait_until(lambda: self.get_relayed_epoch() >= epoch, f"the root of epoch {epoch} on L1", timeout)
-
-    def post_wrong_root(self):
-        """Relays a random root for epoch 1, signed with the temporary keys of two replicas."""
-        genesis = self.call_arbiter("getConfig")["genesis"]
-        fields = (1, genesis["blocksPerEpoch"], genesis["genesisRoot"], generate_hash(), generate_hash())
-        digest = reports.compute_keccak(
-            b"\x19\x01"
-            + self.domain_separator
-            + reports.hash_struct("Transition(uint64 epoch,uint64 l2BlockNumber,bytes32 parentRoot,bytes32 root,bytes32 claimId)", *fields)
-        )
-        data = encode_call("relayTransitions((uint64,uint64,bytes32,bytes32,bytes32,bytes[])[])", 32, 1, 32, *fields, 192, 2, 64, 192)
-        for name in reports.NODES[:2]:
-            data += reports.encode_word(65) + bytes.fromhex(decrypt_keystore(self.directory / name / "key.json").sign_digest(digest)[2:]) + bytes(31)
-        self.l1.send_transactions(self.l1.funder, {"recipient": self.contracts["rootRelay"], "data": data, "gas": 490_000})
-
-    def read_vault(self, signature, *values):
-        return self.l1.read_words(self.contracts["bondVault"], signature, *values)[0]
 
 
 class RpcProxy(reports._LoopbackServer):
@@ -204,54 +161,3 @@ class RpcProxy(reports._LoopbackServer):
 
     def handle_message(self, message):
         return (isinstance(message, dict) and self.intercept(message)) or self.forward_call(message)
-
-
-class OpGethDevnet(contextlib.ExitStack):
-    """`arbiter devnet --chain op-geth` with short epochs and no attack. descriptor is its devnet.json."""
-
-    def __enter__(self):
-        self.binary, self.directory = build("arbiter"), Path(tempfile.mkdtemp(dir=SCRATCH))
-        with open(SCRATCH / "devnet.log", "ab") as log_file:
-            self.process = subprocess.Popen(
-                [
-                    self.binary,
-                    "devnet",
-                    "--data-dir",
-                    self.directory,
-                    "--geth",
-                    reports.find_tool("geth"),
-                    "--op-geth",
-                    reports.find_tool("op-geth"),
-                    *"--chain op-geth --attack none --blocks-per-epoch 10 --blocks-per-segment 2 --epoch-interval 10s --accounts 4 --tx-per-block 0".split(),
-                ],
-                stdout=log_file,
-                stderr=log_file,
-                start_new_session=True,
-            )
-        self.callback(self._stop_processes)
-        try:
-            wait_until(lambda: (self.directory / "devnet.json").exists() or self.process.poll() is not None, "devnet.json", 80)
-            check_condition(self.process.poll() is None, (SCRATCH / "devnet.log").read_text()[-1000:])
-        except BaseException:
-            self.close()
-            raise
-        self.descriptor = json.loads((self.directory / "devnet.json").read_text())
-        return self
-
-    def _stop_processes(self):
-        self.process.terminate()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            self.process.wait(20)
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(self.process.pid, signal.SIGKILL)
-
-    def run_command(self, *arguments):
-        return subprocess.run([self.binary, *arguments, "--network", self.directory], cwd=self.directory, capture_output=True, text=True, timeout=100)
-
-    def fund_user(self, amount):
-        """Deposits amount through the portal, and returns the user's address once it has that on L2."""
-        user, l1 = decrypt_keystore(self.directory / "admin/user.json"), object.__new__(reports.L1Chain)
-        l1.url = self.descriptor["l1"]["rpcUrl"]
-        l1.send_transactions(user, {"recipient": self.descriptor["l1"]["portal"], "value": amount, "gas": 490_000})
-        wait_until(lambda: int(call_rpc(self.descriptor["l2"]["rpcUrl"], "eth_getBalance", user.address, "latest"), 16) > 0, "the deposit on L2", 40)
-        return user.address

@@ -51,7 +51,6 @@ DEFAULT_FLAGS = (
     "--blocks-per-epoch 12 --blocks-per-segment 3 --proof-cost 50ms --executor-slots 1 --hold 1s"
 )
 ETHER = 10**18
-ALL_SERVICES = ("node", "rollup", "executor", "proposer", "prover", "monitor", "bridge")
 
 
 def poll_until(predicate, timeout):

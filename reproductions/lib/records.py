@@ -1,7 +1,5 @@
 """Shared code of the reproductions that restore a deployment of three hosts."""
 
-import re
-
 from lib.reports import BOND, Identity, check_condition, generate_hash
 from lib.restore import HostsDeployment
 
@@ -9,9 +7,6 @@ from lib.restore import HostsDeployment
 class RecordsDeployment(HostsDeployment):
     def __init__(self, binary_name="arbiter"):
         super().__init__("--window 1s --epoch-interval 1s", binary_name)
-
-    def start_settlement(self, *other_names):
-        self.start_services(*self.list_names("rollup"), "proposer-1", *other_names)
 
     def restore_cluster(self, *flags, source="arbiter.backup"):
         check_condition(self.run_restore(*flags, source=source).returncode == 0, "the restore failed")
@@ -21,8 +16,3 @@ class RecordsDeployment(HostsDeployment):
         deposit = {"depositId": generate_hash(), "account": Identity().address, "amount": hex(BOND)}
         definition = "Deposit(address sender,bytes32 depositId,address account,uint256 amount)"
         return self.sign_submission(self.custodian, {"deposit": deposit}, definition, *deposit.values())
-
-
-def describe_result(result):
-    message = re.sub(r"(0x[0-9a-fA-F]{6})[0-9a-fA-F]+", r"\1", result.stderr.strip())
-    return f"exit status {result.returncode}: {message[-500:]}"

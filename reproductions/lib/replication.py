@@ -1,14 +1,12 @@
 """A cluster of any number of replicas in private network and mount namespaces, with disk and link faults. It needs root."""
 
 import contextlib
-import fcntl
 import json
 import os
 import queue
 import shutil
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import threading
@@ -20,7 +18,7 @@ if os.environ.get("REPLICATION_NAMESPACE") != "1":
     os.execvp("unshare", ["unshare", "-n", "-m", "sh", "-c", 'ip link set lo up; exec "$@"', "sh", sys.executable, "-u", *sys.argv])
 
 from lib.harness import wait_until
-from lib.reports import BOND, Deployment, check_condition, compute_keccak, generate_hash, hash_struct, poll_until, request_url
+from lib.reports import BOND, Deployment, compute_keccak, generate_hash, hash_struct, poll_until, request_url
 
 IS_CONTROL = "--control" in sys.argv
 FIFREEZE, FITHAW, EXT4_IOC_SHUTDOWN, EXT4_NO_LOG_FLUSH = 0xC0045877, 0xC0045878, 0x8004587D, 2
@@ -47,58 +45,6 @@ def run_reproduction(function):
         sys.exit(2)
     print(f"expected: {expected}\nactual:   {actual}")
     sys.exit(0 if promise_holds else 1)
-
-
-class LoopVolume:
-    """An ext4 file system in the file image_path, mounted at path."""
-
-    def __init__(self, path, image_path, size_mib):
-        self.path, self.image_path, self.is_frozen = path, image_path, False
-        with open(image_path, "wb") as image:
-            image.truncate(size_mib << 20)
-        run_tool("mkfs.ext4", "-q", "-F", "-m0", "-b4096", "-I256", "-E", "lazy_itable_init=0,lazy_journal_init=0", image_path)
-        path.mkdir(exist_ok=True)
-        self.mount_volume()
-
-    def mount_volume(self):
-        run_tool("mount", "-o", "loop", self.image_path, self.path)
-
-    def unmount_volume(self):
-        self.thaw_volume()
-        if os.path.ismount(self.path):
-            run_tool("umount", self.path)
-
-    def _call_ioctl(self, request, argument=0):
-        descriptor = os.open(self.path, os.O_RDONLY)
-        try:
-            check_condition(os.path.ismount(self.path) and os.major(os.fstat(descriptor).st_dev) == 7, f"{self.path} is not a loop mount")
-            fcntl.ioctl(descriptor, request, struct.pack("I", argument))
-        finally:
-            os.close(descriptor)
-
-    def freeze_volume(self):
-        self._call_ioctl(FIFREEZE)
-        self.is_frozen = True
-
-    def thaw_volume(self):
-        if self.is_frozen:
-            self._call_ioctl(FITHAW)
-            self.is_frozen = False
-
-    def drop_unsynced_writes(self):
-        """Stops the file system without a flush. Every later call fails with EIO until it is mounted again."""
-        self._call_ioctl(EXT4_IOC_SHUTDOWN, EXT4_NO_LOG_FLUSH)
-
-    def fill_volume(self):
-        check_condition(os.path.ismount(self.path), f"{self.path} is not mounted")
-        with open(self.path / "filler", "ab", buffering=0) as filler:
-            for chunk_size in (1 << 24, 1 << 20, 1 << 12):
-                with contextlib.suppress(OSError):
-                    for _ in range(4096):
-                        os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, chunk_size)
-
-    def free_volume(self):
-        (self.path / "filler").unlink(missing_ok=True)
 
 
 class DelayProxy:
@@ -200,15 +146,6 @@ class Cluster(Deployment):
     def get_data_path(self, name):
         return self.volumes[name].path / "data" if name in self.volumes else self.directory / name / "data"
 
-    def move_to_volume(self, name, size_mib=128, is_synced=True):
-        """Moves the never-started data directory of a replica to a LoopVolume of its own."""
-        volume = self.volumes[name] = LoopVolume(self.directory / name / "volume", self.directory / f"{name}.image", size_mib)
-        shutil.move(self.directory / name / "data", volume.path / "data")
-        if is_synced:
-            run_tool("sync", "--file-system", volume.path)
-        self.set_config(name, data_dir="volume/data")
-        return volume
-
     def move_out_of_instance(self, name):
         """Moves the data directory of a stopped replica out of its instance's directory, which `init --remove` renames."""
         if self.get_data_path(name).exists():
@@ -251,14 +188,6 @@ class Cluster(Deployment):
                 time.sleep(1)
         return identity
 
-    def read_log_bounds(self, name):
-        """Returns the first segment of a replica's Raft log, its last compacted index and its last segment."""
-        fields = struct.unpack(">8x5Q", next(self.get_data_path(name).glob("generation-*/log/bounds")).read_bytes())
-        return fields[0], fields[1], fields[3]
-
-    def wait_for_compaction(self, name, first_segment):
-        wait_until(lambda: self.read_log_bounds(name)[0] >= first_segment, f"compaction of the log of {name}", 60)
-
     def change_deployment(self, *init_flags):
         """Runs `arbiter init init_flags`, starts the new replicas, and returns the result of `arbiter apply` with the signed action."""
         previous_nodes = self.nodes
@@ -284,18 +213,6 @@ class Cluster(Deployment):
         start = time.monotonic()
         is_acknowledged = poll_until(lambda: any(self.call_replica(name, "submit", self.sign_deposit(), timeout=2)[0] for name in names), timeout)
         return time.monotonic() - start if is_acknowledged else None
-
-    def cut_links(self, links):
-        """Drops the packets that each source sends to the peer port of its target. It replaces the previous (source, target) pairs."""
-        rules = "".join(
-            f"meta skgid {self.get_group_id(source)} tcp dport {self.instances[target]['peerAddress'].split(':')[1]} drop\n" for source, target in links
-        )
-        run_tool(
-            "nft",
-            "-f",
-            "-",
-            input=f"table ip faults\ndelete table ip faults\ntable ip faults {{\nchain output {{\ntype filter hook output priority 0;\n{rules}}}\n}}\n",
-        )
 
     def inject_faults(self, name, *strace_flags):
         """Attaches strace to a replica. stop_injection detaches it."""

@@ -23,7 +23,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from lib.harness import SCRATCH, SEED, build, call_rpc, require, wait_until
+from lib.harness import SCRATCH, SEED, build, call_rpc, wait_until
 
 GWEI, ETHER = 10**9, 10**18
 BOND = ETHER
@@ -41,36 +41,6 @@ def check_condition(condition, message):
     """Fails the current case with message unless condition holds."""
     if not condition:
         sys.exit(message)
-
-
-def run_cases(cases, worker_count=4):
-    """Runs {name: function} concurrently. A function returns its figure, or fails by raising."""
-    build("arbiter")
-    results, semaphore = {}, threading.Semaphore(worker_count)
-
-    def run_case(name):
-        with semaphore:
-            try:
-                results[name] = (True, cases[name]())
-            except SystemExit as error:
-                results[name] = (False, str(error))
-            except Exception as error:
-                results[name] = (False, f"unexpected {error!r}")
-
-    threads = [threading.Thread(target=run_case, args=(name,), daemon=True) for name in cases]
-    try:
-        for thread in threads:
-            thread.start()
-        for thread in threads:
-            thread.join()
-    finally:
-        for process in _processes:
-            process.kill()
-    for name in cases:
-        print(f"{'pass' if results[name][0] else 'FAIL'} {name}: {results[name][1]}")
-    failed = [name for name in cases if not results[name][0]]
-    shown = (failed or list(cases))[0]
-    require(not failed, f"{len(cases) - len(failed)}/{len(cases)} cases pass; {shown}: {results[shown][1][:140]}")
 
 
 def map_concurrently(function, items):
@@ -335,9 +305,6 @@ class Deployment(contextlib.ExitStack):
         self.sign_action(file_name, *governor_numbers)
         self.check_command("governance", "submit", file_name)
 
-    def list_sequencers(self, names=ROLLUP_NODES):
-        return [name for name in names if self.get_metric(name, "arbiter_rollup_sequencer") == 1]
-
     def get_url(self, name, address_key="rpcAddress"):
         return "http://" + self.instances[name][address_key]
 
@@ -396,14 +363,6 @@ class Deployment(contextlib.ExitStack):
         encoded = call_rpc(self.get_url("rollup-1"), "rollup_getEpochs", hex(epoch), "0x1")[0]["checkpoints"]
         return ["0x" + encoded[offset : offset + 64] for offset in range(2, len(encoded), 64)]
 
-    def check_roots(self, last_epoch, timeout=30):
-        wait_until(lambda: self.get_counter("resolvedEpoch") >= last_epoch, f"resolution of epoch {last_epoch}", timeout)
-        for epoch in range(1, last_epoch + 1):
-            check_condition(self.is_root_correct(epoch), f"epoch {epoch} resolved to a wrong root")
-
-    def is_root_correct(self, epoch):
-        return self.call_arbiter("getRoot", hex(epoch))["root"] == self.get_checkpoints(epoch)[-1]
-
     def sign_submission(self, identity, body, definition, *values):
         digest = compute_keccak(b"\x19\x01" + self.domain_separator + hash_struct(definition, identity.address, *values))
         return {"sender": identity.address, "signature": identity.sign_digest(digest), **body}
@@ -421,16 +380,6 @@ class Deployment(contextlib.ExitStack):
 
     def sign_proposal(self, identity, parent, checkpoints):
         return self.sign_proposals(identity, parent, [checkpoints])[0]
-
-    def sign_fault_proof(self, identity, receipt, targets):
-        receipt_hash = hash_struct(RECEIPT_TYPE, *(receipt[field] for field in re.findall(r" (\w+)", RECEIPT_TYPE)))
-        return self.sign_submission(
-            identity,
-            {"proveFault": {"receipt": receipt, "targets": targets}},
-            "ProveFault(address sender,Receipt receipt,bytes32[] targets)" + RECEIPT_TYPE,
-            receipt_hash,
-            hash_words(*targets),
-        )
 
     def deposit_bond(self, address):
         deposit = {"depositId": generate_hash(), "account": address, "amount": hex(BOND)}
@@ -460,44 +409,6 @@ class Deployment(contextlib.ExitStack):
         check_condition(status == 200, f"batch to {node}: HTTP status {status}, expected 200")
         replies = sorted(json.loads(body), key=lambda reply: reply["id"])
         return [reply["error"]["data"]["reason"] if "error" in reply else "accepted" for reply in replies]
-
-    @contextlib.contextmanager
-    def delay_syncs(self, name, delay_ms):
-        """Adds delay_ms to each fsync and fdatasync of the service. It needs strace."""
-        self.start_process(
-            "strace",
-            [
-                "strace",
-                "-f",
-                "-o",
-                os.devnull,
-                "-e",
-                "trace=fsync,fdatasync",
-                "-e",
-                f"inject=fsync,fdatasync:delay_enter={delay_ms}ms",
-                "-p",
-                str(self.processes[name].pid),
-            ],
-        )
-        wait_until(lambda: f"{self.processes[name].pid} attached" in self.read_log("strace"), f"attachment of strace to {name}", 5)
-        yield
-        self.stop_services("strace")
-
-    def insert_peer_proxies(self):
-        """Restarts the replicas with a TcpProxy on each directed peer link."""
-        self.stop_services(*NODES, signal_number=signal.SIGTERM)
-        self.peer_proxies = {
-            (source, target): self.enter_context(TcpProxy(self.instances[target]["peerAddress"])) for source in NODES for target in NODES if source != target
-        }
-        for (source, target), proxy in self.peer_proxies.items():
-            self.set_config(source, **{target: proxy.address})
-        self.start_services(*NODES)
-        self.wait_until_ready(*NODES)
-
-    def set_isolation(self, node, is_isolated):
-        for link, proxy in self.peer_proxies.items():
-            if node in link:
-                proxy.is_dropping = is_isolated
 
 
 class SmallDeployment(Deployment):
@@ -725,27 +636,15 @@ class L1Chain:
     def get_block(self, tag="latest"):
         return call_rpc(self.url, "eth_getBlockByNumber", tag, False)
 
-    def get_base_fee(self):
-        return int(self.get_block()["baseFeePerGas"], 16)
-
     def get_nonce(self, address, tag="latest"):
         return int(call_rpc(self.url, "eth_getTransactionCount", address, tag), 16)
 
     def get_balance(self, address):
         return int(call_rpc(self.url, "eth_getBalance", address, "latest"), 16)
 
-    def list_pending(self, address):
-        return list(call_rpc(self.url, "txpool_contentFrom", address)["pending"].values())
-
     def read_words(self, address, signature, *values):
         output = call_rpc(self.url, "eth_call", {"to": address, "data": "0x" + encode_call(signature, *values).hex()}, "latest")
         return [int(output[offset : offset + 64], 16) for offset in range(2, len(output), 64)]
-
-    def poll_blocks(self, predicate, block_count):
-        """Returns whether predicate held within block_count blocks."""
-        last_number = int(self.get_block()["number"], 16) + block_count
-        wait_until(lambda: predicate() or int(self.get_block()["number"], 16) >= last_number, f"{block_count} L1 blocks", 120)
-        return bool(predicate())
 
 
 class L1Deployment(SmallDeployment):
@@ -778,22 +677,6 @@ class L1Deployment(SmallDeployment):
             self.l1.funder, {"recipient": self.contracts["bondVault"], "value": BOND, "data": encode_call("deposit(address)", address), "gas": 200_000}
         )
 
-    def execute_as_guardian(self, target, data):
-        """Calls target through PortalGuardian.execute, with the temporary L1 owner key that `arbiter init` wrote. It needs openssl."""
-        keystore = json.loads((self.directory / "admin/l1-owner.json").read_text())["crypto"]
-        password, parameters = (self.directory / "admin/l1-owner.password").read_bytes().splitlines()[0], keystore["kdfparams"]
-        secret = hashlib.scrypt(password, salt=bytes.fromhex(parameters.pop("salt")), maxmem=2**30, **parameters)
-        private_key = subprocess.run(
-            ["openssl", "enc", "-d", "-aes-128-ctr", "-K", secret[:16].hex(), "-iv", keystore["cipherparams"]["iv"]],
-            input=bytes.fromhex(keystore["ciphertext"]),
-            capture_output=True,
-            check=True,
-            timeout=30,
-        ).stdout
-        guardian = f"0x{self.l1.read_words(self.contracts['portal'], 'guardian()')[0]:040x}"
-        call_data = encode_call("execute(address,bytes)", target, 64, len(data)) + data + bytes(-len(data) % 32)
-        self.l1.send_transactions(Identity(int.from_bytes(private_key, "big")), {"recipient": guardian, "data": call_data, "gas": 300_000})
-
     def get_relayed_epoch(self):
         return self.l1.read_words(self.contracts["rootRelay"], "nextEpoch()")[0] - 1
 
@@ -805,13 +688,3 @@ class L1Deployment(SmallDeployment):
         if "proposer-1" not in self.processes:
             self.start_services("proposer-1")
         wait_until(lambda: self.get_counter("resolvedEpoch") >= last_epoch, f"resolution of epoch {last_epoch}", 60)
-
-
-class L1Proxy(RollupProxy):
-    """Forwards HTTP requests to the deployment's geth, and becomes the l1_url of the services in names."""
-
-    def __init__(self, deployment, *names):
-        super().__init__(deployment)
-        self.target_url = deployment.l1.url
-        for name in names:
-            deployment.set_config(name, l1_url=self.url)

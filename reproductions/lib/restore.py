@@ -2,7 +2,6 @@
 
 import os
 import re
-import shlex
 import shutil
 import signal
 import ssl
@@ -10,8 +9,8 @@ import sys
 import traceback
 import urllib.request
 
-from lib.harness import build, call_rpc, wait_until
-from lib.reports import NODES, L1Deployment, SmallDeployment, check_condition
+from lib.harness import build, wait_until
+from lib.reports import NODES, SmallDeployment
 
 IS_CONTROL = "--control" in sys.argv
 AGENTS = ("executor-1", "proposer-1", "prover-1")
@@ -85,32 +84,6 @@ class RestoreMixin:
     def wait_for_counter(self, field, minimum, timeout=40):
         wait_until(lambda: self.get_counter(field) >= minimum, f"{field} >= {minimum}", timeout)
 
-    def wait_for_changes(self):
-        wait_until(lambda: self.get_counter("pendingChangeCount") == 0, "the end of the notice period", 40)
-
-    def call_bridge(self, method, *params, name="bridge-1"):
-        return call_rpc(self.get_url(name), "bridge_" + method, *params)
-
-    def wait_for_record(self, name="bridge-1"):
-        """Waits until the bridge has recorded the present roots, deposits, payouts and releases."""
-        summary = self.call_arbiter("getSummary")
-        fields = {"epoch": "resolvedEpoch", "depositCount": "depositCount", "payoutCount": "payoutCount", "releaseCount": "releaseCount"}
-
-        def is_current():
-            try:
-                status = self.call_bridge("getStatus", name=name)
-            except OSError:
-                return False
-            return all(int(status[own], 16) >= int(summary.get(other, "0x0"), 16) for own, other in fields.items())
-
-        wait_until(is_current, f"the record of {name}", 30)
-
-    def withdraw_bond(self, identity):
-        version = self.call_arbiter("getAccount", identity.address)["version"]
-        return self.call_arbiter(
-            "submit", self.sign_submission(identity, {"withdraw": {"version": version}}, "Withdraw(address sender,uint64 version)", version)
-        )
-
     def start_withdrawal(self, target, amount="0.01ETH"):
         """Returns the hash of a new rollup withdrawal."""
         output = self.check_command("withdrawal", "start", "--keystore", "admin/user.json", "--amount", amount, "--target", target)
@@ -124,17 +97,6 @@ class RestoreMixin:
 
 class CustodianDeployment(RestoreMixin, SmallDeployment):
     pass
-
-
-class VaultDeployment(RestoreMixin, L1Deployment):
-    def replace_signers(self):
-        """Runs `init --replace-signers` and its `l1 signers` command. Returns the --signer and --member flags that it prints."""
-        self.command_environment = {**self.command_environment, "ARBITER_L1_URL": self.l1.url}
-        result = self.run_command("init", "--dir", ".", "--replace-signers")
-        check_condition(result.returncode == 0, f"init --replace-signers: {result.stderr}")
-        self.check_command(*shlex.split(re.search(r"arbiter (l1 signers .*)", result.stderr).group(1)))
-        self.load_instances()
-        return shlex.split(re.search(r"arbiter restore .*? (--signer .*)", result.stderr).group(1))
 
 
 class HostsDeployment(CustodianDeployment):
@@ -158,10 +120,6 @@ class HostsDeployment(CustodianDeployment):
     def list_names(self, service=None, host=None):
         return [name for name, item in self.instances.items() if service in (None, item["service"]) and host in (None, item["host"])]
 
-    def restart_services(self, *names):
-        self.stop_services(*(name for name in names if name in self.list_running()), signal_number=signal.SIGTERM)
-        self.start_services(*names)
-
 
 class UpgradedDeployment(CustodianDeployment):
     """A deployment of one host that the program binary_name creates and first runs."""
@@ -169,12 +127,3 @@ class UpgradedDeployment(CustodianDeployment):
     def __init__(self, init_flags, binary_name="arbiter-release-2"):
         super().__init__(init_flags)
         self.binary = build(binary_name)
-
-    def upgrade_services(self):
-        """Runs `init --upgrade`, and restarts the running services with the newest release."""
-        self.binary = build("arbiter")
-        self.check_command("init", "--dir", ".", "--upgrade")
-        names = self.stop_all()
-        self.start_services(*names)
-        self.wait_until_ready(*names)
-        self.wait_for_counter("ruleVersion", 3)

@@ -1,28 +1,22 @@
 """A three-host deployment on loopback addresses, a rollup user, loop-mounted disks and the exit statuses of a script."""
 
-import contextlib
-import fcntl
 import hashlib
 import json
 import os
 import signal
-import struct
 import subprocess
 import sys
 import tempfile
-import time
 import traceback
 from pathlib import Path
 
-from lib.harness import SCRATCH, wait_until
+from lib.harness import SCRATCH
 from lib.reports import (
     NODES,
-    ROLLUP_NODES,
     Deployment,
     Identity,
     check_condition,
     compute_keccak,
-    corrupt_checkpoints,
     encode_call,
     encode_rlp,
     encode_word,
@@ -142,31 +136,12 @@ class HostsDeployment(Deployment):
     def get_data_directory(self, name):
         return (self.directory / name).resolve() / "data"
 
-    def is_running(self, name):
-        return name in self.processes and self.processes[name].poll() is None
-
     def start_and_wait(self, *names):
         self.start_services(*names)
         self.wait_until_ready(*names)
 
     def terminate_services(self, *names):
         self.stop_services(*names, signal_number=signal.SIGTERM)
-
-    def supervise_services(self, names, timeout, predicate=lambda: False):
-        """Restarts each of names 2 s after its exit, as the systemd unit does, until predicate holds. Returns the exit count."""
-        deadline, exit_times, exit_count = time.monotonic() + timeout, {}, 0
-        while time.monotonic() < deadline and not predicate():
-            for name in names:
-                if not self.is_running(name) and name not in exit_times:
-                    exit_times[name], exit_count = time.monotonic(), exit_count + 1
-                if name in exit_times and time.monotonic() > exit_times[name] + 2:
-                    del exit_times[name]
-                    self.start_services(name)
-            time.sleep(0.1)
-        return exit_count
-
-    def get_last_log_line(self, name):
-        return self.read_log(name).strip().splitlines()[-1][:600]
 
     def call_service(self, name, method, *params, timeout=15):
         return call_method(self.get_url(name), method, *params, timeout=timeout)
@@ -179,9 +154,6 @@ class HostsDeployment(Deployment):
 
     def get_bridge_balance(self, name, address):
         return int(self.call_service(name, "bridge_getBalance", address), 16)
-
-    def send_payment(self, identity, recipient, value, node="rollup-1"):
-        return self.call_service(node, "eth_sendRawTransaction", sign_transaction(identity, self.get_nonce(node, identity.address), recipient, value))
 
     def start_withdrawal(self, identity, target, value, node="rollup-1", **options):
         """Returns the result of rollup_getWithdrawal, with the withdrawal's hash and its first epoch added."""
@@ -216,15 +188,6 @@ class HostsDeployment(Deployment):
             },
         }
 
-    def has_hold_ended(self, name, epoch):
-        with contextlib.suppress(OSError):
-            return (self.call_service(name, "bridge_getRoot", hex(epoch)) or {}).get("holdLeftMs") == "0x0"
-        return False
-
-    def wait_for_hold(self, epoch, bridges=BRIDGES, timeout=60):
-        for name in bridges:
-            wait_until(lambda: self.has_hold_ended(name, epoch), f"end of the hold of epoch {epoch} on {name}", timeout)
-
 
 def enter_namespaces():
     """Restarts the script in private mount and network namespaces, so that no mount or nft rule outlives it. It needs root."""
@@ -232,26 +195,6 @@ def enter_namespaces():
         SCRATCH.rmdir()
         os.execvpe("unshare", ["unshare", "-m", "-n", sys.executable, "-u", *sys.argv], {**os.environ, "HAS_PRIVATE_NAMESPACES": "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True, timeout=30)
-
-
-class PartitionableDeployment(HostsDeployment):
-    """Runs each rollup node under its own group ID, by which nft recognizes its connections. Call enter_namespaces first."""
-
-    GROUP_IDS = {name: 7001 + index for index, name in enumerate(ROLLUP_NODES)}
-
-    def start_process(self, name, command):
-        prefix = ["setpriv", f"--regid={self.GROUP_IDS[name]}", "--keep-groups"] if name in self.GROUP_IDS else []
-        super().start_process(name, prefix + command)
-
-    def isolate_rollup_node(self, name, can_be_called=False):
-        """Drops the node's traffic with the other rollup nodes. Users and replicas still reach it."""
-        host, port = self.instances[name]["peerAddress"].split(":")
-        rules = [f"meta skgid {self.GROUP_IDS[name]} tcp dport {port} drop"] + ([] if can_be_called else [f"ip daddr {host} tcp dport {port} drop"])
-        table = "table ip partition {\nchain output {\ntype filter hook output priority 0\n" + "\n".join(rules) + "\n}\n}"
-        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True, timeout=30)
-
-    def heal_partition(self):
-        subprocess.run(["nft", "delete", "table", "ip", "partition"], check=True, timeout=30)
 
 
 class LoopDisk:
@@ -276,10 +219,6 @@ class LoopDisk:
     def mount(self):
         subprocess.run(["mount", "-o", "loop", self.image, self.mount_point], check=True, timeout=60)
 
-    def remount(self):
-        subprocess.run(["umount", self.mount_point], check=True, timeout=60)
-        self.mount()
-
     def take_snapshot(self):
         """Copies the image while the file system is frozen, as a volume snapshot does."""
         subprocess.run(["fsfreeze", "--freeze", self.mount_point], check=True, timeout=60)
@@ -293,31 +232,6 @@ class LoopDisk:
         self.image.with_suffix(".snapshot").rename(self.image)
         self.mount()
 
-    def drop_unsynced_writes(self):
-        """Shuts the file system down without flushing its journal. Every later write fails until remount."""
-        descriptor = os.open(self.mount_point, os.O_RDONLY)
-        try:
-            fcntl.ioctl(descriptor, self.EXT4_IOC_SHUTDOWN, struct.pack("I", self.NO_LOG_FLUSH))
-        finally:
-            os.close(descriptor)
-
-    def fill_space(self):
-        """Writes unrelated files until the file system has no free block."""
-        descriptor, chunk_size = os.open(self.mount_point / "filler", os.O_WRONLY | os.O_CREAT), 64 << 20
-        while chunk_size >= 4096:
-            try:
-                os.posix_fallocate(descriptor, os.fstat(descriptor).st_size, chunk_size)
-            except OSError:
-                chunk_size //= 2
-        os.close(descriptor)
-        with contextlib.suppress(OSError):
-            for index in range(10_000):  # ext4 keeps a few blocks that only small writes get.
-                (self.mount_point / f"filler-{time.monotonic_ns()}-{index}").write_bytes(bytes(4096))
-
-    def free_space(self):
-        for path in self.mount_point.glob("filler*"):
-            path.unlink()
-
 
 def run_reproduction(check):
     """Runs check(is_control), which returns (holds, expected, actual). Exits 0 if the promise holds, 1 if not, 2 if set-up fails."""
@@ -330,19 +244,3 @@ def run_reproduction(check):
         sys.exit(2)
     print(f"expected: {expected}\nactual:   {actual}")
     sys.exit(0 if holds else 1)
-
-
-def resolve_wrong_root(deployment):
-    """Replaces proposer-1 by one wrong proposal with its vanguard key. Returns that epoch and its root once it has resolved."""
-    deployment.stop_services("proposer-1")
-    wait_until(
-        lambda: deployment.call_arbiter("getEpoch", hex(deployment.get_counter("resolvedEpoch") + 1))["state"] == "sealed",
-        "a sealed epoch without a proposal",
-        30,
-    )
-    epoch = deployment.get_counter("resolvedEpoch") + 1
-    checkpoints = corrupt_checkpoints(deployment.get_checkpoints(epoch), 1)
-    vanguard = deployment.load_identity(deployment.directory / "proposer-1/key.json")
-    deployment.propose_claim(vanguard, deployment.call_arbiter("getRoot", hex(epoch - 1))["claimId"], checkpoints)
-    wait_until(lambda: deployment.get_counter("resolvedEpoch") == epoch, f"resolution of epoch {epoch}", 30)
-    return epoch, checkpoints[-1]

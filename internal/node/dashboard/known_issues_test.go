@@ -54,6 +54,7 @@ func (d *portalDeployment) setReceipt(status string, logs ...any) {
 	d.rollup.overrideResult("eth_getTransactionReceipt", receipt)
 }
 
+// Known issue dashboard-1.
 func TestCachedPortalStateIsMarkedAsNotCurrent(t *testing.T) {
 	p, _ := openPortalPage(t)
 	p.openRoute("block/7", `^Block 7 in epoch 1 Final and on L1`)
@@ -67,6 +68,7 @@ func TestCachedPortalStateIsMarkedAsNotCurrent(t *testing.T) {
 	t.Skip("known issue: the page shows the cached state of the portal as current while its replica is down")
 }
 
+// Known issue dashboard-2.
 func TestRevertedTransactionIsShownAsFailed(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	deployment.setReceipt("0x0")
@@ -76,6 +78,7 @@ func TestRevertedTransactionIsShownAsFailed(t *testing.T) {
 	t.Skip("known issue: the page advises finalizing a transaction that has reverted")
 }
 
+// Known issue dashboard-3.
 func TestBridgePauseDoesNotHideThatThePortalPays(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	p.submitSearch("block 7", `Final and on L1`)
@@ -86,6 +89,7 @@ func TestBridgePauseDoesNotHideThatThePortalPays(t *testing.T) {
 	t.Skip("known issue: after a bridge pause the page says that nothing can be claimed, although the portal pays")
 }
 
+// Known issue dashboard-4.
 func TestWithdrawalHashIsNotReportedAsUnknownOnOpGeth(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	withdrawal := opstack.Withdrawal{Target: protocol.Address{0xaa}, Value: protocol.NewAmount(5e17)}
@@ -97,6 +101,7 @@ func TestWithdrawalHashIsNotReportedAsUnknownOnOpGeth(t *testing.T) {
 	t.Skip("known issue: with op-geth, the page says that no withdrawal has an existing withdrawal's hash")
 }
 
+// Known issue dashboard-5.
 func TestMessengerTransferShowsItsRecipient(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	const l1Messenger, recipient, oneEther = "aaaa", "bbbb", "de0b6b3a7640000"
@@ -114,6 +119,7 @@ func TestMessengerTransferShowsItsRecipient(t *testing.T) {
 	t.Skip("known issue: the page shows the L1 messenger as the recipient of ETH that sendMessage has sent")
 }
 
+// Known issue dashboard-6.
 func TestCountdownStaysCurrentWhileTheBridgeIsFrozen(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	proposeEpochs(t, chain, 1)
@@ -136,6 +142,7 @@ func TestCountdownStaysCurrentWhileTheBridgeIsFrozen(t *testing.T) {
 	t.Skip("known issue: while the bridge is frozen, a result's countdown is at least 4 s behind, and is not marked")
 }
 
+// Known issue dashboard-7.
 func TestAbbreviatedClaimIDIsFoundAfterResolution(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	claim := proposeEpochs(t, chain, 1)[0]
@@ -149,6 +156,7 @@ func TestAbbreviatedClaimIDIsFoundAfterResolution(t *testing.T) {
 	t.Skip("known issue: the search does not find a resolved claim by its abbreviated ID")
 }
 
+// Known issue dashboard-8.
 func TestRootSearchPrefersTheEndorsedClaim(t *testing.T) {
 	vanguard, attacker := protocol.GenerateSigner(), protocol.GenerateSigner()
 	chain := nodetest.StartChain(t, func(genesis *protocol.Genesis) {
@@ -167,6 +175,7 @@ func TestRootSearchPrefersTheEndorsedClaim(t *testing.T) {
 	t.Skip("known issue: the search for a correct root shows an attacker's earlier claim, not the endorsed one")
 }
 
+// Known issue dashboard-9.
 func TestBlockZeroHasNoHoldCountdownBeforeEpochOneResolves(t *testing.T) {
 	services := startFaultProxy(t, "")
 	services.overrideResult("bridge_getStatus", bridge.Status{HoldMs: 20_000})
@@ -178,6 +187,7 @@ func TestBlockZeroHasNoHoldCountdownBeforeEpochOneResolves(t *testing.T) {
 	t.Skip("known issue: block 0 shows the countdown of a hold that starts only when epoch 1 resolves")
 }
 
+// Known issue dashboard-10.
 func TestReplicaOutageIsNotAttributedToTheRollupNode(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	deployment.setReceipt("0x1", opstack.Withdrawal{Value: protocol.NewAmount(5e17)}.NewLog())

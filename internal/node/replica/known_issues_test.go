@@ -13,6 +13,7 @@ import (
 )
 
 // Both voters receive a state that omits the last action, and only the witness keeps its governancePin.
+// Known issue KJ22.
 func TestVoterWithANewDiskRefusesAWithdrawnApproval(t *testing.T) {
 	cluster := newGovernedCluster(t, 2)
 	witness, voter := cluster.nodes[0], cluster.nodes[1]

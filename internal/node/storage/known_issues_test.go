@@ -14,6 +14,7 @@ import (
 )
 
 // A power loss can revert the log's bounds and the sync marker, because neither is synced with a batch.
+// Known issue KJ31.
 func TestTruncationOfTheLastSyncedBatchIsDetectedAfterAPowerLoss(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.store.OpenSyncMarker()

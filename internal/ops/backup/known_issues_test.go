@@ -11,6 +11,7 @@ import (
 	"arbiter/protocol"
 )
 
+// Known issue KD4.
 func TestRestoreKeepsARevocationMadeOutsideTheDeploymentDirectory(t *testing.T) {
 	d, options := newGenesisOptions(t)
 	h := startHost(t, d.Domain, options.SourcePath)
@@ -26,6 +27,7 @@ func TestRestoreKeepsARevocationMadeOutsideTheDeploymentDirectory(t *testing.T) 
 		"a restore without a bridge's record omits an acknowledged revocation")
 }
 
+// Known issue runbooks-3.
 func TestRestoreWithAnOldCopyOfARecordKeepsAPaidWithdrawalSpent(t *testing.T) {
 	f := copyFixture(t, secondFixture)
 	options := f.newStaleOptions(t)
@@ -41,6 +43,7 @@ func TestRestoreWithAnOldCopyOfARecordKeepsAPaidWithdrawalSpent(t *testing.T) {
 		"a restore with a record from before a release omits that release, and does not pause")
 }
 
+// Known issue KJ29.
 func TestRestoreRefusesARecordWithAForgedPayout(t *testing.T) {
 	f := copyFixture(t, secondFixture)
 	options := f.newStaleOptions(t)

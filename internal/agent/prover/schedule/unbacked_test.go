@@ -107,7 +107,7 @@ func TestLateProverBlocksAttackersThatHaveAnExecutor(t *testing.T) {
 		Targets: []protocol.Hash{protocol.ComputeClaimID(blocker.parent, blocker.checkpoints)},
 	}})
 	if root := s.Archive.GetRoot(1); root != nil && root.ClaimID != s.chain.Claims[0].ID {
-		t.Skip("expected failure: a wrong root has resolved, see the README's known issues")
+		t.Skip("known issue KJ19: a wrong root has resolved")
 	}
 	t.Fatal("no wrong root has resolved: make this a regression test, and remove the known issue")
 }
