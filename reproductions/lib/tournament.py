@@ -1,17 +1,21 @@
-"""Shared code of the tournament reproductions: a deployment with proofs, and a runner."""
+"""Shared code of the tournament reproductions: a deployment with proofs, an executor's guest client and a runner."""
 
 import hashlib
+import itertools
 import json
 import re
 import signal
 import subprocess
 import sys
+import threading
 import traceback
+from pathlib import Path
 
 from lib.harness import wait_until
 from lib.reports import RECEIPT_TYPE, ROLLUP_NODES, Identity, RollupProxy, SmallDeployment, compute_keccak, generate_hash, hash_struct, hash_words, request_url
 
 RECEIPT_FIELDS = re.findall(r" (\w+)", RECEIPT_TYPE)
+GUEST_LABEL = b"EXPORTER-arbiter-executor-guest"
 STAGE_QUEUED, STAGE_FETCHING, STAGE_PROVING = 1, 2, 3
 
 
@@ -95,6 +99,62 @@ class TournamentDeployment(SmallDeployment):
     def list_firing_alerts(self, name="monitor-1"):
         metrics = request_url(self.get_url(name, "metricsAddress") + "/metrics")[1].decode()
         return re.findall(r'arbiter_monitor_alert\{alert="(\w+)"\} 1', metrics)
+
+
+def _encode_varint(value):
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _encode_varint(value >> 7)
+
+
+class GuestCall:
+    """One Prove call. status is its gRPC status code, or None while it is open."""
+
+    def __init__(self, call_id, job):
+        self.call_id, self.job, self.stage, self.receipt, self.status, self.error = call_id, job, 0, None, None, ""
+
+
+class GuestClient:
+    """A bonded identity's connection to an executor's public_listen address. It needs Node 20."""
+
+    def __init__(self, deployment, identity, executor="executor-1"):
+        script = Path(__file__).resolve().parent.parent / "tournament_client/guest.js"
+        self.process = subprocess.Popen(
+            ["node", script, deployment.instances[executor]["rpcAddress"]], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1
+        )
+        deployment.callback(self.process.wait)
+        deployment.callback(self.process.kill)
+        secret = bytes.fromhex(json.loads(self.process.stdout.readline())["secret"])
+        self.signature = identity.sign_digest(compute_keccak(GUEST_LABEL + bytes.fromhex(deployment.genesis_id[2:]) + secret))[2:]
+        self.calls, self.call_ids = {}, itertools.count()
+        threading.Thread(target=self._read_responses, daemon=True).start()
+
+    def _read_responses(self):
+        for response in map(json.loads, self.process.stdout):
+            call = self.calls[response["id"]]
+            message = bytes.fromhex(response.get("message", ""))
+            if "status" in response:
+                call.error, call.status = response["error"], response["status"]
+            elif message[:1] == b"\x12":
+                call.receipt = {**call.job, "postRoot": "0x" + message[4:36].hex(), "signature": "0x" + message[38:].hex()}
+            elif message[2:3] == b"\x08":
+                call.stage = message[3]
+
+    def start_call(self, job, is_before_seal=False):
+        request = b"\x08" + _encode_varint(int(job["epoch"], 16)) + b"\x10" + _encode_varint(int(job["segment"], 16))
+        for tag, field in ((0x1A, "inputsRoot"), (0x22, "preRoot"), (0x2A, "beneficiary")):
+            value = bytes.fromhex(job[field][2:])
+            request += bytes([tag, len(value)]) + value
+        call = GuestCall(next(self.call_ids), job)
+        self.calls[call.call_id] = call
+        request += b"\x38\x01" if is_before_seal else b""
+        self.process.stdin.write(json.dumps({"id": call.call_id, "signature": self.signature, "request": request.hex()}) + "\n")
+        return call
+
+    def compute_receipt(self, job, timeout=60):
+        call = self.start_call(job)
+        wait_until(lambda: call.status is not None, "the end of a guest's job", timeout)
+        if call.receipt is None:
+            raise OSError(f"gRPC status {call.status}: {call.error}")
+        return call.receipt
 
 
 class ThreeRollupDeployment(TournamentDeployment):
