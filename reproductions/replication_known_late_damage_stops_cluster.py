@@ -7,7 +7,8 @@ The control flips a bit in the first table.
 
 import shutil
 
-from lib.replication import IS_CONTROL, Cluster, check_condition, poll_until, print_step, run_reproduction
+from lib.replication import IS_CONTROL, Cluster, print_step, run_reproduction
+from lib.reports import check_condition, poll_until
 
 
 def reproduce_bug():

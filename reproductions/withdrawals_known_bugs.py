@@ -4,8 +4,9 @@
 import contextlib
 import sys
 
+from lib.harness import wait_until
 from lib.reports import ETHER, ROLLUP_NODES, Identity, poll_until
-from lib.withdrawals import BRIDGES, HostsDeployment, LoopDisk, enter_namespaces, run_reproduction, wait_until
+from lib.withdrawals import BRIDGES, HostsDeployment, LoopDisk, enter_namespaces, run_reproduction
 
 GUARDIAN, VALUE = ("--keystore", "admin/guardian.json"), 1000
 RELEASE_TYPE = "Release(address sender,bytes32 withdrawalHash,uint64 epoch,address target,uint256 value,bool imported,uint64 nonce)"
