@@ -209,9 +209,9 @@ func TestAnchorBeforePrunedEpochsIsRefused(t *testing.T) {
 	require.ErrorContains(t, rollup.Run(ctx, node.Config, rolluptest.NewRuntime()), "pruned")
 }
 
-// With batches of a fixed size, each of these blocks needs two syncs.
+// With batches of a fixed size, each of these blocks needs two syncs. A batch grows only by what is executed during a
+// sync, so the test does not share the cores with parallel tests.
 func TestBatchesGrowWithTheDurationOfASync(t *testing.T) {
-	t.Parallel()
 	node := rolluptest.NewNode(t)
 	node.Config.Chain.TransfersPerBlock = 60_000
 	node.Config.EpochLimit = 8
