@@ -91,7 +91,8 @@ func newHostCommand() *cli.Command {
 
 func runFaultyHost(ctx context.Context, command *cli.Command, workspace workspace, options chaos.Options) error {
 	for _, flag := range command.Flags {
-		if name := flag.Names()[0]; flag.IsSet() && name != "faulty-host" && name != "seed" && name != "faults" {
+		name := flag.Names()[0]
+		if cliutil.FindActiveFlag(command, name) >= 0 && name != "faulty-host" && name != "seed" && name != "faults" {
 			return fmt.Errorf("--%s does not apply to --faulty-host", name)
 		}
 	}

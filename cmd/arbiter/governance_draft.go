@@ -161,7 +161,7 @@ func (d *actionDraft) buildFromFlags(command *cli.Command, cluster *governance.C
 	case command.IsSet("revoke"):
 		action.Revoke, edits = d.buildRevocation(command.Bool("compromised"), edits)
 		base = action.Revoke.ApplyTo(&base)
-	case command.IsSet("compromised"):
+	case command.Bool("compromised"):
 		return nil, errors.New("--compromised requires --revoke or --deployment")
 	}
 	hasOtherParts := action.Revoke != nil || len(action.SignerSets)+len(action.SpentWithdrawals) > 0

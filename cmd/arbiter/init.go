@@ -39,7 +39,7 @@ func newInitCommand() *cli.Command {
 		Flags: slices.Concat(commonFlags, creationFlags, newChangeFlags()),
 		Action: func(ctx context.Context, command *cli.Command) error {
 			changeNames := getFlagNames(newChangeFlags())
-			index := slices.IndexFunc(changeNames, command.IsSet)
+			index := cliutil.FindActiveFlag(command, changeNames...)
 			if command.Bool("compromised") && !command.IsSet("replace-host") && !command.IsSet("remove") {
 				return errors.New("--compromised requires --replace-host or --remove")
 			}

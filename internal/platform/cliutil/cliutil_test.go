@@ -69,3 +69,39 @@ func TestCompletionListsCommands(t *testing.T) {
 	require.NoError(t, err)
 	assert.Contains(t, output, "show")
 }
+
+func TestRepeatedFlagExtendsAList(t *testing.T) {
+	first, second, third := protocol.Address{1}, protocol.Address{2}, protocol.Address{3}
+	var addresses config.AddressList
+	var peers []string
+	parseFlags := func(arguments ...string) error {
+		addresses = config.NewAddressList(protocol.Address{9})
+		return Run(t.Context(), &cli.Command{
+			Flags: []cli.Flag{
+				NewTextFlag("revoke", "", &addresses), &cli.StringSliceFlag{Name: "peer", Destination: &peers},
+			},
+			Action: func(context.Context, *cli.Command) error { return nil },
+		}, append([]string{"sample"}, arguments...))
+	}
+	t.Setenv("ARBITER_REVOKE", protocol.Address{8}.Hex())
+	require.NoError(t,
+		parseFlags("--revoke", first.Hex(), "--peer", "a", "--revoke", second.Hex()+","+third.Hex(), "--peer", "b"))
+	assert.Equal(t, []protocol.Address{first, second, third}, addresses.GetAddresses(nil))
+	assert.Equal(t, []string{"a", "b"}, peers)
+	assert.Error(t, parseFlags("--revoke", first.Hex(), "--revoke", "none"))
+	assert.Error(t, parseFlags("--revoke", "none", "--revoke", first.Hex()))
+}
+
+func TestRepeatedFlagWithOneValueMustNotDiffer(t *testing.T) {
+	for _, arguments := range []string{"--max-amount 2wei", "--label a --label b", "--json --json=false"} {
+		_, err := runSample(t, strings.Fields("show --max-amount 1wei "+arguments)...)
+		assert.ErrorContains(t, err, "takes one value", arguments)
+	}
+	_, err := runSample(t, strings.Fields("show --max-amount 1wei --max-amount 1wei --json --json")...)
+	assert.NoError(t, err)
+}
+
+func TestFalseBooleanFlagIsNotActive(t *testing.T) {
+	_, err := runSample(t, "show", "--max-amount", "1wei", "--excluded=false")
+	assert.NoError(t, err)
+}

@@ -43,9 +43,8 @@ func applyConventions(command *cli.Command) {
 		return newUsageError(failed, err)
 	}
 	for _, flag := range command.Flags {
-		// cli.Flag has no setter for its sources, but every flag type is an instance of cli.FlagBase.
-		sources := reflect.ValueOf(flag).Elem().FieldByName("Sources")
-		sources.Set(
+		rejectConflictingValues(flag)
+		getFlagField(flag, "Sources").Set(
 			reflect.ValueOf(cli.EnvVars("ARBITER_" + strings.ToUpper(strings.ReplaceAll(flag.Names()[0], "-", "_")))),
 		)
 	}
