@@ -58,7 +58,7 @@ func signAction(command *cli.Command) error {
 		return err
 	}
 	return cliutil.Print(command, action, func(table *cliutil.Table) {
-		addActionRows(table, action, nil)
+		addActionRows(table, action.Number, governance.DescribeAction(action, nil))
 		table.AddRow("signed by", governor.Address().Hex())
 		table.AddRow("signatures", len(action.Signatures))
 	})
@@ -133,9 +133,9 @@ func submitActionFiles(
 	return &page.Items[0], nil
 }
 
-func addActionRows(table *cliutil.Table, action *protocol.Governance, current *protocol.Parameters) {
-	table.AddRow("action", action.Number)
-	for _, row := range governance.DescribeAction(action, current) {
+func addActionRows(table *cliutil.Table, number protocol.Uint64, rows []governance.Row) {
+	table.AddRow("action", number)
+	for _, row := range rows {
 		table.AddRow(row.Key, row.Value)
 	}
 }
@@ -173,7 +173,7 @@ func listActions(ctx context.Context, command *cli.Command, arbiter *client.Clie
 		for index := range records {
 			record := &records[index]
 			table.AddRow()
-			addActionRows(table, &record.Governance, new(cluster.Domain.FindParametersAt(records, record.Sequence)))
+			addActionRows(table, record.Number, cluster.DescribeRecord(record))
 			table.AddRow("status", describeActionStatus(record, cluster.NowMs))
 		}
 	})

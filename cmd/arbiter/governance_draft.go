@@ -106,6 +106,9 @@ func newGovernanceDraftCommand() *cli.Command {
 			Name:  "compromised",
 			Usage: "with --revoke or --deployment: undo unresolved proofs, and add executors and vanguards at once",
 		},
+		&cli.BoolFlag{
+			Name: "revoke-only", Usage: "with --revoke: don't repeat the pending changes that the revocation cancels",
+		},
 		cliutil.NewTextFlag("signers", "comma-separated `ADDRESSES` of all future voters", &draft.signers),
 		&cli.StringSliceFlag{Name: "spent", Usage: "`HASH` of a withdrawal that another system has paid"},
 		&cli.BoolFlag{
@@ -128,9 +131,17 @@ func (d *actionDraft) buildAction(
 	command *cli.Command, arbiter *client.Client, cluster *governance.Cluster,
 ) (*protocol.Governance, error) {
 	if !command.Bool("deployment") {
-		return d.buildFromFlags(command, cluster)
+		action, err := d.buildFromFlags(command, cluster)
+		switch {
+		case err != nil:
+		case !command.Bool("revoke-only"):
+			cluster.KeepPendingChanges(action)
+		case action.Revoke == nil || action.Change != nil:
+			err = errors.New("--revoke-only requires --revoke, and excludes each flag that needs a change")
+		}
+		return action, err
 	}
-	excluded := []string{"revoke", "signers", "spent", "without-vanguards"}
+	excluded := []string{"revoke", "revoke-only", "signers", "spent", "without-vanguards"}
 	for _, flag := range d.parameterFlags {
 		excluded = append(excluded, flag.Names()[0])
 	}
@@ -156,10 +167,11 @@ func (d *actionDraft) buildFromFlags(command *cli.Command, cluster *governance.C
 	}
 	isUnset := func(flag parameterFlag) bool { return !command.IsSet(flag.Names()[0]) }
 	edits := slices.DeleteFunc(slices.Clone(d.parameterFlags), isUnset)
+	delayedEdits := edits
 	base := cluster.GetFutureParameters()
 	switch {
 	case command.IsSet("revoke"):
-		action.Revoke, edits = d.buildRevocation(command.Bool("compromised"), edits)
+		action.Revoke, delayedEdits = d.buildRevocation(command.Bool("compromised"), edits)
 		base = action.Revoke.ApplyTo(&base)
 	case command.Bool("compromised"):
 		return nil, errors.New("--compromised requires --revoke or --deployment")
@@ -167,7 +179,7 @@ func (d *actionDraft) buildFromFlags(command *cli.Command, cluster *governance.C
 	hasOtherParts := action.Revoke != nil || len(action.SignerSets)+len(action.SpentWithdrawals) > 0
 	if action.WithoutVanguards {
 		base.Vanguards = nil
-	} else if len(edits) == 0 && hasOtherParts {
+	} else if len(delayedEdits) == 0 && hasOtherParts {
 		return action, nil
 	}
 	edited := governance.NewParameters(&base)
@@ -261,14 +273,15 @@ func newDraftAction(
 		if err := cmp.Or(action.Validate(&domain.Genesis), rules.CheckAction(action)); err != nil {
 			return err
 		}
-		if err := governance.CreateFile(command.String("output"), domain, action); err != nil {
+		warnings := cluster.ListWarnings(action)
+		if err := governance.CreateFile(command.String("output"), domain, action, warnings...); err != nil {
 			return err
 		}
-		for _, warning := range governance.ListWarnings(action, &rules) {
+		for _, warning := range warnings {
 			fmt.Fprintln(command.Root().ErrWriter, "warning:", warning)
 		}
 		return cliutil.Print(command, action, func(table *cliutil.Table) {
-			addActionRows(table, action, &rules.Parameters)
+			addActionRows(table, action.Number, cluster.DescribeDraft(action))
 			table.AddRow("file", command.String("output"))
 			table.AddRow("signatures needed", rules.Parameters.GovernorThreshold)
 		})

@@ -102,6 +102,14 @@ func (c *Cluster) ListSigners() (signers []protocol.Address) {
 	return signers
 }
 
+// ListPausers returns the keys that have or will have the right to pause.
+func (c *Cluster) ListPausers() []protocol.Address {
+	current := c.Rules.Parameters
+	future := c.GetFutureParameters()
+	return protocol.AppendMissing(nil,
+		slices.Concat(current.Monitors, current.Guardians, future.Monitors, future.Guardians)...)
+}
+
 // PlanSignerSets returns the sets that lead from the current signers to target, one voter at a time. A voter leaves
 // before its successor joins, so that every majority in between is a majority of both the old and the new pins. The
 // versions exceed all that were ever approved, so L1 refuses a superseded set once it has one of these.

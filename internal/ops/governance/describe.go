@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
-	"slices"
 
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -33,9 +32,21 @@ func DescribeParameters(parameters *protocol.Parameters) (rows []Row) {
 }
 
 // DescribeAction returns what an action does. If current is set, a change lists only what differs from it.
-func DescribeAction(action *protocol.Governance, current *protocol.Parameters) (rows []Row) {
+func DescribeAction(action *protocol.Governance, current *protocol.Parameters) []Row {
+	rows := describeAction(action, current, nil)
+	if action.Revoke != nil {
+		rows = append(rows, Row{"cancel change", "each pending one that names a revoked key"})
+	}
+	return rows
+}
+
+func describeCancellation(number protocol.Uint64) Row {
+	return Row{"cancel change", fmt.Sprint(uint64(number))}
+}
+
+func describeAction(action *protocol.Governance, current, previous *protocol.Parameters) (rows []Row) {
 	if action.Cancel != 0 {
-		return []Row{{"cancel change", fmt.Sprint(uint64(action.Cancel))}}
+		return []Row{describeCancellation(action.Cancel)}
 	}
 	for _, set := range action.SignerSets {
 		rows = append(rows, Row{fmt.Sprintf("signers, version %d", set.Version), formatAddresses(set.Signers)})
@@ -50,7 +61,7 @@ func DescribeAction(action *protocol.Governance, current *protocol.Parameters) (
 		rows = append(rows, Row{"mark withdrawal as spent", hash.Hex()})
 	}
 	if action.Change != nil {
-		rows = append(rows, describeChange(action.Change, current)...)
+		rows = append(rows, describeChange(action.Change, current, previous)...)
 	}
 	if action.WithoutVanguards {
 		rows = append(rows, Row{"without_vanguards", "true"})
@@ -69,77 +80,61 @@ func describeRevocation(revocation *protocol.Revocation) []Row {
 	}
 }
 
-// describeChange returns the parameters that differ from current, or all of them if current is nil.
-func describeChange(changed, current *protocol.Parameters) (rows []Row) {
+// describeChange returns the parameters that differ from current or from previous, which are those that the change
+// replaces when it takes effect. It returns all of them if current is nil.
+func describeChange(changed, current, previous *protocol.Parameters) (rows []Row) {
 	if current == nil {
 		return DescribeParameters(changed)
 	}
-	before := DescribeParameters(current)
+	currentRows, previousRows := DescribeParameters(current), DescribeParameters(cmp.Or(previous, current))
 	for index, after := range DescribeParameters(changed) {
-		if after != before[index] {
-			rows = append(rows, Row{after.Key, before[index].Value + " -> " + after.Value})
+		if after != previousRows[index] {
+			rows = append(rows, Row{after.Key, previousRows[index].Value + " -> " + after.Value})
+		} else if after != currentRows[index] {
+			text := currentRows[index].Value + " -> " + after.Value + " (as in the previous pending change)"
+			rows = append(rows, Row{after.Key, text})
 		}
 	}
 	return rows
 }
 
-// ListWarnings returns the consequences of an action that its author may not expect.
-func ListWarnings(action *protocol.Governance, rules *protocol.Rules) (warnings []string) {
-	if action.Cancel != 0 {
-		return listCancellationWarnings(action.Cancel, rules.PendingChanges)
+// DescribeDraft returns what the next action does.
+func (c *Cluster) DescribeDraft(action *protocol.Governance) (rows []Row) {
+	var previous *protocol.Parameters
+	for _, change := range c.Rules.PendingChanges {
+		if !isCancelledBy(&change, action) {
+			previous = change.Change
+		} else if action.Revoke != nil {
+			rows = append(rows, describeCancellation(change.Number))
+		}
 	}
-	current := &rules.Parameters
-	result := current
-	if action.Revoke != nil {
-		result = new(action.Revoke.ApplyTo(current))
-		warnings = listRevocationWarnings(action.Revoke, current)
-	}
-	result = cmp.Or(action.Change, result)
-	switch {
-	case len(result.Vanguards) > 0 || !rules.RequiresEndorsement():
-	case action.WithoutVanguards || rules.RuleVersion < protocol.RuleVersion3:
-		warnings = append(warnings, "no vanguard remains, so a lone wrong claim will resolve after one window")
-	default:
-		warnings = append(warnings, "no vanguard remains, so each epoch needs a validity proof or the fallback window")
-	}
-	if len(result.Executors) == 0 {
-		warnings = append(warnings, "no executor remains, so no dispute can end until a change appoints one")
-	}
-	if result.Sequencer == (protocol.Address{}) {
-		warnings = append(warnings, "no sequencer remains, so no epoch can be sealed until a change appoints one")
-	}
-	if result.Bond.Cmp(current.Bond) > 0 {
-		warnings = append(warnings, fmt.Sprintf("every proposer and prover needs a balance of %s by then", result.Bond))
-	}
-	return warnings
+	return append(rows, describeAction(action, &c.Rules.Parameters, previous)...)
 }
 
-func listRevocationWarnings(revocation *protocol.Revocation, current *protocol.Parameters) (warnings []string) {
-	for _, key := range revocation.Keys {
-		switch {
-		case !current.HasAddress(key):
-			warnings = append(warnings, fmt.Sprintf("%s has no role now", key))
-		case key == current.Treasury:
-			warnings = append(warnings, fmt.Sprintf("%s stays the treasury until a change replaces it", key))
-		case key == current.Sequencer && !revocation.Compromised:
-			warnings = append(warnings, fmt.Sprintf("seals by %s stand; if it was stolen, add --compromised", key))
-		case slices.Contains(current.Executors, key) && !revocation.Compromised:
-			warnings = append(warnings, fmt.Sprintf("proofs by %s stand; if it was stolen, add --compromised", key))
+// DescribeRecord returns what an action of History has done or will do.
+func (c *Cluster) DescribeRecord(record *protocol.GovernanceRecord) []Row {
+	var previous *protocol.Parameters
+	for _, change := range c.Rules.PendingChanges {
+		if change.Number == record.Number {
+			return describeAction(&record.Governance, &c.Rules.Parameters, previous)
 		}
+		previous = change.Change
 	}
-	return warnings
+	if record.Effect != nil {
+		previous = c.findParametersBefore(record.Effect.ConfigVersion)
+	}
+	return describeAction(&record.Governance, new(c.Domain.FindParametersAt(c.History, record.Sequence)), previous)
 }
 
-func listCancellationWarnings(number protocol.Uint64, pending []protocol.GovernanceRecord) (warnings []string) {
-	for _, change := range pending {
-		if change.Number == number && len(change.SignerSets) > 0 {
-			warnings = append(warnings,
-				"this also withdraws the action's approval of signers, but not a set that the voters have signed")
-		}
-		if change.Number > number {
-			warnings = append(warnings,
-				fmt.Sprintf("the later change %d stays pending, and may repeat this one", change.Number))
+func (c *Cluster) findParametersBefore(configVersion protocol.Uint64) *protocol.Parameters {
+	latest := &protocol.GovernanceEffect{Parameters: c.Domain.GetInitialParameters()}
+	for index := range c.History {
+		record := &c.History[index]
+		for _, effect := range []*protocol.GovernanceEffect{record.RevocationEffect, record.Effect} {
+			if effect != nil && effect.ConfigVersion > latest.ConfigVersion && effect.ConfigVersion < configVersion {
+				latest = effect
+			}
 		}
 	}
-	return warnings
+	return &latest.Parameters
 }

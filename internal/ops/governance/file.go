@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -53,8 +54,9 @@ type signature struct {
 	Signature protocol.Signature `toml:"signature"`
 }
 
-// CreateFile writes an unsigned action. It never overwrites a file, which may hold signatures.
-func CreateFile(path string, domain *protocol.Domain, action *protocol.Governance) error {
+// CreateFile writes an unsigned action, with warnings as comments for the governors, who can't see the cluster's state.
+// It never overwrites a file, which may hold signatures.
+func CreateFile(path string, domain *protocol.Domain, action *protocol.Governance, warnings ...string) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w", path, fs.ErrExist)
 	}
@@ -70,7 +72,8 @@ func CreateFile(path string, domain *protocol.Domain, action *protocol.Governanc
 	if action.Change != nil {
 		content.Change = new(NewParameters(action.Change))
 	}
-	return config.Save(path, "Governance action. Read it, then run: arbiter governance sign FILE", content)
+	lines := append([]string{"Governance action. Read it, then run: arbiter governance sign FILE"}, warnings...)
+	return config.Save(path, strings.Join(lines, "\n# Warning: "), content)
 }
 
 // LoadFile returns the action in a file, after checking its content and its signatures.

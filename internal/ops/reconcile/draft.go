@@ -39,11 +39,10 @@ func (r *Reconciler) Draft(cluster *governance.Cluster, isCompromised bool) (*pr
 		revocation.Executors = governance.Subtract(changed.Executors, future.Executors)
 		revocation.Vanguards = governance.Subtract(changed.Vanguards, future.Vanguards)
 	}
-	// The revocation may cancel the pending changes, which the new one then replaces.
-	cancelsPending := action.Revoke != nil && len(cluster.Rules.PendingChanges) > 0
-	if revoked := revocation.ApplyTo(&future); changed.Hash() != revoked.Hash() || cancelsPending {
+	if revoked := revocation.ApplyTo(&future); changed.Hash() != revoked.Hash() {
 		action.Change = &changed
 	}
+	cluster.KeepPendingChanges(action)
 	if action.Change == nil && action.Revoke == nil && !action.IsCombined() {
 		return nil, ErrNothingToApprove
 	}

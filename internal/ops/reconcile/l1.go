@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"arbiter/internal/l1"
 	"arbiter/internal/ops/deployment"
@@ -40,11 +39,11 @@ func (r *Reconciler) compareL1(ctx context.Context, cluster *governance.Cluster,
 	}
 	// Only a PortalGuardian has pausers, and only once the portal respects the deployment's games.
 	if pausers != nil {
-		for _, address := range governance.Subtract(listPausers(cluster), pausers) {
+		for _, address := range governance.Subtract(cluster.ListPausers(), pausers) {
 			found.addf(SubjectPausers, "the monitor or guardian %s cannot pause the portal", address)
 		}
 	}
-	for _, address := range governance.Subtract(pausers, listPausers(cluster)) {
+	for _, address := range governance.Subtract(pausers, cluster.ListPausers()) {
 		found.addf(SubjectPausers, "%s can pause the portal, but is no monitor or guardian", address)
 	}
 	for _, account := range underfunded {
@@ -52,14 +51,6 @@ func (r *Reconciler) compareL1(ctx context.Context, cluster *governance.Cluster,
 			account.name, account.address, account.balance, account.minimum)
 	}
 	return nil
-}
-
-// listPausers returns the keys that have or will have the right to pause.
-func listPausers(cluster *governance.Cluster) []protocol.Address {
-	current := cluster.Rules.Parameters
-	future := cluster.GetFutureParameters()
-	return protocol.AppendMissing(nil,
-		slices.Concat(current.Monitors, current.Guardians, future.Monitors, future.Guardians)...)
 }
 
 func (r *Reconciler) listGasAccounts(cluster *governance.Cluster) (accounts []gasAccount) {
@@ -119,10 +110,10 @@ type planFunc func(ctx context.Context, block *big.Int) ([]plannedCall, error)
 // planPausers returns nothing if the portal's guardian is not the contract that has pausers.
 func (a *application) planPausers(ctx context.Context, block *big.Int) ([]plannedCall, error) {
 	pausers, err := a.Contracts.AtBlock(block).GetPausers(ctx)
-	if err != nil || pausers == nil || protocol.AreSignersEqual(pausers, listPausers(a.cluster)) {
+	if err != nil || pausers == nil || protocol.AreSignersEqual(pausers, a.cluster.ListPausers()) {
 		return nil, err
 	}
-	call, err := a.Contracts.NewSetPausersCall(ctx, listPausers(a.cluster))
+	call, err := a.Contracts.NewSetPausersCall(ctx, a.cluster.ListPausers())
 	if err != nil {
 		return nil, err
 	}
