@@ -197,7 +197,7 @@ groups:
   - name: arbiter-rollup-and-bridge
     rules:
       - alert: ArbiterNoSequencer
-        expr: sum(arbiter_rollup_sequencer) == 0
+        expr: absent(arbiter_rollup_sequencer == 1) and on () (arbiter_rollup_sequencer or up{job="arbiter-rollup"})
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -458,6 +458,20 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'arbiter_rollup_sequencer{job="arbiter-rollup", instance="a"}', values: 1x9 stale}
+      - {series: 'up{job="arbiter-rollup", instance="a"}', values: 1x9 0x9 stale}
+    alert_rule_test:
+      - {alertname: ArbiterNoSequencer, eval_time: 4m}
+      - alertname: ArbiterNoSequencer
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No rollup node is the sequencer, so the chain has stopped."}
+      # A deployment on an OP Stack chain has no such job.
+      - {alertname: ArbiterNoSequencer, eval_time: 14m}
+
+  - interval: 30s
+    input_series:
       - {series: 'arbiter_rollup_sequencer{instance="a"}', values: 1x9 0x80}
       - {series: 'arbiter_rollup_sequencer{instance="b"}', values: 0x90}
       - {series: 'arbiter_rollup_voting{instance="a"}', values: 1x9 0x80}

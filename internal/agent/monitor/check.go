@@ -64,13 +64,20 @@ type alert struct {
 	updateTime atomic.Pointer[time.Time]
 }
 
-func (m *monitor) newAlert(name string) *alert { return &alert{monitor: m, name: name} }
+// newAlert reports an alert that fired before the restart until setProblem is called. That alone causes no action.
+func (m *monitor) newAlert(name string) *alert {
+	if m.savedAlerts.isFiring(name) {
+		m.alerts.WithLabelValues(name).Set(1)
+	}
+	return &alert{monitor: m, name: name}
+}
 
 // setProblem fires the alert, or ends it if problem is empty.
 func (a *alert) setProblem(problem string) {
 	isFiring := problem != ""
 	a.updateTime.Store(new(time.Now()))
 	wasFiring := a.isFiring.Swap(isFiring)
+	a.monitor.savedAlerts.setFiring(a.name, isFiring)
 	value := 0.0
 	if isFiring {
 		value = 1

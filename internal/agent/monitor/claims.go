@@ -36,6 +36,9 @@ func newClaimCheck(m *monitor) *claimCheck {
 		Name: "arbiter_monitor_wrong_claim_time_left_seconds",
 		Help: "Arbiter time until a wrong claim without a correct sibling resolves. Absent if there is none.",
 	}, nil)
+	if m.savedAlerts.isFiring(AlertUnopposedWrongClaim) {
+		timeLeft.With(nil).Set(0) // The only bound that is known before the first check.
+	}
 	return &claimCheck{Agent: m.Agent, timeLeft: timeLeft}
 }
 

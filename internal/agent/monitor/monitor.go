@@ -5,6 +5,7 @@ package monitor
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,13 +44,14 @@ type monitor struct {
 	settings Config
 	metrics  promauto.Factory
 	// signer is nil if the monitor has no key.
-	signer *protocol.Signer
-	alerts *prometheus.GaugeVec
-	checks []*check
+	signer      *protocol.Signer
+	alerts      *prometheus.GaugeVec
+	savedAlerts savedAlerts
+	checks      []*check
 	// portal is nil if the deployment has no L1 portal.
 	portal *l1.Pauser
-	// tasks start once a majority of the replicas has answered, and portalTasks at once.
-	tasks, portalTasks []func(context.Context) error
+	// tasks start once a majority of the replicas has answered, and the others at once.
+	tasks, portalTasks, outageTasks []func(context.Context) error
 }
 
 // Run runs a monitor until ctx ends.
@@ -82,7 +84,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) (err er
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, task := range m.portalTasks {
+	for _, task := range slices.Concat(m.portalTasks, m.outageTasks) {
 		group.Go(func() error { return task(ctx) })
 	}
 	group.Go(func() error {
@@ -98,6 +100,7 @@ func (m *monitor) addChecks(historyRollup *opstack.Client) error {
 	m.alerts = m.metrics.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "arbiter_monitor_alert", Help: "1 while the alert fires. Absent until its state is known.",
 	}, []string{"alert"})
+	m.loadSavedAlerts()
 	wrongRoots, rootsError := m.addRootChecks(historyRollup)
 	stalls, stallError := newStallCheck(m)
 	if err := errors.Join(rootsError, stallError); err != nil {
@@ -113,7 +116,8 @@ func (m *monitor) addChecks(historyRollup *opstack.Client) error {
 	m.addAlertCheck(AlertAwaitingEndorsement, m.findMissingEndorsement)
 	m.addAlertCheck(AlertEpochStalled, stalls.findProblem)
 	m.addAlertCheck(AlertLedgerImbalance, m.newLedgerCheck())
-	m.addAlertCheck(AlertReplicasDisagree, newReplicaCheck(m).findProblem)
+	checkReplicas := m.newAlert(AlertReplicasDisagree).newStep(newReplicaCheck(m).findProblem)
+	m.outageTasks = append(m.outageTasks, m.newCheck(AlertReplicasDisagree, checkReplicas).run, m.keepAlertsSaved)
 	m.addAlertCheck(AlertParameterChangePending, m.findPendingChange)
 	m.addAlertCheck(AlertVanguardUnderfunded, m.findUnderfundedVanguard)
 	bridgePaused := m.addAlertCheck(AlertBridgePaused, m.findPausedBridge)

@@ -1,0 +1,34 @@
+package monitor
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/agent/agenttest"
+)
+
+func TestRestartWithoutAMajorityClearsNoAlert(t *testing.T) {
+	f := startMonitor(t, agenttest.NewEnvironment(t, time.Hour))
+	f.RequireAccepted(f.SignSeal(1), f.SignProposal(f.BondIdentity(), f.GenerateFaultyChild(f.Claims[0]), 0))
+	f.waitForAlerts(AlertUnopposedWrongClaim)
+
+	unavailable := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer unavailable.Close()
+	f.settings.ArbiterURLs = []string{unavailable.URL}
+	f.restartMonitor()
+	f.WaitUntil(func() bool { return len(f.readGauges("arbiter_monitor_replica_ready")) == 1 })
+	require.Equal(t, map[string]float64{unavailable.URL: 0}, f.readGauges("arbiter_monitor_replica_ready"))
+	require.EqualValues(t, 1, f.readGauges("arbiter_monitor_alert")[AlertUnopposedWrongClaim])
+	require.Len(t, f.readGauges("arbiter_monitor_wrong_claim_time_left_seconds"), 1)
+
+	f.RequireAccepted(f.SignProposal(f.BondIdentity(), f.Claims[1], 0))
+	f.settings.ArbiterURLs = f.Config.ArbiterURLs
+	f.restartMonitor()
+	f.waitForAlerts()
+}
