@@ -5,9 +5,10 @@ listed proof.
 
 **Cause.** The check for padding takes any short substring of the parent for an embedded node.
 
-**Fix.** The bridge submits only the nodes on the withdrawal's path.
+**Fix.** The bridge submits only the nodes on the withdrawal's path. That left a stolen bridge or guardian key able to list
+padding, so the replicas now also serve only those nodes. The list's hash chain excludes proofs, so no rule changes, and earlier
+releases are covered too. A rejection in rule version 4 would have refused the proofs that a guardian adds after a restore.
 
-**Test.** `TestListedProofHasNoPaddingOfTheClaim`.
+**Tests.** `TestListedProofHasNoPaddingOfTheClaim` and `TestListedProofHasNoPadding`, which each fail without their half.
 
-**Cost and limits.** The state machine's check needs a rule version to change, so a stolen bridge or guardian key can still
-list padding. The manual tells payers to ignore nodes off the path.
+**Cost.** A page of releases hashes its proofs once, at most about 256 KiB.

@@ -29,13 +29,8 @@ func (f *follower) releaseWithdrawal(ctx context.Context, claim WithdrawalClaim,
 	if err := f.checkClaim(ctx, claim, hold); err != nil {
 		return Release{}, err
 	}
-	// The arbiter accepts some padding, which a payer with the OP Stack's verifier refuses.
-	nodes := claim.ListPortalNodes(claim.Withdrawal.Hash())
-	claim.WithdrawalProof = nil
-	for _, node := range nodes {
-		claim.WithdrawalProof = append(claim.WithdrawalProof, node)
-	}
 	release := claim.toRelease()
+	opstack.NormalizeProof(&release) // The replicas store a proof as it is submitted.
 	// Concurrent claims of one withdrawal share a submission, so they can't exhaust the bridge's reserved capacity.
 	isFirst := false
 	result, err, _ := f.claims.Do(release.WithdrawalHash.Hex(), func() (any, error) {

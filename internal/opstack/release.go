@@ -21,6 +21,16 @@ func NewRelease(epoch protocol.Uint64, withdrawal Withdrawal, proof Proof) proto
 	}
 }
 
+// NormalizeProof gives a verified release exactly the proof nodes that the OP Stack's verifier accepts. VerifyRelease
+// also accepts some padding, and the omission of embedded nodes.
+func NormalizeProof(release *protocol.Release) {
+	proof := Proof{OutputRootProof: release.Proof.OutputRootProof, WithdrawalProof: release.Proof.WithdrawalProof}
+	release.Proof.WithdrawalProof = nil
+	for _, node := range proof.ListPortalNodes(release.WithdrawalHash) {
+		release.Proof.WithdrawalProof = append(release.Proof.WithdrawalProof, node)
+	}
+}
+
 // VerifyRelease returns an invalid_proof error unless outputRoot contains a withdrawal with the release's hash, target
 // and value. The state machine applies it, so what it accepts can change only with the rule version.
 func VerifyRelease(outputRoot protocol.Hash, release *protocol.Release) error {

@@ -1,7 +1,6 @@
 package tournament
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,17 +39,6 @@ func TestLargeRemovalIsIndependentOfARestartBelowVersion4(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, h.store.digest != h.restartedStore.digest,
 		"a restarted replica writes another state when it removes more than MaxTargets children")
-}
-
-// Known issue payers-3.
-func TestReleaseWithAnEmptyProofNodeIsRejected(t *testing.T) {
-	h := newVersion2Harness(t, protocoltest.WithLatestRules)
-	releases := h.resolveWithdrawals(20)
-	h.requireAccepted(h.makeReleaseFrom("bridge", releases[1]))
-	padded := releases[0]
-	padded.Proof.WithdrawalProof = append(slices.Clone(padded.Proof.WithdrawalProof), []byte{})
-	err := h.submitCommand(h.makeReleaseFrom("bridge", padded)).Err
-	knownissue.ExpectFailure(t, err == nil, "the state machine lists a release whose proof has padding")
 }
 
 // Known issue KJ23.

@@ -3,6 +3,7 @@ package tournament
 import (
 	"bytes"
 
+	"arbiter/internal/opstack"
 	"arbiter/internal/wire/codec"
 	"arbiter/protocol"
 )
@@ -62,6 +63,7 @@ func (a Archive) attachProof(release *protocol.ReleaseRecord) int {
 	if data != nil {
 		release.Proof = new(protocol.ReleaseProof)
 		decodeRecord(bytes.Clone(data), (*protocol.ReleaseProof).VisitFields, release.Proof)
+		opstack.NormalizeProof(&release.Release)
 	}
 	return len(data)
 }
