@@ -53,7 +53,7 @@ func TestBondedAgentConnectsAndSettlesWhilePublicHandshakesWait(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	defer certificateSource.Close()
 	trust := certificateSource.Client().Transport.(*http.Transport).TLSClientConfig
-	url := nodetest.ServeAPI(t, api.Options{
+	url := nodetest.ServeMeteredAPI(t, api.Options{
 		Replica: chain.Replica, TLS: certificateSource.TLS, BandwidthMbps: 1, Registerer: registry,
 	})
 	var flood sync.WaitGroup

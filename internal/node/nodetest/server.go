@@ -70,7 +70,16 @@ func OpenClient(t testing.TB, options client.Options) *client.Client {
 // ServeAPI serves the public API on a new loopback port until the test ends, and returns its URL.
 func ServeAPI(t testing.TB, options api.Options) string {
 	t.Helper()
-	listener := listenOnLoopback(t)
+	return serveListener(t, listenOnLoopback(t), options)
+}
+
+// ServeMeteredAPI is like ServeAPI, but the bandwidth limit applies, from which loopback clients are exempt.
+func ServeMeteredAPI(t testing.TB, options api.Options) string {
+	t.Helper()
+	return serveListener(t, remoteListener{listenOnLoopback(t)}, options)
+}
+
+func serveListener(t testing.TB, listener net.Listener, options api.Options) string {
 	options.Logger = newLogger(t)
 	fairListener := connlimit.NewFairListener(listener)
 	runUntilCleanup(t, func(ctx context.Context) error { return api.Serve(ctx, fairListener, options) })

@@ -124,11 +124,11 @@ func TestClientsThatDoNotReadAreEvicted(t *testing.T) {
 		f.sendWithoutReading(t, "["+strings.Repeat(call+",", 999)+call+"]")
 	}
 	f.waitForCalls(t, clientCount)
+	// A sample can fall between a reservation and its eviction. Before writeStallTimeout, only eviction frees memory.
 	require.Eventually(t, func() bool {
 		connectionCount, memory := f.getUsage()
-		assert.LessOrEqual(t, memory, maxMemory)
-		return connectionCount <= 3
-	}, time.Minute, time.Millisecond)
+		return connectionCount <= 3 && memory <= maxMemory
+	}, writeStallTimeout*2/3, time.Millisecond)
 	require.Less(t, f.api.callCount.Load(), int64(1000), "a batch runs only as fast as its client reads")
 	_, actual := f.postBody(t, "/", formatCall("repeat", "2"))
 	require.Contains(t, actual, `"xx"`)
