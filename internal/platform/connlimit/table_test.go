@@ -34,3 +34,21 @@ func TestSmallAndExemptRequestsDoNotWaitForAnEvictionScan(t *testing.T) {
 	require.Equal(t, limitBytes/20, small.AddHeldBytes(limitBytes/20))
 	require.Zero(t, exempt.AddHeldBytes(limitBytes))
 }
+
+type idleOwner struct{}
+
+func (idleOwner) Evict() {}
+
+func (idleOwner) GetProtection() Protection { return Protection{} }
+
+func TestEachReservationEndsWithinTheMemoryLimit(t *testing.T) {
+	const limitBytes = 3 << 20
+	table := NewTable(Options{MaxConnections: 100, MaxHeldBytes: limitBytes})
+	for range 16 {
+		entry := table.NewEntry(netip.Prefix{}, idleOwner{})
+		entry.Insert()
+		entry.AddHeldBytes(1_000_000)
+		require.LessOrEqual(t, table.GetHeldBytes(), limitBytes)
+		require.Positive(t, table.CountEntries())
+	}
+}
