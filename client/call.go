@@ -61,7 +61,9 @@ func callMethod[T any](
 		}
 	}
 	call := operation[T]{selector: c.selector, pool: links, startAttempt: startAttempt}
-	return call.run(ctx)
+	result, err := call.run(ctx)
+	c.raiseEpoch(&c.reportedEpoch, findResolvedEpoch(&result))
+	return result, err
 }
 
 func query[T any](ctx context.Context, c *Client, method string, params ...any) (T, error) {

@@ -32,17 +32,22 @@ var (
 	ErrGenesisMismatch = errors.New("genesis hash mismatch")
 	// ErrInvalidResponse means that a result cannot be decoded or does not answer the request.
 	ErrInvalidResponse = errors.New("invalid response")
+	// ErrSignersNotPinned means that a root cannot be verified, because Options.Signers is empty.
+	ErrSignersNotPinned = errors.New("no signers are pinned, so no root can be verified")
 )
 
-// Options configures a Client. Only Endpoints is required.
+// Options configures a Client. Endpoints is required, and a client that reads roots also needs Signers.
 type Options struct {
 	// Endpoints are the replicas' URLs (http, https, ws or wss). The client starts with the first, and uses one
 	// until it fails or is slow.
 	Endpoints []string
 	// GenesisHash pins the deployment. If it is zero, the first replica that answers determines it.
 	GenesisHash protocol.Hash
-	// Signers pins the replicas' certificate addresses. If it is empty, the replicas' own list is trusted.
+	// Signers pins the replicas' certificate addresses. If it is empty, roots fail with ErrSignersNotPinned.
 	Signers []protocol.Address
+	// TrustReportedSigners replaces an empty Signers with the list that a replica reports. That replica can then forge
+	// any root.
+	TrustReportedSigners bool
 	// SkipCertificateVerification returns roots unverified, for a caller that verifies them itself.
 	SkipCertificateVerification bool
 	// Identity authenticates each connection. A bonded identity, and one with a role in the parameters, gets priority.
@@ -65,8 +70,11 @@ type Client struct {
 	// pagePool equals mainPool in a client without an identity.
 	mainPool, pagePool *pool
 	selector           *selector
-	// seenEpoch is the highest resolved epoch that the client has returned.
+	// seenEpoch is the highest epoch whose certified root the client has returned.
 	seenEpoch atomic.Uint64
+	// reportedEpoch is the highest epoch that any other result has shown as resolved. It is one replica's word, so it
+	// only makes a read linearizable, and never invalidates a response.
+	reportedEpoch atomic.Uint64
 	// unanswered holds the signatures of the submissions that got outcome_unknown. A SingleAttempt client has none.
 	unanswered *lru.Cache[protocol.Signature, struct{}]
 }

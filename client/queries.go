@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"arbiter/protocol"
 )
@@ -31,7 +32,25 @@ func (c *Client) GetLedger(ctx context.Context) (protocol.Ledger, error) {
 
 // GetEpoch returns the state of an epoch.
 func (c *Client) GetEpoch(ctx context.Context, epoch protocol.Uint64) (protocol.Epoch, error) {
-	return query[protocol.Epoch](ctx, c, "arbiter_getEpoch", epoch)
+	return callMethod(ctx, c, func(data []byte) (protocol.Epoch, error) {
+		return c.decodeEpoch(data, epoch)
+	}, "arbiter_getEpoch", epoch)
+}
+
+// decodeEpoch checks that a result describes the expected epoch, and has a root exactly if it is resolved.
+func (c *Client) decodeEpoch(data []byte, expected protocol.Uint64) (protocol.Epoch, error) {
+	epoch, err := decodeValue[protocol.Epoch](data)
+	isResolved := epoch.State == protocol.EpochResolved
+	switch {
+	case err != nil:
+	case epoch.Epoch != expected:
+		err = fmt.Errorf("%w: result has epoch %d, expected %d", ErrInvalidResponse, epoch.Epoch, expected)
+	case isResolved != (epoch.Root != nil),
+		isResolved && epoch.L2BlockNumber != c.domain.Load().EpochEndBlock(expected):
+		err = fmt.Errorf("%w: the root or l2BlockNumber of epoch %d contradicts its state %q",
+			ErrInvalidResponse, expected, epoch.State)
+	}
+	return epoch, err
 }
 
 // GetEpochs returns consecutive epochs up to the last sealed one. The cursor is an epoch.
@@ -43,7 +62,9 @@ func (c *Client) GetEpochs(
 
 // GetRootForBlock returns the epoch that covers an L2 block. Its root has no certificate.
 func (c *Client) GetRootForBlock(ctx context.Context, block protocol.Uint64) (protocol.Epoch, error) {
-	return query[protocol.Epoch](ctx, c, "arbiter_getRootForBlock", block)
+	return callMethod(ctx, c, func(data []byte) (protocol.Epoch, error) {
+		return c.decodeEpoch(data, c.domain.Load().EpochOfBlock(block))
+	}, "arbiter_getRootForBlock", block)
 }
 
 // GetClaim returns a claim, or nil if it is unknown.

@@ -67,10 +67,10 @@ func (c *Client) GetLatestRoot(ctx context.Context) (protocol.Root, error) {
 }
 
 // GetRecentRoot is GetLatestRoot without the round trip to a majority. The root can be slightly stale,
-// but is never older than one that this client has returned.
+// but is never older than an epoch that a result of this client has shown as resolved.
 func (c *Client) GetRecentRoot(ctx context.Context) (protocol.Root, error) {
 	seenEpoch := c.getSeenEpoch()
-	return c.getLatestRoot(ctx, seenEpoch, "latest", seenEpoch)
+	return c.getLatestRoot(ctx, seenEpoch, "latest", max(seenEpoch, protocol.Uint64(c.reportedEpoch.Load())))
 }
 
 func (c *Client) getLatestRoot(ctx context.Context, seenEpoch protocol.Uint64, params ...any) (protocol.Root, error) {
@@ -135,7 +135,7 @@ func (c *Client) decodeRoot(data []byte) (protocol.Root, error) {
 		root = decoded
 		c.verifiedRoots.addRoot(data, root)
 	}
-	c.recordSeenEpoch(root.Epoch)
+	c.raiseEpoch(&c.seenEpoch, root.Epoch)
 	root.Signatures = slices.Clone(root.Signatures)
 	return root, nil
 }
@@ -146,15 +146,10 @@ func (d *deployment) verifyCertificate(root protocol.Root) error {
 	}
 	signers := d.options.Signers
 	if len(signers) == 0 {
+		if !d.options.TrustReportedSigners {
+			return ErrSignersNotPinned
+		}
 		signers = *d.reportedSigners.Load()
 	}
 	return d.domain.Load().VerifyCertificate(root, signers)
-}
-
-func (c *Client) getSeenEpoch() protocol.Uint64 { return protocol.Uint64(c.seenEpoch.Load()) }
-
-func (c *Client) recordSeenEpoch(epoch protocol.Uint64) {
-	for seen := c.getSeenEpoch(); seen < epoch && !c.selector.isSingleAttempt; seen = c.getSeenEpoch() {
-		c.seenEpoch.CompareAndSwap(uint64(seen), uint64(epoch))
-	}
 }

@@ -53,7 +53,10 @@ func (c *Client) StreamEvents(
 		events := stream[protocol.Event]{
 			client: c, topic: protocol.TopicEvents, cursor: max(from, 1), decode: decodeEventUpdate,
 		}
-		err := events.run(ctx, func(update eventUpdate) bool { return yield(update, nil) })
+		err := events.run(ctx, func(update eventUpdate) bool {
+			c.raiseEpoch(&c.reportedEpoch, findInItems(update.Items))
+			return yield(update, nil)
+		})
 		if err != nil {
 			yield(eventUpdate{}, err)
 		}

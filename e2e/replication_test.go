@@ -94,7 +94,9 @@ func TestKillingAllReplicasKeepsEveryAcknowledgedSubmission(t *testing.T) {
 // for a dial that a replica's exit left unanswered, and calls share a dial.
 func (h *harness) requireStoredOnEachReplica(t *testing.T, expected []protocol.Result) {
 	urls := h.GetNetwork().ArbiterURLs
-	reader, err := h.GetEndpoints().NewClient(client.Options{GenesisHash: h.Domain.GenesisHash, Identity: h.Custodian})
+	reader, err := h.GetEndpoints().NewClient(client.Options{
+		GenesisHash: h.Domain.GenesisHash, Signers: h.GetNetwork().Signers, Identity: h.Custodian,
+	})
 	require.NoError(t, err)
 	defer reader.Close()
 	for index := range urls {

@@ -203,8 +203,10 @@ func TestNodeOpensReleasedDataDirectories(t *testing.T) {
 		require.NoError(t, process.WaitUntilReady(newHangContext(t)))
 
 		var report audit.Report
-		require.Contains(t, runFailingArbiter(t, "audit", "--rpc-url", process.GetRPCURL()), "--rollup-url")
-		output := runArbiter(t, "audit", "--no-rollup", "--json", "--rpc-url", process.GetRPCURL())
+		require.Contains(t, runFailingArbiter(t, "audit", "--no-rollup", "--rpc-url", process.GetRPCURL()), "pinned")
+		unpinned := []string{"audit", "--trust-reported-signers", "--rpc-url", process.GetRPCURL()}
+		require.Contains(t, runFailingArbiter(t, unpinned...), "--rollup-url")
+		output := runArbiter(t, append(unpinned, "--no-rollup", "--json")...)
 		require.NoError(t, json.Unmarshal([]byte(output), &report))
 		require.EqualValues(t, 2, report.Summary.ResolvedEpoch)
 	}

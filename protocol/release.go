@@ -128,6 +128,9 @@ func (r *Release) checkShape(*Genesis) error {
 	if r.Imported {
 		return Errorf(ReasonMalformed, "an imported release must not have a proof")
 	}
+	if declared := r.Proof.Withdrawal.DeclaredHash; declared != (Hash{}) && declared != r.WithdrawalHash {
+		return Errorf(ReasonMalformed, "the proof has withdrawalHash %s, expected %s", declared, r.WithdrawalHash)
+	}
 	return r.Proof.checkShape()
 }
 

@@ -22,6 +22,8 @@ type Withdrawal struct {
 	Value    Amount        `json:"value"`
 	GasLimit hexutil.U256  `json:"gasLimit"`
 	Data     hexutil.Bytes `json:"data"`
+	// DeclaredHash is the optional field that viem adds. It is neither signed nor stored.
+	DeclaredHash Hash `json:"withdrawalHash,omitzero"`
 }
 
 // OutputRootProof is the preimage of an output root. The only defined Version is zero.

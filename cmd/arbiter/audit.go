@@ -23,6 +23,7 @@ func newAuditCommand() *cli.Command {
 	flags := cliutil.NewClientFlags(
 		newRollupURLFlag(),
 		newL1URLFlag(),
+		cliutil.NewTrustFlag(),
 		&cli.BoolFlag{
 			Name: "no-rollup", Usage: "report the roots as unverified instead of comparing them with the rollup",
 		},
@@ -35,6 +36,7 @@ func newAuditCommand() *cli.Command {
 			"Only --network pins the genesis and the signers. If it is the directory of init, the audit also lists\n" +
 			"the differences between those files, the cluster and L1: signers, roles, certificates, pausers and gas.",
 		Flags:  setDefaultTimeout(flags, 10*time.Minute),
+		Before: cliutil.RequireSigners,
 		Action: cliutil.WithClient(printAudit),
 	}
 }

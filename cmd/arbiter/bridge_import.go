@@ -90,6 +90,10 @@ func importReleases(ctx context.Context, command *cli.Command, arbiter *client.C
 
 func openPreviousDeployment(path string) (*client.Client, config.Network, error) {
 	network, err := config.LoadNetwork(path)
+	if err == nil { // A release that the import omits can be paid again.
+		err = errors.Join(config.CheckRequired("signers", len(network.Signers)),
+			config.CheckProtectedURLs("arbiter_urls", network.ArbiterURLs...))
+	}
 	if err != nil {
 		return nil, network, err
 	}

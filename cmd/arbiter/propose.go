@@ -162,6 +162,9 @@ func checkParentCertified(ctx context.Context, arbiter *client.Client, parent *p
 	if err == nil && certified != nil && certified.Root == parent.Root {
 		return nil
 	}
+	if errors.Is(err, client.ErrSignersNotPinned) {
+		return fmt.Errorf("the rollup node has pruned epoch %d, and %w: give --network", parent.Epoch, err)
+	}
 	return fmt.Errorf("the rollup node has pruned epoch %d, and no certificate confirms the parent claim's root %s",
 		parent.Epoch, parent.Root)
 }

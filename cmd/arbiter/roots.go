@@ -35,7 +35,9 @@ func newRootsCommand() *cli.Command {
 				Usage:       "show when the L2 block with this `NUMBER` is final",
 				HideDefault: true,
 			},
+			cliutil.NewTrustFlag(),
 		),
+		Before: cliutil.RequireSigners,
 		Action: func(ctx context.Context, command *cli.Command) error {
 			action := listRoots
 			switch {
@@ -56,9 +58,13 @@ func listRoots(ctx context.Context, command *cli.Command, arbiter *client.Client
 	if err != nil {
 		return err
 	}
-	page, err := arbiter.GetRoots(ctx, from, command.Int("limit"))
-	if err != nil {
-		return err
+	page := protocol.Page[protocol.Root]{Items: []protocol.Root{}, Next: &from}
+	for limit := command.Int("limit"); page.Next != nil && len(page.Items) < limit; {
+		part, err := arbiter.GetRoots(ctx, from+protocol.Uint64(len(page.Items)), limit-len(page.Items))
+		if err != nil {
+			return err
+		}
+		page = protocol.Page[protocol.Root]{Items: append(page.Items, part.Items...), Next: part.Next}
 	}
 	return printPage(command, page, "from", []any{"EPOCH", "L2 BLOCK", "ROOT"}, func(root protocol.Root) []any {
 		return []any{root.Epoch, root.L2BlockNumber, root.Root}
@@ -114,7 +120,7 @@ func showEpochOfBlock(ctx context.Context, command *cli.Command, arbiter *client
 		return err
 	}
 	epoch, err := arbiter.GetRootForBlock(ctx, protocol.Uint64(command.Uint64("block")))
-	if err == nil && epoch.Root != nil {
+	if err == nil && epoch.State == protocol.EpochResolved {
 		err = checkCertified(ctx, arbiter, epoch)
 	}
 	if err != nil {

@@ -57,6 +57,7 @@ func New(c Config, identity *protocol.Signer, runtime *service.Runtime) (*Agent,
 	}
 	a.Arbiter, err = c.NewClient(client.Options{
 		GenesisHash: domain.GenesisHash, Identity: identity, GetHedgeDelay: a.getHedgeDelay,
+		TrustReportedSigners: true, // The configuration of an agent has no signers.
 	})
 	if err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ func (c *Config) Validate() error {
 	return cmp.Or(
 		config.CheckRequired("genesis", c.Genesis),
 		config.CheckRequired("data_dir", c.DataDir),
-		c.Endpoints.Validate(),
+		config.CheckProtectedURLs("arbiter_urls", c.ArbiterURLs...), // Payouts and pauses have no certificate.
 		checkSigners(c.Signers),
 		config.CheckAddress("rpc_listen", c.RPCListen),
 		config.CheckRange("hold", c.Hold, 0, config.Duration(protocol.MaxWindow)),

@@ -12,6 +12,7 @@ import (
 
 // NewRelease returns the release of a withdrawal that proof shows to be in the root of epoch.
 func NewRelease(epoch protocol.Uint64, withdrawal Withdrawal, proof Proof) protocol.Release {
+	withdrawal.DeclaredHash = protocol.Hash{} // The release must equal the one that the arbiter lists.
 	return protocol.Release{
 		WithdrawalHash: withdrawal.Hash(), Epoch: epoch, Target: withdrawal.Target, Value: withdrawal.Value,
 		Proof: &protocol.ReleaseProof{

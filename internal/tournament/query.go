@@ -132,12 +132,22 @@ func (m *Machine) GetTournament(parentID protocol.Hash) *protocol.Tournament {
 	return nil
 }
 
+// getResolvedSequence reads the stored record, because m.resolved has no sequence after Open.
+func (m *Machine) getResolvedSequence() protocol.Uint64 {
+	if record := m.findClaimRecord(m.resolved.id); record != nil {
+		return record.sequence
+	}
+	return 0
+}
+
 // GetTournaments returns the tournaments that have a claim, oldest parent first.
+// The cursor is the parent's sequence, also after the parent has resolved.
 // A page can be short or empty and still have a next page.
 func (m *Machine) GetTournaments(from protocol.Uint64, limit int) protocol.Page[protocol.Tournament] {
 	candidates := m.pending.getEntriesFrom(from)
 	page := collectPage(func(yield func(protocol.Uint64, protocol.Tournament) bool) {
-		if from == 0 && m.resolved.getChildren().count > 0 && !yield(0, m.describeTournament(m.resolved)) {
+		cursor := m.getResolvedSequence()
+		if from <= cursor && m.resolved.getChildren().count > 0 && !yield(cursor, m.describeTournament(m.resolved)) {
 			return
 		}
 		for _, parent := range candidates[:min(len(candidates), maxScannedClaims)] {

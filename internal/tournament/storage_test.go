@@ -181,3 +181,21 @@ func TestCheckFormatRefusesOtherGenesisAndVersion(t *testing.T) {
 	h.store.Set(tableHeader.makeKey(), encodeNumber(protocol.LatestRuleVersion+1))
 	require.Error(t, h.CheckFormat())
 }
+
+func TestTournamentKeepsItsCursorWhenItsParentResolves(t *testing.T) {
+	h := newHarness(t, newTestDomain(t, 1, 10))
+	h.sealAndBond("a")
+	h.requireAccepted(h.makeSeal(h.Summary().SealedEpoch + 1))
+	first := h.makeCorrect(h.genesis)
+	result := h.requireAccepted(h.makeProposal("a", first))
+	h.advanceTo(uint64(result.DeadlineMs) - 1)
+	h.requireAccepted(h.makeProposal("a", h.makeCorrect(first)))
+	cursor := *h.GetTournaments(0, 1).Next
+	expected := h.GetTournaments(cursor, 1)
+	h.advanceTo(uint64(result.DeadlineMs))
+	require.Equal(t, protocol.StatusResolved, h.getStatus(first))
+	for _, machine := range []*Machine{h.Machine, Open(h.Machine.domain, h.Machine.store)} {
+		require.Equal(t, expected, machine.GetTournaments(cursor, 1))
+		require.Empty(t, machine.GetTournaments(cursor+1, 1).Items)
+	}
+}

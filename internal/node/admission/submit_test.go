@@ -111,6 +111,19 @@ func TestLaggingReplicaAcceptsValidChain(t *testing.T) {
 	})
 }
 
+func TestChainFollowsDeferredProposal(t *testing.T) {
+	runHarness(t, func(t *testing.T, h *harness) {
+		proposer := h.bondIdentity()
+		h.replica.lagging = h.newCommands(h.signSealsAfterFirst(19)...)
+		var outcomes tally
+		outcomes.submitAll(h.openSession(), h.signChain(proposer, 23)...)
+		entryCount := h.commitAll()
+		require.Equal(t, counts{"accepted": 20, protocol.ReasonEpochNotSealed: 1, protocol.ReasonInvalidParent: 2},
+			outcomes.counts)
+		require.Equal(t, 2, entryCount)
+	})
+}
+
 func TestRejectionWithoutQuorumIsNotFinal(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		h.replica.barrierErr = protocol.Errorf(protocol.ReasonNoQuorum, "partitioned")

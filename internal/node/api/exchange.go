@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"arbiter/internal/node/admission"
 	"arbiter/internal/node/admission/cost"
 	"arbiter/internal/wire/jsonrpc"
@@ -178,8 +180,11 @@ func (e *exchange) startCalls(data []byte) error {
 
 // start returns an error for an invalid request, and otherwise schedules the call.
 func (c *call) start(byteCount int) error {
-	// The largest valid request is an indented validity proof.
+	// The largest valid request is an indented validity proof, except for a release's data.
 	maxByteCount := 128<<10 + c.server.domain.SegmentCount()<<10
+	if c.Method == "arbiter_submit" && byteCount > maxByteCount {
+		maxByteCount += getReleaseDataBytes(c.Params)
+	}
 	method := c.server.methods[c.Method]
 	switch {
 	case method == nil:
@@ -192,4 +197,12 @@ func (c *call) start(byteCount int) error {
 	c.work = method.Work
 	c.duration = method.duration
 	return method.start(c)
+}
+
+// getReleaseDataBytes returns the size of a release's hex-encoded data, up to the largest valid size.
+func getReleaseDataBytes(params []string) int {
+	if len(params) == 0 {
+		return 0
+	}
+	return min(len(gjson.Get(params[0], "release.proof.withdrawal.data").Raw), 2*protocol.MaxWithdrawalDataSize)
 }

@@ -58,9 +58,10 @@ func (s *Server) NewClient(t testing.TB, identity *protocol.Signer) *client.Clie
 	})
 }
 
-// OpenClient returns a client that closes when the test ends.
+// OpenClient returns a client that closes when the test ends. options.Signers is optional.
 func OpenClient(t testing.TB, options client.Options) *client.Client {
 	t.Helper()
+	options.TrustReportedSigners = true
 	opened, err := client.New(options)
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)

@@ -76,7 +76,9 @@ func (d *Devnet) connectClient() (err error) {
 			return err
 		}
 	}
-	d.Client, err = d.GetEndpoints().NewClient(client.Options{GenesisHash: d.Domain.GenesisHash, Identity: d.Custodian})
+	d.Client, err = d.GetEndpoints().NewClient(client.Options{
+		GenesisHash: d.Domain.GenesisHash, Identity: d.Custodian, TrustReportedSigners: true,
+	})
 	return err
 }
 

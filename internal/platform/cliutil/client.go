@@ -1,7 +1,9 @@
 package cliutil
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"strings"
@@ -34,6 +36,25 @@ func NewClientFlags(ownFlags ...cli.Flag) []cli.Flag {
 	)
 }
 
+const trustFlagName = "trust-reported-signers"
+
+// NewTrustFlag returns the flag that RequireSigners accepts instead of pinned signers.
+func NewTrustFlag() cli.Flag {
+	return &cli.BoolFlag{
+		Name: trustFlagName, Usage: "without pinned signers, take them from a replica, which can then forge any root",
+	}
+}
+
+// RequireSigners returns a usage error unless a command with NewTrustFlag can verify roots.
+func RequireSigners(ctx context.Context, command *cli.Command) (context.Context, error) {
+	network, err := LoadNetwork(command)
+	if err == nil && len(network.Signers) == 0 && !command.Bool(trustFlagName) {
+		err = newUsageError(command, fmt.Errorf("%w: give --network with a network.toml that has signers, or --%s",
+			client.ErrSignersNotPinned, trustFlagName))
+	}
+	return ctx, err
+}
+
 // LoadNetwork returns the deployment that --network and --rpc-url describe.
 func LoadNetwork(command *cli.Command) (network config.Network, err error) {
 	if path := command.String("network"); path != "" {
@@ -62,7 +83,11 @@ func connectAs(ctx context.Context, command *cli.Command, identity *protocol.Sig
 	if len(network.ArbiterURLs) == 0 {
 		return nil, newUsageError(command, errors.New("--network or --rpc-url is required"))
 	}
-	arbiter, err := connect.NewNetworkClient(network, identity)
+	endpoints := connect.Endpoints{ArbiterURLs: network.ArbiterURLs, ArbiterCA: network.ArbiterCA}
+	arbiter, err := endpoints.NewClient(client.Options{
+		GenesisHash: network.GenesisHash, Signers: network.Signers, Identity: identity,
+		TrustReportedSigners: command.Bool(trustFlagName),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -116,14 +141,14 @@ func useClient(
 	return err
 }
 
-// probeEndpoints makes one concurrent attempt per endpoint, and returns nil at the first success.
+// probeEndpoints connects to all endpoints concurrently, and returns nil at the first success.
 func probeEndpoints(ctx context.Context, arbiter *client.Client, endpointCount int, timeout time.Duration) error {
 	var joined error
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	results := make(chan error, endpointCount)
 	for index := range endpointCount {
-		go func() { results <- arbiter.SingleAttempt(index).Connect(ctx) }()
+		go func() { results <- connectWithRetries(ctx, arbiter.SingleAttempt(index)) }()
 	}
 	for range endpointCount {
 		err := <-results
@@ -133,4 +158,25 @@ func probeEndpoints(ctx context.Context, arbiter *client.Client, endpointCount i
 		joined = errors.Join(joined, err)
 	}
 	return joined
+}
+
+// connectWithRetries retries until ctx ends, unless the replica has a wrong genesis or an untrusted certificate.
+func connectWithRetries(ctx context.Context, replica *client.Client) error {
+	const retryInterval = 100 * time.Millisecond
+	var lastError error
+	for {
+		err := replica.Connect(ctx)
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		if err == nil || isUntrusted || errors.Is(err, client.ErrGenesisMismatch) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return cmp.Or(lastError, err)
+		}
+		lastError = err
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+		}
+	}
 }

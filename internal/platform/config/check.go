@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"arbiter/internal/wire/redact"
 )
@@ -46,4 +47,20 @@ func CheckURLs(field string, urls ...string) error {
 		}
 	}
 	return CheckRequired(field, len(urls))
+}
+
+// CheckProtectedURLs returns an error that names the field if a URL has neither TLS nor a loopback host.
+func CheckProtectedURLs(field string, urls ...string) error {
+	if err := CheckURLs(field, urls...); err != nil {
+		return err
+	}
+	for _, text := range urls {
+		parsed, _ := url.Parse(text) // CheckURLs has parsed it.
+		isLoopback := strings.EqualFold(parsed.Hostname(), "localhost") || net.ParseIP(parsed.Hostname()).IsLoopback()
+		if parsed.Scheme != "https" && parsed.Scheme != "wss" && !isLoopback {
+			return fmt.Errorf("%s has %q, expected https or a loopback host: the network could alter the responses",
+				field, redact.URL(text))
+		}
+	}
+	return nil
 }

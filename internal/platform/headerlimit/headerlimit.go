@@ -3,6 +3,7 @@
 package headerlimit
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,7 +15,7 @@ const MaxFieldCount = 64
 
 var errTooManyFields = fmt.Errorf("the HTTP header has more than %d fields", MaxFieldCount)
 
-// Listener returns each connection as a *Conn. It must be above TLS, and request bodies must be JSON.
+// Listener returns each connection as a *Conn. It must be above TLS.
 type Listener struct{ net.Listener }
 
 // Accept implements net.Listener.
@@ -33,62 +34,25 @@ func ExemptHijacked(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// Conn fails its reads once it has seen more than MaxFieldCount fields with no empty line between them.
-//
-// It needs no message boundaries, so pipelining cannot evade it: a line counts as a field if it has a colon before any
-// quotation mark. That holds for every field that net/http stores, and for no line of formatted JSON.
+// Conn fails its reads once one header or trailer has more than MaxFieldCount fields, or the length of a body is
+// ambiguous. It finds the message boundaries itself, because net/http reads ahead of the request that it serves.
 type Conn struct {
 	net.Conn
 	isExempt atomic.Bool
-
-	// The reader owns these.
-	fieldCount int
-	line       lineState
+	// The reader owns scanner.
+	scanner scanner
 }
-
-type lineState uint8
-
-const (
-	lineEmpty lineState = iota
-	lineOnlyCarriageReturn
-	lineUnclassified
-	lineClassified
-)
 
 func (c *Conn) Read(data []byte) (int, error) {
 	if c.isExempt.Load() {
 		return c.Conn.Read(data)
 	}
-	if c.fieldCount > MaxFieldCount {
-		return 0, errTooManyFields
+	if c.scanner.err != nil {
+		return 0, c.scanner.err
 	}
 	byteCount, err := c.Conn.Read(data)
-	for index, character := range data[:byteCount] {
-		c.scanByte(character)
-		if c.fieldCount > MaxFieldCount {
-			return index, errTooManyFields
-		}
-	}
-	return byteCount, err
-}
-
-func (c *Conn) scanByte(character byte) {
-	switch {
-	case character == '\n':
-		if c.line < lineUnclassified {
-			c.fieldCount = 0
-		}
-		c.line = lineEmpty
-	case c.line == lineClassified || character == '"':
-		c.line = lineClassified
-	case character == ':':
-		c.fieldCount++
-		c.line = lineClassified
-	case character == '\r' && c.line == lineEmpty:
-		c.line = lineOnlyCarriageReturn
-	default:
-		c.line = lineUnclassified
-	}
+	byteCount = c.scanner.scanBytes(data[:byteCount])
+	return byteCount, cmp.Or(c.scanner.err, err)
 }
 
 // CloseWrite lets net/http deliver an error response before it closes a connection with an unread request body.

@@ -14,11 +14,14 @@ type candidate struct {
 	checker *Checker
 	origin  Origin
 	order   *reorderBuffer
+	waiting *waitingSet
 	done    func(tournament.Outcome)
 
 	chargedCost time.Duration
 	// hasPassedBarrier is set once the local state is recent enough for a rejection to be final.
 	hasPassedBarrier bool
+	// isWaiting is set while the candidate is in waiting.
+	isWaiting bool
 }
 
 func (c *candidate) schedule(estimate time.Duration, step func()) {
@@ -75,7 +78,11 @@ func (c *candidate) checkState() {
 		return
 	}
 	rejection := c.tryAdmit(c.Command)
-	if rejection != nil {
+	if rejection == nil {
+		return
+	}
+	c.waiting.addCandidate(c)
+	if !c.hasPassedBarrier || !c.waiting.deferSuccessor(c) {
 		c.confirmRejection(rejection, c.checkState)
 	}
 }
@@ -96,6 +103,7 @@ func (c *candidate) tryAdmit(command tournament.Command) (rejection error) {
 	})
 	switch {
 	case isDeferred:
+		c.waiting.addCandidate(c)
 	case err != nil:
 		if admitted != nil {
 			inFlight.removeCommand(admitted)
@@ -141,6 +149,7 @@ func (c *candidate) confirmOutcome(outcome tournament.Outcome, check func()) {
 }
 
 func (c *candidate) replicate(admitted *inFlightCommand) {
+	c.waiting.removeCandidate(c)
 	c.origin.RecordAdmission(Admission{
 		Sender: c.Sender, IsExtra: admitted.isExtra, Cost: c.chargedCost, ByteCount: len(c.Encoded),
 	})
@@ -154,6 +163,7 @@ func (c *candidate) replicate(admitted *inFlightCommand) {
 func (c *candidate) fail(err error) { c.finish(tournament.Outcome{Err: err}) }
 
 func (c *candidate) finish(outcome tournament.Outcome) {
+	c.waiting.removeCandidate(c)
 	c.origin.RecordOutcome(c.Submission, outcome)
 	c.done(outcome)
 }

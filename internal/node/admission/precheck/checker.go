@@ -70,6 +70,7 @@ type Pipeline struct {
 	checker *Checker
 	origin  Origin
 	order   reorderBuffer
+	waiting waitingSet
 }
 
 // NewPipeline returns the pipeline of an origin.
@@ -79,7 +80,7 @@ func (c *Checker) NewPipeline(origin Origin) *Pipeline { return &Pipeline{checke
 // encoded is its binary encoding, or nil. done must not block. Submissions without cosigners enter the log in the
 // order of the calls, except those that must wait for a read barrier or for a conflicting submission.
 func (p *Pipeline) Submit(submission *protocol.Submission, encoded []byte, done func(tournament.Outcome)) {
-	c := &candidate{checker: p.checker, origin: p.origin, order: &p.order, done: done}
+	c := &candidate{checker: p.checker, origin: p.origin, order: &p.order, waiting: &p.waiting, done: done}
 	c.Submission = submission
 	c.Encoded = encoded
 	err := p.checker.domain.CheckShape(submission) // It also refuses the replicas' internal commands.
