@@ -14,5 +14,5 @@ cluster erase a recorded revocation.
 
 **Test.** `TestLowerConfigVersionOnlyAddsToTheRecordedRules`, in `internal/bridge`.
 
-**Limits.** Actions that only the abandoned cluster took stay in the record until the old one has more, and so hide as many
-of the old one's. That is learners-4, which is open.
+**Limits.** Actions that only the abandoned cluster took stayed in the record until the old one had more, and so hid as many
+of the old one's. That was [learners-4](bug-learners-4.md).

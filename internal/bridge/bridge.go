@@ -11,8 +11,8 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
@@ -26,7 +26,7 @@ import (
 
 // Run follows the arbiter and serves the bridge's API until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
-	return withFollower(settings, runtime.Logger, func(f *follower) error {
+	return withFollower(ctx, settings, runtime.Logger, func(ctx context.Context, f *follower) error {
 		server, err := newServer(&rpcService{settings: settings, follower: f})
 		if err != nil {
 			return err
@@ -47,10 +47,13 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 // Resume clears the halt of a stopped bridge. It fails with ErrContradiction unless the arbiter agrees with the
 // whole record.
 func Resume(ctx context.Context, settings Config) error {
-	return withFollower(settings, slog.New(slog.DiscardHandler), func(f *follower) error { return f.clearHalt(ctx) })
+	return withFollower(ctx, settings, slog.New(slog.DiscardHandler),
+		func(ctx context.Context, f *follower) error { return f.clearHalt(ctx) })
 }
 
-func withFollower(settings Config, logger *slog.Logger, action func(*follower) error) error {
+func withFollower(
+	ctx context.Context, settings Config, logger *slog.Logger, action func(context.Context, *follower) error,
+) error {
 	// Without pinned signers the client would trust the replicas' own list.
 	if err := settings.Validate(); err != nil {
 		return err
@@ -59,7 +62,9 @@ func withFollower(settings Config, logger *slog.Logger, action func(*follower) e
 	if err != nil {
 		return err
 	}
-	options := followerOptions{domain: domain, logger: logger}
+	options := followerOptions{
+		domain: domain, logger: logger, signers: settings.Signers, hold: time.Duration(settings.Hold),
+	}
 	options.trusted, err = config.LoadTrustedHistory(filepath.Dir(string(settings.Genesis)), domain.GenesisHash)
 	if err != nil {
 		return err
@@ -95,12 +100,21 @@ func withFollower(settings Config, logger *slog.Logger, action func(*follower) e
 		defer node.Close()
 		options.proofSources = append(options.proofSources, node)
 	}
-	return withStore(string(settings.DataDir), domain.GenesisHash, &pebble.Options{}, func(s *store) error {
+	for _, url := range settings.PeerURLs {
+		other, err := NewClient(url)
+		if err != nil {
+			return err
+		}
+		defer other.rpc.Close()
+		options.peers = append(options.peers, &peer{peerClient: other})
+	}
+	dataDir := string(settings.DataDir)
+	return withRepairedStore(ctx, dataDir, domain.GenesisHash, func(ctx context.Context, s *store) error {
 		if err := s.saveOtherPayers(settings); err != nil {
 			return err
 		}
 		options.store = s
-		return action(newFollower(options))
+		return action(ctx, newFollower(options))
 	})
 }
 
@@ -120,7 +134,12 @@ func registerMetrics(registerer prometheus.Registerer, s *store) {
 	registerGauge("arbiter_bridge_unpaid_releases", "Listed releases that no certified root proves.",
 		func(totals Totals) protocol.Uint64 { return totals.UnpaidCount + totals.UncreditedCount })
 	registerGauge("arbiter_bridge_unpaid_payouts", "Listed payouts that the verified deposits do not cover.",
-		func(totals Totals) protocol.Uint64 { return totals.UncreditedPayoutCount })
+		func(totals Totals) protocol.Uint64 {
+			if s.getHeader().ArePayoutsPaused {
+				return 0
+			}
+			return totals.UncreditedPayoutCount
+		})
 	registerGauge("arbiter_bridge_halted", "1 if the arbiter has contradicted the bridge's record, otherwise 0.",
 		func(totals Totals) protocol.Uint64 { return protocol.Uint64(min(1, len(totals.HaltCause))) })
 }

@@ -23,6 +23,7 @@ type Config struct {
 	Hold      config.Duration    `toml:"hold" comment:"Unpaused running time from accepting a root to using it."`
 
 	RollupURLs []string `toml:"rollup_urls,omitempty" comment:"Nodes that prove version 2 releases."`
+	PeerURLs   []string `toml:"peer_urls,omitempty" comment:"The other bridges. A certificate of another fork there halts this one."`
 
 	Portal         protocol.Address `toml:"portal,omitzero" comment:"The L1 portal of a deployment without a vault. The bridge then never pays a withdrawal."`
 	SuccessorEpoch uint64           `toml:"successor_epoch,omitempty" comment:"First epoch whose releases the bridge never pays. Set it only if arbiter bridge import names it."`
@@ -37,7 +38,10 @@ func DefaultConfig() Config {
 
 // Validate returns an error that names the first invalid field.
 func (c *Config) Validate() error {
-	var keyError, rollupError error
+	var keyError, rollupError, peerError error
+	if len(c.PeerURLs) > 0 {
+		peerError = config.CheckURLs("peer_urls", c.PeerURLs...)
+	}
 	if len(c.RollupURLs) > 0 {
 		rollupError = config.CheckURLs("rollup_urls", c.RollupURLs...)
 	}
@@ -53,6 +57,7 @@ func (c *Config) Validate() error {
 		config.CheckRange("hold", c.Hold, 0, config.Duration(protocol.MaxWindow)),
 		keyError,
 		rollupError,
+		peerError,
 	)
 }
 

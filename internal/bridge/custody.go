@@ -54,6 +54,13 @@ func newCustody(f *follower) *custody {
 func (c *custody) synchronizeLists(ctx context.Context) error {
 	summary, err := c.checkLists(ctx)
 	recorded := c.store.getHeader()
+	if err == nil {
+		err = c.store.updateState(func(t *transaction) error {
+			t.header.ArePayoutsPaused = summary.Bridge.Paused
+			t.creditPayouts()
+			return nil
+		})
+	}
 	// A restore needs every deposit that precedes an executed payout, so deposits are saved before payouts.
 	if err == nil {
 		err = c.deposits.extendRecord(ctx, recorded.DepositCount, summary.DepositCount)
@@ -130,12 +137,13 @@ func (t *transaction) recordPayout(payout protocol.Payout) {
 func (t *transaction) executePayout(payout protocol.Payout) {
 	t.recordPayout(payout)
 	t.header.UncreditedPayoutCount++
+	t.setValue(tableLastPayouts.makeKey(payout.Recipient[:]...), payout.Number)
 	t.creditPayouts()
 }
 
 // creditPayouts credits the waiting payouts in order, as far as the verified deposits cover them.
 func (t *transaction) creditPayouts() {
-	for t.header.UncreditedPayoutCount > 0 {
+	for t.header.UncreditedPayoutCount > 0 && !t.header.ArePayoutsPaused {
 		var payout protocol.Payout
 		number := t.header.PayoutCount - t.header.UncreditedPayoutCount + 1
 		if !t.getValue(tablePayouts.makeNumberKey(number), &payout) || payout.Amount.Cmp(t.header.VerifiedFunds) > 0 {

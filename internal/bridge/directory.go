@@ -35,14 +35,26 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 	if options.ReadOnly {
 		err = checkWatermark(dataDir, s.getHeader())
 	} else {
-		s.watermark = loadWatermarkFile(dataDir)
-		s.watermark.raiseTo(s.getHeader(), s.getHeader())
-		err = s.updateState((*transaction).migrateRecord)
+		err = s.prepareForWrites(loadWatermarkFile(dataDir))
 	}
 	if err == nil {
 		err = action(s)
 	}
 	return errors.Join(err, s.Close())
+}
+
+func (s *store) prepareForWrites(file *watermarkFile) error {
+	err := s.updateState(func(t *transaction) error {
+		if t.header == (header{FormatVersion: formatVersion}) {
+			t.inheritWatermark(file.saved)
+		}
+		return t.migrateRecord()
+	})
+	if err == nil {
+		s.watermark = file
+		file.raiseTo(s.getHeader(), s.getHeader())
+	}
+	return err
 }
 
 func lockDirectory(dataDir string, genesisHash protocol.Hash, isReadOnly bool) (io.Closer, error) {

@@ -70,6 +70,9 @@ type followerOptions struct {
 	trusted       config.TrustedHistory
 	proofSources  []proofSource
 	portalSources []portalSource
+	peers         []*peer
+	signers       []protocol.Address
+	hold          time.Duration
 }
 
 // follower keeps the record in step with the arbiter. Roots, releases and the bond lists each have their own poller, so
@@ -178,6 +181,9 @@ func (f *follower) followArbiter(ctx context.Context) error {
 			return nil
 		})
 	}
+	for index := range f.peers {
+		group.Go(func() error { return f.watchPeer(ctx, index) })
+	}
 	for _, replica := range f.replicas {
 		group.Go(func() error { return f.followReplica(ctx, replica) })
 	}
@@ -194,7 +200,10 @@ func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
 	if err != nil {
 		return summary, fmt.Errorf("read the arbiter's summary: %w", err)
 	}
-	if err := f.checkControlVersion(ctx, summary.Bridge.Version, recorded.Control.Version); err != nil {
+	firstVersion := summary.Bridge.Version // Its replica also serves the lists.
+	summary = f.overruleSummary(ctx, summary, recorded)
+	err = f.checkControlVersion(ctx, min(firstVersion, summary.Bridge.Version), recorded.Control.Version)
+	if err := cmp.Or(err, recorded.Replaced.checkSummary(summary)); err != nil {
 		return summary, err
 	}
 	if summary.ResolvedEpoch < recorded.Epoch {
@@ -214,6 +223,9 @@ func (f *follower) synchronizeControl(ctx context.Context) error {
 	if err := f.saveControl(summary.Bridge); err != nil {
 		return err
 	}
+	if err := f.confirmDenial(ctx); err != nil {
+		return err
+	}
 	f.rootProgress.observeSummary(f.store.getHeader().Epoch, summary.ResolvedEpoch)
 	if summary.ResolvedEpoch > f.store.getHeader().Epoch {
 		f.rootPoller.Wake()
@@ -223,9 +235,10 @@ func (f *follower) synchronizeControl(ctx context.Context) error {
 
 func (f *follower) saveControl(control protocol.BridgeState) error {
 	return f.store.updateState(func(t *transaction) error {
-		if deniedEpoch := t.header.Control.DeniedEpoch; deniedEpoch != 0 {
-			control.DeniedEpoch = min(deniedEpoch, cmp.Or(control.DeniedEpoch, deniedEpoch))
-		}
+		permanent := t.header.getPermanentDenial()
+		control = control.Merge(permanent)
+		t.header.IsDenialUnconfirmed = control.DeniedEpoch != permanent.DeniedEpoch && len(f.replicas) > 1
+		t.header.ConfirmedDeniedEpoch = permanent.DeniedEpoch
 		holdTime := f.clock.getTime()
 		if control != t.header.Control || holdTime >= t.header.HoldTime+holdSaveInterval {
 			t.header.HoldTime = holdTime

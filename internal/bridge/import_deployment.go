@@ -46,6 +46,9 @@ func NewDeploymentSource(previous previousArbiter, network config.Network) Relea
 		payers := previousPayers{
 			releaseCount: summary.ReleaseCount, bridges: fetchStatuses(ctx, network.GetBridgeURLs()),
 		}
+		if err := payers.checkNothingHeld(); err != nil {
+			return err
+		}
 		return newReleaseSource(previous).visitPages(ctx, 1, summary.ReleaseCount, func(releases []Release) error {
 			payers.readCertificates(ctx, previous, releases)
 			spent, err := payers.selectSpent(releases)
@@ -65,6 +68,22 @@ type previousPayers struct {
 	certifiedEpoch, uncertifiedEpoch protocol.Uint64
 	// bridges has nil for a bridge that does not answer.
 	bridges []*Status
+}
+
+// checkNothingHeld returns an error if a bridge holds a release, and none is known to have credited it.
+func (p *previousPayers) checkNothingHeld() (err error) {
+	for _, status := range p.bridges {
+		switch {
+		case status == nil:
+		case status.HeldCount > 0:
+			err = fmt.Errorf("a bridge of the earlier deployment has not credited %d listed releases: resume that "+
+				"deployment and wait for the hold. A release after epoch %d, whose hold the denial has stopped, "+
+				"stays uncredited: then list the paid releases for --from-file", status.HeldCount, status.ClearedEpoch)
+		case status.ReleaseCount >= p.releaseCount:
+			return nil
+		}
+	}
+	return err
 }
 
 // readCertificates extends certifiedEpoch and uncertifiedEpoch to releases. A request for an uncertified root waits.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/knownissue"
 	"arbiter/protocol"
@@ -49,51 +48,12 @@ func TestOldBridgeOfAReplacedClusterPaysNothing(t *testing.T) {
 	knownissue.ExpectFailure(t, err == nil, "a bridge that returns with a replaced cluster pays a withdrawal again")
 }
 
-// The faulty replica serves each bridge the fork of that bridge's honest replica. Both honest replicas are reachable.
 // Known issue KJ1.
-func TestBridgesOfTwoCertifiedForksPayAWithdrawalOnce(t *testing.T) {
-	var paymentCount int
-	synctest.Test(t, func(t *testing.T) {
-		claims := []WithdrawalClaim{newClaim(t, 1, 1), newClaim(t, 2, 1)}
-		claims[1].Epoch = 1
-		require.Equal(t, claims[0].Withdrawal, claims[1].Withdrawal)
-		require.NotEqual(t, claims[0].OutputRootProof, claims[1].OutputRootProof)
-		forks := []*fakeArbiter{newArbiter(), newArbiter()}
-		for index, fork := range forks {
-			fork.appendRoot(claims[index].OutputRootProof.Hash())
-		}
-		for index, fork := range forks {
-			replicas := newPolledReplicas(fork, forks[0], forks[1])
-			f, _ := startFollower(t, fork, openTestStore(t, vfs.NewMem()), replicas...)
-			advanceClock(2 * time.Minute)
-			if _, err := f.releaseWithdrawal(t.Context(), claims[index], time.Minute); err == nil {
-				paymentCount++
-			}
-		}
-	})
-	knownissue.ExpectFailure(t, paymentCount == 2, "two bridges pay one withdrawal against two roots of epoch 1")
-}
-
-// Known issue denial-1.
-func TestMajorityOverrulesAFalseDenialOfOneReplica(t *testing.T) {
-	var err error
-	synctest.Test(t, func(t *testing.T) {
-		honest, faulty, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
-		honest.resolveEpoch(t)
-		faulty.resolveEpoch(t)
-		f, stop := startFollower(t, honest, s, newPolledReplicas(honest, honest, faulty)...)
-		require.NoError(t, f.checkReadiness())
-		stop()
-		faulty.control.DeniedEpoch = 1
-		_, stop = startFollower(t, faulty, s, newPolledReplicas(honest, honest, faulty)...)
-		stop()
-
-		f, _ = startFollower(t, honest, s, newPolledReplicas(honest, honest, honest)...)
-		advanceClock(time.Minute)
-		_, err = f.releaseWithdrawal(t.Context(), newClaim(t, 1, 1), 0)
-	})
-	knownissue.ExpectFailure(t, protocol.GetReason(err) == protocol.ReasonRootDenied,
-		"a bridge keeps the false deniedEpoch of a replica that has been replaced")
+func TestDisconnectedBridgesOfTwoCertifiedForksPayAWithdrawalOnce(t *testing.T) {
+	signer := protocol.GenerateSigner()
+	reasons := claimOnTwoForks(t, [2]*protocol.Signer{signer, signer}, false)
+	knownissue.ExpectFailure(t, reasons == [2]protocol.Reason{},
+		"two bridges that are disconnected for a whole hold pay one withdrawal against two roots of epoch 1")
 }
 
 // Known issue KJ26.
@@ -109,4 +69,16 @@ func TestHoldDoesNotEndWhileNoMonitorRuns(t *testing.T) {
 		_, err = f.releaseWithdrawal(t.Context(), claim, hold)
 	})
 	knownissue.ExpectFailure(t, err == nil, "a bridge pays against a root that no monitor has checked")
+}
+
+// Known issue KJ8.
+func TestForgedPayoutWithinTheDepositsIsNotCredited(t *testing.T) {
+	forged := newArbiter()
+	forged.listDeposit(signDeposit(custodian, 1, 10))
+	forged.listPayout(10)
+	f := newTestFollower(forged, openTestStore(t, vfs.NewMem()))
+	err := f.custody.synchronizeLists(t.Context())
+	recorded := f.store.getHeader()
+	knownissue.ExpectFailure(t, err == nil && recorded.PayoutCount == 1 && recorded.UncreditedPayoutCount == 0,
+		"a bridge credits a payout that no account has signed and no proof has caused")
 }

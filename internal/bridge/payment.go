@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +16,7 @@ func makeUnpaidKey(release Release) []byte {
 	return append(tableUnpaid.makeNumberKey(release.Epoch), release.WithdrawalHash[:]...)
 }
 
-// payRelease pays a release that is new to the record, or keeps it in tableUnpaid. An unpaid release delays no other.
+// payRelease holds a release that is new to the record, or keeps it in tableUnpaid. An unpaid release delays no other.
 func (t *transaction) payRelease(release Release) {
 	if release.Imported {
 		return
@@ -28,7 +29,7 @@ func (t *transaction) payRelease(release Release) {
 		return
 	}
 	if t.isProven(release) {
-		t.creditBalance(release.Target, release.Value)
+		t.holdRelease(release)
 		return
 	}
 	t.header.UnpaidCount++
@@ -43,7 +44,7 @@ func (t *transaction) isProven(release Release) bool {
 		opstack.VerifyRelease(root.Root, &release.Release) == nil
 }
 
-// payWaitingReleases pays the releases that preceded the certificate of epoch, which has just been recorded.
+// payWaitingReleases holds the releases that preceded the certificate of epoch, which has just been recorded.
 func (t *transaction) payWaitingReleases(epoch protocol.Uint64) {
 	if t.header.UnpaidCount == 0 {
 		return
@@ -55,7 +56,7 @@ func (t *transaction) payWaitingReleases(epoch protocol.Uint64) {
 	t.recordError(err)
 	for _, release := range releases {
 		t.deleteUnpaid(release)
-		t.creditBalance(release.Target, release.Value)
+		t.holdRelease(release)
 	}
 }
 
@@ -76,11 +77,16 @@ func (s *store) requireProofsFrom(ruleVersion protocol.Uint64) error {
 }
 
 // findRelease returns the recorded release of a withdrawal, or nil if there is none or it is unpaid.
+// It returns errCreditHeld for one in tableHeld.
 func (s *store) findRelease(withdrawalHash protocol.Hash) (release *Release, err error) {
 	err = s.viewState(func(reader pebble.Reader) error {
 		var recorded Release
 		if exists, err := decodeValue(reader, makeReleaseKey(withdrawalHash), &recorded); !exists {
 			return err
+		}
+		isHeld, err := decodeValue(reader, makeHeldTargetKey(recorded), new(protocol.Address))
+		if isHeld || err != nil {
+			return cmp.Or(err, errCreditHeld)
 		}
 		isUnpaid, err := decodeValue(reader, makeUnpaidKey(recorded), new(Release))
 		if err == nil && !isUnpaid {

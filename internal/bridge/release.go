@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"arbiter/internal/opstack"
@@ -85,6 +86,9 @@ func (f *follower) checkClaim(ctx context.Context, claim WithdrawalClaim, hold t
 	previous, err := f.store.findRelease(claim.Withdrawal.Hash())
 	if previous != nil {
 		return newAlreadyReleasedError(*previous)
+	}
+	if errors.Is(err, errCreditHeld) {
+		err = nil // The checks below name the cause.
 	}
 	if err := cmp.Or(err, f.store.getHeader().CheckNotHalted()); err != nil {
 		return err

@@ -55,10 +55,21 @@ func (f *follower) copyReleases(ctx context.Context) error {
 	if err := f.store.requireProofsFrom(f.domain.RuleVersion); err != nil {
 		return err
 	}
+	saveReleases := func(releases []Release) error {
+		return f.store.updateState(func(t *transaction) error {
+			for _, release := range releases {
+				t.saveReplicated(release)
+			}
+			return f.creditHeldReleases(t, summary.Bridge)
+		})
+	}
+	if err := saveReleases(nil); err != nil {
+		return err
+	}
 	first := f.store.getHeader().getReplicatedCount() + 1
 	err = newReleaseSource(f.arbiter).visitPages(ctx, first, summary.ReleaseCount, func(releases []Release) error {
 		f.waitForRoots(ctx, releases)
-		return saveItems(f.store, releases, (*transaction).saveReplicated)
+		return saveReleases(releases)
 	})
 	if err == nil && f.store.getHeader().ReleaseHash != summary.ReleaseHash {
 		err = errReleasesDiffer

@@ -170,6 +170,9 @@ func (f *follower) saveRoots(roots []protocol.Root, checkpoints [][]protocol.Has
 	})
 	if err == nil && acceptedEpoch > 0 {
 		f.logger.Info("accepted a root", "epoch", uint64(acceptedEpoch))
+		if f.store.getHeader().HeldCount > 0 {
+			f.releasePoller.Wake()
+		}
 	}
 	return err
 }
@@ -193,14 +196,17 @@ func (f *follower) checkLastRoot(ctx context.Context, summary protocol.Summary) 
 		return err
 	}
 	if epoch == summary.ResolvedEpoch {
-		latest := protocol.Root{Epoch: epoch, Root: summary.ResolvedRoot, ClaimID: summary.ResolvedClaimID}
-		return compareRoots(*recorded, latest)
+		return compareRoots(*recorded, getResolvedRoot(summary))
 	}
 	roots, err := f.getRootSource().fetchPage(ctx, epoch, epoch)
 	if err != nil {
 		return err
 	}
 	return compareRoots(*recorded, roots[0])
+}
+
+func getResolvedRoot(summary protocol.Summary) protocol.Root {
+	return protocol.Root{Epoch: summary.ResolvedEpoch, Root: summary.ResolvedRoot, ClaimID: summary.ResolvedClaimID}
 }
 
 // compareRoots ignores the signatures, which differ between replicas and after a change of signers.

@@ -1,10 +1,12 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"arbiter/internal/platform/gateway"
@@ -89,12 +91,13 @@ func (r *rpcService) WaitForRoot(ctx context.Context, epoch protocol.Uint64) (*H
 func (r *rpcService) GetRelease(ctx context.Context, withdrawalHash protocol.Hash) (*Release, error) {
 	release, err := r.follower.store.findRelease(withdrawalHash)
 	if release != nil || err != nil {
-		return release, err
+		return release, newRPCError(err)
 	}
 	if err := r.waitUntilCaughtUp(ctx, r.follower.releasePoller); err != nil {
 		return nil, err
 	}
-	return r.follower.store.findRelease(withdrawalHash)
+	release, err = r.follower.store.findRelease(withdrawalHash)
+	return release, newRPCError(err)
 }
 
 // GetBalance implements bridge_getBalance.
@@ -102,11 +105,12 @@ func (r *rpcService) GetBalance(ctx context.Context, address protocol.Address) (
 	if err := r.waitUntilCaughtUp(ctx, r.follower.releasePoller, r.follower.custodyPoller); err != nil {
 		return protocol.Amount{}, err
 	}
-	balance, err := readValue[protocol.Amount](r.follower.store, tableBalances.makeKey(address[:]...))
-	if balance == nil || err != nil {
-		return protocol.Amount{}, err
-	}
-	return *balance, nil
+	var balance protocol.Amount
+	err := r.follower.store.viewState(func(reader pebble.Reader) error {
+		_, err := decodeValue(reader, tableBalances.makeKey(address[:]...), &balance)
+		return cmp.Or(err, checkBalanceIsComplete(reader, r.follower.store.getHeader(), address))
+	})
+	return balance, newRPCError(err)
 }
 
 // ClaimWithdrawal implements bridge_claimWithdrawal.
@@ -146,7 +150,12 @@ var errCatchingUp = protocol.Errorf(protocol.ReasonRecovering, "the bridge has n
 // rpcError makes go-ethereum's server encode an error as the arbiter's API does.
 type rpcError struct{ cause *jsonrpc.Error }
 
-func newRPCError(err error) error { return rpcError{jsonrpc.ConvertError(err)} }
+func newRPCError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return rpcError{jsonrpc.ConvertError(err)}
+}
 
 func (e rpcError) Error() string  { return e.cause.Message }
 func (e rpcError) ErrorCode() int { return e.cause.Code }

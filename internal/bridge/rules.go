@@ -9,6 +9,10 @@ import (
 	"arbiter/protocol"
 )
 
+// minRestoreVersionGap distinguishes a restore, which sets ConfigVersion to the Unix time in microseconds, from the
+// changes that a rollback undoes, each of which adds 1.
+const minRestoreVersionGap = 1 << 16
+
 // recordedRules is the part of the record with which a restore undoes no change of parameters and no revocation.
 type recordedRules struct {
 	protocol.Rules
@@ -16,14 +20,20 @@ type recordedRules struct {
 }
 
 // mergeRules updates r without erasing a revoked certificate. A lower ConfigVersion comes from a rollback, unless
-// received has more actions: then r is from a restore that was abandoned.
+// received has more actions, or r is from a restore that was abandoned.
 func (r *recordedRules) mergeRules(received recordedRules) {
 	serials := slices.Concat(r.RevokedCertificates, received.RevokedCertificates)
-	if received.ConfigVersion >= r.ConfigVersion || len(received.Governance) > len(r.Governance) {
+	isAbandoned := r.ConfigVersion >= received.ConfigVersion+minRestoreVersionGap
+	if received.ConfigVersion >= r.ConfigVersion || len(received.Governance) > len(r.Governance) ||
+		(isAbandoned && !slices.EqualFunc(received.Governance, r.Governance[:len(received.Governance)], isSameAction)) {
 		*r = received
 	}
 	slices.SortFunc(serials, protocol.Hash.Cmp)
 	r.RevokedCertificates = slices.Compact(serials)
+}
+
+func isSameAction(first, second protocol.GovernanceRecord) bool {
+	return slices.Equal(first.Signatures, second.Signatures)
 }
 
 // hasRole reports whether the arbiter accepts releases from this bridge.

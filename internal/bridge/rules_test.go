@@ -29,3 +29,13 @@ func TestLowerConfigVersionOnlyAddsToTheRecordedRules(t *testing.T) {
 		require.Equal(t, test.expected, recorded)
 	}
 }
+
+func TestActionOfAnAbandonedRestoreHidesNoLaterAction(t *testing.T) {
+	received := newRules(5, 1)
+	received.Governance[0].Signatures = []protocol.Signature{{1}}
+	abandoned, rolledBack := newRules(1<<50, 2), newRules(7, 2)
+	abandoned.mergeRules(received)
+	require.Equal(t, received.Governance, abandoned.Governance)
+	rolledBack.mergeRules(received)
+	require.Len(t, rolledBack.Governance, 2)
+}

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,6 +39,14 @@ type header struct {
 	EndedFreezeMs protocol.Uint64  `json:"endedFreezeMs,omitzero"`
 	// RequiresSigner means that the record counts for no bridge while Signer is zero. Earlier releases set neither.
 	RequiresSigner bool `json:"requiresSigner,omitzero"`
+	// IsDenialUnconfirmed means that no majority of the replicas has reported Control.DeniedEpoch.
+	// ConfirmedDeniedEpoch is then the last value that one has reported.
+	IsDenialUnconfirmed  bool            `json:"isDenialUnconfirmed,omitzero"`
+	ConfirmedDeniedEpoch protocol.Uint64 `json:"confirmedDeniedEpoch,omitzero"`
+	// ArePayoutsPaused comes from a summary that is not older than any recorded payout, unlike Control.Paused.
+	ArePayoutsPaused bool `json:"arePayoutsPaused,omitzero"`
+	// Replaced is the watermark of the damaged record that this one has replaced.
+	Replaced watermark `json:"replaced,omitzero"`
 }
 
 // getReplicatedCount returns the length of the recorded prefix of the arbiter's list of releases.
@@ -63,10 +73,16 @@ type commit struct {
 	epochChanged chan struct{}
 }
 
+var errDamaged = errors.New("the record is damaged")
+
 func openStore(directory string, options *pebble.Options) (*store, error) {
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	db, err := pebbledb.Open(directory, options)
 	if err != nil {
+		// An error of the operating system, other than a missing file, says nothing about the content.
+		if !errors.As(err, new(syscall.Errno)) || errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: %w", errDamaged, err)
+		}
 		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}
 	var stored header

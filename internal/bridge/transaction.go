@@ -25,13 +25,17 @@ const (
 	tableCheckpoints      table = 'k' // epoch: rootLink
 	tableVerifiedDeposits table = 'i' // deposit ID: the number of the deposit that VerifiedFunds has counted
 	// Each release in tableReleases is also in exactly one of tableReplicated and tableUnreplicated. Unless it is
-	// imported, in tableUnpaid or in tableUncredited, it has been credited. Only an unpaid one leaves tableReleases.
+	// imported, or in tableUnpaid, tableUncredited or tableHeld, it has been credited. Only an unpaid one leaves
+	// tableReleases.
 	tableReleases     table = 'w' // withdrawal hash: Release, without its proof
 	tableUnpaid       table = 'o' // epoch and withdrawal hash: Release
 	tableReplicated   table = 'n' // number in the arbiter's list: replicatedRelease
 	tableUnreplicated table = 'u' // number and withdrawal hash: Release
 	tableUncredited   table = 'c' // withdrawal hash: the same hash
 	tableVerified     table = 'v' // withdrawal hash: protocol.Release that this bridge submits without its proof
+	tableHeld         table = 'h' // epoch and withdrawal hash: Release, without its proof
+	tableHeldTargets  table = 'a' // target and withdrawal hash of each release in tableHeld: the same target
+	tableLastPayouts  table = 'l' // address: the number of its last payout
 )
 
 func (t table) makeKey(suffix ...byte) []byte { return append([]byte{byte(t)}, suffix...) }

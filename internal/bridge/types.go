@@ -32,7 +32,11 @@ type Totals struct {
 	UnpaidCount protocol.Uint64 `json:"unpaidCount"`
 	// UncreditedCount is the part of ReleaseCount that is spent, but has no proof and no local evidence.
 	UncreditedCount protocol.Uint64 `json:"uncreditedCount"`
-	// UncreditedPayoutCount is the number of last payouts that the verified deposits do not cover.
+	// HeldCount is the part of ReleaseCount that is proven, and waits for the end of a hold or of a pause.
+	HeldCount protocol.Uint64 `json:"heldCount"`
+	// ClearedEpoch is the last epoch whose hold has ended before any denial of it.
+	ClearedEpoch protocol.Uint64 `json:"clearedEpoch"`
+	// UncreditedPayoutCount is the number of last payouts that a pause delays or the verified deposits do not cover.
 	UncreditedPayoutCount protocol.Uint64 `json:"uncreditedPayoutCount"`
 	// Deposited and Paid are the sums of the bond deposits and payouts. Paid never exceeds Deposited.
 	Deposited protocol.Amount `json:"deposited"`
@@ -43,7 +47,7 @@ type Totals struct {
 	PaidOnL1 bool `json:"paidOnL1,omitzero"`
 	// SuccessorEpoch is the first epoch whose releases a successor deployment pays, or 0.
 	SuccessorEpoch protocol.Uint64 `json:"successorEpoch,omitzero"`
-	// Control is the arbiter's bridge state as last read, except that a denial is never forgotten.
+	// Control is the arbiter's bridge state as last read, except that a confirmed denial is never forgotten.
 	Control protocol.BridgeState `json:"control"`
 }
 

@@ -28,7 +28,7 @@ func (t *transaction) payUnproven(release Release) {
 	key := makeVerifiedKey(release.WithdrawalHash)
 	if t.getValue(key, &verified) && verified.Target == release.Target && verified.Value == release.Value {
 		t.deleteValue(key)
-		t.creditBalance(release.Target, release.Value)
+		t.holdRelease(release)
 		return
 	}
 	t.header.UncreditedCount++
@@ -41,7 +41,7 @@ func (t *transaction) creditOnce(release Release) {
 	if t.getValue(key, new(protocol.Hash)) {
 		t.header.UncreditedCount--
 		t.deleteValue(key)
-		t.creditBalance(release.Target, release.Value)
+		t.holdRelease(release)
 	}
 }
 

@@ -25,6 +25,11 @@ type watermark struct {
 	// ControlVersion covers pauses. DeniedEpoch is the lowest denied epoch, or 0.
 	ControlVersion protocol.Uint64 `json:"controlVersion"`
 	DeniedEpoch    protocol.Uint64 `json:"deniedEpoch"`
+	// The remaining fields are the latest values of those of Totals that the arbiter can't supply.
+	UnreplicatedCount protocol.Uint64 `json:"unreplicatedCount,omitzero"`
+	HaltCause         string          `json:"haltCause,omitzero"`
+	PaidOnL1          bool            `json:"paidOnL1,omitzero"`
+	SuccessorEpoch    protocol.Uint64 `json:"successorEpoch,omitzero"`
 }
 
 func (w watermark) mergeHeader(h header) watermark {
@@ -35,7 +40,10 @@ func (w watermark) mergeHeader(h header) watermark {
 		ReleaseCount:   max(w.ReleaseCount, h.ReleaseCount-h.UnpaidCount),
 		ConfigVersion:  max(w.ConfigVersion, h.ConfigVersion),
 		ControlVersion: max(w.ControlVersion, h.Control.Version),
-		DeniedEpoch:    h.Control.Merge(protocol.BridgeState{DeniedEpoch: w.DeniedEpoch}).DeniedEpoch,
+		DeniedEpoch:    h.getPermanentDenial().Merge(protocol.BridgeState{DeniedEpoch: w.DeniedEpoch}).DeniedEpoch,
+
+		UnreplicatedCount: h.UnreplicatedCount, HaltCause: h.HaltCause,
+		PaidOnL1: h.PaidOnL1, SuccessorEpoch: h.SuccessorEpoch,
 	}
 }
 

@@ -54,7 +54,7 @@ func (r *relayer) planBatches(ctx context.Context, contracts *l1.Contracts) ([]l
 	if r.isAttached && r.progress.NextEpoch <= uint64(summary.ResolvedEpoch) {
 		batches = append(batches, r.newRootBatch(contracts, summary))
 	}
-	if contracts.Domain.Vault != nil && r.progress.PayoutCount < uint64(summary.PayoutCount) {
+	if contracts.Domain.Vault != nil && !summary.Bridge.Paused && r.progress.PayoutCount < uint64(summary.PayoutCount) {
 		batches = append(batches, r.newPayoutBatch(contracts, summary))
 	}
 	return batches, signersError

@@ -6,10 +6,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -81,6 +83,26 @@ func TestCachedSignatureOfAStoppedVoterPromotesNoLearner(t *testing.T) {
 	changed, err := membership.New(protocol.Hash{1}, members)
 	require.NoError(t, err)
 	require.ErrorContains(t, voter.roots.CheckSigningMajority(t.Context(), changed), "no majority of the new voters")
+}
+
+func TestVoterWithoutAWorkingRollupNodePromotesNoLearner(t *testing.T) {
+	c, rollupNodes := newCheckingCluster(t, 1)
+	root := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+	var members []Member
+	for _, n := range c.nodes {
+		n.waitForConfirmation(root.Epoch)
+		members = append(members, n.member)
+	}
+	rollupNodes[0].Clear()
+	changed, err := membership.New(protocol.Hash{1}, append(members, c.addNode().member))
+	require.NoError(t, err)
+	var checks sync.WaitGroup
+	for _, n := range c.nodes[:2] {
+		checks.Go(func() {
+			assert.ErrorContains(t, n.roots.CheckSigningMajority(t.Context(), changed), "no majority of the new voters")
+		})
+	}
+	checks.Wait()
 }
 
 func TestLearnerWithoutAWorkingRollupNodeSignsNoAdoptedRoot(t *testing.T) {

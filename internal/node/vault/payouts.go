@@ -13,6 +13,9 @@ const (
 	certificateCacheSize = 1024
 )
 
+var errPaused = protocol.Errorf(protocol.ReasonBridgePaused,
+	"no payout is certified until a guardian resumes the bridge")
+
 // certificateKey identifies a cached certificate. It stays valid after later deposits, but not after a signer change.
 type certificateKey struct {
 	payoutCount       protocol.Uint64
@@ -27,13 +30,16 @@ func (s *Service) CertifyPayouts(
 	if s.domain.Vault == nil {
 		return nil, nil
 	}
+	// One summary supplies both counts, so the certified deposits include all that fund the payouts.
+	summary, _ := s.replica.Watch()
+	if summary.Bridge.Paused {
+		return nil, errPaused
+	}
 	key := certificateKey{payoutCount, len(s.replica.GetSignerChanges())}
 	certificate, isCached := s.certificates.Get(key)
 	if isCached {
 		return certificate, nil
 	}
-	// One summary supplies both counts, so the certified deposits include all that fund the payouts.
-	summary, _ := s.replica.Watch()
 	if payoutCount > summary.PayoutCount {
 		return nil, nil
 	}
@@ -53,6 +59,9 @@ func (s *Service) CertifyPayouts(
 func (s *Service) checkPayouts(ctx context.Context, requested protocol.PayoutCertificate) (protocol.Hash, error) {
 	for {
 		summary, changed := s.replica.Watch()
+		if summary.Bridge.Paused {
+			return protocol.Hash{}, errPaused
+		}
 		if summary.PayoutCount >= requested.PayoutCount && summary.DepositCount >= requested.DepositCount {
 			break
 		}

@@ -26,9 +26,14 @@ type localReplica struct {
 	store         *tournament.MemoryStore
 	machine       *tournament.Machine
 	majorityError error
+	bridge        protocol.BridgeState
 }
 
-func (r *localReplica) Watch() (protocol.Summary, <-chan struct{}) { return r.machine.Summary(), nil }
+func (r *localReplica) Watch() (protocol.Summary, <-chan struct{}) {
+	summary := r.machine.Summary()
+	summary.Bridge = r.bridge
+	return summary, nil
+}
 
 func (*localReplica) GetSignerChanges() []protocol.SignerChange { return nil }
 
@@ -113,5 +118,19 @@ func TestDepositFromL1ToItsPayout(t *testing.T) {
 		forged.PayoutHash[0]++
 		_, err = bonds.CheckPayouts(ctx, forged)
 		require.ErrorContains(t, err, "differ from this replica's")
+	})
+
+	t.Run("a pause stops the signing, and a denial does not", func(t *testing.T) {
+		certificate, err := bonds.CertifyPayouts(ctx, 1)
+		require.NoError(t, err)
+		for expected, state := range map[protocol.Reason]protocol.BridgeState{
+			protocol.ReasonBridgePaused: {Paused: true}, "": {DeniedEpoch: 1},
+		} {
+			replica.bridge = state
+			_, err = bonds.CertifyPayouts(ctx, 1)
+			require.Equal(t, expected, protocol.GetReason(err))
+			_, err = bonds.CheckPayouts(ctx, *certificate)
+			require.Equal(t, expected, protocol.GetReason(err))
+		}
 	})
 }

@@ -1,6 +1,8 @@
 package deployment
 
 import (
+	"slices"
+
 	"arbiter/internal/agent/monitor"
 	"arbiter/internal/bridge"
 	"arbiter/protocol"
@@ -14,6 +16,8 @@ func (d *Deployment) configureBridge(instance *Instance, c *bridge.Config) *brid
 	c.ArbiterURLs = d.getArbiterURLs(instance)
 	c.ArbiterCA = d.getArbiterCA()
 	c.Signers = d.GetNetwork().Signers
+	c.PeerURLs = slices.DeleteFunc(mapInstances(d, Bridge, (*Instance).GetRPCURL),
+		func(url string) bool { return url == instance.GetRPCURL() })
 	// Only a deployment with an earlier genesis can have releases without a proof.
 	if d.Domain.RuleVersion < protocol.RuleVersion3 && len(d.GetInstances(Rollup)) > 0 {
 		c.RollupURLs = d.getRollupURLs(instance)

@@ -46,6 +46,8 @@ type Roots struct {
 	checker *checker
 	// nonVoterLimiter bounds the roots that this replica signs on request for all members without a vote.
 	nonVoterLimiter *rate.Limiter
+	// isProbe makes each voter read its rollup node before it signs. Such a collector handles one root.
+	isProbe bool
 
 	mutex sync.Mutex
 	cache lru.BasicLRU[peerapi.RootKey, *certificate]
@@ -198,10 +200,16 @@ func (r *Roots) requestSignatures(voter *membership.Member, keys []peerapi.RootK
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	var signed []peerapi.SignedRoot
-	if voter.Name == r.options.Name {
+	requested := keys
+	if r.isProbe {
+		requested = []peerapi.RootKey{{Epoch: keys[0].Epoch}}
+	}
+	if voter.Name == r.options.Name && r.isProbe {
+		signed, _ = r.SignRoots(ctx, voter.Name, requested)
+	} else if voter.Name == r.options.Name {
 		r.signEpochs(listEpochs(keys)) // It caches the signatures.
 	} else if client := r.options.Peers.GetClient(membership.ComputeID(voter.Name)); client != nil {
-		signed, _ = client.SignRoots(ctx, keys)
+		signed, _ = client.SignRoots(ctx, requested)
 	}
 	r.storeVerified(voter.Signer, signed[:min(len(signed), len(keys))])
 	r.mutex.Lock()

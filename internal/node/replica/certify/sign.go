@@ -25,7 +25,7 @@ const (
 
 // SignRoots answers a member's request. It waits until this voter has confirmed the first epoch, and then returns its
 // signatures of the roots that it has confirmed for the requested epochs. Without keys, it returns every signature of
-// its last certificate.
+// its last certificate. If the first key has only an epoch, the rollup node must confirm that root again.
 func (r *Roots) SignRoots(ctx context.Context, caller string, keys []peerapi.RootKey) ([]peerapi.SignedRoot, error) {
 	if len(keys) == 0 {
 		return splitCertificate(r.GetLastCertificate()), nil
@@ -38,8 +38,9 @@ func (r *Roots) SignRoots(ctx context.Context, caller string, keys []peerapi.Roo
 	if _, err := r.checker.waitForEpoch(ctx, keys[0].Epoch); err != nil {
 		return nil, err
 	}
-	// A learner's signature counts towards its promotion, and an adopted root shows nothing about its rollup node.
-	if r.checker.hasNode() && !r.options.GetMembers().IsVoter(membership.ComputeID(r.options.Name)) {
+	// The signature may count towards a change of the voters, and an adopted root shows nothing about the rollup node.
+	isProbe := keys[0] == peerapi.RootKey{Epoch: keys[0].Epoch}
+	if r.checker.hasNode() && (isProbe || !r.options.GetMembers().IsVoter(membership.ComputeID(r.options.Name))) {
 		if err := r.checker.compareRoot(ctx, keys[0].Epoch); err != nil {
 			return nil, err
 		}

@@ -9,7 +9,7 @@ import (
 	"arbiter/protocol"
 )
 
-// promotionTimeout exceeds certifyTimeout, because a learner reads its rollup node before it signs.
+// promotionTimeout exceeds certifyTimeout, because each member reads its rollup node before it signs.
 const promotionTimeout = 5 * time.Second
 
 // CheckSigningMajority returns an error if the voters certify the last confirmed root, but those of changed would not.
@@ -27,6 +27,7 @@ func (r *Roots) CheckSigningMajority(ctx context.Context, changed *membership.Re
 	// An empty cache holds no signature of a voter that has stopped since.
 	uncached := NewRoots(r.options, CheckOptions{})
 	uncached.checker = r.checker
+	uncached.isProbe = true
 	if uncached.collectSignatures(ctx, roots, func() *membership.Record { return changed }, promotionTimeout) == nil {
 		return nil
 	}

@@ -1,0 +1,86 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"arbiter/protocol"
+)
+
+// withRepairedStore is withStore for a writable record that is replaced by an empty one if it is damaged. If action
+// finds the damage, its context ends, and withRepairedStore returns the cause after the replacement.
+func withRepairedStore(
+	ctx context.Context, dataDir string, genesisHash protocol.Hash, action func(context.Context, *store) error,
+) error {
+	hasStarted := false
+	runAction := func() error {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		options := &pebble.Options{EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				cancel(fmt.Errorf("%w: %s: %w", pebble.ErrCorruption, info.Path, info.Details))
+			},
+		}}
+		err := withStore(dataDir, genesisHash, options, func(s *store) error {
+			hasStarted = true
+			return action(ctx, s)
+		})
+		if cause := context.Cause(ctx); errors.Is(cause, pebble.ErrCorruption) {
+			return fmt.Errorf("%w: %w", errDamaged, cause)
+		}
+		return err
+	}
+	damage := runAction()
+	if !errors.Is(damage, errDamaged) {
+		return damage
+	}
+	if err := archiveRecord(dataDir, genesisHash, damage); err != nil || hasStarted {
+		return errors.Join(damage, err)
+	}
+	return runAction()
+}
+
+// archiveRecord renames the record, unless the watermark shows or leaves open that the arbiter can't replace it.
+func archiveRecord(dataDir string, genesisHash protocol.Hash, cause error) error {
+	lock, err := lockDirectory(dataDir, genesisHash, false)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	const advice = "once the arbiter lists every withdrawal that this bridge has paid, start with an empty data_dir"
+	switch saved := loadWatermarkFile(dataDir).saved; {
+	case saved == watermark{}:
+		return fmt.Errorf("no %s shows what the record holds: %s", watermarkName, advice)
+	case saved.UnreplicatedCount > 0:
+		return fmt.Errorf("the record has %d releases that the arbiter lacked: %s", saved.UnreplicatedCount, advice)
+	}
+	path := filepath.Join(dataDir, storeDirectoryName)
+	archivePath := fmt.Sprintf("%s.damaged-%d", path, time.Now().UnixNano())
+	slog.Error("reading the damaged record from the arbiter again", "kept_in", archivePath, "error", cause)
+	return os.Rename(path, archivePath)
+}
+
+// inheritWatermark gives an empty record what its predecessor in the data directory has enforced.
+func (t *transaction) inheritWatermark(w watermark) {
+	t.header.Replaced = w
+	t.header.Control = protocol.BridgeState{Version: w.ControlVersion, DeniedEpoch: w.DeniedEpoch}
+	t.header.HaltCause = w.HaltCause
+	t.header.PaidOnL1 = w.PaidOnL1
+	t.header.SuccessorEpoch = w.SuccessorEpoch
+}
+
+// checkSummary returns ErrContradiction if the arbiter lacks an item that the record with this watermark had.
+func (w watermark) checkSummary(summary protocol.Summary) error {
+	if summary.ResolvedEpoch < w.Epoch || summary.DepositCount < w.DepositCount ||
+		summary.PayoutCount < w.PayoutCount || summary.ReleaseCount < w.ReleaseCount {
+		return fmt.Errorf("%w: it lacks items of a damaged record, which had %s", ErrContradiction, w)
+	}
+	return nil
+}

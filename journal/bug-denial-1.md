@@ -1,0 +1,14 @@
+# denial-1: a bridge kept one replica's false denial
+
+**Found by** a model that read the bridge's code. One summary with `deniedEpoch` 1 stopped that bridge until its directory was emptied.
+
+**Cause.** A bridge never forgot a denial, so that a rollback can't undo it, and a summary has no certificate. A summary with a lower
+count or another last root halted the bridge in the same way.
+
+**Fix.** Before a summary with a pause, a new denial or such a contradiction takes effect, the bridge asks every replica, and a majority
+overrules it. Without a majority the summary applies, but a denial becomes permanent only once a majority has reported it.
+
+**Tests.** `TestDenialIsPermanentOnlyOnceAMajorityHasReportedIt` and `TestSummaryOfOneFaultyReplicaDoesNotStopTheBridge`.
+
+**Cost and limits.** During a pause each poll reads every replica. A denial that an earlier release has recorded counts as confirmed.
+The lists still come from one replica, so a false deposit or payout in a page halts the bridge.
