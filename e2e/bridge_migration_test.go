@@ -28,7 +28,7 @@ func TestBridgeOfTheFirstReleaseMigratesAndIsImported(t *testing.T) {
 	settings, err := os.ReadFile(h.process.GetConfigPath())
 	require.NoError(t, err)
 	settingsWithoutKey, _, _ := strings.Cut(string(settings), "[key]")
-	oldSettings := regexp.MustCompile(`(?s)rollup_urls = \[.*?\]`).ReplaceAllString(settingsWithoutKey, "")
+	oldSettings := regexp.MustCompile(`(?s)(rollup|peer)_urls = \[.*?\]`).ReplaceAllString(settingsWithoutKey, "")
 	require.NoError(t, os.WriteFile(h.process.GetConfigPath(), []byte(oldSettings), 0o600))
 	h.process.Command[0] = devnettest.GetRelease1Binary(t)
 	h.restartBridge()

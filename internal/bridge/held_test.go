@@ -39,7 +39,7 @@ func TestListedReleaseWaitsForTheHoldAndThePause(t *testing.T) {
 		requireHeldBalance(t, f)
 		_, err := (&rpcService{follower: f}).GetRelease(t.Context(), claim.Withdrawal.Hash())
 		require.ErrorContains(t, err, "delays a listed payment")
-		requireOutcome(t, f, claim, testHold, ReasonHoldActive)
+		requireOutcome(t, f, claim, testHold, ReasonAlreadyReleased)
 		advanceClock(2 * time.Second)
 		requireBalance(t, f.store, withdrawalWei)
 

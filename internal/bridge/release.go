@@ -88,7 +88,9 @@ func (f *follower) checkClaim(ctx context.Context, claim WithdrawalClaim, hold t
 		return newAlreadyReleasedError(*previous)
 	}
 	if errors.Is(err, errCreditHeld) {
-		err = nil // The checks below name the cause.
+		return protocol.Errorf(ReasonAlreadyReleased,
+			"withdrawal %s is released, but a pause, a denial or the hold delays its payment here",
+			claim.Withdrawal.Hash())
 	}
 	if err := cmp.Or(err, f.store.getHeader().CheckNotHalted()); err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"math/big"
 
 	"github.com/ethereum/go-ethereum"
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
@@ -88,16 +87,19 @@ func (c *Client) GetDepositNumber(ctx context.Context, transactionHash protocol.
 }
 
 // FindDeposit returns the hash of sender's transaction with nonce if that has made call, which is a result of
-// NewIdentifiedDepositCall for account. The error wraps ErrNonceTaken only if L1 has finalized another transaction.
+// NewIdentifiedDepositCall for account. The error wraps ErrNonceTaken only if that nonce is final without it.
 func (c *Contracts) FindDeposit(
 	ctx context.Context, call Call, account, sender protocol.Address, nonce uint64,
 ) (protocol.Hash, error) {
 	// This read comes first, so that a transaction which is found with a lower nonce is final.
-	finalizedNonce, err := c.Client.NonceAt(ctx, sender, finalizedBlock)
+	finalizedNonce, finalizedCount, err := c.readFinalizedCounts(ctx, sender)
 	isFinal := err == nil && nonce < finalizedNonce
-	transaction, err := c.findDepositTransaction(ctx, account, sender, nonce)
+	transaction, loggedCount, err := c.findDepositTransaction(ctx, account, sender, nonce)
 	hasDeposited := transaction != nil
 	if !hasDeposited && err == nil {
+		if isFinal && loggedCount >= finalizedCount {
+			return protocol.Hash{}, fmt.Errorf("%w: L1 has finalized it without this deposit", ErrNonceTaken)
+		}
 		transaction, err = c.Client.getFinalizedTransaction(ctx, sender, nonce)
 	}
 	if err != nil {
@@ -116,6 +118,23 @@ func (c *Contracts) FindDeposit(
 	return protocol.Hash{}, fmt.Errorf("another transaction, %s, has nonce %d, but is not finalized yet", hash, nonce)
 }
 
+// readFinalizedCounts returns sender's nonce and the vault's number of deposits in one finalized block.
+func (c *Contracts) readFinalizedCounts(
+	ctx context.Context, sender protocol.Address,
+) (nonce, depositCount uint64, err error) {
+	header, err := c.Client.HeaderByNumber(ctx, finalizedBlock)
+	if err != nil {
+		return 0, 0, err
+	}
+	count, err := Read(ctx, c.Vault.AtBlock(header.Number),
+		bindings.Vault.PackDepositCount(), bindings.Vault.UnpackDepositCount)
+	if err != nil {
+		return 0, 0, err
+	}
+	nonce, err = c.Client.NonceAt(ctx, sender, header.Number)
+	return nonce, count.Uint64(), err
+}
+
 func (c *Client) getFinalizedTransaction(
 	ctx context.Context, sender protocol.Address, nonce uint64,
 ) (*types.Transaction, error) {
@@ -130,27 +149,39 @@ func (c *Client) getFinalizedTransaction(
 }
 
 // findDepositTransaction returns sender's transaction with nonce if that has made a deposit for account, or else nil.
+// With nil it returns loggedCount: the node has served the logs of deposits 1 to loggedCount.
 func (c *Contracts) findDepositTransaction(
 	ctx context.Context, account, sender protocol.Address, nonce uint64,
-) (*types.Transaction, error) {
+) (_ *types.Transaction, loggedCount uint64, _ error) {
 	eventID := vaultArtifact.ABI.Events[bindings.BondVaultDepositedEventName].ID
+	isLogged := map[uint64]bool{}
 	for log, err := range c.Client.searchLogs(ctx, ethereum.FilterQuery{
-		Addresses: []protocol.Address{c.Vault.Address},
-		Topics:    [][]protocol.Hash{{eventID}, nil, {common.BytesToHash(account[:])}},
+		Addresses: []protocol.Address{c.Vault.Address}, Topics: [][]protocol.Hash{{eventID}},
 	}) {
 		if err != nil {
-			return nil, err
+			return nil, 0, err
+		}
+		event, err := bindings.Vault.UnpackDepositedEvent(&log)
+		if err != nil {
+			return nil, 0, err
+		}
+		isLogged[event.Number.Uint64()] = true
+		if event.Account != account {
+			continue
 		}
 		transaction, _, err := c.Client.TransactionByHash(ctx, log.TxHash)
 		if err != nil {
-			return nil, fmt.Errorf("read transaction %s: %w", log.TxHash, err)
+			return nil, 0, fmt.Errorf("read transaction %s: %w", log.TxHash, err)
 		}
 		from, err := types.Sender(types.LatestSignerForChainID(toBig(c.Domain.Vault.L1ChainID)), transaction)
 		if err == nil && from == sender && transaction.Nonce() == nonce {
-			return transaction, nil
+			return transaction, 0, nil
 		}
 	}
-	return nil, nil
+	for isLogged[loggedCount+1] {
+		loggedCount++
+	}
+	return nil, loggedCount, nil
 }
 
 // GetClaimedAmount returns what a successful transaction of NewClaimCall has sent.

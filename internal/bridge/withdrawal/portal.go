@@ -75,7 +75,7 @@ func describePortal(status Status, portal protocol.L1Status, state l1.Withdrawal
 	var progress Progress
 	switch blocker := portal.FindProblem(blockers...); {
 	case state.IsFinalized && state.IsPaid == nil:
-		progress = newProgress(StateFinalized, new(protocol.Uint64),
+		progress = newProgress(StateOutage, nil,
 			"the portal has finalized it, but the L1 node serves no log that shows whether it was paid")
 	case state.IsFinalized && *state.IsPaid:
 		progress = newProgress(StateFinalized, new(protocol.Uint64), "the portal has finalized and paid it")

@@ -29,7 +29,7 @@ func TestPortalStateDecidesTheProgress(t *testing.T) {
 		{1, 6, "", mature, StateUnderfunded},
 		{1, 5, protocol.L1NotRespected, mature, StateOutage},
 		{1, 5, protocol.L1PortalPaused, mature, StatePaused},
-		{1, 6, protocol.L1PortalPaused, l1.WithdrawalState{IsFinalized: true}, StateFinalized},
+		{1, 6, protocol.L1PortalPaused, l1.WithdrawalState{IsFinalized: true}, StateOutage},
 		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)}, StateFinalized},
 		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(false)}, StateFailed},
 		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(false), IsReplayable: true}, StateOutage},

@@ -13,7 +13,7 @@ import (
 // addedKeys lists the configuration keys that this release generates and the second release did not.
 var addedKeys = map[Service][]string{
 	Node:   {"rollup_urls", "signers"},
-	Bridge: {"rollup_urls"},
+	Bridge: {"rollup_urls", "peer_urls"},
 	Rollup: {"sequencer.signers"},
 }
 
