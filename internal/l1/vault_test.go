@@ -268,3 +268,17 @@ func TestDepositIsKnownToBeLostOnceATransferWithItsNonceIsFinalized(t *testing.T
 		return errors.Is(err, l1.ErrNonceTaken)
 	}, time.Minute, l1test.QuickBlocks.Interval)
 }
+
+func TestDepositIsKnownToBeLostLongAfterATransferWithItsNonce(t *testing.T) {
+	chain, d := startDeployment(t)
+	owner := chain.Owner.Address()
+	call := d.NewIdentifiedDepositCall(owner, l1test.Ether, nil)
+	chain.SendCall(call)
+	transferBlock := chain.SendCall(l1.Call{To: owner}).BlockNumber.Uint64()
+	require.Eventually(t, func() bool {
+		head, err := d.Client.BlockNumber(chain.Context)
+		return err == nil && head > transferBlock+130
+	}, 3*time.Minute, l1test.QuickBlocks.Interval)
+	_, err := d.FindDeposit(chain.Context, call, owner, owner, chain.Owner.LastNonce)
+	require.ErrorIs(t, err, l1.ErrNonceTaken)
+}
