@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -111,51 +110,4 @@ func loadIssuedCertificate(files pki.Files, err error) ([]*x509.Certificate, err
 	}
 	certificate, err := pki.LoadCertificate(string(files.Cert))
 	return []*x509.Certificate{certificate}, err
-}
-
-func newCertificateRevokeCommand() *cli.Command {
-	var serial protocol.Hash
-	return &cli.Command{
-		Name:  "revoke",
-		Usage: "permanently add a certificate to the cluster's revocation list",
-		Flags: append(newAdminFlags(),
-			&cli.StringFlag{Name: "cert", Usage: "certificate `FILE` to revoke", TakesFile: true},
-			cliutil.NewTextFlag("serial", "its `SERIAL` number instead, as certificate list prints it", &serial),
-			newDeploymentDirectoryFlag(),
-			&cli.DurationFlag{Name: "timeout", Usage: "time limit for the command", Value: time.Minute},
-			cliutil.NewJSONFlag(),
-		),
-		Action: func(ctx context.Context, command *cli.Command) error {
-			if command.IsSet("cert") == command.IsSet("serial") {
-				return errors.New("exactly one of --cert and --serial is required")
-			}
-			if command.IsSet("cert") {
-				certificate, err := pki.LoadCertificate(command.String("cert"))
-				if err != nil {
-					return err
-				}
-				serial = pki.GetSerial(certificate)
-			}
-			return revokeCertificate(ctx, command, serial)
-		},
-	}
-}
-
-func revokeCertificate(ctx context.Context, command *cli.Command, serial protocol.Hash) error {
-	admin, err := loadAdmin(command)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
-	defer cancel()
-	if err := admin.RevokeCertificate(ctx, serial); err != nil {
-		return err
-	}
-	revocation := protocol.BridgeRecord{RevokedCertificates: []protocol.Hash{serial}}
-	if err := recordKnownChange(command, nil, revocation); err != nil {
-		return err
-	}
-	return cliutil.Print(command, map[string]any{"revoked": serial}, func(table *cliutil.Table) {
-		table.AddRow("revoked", serial)
-	})
 }

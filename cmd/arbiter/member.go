@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -37,7 +38,7 @@ func newMemberCommand() *cli.Command {
 				cliutil.NewRequiredTextFlag("signer", "`ADDRESS` of the replica's key", new(protocol.Address)),
 				&cli.BoolFlag{Name: "non-voting", Usage: "add a replica that serves clients and never becomes a voter"},
 			)...),
-		newMemberSubcommand("remove", "remove a member and revoke its certificate", removeMember,
+		newMemberSubcommand("remove", "remove a member and revoke its certificates", removeMember,
 			appendPinFlags(newNameFlag())...),
 		newMemberSubcommand("transfer", "make a voter the leader",
 			func(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
@@ -65,11 +66,8 @@ func newMemberSubcommand(name, usage string, operate memberOperation, flags ...c
 		ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 		defer cancel()
 		var result replica.Membership
-		err = service.WaitUntil(ctx, memberRetryInterval, func() (err error) {
+		err = retryAdminRequest(ctx, func() (err error) {
 			result, err = operate(ctx, command, admin)
-			if err != nil && !protocol.GetReason(err).IsRetryable() {
-				return service.MarkPermanent(err)
-			}
 			return err
 		})
 		if err != nil {
@@ -104,7 +102,50 @@ func removeMember(ctx context.Context, command *cli.Command, admin replica.Admin
 	if err != nil {
 		return remaining, err
 	}
-	return remaining, recordMemberRemoval(ctx, command)
+	if err = revokeMemberCertificates(ctx, command, admin, remaining.HasRevokedCertificate); err != nil {
+		// The cause is not wrapped, because a retryable one would repeat the removal.
+		err = fmt.Errorf("%s is removed, but its certificate may still be valid: run arbiter certificate revoke: %s",
+			command.String("name"), err.Error())
+	}
+	return remaining, errors.Join(err, recordMemberRemoval(ctx, command))
+}
+
+// revokeMemberCertificates revokes each certificate of --name that the deployment's directory has. The replicas know
+// only the last one, and forget it when they restart.
+func revokeMemberCertificates(
+	ctx context.Context, command *cli.Command, admin replica.Admin, hasRevokedCertificate bool,
+) error {
+	certificates, listError := listKnownCertificates(command)
+	operator, err := loadOperator(command)
+	if err := errors.Join(listError, err); err != nil {
+		return err
+	}
+	for _, certificate := range certificates {
+		isHolder := pki.GetName(certificate) == command.String("name") && pki.GetRole(certificate) == pki.RoleReplica
+		if !isHolder || operator.CheckRevocable(certificate) != nil {
+			continue
+		}
+		hasRevokedCertificate = true
+		err := retryAdminRequest(ctx, func() error { return admin.RevokeCertificate(ctx, pki.GetSerial(certificate)) })
+		if err != nil {
+			return err
+		}
+	}
+	if !hasRevokedCertificate {
+		return errors.New("neither the called replica nor the directory of --network has its serial number")
+	}
+	return nil
+}
+
+// retryAdminRequest repeats sendRequest while its error is retryable.
+func retryAdminRequest(ctx context.Context, sendRequest func() error) error {
+	return service.WaitUntil(ctx, memberRetryInterval, func() error {
+		err := sendRequest()
+		if err != nil && !protocol.GetReason(err).IsRetryable() {
+			return service.MarkPermanent(err)
+		}
+		return err
+	})
 }
 
 // checkPinnedSigners checks the replacement of the signer of --name by added against the signers of --network, if any.
@@ -174,7 +215,7 @@ func newAdminFlags() []cli.Flag {
 }
 
 func loadAdmin(command *cli.Command) (replica.Admin, error) {
-	identity, err := pki.GetFiles(command.String("tls-dir")).Load(pki.RoleOperator)
+	identity, err := loadOperator(command)
 	if err != nil {
 		return replica.Admin{}, err
 	}

@@ -8,7 +8,6 @@ import (
 
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
-	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup"
 	"arbiter/internal/rollup/group"
 )
@@ -76,7 +75,7 @@ func newRollupSubcommand(
 		cliutil.NewJSONFlag(),
 	)
 	action := func(ctx context.Context, command *cli.Command) error {
-		operator, err := pki.GetFiles(command.String("tls-dir")).Load(pki.RoleOperator)
+		operator, err := loadOperator(command)
 		if err != nil {
 			return err
 		}

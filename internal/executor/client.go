@@ -57,9 +57,10 @@ type ProveOptions struct {
 }
 
 // NewClient returns a client for the executor at address (host:port), which need not be running yet.
-// identity has the prover role.
-func NewClient(address string, identity *pki.Identity) (*Client, error) {
-	connection, err := transport.Dial(address, identity.NewClientConfig(pki.RoleExecutor, ""))
+// identity has the prover role. The executor is unavailable while getRevokedSerials lists its certificate.
+func NewClient(address string, identity *pki.Identity, getRevokedSerials func() []protocol.Hash) (*Client, error) {
+	tlsConfig := identity.NewClientConfig(pki.RoleExecutor, "")
+	connection, err := transport.DialWithRevocations(address, tlsConfig, getRevokedSerials)
 	if err != nil {
 		return nil, fmt.Errorf("executor address %q: %w", address, err)
 	}

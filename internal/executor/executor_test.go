@@ -64,7 +64,7 @@ func openClient(t testing.TB, address string, authority *pki.Authority, role pki
 func connectClient(t testing.TB, address string, files pki.Files, role pki.Role) *Client {
 	identity, err := files.Load(role)
 	require.NoError(t, err)
-	client, err := NewClient(address, identity)
+	client, err := NewClient(address, identity, func() []protocol.Hash { return nil })
 	require.NoError(t, err)
 	return keepClient(t, client)
 }

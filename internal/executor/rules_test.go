@@ -3,6 +3,7 @@ package executor
 import (
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -48,6 +49,24 @@ func TestRevokedProverLosesItsOpenConnection(t *testing.T) {
 	f, server := startWithArbiter(t)
 	f.revokeNewProver(t, server)
 	f.requireProof(t, 1)
+}
+
+func TestClientRefusesARevokedExecutor(t *testing.T) {
+	f, _ := startWithArbiter(t)
+	identity, err := issueCertificate(t, f.authority, pki.RoleProver).Load(pki.RoleProver)
+	require.NoError(t, err)
+	certificate, err := pki.LoadCertificate(string(f.config.TLS.Cert))
+	require.NoError(t, err)
+	var revoked atomic.Pointer[[]protocol.Hash]
+	revoked.Store(new([]protocol.Hash))
+	client, err := NewClient(f.config.Listen, identity, func() []protocol.Hash { return *revoked.Load() })
+	require.NoError(t, err)
+	waitForExecutor(t, keepClient(t, client))
+
+	revoked.Store(&[]protocol.Hash{pki.GetSerial(certificate)})
+	_, err = client.Prove(t.Context(), f.newJob(0))
+	require.ErrorIs(t, err, ErrUnavailable, "on the open connection")
+	requireRevocation(t, f, client)
 }
 
 // revokeNewProver returns a client that has proved a segment, and that the executor has refused since.

@@ -86,7 +86,11 @@ func (p *pool) dialExecutors(signer *protocol.Signer) error {
 		if err != nil {
 			return err
 		}
-		dial = func(address string) (*executor.Client, error) { return executor.NewClient(address, identity) }
+		dial = func(address string) (*executor.Client, error) {
+			return executor.NewClient(address, identity, func() []protocol.Hash {
+				return p.getRules().RevokedCertificates
+			})
+		}
 	}
 	for _, address := range p.config.Executors {
 		client, err := dial(address)

@@ -44,7 +44,15 @@ func (s adminServer) AddMember(ctx context.Context, request *adminpb.Member) (*a
 }
 
 func (s adminServer) RemoveMember(ctx context.Context, request *adminpb.MemberName) (*adminpb.Membership, error) {
-	return s.editMembers(ctx, func(e memberEditor) error { return e.removeMember(ctx, request.GetName()) })
+	var hasRevokedCertificate bool
+	result, err := s.editMembers(ctx, func(e memberEditor) (err error) {
+		hasRevokedCertificate, err = e.removeMember(ctx, request.GetName())
+		return err
+	})
+	if err == nil {
+		result.RevokedCertificate = hasRevokedCertificate
+	}
+	return result, err
 }
 
 func (s adminServer) TransferLeadership(ctx context.Context, request *adminpb.MemberName) (*adminpb.Membership, error) {

@@ -29,6 +29,8 @@ const (
 type Membership struct {
 	protocol.Status
 	Addresses map[string]string `json:"addresses"`
+	// HasRevokedCertificate is set in the result of a removal that has revoked a certificate.
+	HasRevokedCertificate bool `json:"-"`
 }
 
 // Admin is an operator's client. Each request goes to the first replica that can serve it.
@@ -51,7 +53,8 @@ func (a Admin) Add(ctx context.Context, member Member) (Membership, error) {
 	})
 }
 
-// Remove removes a member and revokes its TLS certificate. The governors must have approved the removal of a voter.
+// Remove removes a member, and revokes the TLS certificate that it has presented last to the called replica's process.
+// The governors must have approved the removal of a voter.
 func (a Admin) Remove(ctx context.Context, name string) (Membership, error) {
 	return callAdmin(ctx, a, adminpb.AdminClient.RemoveMember, &adminpb.MemberName{Name: name})
 }
@@ -91,6 +94,7 @@ func callAdmin[T any](ctx context.Context, a Admin, method adminMethod[T], reque
 			return err
 		}
 		result.Addresses = response.GetAddresses()
+		result.HasRevokedCertificate = response.GetRevokedCertificate()
 		return json.Unmarshal(response.GetStatusJson(), &result.Status)
 	})
 	return result, err

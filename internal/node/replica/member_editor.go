@@ -41,25 +41,25 @@ func (e memberEditor) addMember(ctx context.Context, member Member) error {
 	return e.commitChange(ctx, membership.Change{Kind: raftpb.ConfChangeAddLearnerNode, Member: member})
 }
 
-// removeMember also revokes the TLS certificate that the member has presented last.
-func (e memberEditor) removeMember(ctx context.Context, name string) error {
+// removeMember also revokes the TLS certificate that the member has presented last, if this process has seen one.
+func (e memberEditor) removeMember(ctx context.Context, name string) (hasRevokedCertificate bool, _ error) {
 	current := e.incarnation
 	ownName := e.replica.options.Name
 	if name == ownName {
 		// The leader stops sending to a removed member, which would then never learn the outcome.
-		return protocol.Errorf(protocol.ReasonNoQuorum,
+		return false, protocol.Errorf(protocol.ReasonNoQuorum,
 			"%q cannot remove itself: send the request to another replica", name)
 	}
 	if id := membership.ComputeID(name); id == current.GetLeaderID() {
 		if err := current.TransferLeadership(ctx, current.FindSuccessor(id)); err != nil {
-			return err
+			return false, err
 		}
 	}
 	removal := membership.Change{Kind: raftpb.ConfChangeRemoveNode, Member: Member{Name: name}}
 	if certificate := e.replica.host.GetPeers().GetCertificate(membership.ComputeID(name)); certificate != nil {
 		removal.Certificate = pki.GetSerial(certificate)
 	}
-	return e.commitChange(ctx, removal)
+	return removal.Certificate != protocol.Hash{}, e.commitChange(ctx, removal)
 }
 
 // commitChange returns once the change has been applied.

@@ -28,6 +28,15 @@ func getOperatorRecordFile(d *deployment.Deployment) atomicfile.JSONFile[*protoc
 	return atomicfile.JSONFile[*protocol.BridgeRecord](filepath.Join(d.Directory, OperatorRecordName))
 }
 
+// ListRevokedSerials returns the revoked certificates in the operator's record.
+func ListRevokedSerials(d *deployment.Deployment) ([]protocol.Hash, error) {
+	saved, err := getOperatorRecordFile(d).LoadValue()
+	if err != nil || saved == nil {
+		return nil, err
+	}
+	return saved.RevokedCertificates, nil
+}
+
 // ExtendOperatorRecord durably adds what a command has read from the cluster. Concurrent commands lose no addition.
 func ExtendOperatorRecord(d *deployment.Deployment, added protocol.BridgeRecord) error {
 	file := getOperatorRecordFile(d)

@@ -40,6 +40,10 @@ type application struct {
 	operator *pki.Identity
 	// wallet is nil until the first L1 transaction.
 	wallet *l1.Wallet
+	// mayBeMember is true for the name of each retired instance that is not known to have left its group, and
+	// revokedSerials has the certificates that this run has revoked. Only changeMembers uses them.
+	mayBeMember    map[string]bool
+	revokedSerials []protocol.Hash
 }
 
 // Apply makes every change that needs no governors, and returns once the new members vote. It changes nothing while the
@@ -56,6 +60,7 @@ func (r *Reconciler) Apply(ctx context.Context, options ApplyOptions) error {
 	if err := r.checkApproved(cluster); err != nil {
 		return err
 	}
+	operator.RevokedSerials = cluster.Rules.RevokedCertificates
 	a := &application{Reconciler: r, ApplyOptions: options, cluster: cluster, operator: operator}
 	// Neither half waits for the other: retired members and pausers must go even if L1 or a new host is down.
 	paymentError := make(chan error, 1)

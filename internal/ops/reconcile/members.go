@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
+	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
@@ -21,9 +22,16 @@ const rollupRoundTimeout = 30 * time.Second
 func (a *application) changeMembers(ctx context.Context) error {
 	changeGroups := func(ctx context.Context) error {
 		replicaError := a.changeReplicas(ctx)
-		return errors.Join(replicaError, a.changeRollupNodes(ctx))
+		// A rollup node that hangs must not delay the other holders' revocations. The second call repeats a failure.
+		_ = a.revokeCertificates(ctx)
+		rollupError := a.changeRollupNodes(ctx)
+		return errors.Join(replicaError, rollupError, a.revokeCertificates(ctx))
 	}
-	for _, step := range []func(context.Context) error{changeGroups, a.revokeCertificates, a.checkL1Signers} {
+	a.mayBeMember = map[string]bool{}
+	for _, instance := range a.files.RetiredInstances {
+		a.mayBeMember[instance.Name] = instance.Service == deployment.Node || instance.Service == deployment.Rollup
+	}
+	for _, step := range []func(context.Context) error{changeGroups, a.checkL1Signers} {
 		if err := a.repeatUntilDone(ctx, step); err != nil {
 			return err
 		}
@@ -50,9 +58,11 @@ func (a *application) changeReplicas(ctx context.Context) error {
 		return err
 	}
 	var failures []error
+	a.markRetiredAsRemoved(deployment.Node)
 	for _, member := range current.Members {
 		if hasName(a.files.RetiredInstances, member.Name) {
 			_, err := admin.Remove(ctx, member.Name)
+			a.mayBeMember[member.Name] = err != nil
 			failures = append(failures, a.reportSuccess(err, "removed "+member.Name))
 		}
 	}
@@ -94,10 +104,12 @@ func (a *application) changeRollupNodesThrough(ctx context.Context, address stri
 		return err
 	}
 	var failures []error
-	runCommand := func(command group.Command, report string) {
+	runCommand := func(command group.Command, report string) (hasSucceeded bool) {
 		_, err := group.RunCommand(ctx, address, a.operator, command)
 		failures = append(failures, a.reportSuccess(err, report))
+		return err == nil
 	}
+	a.markRetiredAsRemoved(deployment.Rollup)
 	byName := map[string]group.NodeInfo{}
 	for _, node := range nodes {
 		byName[node.Name] = node
@@ -107,27 +119,44 @@ func (a *application) changeRollupNodesThrough(ctx context.Context, address stri
 		if node.IsSequencer {
 			runCommand(group.Command{Promotion: &group.Promotion{}}, "moved the sequencer off "+node.Name)
 		}
-		runCommand(group.Command{MemberChange: &group.MemberChange{Name: node.Name}}, "removed "+node.Name)
+		removal := group.Command{MemberChange: &group.MemberChange{Name: node.Name}}
+		a.mayBeMember[node.Name] = !runCommand(removal, "removed "+node.Name)
 	}
 	for _, instance := range a.files.GetInstances(deployment.Rollup) {
 		if !byName[instance.Name].IsMember {
 			addition := &group.MemberChange{Name: instance.Name, Address: instance.PeerAddress}
 			runCommand(group.Command{MemberChange: addition}, "added "+instance.Name)
 		}
-		if !byName[instance.Name].IsVoting {
+		// A voter that is down has joined already, so no change waits for it.
+		if node := byName[instance.Name]; !node.IsVoting && (node.IsReachable || !node.IsListedVoter) {
 			failures = append(failures, fmt.Errorf("%s must run and catch up before it votes", instance.Name))
 		}
 	}
 	return errors.Join(failures...)
 }
 
-// revokeCertificates follows the removals, because a group of two needs a member's vote in order to remove it.
+// markRetiredAsRemoved precedes the pass over a group's members, which marks those that remain.
+func (a *application) markRetiredAsRemoved(service deployment.Service) {
+	for _, instance := range a.files.RetiredInstances {
+		if instance.Service == service {
+			a.mayBeMember[instance.Name] = false
+		}
+	}
+}
+
+// revokeCertificates omits those of members, because a group of two needs a member's vote in order to remove it.
 func (a *application) revokeCertificates(ctx context.Context) error {
-	for _, serial := range a.listCertificatesToRevoke(a.cluster) {
+	due := governance.Subtract(a.listCertificatesToRevoke(a.cluster), a.revokedSerials)
+	for _, certificate := range a.files.Certificates {
+		serial := pki.GetSerial(certificate)
+		if !slices.Contains(due, serial) || a.mayBeMember[pki.GetName(certificate)] {
+			continue
+		}
 		err := a.newAdmin().RevokeCertificate(ctx, serial)
 		if err := a.reportSuccess(err, "revoked certificate "+serial.Hex()); err != nil {
 			return err
 		}
+		a.revokedSerials = append(a.revokedSerials, serial)
 	}
 	return nil
 }

@@ -67,3 +67,20 @@ func TestReadPrivateKeyAcceptsPrefixAndWhitespace(t *testing.T) {
 		assert.Equal(t, signer.Address(), loaded.Address())
 	}
 }
+
+func TestRingLoadsAKeyOnceItsPermissionsAreCorrected(t *testing.T) {
+	file, _ := createFile(t)
+	ring, err := LoadRing(file)
+	require.NoError(t, err)
+	added := NewFile(filepath.Join(filepath.Dir(string(file.Keystore)), "key-2.json"))
+	signer := protocol.GenerateSigner()
+	require.NoError(t, added.Create(signer))
+	require.NoError(t, os.Chmod(string(added.PasswordFile), 0o644))
+	require.Error(t, ring.Refresh())
+	require.NoError(t, ring.Refresh(), "the error is reported once")
+	require.Nil(t, ring.FindSigner(signer.Address()))
+
+	require.NoError(t, os.Chmod(string(added.PasswordFile), 0o600))
+	require.NoError(t, ring.Refresh())
+	require.NotNil(t, ring.FindSigner(signer.Address()))
+}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/accounts/keystore"
+
 	"arbiter/protocol"
 )
 
@@ -16,15 +18,17 @@ type Ring struct {
 	// Configured is the key that the configuration named at the start.
 	Configured *protocol.Signer
 	file       File
-	// modificationTimes holds the version of each keystore that Refresh has read. Only Refresh uses it.
+	// modificationTimes holds the version of each keystore that Refresh need not read again, and reportedErrors the
+	// text of its last error. Only Refresh uses them.
 	modificationTimes map[File][2]time.Time
+	reportedErrors    map[File]string
 	// signers maps a protocol.Address to its *protocol.Signer.
 	signers sync.Map
 }
 
 // LoadRing decrypts the configured key.
 func LoadRing(file File) (*Ring, error) {
-	r := &Ring{file: file, modificationTimes: map[File][2]time.Time{}}
+	r := &Ring{file: file, modificationTimes: map[File][2]time.Time{}, reportedErrors: map[File]string{}}
 	r.modificationTimes[file], _ = readModificationTimes(file)
 	signer, err := file.Load()
 	if err != nil {
@@ -35,8 +39,8 @@ func LoadRing(file File) (*Ring, error) {
 	return r, nil
 }
 
-// Refresh loads each new or changed NAME.json that has a NAME.password. It reports an unreadable version once.
-// One goroutine at a time may call it.
+// Refresh loads each new or changed NAME.json that has a NAME.password. It retries an unreadable one, because chown and
+// chmod change no modification time, and reports the same error only once. One goroutine at a time may call it.
 func (r *Ring) Refresh() error {
 	directory := filepath.Dir(string(r.file.Keystore))
 	files := []File{r.file}
@@ -52,13 +56,17 @@ func (r *Ring) Refresh() error {
 		if !exists || times == r.modificationTimes[file] {
 			continue
 		}
-		r.modificationTimes[file] = times
 		signer, err := file.Load()
-		if err != nil {
-			errs = append(errs, err)
-			continue
+		if err == nil || errors.Is(err, keystore.ErrDecrypt) { // Each further attempt would cost a key derivation.
+			r.modificationTimes[file] = times
+			delete(r.reportedErrors, file)
 		}
-		r.signers.LoadOrStore(signer.Address(), signer)
+		if err == nil {
+			r.signers.LoadOrStore(signer.Address(), signer)
+		} else if err.Error() != r.reportedErrors[file] {
+			r.reportedErrors[file] = err.Error()
+			errs = append(errs, err)
+		}
 	}
 	return errors.Join(errs...)
 }

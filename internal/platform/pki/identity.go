@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"arbiter/internal/platform/config"
+	"arbiter/protocol"
 )
 
 // Role is what the holder of a certificate is authorized to do.
@@ -42,9 +43,11 @@ type Files struct {
 // Identity is a loaded certificate and the authority that it trusts.
 type Identity struct {
 	// Name is the holder's name.
-	Name  string
-	pair  tls.Certificate
-	roots *x509.CertPool
+	Name string
+	// RevokedSerials are the certificates that NewClientConfig refuses. A service's list grows, so it checks its own.
+	RevokedSerials []protocol.Hash
+	pair           tls.Certificate
+	roots          *x509.CertPool
 }
 
 // Validate returns an error that names the missing field of the TOML table.
@@ -94,7 +97,9 @@ func (i *Identity) NewClientConfig(serverRole Role, serverName string) *tls.Conf
 		Certificates:       []tls.Certificate{i.pair},
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection verifies the chain, the role and the name.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return i.verifyCertificate(state.PeerCertificates[0], serverName, serverRole)
+			server := state.PeerCertificates[0]
+			err := i.verifyCertificate(server, serverName, serverRole)
+			return cmp.Or(err, CheckNotRevoked(server, i.RevokedSerials))
 		},
 	}
 }

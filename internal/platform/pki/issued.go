@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -8,12 +9,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
 )
 
 // issuedName is the subdirectory in which a saved authority keeps a copy of each certificate with a role. The serial
 // number of a certificate on a lost or stolen host is otherwise unknown, and it could not be revoked.
 const issuedName = "issued"
 
+// recordIssued writes POSITION-SERIAL.crt, unless the certificate has a file. Only POSITION tells the order of issue,
+// because all certificates have the same period of validity.
 func (a *Authority) recordIssued(certificate *x509.Certificate) error {
 	if a.directory == "" {
 		return nil
@@ -22,29 +28,61 @@ func (a *Authority) recordIssued(certificate *x509.Certificate) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return saveCertificate(certificate, filepath.Join(directory, fmt.Sprintf("%x.crt", certificate.SerialNumber)))
+	records, err := loadIssued(directory)
+	if err != nil || slices.ContainsFunc(records, func(r issuedRecord) bool { return r.Equal(certificate) }) {
+		return err
+	}
+	position := 1
+	if len(records) > 0 {
+		position += records[len(records)-1].position
+	}
+	name := fmt.Sprintf("%d-%x.crt", position, certificate.SerialNumber)
+	return saveCertificate(certificate, filepath.Join(directory, name))
 }
 
-// ListIssued returns the certificates that a saved authority has issued or renewed, by expiry. It needs no key.
-func ListIssued(authorityDirectory string) ([]*x509.Certificate, error) {
-	directory := filepath.Join(authorityDirectory, issuedName)
+type issuedRecord struct {
+	*x509.Certificate
+	// position is 0 for the SERIAL.crt of an earlier release, which modificationTime orders.
+	position         int
+	modificationTime time.Time
+}
+
+// loadIssued returns the records in directory, oldest first.
+func loadIssued(directory string) ([]issuedRecord, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var certificates []*x509.Certificate
+	var records []issuedRecord
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != ".crt" {
 			continue
 		}
-		certificate, err := LoadCertificate(filepath.Join(directory, entry.Name()))
-		if err != nil {
+		certificate, loadError := LoadCertificate(filepath.Join(directory, entry.Name()))
+		info, statError := entry.Info()
+		if err := cmp.Or(loadError, statError); err != nil {
 			return nil, err
 		}
-		certificates = append(certificates, certificate)
+		record := issuedRecord{Certificate: certificate, modificationTime: info.ModTime()}
+		if prefix, _, hasPosition := strings.Cut(entry.Name(), "-"); hasPosition {
+			record.position, _ = strconv.Atoi(prefix)
+		}
+		records = append(records, record)
 	}
-	slices.SortStableFunc(certificates, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-	return certificates, nil
+	slices.SortStableFunc(records, func(a, b issuedRecord) int {
+		return cmp.Or(cmp.Compare(a.position, b.position), a.NotAfter.Compare(b.NotAfter),
+			a.modificationTime.Compare(b.modificationTime))
+	})
+	return records, nil
+}
+
+// ListIssued returns the certificates that a saved authority has issued or renewed, oldest first. It needs no key.
+func ListIssued(authorityDirectory string) (certificates []*x509.Certificate, _ error) {
+	records, err := loadIssued(filepath.Join(authorityDirectory, issuedName))
+	for _, record := range records {
+		certificates = append(certificates, record.Certificate)
+	}
+	return certificates, err
 }
 
 // Renew replaces the key and the certificate in directory by new ones with the same name and role. The old certificate

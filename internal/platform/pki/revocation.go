@@ -30,6 +30,19 @@ func CheckNotRevoked(certificate *x509.Certificate, revokedSerials []protocol.Ha
 	return nil
 }
 
+// CheckRevocable returns an error unless the services of the identity's deployment would refuse certificate because of
+// its revocation.
+func (i *Identity) CheckRevocable(certificate *x509.Certificate) error {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: i.roots}); err != nil {
+		return fmt.Errorf("the certificate of %q is not valid in this deployment: %w", GetName(certificate), err)
+	}
+	if GetRole(certificate) == "" {
+		return fmt.Errorf("the certificate of %q has no role, and its clients read no revocation list: if it is a stolen "+
+			"%s, serve the API under another host name", GetName(certificate), PublicCertName)
+	}
+	return nil
+}
+
 // LoadCertificate reads the first certificate of a PEM file. It does not verify it.
 func LoadCertificate(path string) (*x509.Certificate, error) {
 	text, err := config.ReadText(path)

@@ -40,6 +40,7 @@ func (s adminServer) ListNodes(ctx context.Context, _ *grouppb.Empty) (*grouppb.
 	for _, name := range slices.Sorted(maps.Keys(addresses)) {
 		node := &grouppb.ListedNode{Name: name, Address: addresses[name], Status: statuses[name]}
 		node.Member = members[name] != ""
+		node.Voter = record.IsVoter(membership.ComputeID(name))
 		if node.GetMember() || node.GetStatus() != nil || record.FindMember(membership.ComputeID(name)) != nil {
 			list.Nodes = append(list.Nodes, node)
 		}

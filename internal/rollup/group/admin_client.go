@@ -37,6 +37,7 @@ type NodeInfo struct {
 	Name          string          `json:"name"`
 	Address       string          `json:"address"`
 	IsMember      bool            `json:"member"`
+	IsListedVoter bool            `json:"-"` // By the called node's record of the members.
 	IsReachable   bool            `json:"reachable"`
 	IsSequencer   bool            `json:"sequencer"`
 	IsVoting      bool            `json:"voting"`
@@ -48,7 +49,7 @@ func decodeNode(node *grouppb.ListedNode) NodeInfo {
 	reported := node.GetStatus()
 	return NodeInfo{
 		Name: node.GetName(), Address: node.GetAddress(), IsMember: node.GetMember(), IsReachable: reported != nil,
-		IsSequencer: reported.GetSequencer(), IsVoting: reported.GetVoting(),
+		IsSequencer: reported.GetSequencer(), IsVoting: reported.GetVoting(), IsListedVoter: node.GetVoter(),
 		Term: protocol.Uint64(reported.GetTerm()), ExecutedBlock: protocol.Uint64(reported.GetExecutedBlock()),
 	}
 }

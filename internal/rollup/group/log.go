@@ -109,6 +109,7 @@ func Open(options Options) (*Log, error) {
 		l.options.Peers = map[string]string{loneName: "localhost:0"}
 	}
 	l.joinErr.Store(new(error))
+	l.links.getRevokedSerials = options.GetRevokedCertificates
 	l.links.connections = map[[2]string]*grpc.ClientConn{}
 	l.queue.bySender = map[string]*submission{}
 	if err := l.discardUnusableLog(); err != nil {

@@ -31,7 +31,8 @@ const (
 
 // links holds a connection to each node that has been called. It is safe for concurrent use.
 type links struct {
-	identity *pki.Identity
+	identity          *pki.Identity
+	getRevokedSerials func() []protocol.Hash
 
 	mutex sync.Mutex
 	// connections is keyed by name and address.
@@ -51,7 +52,7 @@ func (l *links) getClient(name, address string) (grouppb.NodeClient, error) {
 	}
 	key := [2]string{name, address}
 	if l.connections[key] == nil {
-		connection, err := transport.Dial(address, l.newClientConfig(name))
+		connection, err := transport.DialWithRevocations(address, l.newClientConfig(name), l.getRevokedSerials)
 		if err != nil {
 			return nil, err
 		}

@@ -62,7 +62,7 @@ func (b *benchmark) measureExecutor(ctx context.Context, report *Report, canPref
 	if err != nil {
 		return err
 	}
-	client, err := executor.NewClient(b.executor.PeerAddress, identity)
+	client, err := executor.NewClient(b.executor.PeerAddress, identity, func() []protocol.Hash { return nil })
 	if err != nil {
 		return err
 	}

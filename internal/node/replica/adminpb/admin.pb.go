@@ -224,9 +224,11 @@ type Membership struct {
 	// The result of the public method arbiter_status, whose schema the JSON-RPC API defines.
 	StatusJson []byte `protobuf:"bytes,1,opt,name=status_json,json=statusJson,proto3" json:"status_json,omitempty"`
 	// The peer address of each member by name, which only operators see.
-	Addresses     map[string]string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Addresses map[string]string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// After RemoveMember, whether the removal has revoked a certificate.
+	RevokedCertificate bool `protobuf:"varint,3,opt,name=revoked_certificate,json=revokedCertificate,proto3" json:"revoked_certificate,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -271,6 +273,13 @@ func (x *Membership) GetAddresses() map[string]string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *Membership) GetRevokedCertificate() bool {
+	if x != nil {
+		return x.RevokedCertificate
+	}
+	return false
 }
 
 type DownloadBackupRequest struct {
@@ -369,12 +378,13 @@ const file_node_replica_adminpb_admin_proto_rawDesc = "" +
 	"MemberName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"%\n" +
 	"\vCertificate\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\fR\x06serial\"\xb6\x01\n" +
+	"\x06serial\x18\x01 \x01(\fR\x06serial\"\xe7\x01\n" +
 	"\n" +
 	"Membership\x12\x1f\n" +
 	"\vstatus_json\x18\x01 \x01(\fR\n" +
 	"statusJson\x12I\n" +
-	"\taddresses\x18\x02 \x03(\v2+.arbiter.admin.v2.Membership.AddressesEntryR\taddresses\x1a<\n" +
+	"\taddresses\x18\x02 \x03(\v2+.arbiter.admin.v2.Membership.AddressesEntryR\taddresses\x12/\n" +
+	"\x13revoked_certificate\x18\x03 \x01(\bR\x12revokedCertificate\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x17\n" +

@@ -392,7 +392,9 @@ type ListedNode struct {
 	// False for a follower.
 	Member bool `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
 	// Absent if the node does not answer.
-	Status        *Status `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	Status *Status `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	// Whether the called node counts it as a voter.
+	Voter         bool `protobuf:"varint,5,opt,name=voter,proto3" json:"voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *ListedNode) GetStatus() *Status {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *ListedNode) GetVoter() bool {
+	if x != nil {
+		return x.Voter
+	}
+	return false
 }
 
 type Status struct {
@@ -869,13 +878,14 @@ const file_rollup_group_grouppb_group_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"?\n" +
 	"\bNodeList\x123\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x1d.arbiter.rollup.v2.ListedNodeR\x05nodes\"\x85\x01\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1d.arbiter.rollup.v2.ListedNodeR\x05nodes\"\x9b\x01\n" +
 	"\n" +
 	"ListedNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\bR\x06member\x121\n" +
-	"\x06status\x18\x04 \x01(\v2\x19.arbiter.rollup.v2.StatusR\x06status\"\x97\x03\n" +
+	"\x06status\x18\x04 \x01(\v2\x19.arbiter.rollup.v2.StatusR\x06status\x12\x14\n" +
+	"\x05voter\x18\x05 \x01(\bR\x05voter\"\x97\x03\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
