@@ -59,6 +59,11 @@ func TestNonVotingReplicaServesClientsAndDelaysNoVoter(t *testing.T) {
 	}
 	added.Signal(syscall.SIGSTOP)
 	h.requireSettled(h.getSummary().SealedEpoch + 1)
+
+	runArbiter(t, h.newMemberArguments("add", "--non-voting",
+		"--name", "absent", "--address", added.MetricsAddress, "--signer", protocol.Address{1}.Hex())...)
+	require.Contains(t, runFailingArbiter(t, h.newMemberArguments("remove", "--name", "absent")...),
+		"is removed, but its certificate may still be valid")
 }
 
 // approveSigners has the governors approve the path to a set of signers.
@@ -75,7 +80,11 @@ func TestRemovalOfAVoterNeedsTheGovernorsAndRespectsPinnedSigners(t *testing.T) 
 	confirmed := newRemoval("node-3", "--confirm-signer-change")
 	require.Contains(t, runFailingArbiter(t, confirmed...), "governors have not approved")
 	h.approveSigners(h.GetNetwork().Signers[0])
+	holder := h.GetProcesses(deployment.Node)[1].Directory
+	runArbiter(t, "certificate", "renew", "--ca-dir", filepath.Join(h.Directory, "admin/ca"), "--holder-dir", holder)
 	runArbiter(t, newRemoval("node-2")...)
+	require.Len(t, runClientCommand[protocol.Rules](h, "governance", "list").RevokedCertificates, 2,
+		"also the certificate that no replica has seen")
 	require.Contains(t, runFailingArbiter(t, newRemoval("node-3")...), "--confirm-signer-change")
 	runArbiter(t, confirmed...)
 }

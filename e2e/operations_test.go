@@ -90,6 +90,13 @@ func TestDeploymentGrows(t *testing.T) {
 	o.requireSettled(o.getSummary().SealedEpoch)
 	o.runCommand("roots latest --network . --rpc-url " + o.running["node-4"].GetRPCURL())
 	assert.Contains(t, o.runCommand("status --network . --rpc-url "+o.running["node-4"].GetRPCURL()), "non-voting")
+
+	// Without the governors' action and with a rollup node down, apply still revokes the certificate.
+	require.NoError(t, o.running["rollup-1"].Stop())
+	o.runCommand("init --dir . --remove executor-1")
+	output := runFailingArbiter(t, "apply", "--network", o.directory)
+	assert.Contains(t, output, "revoked certificate")
+	assert.Contains(t, output, "of the retired executor-1 has a role")
 }
 
 func TestInitRefusesWhatItWouldIgnoreOrMisread(t *testing.T) {

@@ -53,6 +53,15 @@ func (d *Deployment) generateAdminKeys(options *Options) error {
 	return group.Wait()
 }
 
+// HasOutsideVanguards reports whether the genesis names vanguards, and no current or retired instance is one of them.
+func (d *Deployment) HasOutsideVanguards() bool {
+	isOwnKey := func(key protocol.Address) bool {
+		holders, err := selectHolders(slices.Concat(d.Instances, d.RetiredInstances), key)
+		return err != nil || len(holders) > 0 // LoadInventory reports the error.
+	}
+	return len(d.Domain.Vanguards) > 0 && !slices.ContainsFunc(d.Domain.Vanguards, isOwnKey)
+}
+
 // writeGenesis completes the genesis with the instances' keys.
 func (d *Deployment) writeGenesis(options Options) (err error) {
 	genesis := options.Genesis

@@ -88,7 +88,7 @@ func (d *Deployment) needsGovernorsToJoin(instance *Instance) bool {
 	initial := d.Domain.GetInitialParameters()
 	role := instance.FindRole(&initial)
 	if role == &initial.Vanguards {
-		return len(initial.Vanguards) > 0 || d.Domain.RuleVersion < protocol.RuleVersion2
+		return (len(initial.Vanguards) > 0 && !d.HasOutsideVanguards()) || d.Domain.RuleVersion < protocol.RuleVersion2
 	}
 	return role != nil || instance.isVotingReplica()
 }

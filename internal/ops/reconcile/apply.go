@@ -47,7 +47,7 @@ type application struct {
 }
 
 // Apply makes every change that needs no governors, and returns once the new members vote. It changes nothing while the
-// governors have not approved the files.
+// governors have not approved the files' signers, and fails afterward if they have not approved the roles.
 func (r *Reconciler) Apply(ctx context.Context, options ApplyOptions) error {
 	operator, err := r.files.GetOperatorTLS().Load(pki.RoleOperator)
 	if err != nil {
@@ -66,7 +66,7 @@ func (r *Reconciler) Apply(ctx context.Context, options ApplyOptions) error {
 	paymentError := make(chan error, 1)
 	go func() { paymentError <- a.makePayments(ctx) }()
 	memberError := a.changeMembers(ctx)
-	return errors.Join(memberError, <-paymentError)
+	return errors.Join(memberError, <-paymentError, r.checkRoles(cluster))
 }
 
 func (r *Reconciler) checkApproved(cluster *governance.Cluster) error {

@@ -53,9 +53,7 @@ func (r *Reconciler) compareSigners(cluster *governance.Cluster, found *Differen
 
 func (r *Reconciler) compareRoles(cluster *governance.Cluster, found *Differences) {
 	future := cluster.GetFutureParameters()
-	for _, instance := range r.listWithoutRole(&future, cluster) {
-		found.addf(SubjectRoles, "no key of %s has its role", instance.Name)
-	}
+	r.compareInstanceKeys(cluster, found)
 	for _, role := range []struct {
 		name string
 		keys []protocol.Address

@@ -74,7 +74,7 @@ func (r *Reconciler) assignRoles(parameters *protocol.Parameters, cluster *gover
 	revokedKeys := cluster.Rules.RevokedKeys
 	for _, instance := range r.listWithoutRole(parameters, cluster) {
 		// An instance whose keys are all revoked must not delay an urgent action. ListDifferences reports it.
-		if usable := governance.Subtract(r.files.Keys[instance], revokedKeys); len(usable) > 0 {
+		if usable := governance.Subtract(r.listSigningKeys(instance), revokedKeys); len(usable) > 0 {
 			role := instance.FindRole(parameters)
 			*role = append(*role, usable[0])
 		}
@@ -99,10 +99,11 @@ func (r *Reconciler) listWithoutRole(
 ) (instances []*deployment.Instance) {
 	for _, instance := range r.files.Instances {
 		role := instance.FindRole(parameters)
-		if role == nil || (role == &parameters.Vanguards && !expectsVanguards(cluster)) {
+		isAgent := role == &parameters.Vanguards
+		if role == nil || (isAgent && (!expectsVanguards(cluster) || r.isExcludedFromVanguards(instance, cluster))) {
 			continue
 		}
-		if !haveCommonAddress(*role, r.files.Keys[instance]) {
+		if !haveCommonAddress(*role, r.listSigningKeys(instance)) {
 			instances = append(instances, instance)
 		}
 	}

@@ -14,10 +14,13 @@ import (
 )
 
 // createDeployment also returns the cluster that the new files would start.
-func createDeployment(t *testing.T) (*deployment.Deployment, *governance.Cluster) {
+func createDeployment(t *testing.T, edits ...func(*deployment.Options)) (*deployment.Deployment, *governance.Cluster) {
 	t.Parallel()
 	options := deployment.DefaultOptions()
 	options.SetHosts([]string{"a.example", "b.example", "c.example"})
+	for _, edit := range edits {
+		edit(&options)
+	}
 	created, err := deployment.Create(t.TempDir(), options)
 	require.NoError(t, err)
 	cluster := &governance.Cluster{Domain: created.Domain, Rules: created.Domain.GetInitialRules()}
