@@ -55,11 +55,14 @@ func (d *Deployment) generateAdminKeys(options *Options) error {
 
 // HasOutsideVanguards reports whether the genesis names vanguards, and no current or retired instance is one of them.
 func (d *Deployment) HasOutsideVanguards() bool {
-	isOwnKey := func(key protocol.Address) bool {
-		holders, err := selectHolders(slices.Concat(d.Instances, d.RetiredInstances), key)
-		return err != nil || len(holders) > 0 // LoadInventory reports the error.
+	initial := d.Domain.GetInitialParameters()
+	for _, instance := range slices.Concat(d.Instances, d.RetiredInstances) {
+		addresses, err := instance.listKeys() // LoadInventory reports the error.
+		if err != nil || slices.ContainsFunc(addresses, initial.IsVanguard) {
+			return false
+		}
 	}
-	return len(d.Domain.Vanguards) > 0 && !slices.ContainsFunc(d.Domain.Vanguards, isOwnKey)
+	return len(initial.Vanguards) > 0
 }
 
 // writeGenesis completes the genesis with the instances' keys.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/assert"
@@ -68,19 +69,25 @@ func TestReadPrivateKeyAcceptsPrefixAndWhitespace(t *testing.T) {
 	}
 }
 
-func TestRingLoadsAKeyOnceItsPermissionsAreCorrected(t *testing.T) {
+func TestRingLoadsAKeyThatWasUnreadable(t *testing.T) {
 	file, _ := createFile(t)
 	ring, err := LoadRing(file)
 	require.NoError(t, err)
 	added := NewFile(filepath.Join(filepath.Dir(string(file.Keystore)), "key-2.json"))
 	signer := protocol.GenerateSigner()
 	require.NoError(t, added.Create(signer))
-	require.NoError(t, os.Chmod(string(added.PasswordFile), 0o644))
+	// Permissions don't bind root, so a directory with the same modification time causes the read error.
+	path, modificationTime := string(added.Keystore), time.Unix(1, 0)
+	require.NoError(t, os.Rename(path, path+".saved"))
+	require.NoError(t, os.Mkdir(path, 0o700))
+	require.NoError(t, os.Chtimes(path, modificationTime, modificationTime))
 	require.Error(t, ring.Refresh())
 	require.NoError(t, ring.Refresh(), "the error is reported once")
 	require.Nil(t, ring.FindSigner(signer.Address()))
 
-	require.NoError(t, os.Chmod(string(added.PasswordFile), 0o600))
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Rename(path+".saved", path))
+	require.NoError(t, os.Chtimes(path, modificationTime, modificationTime))
 	require.NoError(t, ring.Refresh())
 	require.NotNil(t, ring.FindSigner(signer.Address()))
 }
