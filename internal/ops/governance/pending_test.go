@@ -75,7 +75,8 @@ func TestRevocationRepeatsThePendingChangeThatItCancels(t *testing.T) {
 	c.submitAction(change)
 	action, warnings := c.draftRevocation(revocation)
 	assert.Contains(t, warnings, "cancels the pending change 1")
-	assert.Subset(t, c.DescribeDraft(action), []governance.Row{{"cancel change", "1"}, {"bond", "1000 wei -> 2000 wei"}})
+	assert.Subset(t, c.DescribeDraft(action),
+		[]governance.Row{{"cancel change", "1"}, {"bond", "1000 wei -> 2000 wei"}})
 	c.submitAction(action)
 	final := c.getFinalRules()
 	assert.Equal(t, change.Change.Bond, final.Parameters.Bond)

@@ -37,8 +37,8 @@ func (i *Identity) CheckRevocable(certificate *x509.Certificate) error {
 		return fmt.Errorf("the certificate of %q is not valid in this deployment: %w", GetName(certificate), err)
 	}
 	if GetRole(certificate) == "" {
-		return fmt.Errorf("the certificate of %q has no role, and its clients read no revocation list: if it is a stolen "+
-			"%s, serve the API under another host name", GetName(certificate), PublicCertName)
+		return fmt.Errorf("the certificate of %q has no role, and its clients read no revocation list: "+
+			"if it is a stolen %s, serve the API under another host name", GetName(certificate), PublicCertName)
 	}
 	return nil
 }
