@@ -1,6 +1,7 @@
 package opstack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -168,10 +169,11 @@ func queryNodes[T any](ctx context.Context, c *Client, query func(context.Contex
 	}
 	result, errs := hedge.Run(ctx)
 	err := errors.Join(errs...)
-	if err != nil && ctx.Err() != nil {
-		return result, fmt.Errorf("%w: no answer from %s: %w", ErrUnknown, c, err)
-	}
 	others := slices.DeleteFunc(errs, func(err error) bool { return errors.Is(err, ErrPruned) })
+	if err != nil && ctx.Err() != nil {
+		cause := cmp.Or(errors.Join(others...), ctx.Err())
+		return result, fmt.Errorf("%w: no answer from %s: %w", ErrUnknown, c, cause)
+	}
 	if len(others) > 0 {
 		return result, errors.Join(others...)
 	}
