@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/big"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -71,18 +69,16 @@ func (c *Client) listConfirmedWithdrawals(ctx context.Context, hash protocol.Has
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var mutex sync.Mutex
-	missingIDs := map[*Node]NodeID{}
+	isMissing := map[*Node]bool{}
 	queryNode := func(ctx context.Context, node *Node) ([][]*IncludedWithdrawal, error) {
-		nodeContext, getNodeID := TrackNodeID(ctx)
-		withdrawals, err := node.listWithdrawals(nodeContext, hash)
-		recordNodeID(ctx, getNodeID())
+		withdrawals, err := node.listWithdrawals(ctx, hash)
 		if err != nil || len(withdrawals) > 0 {
 			return [][]*IncludedWithdrawal{withdrawals}, err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		missingIDs[node] = getNodeID()
-		if IsMajority(CountDistinctNodes(slices.Collect(maps.Values(missingIDs))), len(c.nodes)) {
+		isMissing[node] = true
+		if IsMajority(len(isMissing), len(c.nodes)) {
 			cancel(errWithdrawalNotFound)
 		}
 		// The node may only lag. With errTimeout it is queried again soon, and still counts towards either majority.

@@ -1,14 +1,11 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"time"
 
@@ -18,11 +15,10 @@ import (
 )
 
 const (
-	// periodicVerifySize bounds the time that verifyTables adds to a maintenance pass.
-	periodicVerifySize = 256 << 20
-	scrubSizePerPass   = 4 << 20
-	bodiesPerTask      = 256
-	scrubInterval      = time.Hour
+	// startupVerifySize bounds the time that verifyTables adds to a restart.
+	startupVerifySize = 256 << 20
+	scrubSizePerPass  = 4 << 20
+	scrubInterval     = time.Hour
 )
 
 // scrub reads the next part of the state, so that damage is found while the other replicas are still intact.
@@ -39,55 +35,21 @@ func (m *maintainer) scrub() {
 		size += len(key) + len(value)
 	}
 	if !m.scrubAt.IsZero() { // OpenStore has verified the tables for the first cycle.
-		Abort(m.db.verifyTables(1, periodicVerifySize))
+		Abort(m.db.verifyTables(1))
 	}
 	m.scrubKey = nil
 	m.scrubAt = time.Now().Add(scrubInterval)
 }
 
-// verifyState checks every table, and every body that the state keeps in the log. A member that joined with damage
-// would count toward a majority that does not exist.
-func (s *Store) verifyState() error {
-	if err := s.db.verifyTables(runtime.GOMAXPROCS(0), math.MaxUint64); err != nil {
-		return err
-	}
-	current := reader{s.db.getReader, s.Log}
-	var verifiers errgroup.Group
-	verifiers.SetLimit(runtime.GOMAXPROCS(0))
-	verifyBodies := func(references [][]byte) {
-		verifiers.Go(func() error {
-			return Catch(func() {
-				for _, reference := range references {
-					current.resolveValue(reference)
-				}
-			})
-		})
-	}
-	err := Catch(func() {
-		var references [][]byte
-		for _, stored := range current.scanStored([]byte{prefixState}, []byte{prefixState + 1}) {
-			if stored[0] == tagReference {
-				references = append(references, bytes.Clone(stored))
-			}
-			if len(references) == bodiesPerTask {
-				verifyBodies(references)
-				references = nil
-			}
-		}
-		verifyBodies(references)
-	})
-	return errors.Join(err, verifiers.Wait())
-}
-
-// verifyTables checks the newest maxSize bytes of tables on disk. A scan can find their blocks in the cache instead.
-func (d *database) verifyTables(concurrency int, maxSize uint64) error {
+// verifyTables checks the newest tables on disk. A scan can find their blocks in the cache instead.
+func (d *database) verifyTables(concurrency int) error {
 	levels, err := d.pebble.SSTables()
 	var verifiers errgroup.Group
 	verifiers.SetLimit(concurrency)
 	size := uint64(0)
 	for _, table := range slices.Concat(levels...) {
 		size += table.Size
-		if size > maxSize {
+		if size > startupVerifySize {
 			break
 		}
 		path := filepath.Join(d.path, table.BackingSSTNum.String()+".sst")

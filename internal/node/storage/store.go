@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -65,7 +66,7 @@ func (d *Directory) OpenStore() (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.verifyState(); err != nil {
+	if err := s.db.verifyTables(runtime.GOMAXPROCS(0)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.state.db = s.db

@@ -10,7 +10,7 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"maps"
+	"crypto/subtle"
 	"net"
 	"net/http"
 	"runtime"
@@ -22,11 +22,11 @@ import (
 	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/headerlimit"
 	"arbiter/internal/platform/service"
-	"arbiter/internal/wire/priority"
 )
 
 const (
-	maxHeaderSize = 8 << 10
+	priorityPrefix = "/priority/"
+	maxHeaderSize  = 8 << 10
 	// publicDownloadTimeout ends a public download, so that a slow reader releases the only public download slot.
 	// The client continues with a Range request.
 	publicDownloadTimeout = time.Minute
@@ -37,8 +37,6 @@ const (
 type Options struct {
 	// PriorityToken is the secret in the URLs that FormatPriorityURL returns. By default no request has priority.
 	PriorityToken string
-	// Header is added to every response.
-	Header http.Header
 	// MaxConnections limits the public connections. The default is 2,048, or fewer if open files are scarce.
 	MaxConnections int
 	// MaxMemory limits the bytes of all public requests and responses. The default is 64 MiB.
@@ -58,7 +56,6 @@ type Server struct {
 	connections *connlimit.Table
 	public      *lane
 	priority    *lane
-	verifier    *priority.Verifier
 }
 
 // New returns a server without routes.
@@ -76,13 +73,12 @@ func New(options Options) *Server {
 		connections: connlimit.NewTable(limits),
 		public:      newLane(options.Slots, 1),
 		priority:    newLane(processorCount, priorityDownloadCount),
-		verifier:    priority.NewVerifier(options.PriorityToken),
 	}
 }
 
 // FormatPriorityURL returns the URL under which the server at baseURL serves every route with priority.
 func FormatPriorityURL(baseURL, token string) string {
-	return strings.TrimSuffix(baseURL, "/") + priority.PathPrefix + token
+	return strings.TrimSuffix(baseURL, "/") + priorityPrefix + token
 }
 
 // Handle registers a route whose response is at most a few MiB. handler runs in a CPU slot and writes to a buffer.
@@ -133,13 +129,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	current := getExchange(request.Context())
 	current.lane = s.public
-	maps.Copy(writer.Header(), s.options.Header)
-	if credential, path := priority.SplitPath(request.URL.Path); path != request.URL.Path {
+	if suffix, hasPrefix := strings.CutPrefix(request.URL.Path, priorityPrefix); hasPrefix {
+		token, path, _ := strings.Cut(suffix, "/")
 		// Another token only loses its priority, so that the hosts can change to a new one in turn.
-		if s.verifier.AcceptCredential(credential) {
+		if token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(s.options.PriorityToken)) == 1 {
 			current.lane = s.priority
 		}
-		request.URL.Path = path
+		request.URL.Path = "/" + path
 		request.URL.RawPath = ""
 	}
 	if current.lane == s.priority {

@@ -77,11 +77,7 @@ func hasLog(directory *storage.Directory) bool {
 
 // HasLogOfChain reports whether dataDir, which no Log may have open, has an input log for chainHash.
 func HasLogOfChain(fs vfs.FS, dataDir string, chainHash protocol.Hash) bool {
-	path := filepath.Join(dataDir, logDirectoryName)
-	if _, err := fs.Stat(path); err != nil {
-		return false // OpenDirectory would create it.
-	}
-	directory, err := storage.OpenDirectory(fs, path)
+	directory, err := storage.OpenDirectory(fs, filepath.Join(dataDir, logDirectoryName))
 	if err != nil {
 		return false
 	}

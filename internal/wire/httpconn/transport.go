@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"arbiter/internal/wire/priority"
 	"arbiter/internal/wire/retry"
 )
 
@@ -35,17 +34,12 @@ func NewTransport() Transport {
 }
 
 // RoundTrip closes the idle connections after a timeout on a reused one. They share its path, and HTTP/1.1 has no
-// ping that passes a TCP proxy, so each could cost a further timeout. It replaces a priority token with a ticket.
+// ping that passes a TCP proxy, so each could cost a further timeout.
 func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	var isReused atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused.Store(info.Reused) }}
 	ctx := httptrace.WithClientTrace(request.Context(), trace)
-	request = request.WithContext(ctx)
-	if token, path := priority.SplitPath(request.URL.Path); token != "" {
-		request.URL = new(*request.URL)
-		request.URL.Path = priority.PathPrefix + priority.NewTicket(token) + path
-	}
-	response, err := t.Transport.RoundTrip(request)
+	response, err := t.Transport.RoundTrip(request.WithContext(ctx))
 	if err != nil && isReused.Load() && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		t.CloseIdleConnections()
 	}
