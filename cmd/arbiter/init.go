@@ -34,7 +34,7 @@ func newInitCommand() *cli.Command {
 		Name:  "init",
 		Usage: "write the genesis, keys, certificates and configuration of a deployment, or change its instances",
 		Description: "Each process gets one self-contained directory under DIR/hosts/HOST, " +
-			"which belongs on that host.\n" +
+			"which belongs on that host.\nWithout --hosts, those directories are directly in DIR.\n" +
 			"DIR/admin holds the secrets that no service needs: keep it off the hosts.",
 		Flags: slices.Concat(commonFlags, creationFlags, newChangeFlags()),
 		Action: func(ctx context.Context, command *cli.Command) error {
@@ -78,7 +78,7 @@ func newCreationFlags(options *deployment.Options) []cli.Flag {
 		return &cli.StringSliceFlag{Name: name, Usage: usage, Value: *target, Destination: target, Config: trimmed}
 	}
 	return []cli.Flag{
-		newHostsFlag("hosts", "comma-separated DNS `NAMES` or IP addresses: one, or at least three", &options.Hosts),
+		newHostsFlag("hosts", "comma-separated DNS `NAMES` or IP addresses: one, or three to seven", &options.Hosts),
 		newHostsFlag("executor-hosts", "`NAMES` of machines that run the executors instead", &options.ExecutorHosts),
 		newL2URLsFlag(),
 		newIntFlag("base-port", "first `PORT` on each host", &options.BasePort),

@@ -21,8 +21,9 @@ func newJoinCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "join",
 		Usage: "write the configuration of an outside prover, from a deployment's network.toml",
-		Description: "The prover stakes its bond on its rollup nodes' roots, so pass your own as --rollup-url.\n" +
-			"Bond the key with `arbiter l1 deposit`, then run `arbiter prover --config DIR/config.toml`.",
+		Description: "The prover stakes its bond on its rollup nodes' roots: those of --network, unless you pass\n" +
+			"your own OP Stack nodes as --rollup-url. Bond the key with `arbiter l1 deposit`, or without a vault\n" +
+			"through the custodian. Then run `arbiter prover --config DIR/config.toml`.",
 		Flags: cliutil.NewClientFlags(cliutil.NewKeyFlags(
 			&cli.StringFlag{Name: "dir", Usage: "new `DIR` for the prover", Required: true, TakesFile: true},
 			cliutil.NewTextFlag("reward-address",
@@ -87,7 +88,7 @@ func saveOutsideProver(command *cli.Command, domain *protocol.Domain, c *prover.
 		config.Save(path, "Run with: arbiter prover --config FILE.", c),
 	)
 	if err != nil {
-		return err
+		return errors.Join(err, os.RemoveAll(directory))
 	}
 	return cliutil.Print(command, map[string]string{"config": path}, func(table *cliutil.Table) {
 		table.AddRow("configuration", path)
