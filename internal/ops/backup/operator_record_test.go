@@ -81,6 +81,7 @@ func TestKeysCountAsNewForOneRestore(t *testing.T) {
 	var usedSigners []protocol.Address
 	options.ExtendRecord = func(_ *protocol.BridgeRecord, plan backup.RestorePlan) error {
 		usedSigners = plan.UsedSigners
+		require.Equal(t, []protocol.Address{options.Deployment.Instances[0].Signer}, plan.UnreplacedSigners)
 		return nil
 	}
 	require.False(t, requireRestore(t, options).RequiresOldHosts)

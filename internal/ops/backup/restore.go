@@ -98,6 +98,12 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 		Archive: tournament.NewArchive(options.Domain, old.state), OldVoters: oldVoters, NewVoters: options.Members,
 		UsedSigners: usedSigners,
 	}
+	if options.Deployment != nil {
+		plan.UnreplacedSigners, err = options.Deployment.ListUnreplacedSigners()
+		if err != nil {
+			return RestoreReport{}, err
+		}
+	}
 	// No cluster sustains one event per microsecond, so this also exceeds the numbers that follow an earlier restore.
 	numberOffset := protocol.Uint64(time.Now().UnixMicro())
 	report, recordedRoots, err := old.reconcileState(&options, plan, numberOffset)

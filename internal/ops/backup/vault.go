@@ -36,6 +36,8 @@ type RestorePlan struct {
 	OldVoters, NewVoters []replica.Member
 	// UsedSigners are those of earlier restores, whose clusters may have signed payouts.
 	UsedSigners []protocol.Address
+	// UnreplacedSigners are the deployment's keys from before this restore, which the source may not show yet.
+	UnreplacedSigners []protocol.Address
 }
 
 // RecordExtender appends to record what neither it nor the source's state has.
@@ -85,7 +87,7 @@ func checkOldCertificatesAreVoid(ctx context.Context, vault Vault, plan RestoreP
 	if err != nil {
 		return err
 	}
-	oldSigners := listSigners(plan.OldVoters)
+	oldSigners := append(listSigners(plan.OldVoters), plan.UnreplacedSigners...)
 	newSigners := listSigners(plan.NewVoters)
 	isOldSigner := func(signer protocol.Address) bool { return slices.Contains(oldSigners, signer) }
 	switch {

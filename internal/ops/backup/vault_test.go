@@ -151,3 +151,10 @@ func TestVaultRestoreRefusesTheKeysOfAnEarlierRestore(t *testing.T) {
 	}
 	require.ErrorContains(t, checkOldCertificatesAreVoid(t.Context(), new(modelVault), plan), "an earlier restore")
 }
+
+func TestVaultRestoreRefusesKeysThatBecameSignersAfterTheBackup(t *testing.T) {
+	plan := RestorePlan{
+		NewVoters: []replica.Member{{Signer: protocol.Address{1}}}, UnreplacedSigners: []protocol.Address{{1}},
+	}
+	require.ErrorContains(t, checkOldCertificatesAreVoid(t.Context(), new(modelVault), plan), "the old keys'")
+}

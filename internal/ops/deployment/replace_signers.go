@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
 	"arbiter/protocol"
@@ -49,7 +51,22 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 		}
 	}
 	change, err := d.applyChange(previous, &Change{})
+	if err == nil {
+		err = d.getRestoreSignersFile().SaveValue(d.GetNetwork().Signers)
+	}
 	return change, d.listRestoreSteps(strings.Join(keyFlags, " "), strings.Join(restoreFlags, " "), hasContracts), err
+}
+
+// getRestoreSignersFile returns the file with the signers that ReplaceSigners has created last.
+func (d *Deployment) getRestoreSignersFile() atomicfile.JSONFile[[]protocol.Address] {
+	return atomicfile.JSONFile[[]protocol.Address](filepath.Join(d.Directory, "signers-for-restore.json"))
+}
+
+// ListUnreplacedSigners returns the current signers that ReplaceSigners has not created, and that may have signed.
+func (d *Deployment) ListUnreplacedSigners() ([]protocol.Address, error) {
+	created, err := d.getRestoreSignersFile().LoadValue()
+	isCreated := func(signer protocol.Address) bool { return slices.Contains(created, signer) }
+	return slices.DeleteFunc(mapInstances(d, Node, getSigner), isCreated), err
 }
 
 func (i *Instance) replaceKey(retired keys.File) error {
