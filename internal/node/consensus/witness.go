@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,15 +18,25 @@ const (
 	// It covers two round trips of 400 ms, and lets a majority resume within 2 s beside a silent host.
 	minContactTimeout = 800 * time.Millisecond
 	// initialTerm is the term of a data directory that has never taken part in an election.
-	initialTerm = 1
+	initialTerm         = 1
+	contactPollInterval = 5 * time.Millisecond
 )
 
-var errMissedFirstStart = fmt.Errorf("%w, or has missed the first start of its cluster", errRolledBack)
+var (
+	errMissedFirstStart = fmt.Errorf("%w, or has missed the first start of its cluster", errRolledBack)
+	errNoContact        = errors.New("no other voter has answered since the start, so there is no majority")
+)
 
 // consultWitnesses lets every reachable peer report a rollback before the member sends or accepts any Raft message.
 // It returns the cause if the incarnation has ended.
 func (s *supervisor) consultWitnesses(n *Incarnation) error {
 	d := s.dependencies
+	// The stored membership can lack a voter that was added since the last flush, or in the lost part of the log.
+	s.addConfiguredPeers()
+	defer d.peers.SetMembers(n.GetState().Members)
+	if !s.hasConsultedWitnesses {
+		s.waitForFirstContact(n)
+	}
 	witnesses := slices.DeleteFunc(d.peers.List(), func(peer *peers.Peer) bool {
 		// After the first incarnation, the pings show which peers are reachable.
 		return d.isNonVoting(peer.ID) ||
@@ -47,6 +58,22 @@ func (s *supervisor) consultWitnesses(n *Incarnation) error {
 		}
 		s.reportOutage(newFirstStartError(witnesses))
 		service.Sleep(n.ctx, recoveryRetryInterval)
+	}
+}
+
+// waitForFirstContact keeps a voter that starts before its network from taking every witness for unreachable. It
+// delays no commit, because that needs a peer too.
+func (s *supervisor) waitForFirstContact(n *Incarnation) {
+	d, members := s.dependencies, n.GetState().Members
+	if !members.IsVoter(d.id) || members.GetMajority() == 1 || n.router.sender.Handshake.Start.Term <= initialTerm {
+		return
+	}
+	isReachable := func(peer *peers.Peer) bool { return !d.isNonVoting(peer.ID) && d.peers.GetStatus(peer.ID) != nil }
+	for start := time.Now(); n.ctx.Err() == nil && !slices.ContainsFunc(d.peers.List(), isReachable); {
+		if time.Since(start) > minContactTimeout {
+			s.reportOutage(errNoContact)
+		}
+		service.Sleep(n.ctx, contactPollInterval)
 	}
 }
 

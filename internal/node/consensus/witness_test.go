@@ -105,3 +105,11 @@ func TestMemberWithoutAnIncarnationReportsARollback(t *testing.T) {
 	rolledBack.start()
 	rolledBack.requireOutage(errRolledBack.Error())
 }
+
+func TestVoterThatStartsAloneAsksItsWitnessesAfterTheFirstContact(t *testing.T) {
+	witness, rolledBack := newRolledBackPair(t)
+	rolledBack.start()
+	rolledBack.requireOutage("no other voter has answered")
+	witness.start()
+	rolledBack.requireOutage(errRolledBack.Error())
+}
