@@ -88,7 +88,9 @@ func TestRecentRootIsNotOlderThanAnyResult(t *testing.T) {
 	epoch := protocol.Epoch{
 		Epoch: 2, State: protocol.EpochResolved, L2BlockNumber: domain.EpochEndBlock(2), Root: &protocol.Hash{1},
 	}
-	events := protocol.Page[protocol.Event]{Items: []protocol.Event{{Number: 1, Kind: protocol.EventResolved, Epoch: 2}}}
+	events := protocol.Page[protocol.Event]{
+		Items: []protocol.Event{{Number: 1, Kind: protocol.EventResolved, Epoch: 2}},
+	}
 	readSummary := func(c *client.Client) { requireValue(c.GetSummary(ctx)) }
 	for name, test := range map[string]struct {
 		result any

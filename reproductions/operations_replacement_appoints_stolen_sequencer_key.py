@@ -42,9 +42,10 @@ def run_case():
             deployment.stop_host(HOST_A)
             deployment.run_steps(deployment.run_init(f"--replace-host {HOST_A}={HOST_D} --compromised", is_quiet=True))
         except RuntimeError as error:
-            if IS_CONTROL or not str(error).startswith(("arbiter init", "arbiter governance draft", "arbiter audit")):
+            if not IS_CONTROL and str(error).startswith(("arbiter init", "arbiter governance draft", "arbiter audit")):
+                return True, expected, str(error)
+            if IS_CONTROL or "uses the revoked key" not in str(error):  # apply reports that after it has submitted the action.
                 raise
-            return True, expected, str(error)
         deployment.wait_for_pending_changes()
         sequencer = deployment.get_rules()["parameters"]["sequencer"]
         is_on_old_host = sequencer in map(read_key_address, deployment.get_host_path("rollup-1").glob("key*.json"))
@@ -52,7 +53,7 @@ def run_case():
             sequencer not in (second_key, third_key),
             expected,
             (
-                f"every command, audit --strict included, exits 0; the second key is the sequencer again: {sequencer == second_key}; "
+                f"the second key is the sequencer again: {sequencer == second_key}; "
                 f"the old host has it: {is_on_old_host}"
             ),
         )

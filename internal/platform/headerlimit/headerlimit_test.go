@@ -34,7 +34,7 @@ func TestFieldsAreCountedPerHeader(t *testing.T) {
 		"formatted JSON":                {formatRequest("{\n" + strings.Repeat("  \"a\": 1,\n", 1000)), nil},
 		"fields in a body":              {formatRequest(fields+fields) + fields, nil},
 		"header after a body":           {formatRequest("\"") + fields + "a:\n", errTooManyFields},
-		"length in a body":              {formatRequest("Content-Length: 9999\n\n") + fields + "a:\n", errTooManyFields},
+		"length in a body":              {formatRequest("Content-Length:9999\n\n") + fields + "a:\n", errTooManyFields},
 		"length in a continuation line": {"a:\n Content-Length: 9999\n\n" + fields + "a:\n", errTooManyFields},
 		"colons in chunks":              {chunks + fields + "\r\n" + fields, nil},
 		"one more field in a trailer":   {chunks + fields + "a:\n", errTooManyFields},
