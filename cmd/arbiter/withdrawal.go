@@ -226,8 +226,17 @@ func printWithdrawal(command *cli.Command, status withdrawal.Status) error {
 	return cliutil.Print(command, status, func(table *cliutil.Table) {
 		table.AddRow("withdrawal", status.Hash)
 		table.AddRow("transaction", status.TransactionHash)
-		table.AddRow("value", status.Value)
-		table.AddRow("target", status.Target)
+		if transfer := status.Transfer; transfer != nil && transfer.TokenAmount != nil {
+			table.AddRow("value",
+				fmt.Sprintf("%s base units of L1 token %s", transfer.TokenAmount.ToInt(), transfer.Token))
+		} else {
+			table.AddRow("value", status.Value)
+		}
+		if status.Transfer != nil {
+			table.AddRow("recipient", status.Transfer.Recipient)
+		} else {
+			table.AddRow("target", status.Target)
+		}
 		table.AddRow("L2 block", status.BlockNumber)
 		table.AddRow("state", fmt.Sprintf("%s: %s", status.State, status.Detail))
 		table.AddRow("time left", formatWithdrawalTimeLeft(status.Progress))

@@ -162,6 +162,7 @@ func (c *Client) describeWithdrawal(ctx context.Context, included *opstack.Inclu
 	status := Status{
 		Hash: included.Withdrawal.Hash(), Target: included.Withdrawal.Target, Value: included.Withdrawal.Value,
 		BlockNumber: included.BlockNumber, Epoch: c.getFirstEpoch(included), TransactionHash: included.TransactionHash,
+		Transfer: included.Withdrawal.DecodeTransfer(),
 	}
 	if c.paysOnL1 {
 		status.Progress = c.readPortalProgress(ctx, status)

@@ -1,6 +1,9 @@
 package withdrawal
 
-import "arbiter/protocol"
+import (
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
 
 // State is the step that a withdrawal is waiting for.
 type State string
@@ -52,5 +55,7 @@ type Status struct {
 	Value           protocol.Amount  `json:"value"`
 	BlockNumber     protocol.Uint64  `json:"l2BlockNumber"`
 	Epoch           protocol.Uint64  `json:"epoch"`
+	// Transfer is set for a withdrawal through the messenger.
+	Transfer *opstack.Transfer `json:"transfer,omitempty"`
 	Progress
 }

@@ -26,9 +26,9 @@ declare namespace Api {
     rootCheck?: { problem?: string };
   };
   type Event = Record<"number" | "kind", string> &
-    Partial<Record<"epoch" | "claimId" | "root" | "status", string>> & { claimIds?: Hex[] };
+    Partial<Record<"epoch" | "claimId" | "root" | "status", string>> & { claimIds?: Hex[]; endorsed?: boolean };
   type Ledger = Record<"deposited" | "held" | "paid" | "eliminatedCount", Hex>;
-  type BridgeState = { paused: boolean; note?: string; deniedEpoch: Hex };
+  type BridgeState = { open: boolean; paused: boolean; note?: string; deniedEpoch: Hex };
   type Summary = Record<"nowMs" | "sealedEpoch" | "resolvedEpoch" | "pendingClaimCount" | "eventCount", Hex> &
     Record<"payoutCount" | "releaseCount" | "configVersion" | "frozenUntilMs", Hex> & {
       ledger: Ledger;
@@ -87,7 +87,9 @@ declare namespace Api {
   }
 
   type Services = { replicaUrls: string[] | null; hasBridge: boolean };
-  type Bridge = { holdMs: Hex; haltCause?: string; notReadyCause?: string; control?: BridgeState };
+  type Bridge = { holdMs: Hex; haltCause?: string; notReadyCause?: string; control?: BridgeState } & Partial<
+    Record<"lacksLaterRoot" | "paidOnL1", boolean>
+  >;
   type Hold = { holdLeftMs: Hex };
 
   /** The result of each route below /lookup/ (handler.go). */
@@ -98,6 +100,6 @@ declare namespace Api {
     portal: { finalized: boolean; paid: boolean | null; replayable?: true; timeLeftMs: Hex | null } | null;
     release: Release | null;
     withdrawal: { transactionHash: Hex } | null;
-    receipt: { blockNumber: Hex; logs: Log[] } | null;
+    receipt: { blockNumber: Hex; status?: Hex; logs: Log[] } | null;
   }
 }

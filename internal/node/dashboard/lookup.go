@@ -24,6 +24,8 @@ const (
 	// maxPortalLookups is lower, because the replica also reads deposits from its L1 node.
 	maxPortalLookups = 2
 	lookupTimeout    = 4 * time.Second
+	// requestTimeout is below timeoutMs of rpc.js, after which the page reports the replica as unreachable.
+	requestTimeout = 13 * time.Second
 )
 
 // argumentPattern matches a hex quantity or a hash.
@@ -35,7 +37,7 @@ type upstream struct {
 	urls   []string
 	slots  *semaphore.Weighted
 	client *http.Client
-	// preferredIndex is the index of the node that gave the last answer.
+	// preferredIndex is the index of the node at which the last lookup ended.
 	preferredIndex atomic.Int64
 }
 
@@ -63,7 +65,7 @@ type PortalReader func(ctx context.Context, hash protocol.Hash) (l1.WithdrawalSt
 
 func newPortalHandler(readPortal PortalReader) http.HandlerFunc {
 	slots := semaphore.NewWeighted(maxPortalLookups)
-	return newLookupHandler("about the portal", slots, func(ctx context.Context, argument string) (any, error) {
+	return newLookupHandler("portal", slots, func(ctx context.Context, argument string) (any, error) {
 		if readPortal == nil {
 			return nil, nil
 		}
@@ -83,14 +85,18 @@ func newLookupHandler(
 			http.Error(writer, "the argument is not a hex quantity or hash", http.StatusBadRequest)
 			return
 		}
+		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+		defer cancel()
 		// The queue is first in, first out. A connection has one request in it, so all connections take turns.
-		if slots.Acquire(request.Context(), 1) != nil {
-			return // The visitor has disconnected.
+		var result any
+		err := slots.Acquire(ctx, 1)
+		if err == nil {
+			result, err = lookUp(ctx, argument)
+			slots.Release(1)
 		}
-		result, err := lookUp(request.Context(), argument)
-		slots.Release(1)
 		if err != nil {
-			http.Error(writer, "no node answers "+subject, http.StatusBadGateway)
+			// The body tells this status from that of a reverse proxy whose replica is down.
+			writeJSONWithStatus(writer, http.StatusBadGateway, map[string]string{"noAnswer": subject})
 			return
 		}
 		writeJSON(writer, result)
@@ -105,6 +111,10 @@ func (u *upstream) callMethod(ctx context.Context, method string, arguments []an
 		if err == nil {
 			u.preferredIndex.Store(int64(index))
 			return result, nil
+		}
+		if ctx.Err() != nil {
+			u.preferredIndex.Store(int64(index)) // The next lookup skips the nodes that have failed.
+			break
 		}
 	}
 	return nil, errors.New("no node answers")
@@ -124,9 +134,14 @@ func (u *upstream) callNode(ctx context.Context, url, method string, arguments [
 }
 
 func writeJSON(writer http.ResponseWriter, value any) {
+	writeJSONWithStatus(writer, http.StatusOK, value)
+}
+
+func writeJSONWithStatus(writer http.ResponseWriter, status int, value any) {
 	header := writer.Header()
 	header.Set("Content-Type", "application/json")
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
+	writer.WriteHeader(status)
 	_ = json.NewEncoder(writer).Encode(value) // It fails only if the visitor has disconnected.
 }

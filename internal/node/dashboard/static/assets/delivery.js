@@ -10,7 +10,7 @@ export function pollDelivery(intervalMs) {
 
 /** @param {() => Promise<void>} refresh @param {number} intervalMs */
 async function repeatRefresh(refresh, intervalMs) {
-  if (!document.hidden && !state.failure) await refresh().catch(reportError);
+  if (!document.hidden && !state.failure) await refresh().catch(catchRpcError).catch(reportError);
   setTimeout(repeatRefresh, intervalMs, refresh, intervalMs);
 }
 
@@ -27,5 +27,5 @@ async function refreshCertificate() {
 }
 
 async function refreshL1() {
-  state.l1 = await callMethod("getL1Status").catch(() => state.l1);
+  state.l1 = await callMethod("getL1Status");
 }

@@ -27,17 +27,28 @@ export function renderConnection(failure) {
     return;
   }
   const members = status?.members ?? [];
-  const failedNames = members.filter((member) => !member.reachable || !member.ready).map((member) => member.name);
-  if (failedNames.length > 0) {
-    const title = `${failedNames.length} of ${members.length} replicas out of service`;
+  const failed = members.filter((member) => !member.reachable || !member.ready);
+  if (failed.length > 0) {
     setContent("connection", createBadge("warning", "Degraded"));
-    setContent("alert", createNotice("warning", title, `Settlement continues without ${failedNames.join(", ")}.`));
+    setContent("alert", createMemberNotice(members, failed));
     return;
   }
   const isDegraded = state.isUncertified || state.isBridgeSilent || state.bridge?.haltCause;
   const badge = isDegraded ? createBadge("warning", "Degraded") : createBadge("ok", "Live");
   setContent("connection", state.snapshot ? badge : createBadge("", "Connecting"));
   setContent("alert");
+}
+
+/** @param {Api.Member[]} members those of a replica whose last read had a quorum @param {Api.Member[]} failed */
+function createMemberNotice(members, failed) {
+  const names = failed.map((member) => member.name).join(", ");
+  const countVoters = (/** @type {Api.Member[]} */ list) => list.filter((member) => member.voter).length;
+  if (2 * countVoters(failed) > countVoters(members)) {
+    const explanation = `A majority is settling epochs, but this replica has no current status of ${names}.`;
+    return createNotice("warning", "Replica states unknown", explanation);
+  }
+  const title = `${failed.length} of ${members.length} replicas out of service`;
+  return createNotice("warning", title, `Settlement continues without ${names}.`);
 }
 
 function createReplicaLinks() {

@@ -15,15 +15,37 @@ export async function findRootResult(matches) {
     const link = createLink(`root/${BigInt(resolved.epoch)}`, `Root ${abbreviateHash(resolved.root)}`);
     return createResult([link, " of ", createEpochLink(resolved.epoch)], await loadSettlement(BigInt(resolved.epoch)));
   }
-  const [pending] = await scanPendingClaims((claim) => matches(claim.root) || matches(claim.id), 1);
-  return pending ? loadClaimResult(pending) : findRemovedClaimResult(matches);
+  const claim = await findBestClaim(matches);
+  return claim ? loadClaimResult(claim) : findRemovedClaimResult(matches);
+}
+
+/**
+ * Claims with wrong checkpoints can have the correct root, and can be older than the correct claim.
+ * @param {(hash?: Api.Hex) => boolean} matches
+ */
+async function findBestClaim(matches) {
+  const [claims, events] = await Promise.all([
+    scanPendingClaims((claim) => matches(claim.root) || matches(claim.id), Infinity),
+    loadRecentEvents(),
+  ]);
+  const { claimId } =
+    events.find(
+      (event) => (event.kind === "resolved" || event.endorsed) && (matches(event.root) || matches(event.claimId)),
+    ) ?? {};
+  const recent = claimId && (await callMethod("getClaim", claimId));
+  if (recent && ["pending", "resolved"].includes(recent.status)) claims.unshift(recent);
+  return claims.find((claim) => claim.proven) ?? claims.find((claim) => claim.endorsed) ?? claims.at(0);
+}
+
+async function loadRecentEvents() {
+  const [summary, oldest] = await Promise.all([callMethod("getSummary"), callMethod("getEvents", 0, 1)]);
+  if (oldest.items.length === 0) return [];
+  return scanList("getEvents", Number(summary.eventCount), Number(oldest.items[0].number));
 }
 
 /** Describes a claim whose removal is among the newest events. @param {(hash?: Api.Hex) => boolean} matches */
 export async function findRemovedClaimResult(matches) {
-  const [summary, oldest] = await Promise.all([callMethod("getSummary"), callMethod("getEvents", 0, 1)]);
-  if (oldest.items.length === 0) return undefined;
-  const events = await scanList("getEvents", Number(summary.eventCount), Number(oldest.items[0].number));
+  const events = await loadRecentEvents();
   const proposal = events.find((event) => event.kind === "proposed" && (matches(event.claimId) || matches(event.root)));
   const { claimId = "", epoch } = proposal ?? {};
   const removal = events.find((event) => event.kind === "removed" && event.claimIds?.includes(claimId));

@@ -3,6 +3,7 @@
 import { createHighlight, createParagraph } from "./components.js";
 import { createElement, setContent } from "./dom.js";
 import { catchRpcError, describeFailure } from "./rpc.js";
+import { state } from "./state.js";
 /** @import { Content } from "./dom.js" */
 /** @import { RpcError } from "./rpc.js" */
 
@@ -13,7 +14,7 @@ export const maxAgeMs = 3000;
  * @typedef {object} Subject
  * @property {() => Promise<Content[]>} load
  * @property {boolean} [isLoading]
- * @property {{ content: Element, timeMs: number }} [loaded]
+ * @property {{ content: Element, timeMs: number, usesCache: boolean }} [loaded] timeMs is the start of the load.
  * @property {RpcError} [failure]
  */
 
@@ -38,9 +39,15 @@ export class LiveRegion {
     const subject = this.#subject;
     if (!subject || subject.isLoading) return;
     subject.isLoading = true;
+    const timeMs = Date.now();
+    const previousFailure = state.failure;
     const result = await subject.load().then(
       (content) => ({
-        loaded: { content: createElement("div", {}, ...content), timeMs: Date.now() },
+        loaded: {
+          content: createElement("div", {}, ...content),
+          timeMs,
+          usesCache: Boolean(previousFailure ?? state.failure),
+        },
         failure: undefined,
       }),
       (error) => ({ failure: catchRpcError(error) }),
@@ -53,7 +60,7 @@ export class LiveRegion {
     if (!this.#subject) return setContent(this.#id);
     const { loaded, failure } = this.#subject;
     if (!loaded) return setContent(this.#id, failure ? createFailure(failure) : createParagraph("muted", "Loading…"));
-    const isStale = Boolean(failure) || Date.now() - loaded.timeMs > maxAgeMs;
+    const isStale = Boolean(failure ?? state.failure) || loaded.usesCache || Date.now() - loaded.timeMs > maxAgeMs;
     const warning = `Not current: last updated at ${new Date(loaded.timeMs).toLocaleTimeString()}.`;
     return setContent(
       this.#id,

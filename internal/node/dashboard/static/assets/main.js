@@ -39,13 +39,16 @@ async function pollReplica() {
 
 async function refreshPage() {
   state.failure = await loadState().then(() => undefined, catchRpcError);
-  if (state.failure) pageCache.clear();
+  if (state.failure) {
+    pageCache.clear();
+    state.isUncertified = false; // The replica's own failure gives the same error.
+  }
   refreshedAtMs = Date.now();
   renderPage();
 }
 
 async function loadState() {
-  if (!state.services) lookUpValue("services").then((services) => Object.assign(state, { services }));
+  if (!state.services) lookUpValue("services").then((services) => Object.assign(state, { services }), catchRpcError);
   const status = await callMethod("getStatus").catch(catchRpcError);
   state.status = status instanceof RpcError ? undefined : status;
   if (status instanceof RpcError) throw status;

@@ -16,15 +16,15 @@ export function renderNotices({ bridge, ledger, frozenUntilMs }, config, nowMs) 
       createNotice("error", "Ledger imbalance", "The deposited bonds differ from those held plus those paid."),
     );
   }
+  const portalNote = state.l1 ? " That alone does not stop the portal, which pays the withdrawals." : "";
   if (Number(bridge.deniedEpoch) > 0) {
-    const explanation = `No withdrawal is released against epoch ${formatInteger(bridge.deniedEpoch)} or a later one.`;
-    notices.push(createNotice("error", "Roots denied", explanation));
+    const explanation = `No bridge releases against epoch ${formatInteger(bridge.deniedEpoch)} or a later one.`;
+    notices.push(createNotice("error", "Roots denied", explanation, portalNote));
   }
   if (bridge.paused) {
     const cause = bridge.note ? ` Cause: ${bridge.note}` : "";
-    notices.push(
-      createNotice("error", "Bridge paused", `Releases and holds have stopped until a guardian resumes them.${cause}`),
-    );
+    const explanation = "Releases and holds have stopped until a guardian resumes them.";
+    notices.push(createNotice("error", "Bridge paused", explanation, portalNote, cause));
   }
   if (Number(frozenUntilMs) > nowMs) {
     const timeLeft = formatDuration(Number(frozenUntilMs) - nowMs);

@@ -7,7 +7,7 @@ import { scanList } from "./lists.js";
 import { loadPortalAnswer } from "./portal.js";
 import { callMethod, lookUpValue } from "./rpc.js";
 import { createAnswer, findEpochOfBlock, loadSettlement } from "./settlement.js";
-import { loadConfig, loadL1Status } from "./state.js";
+import { loadConfig, loadL1Status, lookUpInBridge } from "./state.js";
 import { getDeadlineMs, needsEndorsement } from "./tree.js";
 import { describeTransfer, listWithdrawals } from "./withdrawal.js";
 /** @import { Content } from "./dom.js" */
@@ -42,8 +42,8 @@ export async function loadBlockResult(block) {
   return createResult([link, " in ", createEpochLink(epoch)], await loadSettlement(epoch));
 }
 
-export function createNotFoundResult() {
-  const explanation = "No transaction, withdrawal, recent root or recent claim has this hash.";
+/** @param {string} explanation */
+export function createNotFoundResult(explanation) {
   return createResult([], createAnswer("error", "Not found", explanation));
 }
 
@@ -53,23 +53,27 @@ export function createNotFoundResult() {
  * @param {() => Promise<Element | undefined>} findOtherResult is called if there is none
  */
 export async function loadTransactionResult(hash, findOtherResult = async () => undefined) {
-  const receipt = await loadReceipt(hash);
+  const [receipt, l1] = await Promise.all([loadReceipt(hash), loadL1Status()]);
   if (!receipt) {
-    const paidResult = await loadPaidResult(hash, hash);
+    const otherResult = (l1 ? undefined : await loadPaidResult(hash, hash)) ?? (await findOtherResult());
+    if (otherResult) return otherResult;
+    if (receipt === null) {
+      const hint = "For a withdrawal on an OP Stack chain, enter the hash of its L2 transaction.";
+      return createNotFoundResult(`No transaction, recent root or recent claim has this hash. ${hint}`);
+    }
     const explanation = "This replica has no answer from a rollup node about this hash.";
-    const noAnswerResult = createResult([], createAnswer("warning", "No answer yet", explanation));
-    return paidResult ?? (await findOtherResult()) ?? (receipt === null ? createNotFoundResult() : noAnswerResult);
+    return createResult([], createAnswer("warning", "No answer yet", explanation));
   }
   const epoch = await findEpochOfBlock(BigInt(receipt.blockNumber));
   const createLocation = () => [` in block ${formatInteger(receipt.blockNumber)} of `, createEpochLink(epoch)];
   const withdrawals = listWithdrawals(receipt.logs);
   if (withdrawals.length === 0) {
     const link = createLink(`transaction/${hash}`, `Transaction ${abbreviateHash(hash)}`);
-    return createResult([link, ...createLocation()], await loadSettlement(epoch));
+    const failure = createAnswer("error", "Failed", "It reverted, so it has withdrawn nothing.");
+    return createResult([link, ...createLocation()], receipt.status === "0x0" ? failure : await loadSettlement(epoch));
   }
-  const l1 = await loadL1Status();
   const results = withdrawals.map(async (withdrawal) => {
-    const paidResult = await loadPaidResult(hash, withdrawal.hash);
+    const paidResult = l1 ? undefined : await loadPaidResult(hash, withdrawal.hash);
     if (paidResult) return paidResult;
     const portalAnswer = l1 && (await loadPortalAnswer(l1, withdrawal.hash, withdrawal));
     const subject = [...describeWithdrawal(hash, withdrawal.hash, withdrawal.transfer), ...createLocation()];
@@ -86,9 +90,9 @@ async function loadReceipt(hash) {
   return withdrawal ? lookUpValue("receipt", withdrawal.transactionHash) : null;
 }
 
-/** Returns undefined unless the reference bridge pays, and has. @param {Api.Hex} query @param {Api.Hex} hash */
+/** Returns undefined unless the reference bridge has paid it. @param {Api.Hex} query @param {Api.Hex} hash */
 async function loadPaidResult(query, hash) {
-  const release = (await loadL1Status()) ? null : await loadRelease(hash);
+  const release = await loadRelease(hash);
   if (!release) return undefined;
   const answer = createAnswer("ok", "Paid", `The bridge paid it as release ${formatInteger(release.number)}.`);
   return createResult(describeWithdrawal(query, hash, release), answer);
@@ -96,7 +100,7 @@ async function loadPaidResult(query, hash) {
 
 /** @param {Api.Hex} hash */
 async function loadRelease(hash) {
-  return (await lookUpValue("release", hash)) ?? (await callMethod("getRelease", hash));
+  return (await lookUpInBridge("release", hash)) ?? (await callMethod("getRelease", hash));
 }
 
 /** @param {Api.Hex} query the hash that found it @param {Api.Hex} hash @param {Transfer} transfer */

@@ -36,17 +36,16 @@ export async function callMethod(method, ...parameters) {
 }
 
 /**
- * Returns the answer of the bridge or the rollup, or undefined if it gives none.
+ * Returns the answer of the bridge or the rollup, or undefined if it gives none. It fails if the replica does.
  * @template {keyof Api.Lookups} Name
  * @param {Name} name
  * @param {...(string | number | bigint)} parameters
  * @returns {Promise<Api.Lookups[Name] | undefined>}
  */
-export function lookUpValue(name, ...parameters) {
-  return fetchJson(["lookup", name, ...parameters.map(encodeParameter)].join("/")).then(
-    (value) => (value?.error ? undefined : value),
-    () => undefined,
-  );
+export async function lookUpValue(name, ...parameters) {
+  const value = await fetchJson(["lookup", name, ...parameters.map(encodeParameter)].join("/"));
+  if (value?.error) throw new RpcError(value.error.data?.reason ?? "unreachable", value.error.message);
+  return value?.noAnswer ? undefined : value;
 }
 
 /** Encodes a number as a hex quantity. @param {string | number | bigint} value */

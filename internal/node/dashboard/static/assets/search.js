@@ -43,7 +43,7 @@ async function loadResults(text) {
   const [, prefix, suffix] = /^(0x[\da-f]{4,})\.{3}([\da-f]{4,})$/.exec(text.toLowerCase()) ?? [];
   if (prefix) {
     const result = await findRootResult((candidate = "") => candidate.startsWith(prefix) && candidate.endsWith(suffix));
-    return [result ?? createNotFoundResult()];
+    return [result ?? createNotFoundResult("No recent root or claim matches. Enter the whole hash.")];
   }
   const address = matchHex(text, 40);
   if (address) return [await loadAccountResult(await callMethod("getAccount", address))];

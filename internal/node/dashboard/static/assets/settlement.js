@@ -2,8 +2,8 @@
 
 import { formatCount, formatDuration, formatInteger } from "./format.js";
 import { describeProblem, describeRelay } from "./portal.js";
-import { callMethod, lookUpValue } from "./rpc.js";
-import { loadConfig, loadL1Status, state } from "./state.js";
+import { callMethod } from "./rpc.js";
+import { loadConfig, loadL1Status, loadSummary, lookUpInBridge, state } from "./state.js";
 
 /** @typedef {{ state: string, headline: string, explanation: string }} Answer The state selects the color. */
 
@@ -23,35 +23,51 @@ export async function findEpochOfBlock(block) {
 export async function loadSettlement(number) {
   // A withdrawal from before the anchor block is proven against the root of epoch 1.
   const provingEpoch = number > 0n ? number : 1n;
-  const l1 = await loadL1Status();
-  const [epoch, bridge] = await Promise.all([loadUnresolvedEpoch(number), l1 ? undefined : lookUpValue("bridge")]);
-  const control = bridge?.control ?? state.snapshot?.summary.bridge;
-  const deniedEpoch = BigInt(control?.deniedEpoch ?? 0);
-  if (deniedEpoch > 0n && provingEpoch >= deniedEpoch) {
-    const explanation = `A guardian has denied the roots from epoch ${formatInteger(deniedEpoch)} on. `;
+  const [l1, summary, bridge, config] = await Promise.all([
+    loadL1Status(),
+    loadSummary(),
+    state.l1 ? undefined : lookUpInBridge("bridge"),
+    loadConfig(),
+  ]);
+  // A portal ignores both of these. A bridge releases only what both permit.
+  const controls = l1 ? [] : [summary.bridge, bridge?.control ?? summary.bridge];
+  const denial = controls.find(({ deniedEpoch }) => BigInt(deniedEpoch) > 0n && provingEpoch >= BigInt(deniedEpoch));
+  if (denial) {
+    const explanation = `A guardian has denied the roots from epoch ${formatInteger(denial.deniedEpoch)} on. `;
     return createAnswer("error", "Denied", `${explanation}Claim withdrawals in the deployment that replaces this one.`);
   }
-  const answer = epoch && describeEpoch(epoch, control?.paused ? undefined : bridge, await loadConfig());
+  const isPaused = controls.some(({ paused }) => paused);
+  const epoch = await loadUnresolvedEpoch(provingEpoch, summary);
+  let answer = epoch && describeEpoch(epoch, isPaused || l1 ? undefined : bridge, config);
+  if (answer && number === 0n) {
+    answer = createAnswer("pending", "Final, not claimable yet", `Its withdrawals need epoch 1: ${answer.headline}.`);
+  }
   const problem = l1 && describeProblem(l1);
   if (problem) return { ...problem, explanation: `${problem.explanation} The root: ${answer?.headline ?? "Final"}.` };
-  if (control?.paused) {
+  if (isPaused) {
     const explanation = "Nothing can be claimed until a guardian resumes the bridge.";
     return createAnswer("warning", "Bridge paused", `${explanation} The root: ${answer?.headline ?? "Final"}.`);
   }
   if (answer) return answer;
-  if (state.isUncertified && !(await callMethod("getRoot", number).catch(() => null))) {
+  if (state.isUncertified && !(await callMethod("getRoot", provingEpoch).catch(() => null))) {
     const explanation = "The root has resolved, but no majority of the voters has confirmed it.";
     return createAnswer("warning", "Waiting for a certificate", explanation);
   }
   if (l1) return describeRelay(l1, provingEpoch);
-  return describeHold(bridge, bridge && (await lookUpValue("hold", provingEpoch)));
+  if (bridge?.paidOnL1) return createAnswer("resolved", "Final", "A portal pays, and this replica does not read it.");
+  if (bridge && !summary.bridge.open && Number(config.ruleVersion) > 1) {
+    return createAnswer("warning", "Final, not claimable yet", "A guardian has yet to import the earlier releases.");
+  }
+  return describeHold(bridge, bridge && (await lookUpInBridge("hold", provingEpoch)));
 }
 
-/** Returns undefined for a resolved epoch. That answer needs no quorum. @param {bigint} number */
-async function loadUnresolvedEpoch(number) {
-  if (number <= BigInt(state.snapshot?.summary.resolvedEpoch ?? 0)) return undefined;
-  const isLive = state.snapshot && !state.failure;
-  if (!isLive && (await callMethod("getRoot", number))) return undefined;
+/**
+ * Returns undefined for a resolved epoch. That answer needs no quorum.
+ * @param {bigint} number @param {Api.Summary} summary
+ */
+async function loadUnresolvedEpoch(number, summary) {
+  if (number <= BigInt(summary.resolvedEpoch)) return undefined;
+  if (state.failure && (await callMethod("getRoot", number))) return undefined;
   const epoch = await callMethod("getEpoch", number);
   return epoch.state === "resolved" ? undefined : epoch;
 }
@@ -65,7 +81,7 @@ function describeHold(bridge, hold) {
       "Withdrawals also wait for the bridge's hold, and this replica has no answer from a bridge.",
     );
   }
-  if (bridge.notReadyCause || bridge.haltCause) {
+  if ((bridge.notReadyCause && !(bridge.lacksLaterRoot && hold)) || bridge.haltCause) {
     return createAnswer("warning", "Final, not claimable yet", "The bridge is not ready to release withdrawals.");
   }
   const holdLeftMs = Number(hold?.holdLeftMs ?? bridge.holdMs);

@@ -1,6 +1,6 @@
 // What the page last read from the replica. Only main.js and delivery.js change it.
 
-import { callMethod } from "./rpc.js";
+import { callMethod, lookUpValue } from "./rpc.js";
 
 /** Arbiter time stops during an outage, so countdowns run at most this far past the last summary. */
 const maxExtrapolationMs = 2000;
@@ -34,7 +34,20 @@ export async function loadConfig() {
   return state.config ?? (await callMethod("getConfig"));
 }
 
-/** Returns null if no portal pays the deployment's withdrawals. */
+/** Returns null if no portal pays the deployment's withdrawals. Only that answer is cached. */
 export async function loadL1Status() {
-  return state.l1 === undefined ? await callMethod("getL1Status") : state.l1;
+  return state.l1 === null ? null : await callMethod("getL1Status");
+}
+
+/** Without a working replica it returns the last summary, and a LiveRegion marks its content as not current. */
+export async function loadSummary() {
+  return state.failure && state.snapshot ? state.snapshot.summary : await callMethod("getSummary");
+}
+
+/**
+ * Like lookUpValue, but it does not wait for a bridge that the last poll found silent.
+ * @type {typeof lookUpValue}
+ */
+export async function lookUpInBridge(name, ...parameters) {
+  return state.isBridgeSilent ? undefined : lookUpValue(name, ...parameters);
 }

@@ -4,7 +4,7 @@ import { createLink } from "./components.js";
 import { abbreviateHash, formatAmount, formatInteger } from "./format.js";
 
 /**
- * What the user receives. A withdrawal through the standard bridge has another target, and no value if it is a token's.
+ * What the user receives. A withdrawal through the messenger has another target, and no value if it is a token's.
  * @typedef {Api.Payment & {token?: Api.Hex, isMessage?: boolean}} Transfer
  */
 
@@ -21,8 +21,8 @@ export function listWithdrawals(logs) {
     const words = data.slice("0x".length);
     const payment = { value: readWord(words, 0), target: toAddress(topics[3]) };
     const callData = readBytes(words, 2);
-    const bridged = toAddress(topics[2]) === messenger ? decodeBridgeTransfer(callData) : undefined;
-    return { ...payment, hash: readWord(words, 3), transfer: bridged ?? { ...payment, isMessage: callData !== "" } };
+    const relayed = toAddress(topics[2]) === messenger ? decodeMessage(callData) : undefined;
+    return { ...payment, hash: readWord(words, 3), transfer: relayed ?? { ...payment, isMessage: callData !== "" } };
   });
 }
 
@@ -35,12 +35,18 @@ export function describeTransfer({ value, target, token, isMessage }) {
 }
 
 /** @param {string} callData the messenger's, in hexadecimal digits @returns {Transfer | undefined} */
-function decodeBridgeTransfer(callData) {
+function decodeMessage(callData) {
   const relay = splitCall(callData);
-  if (relay.selector !== selectors.relayMessage || toAddress(readWord(relay.words, 1)) !== standardBridge) {
-    return undefined;
-  }
-  const { selector, words } = splitCall(readBytes(relay.words, 5));
+  if (relay.selector !== selectors.relayMessage) return undefined;
+  const message = readBytes(relay.words, 5);
+  const payment = { target: toAddress(readWord(relay.words, 2)), value: readWord(relay.words, 3) };
+  const bridged = toAddress(readWord(relay.words, 1)) === standardBridge ? decodeBridgeTransfer(message) : undefined;
+  return bridged ?? { ...payment, isMessage: message !== "" };
+}
+
+/** @param {string} message the standard bridge's, in hexadecimal digits @returns {Transfer | undefined} */
+function decodeBridgeTransfer(message) {
+  const { selector, words } = splitCall(message);
   const readAddress = (/** @type {number} */ index) => toAddress(readWord(words, index));
   if (selector === selectors.finalizeBridgeERC20) {
     return { token: readAddress(0), target: readAddress(3), value: readWord(words, 4) };

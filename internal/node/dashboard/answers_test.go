@@ -1,11 +1,7 @@
 package dashboard_test
 
-// Each test here is an expected failure: it skips once the page shows a known issue's wrong text, and fails if that
-// text never appears. After a fix, make it a regression test, and remove the issue from the README.
-
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -54,42 +50,59 @@ func (d *portalDeployment) setReceipt(status string, logs ...any) {
 	d.rollup.overrideResult("eth_getTransactionReceipt", receipt)
 }
 
-// Known issue dashboard-1.
 func TestCachedPortalStateIsMarkedAsNotCurrent(t *testing.T) {
 	p, _ := openPortalPage(t)
 	p.openRoute("block/7", `^Block 7 in epoch 1 Final and on L1`)
 	p.proxy.Close()
 	p.waitForText("#connection", `Unreachable`)
-
-	// After expiryMs, everything that the replica sent is older than maxAgeMs.
-	expiryMs := evaluateScript[int64](p, `import("./assets/live.js").then(({ maxAgeMs }) => Date.now() + maxAgeMs)`)
-	p.waitForScript(fmt.Sprintf("Date.now() > %d", expiryMs+1000), `true`)
-	p.waitForText("#details-body:not(:has(.outdated))", `^Block 7 in epoch 1 Final and on L1`)
-	t.Skip("known issue: the page shows the cached state of the portal as current while its replica is down")
+	p.requireSteadyText("#details-body", `^Not current`)
 }
 
-// Known issue dashboard-2.
+// requireSteadyText waits for a text, and requires it again after the region's next two loads.
+func (p *page) requireSteadyText(selector, pattern string) {
+	p.t.Helper()
+	p.waitForText(selector, pattern)
+	require.Regexp(p.t, pattern, evaluateScript[string](p, `(async () => {
+		const { details } = await import("./assets/details.js");
+		const { searchResults } = await import("./assets/search.js");
+		for (const region of [details, searchResults, details, searchResults]) await region.reloadContent();
+		return document.querySelector(%q).innerText.replace(/\s+/g, " ");
+	})()`, selector))
+}
+
+func TestResolvedBlockIsNotCurrentWithoutQuorum(t *testing.T) {
+	p, _ := openPortalPage(t)
+	p.openRoute("block/7", `^Block 7 in epoch 1 Final and on L1`)
+	p.proxy.overrideResult("arbiter_getSummary", protocol.Errorf(protocol.ReasonNoQuorum, "partitioned"))
+	p.requireSteadyText("#details-body", `^Not current.* Final and on L1`)
+	p.proxy.results.Clear()
+	p.waitForText("#details-body", `^Block 7`)
+	p.proxy.isSilent.Store(true)
+	p.waitForText("#details-body", `^Not current`)
+}
+
 func TestRevertedTransactionIsShownAsFailed(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	deployment.setReceipt("0x0")
 	p.submitSearch(nodetest.GenerateHash().Hex(), `^Transaction \S+ in block 7 of epoch 1`)
 
-	p.waitForText("#results", `Final and on L1 .* "arbiter l1 finalize HASH"`)
-	t.Skip("known issue: the page advises finalizing a transaction that has reverted")
+	p.waitForText("#results", `epoch 1 Failed It reverted`)
 }
 
-// Known issue dashboard-3.
 func TestBridgePauseDoesNotHideThatThePortalPays(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	p.submitSearch("block 7", `Final and on L1`)
 	chain, pause := deployment.chain, protocol.BridgeControl{Action: protocol.BridgePause}
 	require.NoError(t, chain.Client.ControlBridge(t.Context(), chain.Guardian, pause))
 
-	p.waitForText("#results", `Nothing can be claimed`)
-	t.Skip("known issue: after a bridge pause the page says that nothing can be claimed, although the portal pays")
+	p.waitForText("#notices", `^Bridge paused .* portal`)
+	p.submitSearch("block 8", `^Block 8 in epoch 1 Final and on L1`)
+	denial := protocol.BridgeControl{Action: protocol.BridgeDeny, Epoch: 1}
+	require.NoError(t, chain.Client.ControlBridge(t.Context(), chain.Guardian, denial))
+	p.waitForText("#notices", `^Roots denied .* portal.* Bridge paused`)
+	p.submitSearch("block 9", `^Block 9 in epoch 1 Final and on L1`)
 }
 
-// Known issue dashboard-4.
 func TestWithdrawalHashIsNotReportedAsUnknownOnOpGeth(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	withdrawal := opstack.Withdrawal{Target: protocol.Address{0xaa}, Value: protocol.NewAmount(5e17)}
@@ -97,11 +110,9 @@ func TestWithdrawalHashIsNotReportedAsUnknownOnOpGeth(t *testing.T) {
 	p.submitSearch(nodetest.GenerateHash().Hex(), `^Withdrawal `+withdrawal.Hash().Hex()[:8])
 	deployment.rollup.overrideResult("eth_getTransactionReceipt", nil) // No transaction has the withdrawal's hash.
 
-	p.submitSearch(withdrawal.Hash().Hex(), `^Not found No transaction, withdrawal, .* has this hash\.$`)
-	t.Skip("known issue: with op-geth, the page says that no withdrawal has an existing withdrawal's hash")
+	p.submitSearch(withdrawal.Hash().Hex(), `^Not found No transaction, recent .* its L2 transaction`)
 }
 
-// Known issue dashboard-5.
 func TestMessengerTransferShowsItsRecipient(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	const l1Messenger, recipient, oneEther = "aaaa", "bbbb", "de0b6b3a7640000"
@@ -115,11 +126,9 @@ func TestMessengerTransferShowsItsRecipient(t *testing.T) {
 	deployment.setReceipt("0x1", withdrawal.NewLog())
 	p.submitSearch(nodetest.GenerateHash().Hex(), `^Withdrawal `+withdrawal.Hash().Hex()[:8])
 
-	p.waitForText("#results", ` of 1 ETH to 0x000000…`+l1Messenger)
-	t.Skip("known issue: the page shows the L1 messenger as the recipient of ETH that sendMessage has sent")
+	p.waitForText("#results", ` of 1 ETH to 0x000000…`+recipient)
 }
 
-// Known issue dashboard-6.
 func TestCountdownStaysCurrentWhileTheBridgeIsFrozen(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	proposeEpochs(t, chain, 1)
@@ -129,6 +138,8 @@ func TestCountdownStaysCurrentWhileTheBridgeIsFrozen(t *testing.T) {
 	p.submitSearch("block 7", `^Block 7 in epoch 1 Claimable in`)
 	services.isSilent.Store(true)
 
+	p.waitForText("#notices", `^Bridge unreachable`)
+
 	// Both countdowns end when epoch 1 resolves. A marked result starts with "Not current", and does not match.
 	p.waitForScript(`(() => {
 		const readSeconds = (id, pattern) => {
@@ -137,12 +148,10 @@ func TestCountdownStaysCurrentWhileTheBridgeIsFrozen(t *testing.T) {
 			return 60 * Number(minutes) + Number(seconds);
 		};
 		return readSeconds("results", /^Block 7 in epoch 1 Final in (\d+)m (\d+)s/) -
-			readSeconds("totals", /Next resolution (\d+)m (\d+)s/) >= 4;
+			readSeconds("totals", /Next resolution (\d+)m (\d+)s/) <= 1;
 	})()`, `true`)
-	t.Skip("known issue: while the bridge is frozen, a result's countdown is at least 4 s behind, and is not marked")
 }
 
-// Known issue dashboard-7.
 func TestAbbreviatedClaimIDIsFoundAfterResolution(t *testing.T) {
 	chain := nodetest.StartChain(t)
 	claim := proposeEpochs(t, chain, 1)[0]
@@ -152,11 +161,9 @@ func TestAbbreviatedClaimIDIsFoundAfterResolution(t *testing.T) {
 	chain.Submit(t, chain.SignValidityProof(chain.Prover, claim))
 	p.submitSearch(id, `^Claim \S+ in epoch 1 Resolved`)
 
-	p.submitSearch(id[:8]+"…"+id[62:], `^Not found`)
-	t.Skip("known issue: the search does not find a resolved claim by its abbreviated ID")
+	p.submitSearch(id[:8]+"…"+id[62:], `^Claim \S+ in epoch 1 Resolved`)
 }
 
-// Known issue dashboard-8.
 func TestRootSearchPrefersTheEndorsedClaim(t *testing.T) {
 	vanguard, attacker := protocol.GenerateSigner(), protocol.GenerateSigner()
 	chain := nodetest.StartChain(t, func(genesis *protocol.Genesis) {
@@ -171,11 +178,9 @@ func TestRootSearchPrefersTheEndorsedClaim(t *testing.T) {
 	p := openPage(t, chain.Replica, dashboard.Config{})
 	p.submitSearch(correct.ID.Hex(), `A vanguard has endorsed it`)
 
-	p.submitSearch(correct.GetRoot().Hex(), `^Claim `+faulty.ID.Hex()[:8]+`.* No vanguard has endorsed it`)
-	t.Skip("known issue: the search for a correct root shows an attacker's earlier claim, not the endorsed one")
+	p.submitSearch(correct.GetRoot().Hex(), `^Claim `+correct.ID.Hex()[:8]+`.* A vanguard has endorsed it`)
 }
 
-// Known issue dashboard-9.
 func TestBlockZeroHasNoHoldCountdownBeforeEpochOneResolves(t *testing.T) {
 	services := startFaultProxy(t, "")
 	services.overrideResult("bridge_getStatus", bridge.Status{HoldMs: 20_000})
@@ -183,11 +188,9 @@ func TestBlockZeroHasNoHoldCountdownBeforeEpochOneResolves(t *testing.T) {
 	p := openPage(t, nodetest.StartChain(t).Replica, dashboard.Config{BridgeURLs: []string{services.URL}})
 	p.submitSearch("epoch 1", `Not sealed yet`)
 
-	p.submitSearch("block 0", `^Block 0 in epoch 0 Claimable in 20s`)
-	t.Skip("known issue: block 0 shows the countdown of a hold that starts only when epoch 1 resolves")
+	p.submitSearch("block 0", `^Block 0 in epoch 0 Final, not claimable yet .* Not sealed yet`)
 }
 
-// Known issue dashboard-10.
 func TestReplicaOutageIsNotAttributedToTheRollupNode(t *testing.T) {
 	p, deployment := openPortalPage(t)
 	deployment.setReceipt("0x1", opstack.Withdrawal{Value: protocol.NewAmount(5e17)}.NewLog())
@@ -195,6 +198,14 @@ func TestReplicaOutageIsNotAttributedToTheRollupNode(t *testing.T) {
 	p.proxy.Close()
 	p.waitForText("#connection", `Unreachable`)
 
-	p.waitForText("#details-body", `^No answer yet This replica has no answer from a rollup node`)
-	t.Skip("known issue: while its replica is down, the page says that the rollup node does not answer")
+	p.requireSteadyText("#details-body", `^Not current.* Withdrawal`)
+	p.submitSearch("block 7", `^No answer yet This replica does not answer`)
+}
+
+func TestRestartedReplicaDoesNotReportAMajorityAsFailed(t *testing.T) {
+	p := openPage(t, nodetest.StartChain(t).Replica, dashboard.Config{})
+	p.proxy.overrideResult("arbiter_getStatus", protocol.Status{Name: "a", Leader: "b", Members: []protocol.Member{
+		{Name: "a", Voter: true, Reachable: true, Ready: true}, {Name: "b", Voter: true}, {Name: "c", Voter: true},
+	}})
+	p.waitForText("#alert", `^Replica states unknown .* b, c`)
 }
