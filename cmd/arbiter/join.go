@@ -56,6 +56,7 @@ func configureOutsideProver(command *cli.Command, c *prover.Config) error {
 	c.DataDir = "data"
 	c.ArbiterURLs = network.ArbiterURLs
 	c.ArbiterCA = network.ArbiterCA
+	c.Signers = network.Signers
 	c.RollupURLs = network.GetRollupURLs()
 	c.Executors = network.Executors
 	c.Key = cliutil.GetKeyFile(command)

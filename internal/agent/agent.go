@@ -38,7 +38,9 @@ type Agent struct {
 
 	runtime *service.Runtime
 	// replicas holds one single-attempt client for each endpoint of Arbiter.
-	replicas        []*client.Client
+	replicas []*client.Client
+	// signers is Config.Signers, which may be empty.
+	signers         []protocol.Address
 	trackerNodes    []*opstack.Node
 	lastSummaryTime atomic.Pointer[time.Time]
 	pollLatencies   latencyWindow
@@ -50,14 +52,15 @@ func New(c Config, identity *protocol.Signer, runtime *service.Runtime) (*Agent,
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{Domain: domain, Logger: runtime.Logger, runtime: runtime}
+	a := &Agent{Domain: domain, Logger: runtime.Logger, runtime: runtime, signers: c.Signers}
 	a.Rollup, err = opstack.NewFailoverClient(c.GetRollupURLs(), &domain.Genesis)
 	if err != nil {
 		return nil, err
 	}
 	a.Arbiter, err = c.NewClient(client.Options{
 		GenesisHash: domain.GenesisHash, Identity: identity, GetHedgeDelay: a.getHedgeDelay,
-		TrustReportedSigners: true, // The configuration of an agent has no signers.
+		// Only findCertifiedRoot relies on a certificate. All other roots are compared with the rollup.
+		SkipCertificateVerification: true,
 	})
 	if err != nil {
 		return nil, err

@@ -9,12 +9,15 @@ import (
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/service"
+	"arbiter/protocol"
 )
 
 // Config is embedded in the Config of every agent.
 type Config struct {
 	Genesis config.Path `toml:"genesis" comment:"Genesis file of the deployment."`
 	connect.Endpoints
+	Signers []protocol.Address `toml:"signers,omitempty" comment:"Address of each voter. If absent, a majority of arbiter_urls must serve a certificate."`
+
 	RollupURL  string   `toml:"rollup_url" comment:"RPC URL of a rollup node that computes the roots."`
 	RollupURLs []string `toml:"rollup_urls" comment:"Further rollup nodes. A majority of all listed nodes must agree."`
 	service.Settings

@@ -60,11 +60,35 @@ func (a *Agent) getChildClaims(
 	return a.Arbiter.GetChildClaims(ctx, parent, cursor, limit)
 }
 
-// findCertifiedRoot makes single attempts, because a root may never get a certificate.
+// findCertifiedRoot makes single attempts, because a root may never get a certificate. It uses no signers that a
+// replica reports. Without pinned signers, a majority of the endpoints must serve the root, which an honest replica
+// does only with a certificate.
 func (a *Agent) findCertifiedRoot(ctx context.Context, epoch protocol.Uint64) *protocol.Root {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	roots := make(chan *protocol.Root, len(a.replicas))
 	for _, replica := range a.replicas {
-		if root, err := replica.GetRoot(ctx, epoch); err == nil && root != nil {
-			return root
+		go func() {
+			root, err := replica.GetRoot(ctx, epoch)
+			if err != nil {
+				root = nil
+			}
+			roots <- root
+		}()
+	}
+	countByDigest := map[protocol.Hash]int{}
+	for range a.replicas {
+		switch root := <-roots; {
+		case root == nil:
+		case len(a.signers) > 0:
+			if a.Domain.VerifyCertificate(*root, a.signers) == nil {
+				return root
+			}
+		default:
+			digest := a.Domain.HashRoot(*root)
+			if countByDigest[digest]++; countByDigest[digest] == protocol.Majority(len(a.replicas)) {
+				return root
+			}
 		}
 	}
 	return nil

@@ -26,7 +26,7 @@ type arbiterReader interface {
 	getChildClaims(
 		ctx context.Context, parent protocol.Hash, cursor protocol.Uint64, limit int,
 	) (protocol.Page[protocol.Claim], error)
-	// findCertifiedRoot returns nil if no replica serves a valid certificate for the epoch.
+	// findCertifiedRoot returns nil unless the root of the epoch is known to have a valid certificate.
 	findCertifiedRoot(ctx context.Context, epoch protocol.Uint64) *protocol.Root
 	getRules(ctx context.Context) (protocol.Rules, error)
 }
