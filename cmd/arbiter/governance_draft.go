@@ -270,7 +270,8 @@ func newDraftAction(
 			return err
 		}
 		action.Number = rules.GovernanceCount + 1
-		if err := cmp.Or(action.Validate(&domain.Genesis), rules.CheckAction(action)); err != nil {
+		err = cmp.Or(action.Validate(&domain.Genesis), rules.CheckAction(action), cluster.CheckFallbackWindow(action))
+		if err != nil {
 			return err
 		}
 		warnings := cluster.ListWarnings(action)

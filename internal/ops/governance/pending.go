@@ -2,6 +2,7 @@ package governance
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"arbiter/protocol"
@@ -77,4 +78,15 @@ func (c *Cluster) KeepPendingChanges(action *protocol.Governance) {
 	if isNeeded && c.Rules.RuleVersion >= protocol.RuleVersion3 && completed.Validate(&c.Domain.Genesis) == nil {
 		*action = completed
 	}
+}
+
+// CheckFallbackWindow refuses a revocation that ends the fallback window, as that of the last vanguard does under rule
+// version 2. Released rules cannot change, and that version can appoint a successor in the same action.
+func (c *Cluster) CheckFallbackWindow(action *protocol.Governance) error {
+	if action.Revoke == nil || c.Rules.RuleVersion >= protocol.RuleVersion3 || !c.Rules.RequiresEndorsement() ||
+		len(action.Revoke.ApplyTo(&c.Rules.Parameters).Vanguards) > 0 {
+		return nil
+	}
+	return errors.New("under rule version 2, revoking the last vanguard lets a lone wrong claim resolve after one " +
+		"window: pass --compromised with --add-vanguards ADDRESS, or first appoint another vanguard with a change")
 }

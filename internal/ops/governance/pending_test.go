@@ -11,6 +11,7 @@ import (
 
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/tournament"
+	"arbiter/internal/tournament/tournamenttest"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
 )
@@ -139,4 +140,26 @@ func TestFileWarnsThatARevokedVoterKeepsSigning(t *testing.T) {
 	assert.Contains(t, string(text), "keeps signing certificates")
 	_, err = governance.LoadFile(path, c.Domain)
 	assert.NoError(t, err)
+}
+
+func TestRevocationMustKeepTheFallbackWindowUnderVersion2(t *testing.T) {
+	revoked := []protocol.Address{vanguard}
+	for _, version := range []protocol.Uint64{protocol.RuleVersion2, protocol.RuleVersion3} {
+		for _, revocation := range []protocol.Revocation{
+			{Keys: revoked},
+			{Keys: revoked, Compromised: true},
+			{Keys: revoked, Compromised: true, Vanguards: []protocol.Address{{8}}},
+			{Keys: []protocol.Address{{9}}},
+		} {
+			a := tournamenttest.NewArbiter(t, 1, 1000, protocoltest.WithLatestRules, func(genesis *protocol.Genesis) {
+				genesis.RuleVersion, genesis.Vanguards = version, revoked
+			})
+			action := &protocol.Governance{Number: 1, Revoke: &revocation}
+			err := (&governance.Cluster{Domain: a.Domain, Rules: a.Machine.GetRules()}).CheckFallbackWindow(action)
+
+			require.NoError(t, a.SubmitSigned(a.SignGovernance(*action)).Err)
+			rules := a.Machine.GetRules()
+			assert.Equal(t, rules.RequiresEndorsement(), err == nil, "version %d, %+v", version, revocation)
+		}
+	}
 }
