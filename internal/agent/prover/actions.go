@@ -123,6 +123,13 @@ func (p *prover) submitProof(ctx context.Context, proof *schedule.Proof) (protoc
 	timeout := max(p.GetParameters().Window()/2, time.Second, 4*time.Since(startTime))
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if proof.NeedsNewSender {
+		// Anyone may send a proof, and its receipts name the beneficiary.
+		if _, err := p.Domain.Sign(proof.Submission, protocol.GenerateSigner()); err != nil {
+			return protocol.Result{}, err
+		}
+		return p.Arbiter.Submit(ctx, proof.Submission)
+	}
 	outcomes, err := p.SubmitAll(ctx, proof.Submission)
 	if err != nil {
 		return protocol.Result{}, err

@@ -33,8 +33,8 @@ type dispute struct {
 	isFallback bool
 	// hasHeldFaultProof is set once the guard has stopped a fault proof while this was the oldest dispute.
 	hasHeldFaultProof bool
-	// isProofInFlight and isProofHeld describe the validity proof.
-	isProofInFlight, isProofHeld bool
+	// These describe the validity proof.
+	isProofInFlight, isProofHeld, hasAcknowledgedProof bool
 }
 
 // segment is the work for one receipt, and the attackers whose claims first go wrong there.

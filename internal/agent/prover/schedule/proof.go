@@ -10,6 +10,9 @@ import (
 // Proof is an unsigned ProveFault or ProveValidity. The caller sends it only if IsSafe returns true.
 type Proof struct {
 	Submission *protocol.Submission
+	// NeedsNewSender is set if the arbiter has acknowledged an equal proof. From the same sender it would be a retry,
+	// which has no effect on a claim that was orphaned and proposed again.
+	NeedsNewSender bool
 
 	guard guard
 	// dispute is set for a validity proof, and targets for a fault proof.
@@ -137,6 +140,7 @@ func buildValidityProof(d *dispute) *Proof {
 		body.Receipts[index] = *g.receipt
 	}
 	proof := &Proof{Submission: &protocol.Submission{ProveValidity: body}, dispute: d}
+	proof.NeedsNewSender = d.hasAcknowledgedProof
 	if d.isProofHeld {
 		proof.retriedCount = 1
 	}
@@ -151,6 +155,7 @@ func (s *Schedule) FinishProof(proof *Proof, outcome ProofOutcome) {
 	if d := proof.dispute; d != nil && !d.isClosed {
 		d.isProofInFlight = false
 		d.isProofHeld = outcome == ProofHeld
+		d.hasAcknowledgedProof = d.hasAcknowledgedProof || outcome == ProofDone
 		if isFinal {
 			d.record.Proven = true
 			s.refreshRecord(d)

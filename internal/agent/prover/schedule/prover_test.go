@@ -199,6 +199,9 @@ func (p *prover) runJob(job *schedule.Job) {
 
 func (p *prover) submitProof(proof *schedule.Proof) {
 	proof.Submission.Sender = p.address
+	if proof.NeedsNewSender {
+		proof.Submission.Sender = protocol.GenerateSigner().Address()
+	}
 	isSafe, err := proof.IsSafe(p.sim.tb.Context(), reader{p.sim})
 	require.NoError(p.sim.tb, err)
 	p.sim.sendMessage(func() {

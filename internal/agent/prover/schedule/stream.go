@@ -41,7 +41,7 @@ func (s *Schedule) applyEvent(event *protocol.Event) {
 			d.scan.hasMissedEvents = true
 		}
 		s.addProposal(d, event.Account, event.ClaimID)
-	case !d.isPending() || d.record.Endorsed != event.Endorsed:
+	case !d.isPending() || d.record.Endorsed != event.Endorsed || d.record.DeadlineMs != event.DeadlineMs:
 		s.refreshRecord(d)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/agent/prover/schedule"
 	"arbiter/protocol"
 )
 
@@ -110,4 +111,46 @@ func TestLateProverBlocksAttackersThatHaveAnExecutor(t *testing.T) {
 		t.Skip("known issue KJ19: a wrong root has resolved")
 	}
 	t.Fatal("no wrong root has resolved: make this a regression test, and remove the known issue")
+}
+
+func TestUnderfundedProverSettlesRandomAttacksBesideAnHonestProposer(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seedCount) / 3 {
+		p := getRandomParameters(seed)
+		p.role = []role{version1Prover, vanguardProver, outsideProver}[seed%3]
+		p.segmentCount = min(p.segmentCount, 8)
+		s := newSimulation(t, p)
+		s.sealEpochs(2)
+		proposer := s.startProver()
+		proposer.schedule.SetCapacity(schedule.Capacity{})
+		s.restartProver(protocol.Address{1, 2, 3}, nil)
+		s.advanceTime(heartbeatMs)
+		if p.role != version1Prover {
+			s.attackers = append(s.attackers, s.takeVanguard())
+		}
+		s.runRandomAttack(10, 60)
+		s.settleEpochs()
+	}
+}
+
+func TestUnderfundedProverProvesAClaimThatWasOrphanedAndProposedAgain(t *testing.T) {
+	// The claims are proposed again before or after the prover has read their removal.
+	for _, delayMs := range []uint64{0, jobMs} {
+		s := newSimulation(t, parameters{role: outsideProver, segmentCount: 4, windowMs: 10 * jobMs})
+		s.sealEpochs(2)
+		s.restartProver(protocol.Address{1, 2, 3}, nil)
+		parent, child, backer, vanguard := s.chain.Claims[0], s.chain.Claims[1], s.addAttacker(), s.takeVanguard()
+		s.Propose(vanguard, parent.Parent, parent.Checkpoints)
+		s.Propose(backer, child.Parent, child.Checkpoints)
+		s.advanceTime(7 * jobMs)
+		require.True(t, s.Machine.GetClaim(child.ID).Proven)
+		s.convictOwnClaim(s.proposeWrongClaim(vanguard, 1, 3))
+		require.Zero(t, s.Machine.Summary().PendingClaimCount)
+
+		s.advanceTime(delayMs)
+		s.Propose(s.takeVanguard(), parent.Parent, parent.Checkpoints)
+		s.Propose(backer, child.Parent, child.Checkpoints)
+		s.advanceTime(s.windowMs + heartbeatMs)
+		require.Equal(t, 2, s.getResolvedEpoch(), "delayMs is %d", delayMs)
+	}
 }
