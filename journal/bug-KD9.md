@@ -18,3 +18,6 @@ not that the claim is right. The checks do start with that segment, because it r
 **Cost.** Up to S jobs for each node and epoch. A proposer without a majority no longer blocks anything. If no majority
 agrees and the receipts are also missing at W / 8, a prover still risks its bond: it cannot tell a wrong node from a wrong
 rival, and the root matters more. `reproductions/tournament_prover_without_receipts_backs_wrong_node.py` shows that.
+
+**Still open.** Backing both nodes' claims would not help, because the conviction of one cancels the other. Every claim that
+blocks a rival stakes the bond, and without a majority or a receipt the prover can't know which one is correct.

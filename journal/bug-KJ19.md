@@ -17,5 +17,13 @@ single backers would now be held.
 `TestRefusedProverTargetsTheEndorsedClaimAlthoughItsBackersAreCovered` for progress.
 
 **Cost.** The epoch waits for an honest vanguard or the governors. **Still open:** an attacker with receipts of its own can
-release a claim. The rules refuse the late prover's claim, and resolve after each proof of an entry, so only a new rule
-version can fix that. `TestLateProverBlocksAttackersThatHaveAnExecutor` shows it, as an expected failure.
+release a claim. `TestLateProverBlocksAttackersThatHaveAnExecutor` shows it, as an expected failure.
+
+The rules refuse the late prover's claim, and resolve after each proof of an entry. Three changes for rule version 4 were
+considered by reading, and none was made:
+
+- Opening entry beside two endorsed claims misses the same attack with one endorsed claim and an unendorsed decoy.
+- Opening it beside any two claims removes the cutoff, so serial entry again costs one proving time for each attacker.
+- A new window for the survivor of a conviction breaks the rule that claims keep their deadlines, and the delay bound.
+
+The attacker gains nothing by the second claim: before the prover appeared, it could have let the first one resolve.

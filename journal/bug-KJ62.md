@@ -7,11 +7,16 @@ stayed unproven.
 
 **Cause.** A proof has no nonce, so it had the same ID and counted as a retry.
 
-**Not fixed.** Commit a7fe647 counted a validity proof as a new submission while a later instance of its claim is pending. The
-case passed, but a retry could then get a second result without any revocation, which `equal_retries` rules out. That part was
-undone. The next attempt is to let the new instance of a claim inherit `proven`, so that the first result stays true.
+**No rule can fix it.** The repeated proof has the same bytes as a retry of the first, and each possible answer breaks a promise:
+
+| Answer | Broken promise |
+|---|---|
+| Apply it as a new submission. Commit a7fe647 did, and passed the case, but was undone. | `equal_retries`: a retry gets a second result |
+| Apply it, and return the first result | `equal_retries`: a submission takes effect twice |
+| Reject it | `equal_retries`: a retry gets no first result |
+| Let the new instance inherit `proven` | A claim that is proposed again is neither proven nor endorsed |
+
+**What was fixed.** The sender can make a new submission, by signing the same receipts with any other key. The prover is the only
+bundled sender, and now [does so](bug-provers-5.md).
 
 **Case.** `reproductions/tournament_repeated_validity_proof_has_no_effect.py`, which is expected to fail.
-
-**Also open.** A withdrawal that was signed for a future version is rejected, and anyone can send it again when that version comes
-(KD54). A signed expiry would only bound that time, and storing rejections would make each one a replicated write. Neither was tried.

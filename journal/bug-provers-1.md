@@ -16,3 +16,7 @@ pre-root before they prove anything. Waiting for the receipt of segment 0 would 
 **Cost.** If the pruned parent is wrong and no executor answers by W / 8, the prover extends it to block a rival. After a late
 start it waits about 400 ms for that answer. If the parent is correct, but the executors have only wrong data, it still waits
 for the certificate, as a proposer always does.
+
+**Still open.** Without a certificate, a node's root or an executor's answer, a correct pruned parent and a wrong one look the
+same. Waiting lets a wrong rival resolve on the former, which `correct_root` forbids. On the latter every child is wrong, so
+proposing changes no outcome for the roots. `TestProverWithoutExecutorsDoesNotExtendAWrongPrunedRoot` is the expected failure.

@@ -15,3 +15,7 @@ proposer, so a held fault proof now starts a validity proof, which removes all w
 **Cost.** Without vanguards, a prover that can't back an epoch needs up to S jobs for it, one epoch after another.
 **Limits.** A receipt that was published before the deadline serves the same attack, and so does a dishonest vanguard that alone
 endorses the correct claim. Both need an epoch without an honest backer, in which that attacker's only claim would resolve anyway.
+
+**Still open.** Only a bonded proposal blocks a claim. Holding every proof from the start would not help, because the attacker can
+omit its decoys, and it would give up the disputes that such a prover wins now. `TestUnderfundedProverBlocksAnOverdueWrongClaim`
+is the expected failure, with a bonded prover as its control.
