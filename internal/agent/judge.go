@@ -39,12 +39,13 @@ func (t *Tracker) judgeEpoch(epoch protocol.Uint64, parentRoot protocol.Hash) ([
 	if !isKnown {
 		return nil, fmt.Errorf("the seal of epoch %d has not been read", epoch)
 	}
-	var answers [][]protocol.Hash
+	var answers []opstack.Vote[[]protocol.Hash]
 	var errs []error
 	for _, s := range t.sources {
 		checkpoints, err := s.getCheckpoints(epoch, parentRoot, seal)
 		if err == nil {
-			answers = append(answers, checkpoints)
+			vote := opstack.Vote[[]protocol.Hash]{NodeID: s.epochs[epoch].nodeID, Answer: checkpoints}
+			answers = append(answers, vote)
 		}
 		errs = append(errs, err)
 	}
@@ -52,7 +53,7 @@ func (t *Tracker) judgeEpoch(epoch protocol.Uint64, parentRoot protocol.Hash) ([
 		return checkpoints, nil
 	}
 	if len(answers) > 0 {
-		errs = append(errs,
+		errs = append(errs, opstack.CheckDistinctNodes(answers),
 			fmt.Errorf("%w: %d of %d have epoch %d", opstack.ErrNoMajority, len(answers), len(t.sources), epoch))
 	}
 	return nil, errors.Join(errs...)
@@ -60,13 +61,13 @@ func (t *Tracker) judgeEpoch(epoch protocol.Uint64, parentRoot protocol.Hash) ([
 
 // isTrueForMajority reports whether condition holds for a majority of the configured nodes.
 func (t *Tracker) isTrueForMajority(condition func(*source) bool) bool {
-	count := 0
+	var ids []opstack.NodeID
 	for _, s := range t.sources {
 		if condition(s) {
-			count++
+			ids = append(ids, s.nodeID)
 		}
 	}
-	return opstack.IsMajority(count, len(t.sources))
+	return opstack.IsMajority(opstack.CountDistinctNodes(ids), len(t.sources))
 }
 
 // findDissent returns an ErrOtherChain if s contradicts the resolved root or the chain's claim of that epoch.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type source struct {
 	lastEpoch protocol.Uint64
 	// unconfirmed holds epochs after lastEpoch, until the node has shown that it still has the root of lastEpoch.
 	unconfirmed []opstack.FinalizedEpoch
+	// unconfirmedNodeID identifies the node that has sent unconfirmed, and nodeID the one that has sent the last root.
+	unconfirmedNodeID, nodeID opstack.NodeID
 	// err is the failure of the last read.
 	err error
 
@@ -47,6 +50,7 @@ type source struct {
 type sourceEpoch struct {
 	opstack.FinalizedEpoch
 	readTime time.Time
+	nodeID   opstack.NodeID
 }
 
 func newSource(node RollupNode) *source {
@@ -129,6 +133,7 @@ func (t *Tracker) trimSource(s *source) View {
 // readSource reads the next epochs and then the root before them. If that root is unchanged, then so are all earlier
 // ones, and the new epochs continue them.
 func (t *Tracker) readSource(ctx context.Context, s *source, sealedEpoch protocol.Uint64) error {
+	ctx, getNodeID := opstack.TrackNodeID(ctx)
 	readAheadLimit := sealedEpoch +
 		protocol.Uint64(min(maxUnsealedEpochs, maxUnsealedCheckpoints/t.genesis.SegmentCount()))
 	if s.unconfirmed == nil && s.lastEpoch <= readAheadLimit {
@@ -137,11 +142,13 @@ func (t *Tracker) readSource(ctx context.Context, s *source, sealedEpoch protoco
 			return err
 		}
 		s.unconfirmed = epochs
+		s.unconfirmedNodeID = getNodeID()
 	}
 	root, err := s.node.GetEpochRoot(ctx, s.lastEpoch)
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	s.nodeID = cmp.Or(getNodeID(), s.nodeID)
 	earlierRoot, isKnown := s.roots[s.lastEpoch]
 	switch {
 	case errors.Is(err, opstack.ErrPruned):
@@ -163,7 +170,7 @@ func (t *Tracker) readSource(ctx context.Context, s *source, sealedEpoch protoco
 	for _, epoch := range s.unconfirmed {
 		s.lastEpoch++
 		s.setRoot(s.lastEpoch, epoch.GetRoot())
-		s.epochs[s.lastEpoch] = sourceEpoch{FinalizedEpoch: epoch, readTime: time.Now()}
+		s.epochs[s.lastEpoch] = sourceEpoch{FinalizedEpoch: epoch, readTime: time.Now(), nodeID: s.unconfirmedNodeID}
 	}
 	s.unconfirmed = nil
 	t.discardIfOutvoted(firstEpoch, s.lastEpoch)

@@ -35,7 +35,9 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 	if options.ReadOnly {
 		err = checkWatermark(dataDir, s.getHeader())
 	} else {
-		err = s.prepareForWrites(loadWatermarkFile(dataDir))
+		file := loadWatermarkFile(dataDir)
+		file.genesisHash = genesisHash
+		err = s.prepareForWrites(file)
 	}
 	if err == nil {
 		err = action(s)
@@ -59,7 +61,12 @@ func (s *store) prepareForWrites(file *watermarkFile) error {
 
 func lockDirectory(dataDir string, genesisHash protocol.Hash, isReadOnly bool) (io.Closer, error) {
 	pin := datadir.Pin{Service: "bridge", FormatVersion: formatVersion, GenesisHash: genesisHash}
-	lock, mismatch := datadir.Open(dataDir, pin)
+	// A watermark names the genesis only after the pin has been written.
+	hasOwnWatermark := func(datadir.Pin) bool {
+		saved := loadWatermarkFile(dataDir).savedGenesisHash
+		return !isReadOnly && saved != protocol.Hash{} && saved == genesisHash
+	}
+	lock, mismatch := datadir.OpenAndRepair(dataDir, pin, hasOwnWatermark, nil)
 	if !errors.Is(mismatch, datadir.ErrMismatch) {
 		return lock, mismatch
 	}

@@ -58,12 +58,19 @@ func (w watermark) String() string {
 type watermarkFile struct {
 	path  string
 	saved watermark
+	// The file repeats the genesis hash of the directory's pin, so that a damaged pin can be replaced.
+	genesisHash, savedGenesisHash protocol.Hash
+}
+
+type watermarkContent struct {
+	watermark
+	GenesisHash protocol.Hash `json:"genesisHash,omitzero"`
 }
 
 func loadWatermarkFile(dataDir string) *watermarkFile {
 	path := filepath.Join(dataDir, watermarkName)
-	saved, _ := atomicfile.JSONFile[watermark](path).LoadValue()
-	return &watermarkFile{path: path, saved: saved}
+	content, _ := atomicfile.JSONFile[watermarkContent](path).LoadValue()
+	return &watermarkFile{path: path, saved: content.watermark, savedGenesisHash: content.GenesisHash}
 }
 
 // raiseTo does not fail, because the commit has taken effect. The next call repeats a failed write.
@@ -72,19 +79,19 @@ func (f *watermarkFile) raiseTo(previous, committed header) {
 	if committed.Control.Version < previous.Control.Version {
 		raised.ControlVersion = committed.Control.Version // See checkControlVersion.
 	}
-	if raised == f.saved {
+	if raised == f.saved && f.genesisHash == f.savedGenesisHash {
 		return
 	}
 	if err := f.overwriteValue(raised); err != nil {
 		slog.Warn("cannot save the watermark", "error", err)
 		return
 	}
-	f.saved = raised
+	f.saved, f.savedGenesisHash = raised, f.genesisHash
 }
 
 // overwriteValue truncates after it has written, so that the end of the process leaves no empty file.
 func (f *watermarkFile) overwriteValue(value watermark) error {
-	encoded, err := json.Marshal(value)
+	encoded, err := json.Marshal(watermarkContent{watermark: value, GenesisHash: f.genesisHash})
 	if err != nil {
 		return err
 	}

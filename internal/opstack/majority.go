@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"arbiter/internal/wire/priority"
 	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
@@ -25,22 +26,34 @@ const maxAnswerAge = 5 * time.Second
 // ErrNoMajority is the ErrUnknown of rollup nodes of which no majority gave the same answer.
 var ErrNoMajority = fmt.Errorf("%w: no majority of the rollup nodes agrees", ErrUnknown)
 
-// FindMajority returns the answer that more than half of the nodeCount configured nodes gave. answers has at most one
-// element per node. A node that gave none counts against every answer, so a minority decides nothing, however the
+// FindMajority returns the answer that more than half of the nodeCount configured nodes gave. votes has at most one
+// element per URL. A node that gave none counts against every answer, so a minority decides nothing, however the
 // other nodes fail. Everything that stakes a bond, seals, pauses or reports a violation uses this rule.
-func FindMajority[T any](answers []T, nodeCount int, isEqual func(a, b T) bool) (majority T, exists bool) {
-	for _, candidate := range answers {
-		voteCount := 0
-		for _, answer := range answers {
-			if isEqual(candidate, answer) {
-				voteCount++
+func FindMajority[T any](votes []Vote[T], nodeCount int, isEqual func(a, b T) bool) (majority T, exists bool) {
+	for _, candidate := range votes {
+		var ids []NodeID
+		for _, vote := range votes {
+			if isEqual(candidate.Answer, vote.Answer) {
+				ids = append(ids, vote.NodeID)
 			}
 		}
-		if IsMajority(voteCount, nodeCount) {
-			return candidate, true
+		if IsMajority(CountDistinctNodes(ids), nodeCount) {
+			return candidate.Answer, true
 		}
 	}
 	return majority, false
+}
+
+// CheckDistinctNodes explains a missing majority if two of the votes are from one node.
+func CheckDistinctNodes[T any](votes []Vote[T]) error {
+	var ids []NodeID
+	for _, vote := range votes {
+		ids = append(ids, vote.NodeID)
+	}
+	if CountDistinctNodes(ids) < len(ids) {
+		return errors.New("several rollup URLs reach the same node, which counts once: list each node once")
+	}
+	return nil
 }
 
 // IsMajority reports whether count nodes are a majority of the nodeCount configured ones.
@@ -91,7 +104,7 @@ func queryMajorityList[N fmt.Stringer, T any](
 	latest := make([]nodeResult[T], len(nodes))
 	for index, node := range nodes {
 		latest[index].err = fmt.Errorf("%w: %w from %s", ErrUnknown, errTimeout, node)
-		go repeatQuery(ctx, index, func() ([]T, error) { return query(ctx, node) }, results)
+		go repeatQuery(ctx, index, func(ctx context.Context) ([]T, error) { return query(ctx, node) }, results)
 	}
 	for canStillDecide(latest, isEqual) {
 		select {
@@ -111,21 +124,25 @@ func queryMajorityList[N fmt.Stringer, T any](
 // still expected to answer.
 type nodeResult[T any] struct {
 	nodeIndex int
+	nodeID    NodeID
 	list      []T
 	err       error
 }
 
 // repeatQuery sends each outcome of query to results, until ctx ends.
-func repeatQuery[T any](ctx context.Context, nodeIndex int, query func() ([]T, error), results chan<- nodeResult[T]) {
+func repeatQuery[T any](
+	ctx context.Context, nodeIndex int, query func(context.Context) ([]T, error), results chan<- nodeResult[T],
+) {
+	ctx, getNodeID := TrackNodeID(ctx)
 	backoff := retry.Backoff{Min: minRequeryDelay, Max: maxRequeryDelay}
 	answerAge := retry.Backoff{Min: maxAnswerAge, Max: maxAnswerAge}
 	for ctx.Err() == nil {
-		list, err := query()
+		list, err := query(ctx)
 		if err != nil {
 			list = nil
 		}
 		select {
-		case results <- nodeResult[T]{nodeIndex: nodeIndex, list: list, err: err}:
+		case results <- nodeResult[T]{nodeIndex: nodeIndex, nodeID: getNodeID(), list: list, err: err}:
 		case <-ctx.Done():
 			return
 		}
@@ -138,10 +155,10 @@ func repeatQuery[T any](ctx context.Context, nodeIndex int, query func() ([]T, e
 }
 
 // listAnswers returns the element at index of each list that has one.
-func listAnswers[T any](results []nodeResult[T], index int) (answers []T) {
+func listAnswers[T any](results []nodeResult[T], index int) (answers []Vote[T]) {
 	for _, result := range results {
 		if index < len(result.list) {
-			answers = append(answers, result.list[index])
+			answers = append(answers, Vote[T]{result.nodeID, result.list[index]})
 		}
 	}
 	return answers
@@ -178,8 +195,8 @@ func canStillDecide[T any](results []nodeResult[T], isEqual func(a, b T) bool) b
 		return true
 	}
 	answers := listAnswers(results, 0)
-	return IsMajority(pendingCount, nodeCount) || slices.ContainsFunc(answers, func(candidate T) bool {
-		possibleAnswers := slices.Concat(answers, slices.Repeat([]T{candidate}, pendingCount))
+	return IsMajority(pendingCount, nodeCount) || slices.ContainsFunc(answers, func(candidate Vote[T]) bool {
+		possibleAnswers := slices.Concat(answers, slices.Repeat([]Vote[T]{{Answer: candidate.Answer}}, pendingCount))
 		_, exists := FindMajority(possibleAnswers, nodeCount, isEqual)
 		return exists
 	})
@@ -191,7 +208,10 @@ func explainNoMajority[T any](results []nodeResult[T]) error {
 		return results[0].err
 	}
 	isPruned := !IsMajority(nodeCount-countErrors(results, ErrPruned), nodeCount)
-	errs := []error{fmt.Errorf("%w: %d of %d answered", ErrNoMajority, len(listAnswers(results, 0)), nodeCount)}
+	votes := listAnswers(results, 0)
+	errs := []error{
+		fmt.Errorf("%w: %d of %d answered", ErrNoMajority, len(votes), nodeCount), CheckDistinctNodes(votes),
+	}
 	for _, result := range results {
 		if errors.Is(result.err, ErrPruned) == isPruned {
 			errs = append(errs, result.err)
@@ -200,8 +220,8 @@ func explainNoMajority[T any](results []nodeResult[T]) error {
 	return errors.Join(errs...)
 }
 
-// RemoveDuplicateURLs keeps the first URL of each endpoint, so that no node votes twice. It cannot recognize two
-// host names or ports of one node.
+// RemoveDuplicateURLs keeps the first URL of each endpoint, so that no node votes twice. Two host names or ports of
+// one node remain, and only its NodeID reveals them.
 func RemoveDuplicateURLs(urls []string) []string {
 	seen := map[string]bool{}
 	return slices.DeleteFunc(slices.Clone(urls), func(rawURL string) bool {
@@ -226,5 +246,6 @@ func normalizeURL(rawURL string) string {
 	if port == "" {
 		port = map[string]string{"http": "80", "ws": "80", "https": "443", "wss": "443"}[parsed.Scheme]
 	}
-	return fmt.Sprintf("%s:%s%s?%s", host, port, strings.TrimRight(parsed.Path, "/"), parsed.RawQuery)
+	_, path := priority.SplitPath(parsed.Path)
+	return fmt.Sprintf("%s:%s%s?%s", host, port, strings.TrimRight(path, "/"), parsed.RawQuery)
 }

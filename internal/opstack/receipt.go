@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -69,16 +71,18 @@ func (c *Client) listConfirmedWithdrawals(ctx context.Context, hash protocol.Has
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var mutex sync.Mutex
-	isMissing := map[*Node]bool{}
+	missingIDs := map[*Node]NodeID{}
 	queryNode := func(ctx context.Context, node *Node) ([][]*IncludedWithdrawal, error) {
-		withdrawals, err := node.listWithdrawals(ctx, hash)
+		nodeContext, getNodeID := TrackNodeID(ctx)
+		withdrawals, err := node.listWithdrawals(nodeContext, hash)
+		recordNodeID(ctx, getNodeID())
 		if err != nil || len(withdrawals) > 0 {
 			return [][]*IncludedWithdrawal{withdrawals}, err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		isMissing[node] = true
-		if IsMajority(len(isMissing), len(c.nodes)) {
+		missingIDs[node] = getNodeID()
+		if IsMajority(CountDistinctNodes(slices.Collect(maps.Values(missingIDs))), len(c.nodes)) {
 			cancel(errWithdrawalNotFound)
 		}
 		// The node may only lag. With errTimeout it is queried again soon, and still counts towards either majority.

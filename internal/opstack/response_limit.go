@@ -33,13 +33,14 @@ func withResponseLimit(ctx context.Context, method string) context.Context {
 	return context.WithValue(ctx, responseLimitKey{}, limit)
 }
 
-// limitedTransport applies the limit that withResponseLimit has added to a request's context.
+// limitedTransport applies the limit that withResponseLimit has added to a request's context, and records the NodeID.
 type limitedTransport struct{ next http.RoundTripper }
 
 // RoundTrip implements http.RoundTripper.
 func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.next.RoundTrip(request)
 	if err == nil {
+		recordNodeID(request.Context(), NodeID(response.Header.Get(NodeIDHeader)))
 		limit, _ := request.Context().Value(responseLimitKey{}).(int64)
 		response.Body = http.MaxBytesReader(nil, response.Body, limit)
 	}

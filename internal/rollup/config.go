@@ -31,7 +31,7 @@ type Config struct {
 	DownloadMbps   int                `toml:"download_bandwidth_mbps,omitempty" comment:"Mbit/s of witness data for other hosts. 0 selects 250. Keep it at half of a link that Raft shares."`
 	EpochInterval  config.Duration    `toml:"epoch_interval" comment:"Time in which the sequencer produces the blocks of one epoch. 0s is as fast as possible."`
 	EpochLimit     uint64             `toml:"epoch_limit" comment:"Last epoch to produce. 0 is no limit."`
-	RetainedEpochs uint64             `toml:"retained_epochs" comment:"Latest epochs whose segments stay provable. Production pauses while this many are unresolved. Without [sequencer], all are retained."`
+	RetainedEpochs uint64             `toml:"retained_epochs" comment:"Latest epochs whose segments stay provable. Production pauses while this many, and those of two windows, are unresolved. Without [sequencer], all are retained."`
 	Chain          ChainConfig        `toml:"chain" comment:"Content of the chain. It is equal on all nodes, and cannot change after the first start."`
 	Sequencer      *SequencerConfig   `toml:"sequencer,omitempty" comment:"Sealing of epochs. Without this table the node neither sends nor checks seals, and epoch_limit is required."`
 	Replication    *ReplicationConfig `toml:"replication,omitempty" comment:"The nodes that share the chain. Without this table the node builds a chain of its own."`

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/opstack"
@@ -145,8 +147,19 @@ func (g *testGroup) requireNoService(m *member) {
 	m.WaitForEpoch(g.t, 0)
 	ctx, cancel := context.WithTimeout(g.t.Context(), 3*time.Second)
 	defer cancel()
-	err := dialNode(g.t, m.Node).CallContext(ctx, nil, "eth_getTransactionCount", m.User.Address(), "latest")
-	require.ErrorIs(g.t, err, context.DeadlineExceeded)
+	connection := dialNode(g.t, m.Node)
+	var calls sync.WaitGroup
+	for method, arguments := range map[string][]any{
+		"eth_getTransactionCount": {m.User.Address(), "latest"},
+		"eth_getProof":            {m.User.Address(), []any{}, "latest"},
+		"eth_getBlockByNumber":    {"0xffffff", false},
+	} {
+		calls.Go(func() {
+			err := connection.CallContext(ctx, nil, method, arguments...)
+			assert.ErrorIs(g.t, err, context.DeadlineExceeded, method)
+		})
+	}
+	calls.Wait()
 }
 
 func copyDirectory(t *testing.T, m *member) string {

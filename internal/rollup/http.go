@@ -2,13 +2,22 @@ package rollup
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/gateway"
+	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
 
@@ -27,12 +36,34 @@ func newGateway(settings *Config, access *chainAccess) (*gateway.Server, error) 
 			return nil, err
 		}
 	}
+	nodeID, err := computeNodeID(settings)
+	if err != nil {
+		return nil, err
+	}
 	server := gateway.New(gateway.Options{
 		PriorityToken: settings.PriorityToken, MaxBatchSize: protocol.MaxSegmentCount,
+		Header: http.Header{opstack.NodeIDHeader: {nodeID}},
 	})
 	server.HandleRPC(handler)
 	registerDownloads(server, access.store, settings.DownloadMbps)
 	return server, nil
+}
+
+// computeNodeID returns a value that survives a restart. It is not stored, because nodes may start from copies of one
+// directory.
+func computeNodeID(settings *Config) (string, error) {
+	var name string
+	if replication := settings.Replication; replication != nil {
+		identity, err := replication.TLS.Load(pki.RoleRollup)
+		if err != nil {
+			return "", err
+		}
+		name = identity.Name
+	}
+	host, hostErr := os.Hostname()
+	directory, pathErr := filepath.Abs(string(settings.DataDir))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", name, host, directory))
+	return hex.EncodeToString(digest[:16]), errors.Join(hostErr, pathErr)
 }
 
 // ListMethods returns the parameter types of each JSON-RPC method, by name.

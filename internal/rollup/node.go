@@ -54,7 +54,12 @@ func runNode(ctx context.Context, settings *Config, runtime *service.Runtime, ch
 	if err != nil {
 		return err
 	}
-	lock, err := datadir.OpenAndMigrate(string(settings.DataDir), newPin(domain), func(stored datadir.Pin) error {
+	dataDir := string(settings.DataDir)
+	// A log is created only after the pin has been written.
+	hasOwnLog := func(datadir.Pin) bool {
+		return group.HasLogOfChain(logFS, dataDir, computeChainHash(domain.GenesisHash, &settings.Chain))
+	}
+	lock, err := datadir.OpenAndRepair(dataDir, newPin(domain), hasOwnLog, func(stored datadir.Pin) error {
 		return migrateDirectory(chainFS, settings, domain, stored)
 	})
 	if err != nil {

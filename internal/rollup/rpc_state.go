@@ -1,11 +1,13 @@
 package rollup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -20,6 +22,8 @@ const maxProofSlots = 256
 type ethAPI struct {
 	store  *store
 	access *chainAccess
+	// storageProofMutex limits the storage proofs that run without a CPU slot to one.
+	storageProofMutex sync.Mutex
 }
 
 type jsonObject = map[string]any
@@ -45,7 +49,14 @@ func (a *ethAPI) ChainId() protocol.Uint64 { return a.store.genesis.ChainID }
 func (a *ethAPI) BlockNumber() protocol.Uint64 { return a.store.head.Load().Number }
 
 // GetBlockByNumber returns a block with its signed transactions, or nil if it is not produced or not retained.
-func (a *ethAPI) GetBlockByNumber(number rpc.BlockNumber, hasFullTransactions bool) (jsonObject, error) {
+func (a *ethAPI) GetBlockByNumber(
+	ctx context.Context, number rpc.BlockNumber, hasFullTransactions bool,
+) (jsonObject, error) {
+	if number > 0 && protocol.Uint64(number) > a.store.head.Load().Number {
+		if err := a.access.waitUntilCurrent(ctx); err != nil {
+			return nil, err
+		}
+	}
 	block, err := a.resolveBlock(number)
 	if errors.Is(err, errNotFound) {
 		return nil, nil
@@ -72,9 +83,10 @@ func (a *ethAPI) GetBlockByNumber(number rpc.BlockNumber, hasFullTransactions bo
 	return extendObject(block.NewHeader(), bodyFields)
 }
 
-// GetProof returns an account and some of its storage slots with their Merkle proofs.
+// GetProof returns an account and some of its storage slots with their Merkle proofs. At a tag such as "latest", it
+// reflects every transaction that any node has acknowledged.
 func (a *ethAPI) GetProof(
-	address protocol.Address, slots []protocol.Hash, number rpc.BlockNumber,
+	ctx context.Context, address protocol.Address, slots []protocol.Hash, number rpc.BlockNumber,
 ) (*opstack.AccountProof, error) {
 	if len(slots) > maxProofSlots {
 		return nil, fmt.Errorf("storageKeys has %d entries, limit %d", len(slots), maxProofSlots)
@@ -82,8 +94,17 @@ func (a *ethAPI) GetProof(
 	if address == chain.LedgerAddress && len(slots) > 0 {
 		return nil, fmt.Errorf("the ledger account %s has no storage trie", address)
 	}
+	if number < 0 {
+		if err := a.access.waitUntilCurrent(ctx); err != nil {
+			return nil, err
+		}
+		if len(slots) > 0 {
+			a.storageProofMutex.Lock()
+			defer a.storageProofMutex.Unlock()
+		}
+	}
 	block, err := a.resolveBlock(number)
-	if err != nil {
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	return chain.ProveAccount(a.store.getNode, block, address, slots)
@@ -93,7 +114,7 @@ func (a *ethAPI) GetProof(
 func (a *ethAPI) GetBalance(
 	ctx context.Context, address protocol.Address, number rpc.BlockNumber,
 ) (protocol.Amount, error) {
-	account, err := a.getAccount(ctx, address, number)
+	account, err := a.GetProof(ctx, address, nil, number)
 	if err != nil {
 		return protocol.Amount{}, err
 	}
@@ -104,23 +125,11 @@ func (a *ethAPI) GetBalance(
 func (a *ethAPI) GetTransactionCount(
 	ctx context.Context, address protocol.Address, number rpc.BlockNumber,
 ) (protocol.Uint64, error) {
-	account, err := a.getAccount(ctx, address, number)
+	account, err := a.GetProof(ctx, address, nil, number)
 	if err != nil {
 		return 0, err
 	}
 	return account.Nonce, nil
-}
-
-// getAccount reflects, at a tag such as "latest", every transaction that any node has acknowledged.
-func (a *ethAPI) getAccount(
-	ctx context.Context, address protocol.Address, number rpc.BlockNumber,
-) (*opstack.AccountProof, error) {
-	if number < 0 {
-		if err := a.access.waitUntilCurrent(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return a.GetProof(address, nil, number)
 }
 
 // resolveBlock treats every tag but "earliest" as the head.

@@ -166,13 +166,27 @@ func (s *sealer) followArbiter(ctx context.Context) error {
 	if err := s.compareChain(ctx, summary); err != nil {
 		return err
 	}
-	limit := uint64(summary.ResolvedEpoch) + s.settings.RetainedEpochs
+	limit := uint64(summary.ResolvedEpoch) + s.computeMaxUnresolvedEpochs()
 	if s.settings.EpochLimit > 0 {
 		limit = min(limit, s.settings.EpochLimit)
 	}
 	s.store.resolved.Store(new(s.getResolvedOutput(summary)))
 	s.producer.epochLimit.Store(limit)
 	return s.followRules(ctx, summary.ConfigVersion)
+}
+
+// computeMaxUnresolvedEpochs exceeds the longest window, so that production pauses only if resolution is overdue.
+func (s *sealer) computeMaxUnresolvedEpochs() uint64 {
+	if s.settings.EpochInterval == 0 {
+		return s.settings.RetainedEpochs
+	}
+	parameters := &s.rules.Parameters
+	periodMs := 2 * uint64(parameters.WindowMs)
+	if len(parameters.Vanguards) > 0 {
+		periodMs = max(periodMs, uint64(parameters.FallbackWindowMs)*3/2)
+	}
+	intervalMs := uint64(max(1, time.Duration(s.settings.EpochInterval).Milliseconds()))
+	return max(s.settings.RetainedEpochs, periodMs/intervalMs)
 }
 
 // followRules selects the key of the sequencer in force.

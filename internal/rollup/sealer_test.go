@@ -185,3 +185,15 @@ func TestSealCheckStopsWaitingForALeaderBeforeItsRoundEnds(t *testing.T) {
 	require.ErrorContains(t, err, "no sequencer has a majority")
 	require.NoError(t, ctx.Err())
 }
+
+func TestProductionContinuesThroughAWindowOfMoreThanTheRetainedEpochs(t *testing.T) {
+	t.Parallel()
+	node := rolluptest.NewNode(t, func(genesis *protocol.Genesis) { genesis.WindowMs = 100 })
+	node.Config.EpochLimit, node.Config.RetainedEpochs = 0, 2
+	node.Config.EpochInterval = config.Duration(20 * time.Millisecond)
+	server := attachArbiter(t, node)
+	node.Start(t)
+	waitForSeal(t, server, 10)
+	requireWithdrawalError(t, node, 0, "production is paused")
+	requireProvable(t, node, 1)
+}

@@ -18,6 +18,8 @@ const (
 	// resolvedRootTimeout is the time after its start for which a node with a long backlog waits for the arbiter.
 	resolvedRootTimeout      = 30 * time.Second
 	minSnapshotRetryInterval = 5 * time.Second
+	// probeTimeout is the time for which execution waits for the members that must confirm a snapshot.
+	probeTimeout = 2 * time.Second
 )
 
 // resolvedOutput is the arbiter's last resolved root, and its block.
@@ -60,26 +62,55 @@ func (l *snapshotLoader) skipBacklog(ctx context.Context, view group.View) {
 		return
 	}
 	start := time.Now()
-	rootContext, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
-	target, err := l.getCertifiedOutput(rootContext)
+	members := listSnapshotSources(l.log.ListValueReaders())
+	target, err := l.findTarget(ctx, members)
 	switch {
 	case err != nil:
-		l.logger.Warn("no certified root is available for a snapshot", "error", err)
+		l.logger.Warn("no snapshot is available", "error", err)
 	case target.block > l.log.GetView().CommittedBlock:
 		return
 	case l.isFarBehind(target.block):
-		l.installFromAnyMember(ctx, target)
+		l.installFromAnyMember(ctx, members, target)
 	}
 	// Attempts that keep failing, as they do after a wrong root, take at most a fifth of the node's time.
 	l.retryTime = time.Now().Add(max(minSnapshotRetryInterval, 4*time.Since(start)))
 }
 
-func (l *snapshotLoader) installFromAnyMember(ctx context.Context, target resolvedOutput) {
-	var members []snapshotSource
-	for name, readValues := range l.log.ListValueReaders() {
-		members = append(members, snapshotSource{name, readValues})
+// listSnapshotSources gives each call a timeout, because a member's disk can stall while it answers pings.
+func listSnapshotSources(readers map[string]group.ValueReader) (members []snapshotSource) {
+	for name, readValues := range readers {
+		members = append(members, snapshotSource{name, func(ctx context.Context, keys [][]byte) ([][]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+			defer cancel()
+			return readValues(ctx, keys)
+		}})
 	}
+	return members
+}
+
+// probeMembers returns nil if a majority of members can read its store. Otherwise no snapshot can be confirmed, and
+// seals can depend on this node's execution.
+func probeMembers(ctx context.Context, members []snapshotSource) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := opstack.QueryMajorityOf(ctx, members, func(ctx context.Context, member snapshotSource) (bool, error) {
+		_, err := member.readValues(ctx, [][]byte{{prefixConfig}})
+		return true, err
+	})
+	return err
+}
+
+// findTarget returns the latest certified root, if members can confirm a snapshot.
+func (l *snapshotLoader) findTarget(ctx context.Context, members []snapshotSource) (resolvedOutput, error) {
+	if err := probeMembers(ctx, members); err != nil {
+		return resolvedOutput{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	return l.getCertifiedOutput(ctx)
+}
+
+func (l *snapshotLoader) installFromAnyMember(ctx context.Context, members []snapshotSource, target resolvedOutput) {
 	for _, source := range members {
 		logger := l.logger.With("peer", source.name, "block", uint64(target.block))
 		logger.Info("loading a snapshot")
@@ -88,6 +119,9 @@ func (l *snapshotLoader) installFromAnyMember(ctx context.Context, target resolv
 			return
 		}
 		logger.Warn("the snapshot was not installed", "error", err)
+		if probeMembers(ctx, members) != nil {
+			return
+		}
 	}
 }
 

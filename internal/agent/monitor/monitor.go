@@ -69,7 +69,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) (err er
 	}
 	defer m.Close()
 	pin := datadir.Pin{Service: "monitor", FormatVersion: formatVersion, GenesisHash: m.Domain.GenesisHash}
-	lock, err := datadir.Open(string(settings.DataDir), pin)
+	lock, err := datadir.OpenRecomputable(string(settings.DataDir), pin)
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func openReceiptStore(
 	directory string, domain *protocol.Domain, isUsable receiptFilter,
 ) (*receiptStore, []protocol.Receipt, error) {
 	pin := datadir.Pin{Service: "prover", FormatVersion: formatVersion, GenesisHash: domain.GenesisHash}
-	lock, err := datadir.Open(directory, pin)
+	lock, err := datadir.OpenRecomputable(directory, pin)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -93,6 +93,8 @@ type Options struct {
 	CanVoteFor func(candidateID uint64) bool
 	// CanFollow, if set, does the same for the messages of a leader.
 	CanFollow func(leaderID uint64) bool
+	// OnReconnect, if set, is called when the host replaces its connections to a silent or revoked peer.
+	OnReconnect func(name string)
 	// CheckNonVoterEntry returns an error unless a non-voting member may propose an entry with this data.
 	// cosignatureCount is the number of signatures that each replica recovers to apply it.
 	CheckNonVoterEntry func(data []byte) (cosignatureCount int, err error)
@@ -152,7 +154,7 @@ func New(options Options) (*Host, error) {
 	h.service = &peerService{dependencies: d, supervisor: h.supervisor, nonVoters: &nonVoterFilter{dependencies: d}}
 	d.peers = peers.NewSet(peers.Options{
 		Name: options.Name, Addresses: options.Peers, ClientTLS: options.ClientTLS,
-		PingTimeout: 3 * options.ElectionTimeout, Logger: options.Logger,
+		PingTimeout: 3 * options.ElectionTimeout, Logger: options.Logger, OnReconnect: options.OnReconnect,
 		GetStatus: h.service.getStatus, CheckAnswer: h.service.checkAnswer, CheckCertificate: h.CheckCertificate,
 	})
 	d.disk = &diskMonitor{id: d.id, directory: directory, peers: d.peers, publisher: d.publisher}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -14,7 +15,11 @@ import (
 	"arbiter/protocol"
 )
 
-const depositsTopic = "vault.deposits"
+const (
+	depositsTopic = "vault.deposits"
+	// attestationTimeout ends the wait for a silent voter, so that those that have refused are asked again.
+	attestationTimeout = 2 * time.Second
+)
 
 // finalizedDeposits is the statement that the vault's first Count deposits are finalized, and have that hash chain.
 type finalizedDeposits struct {
@@ -30,8 +35,17 @@ func (s *Service) creditDeposits(ctx context.Context) error {
 	if len(deposits) == 0 {
 		return err
 	}
+	// The other replicas have had time to read the previous round's deposits. If each round asked for the newest one,
+	// the replicas could overtake each other without end.
+	previousNumber := s.lastReadNumber
+	s.lastReadNumber = deposits[len(deposits)-1].Number
+	if previousNumber >= deposits[0].Number {
+		deposits = deposits[:min(len(deposits), int(previousNumber-deposits[0].Number)+1)]
+	}
 	last := deposits[len(deposits)-1]
-	_, err = s.collectSignatures(ctx, depositsTopic, finalizedDeposits{last.Number, last.ChainHash})
+	requestContext, cancel := context.WithTimeout(ctx, attestationTimeout)
+	defer cancel()
+	_, err = s.collectSignatures(requestContext, depositsTopic, finalizedDeposits{last.Number, last.ChainHash})
 	if err != nil {
 		// This is normal until the other replicas' next read. A replica whose node fails reports that itself.
 		s.logger.Debug("no majority has seen the deposits finalized yet", "deposit_count", last.Number, "error", err)

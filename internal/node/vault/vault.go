@@ -42,6 +42,8 @@ type Service struct {
 
 	// locator belongs to Run. It is nil if the deployment has no vault.
 	locator *l1.Locator
+	// lastReadNumber belongs to Run. It is the number of the last finalized deposit that it has read.
+	lastReadNumber protocol.Uint64
 	// finalized holds the uncredited deposits that this replica's own L1 node last reported as finalized. They extend
 	// the hash chain of the replica's state. Run replaces the slice, and never modifies it.
 	finalized          atomic.Pointer[[]l1.Deposit]

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/l1"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/node/vault"
 	"arbiter/internal/ops/devnet/geth"
@@ -42,7 +43,10 @@ func (r *localReplica) ReadArchive(read func(tournament.Archive)) error {
 	return nil
 }
 
-func (r *localReplica) CollectSignatures(context.Context, string, []byte) ([]protocol.Signature, error) {
+func (r *localReplica) CollectSignatures(ctx context.Context, _ string, _ []byte) ([]protocol.Signature, error) {
+	if errors.Is(r.majorityError, context.DeadlineExceeded) {
+		<-ctx.Done()
+	}
 	return nil, r.majorityError
 }
 
@@ -131,6 +135,24 @@ func TestDepositFromL1ToItsPayout(t *testing.T) {
 			require.Equal(t, expected, protocol.GetReason(err))
 			_, err = bonds.CheckPayouts(ctx, *certificate)
 			require.Equal(t, expected, protocol.GetReason(err))
+		}
+	})
+
+	t.Run("a request that a silent voter leaves undecided is repeated unchanged", func(t *testing.T) {
+		finalizeDeposit := func() {
+			receipt := chain.SendCall(d.NewDepositCall(depositor.Address(), l1test.Ether))
+			require.NoError(t, chain.FinalizeBlock(ctx, receipt.BlockNumber.Uint64()))
+		}
+		finalizeDeposit()
+		replica.majorityError = context.DeadlineExceeded
+		roundContext, cancel := context.WithTimeout(ctx, l1.RoundTimeout)
+		defer cancel()
+		require.NoError(t, errors.Join(bonds.CreditDeposits(roundContext), roundContext.Err()))
+		replica.majorityError = nil
+		finalizeDeposit()
+		for _, expected := range []protocol.Uint64{2, 3} {
+			require.NoError(t, bonds.CreditDeposits(ctx))
+			require.Equal(t, expected, replica.machine.Summary().DepositCount)
 		}
 	})
 }

@@ -38,16 +38,29 @@ type Pin struct {
 // Open creates the directory if necessary, locks it and checks its pin. Closing the result releases the lock.
 func Open(path string, pin Pin) (io.Closer, error) { return OpenAndMigrate(path, pin, nil) }
 
+// OpenRecomputable is Open for a service that needs none of its data. It treats an undecodable pin like a missing one.
+func OpenRecomputable(path string, pin Pin) (io.Closer, error) {
+	return OpenAndRepair(path, pin, func(stored Pin) bool { return stored == Pin{} }, nil)
+}
+
 // OpenAndMigrate is like Open, but calls migrate if the service's directory has an older format or another genesis.
 // It replaces the pin if migrate succeeds. migrate runs again after a crash, so it must be idempotent.
 func OpenAndMigrate(path string, pin Pin, migrate func(stored Pin) error) (io.Closer, error) {
+	return OpenAndRepair(path, pin, func(Pin) bool { return false }, migrate)
+}
+
+// OpenAndRepair is like OpenAndMigrate, but replaces a differing pin if isDamaged reports that the directory's content
+// belongs to pin. stored is zero if it cannot be decoded.
+func OpenAndRepair(
+	path string, pin Pin, isDamaged func(stored Pin) bool, migrate func(stored Pin) error,
+) (io.Closer, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock := flock.New(filepath.Join(path, lockName))
 	locked, err := lock.TryLock()
 	if locked {
-		err = checkPin(path, pin, migrate)
+		err = checkPin(path, pin, isDamaged, migrate)
 	} else if err == nil {
 		err = ErrLocked
 	}
@@ -57,7 +70,7 @@ func OpenAndMigrate(path string, pin Pin, migrate func(stored Pin) error) (io.Cl
 	return lock, nil
 }
 
-func checkPin(directory string, expected Pin, migrate func(stored Pin) error) error {
+func checkPin(directory string, expected Pin, isDamaged func(stored Pin) bool, migrate func(stored Pin) error) error {
 	data, err := os.ReadFile(filepath.Join(directory, pinName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return writePin(directory, expected)
@@ -65,7 +78,12 @@ func checkPin(directory string, expected Pin, migrate func(stored Pin) error) er
 		return err
 	}
 	var stored Pin
-	switch err := json.Unmarshal(data, &stored); {
+	if err = json.Unmarshal(data, &stored); err != nil {
+		stored = Pin{}
+	}
+	switch {
+	case stored != expected && stored.FormatVersion <= expected.FormatVersion && isDamaged(stored):
+		return writePin(directory, expected)
 	case err != nil:
 		return fmt.Errorf("decode %s: %w", pinName, err)
 	case stored.Service != expected.Service:

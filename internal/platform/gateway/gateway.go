@@ -10,10 +10,11 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/subtle"
+	"maps"
 	"net"
 	"net/http"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,11 +23,11 @@ import (
 	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/headerlimit"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/priority"
 )
 
 const (
-	priorityPrefix = "/priority/"
-	maxHeaderSize  = 8 << 10
+	maxHeaderSize = 8 << 10
 	// publicDownloadTimeout ends a public download, so that a slow reader releases the only public download slot.
 	// The client continues with a Range request.
 	publicDownloadTimeout = time.Minute
@@ -37,6 +38,8 @@ const (
 type Options struct {
 	// PriorityToken is the secret in the URLs that FormatPriorityURL returns. By default no request has priority.
 	PriorityToken string
+	// Header is added to every response.
+	Header http.Header
 	// MaxConnections limits the public connections. The default is 2,048, or fewer if open files are scarce.
 	MaxConnections int
 	// MaxMemory limits the bytes of all public requests and responses. The default is 64 MiB.
@@ -56,6 +59,7 @@ type Server struct {
 	connections *connlimit.Table
 	public      *lane
 	priority    *lane
+	verifier    *priority.Verifier
 }
 
 // New returns a server without routes.
@@ -73,12 +77,13 @@ func New(options Options) *Server {
 		connections: connlimit.NewTable(limits),
 		public:      newLane(options.Slots, 1),
 		priority:    newLane(processorCount, priorityDownloadCount),
+		verifier:    priority.NewVerifier(options.PriorityToken),
 	}
 }
 
 // FormatPriorityURL returns the URL under which the server at baseURL serves every route with priority.
 func FormatPriorityURL(baseURL, token string) string {
-	return strings.TrimSuffix(baseURL, "/") + priorityPrefix + token
+	return strings.TrimSuffix(baseURL, "/") + priority.PathPrefix + token
 }
 
 // Handle registers a route whose response is at most a few MiB. handler runs in a CPU slot and writes to a buffer.
@@ -129,13 +134,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	current := getExchange(request.Context())
 	current.lane = s.public
-	if suffix, hasPrefix := strings.CutPrefix(request.URL.Path, priorityPrefix); hasPrefix {
-		token, path, _ := strings.Cut(suffix, "/")
+	maps.Copy(writer.Header(), s.options.Header)
+	writer.Header().Set(priority.TimeHeader, strconv.FormatInt(time.Now().Unix(), 10))
+	if credential, path := priority.SplitPath(request.URL.Path); path != request.URL.Path {
 		// Another token only loses its priority, so that the hosts can change to a new one in turn.
-		if token != "" && subtle.ConstantTimeCompare([]byte(token), []byte(s.options.PriorityToken)) == 1 {
+		if s.verifier.AcceptCredential(credential) {
 			current.lane = s.priority
 		}
-		request.URL.Path = "/" + path
+		request.URL.Path = path
 		request.URL.RawPath = ""
 	}
 	if current.lane == s.priority {

@@ -125,6 +125,7 @@ func Open(options Options) (*Log, error) {
 		GetRevokedCertificates: options.GetRevokedCertificates,
 		CanCampaign:            l.canCampaign,
 		CanVoteFor:             l.canVoteFor,
+		OnReconnect:            l.links.closeConnections,
 		CanFollow:              l.canFollow,
 		CheckNonVoterEntry:     func([]byte) (int, error) { return 0, errNotSequencer },
 	})

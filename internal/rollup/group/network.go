@@ -61,6 +61,19 @@ func (l *links) getClient(name, address string) (grouppb.NodeClient, error) {
 	return grouppb.NewNodeClient(l.connections[key]), nil
 }
 
+// closeConnections ends the calls to a node that has missed a ping. Later calls use a new connection, which does not
+// inherit TCP's retransmission backoff.
+func (l *links) closeConnections(name string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for key, connection := range l.connections {
+		if key[0] == name {
+			delete(l.connections, key)
+			go connection.Close() //nolint:errcheck // It can wait for a blocked socket.
+		}
+	}
+}
+
 func (l *links) close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -77,7 +77,11 @@ func hasLog(directory *storage.Directory) bool {
 
 // HasLogOfChain reports whether dataDir, which no Log may have open, has an input log for chainHash.
 func HasLogOfChain(fs vfs.FS, dataDir string, chainHash protocol.Hash) bool {
-	directory, err := storage.OpenDirectory(fs, filepath.Join(dataDir, logDirectoryName))
+	path := filepath.Join(dataDir, logDirectoryName)
+	if _, err := fs.Stat(path); err != nil {
+		return false // OpenDirectory would create it.
+	}
+	directory, err := storage.OpenDirectory(fs, path)
 	if err != nil {
 		return false
 	}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"arbiter/internal/wire/priority"
 	"arbiter/internal/wire/retry"
 )
 
@@ -22,7 +23,10 @@ const (
 )
 
 // Transport is an http.RoundTripper. Its fields may be changed before the first request.
-type Transport struct{ *http.Transport }
+type Transport struct {
+	*http.Transport
+	tickets *priority.Transport
+}
 
 // NewTransport returns a transport with a connection pool of its own, which uses the environment's proxy.
 func NewTransport() Transport {
@@ -30,16 +34,16 @@ func NewTransport() Transport {
 	transport.DialContext = Dial
 	// The timeout of an HTTP/2 request ends only its stream, so without pings every retry would use the connection.
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: probeDelay, PingTimeout: probeTimeout}
-	return Transport{transport}
+	return Transport{Transport: transport, tickets: &priority.Transport{Next: transport}}
 }
 
 // RoundTrip closes the idle connections after a timeout on a reused one. They share its path, and HTTP/1.1 has no
-// ping that passes a TCP proxy, so each could cost a further timeout.
+// ping that passes a TCP proxy, so each could cost a further timeout. It replaces a priority token with a ticket.
 func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	var isReused atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused.Store(info.Reused) }}
 	ctx := httptrace.WithClientTrace(request.Context(), trace)
-	response, err := t.Transport.RoundTrip(request.WithContext(ctx))
+	response, err := t.tickets.RoundTrip(request.WithContext(ctx))
 	if err != nil && isReused.Load() && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		t.CloseIdleConnections()
 	}

@@ -72,6 +72,9 @@ func (p *Peer) run(ctx context.Context) {
 			p.set.options.Logger.Error("cannot dial a peer", "peer", p.Name, "address", p.address, "error", err)
 			return
 		}
+		if onReconnect := p.set.options.OnReconnect; onReconnect != nil && ctx.Err() == nil {
+			onReconnect(p.Name)
+		}
 	}
 }
 

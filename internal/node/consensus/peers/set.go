@@ -33,6 +33,8 @@ type Options struct {
 	CheckAnswer func(peer *Peer, answer *peerapi.Status, err error) error
 	// CheckCertificate returns an error if a peer's certificate has been revoked.
 	CheckCertificate func(*x509.Certificate) error
+	// OnReconnect, if set, is called when the connections to the named peer are replaced.
+	OnReconnect func(name string)
 }
 
 // Set holds a Peer for each other replica, whether or not this one takes part in Raft. It is safe for concurrent use.

@@ -1,0 +1,97 @@
+// Package priority lets a client prove that it has a server's priority token, without sending it.
+//
+// A configured URL has the path /priority/TOKEN. In each request, a ticket replaces the token: the time, a nonce and
+// their HMAC under the token. A server accepts a ticket once, so recorded traffic gives no priority there.
+package priority
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/lru"
+)
+
+const (
+	// PathPrefix precedes a token or a ticket in a URL path.
+	PathPrefix = "/priority/"
+	// TimeHeader is in each response of a server that accepts tickets. It has the request's arrival, in Unix seconds.
+	TimeHeader = "Arbiter-Ticket-Time"
+)
+
+const (
+	timeSize   = 8
+	headerSize = timeSize + 8
+	macSize    = 16
+	// maxClockOffset is the largest accepted difference between a ticket's time and the server's.
+	maxClockOffset = 2 * time.Minute
+	// usedTicketCapacity covers maxClockOffset at 1,000 requests a second.
+	usedTicketCapacity = 1 << 17
+)
+
+// ticketHeader is the time in Unix seconds, and the nonce.
+type ticketHeader [headerSize]byte
+
+func (h ticketHeader) computeMAC(token string) []byte {
+	digest := hmac.New(sha256.New, []byte(token))
+	digest.Write(h[:])
+	return digest.Sum(nil)[:macSize]
+}
+
+// SplitPath returns the token or ticket in a URL path, or "", and the path without it and PathPrefix.
+func SplitPath(path string) (credential, remainder string) {
+	suffix, hasPrefix := strings.CutPrefix(path, PathPrefix)
+	if !hasPrefix {
+		return "", path
+	}
+	credential, remainder, _ = strings.Cut(suffix, "/")
+	return credential, "/" + remainder
+}
+
+// NewTicket returns the credential of one request. serverTime is the current time on the server's clock.
+func NewTicket(token string, serverTime time.Time) string {
+	var header ticketHeader
+	binary.BigEndian.PutUint64(header[:], uint64(serverTime.Unix()))
+	_, _ = rand.Read(header[timeSize:]) // It never fails.
+	return hex.EncodeToString(append(header[:], header.computeMAC(token)...))
+}
+
+// Verifier checks the credentials that one server receives. It is safe for concurrent use.
+type Verifier struct {
+	token string
+
+	mutex       sync.Mutex
+	usedTickets lru.BasicLRU[ticketHeader, struct{}]
+}
+
+// NewVerifier returns a verifier that accepts nothing if token is empty.
+func NewVerifier(token string) *Verifier {
+	return &Verifier{token: token, usedTickets: lru.NewBasicLRU[ticketHeader, struct{}](usedTicketCapacity)}
+}
+
+// AcceptCredential reports whether credential is an unused ticket, or the token itself, which other clients send.
+func (v *Verifier) AcceptCredential(credential string) bool {
+	return v.token != "" && (hmac.Equal([]byte(credential), []byte(v.token)) || v.acceptTicket(credential))
+}
+
+func (v *Verifier) acceptTicket(encoded string) bool {
+	ticket, err := hex.DecodeString(encoded)
+	if err != nil || len(ticket) != headerSize+macSize {
+		return false
+	}
+	header := ticketHeader(ticket)
+	age := time.Since(time.Unix(int64(binary.BigEndian.Uint64(ticket)), 0))
+	if age.Abs() > maxClockOffset || !hmac.Equal(ticket[headerSize:], header.computeMAC(v.token)) {
+		return false
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	isUsed := v.usedTickets.Contains(header)
+	v.usedTickets.Add(header, struct{}{})
+	return !isUsed
+}

@@ -1,0 +1,14 @@
+# A damaged arbiter.json ended a process at every start
+
+Models that tested withdrawals and histories found it, as a part of [withdrawals-6](bug-withdrawals-6.md).
+
+**Cause.** The file pins a directory to a service and a genesis, and any other content was an error.
+
+**Fix.** A rollup node rewrites it if its input log, which has a checksum, belongs to the configured chain. A bridge does
+so if `watermark.json`, which has the new field `genesisHash`, names the configured genesis. Provers and
+monitors had the same defect, and treat an undecodable file like a missing one.
+
+**Tests.** `TestNodeRepairsADamagedPin` and `TestBridgeRepairsADamagedPin`.
+
+**Limits.** Damage that reads as a later format version is still refused, and so are a rollup directory without a log, and a
+bridge's that this release has never opened.
