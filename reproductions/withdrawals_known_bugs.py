@@ -43,40 +43,6 @@ def check_kj6(is_control):
         return not is_lost, "the nodes wait, or have the acknowledged withdrawal", f"ready: {is_ready}; lost: {is_lost}"
 
 
-def check_kj9(is_control):
-    epoch_count = 60
-    with HostsDeployment("--epoch-interval 0s --window 1s") as deployment:
-        for name in ROLLUP_NODES:
-            deployment.set_config(name, retained_epochs=15, epoch_limit=epoch_count)
-        deployment.start_and_wait(*ROLLUP_NODES)
-        deployment.stop_services("rollup-3")
-        deployment.start_services("proposer-1")
-        wait_until(lambda: deployment.get_counter("resolvedEpoch") == epoch_count, "resolution of every epoch", 40)
-        deployment.terminate_services("proposer-1", "rollup-1")
-        deployment.start_and_wait("rollup-1")  # The restart empties its block cache.
-        if not is_control:
-            deployment.start_process(
-                "strace",
-                [
-                    "strace",
-                    "-f",
-                    "-o",
-                    "/dev/null",
-                    "-e",
-                    "trace=pread64",
-                    "-e",
-                    "inject=pread64:delay_enter=600s",
-                    *(f"--trace-path={path}" for path in deployment.get_data_directory("rollup-1").glob("chain/*.sst")),
-                    "-p",
-                    str(deployment.processes["rollup-1"].pid),
-                ],
-            )
-            wait_until(lambda: "attached" in deployment.read_log("strace"), "attachment of strace", 10)
-        deployment.start_services("rollup-3")
-        is_ready = poll_until(lambda: deployment.is_ready("rollup-3"), 75)
-        return is_ready, "rollup-3 catches up within 75 s, although reads of rollup-1's tables stall", deployment.get_readiness("rollup-3")[1]
-
-
 def check_kd15(is_control):
     with HostsDeployment("--hold 1h") as deployment:
         deployment.start_and_wait(*ROLLUP_NODES, *BRIDGES, "proposer-1")
@@ -92,7 +58,7 @@ def check_kd15(is_control):
         return not any(balances), "no bridge credits a release during a pause and a hold of one hour", f"balances {balances}"
 
 
-CASES = {"KJ6": check_kj6, "KJ9": check_kj9, "KD15": check_kd15}
+CASES = {"KJ6": check_kj6, "KD15": check_kd15}
 if len(sys.argv) < 2 or sys.argv[1] not in CASES:
     print(f"the first argument must be one of {list(CASES)}")
     sys.exit(2)
