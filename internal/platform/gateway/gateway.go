@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"arbiter/internal/platform/connlimit"
 	"arbiter/internal/platform/headerlimit"
@@ -71,11 +72,13 @@ func New(options Options) *Server {
 	options.MaxBatchSize = cmp.Or(options.MaxBatchSize, 1000)
 	options.Slots = cmp.Or(options.Slots, max(1, processorCount/4))
 	limits := connlimit.Options{MaxConnections: options.MaxConnections, MaxHeldBytes: options.MaxMemory}
+	public := newLane(options.Slots, 1)
+	public.requestMemory = semaphore.NewWeighted(int64(2*options.MaxMemory + requestCopyCount*options.MaxRequestSize))
 	return &Server{
 		options:     options,
 		mux:         http.NewServeMux(),
 		connections: connlimit.NewTable(limits),
-		public:      newLane(options.Slots, 1),
+		public:      public,
 		priority:    newLane(processorCount, priorityDownloadCount),
 		verifier:    priority.NewVerifier(options.PriorityToken),
 	}

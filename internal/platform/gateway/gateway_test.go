@@ -43,6 +43,9 @@ func (a *testAPI) Wait(ctx context.Context) {
 	a.Block(ctx)
 }
 
+// Hold ignores an eviction, like a goroutine that gets no CPU time.
+func (a *testAPI) Hold(ctx context.Context, _ string) { a.Wait(context.WithoutCancel(ctx)) }
+
 type fixture struct {
 	server  *Server
 	api     *testAPI
@@ -127,6 +130,7 @@ func TestClientsThatDoNotReadAreEvicted(t *testing.T) {
 	// A sample can fall between a reservation and its eviction. Before writeStallTimeout, only eviction frees memory.
 	require.Eventually(t, func() bool {
 		connectionCount, memory := f.getUsage()
+		assert.LessOrEqual(t, memory, 3*maxMemory, "only reservations that await their eviction exceed the limit")
 		return connectionCount <= 3 && memory <= maxMemory
 	}, writeStallTimeout*2/3, time.Millisecond)
 	require.Less(t, f.api.callCount.Load(), int64(1000), "a batch runs only as fast as its client reads")

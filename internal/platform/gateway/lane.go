@@ -29,6 +29,10 @@ type lane struct {
 	scheduler    *fairqueue.Scheduler
 	methodQueues [methodQueueCount]*fairqueue.Queue
 	downloads    *semaphore.Weighted
+	// requestMemory is nil for no limit. An eviction frees a request's memory in the table at once, and here only when
+	// its goroutine has finished, which takes long on a busy machine. It exceeds the table's limit, so a request waits
+	// only for evicted ones.
+	requestMemory *semaphore.Weighted
 
 	mutex sync.Mutex
 	flows lru.BasicLRU[flowKey, *fairqueue.Flow]

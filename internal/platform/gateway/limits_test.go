@@ -5,9 +5,11 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -54,4 +56,29 @@ func TestEvictionCancelsACallThatPrecedesPipelinedBytes(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // A shorter pause can only hide the defect.
 	f.sendWithoutReading(t, call)
 	f.waitForCalls(t, 2)
+}
+
+func TestEvictedRequestsCountUntilTheirHandlersReturn(t *testing.T) {
+	const maxMemory, requestSize, requestCount = 1 << 20, 60_000, 40
+	f := startServer(t, Options{MaxMemory: maxMemory, MaxRequestSize: 64 << 10})
+	releaseCalls := sync.OnceFunc(func() { close(f.api.permits) })
+	defer releaseCalls()
+	call := formatCall("hold", `"`+strings.Repeat("x", requestSize)+`"`)
+	for range requestCount {
+		socket, err := net.Dial("tcp", f.address)
+		require.NoError(t, err)
+		defer socket.Close()
+		_, _ = fmt.Fprintf(socket, requestFormat, len(call), call) // An eviction can end the write.
+		time.Sleep(10 * time.Millisecond)                          // A shorter pause can only hide the defect.
+	}
+	require.LessOrEqual(t, int(f.api.callCount.Load())*requestSize*requestCopyCount, 3*maxMemory)
+	status, _ := f.postBody(t, "/", formatCall("repeat", "1"))
+	require.Equal(t, http.StatusOK, status, "a small request does not wait")
+
+	releaseCalls()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		response, err := http.Post("http://"+f.address, "application/json", strings.NewReader(call))
+		require.NoError(c, err)
+		require.NoError(c, response.Body.Close())
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// requestCopyCount covers a request's body, the call taken from it, and the handler's buffer, which
 	// grows by doubling.
 	requestCopyCount = 4
+	// smallRequestBytes is the part of a request's memory that never waits for lane.requestMemory.
+	smallRequestBytes = 32 << 10
 )
 
 // HandleRPC serves JSON-RPC at "/". handler, such as go-ethereum's rpc.Server, gets each call of a batch as a request
@@ -30,9 +33,9 @@ func (s *Server) HandleRPC(handler http.Handler) {
 		current := getExchange(request.Context())
 		reader := &accountingReader{
 			source:     http.MaxBytesReader(writer, request.Body, int64(s.options.MaxRequestSize)),
-			connection: current.connection,
+			connection: current.connection, memory: current.lane.requestMemory,
 		}
-		defer func() { current.connection.entry.AddHeldBytes(-reader.size) }()
+		defer reader.releaseMemory()
 		body, err := io.ReadAll(reader)
 		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 			message := fmt.Sprintf("the request body exceeds %d bytes", s.options.MaxRequestSize)
@@ -55,14 +58,29 @@ func (s *Server) HandleRPC(handler http.Handler) {
 type accountingReader struct {
 	source     io.Reader
 	connection *connection
-	size       int
+	memory     *semaphore.Weighted
+	// size is what the connection holds, and acquiredSize what it has of memory.
+	size, acquiredSize int
 }
 
 func (r *accountingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	r.size += count * requestCopyCount
 	r.connection.entry.AddHeldBytes(count * requestCopyCount)
+	if missing := r.size - smallRequestBytes - r.acquiredSize; missing > 0 && r.memory != nil {
+		if err := r.memory.Acquire(r.connection.lifetime, int64(missing)); err != nil {
+			return count, err
+		}
+		r.acquiredSize += missing
+	}
 	return count, err
+}
+
+func (r *accountingReader) releaseMemory() {
+	r.connection.entry.AddHeldBytes(-r.size)
+	if r.acquiredSize > 0 {
+		r.memory.Release(int64(r.acquiredSize))
+	}
 }
 
 type rpcRequest struct {
