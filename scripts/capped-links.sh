@@ -129,6 +129,7 @@ for host in "${voter_hosts[@]}" "${non_voting_hosts[@]}"; do create_host "$host"
 {
 	arbiter init --dir "$deployment" "${voter_hosts[@]/#/--hosts=}" --vanguards none --window 10s \
 		--epoch-interval 3s --proof-cost 100ms --executor-slots 2 --blocks-per-epoch 60 --blocks-per-segment 1
+	touch "$deployment/no-real-funds"
 	for host in "${non_voting_hosts[@]}"; do arbiter init --dir "$deployment" --add-non-voting-node "$host"; done
 	for name in node-{1..6} rollup-{1..3}; do start_instance "$name"; done
 	arbiter apply --network "$deployment" --timeout 2m

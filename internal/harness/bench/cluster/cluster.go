@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -122,9 +123,16 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	})
 }
 
+const testMarkerName = "no-real-funds"
+
 // Attach returns the running deployment that `arbiter init` wrote to directory, which must still hold all keys.
-// The cluster's processes are never started or signalled.
+// The cluster's processes are never started or signalled. A benchmark deposits bonds that nobody has paid, so the
+// directory must have the file testMarkerName, which no command writes.
 func Attach(ctx context.Context, directory string) (*Cluster, error) {
+	if _, err := os.Stat(filepath.Join(directory, testMarkerName)); err != nil {
+		return nil, fmt.Errorf("a benchmark deposits bonds that nobody has paid; if %s holds no real funds, "+
+			"create the empty file %s in it: %w", directory, testMarkerName, err)
+	}
 	network, err := devnet.Attach(directory)
 	if err != nil {
 		return nil, err
