@@ -12,9 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/bridge"
-	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
-	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -86,12 +84,7 @@ func TestBridgePaysExactlyOnceAcrossKills(t *testing.T) {
 func TestBridgeFollowsRootsWhileAMajorityOfSignersIsReplaced(t *testing.T) {
 	h := startBridgeHarness(t, newQuickOptions(), settlementServices...)
 	oldReplicas, oldSigners := h.GetProcesses(deployment.Node), h.GetNetwork().Signers
-	operator, err := h.GetOperatorTLS().Load(pki.RoleOperator)
-	require.NoError(t, err)
-	admin := replica.Admin{
-		Addresses: []string{oldReplicas[0].PeerAddress},
-		TLS:       operator.NewClientConfig(pki.RoleReplica, ""),
-	}
+	admin := h.newAdmin()
 	requireNewRoot := func() {
 		resolvedEpoch := h.getSummary().ResolvedEpoch
 		h.waitForBridge(func(status bridge.Status) bool { return status.Epoch > resolvedEpoch })

@@ -5,14 +5,17 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
+	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
 
@@ -21,6 +24,16 @@ func (h *harness) newMemberArguments(arguments ...string) []string {
 	operatorDirectory := filepath.Dir(string(h.GetOperatorTLS().Cert))
 	access := []string{"--peer", h.GetProcesses(deployment.Node)[0].PeerAddress, "--tls-dir", operatorDirectory}
 	return slices.Concat([]string{"member"}, arguments, access)
+}
+
+// newAdmin addresses the first replica.
+func (h *harness) newAdmin() replica.Admin {
+	operator, err := h.GetOperatorTLS().Load(pki.RoleOperator)
+	require.NoError(h.t, err)
+	return replica.Admin{
+		Addresses: []string{h.GetProcesses(deployment.Node)[0].PeerAddress},
+		TLS:       operator.NewClientConfig(pki.RoleReplica, ""),
+	}
 }
 
 func TestNonVotingReplicaServesClientsAndDelaysNoVoter(t *testing.T) {
@@ -87,4 +100,25 @@ func TestRemovalOfAVoterNeedsTheGovernorsAndRespectsPinnedSigners(t *testing.T) 
 		"also the certificate that no replica has seen")
 	require.Contains(t, runFailingArbiter(t, newRemoval("node-3")...), "--confirm-signer-change")
 	runArbiter(t, confirmed...)
+}
+
+func TestRepeatedRemovalRevokesTheRemainingCertificates(t *testing.T) {
+	h := startHarness(t, newQuickOptions(), deployment.Node)
+	signers := h.GetNetwork().Signers
+	h.approveSigners(signers[0], signers[2])
+	holder := h.GetProcesses(deployment.Node)[1].Directory
+	runArbiter(t, "certificate", "renew", "--ca-dir", filepath.Join(h.Directory, "admin/ca"), "--holder-dir", holder)
+	countRevoked := func() int {
+		return len(runClientCommand[protocol.Rules](h, "governance", "list").RevokedCertificates)
+	}
+	// This leaves what a command leaves that ends with an unknown outcome: only the removal's own entry is committed.
+	admin := h.newAdmin()
+	require.Eventually(t, func() bool {
+		_, err := admin.Remove(h.ctx, "node-2")
+		return !protocol.GetReason(err).IsRetryable()
+	}, time.Minute, 100*time.Millisecond)
+	require.Equal(t, 1, countRevoked())
+
+	runArbiter(t, h.newMemberArguments("remove", "--network", h.Directory, "--name", "node-2")...)
+	require.Equal(t, 2, countRevoked())
 }

@@ -57,7 +57,7 @@ func revokeCertificate(ctx context.Context, command *cli.Command, serial protoco
 	}
 	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))
 	defer cancel()
-	if err := admin.RevokeCertificate(ctx, serial); err != nil {
+	if err := retryAdminRequest(ctx, func() error { return admin.RevokeCertificate(ctx, serial) }); err != nil {
 		return err
 	}
 	revocation := protocol.BridgeRecord{RevokedCertificates: []protocol.Hash{serial}}

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/urfave/cli/v3"
@@ -38,7 +40,7 @@ func newMemberCommand() *cli.Command {
 				cliutil.NewRequiredTextFlag("signer", "`ADDRESS` of the replica's key", new(protocol.Address)),
 				&cli.BoolFlag{Name: "non-voting", Usage: "add a replica that serves clients and never becomes a voter"},
 			)...),
-		newMemberSubcommand("remove", "remove a member and revoke its certificates", removeMember,
+		newMemberSubcommand("remove", "remove a member and revoke its certificates", new(memberRemoval).run,
 			appendPinFlags(newNameFlag())...),
 		newMemberSubcommand("transfer", "make a voter the leader",
 			func(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
@@ -94,15 +96,25 @@ func addMember(ctx context.Context, command *cli.Command, admin replica.Admin) (
 	return admin.Add(ctx, member)
 }
 
-func removeMember(ctx context.Context, command *cli.Command, admin replica.Admin) (replica.Membership, error) {
+// memberRemoval can be repeated after an unknown outcome, within one command or by the next one.
+type memberRemoval struct {
+	// wasMember is set once an attempt has found the member, whose later absence is then no error.
+	wasMember bool
+}
+
+func (r *memberRemoval) run(
+	ctx context.Context, command *cli.Command, admin replica.Admin,
+) (replica.Membership, error) {
 	if err := checkPinnedSigners(ctx, command, admin); err != nil {
 		return replica.Membership{}, err
 	}
-	remaining, err := admin.Remove(ctx, command.String("name"))
+	certificates, listError := listMemberCertificates(command)
+	remaining, err := r.commit(ctx, admin, command.String("name"), len(certificates) > 0)
 	if err != nil {
 		return remaining, err
 	}
-	if err = revokeMemberCertificates(ctx, command, admin, remaining.HasRevokedCertificate); err != nil {
+	err = revokeMemberCertificates(ctx, admin, certificates, remaining.HasRevokedCertificate)
+	if err = errors.Join(listError, err); err != nil {
 		// The cause is not wrapped, because a retryable one would repeat the removal.
 		err = fmt.Errorf("%s is removed, but its certificate may still be valid: run arbiter certificate revoke: %s",
 			command.String("name"), err.Error())
@@ -110,21 +122,44 @@ func removeMember(ctx context.Context, command *cli.Command, admin replica.Admin
 	return remaining, errors.Join(err, recordMemberRemoval(ctx, command))
 }
 
-// revokeMemberCertificates revokes each certificate of --name that the deployment's directory has. The replicas know
-// only the last one, and forget it when they restart.
-func revokeMemberCertificates(
-	ctx context.Context, command *cli.Command, admin replica.Admin, hasRevokedCertificate bool,
-) error {
+// commit removes the member. A name that is absent and was never known, such as a misspelled one, is an error.
+func (r *memberRemoval) commit(
+	ctx context.Context, admin replica.Admin, name string, hasCertificate bool,
+) (replica.Membership, error) {
+	hasName := func(member protocol.Member) bool { return member.Name == name }
+	current, err := admin.List(ctx)
+	if err != nil {
+		return current, err
+	}
+	r.wasMember = r.wasMember || slices.ContainsFunc(current.Members, hasName)
+	remaining, removeError := admin.Remove(ctx, name)
+	if protocol.GetReason(removeError) != protocol.ReasonMalformed || (!r.wasMember && !hasCertificate) {
+		return remaining, removeError
+	}
+	if current, err = admin.List(ctx); err == nil && slices.ContainsFunc(current.Members, hasName) {
+		err = removeError
+	}
+	return current, err
+}
+
+// listMemberCertificates returns the revocable certificates of --name that the deployment's directory has. The
+// replicas know only the last one, and forget it when they restart.
+func listMemberCertificates(command *cli.Command) ([]*x509.Certificate, error) {
 	certificates, listError := listKnownCertificates(command)
 	operator, err := loadOperator(command)
 	if err := errors.Join(listError, err); err != nil {
-		return err
+		return nil, err
 	}
-	for _, certificate := range certificates {
+	return slices.DeleteFunc(certificates, func(certificate *x509.Certificate) bool {
 		isHolder := pki.GetName(certificate) == command.String("name") && pki.GetRole(certificate) == pki.RoleReplica
-		if !isHolder || operator.CheckRevocable(certificate) != nil {
-			continue
-		}
+		return !isHolder || operator.CheckRevocable(certificate) != nil
+	}), nil
+}
+
+func revokeMemberCertificates(
+	ctx context.Context, admin replica.Admin, certificates []*x509.Certificate, hasRevokedCertificate bool,
+) error {
+	for _, certificate := range certificates {
 		hasRevokedCertificate = true
 		err := retryAdminRequest(ctx, func() error { return admin.RevokeCertificate(ctx, pki.GetSerial(certificate)) })
 		if err != nil {

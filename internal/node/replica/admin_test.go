@@ -39,7 +39,7 @@ func TestReplacingTheLeaderKeepsStateAndCertifiesOldRoots(t *testing.T) {
 	require.False(t, membership.Members[3].Voter)
 	added.start()
 	require.Eventually(t, func() bool { return len(added.GetSigners()) == 4 }, testTimeout, pollInterval)
-	_ = cluster.getDefiniteResult(func() error { // After an unknown outcome, the repetition finds no such member.
+	cluster.requireRemoval(func() error {
 		_, err := admin.Remove(t.Context(), leader.member.Name)
 		return err
 	})

@@ -358,6 +358,14 @@ func (c *testCluster) getDefiniteResult(call func() error) (err error) {
 	return err
 }
 
+// requireRemoval accepts no refusal but that of a repetition after an unknown outcome.
+func (c *testCluster) requireRemoval(remove func() error) {
+	c.Helper()
+	if err := c.getDefiniteResult(remove); err != nil {
+		require.ErrorContains(c, err, "the cluster has no member")
+	}
+}
+
 // requireRefusal repeats an operator's call until its result is definite.
 func (c *testCluster) requireRefusal(expected protocol.Reason, call func() (Membership, error)) {
 	c.Helper()

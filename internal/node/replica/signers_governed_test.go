@@ -81,7 +81,7 @@ func TestOnlyAnApprovedSetAndVersionChangesTheSigners(t *testing.T) {
 	require.ErrorContains(t, first.signSigners(1, voters[1:]), "governors have not approved")
 	require.ErrorContains(t, first.signSigners(9, voters[:2]), "signer version is 9, expected 1")
 
-	_ = cluster.getDefiniteResult(remove) // After an unknown outcome, the repetition finds no such member.
+	cluster.requireRemoval(remove)
 	require.Len(t, first.GetSigners(), 2)
 	serial := pki.GetSerial(removed.settings.ServerTLS.Certificates[0].Leaf)
 	require.Equal(t, []protocol.Hash{serial}, first.getRevokedCertificates())
