@@ -219,7 +219,7 @@ func TestBatchesGrowWithTheDurationOfASync(t *testing.T) {
 	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData {
 			syncCount.Add(1)
-			time.Sleep(600 * time.Millisecond)
+			time.Sleep(200 * time.Millisecond)
 		}
 		return nil
 	}))
