@@ -13,7 +13,12 @@ import (
 	"arbiter/protocol"
 )
 
-const pingInterval = 100 * time.Millisecond
+const (
+	pingInterval = 100 * time.Millisecond
+	// unreadyPingInterval applies while a peer answers that it is not ready. Log time can be stopped until the leader
+	// sees that change, and is never made up.
+	unreadyPingInterval = 10 * time.Millisecond
+)
 
 // Peer is the sending side of the link to another replica.
 type Peer struct {
@@ -96,13 +101,20 @@ func (p *Peer) connect(ctx context.Context) error {
 	group.Go(func() { p.runLane(ctx, control, p.control) })
 	group.Go(func() { p.runLane(ctx, bulk, p.bulk) })
 	for p.ping(ctx, control) {
-		if !service.Sleep(ctx, pingInterval) {
+		if !service.Sleep(ctx, p.getPingInterval()) {
 			break
 		}
 	}
 	cancel()
 	group.Wait()
 	return nil
+}
+
+func (p *Peer) getPingInterval() time.Duration {
+	if status := p.status.Load(); status != nil && !status.IsReady {
+		return unreadyPingInterval
+	}
+	return pingInterval
 }
 
 // ping reports whether the connections are worth keeping. One that is still being established always is.
