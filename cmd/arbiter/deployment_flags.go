@@ -42,7 +42,7 @@ func newDeploymentFlags(options *deployment.Options) []cli.Flag {
 		},
 		cliutil.NewTextFlag("proof-cost", "CPU time of one proof, as a `DURATION`", &options.Executor.ProofCost),
 		&cli.BoolFlag{
-			Name: "validity", Usage: "prove every epoch, so that it resolves before its window ends",
+			Name: "validity", Usage: "prove every epoch, so that an endorsed claim resolves at once",
 			Destination: &options.Prover.Validity,
 		},
 		cliutil.NewTextFlag("window", "challenge window, as a `DURATION`", &genesis.Window),

@@ -34,7 +34,7 @@ func newInitCommand() *cli.Command {
 		Name:  "init",
 		Usage: "write the genesis, keys, certificates and configuration of a deployment, or change its instances",
 		Description: "Each process gets one self-contained directory under DIR/hosts/HOST, " +
-			"which belongs on that host.\n" +
+			"which belongs on that host.\nWithout --hosts, they are directly in DIR.\n" +
 			"DIR/admin holds the secrets that no service needs: keep it off the hosts.",
 		Flags: slices.Concat(commonFlags, creationFlags, newChangeFlags()),
 		Action: func(ctx context.Context, command *cli.Command) error {

@@ -21,8 +21,9 @@ func newJoinCommand() *cli.Command {
 	return &cli.Command{
 		Name:  "join",
 		Usage: "write the configuration of an outside prover, from a deployment's network.toml",
-		Description: "The prover stakes its bond on its rollup nodes' roots, so pass your own as --rollup-url.\n" +
-			"Bond the key with `arbiter l1 deposit`, then run `arbiter prover --config DIR/config.toml`.",
+		Description: "The prover stakes its bond on its rollup nodes' roots, so list only nodes that you trust.\n" +
+			"Bond the key with `arbiter l1 deposit`, or through the custodian if there is no vault.\n" +
+			"Then run `arbiter prover --config DIR/config.toml`.",
 		Flags: cliutil.NewClientFlags(cliutil.NewKeyFlags(
 			&cli.StringFlag{Name: "dir", Usage: "new `DIR` for the prover", Required: true, TakesFile: true},
 			cliutil.NewTextFlag("reward-address",

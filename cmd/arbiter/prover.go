@@ -21,7 +21,7 @@ func newProverCommand() *cli.Command {
 	command = cliutil.NewServiceCommand("prover", "back the correct claims and prove the wrong ones faulty",
 		prover.DefaultConfig, run)
 	command.Flags = append(command.Flags, &cli.BoolFlag{
-		Name: "validity", Usage: "prove every epoch, so that it resolves before its window ends",
+		Name: "validity", Usage: "prove every epoch, so that an endorsed claim resolves at once",
 	})
 	return command
 }
