@@ -110,6 +110,18 @@ func TestOldPayoutThatChangedUnderVersion1IsDetectedWhenTheVersionRises(t *testi
 	})
 }
 
+func TestChangedOldPayoutIsDetectedUnderVersion1(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		arbiter := &fakeArbiter{ruleVersion: protocol.RuleVersion1}
+		arbiter.appendItems(3)
+		f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
+		advanceClock(2 * pollInterval)
+		arbiter.applyChange(func(a *fakeArbiter) { a.payouts[0].Amount = protocol.NewAmount(2) })
+		advanceClock(comparisonInterval)
+		require.ErrorContains(t, f.checkReadiness(), "payout 1 differs")
+	})
+}
+
 func TestHaltPersistsUntilOperatorResumesWithAgreeingArbiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		arbiter := newArbiter()

@@ -3,9 +3,12 @@ package bridge
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"arbiter/protocol"
 )
+
+const comparisonInterval = time.Minute
 
 // listHead identifies a prefix of a list. The arbiter reports no hash before rule version 2.
 type listHead struct {
@@ -21,10 +24,12 @@ type list[T any] struct {
 	extendHash func(protocol.Hash, T) protocol.Hash
 	saveItem   func(*transaction, T)
 	isEqual    func(recorded, received T) bool
+	// comparedAt is the end of the last comparison of a whole list without a hash chain.
+	comparedAt time.Time
 }
 
 // checkPrefix returns ErrContradiction unless the recorded list is a prefix of the arbiter's. With a hash chain it
-// reads only the new items. Without one it compares the last recorded item, until the rule version rises.
+// reads only the new items. Without one it compares the last recorded item, and all of them at each comparisonInterval.
 func (l *list[T]) checkPrefix(ctx context.Context, recorded, arbiter listHead) error {
 	hasChain := arbiter.hash != protocol.Hash{}
 	switch {
@@ -32,6 +37,12 @@ func (l *list[T]) checkPrefix(ctx context.Context, recorded, arbiter listHead) e
 		return newRollbackError(l.itemName, arbiter.count, recorded.count)
 	case recorded.count == 0:
 		return nil
+	case !hasChain && time.Since(l.comparedAt) >= comparisonInterval:
+		err := l.visitPages(ctx, 1, recorded.count, l.compareItems)
+		if err == nil {
+			l.comparedAt = time.Now()
+		}
+		return err
 	case !hasChain:
 		return l.visitPages(ctx, recorded.count, recorded.count, l.compareItems)
 	}

@@ -7,14 +7,18 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
@@ -22,6 +26,8 @@ const (
 	seenGovernanceName     = "seen-governance.json"
 	seenGovernanceVersion  = 1
 	governancePollInterval = 100 * time.Millisecond
+	// peerGovernanceTimeout ends the wait for a dead voter, whose removal is a change of the signers too.
+	peerGovernanceTimeout = 500 * time.Millisecond
 )
 
 var errGovernanceOmitted = errors.New("the state lacks governance actions that this replica has verified before")
@@ -33,6 +39,8 @@ type seenGovernance struct {
 	Hash    protocol.Hash `json:"hash"`
 	// Checksum reveals damage, which would otherwise block every change of the signers.
 	Checksum uint32 `json:"checksum"`
+	// Actions are for the other voters, which verify them. The third release saved none.
+	Actions []protocol.GovernanceRecord `json:"actions,omitempty"`
 }
 
 func (s seenGovernance) computeChecksum() uint32 {
@@ -76,16 +84,55 @@ func (p *governancePin) extendHistory(history []protocol.GovernanceRecord) error
 	if len(history) < p.seen.Count || p.hashActions(history[:p.seen.Count]) != p.seen.Hash {
 		return errGovernanceOmitted
 	}
-	if len(history) == p.seen.Count {
+	if len(history) == len(p.seen.Actions) {
 		return nil
 	}
 	p.seen = seenGovernance{Version: seenGovernanceVersion, Count: len(history), Hash: p.hashActions(history)}
+	p.seen.Actions = history
 	p.seen.Checksum = p.seen.computeChecksum()
 	encoded, _ := json.Marshal(p.seen) // No field has an encoding that can fail.
 	if err := datadir.ReplaceSyncedFile(p.options.FS, p.getPath(), encoded); err != nil {
 		p.options.Logger.Warn("cannot save the governance history", "error", err)
 	}
 	return nil
+}
+
+func (p *governancePin) getActions() []protocol.GovernanceRecord {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.seen.Actions
+}
+
+// checkPeerGovernance returns an error if a voter shows signed actions that follow history and replace its approvals.
+// Other actions block nothing, so that a thief can't keep its voter with one that was never submitted.
+func (r *Replica) checkPeerGovernance(ctx context.Context, history []protocol.GovernanceRecord) error {
+	ctx, cancel := context.WithTimeout(ctx, peerGovernanceTimeout)
+	defer cancel()
+	members := r.host.GetState().Members
+	var requests errgroup.Group
+	for _, id := range members.VoterIDs {
+		client := r.host.GetPeers().GetClient(id)
+		if client == nil {
+			continue
+		}
+		requests.Go(func() error {
+			received, _ := client.GetGovernance(ctx) // A voter that fails to answer blocks nothing.
+			if len(received) <= len(history) {
+				return nil
+			}
+			extended := slices.Concat(history, received[len(history):])
+			if reflect.DeepEqual(protocol.ListApprovedSigners(extended), protocol.ListApprovedSigners(history)) {
+				return nil
+			}
+			if _, err := tournament.ReplayGovernance(r.Domain(), extended, 0); err == nil &&
+				tournament.HasTrustedFirstGovernors(r.Domain(), extended, r.options.FirstGovernors) {
+				return fmt.Errorf("the state lacks governance action %d, which %q has verified",
+					len(extended), members.FindMember(id).Name)
+			}
+			return nil
+		})
+	}
+	return requests.Wait()
 }
 
 // pinGovernance pins each action soon after the replica has applied it.

@@ -1,49 +1,12 @@
 package replica
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"arbiter/internal/harness/knownissue"
-	"arbiter/internal/tournament"
-	"arbiter/protocol"
 )
 
-// Both voters receive a state that omits the last action, and only the witness keeps its governancePin.
 // Known issue KJ22.
-func TestVoterWithANewDiskRefusesAWithdrawnApproval(t *testing.T) {
-	cluster := newGovernedCluster(t, 2)
-	witness, voter := cluster.nodes[0], cluster.nodes[1]
-	signers := []protocol.Address{voter.member.Signer}
-	approval := cluster.signApproval(cluster.governor, signers)
-	action := &protocol.Governance{Number: 3}
-	action.SignerSets = []protocol.SignerSet{{Version: 2, Signers: witness.GetSigners()}}
-	action.Signatures = append(action.Signatures, cluster.governor.SignDigest(cluster.domain.HashGovernance(action)))
-	witness.commit(approval)
-	witness.commit(protocol.Submission{Governance: action})
-	require.ErrorContains(t, witness.signSigners(1, signers), "governors have not approved")
-
-	command, err := witness.newCommand(approval)
-	require.NoError(t, err)
-	options := BootstrapOptions{
-		Domain: cluster.domain, ClusterID: protocol.Hash{1}, Members: []Member{witness.member, voter.member},
-	}
-	state := tournament.NewMemoryStore()
-	appointment := protocol.Internal{FirstGovernors: new(newSoleGovernor(cluster.governor))}
-	commands := []tournament.Command{tournament.NewInternalCommand(cluster.domain, appointment), command}
-	require.NoError(t, tournament.Open(cluster.domain, state).Apply(0, commands)[1].Err)
-	pinPath := filepath.Join(witness.settings.DataDir, seenGovernanceName)
-	for _, n := range cluster.nodes {
-		n.stop()
-		n.settings.DataDir += "-forged"
-		options.Name, options.State = n.member.Name, state
-		require.NoError(t, Bootstrap(n.settings.DataDir, options))
-	}
-	require.NoError(t, os.Rename(pinPath, filepath.Join(witness.settings.DataDir, seenGovernanceName)))
-	cluster.startNodes()
-	require.ErrorContains(t, witness.signSigners(1, signers), errGovernanceOmitted.Error())
-	knownissue.ExpectFailure(t, voter.signSigners(1, signers) == nil, "a voter signs a set with a withdrawn approval")
+func TestVoterRefusesAWithdrawnApprovalWithoutAWitness(t *testing.T) {
+	knownissue.ExpectFailure(t, signWithdrawnApproval(t, false) == nil, "a voter signs a set with a withdrawn approval")
 }

@@ -106,6 +106,7 @@ func New(options Options) (*Replica, error) {
 	handlers.SignRoots = r.roots.SignRoots
 	handlers.AddSignatures = r.roots.AddSignatures
 	handlers.SignStatement = r.statements.Sign
+	handlers.GetGovernance = r.governance.getActions
 	peerapi.Register(r.server, pki.RoleReplica, handlers)
 	r.registerAdmin()
 	return r, nil

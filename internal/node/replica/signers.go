@@ -126,7 +126,7 @@ func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protoc
 			return protocol.Hash{}, fmt.Errorf("the new voter has not proved that it has the key of %s", signer)
 		}
 	}
-	return digest, nil
+	return digest, r.checkPeerGovernance(ctx, approvals.history)
 }
 
 // certifySigners collects the outgoing voters' signatures for the signers that result from a change of member.

@@ -3,6 +3,7 @@ package peerapi
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"io"
 
@@ -83,6 +84,15 @@ func (c *Client) SignRoots(ctx context.Context, keys []RootKey) ([]SignedRoot, e
 func (c *Client) PushRoots(ctx context.Context, roots []SignedRoot) error {
 	_, err := c.stub.PushRoots(ctx, encodeRoots(roots))
 	return err
+}
+
+// GetGovernance returns the actions that the peer claims to have verified.
+func (c *Client) GetGovernance(ctx context.Context) (history []protocol.GovernanceRecord, err error) {
+	answer, err := c.stub.GetGovernance(ctx, &peerpb.GovernanceRequest{})
+	if err == nil {
+		err = json.Unmarshal(answer.GetActions(), &history)
+	}
+	return history, err
 }
 
 // SignStatement returns the peer's signature for a statement.

@@ -2,6 +2,7 @@ package peerapi
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 
 	"arbiter/internal/node/consensus/peerapi/peerpb"
@@ -19,6 +20,7 @@ type Handlers struct {
 	SignRoots     func(ctx context.Context, caller string, keys []RootKey) ([]SignedRoot, error)
 	AddSignatures func(caller string, roots []SignedRoot)
 	SignStatement func(ctx context.Context, topic string, payload []byte) (protocol.Signature, error)
+	GetGovernance func() []protocol.GovernanceRecord
 }
 
 // Register adds the API to a server, for callers with the role. Without handlers.SignRoots it omits the
@@ -90,4 +92,9 @@ func (s signingServer) SignStatement(
 ) (*peerpb.SignStatementResponse, error) {
 	signature, err := s.handlers.SignStatement(ctx, request.GetTopic(), request.GetPayload())
 	return &peerpb.SignStatementResponse{Signature: signature[:]}, err
+}
+
+func (s signingServer) GetGovernance(context.Context, *peerpb.GovernanceRequest) (*peerpb.GovernanceHistory, error) {
+	actions, err := json.Marshal(s.handlers.GetGovernance())
+	return &peerpb.GovernanceHistory{Actions: actions}, err
 }

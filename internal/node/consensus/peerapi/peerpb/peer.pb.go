@@ -895,6 +895,87 @@ func (x *SignStatementResponse) GetSignature() []byte {
 	return nil
 }
 
+type GovernanceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GovernanceRequest) Reset() {
+	*x = GovernanceRequest{}
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GovernanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GovernanceRequest) ProtoMessage() {}
+
+func (x *GovernanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GovernanceRequest.ProtoReflect.Descriptor instead.
+func (*GovernanceRequest) Descriptor() ([]byte, []int) {
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{14}
+}
+
+type GovernanceHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A JSON array of governance records.
+	Actions       []byte `protobuf:"bytes,1,opt,name=actions,proto3" json:"actions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GovernanceHistory) Reset() {
+	*x = GovernanceHistory{}
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GovernanceHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GovernanceHistory) ProtoMessage() {}
+
+func (x *GovernanceHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GovernanceHistory.ProtoReflect.Descriptor instead.
+func (*GovernanceHistory) Descriptor() ([]byte, []int) {
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GovernanceHistory) GetActions() []byte {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
 var File_node_consensus_peerapi_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
@@ -963,7 +1044,10 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"5\n" +
 	"\x15SignStatementResponse\x12\x1c\n" +
-	"\tsignature\x18\x01 \x01(\fR\tsignature2\xc5\x03\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x13\n" +
+	"\x11GovernanceRequest\"-\n" +
+	"\x11GovernanceHistory\x12\x18\n" +
+	"\aactions\x18\x01 \x01(\fR\aactions2\x9e\x04\n" +
 	"\x04Peer\x128\n" +
 	"\x04Ping\x12\x17.arbiter.peer.v2.Status\x1a\x17.arbiter.peer.v2.Status\x12P\n" +
 	"\n" +
@@ -971,7 +1055,8 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x10DownloadSnapshot\x12 .arbiter.peer.v2.SnapshotRequest\x1a\x1e.arbiter.peer.v2.SnapshotChunk0\x01\x12;\n" +
 	"\tSignRoots\x12\x16.arbiter.peer.v2.Roots\x1a\x16.arbiter.peer.v2.Roots\x12G\n" +
 	"\tPushRoots\x12\x16.arbiter.peer.v2.Roots\x1a\".arbiter.peer.v2.PushRootsResponse\x12S\n" +
-	"\rSignStatement\x12\x1a.arbiter.peer.v2.Statement\x1a&.arbiter.peer.v2.SignStatementResponseB0Z.arbiter/internal/node/consensus/peerapi/peerpbb\x06proto3"
+	"\rSignStatement\x12\x1a.arbiter.peer.v2.Statement\x1a&.arbiter.peer.v2.SignStatementResponse\x12W\n" +
+	"\rGetGovernance\x12\".arbiter.peer.v2.GovernanceRequest\x1a\".arbiter.peer.v2.GovernanceHistoryB0Z.arbiter/internal/node/consensus/peerapi/peerpbb\x06proto3"
 
 var (
 	file_node_consensus_peerapi_peerpb_peer_proto_rawDescOnce sync.Once
@@ -985,7 +1070,7 @@ func file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescData
 }
 
-var file_node_consensus_peerapi_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_node_consensus_peerapi_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_node_consensus_peerapi_peerpb_peer_proto_goTypes = []any{
 	(*Position)(nil),              // 0: arbiter.peer.v2.Position
 	(*Boot)(nil),                  // 1: arbiter.peer.v2.Boot
@@ -1001,6 +1086,8 @@ var file_node_consensus_peerapi_peerpb_peer_proto_goTypes = []any{
 	(*PushRootsResponse)(nil),     // 11: arbiter.peer.v2.PushRootsResponse
 	(*Statement)(nil),             // 12: arbiter.peer.v2.Statement
 	(*SignStatementResponse)(nil), // 13: arbiter.peer.v2.SignStatementResponse
+	(*GovernanceRequest)(nil),     // 14: arbiter.peer.v2.GovernanceRequest
+	(*GovernanceHistory)(nil),     // 15: arbiter.peer.v2.GovernanceHistory
 }
 var file_node_consensus_peerapi_peerpb_peer_proto_depIdxs = []int32{
 	0,  // 0: arbiter.peer.v2.Status.applied:type_name -> arbiter.peer.v2.Position
@@ -1016,14 +1103,16 @@ var file_node_consensus_peerapi_peerpb_peer_proto_depIdxs = []int32{
 	10, // 10: arbiter.peer.v2.Peer.SignRoots:input_type -> arbiter.peer.v2.Roots
 	10, // 11: arbiter.peer.v2.Peer.PushRoots:input_type -> arbiter.peer.v2.Roots
 	12, // 12: arbiter.peer.v2.Peer.SignStatement:input_type -> arbiter.peer.v2.Statement
-	2,  // 13: arbiter.peer.v2.Peer.Ping:output_type -> arbiter.peer.v2.Status
-	4,  // 14: arbiter.peer.v2.Peer.StreamRaft:output_type -> arbiter.peer.v2.HandshakeResponse
-	8,  // 15: arbiter.peer.v2.Peer.DownloadSnapshot:output_type -> arbiter.peer.v2.SnapshotChunk
-	10, // 16: arbiter.peer.v2.Peer.SignRoots:output_type -> arbiter.peer.v2.Roots
-	11, // 17: arbiter.peer.v2.Peer.PushRoots:output_type -> arbiter.peer.v2.PushRootsResponse
-	13, // 18: arbiter.peer.v2.Peer.SignStatement:output_type -> arbiter.peer.v2.SignStatementResponse
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
+	14, // 13: arbiter.peer.v2.Peer.GetGovernance:input_type -> arbiter.peer.v2.GovernanceRequest
+	2,  // 14: arbiter.peer.v2.Peer.Ping:output_type -> arbiter.peer.v2.Status
+	4,  // 15: arbiter.peer.v2.Peer.StreamRaft:output_type -> arbiter.peer.v2.HandshakeResponse
+	8,  // 16: arbiter.peer.v2.Peer.DownloadSnapshot:output_type -> arbiter.peer.v2.SnapshotChunk
+	10, // 17: arbiter.peer.v2.Peer.SignRoots:output_type -> arbiter.peer.v2.Roots
+	11, // 18: arbiter.peer.v2.Peer.PushRoots:output_type -> arbiter.peer.v2.PushRootsResponse
+	13, // 19: arbiter.peer.v2.Peer.SignStatement:output_type -> arbiter.peer.v2.SignStatementResponse
+	15, // 20: arbiter.peer.v2.Peer.GetGovernance:output_type -> arbiter.peer.v2.GovernanceHistory
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1040,7 +1129,7 @@ func file_node_consensus_peerapi_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_consensus_peerapi_peerpb_peer_proto_rawDesc), len(file_node_consensus_peerapi_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Peer_SignRoots_FullMethodName        = "/arbiter.peer.v2.Peer/SignRoots"
 	Peer_PushRoots_FullMethodName        = "/arbiter.peer.v2.Peer/PushRoots"
 	Peer_SignStatement_FullMethodName    = "/arbiter.peer.v2.Peer/SignStatement"
+	Peer_GetGovernance_FullMethodName    = "/arbiter.peer.v2.Peer/GetGovernance"
 )
 
 // PeerClient is the client API for Peer service.
@@ -46,6 +47,8 @@ type PeerClient interface {
 	PushRoots(ctx context.Context, in *Roots, opts ...grpc.CallOption) (*PushRootsResponse, error)
 	// SignStatement returns the server's signature, if its own check of the statement passes.
 	SignStatement(ctx context.Context, in *Statement, opts ...grpc.CallOption) (*SignStatementResponse, error)
+	// GetGovernance returns the longest history of signed actions that the server has verified.
+	GetGovernance(ctx context.Context, in *GovernanceRequest, opts ...grpc.CallOption) (*GovernanceHistory, error)
 }
 
 type peerClient struct {
@@ -128,6 +131,16 @@ func (c *peerClient) SignStatement(ctx context.Context, in *Statement, opts ...g
 	return out, nil
 }
 
+func (c *peerClient) GetGovernance(ctx context.Context, in *GovernanceRequest, opts ...grpc.CallOption) (*GovernanceHistory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GovernanceHistory)
+	err := c.cc.Invoke(ctx, Peer_GetGovernance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -144,6 +157,8 @@ type PeerServer interface {
 	PushRoots(context.Context, *Roots) (*PushRootsResponse, error)
 	// SignStatement returns the server's signature, if its own check of the statement passes.
 	SignStatement(context.Context, *Statement) (*SignStatementResponse, error)
+	// GetGovernance returns the longest history of signed actions that the server has verified.
+	GetGovernance(context.Context, *GovernanceRequest) (*GovernanceHistory, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -171,6 +186,9 @@ func (UnimplementedPeerServer) PushRoots(context.Context, *Roots) (*PushRootsRes
 }
 func (UnimplementedPeerServer) SignStatement(context.Context, *Statement) (*SignStatementResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SignStatement not implemented")
+}
+func (UnimplementedPeerServer) GetGovernance(context.Context, *GovernanceRequest) (*GovernanceHistory, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetGovernance not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -283,6 +301,24 @@ func _Peer_SignStatement_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_GetGovernance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GovernanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetGovernance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetGovernance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetGovernance(ctx, req.(*GovernanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -305,6 +341,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SignStatement",
 			Handler:    _Peer_SignStatement_Handler,
+		},
+		{
+			MethodName: "GetGovernance",
+			Handler:    _Peer_GetGovernance_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
