@@ -95,10 +95,10 @@ func adviseRepetition(err error) error {
 	return err
 }
 
-// withContracts is withL1Session for a command that needs the deployed contracts.
+// withContracts is withL1Session for a command that needs the deployed contracts and a current node.
 func withContracts(action func(context.Context, *l1Session, *l1.Contracts) error) cli.ActionFunc {
 	return withL1Session(func(ctx context.Context, s *l1Session) error {
-		contracts, err := s.client.FindContracts(ctx, s.domain, s.portal)
+		contracts, err := s.client.FindCurrentContracts(ctx, s.domain, s.portal)
 		if err != nil {
 			return err
 		}

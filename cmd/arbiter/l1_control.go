@@ -24,7 +24,12 @@ func newL1PauseCommand() *cli.Command {
 		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(
 			&cli.StringFlag{Name: "note", Usage: "public `TEXT` that says why"},
 		)...),
-		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+		Action: withL1Session(func(ctx context.Context, s *l1Session) error {
+			// A node that lags can still broadcast a pause.
+			contracts, err := s.client.FindContracts(ctx, s.domain, s.portal)
+			if err != nil {
+				return err
+			}
 			call, err := contracts.NewPauseCall(ctx, s.wallet.Address(), s.command.String("note"))
 			if err != nil {
 				return err

@@ -147,7 +147,6 @@ func checkDepositAccount(ctx context.Context, s *l1Session, account protocol.Add
 	return err
 }
 
-// checkDepositCredited reads the receipt each time, because a reorganization can give the deposit another number.
 func checkDepositCredited(ctx context.Context, s *l1Session, transactionHash protocol.Hash) error {
 	summary, summaryError := s.arbiter.GetSummary(ctx)
 	number, numberError := s.client.GetDepositNumber(ctx, transactionHash)
@@ -220,5 +219,5 @@ func findVault(
 	if err != nil {
 		return nil, fmt.Errorf("the deployment has L1 contracts: %w", err)
 	}
-	return client.FindContracts(ctx, domain, network.Portal)
+	return client.FindCurrentContracts(ctx, domain, network.Portal)
 }

@@ -53,7 +53,7 @@ func NewClient(rawURL string) (*Client, error) {
 		return nil, err
 	}
 	transport := &rateLimitTransport{next: secretURLTransport{target}, retryDelay: rateLimitRetryDelay}
-	httpClient := &http.Client{Transport: transport}
+	httpClient := &http.Client{Transport: hedgingTransport{transport}}
 	origin := target.Scheme + "://" + target.Host
 	connection, err := rpc.DialOptions(context.Background(), origin, rpc.WithHTTPClient(httpClient))
 	if err != nil {

@@ -77,6 +77,17 @@ func (c *Client) FindContracts(
 	return contracts.followReplacement(ctx)
 }
 
+// FindCurrentContracts is FindContracts for a caller that reports the node's state or acts on it. It fails if the node
+// lags, because that state can lack any root, deposit or contract.
+func (c *Client) FindCurrentContracts(
+	ctx context.Context, domain *protocol.Domain, portal protocol.Address,
+) (*Contracts, error) {
+	if _, err := c.GetCurrentHead(ctx); err != nil {
+		return nil, err
+	}
+	return c.FindContracts(ctx, domain, portal)
+}
+
 // CheckChainID returns an error if the genesis names a vault on another chain than the node's.
 func (c *Client) CheckChainID(ctx context.Context, domain *protocol.Domain) error {
 	chainID, err := c.ChainID(ctx)

@@ -73,8 +73,13 @@ func (c *Contracts) NewClaimCall(recipient protocol.Address) Call {
 	return c.Vault.NewCall(opstack.AppendRandomSuffix(bindings.Vault.PackClaim(recipient)))
 }
 
-// GetDepositNumber returns the number of the deposit that a transaction of NewDepositCall currently has.
+// GetDepositNumber returns the number of the deposit that a transaction of NewDepositCall has made. It fails until the
+// node has finalized that transaction, because a reorganization can give the number to another deposit.
 func (c *Client) GetDepositNumber(ctx context.Context, transactionHash protocol.Hash) (protocol.Uint64, error) {
+	finalized, err := c.HeaderByNumber(ctx, finalizedBlock)
+	if err != nil {
+		return 0, fmt.Errorf("read the finalized L1 block: %w", err)
+	}
 	receipt, err := c.TransactionReceipt(ctx, transactionHash)
 	if err != nil {
 		return 0, fmt.Errorf("read the receipt of transaction %s: %w", transactionHash, err)
@@ -82,6 +87,9 @@ func (c *Client) GetDepositNumber(ctx context.Context, transactionHash protocol.
 	event := findEvent(receipt, bindings.Vault.UnpackDepositedEvent)
 	if event == nil {
 		return 0, fmt.Errorf("transaction %s made no deposit", transactionHash)
+	}
+	if receipt.BlockNumber.Cmp(finalized.Number) > 0 {
+		return 0, fmt.Errorf("the deposit is in L1 block %d, which the node has not finalized", receipt.BlockNumber)
 	}
 	return protocol.Uint64(event.Number.Uint64()), nil
 }

@@ -282,3 +282,15 @@ func TestDepositIsKnownToBeLostLongAfterATransferWithItsNonce(t *testing.T) {
 	_, err := d.FindDeposit(chain.Context, call, owner, owner, chain.Owner.LastNonce)
 	require.ErrorIs(t, err, l1.ErrNonceTaken)
 }
+
+func TestDepositHasNoNumberUntilItIsFinalized(t *testing.T) {
+	f := startVault(t)
+	f.chain.SetSchedule(geth.Schedule{Interval: l1test.QuickBlocks.Interval, FinalityDepth: 1 << 30})
+	receipt := f.chain.SendCall(f.recordDeposit(1))
+	_, err := f.Client.GetDepositNumber(f.chain.Context, receipt.TxHash)
+	require.ErrorContains(t, err, "has not finalized")
+	require.NoError(t, f.chain.FinalizeBlock(f.chain.Context, receipt.BlockNumber.Uint64()))
+	number, err := f.Client.GetDepositNumber(f.chain.Context, receipt.TxHash)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, number)
+}

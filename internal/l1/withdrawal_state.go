@@ -32,8 +32,12 @@ type WithdrawalState struct {
 	TimeLeftMs *protocol.Uint64 `json:"timeLeftMs"`
 }
 
-// GetWithdrawalState reads the state of the withdrawal with a hash, whoever has proven it.
+// GetWithdrawalState reads the state of the withdrawal with a hash, whoever has proven it. It fails if the node lags.
 func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) (WithdrawalState, error) {
+	head, err := c.Client.GetCurrentHead(ctx)
+	if err != nil {
+		return WithdrawalState{}, err
+	}
 	isFinalized, err := c.IsFinalized(ctx, hash)
 	if err != nil {
 		return WithdrawalState{}, err
@@ -43,10 +47,6 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 	}
 	paymentTime, err := c.findPaymentTime(ctx, hash)
 	if err != nil || paymentTime == 0 {
-		return WithdrawalState{}, err
-	}
-	head, err := c.Client.GetHead(ctx)
-	if err != nil {
 		return WithdrawalState{}, err
 	}
 	timeLeft := time.Duration(max(paymentTime, head.Time)-head.Time) * time.Second

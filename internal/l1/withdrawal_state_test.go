@@ -52,3 +52,11 @@ func TestTimeLeftFollowsTheProofThatMaturesFirstAndTheGameFinalityDelay(t *testi
 	require.NoError(t, err)
 	require.InEpsilon(t, 8*daySeconds*1000, uint64(*state.TimeLeftMs), 0.05)
 }
+
+func TestWithdrawalStateIsNotReadFromANodeThatLags(t *testing.T) {
+	chain := l1test.StartChainWith(t, geth.Node{},
+		geth.Schedule{Interval: l1test.QuickBlocks.Interval, IsBackdated: true})
+	d := chain.Deploy(chain.NewDeployment(l1test.NewSigners(1)...))
+	_, err := d.GetWithdrawalState(chain.Context, new(opstack.Withdrawal).Hash())
+	require.ErrorContains(t, err, "the L1 node lags")
+}

@@ -102,6 +102,10 @@ func (d *Devnet) StartL1(ctx context.Context, gethBinary string) error {
 		return fmt.Errorf("deploy the L1 contracts: %w", err)
 	}
 	chain.SetSchedule(L1Schedule)
+	// Commands refuse a node whose latest block is old, as a backdated one is.
+	if _, err := chain.BuildBlock(ctx); err != nil {
+		return fmt.Errorf("build a current L1 block: %w", err)
+	}
 	return d.L1.loadDepositors(ctx)
 }
 
