@@ -78,7 +78,8 @@ func (s *Service) submitDeposits(ctx context.Context, deposits []l1.Deposit) err
 }
 
 // readFinalizedDeposits returns finalized deposits that the state lacks. It recomputes their hash chain, because the
-// other replicas attest only the last hash, which a faulty node could copy onto other deposits.
+// other replicas attest only the last hash, which a faulty node could copy onto other deposits. It also reads the
+// last credited deposit, for confirmedCount.
 func (s *Service) readFinalizedDeposits(ctx context.Context) ([]l1.Deposit, error) {
 	contracts, err := s.locator.GetContracts(ctx)
 	if err != nil {
@@ -89,10 +90,17 @@ func (s *Service) readFinalizedDeposits(ctx context.Context) ([]l1.Deposit, erro
 		return nil, fmt.Errorf("read the finalized L1 block: %w", err)
 	}
 	summary, _ := s.replica.Watch()
-	deposits, err := contracts.GetFinalizedDeposits(ctx, summary.DepositCount, l1.DepositPageSize)
+	overlap := min(summary.DepositCount, 1)
+	deposits, err := contracts.GetFinalizedDeposits(ctx, summary.DepositCount-overlap, l1.DepositPageSize+int(overlap))
 	if err != nil {
 		return nil, err
 	}
+	if overlap > 0 && len(deposits) > 0 && deposits[0].ChainHash == summary.DepositHash {
+		s.confirmedCount.Store(uint64(summary.DepositCount))
+	} else {
+		s.confirmedCount.Store(0)
+	}
+	deposits = deposits[min(int(overlap), len(deposits)):]
 	hash := summary.DepositHash
 	for _, deposit := range deposits {
 		hash = protocol.ChainDeposit(hash, deposit.Account, deposit.Amount)

@@ -16,10 +16,12 @@ const (
 var errPaused = protocol.Errorf(protocol.ReasonBridgePaused,
 	"no payout is certified until a guardian resumes the bridge")
 
-// certificateKey identifies a cached certificate. It stays valid after later deposits, but not after a signer change.
+// certificateKey identifies a cached certificate. It stays valid after later deposits, but not after a signer change,
+// or once the L1 node no longer has the credited deposits.
 type certificateKey struct {
-	payoutCount       protocol.Uint64
-	signerChangeCount int
+	payoutCount          protocol.Uint64
+	signerChangeCount    int
+	hasConfirmedDeposits bool
 }
 
 // CertifyPayouts returns a majority's certificate for the first payoutCount payouts. It returns nil if there are fewer,
@@ -30,12 +32,12 @@ func (s *Service) CertifyPayouts(
 	if s.domain.Vault == nil {
 		return nil, nil
 	}
-	// One summary supplies both counts, so the certified deposits include all that fund the payouts.
 	summary, _ := s.replica.Watch()
 	if summary.Bridge.Paused {
 		return nil, errPaused
 	}
-	key := certificateKey{payoutCount, len(s.replica.GetSignerChanges())}
+	confirmedCount := min(protocol.Uint64(s.confirmedCount.Load()), summary.DepositCount)
+	key := certificateKey{payoutCount, len(s.replica.GetSignerChanges()), confirmedCount > 0}
 	certificate, isCached := s.certificates.Get(key)
 	if isCached {
 		return certificate, nil
@@ -43,7 +45,7 @@ func (s *Service) CertifyPayouts(
 	if payoutCount > summary.PayoutCount {
 		return nil, nil
 	}
-	certificate, err := s.buildCertificate(payoutCount, summary.DepositCount)
+	certificate, err := s.buildCertificate(payoutCount, confirmedCount)
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +77,10 @@ func (s *Service) checkPayouts(ctx context.Context, requested protocol.PayoutCer
 	if err != nil {
 		return protocol.Hash{}, err
 	}
+	if own.DepositCount != requested.DepositCount {
+		return protocol.Hash{}, fmt.Errorf("the certificate covers %d deposits, but its payouts need %d",
+			requested.DepositCount, own.DepositCount)
+	}
 	digest := s.domain.HashPayouts(*own)
 	if digest != s.domain.HashPayouts(requested) {
 		return protocol.Hash{}, fmt.Errorf("the first %d payouts differ from this replica's", requested.PayoutCount)
@@ -82,10 +88,12 @@ func (s *Service) checkPayouts(ctx context.Context, requested protocol.PayoutCer
 	return digest, nil
 }
 
-// buildCertificate returns an unsigned certificate for counts that the replica has reached.
+// buildCertificate returns an unsigned certificate for counts that the replica has reached. It raises depositCount
+// until the certified deposits include all that fund the payouts.
 func (s *Service) buildCertificate(payoutCount, depositCount protocol.Uint64) (*protocol.PayoutCertificate, error) {
 	var payoutHash, depositHash *protocol.Hash
 	err := s.replica.ReadArchive(func(archive tournament.Archive) {
+		depositCount = countFundingDeposits(archive, payoutCount, depositCount)
 		payoutHash = archive.GetPayoutHash(payoutCount)
 		depositHash = archive.GetDepositHash(depositCount)
 	})

@@ -48,6 +48,8 @@ type Service struct {
 	// the hash chain of the replica's state. Run replaces the slice, and never modifies it.
 	finalized          atomic.Pointer[[]l1.Deposit]
 	finalizedTimestamp prometheus.Gauge
+	// confirmedCount is the number of credited deposits at the last answer of that node, or 0 if it lacked one of them.
+	confirmedCount atomic.Uint64
 
 	certificates *lru.Cache[certificateKey, *protocol.PayoutCertificate]
 }
