@@ -8,7 +8,12 @@ count or another last root halted the bridge in the same way.
 **Fix.** Before a summary with a pause, a new denial or such a contradiction takes effect, the bridge asks every replica, and a majority
 overrules it. Without a majority the summary applies, but a denial becomes permanent only once a majority has reported it.
 
-**Tests.** `TestDenialIsPermanentOnlyOnceAMajorityHasReportedIt` and `TestSummaryOfOneFaultyReplicaDoesNotStopTheBridge`.
+A false page of deposits or payouts halted the bridge too. Confirming only the contradiction falls short, because the bridge has by then
+recorded the false item, and the majority's list contradicts that. So it reads each page from all replicas, and records what a majority
+lists. If the pages don't match the summary, it takes the counts from a replica of the majority.
+
+**Tests.** `TestDenialIsPermanentOnlyOnceAMajorityHasReportedIt`, `TestSummaryOfOneFaultyReplicaDoesNotStopTheBridge`,
+`TestListsOfOneFaultyReplicaNeitherStopTheBridgeNorAreRecorded` and `TestListsNeedAllAnswersToAgreeWithoutAMajority`.
 
 **Cost and limits.** During a pause each poll reads every replica. A denial that an earlier release has recorded counts as confirmed.
-The lists still come from one replica, so a false deposit or payout in a page halts the bridge.
+Every replica serves each page. If most of `arbiter_urls` are down, a page takes 5 s, and needs the agreement of those that answer.

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"arbiter/protocol"
@@ -9,10 +10,10 @@ import (
 
 // custody records the bond deposits and executes each payout once. One goroutine at a time may use it.
 type custody struct {
-	store        *store
-	fetchSummary func(context.Context) (protocol.Summary, error)
-	deposits     list[protocol.DepositRecord]
-	payouts      list[protocol.Payout]
+	store    *store
+	follower *follower
+	deposits list[protocol.DepositRecord]
+	payouts  list[protocol.Payout]
 	// verifier is nil if the vault pays.
 	verifier *depositVerifier
 	// comparedCount is the number of deposits at the last success of compareDeposits.
@@ -27,10 +28,11 @@ func newPayoutSource(arbiter arbiterClient, getPageSize func() protocol.Uint64) 
 }
 
 func newCustody(f *follower) *custody {
-	c := &custody{store: f.store, fetchSummary: f.fetchSummary}
+	c := &custody{store: f.store, follower: f}
 	c.deposits = list[protocol.DepositRecord]{
 		source: source[protocol.DepositRecord]{
-			itemName: "deposit", getPage: f.arbiter.GetDeposits, getPageSize: f.getPageSize,
+			itemName: "deposit", getPageSize: f.getPageSize,
+			getPage:   readFromMajority(f, f.arbiter.GetDeposits, replicaClient.GetDeposits),
 			getNumber: func(deposit protocol.DepositRecord) protocol.Uint64 { return deposit.Number },
 		},
 		store: c.store, table: tableDeposits, extendHash: chainDeposit, saveItem: (*transaction).recordDeposit,
@@ -42,6 +44,7 @@ func newCustody(f *follower) *custody {
 		store:  c.store, table: tablePayouts, extendHash: protocol.ChainPayout, saveItem: (*transaction).executePayout,
 		isEqual: isSamePayout,
 	}
+	c.payouts.getPage = readFromMajority(f, f.arbiter.GetPayouts, replicaClient.GetPayouts)
 	if f.domain.Vault != nil {
 		c.payouts.saveItem = (*transaction).recordPayout // The vault pays on L1.
 	} else {
@@ -50,9 +53,34 @@ func newCustody(f *follower) *custody {
 	return c
 }
 
-// synchronizeLists extends the recorded lists if the arbiter agrees with them.
+// synchronizeLists extends the recorded lists if the arbiter agrees with them. If the pages don't match the summary,
+// and a majority reports other lists, it follows one of those replicas instead.
 func (c *custody) synchronizeLists(ctx context.Context) error {
-	summary, err := c.checkLists(ctx)
+	summary, err := c.follower.fetchSummary(ctx)
+	if err != nil {
+		return err
+	}
+	err = c.extendLists(ctx, summary)
+	if err == nil || errors.Is(err, ErrContradiction) {
+		return err
+	}
+	hasOtherLists := func(other protocol.Summary) bool {
+		return other.DepositCount != summary.DepositCount || other.DepositHash != summary.DepositHash ||
+			other.PayoutCount != summary.PayoutCount || other.PayoutHash != summary.PayoutHash
+	}
+	other, hasMajority := c.follower.fetchMajoritySummary(ctx, hasOtherLists)
+	recorded := c.store.getHeader()
+	// Only fetchSummary may report a rollback, or end a pause.
+	if !hasMajority || !hasOtherLists(other) ||
+		other.DepositCount < recorded.DepositCount || other.PayoutCount < recorded.PayoutCount {
+		return err
+	}
+	other.Bridge.Paused = other.Bridge.Paused || summary.Bridge.Paused
+	return c.extendLists(ctx, other)
+}
+
+func (c *custody) extendLists(ctx context.Context, summary protocol.Summary) error {
+	err := c.checkLists(ctx, summary)
 	recorded := c.store.getHeader()
 	if err == nil {
 		err = c.store.updateState(func(t *transaction) error {
@@ -69,30 +97,31 @@ func (c *custody) synchronizeLists(ctx context.Context) error {
 	if err == nil && hasDuePayouts && c.verifier != nil {
 		err = c.verifier.verifyDeposits(ctx, summary.ConfigVersion)
 	}
-	if err == nil {
-		err = c.payouts.extendRecord(ctx, recorded.PayoutCount, summary.PayoutCount)
+	if err != nil {
+		return err
+	}
+	err = c.payouts.extendRecord(ctx, recorded.PayoutCount, summary.PayoutCount)
+	hasMoreDeposits := func(other protocol.Summary) bool { return other.DepositCount > summary.DepositCount }
+	if errors.Is(err, ErrContradiction) && c.follower.isConfirmed(ctx, hasMoreDeposits) {
+		return fmt.Errorf("a payout exceeds the %d deposits of a summary, but a majority has more", summary.DepositCount)
 	}
 	return err
 }
 
-// checkLists returns the arbiter's summary if the arbiter agrees with the recorded roots, deposits and payouts.
-func (c *custody) checkLists(ctx context.Context) (protocol.Summary, error) {
-	summary, err := c.fetchSummary(ctx)
-	if err != nil {
-		return summary, err
-	}
+// checkLists returns nil if the arbiter, whose summary is newer than the record, has the recorded deposits and payouts.
+func (c *custody) checkLists(ctx context.Context, summary protocol.Summary) error {
 	recorded := c.store.getHeader()
 	deposits := listHead{summary.DepositCount, summary.DepositHash}
-	err = c.deposits.checkPrefix(ctx, listHead{recorded.DepositCount, recorded.DepositHash}, deposits)
+	err := c.deposits.checkPrefix(ctx, listHead{recorded.DepositCount, recorded.DepositHash}, deposits)
 	// A record that has one ID twice counts it once, so a payout waits.
 	if err == nil && recorded.UncreditedPayoutCount > 0 && c.comparedCount < recorded.DepositCount {
 		err = c.compareDeposits(ctx)
 	}
 	if err != nil {
-		return summary, err
+		return err
 	}
 	payouts := listHead{summary.PayoutCount, summary.PayoutHash}
-	return summary, c.payouts.checkPrefix(ctx, listHead{recorded.PayoutCount, recorded.PayoutHash}, payouts)
+	return c.payouts.checkPrefix(ctx, listHead{recorded.PayoutCount, recorded.PayoutHash}, payouts)
 }
 
 // compareDeposits reads every recorded deposit again, because the hash chain omits their IDs.

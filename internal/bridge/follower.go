@@ -54,6 +54,8 @@ type linkVerifier interface {
 type replicaClient interface {
 	linkVerifier
 	GetSummary(ctx context.Context) (protocol.Summary, error)
+	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
+	GetPayouts(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	StreamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error]
 }
 
@@ -251,7 +253,11 @@ func (f *follower) saveControl(control protocol.BridgeState) error {
 
 // clearHalt resumes a halted bridge if the arbiter agrees with the whole record.
 func (f *follower) clearHalt(ctx context.Context) error {
-	if _, err := f.custody.checkLists(ctx); err != nil {
+	summary, err := f.fetchSummary(ctx)
+	if err != nil {
+		return err
+	}
+	if err := f.custody.checkLists(ctx, summary); err != nil {
 		return err
 	}
 	if err := f.custody.compareDeposits(ctx); err != nil {

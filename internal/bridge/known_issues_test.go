@@ -83,19 +83,6 @@ func TestForgedPayoutWithinTheDepositsIsNotCredited(t *testing.T) {
 		"a bridge credits a payout that no account has signed and no proof has caused")
 }
 
-// Known issue denial-1.
-func TestFalsePayoutPageOfOneReplicaDoesNotHaltTheBridge(t *testing.T) {
-	var haltCause string
-	synctest.Test(t, func(t *testing.T) {
-		honest, faulty := newArbiter(), newArbiter()
-		faulty.listPayout(1)
-		f, _ := startFollower(t, faulty, openTestStore(t, vfs.NewMem()), newPolledReplicas(honest, honest, faulty)...)
-		advanceClock(time.Second)
-		haltCause = f.store.getHeader().HaltCause
-	})
-	knownissue.ExpectFailure(t, haltCause != "", "one replica's false payout halts a bridge")
-}
-
 // Known issue KJ27.
 func TestImportRefusesARolledBackRecordOfTheFirstRelease(t *testing.T) {
 	paid := []Release{{Number: 1}, {Number: 2}}

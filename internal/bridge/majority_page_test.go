@@ -1,0 +1,77 @@
+package bridge
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/client"
+	"arbiter/protocol"
+)
+
+func TestListsOfOneFaultyReplicaNeitherStopTheBridgeNorAreRecorded(t *testing.T) {
+	for name, falsify := range map[string]func(*fakeArbiter){
+		"payout above deposits": func(a *fakeArbiter) { a.listPayout(1000) },
+		"added payout":          func(a *fakeArbiter) { a.listPayout(1) },
+		"changed new payout":    func(a *fakeArbiter) { a.payouts[1].Amount = protocol.NewAmount(1) },
+		"changed old payout":    func(a *fakeArbiter) { a.payouts[0].Amount = protocol.NewAmount(1) },
+		"added deposit":         func(a *fakeArbiter) { a.listDeposit(signDeposit(custodian, 9, 1)) },
+		"changed old deposit":   func(a *fakeArbiter) { a.deposits[0].Account[0]++ },
+		"changed signature":     func(a *fakeArbiter) { a.deposits[1].Signature[0]++ },
+		"omitted new deposit":   func(a *fakeArbiter) { a.deposits = a.deposits[:1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				honest, faulty, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
+				honest.appendItems(1)
+				faulty.appendItems(1)
+				f, _ := startFollower(t, faulty, s, newPolledReplicas(faulty, honest, honest)...)
+				for _, arbiter := range []*fakeArbiter{honest, faulty} {
+					arbiter.applyChange(func(a *fakeArbiter) {
+						a.listDeposit(signDeposit(custodian, 2, 10))
+						a.listPayout(15)
+					})
+				}
+				faulty.applyChange(falsify)
+				advanceClock(time.Second)
+				require.NoError(t, f.checkReadiness())
+				require.EqualValues(t, 2, s.getHeader().DepositCount)
+				requireBalance(t, s, 3+15)
+			})
+		})
+	}
+}
+
+func TestListsNeedAllAnswersToAgreeWithoutAMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		honest, other, lost, s := newArbiter(), newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
+		honest.appendItems(1)
+		other.appendItems(1)
+		other.payouts[0].Amount, lost.err = protocol.NewAmount(1), client.ErrUnreachable
+		f, _ := startFollower(t, other, s, newPolledReplicas(honest, other, lost)...)
+		advanceClock(3 * majorityTimeout)
+		require.ErrorContains(t, f.checkReadiness(), "no majority decides")
+		requireBalance(t, s, 0)
+
+		other.applyChange(func(a *fakeArbiter) { a.payouts[0] = honest.payouts[0] })
+		honest.applyChange(func(a *fakeArbiter) { a.err = client.ErrUnreachable })
+		advanceClock(3 * majorityTimeout)
+		require.NoError(t, f.checkReadiness())
+		requireBalance(t, s, 3)
+	})
+}
+
+func TestChangedPayoutOfAMajorityHaltsTheBridge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		changed, original, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
+		changed.appendItems(1)
+		original.appendItems(1)
+		f, _ := startFollower(t, changed, s, newPolledReplicas(original, changed, changed)...)
+		changed.applyChange(func(a *fakeArbiter) { a.payouts[0].Recipient[0]++ })
+		advanceClock(time.Second)
+		require.Equal(t, ReasonHalted, protocol.GetReason(f.checkReadiness()))
+	})
+}
