@@ -12,3 +12,6 @@ missing or counts unlisted releases, because the damaged files are then the only
 
 **Cost and limits.** Damage that is found while the bridge runs costs one restart. Every root is held again. The third release wrote no
 watermark, so its record must have been opened once before the damage.
+
+**Remains.** Without the watermark, the files of a bridge that had halted or had unlisted releases look like those of any other. Replacing the
+record could then pay a withdrawal twice, so the bridge exits, and `TestDamagedRecordWithoutAWatermarkIsReplaced` is expected to fail.

@@ -45,12 +45,30 @@ func (f *follower) creditHeldReleases(t *transaction, control protocol.BridgeSta
 	bounds := &pebble.IterOptions{LowerBound: tableHeld.makeKey(), UpperBound: tableHeld.makeNumberKey(lastEpoch + 1)}
 	releases, err := scanValues(t.batch, bounds, math.MaxInt, func(Release) bool { return true })
 	for _, release := range releases {
-		t.header.HeldCount--
-		t.deleteValue(makeHeldKey(release))
-		t.deleteValue(makeHeldTargetKey(release))
-		t.creditBalance(release.Target, release.Value)
+		t.creditHeldRelease(release)
+	}
+	if control.DeniedEpoch != 0 {
+		f.creditTrustedReleases(t)
 	}
 	return err
+}
+
+// creditTrustedReleases credits the held releases that the trusted history has as paid, whether or not they are denied.
+func (f *follower) creditTrustedReleases(t *transaction) {
+	for _, trusted := range f.trusted.Releases {
+		var held Release
+		if !trusted.Imported && t.getValue(makeHeldKey(Release{Release: trusted}), &held) &&
+			held.Target == trusted.Target && held.Value == trusted.Value && f.hasHoldEnded(t, held.Epoch) {
+			t.creditHeldRelease(held)
+		}
+	}
+}
+
+func (t *transaction) creditHeldRelease(release Release) {
+	t.header.HeldCount--
+	t.deleteValue(makeHeldKey(release))
+	t.deleteValue(makeHeldTargetKey(release))
+	t.creditBalance(release.Target, release.Value)
 }
 
 // canClear reports whether the root of epoch has passed the hold. A denied root must have passed another bridge's too.

@@ -83,6 +83,22 @@ func TestDenialStopsAHeldReleaseUnlessAnotherBridgeHasPaidIt(t *testing.T) {
 	})
 }
 
+func TestEmptyBridgeCreditsOnlyTheTrustedReleasesOfADeniedRoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		arbiter, paid := newArbiter(), newClaim(t, 1, 1).toRelease()
+		arbiter.resolveEpoch(t)
+		arbiter.listRelease(paid)
+		arbiter.listRelease(newClaim(t, 1, 2).toRelease())
+		arbiter.control.DeniedEpoch = 1
+		f := newHoldingFollower(t, arbiter)
+		f.trusted.Releases = []protocol.Release{paid, paid}
+		runFollower(t, f)
+		advanceClock(2 * testHold)
+		requireBalance(t, f.store, withdrawalWei)
+		require.EqualValues(t, 1, f.store.getHeader().HeldCount)
+	})
+}
+
 func TestPauseButNoDenialDelaysPayouts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		arbiter := newArbiter()

@@ -129,10 +129,21 @@ func (p *previousPayers) selectSpent(releases []Release) (spent []Release, err e
 		case release.Proof == nil && !slices.ContainsFunc(p.bridges, p.hasCreditedUnproven):
 			return nil, fmt.Errorf("withdrawal %s has no proof, and no bridge of the earlier deployment reports "+
 				"uncreditedCount 0: start one, or list the paid releases for --from-file", release.WithdrawalHash)
+		case len(p.bridges) > 0 && !p.isCredited(release):
+			return nil, fmt.Errorf("no bridge of the earlier deployment shows that withdrawal %s has passed the hold "+
+				"before the denial: start one, or list the paid releases for --from-file", release.WithdrawalHash)
 		}
 		spent = append(spent, release)
 	}
 	return spent, nil
+}
+
+// isCredited reports whether a bridge has the release and its root, and holds nothing.
+func (p *previousPayers) isCredited(release Release) bool {
+	return slices.ContainsFunc(p.bridges, func(status *Status) bool {
+		return status != nil && status.ReleaseCount >= p.releaseCount && status.Epoch >= release.Epoch &&
+			status.HeldCount == 0
+	})
 }
 
 func (p *previousPayers) hasCreditedUnproven(status *Status) bool {

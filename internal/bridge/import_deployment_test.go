@@ -43,7 +43,7 @@ func TestImportRefusesAReleaseUntilItsRootIsCertified(t *testing.T) {
 
 func TestImportOmitsAReleaseOnlyIfNoEarlierBridgeCanPayIt(t *testing.T) {
 	releases := []Release{{Release: newClaim(t, 1, 1).toRelease()}, {Release: newClaim(t, 2, 2).toRelease()}}
-	retired := &Status{Totals: Totals{SuccessorEpoch: 2}}
+	retired := &Status{Totals: Totals{Epoch: 1, SuccessorEpoch: 2}}
 	payers := previousPayers{certifiedEpoch: 1, uncertifiedEpoch: 2, bridges: []*Status{retired, retired}}
 	spent, err := payers.selectSpent(releases)
 	require.NoError(t, err)
@@ -60,11 +60,25 @@ func TestImportOmitsAReleaseOnlyIfNoEarlierBridgeCanPayIt(t *testing.T) {
 
 func TestImportNeedsABridgeThatHasCreditedTheReleasesWithoutProofs(t *testing.T) {
 	releases := []Release{{Release: protocol.Release{Epoch: 1}}}
-	status := &Status{Totals: Totals{ReleaseCount: 1, UncreditedCount: 1}}
+	status := &Status{Totals: Totals{Epoch: 1, ReleaseCount: 1, UncreditedCount: 1}}
 	payers := previousPayers{releaseCount: 1, certifiedEpoch: 1, bridges: []*Status{nil, status}}
 	_, err := payers.selectSpent(releases)
 	require.ErrorContains(t, err, "has no proof")
 	status.UncreditedCount = 0
+	spent, err := payers.selectSpent(releases)
+	require.NoError(t, err)
+	require.Equal(t, releases, spent)
+}
+
+func TestImportNeedsABridgeThatHasCreditedARelease(t *testing.T) {
+	releases := []Release{{Release: newClaim(t, 1, 1).toRelease()}}
+	payers := previousPayers{releaseCount: 1, certifiedEpoch: 1}
+	for _, status := range []*Status{nil, {Totals: Totals{Epoch: 1}}, {Totals: Totals{ReleaseCount: 1}}} {
+		payers.bridges = []*Status{nil, status}
+		_, err := payers.selectSpent(releases)
+		require.ErrorContains(t, err, "has passed the hold")
+	}
+	payers.bridges[1].Epoch = 1
 	spent, err := payers.selectSpent(releases)
 	require.NoError(t, err)
 	require.Equal(t, releases, spent)

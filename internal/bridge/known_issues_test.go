@@ -2,12 +2,16 @@ package bridge
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/knownissue"
 	"arbiter/protocol"
@@ -89,4 +93,33 @@ func TestImportRefusesARolledBackRecordOfTheFirstRelease(t *testing.T) {
 	rolledBack := header{Totals: Totals{ReleaseCount: 1}}
 	err := checkRecordIsComplete(rolledBack, paid[:1], newTestDomain(), newTestDomain())
 	knownissue.ExpectFailure(t, err == nil, "an import opens the list with a record that lacks a paid release")
+}
+
+// Known issue consumers-2.
+func TestEmptyBridgeDerivesAPaidBalanceAfterADenial(t *testing.T) {
+	var heldCount protocol.Uint64
+	synctest.Test(t, func(t *testing.T) {
+		arbiter := newArbiter()
+		arbiter.resolveEpoch(t)
+		arbiter.listRelease(newClaim(t, 1, 1).toRelease())
+		lost := newHoldingFollower(t, arbiter)
+		stop := runFollower(t, lost)
+		advanceClock(2 * testHold)
+		requireBalance(t, lost.store, withdrawalWei)
+		stop()
+		arbiter.control.DeniedEpoch = 1
+		f := newHoldingFollower(t, arbiter)
+		runFollower(t, f)
+		advanceClock(2 * testHold)
+		heldCount = f.store.getHeader().HeldCount
+	})
+	knownissue.ExpectFailure(t, heldCount > 0, "an empty bridge holds a paid release for good after a denial")
+}
+
+// Known issue withdrawals-6.
+func TestDamagedRecordWithoutAWatermarkIsReplaced(t *testing.T) {
+	dataDir := createDamagedRecord(t, "MANIFEST-*", Totals{})
+	require.NoError(t, os.Remove(filepath.Join(dataDir, watermarkName)))
+	err := withRepairedStore(t.Context(), dataDir, protocol.Hash{}, func(context.Context, *store) error { return nil })
+	knownissue.ExpectFailure(t, errors.Is(err, errDamaged), "a bridge without its record and its watermark exits")
 }
