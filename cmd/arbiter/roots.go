@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -58,17 +59,35 @@ func listRoots(ctx context.Context, command *cli.Command, arbiter *client.Client
 	if err != nil {
 		return err
 	}
-	page := protocol.Page[protocol.Root]{Items: []protocol.Root{}, Next: &from}
-	for limit := command.Int("limit"); page.Next != nil && len(page.Items) < limit; {
-		part, err := arbiter.GetRoots(ctx, from+protocol.Uint64(len(page.Items)), limit-len(page.Items))
-		if err != nil {
-			return err
-		}
-		page = protocol.Page[protocol.Root]{Items: append(page.Items, part.Items...), Next: part.Next}
+	page, err := collectRoots(ctx, arbiter.GetRoots, from, command.Int("limit"))
+	if err != nil {
+		return err
 	}
 	return printPage(command, page, "from", []any{"EPOCH", "L2 BLOCK", "ROOT"}, func(root protocol.Root) []any {
 		return []any{root.Epoch, root.L2BlockNumber, root.Root}
 	})
+}
+
+// laterPageTimeout ends a list at a root without a certificate, for which a request would wait.
+const laterPageTimeout = 5 * time.Second
+
+// collectRoots joins the pages of at most limit roots. If a later page is unavailable, Next is its first epoch.
+func collectRoots(
+	ctx context.Context, getPage client.PageFunc[protocol.Root], from protocol.Uint64, limit int,
+) (protocol.Page[protocol.Root], error) {
+	page, err := getPage(ctx, from, limit)
+	for err == nil && page.Next != nil && len(page.Items) < limit {
+		pageContext, cancel := context.WithTimeout(ctx, laterPageTimeout)
+		part, err := getPage(pageContext, from+protocol.Uint64(len(page.Items)), limit-len(page.Items))
+		cancel()
+		if errors.Is(err, client.ErrInvalidResponse) {
+			return page, err
+		} else if err != nil || len(part.Items) == 0 {
+			break
+		}
+		page = protocol.Page[protocol.Root]{Items: append(page.Items, part.Items...), Next: part.Next}
+	}
+	return page, err
 }
 
 // getFirstEpoch returns --from, or else the first of the latest rootCount epochs.

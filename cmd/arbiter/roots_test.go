@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/protocol"
+)
+
+func TestRootListJoinsPagesAndEndsAtAnUncertifiedRoot(t *testing.T) {
+	const maxPageLength, certifiedEpoch = 256, 600
+	getPage := func(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Root], error) {
+		var page protocol.Page[protocol.Root]
+		if from > certifiedEpoch {
+			<-ctx.Done()
+			return page, ctx.Err()
+		}
+		for ; len(page.Items) < min(limit, maxPageLength) && from <= certifiedEpoch; from++ {
+			page.Items = append(page.Items, protocol.Root{Epoch: from})
+		}
+		page.Next = &from
+		return page, nil
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for limit, expectedCount := range map[int]int{300: 300, 1000: certifiedEpoch} {
+			page, err := collectRoots(ctx, getPage, 1, limit)
+			require.NoError(t, err)
+			require.Len(t, page.Items, expectedCount)
+			require.EqualValues(t, expectedCount, page.Items[expectedCount-1].Epoch)
+			require.EqualValues(t, expectedCount+1, *page.Next)
+		}
+		require.NoError(t, ctx.Err())
+		_, err := collectRoots(ctx, getPage, certifiedEpoch+1, 1)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
