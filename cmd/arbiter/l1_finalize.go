@@ -7,6 +7,8 @@ import (
 	"math/big"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/urfave/cli/v3"
 
 	"arbiter/internal/l1"
@@ -22,6 +24,8 @@ type portalWithdrawal struct {
 	*opstack.IncludedWithdrawal
 	contracts *l1.Contracts
 	rollup    *opstack.Client
+	// head is the latest L1 block after the reads from which the next call was derived.
+	head *types.Header
 }
 
 func newL1FinalizeCommand() *cli.Command {
@@ -59,15 +63,30 @@ func finalizeWithdrawal(ctx context.Context, s *l1Session, contracts *l1.Contrac
 	if w.IncludedWithdrawal == nil {
 		return fmt.Errorf("the rollup has no withdrawal or transaction %s", hash)
 	}
-	call, err := w.proveAndWait(ctx)
-	for errors.Is(err, errProofLost) {
+	for {
+		call, err := w.proveAndWait(ctx)
+		if err == nil {
+			err = w.markReorganization(ctx, s.sendAndPrint(ctx, call))
+		}
+		if !errors.Is(err, errProofLost) && !errors.Is(err, errReorganized) {
+			return err
+		}
 		w.printProgress("%v", err)
-		call, err = w.proveAndWait(ctx)
 	}
-	if err != nil {
+}
+
+var errReorganized = errors.New("starting again after a reorganization")
+
+// markReorganization adds errReorganized to the error of a call that is not pending, if the chain no longer has w.head.
+func (w *portalWithdrawal) markReorganization(ctx context.Context, err error) error {
+	if err == nil || errors.Is(err, l1.ErrPaymentFails) || errors.As(err, new(*l1.UnconfirmedError)) {
 		return err
 	}
-	return s.sendAndPrint(ctx, call)
+	header, readError := w.client.HeaderByNumber(ctx, w.head.Number)
+	if errors.Is(readError, ethereum.NotFound) || (readError == nil && header.Hash() != w.head.Hash()) {
+		return fmt.Errorf("%w: %w", errReorganized, err)
+	}
+	return err
 }
 
 func (s *l1Session) newRollupClient() (*opstack.Client, error) {
@@ -154,14 +173,17 @@ func (w *portalWithdrawal) proveWithdrawal(ctx context.Context) error {
 	} else if err == nil {
 		w.printProgress("proved in transaction %s", receipt.TxHash)
 	}
-	return err
+	return w.markReorganization(ctx, err)
 }
 
-// waitWithProgress polls check, and prints each new reason for waiting.
+// waitWithProgress polls check, and prints each new reason for waiting. It sets w.head.
 func (w *portalWithdrawal) waitWithProgress(ctx context.Context, check func() error) error {
 	var lastReason string
 	return service.WaitUntil(ctx, l1PollInterval, func() error {
 		err := check()
+		if err == nil {
+			w.head, err = w.client.GetHead(ctx)
+		}
 		switch {
 		case errors.Is(err, l1.ErrPaymentFails), errors.Is(err, errAlreadyFinalized), errors.Is(err, errProofLost):
 			return service.MarkPermanent(err)
