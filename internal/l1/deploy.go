@@ -120,7 +120,8 @@ func (d *deployer) deployRelay(ctx context.Context) (*Contracts, error) {
 		return nil, err
 	}
 	address, err := d.client.findRegisteredRelay(ctx, d.Domain, portal)
-	if errors.Is(err, ErrNotDeployed) {
+	// A vault is bound before its game is registered. So an unbound one must not trust the factory owner's relay.
+	if d.Domain.Vault != nil || errors.Is(err, ErrNotDeployed) {
 		var relay Contract
 		relay, err = d.createContract(ctx, d.Domain.GenesisHash, relayArtifact, bindings.Relay.PackConstructor(
 			uint64(d.Domain.ChainID), d.Domain.GenesisHash, d.Domain.GenesisRoot,

@@ -24,6 +24,7 @@ var (
 	GameArtifact     = gameArtifact
 	GuardianArtifact = guardianArtifact
 	VaultArtifact    = vaultArtifact
+	ComputeVaultSalt = computeVaultSalt
 )
 
 // NewNamedCall encodes a call by the name of its method. The contracts in testdata have no bindings.

@@ -16,8 +16,8 @@ import (
 	"arbiter/protocol"
 )
 
-// deployRelease2 attaches the relay and the game of dae5c98 to a new portal. Its vault is unchanged.
-func deployRelease2(t *testing.T, chain *l1test.Chain) *l1test.Deployment {
+// registerRelease2 attaches the relay and the game of dae5c98 to a new portal, and creates no vault.
+func registerRelease2(t *testing.T, chain *l1test.Chain) (_ *l1test.Deployment, relay, game protocol.Address) {
 	stock := chain.Deploy(chain.NewDeployment(l1test.NewSigners(3)...))
 	d := chain.NewDeployment(stock.Replicas...)
 	d.Options.Portal = stock.Portal.Address
@@ -27,15 +27,38 @@ func deployRelease2(t *testing.T, chain *l1test.Chain) *l1test.Deployment {
 		return address
 	}
 	domain := d.Options.Domain
-	relay := createContract("RootRelay", loadTestArtifact(t, "dae5c98/RootRelay").PackNamed("",
+	relay = createContract("RootRelay", loadTestArtifact(t, "dae5c98/RootRelay").PackNamed("",
 		uint64(domain.ChainID), domain.GenesisHash, uint64(0), d.Options.Signers.Signers, d.Options.Portal))
-	game := createContract("ArbiterGame", bindings.Game.PackConstructor(relay, protocol.Address{}))
+	game = createContract("ArbiterGame", bindings.Game.PackConstructor(relay, protocol.Address{}))
 	callAsGuardian(t, chain, stock, bindings.Portal.PackSetRespectedGameType(l1.GetGameType(domain)))
 	chain.SendCall(stock.Factory.NewCall(bindings.Factory.PackSetImplementation(l1.GetGameType(domain), game)))
+	return d, relay, game
+}
 
+// deployRelease2 is registerRelease2 with a vault, whose code is unchanged since then.
+func deployRelease2(t *testing.T, chain *l1test.Chain) *l1test.Deployment {
+	d, relay, game := registerRelease2(t, chain)
+	domain := d.Options.Domain
+	bindVault(chain, domain, relay)
 	require.Equal(t, relay, chain.Deploy(d).Relay.Address)
 	require.Equal(t, game, readValue[protocol.Address](t, d.Factory, "gameImpls", l1.GetGameType(domain)))
 	return d
+}
+
+func bindVault(chain *l1test.Chain, domain *protocol.Domain, relay protocol.Address) {
+	call, vault := l1.NewCreationCall(l1.ComputeVaultSalt(domain.Genesis), l1.VaultArtifact,
+		bindings.Vault.PackConstructor(chain.Owner.Address()))
+	chain.SendCall(call)
+	chain.SendCall(l1.Call{To: vault, Data: bindings.Vault.PackInitialize(relay)})
+}
+
+func TestVaultIsNotBoundToARelayThatTheFactoryOwnerHasRegistered(t *testing.T) {
+	chain := l1test.StartChain(t)
+	d, registered, _ := registerRelease2(t, chain)
+	chain.Deploy(d)
+	require.NotEqual(t, registered, d.Relay.Address)
+	require.Equal(t, d.Relay.Address, readValue[protocol.Address](t, d.Vault, "relay"))
+	chain.SendCall(d.NewRelayCall(1, protocol.Hash{1}))
 }
 
 // The genesis of a deployment fixes the vault's address, and so its code.

@@ -1,15 +1,26 @@
 package l1_test
 
 import (
+	"bytes"
+	"fmt"
 	"math/big"
+	"strings"
+	"sync"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/l1"
+	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
+	"arbiter/internal/ops/devnet/geth"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
@@ -48,4 +59,58 @@ func TestOutsiderCannotFinalizeAPlainTransferWithTooLittleGas(t *testing.T) {
 	withdrawal := opstack.NewWithdrawal(createTarget(chain, twoSlotsCode), l1test.Ether, plainTransferGasLimit)
 	proveWithdrawal(t, chain, d, &withdrawal, 1)
 	expectUnpaidFinalization(t, chain, d, withdrawal, waitForFinalizeCall(t, chain, d, &withdrawal))
+}
+
+// Known issue KJ33.
+func TestClientRefusesAVaultThatItsOwnerHasBoundToAnotherRelay(t *testing.T) {
+	chain := l1test.StartChain(t)
+	portal := chain.Deploy(chain.NewDeployment(l1test.NewSigners(1)...)).Portal.Address
+	domain := chain.NewDeployment(l1test.NewSigners(1)...).Options.Domain
+	typeHash := crypto.Keccak256Hash([]byte("Signers(uint64 version,address[] signers)")).Hex()[2:]
+	require.Contains(t, bindings.RootRelayMetaData.Bin, typeHash)
+	otherCode := strings.ReplaceAll(bindings.RootRelayMetaData.Bin, typeHash, strings.Repeat("1", len(typeHash)))
+	call, relay := l1.NewCreationCall(protocol.Hash{}, &l1.Artifact{Bytecode: otherCode},
+		bindings.Relay.PackConstructor(uint64(domain.ChainID), domain.GenesisHash, domain.GenesisRoot, 0,
+			[]protocol.Address{chain.Owner.Address()}, portal))
+	chain.SendCall(call)
+	bindVault(chain, domain, relay)
+	_, err := chain.Client.FindContracts(chain.Context, domain, portal)
+	knownissue.ExpectFailure(t, err == nil, "a client accepts a relay with other code")
+}
+
+// Known issue KD14.
+func TestMonitorPausesAPortalWhoseGuardianIsNoPortalGuardian(t *testing.T) {
+	f := startPauserFixture(t)
+	guardianQuery := []byte(hexutil.Encode(bindings.Portal.PackGuardian()))
+	pauser := f.newPauser(l1test.StartProxy(t, f.chain.URL, func(request []byte, forward l1test.Handler) []byte {
+		if bytes.Contains(request, guardianQuery) {
+			return fmt.Appendf(nil, `{"jsonrpc": "2.0", "id": 1, "result": "0x%064x"}`, 0xaaaa)
+		}
+		return forward(request)
+	}))
+	err := pauser.RunPauseRound(f.chain.Context)
+	knownissue.ExpectFailure(t, err != nil && strings.Contains(err.Error(), "is not a pauser"),
+		"a monitor can't pause a portal whose guardian is a plain account")
+}
+
+// Known issue KJ42.
+func TestFalseUnderpricedAnswersRaiseNoTip(t *testing.T) {
+	f := startPauserFixture(t)
+	var mutex sync.Mutex
+	var tips []*big.Int
+	pauser := f.newPauser(l1test.StartProxy(t, f.chain.URL, func(request []byte, forward l1test.Handler) []byte {
+		var transaction types.Transaction
+		if !geth.IsBroadcast(request) ||
+			transaction.UnmarshalBinary(common.FromHex(gjson.GetBytes(request, "params.0").String())) != nil {
+			return forward(request)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		tips = append(tips, transaction.GasTipCap())
+		return geth.NewErrorResponse(-32000, "replacement transaction underpriced")
+	}))
+	require.ErrorContains(t, pauser.RunPauseRound(f.chain.Context), "underpriced")
+	mutex.Lock()
+	defer mutex.Unlock()
+	knownissue.ExpectFailure(t, tips[len(tips)-1].Cmp(tips[0]) > 0, "an L1 node obtains a transaction with a higher tip")
 }

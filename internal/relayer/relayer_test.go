@@ -40,6 +40,23 @@ func TestRootReachesL1WithinTwoBlocks(t *testing.T) {
 	require.EqualValues(t, 5, f.getNonce(f.keys[0]), "the relayer sent an unnecessary transaction")
 }
 
+func TestPauseDelaysPayoutsButNoRoot(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	f.summary.ResolvedEpoch++
+	f.summary.Bridge.Paused = true
+	f.addPayouts(1)
+	for range 2 {
+		require.NoError(t, r.RunRound(f.ctx))
+		f.chain.IncludePending()
+	}
+	require.EqualValues(t, 2, f.getProgress().NextEpoch)
+	require.Zero(t, f.getProgress().PayoutCount)
+	f.summary.Bridge.Paused = false
+	f.relayUntilCurrent(r)
+	f.requirePayoutsCreditedOnce()
+}
+
 func TestTwoRelayersDeliverABacklogOnce(t *testing.T) {
 	f := startFixture(t)
 	relayers := []*relayer.Relayer{f.newRelayer(f.keys[0]), f.newRelayer(f.keys[1])}
