@@ -8,6 +8,8 @@ lists are the same whether a release was paid, or was listed with a stolen key d
 
 **Tried.** Roots, releases and denials have no lasting time, so the hold can't be derived from them. Comparing the root with the rollup nodes
 is unsound, because a wrong certified root implies that most of them are wrong. Crediting every release would pay a false withdrawal.
-A bridge now credits the releases in its trusted history despite a denial, so an operator with records of the payments can repair it.
+The watermark now keeps the last epoch that had passed the hold, so the repair of a damaged record loses nothing.
+A bridge also credits the releases in its trusted history despite a denial, so an operator with records of the payments can repair it.
 
-**Tests.** `TestEmptyBridgeCreditsOnlyTheTrustedReleasesOfADeniedRoot`. `TestEmptyBridgeDerivesAPaidBalanceAfterADenial` is expected to fail.
+**Tests.** `TestRepairedRecordCreditsAPaidReleaseAfterADenial` and `TestEmptyBridgeCreditsOnlyTheTrustedReleasesOfADeniedRoot`.
+`TestEmptyBridgeDerivesAPaidBalanceAfterADenial` is expected to fail.

@@ -71,10 +71,12 @@ func (t *transaction) creditHeldRelease(release Release) {
 	t.creditBalance(release.Target, release.Value)
 }
 
-// canClear reports whether the root of epoch has passed the hold. A denied root must have passed another bridge's too.
+// canClear reports whether the root of epoch has passed the hold. A denied root must also have passed that of
+// another bridge, or of a damaged record.
 func (f *follower) canClear(t *transaction, epoch protocol.Uint64, control protocol.BridgeState) bool {
 	isDenied := control.DeniedEpoch != 0 && epoch >= control.DeniedEpoch
-	return f.hasHoldEnded(t, epoch) && (!isDenied || f.hold == 0 || f.hasPeerCleared(epoch))
+	wasCleared := epoch <= t.header.Replaced.ClearedEpoch || f.hasPeerCleared(epoch)
+	return f.hasHoldEnded(t, epoch) && (!isDenied || f.hold == 0 || wasCleared)
 }
 
 func (f *follower) hasHoldEnded(t *transaction, epoch protocol.Uint64) bool {

@@ -99,6 +99,23 @@ func TestEmptyBridgeCreditsOnlyTheTrustedReleasesOfADeniedRoot(t *testing.T) {
 	})
 }
 
+func TestRepairedRecordCreditsAPaidReleaseAfterADenial(t *testing.T) {
+	dataDir := createDamagedRecord(t, "MANIFEST-*", Totals{ClearedEpoch: 1})
+	synctest.Test(t, func(t *testing.T) {
+		arbiter := newArbiter()
+		for epoch := protocol.Uint64(1); epoch <= 2; epoch++ {
+			arbiter.resolveEpoch(t)
+			arbiter.listRelease(newClaim(t, epoch, uint64(epoch)).toRelease())
+		}
+		arbiter.control.DeniedEpoch = 1
+		f := newHoldingFollower(t, arbiter)
+		require.NoError(t, f.store.prepareForWrites(loadWatermarkFile(dataDir)))
+		runFollower(t, f)
+		advanceClock(2 * testHold)
+		requireBalance(t, f.store, withdrawalWei)
+	})
+}
+
 func TestPauseButNoDenialDelaysPayouts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		arbiter := newArbiter()

@@ -78,7 +78,8 @@ func (p *previousPayers) checkNothingHeld() (err error) {
 		case status.HeldCount > 0:
 			err = fmt.Errorf("a bridge of the earlier deployment has not credited %d listed releases: resume that "+
 				"deployment and wait for the hold. A release after epoch %d, whose hold the denial has stopped, "+
-				"stays uncredited: then list the paid releases for --from-file", status.HeldCount, status.ClearedEpoch)
+				"stays uncredited there, but another bridge can have paid it: start every bridge, or list the paid "+
+				"releases for --from-file", status.HeldCount, status.ClearedEpoch)
 		case status.ReleaseCount >= p.releaseCount:
 			return nil
 		}

@@ -25,6 +25,8 @@ type watermark struct {
 	// ControlVersion covers pauses. DeniedEpoch is the lowest denied epoch, or 0.
 	ControlVersion protocol.Uint64 `json:"controlVersion"`
 	DeniedEpoch    protocol.Uint64 `json:"deniedEpoch"`
+	// ClearedEpoch shows which roots had passed the hold before a denial.
+	ClearedEpoch protocol.Uint64 `json:"clearedEpoch,omitzero"`
 	// The remaining fields are the latest values of those of Totals that the arbiter can't supply.
 	UnreplicatedCount protocol.Uint64 `json:"unreplicatedCount,omitzero"`
 	HaltCause         string          `json:"haltCause,omitzero"`
@@ -41,6 +43,7 @@ func (w watermark) mergeHeader(h header) watermark {
 		ConfigVersion:  max(w.ConfigVersion, h.ConfigVersion),
 		ControlVersion: max(w.ControlVersion, h.Control.Version),
 		DeniedEpoch:    h.getPermanentDenial().Merge(protocol.BridgeState{DeniedEpoch: w.DeniedEpoch}).DeniedEpoch,
+		ClearedEpoch:   max(w.ClearedEpoch, h.ClearedEpoch),
 
 		UnreplicatedCount: h.UnreplicatedCount, HaltCause: h.HaltCause,
 		PaidOnL1: h.PaidOnL1, SuccessorEpoch: h.SuccessorEpoch,
@@ -107,6 +110,7 @@ func (f *watermarkFile) overwriteValue(value watermark) error {
 func checkWatermark(dataDir string, recorded header) error {
 	file := loadWatermarkFile(dataDir)
 	actual := watermark{}.mergeHeader(recorded)
+	actual.ClearedEpoch = max(actual.ClearedEpoch, file.saved.ClearedEpoch) // No reader of a record uses it.
 	if expected := file.saved.mergeHeader(recorded); actual != expected {
 		return fmt.Errorf("the record has %s, but the bridge had recorded %s. It is damaged, or was copied over an "+
 			"earlier copy: copy it to an empty directory, or use another bridge's. To accept the loss, delete %s",
