@@ -10,7 +10,7 @@ then block the removal of its own voter.
 
 **Test.** `TestVoterWithANewDiskRefusesAWithdrawnApproval`.
 
-**Cost.** Up to 500 ms for each check while a voter is silent. A thief who holds a signed, unsubmitted approval blocks changes of the
+**Cost.** Up to 1 s for each of two checks while a voter is silent. A thief who holds a signed, unsubmitted approval blocks changes of the
 signers until the governors submit an action with that number.
 
 **Remains.** Without a reachable voter that has seen the later action, nothing tells the withdrawn approval from a current one, and

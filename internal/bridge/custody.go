@@ -103,7 +103,7 @@ func (c *custody) extendLists(ctx context.Context, summary protocol.Summary) err
 	err = c.payouts.extendRecord(ctx, recorded.PayoutCount, summary.PayoutCount)
 	hasMoreDeposits := func(other protocol.Summary) bool { return other.DepositCount > summary.DepositCount }
 	if errors.Is(err, ErrContradiction) && c.follower.isConfirmed(ctx, hasMoreDeposits) {
-		return fmt.Errorf("a payout exceeds the %d deposits of a summary, but a majority has more", summary.DepositCount)
+		return fmt.Errorf("a payout exceeds a summary's %d deposits, but a majority has more", summary.DepositCount)
 	}
 	return err
 }

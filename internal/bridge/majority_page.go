@@ -53,7 +53,7 @@ func readFromMajority[T comparable](
 		} else if items, isShared := findSharedPrefix(pages, len(pages)); isShared {
 			return protocol.Page[T]{Items: items}, nil
 		}
-		return protocol.Page[T]{}, fmt.Errorf("the %d replicas that answer disagree, and no majority decides", len(pages))
+		return protocol.Page[T]{}, fmt.Errorf("%d replicas disagree, and no majority decides", len(pages))
 	}
 }
 

@@ -112,5 +112,5 @@ func TestFalseUnderpricedAnswersRaiseNoTip(t *testing.T) {
 	require.ErrorContains(t, pauser.RunPauseRound(f.chain.Context), "underpriced")
 	mutex.Lock()
 	defer mutex.Unlock()
-	knownissue.ExpectFailure(t, tips[len(tips)-1].Cmp(tips[0]) > 0, "an L1 node obtains a transaction with a higher tip")
+	knownissue.ExpectFailure(t, tips[len(tips)-1].Cmp(tips[0]) > 0, "an L1 node obtains a higher tip")
 }

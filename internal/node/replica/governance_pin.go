@@ -27,7 +27,7 @@ const (
 	seenGovernanceVersion  = 1
 	governancePollInterval = 100 * time.Millisecond
 	// peerGovernanceTimeout ends the wait for a dead voter, whose removal is a change of the signers too.
-	peerGovernanceTimeout = 500 * time.Millisecond
+	peerGovernanceTimeout = time.Second
 )
 
 var errGovernanceOmitted = errors.New("the state lacks governance actions that this replica has verified before")
