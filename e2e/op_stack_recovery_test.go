@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"flag"
 	"fmt"
 	"io"
 	"log"
@@ -24,8 +23,6 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/protocol"
 )
-
-var runsDrills = flag.Bool("drills", false, "also run the operator drills that are too long for CI")
 
 var outputRequest = regexp.MustCompile(`optimism_outputAtBlock","params":\["0x([0-9a-f]+)`)
 
@@ -52,9 +49,6 @@ func startPruningProxy(t *testing.T, nodeURL string, first, last *atomic.Uint64)
 
 // The steps are those of docs/op-stack.md, of "Replace a lost host" and of "Restore a cluster".
 func TestOpStackHostIsReplacedAndTheClusterRestored(t *testing.T) {
-	if !*runsDrills {
-		t.Skip("it needs -drills")
-	}
 	chain := startOpStackHarness(t, newOpStackOptions())
 	chain.waitForCheckpoints(chain.rollup, 1)
 	var anchorBlock, firstRetainedBlock atomic.Uint64

@@ -13,9 +13,6 @@ import (
 )
 
 func TestClusterThatTheSecondReleaseRestoredUpgradesAllAtOnce(t *testing.T) {
-	if !*runsDrills {
-		t.Skip("it needs -drills")
-	}
 	u := newUpgrader(t, devnettest.GetRelease2Binary)
 	u.createDeployment("")
 	require.NoError(t, u.Start(u.ctx, deployment.Services...))
