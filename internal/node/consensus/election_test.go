@@ -16,7 +16,7 @@ func TestPreCandidateIgnoresOnlyAnEqualPreVoteFromAHigherID(t *testing.T) {
 	leader.commit()
 	others[0].stop()
 	leader.stop()
-	others[0].start() // It is alone, so it stays a pre-candidate.
+	others[0].start() // It is alone, so it wins no pre-vote.
 	require.Eventually(t, func() bool { return others[0].getIncarnation() != nil }, testTimeout, pollInterval)
 	for name, request := range map[string]struct {
 		isLowerID, isAnswered bool
@@ -30,6 +30,7 @@ func TestPreCandidateIgnoresOnlyAnEqualPreVoteFromAHigherID(t *testing.T) {
 	} {
 		hasResponse := make(chan bool, 1)
 		others[0].getIncarnation().router.inbox.push(func(l *loop) {
+			l.admitPeerMessages()
 			_ = l.node.raw.Campaign()
 			l.dispatchReady()
 			l.elector.leaderKnownAt = l.node.now - request.leaderlessDuration

@@ -86,7 +86,8 @@ func (i increment) Complete(result any, _ int, err error) { i(result, err) }
 // testCluster runs hosts in this process, on real sockets and files.
 type testCluster struct {
 	*testing.T
-	nodes []*testNode
+	authority *pki.Authority
+	nodes     []*testNode
 }
 
 type testNode struct {
@@ -109,12 +110,12 @@ func newTestCluster(t *testing.T, size int) *testCluster {
 
 func newStoppedCluster(t *testing.T, size int) *testCluster {
 	t.Parallel()
-	c := &testCluster{T: t}
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
+	c := &testCluster{T: t, authority: authority}
 	var members []membership.Member
 	for range size {
-		members = append(members, c.addNode(authority).member)
+		members = append(members, c.addNode().member)
 	}
 	record, err := membership.NewUnsigned(protocol.Hash{1}, members)
 	require.NoError(t, err)
@@ -129,10 +130,10 @@ func newStoppedCluster(t *testing.T, size int) *testCluster {
 	return c
 }
 
-func (c *testCluster) addNode(authority *pki.Authority) *testNode {
+func (c *testCluster) addNode() *testNode {
 	name := fmt.Sprint("member-", len(c.nodes))
 	n := &testNode{cluster: c, stop: func() {}}
-	files, err := authority.Issue(c.TempDir(), name, pki.RoleReplica)
+	files, err := c.authority.Issue(c.TempDir(), name, pki.RoleReplica)
 	require.NoError(c, err)
 	n.identity, err = files.Load(pki.RoleReplica)
 	require.NoError(c, err)

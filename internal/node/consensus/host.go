@@ -13,8 +13,9 @@
 //     counts votes only once its own term is durable (logWriter.writeBatch, router.receiveAfterSync).
 //  2. A directory that is empty, damaged or copied fails storage.Directory.Verify or Store.OpenSyncMarker. One that
 //     was rolled back with its volume is reported by any peer that had seen it further ahead, in the handshake that
-//     precedes every stream (findRollback). In either case the member runs no Raft node. It asks every reachable peer
-//     first, and every voter if its directory has never taken part in an election (supervisor.consultWitnesses).
+//     precedes every stream (findRollback). In either case the member runs no Raft node. Before its first Raft
+//     message it asks every peer that is reachable once a majority is, and every voter if its directory has never
+//     taken part in an election (supervisor.consultWitnesses).
 //  3. It returns only with a snapshot that follows an entry which was proposed after it stopped, and which a majority
 //     without it committed (supervisor.recoverFromMajority). That majority intersects every earlier one in a member
 //     that did not forget, so the snapshot has every entry that the forgotten acknowledgements helped to commit. The

@@ -33,6 +33,8 @@ type Incarnation struct {
 	view     *leaderView
 	// initialCommitIndex is the commit index that was on disk at the start.
 	initialCommitIndex uint64
+	// hasConsultedWitnesses is set once the member may exchange Raft messages.
+	hasConsultedWitnesses atomic.Bool
 	// rollbackReporters holds the name of each non-voting replica whose report of a rollback has been logged.
 	rollbackReporters sync.Map
 }
@@ -76,6 +78,7 @@ func (s *supervisor) runIncarnation(ctx context.Context, store *storage.Store, e
 	if err := n.recordBoot(nonce); err != nil {
 		return err
 	}
+	defer func() { s.hasConsultedWitnesses = s.hasConsultedWitnesses || n.hasConsultedWitnesses.Load() }()
 	if err := s.consultWitnesses(n); err != nil {
 		return err
 	}
@@ -102,6 +105,9 @@ func (n *Incarnation) run(raftLoop *loop, marker *storage.SyncMarker) error {
 		func(ctx context.Context) error { return n.store.Maintain(ctx, n.dependencies.options.Retention) },
 	} {
 		group.Go(func() { n.end(run(n.ctx)) })
+	}
+	if !n.hasConsultedWitnesses.Load() {
+		n.consultWitnessesAfterContact(n.ctx)
 	}
 	<-n.ctx.Done()
 	n.dependencies.peers.SetSender(nil)

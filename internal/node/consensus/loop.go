@@ -37,7 +37,9 @@ type loop struct {
 	highestIndex uint64
 	// unpreviewedIndex is the last entry that Machine.PreviewEntries has not seen: one from the disk or in a snapshot.
 	unpreviewedIndex uint64
-	// dropsPeerMessages makes a follower with a stalled disk look like one that is down.
+	// isAwaitingWitnesses is set while a peer can still report a rollback in the handshakes of the start.
+	isAwaitingWitnesses bool
+	// dropsPeerMessages makes a follower look like one that is down, while its disk stalls or a witness may answer.
 	dropsPeerMessages bool
 	// failure ends the loop before it sends another message.
 	failure error
@@ -55,6 +57,7 @@ func newLoop(n *Incarnation) (*loop, error) {
 		machine: n.applier.machine, peers: d.peers, disk: d.disk,
 		store: n.store, pending: n.pending, barriers: n.barriers,
 		canVoteFor: d.options.CanVoteFor, canFollow: d.options.CanFollow,
+		isAwaitingWitnesses: !n.hasConsultedWitnesses.Load(), dropsPeerMessages: !n.hasConsultedWitnesses.Load(),
 	}
 	l.leadership = &leadership{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
@@ -70,6 +73,13 @@ func newLoop(n *Incarnation) (*loop, error) {
 	}
 	l.elector.postponeCampaign(0)
 	return l, nil
+}
+
+// admitPeerMessages ends isAwaitingWitnesses. For the elector, this is the start.
+func (l *loop) admitPeerMessages() {
+	l.isAwaitingWitnesses, l.dropsPeerMessages = false, false
+	l.elector.leaderKnownAt = l.node.now
+	l.elector.postponeCampaign(0)
 }
 
 func (l *loop) run(ctx context.Context) error {
@@ -180,7 +190,7 @@ func (l *loop) tick() {
 	diskErr := disk.checkDisk(now)
 	// node.status predates this iteration's messages.
 	isLeader := l.node.raw.BasicStatus().RaftState == raft.StateLeader
-	l.dropsPeerMessages = diskErr != nil && !isLeader
+	l.dropsPeerMessages = (diskErr != nil && !isLeader) || l.isAwaitingWitnesses
 	if isLeader {
 		l.node.raw.Tick()
 		l.leadership.checkDisk(diskErr)

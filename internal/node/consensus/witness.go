@@ -18,14 +18,22 @@ const (
 	minContactTimeout = 800 * time.Millisecond
 	// initialTerm is the term of a data directory that has never taken part in an election.
 	initialTerm = 1
+	// witnessRetryDuration is how long a witness whose connections fail is dialed again. A voter that was added in the
+	// lost part of the log reconnects and pings in that time, and so becomes a witness too.
+	witnessRetryDuration = 300 * time.Millisecond
+	witnessRetryInterval = 20 * time.Millisecond
+	contactPollInterval  = 5 * time.Millisecond
 )
 
 var errMissedFirstStart = fmt.Errorf("%w, or has missed the first start of its cluster", errRolledBack)
 
 // consultWitnesses lets every reachable peer report a rollback before the member sends or accepts any Raft message.
-// It returns the cause if the incarnation has ended.
+// It returns the cause if the incarnation has ended. At a restart it leaves that to consultWitnessesAfterContact.
 func (s *supervisor) consultWitnesses(n *Incarnation) error {
 	d := s.dependencies
+	if !s.hasConsultedWitnesses && n.router.sender.Handshake.Start.Term > initialTerm {
+		return nil
+	}
 	witnesses := slices.DeleteFunc(d.peers.List(), func(peer *peers.Peer) bool {
 		// After the first incarnation, the pings show which peers are reachable.
 		return d.isNonVoting(peer.ID) ||
@@ -39,7 +47,7 @@ func (s *supervisor) consultWitnesses(n *Incarnation) error {
 			return err
 		}
 		if len(witnesses) == 0 {
-			s.hasConsultedWitnesses = true
+			n.hasConsultedWitnesses.Store(true)
 			return nil
 		}
 		if slices.ContainsFunc(n.GetState().Members.VoterIDs, n.isServingOwnCluster) {
@@ -48,6 +56,54 @@ func (s *supervisor) consultWitnesses(n *Incarnation) error {
 		s.reportOutage(newFirstStartError(witnesses))
 		service.Sleep(n.ctx, recoveryRetryInterval)
 	}
+}
+
+// consultWitnessesAfterContact is consultWitnesses for a restart, at which the stored membership can be outdated and
+// the network can be down. The incarnation replays its log and reports its status meanwhile.
+func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
+	for !n.HasReplayedLog() || !n.hasMajorityContact() {
+		if !service.Sleep(ctx, contactPollInterval) {
+			return
+		}
+	}
+	retryDeadline := time.Now().Add(witnessRetryDuration)
+	// hasAnswered has a key for each peer that has been asked.
+	hasAnswered := map[uint64]bool{}
+	for ctx.Err() == nil {
+		canRetry := time.Now().Before(retryDeadline)
+		witnesses := slices.DeleteFunc(n.dependencies.peers.ListWithConfigured(), func(peer *peers.Peer) bool {
+			isAnswered, isAsked := hasAnswered[peer.ID]
+			return isAnswered || (isAsked && !canRetry) || n.dependencies.isNonVoting(peer.ID)
+		})
+		if len(witnesses) == 0 {
+			n.hasConsultedWitnesses.Store(true)
+			n.router.inbox.push((*loop).admitPeerMessages)
+			return
+		}
+		unanswered := n.exchangeHandshakes(witnesses)
+		for _, peer := range witnesses {
+			hasAnswered[peer.ID] = !slices.Contains(unanswered, peer)
+		}
+		if len(unanswered) > 0 {
+			service.Sleep(ctx, witnessRetryInterval)
+		}
+	}
+}
+
+// hasMajorityContact reports whether enough peers answer pings for this member's vote to decide anything. Until then,
+// a failed connection says nothing about a witness. A peer that is ahead suffices, because its majority can be smaller.
+func (n *Incarnation) hasMajorityContact() bool {
+	d, applied := n.dependencies, n.GetState()
+	contactCount := 1
+	for _, peer := range d.peers.List() {
+		if status := d.peers.GetStatus(peer.ID); status != nil && !d.isNonVoting(peer.ID) {
+			if status.Index > applied.Index {
+				return true
+			}
+			contactCount++
+		}
+	}
+	return contactCount >= applied.Members.GetMajority()
 }
 
 // requiresAnswer reports whether the member must wait for the peer even if that is unreachable. An initial directory

@@ -31,8 +31,11 @@ func (n *testNode) requireOutage(text string) {
 	n.cluster.Helper()
 	var err error
 	require.Eventually(n.cluster, func() bool {
-		_, err = n.GetIncarnation()
-		return err == nil || strings.Contains(err.Error(), text)
+		var current *Incarnation
+		if current, err = n.GetIncarnation(); err == nil {
+			return current.hasConsultedWitnesses.Load()
+		}
+		return strings.Contains(err.Error(), text)
 	}, testTimeout, pollInterval)
 	require.Error(n.cluster, err)
 }

@@ -113,6 +113,17 @@ func (s *Set) List() []*Peer {
 	return slices.Collect(maps.Values(s.byID))
 }
 
+// ListWithConfigured is List, plus a Peer without connections for each other name in Options.Addresses.
+func (s *Set) ListWithConfigured() []*Peer {
+	listed := s.List()
+	for name, address := range s.options.Addresses {
+		if name != s.options.Name && !slices.ContainsFunc(listed, func(peer *Peer) bool { return peer.Name == name }) {
+			listed = append(listed, &Peer{ID: membership.ComputeID(name), Name: name, set: s, address: address})
+		}
+	}
+	return listed
+}
+
 // GetClient returns the connection for short calls to a peer, or nil if there is none.
 func (s *Set) GetClient(id uint64) *peerapi.Client {
 	if known := s.Find(id); known != nil {

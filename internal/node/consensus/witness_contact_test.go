@@ -1,0 +1,150 @@
+package consensus
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/harness/tcpproxy"
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/storage"
+)
+
+const (
+	// witnessDelay is the one-way delay to a witness. Nearby voters elect a leader long before its handshake ends.
+	witnessDelay = 250 * time.Millisecond
+	// longElectionTimeout keeps a witness at witnessDelay reachable on a loaded machine.
+	longElectionTimeout = 10 * time.Second
+	// unusedAddress refuses every connection, because no socket can listen on port 0.
+	unusedAddress = "127.0.0.1:0"
+)
+
+func (n *testNode) newProxy() *tcpproxy.Proxy {
+	proxy, err := tcpproxy.Listen("127.0.0.1:0", n.member.Address)
+	require.NoError(n.cluster, err)
+	n.cluster.Cleanup(func() { _ = proxy.Close() })
+	return proxy
+}
+
+func (n *testNode) commitMemberChange(kind raftpb.ConfChangeType, member membership.Member) {
+	n.retryWhenReady(func(ctx context.Context, current *Incarnation) error {
+		return current.CommitMemberChange(ctx, membership.Change{Kind: kind, Member: member})
+	})
+}
+
+func (n *testNode) waitForIncarnation() *Incarnation {
+	require.Eventually(n.cluster, func() bool { return n.getIncarnation() != nil }, testTimeout, pollInterval)
+	return n.getIncarnation()
+}
+
+// rollBack stops the cluster and reverts the boot count of rolledBack, which only witness then remembers. It restarts
+// witness, which can dial nobody, and candidate, which can win only the vote of rolledBack.
+func (c *testCluster) rollBack(rolledBack, witness, candidate *testNode) {
+	require.Eventually(c, func() bool {
+		return witness.dependencies.progress.clone()[rolledBack.member.Name].Boot.Count > 0
+	}, testTimeout, pollInterval)
+	for _, n := range c.nodes {
+		n.stop()
+	}
+	rolledBack.updateManifest(func(manifest *storage.Manifest) { manifest.Boot.Count-- })
+	candidate.updateManifest(func(manifest *storage.Manifest) { manifest.Peers = nil })
+	rolledBack.settings.ElectionTimeout = longElectionTimeout
+	witness.settings.Peers = map[string]string{
+		rolledBack.member.Name: unusedAddress, candidate.member.Name: unusedAddress,
+	}
+	witness.start()
+	candidate.start()
+	candidate.waitForIncarnation()
+}
+
+// requireRollbackWithoutElection fails if candidate enters a new term before n has learned of its rollback.
+func (n *testNode) requireRollbackWithoutElection(candidate *testNode) {
+	require.Eventually(n.cluster, func() bool { return n.GetDirectory().Verify() != nil }, testTimeout, pollInterval)
+	require.ErrorContains(n.cluster, n.GetDirectory().Verify(), errRolledBack.Error())
+	current := candidate.getIncarnation()
+	require.Equal(n.cluster, current.router.sender.Handshake.Start.Term, current.GetTerm())
+}
+
+func TestVoterThatStartsBeforeItsNetworkWaitsForItsWitnesses(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	rolledBack, witness, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+	cluster.rollBack(rolledBack, witness, candidate)
+	toWitness, toCandidate := witness.newProxy(), candidate.newProxy()
+	toWitness.SetDelay(witnessDelay)
+	toWitness.SetBlocked(true)
+	toCandidate.SetBlocked(true)
+	rolledBack.settings.Peers = map[string]string{
+		witness.member.Name: toWitness.Address(), candidate.member.Name: toCandidate.Address(),
+	}
+	rolledBack.start()
+	require.Eventually(t, rolledBack.waitForIncarnation().HasReplayedLog, testTimeout, pollInterval)
+	time.Sleep(2 * witnessRetryDuration)
+	toWitness.SetBlocked(false)
+	toCandidate.SetBlocked(false)
+	rolledBack.requireRollbackWithoutElection(candidate)
+}
+
+func TestVoterOutsideTheStoredMembershipIsAWitness(t *testing.T) {
+	cluster := newStoppedCluster(t, 2)
+	rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+	rolledBack.settings.Retention.Interval = time.Hour // The state is never flushed.
+	rolledBack.start()
+	candidate.start()
+	toWitness := witness.newProxy()
+	added := membership.Member{Name: witness.member.Name, Address: toWitness.Address()}
+	rolledBack.commitMemberChange(raftpb.ConfChangeAddLearnerNode, added)
+	witness.start()
+	witness.readCount()
+	rolledBack.commitMemberChange(raftpb.ConfChangeAddNode, added)
+	candidate.readCount()
+	cluster.rollBack(rolledBack, witness, candidate)
+	toWitness.SetDelay(witnessDelay)
+	rolledBack.start()
+	rolledBack.requireRollbackWithoutElection(candidate)
+}
+
+// The witness has the records of a voter that was added in the lost part of the log.
+func TestConfiguredPeerOutsideTheLogIsAWitness(t *testing.T) {
+	cluster := newTestCluster(t, 2)
+	rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+	witness.updateManifest(func(manifest *storage.Manifest) {
+		shown := rolledBack.GetDirectory().Manifest()
+		manifest.Name, manifest.ClusterID, manifest.UntrustedReason = witness.member.Name, shown.ClusterID, "damaged"
+		manifest.Peers = map[string]storage.Progress{shown.Name: {Boot: shown.Boot}}
+	})
+	witness.start()
+	cluster.rollBack(rolledBack, witness, candidate)
+	toWitness := witness.newProxy()
+	toWitness.SetDelay(witnessDelay)
+	rolledBack.settings.Peers = map[string]string{witness.member.Name: toWitness.Address()}
+	rolledBack.start()
+	rolledBack.requireRollbackWithoutElection(candidate)
+}
+
+func TestRestartedVoterResumesBesideADeadHost(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	restarted, dead := cluster.nodes[0], cluster.nodes[2]
+	dead.stop()
+	restarted.stop()
+	restarted.start()
+	restarted.commit()
+}
+
+// The lagging voter knows five voters, of which it reaches one. That one needs its vote.
+func TestRestartedVoterJoinsAMajorityThatHasShrunk(t *testing.T) {
+	cluster := newTestCluster(t, 5)
+	leader, others := cluster.findLeader()
+	lagging := others[0]
+	lagging.stop()
+	for _, removed := range others[1:3] {
+		leader.commitMemberChange(raftpb.ConfChangeRemoveNode, removed.member)
+	}
+	for _, n := range others[1:] {
+		n.stop()
+	}
+	lagging.start()
+	lagging.commit()
+}
