@@ -1,13 +1,14 @@
-# A restore counted the record of a bridge that was catching up
+# A replica without a majority kept executors on old rules
 
-A model that tested the restore's fixes found it. A bridge had lost its disk and read one summary. The restore counted
-its record and did not pause, so a paid withdrawal was released again.
+**Found.** A model that tested the services' records found it. After a rolling restart all executors polled one replica,
+whose disk then filled up. They missed a rotation of their keys, and a dispute never ended.
 
-**Cause.** A record without a signer counted as partial only with a configuration version, which is 0 until the first change.
+**Cause.** The executor called only `getConfig`, a local read that such a replica answers, so its client never failed
+over. The sealer of an OP Stack chain returned before its first linearizable read if the old rules named a key it lacked.
 
-**Fix.** The commit that saves a summary's bridge state also sets `requiresSigner`. Such a record counts only for the key
-that it saves once it has every release, so that of a bridge without a key never counts.
+**Fix.** The executor reads the summary first, and requires rules of at least that version (`ReadCurrentRules`). Without
+a majority it takes local rules only if they are newer than its own. The sealer reads the summary first too.
 
-**Test.** `TestRecordIsPartialFromItsFirstSummaryUntilItHasEveryRelease`.
+**Test.** `TestExecutorLeavesAReplicaWithoutAMajority` fails without the fix. The sealer's order has no test.
 
-**Cost.** One optional header field. A directory that only an earlier release has written still counts for any one key.
+**Cost.** Each executor makes four linearizable reads a second.

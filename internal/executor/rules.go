@@ -2,22 +2,28 @@ package executor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"reflect"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"arbiter/client"
 	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
-const rulesPollInterval = 250 * time.Millisecond
+const (
+	rulesPollInterval = 250 * time.Millisecond
+	// currentRulesTimeout lets the client try several replicas.
+	currentRulesTimeout = 3 * time.Second
+)
 
 // ruleFollower holds the arbiter's rules in force. Until a replica answers, they are those that the last run saved,
 // or those of the genesis: proving must not depend on the executor's own link to the replicas.
@@ -25,32 +31,51 @@ type ruleFollower struct {
 	keys   *keys.Ring
 	logger *slog.Logger
 	rules  atomic.Pointer[protocol.Rules]
+	// revocations replaces the list in rules, which is one replica's word.
+	revocations *connect.Revocations
 	// file is empty if the executor has no directory. The goroutine of run owns it and saved, which is its content.
 	file  atomicfile.JSONFile[*protocol.Rules]
 	saved *protocol.Rules
 }
 
-// rulesFileFormat names the saved rules by their format version and genesis hash.
-const rulesFileFormat = "rules-v1-%s.json"
+// These formats name the saved files by their format version and genesis hash.
+const (
+	rulesFileFormat       = "rules-v1-%s.json"
+	revocationsFileFormat = "revocations-v1-%s.json"
+)
+
+func newRuleFollower(ring *keys.Ring, initial protocol.Rules, logger *slog.Logger) *ruleFollower {
+	f := &ruleFollower{keys: ring, logger: logger}
+	f.rules.Store(&initial)
+	f.revocations = connect.NewRevocations(connect.RevokedSerials{}, func(connect.RevokedSerials) error { return nil })
+	return f
+}
 
 func (f *ruleFollower) loadRules(directory string, genesisHash protocol.Hash) {
-	f.file = atomicfile.JSONFile[*protocol.Rules](filepath.Join(directory, fmt.Sprintf(rulesFileFormat, genesisHash)))
-	saved, err := f.file.LoadValue()
-	if err != nil {
+	getPath := func(format string) string { return filepath.Join(directory, fmt.Sprintf(format, genesisHash)) }
+	f.file = atomicfile.JSONFile[*protocol.Rules](getPath(rulesFileFormat))
+	revocationsFile := atomicfile.JSONFile[*connect.RevokedSerials](getPath(revocationsFileFormat))
+	saved, rulesErr := f.file.LoadValue()
+	serials, serialsErr := revocationsFile.LoadValue()
+	if err := errors.Join(rulesErr, serialsErr); err != nil {
 		f.logger.Warn("revocations are unknown until a replica answers", "error", err)
-	} else if saved != nil {
+	}
+	if rulesErr == nil && saved != nil {
 		f.saved = saved
 		f.rules.Store(saved)
 	}
-}
-
-// setRules keeps every known revocation, because the replica that has answered may lag behind an earlier one.
-func (f *ruleFollower) setRules(rules *protocol.Rules) {
-	for _, serial := range f.rules.Load().RevokedCertificates {
-		if !slices.Contains(rules.RevokedCertificates, serial) {
-			rules.RevokedCertificates = append(slices.Clip(rules.RevokedCertificates), serial)
+	save := func(serials connect.RevokedSerials) error { return revocationsFile.SaveValue(&serials) }
+	if serials == nil {
+		// The third release kept its permanent list in the rules.
+		serials = &connect.RevokedSerials{Confirmed: f.rules.Load().RevokedCertificates}
+		if err := save(*serials); err != nil {
+			f.logger.Warn("the revoked certificates were not saved", "error", err)
 		}
 	}
+	f.revocations = connect.NewRevocations(*serials, save)
+}
+
+func (f *ruleFollower) setRules(rules *protocol.Rules) {
 	f.rules.Store(rules)
 	if f.file == "" || reflect.DeepEqual(rules, f.saved) {
 		return
@@ -62,19 +87,37 @@ func (f *ruleFollower) setRules(rules *protocol.Rules) {
 	f.saved = rules
 }
 
-func (f *ruleFollower) run(ctx context.Context, arbiter *client.Client) {
+func (f *ruleFollower) run(ctx context.Context, arbiter *client.Client, endpoints []string) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	getReported := func() []protocol.Hash { return f.rules.Load().RevokedCertificates }
+	group.Go(func() {
+		f.revocations.FollowReports(ctx, connect.ListReplicas(arbiter, endpoints), getReported, f.logger)
+	})
 	for ctx.Err() == nil {
 		if err := f.keys.Refresh(); err != nil {
 			f.logger.Warn("a keystore beside key.keystore is unreadable", "error", err)
 		}
-		current, err := arbiter.GetConfig(ctx)
-		if err == nil {
-			f.setRules(&current.Rules)
-		} else if ctx.Err() == nil {
+		if err := f.refreshRules(ctx, arbiter); err != nil && ctx.Err() == nil {
 			f.logger.Warn("reading the arbiter's parameters failed", "error", err)
 		}
 		service.Sleep(ctx, rulesPollInterval)
 	}
+}
+
+// refreshRules takes rules from a replica without a majority only if they are newer than the known ones.
+func (f *ruleFollower) refreshRules(ctx context.Context, arbiter *client.Client) error {
+	readContext, cancel := context.WithTimeout(ctx, currentRulesTimeout)
+	defer cancel()
+	if rules, err := connect.ReadCurrentRules(readContext, arbiter); err == nil {
+		f.setRules(rules)
+		return nil
+	}
+	local, err := arbiter.GetConfig(ctx)
+	if err == nil && local.ConfigVersion > f.rules.Load().ConfigVersion {
+		f.setRules(&local.Rules)
+	}
+	return err
 }
 
 // selectSigner returns the key for receipts. With an error it returns the configured key, which the arbiter rejects.

@@ -1,15 +1,20 @@
 package executor
 
 import (
+	"context"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/harness/tcpproxy"
+	"arbiter/internal/node/api"
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/node/replica"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup/rolluptest"
@@ -117,5 +122,56 @@ func TestRestartedExecutorRefusesARevokedProverWithoutAnyReplica(t *testing.T) {
 	f.stop()
 	f.config.ArbiterURLs = []string{startServer(t, http.NotFound)}
 	f.startExecutor(t).requireProof(t, 1)
+	requireRevocation(t, f, revoked)
+}
+
+// The first of three unconnected replicas stands for a faulty one.
+func TestExecutorKeepsOnlyRevocationsThatNoMajorityContradicts(t *testing.T) {
+	f, faulty := startWithArbiter(t)
+	f.stop()
+	var proxies []*tcpproxy.Proxy
+	for range 2 {
+		honest := nodetest.Start(t, f.node.Domain)
+		proxy, err := tcpproxy.Listen("127.0.0.1:0", strings.TrimPrefix(honest.URL, "http://"))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = proxy.Close() })
+		proxy.SetBlocked(true)
+		proxies = append(proxies, proxy)
+		f.config.ArbiterURLs = append(f.config.ArbiterURLs, "http://"+proxy.Address())
+	}
+	revoked := f.startExecutor(t).revokeNewProver(t, faulty)
+	f.stop()
+	requireRevocation(t, f.startExecutor(t), revoked)
+	for _, proxy := range proxies {
+		proxy.SetBlocked(false)
+	}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, err := revoked.Prove(t.Context(), f.newJob(0))
+		assert.NoError(collect, err)
+	}, rolluptest.Timeout, rolluptest.PollInterval)
+}
+
+// isolatedReplica has no majority, and answers only local reads.
+type isolatedReplica struct{ *replica.Replica }
+
+var errNoMajority = protocol.Errorf(protocol.ReasonNoQuorum, "the replica has no majority")
+
+func (isolatedReplica) WaitForReadIndex(context.Context) error { return errNoMajority }
+
+func TestExecutorLeavesAReplicaWithoutAMajority(t *testing.T) {
+	f, server := startWithArbiter(t)
+	f.stop()
+	isolated := isolatedReplica{nodetest.Start(t, f.node.Domain).Replica}
+	f.config.ArbiterURLs = []string{nodetest.ServeAPI(t, api.Options{Replica: isolated}), server.URL}
+	f.startExecutor(t).revokeNewProver(t, server)
+}
+
+func TestExecutorKeepsAConfirmedRevocationThatARestoreHasLost(t *testing.T) {
+	f, server := startWithArbiter(t)
+	revoked := f.revokeNewProver(t, server)
+	f.stop()
+	restored := nodetest.Start(t, f.node.Domain)
+	f.config.ArbiterURLs = []string{restored.URL}
+	f.startExecutor(t).revokeNewProver(t, restored)
 	requireRevocation(t, f, revoked)
 }

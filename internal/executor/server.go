@@ -41,7 +41,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	} else {
 		defer handler.arbiter.Close()
 		group.Go(func() error {
-			handler.rules.run(ctx, handler.arbiter)
+			handler.rules.run(ctx, handler.arbiter, settings.ArbiterURLs)
 			return nil
 		})
 	}
@@ -65,8 +65,7 @@ func newHandler(settings *Config, usesSpareCores bool, runtime *service.Runtime)
 	if err != nil {
 		return nil, err
 	}
-	rules := &ruleFollower{keys: ring, logger: runtime.Logger}
-	rules.rules.Store(new(domain.GetInitialRules()))
+	rules := newRuleFollower(ring, domain.GetInitialRules(), runtime.Logger)
 	options := witness.Options{Domain: domain, URLs: settings.getRollupURLs(), Logger: runtime.Logger}
 	directory := string(settings.CacheDir)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -124,7 +123,7 @@ func serveProvers(ctx context.Context, settings *Config, handler *handler, runti
 	}
 	server := transport.NewServer()
 	server.SetCertificateCheck(func(certificate *x509.Certificate) error {
-		return pki.CheckNotRevoked(certificate, handler.rules.rules.Load().RevokedCertificates)
+		return pki.CheckNotRevoked(certificate, handler.rules.revocations.GetSerials())
 	})
 	executorpb.RegisterExecutorServer(server.ForRole(pki.RoleProver), handler)
 	runtime.SetReadiness(handler.checkReadiness)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
@@ -32,7 +33,7 @@ type node struct {
 	store         *store
 	producer      *producer
 	log           *group.Log
-	revocations   *revocations
+	revocations   *connect.Revocations
 	disagreements *disagreements
 	// sealer is nil without [sequencer].
 	sealer *sealer
@@ -164,6 +165,7 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 		tasks.Go(func() error { return n.sealer.run(ctx) })
 		tasks.Go(func() error { return n.sealer.watchReplicas(ctx) })
 		tasks.Go(func() error { return n.sealer.confirmSeals(ctx) })
+		tasks.Go(func() error { return n.sealer.followRevocations(ctx) })
 	}
 	tasks.Go(func() error { return n.log.Run(ctx, peerListener) })
 	tasks.Go(func() error { return server.Serve(ctx, userListener) })
@@ -179,7 +181,7 @@ func (n *node) openLog(fs vfs.FS) (err error) {
 	options := group.Options{
 		DataDir: string(n.settings.DataDir), FS: fs, Logger: n.runtime.Logger, Chain: n.store,
 		ChainHash:          computeChainHash(n.domain.GenesisHash, &n.settings.Chain),
-		GetProductionLimit: n.producer.getLimit, GetRevokedCertificates: n.revocations.getSerials,
+		GetProductionLimit: n.producer.getLimit, GetRevokedCertificates: n.revocations.GetSerials,
 		RefreshRevocations: func(context.Context) error { return nil },
 	}
 	if n.sealer != nil {

@@ -1,45 +1,53 @@
 package rollup
 
 import (
-	"slices"
-	"sync"
-	"sync/atomic"
+	"context"
+	"errors"
 
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
-// revocations is the durable list of revoked TLS certificates, so that a restart while no replica answers admits none
-// of them again. It is safe for concurrent use.
-type revocations struct {
-	store *store
-	// updateMutex is held while serials is replaced.
-	updateMutex sync.Mutex
-	serials     atomic.Pointer[[]protocol.Hash]
+// loadRevocations returns a durable list, so that a restart while no replica answers admits no revoked certificate.
+func loadRevocations(store *store) (*connect.Revocations, error) {
+	var saved connect.RevokedSerials
+	err := errors.Join(store.readJSON([]byte{prefixRevoked}, &saved.Confirmed),
+		store.readJSON([]byte{prefixUnconfirmed}, &saved.Unconfirmed))
+	return connect.NewRevocations(saved, func(serials connect.RevokedSerials) error {
+		// In this order, a crash loses no serial number that moves between the lists.
+		if err := store.writeJSON(prefixRevoked, serials.Confirmed); err != nil {
+			return err
+		}
+		return store.writeJSON(prefixUnconfirmed, serials.Unconfirmed)
+	}), err
 }
 
-func loadRevocations(store *store) (*revocations, error) {
-	var serials []protocol.Hash
-	err := store.readJSON([]byte{prefixRevoked}, &serials)
-	r := &revocations{store: store}
-	r.serials.Store(&serials)
-	return r, err
-}
-
-func (r *revocations) getSerials() []protocol.Hash { return *r.serials.Load() }
-
-// addSerials removes none, because a revocation is permanent and a restored arbiter may have forgotten some.
-func (r *revocations) addSerials(reported []protocol.Hash) error {
-	r.updateMutex.Lock()
-	defer r.updateMutex.Unlock()
-	merged := slices.Concat(r.getSerials(), reported)
-	slices.SortFunc(merged, protocol.Hash.Cmp)
-	merged = slices.Compact(merged)
-	if len(merged) == len(r.getSerials()) {
-		return nil
-	}
-	if err := r.store.writeJSON(prefixRevoked, merged); err != nil {
+// followRevocations adopts the revocations that followRules reads, until ctx ends.
+func (s *sealer) followRevocations(ctx context.Context) error {
+	arbiter, err := s.newClient(s.keys.Configured)
+	if err != nil {
 		return err
 	}
-	r.serials.Store(&merged)
+	defer arbiter.Close()
+	getReported := func() []protocol.Hash { return *s.reportedSerials.Load() }
+	s.revocations.FollowReports(ctx, connect.ListReplicas(arbiter, s.settings.Sequencer.Endpoints), getReported,
+		s.logger)
 	return nil
+}
+
+// refreshRevocations returns nil once revocations covers all from before the call. Any goroutine may call it.
+func (s *sealer) refreshRevocations(ctx context.Context) error {
+	arbiter, err := s.newClient(s.keys.Configured)
+	if err != nil {
+		return err
+	}
+	defer arbiter.Close()
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	rules, err := connect.ReadCurrentRules(ctx, arbiter)
+	if err != nil {
+		return err
+	}
+	replicas := connect.ListReplicas(arbiter, s.settings.Sequencer.Endpoints)
+	return s.revocations.AddReport(ctx, replicas, rules.RevokedCertificates)
 }

@@ -3,7 +3,6 @@ package rollup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -41,7 +40,7 @@ type sealer struct {
 	producer      *producer
 	logger        *slog.Logger
 	poller        *service.Poller
-	revocations   *revocations
+	revocations   *connect.Revocations
 	disagreements *disagreements
 	// confirmedEpoch is the last epoch up to which a majority of the members has computed this node's seals.
 	confirmedEpoch atomic.Uint64
@@ -49,6 +48,8 @@ type sealer struct {
 	seals atomic.Pointer[group.Seals]
 	// reportedBlock is the highest sealed block that watchReplicas has read.
 	reportedBlock atomic.Uint64
+	// reportedSerials holds the revoked certificates of the last rules, which are one replica's word.
+	reportedSerials atomic.Pointer[[]protocol.Hash]
 	// mismatch is the value under prefixSealMismatch.
 	mismatch atomic.Pointer[sealMismatch]
 
@@ -75,6 +76,7 @@ func newSealer(n *node) (*sealer, error) {
 		logger: n.runtime.Logger, revocations: n.revocations, disagreements: n.disagreements,
 		rules: n.domain.GetInitialRules(),
 	}
+	s.reportedSerials.Store(new([]protocol.Hash))
 	var mismatch sealMismatch
 	if err := n.store.readJSON([]byte{prefixSealMismatch}, &mismatch); err != nil {
 		return nil, err
@@ -196,9 +198,7 @@ func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64)
 		if err != nil {
 			return err
 		}
-		if err := s.revocations.addSerials(current.RevokedCertificates); err != nil {
-			return err
-		}
+		s.reportedSerials.Store(&current.RevokedCertificates)
 		s.rules = current.Rules
 	}
 	return s.arbiter.SelectKey(s.rules.Parameters.Sequencer)
@@ -219,29 +219,6 @@ func (s *sealer) getCertifiedOutput(ctx context.Context) (resolvedOutput, error)
 		GenesisHash: s.domain.GenesisHash, Epoch: root.Epoch, Root: root.Root, ClaimID: root.ClaimID,
 	}
 	return resolvedOutput{block: s.domain.EpochEndBlock(root.Epoch), root: root.Root, certified: certified}, err
-}
-
-// refreshRevocations returns nil once revocations covers all from before the call. Any goroutine may call it.
-func (s *sealer) refreshRevocations(ctx context.Context) error {
-	arbiter, err := s.newClient(s.keys.Configured)
-	if err != nil {
-		return err
-	}
-	defer arbiter.Close()
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
-	summary, err := arbiter.GetSummary(ctx) // This read is linearizable.
-	if err != nil {
-		return err
-	}
-	current, err := arbiter.GetConfig(ctx)
-	if err != nil {
-		return err
-	}
-	if version := current.ConfigVersion; version < summary.ConfigVersion {
-		return fmt.Errorf("the replica has config version %d, expected at least %d", version, summary.ConfigVersion)
-	}
-	return s.revocations.addSerials(current.RevokedCertificates)
 }
 
 func (s *sealer) newClient(signer *protocol.Signer) (*client.Client, error) {

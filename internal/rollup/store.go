@@ -31,6 +31,7 @@ const databaseName = "chain"
 // The epochs in keys count from block 0, whatever the deployment's anchor block.
 const (
 	prefixRevoked      = 'v' // the serial numbers of the revoked TLS certificates
+	prefixUnconfirmed  = 'u' // those that no majority of the replicas has confirmed
 	prefixSealMismatch = 'a' // the sealMismatch
 	prefixLogMismatch  = 'd' // whether the chain differs from that of the group
 	prefixShape        = 's' // the fields of the genesis on which the content depends

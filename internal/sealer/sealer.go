@@ -62,11 +62,12 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 }
 
 func (s *sealer) runRound(ctx context.Context) error {
-	if err := s.followSequencerKey(ctx); err != nil {
-		return err
-	}
+	// The summary comes first, because only that read leaves a replica that is out of service.
 	summary, err := s.arbiter.GetSummary(ctx)
 	if err != nil {
+		return err
+	}
+	if err := s.followSequencerKey(ctx); err != nil {
 		return err
 	}
 	seals, err := s.nodes.ListFinalizedSeals(ctx, summary.SealedEpoch, maxSealsPerRound)

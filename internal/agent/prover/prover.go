@@ -63,13 +63,14 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 		return err
 	}
 	defer p.store.Close()
-	if err := p.pool.dialExecutors(p.Signer); err != nil {
+	revocations, followRevocations := p.loadRevocations(ctx, config.ArbiterURLs)
+	if err := p.pool.dialExecutors(p.Signer, revocations.GetSerials); err != nil {
 		return err
 	}
 	p.registerMetrics(runtime.Registry)
 	p.loadHistory()
 	return p.Run(ctx, p.checkReadiness, p.ProposeClaims, p.AuditAccount, p.pool.run, p.runSchedule,
-		p.runPipeline, p.pruneReceipts, p.saveHistory)
+		p.runPipeline, p.pruneReceipts, p.saveHistory, followRevocations)
 }
 
 func (p *prover) getRules() *protocol.Rules {

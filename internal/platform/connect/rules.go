@@ -1,0 +1,35 @@
+package connect
+
+import (
+	"context"
+	"fmt"
+
+	"arbiter/client"
+	"arbiter/protocol"
+)
+
+// ReadCurrentRules returns rules that include every change from before the call. GetConfig alone is a local read,
+// which a replica that is out of service answers too, so that the client never leaves it.
+func ReadCurrentRules(ctx context.Context, arbiter *client.Client) (*protocol.Rules, error) {
+	summary, err := arbiter.GetSummary(ctx) // This read is linearizable.
+	if err != nil {
+		return nil, err
+	}
+	current, err := arbiter.GetConfig(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if version := current.ConfigVersion; version < summary.ConfigVersion {
+		return nil, fmt.Errorf("the replica has config version %d, expected at least %d", version,
+			summary.ConfigVersion)
+	}
+	return &current.Rules, nil
+}
+
+// ListReplicas returns a single-attempt client for each of the endpoints with which arbiter was created.
+func ListReplicas(arbiter *client.Client, endpoints []string) (replicas []*client.Client) {
+	for index := range endpoints {
+		replicas = append(replicas, arbiter.SingleAttempt(index))
+	}
+	return replicas
+}
