@@ -14,10 +14,13 @@ import (
 // Open is pebble.Open with the process's logger. It refuses a database whose manifest contradicts its other files.
 func Open(directory string, options *pebble.Options) (*pebble.DB, error) {
 	options.Logger = logger{}
-	if err := checkWAL(directory, cmp.Or(options.FS, vfs.Default)); err != nil {
+	fs := cmp.Or(options.FS, vfs.Default)
+	if err := checkWAL(directory, fs); err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(directory, options)
+	ordered := options.Clone()
+	ordered.FS = markerOrderingFS{fs}
+	db, err := pebble.Open(directory, ordered)
 	if err != nil {
 		return nil, err
 	}

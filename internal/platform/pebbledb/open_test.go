@@ -123,11 +123,15 @@ func TestOpenSucceedsAfterAPowerLossDuringOpen(t *testing.T) {
 		fs, states := createDatabase(t, steps, hasWAL)
 		var mutex sync.Mutex
 		var clones []*vfs.MemFS
+		random := rand.New(rand.NewPCG(1, 2))
 		injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				clones = append(clones, cloneFS(fs, 0), cloneFS(fs, 100))
+				for range 8 {
+					clones = append(clones, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+				}
 			}
 			return nil
 		})

@@ -1,9 +1,12 @@
 package pebbledb
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -28,8 +31,10 @@ func checkWAL(directory string, fs vfs.FS) error {
 	// pebble.Open reports an unreadable directory, or creates a missing one.
 	logs, _ := wal.Scan(wal.Dir{FS: fs, Dirname: directory})
 	var batches []batchrepr.Header
-	for _, log := range logs {
-		batches = append(batches, readBatchHeaders(log)...)
+	batchCounts := make([]int, len(logs))
+	for index, log := range logs {
+		headers := readBatchHeaders(log)
+		batches, batchCounts[index] = append(batches, headers...), len(headers)
 	}
 	if len(batches) == 0 {
 		return nil
@@ -46,6 +51,50 @@ func checkWAL(directory string, fs vfs.FS) error {
 				pebble.ErrCorruption, batch.SeqNum, nextNumber)
 		}
 		nextNumber = max(nextNumber, batch.SeqNum+pebble.SeqNum(batch.Count))
+	}
+	firstUnflushed, err := readFirstUnflushedWAL(directory, fs)
+	if err != nil {
+		return err
+	}
+	for len(logs) > 0 && logs[0].Num < firstUnflushed {
+		logs, batches, batchCounts = logs[1:], batches[batchCounts[0]:], batchCounts[1:]
+	}
+	if len(batches) == 0 {
+		return nil
+	}
+	// The manifest's last sequence number hides a missing file, because each compaction records the one of its time.
+	return cmp.Or(checkFirstWAL(directory, fs, logs[0].Num, firstUnflushed), checkContiguous(batches))
+}
+
+// checkFirstWAL verifies that no unflushed WAL file is missing before the one with the number found. The flush in
+// pebble.Open records a number that no file has. That call then creates a WAL file, and after it the OPTIONS file.
+func checkFirstWAL(directory string, fs vfs.FS, found, firstUnflushed wal.NumWAL) error {
+	names, err := fs.List(directory)
+	if err != nil {
+		return err
+	}
+	var optionsNumber uint64
+	for _, name := range names {
+		if suffix, isOptions := strings.CutPrefix(name, "OPTIONS-"); isOptions {
+			number, _ := strconv.ParseUint(suffix, 10, 64)
+			optionsNumber = max(optionsNumber, number)
+		}
+	}
+	if expected := max(firstUnflushed, wal.NumWAL(optionsNumber)); optionsNumber != 0 && found > expected {
+		return fmt.Errorf("%w: the first unflushed WAL file is %s, expected at most %s",
+			pebble.ErrCorruption, found, expected)
+	}
+	return nil
+}
+
+// checkContiguous requires that the database has ingested no table, which takes a sequence number outside the WAL.
+func checkContiguous(batches []batchrepr.Header) error {
+	for index := 1; index < len(batches); index++ {
+		previous := batches[index-1]
+		if expected := previous.SeqNum + pebble.SeqNum(previous.Count); batches[index].SeqNum > expected {
+			return fmt.Errorf("%w: the WAL continues at sequence number %d, expected %d",
+				pebble.ErrCorruption, batches[index].SeqNum, expected)
+		}
 	}
 	return nil
 }
