@@ -12,8 +12,9 @@ import (
 const (
 	// SyncMarkerPrefix starts the name of a SyncMarker's file.
 	SyncMarkerPrefix = "synced-"
-	// syncMarkerFormat has the last segment of the log, its size, and the birth time of the marker's own file.
-	syncMarkerFormat = SyncMarkerPrefix + "%d-%d-%d"
+	// syncMarkerFormat has the last segment of the log, its size, and the birth time and inode generation of the
+	// marker's own file. The third release omits and ignores the generation.
+	syncMarkerFormat = SyncMarkerPrefix + "%d-%d-%d-%d"
 )
 
 // SyncMarker is an empty file in the generation whose name says how far the log has been synced. It reveals a copy that
@@ -26,6 +27,7 @@ type SyncMarker struct {
 	log         *raftlog.Log
 	path        string
 	birthTimeNs int64
+	generation  uint64
 }
 
 // OpenSyncMarker returns ErrCopied or ErrDamaged if the log lacks records that have been synced in this directory.
@@ -47,23 +49,25 @@ func (s *Store) OpenSyncMarker() (*SyncMarker, error) {
 			return nil, err
 		}
 	}
-	m.birthTimeNs, err = datadir.ReadBirthTime(m.path)
+	m.birthTimeNs, m.generation, err = datadir.ReadBirthTime(m.path)
 	return m, err
 }
 
 // checkFile adopts the file at path if that is a marker.
 func (m *SyncMarker) checkFile(path string) error {
-	var segment, size uint64
+	var segment, size, expectedGeneration uint64
 	var expectedBirthTimeNs int64
-	if count, _ := fmt.Sscanf(filepath.Base(path), syncMarkerFormat, &segment, &size, &expectedBirthTimeNs); count < 3 {
+	name := filepath.Base(path)
+	count, _ := fmt.Sscanf(name, syncMarkerFormat, &segment, &size, &expectedBirthTimeNs, &expectedGeneration)
+	if count < 3 {
 		return nil
 	}
 	m.path = path
-	birthTimeNs, err := datadir.ReadBirthTime(path)
+	birthTimeNs, generation, err := datadir.ReadBirthTime(path)
 	switch {
 	case err != nil:
 		return err
-	case birthTimeNs != expectedBirthTimeNs:
+	case birthTimeNs != expectedBirthTimeNs, expectedGeneration != 0 && generation != expectedGeneration:
 		return ErrCopied
 	case !m.log.HasReached(segment, size):
 		return fmt.Errorf("%w, or has %w: the log ends before byte %d of segment %d, which was synced",
@@ -75,7 +79,8 @@ func (m *SyncMarker) checkFile(path string) error {
 // RecordSync must follow each Log.Sync before anything in it is acknowledged.
 func (m *SyncMarker) RecordSync() error {
 	segment, size := m.log.GetEnd()
-	path := filepath.Join(filepath.Dir(m.path), fmt.Sprintf(syncMarkerFormat, segment, size, m.birthTimeNs))
+	name := fmt.Sprintf(syncMarkerFormat, segment, size, m.birthTimeNs, m.generation)
+	path := filepath.Join(filepath.Dir(m.path), name)
 	if err := os.Rename(m.path, path); err != nil {
 		return err
 	}

@@ -21,25 +21,30 @@ var ErrCopied = errors.New("the data directory is a copy of the one that this pr
 type Marker struct {
 	Name  string `json:"name"`
 	Inode uint64 `json:"inode"`
-	// ChangeTimeNs takes the place of the birth time on a file system that records none.
+	// ChangeTimeNs takes the place of the birth time on a file system without birth times and generations.
 	ChangeTimeNs int64 `json:"changeTimeNs"`
 	// BirthTimeNs is 0 in the markers of the first release.
 	BirthTimeNs int64 `json:"birthTimeNs,omitzero"`
 	// ContentBirthTimeNs belongs to the subdirectory with the data. It reveals a copy that consists of hard links.
 	ContentBirthTimeNs int64 `json:"contentBirthTimeNs,omitzero"`
+	// Generation and ContentGeneration are inode generations, which take the place of missing birth times.
+	Generation        uint64 `json:"generation,omitzero"`
+	ContentGeneration uint64 `json:"contentGeneration,omitzero"`
 }
 
-// fileIdentity has a birthTimeNs of 0 if the file system records none.
+// fileIdentity has a birthTimeNs of 0 if the file system records none, and only then a generation.
 type fileIdentity struct {
 	inode        uint64
 	changeTimeNs int64
 	birthTimeNs  int64
+	generation   uint64
 }
 
-// ReadBirthTime returns a file's birth time in Unix nanoseconds, or 0 if the file system records none.
-func ReadBirthTime(path string) (int64, error) {
+// ReadBirthTime returns a file's birth time in Unix nanoseconds, or else its inode generation. What the file system
+// does not record is 0.
+func ReadBirthTime(path string) (birthTimeNs int64, generation uint64, _ error) {
 	identity, err := readIdentity(path)
-	return identity.birthTimeNs, err
+	return identity.birthTimeNs, identity.generation, err
 }
 
 // CreateMarker durably creates a marker file in directory, whose subdirectory contentPath holds the data.
@@ -67,6 +72,7 @@ func readMarker(directory, contentPath, name string) (Marker, error) {
 	return Marker{
 		Name: name, Inode: file.inode, ChangeTimeNs: file.changeTimeNs,
 		BirthTimeNs: file.birthTimeNs, ContentBirthTimeNs: content.birthTimeNs,
+		Generation: file.generation, ContentGeneration: content.generation,
 	}, nil
 }
 
@@ -86,6 +92,8 @@ func (m Marker) matches(found Marker) bool {
 	switch {
 	case found.Inode != m.Inode:
 		return false
+	case found.Generation != 0 && m.Generation != 0:
+		return found.Generation == m.Generation && found.ContentGeneration == m.ContentGeneration
 	case found.BirthTimeNs == 0:
 		return found.ChangeTimeNs == m.ChangeTimeNs
 	case m.BirthTimeNs == 0:
