@@ -1,13 +1,19 @@
-# A restored denial made the import fail without advice
+# An empty voter copied its state from a replica whose certificate was revoked
 
-A model that tested the restore's fixes found it. The restore took a denial from the operator's record. The import of
-the returning bridge then failed with `root_denied`, and its paid withdrawal stayed unlisted.
+**Found.** A model that tested the services' records found it. A removed replica ran a cluster of its own from a backup.
+A voter that had lost its directory installed that one's snapshot in about one of three runs, and never returned.
 
-**Cause.** The import submits releases with proofs, and assumed that the denial follows them.
+**Cause.** The revoked certificates are part of the state, so a replica without a state knew none, and recovered from
+the first ready peer.
 
-**Fix.** The rules allow no release against a denied root, but a restore can list one. The error and the manual now say
-not to resume, and to restore again with that record. Until then the restore's pause blocks a successor's import.
+**Fix.** Each answer to a ping lists the revoked certificates. A suspect member takes no snapshot from a peer that
+another one reports, unless that reporter has more reports against itself. After its start it gives all peers 800 ms to
+answer. Rollup nodes share the code.
 
-**Test.** `TestImportOfADeniedReleaseAdvisesASecondRestore`.
+**Test.** `TestEmptyMemberDoesNotRecoverFromARevokedPeer` fails without the fix.
 
-**Cost.** A second restore.
+**Cost.** A recovery at a start beside a dead peer begins up to 800 ms later. A faulty voter can delay a recovery by
+false reports, until the others have revoked it.
+
+**Attempts and limits.** Pinning the cluster ID was rejected, because an empty replica must join a restored cluster. An
+empty replica that reaches only the revoked peer still can't know.

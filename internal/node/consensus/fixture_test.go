@@ -113,21 +113,29 @@ func newStoppedCluster(t *testing.T, size int) *testCluster {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	c := &testCluster{T: t, authority: authority}
-	var members []membership.Member
 	for range size {
-		members = append(members, c.addNode().member)
+		c.addNode()
 	}
-	record, err := membership.NewUnsigned(protocol.Hash{1}, members)
-	require.NoError(t, err)
+	c.initializeNodes(protocol.Hash{1}, c.nodes...)
+	return c
+}
+
+// initializeNodes gives nodes the initial directories of a cluster whose voters they are.
+func (c *testCluster) initializeNodes(clusterID protocol.Hash, nodes ...*testNode) {
+	var members []membership.Member
+	for _, n := range nodes {
+		members = append(members, n.member)
+	}
+	record, err := membership.NewUnsigned(clusterID, members)
+	require.NoError(c, err)
 	first := storage.Snapshot{Position: storage.Position{Index: 1, Term: 1}, Pairs: func(func(_, _ []byte) bool) {}}
 	first.Cluster, err = record.Encode()
-	require.NoError(t, err)
-	for _, n := range c.nodes {
+	require.NoError(c, err)
+	for _, n := range nodes {
 		directory, err := storage.OpenDirectory(vfs.Default, n.settings.DataDir)
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(directory.Initialize(n.member.Name, first), directory.Close()))
+		require.NoError(c, err)
+		require.NoError(c, errors.Join(directory.Initialize(n.member.Name, first), directory.Close()))
 	}
-	return c
 }
 
 func (c *testCluster) addNode() *testNode {

@@ -144,7 +144,7 @@ func New(options Options) (*Host, error) {
 	}
 	d := &dependencies{
 		options: options, id: membership.ComputeID(options.Name), directory: directory,
-		progress: newProgressRecords(manifest.Peers), publisher: newPublisher(), metrics: new(Metrics),
+		progress: newProgressRecords(manifest), publisher: newPublisher(), metrics: new(Metrics),
 	}
 	d.metrics.SyncSeconds = prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name:    options.MetricPrefix + "fsync_seconds",

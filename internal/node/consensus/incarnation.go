@@ -126,7 +126,7 @@ func (n *Incarnation) recordBoot(nonce uint64) error {
 		if manifest.ClusterID != clusterID {
 			// The members of a restored cluster keep their names, but count boots and terms from the start.
 			manifest.ClusterID = clusterID
-			manifest.Peers = nil
+			manifest.Peers, manifest.Evidence = nil, nil
 			d.progress.clear()
 		}
 		manifest.Boot.Count++
@@ -144,7 +144,7 @@ func (n *Incarnation) recordBoot(nonce uint64) error {
 }
 
 // checkHandshakeResponse ends the incarnation if the peer has seen this replica further ahead than it was at its start.
-// A non-voting replica's report is only logged. With its key, a thief could otherwise make every voter suspect, and
+// A non-voting replica's report needs evidence. With its key, a thief could otherwise make every voter suspect, and
 // leave no majority to recover from.
 func (n *Incarnation) checkHandshakeResponse(name string, response peerapi.HandshakeResponse) error {
 	d := n.dependencies
@@ -152,7 +152,7 @@ func (n *Incarnation) checkHandshakeResponse(name string, response peerapi.Hands
 		return d.checkPeerVersion(name, response.MaxRuleVersion)
 	}
 	err := fmt.Errorf("%w: %s %.200s", errRolledBack, name, response.Rollback)
-	if !d.isNonVoting(membership.ComputeID(name)) {
+	if !d.isNonVoting(membership.ComputeID(name)) || n.isRollbackProven(response.Evidence) {
 		n.end(err)
 	} else if _, isLogged := n.rollbackReporters.LoadOrStore(name, struct{}{}); !isLogged {
 		d.options.Logger.Error("ignoring a non-voting replica's report of a rollback", "report", err)
@@ -178,14 +178,14 @@ func (n *Incarnation) saveProgress(ctx context.Context) error {
 		}
 		lastIndex, _ := n.store.Log.LastIndex()
 		own := storage.Progress{Term: n.view.term.Load(), Index: lastIndex}
-		others := d.progress.clone()
+		others, evidence := d.progress.clone(), d.progress.cloneEvidence()
 		mismatches := n.hashes.listMismatches()
 		previous := d.directory.Manifest()
 		ruleVersion := max(previous.RuleVersion, uint64(n.applier.getState().RuleVersion))
 		if own != saved || ruleVersion != previous.RuleVersion || !maps.Equal(others, previous.Peers) ||
-			!maps.Equal(mismatches, previous.HashMismatches) {
+			!maps.Equal(evidence, previous.Evidence) || !maps.Equal(mismatches, previous.HashMismatches) {
 			err := d.directory.Update(func(manifest *storage.Manifest) {
-				manifest.Peers = others
+				manifest.Peers, manifest.Evidence = others, evidence
 				manifest.HashMismatches = mismatches
 				manifest.RuleVersion = ruleVersion
 			})

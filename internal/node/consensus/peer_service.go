@@ -85,6 +85,10 @@ func (s *peerService) answerPing(name string, caller peerapi.Status) (peerapi.St
 	if current, err := s.supervisor.getIncarnation(); err == nil {
 		own.Compared = current.findComparable(caller.Position)
 	}
+	if own.Index != 0 && s.dependencies.isNonVoting(membership.ComputeID(name)) {
+		own.ProgressMAC = s.dependencies.computeProgressMAC(own.ClusterID, getShownProgress(&own))
+	}
+	own.RevokedCertificates = s.dependencies.options.GetRevokedCertificates()
 	return own, nil
 }
 
@@ -101,15 +105,22 @@ func (s *peerService) checkAnswer(peer *peers.Peer, answer *peerapi.Status, ping
 	if err := checkClusterID(answer.ClusterID, members); err != nil {
 		return err
 	}
-	// A replica applies only entries that are on its own disk. This is how followers learn a leader's progress.
-	shown := storage.Progress{Boot: answer.Boot, Term: answer.Term, Index: answer.Index}
+	shown := getShownProgress(answer) // This is how followers learn a leader's progress.
 	if !s.dependencies.progress.advanceProgress(peer.Name, shown) {
 		return nil // The state of a boot that has not passed findRollback decides no dispute.
+	}
+	if answer.ProgressMAC != (protocol.Hash{}) {
+		s.dependencies.progress.setEvidence(peer.Name, storage.Evidence{Progress: shown, MAC: answer.ProgressMAC})
 	}
 	if err := current.compareState(peer.ID, answer); err != nil {
 		current.end(err)
 	}
 	return nil
+}
+
+// getShownProgress relies on a replica applying only entries that are on its own disk.
+func getShownProgress(status *peerapi.Status) storage.Progress {
+	return storage.Progress{Boot: status.Boot, Term: status.Term, Index: status.Index}
 }
 
 func checkClusterID(id protocol.Hash, members *membership.Record) error {
@@ -124,7 +135,9 @@ func checkClusterID(id protocol.Hash, members *membership.Record) error {
 func (s *peerService) acceptStream(
 	name string, request peerapi.HandshakeRequest,
 ) (peerapi.HandshakeResponse, func(peerapi.RaftStream) error, error) {
-	response := peerapi.HandshakeResponse{MaxRuleVersion: s.dependencies.options.MaxRuleVersion}
+	response := peerapi.HandshakeResponse{
+		MaxRuleVersion: s.dependencies.options.MaxRuleVersion, Evidence: s.dependencies.progress.cloneEvidence()[name],
+	}
 	current, err := s.supervisor.getIncarnation()
 	if err != nil {
 		// A member that is starting or recovering is still a witness.

@@ -47,11 +47,7 @@ func (s *supervisor) recoverFromMajority(ctx context.Context, reason error) erro
 		return err
 	}
 	err := errNoSnapshotSource
-	for _, source := range d.peers.List() {
-		// A non-voting replica faces the public, and its key must not suffice to forge a voter's state.
-		if !d.peers.IsReady(source.ID) || d.isNonVoting(source.ID) {
-			continue
-		}
+	for _, source := range s.listSnapshotSources() {
 		err = s.downloadSnapshot(ctx, source, peerapi.SnapshotRequest{NeedsCommit: true}, install)
 		if err == nil {
 			d.metrics.RecoveryCount.Add(1)

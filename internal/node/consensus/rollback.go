@@ -16,13 +16,15 @@ const progressSaveInterval = 500 * time.Millisecond
 
 // progressRecords holds the furthest progress that each peer has shown to this replica. It is safe for concurrent use.
 type progressRecords struct {
-	mutex  sync.Mutex
-	byName map[string]storage.Progress
+	mutex    sync.Mutex
+	byName   map[string]storage.Progress
+	evidence map[string]storage.Evidence
 }
 
-func newProgressRecords(saved map[string]storage.Progress) *progressRecords {
-	records := &progressRecords{byName: map[string]storage.Progress{}}
-	maps.Copy(records.byName, saved)
+func newProgressRecords(saved storage.Manifest) *progressRecords {
+	records := &progressRecords{byName: map[string]storage.Progress{}, evidence: map[string]storage.Evidence{}}
+	maps.Copy(records.byName, saved.Peers)
+	maps.Copy(records.evidence, saved.Evidence)
 	return records
 }
 
@@ -86,10 +88,23 @@ func (r *progressRecords) clear() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	clear(r.byName)
+	clear(r.evidence)
 }
 
 func (r *progressRecords) clone() map[string]storage.Progress {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return maps.Clone(r.byName)
+}
+
+func (r *progressRecords) setEvidence(name string, evidence storage.Evidence) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.evidence[name] = evidence
+}
+
+func (r *progressRecords) cloneEvidence() map[string]storage.Evidence {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.evidence)
 }

@@ -27,6 +27,8 @@ type supervisor struct {
 	fatalErrors chan error
 	rebuilds    chan rebuildRequest
 
+	// startedAt is when the member began to dial its configured peers.
+	startedAt time.Time
 	// untrustedReason is a reason to recover that is not in the manifest yet.
 	untrustedReason error
 	// downloadTimeout is how long the source of the next snapshot may send nothing.
@@ -100,6 +102,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}()
+	s.startedAt = time.Now()
 	s.addConfiguredPeers()
 	for ctx.Err() == nil {
 		err := s.runUntilRebuild(ctx)

@@ -40,7 +40,7 @@ func (s *supervisor) consultWitnesses(n *Incarnation) error {
 			(s.hasConsultedWitnesses && d.peers.GetStatus(peer.ID) == nil && !n.requiresAnswer(peer))
 	})
 	for {
-		witnesses = slices.DeleteFunc(n.exchangeHandshakes(witnesses), func(peer *peers.Peer) bool {
+		witnesses = slices.DeleteFunc(n.exchangeHandshakes(n.ctx, witnesses), func(peer *peers.Peer) bool {
 			return !n.requiresAnswer(peer)
 		})
 		if err := context.Cause(n.ctx); err != nil {
@@ -66,6 +66,8 @@ func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
 			return
 		}
 	}
+	var nonVoterRequests sync.WaitGroup
+	nonVoterRequests.Go(func() { n.consultNonVoters(ctx) })
 	retryDeadline := time.Now().Add(witnessRetryDuration)
 	// hasAnswered has a key for each peer that has been asked.
 	hasAnswered := map[uint64]bool{}
@@ -76,11 +78,9 @@ func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
 			return isAnswered || (isAsked && !canRetry) || n.dependencies.isNonVoting(peer.ID)
 		})
 		if len(witnesses) == 0 {
-			n.hasConsultedWitnesses.Store(true)
-			n.router.inbox.push((*loop).admitPeerMessages)
-			return
+			break
 		}
-		unanswered := n.exchangeHandshakes(witnesses)
+		unanswered := n.exchangeHandshakes(ctx, witnesses)
 		for _, peer := range witnesses {
 			hasAnswered[peer.ID] = !slices.Contains(unanswered, peer)
 		}
@@ -88,6 +88,20 @@ func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
 			service.Sleep(ctx, witnessRetryInterval)
 		}
 	}
+	nonVoterRequests.Wait()
+	if ctx.Err() == nil {
+		n.hasConsultedWitnesses.Store(true)
+		n.router.inbox.push((*loop).admitPeerMessages)
+	}
+}
+
+// consultNonVoters has a short timeout, because those replicas face the public.
+func (n *Incarnation) consultNonVoters(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, minContactTimeout)
+	defer cancel()
+	d := n.dependencies
+	isVoting := func(peer *peers.Peer) bool { return !d.isNonVoting(peer.ID) }
+	n.exchangeHandshakes(ctx, slices.DeleteFunc(d.peers.List(), isVoting))
 }
 
 // hasMajorityContact reports whether enough peers answer pings for this member's vote to decide anything. Until then,
@@ -120,13 +134,13 @@ func (n *Incarnation) isServingOwnCluster(peerID uint64) bool {
 }
 
 // exchangeHandshakes returns the witnesses that have not answered.
-func (n *Incarnation) exchangeHandshakes(witnesses []*peers.Peer) []*peers.Peer {
+func (n *Incarnation) exchangeHandshakes(ctx context.Context, witnesses []*peers.Peer) []*peers.Peer {
 	timeout := max(n.dependencies.options.ElectionTimeout, minContactTimeout)
 	unanswered := slices.Clone(witnesses)
 	var group sync.WaitGroup
 	for index, peer := range witnesses {
 		group.Go(func() {
-			if peer.ExchangeHandshake(n.ctx, n.router.sender, timeout) {
+			if peer.ExchangeHandshake(ctx, n.router.sender, timeout) {
 				unanswered[index] = nil
 			}
 		})

@@ -54,6 +54,8 @@ type Manifest struct {
 	// Peers holds the latest progress that each other replica of the cluster ClusterID has shown to this one.
 	ClusterID protocol.Hash       `json:"clusterId"`
 	Peers     map[string]Progress `json:"peers"`
+	// Evidence holds the latest progress that each of those has authenticated. Only a non-voting replica gets any.
+	Evidence map[string]Evidence `json:"evidence,omitempty"`
 	// HashMismatches maps the Raft ID of each peer that disputes the state to the index at which their hashes differ.
 	// It is empty once a majority has decided.
 	HashMismatches map[uint64]uint64 `json:"hashMismatches,omitempty"`
@@ -78,6 +80,12 @@ type Progress struct {
 	Boot  Boot   `json:"boot"`
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
+}
+
+// Evidence is a replica's Progress with a MAC that only this replica can compute.
+type Evidence struct {
+	Progress
+	MAC protocol.Hash `json:"mac"`
 }
 
 // Directory is a locked data directory. It is safe for concurrent use.

@@ -55,8 +55,7 @@ func (c *Client) OpenRaftStream(ctx context.Context, request HandshakeRequest) (
 		return RaftStream{}, HandshakeResponse{}, err
 	}
 	answer, err := stream.Recv()
-	response := HandshakeResponse{answer.GetRollback(), MaxRuleVersion(answer.GetMaxRuleVersion())}
-	return RaftStream{stream: stream}, response, err
+	return RaftStream{stream: stream}, decodeHandshakeResponse(answer), err
 }
 
 // DownloadSnapshot returns the encoded snapshot, which is readable until ctx ends.

@@ -13,16 +13,18 @@ import (
 // Status describes a replica to its peers.
 type Status struct {
 	storage.Position
-	ClusterID      protocol.Hash
-	Boot           storage.Boot
-	Address        string
-	IsReady        bool
-	Compared       storage.Position
-	MaxRuleVersion MaxRuleVersion
-	GovernorsHash  protocol.Hash
-	LastSync       time.Duration
-	RunningSync    time.Duration
-	NeededIndex    uint64
+	ClusterID           protocol.Hash
+	Boot                storage.Boot
+	Address             string
+	IsReady             bool
+	Compared            storage.Position
+	MaxRuleVersion      MaxRuleVersion
+	GovernorsHash       protocol.Hash
+	LastSync            time.Duration
+	RunningSync         time.Duration
+	NeededIndex         uint64
+	ProgressMAC         protocol.Hash
+	RevokedCertificates []protocol.Hash
 	// ReceivedAt is when the answer to a ping arrived. It is not transmitted.
 	ReceivedAt time.Time
 }
@@ -48,6 +50,7 @@ type HandshakeRequest struct {
 type HandshakeResponse struct {
 	Rollback       string
 	MaxRuleVersion MaxRuleVersion
+	Evidence       storage.Evidence
 }
 
 // SnapshotRequest asks for the whole state.
@@ -97,22 +100,31 @@ func decodeBoot(b *peerpb.Boot) storage.Boot {
 }
 
 func encodeStatus(s Status) *peerpb.Status {
+	var revoked [][]byte
+	for _, serial := range s.RevokedCertificates {
+		revoked = append(revoked, serial[:])
+	}
 	return &peerpb.Status{
 		Applied: encodePosition(s.Position), ClusterId: s.ClusterID[:], Boot: encodeBoot(s.Boot), Address: s.Address,
 		Ready: s.IsReady, Compared: encodePosition(s.Compared),
 		MaxRuleVersion: uint64(s.MaxRuleVersion), GovernorsHash: s.GovernorsHash[:],
 		LastSyncNs: int64(s.LastSync), RunningSyncNs: int64(s.RunningSync), NeededIndex: s.NeededIndex,
+		ProgressMac: s.ProgressMAC[:], RevokedCertificates: revoked,
 	}
 }
 
 func decodeStatus(s *peerpb.Status) Status {
+	var revoked []protocol.Hash
+	for _, serial := range s.GetRevokedCertificates() {
+		revoked = append(revoked, decodeHash(serial))
+	}
 	return Status{
 		Position: decodePosition(s.GetApplied()), ClusterID: decodeHash(s.GetClusterId()),
 		Boot:    decodeBoot(s.GetBoot()),
 		Address: s.GetAddress(), IsReady: s.GetReady(), Compared: decodePosition(s.GetCompared()),
 		MaxRuleVersion: MaxRuleVersion(s.GetMaxRuleVersion()), GovernorsHash: decodeHash(s.GetGovernorsHash()),
 		LastSync: time.Duration(s.GetLastSyncNs()), RunningSync: time.Duration(s.GetRunningSyncNs()),
-		NeededIndex: s.GetNeededIndex(),
+		NeededIndex: s.GetNeededIndex(), ProgressMAC: decodeHash(s.GetProgressMac()), RevokedCertificates: revoked,
 	}
 }
 
@@ -128,6 +140,23 @@ func decodeHandshake(h *peerpb.HandshakeRequest) HandshakeRequest {
 		ClusterID: decodeHash(h.GetClusterId()),
 		Start:     storage.Progress{Boot: decodeBoot(h.GetBoot()), Term: h.GetTerm(), Index: h.GetLastIndex()},
 		IsControl: h.GetControl(), MaxRuleVersion: MaxRuleVersion(h.GetMaxRuleVersion()),
+	}
+}
+
+func encodeHandshakeResponse(h HandshakeResponse) *peerpb.HandshakeResponse {
+	e := h.Evidence
+	return &peerpb.HandshakeResponse{
+		Rollback: h.Rollback, MaxRuleVersion: uint64(h.MaxRuleVersion),
+		Evidence: &peerpb.Progress{Boot: encodeBoot(e.Boot), Term: e.Term, Index: e.Index, Mac: e.MAC[:]},
+	}
+}
+
+func decodeHandshakeResponse(h *peerpb.HandshakeResponse) HandshakeResponse {
+	e := h.GetEvidence()
+	progress := storage.Progress{Boot: decodeBoot(e.GetBoot()), Term: e.GetTerm(), Index: e.GetIndex()}
+	return HandshakeResponse{
+		Rollback: h.GetRollback(), MaxRuleVersion: MaxRuleVersion(h.GetMaxRuleVersion()),
+		Evidence: storage.Evidence{Progress: progress, MAC: decodeHash(e.GetMac())},
 	}
 }
 

@@ -55,8 +55,7 @@ func (s server) StreamRaft(stream peerpb.Peer_StreamRaftServer) error {
 	if err != nil {
 		return err
 	}
-	encoded := &peerpb.HandshakeResponse{Rollback: response.Rollback, MaxRuleVersion: uint64(response.MaxRuleVersion)}
-	if err := stream.Send(encoded); err != nil || response.Rollback != "" {
+	if err := stream.Send(encodeHandshakeResponse(response)); err != nil || response.Rollback != "" {
 		return err
 	}
 	return consume(RaftStream{stream: stream})

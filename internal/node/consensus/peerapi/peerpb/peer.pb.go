@@ -163,9 +163,13 @@ type Status struct {
 	LastSyncNs    int64 `protobuf:"varint,9,opt,name=last_sync_ns,json=lastSyncNs,proto3" json:"last_sync_ns,omitempty"`
 	RunningSyncNs int64 `protobuf:"varint,10,opt,name=running_sync_ns,json=runningSyncNs,proto3" json:"running_sync_ns,omitempty"`
 	// If it is not 0, the sender is installing a snapshot and needs the entries after this index.
-	NeededIndex   uint64 `protobuf:"varint,11,opt,name=needed_index,json=neededIndex,proto3" json:"needed_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeededIndex uint64 `protobuf:"varint,11,opt,name=needed_index,json=neededIndex,proto3" json:"needed_index,omitempty"`
+	// In an answer to a non-voting replica, the mac of a Progress with the boot and the applied position.
+	ProgressMac []byte `protobuf:"bytes,12,opt,name=progress_mac,json=progressMac,proto3" json:"progress_mac,omitempty"`
+	// In an answer, the serial numbers of the TLS certificates that the sender knows to be revoked.
+	RevokedCertificates [][]byte `protobuf:"bytes,13,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -275,6 +279,20 @@ func (x *Status) GetNeededIndex() uint64 {
 	return 0
 }
 
+func (x *Status) GetProgressMac() []byte {
+	if x != nil {
+		return x.ProgressMac
+	}
+	return nil
+}
+
+func (x *Status) GetRevokedCertificates() [][]byte {
+	if x != nil {
+		return x.RevokedCertificates
+	}
+	return nil
+}
+
 type HandshakeRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -366,8 +384,10 @@ type HandshakeResponse struct {
 	// Describes the progress that the caller has lost, or is empty.
 	Rollback       string `protobuf:"bytes,1,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	MaxRuleVersion uint64 `protobuf:"varint,2,opt,name=max_rule_version,json=maxRuleVersion,proto3" json:"max_rule_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last progress that the caller has authenticated for the server.
+	Evidence      *Progress `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HandshakeResponse) Reset() {
@@ -414,6 +434,82 @@ func (x *HandshakeResponse) GetMaxRuleVersion() uint64 {
 	return 0
 }
 
+func (x *HandshakeResponse) GetEvidence() *Progress {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+// Progress is a position that a replica had applied during one boot. Only that replica can compute and verify the mac.
+type Progress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          *Boot                  `protobuf:"bytes,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Mac           []byte                 `protobuf:"bytes,4,opt,name=mac,proto3" json:"mac,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Progress) GetBoot() *Boot {
+	if x != nil {
+		return x.Boot
+	}
+	return nil
+}
+
+func (x *Progress) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Progress) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Progress) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
 type RaftFrame struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Handshake *HandshakeRequest      `protobuf:"bytes,1,opt,name=handshake,proto3" json:"handshake,omitempty"`
@@ -426,7 +522,7 @@ type RaftFrame struct {
 
 func (x *RaftFrame) Reset() {
 	*x = RaftFrame{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[5]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +534,7 @@ func (x *RaftFrame) String() string {
 func (*RaftFrame) ProtoMessage() {}
 
 func (x *RaftFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[5]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +547,7 @@ func (x *RaftFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftFrame.ProtoReflect.Descriptor instead.
 func (*RaftFrame) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftFrame) GetHandshake() *HandshakeRequest {
@@ -488,7 +584,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[6]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +596,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[6]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +609,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -556,7 +652,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[7]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +664,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[7]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +677,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotRequest) GetNeedsCommit() bool {
@@ -614,7 +710,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[8]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +722,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[8]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +735,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotChunk) GetData() []byte {
@@ -662,7 +758,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[9]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +770,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[9]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +783,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Root) GetEpoch() uint64 {
@@ -727,7 +823,7 @@ type Roots struct {
 
 func (x *Roots) Reset() {
 	*x = Roots{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[10]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +835,7 @@ func (x *Roots) String() string {
 func (*Roots) ProtoMessage() {}
 
 func (x *Roots) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[10]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +848,7 @@ func (x *Roots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roots.ProtoReflect.Descriptor instead.
 func (*Roots) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Roots) GetRoots() []*Root {
@@ -770,7 +866,7 @@ type PushRootsResponse struct {
 
 func (x *PushRootsResponse) Reset() {
 	*x = PushRootsResponse{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[11]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +878,7 @@ func (x *PushRootsResponse) String() string {
 func (*PushRootsResponse) ProtoMessage() {}
 
 func (x *PushRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[11]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +891,7 @@ func (x *PushRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRootsResponse.ProtoReflect.Descriptor instead.
 func (*PushRootsResponse) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type Statement struct {
@@ -809,7 +905,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[12]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +917,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[12]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +930,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Statement) GetTopic() string {
@@ -860,7 +956,7 @@ type SignStatementResponse struct {
 
 func (x *SignStatementResponse) Reset() {
 	*x = SignStatementResponse{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[13]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +968,7 @@ func (x *SignStatementResponse) String() string {
 func (*SignStatementResponse) ProtoMessage() {}
 
 func (x *SignStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[13]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +981,7 @@ func (x *SignStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignStatementResponse.ProtoReflect.Descriptor instead.
 func (*SignStatementResponse) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SignStatementResponse) GetSignature() []byte {
@@ -903,7 +999,7 @@ type GovernanceRequest struct {
 
 func (x *GovernanceRequest) Reset() {
 	*x = GovernanceRequest{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1011,7 @@ func (x *GovernanceRequest) String() string {
 func (*GovernanceRequest) ProtoMessage() {}
 
 func (x *GovernanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[14]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1024,7 @@ func (x *GovernanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GovernanceRequest.ProtoReflect.Descriptor instead.
 func (*GovernanceRequest) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 type GovernanceHistory struct {
@@ -941,7 +1037,7 @@ type GovernanceHistory struct {
 
 func (x *GovernanceHistory) Reset() {
 	*x = GovernanceHistory{}
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1049,7 @@ func (x *GovernanceHistory) String() string {
 func (*GovernanceHistory) ProtoMessage() {}
 
 func (x *GovernanceHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[15]
+	mi := &file_node_consensus_peerapi_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1062,7 @@ func (x *GovernanceHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GovernanceHistory.ProtoReflect.Descriptor instead.
 func (*GovernanceHistory) Descriptor() ([]byte, []int) {
-	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GovernanceHistory) GetActions() []byte {
@@ -989,7 +1085,7 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x04Boot\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\xac\x03\n" +
+	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\x82\x04\n" +
 	"\x06Status\x123\n" +
 	"\aapplied\x18\x01 \x01(\v2\x19.arbiter.peer.v2.PositionR\aapplied\x12\x1d\n" +
 	"\n" +
@@ -1004,7 +1100,9 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"lastSyncNs\x12&\n" +
 	"\x0frunning_sync_ns\x18\n" +
 	" \x01(\x03R\rrunningSyncNs\x12!\n" +
-	"\fneeded_index\x18\v \x01(\x04R\vneededIndex\"\xd3\x01\n" +
+	"\fneeded_index\x18\v \x01(\x04R\vneededIndex\x12!\n" +
+	"\fprogress_mac\x18\f \x01(\fR\vprogressMac\x121\n" +
+	"\x14revoked_certificates\x18\r \x03(\fR\x13revokedCertificates\"\xd3\x01\n" +
 	"\x10HandshakeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12)\n" +
@@ -1013,10 +1111,16 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\acontrol\x18\x05 \x01(\bR\acontrol\x12(\n" +
-	"\x10max_rule_version\x18\x06 \x01(\x04R\x0emaxRuleVersion\"Y\n" +
+	"\x10max_rule_version\x18\x06 \x01(\x04R\x0emaxRuleVersion\"\x90\x01\n" +
 	"\x11HandshakeResponse\x12\x1a\n" +
 	"\brollback\x18\x01 \x01(\tR\brollback\x12(\n" +
-	"\x10max_rule_version\x18\x02 \x01(\x04R\x0emaxRuleVersion\"\x98\x01\n" +
+	"\x10max_rule_version\x18\x02 \x01(\x04R\x0emaxRuleVersion\x125\n" +
+	"\bevidence\x18\x03 \x01(\v2\x19.arbiter.peer.v2.ProgressR\bevidence\"q\n" +
+	"\bProgress\x12)\n" +
+	"\x04boot\x18\x01 \x01(\v2\x15.arbiter.peer.v2.BootR\x04boot\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x10\n" +
+	"\x03mac\x18\x04 \x01(\fR\x03mac\"\x98\x01\n" +
 	"\tRaftFrame\x12?\n" +
 	"\thandshake\x18\x01 \x01(\v2!.arbiter.peer.v2.HandshakeRequestR\thandshake\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x120\n" +
@@ -1070,52 +1174,55 @@ func file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescData
 }
 
-var file_node_consensus_peerapi_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_node_consensus_peerapi_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_node_consensus_peerapi_peerpb_peer_proto_goTypes = []any{
 	(*Position)(nil),              // 0: arbiter.peer.v2.Position
 	(*Boot)(nil),                  // 1: arbiter.peer.v2.Boot
 	(*Status)(nil),                // 2: arbiter.peer.v2.Status
 	(*HandshakeRequest)(nil),      // 3: arbiter.peer.v2.HandshakeRequest
 	(*HandshakeResponse)(nil),     // 4: arbiter.peer.v2.HandshakeResponse
-	(*RaftFrame)(nil),             // 5: arbiter.peer.v2.RaftFrame
-	(*Entry)(nil),                 // 6: arbiter.peer.v2.Entry
-	(*SnapshotRequest)(nil),       // 7: arbiter.peer.v2.SnapshotRequest
-	(*SnapshotChunk)(nil),         // 8: arbiter.peer.v2.SnapshotChunk
-	(*Root)(nil),                  // 9: arbiter.peer.v2.Root
-	(*Roots)(nil),                 // 10: arbiter.peer.v2.Roots
-	(*PushRootsResponse)(nil),     // 11: arbiter.peer.v2.PushRootsResponse
-	(*Statement)(nil),             // 12: arbiter.peer.v2.Statement
-	(*SignStatementResponse)(nil), // 13: arbiter.peer.v2.SignStatementResponse
-	(*GovernanceRequest)(nil),     // 14: arbiter.peer.v2.GovernanceRequest
-	(*GovernanceHistory)(nil),     // 15: arbiter.peer.v2.GovernanceHistory
+	(*Progress)(nil),              // 5: arbiter.peer.v2.Progress
+	(*RaftFrame)(nil),             // 6: arbiter.peer.v2.RaftFrame
+	(*Entry)(nil),                 // 7: arbiter.peer.v2.Entry
+	(*SnapshotRequest)(nil),       // 8: arbiter.peer.v2.SnapshotRequest
+	(*SnapshotChunk)(nil),         // 9: arbiter.peer.v2.SnapshotChunk
+	(*Root)(nil),                  // 10: arbiter.peer.v2.Root
+	(*Roots)(nil),                 // 11: arbiter.peer.v2.Roots
+	(*PushRootsResponse)(nil),     // 12: arbiter.peer.v2.PushRootsResponse
+	(*Statement)(nil),             // 13: arbiter.peer.v2.Statement
+	(*SignStatementResponse)(nil), // 14: arbiter.peer.v2.SignStatementResponse
+	(*GovernanceRequest)(nil),     // 15: arbiter.peer.v2.GovernanceRequest
+	(*GovernanceHistory)(nil),     // 16: arbiter.peer.v2.GovernanceHistory
 }
 var file_node_consensus_peerapi_peerpb_peer_proto_depIdxs = []int32{
 	0,  // 0: arbiter.peer.v2.Status.applied:type_name -> arbiter.peer.v2.Position
 	1,  // 1: arbiter.peer.v2.Status.boot:type_name -> arbiter.peer.v2.Boot
 	0,  // 2: arbiter.peer.v2.Status.compared:type_name -> arbiter.peer.v2.Position
 	1,  // 3: arbiter.peer.v2.HandshakeRequest.boot:type_name -> arbiter.peer.v2.Boot
-	3,  // 4: arbiter.peer.v2.RaftFrame.handshake:type_name -> arbiter.peer.v2.HandshakeRequest
-	6,  // 5: arbiter.peer.v2.RaftFrame.entries:type_name -> arbiter.peer.v2.Entry
-	9,  // 6: arbiter.peer.v2.Roots.roots:type_name -> arbiter.peer.v2.Root
-	2,  // 7: arbiter.peer.v2.Peer.Ping:input_type -> arbiter.peer.v2.Status
-	5,  // 8: arbiter.peer.v2.Peer.StreamRaft:input_type -> arbiter.peer.v2.RaftFrame
-	7,  // 9: arbiter.peer.v2.Peer.DownloadSnapshot:input_type -> arbiter.peer.v2.SnapshotRequest
-	10, // 10: arbiter.peer.v2.Peer.SignRoots:input_type -> arbiter.peer.v2.Roots
-	10, // 11: arbiter.peer.v2.Peer.PushRoots:input_type -> arbiter.peer.v2.Roots
-	12, // 12: arbiter.peer.v2.Peer.SignStatement:input_type -> arbiter.peer.v2.Statement
-	14, // 13: arbiter.peer.v2.Peer.GetGovernance:input_type -> arbiter.peer.v2.GovernanceRequest
-	2,  // 14: arbiter.peer.v2.Peer.Ping:output_type -> arbiter.peer.v2.Status
-	4,  // 15: arbiter.peer.v2.Peer.StreamRaft:output_type -> arbiter.peer.v2.HandshakeResponse
-	8,  // 16: arbiter.peer.v2.Peer.DownloadSnapshot:output_type -> arbiter.peer.v2.SnapshotChunk
-	10, // 17: arbiter.peer.v2.Peer.SignRoots:output_type -> arbiter.peer.v2.Roots
-	11, // 18: arbiter.peer.v2.Peer.PushRoots:output_type -> arbiter.peer.v2.PushRootsResponse
-	13, // 19: arbiter.peer.v2.Peer.SignStatement:output_type -> arbiter.peer.v2.SignStatementResponse
-	15, // 20: arbiter.peer.v2.Peer.GetGovernance:output_type -> arbiter.peer.v2.GovernanceHistory
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5,  // 4: arbiter.peer.v2.HandshakeResponse.evidence:type_name -> arbiter.peer.v2.Progress
+	1,  // 5: arbiter.peer.v2.Progress.boot:type_name -> arbiter.peer.v2.Boot
+	3,  // 6: arbiter.peer.v2.RaftFrame.handshake:type_name -> arbiter.peer.v2.HandshakeRequest
+	7,  // 7: arbiter.peer.v2.RaftFrame.entries:type_name -> arbiter.peer.v2.Entry
+	10, // 8: arbiter.peer.v2.Roots.roots:type_name -> arbiter.peer.v2.Root
+	2,  // 9: arbiter.peer.v2.Peer.Ping:input_type -> arbiter.peer.v2.Status
+	6,  // 10: arbiter.peer.v2.Peer.StreamRaft:input_type -> arbiter.peer.v2.RaftFrame
+	8,  // 11: arbiter.peer.v2.Peer.DownloadSnapshot:input_type -> arbiter.peer.v2.SnapshotRequest
+	11, // 12: arbiter.peer.v2.Peer.SignRoots:input_type -> arbiter.peer.v2.Roots
+	11, // 13: arbiter.peer.v2.Peer.PushRoots:input_type -> arbiter.peer.v2.Roots
+	13, // 14: arbiter.peer.v2.Peer.SignStatement:input_type -> arbiter.peer.v2.Statement
+	15, // 15: arbiter.peer.v2.Peer.GetGovernance:input_type -> arbiter.peer.v2.GovernanceRequest
+	2,  // 16: arbiter.peer.v2.Peer.Ping:output_type -> arbiter.peer.v2.Status
+	4,  // 17: arbiter.peer.v2.Peer.StreamRaft:output_type -> arbiter.peer.v2.HandshakeResponse
+	9,  // 18: arbiter.peer.v2.Peer.DownloadSnapshot:output_type -> arbiter.peer.v2.SnapshotChunk
+	11, // 19: arbiter.peer.v2.Peer.SignRoots:output_type -> arbiter.peer.v2.Roots
+	12, // 20: arbiter.peer.v2.Peer.PushRoots:output_type -> arbiter.peer.v2.PushRootsResponse
+	14, // 21: arbiter.peer.v2.Peer.SignStatement:output_type -> arbiter.peer.v2.SignStatementResponse
+	16, // 22: arbiter.peer.v2.Peer.GetGovernance:output_type -> arbiter.peer.v2.GovernanceHistory
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_node_consensus_peerapi_peerpb_peer_proto_init() }
@@ -1129,7 +1236,7 @@ func file_node_consensus_peerapi_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_consensus_peerapi_peerpb_peer_proto_rawDesc), len(file_node_consensus_peerapi_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/pki"
+)
+
+// newVoterWithNonVoter returns two stopped members. The non-voting one has seen the voter's last boot.
+func newVoterWithNonVoter(t *testing.T) (voter, nonVoter *testNode) {
+	cluster := newTestCluster(t, 1)
+	voter, nonVoter = cluster.nodes[0], cluster.addNode()
+	files, err := cluster.authority.IssueNonVoting(t.TempDir(), nonVoter.member.Name)
+	require.NoError(t, err)
+	nonVoter.identity, err = files.Load(pki.RoleReplica)
+	require.NoError(t, err)
+	voter.commitMemberChange(raftpb.ConfChangeAddLearnerNode, nonVoter.member)
+	nonVoter.start()
+	nonVoter.readCount()
+	require.Eventually(t, func() bool {
+		return nonVoter.GetDirectory().Manifest().Evidence[voter.member.Name].Index > 0
+	}, testTimeout, pollInterval)
+	nonVoter.stop()
+	voter.stop()
+	return voter, nonVoter
+}
+
+func TestNonVoterProvesARollback(t *testing.T) {
+	voter, nonVoter := newVoterWithNonVoter(t)
+	voter.updateManifest(func(manifest *storage.Manifest) { manifest.Boot.Count-- })
+	nonVoter.start()
+	voter.start()
+	require.Eventually(t, func() bool { return voter.GetDirectory().Verify() != nil }, testTimeout, pollInterval)
+	require.ErrorContains(t, voter.GetDirectory().Verify(), errRolledBack.Error())
+}
+
+func TestNonVoterCannotForgeEvidenceOfARollback(t *testing.T) {
+	for name, bootCountIncrease := range map[string]uint64{"genuine evidence": 0, "altered evidence": 5} {
+		t.Run(name, func(t *testing.T) {
+			voter, nonVoter := newVoterWithNonVoter(t)
+			nonVoter.updateManifest(func(manifest *storage.Manifest) {
+				evidence := manifest.Evidence[voter.member.Name]
+				evidence.Boot.Count += bootCountIncrease
+				manifest.Evidence[voter.member.Name] = evidence
+				manifest.Peers[voter.member.Name] = storage.Progress{Boot: storage.Boot{Count: 100}}
+			})
+			nonVoter.start()
+			voter.start()
+			current := voter.waitForIncarnation()
+			require.Eventually(t, func() bool {
+				_, isIgnored := current.rollbackReporters.Load(nonVoter.member.Name)
+				return isIgnored
+			}, testTimeout, pollInterval)
+			voter.commit()
+		})
+	}
+}
