@@ -48,7 +48,7 @@ func (p *Parameters) CheckGovernors(signers []Address) error {
 func (r *Rules) CheckAction(action *Governance) error {
 	if action.IsCombined() && r.RuleVersion < RuleVersion3 {
 		return Errorf(ReasonRuleVersion, "the action requires rule version 3, but version %d is in force: "+
-			"upgrade every replica first", r.RuleVersion)
+			"upgrade every replica first, or replace a lost voter with arbiter apply", r.RuleVersion)
 	}
 	if expected := r.GovernanceCount + 1; action.Number != expected {
 		return Errorf(ReasonOutOfOrder, "governance action has number %d, expected %d", action.Number, expected)

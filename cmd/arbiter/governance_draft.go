@@ -270,7 +270,7 @@ func newDraftAction(
 			return err
 		}
 		action.Number = rules.GovernanceCount + 1
-		err = cmp.Or(action.Validate(&domain.Genesis), rules.CheckAction(action), cluster.CheckFallbackWindow(action))
+		err = cmp.Or(action.Validate(&domain.Genesis), cluster.CheckAction(action), cluster.CheckFallbackWindow(action))
 		if err != nil {
 			return err
 		}

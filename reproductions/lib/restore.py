@@ -119,11 +119,3 @@ class HostsDeployment(CustodianDeployment):
 
     def list_names(self, service=None, host=None):
         return [name for name, item in self.instances.items() if service in (None, item["service"]) and host in (None, item["host"])]
-
-
-class UpgradedDeployment(CustodianDeployment):
-    """A deployment of one host that the program binary_name creates and first runs."""
-
-    def __init__(self, init_flags, binary_name="arbiter-release-2"):
-        super().__init__(init_flags)
-        self.binary = build(binary_name)

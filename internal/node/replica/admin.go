@@ -46,6 +46,9 @@ func (s adminServer) AddMember(ctx context.Context, request *adminpb.Member) (*a
 func (s adminServer) RemoveMember(ctx context.Context, request *adminpb.MemberName) (*adminpb.Membership, error) {
 	var hasRevokedCertificate bool
 	result, err := s.editMembers(ctx, func(e memberEditor) (err error) {
+		if encoded := request.GetApprovalJson(); len(encoded) > 0 && json.Unmarshal(encoded, &e.approval) != nil {
+			return protocol.Errorf(protocol.ReasonMalformed, "approval_json is not a governance action")
+		}
 		hasRevokedCertificate, err = e.removeMember(ctx, request.GetName())
 		return err
 	})
@@ -103,7 +106,7 @@ func (s adminServer) editMembers(ctx context.Context, operate func(memberEditor)
 	if err := current.WaitForBarrier(ctx, consensus.ScopeState); err != nil {
 		return nil, err
 	}
-	if err := operate(memberEditor{current, s.replica}); err != nil {
+	if err := operate(memberEditor{incarnation: current, replica: s.replica}); err != nil {
 		return nil, err
 	}
 	return s.ListMembers(ctx, nil)

@@ -94,8 +94,8 @@ func (c coordinator) promoteLearners(current *consensus.Incarnation) (refusals e
 		id := members.IDs[index]
 		if member.IsLearner && !c.host.IsNonVoting(id) && c.host.GetPeers().IsReady(id) {
 			change := membership.Change{Kind: raftpb.ConfChangeAddNode, Member: member}
-			refusals = errors.Join(refusals, memberEditor{current, c.Replica}.commitChange(current.GetContext(),
-				change))
+			editor := memberEditor{incarnation: current, replica: c.Replica}
+			refusals = errors.Join(refusals, editor.commitChange(current.GetContext(), change))
 		}
 	}
 	return refusals

@@ -61,7 +61,8 @@ func TestLearnerVotesOnlyOnceTheNewMajorityCanSign(t *testing.T) {
 	c.joinNode(learner)
 	promotion := membership.Change{Kind: raftpb.ConfChangeAddNode, Member: learner.member}
 	require.Eventually(t, func() bool {
-		err := memberEditor{voter.getIncarnation(), voter.Replica}.commitChange(t.Context(), promotion)
+		editor := memberEditor{incarnation: voter.getIncarnation(), replica: voter.Replica}
+		err := editor.commitChange(t.Context(), promotion)
 		return err != nil && strings.Contains(err.Error(), "no majority of the new voters signs")
 	}, testTimeout, pollInterval)
 	require.Len(t, voter.GetSigners(), 3)

@@ -11,9 +11,17 @@ import (
 	"arbiter/protocol"
 )
 
-// signersTopic names the statement whose payload is a protocol.SignerChange in JSON. The payload's signatures are those
+// signersTopic names the statement whose payload is a signerStatement in JSON. The payload's signatures are those
 // of the incoming signers, which prove with them that they have their keys.
 const signersTopic = "signers"
+
+// signerStatement is a change of the signers for which a voter's signature is requested.
+type signerStatement struct {
+	protocol.SignerChange
+	// Approval is the next governance action, if rule version 2 keeps it out of the log. That version lasts until a lost
+	// voter has been removed. Whoever has the signed action could submit it, so presenting it grants nothing more.
+	Approval *protocol.Governance `json:"approval,omitempty"`
+}
 
 // signerApprovals are the sets of signers to which a voter may agree.
 type signerApprovals struct {
@@ -22,7 +30,7 @@ type signerApprovals struct {
 	sets       []protocol.SignerSet
 	// history holds the verified actions.
 	history []protocol.GovernanceRecord
-	// ruleVersion only explains a refusal. No permission depends on it, because the state may lie about it.
+	// ruleVersion explains a refusal, and limits addApproval. It waives no check, because the state may lie about it.
 	ruleVersion protocol.Uint64
 }
 
@@ -54,6 +62,20 @@ func (r *Replica) loadSignerApprovals() (signerApprovals, error) {
 		history:     history,
 		ruleVersion: r.host.GetState().RuleVersion,
 	}, nil
+}
+
+// addApproval verifies the optional signerStatement.Approval, and adopts its sets.
+func (r *Replica) addApproval(approvals *signerApprovals, action *protocol.Governance) error {
+	if action == nil || len(action.SignerSets) == 0 || approvals.ruleVersion != protocol.RuleVersion2 {
+		return nil
+	}
+	summary, _ := r.Watch()
+	record := protocol.GovernanceRecord{Governance: *action, TimeMs: summary.NowMs}
+	if _, err := tournament.ReplayGovernance(r.Domain(), append(slices.Clip(approvals.history), record), 0); err != nil {
+		return protocol.Errorf(protocol.ReasonUnauthorized, "the approval is invalid: %v", err)
+	}
+	approvals.sets = action.SignerSets
+	return nil
 }
 
 // findVersion returns the version under which signers may follow the set of members.
@@ -94,7 +116,7 @@ func (a signerApprovals) findNextSet(
 // checkSignerChange returns the digest of an approved set whose new signers have their keys. L1 follows a certificate
 // even if the cluster never commits its change, and never returns from a set that cannot sign.
 func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protocol.Hash, error) {
-	var change protocol.SignerChange
+	var change signerStatement
 	if err := json.Unmarshal(payload, &change); err != nil {
 		return protocol.Hash{}, err
 	}
@@ -110,6 +132,9 @@ func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protoc
 		return protocol.Hash{}, err
 	}
 	if err := r.governance.extendHistory(approvals.history); err != nil {
+		return protocol.Hash{}, err
+	}
+	if err := r.addApproval(&approvals, change.Approval); err != nil {
 		return protocol.Hash{}, err
 	}
 	expected, err := approvals.findVersion(members, change.Signers)
@@ -133,12 +158,16 @@ func (r *Replica) checkSignerChange(ctx context.Context, payload []byte) (protoc
 // They are published only if the change takes effect.
 func (r *Replica) certifySigners(
 	ctx context.Context, outgoing *membership.Record, member Member, signers []protocol.Address,
+	approval *protocol.Governance,
 ) (*protocol.SignerChange, error) {
 	approvals, err := r.loadSignerApprovals()
 	if err != nil {
 		return nil, err
 	}
-	signed := &protocol.SignerChange{Signers: signers}
+	if err := r.addApproval(&approvals, approval); err != nil {
+		return nil, err
+	}
+	signed := &signerStatement{SignerChange: protocol.SignerChange{Signers: signers}, Approval: approval}
 	signed.Version, err = approvals.findVersion(outgoing, signers)
 	if err != nil {
 		return nil, err
@@ -151,10 +180,10 @@ func (r *Replica) certifySigners(
 		signed.Signatures = []protocol.Signature{proof}
 	}
 	signed.Signatures, err = r.statements.Collect(ctx, outgoing, signersTopic, encodeSignerChange(signed))
-	return signed, err
+	return &signed.SignerChange, err
 }
 
-func encodeSignerChange(change *protocol.SignerChange) []byte {
+func encodeSignerChange(change *signerStatement) []byte {
 	payload, _ := json.Marshal(change) // No field has an encoding that can fail.
 	return payload
 }

@@ -55,7 +55,8 @@ func (c governedCluster) signApproval(governor *protocol.Signer, sets ...[]proto
 }
 
 func (n *testNode) signSigners(version protocol.Uint64, signers []protocol.Address) error {
-	payload := encodeSignerChange(&protocol.SignerChange{Version: version, Signers: signers})
+	change := protocol.SignerChange{Version: version, Signers: signers}
+	payload := encodeSignerChange(&signerStatement{SignerChange: change})
 	return n.cluster.getDefiniteResult(func() error {
 		_, err := n.statements.Sign(n.cluster.Context(), signersTopic, payload)
 		return err
@@ -220,4 +221,42 @@ func TestNonVotingCertificateOfANonMemberCannotAppendEntries(t *testing.T) {
 		Term: new(uint64(voter.GetStatus().Term + 1)),
 	}))
 	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(stream.WaitForEnd()))
+}
+
+func TestVoterThatIsLostUnderRuleVersion2CanBeRemoved(t *testing.T) {
+	cluster := governedCluster{newStoppedCluster(t, 3, protocol.RuleVersion2), protocol.GenerateSigner()}
+	first, lost := cluster.nodes[0], cluster.nodes[2]
+	for _, n := range cluster.nodes {
+		n.settings.FirstGovernors = newSoleGovernor(cluster.governor)
+		if n != lost {
+			setLatestVersion(&n.settings)
+		}
+	}
+	cluster.startNodes()
+	require.Eventually(t, func() bool { return first.readSummary().GovernanceCount == 1 }, testTimeout, pollInterval)
+	lost.stop()
+	admin := cluster.newAdmin(pki.RoleOperator)
+	admin.Addresses = admin.Addresses[:1]
+	remove := func(approval protocol.Submission) error {
+		return cluster.getDefiniteResult(func() error {
+			_, err := admin.RemoveWithApproval(t.Context(), lost.member.Name, approval.Governance)
+			return err
+		})
+	}
+	remaining := first.GetSigners()[:2]
+	forged := cluster.signApproval(protocol.GenerateSigner(), remaining)
+	require.ErrorContains(t, remove(forged), "0 governors have signed")
+	require.ErrorContains(t, cluster.getDefiniteResult(func() error {
+		statement := &signerStatement{protocol.SignerChange{Version: 1, Signers: remaining}, forged.Governance}
+		_, err := first.statements.Sign(t.Context(), signersTopic, encodeSignerChange(statement))
+		return err
+	}), "0 governors have signed")
+
+	approval := cluster.signApproval(cluster.governor, remaining)
+	_ = remove(approval) // After an unknown outcome, the repetition finds no such member.
+	require.Equal(t, remaining, first.GetSigners())
+	require.Eventually(t, func() bool {
+		return first.readSummary().RuleVersion == protocol.LatestRuleVersion
+	}, testTimeout, pollInterval)
+	first.commit(approval)
 }
