@@ -22,9 +22,12 @@ func (s *supervisor) listSnapshotSources() []*peers.Peer {
 	reporterIDs := map[uint64][]uint64{}
 	for _, reporter := range known {
 		status := d.peers.GetStatus(reporter.ID)
+		if status == nil {
+			continue
+		}
 		for _, peer := range known {
 			certificate := d.peers.GetCertificate(peer.ID)
-			if status != nil && certificate != nil && pki.CheckNotRevoked(certificate, status.RevokedCertificates) != nil {
+			if certificate != nil && pki.CheckNotRevoked(certificate, status.RevokedCertificates) != nil {
 				reporterIDs[peer.ID] = append(reporterIDs[peer.ID], reporter.ID)
 			}
 		}

@@ -40,9 +40,10 @@ func TestEmptyMemberDoesNotRecoverFromARevokedPeer(t *testing.T) {
 		n.start()
 	}
 	empty.start()
-	require.Eventually(t, func() bool {
-		return empty.GetPeers().GetStatus(intact[0].GetID()) != nil && empty.GetPeers().GetStatus(intact[1].GetID()) != nil
-	}, testTimeout, pollInterval)
+	for _, n := range intact {
+		require.Eventually(t, func() bool { return empty.GetPeers().GetStatus(n.GetID()) != nil },
+			testTimeout, pollInterval)
+	}
 	revoked.start()
 	require.Eventually(t, func() bool {
 		return empty.GetPeers().IsReady(revoked.GetID())

@@ -18,8 +18,8 @@ const signersTopic = "signers"
 // signerStatement is a change of the signers for which a voter's signature is requested.
 type signerStatement struct {
 	protocol.SignerChange
-	// Approval is the next governance action, if rule version 2 keeps it out of the log. That version lasts until a lost
-	// voter has been removed. Whoever has the signed action could submit it, so presenting it grants nothing more.
+	// Approval is the next governance action, if rule version 2 keeps it out of the log. That version lasts until a
+	// lost voter has been removed. Whoever has the signed action could submit it, so presenting it grants nothing more.
 	Approval *protocol.Governance `json:"approval,omitempty"`
 }
 
@@ -71,7 +71,8 @@ func (r *Replica) addApproval(approvals *signerApprovals, action *protocol.Gover
 	}
 	summary, _ := r.Watch()
 	record := protocol.GovernanceRecord{Governance: *action, TimeMs: summary.NowMs}
-	if _, err := tournament.ReplayGovernance(r.Domain(), append(slices.Clip(approvals.history), record), 0); err != nil {
+	extended := append(slices.Clip(approvals.history), record)
+	if _, err := tournament.ReplayGovernance(r.Domain(), extended, 0); err != nil {
 		return protocol.Errorf(protocol.ReasonUnauthorized, "the approval is invalid: %v", err)
 	}
 	approvals.sets = action.SignerSets

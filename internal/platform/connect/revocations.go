@@ -74,7 +74,8 @@ func (r *Revocations) AddReport(ctx context.Context, replicas []*client.Client, 
 	next := confirmSerials(ctx, replicas, candidates)
 	next.Confirmed = mergeSerials(r.serials.Confirmed, next.Confirmed)
 	r.inForce.Store(new(mergeSerials(next.Confirmed, next.Unconfirmed)))
-	isEqual := slices.Equal(next.Confirmed, r.serials.Confirmed) && slices.Equal(next.Unconfirmed, r.serials.Unconfirmed)
+	isEqual := slices.Equal(next.Confirmed, r.serials.Confirmed) &&
+		slices.Equal(next.Unconfirmed, r.serials.Unconfirmed)
 	if isEqual && !r.isSaveDue {
 		return nil
 	}

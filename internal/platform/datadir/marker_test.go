@@ -8,7 +8,7 @@ import (
 
 func TestMarkerWithoutBirthTimesUsesInodeGenerations(t *testing.T) {
 	newMarker := func(changeTimeNs int64, generation, contentGeneration uint64) Marker {
-		return Marker{Inode: 1, ChangeTimeNs: changeTimeNs, Generation: generation, ContentGeneration: contentGeneration}
+		return Marker{ChangeTimeNs: changeTimeNs, Generation: generation, ContentGeneration: contentGeneration}
 	}
 	for name, test := range map[string]struct {
 		recorded, found Marker
