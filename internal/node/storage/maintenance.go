@@ -28,7 +28,9 @@ var DefaultRetention = Retention{Interval: time.Second, PassCount: 10, EntryCoun
 
 type maintainer struct {
 	*Store
-	retention    Retention
+	retention Retention
+	// segmentLimit is the number of segments beyond which no log is kept for a peer.
+	segmentLimit uint64
 	flushedAt    time.Time
 	flushedIndex uint64
 	// flushedIndexes holds flushedIndex as of each recent pass, oldest first.
@@ -43,7 +45,7 @@ type maintainer struct {
 // Maintain flushes the state, compacts the log, reclaims disk space and verifies checksums.
 // It returns when ctx ends or the store fails.
 func (s *Store) Maintain(ctx context.Context, retention Retention) error {
-	m := maintainer{Store: s, retention: retention}
+	m := maintainer{Store: s, retention: retention, segmentLimit: maxRetainedSegments}
 	ticker := time.NewTicker(retention.Interval)
 	defer ticker.Stop()
 	passContext, cancelPass := context.WithCancelCause(ctx)
@@ -97,14 +99,15 @@ func (s *Store) RetainEntriesAfter(index uint64) { s.retainedIndex.Store(index) 
 
 func (m *maintainer) compactLog() {
 	m.readersMutex.Lock()
-	if m.exportCount > 0 {
-		// The receiver of a snapshot needs the entries after it.
+	isExporting := m.exportCount > 0
+	m.readersMutex.Unlock()
+	if isExporting && m.Log.CountSegmentsAfter(0) <= m.segmentLimit {
+		// The receiver of a snapshot needs the entries after it. One that keeps failing starts exports without end.
 		m.flushedIndexes = nil
 	}
-	m.readersMutex.Unlock()
 	index := m.flushedIndex
 	retainedIndex := m.retainedIndex.Load()
-	if retainedIndex != 0 && m.Log.CountSegmentsAfter(retainedIndex) <= maxRetainedSegments {
+	if retainedIndex != 0 && m.Log.CountSegmentsAfter(retainedIndex) <= m.segmentLimit {
 		index = min(index, retainedIndex)
 	}
 	m.flushedIndexes = append(m.flushedIndexes, index)
