@@ -47,9 +47,7 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 
 func (s *store) prepareForWrites(file *watermarkFile) error {
 	err := s.updateState(func(t *transaction) error {
-		if t.header == (header{FormatVersion: formatVersion}) {
-			t.inheritWatermark(file.saved)
-		}
+		t.inheritWatermark(file.saved)
 		return t.migrateRecord()
 	})
 	if err == nil {

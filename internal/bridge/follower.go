@@ -205,7 +205,7 @@ func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
 	firstVersion := summary.Bridge.Version // Its replica also serves the lists.
 	summary = f.overruleSummary(ctx, summary, recorded)
 	err = f.checkControlVersion(ctx, min(firstVersion, summary.Bridge.Version), recorded.Control.Version)
-	if err := cmp.Or(err, recorded.Replaced.checkSummary(summary)); err != nil {
+	if err := cmp.Or(err, recorded.checkLostItems(summary)); err != nil {
 		return summary, err
 	}
 	if summary.ResolvedEpoch < recorded.Epoch {

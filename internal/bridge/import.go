@@ -78,6 +78,9 @@ func checkRecordIsComplete(recorded header, releases []Release, source, target *
 		return !release.Imported && (release.Proof == nil || source.GenesisHash == target.GenesisHash)
 	}
 	switch {
+	case recorded.ReleaseCount < recorded.Replaced.ReleaseCount:
+		return fmt.Errorf("the record has lost %d releases through damage: use another bridge's, or --from-file",
+			recorded.Replaced.ReleaseCount-recorded.ReleaseCount)
 	case source.GenesisHash != target.GenesisHash && (source.Vault != nil || recorded.PaidOnL1):
 		return errPaidByPortal
 	case recorded.Control.Open && source.GenesisHash != target.GenesisHash:

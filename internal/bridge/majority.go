@@ -56,7 +56,7 @@ func (f *follower) overruleSummary(ctx context.Context, summary protocol.Summary
 	isContradiction := func(summary protocol.Summary) bool {
 		root, _ := readValue[protocol.Root](f.store, tableRoots.makeNumberKey(summary.ResolvedEpoch))
 		return summary.ResolvedEpoch < recorded.Epoch || summary.DepositCount < recorded.DepositCount ||
-			summary.PayoutCount < recorded.PayoutCount || recorded.Replaced.checkSummary(summary) != nil ||
+			summary.PayoutCount < recorded.PayoutCount || recorded.checkLostItems(summary) != nil ||
 			(root != nil && compareRoots(*root, getResolvedRoot(summary)) != nil)
 	}
 	for _, stopsBridge := range []func(protocol.Summary) bool{isPaused, recorded.isNewDenial, isContradiction} {

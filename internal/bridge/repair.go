@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,19 +68,30 @@ func archiveRecord(dataDir string, genesisHash protocol.Hash, cause error) error
 	return os.Rename(path, archivePath)
 }
 
-// inheritWatermark gives an empty record what its predecessor in the data directory has enforced.
+// inheritWatermark gives the record what the data directory has enforced. The record lacks that if it has replaced a
+// damaged one, or if Pebble has opened an earlier state.
 func (t *transaction) inheritWatermark(w watermark) {
-	t.header.Replaced = w
-	t.header.Control = protocol.BridgeState{Version: w.ControlVersion, DeniedEpoch: w.DeniedEpoch}
-	t.header.HaltCause = w.HaltCause
-	t.header.PaidOnL1 = w.PaidOnL1
-	t.header.SuccessorEpoch = w.SuccessorEpoch
+	h := &t.header
+	if *h == (header{FormatVersion: formatVersion}) {
+		h.Control.Version = w.ControlVersion
+	}
+	h.Replaced = w
+	denial := protocol.BridgeState{DeniedEpoch: w.DeniedEpoch}
+	if h.IsDenialUnconfirmed {
+		h.ConfirmedDeniedEpoch = h.getPermanentDenial().Merge(denial).DeniedEpoch
+	}
+	h.Control = h.Control.Merge(denial)
+	h.HaltCause = cmp.Or(h.HaltCause, w.HaltCause)
+	h.PaidOnL1 = h.PaidOnL1 || w.PaidOnL1
+	h.SuccessorEpoch = min(cmp.Or(h.SuccessorEpoch, w.SuccessorEpoch), cmp.Or(w.SuccessorEpoch, h.SuccessorEpoch))
 }
 
-// checkSummary returns ErrContradiction if the arbiter lacks an item that the record with this watermark had.
-func (w watermark) checkSummary(summary protocol.Summary) error {
-	if summary.ResolvedEpoch < w.Epoch || summary.DepositCount < w.DepositCount ||
-		summary.PayoutCount < w.PayoutCount || summary.ReleaseCount < w.ReleaseCount {
+// checkLostItems returns ErrContradiction if both the record and the arbiter lack an item of the inherited watermark.
+func (h header) checkLostItems(summary protocol.Summary) error {
+	w := h.Replaced
+	if max(h.Epoch, summary.ResolvedEpoch) < w.Epoch || max(h.DepositCount, summary.DepositCount) < w.DepositCount ||
+		max(h.PayoutCount, summary.PayoutCount) < w.PayoutCount ||
+		max(h.ReleaseCount, summary.ReleaseCount) < w.ReleaseCount {
 		return fmt.Errorf("%w: it lacks items of a damaged record, which had %s", ErrContradiction, w)
 	}
 	return nil

@@ -71,3 +71,32 @@ func TestDamagedRecordWithUnreplicatedReleasesIsNotReplaced(t *testing.T) {
 		require.ErrorContains(t, err, "1 releases that the arbiter lacked")
 	}
 }
+
+func TestRecordWithATruncatedWALKeepsItsRestrictions(t *testing.T) {
+	dataDir := t.TempDir()
+	restrictions := Totals{
+		Epoch: 1, HaltCause: "root 1 differs", PaidOnL1: true, SuccessorEpoch: 9,
+		Control: protocol.BridgeState{DeniedEpoch: 7},
+	}
+	recordEpochs(t, dataDir, 1)
+	require.NoError(t, withStore(dataDir, protocol.Hash{}, new(pebble.Options), func(s *store) error {
+		return s.updateState(func(change *transaction) error {
+			change.header.Totals = restrictions
+			change.header.PayoutCount, change.header.ReleaseCount = 1, 1
+			return nil
+		})
+	}))
+	paths, _ := filepath.Glob(filepath.Join(dataDir, storeDirectoryName, "*.log"))
+	require.NoError(t, os.Truncate(paths[len(paths)-1], 0))
+
+	require.NoError(t, withStore(dataDir, protocol.Hash{}, new(pebble.Options), func(s *store) error {
+		recorded := s.getHeader()
+		require.Equal(t, restrictions, recorded.Totals)
+		require.ErrorIs(t, recorded.checkLostItems(protocol.Summary{ReleaseCount: 1}), ErrContradiction)
+		require.ErrorIs(t, recorded.checkLostItems(protocol.Summary{PayoutCount: 1}), ErrContradiction)
+		require.ErrorContains(t, checkRecordIsComplete(recorded, nil, newTestDomain(), newTestDomain()), "has lost")
+		recorded.ReleaseCount = 1
+		require.NoError(t, recorded.checkLostItems(protocol.Summary{PayoutCount: 1}), "it can resubmit the release")
+		return nil
+	}))
+}

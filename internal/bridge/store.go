@@ -45,7 +45,7 @@ type header struct {
 	ConfirmedDeniedEpoch protocol.Uint64 `json:"confirmedDeniedEpoch,omitzero"`
 	// ArePayoutsPaused comes from a summary that is not older than any recorded payout, unlike Control.Paused.
 	ArePayoutsPaused bool `json:"arePayoutsPaused,omitzero"`
-	// Replaced is the watermark of the damaged record that this one has replaced.
+	// Replaced is the watermark at the last start. It exceeds the record only after damage.
 	Replaced watermark `json:"replaced,omitzero"`
 }
 
