@@ -81,6 +81,9 @@ func applyDeployment(
 		return err
 	}
 	applyError := adviseRepetition(reconciler.Apply(ctx, options))
+	if applyError == nil {
+		applyError = pinNewSigners(command.Root().ErrWriter, reconciler.GetDirectory())
+	}
 	return errors.Join(applyError, recordRules(ctx, command, arbiter))
 }
 

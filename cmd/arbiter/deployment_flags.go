@@ -12,7 +12,7 @@ var countFlags = []struct {
 	service                  deployment.Service
 	name, usage, defaultText string
 }{
-	{deployment.Node, "replicas", "`COUNT` of replicas; 3 tolerate one failure, 5 two", "3"},
+	{deployment.Node, "replicas", "`COUNT` of replicas; 3 tolerate one failure, 5 two", "3, or one per host"},
 	{deployment.Rollup, "rollup-nodes", "`COUNT` of rollup nodes", "one per host"},
 	{deployment.Executor, "executors", "`COUNT` of executors", "one per host"},
 	{deployment.Prover, "provers", "`COUNT` of provers", "1, or 2 with several hosts"},

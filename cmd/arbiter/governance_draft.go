@@ -90,6 +90,7 @@ func newParameterFlags() []parameterFlag {
 type actionDraft struct {
 	parameterFlags []parameterFlag
 	revokedKeys    config.AddressList
+	keptKeys       config.AddressList
 	signers        config.AddressList
 }
 
@@ -102,6 +103,8 @@ func newGovernanceDraftCommand() *cli.Command {
 			Usage: "approve the signers, roles and revocations that follow from init's changes to --network",
 		},
 		cliutil.NewTextFlag("revoke", "comma-separated `ADDRESSES` that lose every role at once", &draft.revokedKeys),
+		cliutil.NewTextFlag("keep",
+			"with --deployment: `ADDRESSES` that no local file holds, and that are not stolen", &draft.keptKeys),
 		&cli.BoolFlag{
 			Name:  "compromised",
 			Usage: "with --revoke or --deployment: undo unresolved proofs, and add executors and vanguards at once",
@@ -131,6 +134,9 @@ func (d *actionDraft) buildAction(
 	command *cli.Command, arbiter *client.Client, cluster *governance.Cluster,
 ) (*protocol.Governance, error) {
 	if !command.Bool("deployment") {
+		if command.IsSet("keep") {
+			return nil, errors.New("--keep requires --deployment")
+		}
 		action, err := d.buildFromFlags(command, cluster)
 		switch {
 		case err != nil:
@@ -141,7 +147,7 @@ func (d *actionDraft) buildAction(
 		}
 		return action, err
 	}
-	excluded := []string{"revoke", "revoke-only", "signers", "spent", "without-vanguards"}
+	excluded := []string{"revoke-only", "signers", "spent", "without-vanguards"}
 	for _, flag := range d.parameterFlags {
 		excluded = append(excluded, flag.Names()[0])
 	}
@@ -149,6 +155,8 @@ func (d *actionDraft) buildAction(
 	if err := cmp.Or(cliutil.RejectFlags(command, "--deployment", excluded...), err); err != nil {
 		return nil, err
 	}
+	reconciler.KeysToRevoke = d.revokedKeys.GetAddresses(nil)
+	reconciler.KeysToKeep = d.keptKeys.GetAddresses(nil)
 	return reconciler.Draft(cluster, command.Bool("compromised"))
 }
 

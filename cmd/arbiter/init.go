@@ -78,7 +78,7 @@ func newCreationFlags(options *deployment.Options) []cli.Flag {
 		return &cli.StringSliceFlag{Name: name, Usage: usage, Value: *target, Destination: target, Config: trimmed}
 	}
 	return []cli.Flag{
-		newHostsFlag("hosts", "comma-separated DNS `NAMES` or IP addresses: one, or at least three", &options.Hosts),
+		newHostsFlag("hosts", "comma-separated DNS `NAMES` or IP addresses: one, or three to seven", &options.Hosts),
 		newHostsFlag("executor-hosts", "`NAMES` of machines that run the executors instead", &options.ExecutorHosts),
 		newL2URLsFlag(),
 		newIntFlag("base-port", "first `PORT` on each host", &options.BasePort),

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/urfave/cli/v3"
@@ -37,49 +38,80 @@ func newChangeFlags() []cli.Flag {
 }
 
 func changeDeployment(ctx context.Context, command *cli.Command, flagName string, depositTotal protocol.Amount) error {
-	loaded, err := deployment.Load(command.String("dir"))
+	request := strings.TrimSpace(fmt.Sprintf("init --%s %s", flagName, command.String(flagName)))
+	if command.Bool("compromised") {
+		request += " --compromised"
+	}
+	edit := func(staged *deployment.Deployment) (*deployment.Change, error) {
+		return editDeployment(command, staged, flagName)
+	}
+	loaded, change, err := deployment.Edit(command.String("dir"), request, edit)
 	if err != nil {
 		return err
 	}
-	if err := registerRollupNode(command, loaded, flagName); err != nil {
-		return err
-	}
-	if flagName == "replace-signers" {
-		change, steps, err := loaded.ReplaceSigners()
-		if err != nil {
-			return err
-		}
-		return printChange(command, loaded, change, steps)
-	}
-	change, err := applyChangeFlag(loaded, flagName, command.String(flagName))
-	if err != nil {
-		return err
-	}
+	output := command.Root().ErrWriter
 	if flagName == "upgrade" {
-		if err := recordTrustedHistory(ctx, command.Root().ErrWriter, loaded, change, depositTotal); err != nil {
+		if err := recordTrustedHistory(ctx, output, loaded, change, depositTotal); err != nil {
+			printChangedFiles(output, change) // A repetition would not find these changes again.
 			return err
 		}
 	}
-	change.IsCompromised = command.Bool("compromised")
-	return printChange(command, loaded, change, loaded.ListSteps(change))
+	return printChange(command, loaded, change)
 }
 
-func printChange(
-	command *cli.Command, loaded *deployment.Deployment, change *deployment.Change, steps []deployment.Step,
-) error {
-	if err := printInstances(command, change.Added...); err != nil {
+func editDeployment(command *cli.Command, staged *deployment.Deployment, flagName string) (*deployment.Change, error) {
+	if err := registerRollupNode(command, staged, flagName); err != nil {
+		return nil, err
+	}
+	if flagName == "replace-signers" {
+		change, steps, err := staged.ReplaceSigners()
+		if err == nil {
+			change.Steps = steps
+		}
+		return change, err
+	}
+	change, err := applyChangeFlag(staged, flagName, command.String(flagName))
+	if err == nil && command.Bool("compromised") {
+		err = staged.MarkCompromised(change)
+	}
+	if err == nil {
+		change.Steps = staged.ListSteps(change)
+	}
+	return change, err
+}
+
+// pinNewSigners completes the files in directory once every added replica votes.
+func pinNewSigners(output io.Writer, directory string) error {
+	loaded, err := deployment.Load(directory)
+	if err != nil || !loaded.HasUnpinnedSigners() {
 		return err
 	}
+	change, err := loaded.PinSigners()
+	if err != nil {
+		return fmt.Errorf("pin the new voters' signers: %w", err)
+	}
+	printChangedFiles(output, change)
+	return nil
+}
+
+func printChangedFiles(output io.Writer, change *deployment.Change) {
 	printList := func(title string, lines []string) {
 		if len(lines) > 0 {
-			fmt.Fprintf(command.Root().ErrWriter, "\n%s:\n  %s\n", title, strings.Join(lines, "\n  "))
+			fmt.Fprintf(output, "\n%s:\n  %s\n", title, strings.Join(lines, "\n  "))
 		}
 	}
 	printList("Updated files", change.Updated)
 	printList("Not updated, because the file is absent or has your own value; edit by hand", change.Conflicts)
+}
+
+func printChange(command *cli.Command, loaded *deployment.Deployment, change *deployment.Change) error {
+	if err := printInstances(command, change.Added...); err != nil {
+		return err
+	}
 	output := command.Root().ErrWriter
+	printChangedFiles(output, change)
 	fmt.Fprintf(output, "\nNext steps, in the directory %s:\n", loaded.Directory)
-	for index, step := range steps {
+	for index, step := range change.Steps {
 		fmt.Fprintf(output, "%d. %s.\n", index+1, step.Title)
 		for _, line := range step.Commands {
 			fmt.Fprintln(output, "    "+line)
@@ -91,8 +123,7 @@ func printChange(
 func applyChangeFlag(loaded *deployment.Deployment, flagName, value string) (*deployment.Change, error) {
 	switch flagName {
 	case "add-non-voting-node":
-		instance, err := loaded.AddNonVotingNode(value)
-		return &deployment.Change{Added: []*deployment.Instance{instance}}, err
+		return loaded.AddUnlistedNode(value, true)
 	case "remove":
 		return loaded.RemoveInstance(value)
 	case "upgrade":

@@ -89,7 +89,7 @@ func saveOutsideProver(command *cli.Command, domain *protocol.Domain, c *prover.
 		config.Save(path, "Run with: arbiter prover --config FILE.", c),
 	)
 	if err != nil {
-		return err
+		return errors.Join(err, os.RemoveAll(directory))
 	}
 	return cliutil.Print(command, map[string]string{"config": path}, func(table *cliutil.Table) {
 		table.AddRow("configuration", path)

@@ -66,8 +66,8 @@ func (t *Templates) getConfig(service Service) serviceConfig {
 	}[service]
 }
 
-func (d *Deployment) writeConfig(instance *Instance, templates Templates) error {
-	if err := instance.saveConfig(d.buildConfig(instance, templates)); err != nil {
+func (d *Deployment) writeConfig(instance *Instance, value serviceConfig) error {
+	if err := instance.saveConfig(value); err != nil {
 		return err
 	}
 	if _, err := d.copyTrustedHistory(instance); err != nil {

@@ -55,7 +55,7 @@ func (d *Deployment) generateFiles(options Options) error {
 	}
 	var group errgroup.Group
 	for _, instance := range d.Instances {
-		group.Go(func() error { return d.writeConfig(instance, options.Templates) })
+		group.Go(func() error { return d.writeConfig(instance, d.buildConfig(instance, options.Templates)) })
 	}
 	group.Go(func() error { return d.bootstrapReplicas(options.isAnchored()) })
 	group.Go(d.saveManifest)

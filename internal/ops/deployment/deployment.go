@@ -27,6 +27,8 @@ const (
 	manifestName  = "deployment.json"
 	// adminName is the directory of the secrets that no service needs.
 	adminName = "admin"
+	// hostsName is the directory that has one subdirectory for each host.
+	hostsName = "hosts"
 	// retiredName is the directory of the instances that have been removed or replaced.
 	retiredName = "retired"
 )
@@ -125,7 +127,9 @@ func (d *Deployment) GetNetwork() config.Network {
 	network.RollupURL, network.RollupURLs = cutFirst(mapInstances(d, Rollup, (*Instance).GetRPCURL))
 	network.BridgeURL, network.BridgeURLs = cutFirst(mapInstances(d, Bridge, (*Instance).GetRPCURL))
 	for _, voter := range d.getVoters(Node) {
-		network.Signers = append(network.Signers, voter.Signer)
+		if !voter.IsUnpinned {
+			network.Signers = append(network.Signers, voter.Signer)
+		}
 	}
 	if d.Chain != nil {
 		d.describeChain(&network)
@@ -164,7 +168,11 @@ func (d *Deployment) getAuthorityDirectory() string {
 func (d *Deployment) setDirectory(directory string) (err error) {
 	d.Directory, err = filepath.Abs(directory)
 	for _, instance := range d.RetiredInstances {
-		instance.Directory = filepath.Join(d.Directory, retiredName, instance.Name)
+		// An instance that was running at its removal is still in its original directory.
+		instance.setDirectory(d.Directory)
+		if retired := d.getRetiredDirectory(instance); pathExists(retired) || !pathExists(instance.Directory) {
+			instance.Directory = retired
+		}
 	}
 	for _, instance := range d.Instances {
 		instance.setDirectory(d.Directory)

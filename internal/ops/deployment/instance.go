@@ -49,6 +49,12 @@ type Instance struct {
 	Directory string `json:"-"`
 	// Signer is the address of the instance's key, or zero if it has none.
 	Signer protocol.Address `json:"signer,omitzero"`
+	// FormerSigners are the earlier values of Signer. The instance's host may still have those keys.
+	FormerSigners []protocol.Address `json:"formerSigners,omitzero"`
+	// IsCompromised marks a retired instance whose files someone else may have.
+	IsCompromised bool `json:"compromised,omitzero"`
+	// IsUnpinned marks a new voting replica whose signer no file pins until it votes.
+	IsUnpinned bool `json:"unpinned,omitzero"`
 	// IsNonVoting marks a replica that only serves public traffic.
 	IsNonVoting bool `json:"nonVoting,omitzero"`
 	// IsUnlisted marks a replica from AddNode that the other instances' files do not name yet.
@@ -123,6 +129,6 @@ func (i *Instance) saveConfig(value config.Validator) error {
 func (i *Instance) setDirectory(deploymentDirectory string) {
 	i.Directory = filepath.Join(deploymentDirectory, i.Name)
 	if i.Host != Loopback {
-		i.Directory = filepath.Join(deploymentDirectory, "hosts", i.Host, i.Name)
+		i.Directory = filepath.Join(deploymentDirectory, hostsName, i.Host, i.Name)
 	}
 }

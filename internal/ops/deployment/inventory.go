@@ -33,6 +33,9 @@ func LoadInventory(directory string) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkNoInterruptedEdit(d.Directory); err != nil {
+		return nil, err
+	}
 	i := &Inventory{
 		Deployment: d, Keys: map[*Instance][]protocol.Address{}, Pins: map[string][]protocol.Address{},
 		InstalledSerials: map[string]protocol.Hash{},
@@ -55,6 +58,13 @@ func (i *Inventory) readKeys() (err error) {
 		i.Keys[instance], err = instance.listKeys()
 		if err != nil {
 			return err
+		}
+	}
+	for _, instance := range i.RetiredInstances {
+		for _, key := range instance.FormerSigners {
+			if instance.IsCompromised || i.FindHolder(i.Instances, key) == nil {
+				i.Keys[instance] = protocol.AppendMissing(i.Keys[instance], key)
+			}
 		}
 	}
 	var guardianError error

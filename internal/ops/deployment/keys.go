@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,10 +18,15 @@ import (
 	"arbiter/protocol"
 )
 
-// keySettings are the settings about keys that several kinds of configuration file share.
+// keySettings are the settings about keys and L1 that several kinds of configuration file share.
 type keySettings struct {
 	Key     keys.File          `toml:"key"`
 	Signers []protocol.Address `toml:"signers"`
+	L1URL   string             `toml:"l1_url"`
+	// Sequencer has the key of a rollup node.
+	Sequencer struct {
+		Key keys.File `toml:"key"`
+	} `toml:"sequencer"`
 }
 
 func readKeySettings(path string) (settings keySettings, err error) {
@@ -35,14 +41,17 @@ func readKeySettings(path string) (settings keySettings, err error) {
 // If a file is absent or invalid, the manifest's address stands, and whatever needs that file reports the error.
 func (i *Instance) refreshSigner() {
 	settings, err := readKeySettings(i.GetConfigPath())
-	path := string(settings.Key.Keystore)
+	path := string(cmp.Or(settings.Key.Keystore, settings.Sequencer.Key.Keystore))
 	if err != nil || path == "" {
 		return
 	}
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(i.Directory, path)
 	}
-	if address, err := readKeystoreAddress(path); err == nil {
+	if address, err := readKeystoreAddress(path); err == nil && address != i.Signer {
+		if i.HasKey() {
+			i.FormerSigners = protocol.AppendMissing(i.FormerSigners, i.Signer)
+		}
 		i.Signer = address
 	}
 }
@@ -108,30 +117,51 @@ func (d *Deployment) findAdminAddress(name string) (protocol.Address, error) {
 	return address, err
 }
 
-func selectHolders(instances []*Instance, key protocol.Address) (holders []*Instance, err error) {
-	for _, instance := range instances {
-		addresses, err := instance.listKeys()
-		if err != nil {
-			return nil, fmt.Errorf("list the keys of %s: %w", instance.Name, err)
-		}
-		if slices.Contains(addresses, key) {
-			holders = append(holders, instance)
+// checkSequencerKey returns an error if a new instance would seal with an admin key that no other instance has.
+func (d *Deployment) checkSequencerKey(instance *Instance, previous *Deployment, change *Change) error {
+	if !d.isSealing(instance) {
+		return nil
+	}
+	if previous.isFromFirstRelease() {
+		return errFirstRelease
+	}
+	address, err := d.findAdminAddress(SequencerKey)
+	if err != nil || slices.ContainsFunc(change.Removed, d.isSealing) {
+		return err
+	}
+	for _, other := range previous.GetInstances(instance.Service) {
+		if addresses, err := other.listKeys(); err != nil || slices.Contains(addresses, address) {
+			return err
 		}
 	}
-	return holders, nil
+	return fmt.Errorf("copy the current keystore and password of a %s instance to %s/%s.json and .password",
+		instance.Service, adminName, SequencerKey)
 }
 
-// rotateSequencerKey replaces the sequencer's key if a removed instance has a copy. Each remaining holder gets the new
-// key beside the old one, and switches once the governors' change takes effect.
+func (d *Deployment) isSealing(instance *Instance) bool {
+	return instance.Service == getSealingService(d.Chain)
+}
+
+// rotateSequencerKey replaces the sequencer's key if a sealing instance is removed, whose host may have every earlier
+// key. Each remaining one gets the new key beside the old one, and switches once the governors' change takes effect.
 func (d *Deployment) rotateSequencerKey(change *Change) error {
-	old, addressError := d.findAdminAddress(SequencerKey)
-	removed, removedError := selectHolders(change.Removed, old)
-	remaining, remainingError := selectHolders(d.Instances, old)
-	if err := errors.Join(addressError, removedError, remainingError); err != nil || len(removed) == 0 {
+	for _, instance := range change.Removed {
+		if _, err := instance.listKeys(); err != nil {
+			return fmt.Errorf("list the keys of %s: %w", instance.Name, err)
+		}
+	}
+	if !slices.ContainsFunc(change.Removed, d.isSealing) {
+		return nil
+	}
+	old, err := d.findAdminAddress(SequencerKey)
+	if err != nil {
 		return err
 	}
 	successor := protocol.GenerateSigner()
-	for _, instance := range remaining {
+	for _, instance := range d.Instances {
+		if !d.isSealing(instance) || slices.Contains(change.Added, instance) {
+			continue
+		}
 		path := filepath.Join(instance.Directory, fmt.Sprintf("key-%x.json", successor.Address().Bytes()[:4]))
 		name, err := filepath.Rel(d.Directory, path)
 		if err := errors.Join(err, keys.NewFile(path).Create(successor)); err != nil {
@@ -139,10 +169,24 @@ func (d *Deployment) rotateSequencerKey(change *Change) error {
 		}
 		change.Updated = append(change.Updated, name)
 	}
-	// The admin key changes last, so that a repeated run finds the rotation either complete or due.
 	admin := d.GetAdminKey(SequencerKey)
-	retired := d.GetAdminKey(fmt.Sprintf("retired-%s-%x", SequencerKey, old[:4]))
-	keystoreError := os.Rename(string(admin.Keystore), string(retired.Keystore))
-	passwordError := os.Rename(string(admin.PasswordFile), string(retired.PasswordFile))
-	return errors.Join(keystoreError, passwordError, admin.Create(successor))
+	if err := moveKey(admin, d.GetAdminKey(fmt.Sprintf("retired-%s-%x", SequencerKey, old[:4]))); err != nil {
+		return err
+	}
+	return admin.Create(successor)
+}
+
+// moveKey moves those files of a key that exist. It copies their content, because in an Edit they are symbolic links.
+func moveKey(source, target keys.File) error {
+	for _, paths := range [][2]config.Path{
+		{source.PasswordFile, target.PasswordFile}, {source.Keystore, target.Keystore},
+	} {
+		if !pathExists(string(paths[0])) {
+			continue
+		}
+		if err := moveFile(string(paths[0]), string(paths[1])); err != nil {
+			return err
+		}
+	}
+	return nil
 }

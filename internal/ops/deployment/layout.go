@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,13 +12,18 @@ import (
 // redundantCount is the number of instances that keeps an unreplicated service available after the loss of a host.
 const redundantCount = 2
 
+// replicatedServices decide by a majority of their voting instances.
+var replicatedServices = []Service{Node, Rollup}
+
 // SetHosts sets Hosts, and raises Counts so that the deployment survives the loss of any one of several hosts.
 func (o *Options) SetHosts(hosts []string) {
 	o.Hosts = hosts
 	if len(hosts) < 2 {
 		return
 	}
-	o.Counts[Rollup] = min(len(hosts), maxReplicaCount)
+	for _, service := range replicatedServices {
+		o.Counts[service] = min(len(hosts), maxReplicaCount)
+	}
 	o.Counts[Executor] = len(hosts)
 	for _, service := range []Service{Prover, Monitor, Bridge} {
 		o.Counts[service] = redundantCount
@@ -45,22 +51,73 @@ func (d *Deployment) placeInstances(options Options) error {
 	if len(options.Hosts) < 2 {
 		return nil
 	}
-	return d.checkMajorities()
+	if err := cmp.Or(d.checkMajorities(), d.checkMinorities(len(options.Hosts))); err != nil {
+		return fmt.Errorf("%w: use one host, or 3 to %d with a replica and a rollup node each, and pass further "+
+			"machines as --executor-hosts", err, maxReplicaCount)
+	}
+	return nil
+}
+
+// CheckLayout returns an error if the voters are on several hosts, but depend on one of them or on a minority.
+func (d *Deployment) CheckLayout() error {
+	if d.countVotingHosts() < 2 {
+		return nil
+	}
+	return cmp.Or(d.checkMinorities(d.countVotingHosts()), d.checkMajorities())
+}
+
+// checkLayoutChange refuses a change that gives a minority of the hosts a majority. It permits one after which the loss
+// of a host would stop a service, because moving a voter takes two changes. ListSteps reports that state.
+func (d *Deployment) checkLayoutChange(previous *Deployment) error {
+	err := d.checkMinorities(d.countVotingHosts())
+	if err == nil || previous.checkMinorities(previous.countVotingHosts()) != nil {
+		return nil
+	}
+	return fmt.Errorf("after this change, %w: first add or remove instances, so that each host has one "+
+		"replica and one rollup node, or neither", err)
+}
+
+func (d *Deployment) countVotingHosts() int {
+	return len(listHosts(slices.Concat(d.getVoters(Node), d.getVoters(Rollup))))
+}
+
+// checkMinorities returns an error if one host, or a minority of hostCount, has a majority of a replicated service.
+// The rollup counts too, because a voter without a rollup node on its host signs what their majority reports.
+func (d *Deployment) checkMinorities(hostCount int) error {
+	for _, service := range replicatedServices {
+		voters := d.getVoters(service)
+		counts := countByHost(voters)
+		hosts := listHosts(voters)
+		slices.SortStableFunc(hosts, func(a, b string) int { return counts[b] - counts[a] })
+		hosts = hosts[:min(len(hosts), max(1, (hostCount-1)/2))]
+		count := 0
+		for _, host := range hosts {
+			count += counts[host]
+		}
+		if count >= protocol.Majority(len(voters)) {
+			return fmt.Errorf("a majority of the %s instances, %d of %d, is on %d of %d hosts (%s)",
+				service, count, len(voters), len(hosts), hostCount, strings.Join(hosts, ", "))
+		}
+	}
+	return nil
+}
+
+func countByHost(instances []*Instance) map[string]int {
+	counts := map[string]int{}
+	for _, instance := range instances {
+		counts[instance.Host]++
+	}
+	return counts
 }
 
 // checkMajorities returns an error if the loss of one host would leave a replicated service without a majority.
 func (d *Deployment) checkMajorities() error {
-	for _, service := range []Service{Node, Rollup} {
+	for _, service := range replicatedServices {
 		voters := d.getVoters(service)
-		hostCounts := map[string]int{}
+		counts := countByHost(voters)
 		for _, voter := range voters {
-			hostCounts[voter.Host]++
-		}
-		for _, voter := range voters {
-			count := hostCounts[voter.Host]
-			if len(voters)-count < protocol.Majority(len(voters)) {
-				return fmt.Errorf("host %s would run %d of %d %s instances, so its loss would leave no majority: "+
-					"use at least three hosts and three instances, or one host",
+			if count := counts[voter.Host]; len(voters)-count < protocol.Majority(len(voters)) {
+				return fmt.Errorf("the loss of host %s, with %d of %d %s instances, would leave no majority",
 					voter.Host, count, len(voters), service)
 			}
 		}
@@ -71,6 +128,16 @@ func (d *Deployment) checkMajorities() error {
 // getVoters returns the instances of a service, except non-voting replicas.
 func (d *Deployment) getVoters(service Service) []*Instance {
 	return slices.DeleteFunc(d.GetInstances(service), func(instance *Instance) bool { return instance.IsNonVoting })
+}
+
+// checkNewHost also refuses another spelling of a present host, which would count as a second machine.
+func (d *Deployment) checkNewHost(host string) error {
+	for _, present := range listHosts(d.Instances) {
+		if present != host && strings.EqualFold(present, host) {
+			return fmt.Errorf("host %s is in the deployment as %s: use that spelling", host, present)
+		}
+	}
+	return checkHost(host)
 }
 
 func checkHosts(hosts []string) error {

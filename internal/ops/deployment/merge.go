@@ -35,23 +35,27 @@ func loadTemplates(instance *Instance) (Templates, error) {
 	return templates, err
 }
 
+// selectListed returns the deployment from which the file of reader was generated, or network.toml if reader is nil.
+// The result shares its instances with d, because buildConfig compares them by address.
+func (d *Deployment) selectListed(reader *Instance) *Deployment {
+	listed := new(*d)
+	listed.Instances = slices.DeleteFunc(slices.Clone(d.Instances), func(instance *Instance) bool {
+		return instance.IsUnlisted && (reader == nil || !reader.IsUnlisted || instance.getNumber() > reader.getNumber())
+	})
+	return listed
+}
+
 // updateConfigs brings network.toml, and the configuration of each instance that previous also has, up to date.
 func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
-	// listed shares its instances with previous, because buildConfig compares them by address.
-	listed := new(*previous)
-	isUnlisted := func(instance *Instance) bool { return instance.IsUnlisted }
-	listed.Instances = slices.DeleteFunc(slices.Clone(previous.Instances), isUnlisted)
 	for _, instance := range d.Instances {
+		instance.IsUnlisted = false
 		index := slices.IndexFunc(previous.Instances, func(other *Instance) bool { return other.Name == instance.Name })
 		if index < 0 {
 			continue
 		}
 		templates := newTemplates()
 		merged := templates.getConfig(instance.Service)
-		origin := listed
-		if instance.IsUnlisted {
-			origin = previous
-		}
+		origin := previous.selectListed(previous.Instances[index])
 		var before table
 		if err := convertTOML(origin.buildConfig(previous.Instances[index], newTemplates()), &before); err != nil {
 			return err
@@ -69,7 +73,8 @@ func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
 	}
 	var merged config.Network
 	save := func() error { return d.saveNetwork(merged) }
-	return d.mergeFile(d.GetNetworkPath(), listed.GetNetwork(), d.GetNetwork(), &merged, save, change)
+	before := previous.selectListed(nil).GetNetwork()
+	return d.mergeFile(d.GetNetworkPath(), before, d.GetNetwork(), &merged, save, change)
 }
 
 // mergeFile applies the difference between two generated values to a file, so that an operator's own settings survive.
@@ -91,7 +96,7 @@ func (d *Deployment) mergeFile(path string, before, after, merged any, save func
 		return err
 	}
 	original := fmt.Sprint(actual) // Maps are printed in key order.
-	for _, conflict := range mergeTables("", beforeTable, afterTable, actual) {
+	for _, conflict := range mergeTables("", beforeTable, afterTable, actual, change.isUpgrade) {
 		change.Conflicts = append(change.Conflicts, name+": "+conflict)
 	}
 	if fmt.Sprint(actual) == original {
@@ -105,8 +110,9 @@ func (d *Deployment) mergeFile(path string, before, after, merged any, save func
 }
 
 // mergeTables changes each key of actual that differs between before and after, unless actual has a third value for it
-// or is nil. It returns an instruction for each key that it left alone.
-func mergeTables(prefix string, before, after, actual table) (conflicts []string) {
+// or is nil. A key that actual lacks has been deleted by the operator, except in an upgrade. It returns an instruction
+// for each key that it left alone.
+func mergeTables(prefix string, before, after, actual table, isUpgrade bool) (conflicts []string) {
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
@@ -117,9 +123,10 @@ func mergeTables(prefix string, before, after, actual table) (conflicts []string
 		switch {
 		case reflect.DeepEqual(actual[key], after[key]):
 		case isTable && hasTable:
-			conflicts = append(conflicts, mergeTables(prefix+key+".", beforeTable, afterTable, actualTable)...)
+			conflicts = append(conflicts,
+				mergeTables(prefix+key+".", beforeTable, afterTable, actualTable, isUpgrade)...)
 		case reflect.DeepEqual(before[key], after[key]):
-		case actual == nil || isPresent && !reflect.DeepEqual(actual[key], before[key]):
+		case actual == nil || (isPresent || !isUpgrade) && !reflect.DeepEqual(actual[key], before[key]):
 			conflicts = append(conflicts, fmt.Sprintf("change %s from %v to %v", prefix+key, before[key], after[key]))
 		case after[key] == nil:
 			delete(actual, key)

@@ -54,16 +54,10 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 
 func (i *Instance) replaceKey(retired keys.File) error {
 	current := i.GetKey()
-	err := errors.Join(
-		os.MkdirAll(filepath.Dir(string(retired.Keystore)), 0o700),
-		os.Rename(string(current.PasswordFile), string(retired.PasswordFile)),
-	)
-	if err == nil {
-		err = os.Rename(string(current.Keystore), string(retired.Keystore))
-	}
-	if err != nil {
+	if err := moveKey(current, retired); err != nil {
 		return err
 	}
+	i.IsUnpinned = false // Every replica votes in a restored cluster.
 	return generateKey(current, &i.Signer)
 }
 

@@ -58,7 +58,7 @@ func (d *Deployment) HasOutsideVanguards() bool {
 	initial := d.Domain.GetInitialParameters()
 	for _, instance := range slices.Concat(d.Instances, d.RetiredInstances) {
 		addresses, err := instance.listKeys() // LoadInventory reports the error.
-		if err != nil || slices.ContainsFunc(addresses, initial.IsVanguard) {
+		if err != nil || slices.ContainsFunc(append(addresses, instance.FormerSigners...), initial.IsVanguard) {
 			return false
 		}
 	}

@@ -27,6 +27,16 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 		return d.listUpgradeSteps()
 	}
 	changed := slices.Concat(change.Added, change.Removed)
+	if err := d.CheckLayout(); err != nil {
+		steps = append(steps, Step{Title: "Add or remove a further instance with arbiter init, because " + err.Error()})
+	}
+	for _, problem := range d.ListL1Problems() {
+		steps = append(steps, Step{Title: "Edit the configuration: " + problem})
+	}
+	if names := listDisplacedNames(change); len(names) > 0 {
+		steps = append(steps, Step{Title: "Unless install_host does it for you, stop " + strings.Join(names, ", ") +
+			" for good, because the new instances take their ports"})
+	}
 	if len(change.Added) > 0 {
 		steps = append(steps, newInstallStep("Install the new instances", change.Added))
 	}
@@ -39,7 +49,7 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 		}
 		steps = append(steps, Step{
 			Title:    "Have the governors approve the signers, the roles and the revocations",
-			Commands: d.listGovernanceCommands(file, change.IsCompromised),
+			Commands: d.listGovernanceCommands(file, slices.ContainsFunc(change.Removed, (*Instance).HasStolenRole)),
 		})
 		apply += " " + file
 	}
@@ -47,7 +57,7 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 		steps = append(steps, Step{Title: d.describeApplication(), Commands: []string{apply}})
 	}
 	if len(change.Added) == 0 && len(change.Removed) > 0 {
-		steps = append(steps, Step{Title: "Stop " + changed[0].Name + " for good, and delete it from its host"})
+		steps = append(steps, newRemovalStep(changed[0]))
 	}
 	if updated := d.listUpdatedInstances(change); len(updated) > 0 {
 		steps = append(steps, newInstallStep("Restart the services with updated files, one host at a time", updated))
@@ -61,6 +71,24 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 		})
 	}
 	return steps
+}
+
+// listDisplacedNames returns the removed instances on whose host change adds others.
+func listDisplacedNames(change *Change) (names []string) {
+	for _, instance := range change.Removed {
+		if slices.Contains(listHosts(change.Added), instance.Host) {
+			names = append(names, instance.Name)
+		}
+	}
+	return names
+}
+
+func newRemovalStep(instance *Instance) Step {
+	if instance.Host == Loopback {
+		return Step{Title: fmt.Sprintf("Stop %s for good. If its directory is still here, move it into %s/",
+			instance.Name, retiredName)}
+	}
+	return Step{Title: "Stop " + instance.Name + " for good, and delete it from its host"}
 }
 
 // listUpgradeSteps starts with the rollup nodes, because the installation of a host's new files restarts its node.
@@ -83,6 +111,9 @@ func (i *Instance) isVotingReplica() bool { return i.Service == Node && !i.IsNon
 func (i *Instance) needsGovernorsToLeave() bool {
 	return i.HasKey() && !i.IsNonVoting && i.Service != Relayer
 }
+
+// HasStolenRole reports whether the governors must revoke the keys of a retired instance as compromised.
+func (i *Instance) HasStolenRole() bool { return i.IsCompromised && i.needsGovernorsToLeave() }
 
 func (d *Deployment) needsGovernorsToJoin(instance *Instance) bool {
 	initial := d.Domain.GetInitialParameters()

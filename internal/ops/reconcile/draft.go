@@ -21,6 +21,12 @@ func (r *Reconciler) Draft(cluster *governance.Cluster, isCompromised bool) (*pr
 	if err != nil {
 		return nil, err
 	}
+	isCompromised = isCompromised || r.hasStolenKeys(cluster)
+	if isCompromised {
+		if err := r.checkKeysAreKnown(cluster); err != nil {
+			return nil, err
+		}
+	}
 	action := &protocol.Governance{SignerSets: sets}
 	future := cluster.GetFutureParameters()
 	revocation := &protocol.Revocation{Keys: r.listKeysToRevoke(cluster, isCompromised), Compromised: isCompromised}
@@ -57,7 +63,7 @@ func (r *Reconciler) listKeysToRevoke(cluster *governance.Cluster, isCompromised
 			keys = protocol.AppendMissing(keys, r.files.Keys[instance]...)
 		}
 	}
-	return governance.Subtract(keys, cluster.Rules.RevokedKeys)
+	return governance.Subtract(protocol.AppendMissing(keys, r.KeysToRevoke...), cluster.Rules.RevokedKeys)
 }
 
 func (r *Reconciler) listCertificatesToRevoke(cluster *governance.Cluster) (serials []protocol.Hash) {

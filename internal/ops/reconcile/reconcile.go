@@ -18,6 +18,8 @@ import (
 type Reconciler struct {
 	// Contracts is nil for a deployment without an L1. Draft does not use it.
 	Contracts *l1.Contracts
+	// KeysToRevoke and KeysToKeep are the operator's decisions for Draft about keys that no local file holds.
+	KeysToRevoke, KeysToKeep []protocol.Address
 
 	files   *deployment.Inventory
 	arbiter *client.Client
@@ -29,12 +31,16 @@ func New(directory string, arbiter *client.Client) (*Reconciler, error) {
 	return &Reconciler{files: files, arbiter: arbiter}, err
 }
 
+// GetDirectory returns the deployment's directory.
+func (r *Reconciler) GetDirectory() string { return r.files.Directory }
+
 // Subject is what a Difference concerns.
 type Subject string
 
 // The subjects.
 const (
 	SubjectSigners      Subject = "signers"
+	SubjectLayout       Subject = "layout"
 	SubjectRoles        Subject = "roles"
 	SubjectCertificates Subject = "certificates"
 	SubjectPausers      Subject = "pausers"
@@ -48,6 +54,12 @@ func (r *Reconciler) ListDifferences(ctx context.Context) (Differences, error) {
 		return nil, err
 	}
 	found := Differences{}
+	if err := r.files.CheckLayout(); err != nil {
+		found.addf(SubjectLayout, "%v", err)
+	}
+	for _, problem := range r.files.ListL1Problems() {
+		found.addf(SubjectLayout, "%s", problem)
+	}
 	r.compareSigners(cluster, &found)
 	r.compareRoles(cluster, &found)
 	r.compareCertificates(cluster, &found)

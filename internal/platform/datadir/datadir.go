@@ -70,6 +70,16 @@ func OpenAndRepair(
 	return lock, nil
 }
 
+// IsLocked reports whether a process has the directory open. It creates no file.
+func IsLocked(path string) (bool, error) {
+	lock := flock.New(filepath.Join(path, lockName), flock.SetFlag(os.O_RDONLY))
+	isFree, err := lock.TryRLock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return !isFree, errors.Join(err, lock.Close())
+}
+
 func checkPin(directory string, expected Pin, isDamaged func(stored Pin) bool, migrate func(stored Pin) error) error {
 	data, err := os.ReadFile(filepath.Join(directory, pinName))
 	if errors.Is(err, fs.ErrNotExist) {
