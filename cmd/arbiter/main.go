@@ -22,6 +22,7 @@ func newRootCommand() *cli.Command {
 		newInitCommand(),
 		newJoinCommand(),
 		newKeysCommand(),
+		newListSettingsCommand(),
 	})
 	addCommands(root, "Services", []*cli.Command{
 		cliutil.NewServiceCommand("node", "run a replica and its public API", node.DefaultConfig, node.Run),
