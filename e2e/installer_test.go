@@ -1,16 +1,19 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet/devnettest"
 )
@@ -18,7 +21,7 @@ import (
 // installerStubs replace the commands that need root or a running service. The call that equals $FAILING_CALL fails.
 const installerStubs = `
 systemctl() { echo "systemctl $*"; [[ $* != "$FAILING_CALL" ]]; }
-curl() { echo "curl ${*: -1}"; }
+curl() { if [[ $* == *--retry* ]]; then echo "curl ${*: -1}"; else echo "$READINESS"; fi; }
 install() { command install $(printf '%s\n' "$@" | grep -vxE -e '-o|-g|arbiter'); }
 id() { :; }; chown() { :; }; sync() { :; }
 export -f systemctl curl install id chown sync
@@ -29,6 +32,8 @@ type installerHost struct {
 	*deployment.Deployment
 	t    *testing.T
 	root string
+	// readiness is the answer of the installed replica's /readyz before its restart.
+	readiness string
 }
 
 func createOnHosts(t *testing.T, hosts ...string) *deployment.Deployment {
@@ -57,7 +62,7 @@ func newInstalledHost(t *testing.T) *installerHost {
 func (h *installerHost) runInstaller(failingCall string) (string, error) {
 	script := installerStubs + `cp -aT "$1" "$DESTDIR/instances" && ../deploy/systemd/install "$DESTDIR/instances"`
 	command := exec.CommandContext(h.t.Context(), "bash", "-c", script, "bash", filepath.Join(h.Directory, "hosts/a"))
-	command.Env = append(os.Environ(), "DESTDIR="+h.root, "FAILING_CALL="+failingCall)
+	command.Env = append(os.Environ(), "DESTDIR="+h.root, "FAILING_CALL="+failingCall, "READINESS="+h.readiness)
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
@@ -128,4 +133,32 @@ func TestInstallerRefusesASecondDeployment(t *testing.T) {
 	require.Error(t, err)
 	assert.Contains(t, output, "another deployment")
 	assert.NoDirExists(t, h.getInstalledPath("node-2"))
+}
+
+func TestInstallerDoesNotWaitForARestoredReplica(t *testing.T) {
+	h := newInstalledHost(t)
+	_, _, err := h.ReplaceSigners()
+	require.NoError(t, err)
+	markerFile := replica.GetRestoreMarkerFile(h.getInstalledPath("node-1/data"))
+	require.NoError(t, markerFile.SaveValue(replica.RestoreMarker{}))
+	output, err := h.runInstaller("restart arbiter-node@1")
+	require.Error(t, err, output)
+	require.NoError(t, os.Remove(string(markerFile)), "as the replica does when it starts")
+	output = h.requireInstalled()
+	assert.Contains(t, output, "systemctl restart arbiter-node@1")
+	assert.NotContains(t, output, "/readyz")
+}
+
+func TestInstallerDoesNotWaitForAReplicaThatAwaitsItsFirstStart(t *testing.T) {
+	h := newInstalledHost(t)
+	waiting := devnettest.OpenDevnet(t, newQuickOptions()).GetProcesses(deployment.Node)[0]
+	require.NoError(t, waiting.Start())
+	require.Eventually(t, func() bool {
+		h.readiness = fmt.Sprint(waiting.CheckReadiness(t.Context()))
+		return strings.Contains(h.readiness, "node-3")
+	}, time.Minute, 50*time.Millisecond)
+	h.replaceInReplicaConfig("metrics_listen", "absent_voters = ['node-3']\nmetrics_listen")
+	output := h.requireInstalled()
+	assert.Contains(t, output, "systemctl restart arbiter-node@1")
+	assert.NotContains(t, output, "/readyz")
 }

@@ -149,6 +149,7 @@ func (n *Incarnation) exchangeHandshakes(ctx context.Context, witnesses []*peers
 	return slices.DeleteFunc(unanswered, func(peer *peers.Peer) bool { return peer == nil })
 }
 
+// newFirstStartError returns a text that deploy/systemd/install matches.
 func newFirstStartError(unanswered []*peers.Peer) error {
 	var names []string
 	for _, peer := range unanswered {
