@@ -69,7 +69,7 @@ func newRestoreCommand() *cli.Command {
 			},
 			&cli.BoolFlag{
 				Name:  "never-started",
-				Usage: "confirm that no replica of an earlier restore with the same --member keys has run",
+				Usage: "confirm that no replica has ever run with a --member key that the source lacks",
 			},
 			&cli.BoolFlag{
 				Name:  "committed-only",

@@ -118,15 +118,16 @@ func checkVotersAreCurrent(d *deployment.Deployment, voters []replica.Member) er
 	if d == nil {
 		return nil
 	}
-	retired := governance.Subtract(listSigners(voters), d.GetNetwork().Signers)
-	if len(retired) == 0 {
-		return nil
-	}
+	retired := listSigners(voters)
 	var flags []string
 	for _, node := range d.GetInstances(deployment.Node) {
 		if !node.IsNonVoting {
+			retired = governance.Subtract(retired, []protocol.Address{node.Signer})
 			flags = append(flags, fmt.Sprintf("--member %s=%s@%s", node.Name, node.Signer, node.PeerAddress))
 		}
+	}
+	if len(retired) == 0 {
+		return nil
 	}
 	return fmt.Errorf("the source's signers %v are not voters in %s: name the replicas, such as with %s",
 		retired, d.Directory, strings.Join(flags, " "))

@@ -184,3 +184,23 @@ func TestOperatorRecordKeepsAPauseAfterAnAbandonedRestore(t *testing.T) {
 	options.Records = []protocol.BridgeRecord{newBridgeRecord(d, d.Bridge.Address())}
 	require.True(t, requireRestore(t, options).Restored.Bridge.Paused)
 }
+
+func TestSignersThatWereApprovedAfterTheSourceCountAsOld(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	options.Deployment = nil
+	options.Members = []replica.Member{{Name: replicaName, Address: "a:1", Signer: protocol.Address{9}}}
+	require.False(t, requireRestore(t, options).RequiresOldHosts)
+
+	sets := []protocol.SignerSet{{Version: 1, Signers: []protocol.Address{{9}}}}
+	approval := d.SignGovernance(protocol.Governance{Number: 1, SignerSets: sets})
+	options.Actions = []protocol.Governance{*approval.Governance}
+	require.True(t, requireRestore(t, options).RequiresOldHosts)
+	options.HasNeverStarted = true
+	require.False(t, requireRestore(t, options).RequiresOldHosts)
+}
+
+func TestRestoreKeepsAVoterWhoseSignerIsNotPinnedYet(t *testing.T) {
+	_, options := newGenesisOptions(t)
+	options.Deployment.Instances[0].IsUnpinned = true
+	require.Len(t, requireRestore(t, options).Members, 1)
+}

@@ -51,7 +51,7 @@ type RestoreOptions struct {
 	Members []replica.Member
 	// KeepsSigners confirms that no old replica can start again, so the old keys may run on hosts without a fence.
 	KeepsSigners bool
-	// HasNeverStarted confirms that no replica of an earlier restore with the keys of Members has run.
+	// HasNeverStarted confirms that no replica has run with a key of Members that the source lacks.
 	HasNeverStarted bool
 	// OutputPath must not exist. It becomes a directory with one data directory per member.
 	OutputPath string
@@ -90,17 +90,21 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 		}
 		options.Members = oldVoters
 	}
-	usedSigners, err := loadUsedSigners(&options)
+	record, err := mergeAllRecords(&options)
 	if err != nil {
 		return RestoreReport{}, err
 	}
 	plan := RestorePlan{
 		Archive: tournament.NewArchive(options.Domain, old.state), OldVoters: oldVoters, NewVoters: options.Members,
-		UsedSigners: usedSigners,
+	}
+	sourceActions := appendRemainingItems(nil, plan.Archive.GetGovernance)
+	plan.UsedSigners, err = loadUsedSigners(&options, slices.Concat(sourceActions, record.Governance))
+	if err != nil {
+		return RestoreReport{}, err
 	}
 	// No cluster sustains one event per microsecond, so this also exceeds the numbers that follow an earlier restore.
 	numberOffset := protocol.Uint64(time.Now().UnixMicro())
-	report, recordedRoots, err := old.reconcileState(&options, plan, numberOffset)
+	report, recordedRoots, err := old.reconcileState(&options, plan, record, numberOffset)
 	if err != nil {
 		return RestoreReport{}, err
 	}
@@ -132,15 +136,11 @@ func (p *RestorePlan) keepsSignerMajority() bool {
 
 // reconcileState replays every record and signed action on the state, and returns the recorded roots.
 func (s *source) reconcileState(
-	options *RestoreOptions, plan RestorePlan, numberOffset protocol.Uint64,
+	options *RestoreOptions, plan RestorePlan, record protocol.BridgeRecord, numberOffset protocol.Uint64,
 ) (RestoreReport, []protocol.Root, error) {
 	machine := tournament.Open(options.Domain, s.state)
 	plan.Summary = machine.Summary()
 	report := RestoreReport{Members: options.Members, Source: plan.Summary}
-	record, err := mergeAllRecords(options)
-	if err != nil {
-		return report, nil, err
-	}
 	if options.ExtendRecord == nil {
 		mergeSourceLedger(options.Domain, &record, plan)
 	} else if err := options.ExtendRecord(&record, plan); err != nil {

@@ -16,11 +16,27 @@ func getUsedSignersFile(d *deployment.Deployment) atomicfile.JSONFile[[]protocol
 	return atomicfile.JSONFile[[]protocol.Address](filepath.Join(d.Directory, usedSignersName))
 }
 
-func loadUsedSigners(options *RestoreOptions) ([]protocol.Address, error) {
-	if options.Deployment == nil || options.HasNeverStarted {
+// loadUsedSigners returns the keys that may have signed since the source: those of earlier restores, and those that an
+// action in history has approved.
+func loadUsedSigners(options *RestoreOptions, history []protocol.GovernanceRecord) ([]protocol.Address, error) {
+	if options.HasNeverStarted {
 		return nil, nil
 	}
-	return getUsedSignersFile(options.Deployment).LoadValue()
+	var used []protocol.Address
+	for index := range history {
+		for _, set := range history[index].SignerSets {
+			used = protocol.AppendMissing(used, set.Signers...)
+		}
+	}
+	if options.Deployment == nil {
+		return used, nil
+	}
+	// No record need have the approval. A vault demands new keys for all replicas, so this refuses no valid restore.
+	if options.Domain.Vault != nil {
+		used = protocol.AppendMissing(used, options.Deployment.ListUnreplacedSigners()...)
+	}
+	restored, err := getUsedSignersFile(options.Deployment).LoadValue()
+	return protocol.AppendMissing(used, restored...), err
 }
 
 func saveUsedSigners(options *RestoreOptions) error {

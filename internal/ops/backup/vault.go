@@ -34,7 +34,7 @@ type RestorePlan struct {
 	Summary protocol.Summary
 	// OldVoters are the source's, and NewVoters the restored cluster's.
 	OldVoters, NewVoters []replica.Member
-	// UsedSigners are those of earlier restores, whose clusters may have signed payouts.
+	// UsedSigners may have signed since the source, in the lost cluster or in that of an earlier restore.
 	UsedSigners []protocol.Address
 }
 
@@ -93,8 +93,9 @@ func checkOldCertificatesAreVoid(ctx context.Context, vault Vault, plan RestoreP
 		return errors.New("the old keys' payout certificates are still valid: give each replica a new key " +
 			"with `arbiter init --replace-signers`, and follow its steps")
 	case len(governance.Subtract(newSigners, plan.UsedSigners)) < len(newSigners):
-		return errors.New("an earlier restore has used these keys, whose payout certificates are still valid: " +
-			"follow `arbiter init --replace-signers` again, or pass --never-started if none of its replicas has run")
+		return errors.New("the lost cluster or an earlier restore may have used these keys, whose payout " +
+			"certificates are still valid: follow `arbiter init --replace-signers`, or pass --never-started if no " +
+			"replica has run with them")
 	case !protocol.AreSignersEqual(progress.Signers, newSigners):
 		return fmt.Errorf("the finalized L1 block has the signers %v: run `arbiter l1 signers` with the new keys, "+
 			"and wait until its transaction is finalized", progress.Signers)

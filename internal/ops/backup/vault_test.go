@@ -11,6 +11,7 @@ import (
 
 	"arbiter/internal/l1"
 	"arbiter/internal/node/replica"
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
@@ -150,4 +151,26 @@ func TestVaultRestoreRefusesTheKeysOfAnEarlierRestore(t *testing.T) {
 		NewVoters: []replica.Member{{Signer: protocol.Address{1}}}, UsedSigners: []protocol.Address{{1}},
 	}
 	require.ErrorContains(t, checkOldCertificatesAreVoid(t.Context(), new(modelVault), plan), "an earlier restore")
+}
+
+func TestVaultRestoreTakesOnlyTheKeysOfReplaceSignersAsNew(t *testing.T) {
+	options := deployment.DefaultOptions()
+	options.SetL1(1, "http://l1.invalid")
+	d, err := deployment.Create(t.TempDir(), options)
+	require.NoError(t, err)
+	checkKeys := func() error {
+		loaded, err := deployment.Load(d.Directory)
+		require.NoError(t, err)
+		plan := RestorePlan{OldVoters: []replica.Member{{Signer: protocol.Address{1}}}}
+		for _, voter := range loaded.GetInstances(deployment.Node) {
+			plan.NewVoters = append(plan.NewVoters, voter.GetMember())
+		}
+		plan.UsedSigners, err = loadUsedSigners(&RestoreOptions{Domain: d.Domain, Deployment: loaded}, nil)
+		require.NoError(t, err)
+		return checkOldCertificatesAreVoid(t.Context(), new(modelVault), plan)
+	}
+	require.ErrorContains(t, checkKeys(), "payout certificates are still valid")
+	_, _, err = d.ReplaceSigners()
+	require.NoError(t, err)
+	require.ErrorContains(t, checkKeys(), "run `arbiter l1 signers` with the new keys")
 }

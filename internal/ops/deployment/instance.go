@@ -55,6 +55,8 @@ type Instance struct {
 	IsCompromised bool `json:"compromised,omitzero"`
 	// IsUnpinned marks a new voting replica whose signer no file pins until it votes.
 	IsUnpinned bool `json:"unpinned,omitzero"`
+	// HasRestoreKey marks a voting replica whose Signer is from ReplaceSigners.
+	HasRestoreKey bool `json:"restoreKey,omitzero"`
 	// IsNonVoting marks a replica that only serves public traffic.
 	IsNonVoting bool `json:"nonVoting,omitzero"`
 	// IsUnlisted marks a replica from AddNode that the other instances' files do not name yet.

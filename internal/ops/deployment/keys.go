@@ -53,6 +53,7 @@ func (i *Instance) refreshSigner() {
 			i.FormerSigners = protocol.AppendMissing(i.FormerSigners, i.Signer)
 		}
 		i.Signer = address
+		i.HasRestoreKey = false
 	}
 }
 

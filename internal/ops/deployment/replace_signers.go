@@ -52,12 +52,23 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 	return change, d.listRestoreSteps(strings.Join(keyFlags, " "), strings.Join(restoreFlags, " "), hasContracts), err
 }
 
+// ListUnreplacedSigners returns the keys of the listed voters that ReplaceSigners has not created.
+func (d *Deployment) ListUnreplacedSigners() (signers []protocol.Address) {
+	for _, voter := range d.getVoters(Node) {
+		if !voter.IsUnlisted && !voter.HasRestoreKey {
+			signers = append(signers, voter.Signer)
+		}
+	}
+	return signers
+}
+
 func (i *Instance) replaceKey(retired keys.File) error {
 	current := i.GetKey()
 	if err := moveKey(current, retired); err != nil {
 		return err
 	}
 	i.IsUnpinned = false // Every replica votes in a restored cluster.
+	i.HasRestoreKey = true
 	return generateKey(current, &i.Signer)
 }
 
