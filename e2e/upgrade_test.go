@@ -242,6 +242,19 @@ func TestUpgradeWritesEverySettingOfANewDeployment(t *testing.T) {
 	}
 }
 
+func TestFirstTrustedHistoryAfterTheThirdReleaseNeedsTheDepositTotal(t *testing.T) {
+	thirdBinary := devnettest.GetRelease3Binary(t)
+	u := newUpgrader(t, devnettest.GetRelease2Binary)
+	u.createDeployment("")
+	require.NoError(t, u.Start(u.ctx, deployment.Node))
+	require.NoError(t, u.DepositBond(u.ctx, protocol.Address{1}))
+	u.oldBinary = thirdBinary
+	u.restartTogether(thirdBinary, u.GetProcesses(deployment.Node), func(*devnet.Process) {})
+	u.runOldCommand("init --dir . --upgrade")
+	require.NoError(t, os.Remove(filepath.Join(u.directory, config.TrustedHistoryName)))
+	assert.Contains(t, runFailingArbiter(t, "init", "--dir", u.directory, "--upgrade"), "as --deposit-total")
+}
+
 // listSetKeys returns the top-level keys of a configuration file, except those of empty strings and lists.
 func listSetKeys(t *testing.T, path string) []string {
 	var table map[string]any

@@ -46,9 +46,11 @@ func recordTrustedHistory(
 			return errors.New("the voters report deposits whose sum overflows uint256")
 		}
 	}
-	// Once this release may have run, a faulty host may have written deposits to every voter's state.
-	precedesUpgrade := history.Version == 0 && len(change.Updated) > 0
-	if !precedesUpgrade && len(history.Deposits) > len(previousDeposits) && total != confirmedTotal {
+	// The second release pays every listed deposit anyway. Once a later one may have run, a faulty host may have
+	// written deposits to every voter's state.
+	precedesUpgrade := history.Version == 0 && change.IsFromSecondRelease
+	isUnconfirmed := len(history.Deposits) > len(previousDeposits) && total != confirmedTotal
+	if (!precedesUpgrade || !confirmedTotal.IsZero()) && isUnconfirmed {
 		history.Deposits = previousDeposits
 		if err := loaded.SetTrustedHistory(history, change); err != nil {
 			return err
@@ -91,7 +93,9 @@ func readVotersHistory(
 	switch {
 	case isFirstFile && err != nil:
 		return reconcile.ExtendUncertifiedHistory(ctx, history, domain, voters, nodes)
-	case !isFirstFile && err == nil:
+	case isFirstFile:
+		return reconcile.CheckRetainedLinks(ctx, history.Roots, nodes)
+	case err == nil:
 		return reconcile.CheckNewLinks(ctx, previousRoots, history.Roots, nodes)
 	}
 	return err

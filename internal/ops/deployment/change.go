@@ -22,6 +22,8 @@ type Change struct {
 	Conflicts []string
 	// Steps is for the caller of Edit to set, so that the repetition of an interrupted edit returns them too.
 	Steps []Step
+	// IsFromSecondRelease is set by an Upgrade of files that no later release has upgraded.
+	IsFromSecondRelease bool
 
 	isUpgrade bool
 }

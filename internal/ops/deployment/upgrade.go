@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"arbiter/internal/platform/pki"
@@ -50,7 +51,15 @@ func (d *Deployment) Upgrade() (*Change, error) {
 		}
 	}
 	d.assignPrivateAddresses(d.Instances)
-	return d.applyChange(previous, &Change{isUpgrade: true})
+	return d.applyChange(previous, &Change{isUpgrade: true, IsFromSecondRelease: d.isFromSecondRelease()})
+}
+
+// isFromSecondRelease relies on each later release's upgrade, which pins the signers in the voters' files.
+func (d *Deployment) isFromSecondRelease() bool {
+	return !slices.ContainsFunc(d.getVoters(Node), func(voter *Instance) bool {
+		settings, err := readKeySettings(voter.GetConfigPath())
+		return err != nil || len(settings.Signers) > 0
+	})
 }
 
 // isFromFirstRelease relies on the second release's upgrade, which gives the rollup node a replication address.

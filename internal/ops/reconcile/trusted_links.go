@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"arbiter/internal/opstack"
@@ -19,6 +20,16 @@ type RootSource interface {
 // sorted roots have and previous lacks. A bridge accepts such a pair without checkpoints. A majority of the voters is
 // no evidence for it, because a faulty host can write the certified roots of two forks to the state of each.
 func CheckNewLinks(ctx context.Context, previous, roots []protocol.Root, nodes []RootSource) error {
+	return checkLinks(ctx, previous, roots, nodes, false)
+}
+
+// CheckRetainedLinks is CheckNewLinks for a first file. It skips a pair that the nodes have pruned, because an earlier
+// release has kept no other evidence of it.
+func CheckRetainedLinks(ctx context.Context, roots []protocol.Root, nodes []RootSource) error {
+	return checkLinks(ctx, nil, roots, nodes, true)
+}
+
+func checkLinks(ctx context.Context, previous, roots []protocol.Root, nodes []RootSource, skipsPruned bool) error {
 	isKnown := map[rootKey]bool{}
 	for _, root := range previous {
 		isKnown[toRootKey(root)] = true
@@ -28,7 +39,8 @@ func CheckNewLinks(ctx context.Context, previous, roots []protocol.Root, nodes [
 		if parent.Epoch+1 != root.Epoch || (isKnown[toRootKey(parent)] && isKnown[toRootKey(root)]) {
 			continue
 		}
-		if err := checkLink(ctx, parent, root, nodes); err != nil {
+		err := checkLink(ctx, parent, root, nodes)
+		if isSkipped := skipsPruned && errors.Is(err, opstack.ErrPruned); err != nil && !isSkipped {
 			return fmt.Errorf("verify that epoch %d continues epoch %d: %w", root.Epoch, parent.Epoch, err)
 		}
 	}

@@ -39,3 +39,23 @@ func TestTrustedHistoryLinksNoRootsOfTwoForks(t *testing.T) {
 	require.ErrorContains(t, CheckNewLinks(t.Context(), spliced[:1], spliced, nodes), "but the rollup nodes have")
 	require.NoError(t, CheckNewLinks(t.Context(), spliced, spliced, nodes), "an existing pair may have been pruned")
 }
+
+// prunedNode is a forkNode that retains the epochs from 3 on.
+type prunedNode struct{ forkNode }
+
+func (n prunedNode) GetEpochRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	if epoch < 3 {
+		return protocol.Hash{}, opstack.ErrPruned
+	}
+	return n.forkNode.GetEpochRoot(ctx, epoch)
+}
+
+func TestFirstTrustedHistorySkipsOnlyPrunedLinks(t *testing.T) {
+	first, second := forkNode(1), forkNode(2)
+	nodes := []RootSource{prunedNode{first}}
+	roots := []protocol.Root{first.newRoot(2), first.newRoot(3), first.newRoot(4)}
+	require.NoError(t, CheckRetainedLinks(t.Context(), roots, nodes))
+	require.ErrorIs(t, CheckNewLinks(t.Context(), nil, roots, nodes), opstack.ErrPruned)
+	spliced := append(roots, second.newRoot(5))
+	require.ErrorContains(t, CheckRetainedLinks(t.Context(), spliced, nodes), "but the rollup nodes have")
+}
