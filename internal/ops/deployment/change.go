@@ -110,6 +110,9 @@ func (d *Deployment) MarkCompromised(change *Change) error {
 	for _, instance := range change.Removed {
 		instance.IsCompromised = true
 	}
+	if err := d.revokePublicCertificates(change); err != nil {
+		return err
+	}
 	return d.saveManifest()
 }
 

@@ -5,6 +5,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -25,6 +26,7 @@ import (
 const (
 	validityYears = 10
 
+	authorityName     = "arbiter CA"
 	authorityCertName = "ca.crt"
 	authorityKeyName  = "ca.key"
 )
@@ -34,12 +36,14 @@ type Authority struct {
 	pair tls.Certificate
 	// directory is where the authority is saved, or "" if it is only in memory.
 	directory string
+	// revokedHosts is in each file that has the authority's certificate.
+	revokedHosts revokedHosts
 }
 
 // NewAuthority generates an authority in memory.
 func NewAuthority() (*Authority, error) {
 	pair, err := generatePair(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "arbiter CA"},
+		Subject:               pkix.Name{CommonName: authorityName},
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		MaxPathLenZero:        true,
@@ -50,8 +54,10 @@ func NewAuthority() (*Authority, error) {
 
 // LoadAuthority reads the authority that Save wrote to directory.
 func LoadAuthority(directory string) (*Authority, error) {
-	pair, err := LoadKeyPair(filepath.Join(directory, authorityCertName), filepath.Join(directory, authorityKeyName))
-	return &Authority{pair: pair, directory: directory}, err
+	certPath := filepath.Join(directory, authorityCertName)
+	pair, pairError := LoadKeyPair(certPath, filepath.Join(directory, authorityKeyName))
+	hosts, hostsError := loadRevokedHosts(certPath)
+	return &Authority{pair: pair, directory: directory, revokedHosts: hosts}, cmp.Or(pairError, hostsError)
 }
 
 // Save writes the authority's certificate and private key to directory.
@@ -93,7 +99,7 @@ func (a *Authority) issueForSubject(directory string, subject pkix.Name) (Files,
 	if err := savePair(pair, string(files.Cert), string(files.Key)); err != nil {
 		return Files{}, err
 	}
-	return files, saveCertificate(a.pair.Leaf, string(files.CA))
+	return files, a.SaveCertificate(string(files.CA))
 }
 
 // GetFiles returns the paths that Issue writes in directory.
@@ -143,7 +149,11 @@ func savePair(pair tls.Certificate, certPath, keyPath string) error {
 }
 
 func saveCertificate(certificate *x509.Certificate, path string) error {
-	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}), 0o644)
+	return atomicfile.Write(path, encodeCertificate(certificate), 0o644)
+}
+
+func encodeCertificate(certificate *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})
 }
 
 // LoadKeyPair reads a PEM certificate and its private key. It refuses a key file that every user can access.

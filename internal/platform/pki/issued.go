@@ -102,7 +102,7 @@ func (a *Authority) Renew(directory string) (Files, error) {
 	if err := a.recordIssued(old); err != nil {
 		return Files{}, err
 	}
-	if err := a.renewPublic(directory); err != nil {
+	if err := a.RenewPublic(directory); err != nil {
 		return Files{}, err
 	}
 	return a.issueForSubject(directory, old.Subject)

@@ -12,20 +12,22 @@ import (
 	"arbiter/internal/platform/pki"
 )
 
-func TestStolenPublicCertificateCanBeRevoked(t *testing.T) {
+// Known issue operations-11.
+func TestStandardClientRefusesARevokedPublicCertificate(t *testing.T) {
+	directory := t.TempDir()
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	operator, _ := issueCertificate(t, authority, pki.RoleOperator)
-	path := filepath.Join(t.TempDir(), pki.PublicCertName)
+	require.NoError(t, authority.Save(directory))
+	path := filepath.Join(directory, pki.PublicCertName)
 	require.NoError(t, authority.IssuePublic("a.example", path, path+".key"))
-	require.NoError(t, authority.SaveCertificate(path+".ca"))
+	require.NoError(t, authority.RevokePublic("a.example"))
 	stolen, err := pki.LoadCertificate(path)
 	require.NoError(t, err)
-	clientConfig, err := pki.LoadPublicClientConfig(config.Path(path + ".ca"))
+	text, err := config.ReadText(string(pki.GetFiles(directory).CA))
 	require.NoError(t, err)
-	_, err = stolen.Verify(x509.VerifyOptions{Roots: clientConfig.RootCAs, DNSName: "a.example"})
-	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM(text))
 
-	knownissue.ExpectFailure(t, operator.CheckRevocable(stolen) != nil,
-		"operations-11: clients accept a stolen rpc.crt, and it can't be revoked")
+	_, err = stolen.Verify(x509.VerifyOptions{Roots: roots, DNSName: "a.example"})
+	knownissue.ExpectFailure(t, err == nil, "a standard TLS client accepts a revoked rpc.crt")
 }

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -9,7 +10,9 @@ import (
 	"io/fs"
 	"net"
 	"path/filepath"
+	"strconv"
 
+	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/config"
 )
 
@@ -27,6 +30,9 @@ func (a *Authority) IssuePublic(host, certPath, keyPath string) error {
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}
+	if generation := a.revokedHosts.getGeneration(host); generation > 0 {
+		template.Subject.SerialNumber = strconv.Itoa(generation)
+	}
 	if ip := net.ParseIP(host); ip != nil {
 		template.IPAddresses = []net.IP{ip}
 	} else {
@@ -39,8 +45,8 @@ func (a *Authority) IssuePublic(host, certPath, keyPath string) error {
 	return savePair(pair, certPath, keyPath)
 }
 
-// renewPublic replaces the public API's certificate in directory, if there is one from this authority.
-func (a *Authority) renewPublic(directory string) error {
+// RenewPublic replaces the public API's certificate in directory, if there is one from this authority.
+func (a *Authority) RenewPublic(directory string) error {
 	certPath := filepath.Join(directory, PublicCertName)
 	old, err := LoadCertificate(certPath)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -52,17 +58,21 @@ func (a *Authority) renewPublic(directory string) error {
 	return a.IssuePublic(GetName(old), certPath, filepath.Join(directory, PublicKeyName))
 }
 
-// SaveCertificate writes the authority's certificate without its key.
-func (a *Authority) SaveCertificate(path string) error { return saveCertificate(a.pair.Leaf, path) }
+// SaveCertificate writes the authority's certificate and its revoked hosts, without its key.
+func (a *Authority) SaveCertificate(path string) error {
+	return atomicfile.Write(path, append(encodeCertificate(a.pair.Leaf), a.revokedHosts.encodePEM()...), 0o644)
+}
 
 // LoadPublicClientConfig returns a client configuration that trusts only the certificates in the PEM file at caPath.
-// For an empty caPath it trusts the system's root certificates.
+// It refuses those that the file revokes. For an empty caPath it trusts the system's root certificates.
 func LoadPublicClientConfig(caPath config.Path) (*tls.Config, error) {
 	if caPath == "" {
 		return &tls.Config{}, nil
 	}
-	roots, err := loadRoots(caPath)
-	return &tls.Config{RootCAs: roots}, err
+	roots, rootsError := loadRoots(caPath)
+	hosts, hostsError := loadRevokedHosts(string(caPath))
+	checkServer := func(state tls.ConnectionState) error { return hosts.checkGeneration(state.PeerCertificates[0]) }
+	return &tls.Config{RootCAs: roots, VerifyConnection: checkServer}, cmp.Or(rootsError, hostsError)
 }
 
 func loadRoots(path config.Path) (*x509.CertPool, error) {

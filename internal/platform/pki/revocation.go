@@ -38,7 +38,8 @@ func (i *Identity) CheckRevocable(certificate *x509.Certificate) error {
 	}
 	if GetRole(certificate) == "" {
 		return fmt.Errorf("the certificate of %q has no role, and its clients read no revocation list: "+
-			"if it is a stolen %s, serve the API under another host name", GetName(certificate), PublicCertName)
+			"if it is a stolen %s, run arbiter init --replace-host or --remove with --compromised",
+			GetName(certificate), PublicCertName)
 	}
 	return nil
 }
