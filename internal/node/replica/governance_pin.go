@@ -77,6 +77,13 @@ func (p *governancePin) hashActions(history []protocol.GovernanceRecord) (hash p
 	return hash
 }
 
+// hasPinnedPrefix reports whether at least one action is pinned, and history starts with all of them.
+func (p *governancePin) hasPinnedPrefix(history []protocol.GovernanceRecord) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.seen.Count > 0 && len(history) >= p.seen.Count && p.hashActions(history[:p.seen.Count]) == p.seen.Hash
+}
+
 // extendHistory fails unless the verified history starts with the pinned one. Otherwise it pins history.
 func (p *governancePin) extendHistory(history []protocol.GovernanceRecord) error {
 	p.mutex.Lock()

@@ -34,8 +34,9 @@ type signerApprovals struct {
 	ruleVersion protocol.Uint64
 }
 
-// loadSignerApprovals trusts only the genesis and this replica's configuration. Whoever controls one voter can write
-// anything to the log or to a snapshot, so the state merely supplies the signed actions, which are verified again.
+// loadSignerApprovals trusts only the genesis, and this replica's configuration and governancePin. Whoever controls one
+// voter can write anything to the log or to a snapshot, so the state merely supplies the signed actions, which are
+// verified again.
 func (r *Replica) loadSignerApprovals() (signerApprovals, error) {
 	var history []protocol.GovernanceRecord
 	err := r.ReadArchive(func(archive tournament.Archive) {
@@ -52,12 +53,14 @@ func (r *Replica) loadSignerApprovals() (signerApprovals, error) {
 	if _, err := tournament.ReplayGovernance(options.Domain, history, 0); err != nil {
 		return signerApprovals{}, fmt.Errorf("the state's governance history is forged: %w", err)
 	}
-	if !tournament.HasTrustedFirstGovernors(options.Domain, history, options.FirstGovernors) {
+	// The pinned actions have passed this check, so a later edit of the configuration blocks nothing.
+	if !r.governance.hasPinnedPrefix(history) &&
+		!tournament.HasTrustedFirstGovernors(options.Domain, history, options.FirstGovernors) {
 		return signerApprovals{}, protocol.Errorf(protocol.ReasonUnauthorized,
 			"governors and governor_threshold in the configuration of %q differ from governance action 1", options.Name)
 	}
 	return signerApprovals{
-		isGoverned:  len(options.Domain.Governors) > 0 || len(options.FirstGovernors.Governors) > 0,
+		isGoverned:  len(options.Domain.Governors) > 0 || len(options.FirstGovernors.Governors) > 0 || len(history) > 0,
 		sets:        protocol.ListApprovedSigners(history),
 		history:     history,
 		ruleVersion: r.host.GetState().RuleVersion,

@@ -124,6 +124,22 @@ func TestVoterVerifiesTheGovernanceHistoryOfItsState(t *testing.T) {
 	}
 }
 
+func TestVoterKeepsItsFirstGovernorsAfterAnEditOfItsConfiguration(t *testing.T) {
+	cluster := newGovernedCluster(t, 2)
+	voter := cluster.nodes[0]
+	approved := []protocol.Address{cluster.nodes[1].member.Signer}
+	voter.commit(cluster.signApproval(cluster.governor, approved))
+	require.NoError(t, voter.signSigners(1, approved))
+	for _, edited := range []protocol.FirstGovernors{newSoleGovernor(protocol.GenerateSigner()), {}} {
+		voter.stop()
+		voter.settings.FirstGovernors = edited
+		voter.start()
+		require.NoError(t, voter.signSigners(1, approved))
+		unapproved := []protocol.Address{voter.member.Signer}
+		require.ErrorContains(t, voter.signSigners(1, unapproved), "governors have not approved")
+	}
+}
+
 func TestVoterRefusesAStateThatOmitsTheWithdrawalOfAnApproval(t *testing.T) {
 	cluster := newGovernedCluster(t, 2)
 	voter := cluster.nodes[0]
