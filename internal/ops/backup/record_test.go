@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/ops/backup"
+	"arbiter/internal/ops/deployment"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 
@@ -62,6 +64,28 @@ func TestSourceOfRuleVersion3RequiresLinkedRoots(t *testing.T) {
 	options.SourcePath = f.getPath("restored/" + replicaName)
 	_, err = runRestore(t, options)
 	require.ErrorIs(t, err, backup.ErrUnlinkedRoot)
+}
+
+func TestRestoreAcceptsAnUnlinkedPairOfTheTrustedHistory(t *testing.T) {
+	f := copyFixture(t, firstFixture)
+	options := f.newStaleOptions(t)
+	options.Records[0].RuleVersion = protocol.RuleVersion3
+	options.Members = requireRestore(t, f.newStaleOptions(t)).Members
+	options.Deployment = &deployment.Deployment{Directory: t.TempDir(), Domain: f.domain}
+	roots := slices.Clone(options.Records[0].Roots)
+	for index := range roots {
+		roots[index].Signatures = nil
+	}
+	restoreWithHistory := func(trusted []protocol.Root) error {
+		history := config.TrustedHistory{Roots: trusted}
+		require.NoError(t, config.SaveTrustedHistory(options.Deployment.Directory, f.domain.GenesisHash, history))
+		_, err := runRestore(t, options)
+		return err
+	}
+	require.NoError(t, restoreWithHistory(roots))
+	require.ErrorIs(t, restoreWithHistory(roots[1:]), backup.ErrUnlinkedRoot)
+	roots[0].Root[0]++
+	require.ErrorIs(t, restoreWithHistory(roots), backup.ErrUnlinkedRoot)
 }
 
 func TestRestoreAcceptsARecordWithTheSequenceOfALostDeposit(t *testing.T) {

@@ -3,7 +3,9 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"arbiter/internal/platform/config"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -26,10 +28,17 @@ func selectTrustedRoots(
 		parent := archive.GetRoot(roots[index].Epoch - 1)
 		return parent != nil && roots[index].Extends(parent.ClaimID, archive.GetCheckpoints(roots[index].ClaimID))
 	}
+	var history config.TrustedHistory
+	if options.Deployment != nil {
+		history, err = config.LoadTrustedHistory(options.Deployment.Directory, options.Domain.GenesisHash)
+		if err != nil {
+			return nil, err
+		}
+	}
 	// Bridges of the earlier releases record no checkpoints.
 	requiresLinks := ruleVersion >= protocol.RuleVersion3
 	for index, root := range roots {
-		if requiresLinks && !options.TrustsUnlinkedRoots && !isLinked(index) {
+		if requiresLinks && !options.TrustsUnlinkedRoots && !isLinked(index) && !isLinkTrusted(history, archive, root) {
 			return nil, fmt.Errorf("epoch %d: %w: omit a record that a thief may have written, "+
 				"or pass --trust-unlinked-roots", root.Epoch, ErrUnlinkedRoot)
 		}
@@ -42,6 +51,17 @@ func selectTrustedRoots(
 		trusted = append(trusted, root)
 	}
 	return trusted, nil
+}
+
+// isLinkTrusted reports whether history has root and the archive's previous one, as a bridge requires of such a pair.
+func isLinkTrusted(history config.TrustedHistory, archive tournament.Archive, root protocol.Root) bool {
+	isTrusted := func(expected *protocol.Root) bool {
+		return expected != nil && slices.ContainsFunc(history.Roots, func(trusted protocol.Root) bool {
+			return trusted.Epoch == expected.Epoch && trusted.Root == expected.Root &&
+				trusted.ClaimID == expected.ClaimID && len(trusted.Signatures) == 0
+		})
+	}
+	return isTrusted(&root) && (root.Epoch == 1 || isTrusted(archive.GetRoot(root.Epoch-1)))
 }
 
 // removeVerifiedSignatures leaves a certificate for each voter to verify, unless it is that of options.Signers.
