@@ -114,3 +114,22 @@ func TestFalseUnderpricedAnswersRaiseNoTip(t *testing.T) {
 	defer mutex.Unlock()
 	knownissue.ExpectFailure(t, tips[len(tips)-1].Cmp(tips[0]) > 0, "an L1 node obtains a higher tip")
 }
+
+// Known issue KJ32.
+func TestPortalPaysNothingAgainstAForkThatTheReplacedRelayAccepted(t *testing.T) {
+	chain := l1test.StartChain(t)
+	d := deployRelease2(t, chain)
+	withdrawal := opstack.NewWithdrawal(protocol.Address{0xaa}, protocol.NewAmount(1), opstack.SafeGasLimit)
+	proveWithdrawal(t, chain, d, &withdrawal, 1) // The rollup and the arbiter have another root.
+	chain.SendCall(d.NewRelayCall(2, d.NewRoot(2).Root))
+	d.Options.ReplacesRelay = true
+	chain.Deploy(d)
+
+	f := &gamesFixture{Deployment: d, t: t, chain: chain, resolvedEpoch: 2}
+	for _, f.rollupError = range []error{nil, opstack.ErrPruned} {
+		require.Contains(t, f.findProblem(f.newWatcher()), "epoch 1 has", "a monitor would pause the portal")
+	}
+	chain.SendCall(waitForFinalizeCall(t, chain, d, &withdrawal))
+	knownissue.ExpectFailure(t, !chain.GetBalance(withdrawal.Target).IsZero(),
+		"without a monitor, the portal pays against another fork's root of the replaced relay")
+}
