@@ -73,7 +73,8 @@ func TestRemovalLeavesARunningInstanceInPlace(t *testing.T) {
 	running := d.GetInstances(Rollup)[0]
 	lock, err := datadir.Open(running.GetDataDirectory(), datadir.Pin{})
 	require.NoError(t, err)
-	d, _, err = Edit(d.Directory, "remove", func(d *Deployment) (*Change, error) { return d.RemoveInstance("rollup-1") })
+	removeRollupNode := func(d *Deployment) (*Change, error) { return d.RemoveInstance("rollup-1") }
+	d, _, err = Edit(d.Directory, "remove", removeRollupNode)
 	require.NoError(t, err)
 	assert.DirExists(t, running.GetDataDirectory())
 	assert.Equal(t, running.Directory, d.RetiredInstances[0].Directory)

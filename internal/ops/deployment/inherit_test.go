@@ -31,7 +31,8 @@ func TestReplacementKeepsOrReportsEachEditedSetting(t *testing.T) {
 	require.NoError(t, EditConfig(d.GetInstances(Prover)[1], func(c *prover.Config) {
 		assert.Equal(t, protocol.Address{7}, c.RewardAddress)
 	}))
-	require.NoError(t, EditConfig(d.GetInstances(Executor)[2], func(c *executor.Config) { assert.Equal(t, 3, c.Slots) }))
+	checkSlots := func(c *executor.Config) { assert.Equal(t, 3, c.Slots) }
+	require.NoError(t, EditConfig(d.GetInstances(Executor)[2], checkSlots))
 	network, err = config.LoadNetwork(d.Directory)
 	require.NoError(t, err)
 	assert.Empty(t, network.RollupURLs)

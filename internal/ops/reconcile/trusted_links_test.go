@@ -56,6 +56,6 @@ func TestFirstTrustedHistorySkipsOnlyPrunedLinks(t *testing.T) {
 	roots := []protocol.Root{first.newRoot(2), first.newRoot(3), first.newRoot(4)}
 	require.NoError(t, CheckRetainedLinks(t.Context(), roots, nodes))
 	require.ErrorIs(t, CheckNewLinks(t.Context(), nil, roots, nodes), opstack.ErrPruned)
-	spliced := append(roots, second.newRoot(5))
-	require.ErrorContains(t, CheckRetainedLinks(t.Context(), spliced, nodes), "but the rollup nodes have")
+	roots = append(roots, second.newRoot(5))
+	require.ErrorContains(t, CheckRetainedLinks(t.Context(), roots, nodes), "but the rollup nodes have")
 }
