@@ -14,4 +14,6 @@ also repeats its request during an election.
 
 **Cost.** One more request. Removing an instance that was never added revokes its certificate.
 
-**Attempts.** Making the replicas accept any absent name was rejected: a typo would report success.
+**Attempts.** Making the replicas accept any absent name was rejected: a typo would report success. The first fix
+confirmed the absence with a second `List`. A model that tested it cut off the first `--peer`, whose stale list still had
+the member (relays-3). The command now relies on the refusal alone, which follows a read barrier.

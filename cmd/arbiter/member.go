@@ -132,14 +132,13 @@ func (r *memberRemoval) commit(
 		return current, err
 	}
 	r.wasMember = r.wasMember || slices.ContainsFunc(current.Members, hasName)
-	remaining, removeError := admin.Remove(ctx, name)
-	if protocol.GetReason(removeError) != protocol.ReasonMalformed || (!r.wasMember && !hasCertificate) {
-		return remaining, removeError
+	remaining, err := admin.Remove(ctx, name)
+	if !membership.IsAbsenceError(err) || (!r.wasMember && !hasCertificate) {
+		return remaining, err
 	}
-	if current, err = admin.List(ctx); err == nil && slices.ContainsFunc(current.Members, hasName) {
-		err = removeError
-	}
-	return current, err
+	// Only the refusal is linearizable. The list can be that of a replica that lags.
+	current.Members = slices.DeleteFunc(current.Members, hasName)
+	return current, nil
 }
 
 // listMemberCertificates returns the revocable certificates of --name that the deployment's directory has. The

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,6 +22,14 @@ type Change struct {
 	Certificate protocol.Hash `json:"certificate,omitzero"`
 }
 
+// absenceText is part of the operators' protocol: a reason and a message are all that an error keeps there.
+const absenceText = "the cluster has no member"
+
+// IsAbsenceError reports whether a replica has refused a change because it has no member of that name.
+func IsAbsenceError(err error) bool {
+	return protocol.GetReason(err) == protocol.ReasonMalformed && strings.Contains(err.Error(), absenceText)
+}
+
 // Preview returns the members after a change, and leaves the history of the signers as it is.
 func (r *Record) Preview(change Change) (*Record, error) {
 	members := slices.Clone(r.Members)
@@ -30,7 +39,7 @@ func (r *Record) Preview(change Change) (*Record, error) {
 		change.Member.IsLearner = true
 		members = append(members, change.Member)
 	case index < 0:
-		return nil, newMalformedError("the cluster has no member %q", change.Member.Name)
+		return nil, newMalformedError("%s %q", absenceText, change.Member.Name)
 	case change.Kind == raftpb.ConfChangeRemoveNode:
 		members = slices.Delete(members, index, index+1)
 	case members[index].IsNonVoting && !r.IsUnsigned:
