@@ -28,10 +28,6 @@ def run_reproduction(run_case):
     sys.exit(0 if holds else 1)
 
 
-def format_ether(wei):
-    return f"{wei / ETHER:g} ETH"
-
-
 def decrypt_keystore(path):
     """Returns the Identity of a temporary keystore that `arbiter init` wrote. It needs openssl."""
     keystore = json.loads(path.read_text())["crypto"]
