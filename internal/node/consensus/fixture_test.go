@@ -97,6 +97,8 @@ type testNode struct {
 	identity *pki.Identity
 	settings Options
 	disk     *faultfs.FS
+	// wrapDisk, if set, returns the file system of the next start.
+	wrapDisk func(vfs.FS) vfs.FS
 	// socket keeps the port while the host is stopped.
 	socket *os.File
 	stop   func()
@@ -178,6 +180,9 @@ func (n *testNode) start() {
 	n.disk, err = faultfs.Open(n.settings.DataDir, filepath.Join(n.cluster.TempDir(), "journal"))
 	require.NoError(n.cluster, err)
 	n.settings.FS = n.disk
+	if n.wrapDisk != nil {
+		n.settings.FS = n.wrapDisk(n.disk)
+	}
 	n.Host, err = New(n.settings)
 	require.NoError(n.cluster, err)
 	server := transport.NewServer()

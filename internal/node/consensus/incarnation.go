@@ -60,7 +60,11 @@ func (s *supervisor) runIncarnation(ctx context.Context, store *storage.Store, e
 		hashes: newHashHistory(d.directory.Manifest().HashMismatches),
 	}
 	n.ctx, n.end = context.WithCancelCause(ctx)
-	defer n.end(nil)
+	check := n.startVerification()
+	defer func() {
+		n.end(nil)
+		<-check.done
+	}()
 	n.router = newRouter(d.id, d.peers, n.ctx.Done(), n.checkHandshakeResponse)
 	n.pending = &pendingEntries{wakeLoop: n.router.inbox.wake, lastID: RequestID{Origin: nonce}}
 	n.barriers = &barriers{
@@ -80,6 +84,9 @@ func (s *supervisor) runIncarnation(ctx context.Context, store *storage.Store, e
 	}
 	defer func() { s.hasConsultedWitnesses = s.hasConsultedWitnesses || n.hasConsultedWitnesses.Load() }()
 	if err := s.consultWitnesses(n); err != nil {
+		return err
+	}
+	if err := s.waitForVerification(n, check); err != nil {
 		return err
 	}
 	raftLoop, err := newLoop(n)

@@ -1,11 +1,14 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -19,6 +22,7 @@ const (
 	startupVerifySize = 256 << 20
 	scrubSizePerPass  = 4 << 20
 	scrubInterval     = time.Hour
+	bodiesPerTask     = 256
 )
 
 // scrub reads the next part of the state, so that damage is found while the other replicas are still intact.
@@ -34,22 +38,63 @@ func (m *maintainer) scrub() {
 		}
 		size += len(key) + len(value)
 	}
-	if !m.scrubAt.IsZero() { // OpenStore has verified the tables for the first cycle.
-		Abort(m.db.verifyTables(1))
+	if !m.scrubAt.IsZero() { // VerifyState has verified the tables for the first cycle.
+		Abort(m.db.verifyTables(context.Background(), 1, startupVerifySize))
 	}
 	m.scrubKey = nil
 	m.scrubAt = time.Now().Add(scrubInterval)
 }
 
-// verifyTables checks the newest tables on disk. A scan can find their blocks in the cache instead.
-func (d *database) verifyTables(concurrency int) error {
+// VerifyState checks every table, and every body that the state keeps in the log, on half of the processors. It may run
+// concurrently with any other method. It stops without an error once ctx ends.
+func (s *Store) VerifyState(ctx context.Context) error {
+	concurrency := max(1, runtime.GOMAXPROCS(0)/2)
+	return s.readSnapshot(func(r *reader) {
+		Abort(s.db.verifyTables(ctx, concurrency, math.MaxUint64))
+		Abort(r.verifyBodies(ctx, concurrency))
+	})
+}
+
+func (r *reader) verifyBodies(ctx context.Context, concurrency int) error {
+	var verifiers errgroup.Group
+	verifiers.SetLimit(concurrency)
+	startVerifier := func(references [][]byte) {
+		verifiers.Go(func() error {
+			return Catch(func() {
+				for index := 0; index < len(references) && ctx.Err() == nil; index++ {
+					r.resolveValue(references[index])
+				}
+			})
+		})
+	}
+	err := Catch(func() {
+		var references [][]byte
+		for _, stored := range r.scanStored([]byte{prefixState}, []byte{prefixState + 1}) {
+			if ctx.Err() != nil {
+				return
+			}
+			if stored[0] == tagReference {
+				references = append(references, bytes.Clone(stored))
+			}
+			if len(references) == bodiesPerTask {
+				startVerifier(references)
+				references = nil
+			}
+		}
+		startVerifier(references)
+	})
+	return errors.Join(err, verifiers.Wait())
+}
+
+// verifyTables checks the newest maxSize bytes of tables on disk. A scan can find their blocks in the cache instead.
+func (d *database) verifyTables(ctx context.Context, concurrency int, maxSize uint64) error {
 	levels, err := d.pebble.SSTables()
 	var verifiers errgroup.Group
 	verifiers.SetLimit(concurrency)
 	size := uint64(0)
 	for _, table := range slices.Concat(levels...) {
 		size += table.Size
-		if size > startupVerifySize {
+		if size > maxSize || ctx.Err() != nil {
 			break
 		}
 		path := filepath.Join(d.path, table.BackingSSTNum.String()+".sst")

@@ -66,7 +66,7 @@ func (d *Directory) OpenStore() (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.db.verifyTables(runtime.GOMAXPROCS(0)); err != nil {
+	if err := s.db.verifyTables(context.Background(), runtime.GOMAXPROCS(0), startupVerifySize); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.state.db = s.db

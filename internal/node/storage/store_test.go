@@ -174,3 +174,23 @@ func FuzzReadSnapshot(f *testing.F) {
 		}
 	})
 }
+
+func TestVerifyStateFindsADamagedBodyInACompactedSegment(t *testing.T) {
+	f, data := newFixture(t), make([]byte, raftlog.SegmentSize)
+	f.commit(data, func(state *State) { state.SetBodyAt([]byte("body"), data[1:], 1) })
+	paths := f.findFiles("*/log/*.segment")
+	path := paths[len(paths)-2] // The entry has filled it.
+	position := f.commit(nil, func(*State) {})
+	f.commit(nil, func(*State) {})
+	require.NoError(t, f.store.db.waitForCommits().Flush())
+	require.NoError(t, f.store.Log.Compact(position.Index, 1))
+	require.NoError(t, f.store.VerifyState(t.Context()))
+	f.closeStore()
+	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	flipBit(t, file, 500)
+	require.NoError(t, file.Close())
+	f.store, err = f.directory.OpenStore()
+	require.NoError(t, err)
+	require.ErrorIs(t, f.store.VerifyState(t.Context()), ErrDamaged)
+}
