@@ -55,6 +55,9 @@ func (a *chainAccess) waitUntilCurrent(ctx context.Context) error {
 // compareWithGroup waits for the committed blocks, and returns an ErrChainMismatch if the store has others. If the node
 // and the sequencer differ, a majority decides. It must also clear a node that has differed, which may lead by now.
 func (a *chainAccess) compareWithGroup(ctx context.Context) error {
+	if err := a.log.CheckRefusal(); err != nil {
+		return err
+	}
 	gateway.ReleaseSlot(ctx)
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()

@@ -94,6 +94,9 @@ type Options struct {
 	CanVoteFor func(candidateID uint64) bool
 	// CanFollow, if set, does the same for the messages of a leader.
 	CanFollow func(leaderID uint64) bool
+	// GuardSnapshot, if set, returns the snapshot to install in place of a peer's. Its Pairs may call storage.Abort to
+	// refuse it. No Store of the directory is open during the call.
+	GuardSnapshot func(context.Context, *storage.Directory, storage.Snapshot) storage.Snapshot
 	// OnReconnect, if set, is called when the host replaces its connections to a silent or revoked peer.
 	OnReconnect func(name string)
 	// CheckNonVoterEntry returns an error unless a non-voting member may propose an entry with this data.

@@ -81,6 +81,9 @@ func (s *supervisor) downloadSnapshot(
 	snapshot, err := s.openSnapshot(ctx, client, request, func() { cancel(errDownloadTimeout) })
 	if err == nil {
 		s.neededIndex.Store(snapshot.Position.Index)
+		if guardSnapshot := s.dependencies.options.GuardSnapshot; guardSnapshot != nil {
+			snapshot = guardSnapshot(ctx, s.dependencies.directory, snapshot)
+		}
 		err = install(snapshot)
 	}
 	if err == nil {

@@ -87,6 +87,8 @@ type Log struct {
 	seedMutex sync.Mutex
 	// joinErr is why the last attempt to create or join a log failed.
 	joinErr atomic.Pointer[error]
+	// refusal is the ErrChainMismatch of the last refused snapshot, until the log has been ready again.
+	refusal atomic.Pointer[error]
 	// isCreator is set from the node's creation of a log until that log has been ready.
 	isCreator atomic.Bool
 	// lastBlock is a recent result of readLastBlock.
@@ -127,6 +129,7 @@ func Open(options Options) (*Log, error) {
 		CanVoteFor:             l.canVoteFor,
 		OnReconnect:            l.links.closeConnections,
 		CanFollow:              l.canFollow,
+		GuardSnapshot:          l.guardSnapshot,
 		CheckNonVoterEntry:     func([]byte) (int, error) { return 0, errNotSequencer },
 	})
 	return l, err

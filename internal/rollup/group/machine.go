@@ -69,8 +69,20 @@ func scanInputs(state *storage.State, afterBlock, lastBlock uint64) iter.Seq[*gr
 	}
 }
 
-// ApplyEntry returns whether each batch took effect. One that does not start at the end of the log has none, so a
-// sequencer with an outdated view can neither replace a block nor leave a gap.
+// extendsLog reports whether batch starts at lastBlock, and has inputs only for its own blocks, in ascending order.
+func extendsLog(batch *grouppb.Batch, lastBlock uint64) bool {
+	previousBlock := lastBlock
+	for _, inputs := range batch.GetInputs() {
+		if inputs.GetBlock() <= previousBlock {
+			return false
+		}
+		previousBlock = inputs.GetBlock()
+	}
+	return batch.GetBaseBlock() == lastBlock && batch.GetLastBlock() >= previousBlock
+}
+
+// ApplyEntry returns whether each batch took effect. One that does not extend the log has none, so an outdated or
+// faulty sequencer can neither replace a block nor leave a gap.
 func (m *machine) ApplyEntry(data []byte) (any, error) {
 	batches, err := decodeBatches(data)
 	if err != nil {
@@ -78,7 +90,7 @@ func (m *machine) ApplyEntry(data []byte) (any, error) {
 	}
 	isApplied := make([]bool, len(batches))
 	for index, batch := range batches {
-		if batch.GetBaseBlock() != m.head.GetLastBlock() {
+		if !extendsLog(batch, m.head.GetLastBlock()) {
 			continue
 		}
 		for _, inputs := range batch.GetInputs() {

@@ -46,6 +46,7 @@ func (l *Log) maintainMembership(ctx context.Context) error {
 			joinErr = l.discardLog(ctx)
 		} else {
 			l.isCreator.Store(false)
+			l.refusal.Store(nil)
 			l.removeSeed()
 			l.promoteLearners(ctx, current)
 		}

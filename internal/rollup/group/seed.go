@@ -184,7 +184,7 @@ func extendSeed(seed *grouppb.Seed, entryData []byte) {
 	batches, err := decodeBatches(entryData)
 	storage.Abort(err)
 	for _, batch := range batches {
-		if batch.GetBaseBlock() == seed.GetLastBlock() {
+		if extendsLog(batch, seed.GetLastBlock()) {
 			seed.Inputs = append(seed.Inputs, batch.GetInputs()...)
 			seed.LastBlock = batch.GetLastBlock()
 		}

@@ -64,6 +64,22 @@ func TestBatchFromAnOutdatedViewDropsNoCommittedTransaction(t *testing.T) {
 	requireOnlyInputs(t, log, 1, []byte("committed"))
 }
 
+func TestFaultyBatchReplacesNoCommittedBlock(t *testing.T) {
+	log := startSequencer(t)
+	abandonTransaction(t, log, 1, "committed")
+	require.NoError(t, log.AppendBlocks(t.Context(), 0, 2))
+	replacement := []*grouppb.BlockInputs{{Block: 1, Transactions: [][]byte{[]byte("replacement")}}}
+	for _, batch := range []*grouppb.Batch{
+		{BaseBlock: 2, LastBlock: 3, Inputs: replacement},
+		{BaseBlock: 2, LastBlock: 0},
+		{BaseBlock: 2, LastBlock: 3, Inputs: []*grouppb.BlockInputs{{Block: 4}}},
+	} {
+		require.ErrorIs(t, log.commitBatch(t.Context(), batch), errNotSequencer)
+	}
+	require.EqualValues(t, 2, log.GetView().CommittedBlock)
+	requireOnlyInputs(t, log, 1, []byte("committed"))
+}
+
 func TestSenderThatDisconnectsKeepsOneTransactionInTheQueue(t *testing.T) {
 	log := startSequencer(t)
 	for index := range 4 * maxQueuedTransactions {
