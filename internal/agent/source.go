@@ -170,7 +170,8 @@ func (t *Tracker) readSource(ctx context.Context, s *source, sealedEpoch protoco
 	for _, epoch := range s.unconfirmed {
 		s.lastEpoch++
 		s.setRoot(s.lastEpoch, epoch.GetRoot())
-		s.epochs[s.lastEpoch] = sourceEpoch{FinalizedEpoch: epoch, readTime: time.Now(), nodeID: s.unconfirmedNodeID}
+		nodeID := cmp.Or(s.unconfirmedNodeID, s.nodeID)
+		s.epochs[s.lastEpoch] = sourceEpoch{FinalizedEpoch: epoch, readTime: time.Now(), nodeID: nodeID}
 	}
 	s.unconfirmed = nil
 	t.discardIfOutvoted(firstEpoch, s.lastEpoch)

@@ -28,6 +28,7 @@ const (
 type connection struct {
 	url       string
 	transport httpconn.Transport
+	peerID    peerIDCache
 
 	mutex sync.Mutex
 	// client is nil until a dial has succeeded. It then reconnects by itself.
@@ -77,6 +78,9 @@ func (c *connection) sendRequest(ctx context.Context, method string, request req
 	ctx = withResponseLimit(ctx, method)
 	for delay := minRateLimitDelay; ; delay *= 2 {
 		err := c.attemptRequest(ctx, request)
+		if (err == nil || isNodeError(err)) && isNodeIDMissing(ctx) {
+			recordNodeID(ctx, c.getPeerID(ctx))
+		}
 		if !isRateLimited(err) || delay > maxRateLimitDelay {
 			return err
 		}

@@ -8,7 +8,7 @@ import (
 // NodeIDHeader is the HTTP header in which a node identifies itself in each response, under whatever URL it is called.
 const NodeIDHeader = "Arbiter-Node-Id"
 
-// NodeID identifies the node that gave an answer. It is empty if the node reports none.
+// NodeID identifies the node that gave an answer: by NodeIDHeader, or else by its P2P ID. It is empty if the node reports none.
 type NodeID string
 
 // Vote is the answer from one configured URL.
@@ -43,4 +43,10 @@ func recordNodeID(ctx context.Context, id NodeID) {
 	if last, isTracked := ctx.Value(nodeIDKey{}).(*atomic.Pointer[NodeID]); isTracked && id != "" {
 		last.Store(&id)
 	}
+}
+
+// isNodeIDMissing reports whether ctx tracks an ID, and has none yet.
+func isNodeIDMissing(ctx context.Context) bool {
+	last, isTracked := ctx.Value(nodeIDKey{}).(*atomic.Pointer[NodeID])
+	return isTracked && *last.Load() == ""
 }

@@ -23,7 +23,7 @@ type responseLimitKey struct{}
 func withResponseLimit(ctx context.Context, method string) context.Context {
 	var limit int64
 	switch namespace, _, _ := strings.Cut(method, "_"); namespace {
-	case "optimism":
+	case "optimism", "opp2p":
 		limit = maxOutputsSize
 	case "rollup":
 		limit = maxEpochsSize
