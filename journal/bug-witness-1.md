@@ -14,3 +14,4 @@ first contact with the candidate.
 **Cost and limits.** The block is still lost if no reachable replica or member has its seal, or if that replica runs an
 earlier release. Requiring every member was dropped, because one dead host and one restart would then stop the rollup in an
 outage. One lying replica can delay that election until the outage ends.
+`TestSealedBlockSurvivesARollbackWithoutAReachableWitness` shows the remaining loss, and is expected to fail.

@@ -1,6 +1,8 @@
 package rollup_test
 
 import (
+	"context"
+	"maps"
 	"path/filepath"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/ops/backup/backuptest"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -72,4 +75,39 @@ func TestCopiedEpochHasCheckpointsOnceTheArbiterReopensIt(t *testing.T) {
 		rolluptest.Timeout, rolluptest.PollInterval)
 	_, err := successor.Client.GetCheckpoints(t.Context(), 1, 1)
 	knownissue.ExpectFailure(t, err != nil, "a node has no checkpoints of a reopened epoch that it has copied")
+}
+
+// c was cut off, b is rolled back, and the only node and replica that know of the sealed block are unreachable.
+// Known issue witness-1.
+func TestSealedBlockSurvivesARollbackWithoutAReachableWitness(t *testing.T) {
+	g, server, proxies := startSealingGroup(t)
+	a, b, c := g.members[0], g.members[1], g.members[2]
+	b.stop()
+	earlierDirectory := copyDirectory(t, b)
+	g.withdrawAt(c)
+	a.stop()
+	proxies[2].SetBlocked(true)
+	peers := c.Config.Replication.Peers
+	for _, m := range []*member{a, b} {
+		m.Config.Replication.Peers = maps.Clone(peers)
+		m.Config.Replication.Peers[c.name] = rolluptest.FindFreeAddress(t)
+	}
+	g.startReady(a, b)
+	waitForSealAfter(t, server, a.Node, startWithdrawal(t, a.Node).BlockNumber)
+	a.stop()
+	b.stop()
+	proxies[1].SetBlocked(true)
+	restoreDirectory(t, b, earlierDirectory)
+	backuptest.AdoptDirectory(t, filepath.Join(string(b.Config.DataDir), "log"))
+	b.Config.Replication.Peers = peers
+	g.startNodes(b)
+
+	ctx, cancel := context.WithTimeout(t.Context(), rolluptest.Timeout)
+	defer cancel()
+	connection := dialNode(t, c.Node)
+	var nonce protocol.Uint64
+	err := service.WaitUntil(ctx, rolluptest.PollInterval, func() error {
+		return connection.CallContext(ctx, &nonce, "eth_getTransactionCount", c.User.Address(), "latest")
+	})
+	knownissue.ExpectFailure(t, err == nil && nonce == 1, "a majority serves a chain without a sealed withdrawal")
 }
