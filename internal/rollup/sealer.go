@@ -184,7 +184,7 @@ func (s *sealer) computeMaxUnresolvedEpochs() uint64 {
 	}
 	parameters := &s.rules.Parameters
 	periodMs := 2 * uint64(parameters.WindowMs)
-	if len(parameters.Vanguards) > 0 {
+	if s.rules.RequiresEndorsement() {
 		periodMs = max(periodMs, uint64(parameters.FallbackWindowMs)*3/2)
 	}
 	intervalMs := uint64(max(1, time.Duration(s.settings.EpochInterval).Milliseconds()))
