@@ -8,7 +8,7 @@ import (
 
 const (
 	// verificationTimeout bounds the time that the verification adds to the return of a majority.
-	verificationTimeout      = 250 * time.Millisecond
+	verificationTimeout      = 100 * time.Millisecond
 	verificationPollInterval = 10 * time.Millisecond
 )
 
