@@ -8,7 +8,7 @@ import (
 // NodeIDHeader is the HTTP header in which a node identifies itself in each response, under whatever URL it is called.
 const NodeIDHeader = "Arbiter-Node-Id"
 
-// NodeID identifies the node that gave an answer: by NodeIDHeader, or else by its P2P ID. It is empty if the node reports none.
+// NodeID identifies the node that gave an answer, by NodeIDHeader or its P2P ID. It is empty if the node has neither.
 type NodeID string
 
 // Vote is the answer from one configured URL.
