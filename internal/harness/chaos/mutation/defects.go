@@ -63,9 +63,9 @@ var defects = []defect{
 			// The wiped replica copies any peer, however far behind, and then votes.
 			{"internal/node/consensus/recovery.go", "{NeedsCommit: true}", "{MinIndex: 1}"},
 			{
-				"internal/node/consensus/recovery.go",
-				"!d.peers.IsReady(source.ID)",
-				"d.peers.GetStatus(source.ID) == nil",
+				"internal/node/consensus/snapshot_source.go",
+				"!d.peers.IsReady(peer.ID)",
+				"d.peers.GetStatus(peer.ID) == nil",
 			},
 			ignoreRollbacks,
 		},
