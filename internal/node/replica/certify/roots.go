@@ -25,6 +25,10 @@ const (
 	retryInterval = 300 * time.Millisecond
 	// earlierSetTimeout is how long a certificate with a majority waits for those of the earlier sets of signers.
 	earlierSetTimeout = retryInterval
+	// stalledSyncDuration is the age of a running fsync from which no earlier set waits for that voter, which signs
+	// only what it has stored. The wait looks at the voters again after each attainabilityInterval.
+	stalledSyncDuration   = 50 * time.Millisecond
+	attainabilityInterval = 20 * time.Millisecond
 )
 
 // ErrUncertified means that a root has no certificate yet.
@@ -99,7 +103,7 @@ func (r *Roots) collectSignatures(
 		delay := retryInterval
 		if remaining := earlierSetTimeout - time.Since(start); remaining > 0 {
 			signerSets = append(signerSets, r.listAttainableSets(members)...)
-			delay = remaining
+			delay = min(remaining, attainabilityInterval)
 		}
 		changed := r.fillSignatures(roots, members, signerSets)
 		if changed == nil {
@@ -119,10 +123,7 @@ func (r *Roots) collectSignatures(
 func (r *Roots) listAttainableSets(members *membership.Record) (signerSets [][]protocol.Address) {
 	reachable := map[protocol.Address]bool{}
 	for index, signer := range members.Signers {
-		status := r.options.Peers.GetStatus(members.VoterIDs[index])
-		// The status of a voter that is cut off stays until its ping times out, which takes several times as long.
-		isAnswering := status != nil && status.Index != 0 && time.Since(status.ReceivedAt) < earlierSetTimeout
-		if signer == r.options.Signer.Address() || isAnswering {
+		if signer == r.options.Signer.Address() || canSignSoon(r.options.Peers.GetStatus(members.VoterIDs[index])) {
 			reachable[signer] = true
 		}
 	}
@@ -132,6 +133,12 @@ func (r *Roots) listAttainableSets(members *membership.Record) (signerSets [][]p
 		}
 	}
 	return signerSets
+}
+
+func canSignSoon(status *peerapi.Status) bool {
+	// The status of a voter that is cut off stays until its ping times out, which takes several times as long.
+	return status != nil && status.Index != 0 && time.Since(status.ReceivedAt) < earlierSetTimeout &&
+		status.RunningSync < stalledSyncDuration
 }
 
 // hasMajority reports whether a majority of signers are keys of present.
