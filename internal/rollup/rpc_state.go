@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"sync"
 
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/gateway"
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
 )
@@ -22,8 +22,6 @@ const maxProofSlots = 256
 type ethAPI struct {
 	store  *store
 	access *chainAccess
-	// storageProofMutex limits the storage proofs that run without a CPU slot to one.
-	storageProofMutex sync.Mutex
 }
 
 type jsonObject = map[string]any
@@ -99,8 +97,11 @@ func (a *ethAPI) GetProof(
 			return nil, err
 		}
 		if len(slots) > 0 {
-			a.storageProofMutex.Lock()
-			defer a.storageProofMutex.Unlock()
+			release, err := gateway.AcquireSlot(ctx, "eth_getProof")
+			if err != nil {
+				return nil, err
+			}
+			defer release()
 		}
 	}
 	block, err := a.resolveBlock(number)

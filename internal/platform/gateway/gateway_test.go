@@ -43,6 +43,16 @@ func (a *testAPI) Wait(ctx context.Context) {
 	a.Block(ctx)
 }
 
+// Resume blocks in a slot that it has acquired again.
+func (a *testAPI) Resume(ctx context.Context) error {
+	release, err := AcquireSlot(ctx, "resume")
+	if err == nil {
+		defer release()
+		a.Block(ctx)
+	}
+	return err
+}
+
 // Hold ignores an eviction, like a goroutine that gets no CPU time.
 func (a *testAPI) Hold(ctx context.Context, _ string) { a.Wait(context.WithoutCancel(ctx)) }
 

@@ -121,6 +121,17 @@ func ReleaseSlot(ctx context.Context) {
 	}
 }
 
+// AcquireSlot waits for a CPU slot of the call's own lane, for work that follows ReleaseSlot. A ctx that belongs to no
+// call needs none.
+func AcquireSlot(ctx context.Context, method string) (release func(), err error) {
+	current, isCall := ctx.Value(exchangeKey{}).(*exchange)
+	if !isCall {
+		return func() {}, nil
+	}
+	ReleaseSlot(ctx)
+	return current.acquireSlot(ctx, method, 0)
+}
+
 // runHandler runs handler in a CPU slot. It aborts the response if the connection closes before a slot is free.
 func (e *exchange) runHandler(
 	method string, byteCount int, handler http.Handler, request *http.Request, header http.Header,

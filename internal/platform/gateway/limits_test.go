@@ -82,3 +82,20 @@ func TestEvictedRequestsCountUntilTheirHandlersReturn(t *testing.T) {
 		require.NoError(c, response.Body.Close())
 	}, time.Minute, 10*time.Millisecond)
 }
+
+func TestSlotThatIsAcquiredAgainBelongsToTheLaneOfItsCall(t *testing.T) {
+	f := startServer(t, Options{PriorityToken: "secret", Slots: 1})
+	call := formatCall("resume", "")
+	f.sendWithoutReading(t, call)
+	f.waitForCalls(t, 1)
+	f.sendWithoutReading(t, call)
+	socket, err := net.Dial("tcp", f.address)
+	require.NoError(t, err)
+	defer socket.Close()
+	format := strings.Replace(requestFormat, "/", FormatPriorityURL("", "secret"), 1)
+	_, err = fmt.Fprintf(socket, format, len(call), call)
+	require.NoError(t, err)
+	f.waitForCalls(t, 2)
+	time.Sleep(100 * time.Millisecond) // A shorter pause can only hide the defect.
+	require.EqualValues(t, 2, f.api.callCount.Load(), "the second public call waits")
+}
