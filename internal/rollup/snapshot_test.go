@@ -3,6 +3,8 @@ package rollup_test
 import (
 	"bytes"
 	"context"
+	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -215,11 +217,16 @@ func TestBatchesGrowWithTheDurationOfASync(t *testing.T) {
 	node := rolluptest.NewNode(t)
 	node.Config.Chain.TransfersPerBlock = 60_000
 	node.Config.EpochLimit = 8
+	syncDuration := 200 * time.Millisecond
+	build, _ := debug.ReadBuildInfo()
+	if slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		syncDuration *= 3 // The race detector slows the execution of a block too.
+	}
 	var syncCount atomic.Uint64
 	fs := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData {
 			syncCount.Add(1)
-			time.Sleep(200 * time.Millisecond)
+			time.Sleep(syncDuration)
 		}
 		return nil
 	}))
