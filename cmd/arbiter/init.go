@@ -123,7 +123,8 @@ func createDeployment(ctx context.Context, command *cli.Command, options *deploy
 	if err != nil {
 		return err
 	}
-	if options.Genesis.GenesisRoot != (protocol.Hash{}) && len(created.GetInstances(deployment.Bridge)) > 0 {
+	isAnchored, hasVault := options.Genesis.GenesisRoot != protocol.Hash{}, options.Genesis.Vault != nil
+	if isAnchored && !hasVault && len(created.GetInstances(deployment.Bridge)) > 0 {
 		defer fmt.Fprintln(command.Root().ErrWriter,
 			"\nThe bridge releases nothing until `arbiter bridge import` has recorded the withdrawals paid so far.")
 	}

@@ -29,6 +29,8 @@ func (t Totals) hasOtherPayer(epoch protocol.Uint64) bool {
 	return t.PaidOnL1 || (t.SuccessorEpoch != 0 && epoch >= t.SuccessorEpoch)
 }
 
+func (f *follower) isPaidOnL1() bool { return f.domain.Vault != nil || f.store.getHeader().PaidOnL1 }
+
 // saveOtherPayers records the payers that settings names. Removing them from the configuration has no effect.
 func (s *store) saveOtherPayers(settings Config) error {
 	return s.updateState(func(t *transaction) error {

@@ -63,3 +63,17 @@ func TestPortalIsRefusedWhileABridgeWouldPay(t *testing.T) {
 	require.NoError(t, f.store.saveOtherPayers(Config{Portal: protocol.Address{1}}))
 	require.NoError(t, CheckNoBridgePays(t.Context(), []string{server.URL}))
 }
+
+func TestBridgeOfPortalDeploymentIsReadyWithoutImport(t *testing.T) {
+	for expected, settings := range map[error]Config{errRecordIncomplete: {}, nil: {Portal: protocol.Address{1}}} {
+		synctest.Test(t, func(t *testing.T) {
+			arbiter := newArbiter()
+			arbiter.applyChange(func(a *fakeArbiter) { a.control.Open = false })
+			s := openTestStore(t, vfs.NewMem())
+			require.NoError(t, s.saveOtherPayers(settings))
+			f, _ := startFollower(t, arbiter, s)
+			advanceClock(3 * pollInterval)
+			require.ErrorIs(t, f.checkReadiness(), expected)
+		})
+	}
+}

@@ -80,7 +80,7 @@ func (f *follower) commitRelease(ctx context.Context, release protocol.Release) 
 // checkClaim returns the first reason to refuse a claim that the record shows. The arbiter repeats the checks of its
 // own state when it commits the release.
 func (f *follower) checkClaim(ctx context.Context, claim WithdrawalClaim, hold time.Duration) error {
-	if f.domain.Vault != nil || f.store.getHeader().PaidOnL1 {
+	if f.isPaidOnL1() {
 		return protocol.Errorf(ReasonPaidOnL1, "prove and finalize the withdrawal at the portal on L1")
 	}
 	previous, err := f.store.findRelease(claim.Withdrawal.Hash())
@@ -123,7 +123,7 @@ func (f *follower) checkControl(epoch protocol.Uint64) error {
 // checkCanRelease returns an error unless a complete record of releases accepts new ones from this bridge.
 func (f *follower) checkCanRelease() error {
 	switch {
-	case !f.store.getHeader().Control.Open:
+	case !f.store.getHeader().Control.Open && !f.isPaidOnL1(): // A portal has its own record of paid withdrawals.
 		return errRecordIncomplete
 	case f.signer == nil:
 		return errNoKey
