@@ -130,8 +130,12 @@ func TestWithdrawalFromEndorsementToPayment(t *testing.T) {
 	p.waitForText("#results", `Final and claimable`)
 	release := protocol.Release{WithdrawalHash: withdrawal.Hash(), Epoch: 1, Value: withdrawal.Value}
 	chain.Submit(t, chain.Sign(operator, protocol.Submission{Release: &release}))
-	p.submitSearch(transactionHash.Hex(), `Paid The bridge paid it as release 1`)
+	services.overrideResult("bridge_getRelease", protocol.Errorf(protocol.ReasonRecovering, "the release is held"))
+	p.submitSearch(transactionHash.Hex(), `Released, payment not confirmed The arbiter lists it as release 1`)
 	controlBridge(protocol.BridgeControl{Action: protocol.BridgeDeny, Epoch: 1})
+	p.submitSearch(withdrawal.Hash().Hex(), `Denied, payment not confirmed The arbiter lists it as release 1`)
+	services.overrideResult("bridge_getRelease", bridge.Release{Number: 1, Release: release})
+	p.submitSearch(transactionHash.Hex(), `Paid The bridge paid it as release 1`)
 	p.submitSearch("block 7", `Denied`)
 	p.waitForText("#notices", `^Roots denied`)
 }

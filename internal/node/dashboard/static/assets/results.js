@@ -7,7 +7,7 @@ import { scanList } from "./lists.js";
 import { loadPortalAnswer } from "./portal.js";
 import { callMethod, lookUpValue } from "./rpc.js";
 import { createAnswer, findEpochOfBlock, loadSettlement } from "./settlement.js";
-import { loadConfig, loadL1Status, lookUpInBridge } from "./state.js";
+import { loadConfig, loadL1Status, loadSummary, lookUpInBridge } from "./state.js";
 import { getDeadlineMs, needsEndorsement } from "./tree.js";
 import { describeTransfer, listWithdrawals } from "./withdrawal.js";
 /** @import { Content } from "./dom.js" */
@@ -55,7 +55,7 @@ export function createNotFoundResult(explanation) {
 export async function loadTransactionResult(hash, findOtherResult = async () => undefined) {
   const [receipt, l1] = await Promise.all([loadReceipt(hash), loadL1Status()]);
   if (!receipt) {
-    const otherResult = (l1 ? undefined : await loadPaidResult(hash, hash)) ?? (await findOtherResult());
+    const otherResult = (l1 ? undefined : await loadReleaseResult(hash, hash)) ?? (await findOtherResult());
     if (otherResult) return otherResult;
     if (receipt === null) {
       const hint = "For a withdrawal on an OP Stack chain, enter the hash of its L2 transaction.";
@@ -73,8 +73,8 @@ export async function loadTransactionResult(hash, findOtherResult = async () => 
     return createResult([link, ...createLocation()], receipt.status === "0x0" ? failure : await loadSettlement(epoch));
   }
   const results = withdrawals.map(async (withdrawal) => {
-    const paidResult = l1 ? undefined : await loadPaidResult(hash, withdrawal.hash);
-    if (paidResult) return paidResult;
+    const releaseResult = l1 ? undefined : await loadReleaseResult(hash, withdrawal.hash);
+    if (releaseResult) return releaseResult;
     const portalAnswer = l1 && (await loadPortalAnswer(l1, withdrawal.hash, withdrawal));
     const subject = [...describeWithdrawal(hash, withdrawal.hash, withdrawal.transfer), ...createLocation()];
     return createResult(subject, portalAnswer ?? (await loadSettlement(epoch)));
@@ -90,17 +90,27 @@ async function loadReceipt(hash) {
   return withdrawal ? lookUpValue("receipt", withdrawal.transactionHash) : null;
 }
 
-/** Returns undefined unless the reference bridge has paid it. @param {Api.Hex} query @param {Api.Hex} hash */
-async function loadPaidResult(query, hash) {
-  const release = await loadRelease(hash);
+/** Returns undefined unless the withdrawal has a release. @param {Api.Hex} query @param {Api.Hex} hash */
+async function loadReleaseResult(query, hash) {
+  const payment = await lookUpInBridge("release", hash);
+  const release = payment ?? (await callMethod("getRelease", hash));
   if (!release) return undefined;
-  const answer = createAnswer("ok", "Paid", `The bridge paid it as release ${formatInteger(release.number)}.`);
+  const answer = payment
+    ? createAnswer("ok", "Paid", `The bridge paid it as release ${formatInteger(release.number)}.`)
+    : await loadUnconfirmedAnswer(release);
   return createResult(describeWithdrawal(query, hash, release), answer);
 }
 
-/** @param {Api.Hex} hash */
-async function loadRelease(hash) {
-  return (await lookUpInBridge("release", hash)) ?? (await callMethod("getRelease", hash));
+/** The arbiter's list is no evidence of a payment, because a bridge can hold a release. @param {Api.Release} release */
+async function loadUnconfirmedAnswer({ number, epoch }) {
+  const deniedEpoch = BigInt((await loadSummary()).bridge.deniedEpoch);
+  const listing = `The arbiter lists it as release ${formatInteger(number)}`;
+  if (deniedEpoch > 0n && BigInt(epoch) >= deniedEpoch) {
+    const explanation = `${listing}, but its root is denied. It is paid only if a bridge's hold had ended before that.`;
+    return createAnswer("error", "Denied, payment not confirmed", explanation);
+  }
+  const explanation = `${listing}. No bridge reports its payment, which a hold or a pause can delay.`;
+  return createAnswer("pending", "Released, payment not confirmed", explanation);
 }
 
 /** @param {Api.Hex} query the hash that found it @param {Api.Hex} hash @param {Transfer} transfer */
@@ -156,7 +166,7 @@ export async function loadAccountResult({ address, balance, eliminated, pendingP
   if (BigInt(balance) === 0n && !vanguards.includes(address)) {
     const explanation = "It has no bond. To follow a withdrawal that is not paid yet, search for its transaction hash.";
     const count = (await loadReleases(address)).length;
-    const headline = count > 0 ? `${formatCount(count, "withdrawal")} received` : "Not a proposer";
+    const headline = count > 0 ? `${formatCount(count, "withdrawal")} released` : "Not a proposer";
     return createResult(subject, createAnswer("", headline, explanation));
   }
   const role = vanguards.includes(address) ? "This vanguard" : "It";
