@@ -82,6 +82,10 @@ func (c *custody) synchronizeLists(ctx context.Context) error {
 func (c *custody) extendLists(ctx context.Context, summary protocol.Summary) error {
 	err := c.checkLists(ctx, summary)
 	recorded := c.store.getHeader()
+	hasDuePayouts := summary.PayoutCount > recorded.PayoutCount || recorded.UncreditedPayoutCount > 0
+	if err == nil && hasDuePayouts && c.verifier != nil {
+		summary.Bridge, err = c.follower.addOmittedPause(ctx, summary.Bridge)
+	}
 	if err == nil {
 		err = c.store.updateState(func(t *transaction) error {
 			t.header.ArePayoutsPaused = summary.Bridge.Paused
@@ -93,7 +97,6 @@ func (c *custody) extendLists(ctx context.Context, summary protocol.Summary) err
 	if err == nil {
 		err = c.deposits.extendRecord(ctx, recorded.DepositCount, summary.DepositCount)
 	}
-	hasDuePayouts := summary.PayoutCount > recorded.PayoutCount || recorded.UncreditedPayoutCount > 0
 	if err == nil && hasDuePayouts && c.verifier != nil {
 		err = c.verifier.verifyDeposits(ctx, summary.ConfigVersion)
 	}

@@ -204,6 +204,11 @@ func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
 	}
 	firstVersion := summary.Bridge.Version // Its replica also serves the lists.
 	summary = f.overruleSummary(ctx, summary, recorded)
+	if recorded.Control.Paused || recorded.ArePayoutsPaused {
+		if summary.Bridge, err = f.addOmittedPause(ctx, summary.Bridge); err != nil {
+			return summary, fmt.Errorf("confirm the end of the pause: %w", err)
+		}
+	}
 	err = f.checkControlVersion(ctx, min(firstVersion, summary.Bridge.Version), recorded.Control.Version)
 	if err := cmp.Or(err, recorded.checkLostItems(summary)); err != nil {
 		return summary, err

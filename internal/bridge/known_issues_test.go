@@ -123,3 +123,27 @@ func TestDamagedRecordWithoutAWatermarkIsReplaced(t *testing.T) {
 	err := withRepairedStore(t.Context(), dataDir, protocol.Hash{}, func(context.Context, *store) error { return nil })
 	knownissue.ExpectFailure(t, errors.Is(err, errDamaged), "a bridge without its record and its watermark exits")
 }
+
+// Known issue payouts-pause.
+func TestReplicaThatNeverReportsAPauseOrADenialCausesNoRelease(t *testing.T) {
+	for name, control := range map[string]protocol.BridgeState{"pause": {Paused: true}, "denial": {DeniedEpoch: 1}} {
+		t.Run(name, func(t *testing.T) {
+			var recorded header
+			synctest.Test(t, func(t *testing.T) {
+				honest, faulty := newArbiter(), newArbiter()
+				for _, arbiter := range []*fakeArbiter{honest, faulty} {
+					arbiter.resolveEpoch(t)
+					arbiter.listRelease(newClaim(t, 1, 1).toRelease())
+				}
+				honest.control = honest.control.Merge(control)
+				f := newHoldingFollower(t, faulty)
+				f.replicas = newPolledReplicas(honest, honest, faulty)
+				runFollower(t, f)
+				advanceClock(2 * testHold)
+				recorded = f.store.getHeader()
+			})
+			knownissue.ExpectFailure(t, recorded.ReleaseCount == 1 && recorded.HeldCount == 0,
+				"a bridge credits a listed release although a majority of the replicas suspends it")
+		})
+	}
+}

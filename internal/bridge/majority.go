@@ -9,7 +9,8 @@ import (
 	"arbiter/protocol"
 )
 
-// A summary has no certificate. This file asks all configured replicas before one replica's summary stops the bridge.
+// A summary has no certificate. This file asks all configured replicas before one replica's summary stops the bridge
+// or ends a pause.
 
 // majorityTimeout ends the wait for a replica that does not answer.
 const majorityTimeout = 5 * time.Second
@@ -68,6 +69,24 @@ func (f *follower) overruleSummary(ctx context.Context, summary protocol.Summary
 		}
 	}
 	return summary
+}
+
+// addOmittedPause returns control with the pause that a majority of the replicas reports. If no majority agrees, the
+// pause of any replica counts, so lost replicas in arbiter_urls neither end a pause nor block a resume.
+func (f *follower) addOmittedPause(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
+	if control.Paused || len(f.replicas) <= 1 {
+		return control, nil
+	}
+	paused := control
+	other, hasMajority := f.fetchMajoritySummary(ctx, func(summary protocol.Summary) bool {
+		paused = paused.Merge(summary.Bridge)
+		return summary.Bridge.Paused
+	})
+	if hasMajority && !other.Bridge.Paused {
+		return control, nil
+	}
+	paused.Open, paused.DeniedEpoch = control.Open, control.DeniedEpoch
+	return paused, ctx.Err()
 }
 
 // getPermanentDenial returns the denial that the bridge keeps even if the arbiter loses it.

@@ -53,3 +53,51 @@ func TestSummaryOfOneFaultyReplicaDoesNotStopTheBridge(t *testing.T) {
 		})
 	}
 }
+
+func TestOneFaultyReplicaDoesNotEndAPause(t *testing.T) {
+	for name, thirdError := range map[string]error{"all answer": nil, "one is unreachable": client.ErrUnreachable} {
+		synctest.Test(t, func(t *testing.T) {
+			honest, third, faulty := newArbiter(), newArbiter(), newArbiter()
+			for _, arbiter := range []*fakeArbiter{honest, third, faulty} {
+				arbiter.appendItems(1)
+				arbiter.control.Paused = true
+			}
+			third.err = thirdError
+			replicas := newPolledReplicas(honest, third, faulty)
+			f, _ := startFollower(t, faulty, openTestStore(t, vfs.NewMem()), replicas...)
+			faulty.applyChange(func(a *fakeArbiter) { a.control.Paused = false })
+			advanceClock(time.Second)
+			require.True(t, f.store.getHeader().Control.Paused, name)
+			requireHeldBalance(t, f)
+
+			honest.applyChange(func(a *fakeArbiter) { a.control.Paused = false })
+			advanceClock(time.Second)
+			require.NoError(t, f.checkControl(1), name)
+			requireBalance(t, f.store, 3)
+		})
+	}
+}
+
+func TestReplicaThatNeverReportsAPauseCausesNoPayout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		honest, faulty := newArbiter(), newArbiter()
+		honest.appendItems(1)
+		faulty.appendItems(1)
+		honest.control.Paused = true
+		f, _ := startFollower(t, faulty, openTestStore(t, vfs.NewMem()), newPolledReplicas(honest, honest, faulty)...)
+		advanceClock(time.Second)
+		requireHeldBalance(t, f)
+	})
+}
+
+func TestLostReplicasDoNotBlockAResume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		honest, lost := newArbiter(), newArbiter()
+		honest.resolveEpoch(t)
+		honest.control.Paused, lost.err = true, client.ErrUnreachable
+		f, _ := startFollower(t, honest, openTestStore(t, vfs.NewMem()), newPolledReplicas(honest, lost, lost)...)
+		requireOutcome(t, f, newClaim(t, 1, 1), 0, protocol.ReasonBridgePaused)
+		honest.applyChange(func(a *fakeArbiter) { a.control.Paused = false })
+		requireOutcome(t, f, newClaim(t, 1, 1), 0, "")
+	})
+}
