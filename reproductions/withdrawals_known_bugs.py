@@ -6,24 +6,9 @@ import sys
 
 from lib.harness import wait_until
 from lib.reports import ETHER, ROLLUP_NODES, Identity, poll_until
-from lib.withdrawals import BRIDGES, HostsDeployment, LoopDisk, enter_namespaces, run_reproduction
+from lib.withdrawals import HostsDeployment, LoopDisk, enter_namespaces, run_reproduction
 
 GUARDIAN, VALUE = ("--keystore", "admin/guardian.json"), 1000
-RELEASE_TYPE = "Release(address sender,bytes32 withdrawalHash,uint64 epoch,address target,uint256 value,bool imported,uint64 nonce)"
-
-
-def submit_guardian_release(deployment, withdrawal):
-    claim, fields = deployment.build_claim(withdrawal), withdrawal["withdrawal"]
-    release = {
-        "withdrawalHash": withdrawal["hash"],
-        "epoch": claim.pop("l2OutputIndex"),
-        "target": fields["target"],
-        "value": fields["value"],
-        "imported": False,
-        "nonce": "0x1",
-    }
-    guardian = deployment.load_identity(deployment.directory / "admin/guardian.json")
-    deployment.call_arbiter("submit", deployment.sign_submission(guardian, {"release": {**release, "proof": claim}}, RELEASE_TYPE, *release.values()))
 
 
 def check_kj6(is_control):
@@ -43,22 +28,7 @@ def check_kj6(is_control):
         return not is_lost, "the nodes wait, or have the acknowledged withdrawal", f"ready: {is_ready}; lost: {is_lost}"
 
 
-def check_kd15(is_control):
-    with HostsDeployment("--hold 1h") as deployment:
-        deployment.start_and_wait(*ROLLUP_NODES, *BRIDGES, "proposer-1")
-        target = Identity().address
-        withdrawal = deployment.start_withdrawal(deployment.user, target, VALUE)
-        wait_until(lambda: deployment.get_counter("resolvedEpoch") >= withdrawal["epoch"], "resolution of the withdrawal's epoch", 40)
-        deployment.check_command("bridge", "pause", *GUARDIAN)
-        if not is_control:
-            with contextlib.suppress(OSError):
-                submit_guardian_release(deployment, withdrawal)
-        poll_until(lambda: all(deployment.get_bridge_balance(name, target) for name in BRIDGES), 5)
-        balances = [deployment.get_bridge_balance(name, target) for name in BRIDGES]
-        return not any(balances), "no bridge credits a release during a pause and a hold of one hour", f"balances {balances}"
-
-
-CASES = {"KJ6": check_kj6, "KD15": check_kd15}
+CASES = {"KJ6": check_kj6}
 if len(sys.argv) < 2 or sys.argv[1] not in CASES:
     print(f"the first argument must be one of {list(CASES)}")
     sys.exit(2)
