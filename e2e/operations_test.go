@@ -249,6 +249,13 @@ func (o *operator) destroyHost(host string) {
 
 // followSteps runs the commands in the output of arbiter init, and returns their number.
 func (o *operator) followSteps(output string) (commandCount int) {
+	commandCount = o.runSteps(output)
+	o.waitUntilReady()
+	return commandCount
+}
+
+// runSteps is followSteps without the wait for readiness.
+func (o *operator) runSteps(output string) (commandCount int) {
 	for line := range strings.Lines(output) {
 		switch program, arguments, _ := strings.Cut(strings.TrimSpace(line), " "); program {
 		case "arbiter":
@@ -260,7 +267,6 @@ func (o *operator) followSteps(output string) (commandCount int) {
 		}
 		commandCount++
 	}
-	o.waitUntilReady()
 	return commandCount
 }
 

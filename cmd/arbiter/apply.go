@@ -77,8 +77,8 @@ func applyDeployment(
 			options.ReportProgress(err.Error()) // The last step repeats it.
 		}
 	}
-	if err := findReconciledContracts(ctx, command, arbiter, reconciler); err != nil {
-		return err
+	options.FindContracts = func(ctx context.Context) (*l1.Contracts, error) {
+		return findReconciledContracts(ctx, command, arbiter)
 	}
 	applyError := adviseRepetition(reconciler.Apply(ctx, options))
 	if applyError == nil {
@@ -115,17 +115,15 @@ func loadReconciler(command *cli.Command, arbiter *client.Client) (*reconcile.Re
 	return reconcile.New(directory, arbiter)
 }
 
-// findReconciledContracts sets reconciler.Contracts if the deployment has an L1.
-func findReconciledContracts(
-	ctx context.Context, command *cli.Command, arbiter *client.Client, reconciler *reconcile.Reconciler,
-) error {
+// findReconciledContracts returns nil if the deployment has no L1.
+func findReconciledContracts(ctx context.Context, command *cli.Command, arbiter *client.Client) (*l1.Contracts, error) {
 	network, networkError := cliutil.LoadNetwork(command)
 	domain, domainError := arbiter.GetDomain(ctx)
 	err := cmp.Or(networkError, domainError)
-	if err == nil && (domain.Vault != nil || network.Portal != protocol.Address{}) {
-		reconciler.Contracts, err = findVault(ctx, command, network, domain)
+	if err != nil || (domain.Vault == nil && network.Portal == protocol.Address{}) {
+		return nil, err
 	}
-	return err
+	return findVault(ctx, command, network, domain)
 }
 
 // listDeploymentDifferences returns nothing where there is nothing to compare, unless --strict is set.
@@ -134,7 +132,7 @@ func listDeploymentDifferences(
 ) (differences reconcile.Differences, err error) {
 	reconciler, err := loadReconciler(command, arbiter)
 	if err == nil {
-		err = findReconciledContracts(ctx, command, arbiter, reconciler)
+		reconciler.Contracts, err = findReconciledContracts(ctx, command, arbiter)
 	}
 	if err == nil {
 		differences, err = reconciler.ListDifferences(ctx)

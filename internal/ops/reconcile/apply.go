@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -27,6 +28,8 @@ type ApplyOptions struct {
 	Payer *protocol.Signer
 	// Gas is the L1 balance to which an underfunded monitor, relayer or guardian is topped up.
 	Gas protocol.Amount
+	// FindContracts returns nil for a deployment without an L1. Its failure or delay affects only the L1 steps.
+	FindContracts func(context.Context) (*l1.Contracts, error)
 	// ReportProgress receives one line for each change and each new reason to wait, from several goroutines.
 	ReportProgress func(line string)
 }
@@ -61,11 +64,28 @@ func (r *Reconciler) Apply(ctx context.Context, options ApplyOptions) error {
 		return err
 	}
 	operator.RevokedSerials = cluster.Rules.RevokedCertificates
-	a := &application{Reconciler: r, ApplyOptions: options, cluster: cluster, operator: operator}
+	reconciler := *r
+	a := &application{Reconciler: &reconciler, ApplyOptions: options, cluster: cluster, operator: operator}
+	// Contracts may be read only after loadContracts has returned nil.
+	loadContracts := sync.OnceValue(func() (err error) {
+		if a.Contracts, err = options.FindContracts(ctx); err != nil {
+			a.ReportProgress("skipping the L1 steps: " + err.Error())
+		}
+		return err
+	})
 	// Neither half waits for the other: retired members and pausers must go even if L1 or a new host is down.
 	paymentError := make(chan error, 1)
-	go func() { paymentError <- a.makePayments(ctx) }()
+	go func() {
+		err := loadContracts()
+		if err == nil {
+			err = a.makePayments(ctx)
+		}
+		paymentError <- err
+	}()
 	memberError := a.changeMembers(ctx)
+	if memberError == nil && loadContracts() == nil {
+		memberError = a.repeatUntilDone(ctx, a.checkL1Signers)
+	}
 	return errors.Join(memberError, <-paymentError, r.checkRoles(cluster))
 }
 

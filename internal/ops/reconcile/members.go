@@ -31,12 +31,7 @@ func (a *application) changeMembers(ctx context.Context) error {
 	for _, instance := range a.files.RetiredInstances {
 		a.mayBeMember[instance.Name] = instance.Service == deployment.Node || instance.Service == deployment.Rollup
 	}
-	for _, step := range []func(context.Context) error{changeGroups, a.checkL1Signers} {
-		if err := a.repeatUntilDone(ctx, step); err != nil {
-			return err
-		}
-	}
-	return nil
+	return a.repeatUntilDone(ctx, changeGroups)
 }
 
 // newAdmin addresses the voters that the run leaves alone.

@@ -16,7 +16,7 @@ import (
 
 // Reconciler is immutable once its fields are set, and safe for concurrent use.
 type Reconciler struct {
-	// Contracts is nil for a deployment without an L1. Draft does not use it.
+	// Contracts is nil for a deployment without an L1. Draft does not use it, and Apply finds its own.
 	Contracts *l1.Contracts
 	// KeysToRevoke and KeysToKeep are the operator's decisions for Draft about keys that no local file holds.
 	KeysToRevoke, KeysToKeep []protocol.Address
