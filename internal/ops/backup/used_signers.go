@@ -1,20 +1,6 @@
 package backup
 
-import (
-	"path/filepath"
-
-	"arbiter/internal/ops/deployment"
-	"arbiter/internal/platform/atomicfile"
-	"arbiter/protocol"
-)
-
-// usedSignersName is the file in a deployment's directory that lists the signers of every restored cluster. A source
-// from before a restore doesn't show that those keys have signed.
-const usedSignersName = "restored-signers.json"
-
-func getUsedSignersFile(d *deployment.Deployment) atomicfile.JSONFile[[]protocol.Address] {
-	return atomicfile.JSONFile[[]protocol.Address](filepath.Join(d.Directory, usedSignersName))
-}
+import "arbiter/protocol"
 
 // loadUsedSigners returns the keys that may have signed since the source: those of earlier restores, and those that an
 // action in history has approved.
@@ -35,7 +21,7 @@ func loadUsedSigners(options *RestoreOptions, history []protocol.GovernanceRecor
 	if options.Domain.Vault != nil {
 		used = protocol.AppendMissing(used, options.Deployment.ListUnreplacedSigners()...)
 	}
-	restored, err := getUsedSignersFile(options.Deployment).LoadValue()
+	restored, err := options.Deployment.GetUsedSignersFile().LoadValue()
 	return protocol.AppendMissing(used, restored...), err
 }
 
@@ -43,7 +29,7 @@ func saveUsedSigners(options *RestoreOptions) error {
 	if options.Deployment == nil {
 		return nil
 	}
-	file := getUsedSignersFile(options.Deployment)
+	file := options.Deployment.GetUsedSignersFile()
 	used, err := file.LoadValue()
 	if err != nil {
 		return err

@@ -57,6 +57,9 @@ type Instance struct {
 	IsUnpinned bool `json:"unpinned,omitzero"`
 	// HasRestoreKey marks a voting replica whose Signer is from ReplaceSigners.
 	HasRestoreKey bool `json:"restoreKey,omitzero"`
+	// ReplacedSigners is the last key that a cluster used before ReplaceSigners, followed by each key that
+	// ReplaceSigners created and replaced again without a restore in between.
+	ReplacedSigners []protocol.Address `json:"replacedSigners,omitzero"`
 	// IsNonVoting marks a replica that only serves public traffic.
 	IsNonVoting bool `json:"nonVoting,omitzero"`
 	// IsUnlisted marks a replica from AddNode that the other instances' files do not name yet.

@@ -5,19 +5,31 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
 	"arbiter/protocol"
 )
 
+// usedSignersName is the file in a deployment's directory that lists the signers of every restored cluster. A source
+// from before a restore doesn't show that those keys have signed.
+const usedSignersName = "restored-signers.json"
+
+// GetUsedSignersFile returns the file to which each restore adds its signers.
+func (d *Deployment) GetUsedSignersFile() atomicfile.JSONFile[[]protocol.Address] {
+	return atomicfile.JSONFile[[]protocol.Address](filepath.Join(d.Directory, usedSignersName))
+}
+
 // ReplaceSigners gives every voting replica a new key, as a restore with a vault or on new hosts requires, and pins
 // those keys in every file. The old keys move to the directory of retired instances. The steps are those of the
-// restore.
+// restore, and remain valid if no restore has followed the previous call.
 func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
-	network, err := config.LoadNetwork(d.GetNetworkPath())
-	if err != nil {
+	network, networkError := config.LoadNetwork(d.GetNetworkPath())
+	usedSigners, usedError := d.GetUsedSignersFile().LoadValue()
+	if err := errors.Join(networkError, usedError); err != nil {
 		return nil, nil, err
 	}
 	hasContracts := d.Domain.Vault != nil || network.Portal != protocol.Address{}
@@ -31,14 +43,19 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 	previous := d.clone()
 	var keyFlags, restoreFlags []string
 	for _, voter := range voters {
-		restoreFlags = append(restoreFlags, "--signer", voter.Signer.Hex())
-		oldPath := filepath.Join(retiredName, fmt.Sprintf("%s-%x.json", voter.Name, voter.Signer[:4]))
+		voter.ReplacedSigners = append(voter.listEarlierSigners(usedSigners), voter.Signer)
+		restoreFlags = append(restoreFlags, "--signer", voter.ReplacedSigners[0].Hex())
+		oldPath := voter.getRetiredKeyPath(voter.Signer)
 		newPath, pathError := filepath.Rel(d.Directory, string(voter.GetKey().Keystore))
 		if err := errors.Join(pathError,
 			voter.replaceKey(keys.NewFile(filepath.Join(d.Directory, oldPath)))); err != nil {
 			return nil, nil, err
 		}
-		keyFlags = append(keyFlags, "--old-key", oldPath, "--new-key", newPath)
+		// The contracts have any one of these keys, because `l1 signers` may have followed an earlier call.
+		for _, signer := range voter.ReplacedSigners {
+			keyFlags = append(keyFlags, "--old-key", voter.getRetiredKeyPath(signer))
+		}
+		keyFlags = append(keyFlags, "--new-key", newPath)
 		restoreFlags = append(restoreFlags, "--member",
 			fmt.Sprintf("%s=%s@%s", voter.Name, voter.Signer, voter.PeerAddress))
 	}
@@ -46,6 +63,9 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 	for _, retired := range d.RetiredInstances {
 		if _, err := os.Stat(string(retired.GetKey().Keystore)); err == nil && retired.isVotingReplica() {
 			keyFlags = append(keyFlags, "--old-key", filepath.Join(retiredName, retired.Name, keystoreName))
+		}
+		for _, signer := range retired.listEarlierSigners(usedSigners) {
+			keyFlags = append(keyFlags, "--old-key", retired.getRetiredKeyPath(signer))
 		}
 	}
 	change, err := d.applyChange(previous, &Change{})
@@ -60,6 +80,19 @@ func (d *Deployment) ListUnreplacedSigners() (signers []protocol.Address) {
 		}
 	}
 	return signers
+}
+
+// listEarlierSigners returns the keys that the contracts can have instead of Signer. A restore with Signer leaves none.
+func (i *Instance) listEarlierSigners(usedSigners []protocol.Address) []protocol.Address {
+	if !i.HasRestoreKey || slices.Contains(usedSigners, i.Signer) {
+		return nil
+	}
+	return i.ReplacedSigners
+}
+
+// getRetiredKeyPath returns the keystore of a replaced signer, relative to the deployment's directory.
+func (i *Instance) getRetiredKeyPath(signer protocol.Address) string {
+	return filepath.Join(retiredName, fmt.Sprintf("%s-%x.json", i.Name, signer[:4]))
 }
 
 func (i *Instance) replaceKey(retired keys.File) error {

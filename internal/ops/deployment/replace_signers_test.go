@@ -1,7 +1,9 @@
 package deployment
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -46,4 +48,44 @@ func TestRestoreStepsUseTheKeysOfReplacedVoters(t *testing.T) {
 	_, steps, err := d.ReplaceSigners()
 	require.NoError(t, err)
 	require.Contains(t, steps[1].Commands[0], "--old-key retired/node-1/key.json")
+
+	_, err = d.ReplaceHost("b.example", "e.example")
+	require.NoError(t, err)
+	_, steps, err = d.ReplaceSigners()
+	require.NoError(t, err)
+	require.Contains(t, steps[1].Commands[0], "--old-key retired/node-2-")
+}
+
+func TestRepeatedReplaceSignersNamesTheKeysOfTheLostCluster(t *testing.T) {
+	options := DefaultOptions()
+	options.SetL1(1, "http://127.0.0.1:8545")
+	d, err := Create(t.TempDir(), options)
+	require.NoError(t, err)
+	requireStepsName := func(lostVoters []*Instance) {
+		var steps []Step
+		d, _, err = Edit(d.Directory, "init --replace-signers", func(staged *Deployment) (change *Change, err error) {
+			change, steps, err = staged.ReplaceSigners()
+			return change, err
+		})
+		require.NoError(t, err)
+		changeSigners, restore := steps[1].Commands[0], steps[2].Commands[0]
+		require.Equal(t, len(lostVoters), strings.Count(restore, "--signer "))
+		for _, voter := range lostVoters {
+			path := fmt.Sprintf("retired/%s-%x.json", voter.Name, voter.Signer[:4])
+			require.Equal(t, 1, strings.Count(changeSigners, "--old-key "+path), changeSigners)
+			require.FileExists(t, filepath.Join(d.Directory, path))
+			require.Contains(t, restore, "--signer "+voter.Signer.Hex())
+		}
+	}
+	firstVoters := d.getVoters(Node)
+	for range 3 {
+		requireStepsName(firstVoters)
+	}
+
+	// The cluster that a restore creates with the latest keys is lost too.
+	require.NoError(t, d.GetUsedSignersFile().SaveValue(d.GetNetwork().Signers))
+	restoredVoters := d.getVoters(Node)
+	for range 2 {
+		requireStepsName(restoredVoters)
+	}
 }
