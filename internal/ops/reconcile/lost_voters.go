@@ -3,7 +3,9 @@ package reconcile
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
@@ -32,6 +34,14 @@ func (r *Reconciler) RemoveLostVoters(ctx context.Context, action *protocol.Gove
 		for _, name := range current.ListLostVoters(action) {
 			_, err := a.newAdmin().RemoveWithApproval(ctx, name, action)
 			failures = errors.Join(failures, a.reportSuccess(err, "removed "+name))
+		}
+		// A member without a vote holds the version back too, and its removal needs no approval.
+		for _, member := range current.Members {
+			hasName := func(instance *deployment.Instance) bool { return instance.Name == member.Name }
+			if !member.Voter && slices.ContainsFunc(r.files.RetiredInstances, hasName) {
+				_, err := a.newAdmin().Remove(ctx, member.Name)
+				failures = errors.Join(failures, a.reportSuccess(err, "removed "+member.Name))
+			}
 		}
 		return failures
 	})
