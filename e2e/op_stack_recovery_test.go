@@ -109,7 +109,7 @@ func (h *l1Harness) sendAsGuardian(output string) bool {
 }
 
 func installOnExistingChain(chain *l1Harness, rollupURLs []string) *operator {
-	o, _ := newOperator(chain.t)
+	o, _ := newSerialOperator(chain.t)
 	o.environment = []string{"ARBITER_L1_URL=" + chain.L1.URL}
 	o.runCommand(fmt.Sprintf("init --dir . --hosts 127.0.0.2,127.0.0.3,127.0.0.4 --base-port %d --rollup-urls %s "+
 		"--window 1s --blocks-per-epoch 12 --blocks-per-segment 6 --proof-cost 10ms",

@@ -118,11 +118,24 @@ func TestInitRefusesWhatItWouldIgnoreOrMisread(t *testing.T) {
 }
 
 // newOperator also returns the command that creates its deployment.
+// operatorSlots gives each deployment on three hosts four cores. It has over 20 processes with the race detector.
+var operatorSlots = make(chan struct{}, max(1, runtime.NumCPU()/4))
+
+// newOperator marks the test as parallel.
 func newOperator(t *testing.T) (*operator, string) {
+	t.Parallel()
+	operatorSlots <- struct{}{}
+	t.Cleanup(func() { <-operatorSlots })
+	return newSerialOperator(t)
+}
+
+// newSerialOperator is for a test whose timeouts are already running, and which therefore can't wait for its turn.
+func newSerialOperator(t *testing.T) (*operator, string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux routes all of 127.0.0.0/8")
 	}
-	portOwner := startHarness(t, newQuickOptions())
+	devnettest.GetBinary(t) // The build does not count against the timeout.
+	portOwner := devnettest.OpenDevnet(t, newQuickOptions())
 	ctx, cancel := context.WithTimeout(t.Context(), 3*hangTimeout)
 	t.Cleanup(cancel)
 	o := &operator{harness: harness{t: t, ctx: ctx}, directory: t.TempDir(), running: map[string]*devnet.Process{}}
