@@ -16,14 +16,25 @@ single backers would now be held.
 **Test.** `TestRefusedProverPublishesNoReceiptBesideTwoEndorsedWrongClaims`, and
 `TestRefusedProverTargetsTheEndorsedClaimAlthoughItsBackersAreCovered` for progress.
 
-**Cost.** The epoch waits for an honest vanguard or the governors. **Still open:** an attacker with receipts of its own can
-release a claim. `TestLateProverBlocksAttackersThatHaveAnExecutor` shows it, as an expected failure.
+**Cost.** Under rule version 3, the epoch waits for an honest vanguard or the governors, and an attacker with receipts of its
+own can release a claim at any time.
 
-The rules refuse the late prover's claim, and resolve after each proof of an entry. Three changes for rule version 4 were
-considered by reading, and none was made:
+## Rule version 4
 
-- Opening entry beside two endorsed claims misses the same attack with one endorsed claim and an unendorsed decoy.
-- Opening it beside any two claims removes the cutoff, so serial entry again costs one proving time for each attacker.
-- A new window for the survivor of a conviction breaks the rule that claims keep their deadlines, and the delay bound.
+**Fix.** Entry is open while two siblings are endorsed, so the late prover's claim blocks both, and it settles the epoch alone.
+One of the two is wrong, and the only bound that needs the cutoff assumes honest vanguards. `delay_bound` holds without it.
 
-The attacker gains nothing by the second claim: before the prover appeared, it could have let the first one resolve.
+**Test.** `TestLateProverBlocksTwoEndorsedWrongClaims` and `TestEntryIsOpenWhileTwoSiblingsAreEndorsed` fail without the rule.
+The two tests of held proofs keep rule version 3, under which the prover is refused.
+
+**Cost.** Attackers can enter one after another until a dishonest vanguard's claim is convicted.
+
+**Still open.** Beside one endorsed wrong claim and an unendorsed decoy, the late prover is refused until its proof convicts that
+claim, which takes P. It holds that proof if the decoy is past its fallback deadline. An attacker that convicts the decoy first
+resolves the claim, as it could have before the prover appeared.
+`TestLateProverBlocksOneEndorsedWrongClaimBeforeItsFirstProof` is the expected failure.
+
+**No rule can fix that.** Before any receipt, the log of a wrong endorsed claim with a late honest proposal differs from that of a
+correct endorsed claim with a late attacker only in checkpoints, which the arbiter can't judge. A rule that lets the first proposal
+block therefore lets the second. N such attackers, each entering just before the previous one's conviction, cost N × P, whereas
+honest vanguards are promised ceil(min(N, S) / C) × P. A new window for a conviction's survivor breaks that bound too.
