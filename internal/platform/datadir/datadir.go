@@ -38,11 +38,6 @@ type Pin struct {
 // Open creates the directory if necessary, locks it and checks its pin. Closing the result releases the lock.
 func Open(path string, pin Pin) (io.Closer, error) { return OpenAndMigrate(path, pin, nil) }
 
-// OpenRecomputable is Open for a service that needs none of its data. It treats an undecodable pin like a missing one.
-func OpenRecomputable(path string, pin Pin) (io.Closer, error) {
-	return OpenAndRepair(path, pin, func(stored Pin) bool { return stored == Pin{} }, nil)
-}
-
 // OpenAndMigrate is like Open, but calls migrate if the service's directory has an older format or another genesis.
 // It replaces the pin if migrate succeeds. migrate runs again after a crash, so it must be idempotent.
 func OpenAndMigrate(path string, pin Pin, migrate func(stored Pin) error) (io.Closer, error) {
@@ -54,13 +49,18 @@ func OpenAndMigrate(path string, pin Pin, migrate func(stored Pin) error) (io.Cl
 func OpenAndRepair(
 	path string, pin Pin, isDamaged func(stored Pin) bool, migrate func(stored Pin) error,
 ) (io.Closer, error) {
+	return lockDirectory(path, func() error { return checkPin(path, pin, isDamaged, migrate) })
+}
+
+// lockDirectory creates the directory if necessary, and keeps it locked if checkContent succeeds.
+func lockDirectory(path string, checkContent func() error) (io.Closer, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock := flock.New(filepath.Join(path, lockName))
 	locked, err := lock.TryLock()
 	if locked {
-		err = checkPin(path, pin, isDamaged, migrate)
+		err = checkContent()
 	} else if err == nil {
 		err = ErrLocked
 	}
@@ -113,7 +113,7 @@ func checkPin(directory string, expected Pin, isDamaged func(stored Pin) bool, m
 }
 
 func writePin(directory string, pin Pin) error {
-	data, err := json.Marshal(pin)
+	data, err := json.Marshal(pinFile{Pin: pin, Checksum: pin.computeChecksum()})
 	if err != nil {
 		return err
 	}
