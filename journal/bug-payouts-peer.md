@@ -1,20 +1,24 @@
 # payouts-peer: one peer bridge makes another pay a denied release
 
 **Found by** a model that tested payouts. A stolen bridge key listed a release, and the guardian denied its root during the hold. That bridge
-then ran with `hold = "0s"`, and the honest bridge, which had it in `peer_urls`, credited the release. It is open.
+then ran with `hold = "0s"`, and the honest bridge, which had it in `peer_urls`, credited the release. It is partly fixed.
 
 **Cause.** Since [KD15](bug-KD15.md) a bridge ignores a denial for the epochs up to any peer's `clearedEpoch`, which nothing proves. The
 release still needs a proof against a certified root, and waits for the honest bridge's own hold and for the end of a pause.
 
-**Why it is open.** Each bridge measures its own hold, which stops during an outage. An honest peer can therefore pay before a denial that
-arrives during this bridge's hold. This bridge receives the same lists and the same peer status in that case as from a false peer.
+**Fix.** A bridge believes a peer only if a hold can have ended between the root and its denial. It records, from the summaries of a majority
+of the replicas, the last time at which each root was unresolved, the first time of each denial, and the duration of the pauses. Its own outages
+count as time in which a peer's hold ran. Without the pauses the bound would be useless, because a denial normally follows a long pause.
 
-- Ignoring peers, or ignoring them for a root that this bridge saw before its denial, holds paid releases for good. That extends
-  [consumers-2](bug-consumers-2.md) to bridges that have lost nothing.
-- A majority of the peers is the false peer itself if there are two bridges. With three, one lost bridge would hide paid releases.
-- Comparing the peer's reported hold stops this script, but not a peer that reports a false one.
+**Rejected.** Ignoring peers holds paid releases for good after any outage. A majority of the peers is the false peer itself if there are two
+bridges. A peer can falsify its reported hold.
 
-These were rejected by reasoning, and none was implemented. A sound fix needs the arbiter to record the times of roots and denials, and a
-hold that all bridges share. That changes the rules.
+**Remains.** A bridge that starts empty, or whose outage covers the denial and the rest of the hold, has no bound and believes one peer. So does
+one that sees the denial in the last 2 to 4 s of the hold, and each pause adds as much. A complete fix needs the arbiter to record the times of
+roots and denials, and a hold that all bridges share. The arbiter's time stands still while no claim is pending, so it can't measure a hold.
 
-**Test.** `reproductions/payouts_false_peer_status_skips_denial.py`.
+**Tests.** Four of the five cases of `TestPeerClearsADeniedRootOnlyIfAHoldCanHaveEndedBeforeTheDenial` failed before the fix, and the fifth guards
+an honest peer. `TestBridgeThatWasStoppedForAHoldIgnoresAFalsePeer` is expected to fail.
+
+**Cost.** A bridge with peers reads one more round of summaries and syncs once more each second. Its record has new fields and a new table. If an
+honest peer with a shorter `hold` has paid before a denial, this bridge holds the release until its trusted history lists it.

@@ -84,7 +84,7 @@ func (c *custody) extendLists(ctx context.Context, summary protocol.Summary) err
 	recorded := c.store.getHeader()
 	hasDuePayouts := summary.PayoutCount > recorded.PayoutCount || recorded.UncreditedPayoutCount > 0
 	if err == nil && hasDuePayouts && c.verifier != nil {
-		summary.Bridge, err = c.follower.addOmittedPause(ctx, summary.Bridge)
+		summary.Bridge, err = c.follower.confirmControl(ctx, summary.Bridge)
 	}
 	if err == nil {
 		err = c.store.updateState(func(t *transaction) error {

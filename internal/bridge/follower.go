@@ -26,6 +26,8 @@ const (
 	summaryTimeout = 30 * time.Second
 	// rootTimeout ends the wait for a resolved root that has no certificate.
 	rootTimeout = 2 * time.Second
+	// majorityPollInterval limits how long the hold runs during a pause that one replica omits.
+	majorityPollInterval = time.Second
 	// holdSaveInterval is the most that a crash adds to a hold.
 	holdSaveInterval = time.Second
 )
@@ -86,6 +88,8 @@ type follower struct {
 	resolvedEpoch atomic.Uint64
 	// rootsCurrentAt is when fetchRoots last succeeded.
 	rootsCurrentAt atomic.Pointer[time.Time]
+	// isControlOmitted is the last result of pollMajority.
+	isControlOmitted atomic.Bool
 	// portalReportCount is the number of portalSources that have reported a portal.
 	portalReportCount atomic.Int32
 	rootProgress      rootProgress
@@ -174,6 +178,11 @@ func (f *follower) followArbiter(ctx context.Context) error {
 	for _, poller := range []*service.Poller{f.controlPoller, f.rootPoller, f.releasePoller, f.custodyPoller} {
 		group.Go(func() error { return poller.Run(ctx) })
 	}
+	group.Go(func() error {
+		return service.NewPoller(service.PollerOptions{
+			Task: "reading the summaries of all replicas", Logger: f.logger, Interval: majorityPollInterval,
+		}, f.pollMajority).Run(ctx)
+	})
 	for _, source := range f.proofSources {
 		group.Go(func() error { return proofFetcher{f.followerOptions, source}.run(ctx) })
 	}
@@ -204,9 +213,10 @@ func (f *follower) fetchSummary(ctx context.Context) (protocol.Summary, error) {
 	}
 	firstVersion := summary.Bridge.Version // Its replica also serves the lists.
 	summary = f.overruleSummary(ctx, summary, recorded)
-	if recorded.Control.Paused || recorded.ArePayoutsPaused {
-		if summary.Bridge, err = f.addOmittedPause(ctx, summary.Bridge); err != nil {
-			return summary, fmt.Errorf("confirm the end of the pause: %w", err)
+	if recorded.Control.Paused || recorded.ArePayoutsPaused || recorded.IsDenialUnconfirmed ||
+		recorded.isNewDenial(summary) || f.isControlOmitted.Load() {
+		if summary.Bridge, err = f.confirmControl(ctx, summary.Bridge); err != nil {
+			return summary, fmt.Errorf("confirm the bridge state: %w", err)
 		}
 	}
 	err = f.checkControlVersion(ctx, min(firstVersion, summary.Bridge.Version), recorded.Control.Version)

@@ -40,6 +40,11 @@ func TestPayoutsExecuteOnceAcrossPowerLoss(t *testing.T) {
 
 type silentReplica struct{ replicaClient }
 
+func (silentReplica) GetSummary(ctx context.Context) (protocol.Summary, error) {
+	<-ctx.Done()
+	return protocol.Summary{}, ctx.Err()
+}
+
 func (silentReplica) StreamRoots(ctx context.Context, _ protocol.Uint64) iter.Seq2[protocol.Root, error] {
 	return func(func(protocol.Root, error) bool) { <-ctx.Done() }
 }

@@ -75,7 +75,7 @@ func (t *transaction) creditHeldRelease(release Release) {
 // another bridge, or of a damaged record.
 func (f *follower) canClear(t *transaction, epoch protocol.Uint64, control protocol.BridgeState) bool {
 	isDenied := control.DeniedEpoch != 0 && epoch >= control.DeniedEpoch
-	wasCleared := epoch <= t.header.Replaced.ClearedEpoch || f.hasPeerCleared(epoch)
+	wasCleared := epoch <= t.header.Replaced.ClearedEpoch || (f.hasPeerCleared(epoch) && f.canPeerHaveCleared(t, epoch))
 	return f.hasHoldEnded(t, epoch) && (!isDenied || f.hold == 0 || wasCleared)
 }
 

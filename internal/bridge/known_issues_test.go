@@ -124,26 +124,21 @@ func TestDamagedRecordWithoutAWatermarkIsReplaced(t *testing.T) {
 	knownissue.ExpectFailure(t, errors.Is(err, errDamaged), "a bridge without its record and its watermark exits")
 }
 
-// Known issue payouts-pause.
-func TestReplicaThatNeverReportsAPauseOrADenialCausesNoRelease(t *testing.T) {
-	for name, control := range map[string]protocol.BridgeState{"pause": {Paused: true}, "denial": {DeniedEpoch: 1}} {
-		t.Run(name, func(t *testing.T) {
-			var recorded header
-			synctest.Test(t, func(t *testing.T) {
-				honest, faulty := newArbiter(), newArbiter()
-				for _, arbiter := range []*fakeArbiter{honest, faulty} {
-					arbiter.resolveEpoch(t)
-					arbiter.listRelease(newClaim(t, 1, 1).toRelease())
-				}
-				honest.control = honest.control.Merge(control)
-				f := newHoldingFollower(t, faulty)
-				f.replicas = newPolledReplicas(honest, honest, faulty)
-				runFollower(t, f)
-				advanceClock(2 * testHold)
-				recorded = f.store.getHeader()
-			})
-			knownissue.ExpectFailure(t, recorded.ReleaseCount == 1 && recorded.HeldCount == 0,
-				"a bridge credits a listed release although a majority of the replicas suspends it")
-		})
-	}
+// Known issue payouts-peer.
+func TestBridgeThatWasStoppedForAHoldIgnoresAFalsePeer(t *testing.T) {
+	var recorded header
+	synctest.Test(t, func(t *testing.T) {
+		arbiter := newArbiter()
+		arbiter.resolveEpoch(t)
+		arbiter.listRelease(newClaim(t, 1, 1).toRelease())
+		arbiter.control.DeniedEpoch = 1
+		f := newHoldingFollower(t, arbiter)
+		f.replicas, f.peers = newPolledReplicas(arbiter), []*peer{{peerClient: clearingPeer{arbiter}}}
+		advanceClock(testHold)
+		runFollower(t, f)
+		advanceClock(2 * testHold)
+		recorded = f.store.getHeader()
+	})
+	knownissue.ExpectFailure(t, recorded.ReleaseCount == 1 && recorded.HeldCount == 0,
+		"a bridge that has not observed the denial credits a denied release on one peer's status")
 }

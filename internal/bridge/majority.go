@@ -9,8 +9,8 @@ import (
 	"arbiter/protocol"
 )
 
-// A summary has no certificate. This file asks all configured replicas before one replica's summary stops the bridge
-// or ends a pause.
+// A summary has no certificate. This file asks all configured replicas before one replica's summary stops the bridge,
+// ends a pause or causes a credit.
 
 // majorityTimeout ends the wait for a replica that does not answer.
 const majorityTimeout = 5 * time.Second
@@ -20,12 +20,19 @@ const majorityTimeout = 5 * time.Second
 func (f *follower) fetchMajoritySummary(
 	ctx context.Context, predicate func(protocol.Summary) bool,
 ) (protocol.Summary, bool) {
+	return fetchSummaryWithMajorityKey(ctx, f.replicas, predicate)
+}
+
+// fetchSummaryWithMajorityKey returns a summary whose key a majority of replicas shares, or false if there is none.
+func fetchSummaryWithMajorityKey[K comparable](
+	ctx context.Context, replicas []replicaClient, getKey func(protocol.Summary) K,
+) (protocol.Summary, bool) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
 	defer cancel()
-	answers := make(chan *protocol.Summary, len(f.replicas))
-	for _, replica := range f.replicas {
+	answers := make(chan *protocol.Summary, len(replicas))
+	for _, replica := range replicas {
 		requests.Go(func() {
 			if summary, err := replica.GetSummary(ctx); err == nil {
 				answers <- &summary
@@ -34,11 +41,11 @@ func (f *follower) fetchMajoritySummary(
 			}
 		})
 	}
-	counts := map[bool]int{}
-	for range f.replicas {
+	counts := map[K]int{}
+	for range replicas {
 		if summary := <-answers; summary != nil {
-			value := predicate(*summary)
-			if counts[value]++; counts[value] == protocol.Majority(len(f.replicas)) {
+			key := getKey(*summary)
+			if counts[key]++; counts[key] == protocol.Majority(len(replicas)) {
 				return *summary, true
 			}
 		}
@@ -51,7 +58,7 @@ func (f *follower) isConfirmed(ctx context.Context, predicate func(protocol.Summ
 	return hasMajority && predicate(summary)
 }
 
-// overruleSummary replaces a summary with a pause, a new denial or a contradiction that a majority does not report.
+// overruleSummary replaces a summary with a pause or a contradiction that a majority does not report.
 func (f *follower) overruleSummary(ctx context.Context, summary protocol.Summary, recorded header) protocol.Summary {
 	isPaused := func(summary protocol.Summary) bool { return summary.Bridge.Paused }
 	isContradiction := func(summary protocol.Summary) bool {
@@ -60,7 +67,7 @@ func (f *follower) overruleSummary(ctx context.Context, summary protocol.Summary
 			summary.PayoutCount < recorded.PayoutCount || recorded.checkLostItems(summary) != nil ||
 			(root != nil && compareRoots(*root, getResolvedRoot(summary)) != nil)
 	}
-	for _, stopsBridge := range []func(protocol.Summary) bool{isPaused, recorded.isNewDenial, isContradiction} {
+	for _, stopsBridge := range []func(protocol.Summary) bool{isPaused, isContradiction} {
 		if !stopsBridge(summary) {
 			continue
 		}
@@ -71,22 +78,45 @@ func (f *follower) overruleSummary(ctx context.Context, summary protocol.Summary
 	return summary
 }
 
-// addOmittedPause returns control with the pause that a majority of the replicas reports. If no majority agrees, the
-// pause of any replica counts, so lost replicas in arbiter_urls neither end a pause nor block a resume.
-func (f *follower) addOmittedPause(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
-	if control.Paused || len(f.replicas) <= 1 {
+// fetchMajorityControl returns the bridge state of a majority of the replicas. If no majority agrees, it returns every
+// reported pause and denial, so lost replicas in arbiter_urls neither end a pause nor block a payment.
+func (f *follower) fetchMajorityControl(ctx context.Context) (_ protocol.BridgeState, hasMajority bool) {
+	var merged protocol.BridgeState
+	getControl := func(summary protocol.Summary) protocol.BridgeState {
+		merged = merged.Merge(summary.Bridge)
+		return summary.Bridge
+	}
+	if summary, hasMajority := fetchSummaryWithMajorityKey(ctx, f.replicas, getControl); hasMajority {
+		return summary.Bridge, true
+	}
+	return merged, false
+}
+
+// confirmControl returns one replica's control with the pause and the denial of fetchMajorityControl.
+func (f *follower) confirmControl(ctx context.Context, control protocol.BridgeState) (protocol.BridgeState, error) {
+	if (control.Paused && control.DeniedEpoch == 0) || len(f.replicas) <= 1 {
 		return control, nil
 	}
-	paused := control
-	other, hasMajority := f.fetchMajoritySummary(ctx, func(summary protocol.Summary) bool {
-		paused = paused.Merge(summary.Bridge)
-		return summary.Bridge.Paused
-	})
-	if hasMajority && !other.Bridge.Paused {
-		return control, nil
+	reported, hasMajority := f.fetchMajorityControl(ctx)
+	if hasMajority {
+		control.DeniedEpoch = reported.DeniedEpoch
 	}
-	paused.Open, paused.DeniedEpoch = control.Open, control.DeniedEpoch
-	return paused, ctx.Err()
+	reported.Open = false
+	return control.Merge(reported), ctx.Err()
+}
+
+// pollMajority detects a pause or a denial that the record lacks. It has its own poller, because it can wait for lost
+// replicas for longer than holdLease.
+func (f *follower) pollMajority(ctx context.Context) error {
+	requestedAt := time.Now()
+	reported, hasMajority := f.fetchMajorityControl(ctx)
+	recorded := f.store.getHeader().Control
+	reported.Open = false
+	f.isControlOmitted.Store(recorded.Merge(reported) != recorded)
+	if !hasMajority || len(f.peers) == 0 || f.isPaidOnL1() {
+		return nil
+	}
+	return f.saveObservations(ctx, reported, requestedAt)
 }
 
 // getPermanentDenial returns the denial that the bridge keeps even if the arbiter loses it.

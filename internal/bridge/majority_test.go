@@ -101,3 +101,83 @@ func TestLostReplicasDoNotBlockAResume(t *testing.T) {
 		requireOutcome(t, f, newClaim(t, 1, 1), 0, "")
 	})
 }
+
+func TestReplicaThatOmitsAPauseOrADenialCausesNoRelease(t *testing.T) {
+	for reason, control := range map[protocol.Reason]protocol.BridgeState{
+		protocol.ReasonBridgePaused: {Paused: true}, protocol.ReasonRootDenied: {DeniedEpoch: 1},
+	} {
+		for _, thirdError := range []error{nil, client.ErrUnreachable} {
+			synctest.Test(t, func(t *testing.T) {
+				honest, third, faulty := newArbiter(), newArbiter(), newArbiter()
+				for _, arbiter := range []*fakeArbiter{honest, third, faulty} {
+					arbiter.resolveEpoch(t)
+					arbiter.listRelease(newClaim(t, 1, 1).toRelease())
+				}
+				honest.control = honest.control.Merge(control)
+				third.control, third.err = honest.control, thirdError
+				f := newHoldingFollower(t, faulty)
+				f.replicas = newPolledReplicas(honest, third, faulty)
+				runFollower(t, f)
+				advanceClock(2 * testHold)
+				requireHeldBalance(t, f)
+				requireOutcome(t, f, newClaim(t, 1, 2), testHold, reason)
+				if control.Paused {
+					honest.applyChange(func(a *fakeArbiter) { a.control.Paused = false })
+					advanceClock(testHold - holdLease)
+					requireHeldBalance(t, f)
+					advanceClock(2 * holdLease)
+					requireBalance(t, f.store, withdrawalWei)
+				}
+			})
+		}
+	}
+}
+
+func TestReleaseThatIsListedRightAfterAnOmittedPauseIsNotCredited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		honest, faulty := newArbiter(), newArbiter()
+		honest.resolveEpoch(t)
+		faulty.resolveEpoch(t)
+		f, _ := startFollower(t, faulty, openTestStore(t, vfs.NewMem()), newPolledReplicas(honest, honest, faulty)...)
+		advanceClock(majorityPollInterval)
+		honest.applyChange(func(a *fakeArbiter) { a.control.Paused = true })
+		faulty.applyChange(func(a *fakeArbiter) { a.listRelease(newClaim(t, 1, 1).toRelease()) })
+		advanceClock(2 * majorityPollInterval)
+		requireHeldBalance(t, f)
+	})
+}
+
+func TestFaultyReplicaDoesNotExtendADenialToEarlierEpochs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		honest, faulty := newArbiter(), newArbiter()
+		honest.resolveEpoch(t)
+		faulty.resolveEpoch(t)
+		honest.control.DeniedEpoch, faulty.control.DeniedEpoch = 2, 1
+		f, _ := startFollower(t, faulty, openTestStore(t, vfs.NewMem()), newPolledReplicas(honest, honest, faulty)...)
+		for range 5 {
+			require.NoError(t, f.checkControl(1))
+			require.Error(t, f.checkControl(2))
+			advanceClock(pollInterval)
+		}
+	})
+}
+
+func TestOtherReplicasThatAreSilentOrFaultyStopNeitherTheHoldNorARelease(t *testing.T) {
+	for _, areSilent := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			honest, faulty := newArbiter(), newArbiter()
+			honest.resolveEpoch(t)
+			faulty.control.Paused, faulty.control.DeniedEpoch = true, 1
+			f := newHoldingFollower(t, honest)
+			f.replicas = newPolledReplicas(faulty, honest, honest)
+			if areSilent {
+				f.replicas[0], f.replicas[1] = silentReplica{}, silentReplica{}
+			}
+			runFollower(t, f)
+			advanceClock(testHold + time.Second)
+			require.NoError(t, f.checkReadiness())
+			requireOutcome(t, f, newClaim(t, 1, 1), testHold, "")
+			requireBalance(t, f.store, withdrawalWei)
+		})
+	}
+}

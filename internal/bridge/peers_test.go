@@ -4,7 +4,9 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/protocol"
@@ -61,4 +63,70 @@ func TestBridgesOfTwoCertifiedForksHalt(t *testing.T) {
 
 func TestPeerWithoutAValidCertificateHaltsNoBridge(t *testing.T) {
 	require.Zero(t, claimOnTwoForks(t, [2]*protocol.Signer{protocol.GenerateSigner(), protocol.GenerateSigner()}, true))
+}
+
+// clearingPeer has the roots of a fakeArbiter, and reports that all have passed its hold.
+type clearingPeer struct{ arbiter *fakeArbiter }
+
+func (p clearingPeer) GetStatus(ctx context.Context) (Status, error) {
+	summary, err := p.arbiter.GetSummary(ctx)
+	return Status{Totals: Totals{Epoch: summary.ResolvedEpoch, ClearedEpoch: summary.ResolvedEpoch}}, err
+}
+
+func (p clearingPeer) GetRoot(ctx context.Context, epoch protocol.Uint64) (*HeldRoot, error) {
+	page, err := p.arbiter.GetRoots(ctx, epoch, 1)
+	return &HeldRoot{Root: page.Items[0]}, err
+}
+
+func TestPeerClearsADeniedRootOnlyIfAHoldCanHaveEndedBeforeTheDenial(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		delay               time.Duration
+		isPaused, isStopped bool
+		expectedWei         uint64
+	}{
+		"denial during the hold":   {delay: testHold / 3},
+		"short outage":             {delay: testHold / 3, isStopped: true},
+		"long pause":               {delay: 3 * testHold, isPaused: true},
+		"outage during a pause":    {delay: 3 * testHold, isPaused: true, isStopped: true},
+		"outage as long as a hold": {delay: testHold, isStopped: true, expectedWei: withdrawalWei},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				arbiter, s := newArbiter(), openTestStore(t, vfs.NewMem())
+				startBridge := func() (stop func()) {
+					f := newTestFollower(arbiter, s, newPolledReplicas(arbiter)...)
+					f.hold, f.peers = testHold, []*peer{{peerClient: clearingPeer{arbiter}}}
+					return runFollower(t, f)
+				}
+				stop := startBridge()
+				advanceClock(testHold)
+				arbiter.resolveEpoch(t)
+				arbiter.applyChange(func(a *fakeArbiter) {
+					a.listRelease(newClaim(t, 1, 1).toRelease())
+					a.control.Paused = scenario.isPaused
+				})
+				advanceClock(majorityPollInterval)
+				if scenario.isStopped {
+					stop()
+				}
+				advanceClock(scenario.delay)
+				stop()
+				arbiter.control.DeniedEpoch, arbiter.control.Version = 1, 1
+				startBridge()
+				advanceClock(majorityPollInterval)
+				arbiter.applyChange(func(a *fakeArbiter) { a.control.Paused, a.control.Version = false, 2 })
+				advanceClock(2 * testHold)
+				requireBalance(t, s, scenario.expectedWei)
+			})
+		})
+	}
+}
+
+func TestTimeBetweenTwoPausesDoesNotCountAsPaused(t *testing.T) {
+	var observed observations
+	startTime := time.Now()
+	observed.recordPause(protocol.BridgeState{Paused: true, Version: 1}, startTime, startTime)
+	endTime := startTime.Add(time.Hour)
+	observed.recordPause(protocol.BridgeState{Paused: true, Version: 3}, endTime, endTime)
+	require.Equal(t, time.Hour, observed.getUnpausedTime(endTime)-observations{}.getUnpausedTime(startTime))
 }

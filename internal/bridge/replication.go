@@ -55,21 +55,13 @@ func (f *follower) copyReleases(ctx context.Context) error {
 	if err := f.store.requireProofsFrom(f.domain.RuleVersion); err != nil {
 		return err
 	}
-	saveReleases := func(releases []Release) error {
-		return f.store.updateState(func(t *transaction) error {
-			for _, release := range releases {
-				t.saveReplicated(release)
-			}
-			return f.creditHeldReleases(t, summary.Bridge)
-		})
-	}
-	if err := saveReleases(nil); err != nil {
+	if err := f.saveReleases(ctx, nil, summary.Bridge); err != nil {
 		return err
 	}
 	first := f.store.getHeader().getReplicatedCount() + 1
 	err = newReleaseSource(f.arbiter).visitPages(ctx, first, summary.ReleaseCount, func(releases []Release) error {
 		f.waitForRoots(ctx, releases)
-		return saveReleases(releases)
+		return f.saveReleases(ctx, releases, summary.Bridge)
 	})
 	if err == nil && f.store.getHeader().ReleaseHash != summary.ReleaseHash {
 		err = errReleasesDiffer
@@ -83,6 +75,35 @@ func (f *follower) copyReleases(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+var errConfirmationDue = errors.New("a credit or the end of a hold needs a confirmed bridge state")
+
+// saveReleases appends releases, and credits all that are due. control is one replica's, so it is confirmed first,
+// unless nothing would change.
+func (f *follower) saveReleases(ctx context.Context, releases []Release, control protocol.BridgeState) error {
+	if len(releases) == 0 {
+		err := f.store.updateState(func(t *transaction) error {
+			previous := t.header
+			if err := f.creditHeldReleases(t, control); err != nil || t.header == previous {
+				return err
+			}
+			return errConfirmationDue // This discards the transaction.
+		})
+		if !errors.Is(err, errConfirmationDue) {
+			return err
+		}
+	}
+	control, err := f.confirmControl(ctx, control)
+	if err != nil {
+		return err
+	}
+	return f.store.updateState(func(t *transaction) error {
+		for _, release := range releases {
+			t.saveReplicated(release)
+		}
+		return f.creditHeldReleases(t, control)
+	})
 }
 
 // waitForRoots lets the record reach the epochs of releases, so that a starting bridge does not report that it has

@@ -23,6 +23,8 @@ type acceptedRoot struct {
 	AcceptedAt time.Time `json:"acceptedAt"`
 	// HoldStart is the reading of the holdClock at AcceptedAt.
 	HoldStart time.Duration `json:"holdStart"`
+	// UnresolvedAt is observations.CaughtUpAt at AcceptedAt.
+	UnresolvedAt time.Duration `json:"unresolvedAt,omitzero"`
 }
 
 // rootLink holds the checkpoints that link a claim to its parent. A restore returns them to the arbiter.
@@ -179,7 +181,10 @@ func (f *follower) saveRoots(roots []protocol.Root, checkpoints [][]protocol.Has
 
 func (t *transaction) appendRoot(root protocol.Root, checkpoints []protocol.Hash) {
 	t.header.Epoch = root.Epoch
-	accepted := acceptedRoot{Root: root, AcceptedAt: time.Now(), HoldStart: t.header.HoldTime}
+	accepted := acceptedRoot{
+		Root: root, AcceptedAt: time.Now(), HoldStart: t.header.HoldTime,
+		UnresolvedAt: t.header.Observations.CaughtUpAt,
+	}
 	t.setValue(tableRoots.makeNumberKey(root.Epoch), accepted)
 	if checkpoints != nil {
 		link := rootLink{ClaimID: root.ClaimID, Checkpoints: protocol.HashesToBytes(checkpoints)}

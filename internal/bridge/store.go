@@ -45,6 +45,8 @@ type header struct {
 	ConfirmedDeniedEpoch protocol.Uint64 `json:"confirmedDeniedEpoch,omitzero"`
 	// ArePayoutsPaused comes from a summary that is not older than any recorded payout, unlike Control.Paused.
 	ArePayoutsPaused bool `json:"arePayoutsPaused,omitzero"`
+	// Observations advance only while the bridge has peers and pays withdrawals.
+	Observations observations `json:"observations,omitzero"`
 	// Replaced is the watermark at the last start. It exceeds the record only after damage.
 	Replaced watermark `json:"replaced,omitzero"`
 }

@@ -36,6 +36,7 @@ const (
 	tableHeld         table = 'h' // epoch and withdrawal hash: Release, without its proof
 	tableHeldTargets  table = 'a' // target and withdrawal hash of each release in tableHeld: the same target
 	tableLastPayouts  table = 'l' // address: the number of its last payout
+	tableDenials      table = 'x' // denied epoch: the unpaused time at which a majority first reported it
 )
 
 func (t table) makeKey(suffix ...byte) []byte { return append([]byte{byte(t)}, suffix...) }

@@ -3,7 +3,6 @@
 import hashlib
 import json
 import os
-import signal
 import subprocess
 import sys
 import tempfile
@@ -140,9 +139,6 @@ class HostsDeployment(Deployment):
         self.start_services(*names)
         self.wait_until_ready(*names)
 
-    def terminate_services(self, *names):
-        self.stop_services(*names, signal_number=signal.SIGTERM)
-
     def call_service(self, name, method, *params, timeout=15):
         return call_method(self.get_url(name), method, *params, timeout=timeout)
 
@@ -151,9 +147,6 @@ class HostsDeployment(Deployment):
 
     def get_nonce(self, name, address):
         return int(self.call_service(name, "eth_getTransactionCount", address, "latest"), 16)
-
-    def get_bridge_balance(self, name, address):
-        return int(self.call_service(name, "bridge_getBalance", address), 16)
 
     def start_withdrawal(self, identity, target, value, node="rollup-1", **options):
         """Returns the result of rollup_getWithdrawal, with the withdrawal's hash and its first epoch added."""
