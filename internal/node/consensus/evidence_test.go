@@ -10,14 +10,19 @@ import (
 	"arbiter/internal/platform/pki"
 )
 
+func (c *testCluster) addNonVoter() *testNode {
+	n := c.addNode()
+	files, err := c.authority.IssueNonVoting(c.TempDir(), n.member.Name)
+	require.NoError(c, err)
+	n.identity, err = files.Load(pki.RoleReplica)
+	require.NoError(c, err)
+	return n
+}
+
 // newVoterWithNonVoter returns two stopped members. The non-voting one has seen the voter's last boot.
 func newVoterWithNonVoter(t *testing.T) (voter, nonVoter *testNode) {
 	cluster := newTestCluster(t, 1)
-	voter, nonVoter = cluster.nodes[0], cluster.addNode()
-	files, err := cluster.authority.IssueNonVoting(t.TempDir(), nonVoter.member.Name)
-	require.NoError(t, err)
-	nonVoter.identity, err = files.Load(pki.RoleReplica)
-	require.NoError(t, err)
+	voter, nonVoter = cluster.nodes[0], cluster.addNonVoter()
 	voter.commitMemberChange(raftpb.ConfChangeAddLearnerNode, nonVoter.member)
 	nonVoter.start()
 	nonVoter.readCount()

@@ -56,6 +56,7 @@ func (s *peerService) getStatus() peerapi.Status {
 	applied := current.applier.getState()
 	status.Position = applied.Position
 	status.ClusterID = applied.Members.ClusterID
+	status.Majority = applied.Members.GetMajority()
 	status.Boot = current.router.sender.Handshake.Start.Boot
 	if self := applied.Members.FindMember(d.id); self != nil {
 		status.Address = self.Address
@@ -89,6 +90,9 @@ func (s *peerService) answerPing(name string, caller peerapi.Status) (peerapi.St
 		own.ProgressMAC = s.dependencies.computeProgressMAC(own.ClusterID, getShownProgress(&own))
 	}
 	own.RevokedCertificates = s.dependencies.options.GetRevokedCertificates()
+	if !caller.IsReady {
+		own.PeerAddresses = s.dependencies.peers.GetAddresses()
+	}
 	return own, nil
 }
 

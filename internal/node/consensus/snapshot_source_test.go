@@ -12,11 +12,13 @@ import (
 	"arbiter/protocol"
 )
 
-func (n *testNode) getSerial() protocol.Hash {
+func (n *testNode) getCertificate() *x509.Certificate {
 	certificate, err := x509.ParseCertificate(n.settings.ClientTLS("").Certificates[0].Certificate[0])
 	require.NoError(n.cluster, err)
-	return pki.GetSerial(certificate)
+	return certificate
 }
+
+func (n *testNode) getSerial() protocol.Hash { return pki.GetSerial(n.getCertificate()) }
 
 // The revoked member runs a cluster of its own, and reports the others as revoked.
 func TestEmptyMemberDoesNotRecoverFromARevokedPeer(t *testing.T) {

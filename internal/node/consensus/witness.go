@@ -1,13 +1,17 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/platform/service"
 )
@@ -18,11 +22,13 @@ const (
 	minContactTimeout = 800 * time.Millisecond
 	// initialTerm is the term of a data directory that has never taken part in an election.
 	initialTerm = 1
-	// witnessRetryDuration is how long a witness whose connections fail is dialed again. A voter that was added in the
-	// lost part of the log reconnects and pings in that time, and so becomes a witness too.
-	witnessRetryDuration = 300 * time.Millisecond
+	// witnessRetryDuration is how long a voter whose connections fail is dialed again. A member that was added in the
+	// lost part of the log reconnects and pings in that time at a round trip of 80 ms, and so becomes a witness too.
+	witnessRetryDuration = minContactTimeout
 	witnessRetryInterval = 20 * time.Millisecond
 	contactPollInterval  = 5 * time.Millisecond
+	// maxReportedPeers exceeds the size of any membership, and bounds the connections that a faulty voter can cause.
+	maxReportedPeers = 64
 )
 
 var errMissedFirstStart = fmt.Errorf("%w, or has missed the first start of its cluster", errRolledBack)
@@ -66,58 +72,92 @@ func (n *Incarnation) consultWitnessesAfterContact(ctx context.Context) {
 			return
 		}
 	}
-	var nonVoterRequests sync.WaitGroup
-	nonVoterRequests.Go(func() { n.consultNonVoters(ctx) })
-	retryDeadline := time.Now().Add(witnessRetryDuration)
-	// hasAnswered has a key for each peer that has been asked.
-	hasAnswered := map[uint64]bool{}
-	for ctx.Err() == nil {
-		canRetry := time.Now().Before(retryDeadline)
-		witnesses := slices.DeleteFunc(n.dependencies.peers.ListWithConfigured(), func(peer *peers.Peer) bool {
-			isAnswered, isAsked := hasAnswered[peer.ID]
-			return isAnswered || (isAsked && !canRetry) || n.dependencies.isNonVoting(peer.ID)
-		})
-		if len(witnesses) == 0 {
-			break
-		}
-		unanswered := n.exchangeHandshakes(ctx, witnesses)
-		for _, peer := range witnesses {
-			hasAnswered[peer.ID] = !slices.Contains(unanswered, peer)
-		}
-		if len(unanswered) > 0 {
-			service.Sleep(ctx, witnessRetryInterval)
-		}
-	}
-	nonVoterRequests.Wait()
+	n.askWitnesses(ctx)
 	if ctx.Err() == nil {
 		n.hasConsultedWitnesses.Store(true)
 		n.router.inbox.push((*loop).admitPeerMessages)
 	}
 }
 
-// consultNonVoters has a short timeout, because those replicas face the public.
-func (n *Incarnation) consultNonVoters(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, minContactTimeout)
-	defer cancel()
+// askWitnesses asks all witnesses concurrently, including those that become known while a request is pending. It adds
+// none after the contact timeout, so no peer can prolong the wait by naming further ones.
+func (n *Incarnation) askWitnesses(ctx context.Context) {
+	start, isAsked := time.Now(), map[uint64]bool{}
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	var finishedCount atomic.Int64
+	for time.Since(start) < n.getContactTimeout() {
+		previouslyFinishedCount := int(finishedCount.Load())
+		for _, peer := range n.listWitnesses() {
+			if !isAsked[peer.ID] {
+				isAsked[peer.ID] = true
+				requests.Go(func() {
+					n.askWitness(ctx, peer, start.Add(witnessRetryDuration))
+					finishedCount.Add(1)
+				})
+			}
+		}
+		if previouslyFinishedCount == len(isAsked) || !service.Sleep(ctx, contactPollInterval) {
+			return
+		}
+	}
+}
+
+// listWitnesses includes the peers of each reachable voter, which a new member may have called before this one.
+func (n *Incarnation) listWitnesses() []*peers.Peer {
+	d, reportedAddresses := n.dependencies, map[string]string{}
+	for _, status := range d.listVoterStatuses() {
+		if len(status.PeerAddresses) <= maxReportedPeers {
+			maps.Copy(reportedAddresses, status.PeerAddresses)
+		}
+	}
+	return d.peers.ListWithConfigured(reportedAddresses)
+}
+
+// listVoterStatuses returns the last answers of the reachable peers, except the non-voting ones.
+func (d *dependencies) listVoterStatuses() (statuses []*peerapi.Status) {
+	for _, peer := range d.peers.List() {
+		if status := d.peers.GetStatus(peer.ID); status != nil && !d.isNonVoting(peer.ID) {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+// askWitness repeats a failed request until retryDeadline. A non-voting replica faces the public, so it gets one
+// request and at most minContactTimeout. Its certificate can be the first sign that it is one.
+func (n *Incarnation) askWitness(ctx context.Context, peer *peers.Peer, retryDeadline time.Time) {
 	d := n.dependencies
-	isVoting := func(peer *peers.Peer) bool { return !d.isNonVoting(peer.ID) }
-	n.exchangeHandshakes(ctx, slices.DeleteFunc(d.peers.List(), isVoting))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nonVoterTimer := time.AfterFunc(minContactTimeout, func() {
+		if d.isNonVoting(peer.ID) {
+			cancel()
+		}
+	})
+	defer nonVoterTimer.Stop()
+	// A ping can replace the peer's address between two requests.
+	for !cmp.Or(d.peers.Find(peer.ID), peer).ExchangeHandshake(ctx, n.router.sender, n.getContactTimeout()) {
+		if d.isNonVoting(peer.ID) || !service.Sleep(ctx, witnessRetryInterval) || time.Now().After(retryDeadline) {
+			return
+		}
+	}
+}
+
+func (n *Incarnation) getContactTimeout() time.Duration {
+	return max(n.dependencies.options.ElectionTimeout, minContactTimeout)
 }
 
 // hasMajorityContact reports whether enough peers answer pings for this member's vote to decide anything. Until then,
-// a failed connection says nothing about a witness. A peer that is ahead suffices, because its majority can be smaller.
+// a failed connection says nothing about a witness. A peer that is ahead can have a smaller majority, which an earlier
+// release reports as 0. If it is also ready, its majority works without this member.
 func (n *Incarnation) hasMajorityContact() bool {
-	d, applied := n.dependencies, n.GetState()
-	contactCount := 1
-	for _, peer := range d.peers.List() {
-		if status := d.peers.GetStatus(peer.ID); status != nil && !d.isNonVoting(peer.ID) {
-			if status.Index > applied.Index {
-				return true
-			}
-			contactCount++
-		}
+	applied, statuses := n.GetState(), n.dependencies.listVoterStatuses()
+	contactCount := 1 + len(statuses)
+	suffices := func(status *peerapi.Status) bool {
+		return status.Index > applied.Index && (status.IsReady || contactCount >= status.Majority)
 	}
-	return contactCount >= applied.Members.GetMajority()
+	return contactCount >= applied.Members.GetMajority() || slices.ContainsFunc(statuses, suffices)
 }
 
 // requiresAnswer reports whether the member must wait for the peer even if that is unreachable. An initial directory
@@ -135,7 +175,7 @@ func (n *Incarnation) isServingOwnCluster(peerID uint64) bool {
 
 // exchangeHandshakes returns the witnesses that have not answered.
 func (n *Incarnation) exchangeHandshakes(ctx context.Context, witnesses []*peers.Peer) []*peers.Peer {
-	timeout := max(n.dependencies.options.ElectionTimeout, minContactTimeout)
+	timeout := n.getContactTimeout()
 	unanswered := slices.Clone(witnesses)
 	var group sync.WaitGroup
 	for index, peer := range witnesses {

@@ -106,22 +106,86 @@ func TestVoterOutsideTheStoredMembershipIsAWitness(t *testing.T) {
 	rolledBack.requireRollbackWithoutElection(candidate)
 }
 
-// The witness has the records of a voter that was added in the lost part of the log.
+// startAsLostMember starts n with the records of a member that was added in the lost part of the log of rolledBack.
+func (n *testNode) startAsLostMember(rolledBack *testNode) {
+	shown := rolledBack.GetDirectory().Manifest()
+	progress := storage.Progress{Boot: shown.Boot}
+	mac := rolledBack.dependencies.computeProgressMAC(shown.ClusterID, progress)
+	n.updateManifest(func(manifest *storage.Manifest) {
+		manifest.Name, manifest.ClusterID, manifest.UntrustedReason = n.member.Name, shown.ClusterID, "damaged"
+		manifest.Peers = map[string]storage.Progress{shown.Name: progress}
+		manifest.Evidence = map[string]storage.Evidence{shown.Name: {Progress: progress, MAC: mac}}
+	})
+	n.start()
+}
+
+// receivePing delivers a ping in which caller is ahead of n.
+func (n *testNode) receivePing(caller *testNode, address string) {
+	status := n.service.getStatus()
+	status.Index, status.Address = status.Index+1000, address
+	_, err := n.service.answerPing(caller.member.Name, status)
+	require.NoError(n.cluster, err)
+}
+
 func TestConfiguredPeerOutsideTheLogIsAWitness(t *testing.T) {
 	cluster := newTestCluster(t, 2)
 	rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
-	witness.updateManifest(func(manifest *storage.Manifest) {
-		shown := rolledBack.GetDirectory().Manifest()
-		manifest.Name, manifest.ClusterID, manifest.UntrustedReason = witness.member.Name, shown.ClusterID, "damaged"
-		manifest.Peers = map[string]storage.Progress{shown.Name: {Boot: shown.Boot}}
-	})
-	witness.start()
+	witness.startAsLostMember(rolledBack)
 	cluster.rollBack(rolledBack, witness, candidate)
 	toWitness := witness.newProxy()
 	toWitness.SetDelay(witnessDelay)
 	rolledBack.settings.Peers = map[string]string{witness.member.Name: toWitness.Address()}
 	rolledBack.start()
 	rolledBack.requireRollbackWithoutElection(candidate)
+}
+
+func TestMemberThatHasCalledOnlyAnotherVoterIsAWitness(t *testing.T) {
+	cluster := newTestCluster(t, 2)
+	rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+	witness.startAsLostMember(rolledBack)
+	cluster.rollBack(rolledBack, witness, candidate)
+	toWitness := witness.newProxy()
+	toWitness.SetDelay(witnessDelay)
+	candidate.receivePing(witness, toWitness.Address())
+	rolledBack.start()
+	rolledBack.requireRollbackWithoutElection(candidate)
+}
+
+// The non-voting replica calls while the request to a voter is pending, and then never answers.
+func TestRestartedVoterWaitsForANonVoterThatCallsLate(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	restarted, slow, nonVoter := cluster.nodes[0], cluster.nodes[2], cluster.addNonVoter()
+	slow.stop()
+	restarted.stop()
+	restarted.settings.ElectionTimeout = longElectionTimeout
+	restarted.start()
+	current := restarted.waitForIncarnation()
+	require.Eventually(t, current.hasMajorityContact, testTimeout, pollInterval)
+	time.Sleep(10 * contactPollInterval)
+	require.NoError(t, restarted.CheckCertificate(nonVoter.getCertificate()))
+	calledAt := time.Now()
+	restarted.receivePing(nonVoter, nonVoter.member.Address)
+	slow.start()
+	require.Eventually(t, current.hasConsultedWitnesses.Load, testTimeout, pollInterval)
+	require.GreaterOrEqual(t, time.Since(calledAt), minContactTimeout)
+}
+
+func TestOnePeerThatIsAheadIsNoMajorityOfFiveVoters(t *testing.T) {
+	cluster := newTestCluster(t, 5)
+	restarted, ahead := cluster.nodes[0], cluster.nodes[1]
+	restarted.stop()
+	ahead.commit()
+	for _, n := range cluster.nodes[2:] {
+		n.stop()
+	}
+	require.Eventually(t, func() bool { return !ahead.service.getStatus().IsReady }, testTimeout, pollInterval)
+	restarted.start()
+	current := restarted.waitForIncarnation()
+	require.Eventually(t, func() bool { return restarted.GetPeers().GetStatus(ahead.GetID()) != nil },
+		testTimeout, pollInterval)
+	require.Never(t, current.hasConsultedWitnesses.Load, 2*minContactTimeout, pollInterval)
+	cluster.nodes[2].start()
+	restarted.commit()
 }
 
 func TestRestartedVoterResumesBesideADeadHost(t *testing.T) {

@@ -25,6 +25,8 @@ type Status struct {
 	NeededIndex         uint64
 	ProgressMAC         protocol.Hash
 	RevokedCertificates []protocol.Hash
+	Majority            int
+	PeerAddresses       map[string]string
 	// ReceivedAt is when the answer to a ping arrived. It is not transmitted.
 	ReceivedAt time.Time
 }
@@ -110,6 +112,7 @@ func encodeStatus(s Status) *peerpb.Status {
 		MaxRuleVersion: uint64(s.MaxRuleVersion), GovernorsHash: s.GovernorsHash[:],
 		LastSyncNs: int64(s.LastSync), RunningSyncNs: int64(s.RunningSync), NeededIndex: s.NeededIndex,
 		ProgressMac: s.ProgressMAC[:], RevokedCertificates: revoked,
+		Majority: uint32(s.Majority), PeerAddresses: s.PeerAddresses,
 	}
 }
 
@@ -125,6 +128,7 @@ func decodeStatus(s *peerpb.Status) Status {
 		MaxRuleVersion: MaxRuleVersion(s.GetMaxRuleVersion()), GovernorsHash: decodeHash(s.GetGovernorsHash()),
 		LastSync: time.Duration(s.GetLastSyncNs()), RunningSync: time.Duration(s.GetRunningSyncNs()),
 		NeededIndex: s.GetNeededIndex(), ProgressMAC: decodeHash(s.GetProgressMac()), RevokedCertificates: revoked,
+		Majority: int(s.GetMajority()), PeerAddresses: s.GetPeerAddresses(),
 	}
 }
 

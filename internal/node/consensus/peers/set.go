@@ -113,10 +113,22 @@ func (s *Set) List() []*Peer {
 	return slices.Collect(maps.Values(s.byID))
 }
 
-// ListWithConfigured is List, plus a Peer without connections for each other name in Options.Addresses.
-func (s *Set) ListWithConfigured() []*Peer {
-	listed := s.List()
-	for name, address := range s.options.Addresses {
+// GetAddresses maps the name of each peer to its address.
+func (s *Set) GetAddresses() map[string]string {
+	addresses := map[string]string{}
+	for _, known := range s.List() {
+		addresses[known.Name] = known.address
+	}
+	return addresses
+}
+
+// ListWithConfigured is List, plus a Peer without connections for each other name in Options.Addresses or in
+// extraAddresses.
+func (s *Set) ListWithConfigured(extraAddresses map[string]string) []*Peer {
+	listed, addresses := s.List(), map[string]string{}
+	maps.Copy(addresses, extraAddresses)
+	maps.Copy(addresses, s.options.Addresses)
+	for name, address := range addresses {
 		if name != s.options.Name && !slices.ContainsFunc(listed, func(peer *Peer) bool { return peer.Name == name }) {
 			listed = append(listed, &Peer{ID: membership.ComputeID(name), Name: name, set: s, address: address})
 		}

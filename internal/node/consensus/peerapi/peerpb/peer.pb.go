@@ -168,8 +168,12 @@ type Status struct {
 	ProgressMac []byte `protobuf:"bytes,12,opt,name=progress_mac,json=progressMac,proto3" json:"progress_mac,omitempty"`
 	// In an answer, the serial numbers of the TLS certificates that the sender knows to be revoked.
 	RevokedCertificates [][]byte `protobuf:"bytes,13,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The number of voters that form a majority in the sender's applied state, or 0.
+	Majority uint32 `protobuf:"varint,14,opt,name=majority,proto3" json:"majority,omitempty"`
+	// In an answer to a caller that is not ready, the address of each replica that the sender knows, by name.
+	PeerAddresses map[string]string `protobuf:"bytes,15,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -289,6 +293,20 @@ func (x *Status) GetProgressMac() []byte {
 func (x *Status) GetRevokedCertificates() [][]byte {
 	if x != nil {
 		return x.RevokedCertificates
+	}
+	return nil
+}
+
+func (x *Status) GetMajority() uint32 {
+	if x != nil {
+		return x.Majority
+	}
+	return 0
+}
+
+func (x *Status) GetPeerAddresses() map[string]string {
+	if x != nil {
+		return x.PeerAddresses
 	}
 	return nil
 }
@@ -1085,7 +1103,7 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x04Boot\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\x82\x04\n" +
+	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\xb3\x05\n" +
 	"\x06Status\x123\n" +
 	"\aapplied\x18\x01 \x01(\v2\x19.arbiter.peer.v2.PositionR\aapplied\x12\x1d\n" +
 	"\n" +
@@ -1102,7 +1120,12 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\x03R\rrunningSyncNs\x12!\n" +
 	"\fneeded_index\x18\v \x01(\x04R\vneededIndex\x12!\n" +
 	"\fprogress_mac\x18\f \x01(\fR\vprogressMac\x121\n" +
-	"\x14revoked_certificates\x18\r \x03(\fR\x13revokedCertificates\"\xd3\x01\n" +
+	"\x14revoked_certificates\x18\r \x03(\fR\x13revokedCertificates\x12\x1a\n" +
+	"\bmajority\x18\x0e \x01(\rR\bmajority\x12Q\n" +
+	"\x0epeer_addresses\x18\x0f \x03(\v2*.arbiter.peer.v2.Status.PeerAddressesEntryR\rpeerAddresses\x1a@\n" +
+	"\x12PeerAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x01\n" +
 	"\x10HandshakeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12)\n" +
@@ -1174,7 +1197,7 @@ func file_node_consensus_peerapi_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_node_consensus_peerapi_peerpb_peer_proto_rawDescData
 }
 
-var file_node_consensus_peerapi_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_node_consensus_peerapi_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_node_consensus_peerapi_peerpb_peer_proto_goTypes = []any{
 	(*Position)(nil),              // 0: arbiter.peer.v2.Position
 	(*Boot)(nil),                  // 1: arbiter.peer.v2.Boot
@@ -1193,36 +1216,38 @@ var file_node_consensus_peerapi_peerpb_peer_proto_goTypes = []any{
 	(*SignStatementResponse)(nil), // 14: arbiter.peer.v2.SignStatementResponse
 	(*GovernanceRequest)(nil),     // 15: arbiter.peer.v2.GovernanceRequest
 	(*GovernanceHistory)(nil),     // 16: arbiter.peer.v2.GovernanceHistory
+	nil,                           // 17: arbiter.peer.v2.Status.PeerAddressesEntry
 }
 var file_node_consensus_peerapi_peerpb_peer_proto_depIdxs = []int32{
 	0,  // 0: arbiter.peer.v2.Status.applied:type_name -> arbiter.peer.v2.Position
 	1,  // 1: arbiter.peer.v2.Status.boot:type_name -> arbiter.peer.v2.Boot
 	0,  // 2: arbiter.peer.v2.Status.compared:type_name -> arbiter.peer.v2.Position
-	1,  // 3: arbiter.peer.v2.HandshakeRequest.boot:type_name -> arbiter.peer.v2.Boot
-	5,  // 4: arbiter.peer.v2.HandshakeResponse.evidence:type_name -> arbiter.peer.v2.Progress
-	1,  // 5: arbiter.peer.v2.Progress.boot:type_name -> arbiter.peer.v2.Boot
-	3,  // 6: arbiter.peer.v2.RaftFrame.handshake:type_name -> arbiter.peer.v2.HandshakeRequest
-	7,  // 7: arbiter.peer.v2.RaftFrame.entries:type_name -> arbiter.peer.v2.Entry
-	10, // 8: arbiter.peer.v2.Roots.roots:type_name -> arbiter.peer.v2.Root
-	2,  // 9: arbiter.peer.v2.Peer.Ping:input_type -> arbiter.peer.v2.Status
-	6,  // 10: arbiter.peer.v2.Peer.StreamRaft:input_type -> arbiter.peer.v2.RaftFrame
-	8,  // 11: arbiter.peer.v2.Peer.DownloadSnapshot:input_type -> arbiter.peer.v2.SnapshotRequest
-	11, // 12: arbiter.peer.v2.Peer.SignRoots:input_type -> arbiter.peer.v2.Roots
-	11, // 13: arbiter.peer.v2.Peer.PushRoots:input_type -> arbiter.peer.v2.Roots
-	13, // 14: arbiter.peer.v2.Peer.SignStatement:input_type -> arbiter.peer.v2.Statement
-	15, // 15: arbiter.peer.v2.Peer.GetGovernance:input_type -> arbiter.peer.v2.GovernanceRequest
-	2,  // 16: arbiter.peer.v2.Peer.Ping:output_type -> arbiter.peer.v2.Status
-	4,  // 17: arbiter.peer.v2.Peer.StreamRaft:output_type -> arbiter.peer.v2.HandshakeResponse
-	9,  // 18: arbiter.peer.v2.Peer.DownloadSnapshot:output_type -> arbiter.peer.v2.SnapshotChunk
-	11, // 19: arbiter.peer.v2.Peer.SignRoots:output_type -> arbiter.peer.v2.Roots
-	12, // 20: arbiter.peer.v2.Peer.PushRoots:output_type -> arbiter.peer.v2.PushRootsResponse
-	14, // 21: arbiter.peer.v2.Peer.SignStatement:output_type -> arbiter.peer.v2.SignStatementResponse
-	16, // 22: arbiter.peer.v2.Peer.GetGovernance:output_type -> arbiter.peer.v2.GovernanceHistory
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	17, // 3: arbiter.peer.v2.Status.peer_addresses:type_name -> arbiter.peer.v2.Status.PeerAddressesEntry
+	1,  // 4: arbiter.peer.v2.HandshakeRequest.boot:type_name -> arbiter.peer.v2.Boot
+	5,  // 5: arbiter.peer.v2.HandshakeResponse.evidence:type_name -> arbiter.peer.v2.Progress
+	1,  // 6: arbiter.peer.v2.Progress.boot:type_name -> arbiter.peer.v2.Boot
+	3,  // 7: arbiter.peer.v2.RaftFrame.handshake:type_name -> arbiter.peer.v2.HandshakeRequest
+	7,  // 8: arbiter.peer.v2.RaftFrame.entries:type_name -> arbiter.peer.v2.Entry
+	10, // 9: arbiter.peer.v2.Roots.roots:type_name -> arbiter.peer.v2.Root
+	2,  // 10: arbiter.peer.v2.Peer.Ping:input_type -> arbiter.peer.v2.Status
+	6,  // 11: arbiter.peer.v2.Peer.StreamRaft:input_type -> arbiter.peer.v2.RaftFrame
+	8,  // 12: arbiter.peer.v2.Peer.DownloadSnapshot:input_type -> arbiter.peer.v2.SnapshotRequest
+	11, // 13: arbiter.peer.v2.Peer.SignRoots:input_type -> arbiter.peer.v2.Roots
+	11, // 14: arbiter.peer.v2.Peer.PushRoots:input_type -> arbiter.peer.v2.Roots
+	13, // 15: arbiter.peer.v2.Peer.SignStatement:input_type -> arbiter.peer.v2.Statement
+	15, // 16: arbiter.peer.v2.Peer.GetGovernance:input_type -> arbiter.peer.v2.GovernanceRequest
+	2,  // 17: arbiter.peer.v2.Peer.Ping:output_type -> arbiter.peer.v2.Status
+	4,  // 18: arbiter.peer.v2.Peer.StreamRaft:output_type -> arbiter.peer.v2.HandshakeResponse
+	9,  // 19: arbiter.peer.v2.Peer.DownloadSnapshot:output_type -> arbiter.peer.v2.SnapshotChunk
+	11, // 20: arbiter.peer.v2.Peer.SignRoots:output_type -> arbiter.peer.v2.Roots
+	12, // 21: arbiter.peer.v2.Peer.PushRoots:output_type -> arbiter.peer.v2.PushRootsResponse
+	14, // 22: arbiter.peer.v2.Peer.SignStatement:output_type -> arbiter.peer.v2.SignStatementResponse
+	16, // 23: arbiter.peer.v2.Peer.GetGovernance:output_type -> arbiter.peer.v2.GovernanceHistory
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_node_consensus_peerapi_peerpb_peer_proto_init() }
@@ -1236,7 +1261,7 @@ func file_node_consensus_peerapi_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_consensus_peerapi_peerpb_peer_proto_rawDesc), len(file_node_consensus_peerapi_peerpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
