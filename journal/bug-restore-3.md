@@ -16,6 +16,5 @@ and a deployment without L1 would gain nothing.
 
 **Cost.** 32 bytes for each segment, forever.
 
-**Remains.** A majority of the nodes must have executed the lost epochs with this release. Epochs that release 3 executed and
-that are pruned since, copied epochs, and those that OP Stack nodes have pruned still need a newer backup or a bridge's
-record. Witnesses stay pruned, so no proof can be made for a reopened epoch.
+**Remains.** Epochs that a majority of OP Stack nodes has pruned need a newer backup, a bridge's record or archive nodes. The fix of
+[signers-1](bug-signers-1.md) covers witnesses, copied epochs, and those that release 3 has pruned.

@@ -1,11 +1,19 @@
-# signers-1: a restored dispute never settles once its epoch is pruned
+# signers-1: a restored dispute never settled once its epoch was pruned
 
-**Found by** a model that tested the fix of [restore-3](bug-restore-3.md). It is open, and no fix was implemented.
+**Found by** a model that tested the fix of [restore-3](bug-restore-3.md). A backup held a wrong claim of epoch 1. After the restore the
+arbiter stayed at epoch 0 for good.
 
-**Cause.** The rollup nodes keep a pruned epoch's checkpoints, but not its witnesses, so nobody can prove the wrong claim's fault.
+**Cause.** The rollup nodes kept a pruned epoch's checkpoints, but not its witnesses, so nobody could prove the wrong claim's fault.
 
-**Considered.** Dropping the source's pending claims loses acknowledged submissions, and the attacker can propose again. A refusal leaves
-no way to restore. The fix needs a certificate for the lost epochs: rollup nodes could keep the last one, and the restore could link it
-through their checkpoints, as it does with a bridge's record. A restore with such a record is not affected.
+**Fix.** A node executes each pruned or copied epoch again while the arbiter has it unresolved, and prunes it once it resolves. It never
+deletes signed transactions, trie nodes or an epoch's last block, and the ledger follows from the generated transfers. The result must
+equal the stored last block. A copied epoch then counts as executed from its parent, exactly like the first epoch after a snapshot, so the
+host's voter can sign it.
 
-**Test.** `reproductions/signers_restored_dispute_never_settles.py` is expected to fail.
+**Rejected.** Dropping the source's pending claims loses acknowledged submissions, and the attacker can propose again. A certificate that
+the rollup nodes keep would not cover the epochs after it, or data of earlier releases.
+
+**Tests.** `TestPrunedEpochHasWitnessesUntilItResolvesAgain` and `TestCopiedEpochHasCheckpointsOnceTheArbiterReopensIt`.
+
+**Cost.** One empty key for each rebuilt epoch, and up to `retained_epochs` more epochs on disk until they resolve. The replay of the ledger
+starts at block 0 and takes one core. It was not timed at full size. A replica that reports too low a resolved epoch can cause that work.

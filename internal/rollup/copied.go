@@ -16,6 +16,12 @@ func (s *store) isCopied(block protocol.Uint64) (bool, error) {
 	return block > 0 && block <= lastCopiedBlock, err
 }
 
+// isRebuilt reports whether epochRebuilder has executed the epoch of block, from the previous epoch's last block.
+func (s *store) isRebuilt(block protocol.Uint64) bool {
+	_, err := s.readBytes(makeKey(prefixRebuilt, s.layout.EpochOfBlock(block)))
+	return err == nil
+}
+
 // initializeCopied writes prefixCopied to a store that lacks it. Format version 2 stored a skipped epoch exactly like
 // a pruned one, so every pruned epoch of a node that has been in a group counts as copied.
 func (s *store) initializeCopied() error {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"arbiter/internal/platform/datadir"
@@ -26,6 +27,18 @@ func CreateDataDirectory(settings *Config, domain *protocol.Domain) error {
 }
 
 func MakeLastBlockKey(epoch protocol.Uint64) []byte { return makeKey(prefixLastBlock, epoch) }
+
+// PruneEpochs prunes the store of a stopped node like the third release, which kept no checkpoints.
+func PruneEpochs(settings *Config, domain *protocol.Domain, lastEpoch protocol.Uint64) error {
+	s, err := openStore(vfs.Default, string(settings.DataDir), &domain.Genesis, &settings.Chain)
+	if err != nil {
+		return err
+	}
+	for _, prefix := range []byte{prefixEpoch, prefixCheckpoints} {
+		err = errors.Join(err, s.db.DeleteRange(makeKey(prefix, 1), makeKey(prefix, lastEpoch+1), pebble.Sync))
+	}
+	return errors.Join(err, s.close())
+}
 
 // SnapshotInstaller installs the certified snapshot from the first of the members' readers.
 type SnapshotInstaller func(readers ...group.ValueReader) error

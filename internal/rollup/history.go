@@ -30,12 +30,17 @@ func (s *store) rebuildLedger(ctx context.Context, block protocol.Uint64) (chain
 			return nil, fmt.Errorf("ledger snapshot of block %d: %w", snapshotBlock, markPruned(err))
 		}
 	}
+	s.replayTransfers(ctx, ledger, snapshotBlock, block)
+	return ledger, ctx.Err()
+}
+
+// replayTransfers advances ledger from parentBlock to lastBlock, unless ctx ends first.
+func (s *store) replayTransfers(ctx context.Context, ledger chain.Ledger, parentBlock, lastBlock protocol.Uint64) {
 	var transfers chain.Transfers
-	for number := snapshotBlock + 1; number <= block && ctx.Err() == nil; number++ {
+	for number := parentBlock + 1; number <= lastBlock && ctx.Err() == nil; number++ {
 		transfers = s.config.generateTransfers(transfers, number)
 		ledger.Apply(transfers)
 	}
-	return ledger, ctx.Err()
 }
 
 // buildSegment returns the witness of a produced, retained segment, without its ledger and its segment hashes.

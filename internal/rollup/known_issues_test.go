@@ -59,24 +59,6 @@ func TestStolenCertificateCannotForkTheChain(t *testing.T) {
 		"two honest nodes acknowledge different withdrawals with one nonce")
 }
 
-// Known issue restore-3.
-func TestCopiedEpochHasCheckpointsOnceTheArbiterReopensIt(t *testing.T) {
-	g, resolvedEpoch := startOldChain(t, func([]protocol.Hash) {})
-	source, successor := g.members[0], addPruningFollower(g)
-	g.startReady(successor)
-	require.True(t, isEpochCopied(t, successor, 1))
-	source.stop()
-	successor.stop()
-
-	restored := attachArbiter(t, source.Node) // This arbiter has resolved nothing.
-	successor.Config.Sequencer = source.Config.Sequencer
-	g.startReady(source, successor)
-	require.Eventually(t, func() bool { return getSealedEpoch(restored) > resolvedEpoch },
-		rolluptest.Timeout, rolluptest.PollInterval)
-	_, err := successor.Client.GetCheckpoints(t.Context(), 1, 1)
-	knownissue.ExpectFailure(t, err != nil, "a node has no checkpoints of a reopened epoch that it has copied")
-}
-
 // c was cut off, b is rolled back, and the only node and replica that know of the sealed block are unreachable.
 // Known issue witness-1.
 func TestSealedBlockSurvivesARollbackWithoutAReachableWitness(t *testing.T) {

@@ -162,6 +162,8 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 			writer: writer, log: n.log, logger: n.runtime.Logger, startTime: time.Now(),
 			getCertifiedOutput: n.sealer.getCertifiedOutput,
 		}
+		rebuilder := &epochRebuilder{store: n.store, logger: n.runtime.Logger, retainedEpochs: writer.retainedEpochs}
+		tasks.Go(func() error { return rebuilder.run(ctx) })
 		tasks.Go(func() error { return n.sealer.run(ctx) })
 		tasks.Go(func() error { return n.sealer.watchReplicas(ctx) })
 		tasks.Go(func() error { return n.sealer.confirmSeals(ctx) })

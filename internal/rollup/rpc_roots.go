@@ -38,6 +38,7 @@ func (a *optimismAPI) OutputAtBlock(number protocol.Uint64) (*opstack.Output, er
 		if err := a.store.readJSON([]byte{prefixSnapshotRoot}, &snapshot); err != nil {
 			return nil, err
 		}
+		isCopied = !a.store.isRebuilt(number)
 	}
 	return &opstack.Output{
 		OutputRoot: block.ComputeOutputRoot(), BlockRef: newBlockRef(block), Copied: isCopied, Snapshot: snapshot,

@@ -42,6 +42,7 @@ const (
 	prefixLastBlock    = 'l' // epoch: its last block
 	prefixInputsRoot   = 'i' // epoch: its inputs root
 	prefixCheckpoints  = 'o' // epoch: a copy of kindCheckpoints that is never pruned
+	prefixRebuilt      = 'b' // epoch: an empty value, once epochRebuilder has executed it
 	prefixMessages     = 'm' // block number: its inclusions, if it has any
 	prefixTransaction  = 't' // transaction hash or withdrawal hash: the inclusion
 	prefixNode         = 'n' // hash: a trie node
