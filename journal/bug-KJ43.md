@@ -11,7 +11,12 @@ A cluster stays at version 2 while a member of the second release remains, also 
 compromised that appoints any other address, which needs no bond for that. The rule itself can't change: replicas of the
 second release would compute another state hash for the same log.
 
-**Test.** `TestRevocationMustKeepTheFallbackWindowUnderVersion2` compares each decision with the state machine's result.
+**Test.** `TestRevocationMustKeepTheFallbackWindowUnderVersion2` compares each decision with the state machine's result. It fails
+without the check, but passed when `draft` did not call it. `TestDraftRefusesToEndTheFallbackWindowUnderVersion2` fails then.
 
-**Cost.** The urgent action orphans the pending claims and stops resolution for one notice period. Governors who sign an action
-that another program has drafted still get the released rule.
+**Cost.** The urgent action orphans the pending claims and stops resolution for one notice period.
+
+**Still open.** Governors who sign an action that another program has drafted get the released rule. Rejecting it in the state
+machine was tried, and fails `TestVersion2WritesArePinned`. A refusal before the log would bind only the upgraded replicas, and
+would hold back the other keys of a signed, urgent revocation. `TestRevocationFromAnotherProgramKeepsTheFallbackWindow` is the
+expected failure.

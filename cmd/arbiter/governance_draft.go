@@ -282,17 +282,39 @@ func newDraftAction(
 		if err != nil {
 			return err
 		}
-		warnings := cluster.ListWarnings(action)
-		if err := governance.CreateFile(command.String("output"), domain, action, warnings...); err != nil {
-			return err
+		return writeDraft(command, cluster, action)
+	})
+}
+
+// writeDraft writes and prints action, and the further actions that its revocation needs.
+func writeDraft(command *cli.Command, cluster *governance.Cluster, action *protocol.Governance) error {
+	var followUps []*protocol.Governance
+	if action.Revoke != nil && !command.Bool("revoke-only") {
+		followUps = cluster.PlanFollowUps(action)
+	}
+	followUpPaths, err := governance.CreateFollowUpFiles(command.String("output"), cluster.Domain, followUps)
+	if err != nil {
+		return err
+	}
+	warnings := cluster.ListWarnings(action)
+	for index, path := range followUpPaths {
+		warnings = append(warnings,
+			fmt.Sprintf("sign %s too, and submit it after action %d", path, followUps[index].Number-1))
+	}
+	if err := governance.CreateFile(command.String("output"), cluster.Domain, action, warnings...); err != nil {
+		return err
+	}
+	for _, warning := range warnings {
+		fmt.Fprintln(command.Root().ErrWriter, "warning:", warning)
+	}
+	return cliutil.Print(command, action, func(table *cliutil.Table) {
+		addActionRows(table, action.Number, cluster.DescribeDraft(action))
+		table.AddRow("file", command.String("output"))
+		table.AddRow("signatures needed", cluster.Rules.Parameters.GovernorThreshold)
+		for index, followUp := range followUps {
+			table.AddRow()
+			addActionRows(table, followUp.Number, governance.DescribeAction(followUp, &cluster.Rules.Parameters))
+			table.AddRow("file", followUpPaths[index])
 		}
-		for _, warning := range warnings {
-			fmt.Fprintln(command.Root().ErrWriter, "warning:", warning)
-		}
-		return cliutil.Print(command, action, func(table *cliutil.Table) {
-			addActionRows(table, action.Number, cluster.DescribeDraft(action))
-			table.AddRow("file", command.String("output"))
-			table.AddRow("signatures needed", rules.Parameters.GovernorThreshold)
-		})
 	})
 }

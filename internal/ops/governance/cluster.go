@@ -57,6 +57,7 @@ func FetchCluster(ctx context.Context, arbiter *client.Client) (*Cluster, error)
 	replayed.ConfigVersion = reported.ConfigVersion
 	replayed.RevokedCertificates = reported.RevokedCertificates
 	replayed.AwaitsVanguards = reported.AwaitsVanguards
+	removePlaceholders(&replayed)
 	return &Cluster{
 		Domain: domain, Rules: replayed, History: history, NowMs: summary.NowMs,
 		Members: status.Members, NextSignerVersion: max(status.NextSignerVersion, 1),

@@ -7,35 +7,61 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/knownissue"
+	"arbiter/internal/tournament/tournamenttest"
 	"arbiter/protocol"
 )
 
+func (c *testCluster) submitWithFollowUps(action *protocol.Governance) {
+	followUps := c.PlanFollowUps(action)
+	c.submitAction(action)
+	for _, followUp := range followUps {
+		c.submitAction(followUp)
+	}
+}
+
 // Known issue operations-2.
-func TestRevocationOfTheSequencerKeepsAPendingChange(t *testing.T) {
+func TestRevocationOfTheTreasuryKeepsAPendingChange(t *testing.T) {
 	c := newTestCluster(t)
 	change := c.draftChange(raiseBond)
 	c.submitAction(change)
 	require.Equal(t, change.Change.Bond, c.getFinalRules().Parameters.Bond)
 
-	action, _ := c.draftRevocation(protocol.Revocation{Keys: []protocol.Address{c.keys.Sequencer.Address()}})
-	c.submitAction(action)
+	action, _ := c.draftRevocation(protocol.Revocation{Keys: []protocol.Address{c.Domain.Treasury}})
+	c.submitWithFollowUps(action)
 	knownissue.ExpectFailure(t, c.getFinalRules().Parameters.Bond != change.Change.Bond,
-		"a revocation that leaves no sequencer drops the pending change of the bond")
+		"a revocation of the treasury without a successor drops the pending change of the bond")
 }
 
 // Known issue operations-21.
-func TestAppointedKeyHasItsRoleBetweenTwoChanges(t *testing.T) {
+func TestAppointedKeyHasItsRoleAfterAChangeThatApprovesSigners(t *testing.T) {
 	c := newTestCluster(t)
-	c.submitAction(c.draftChange(func(p *protocol.Parameters) { p.Executors = []protocol.Address{{1}} }))
+	change := c.draftChange(func(p *protocol.Parameters) { p.Executors = []protocol.Address{{1}} })
+	change.SignerSets = []protocol.SignerSet{{Version: 1, Signers: []protocol.Address{{3}}}}
+	c.submitAction(change)
 	appointed := protocol.Address{2}
 	action, _ := c.draftRevocation(protocol.Revocation{
 		Keys: c.Rules.Parameters.Executors, Compromised: true, Executors: []protocol.Address{appointed},
 	})
-	c.submitAction(action)
+	c.submitWithFollowUps(action)
 	c.History[1].TimeMs++
 	firstEffectMs := c.History[0].EffectiveMs
 	require.Contains(t, c.replayHistory(firstEffectMs-1).Parameters.Executors, appointed)
 	require.Contains(t, c.replayHistory(firstEffectMs+1).Parameters.Executors, appointed)
 	knownissue.ExpectFailure(t, !slices.Contains(c.replayHistory(firstEffectMs).Parameters.Executors, appointed),
 		"an earlier pending change removes an appointed executor until the revocation's own change takes effect")
+}
+
+// Known issue KJ43.
+func TestRevocationFromAnotherProgramKeepsTheFallbackWindow(t *testing.T) {
+	endsFallbackWindow := func(version protocol.Uint64) bool {
+		revocation := &protocol.Revocation{Keys: []protocol.Address{vanguard}}
+		a := tournamenttest.NewArbiter(t, 1, 1000, func(genesis *protocol.Genesis) {
+			genesis.RuleVersion, genesis.Vanguards = version, revocation.Keys
+		})
+		require.NoError(t, a.SubmitSigned(a.SignGovernance(protocol.Governance{Number: 1, Revoke: revocation})).Err)
+		return !new(a.Machine.GetRules()).RequiresEndorsement()
+	}
+	require.False(t, endsFallbackWindow(protocol.RuleVersion3))
+	knownissue.ExpectFailure(t, endsFallbackWindow(protocol.RuleVersion2),
+		"under rule version 2, the replicas accept a revocation that ends the fallback window")
 }

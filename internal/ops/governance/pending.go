@@ -35,6 +35,12 @@ func listRemainingChanges(action *protocol.Governance, rules *protocol.Rules) []
 	})
 }
 
+// listRemovedAppointments returns the keys that revocation appoints and that change lacks.
+func listRemovedAppointments(change *protocol.GovernanceRecord, revocation *protocol.Revocation) []protocol.Address {
+	return slices.Concat(Subtract(revocation.Executors, change.Change.Executors),
+		Subtract(revocation.Vanguards, change.Change.Vanguards))
+}
+
 // predictOutcome returns the outcome if action is the last one that the cluster accepts.
 func predictOutcome(action *protocol.Governance, rules *protocol.Rules) outcome {
 	result := outcome{rules.Parameters, rules.RequiresEndorsement()}
@@ -60,21 +66,21 @@ func predictIntendedOutcome(revocation *protocol.Revocation, rules *protocol.Rul
 // KeepPendingChanges completes an action whose revocation would cancel a pending change, or appoint a key that one
 // would remove again. If action has a change, it must derive from GetFutureParameters.
 //
-// A revocation is urgent, so action stays as it is if the cluster would refuse the result, such as a change without a
-// sequencer. ListWarnings then names what is lost.
+// A revocation is urgent, so action stays as it is if the cluster would refuse the result, such as a change that
+// names a revoked treasury. ListWarnings then names what is lost, and PlanFollowUps repeats it if possible.
 func (c *Cluster) KeepPendingChanges(action *protocol.Governance) {
 	if action.Revoke == nil {
 		return
 	}
 	intended := predictIntendedOutcome(action.Revoke, &c.Rules)
 	completed := *action
-	completed.Change = cmp.Or(action.Change, &intended.parameters)
+	completed.Change = cmp.Or(action.Change, fillVacantRoles(intended.parameters, &c.Domain.Genesis))
 	if len(completed.Change.Vanguards) == 0 && !intended.requiresEndorsement &&
 		predictOutcome(&completed, &c.Rules).requiresEndorsement {
 		completed.WithoutVanguards = true
 	}
 	actual := predictOutcome(action, &c.Rules)
-	isNeeded := completed.WithoutVanguards || completed.Change.Hash() != actual.parameters.Hash()
+	isNeeded := completed.WithoutVanguards || clearVacantRoles(*completed.Change).Hash() != actual.parameters.Hash()
 	if isNeeded && c.Rules.RuleVersion >= protocol.RuleVersion3 && completed.Validate(&c.Domain.Genesis) == nil {
 		*action = completed
 	}

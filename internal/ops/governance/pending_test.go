@@ -100,7 +100,7 @@ func TestPendingChangeNeverBlocksARevocation(t *testing.T) {
 	c := newTestCluster(t)
 	c.submitAction(c.draftChange(raiseBond))
 	for key, ruleVersion := range map[protocol.Address]protocol.Uint64{
-		c.keys.Sequencer.Address(): protocol.LatestRuleVersion, c.keys.Guardian.Address(): protocol.RuleVersion2,
+		c.Domain.Treasury: protocol.LatestRuleVersion, c.keys.Guardian.Address(): protocol.RuleVersion2,
 	} {
 		c.Rules.RuleVersion = ruleVersion
 		action, warnings := c.draftRevocation(protocol.Revocation{Keys: []protocol.Address{key}})

@@ -38,7 +38,7 @@ func ListWarnings(action *protocol.Governance, rules *protocol.Rules) (warnings 
 		warnings = append(listRevocationWarnings(action.Revoke, current), listPendingChangeWarnings(action, rules)...)
 	}
 	predicted := predictOutcome(action, rules)
-	result := &predicted.parameters
+	result := clearVacantRoles(predicted.parameters)
 	switch {
 	case len(result.Vanguards) > 0 || !rules.RequiresEndorsement():
 	case !predicted.requiresEndorsement || rules.RuleVersion < protocol.RuleVersion3:
@@ -61,8 +61,7 @@ func ListWarnings(action *protocol.Governance, rules *protocol.Rules) (warnings 
 // listPendingChangeWarnings returns how the revocation in action and the pending changes affect each other.
 func listPendingChangeWarnings(action *protocol.Governance, rules *protocol.Rules) (warnings []string) {
 	for _, change := range rules.PendingChanges {
-		removed := slices.Concat(Subtract(action.Revoke.Executors, change.Change.Executors),
-			Subtract(action.Revoke.Vanguards, change.Change.Vanguards))
+		removed := listRemovedAppointments(&change, action.Revoke)
 		switch isCancelled := isCancelledBy(&change, action); {
 		case isCancelled && action.Change != nil:
 			warnings = append(warnings, fmt.Sprintf("the revocation cancels the pending change %d, and this action "+

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"io"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/nodetest"
+	"arbiter/internal/ops/governance"
+	"arbiter/internal/tournament"
+	"arbiter/protocol"
+)
+
+var onlyVanguard = protocol.Address{7}
+
+// draftFixture runs governance draft against a replica in this process.
+type draftFixture struct {
+	*nodetest.Chain
+	t *testing.T
+}
+
+func startDraftFixture(t *testing.T, ruleVersion protocol.Uint64) draftFixture {
+	return draftFixture{nodetest.StartChain(t, func(genesis *protocol.Genesis) {
+		genesis.RuleVersion, genesis.Vanguards = ruleVersion, []protocol.Address{onlyVanguard}
+	}), t}
+}
+
+// draftFiles returns the paths in the order of their actions.
+func (f draftFixture) draftFiles(flags ...string) ([]string, error) {
+	path := filepath.Join(f.t.TempDir(), "draft")
+	command := newRootCommand()
+	command.Writer, command.ErrWriter = io.Discard, io.Discard
+	arguments := []string{"arbiter", "governance", "draft", "--rpc-url", f.URL, "--timeout", "1m", "--output", path}
+	if err := command.Run(f.t.Context(), append(arguments, flags...)); err != nil {
+		return nil, err
+	}
+	followUpPaths, err := filepath.Glob(path + ".action-*.toml")
+	return append([]string{path}, followUpPaths...), err
+}
+
+// submitDraft submits every drafted file.
+func (f draftFixture) submitDraft(flags ...string) (fileCount int) {
+	paths, err := f.draftFiles(flags...)
+	require.NoError(f.t, err)
+	for _, path := range paths {
+		action, err := governance.LoadFile(path, f.Domain)
+		require.NoError(f.t, err)
+		f.Submit(f.t, f.SignGovernance(*action))
+	}
+	return len(paths)
+}
+
+// listParameters returns the parameters in force, followed by those of each pending change.
+func (f draftFixture) listParameters() []protocol.Parameters {
+	cluster, err := governance.FetchCluster(f.t.Context(), f.Client)
+	require.NoError(f.t, err)
+	rules, err := tournament.ReplayGovernance(f.Domain, cluster.History, cluster.NowMs)
+	require.NoError(f.t, err)
+	list := []protocol.Parameters{rules.Parameters}
+	for _, pending := range rules.PendingChanges {
+		list = append(list, *pending.Change)
+	}
+	return list
+}
+
+func (f draftFixture) getFinalParameters() protocol.Parameters {
+	list := f.listParameters()
+	return list[len(list)-1]
+}
+
+func TestRevocationWithoutASuccessorKeepsAPendingChange(t *testing.T) {
+	for _, version := range []protocol.Uint64{protocol.LatestRuleVersion, protocol.RuleVersion2} {
+		f := startDraftFixture(t, version)
+		f.submitDraft("--bond", "2000wei")
+		expected := f.getFinalParameters()
+		for _, revoked := range []*protocol.Signer{f.Sequencer, f.Custodian, f.Executor} {
+			f.submitDraft("--revoke", revoked.Address().Hex())
+			require.Equal(t, protocol.NewAmount(2000), f.getFinalParameters().Bond, "version %d", version)
+		}
+
+		successor := protocol.Address{9}
+		f.submitDraft(
+			"--sequencer", successor.Hex(), "--custodian", successor.Hex(), "--add-executors", successor.Hex())
+		expected.Sequencer, expected.Custodian, expected.Executors = successor, successor, []protocol.Address{successor}
+		require.Equal(t, expected, f.getFinalParameters())
+	}
+}
+
+func TestSeparateChangeKeepsTheFallbackWindowUnderVersion2(t *testing.T) {
+	f := startDraftFixture(t, protocol.RuleVersion2)
+	successor := protocol.Address{8}.Hex()
+	f.submitDraft("--bond", "2000wei", "--vanguards", successor)
+	require.Equal(t, 2, f.submitDraft("--revoke", successor))
+	require.Equal(t, protocol.NewAmount(2000), f.getFinalParameters().Bond)
+	require.NotEmpty(t, f.getFinalParameters().Vanguards)
+}
+
+func TestRevokeOnlyRepeatsNoChange(t *testing.T) {
+	f := startDraftFixture(t, protocol.RuleVersion2)
+	f.submitDraft("--bond", "2000wei")
+	f.submitDraft("--revoke", f.Guardian.Address().Hex(), "--revoke-only")
+	f.submitDraft("--revoke", f.Sequencer.Address().Hex())
+	require.Len(t, f.listParameters(), 1)
+}
+
+func TestAppointedKeyHasItsRoleWithoutInterruption(t *testing.T) {
+	for _, version := range []protocol.Uint64{protocol.LatestRuleVersion, protocol.RuleVersion2} {
+		f := startDraftFixture(t, version)
+		rotated, appointed := protocol.Address{2}, protocol.Address{3}
+		f.submitDraft("--executors", rotated.Hex())
+		f.submitDraft("--revoke", f.Executor.Address().Hex(), "--compromised", "--add-executors", appointed.Hex())
+		for _, parameters := range f.listParameters() {
+			require.Contains(t, parameters.Executors, appointed, "version %d", version)
+		}
+		require.Equal(t, []protocol.Address{rotated, appointed}, f.getFinalParameters().Executors)
+	}
+}
+
+func TestDraftRefusesToEndTheFallbackWindowUnderVersion2(t *testing.T) {
+	f := startDraftFixture(t, protocol.RuleVersion2)
+	_, err := f.draftFiles("--revoke", onlyVanguard.Hex())
+	require.ErrorContains(t, err, "revoking the last vanguard")
+	f.submitDraft("--revoke", onlyVanguard.Hex(), "--compromised", "--add-vanguards", protocol.Address{8}.Hex())
+}

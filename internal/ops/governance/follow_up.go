@@ -1,0 +1,77 @@
+package governance
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"arbiter/protocol"
+)
+
+// PlanFollowUps returns the actions that do after a numbered revocation what KeepPendingChanges can't add to it: the
+// change under rule version 2, and the cancellation of each pending change that would remove an appointed key.
+// The change is first, so no prefix of the actions loses more settings than the revocation alone.
+func (c *Cluster) PlanFollowUps(action *protocol.Governance) (followUps []*protocol.Governance) {
+	if action.Revoke == nil {
+		return nil
+	}
+	if action.Change == nil {
+		change := c.planSeparateChange(action)
+		if change == nil {
+			return nil
+		}
+		followUps = append(followUps, change)
+	}
+	// The oldest change takes effect first, and its rejected cancellation would block the later numbers.
+	for _, pending := range slices.Backward(listRemainingChanges(action, &c.Rules)) {
+		withdrawsApproval := len(pending.SignerSets) > 0 && len(action.SignerSets) == 0
+		if len(listRemovedAppointments(&pending, action.Revoke)) > 0 && !withdrawsApproval {
+			followUps = append(followUps, &protocol.Governance{Cancel: pending.Number})
+		}
+	}
+	for index, followUp := range followUps {
+		followUp.Number = action.Number + protocol.Uint64(index+1)
+	}
+	return followUps
+}
+
+// planSeparateChange returns nil if the revocation in action loses no setting, or no valid change repeats them.
+func (c *Cluster) planSeparateChange(action *protocol.Governance) *protocol.Governance {
+	intended, actual := predictIntendedOutcome(action.Revoke, &c.Rules), predictOutcome(action, &c.Rules)
+	change := &protocol.Governance{Change: fillVacantRoles(intended.parameters, &c.Domain.Genesis)}
+	if intended.requiresEndorsement && len(change.Change.Vanguards) == 0 {
+		// Under rule version 2, an empty list would end the fallback window.
+		change.Change.Vanguards = []protocol.Address{placeholderAddress}
+	}
+	if intended.parameters.Hash() == actual.parameters.Hash() || change.Validate(&c.Domain.Genesis) != nil ||
+		slices.ContainsFunc(action.Revoke.Keys, change.Change.HasAddress) {
+		return nil
+	}
+	return change
+}
+
+// CreateFollowUpFiles writes each action beside revocationPath, and returns the paths. If that file or one of its own
+// exists, it writes none.
+func CreateFollowUpFiles(
+	revocationPath string, domain *protocol.Domain, followUps []*protocol.Governance,
+) (paths []string, err error) {
+	prefix := strings.TrimSuffix(revocationPath, filepath.Ext(revocationPath))
+	for _, action := range followUps {
+		paths = append(paths, fmt.Sprintf("%s.action-%d.toml", prefix, action.Number))
+	}
+	for _, path := range append([]string{revocationPath}, paths...) {
+		if _, err := os.Lstat(path); err == nil {
+			return nil, fmt.Errorf("%s: %w", path, fs.ErrExist)
+		}
+	}
+	for index, action := range followUps {
+		warning := "this action completes the revocation in " + filepath.Base(revocationPath)
+		if err := CreateFile(paths[index], domain, action, warning); err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
