@@ -19,5 +19,11 @@ not that the claim is right. The checks do start with that segment, because it r
 agrees and the receipts are also missing at W / 8, a prover still risks its bond: it cannot tell a wrong node from a wrong
 rival, and the root matters more. `reproductions/tournament_prover_without_receipts_backs_wrong_node.py` shows that.
 
-**Still open.** Backing both nodes' claims would not help, because the conviction of one cancels the other. Every claim that
-blocks a rival stakes the bond, and without a majority or a receipt the prover can't know which one is correct.
+**Failed attempt.** A prover that follows neither of two disagreeing nodes kept its bond in that case, but the attacker's wrong
+root resolved. No test of the package noticed, so `TestProverWithoutReceiptsOpposesARivalAlthoughItsNodesDisagree` was added.
+
+**No fix is possible.** Take a prover that hears only one node, which contradicts the only pending claim. Either the node or the
+claim is wrong, and without a receipt the prover and the arbiter see the same in both cases. If the claim is wrong, the prover must
+block it until an executor returns. It therefore also blocks a correct claim, exactly as an attacker does. If a rule let it keep
+its bond for that, one attacker could delay every epoch at no cost. `honest_bond` and `correct_root` can't both hold here, and the
+prover keeps the second. Backing both of two nodes' claims would not help, because the conviction of one cancels the other.

@@ -15,6 +15,12 @@ stayed unproven.
 | Apply it, and return the first result | `equal_retries`: a submission takes effect twice |
 | Reject it | `equal_retries`: a retry gets no first result |
 | Let the new instance inherit `proven` | A claim that is proposed again is neither proven nor endorsed |
+| Never orphan a proven claim | Descendants of a cancelled claim are orphaned, proven or not |
+| Refuse the first proof until its parent has resolved | A valid proof of a pending claim marks it proven |
+| Require a nonce in the proof | Released clients keep working |
+
+The table is complete: after the second proposal the claim must be unproven, and a retry must change nothing and succeed. Together
+those two promises prescribe the symptom. An optional nonce would give the sender nothing that another key doesn't.
 
 **What was fixed.** The sender can make a new submission, by signing the same receipts with any other key. The prover is the only
 bundled sender, and now [does so](bug-provers-5.md).

@@ -20,3 +20,8 @@ for the certificate, as a proposer always does.
 **Still open.** Without a certificate, a node's root or an executor's answer, a correct pruned parent and a wrong one look the
 same. Waiting lets a wrong rival resolve on the former, which `correct_root` forbids. On the latter every child is wrong, so
 proposing changes no outcome for the roots. `TestProverWithoutExecutorsDoesNotExtendAWrongPrunedRoot` is the expected failure.
+
+**Failed attempt.** A prover that waits on every unknown parent passes that test, and fails the regression test above. A voter's
+`getStatus` can report a disagreement, but acting on it would let the voters' rollup nodes silence a prover whose own are correct.
+
+A reference rollup node keeps the last root of every epoch, so the trigger needs an OP Stack chain.

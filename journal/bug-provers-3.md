@@ -19,3 +19,10 @@ endorses the correct claim. Both need an epoch without an honest backer, in whic
 **Still open.** Only a bonded proposal blocks a claim. Holding every proof from the start would not help, because the attacker can
 omit its decoys, and it would give up the disputes that such a prover wins now. `TestUnderfundedProverBlocksAnOverdueWrongClaim`
 is the expected failure, with a bonded prover as its control.
+
+**Failed attempt.** With a guard that treats every claim as overdue, the wrong root of that test still resolved for attackers with
+an executor. Of two wrong claims that the prover convicts now, it convicted none.
+
+**No rule can fix it.** A key without a bond costs nothing, so a rule that lets one block without a receipt lets anyone delay an
+epoch with N = 0, against `delay_bound`. With receipts, the prover refutes at most C × W / P segments in a window. Attackers that
+are wrong in more of them keep one claim unrefuted, and remove the others themselves.

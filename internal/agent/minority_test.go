@@ -52,6 +52,18 @@ func TestWrongMinorityCostsNoBondAndIsOpposed(t *testing.T) {
 	}
 }
 
+func TestProverWithoutReceiptsOpposesARivalAlthoughItsNodesDisagree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rival := protocol.Claim{ID: computeClaimID(2), Epoch: 1, Status: protocol.StatusPending, Endorsed: true}
+		f := &fixture{
+			nodes: []nodeState{healthyNode, lyingNode, emptyNode}, pendingClaims: []protocol.Claim{rival},
+			hasNoExecutors: true,
+		}
+		f.startTracker(t, newSummary(1, 0, 3))
+		require.NotEmpty(t, f.waitForView().Chain.Claims)
+	})
+}
+
 func TestPrunedParentWithoutACertificateIsNotExtended(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{
