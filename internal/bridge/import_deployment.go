@@ -130,9 +130,10 @@ func (p *previousPayers) selectSpent(releases []Release) (spent []Release, err e
 		case release.Proof == nil && !slices.ContainsFunc(p.bridges, p.hasCreditedUnproven):
 			return nil, fmt.Errorf("withdrawal %s has no proof, and no bridge of the earlier deployment reports "+
 				"uncreditedCount 0: start one, or list the paid releases for --from-file", release.WithdrawalHash)
-		case len(p.bridges) > 0 && !p.isCredited(release):
+		case !p.isCredited(release):
 			return nil, fmt.Errorf("no bridge of the earlier deployment shows that withdrawal %s has passed the hold "+
-				"before the denial: start one, or list the paid releases for --from-file", release.WithdrawalHash)
+				"before the denial: start one that its network.toml names, or list the paid releases for --from-file",
+				release.WithdrawalHash)
 		}
 		spent = append(spent, release)
 	}

@@ -2,6 +2,9 @@ package bridge
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +37,13 @@ func TestImportRefusesAReleaseUntilItsRootIsCertified(t *testing.T) {
 	require.ErrorContains(t, source(t.Context(), newTestDomain(), visit), "successor_epoch = 2")
 	require.Empty(t, imported)
 	arbiter.uncertifiedCount = 0
+	require.ErrorContains(t, source(t.Context(), newTestDomain(), visit), "has passed the hold")
+	require.Empty(t, imported)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"jsonrpc": "2.0", "id": 1, "result": {"epoch": "0x2", "releaseCount": "0x1"}}`)
+	}))
+	defer server.Close()
+	source = NewDeploymentSource(arbiter, config.Network{BridgeURL: server.URL})
 	require.NoError(t, source(t.Context(), newTestDomain(), visit))
 	require.Len(t, imported, 1)
 
