@@ -2,6 +2,7 @@ package l1
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 const hedgeDelay = 4 * time.Second
 
 // hedgingTransport repeats a request that a node has not answered, and returns the first outcome. The earlier copies
-// keep running, so a slow node gets to answer. A repeated transaction has the same hash, and takes effect once.
+// keep running, so a slow node gets to answer, and an HTTP error counts only once every copy has received one.
+// A repeated transaction has the same hash, and takes effect once.
 type hedgingTransport struct {
 	// next has read the whole body, which therefore outlives the context of its attempt.
 	next *rateLimitTransport
@@ -23,18 +25,31 @@ func (t hedgingTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	const delayFactor = 2 // With one target, it also applies to the first wait.
 	response, errs := retry.Hedge[*http.Response]{
 		TargetCount: 1, Delay: hedgeDelay / delayFactor, DelayFactor: delayFactor,
-		IsFinal: func(error) bool { return true },
+		IsFinal: func(err error) bool { return !errors.As(err, new(statusError)) },
 		Attempt: func(ctx context.Context, _ int) (_ *http.Response, err error) {
 			attempt := request.Clone(ctx)
 			attempt.Body, err = request.GetBody()
 			if err != nil {
 				return nil, err
 			}
-			return t.next.RoundTrip(attempt)
+			response, err := t.next.RoundTrip(attempt)
+			if err == nil && response.StatusCode >= http.StatusBadRequest {
+				return nil, statusError{response}
+			}
+			return response, err
 		},
 	}.Run(request.Context())
-	if len(errs) > 0 {
-		return nil, errs[len(errs)-1]
+	if len(errs) == 0 {
+		return response, nil
 	}
-	return response, nil
+	err := errs[len(errs)-1]
+	if refusal, isRefusal := errors.AsType[statusError](err); isRefusal {
+		return refusal.response, nil
+	}
+	return nil, err
 }
+
+// statusError carries a response with an HTTP error status.
+type statusError struct{ response *http.Response }
+
+func (e statusError) Error() string { return e.response.Status }

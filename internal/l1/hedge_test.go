@@ -2,6 +2,9 @@ package l1_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,4 +45,32 @@ func TestUnansweredRequestIsRepeatedAndASlowAnswerIsAccepted(t *testing.T) {
 			require.Greater(t, time.Since(startTime), time.Second)
 		})
 	}
+}
+
+func TestRefusalOfARepeatedRequestDoesNotReplaceASlowAnswer(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	refused := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if number := requestCount.Add(1); number > 1 {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			if number == 2 {
+				time.AfterFunc(500*time.Millisecond, func() { close(refused) })
+			}
+			return
+		}
+		select {
+		case <-refused:
+		case <-t.Context().Done():
+		}
+		fmt.Fprint(writer, `{"jsonrpc": "2.0", "id": 1, "result": "0x7"}`)
+	}))
+	t.Cleanup(server.Close)
+	client, err := l1.NewClient(server.URL)
+	require.NoError(t, err)
+	number, err := client.BlockNumber(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 7, number)
+	_, err = client.BlockNumber(t.Context())
+	require.ErrorContains(t, err, "503")
 }
