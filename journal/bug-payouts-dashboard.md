@@ -15,7 +15,9 @@ answers `recovering` for a held release.
 
 **Cost.** A replica without `bridge_urls` shows no withdrawal as paid.
 
-**Still open.** `arbiter withdrawal status` reports such a release as `outage`, with the bridge's explanation, instead of
-`denied`. The reason `recovering` does not tell a held release from a bridge that is catching up, and another bridge may have
-paid it, so mapping that reason to `denied` could misreport a paid withdrawal. No fix was tried. The case is
-`payouts_status_shows_held_release_as_outage.py`.
+**The command.** `arbiter withdrawal status` reported such a release as `outage`, and `claim --wait` waited for good after a
+denial, because the reason `recovering` does not tell a held release from a bridge that is catching up. A new reason would
+break clients that retry `recovering`, so the error's data has the new field `held`. The command shows `held`, `paused` or
+`denied`, and for the last says that no bridge that answers has paid it.
+`TestListedReleaseThatTheBridgeHoldsHasTheStateOfItsRoot` failed before that.
+The original script read the status before the bridge's next poll, with or without its trigger. It passes once it waits for that poll.

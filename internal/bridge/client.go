@@ -71,6 +71,9 @@ func callMethod[T any](ctx context.Context, c *Client, method string, params ...
 	}
 	if dataError, ok := errors.AsType[rpc.DataError](err); ok {
 		data, _ := dataError.ErrorData().(map[string]any)
+		if data["held"] == true {
+			return result, ErrCreditHeld
+		}
 		if reason, ok := data["reason"].(string); ok {
 			return result, protocol.Errorf(protocol.Reason(reason), "%v", err)
 		}

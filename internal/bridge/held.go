@@ -84,10 +84,11 @@ func (f *follower) hasHoldEnded(t *transaction, epoch protocol.Uint64) bool {
 	return t.getValue(tableRoots.makeNumberKey(epoch), &root) && f.clock.computeHoldLeft(&root, f.hold) == 0
 }
 
-var errCreditHeld = protocol.Errorf(protocol.ReasonRecovering,
+// ErrCreditHeld means that the arbiter lists a payment that the bridge has verified and not credited.
+var ErrCreditHeld = protocol.Errorf(protocol.ReasonRecovering,
 	"a pause, a denial or this bridge's hold delays a listed payment, which another bridge may have made")
 
-// checkBalanceIsComplete returns errCreditHeld if the hold or a pause delays a credit to address.
+// checkBalanceIsComplete returns ErrCreditHeld if the hold or a pause delays a credit to address.
 func checkBalanceIsComplete(reader pebble.Reader, recorded header, address protocol.Address) error {
 	targets, err := scanTable[protocol.Address](reader, tableHeldTargets.makeKey(address[:]...), 1)
 	if err != nil {
@@ -97,7 +98,7 @@ func checkBalanceIsComplete(reader pebble.Reader, recorded header, address proto
 	_, err = decodeValue(reader, tableLastPayouts.makeKey(address[:]...), &lastPayout)
 	hasPausedPayout := recorded.ArePayoutsPaused && lastPayout > recorded.PayoutCount-recorded.UncreditedPayoutCount
 	if hasPausedPayout || (len(targets) > 0 && targets[0] == address) {
-		return errCreditHeld
+		return ErrCreditHeld
 	}
 	return err
 }

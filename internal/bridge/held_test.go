@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"encoding/json"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +40,11 @@ func TestListedReleaseWaitsForTheHoldAndThePause(t *testing.T) {
 		requireHeldBalance(t, f)
 		_, err := (&rpcService{follower: f}).GetRelease(t.Context(), claim.Withdrawal.Hash())
 		require.ErrorContains(t, err, "delays a listed payment")
+		var refusal rpcError
+		require.ErrorAs(t, err, &refusal)
+		data, err := json.Marshal(refusal.ErrorData())
+		require.NoError(t, err)
+		require.JSONEq(t, `{"reason": "recovering", "held": true}`, string(data))
 		requireOutcome(t, f, claim, testHold, ReasonAlreadyReleased)
 		advanceClock(2 * time.Second)
 		requireBalance(t, f.store, withdrawalWei)

@@ -77,7 +77,7 @@ func (s *store) requireProofsFrom(ruleVersion protocol.Uint64) error {
 }
 
 // findRelease returns the recorded release of a withdrawal, or nil if there is none or it is unpaid.
-// It returns errCreditHeld for one in tableHeld.
+// It returns ErrCreditHeld for one in tableHeld.
 func (s *store) findRelease(withdrawalHash protocol.Hash) (release *Release, err error) {
 	err = s.viewState(func(reader pebble.Reader) error {
 		var recorded Release
@@ -86,7 +86,7 @@ func (s *store) findRelease(withdrawalHash protocol.Hash) (release *Release, err
 		}
 		isHeld, err := decodeValue(reader, makeHeldTargetKey(recorded), new(protocol.Address))
 		if isHeld || err != nil {
-			return cmp.Or(err, errCreditHeld)
+			return cmp.Or(err, ErrCreditHeld)
 		}
 		isUnpaid, err := decodeValue(reader, makeUnpaidKey(recorded), new(Release))
 		if err == nil && !isUnpaid {

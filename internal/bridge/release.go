@@ -87,7 +87,7 @@ func (f *follower) checkClaim(ctx context.Context, claim WithdrawalClaim, hold t
 	if previous != nil {
 		return newAlreadyReleasedError(*previous)
 	}
-	if errors.Is(err, errCreditHeld) {
+	if errors.Is(err, ErrCreditHeld) {
 		return protocol.Errorf(ReasonAlreadyReleased,
 			"withdrawal %s is released, but a pause, a denial or the hold delays its payment here",
 			claim.Withdrawal.Hash())

@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"reflect"
 	"time"
 
@@ -148,18 +149,28 @@ func (r *rpcService) waitUntilCaughtUp(ctx context.Context, pollers ...*service.
 var errCatchingUp = protocol.Errorf(protocol.ReasonRecovering, "the bridge has not read the arbiter's lists yet")
 
 // rpcError makes go-ethereum's server encode an error as the arbiter's API does.
-type rpcError struct{ cause *jsonrpc.Error }
+type rpcError struct {
+	cause *jsonrpc.Error
+	data  errorData
+}
+
+type errorData struct {
+	jsonrpc.ErrorData
+	// Held distinguishes ErrCreditHeld from errCatchingUp, which has the same reason.
+	Held bool `json:"held,omitzero"`
+}
 
 func newRPCError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return rpcError{jsonrpc.ConvertError(err)}
+	cause := jsonrpc.ConvertError(err)
+	return rpcError{cause, errorData{ErrorData: cause.Data, Held: errors.Is(err, ErrCreditHeld)}}
 }
 
 func (e rpcError) Error() string  { return e.cause.Message }
 func (e rpcError) ErrorCode() int { return e.cause.Code }
-func (e rpcError) ErrorData() any { return e.cause.Data }
+func (e rpcError) ErrorData() any { return e.data }
 
 func roundUpToMilliseconds(duration time.Duration) protocol.Uint64 {
 	return protocol.Uint64((duration + time.Millisecond - 1).Milliseconds())

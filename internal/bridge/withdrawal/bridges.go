@@ -90,6 +90,8 @@ type bridgeView struct {
 	status     bridge.Status
 	release    *bridge.Release
 	root       *bridge.HeldRoot
+	// isCreditHeld means that the arbiter lists the release, and this bridge has not paid it.
+	isCreditHeld bool
 }
 
 // getRank orders views from the most advanced. Each bridge has its own hold, and one may be catching up or halted.
@@ -117,7 +119,8 @@ func (c *Client) selectBridge(ctx context.Context, hash protocol.Hash, epoch pro
 		if err == nil {
 			view.release, err = connection.GetRelease(ctx, hash)
 		}
-		if err == nil {
+		view.isCreditHeld = errors.Is(err, bridge.ErrCreditHeld)
+		if err == nil || view.isCreditHeld {
 			view.status, err = fetchStatus(ctx, connection, c.genesis.Hash())
 		}
 		return view, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"arbiter/internal/bridge"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -18,9 +19,10 @@ const pollInterval = 250 * time.Millisecond
 
 // claimant is the state that the attempts to claim one withdrawal share.
 type claimant struct {
-	client *Client
-	// claim has the withdrawal's first epoch until hasProof is set. A proof is kept, because the rollup node may prune
-	// its block during the hold.
+	client     *Client
+	firstEpoch protocol.Uint64
+	// claim has firstEpoch until hasProof is set. A proof is kept, because the rollup node may prune its block during
+	// the hold.
 	claim    bridge.WithdrawalClaim
 	hasProof bool
 	// mayBeReleased is set once an attempt has ended without a definite answer.
@@ -88,7 +90,7 @@ func (c *Client) newClaimant(ctx context.Context, hash protocol.Hash, report fun
 		return nil, err
 	}
 	claim := bridge.WithdrawalClaim{Epoch: c.getFirstEpoch(included), Withdrawal: included.Withdrawal}
-	return &claimant{client: c, claim: claim, report: report}, nil
+	return &claimant{client: c, firstEpoch: claim.Epoch, claim: claim, report: report}, nil
 }
 
 // isFailure reports whether err is neither success nor a bridge's refusal.
@@ -102,8 +104,20 @@ func (a *claimant) submitClaim(ctx context.Context) (bridge.Release, error) {
 	if progress.State == StateReleased && a.mayBeReleased {
 		return *view.release, nil
 	}
+	isDelayed := !slices.Contains([]State{StateClaimable, StateReleased}, progress.State)
+	if isDelayed && a.claim.Epoch > a.firstEpoch {
+		switch err := a.retryFirstEpoch(ctx); {
+		case err == nil:
+			return a.submitClaim(ctx)
+		case progress.State == StateDenied && view.status.Control.DeniedEpoch > a.firstEpoch &&
+			!errors.Is(err, opstack.ErrPruned):
+			progress = newProgress(StateOutage, nil, "no rollup node proves it in epoch %d: %v", a.firstEpoch, err)
+			a.report(progress)
+			return bridge.Release{}, newRefusal(progress)
+		}
+	}
 	// The view may be a moment older than the end of a pause or of an outage, so only the bridge can refuse for those.
-	isProvable := view != nil && view.root != nil &&
+	isProvable := view != nil && view.root != nil && !view.isCreditHeld &&
 		slices.Contains([]State{StateHeld, StateClaimable, StatePaused, StateOutage}, progress.State)
 	if isProvable && !a.hasProof {
 		if err := a.buildProof(ctx, view); err != nil {
@@ -160,6 +174,13 @@ func (a *claimant) buildProof(ctx context.Context, view *bridgeView) error {
 		}
 	}
 	return fmt.Errorf("no rollup node proves the withdrawal in epoch %d or a later one: %w", a.claim.Epoch, firstError)
+}
+
+// retryFirstEpoch replaces the proof for a later epoch, because the failure that has caused it can be transient.
+func (a *claimant) retryFirstEpoch(ctx context.Context) error {
+	ctx, cancel := withTimeShare(ctx, 4)
+	defer cancel()
+	return a.buildProofAt(ctx, a.firstEpoch)
 }
 
 func (a *claimant) buildProofAt(ctx context.Context, epoch protocol.Uint64) error {

@@ -51,6 +51,9 @@ func describeView(view *bridgeView, epoch protocol.Uint64) (progress Progress, i
 			view.release.Number)
 	case status.HaltCause != "":
 		progress = newProgress(StateHalted, nil, "the bridge has halted: %s", status.HaltCause)
+	case suspension == protocol.ReasonRootDenied && view.isCreditHeld:
+		progress = newProgress(StateDenied, nil, "a guardian has denied the roots from epoch %d on; the arbiter lists "+
+			"its release, but no bridge that answers has paid it", status.Control.DeniedEpoch)
 	case suspension == protocol.ReasonRootDenied:
 		progress = newProgress(StateDenied, nil,
 			"a guardian has denied the roots from epoch %d on; claim it in the deployment that replaces this one",
@@ -65,6 +68,8 @@ func describeView(view *bridgeView, epoch protocol.Uint64) (progress Progress, i
 	case view.root.HoldLeftMs > 0:
 		progress = newProgress(StateHeld, &view.root.HoldLeftMs,
 			"the root of epoch %d is final and within the bridge's hold", epoch)
+	case view.isCreditHeld:
+		progress = newProgress(StateHeld, nil, "the arbiter lists its release, which is within the bridge's hold")
 	default:
 		progress = newProgress(StateClaimable, &view.root.HoldLeftMs,
 			"the root of epoch %d is final and the bridge's hold has ended", epoch)
