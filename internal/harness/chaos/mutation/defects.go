@@ -22,7 +22,7 @@ var defects = []defect{
 		// the lost batch.
 		{"internal/node/storage/raftlog/append.go", "change(&l.bounds)", "$0; l.bounds.syncedSize = 0"},
 		{"internal/node/storage/raftlog/append.go", "l.active.SyncData()", "error(nil)"},
-		{"internal/node/storage/raftlog/append.go", "if _, err := l.active.Write(", "_ = l.active.SyncData(); $0"},
+		{"internal/node/storage/raftlog/append.go", "if _, err := l.active.WriteAt(", "_ = l.active.SyncData(); $0"},
 		{"internal/node/consensus/log_writer.go", "w.marker.RecordSync()", "nil"},
 		ignoreRollbacks,
 	}},

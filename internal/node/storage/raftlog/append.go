@@ -41,15 +41,14 @@ func (l *Log) Sync() error {
 	if !l.HasStaged() {
 		return nil
 	}
-	if _, err := l.active.Write(l.buffer); err != nil {
+	if _, err := l.active.WriteAt(l.buffer, int64(l.activeSize)); err != nil {
 		return err
 	}
 	if err := l.active.SyncData(); err != nil {
 		return err
 	}
 	l.activeSize += uint64(len(l.buffer))
-	err := l.updateBounds(func(b *logBounds) { b.syncedSegment, b.syncedSize = l.activeNumber, l.activeSize })
-	if err != nil {
+	if err := l.recordSyncedSize(); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -96,6 +95,10 @@ func (l *Log) startSegment() error {
 		return err
 	}
 	return l.Sync()
+}
+
+func (l *Log) recordSyncedSize() error {
+	return l.updateBounds(func(b *logBounds) { b.syncedSegment, b.syncedSize = l.activeNumber, l.activeSize })
 }
 
 // updateBounds writes the bounds without syncing them. They survive the process, and reach the disk with the next

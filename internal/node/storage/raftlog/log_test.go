@@ -45,7 +45,7 @@ func TestLogKeepsSyncedEntriesThroughPowerLoss(t *testing.T) {
 				}
 			case 1:
 				torn := newEntryRecord(newEntry(uint64(len(expected)), state.Term, make([]byte, 9000))).appendTo(nil)
-				_, err := log.active.Write(torn[:random.IntN(len(torn))])
+				_, err := log.active.WriteAt(torn[:random.IntN(len(torn))], int64(log.activeSize))
 				require.NoError(t, err)
 				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 				log = reopenLog(t, fs)
@@ -72,6 +72,21 @@ func TestLogKeepsSyncedEntriesThroughPowerLoss(t *testing.T) {
 					"seed %d", seed)
 			}
 		}
+	}
+}
+
+func TestReopeningWithoutAppendsAddsNoSegment(t *testing.T) {
+	fs, log := newMemoryLog(t)
+	for index := uint64(1); index <= 3; index++ {
+		log.Stage(HardState{Term: 1}, []*raftpb.Entry{newEntry(index, 1, []byte("acknowledged"))})
+		require.NoError(t, log.Sync())
+		for range 5 {
+			require.NoError(t, log.Close())
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			log = reopenLog(t, fs)
+		}
+		require.Equal(t, index, log.getLastIndex())
+		require.Equal(t, index+1, log.activeNumber)
 	}
 }
 
@@ -129,7 +144,7 @@ func TestCommitIndexPrecedesAConfigurationChange(t *testing.T) {
 	log.Stage(HardState{Term: 1, Commit: 1}, []*raftpb.Entry{first})
 	require.NoError(t, log.Sync())
 	log.Stage(HardState{Term: 1, Commit: 3}, []*raftpb.Entry{second})
-	_, err := log.active.Write(log.buffer[:len(log.buffer)-1])
+	_, err := log.active.WriteAt(log.buffer[:len(log.buffer)-1], int64(log.activeSize))
 	require.NoError(t, err)
 	log = reopenLog(t, fs)
 	require.EqualValues(t, 3, log.getLastIndex())

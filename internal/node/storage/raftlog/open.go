@@ -151,7 +151,7 @@ func (l *Log) Resume(appliedIndex uint64) error {
 	return l.startAppending()
 }
 
-// startAppending makes the replayed log durable and starts a new segment after it.
+// startAppending makes the replayed log durable, and selects the segment for appends.
 func (l *Log) startAppending() (err error) {
 	if err := l.rewriteUnsyncedTail(); err != nil {
 		return err
@@ -160,10 +160,26 @@ func (l *Log) startAppending() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := l.startSegment(); err != nil {
+	if err := l.openEmptySegment(); err != nil {
 		return err
 	}
 	return l.boundsFile.SyncData()
+}
+
+// openEmptySegment reuses the last segment if its file has only the two records of startSegment, and so no torn tail.
+// A member that cannot join reopens its log at each attempt, and no compaction runs meanwhile.
+func (l *Log) openEmptySegment() error {
+	const emptySize = 2 * (record.HeaderSize + logHeaderSize)
+	path := l.getSegmentPath(l.activeNumber)
+	info, err := l.fs.Stat(path)
+	if err != nil || l.activeSize != emptySize || info.Size() != emptySize {
+		return l.startSegment()
+	}
+	l.active, err = l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return l.recordSyncedSize()
 }
 
 // rewriteUnsyncedTail writes the valid records after the synced size again. After a failed fsync the kernel still
