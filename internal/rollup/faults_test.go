@@ -2,7 +2,6 @@ package rollup_test
 
 import (
 	"context"
-	"crypto/tls"
 	"io/fs"
 	"net/url"
 	"os"
@@ -24,8 +23,8 @@ import (
 	"arbiter/protocol"
 )
 
-// startSealingGroup returns three running nodes, and the proxy through which each reaches the replica.
-func startSealingGroup(t *testing.T) (*testGroup, *nodetest.Server, []*tcpproxy.Proxy) {
+// newSealingGroup returns three stopped nodes, and the proxy through which each reaches the replica.
+func newSealingGroup(t *testing.T) (*testGroup, *nodetest.Server, []*tcpproxy.Proxy) {
 	t.Parallel()
 	first := newPacedNode(t)
 	first.Config.RetainedEpochs = first.Config.EpochLimit
@@ -45,6 +44,11 @@ func startSealingGroup(t *testing.T) (*testGroup, *nodetest.Server, []*tcpproxy.
 		endpoint := strings.Replace(server.URL, address.Host, proxy.Address(), 1)
 		m.Config.Sequencer = &rollup.SequencerConfig{Endpoints: []string{endpoint}, Key: m.Config.Sequencer.Key}
 	}
+	return g, server, proxies
+}
+
+func startSealingGroup(t *testing.T) (*testGroup, *nodetest.Server, []*tcpproxy.Proxy) {
+	g, server, proxies := newSealingGroup(t)
 	g.startReady(g.members...)
 	return g, server, proxies
 }
@@ -90,10 +94,7 @@ func TestRevokedOperatorChangesNothingAfterARestartWithoutReplicas(t *testing.T)
 	}
 	require.NoError(t, runAsRevoked(informed, group.Command{}))
 	uninformed.stop()
-	pair, err := tls.LoadX509KeyPair(string(files.Cert), string(files.Key))
-	require.NoError(t, err)
-	revocation := protocol.Internal{RevokeCertificate: pki.GetSerial(pair.Leaf)}
-	require.NoError(t, server.Replica.SubmitInternal(t.Context(), revocation))
+	revokeCertificate(t, server, files)
 	require.Eventually(t, func() bool { return runAsRevoked(informed, group.Command{}) != nil },
 		rolluptest.Timeout, rolluptest.PollInterval)
 

@@ -165,6 +165,10 @@ func (s *sealer) followArbiter(ctx context.Context) error {
 	}
 	s.sealedEpoch = summary.SealedEpoch
 	s.publishSeals(summary)
+	// The comparison fails without a sequencer or after a mismatch, which a revoked peer can cause.
+	if err := s.followRules(ctx, summary.ConfigVersion); err != nil {
+		return err
+	}
 	if err := s.compareChain(ctx, summary); err != nil {
 		return err
 	}
@@ -174,7 +178,7 @@ func (s *sealer) followArbiter(ctx context.Context) error {
 	}
 	s.store.resolved.Store(new(s.getResolvedOutput(summary)))
 	s.producer.epochLimit.Store(limit)
-	return s.followRules(ctx, summary.ConfigVersion)
+	return s.arbiter.SelectKey(s.rules.Parameters.Sequencer)
 }
 
 // computeMaxUnresolvedEpochs exceeds the longest window, so that production pauses only if resolution is overdue.
@@ -191,7 +195,7 @@ func (s *sealer) computeMaxUnresolvedEpochs() uint64 {
 	return max(s.settings.RetainedEpochs, periodMs/intervalMs)
 }
 
-// followRules selects the key of the sequencer in force.
+// followRules reads the rules and their revocations, unless it has those of configVersion.
 func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64) error {
 	if configVersion != s.rules.ConfigVersion {
 		current, err := s.arbiter.GetConfig(ctx)
@@ -201,7 +205,7 @@ func (s *sealer) followRules(ctx context.Context, configVersion protocol.Uint64)
 		s.reportedSerials.Store(&current.RevokedCertificates)
 		s.rules = current.Rules
 	}
-	return s.arbiter.SelectKey(s.rules.Parameters.Sequencer)
+	return nil
 }
 
 // getCertifiedOutput returns the latest root that a majority of the voters has signed. Any goroutine may call it.

@@ -94,6 +94,8 @@ type Options struct {
 	CanVoteFor func(candidateID uint64) bool
 	// CanFollow, if set, does the same for the messages of a leader.
 	CanFollow func(leaderID uint64) bool
+	// UpdateRevocations, if set, makes GetRevokedCertificates current before the source of a snapshot is dialed.
+	UpdateRevocations func(context.Context)
 	// GuardSnapshot, if set, returns the snapshot to install in place of a peer's. Its Pairs may call storage.Abort to
 	// refuse it. No Store of the directory is open during the call.
 	GuardSnapshot func(context.Context, *storage.Directory, storage.Snapshot) storage.Snapshot

@@ -71,6 +71,9 @@ func (w timeoutWriter) Write(data []byte) (int, error) {
 func (s *supervisor) downloadSnapshot(
 	ctx context.Context, source *peers.Peer, request peerapi.SnapshotRequest, install func(storage.Snapshot) error,
 ) error {
+	if updateRevocations := s.dependencies.options.UpdateRevocations; updateRevocations != nil {
+		updateRevocations(ctx)
+	}
 	client, err := source.Dial()
 	if err != nil {
 		return err

@@ -129,6 +129,7 @@ func Open(options Options) (*Log, error) {
 		CanVoteFor:             l.canVoteFor,
 		OnReconnect:            l.links.closeConnections,
 		CanFollow:              l.canFollow,
+		UpdateRevocations:      l.updateRevocations,
 		GuardSnapshot:          l.guardSnapshot,
 		CheckNonVoterEntry:     func([]byte) (int, error) { return 0, errNotSequencer },
 	})

@@ -90,6 +90,16 @@ func (c committedInputs) checkPairs(pairs iter.Seq2[[]byte, []byte], refuse func
 	}
 }
 
+// updateRevocations is consensus.Options.UpdateRevocations. An empty node has stored none. After a failure the stored
+// ones apply, so that an outage of the arbiter keeps no member from recovering.
+func (l *Log) updateRevocations(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if err := l.options.RefreshRevocations(ctx); err != nil {
+		l.options.Logger.Debug("the revoked certificates were not read before a snapshot", "error", err)
+	}
+}
+
 // guardSnapshot is consensus.Options.GuardSnapshot. It keeps one peer from replacing committed blocks. A node that
 // takes part in a promotion has discarded its log, and one that missed it accepts the log that a majority runs.
 func (l *Log) guardSnapshot(

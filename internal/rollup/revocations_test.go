@@ -1,0 +1,67 @@
+package rollup_test
+
+import (
+	"crypto/tls"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/rollup/group"
+	"arbiter/internal/rollup/rolluptest"
+	"arbiter/protocol"
+)
+
+func revokeCertificate(t *testing.T, server *nodetest.Server, files pki.Files) {
+	pair, err := tls.LoadX509KeyPair(string(files.Cert), string(files.Key))
+	require.NoError(t, err)
+	revocation := protocol.Internal{RevokeCertificate: pki.GetSerial(pair.Leaf)}
+	require.NoError(t, server.Replica.SubmitInternal(t.Context(), revocation))
+}
+
+// waitForRevocations revokes a new certificate, and returns once m refuses it, and therefore all earlier ones.
+func (g *testGroup) waitForRevocations(server *nodetest.Server, m *member) {
+	files, err := g.authority.Issue(g.t.TempDir(), "revoked", pki.RoleOperator)
+	require.NoError(g.t, err)
+	operator, err := files.Load(pki.RoleOperator)
+	require.NoError(g.t, err)
+	revokeCertificate(g.t, server, files)
+	require.Eventually(g.t, func() bool {
+		_, err := group.RunCommand(g.t.Context(), m.Config.Replication.Listen, operator, group.Command{})
+		return err != nil && strings.Contains(err.Error(), "unauthorized")
+	}, rolluptest.Timeout, 50*time.Millisecond)
+}
+
+func TestEmptyNodeWithoutASequencerLearnsRevocations(t *testing.T) {
+	t.Parallel()
+	node := newPacedNode(t)
+	genesis := node.Domain.Genesis
+	genesis.RuleVersion = protocol.LatestRuleVersion
+	node.SetGenesis(t, genesis)
+	server := attachArbiter(t, node)
+	seal := protocol.Seal{Epoch: 1, InputsRoot: protocol.Hash{1}}
+	submitSigned(t, server, node.Sequencer, protocol.Submission{Seal: &seal})
+	g := newGroup(t, node, 3)
+	g.startNodes(g.members[0])
+	g.waitForRevocations(server, g.members[0])
+}
+
+// The revoked peer is ready with a log of its own, and is nearer than the replica.
+func TestEmptyNodeCopiesNoLogFromARevokedPeer(t *testing.T) {
+	g, server, proxies := newSealingGroup(t)
+	empty, revoked := g.members[0], g.members[1]
+	replication := revoked.Config.Replication
+	replication.Peers = map[string]string{revoked.name: replication.Listen}
+	revoked.Config.Sequencer = nil
+	g.startReady(revoked)
+	g.withdrawAt(revoked)
+	revokeCertificate(t, server, replication.TLS)
+
+	proxies[0].SetDelay(50 * time.Millisecond)
+	g.startNodes(empty)
+	g.waitForRevocations(server, empty)
+	require.Zero(t, callMethod[protocol.Uint64](t, dialNode(t, empty.Node), "eth_blockNumber"))
+}
