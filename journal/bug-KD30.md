@@ -6,16 +6,20 @@ A model that read the manual found it, and one that tested operations recorded t
 
 **Fix.** The HTTP transport replaces the token with a ticket: the time, a nonce and their HMAC. A node accepts a ticket once,
 within 2 minutes of its time. It still accepts the token itself, which earlier releases send. Each response has the node's
-time, from which the client dates its tickets, so the clocks need not agree. A node that has never sent that header gets the token.
+time, from which the client dates its tickets, so the clocks need not agree. No response makes a client send the token.
+A node of the second release refuses a ticket, and gets the request again as a public one.
 
-**Failed attempt.** The first version always sent a ticket with the client's own time. A node of the second release would have
-refused every request, and one of the third, or one with another clock, would have given it no priority.
+**Failed attempts.** The first version used the client's own time, and could not call the second release. The next sent the token
+to a node without the time header, so anyone who changed one answer got it. It also left the token in the `Referer` header
+after a redirect.
 
-**Rejected.** TLS with a key derived from the token would also authenticate the answers. But nodes of an earlier release, and
-those with the former token, must stay usable, and a fallback for them would void that.
+**Tests.** Those of `internal/wire/priority`. Five of them fail without the transport. `TestRedirectDoesNotRevealTheToken` and
+`TestServerOfAnEarlierReleaseIsUsedWithoutTheToken` also fail with the second version.
 
-**Tests.** Those of `internal/wire/priority`.
+**Cost.** A new service has no priority at a node of an earlier release. The documented upgrade restarts the rollup nodes first.
+The first request after a clock's jump has none either. A recorded ticket is good for one request at each other node.
 
-**Cost and limits.** The first request to an earlier release, or after a clock's jump, has no priority. A recorded ticket
-is also good for one request at each other node. Answers remain unauthenticated on plain HTTP, so an attacker who can change the
-first answer to a process can pose as an earlier release, and get the token.
+**What remains.** Answers are not authenticated. `TestClientRefusesAnAnswerThatWasChangedInTransit` shows that, and is expected to
+fail. A MAC or TLS under the token would make a wrong token an outage, but it is promised to count as public, which lets the hosts
+change it in turn. A fallback for that case would void the check. TLS from the deployment's authority needs new settings in every
+service and for outsiders. Until then, an `https` URL through a proxy on the node's host protects the answers.

@@ -2,8 +2,14 @@ package rollup_test
 
 import (
 	"context"
+	"io"
 	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +17,9 @@ import (
 
 	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/ops/backup/backuptest"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/gateway"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
@@ -92,4 +100,29 @@ func TestSealedBlockSurvivesARollbackWithoutAReachableWitness(t *testing.T) {
 		return connection.CallContext(ctx, &nonce, "eth_getTransactionCount", c.User.Address(), "latest")
 	})
 	knownissue.ExpectFailure(t, err == nil && nonce == 1, "a majority serves a chain without a sealed withdrawal")
+}
+
+// Known issue KD30.
+func TestClientRefusesAnAnswerThatWasChangedInTransit(t *testing.T) {
+	t.Parallel()
+	node := rolluptest.NewNode(t)
+	node.Config.PriorityToken = "secret"
+	node.Start(t)
+	seal, _ := node.GetEpoch(t, 1)
+	forgedRoot := protocol.Hash{1}
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.Config.RPCListen})
+	proxy.ModifyResponse = func(response *http.Response) error {
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		forged := strings.ReplaceAll(string(body), seal.InputsRoot.Hex(), forgedRoot.Hex())
+		response.Body = io.NopCloser(strings.NewReader(forged))
+		return err
+	}
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+	client, err := opstack.NewClient(gateway.FormatPriorityURL(server.URL, "secret"), &node.Domain.Genesis)
+	require.NoError(t, err)
+	defer client.Close()
+	seals, err := client.GetSeals(t.Context(), 1, 1)
+	knownissue.ExpectFailure(t, err == nil && seals[0].InputsRoot == forgedRoot, "a client accepts a forged seal")
 }

@@ -1,6 +1,7 @@
 package priority_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -18,7 +19,7 @@ import (
 	"arbiter/internal/wire/priority"
 )
 
-// ticketServer records the credential of each request that reaches handler.
+// ticketServer records the credential of each request that reaches handler. It fails the test if it gets the token.
 type ticketServer struct {
 	url         string
 	client      http.Client
@@ -31,6 +32,7 @@ func startServer(t *testing.T, handler func(writer http.ResponseWriter, credenti
 		credential, remainder := priority.SplitPath(request.RequestURI)
 		body, _ := io.ReadAll(request.Body)
 		assert.Equal(t, "/v1/ledgers/1 body", remainder+" "+string(body))
+		assert.NotContains(t, fmt.Sprint(request.RequestURI, request.Header), "secret")
 		s.credentials <- credential
 		handler(writer, credential)
 	}))
@@ -80,24 +82,31 @@ func TestTicketHasTheTimeOfTheServer(t *testing.T) {
 }
 
 // The second release refuses an unknown credential, and the third serves it without priority.
-func TestServerOfAnEarlierReleaseGetsTheTokenUntilItIsUpgraded(t *testing.T) {
+func TestServerOfAnEarlierReleaseIsUsedWithoutTheToken(t *testing.T) {
 	for _, unknownStatus := range []int{http.StatusForbidden, http.StatusOK} {
-		var isUpgraded atomic.Bool
 		server := startServer(t, func(writer http.ResponseWriter, credential string) {
-			if isUpgraded.Load() {
-				setTimeHeader(writer, time.Now())
-			} else if credential != "secret" {
+			if credential != "" {
 				writer.WriteHeader(unknownStatus)
 			}
 		})
-		status, _ := server.sendRequest(t)
-		require.Equal(t, http.StatusOK, status)
-		isUpgraded.Store(true)
-		_, credential := server.sendRequest(t)
-		require.Equal(t, "secret", credential)
-		_, credential = server.sendRequest(t)
-		require.NotContains(t, credential, "secret")
+		for range 2 {
+			status, _ := server.sendRequest(t)
+			assert.Equal(t, http.StatusOK, status)
+		}
 	}
+}
+
+func TestRedirectDoesNotRevealTheToken(t *testing.T) {
+	var isRedirected atomic.Bool
+	server := startServer(t, func(writer http.ResponseWriter, _ string) {
+		setTimeHeader(writer, time.Now())
+		if !isRedirected.Swap(true) {
+			writer.Header().Set("Location", "/v1/ledgers/1")
+			writer.WriteHeader(http.StatusTemporaryRedirect)
+		}
+	})
+	status, _ := server.sendRequest(t)
+	require.Equal(t, http.StatusOK, status)
 }
 
 func TestErrorOfAProxyDoesNotRevealTheToken(t *testing.T) {
