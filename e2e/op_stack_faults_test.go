@@ -1,11 +1,9 @@
 package e2e
 
 import (
-	"errors"
 	"math/big"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -117,17 +115,9 @@ func (h *l1Harness) attackWithForkedClaim(faulty *opstack.Client, epoch protocol
 	guest, err := executor.NewGuestClient(h.GetNetwork().Executors[0], h.Domain.GenesisHash, attacker)
 	require.NoError(h.t, err)
 	defer guest.Close()
-	requestReceipt := func(job executor.Job) (protocol.Receipt, error) {
-		for { // Like a prover, it repeats a call whose heartbeat timeout has expired, which doubles that timeout.
-			receipt, err := guest.Prove(h.ctx, job)
-			if !errors.Is(err, executor.ErrUnavailable) || !strings.Contains(err.Error(), "no heartbeat") {
-				return receipt, err
-			}
-		}
-	}
 	job := executor.Job{Epoch: epoch, InputsRoot: seal.InputsRoot, PreRoot: parent.ResolvedRoot}
 	for _, expected := range h.waitForCheckpoints(h.rollup, epoch) {
-		receipt, err := requestReceipt(job)
+		receipt, err := guest.Prove(h.ctx, job)
 		require.NoError(h.t, err)
 		require.Equal(h.t, expected, receipt.PostRoot, "receipt of segment %d", job.Segment)
 		job.Segment++
@@ -135,6 +125,6 @@ func (h *l1Harness) attackWithForkedClaim(faulty *opstack.Client, epoch protocol
 	}
 	h.waitForCheckpoints(h.rollup, epoch+1)
 	forkedRoot := proposal.Checkpoints[len(proposal.Checkpoints)-1]
-	_, err = requestReceipt(executor.Job{Epoch: epoch + 1, InputsRoot: seal.InputsRoot, PreRoot: forkedRoot})
+	_, err = guest.Prove(h.ctx, executor.Job{Epoch: epoch + 1, InputsRoot: seal.InputsRoot, PreRoot: forkedRoot})
 	require.ErrorIs(h.t, err, executor.ErrRefused)
 }

@@ -91,8 +91,12 @@ func (g *guestService) GetInfo(
 
 // Prove implements executorpb.ExecutorServer.
 func (g *guestService) Prove(request *executorpb.ProveRequest, stream executorpb.Executor_ProveServer) error {
-	guest, err := g.admitCaller(stream.Context())
-	if err != nil {
+	var guest protocol.Address
+	admitGuest := func() (err error) {
+		guest, err = g.admitCaller(stream.Context())
+		return err
+	}
+	if err := runCheck(stream.Context(), StageUnknown, admitGuest, newProgressSender(stream)); err != nil {
 		return err
 	}
 	return g.proveFor(guest, request, stream)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,12 +15,13 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"arbiter/internal/executor/executorpb"
+	"arbiter/internal/harness/tcpproxy"
+	"arbiter/internal/node/nodetest"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
 
-func TestConnectionFloodDisplacesNeitherProversNorAnIdleGuest(t *testing.T) {
-	f, server := startWithArbiter(t)
+func (f *fixture) connectBondedGuest(t *testing.T, server *nodetest.Server) *Client {
 	outsider := protocol.GenerateSigner()
 	deposit := &protocol.Submission{Deposit: &protocol.Deposit{Account: outsider.Address(), Amount: f.node.Domain.Bond}}
 	_, err := server.Client.SignAndSubmit(t.Context(), f.node.User, deposit)
@@ -26,6 +29,12 @@ func TestConnectionFloodDisplacesNeitherProversNorAnIdleGuest(t *testing.T) {
 	guest, err := NewGuestClient(f.config.PublicListen, f.node.Domain.GenesisHash, outsider)
 	require.NoError(t, err)
 	waitForExecutor(t, keepClient(t, guest))
+	return guest
+}
+
+func TestConnectionFloodDisplacesNeitherProversNorAnIdleGuest(t *testing.T) {
+	f, server := startWithArbiter(t)
+	guest := f.connectBondedGuest(t, server)
 	getLocalAddress := func() string {
 		var connection peer.Peer
 		_, err := executorpb.NewExecutorClient(guest.connection).
@@ -60,4 +69,24 @@ func TestConnectionFloodDisplacesNeitherProversNorAnIdleGuest(t *testing.T) {
 	require.Equal(t, expectedAddress, getLocalAddress())
 	f.client = guest
 	f.requireProof(t, 1)
+}
+
+func TestGuestGetsHeartbeatsWhileItsAccountIsRead(t *testing.T) {
+	t.Parallel()
+	f := attachFixture(t, rolluptest.NewGovernedNode(t))
+	server := nodetest.Start(t, f.node.Domain)
+	address, err := url.Parse(server.URL)
+	require.NoError(t, err)
+	proxy, err := tcpproxy.Listen("127.0.0.1:0", address.Host)
+	require.NoError(t, err)
+	defer proxy.Close()
+	f.config.ArbiterURLs = []string{strings.Replace(server.URL, address.Host, proxy.Address(), 1)}
+	f.config.PublicListen = rolluptest.FindFreeAddress(t)
+	guest := f.startExecutor(t).connectBondedGuest(t, server)
+
+	proxy.SetBlocked(true)
+	options := ProveOptions{OnProgress: func(Progress) { proxy.SetBlocked(false) }}
+	receipt, err := guest.ProveWithOptions(t.Context(), f.newJob(0), options)
+	require.NoError(t, err)
+	require.Equal(t, f.roots[1], receipt.PostRoot)
 }

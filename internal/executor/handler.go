@@ -71,16 +71,19 @@ func (h *handler) proveFor(
 	if request.GetBeforeSeal() {
 		job = job.RemoveSeal()
 	}
-	sendProgress := func(current Progress) error {
-		progress := &executorpb.Progress{Stage: current.Stage, Work: current.Work}
-		return stream.Send(&executorpb.ProveResponse{Content: &executorpb.ProveResponse_Progress{Progress: progress}})
-	}
-	receipt, err := h.computeReceipt(stream.Context(), describeCall(caller, request), job, sendProgress)
+	receipt, err := h.computeReceipt(stream.Context(), describeCall(caller, request), job, newProgressSender(stream))
 	if err != nil {
 		return err
 	}
 	proof := &executorpb.Proof{PostRoot: receipt.PostRoot[:], Signature: receipt.Signature[:]}
 	return stream.Send(&executorpb.ProveResponse{Content: &executorpb.ProveResponse_Proof{Proof: proof}})
+}
+
+func newProgressSender(stream executorpb.Executor_ProveServer) func(Progress) error {
+	return func(current Progress) error {
+		progress := &executorpb.Progress{Stage: current.Stage, Work: current.Work}
+		return stream.Send(&executorpb.ProveResponse{Content: &executorpb.ProveResponse_Progress{Progress: progress}})
+	}
 }
 
 func (h *handler) computeReceipt(
@@ -129,14 +132,8 @@ func (h *handler) proveTransition(
 	}
 	transition, err := h.runTask(ctx, c, job.RemoveSeal(), sendProgress)
 	if err == nil {
-		// The check is a task without a slot, so that the caller gets heartbeats while a rollup node is slow.
-		check := &task{finished: make(chan struct{})}
-		check.stage.Store(int32(StageFetching))
-		go func() {
-			check.err = h.system.CheckSeal(ctx, job, transition)
-			close(check.finished)
-		}()
-		err = waitForTask(ctx, check, sendProgress)
+		checkSeal := func() error { return h.system.CheckSeal(ctx, job, transition) }
+		err = runCheck(ctx, StageFetching, checkSeal, sendProgress)
 	}
 	if status.Code(err) == codes.InvalidArgument {
 		return h.runTask(ctx, c, job, sendProgress)
@@ -154,6 +151,18 @@ func (h *handler) runTask(ctx context.Context, c call, job Job, sendProgress fun
 		return Transition{}, err
 	}
 	return joined.transition, nil
+}
+
+// runCheck runs check as a task without a slot, so that the caller gets heartbeats while another service is slow.
+// After an error, check may still be running.
+func runCheck(ctx context.Context, stage Stage, check func() error, sendProgress func(Progress) error) error {
+	running := &task{finished: make(chan struct{})}
+	running.stage.Store(int32(stage))
+	go func() {
+		running.err = check()
+		close(running.finished)
+	}()
+	return waitForTask(ctx, running, sendProgress)
 }
 
 // waitForTask sends heartbeats until the task has finished, and returns its error.

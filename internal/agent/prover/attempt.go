@@ -90,7 +90,8 @@ func (a *attempt) recordProgress(progress executor.Progress) {
 	if progress.Stage == executor.StageQueued {
 		a.startTime = time.Now()
 	}
-	if progress.Stage != executor.StageQueued && a.firstStartTime.IsZero() {
+	// A guest's heartbeats are empty until the executor has checked its bond.
+	if progress.Stage != executor.StageQueued && progress != (executor.Progress{}) && a.firstStartTime.IsZero() {
 		a.firstStartTime = time.Now()
 	}
 	if progress != a.progress {
