@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/replica"
+	"arbiter/internal/node/replica/adminpb"
+	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/transport"
+	"arbiter/protocol"
+)
+
+// staleAdminServer lists node-4, as a replica that lags does, and refuses each removal, as a current one then does.
+type staleAdminServer struct {
+	adminpb.UnimplementedAdminServer
+}
+
+func (staleAdminServer) ListMembers(context.Context, *adminpb.ListMembersRequest) (*adminpb.Membership, error) {
+	encoded, err := json.Marshal(protocol.Status{Members: []protocol.Member{{Name: "node-4"}}})
+	return &adminpb.Membership{StatusJson: encoded}, err
+}
+
+func (staleAdminServer) RemoveMember(_ context.Context, request *adminpb.MemberName) (*adminpb.Membership, error) {
+	removal := membership.Change{Kind: raftpb.ConfChangeRemoveNode, Member: membership.Member{Name: request.GetName()}}
+	_, err := new(membership.Record).Preview(removal)
+	return nil, err
+}
+
+func TestRepeatedRemovalSucceedsAlthoughAStaleReplicaListsTheMember(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	issueIdentity := func(role pki.Role) *pki.Identity {
+		files, err := authority.Issue(t.TempDir(), string(role), role)
+		require.NoError(t, err)
+		identity, err := files.Load(role)
+		require.NoError(t, err)
+		return identity
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := transport.NewServer()
+	adminpb.RegisterAdminServer(server.ForRole(pki.RoleOperator), staleAdminServer{})
+	serverConfig := issueIdentity(pki.RoleReplica).NewServerConfig(pki.RoleOperator)
+	var task sync.WaitGroup
+	t.Cleanup(task.Wait)
+	task.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener, serverConfig)) })
+	admin := replica.Admin{
+		Addresses: []string{listener.Addr().String()},
+		TLS:       issueIdentity(pki.RoleOperator).NewClientConfig(pki.RoleReplica, ""),
+	}
+
+	remaining, err := new(memberRemoval).commit(t.Context(), admin, "node-4", true)
+	require.NoError(t, err)
+	require.Empty(t, remaining.Members)
+	_, err = new(memberRemoval).commit(t.Context(), admin, "misspelled", false)
+	require.True(t, membership.IsAbsenceError(err), err)
+}
