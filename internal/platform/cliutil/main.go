@@ -42,7 +42,9 @@ func applyConventions(command *cli.Command) {
 	command.OnUsageError = func(_ context.Context, failed *cli.Command, err error, _ bool) error {
 		return newUsageError(failed, err)
 	}
-	for _, flag := range command.Flags {
+	for index := range command.Flags {
+		flag := replaceNumberParser(command.Flags[index])
+		command.Flags[index] = flag
 		rejectConflictingValues(flag)
 		getFlagField(flag, "Sources").Set(
 			reflect.ValueOf(cli.EnvVars("ARBITER_" + strings.ToUpper(strings.ReplaceAll(flag.Names()[0], "-", "_")))),
