@@ -12,3 +12,6 @@ A model that tested the commands of outside users found both.
 **Test.** `TestNumberFlagsAreDecimalAndDurationsHaveDays`.
 
 **Cost.** A script that relied on octal needs the prefix `0o`. A negative duration is now a usage error.
+
+Checking the fix showed that the refusal of repeated flags had replaced each flag's own validator, so `--limit 0` was accepted.
+Both checks now run (`TestFlagKeepsItsOwnValidator`).

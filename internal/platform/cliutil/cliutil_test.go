@@ -105,3 +105,12 @@ func TestFalseBooleanFlagIsNotActive(t *testing.T) {
 	_, err := runSample(t, "show", "--max-amount", "1wei", "--excluded=false")
 	assert.NoError(t, err)
 }
+
+func TestFlagKeepsItsOwnValidator(t *testing.T) {
+	checkLimit := func(limit int) error { return config.CheckRange("limit", limit, 1, 9) }
+	err := Run(t.Context(), &cli.Command{
+		Flags:  []cli.Flag{&cli.IntFlag{Name: "limit", Validator: checkLimit}},
+		Action: func(context.Context, *cli.Command) error { return nil },
+	}, []string{"sample", "--limit", "0"})
+	assert.ErrorContains(t, err, checkLimit(0).Error())
+}

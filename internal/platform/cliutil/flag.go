@@ -72,8 +72,13 @@ func rejectConflictingValues(flag cli.Flag) {
 		return nil
 	}
 	validator := getFlagField(flag, "Validator")
-	validator.Set(reflect.MakeFunc(validator.Type(), func([]reflect.Value) []reflect.Value {
-		return []reflect.Value{reflect.ValueOf(new(checkValue())).Elem()}
+	ownValidator := reflect.ValueOf(validator.Interface())
+	validator.Set(reflect.MakeFunc(validator.Type(), func(arguments []reflect.Value) []reflect.Value {
+		err := checkValue()
+		if err == nil && !ownValidator.IsNil() {
+			return ownValidator.Call(arguments)
+		}
+		return []reflect.Value{reflect.ValueOf(&err).Elem()}
 	}))
 }
 
