@@ -151,5 +151,12 @@ func (d *deployment) verifyCertificate(root protocol.Root) error {
 		}
 		signers = *d.reportedSigners.Load()
 	}
-	return d.domain.Load().VerifyCertificate(root, signers)
+	domain := d.domain.Load()
+	err := domain.VerifyCertificate(root, signers)
+	// A false report of the voters causes only retries, as a false no_quorum does.
+	if err != nil && domain.CanCompleteCertificate(root, signers, *d.reportedSigners.Load()) {
+		return protocol.Errorf(protocol.ReasonNoQuorum,
+			"the pinned signers differ from the voters, and no majority of them has signed epoch %d yet", root.Epoch)
+	}
+	return err
 }

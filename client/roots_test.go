@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/gorilla/websocket"
@@ -20,6 +21,14 @@ type answerFunc func(method string, params []json.RawMessage) any
 func openScriptedClient(
 	t *testing.T, domain *protocol.Domain, signer protocol.Address, options client.Options, getResult answerFunc,
 ) *client.Client {
+	config := protocol.Config{Genesis: domain.Genesis, Signers: []protocol.Address{signer}}
+	return openClientWithConfig(t, config, options, getResult)
+}
+
+// openClientWithConfig is openScriptedClient for a replica that reports config.
+func openClientWithConfig(
+	t *testing.T, config protocol.Config, options client.Options, getResult answerFunc,
+) *client.Client {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		conn, err := new(websocket.Upgrader).Upgrade(writer, request, nil)
 		if err != nil {
@@ -32,7 +41,7 @@ func openScriptedClient(
 			Params []json.RawMessage
 		}
 		for err == nil && conn.ReadJSON(&call) == nil {
-			var result any = protocol.Config{Genesis: domain.Genesis, Signers: []protocol.Address{signer}}
+			var result any = config
 			if call.Method != "arbiter_getConfig" {
 				result = getResult(call.Method, call.Params)
 			}
@@ -62,6 +71,32 @@ func TestRootsNeedPinnedSigners(t *testing.T) {
 	assert.ErrorIs(t, readRoot(client.Options{GenesisHash: domain.GenesisHash}), client.ErrSignersNotPinned)
 	assert.NoError(t, readRoot(client.Options{TrustReportedSigners: true}))
 	assert.ErrorIs(t, readRoot(client.Options{TrustReportedSigners: true, Signers: []protocol.Address{{1}}}),
+		protocol.ErrInvalidCertificate)
+}
+
+func TestClientWithPreviousSignersWaitsForALateSignature(t *testing.T) {
+	domain := nodetest.NewDeployment(t).Domain
+	root := protocol.Root{Epoch: 1, L2BlockNumber: domain.EpochEndBlock(1), Root: protocol.Hash{1}}
+	config := protocol.Config{Genesis: domain.Genesis}
+	for range 3 {
+		voter := protocol.GenerateSigner()
+		config.Signers = append(config.Signers, voter.Address())
+		root.Signatures = append(root.Signatures, voter.SignDigest(domain.HashRoot(root)))
+	}
+	readRoot := func(pinned ...protocol.Address) error {
+		var requestCount atomic.Int32
+		c := openClientWithConfig(t, config, client.Options{Signers: pinned}, func(string, []json.RawMessage) any {
+			served := root
+			if requestCount.Add(1) < 5 {
+				served.Signatures = root.Signatures[:2]
+			}
+			return served
+		})
+		_, err := c.GetRoot(t.Context(), 1)
+		return err
+	}
+	assert.NoError(t, readRoot(protocol.Address{1}, config.Signers[1], config.Signers[2]))
+	assert.ErrorIs(t, readRoot(protocol.Address{1}, protocol.Address{2}, config.Signers[1]),
 		protocol.ErrInvalidCertificate)
 }
 

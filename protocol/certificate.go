@@ -48,3 +48,11 @@ func (d *Domain) VerifyCertificate(root Root, signers []Address) error {
 	return fmt.Errorf("%w: epoch %d has %d valid signatures, expected %d of %d signers",
 		ErrInvalidCertificate, root.Epoch, len(verified), required, len(signers))
 }
+
+// CanCompleteCertificate reports whether a majority of voters signed the root, and voters include a majority of pinned.
+// After a voter's replacement, such a certificate is invalid for the previous signers only until more voters sign.
+func (d *Domain) CanCompleteCertificate(root Root, pinned, voters []Address) bool {
+	isRemoved := func(signer Address) bool { return !slices.Contains(voters, signer) }
+	remaining := slices.DeleteFunc(slices.Clone(pinned), isRemoved)
+	return len(remaining) >= Majority(len(pinned)) && d.VerifyCertificate(root, voters) == nil
+}

@@ -22,6 +22,7 @@ const concurrency = 16
 // invalid one becomes a finding.
 type Source interface {
 	GetSummary(ctx context.Context) (protocol.Summary, error)
+	GetConfig(ctx context.Context) (protocol.Config, error)
 	GetAccounts(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Account], error)
 	GetRoots(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.Root], error)
 	GetDeposits(ctx context.Context, cursor protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
@@ -67,7 +68,7 @@ type Report struct {
 	Unverified []Finding `json:"unverified"`
 	// FirstWrongEpoch is the first epoch whose root differs from the rollup's, or 0. Its violation is the first.
 	FirstWrongEpoch protocol.Uint64 `json:"firstWrongEpoch,omitzero"`
-	// FirstUncertifiedEpoch is the first resolved epoch without a certificate, or 0. No later certificate was checked.
+	// FirstUncertifiedEpoch is the first resolved epoch without a certificate of the pinned signers, or 0.
 	FirstUncertifiedEpoch protocol.Uint64 `json:"firstUncertifiedEpoch,omitzero"`
 }
 

@@ -57,10 +57,34 @@ func (a *auditor) readCertifiedRoots(ctx context.Context) (roots []protocol.Root
 	return roots, false, nil
 }
 
+func (a *auditor) checkCertificate(ctx context.Context, root protocol.Root) error {
+	verificationError := a.domain.VerifyCertificate(root, a.signers)
+	if verificationError == nil {
+		return nil
+	}
+	reported, err := a.source.GetConfig(ctx)
+	if err != nil {
+		return err
+	}
+	if !a.domain.CanCompleteCertificate(root, a.signers, reported.Signers) {
+		a.addViolationf(SubjectRoot, root.Epoch, "%v", verificationError)
+		return nil
+	}
+	// The voters may be misreported, so the audit fails as it does for a withheld certificate.
+	a.addFinding(&a.Unverified, SubjectRoot, root.Epoch,
+		"the pinned signers differ from the voters, and no majority of them has signed this root yet")
+	a.findingsMutex.Lock()
+	defer a.findingsMutex.Unlock()
+	if a.FirstUncertifiedEpoch == 0 || root.Epoch < a.FirstUncertifiedEpoch {
+		a.FirstUncertifiedEpoch = root.Epoch
+	}
+	return nil
+}
+
 func (a *auditor) checkLink(ctx context.Context, link chainLink) error {
 	root := link.root
-	if err := a.domain.VerifyCertificate(root, a.signers); err != nil {
-		a.addViolationf(SubjectRoot, root.Epoch, "%v", err)
+	if err := a.checkCertificate(ctx, root); err != nil {
+		return err
 	}
 	if expected := a.domain.EpochEndBlock(root.Epoch); root.L2BlockNumber != expected {
 		a.addViolationf(SubjectRoot, root.Epoch, "l2BlockNumber is %d, expected %d", root.L2BlockNumber, expected)
