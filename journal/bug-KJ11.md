@@ -18,5 +18,8 @@ of their own with a faulty replica.
 and rollup nodes a new key. The lists of the third release count as confirmed.
 
 **Attempts and limits.** Requiring a majority was rejected, because a service that reaches one replica would then admit
-a stolen certificate. A faulty voter that becomes the leader can still commit a revocation, as it can any entry. A bridge
-still records one replica's list, which a restore from that record applies.
+a stolen certificate. A faulty voter that becomes the leader can still commit a revocation, as it can any entry.
+
+**The bridge** had the same defect in its record, which a restore applies. It now checks new serial numbers in the same
+way, stores the undecided ones as `unconfirmedSerials`, and checks those every 5 s.
+`TestRecordKeepsOnlyRevocationsThatNoMajorityContradicts` failed before that.

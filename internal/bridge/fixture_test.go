@@ -36,6 +36,7 @@ type fakeArbiter struct {
 	releases    []Release
 	control     protocol.BridgeState
 	bridges     []protocol.Address
+	revoked     []protocol.Hash
 	err         error
 	// uncertifiedCount is the number of last roots that have resolved and are not served.
 	uncertifiedCount int
@@ -132,7 +133,7 @@ func (a *fakeArbiter) GetConfig(context.Context) (protocol.Config, error) {
 	defer a.mutex.Unlock()
 	return protocol.Config{Rules: protocol.Rules{
 		RuleVersion: a.ruleVersion, ConfigVersion: a.getConfigVersion(),
-		Parameters: protocol.Parameters{Bridges: a.bridges},
+		Parameters: protocol.Parameters{Bridges: a.bridges}, RevokedCertificates: a.revoked,
 	}}, a.err
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -55,7 +56,7 @@ type linkVerifier interface {
 // replicaClient is the part of client.Client with which the bridge reads one replica.
 type replicaClient interface {
 	linkVerifier
-	GetSummary(ctx context.Context) (protocol.Summary, error)
+	connect.RulesReader
 	GetDeposits(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.DepositRecord], error)
 	GetPayouts(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[protocol.Payout], error)
 	StreamRoots(ctx context.Context, from protocol.Uint64) iter.Seq2[protocol.Root, error]
@@ -96,6 +97,8 @@ type follower struct {
 	// rules is nil until the control poller has read them.
 	rules   atomic.Pointer[protocol.Rules]
 	custody *custody
+	// nextRevocationCheck is zero unless the record has an unconfirmed revocation. The control poller owns it.
+	nextRevocationCheck time.Time
 	// claims holds the releases in progress, by withdrawal hash.
 	claims singleflight.Group
 	// trustedRoots maps the epoch of each of trusted.Roots to it, and is immutable.

@@ -1,11 +1,14 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"arbiter/client"
+	"arbiter/internal/platform/connect"
 	"arbiter/protocol"
 )
 
@@ -13,10 +16,14 @@ import (
 // changes that a rollback undoes, each of which adds 1.
 const minRestoreVersionGap = 1 << 16
 
+const revocationCheckInterval = 5 * time.Second
+
 // recordedRules is the part of the record with which a restore undoes no change of parameters and no revocation.
 type recordedRules struct {
 	protocol.Rules
 	Governance []protocol.GovernanceRecord `json:"governance"`
+	// UnconfirmedSerials is the part of RevokedCertificates on which no majority of the replicas has agreed.
+	UnconfirmedSerials []protocol.Hash `json:"unconfirmedSerials,omitempty"`
 }
 
 // mergeRules updates r without erasing a revoked certificate. A lower ConfigVersion comes from a rollback, unless
@@ -50,27 +57,54 @@ func (f *follower) getPageSize() protocol.Uint64 {
 	return pageSize
 }
 
-// synchronizeRules reads and records the rules, unless those that it read last have configVersion.
+// confirmRevocations moves the unconfirmed serial numbers of recorded to received, and removes those that a majority
+// contradicts. It returns the ones that remain unconfirmed.
+func (f *follower) confirmRevocations(ctx context.Context, recorded, received *recordedRules) []protocol.Hash {
+	recorded.RevokedCertificates = subtractSerials(recorded.RevokedCertificates, recorded.UnconfirmedSerials)
+	candidates := slices.Concat(received.RevokedCertificates, recorded.UnconfirmedSerials)
+	serials := connect.ConfirmSerials(ctx, f.replicas, subtractSerials(candidates, recorded.RevokedCertificates))
+	received.RevokedCertificates = slices.Concat(serials.Confirmed, serials.Unconfirmed)
+	return serials.Unconfirmed
+}
+
+// subtractSerials returns the distinct serials that excluded lacks.
+func subtractSerials(serials, excluded []protocol.Hash) []protocol.Hash {
+	distinct := slices.Compact(slices.SortedFunc(slices.Values(serials), protocol.Hash.Cmp))
+	return slices.DeleteFunc(distinct, func(serial protocol.Hash) bool { return slices.Contains(excluded, serial) })
+}
+
+// synchronizeRules reads and records the rules if configVersion is new, or an unconfirmed revocation is due.
 func (f *follower) synchronizeRules(ctx context.Context, configVersion protocol.Uint64) error {
-	if known := f.rules.Load(); known != nil && known.ConfigVersion == configVersion {
+	isCheckDue := !f.nextRevocationCheck.IsZero() && time.Now().After(f.nextRevocationCheck)
+	if known := f.rules.Load(); known != nil && known.ConfigVersion == configVersion && !isCheckDue {
 		return nil
 	}
 	received, err := f.fetchRules(ctx)
 	if err != nil {
 		return err
 	}
+	recorded, err := readValue[recordedRules](f.store, tableRules.makeKey())
+	if err != nil {
+		return err
+	}
+	recorded = cmp.Or(recorded, new(recordedRules))
+	unconfirmed := f.confirmRevocations(ctx, recorded, &received)
+	recorded.mergeRules(received)
+	recorded.UnconfirmedSerials = unconfirmed
 	err = f.store.updateState(func(t *transaction) error {
-		var recorded recordedRules
-		t.getValue(tableRules.makeKey(), &recorded)
-		recorded.mergeRules(received)
 		t.setValue(tableRules.makeKey(), recorded)
 		t.header.ConfigVersion = max(t.header.ConfigVersion, recorded.ConfigVersion)
 		return nil
 	})
-	if err == nil {
-		f.rules.Store(&received.Rules)
+	if err != nil {
+		return err
 	}
-	return err
+	f.rules.Store(&received.Rules)
+	f.nextRevocationCheck = time.Time{}
+	if len(unconfirmed) > 0 {
+		f.nextRevocationCheck = time.Now().Add(revocationCheckInterval)
+	}
+	return nil
 }
 
 // saveRestoreInputs records the end of the last freeze, and the bridge's key. The record must have every release

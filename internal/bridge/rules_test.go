@@ -2,9 +2,13 @@ package bridge
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/client"
 	"arbiter/protocol"
 )
 
@@ -38,4 +42,28 @@ func TestActionOfAnAbandonedRestoreHidesNoLaterAction(t *testing.T) {
 	require.Equal(t, received.Governance, abandoned.Governance)
 	rolledBack.mergeRules(received)
 	require.Len(t, rolledBack.Governance, 2)
+}
+
+func TestRecordKeepsOnlyRevocationsThatNoMajorityContradicts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		honest, faulty, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
+		revoked, forged := protocol.Hash{1}, protocol.Hash{2}
+		honest.revoked, faulty.revoked = []protocol.Hash{revoked}, []protocol.Hash{revoked, forged}
+		requireSerials := func(expected ...protocol.Hash) {
+			advanceClock(10 * time.Second)
+			recorded, err := readValue[recordedRules](s, tableRules.makeKey())
+			require.NoError(t, err)
+			require.Equal(t, expected, recorded.RevokedCertificates)
+		}
+		honest.err = client.ErrUnreachable
+		_, stop := startFollower(t, faulty, s, newPolledReplicas(honest, honest, faulty)...)
+		requireSerials(revoked, forged)
+		honest.applyChange(func(a *fakeArbiter) { a.err = nil })
+		requireSerials(revoked)
+		stop()
+
+		honest.revoked = nil // A rollback has lost the confirmed revocation.
+		startFollower(t, honest, s, newPolledReplicas(honest, honest, honest)...)
+		requireSerials(revoked)
+	})
 }

@@ -71,7 +71,7 @@ func (r *Revocations) AddReport(ctx context.Context, replicas []*client.Client, 
 	candidates := slices.DeleteFunc(mergeSerials(reported, r.serials.Unconfirmed), func(serial protocol.Hash) bool {
 		return slices.Contains(r.serials.Confirmed, serial)
 	})
-	next := confirmSerials(ctx, replicas, candidates)
+	next := ConfirmSerials(ctx, replicas, candidates)
 	next.Confirmed = mergeSerials(r.serials.Confirmed, next.Confirmed)
 	r.inForce.Store(new(mergeSerials(next.Confirmed, next.Unconfirmed)))
 	isEqual := slices.Equal(next.Confirmed, r.serials.Confirmed) &&
@@ -85,8 +85,8 @@ func (r *Revocations) AddReport(ctx context.Context, replicas []*client.Client, 
 	return err
 }
 
-// confirmSerials omits the candidates that a majority of the replicas lacks.
-func confirmSerials(ctx context.Context, replicas []*client.Client, candidates []protocol.Hash) RevokedSerials {
+// ConfirmSerials omits the candidates that a majority of the replicas lacks.
+func ConfirmSerials[R RulesReader](ctx context.Context, replicas []R, candidates []protocol.Hash) RevokedSerials {
 	result := RevokedSerials{Unconfirmed: candidates}
 	if len(candidates) == 0 {
 		return result

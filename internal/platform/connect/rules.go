@@ -8,9 +8,15 @@ import (
 	"arbiter/protocol"
 )
 
+// RulesReader is the part of client.Client that ReadCurrentRules uses.
+type RulesReader interface {
+	GetSummary(ctx context.Context) (protocol.Summary, error)
+	GetConfig(ctx context.Context) (protocol.Config, error)
+}
+
 // ReadCurrentRules returns rules that include every change from before the call. GetConfig alone is a local read,
 // which a replica that is out of service answers too, so that the client never leaves it.
-func ReadCurrentRules(ctx context.Context, arbiter *client.Client) (*protocol.Rules, error) {
+func ReadCurrentRules(ctx context.Context, arbiter RulesReader) (*protocol.Rules, error) {
 	summary, err := arbiter.GetSummary(ctx) // This read is linearizable.
 	if err != nil {
 		return nil, err
