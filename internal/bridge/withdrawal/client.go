@@ -29,6 +29,8 @@ type Client struct {
 	arbiter *client.Client
 	bridges []*bridge.Client
 	rollup  *opstack.Client
+	// replicas has a single-attempt client for each endpoint of arbiter.
+	replicas []*client.Client
 	// paysOnL1 means that a portal pays, and no bridge. locator is nil unless the network also names an L1 node.
 	paysOnL1 bool
 	locator  *l1.Locator
@@ -48,6 +50,7 @@ func Connect(ctx context.Context, network config.Network) (_ *Client, err error)
 	if err != nil {
 		return nil, err
 	}
+	c.replicas = connect.ListReplicas(c.arbiter, network.ArbiterURLs)
 	c.genesis, err = c.fetchGenesis(ctx, network.GenesisHash)
 	if err == nil {
 		err = c.locatePortal(network)

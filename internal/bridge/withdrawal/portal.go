@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"arbiter/internal/l1"
 	"arbiter/internal/opstack"
+	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
 
@@ -51,7 +53,7 @@ func (c *Client) readPortalProgress(ctx context.Context, status Status) Progress
 // readPortal asks a replica if the client has no L1 node, and then returns the zero WithdrawalState.
 func (c *Client) readPortal(ctx context.Context, hash protocol.Hash) (protocol.L1Status, l1.WithdrawalState, error) {
 	if c.locator == nil {
-		status, err := c.arbiter.GetL1Status(ctx)
+		status, err := fetchL1Status(ctx, c.arbiter, c.replicas)
 		if status == nil {
 			return protocol.L1Status{}, l1.WithdrawalState{}, cmp.Or(err, errors.New("pass --l1-url"))
 		}
@@ -64,6 +66,37 @@ func (c *Client) readPortal(ctx context.Context, hash protocol.Hash) (protocol.L
 	status, statusError := contracts.GetStatus(ctx, protocol.Amount{})
 	state, stateError := contracts.GetWithdrawalState(ctx, hash)
 	return status, state, cmp.Or(statusError, stateError)
+}
+
+type l1StatusReader interface {
+	Connect(ctx context.Context) error
+	GetL1Status(ctx context.Context) (*protocol.L1Status, error)
+}
+
+// fetchL1Status returns a status with L1Unavailable only if none of replicas reports another within failoverTimeout.
+func fetchL1Status[R l1StatusReader](ctx context.Context, arbiter R, replicas []R) (*protocol.L1Status, error) {
+	const failoverTimeout = 3 * time.Second
+	status, err := arbiter.GetL1Status(ctx)
+	if status == nil || !status.HasProblem(protocol.L1Unavailable) {
+		return status, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, failoverTimeout)
+	defer cancel()
+	other, _ := retry.Hedge[*protocol.L1Status]{
+		TargetCount: len(replicas), Delay: pollInterval, DelayFactor: 2,
+		Attempt: func(ctx context.Context, number int) (*protocol.L1Status, error) {
+			replica := replicas[number%len(replicas)]
+			if err := replica.Connect(ctx); err != nil { // A single attempt would not wait for a slow TLS handshake.
+				return nil, err
+			}
+			status, err := replica.GetL1Status(ctx)
+			if err == nil && (status == nil || status.HasProblem(protocol.L1Unavailable)) {
+				err = errors.New("the replica has no working L1 node")
+			}
+			return status, err
+		},
+	}.Run(ctx)
+	return cmp.Or(other, status), nil
 }
 
 // describePortal returns the progress of a withdrawal, unless it only waits for its root to reach L1.
@@ -115,7 +148,7 @@ func (c *Client) readUnrelayedProgress(ctx context.Context, epoch, delayMs proto
 		return progress
 	}
 	// Only a replica knows for how long the root has waited.
-	if observed, _ := c.arbiter.GetL1Status(ctx); observed != nil {
+	if observed, _ := fetchL1Status(ctx, c.arbiter, c.replicas); observed != nil {
 		if problem := observed.FindProblem(protocol.L1FactoryMisconfigured, protocol.L1RootsDelayed); problem != nil {
 			return newProgress(StateOutage, nil, "%s", problem.Detail)
 		}

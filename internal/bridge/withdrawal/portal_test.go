@@ -1,7 +1,9 @@
 package withdrawal
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +44,27 @@ func TestPortalStateDecidesTheProgress(t *testing.T) {
 		progress, _ := describePortal(status, portal, testCase.state)
 		require.Equal(t, testCase.expected, progress.State, "case %d", index)
 	}
+}
+
+// fixedL1Status never connects if status is nil.
+type fixedL1Status struct{ status *protocol.L1Status }
+
+func (r fixedL1Status) Connect(ctx context.Context) error {
+	if r.status == nil {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (r fixedL1Status) GetL1Status(context.Context) (*protocol.L1Status, error) { return r.status, nil }
+
+func TestL1StatusComesFromAReplicaWhoseL1NodeWorks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		failing := fixedL1Status{&protocol.L1Status{Problems: []protocol.L1Problem{{Kind: protocol.L1Unavailable}}}}
+		for _, last := range []fixedL1Status{{&protocol.L1Status{RelayedEpoch: 1}}, failing} {
+			status, err := fetchL1Status(t.Context(), failing, []fixedL1Status{failing, {}, last})
+			require.NoError(t, err)
+			require.Equal(t, last.status, status)
+		}
+	})
 }
