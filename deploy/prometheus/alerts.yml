@@ -241,6 +241,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Bridge {{ $labels.instance }} refuses to pay releases or bond payouts that it cannot verify."
+      - alert: ArbiterReleasesHeld
+        expr: arbiter_bridge_held_releases > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Bridge {{ $labels.instance }} holds releases that the arbiter already lists."
       - alert: ArbiterBridgeBehind
         expr: arbiter_bridge_accepted_epoch < scalar(max(arbiter_replica_resolved_epoch offset 1m))
         for: 1m

@@ -385,6 +385,17 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'arbiter_bridge_held_releases{instance="a"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterReleasesHeld, eval_time: 8m}
+      - alertname: ArbiterReleasesHeld
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Bridge a holds releases that the arbiter already lists."}
+
+  - interval: 30s
+    input_series:
       - {series: 'arbiter_bridge_unpaid_releases{instance="a"}', values: 0x9 1x20}
       - {series: 'arbiter_bridge_unpaid_payouts{instance="b"}', values: 0x9 1x20}
     alert_rule_test:

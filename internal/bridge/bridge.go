@@ -133,6 +133,8 @@ func registerMetrics(registerer prometheus.Registerer, s *store) {
 		func(totals Totals) protocol.Uint64 { return totals.UnreplicatedCount })
 	registerGauge("arbiter_bridge_unpaid_releases", "Listed releases that no certified root proves.",
 		func(totals Totals) protocol.Uint64 { return totals.UnpaidCount + totals.UncreditedCount })
+	registerGauge("arbiter_bridge_held_releases", "Listed releases that the hold, a pause or a denial keeps unpaid.",
+		func(totals Totals) protocol.Uint64 { return totals.HeldCount })
 	registerGauge("arbiter_bridge_unpaid_payouts", "Listed payouts that the verified deposits do not cover.",
 		func(totals Totals) protocol.Uint64 {
 			if s.getHeader().ArePayoutsPaused {
