@@ -13,3 +13,6 @@ A bridge also credits the releases in its trusted history despite a denial, so a
 
 **Tests.** `TestRepairedRecordCreditsAPaidReleaseAfterADenial` and `TestEmptyBridgeCreditsOnlyTheTrustedReleasesOfADeniedRoot`.
 `TestEmptyBridgeDerivesAPaidBalanceAfterADenial` is expected to fail.
+
+**Also considered.** An empty bridge could credit the releases that its own key has submitted, but a thief of that key would then defeat the
+denial. The times that a bridge records since [payouts-peer](bug-payouts-peer.md) are lost with its directory.

@@ -10,3 +10,7 @@ damaged record. Replacing that record automatically would forget a halt, and rel
 **Test.** `TestMemberRepairsDamagedTablesRepeatedly`.
 
 **Cost and limits.** Damage that is found while the node serves costs one restart.
+
+**A bridge without its record and its watermark** still exits. Those two are the only evidence of a halt, and of releases that the arbiter has
+lost, so an automatic replacement could pay twice. A halted start was considered: it needs the operator just as well, and `resume` would
+accept the empty record at once. `TestDamagedRecordWithoutAWatermarkIsReplaced` is expected to fail.

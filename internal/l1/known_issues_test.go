@@ -133,3 +133,18 @@ func TestPortalPaysNothingAgainstAForkThatTheReplacedRelayAccepted(t *testing.T)
 	knownissue.ExpectFailure(t, !chain.GetBalance(withdrawal.Target).IsZero(),
 		"without a monitor, the portal pays against another fork's root of the replaced relay")
 }
+
+// Known issue KD28.
+func TestVaultPaysABondAfterTheLossOfMostSignersKeys(t *testing.T) {
+	f := startVault(t)
+	f.chain.SendCall(f.recordDeposit(10))
+	f.recordPayout(protocol.Address{0xaa}, 10)
+	certificate := f.certifyPayouts()
+	owner := f.chain.Owner
+	_, err := owner.EstimateGas(f.chain.Context, f.NewPayoutsCall(f.payouts, certificate))
+	require.NoError(t, err)
+	certificate.Signatures = l1test.SignDigest(f.Domain.HashPayouts(certificate), f.Replicas[0])
+	_, err = owner.EstimateGas(f.chain.Context, f.NewPayoutsCall(f.payouts, certificate))
+	knownissue.ExpectFailure(t, err != nil && strings.Contains(err.Error(), "InvalidCertificate"),
+		"the remaining signer and the L1 owner can't return a bond")
+}
