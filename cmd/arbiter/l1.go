@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -144,11 +145,28 @@ func (s *l1Session) loadDomain(ctx context.Context) (err error) {
 		}
 		return err
 	}
+	if s.command.Name == "pause" { // It is urgent, and needs nothing else from a replica.
+		if s.domain = findLocalDomain(s.command.String("network"), s.network.GenesisHash); s.domain != nil {
+			return nil
+		}
+		s.printProgress("Reading the genesis from a replica. If all are down, pass --genesis.")
+	}
 	err = s.connectArbiter(ctx)
 	if err == nil {
 		s.domain, err = s.arbiter.GetDomain(ctx)
 	}
 	return err
+}
+
+// findLocalDomain returns the genesis beside the network file, or nil if there is none with genesisHash.
+func findLocalDomain(networkPath string, genesisHash protocol.Hash) *protocol.Domain {
+	for _, directory := range []string{networkPath, filepath.Dir(networkPath)} {
+		domain, err := config.LoadGenesis(config.Path(filepath.Join(directory, "genesis.toml")))
+		if err == nil && domain.GenesisHash == genesisHash {
+			return domain
+		}
+	}
+	return nil
 }
 
 func (s *l1Session) connectArbiter(ctx context.Context) (err error) {

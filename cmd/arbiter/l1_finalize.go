@@ -146,19 +146,14 @@ func (w *portalWithdrawal) proveWithdrawal(ctx context.Context) error {
 	if err != nil || isProven {
 		return err
 	}
-	var game l1.Game
+	var call l1.Call
 	err = w.waitWithProgress(ctx, func() (err error) {
-		game, err = w.contracts.FindGame(ctx, w.BlockNumber)
+		call, err = w.newProveCall(ctx)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	proof, err := w.rollup.BuildProof(ctx, w.Withdrawal.Hash(), game.L2BlockNumber)
-	if err != nil {
-		return err
-	}
-	call := w.contracts.NewProveCall(&w.Withdrawal, game, proof)
 	// The proof of an interrupted run can have been pending, or the node behind, at the read above.
 	call.CheckState = func(ctx context.Context, block *big.Int) error {
 		isProven, err := w.contracts.AtBlock(block).IsProven(ctx, &w.Withdrawal, w.wallet.Address())
@@ -174,6 +169,23 @@ func (w *portalWithdrawal) proveWithdrawal(ctx context.Context) error {
 		w.printProgress("proved in transaction %s", receipt.TxHash)
 	}
 	return w.markReorganization(ctx, err)
+}
+
+// newProveCall fails until the portal would accept a proof.
+func (w *portalWithdrawal) newProveCall(ctx context.Context) (l1.Call, error) {
+	game, err := w.contracts.FindGame(ctx, w.BlockNumber)
+	if err != nil {
+		return l1.Call{}, err
+	}
+	proof, err := w.rollup.BuildProof(ctx, w.Withdrawal.Hash(), game.L2BlockNumber)
+	if err != nil {
+		return l1.Call{}, err
+	}
+	isPaused, err := w.contracts.IsPaused(ctx)
+	if isPaused {
+		err = errors.New("the portal is paused")
+	}
+	return w.contracts.NewProveCall(&w.Withdrawal, game, proof), err
 }
 
 // waitWithProgress polls check, and prints each new reason for waiting. It sets w.head.

@@ -66,7 +66,7 @@ func newL1DepositCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			err = transfer.print(s.command, "deposited")
+			err = addRetryAdvice(transfer.print(s.command, "deposited"), "%s", retryAdvice)
 			if err != nil || !s.command.Bool("wait") {
 				return err
 			}
@@ -201,11 +201,14 @@ func waitForPayouts(ctx context.Context, s *l1Session, contracts *l1.Contracts) 
 	if err != nil {
 		return err
 	}
+	if summary.Bridge.Paused {
+		s.printProgress("No new payout reaches the vault while the bridge is paused.")
+	}
 	return service.WaitUntil(ctx, l1PollInterval, func() error {
 		progress, err := contracts.GetProgress(ctx, nil)
 		if err == nil && progress.PayoutCount < uint64(summary.PayoutCount) {
-			return fmt.Errorf("the vault has %d of %d payouts; anyone can deliver the rest with `arbiter relayer`",
-				progress.PayoutCount, summary.PayoutCount)
+			return fmt.Errorf("the vault has %d of %d payouts; unless `arbiter status` shows a pause, anyone can "+
+				"deliver the rest with `arbiter relayer`", progress.PayoutCount, summary.PayoutCount)
 		}
 		return err
 	})

@@ -84,7 +84,7 @@ func startWithdrawal(
 	status, err := withdrawals.Start(ctx, signer, options)
 	switch {
 	case err == nil:
-		return printWithdrawal(command, status)
+		return addRetryAdvice(printWithdrawal(command, status), "%s", retryAdvice)
 	case protocol.GetReason(err) == protocol.ReasonOutcomeUnknown:
 		return fmt.Errorf("%w\n%s", err, retryAdvice)
 	case options.Nonce != nil:

@@ -38,7 +38,16 @@ func (t *Table) AddRow(cells ...any) {
 }
 
 // Print writes value as one line of JSON if --json is set, and otherwise the table that addRows fills.
+// Its error has the reason outcome_unknown, because any other error means that the command has not acted.
 func Print(command *cli.Command, value any, addRows func(*Table)) error {
+	if err := writeResult(command, value, addRows); err != nil {
+		return fmt.Errorf("%w: %w", protocol.Errorf(protocol.ReasonOutcomeUnknown,
+			"the result was not printed, but whatever this run has sent can have acted"), err)
+	}
+	return nil
+}
+
+func writeResult(command *cli.Command, value any, addRows func(*Table)) error {
 	if command.Bool("json") {
 		return json.NewEncoder(command.Root().Writer).Encode(value)
 	}
