@@ -150,7 +150,7 @@ func (s *source) reconcileState(
 		return report, nil, fmt.Errorf("add the vault's payouts: %w", err)
 	}
 	pauseIfIncomplete(&record, options, machine.GetRules())
-	if err := verifyRootsAfter(report.Source.ResolvedEpoch, record.Roots, options, plan.OldVoters); err != nil {
+	if err := verifyRootsAfter(report.Source.ResolvedEpoch, &record, options, plan.OldVoters); err != nil {
 		return report, nil, err
 	}
 	if err := machine.Reconcile(&record, numberOffset, options.Notices...); err != nil {
@@ -184,16 +184,28 @@ func (s *source) suggestCommittedOnly(conflict error) error {
 	return fmt.Errorf("%w; if the other replicas went on without the source's, add --committed-only", conflict)
 }
 
-// verifyRootsAfter checks the certificates of the roots that the restore takes from the record.
+// verifyRootsAfter checks the certificates of the roots that the restore takes from the record. A verified claim ID
+// commits to its ancestors, so a root that checkpoints link to one may have any signers.
 func verifyRootsAfter(
-	epoch protocol.Uint64, roots []protocol.Root, options *RestoreOptions, oldVoters []replica.Member,
+	epoch protocol.Uint64, record *protocol.BridgeRecord, options *RestoreOptions, oldVoters []replica.Member,
 ) error {
 	signerSets := [][]protocol.Address{listSigners(oldVoters), listSigners(options.Members), options.Signers}
-	for _, root := range roots {
+	isLinked := func(index int) bool {
+		parentID := options.Domain.GenesisHash
+		if index > 0 {
+			parentID = record.Roots[index-1].ClaimID
+		}
+		root := record.Roots[index]
+		return root.Epoch == protocol.Uint64(index+1) && root.Extends(parentID, record.Checkpoints[root.ClaimID])
+	}
+	for index, root := range record.Roots {
+		if root.Epoch <= epoch || (index+1 < len(record.Roots) && isLinked(index) && isLinked(index+1)) {
+			continue
+		}
 		isCertifiedBy := func(signers []protocol.Address) bool {
 			return options.Domain.VerifyCertificate(root, signers) == nil
 		}
-		if root.Epoch > epoch && !slices.ContainsFunc(signerSets, isCertifiedBy) {
+		if !slices.ContainsFunc(signerSets, isCertifiedBy) {
 			return fmt.Errorf("%w: epoch %d of the bridge's record is signed by no majority of the old members, "+
 				"the new members or the given signers", protocol.ErrInvalidCertificate, root.Epoch)
 		}

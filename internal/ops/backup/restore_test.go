@@ -2,8 +2,10 @@ package backup_test
 
 import (
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -78,6 +80,39 @@ func TestEachRestoreIsANewClusterWithTheGivenMembers(t *testing.T) {
 	require.NotEqual(t, first.ClusterID, second.ClusterID)
 	require.DirExists(t, f.getPath("second/a"))
 	require.DirExists(t, f.getPath("second/b"))
+}
+
+func TestLastCertificateOfARecordCoversTheRootsOfEveryEarlierSignerSet(t *testing.T) {
+	f := copyFixture(t, firstFixture)
+	options := f.newOptions(staleBackup)
+	record := protocol.BridgeRecord{GenesisHash: f.domain.GenesisHash, Checkpoints: map[protocol.Hash][]protocol.Hash{}}
+	parentID := f.domain.GenesisHash
+	for epoch := protocol.Uint64(1); epoch <= 3; epoch++ {
+		root := protocol.Root{Epoch: epoch, Root: nodetest.GenerateHash(), L2BlockNumber: f.domain.EpochEndBlock(epoch)}
+		checkpoints := slices.Repeat([]protocol.Hash{root.Root}, f.domain.SegmentCount())
+		root.ClaimID = protocol.ComputeClaimID(parentID, checkpoints)
+		signer := protocol.GenerateSigner()
+		root.Signatures = []protocol.Signature{signer.SignDigest(f.domain.HashRoot(root))}
+		record.Roots = append(record.Roots, root)
+		record.Checkpoints[root.ClaimID] = checkpoints
+		parentID, options.Signers = root.ClaimID, []protocol.Address{signer.Address()}
+	}
+	options.Records = []protocol.BridgeRecord{record}
+	require.EqualValues(t, 3, requireRestore(t, options).Restored.ResolvedEpoch)
+
+	for name, edit := range map[string]func(*protocol.BridgeRecord){
+		"changed root":         func(r *protocol.BridgeRecord) { r.Roots[1].Root[0]++ },
+		"changed claim ID":     func(r *protocol.BridgeRecord) { r.Roots[0].ClaimID[0]++ },
+		"no own checkpoints":   func(r *protocol.BridgeRecord) { delete(r.Checkpoints, r.Roots[0].ClaimID) },
+		"no child checkpoints": func(r *protocol.BridgeRecord) { delete(r.Checkpoints, r.Roots[2].ClaimID) },
+		"no last certificate":  func(r *protocol.BridgeRecord) { r.Roots = r.Roots[:2] },
+	} {
+		edited := &options.Records[0]
+		edited.Roots, edited.Checkpoints = slices.Clone(record.Roots), maps.Clone(record.Checkpoints)
+		edit(edited)
+		_, err := runRestore(t, options)
+		require.ErrorIs(t, err, protocol.ErrInvalidCertificate, name)
+	}
 }
 
 func TestCommittedOnlySkipsTheLastSecondOfTheLog(t *testing.T) {
