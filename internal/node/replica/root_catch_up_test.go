@@ -106,6 +106,32 @@ func TestVoterWithoutAWorkingRollupNodePromotesNoLearner(t *testing.T) {
 	checks.Wait()
 }
 
+// checkPromotionOfAStoppedNode returns the first voter's decision about a fourth one that signs nothing.
+func (c *testCluster) checkPromotionOfAStoppedNode(t *testing.T) error {
+	members := []Member{c.nodes[0].member, c.nodes[1].member, c.nodes[2].member, c.addNode().member}
+	changed, err := membership.New(protocol.Hash{1}, members)
+	require.NoError(t, err)
+	return c.nodes[0].roots.CheckSigningMajority(t.Context(), changed)
+}
+
+func TestPromotionBeforeTheFirstRootNeedsASigningMajority(t *testing.T) {
+	c, rollupNodes := newCheckingCluster(t)
+	for _, rollupNode := range rollupNodes {
+		rollupNode.Store(protocol.Uint64(0), c.domain.GenesisRoot)
+	}
+	c.nodes[2].stop()
+	require.ErrorContains(t, c.checkPromotionOfAStoppedNode(t), "no majority of the new voters")
+}
+
+func TestRollupOutagePromotesNoLearnerThatCannotSign(t *testing.T) {
+	c, rollupNodes := newCheckingCluster(t, 1)
+	c.nodes[0].waitForConfirmation(c.resolveRoot(getCorrectRoot(1), protocol.Hash{}).Epoch)
+	for _, rollupNode := range rollupNodes {
+		rollupNode.Clear()
+	}
+	require.ErrorContains(t, c.checkPromotionOfAStoppedNode(t), "no majority of the new voters")
+}
+
 func TestLearnerWithoutAWorkingRollupNodeSignsNoAdoptedRoot(t *testing.T) {
 	c, _ := newCheckingCluster(t, 1)
 	c.nodes[2].stop()

@@ -2,6 +2,7 @@ package certify
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"arbiter/internal/node/consensus/membership"
@@ -13,12 +14,14 @@ import (
 const promotionTimeout = 5 * time.Second
 
 // CheckSigningMajority returns an error if the voters certify the last confirmed root, but those of changed would not.
-// A cluster that certifies nothing may change, because that can be its repair.
+// A cluster that certifies nothing may gain a voter that signs, because that can be its repair. Before the first root
+// it may gain any, because no rollup node need have started.
 func (r *Roots) CheckSigningMajority(ctx context.Context, changed *membership.Record) error {
-	epoch := r.checker.getConfirmedEpoch()
-	if epoch == 0 {
+	signers := r.options.GetMembers().Signers
+	if protocol.Majority(len(changed.Signers)) == protocol.Majority(len(signers)) {
 		return nil
 	}
+	epoch := r.checker.getConfirmedEpoch()
 	var roots []protocol.Root
 	err := r.options.State.ReadArchive(func(archive tournament.Archive) { roots = archive.GetRoots(epoch, 1).Items })
 	if err != nil {
@@ -31,7 +34,11 @@ func (r *Roots) CheckSigningMajority(ctx context.Context, changed *membership.Re
 	if uncached.collectSignatures(ctx, roots, func() *membership.Record { return changed }, promotionTimeout) == nil {
 		return nil
 	}
-	if uncached.Certify(ctx, roots) != nil {
+	isUnsignedLearner := func(signer protocol.Address) bool {
+		_, hasSigned := uncached.findSignature(signer, toKey(roots[0]))
+		return epoch > 0 && !hasSigned && !slices.Contains(signers, signer)
+	}
+	if !slices.ContainsFunc(changed.Signers, isUnsignedLearner) && uncached.Certify(ctx, roots) != nil {
 		return ctx.Err()
 	}
 	return protocol.Errorf(protocol.ReasonNoQuorum,
