@@ -44,4 +44,5 @@ func TestRootThatOneHostsKeysResolveIsNeverCertified(t *testing.T) {
 	page, err := d.Client.GetRoots(d.ctx, 0, 10)
 	require.NoError(t, err)
 	require.Len(t, page.Items, 1, "only the genesis root is served")
+	runArbiter(t, "init", "--dir", d.Directory, "--upgrade")
 }

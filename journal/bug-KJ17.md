@@ -15,3 +15,4 @@ go unconfirmed only if the voters' files are still those of the second release, 
 
 **Remains.** A pruned pair has no evidence left, and refusing it would leave a cluster that the second release has restored
 without an upgrade. The first run on that release's files takes the deposits that its bridge would pay anyway.
+`TestFirstTrustedHistoryLinksNoPrunedRootsOfTwoForks` is expected to fail for the pair.

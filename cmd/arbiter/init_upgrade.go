@@ -90,6 +90,9 @@ func readVotersHistory(
 	isFirstFile := history.Version == 0 && domain.RuleVersion < protocol.RuleVersion3
 	previousRoots := slices.Clone(history.Roots)
 	err = reconcile.ExtendTrustedHistory(ctx, history, voters)
+	if err != nil && !isFirstFile {
+		err = reconcile.ExtendPartlyCertifiedHistory(ctx, history, domain, voters)
+	}
 	switch {
 	case isFirstFile && err != nil:
 		return reconcile.ExtendUncertifiedHistory(ctx, history, domain, voters, nodes)

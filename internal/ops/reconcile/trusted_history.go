@@ -46,19 +46,22 @@ func toRootKey(root protocol.Root) rootKey {
 // reports it: the deposits without a signature, and each root without checkpoints with its parent. Until the rule
 // version is 3 it also adds the last root, because the upgraded rollup nodes may confirm no earlier one.
 func ExtendTrustedHistory(ctx context.Context, history *config.TrustedHistory, voters []HistorySource) error {
-	return extendHistory(ctx, history, voters, false)
+	return extendHistory(ctx, history, voters, false, historyPageTimeout)
 }
 
-func extendHistory(
-	ctx context.Context, history *config.TrustedHistory, voters []HistorySource, includesLast bool,
-) error {
+func readSummary(ctx context.Context, voter HistorySource, timeout time.Duration) (protocol.Summary, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return voter.GetSummary(ctx)
+}
+
+// readReachedSummary sets only ResolvedEpoch, DepositCount and RuleVersion.
+func readReachedSummary(ctx context.Context, voters []HistorySource, timeout time.Duration) (protocol.Summary, error) {
 	summaries, err := queryVoters(voters, func(voter HistorySource) (protocol.Summary, error) {
-		ctx, cancel := context.WithTimeout(ctx, historyPageTimeout)
-		defer cancel()
-		return voter.GetSummary(ctx)
+		return readSummary(ctx, voter, timeout)
 	})
 	if err != nil {
-		return err
+		return protocol.Summary{}, err
 	}
 	majority := protocol.Majority(len(voters))
 	// findReached returns the highest value that a majority has reached, so no minority can prolong a scan.
@@ -66,15 +69,28 @@ func extendHistory(
 		slices.SortFunc(summaries, func(a, b protocol.Summary) int { return cmp.Compare(getValue(b), getValue(a)) })
 		return getValue(summaries[majority-1])
 	}
-	lastEpoch := findReached(func(s protocol.Summary) protocol.Uint64 { return s.ResolvedEpoch })
-	depositCount := findReached(func(s protocol.Summary) protocol.Uint64 { return s.DepositCount })
-	ruleVersion := findReached(func(s protocol.Summary) protocol.Uint64 { return s.RuleVersion })
+	return protocol.Summary{
+		ResolvedEpoch: findReached(func(s protocol.Summary) protocol.Uint64 { return s.ResolvedEpoch }),
+		DepositCount:  findReached(func(s protocol.Summary) protocol.Uint64 { return s.DepositCount }),
+		RuleVersion:   findReached(func(s protocol.Summary) protocol.Uint64 { return s.RuleVersion }),
+	}, nil
+}
 
+func extendHistory(
+	ctx context.Context, history *config.TrustedHistory, voters []HistorySource, includesLast bool,
+	summaryTimeout time.Duration,
+) error {
+	reached, err := readReachedSummary(ctx, voters, summaryTimeout)
+	if err != nil {
+		return err
+	}
+	majority := protocol.Majority(len(voters))
+	includesLast = includesLast || reached.RuleVersion < protocol.RuleVersion3
 	roots, rootsError := queryVoters(voters, func(voter HistorySource) (map[rootKey]bool, error) {
-		return findUnlinkedRoots(ctx, voter, lastEpoch, includesLast || ruleVersion < protocol.RuleVersion3)
+		return findUnlinkedRoots(ctx, voter, reached.ResolvedEpoch, includesLast)
 	})
 	deposits, depositsError := queryVoters(voters, func(voter HistorySource) (map[protocol.Deposit]bool, error) {
-		return findUnsignedDeposits(ctx, voter, depositCount)
+		return findUnsignedDeposits(ctx, voter, reached.DepositCount)
 	})
 	if err := errors.Join(rootsError, depositsError); err != nil {
 		return err

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
+
+// historyEpochTimeout is the time for each resolved epoch in a scan that requests one claim after another.
+const historyEpochTimeout = time.Second
 
 // ExtendUncertifiedHistory is ExtendTrustedHistory for voters that were upgraded without a trusted history, and so
 // certify nothing. A majority of nodes replaces the certificates: the history ends at a root that they have, and before
@@ -23,7 +27,56 @@ func ExtendUncertifiedHistory(
 	for _, voter := range voters {
 		sources = append(sources, &uncertifiedSource{HistorySource: voter, domain: domain, nodes: nodes})
 	}
-	return extendHistory(ctx, history, sources, true)
+	reached, err := readReachedSummary(ctx, voters, historyPageTimeout)
+	if err != nil {
+		return err
+	}
+	return extendHistory(ctx, history, sources, true, computeScanTimeout(reached))
+}
+
+// ExtendPartlyCertifiedHistory has the result of ExtendTrustedHistory, but needs no certificate after the last root
+// that it adds. A wrong root never gets one.
+func ExtendPartlyCertifiedHistory(
+	ctx context.Context, history *config.TrustedHistory, domain *protocol.Domain, voters []HistorySource,
+) error {
+	reached, err := readReachedSummary(ctx, voters, historyPageTimeout)
+	if err != nil {
+		return err
+	}
+	var sources []HistorySource
+	for _, voter := range voters {
+		sources = append(sources, unlinkedPrefixSource{HistorySource: voter, domain: domain})
+	}
+	return extendHistory(ctx, history, sources, false, computeScanTimeout(reached))
+}
+
+func computeScanTimeout(reached protocol.Summary) time.Duration {
+	return historyPageTimeout + time.Duration(reached.ResolvedEpoch)*historyEpochTimeout
+}
+
+// unlinkedPrefixSource is the history of one voter, as far as a trusted history needs it.
+type unlinkedPrefixSource struct {
+	HistorySource
+	domain *protocol.Domain
+}
+
+// GetSummary returns the voter's summary. From rule version 3, ResolvedEpoch is the last epoch without checkpoints.
+func (s unlinkedPrefixSource) GetSummary(ctx context.Context) (protocol.Summary, error) {
+	summary, err := readSummary(ctx, s.HistorySource, historyPageTimeout)
+	if err != nil || summary.RuleVersion < protocol.RuleVersion3 {
+		return summary, err
+	}
+	roots, err := (&uncertifiedSource{HistorySource: s.HistorySource, domain: s.domain}).readRoots(ctx, summary)
+	for _, root := range slices.Backward(roots) {
+		requestContext, cancel := context.WithTimeout(ctx, historyPageTimeout)
+		checkpoints, err := s.GetCheckpoints(requestContext, root.ClaimID)
+		cancel()
+		if err != nil || checkpoints == nil {
+			return summary, err
+		}
+		summary.ResolvedEpoch--
+	}
+	return summary, err
 }
 
 // uncertifiedSource is the history of one voter, as far as the rollup nodes confirm it.
@@ -37,7 +90,7 @@ type uncertifiedSource struct {
 
 // GetSummary returns the voter's summary, with the last confirmed epoch as ResolvedEpoch.
 func (s *uncertifiedSource) GetSummary(ctx context.Context) (protocol.Summary, error) {
-	summary, err := s.HistorySource.GetSummary(ctx)
+	summary, err := readSummary(ctx, s.HistorySource, historyPageTimeout)
 	if err != nil {
 		return summary, err
 	}

@@ -3,6 +3,8 @@ package reconcile
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,4 +61,58 @@ func TestUncertifiedHistoryEndsAtARootThatTheRollupNodesConfirm(t *testing.T) {
 		require.Equal(t, expected == nil, err != nil, "%#v: %v", node, err)
 		require.Equal(t, expected, history.Roots, "%#v", node)
 	}
+}
+
+// partlyCertifiedVoter has certificates up to epoch 3.
+type partlyCertifiedVoter struct{ uncertifiedVoter }
+
+func (v partlyCertifiedVoter) GetRoots(
+	ctx context.Context, from protocol.Uint64, limit int,
+) (protocol.Page[protocol.Root], error) {
+	if from > 3 {
+		return v.uncertifiedVoter.GetRoots(ctx, from, limit)
+	}
+	page, err := v.fakeVoter.GetRoots(ctx, from, limit)
+	page.Items = page.Items[:min(limit, 3)]
+	return page, err
+}
+
+func TestOnlyARootWithoutCheckpointsNeedsACertificate(t *testing.T) {
+	for unlinkedEpoch, expected := range map[byte][]protocol.Root{
+		0: nil, 3: {newNumberedRoot(2), newNumberedRoot(3)}, 4: nil,
+	} {
+		var history config.TrustedHistory
+		voters := []HistorySource{partlyCertifiedVoter{uncertifiedVoter{fakeVoter{unlinkedEpoch: unlinkedEpoch}}}}
+		err := ExtendPartlyCertifiedHistory(t.Context(), &history, &protocol.Domain{}, voters)
+		require.Equal(t, unlinkedEpoch > 3, err != nil, "epoch %d: %v", unlinkedEpoch, err)
+		require.Equal(t, expected, history.Roots)
+	}
+}
+
+// distantVoter has a year of hourly epochs, and a round trip of 80 ms.
+type distantVoter struct{ uncertifiedVoter }
+
+const epochsPerYear = 8760
+
+func (distantVoter) GetSummary(context.Context) (protocol.Summary, error) {
+	return protocol.Summary{ResolvedEpoch: epochsPerYear, ResolvedClaimID: encodeEpoch(epochsPerYear)}, nil
+}
+
+func encodeEpoch(epoch protocol.Uint64) protocol.Hash {
+	return protocol.Hash{0: 1, 30: byte(epoch >> 8), 31: byte(epoch)}
+}
+
+func (distantVoter) GetClaim(ctx context.Context, id protocol.Hash) (*protocol.Claim, error) {
+	time.Sleep(80 * time.Millisecond)
+	epoch := protocol.Uint64(id[30])<<8 | protocol.Uint64(id[31])
+	return &protocol.Claim{Epoch: epoch, Parent: encodeEpoch(epoch - 1)}, ctx.Err()
+}
+
+func TestUncertifiedHistoryOfAYearIsReadFromADistantVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var history config.TrustedHistory
+		require.NoError(t, ExtendUncertifiedHistory(
+			t.Context(), &history, &protocol.Domain{}, []HistorySource{distantVoter{}}, []RootSource{pruningNode{}}))
+		require.Equal(t, []protocol.Root{{Epoch: epochsPerYear, ClaimID: encodeEpoch(epochsPerYear)}}, history.Roots)
+	})
 }
