@@ -41,6 +41,7 @@ func TestApplyRemovesAStolenVoterWhileTheL1NodeLags(t *testing.T) {
 	output, err := o.newCommand("apply" + arguments + " --l1-url " + url).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "the L1 node lags")
+	require.Contains(t, string(output), "node-4 must run and catch up", "apply has requested no member change")
 	o.waitUntil(func() bool {
 		status, err := o.Client.GetStatus(o.ctx)
 		isStolen := func(member protocol.Member) bool { return member.Name == "node-2" }
