@@ -17,5 +17,4 @@ place of `governance submit`.
 **Cost.** One optional field in the admin API. No rule changes.
 
 **Attempts and limits.** The first version let `member remove` raise the version without the unreachable voter. That
-weakened the promise `rule_version`, so it was dropped. Two lost voters of five must be removed by one action, and
-replaced by the next, because no voter is added under version 2.
+weakened the promise `rule_version`, so it was dropped. [Two lost voters](bug-two-lost-voters.md) needed another fix.

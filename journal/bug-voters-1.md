@@ -8,6 +8,6 @@
 
 **Fix.** `apply` also removes each retired member that has no vote.
 
-**Test.** The tester's script, `voters_lost_non_voter_blocks_replacement.py`, which CI expects to pass.
+**Test.** `TestLostNonVoterDoesNotBlockItsHostsReplacementUnderRuleVersion2`.
 
-**Cost and limits.** None. By reading, two lost voters of five still need the procedure in bug-KD43.md.
+**Cost and limits.** None. [Two lost voters](bug-two-lost-voters.md) needed another fix.

@@ -112,7 +112,8 @@ func newGovernanceDraftCommand() *cli.Command {
 		&cli.BoolFlag{
 			Name: "revoke-only", Usage: "with --revoke: don't repeat the pending changes that the revocation cancels",
 		},
-		cliutil.NewTextFlag("signers", "comma-separated `ADDRESSES` of all future voters", &draft.signers),
+		cliutil.NewTextFlag("signers",
+			"comma-separated `ADDRESSES` of all future voters; with --deployment, of those that stay", &draft.signers),
 		&cli.StringSliceFlag{Name: "spent", Usage: "`HASH` of a withdrawal that another system has paid"},
 		&cli.BoolFlag{
 			Name: "without-vanguards", Usage: "remove all vanguards, and let any lone claim resolve after one window",
@@ -147,7 +148,7 @@ func (d *actionDraft) buildAction(
 		}
 		return action, err
 	}
-	excluded := []string{"revoke-only", "signers", "spent", "without-vanguards"}
+	excluded := []string{"revoke-only", "spent", "without-vanguards"}
 	for _, flag := range d.parameterFlags {
 		excluded = append(excluded, flag.Names()[0])
 	}
@@ -157,6 +158,7 @@ func (d *actionDraft) buildAction(
 	}
 	reconciler.KeysToRevoke = d.revokedKeys.GetAddresses(nil)
 	reconciler.KeysToKeep = d.keptKeys.GetAddresses(nil)
+	reconciler.RemainingSigners = protocol.AppendMissing(nil, d.signers.GetAddresses(nil)...)
 	return reconciler.Draft(cluster, command.Bool("compromised"))
 }
 

@@ -19,6 +19,9 @@ const retryInterval = 100 * time.Millisecond
 // ErrRuleVersion1 means that the cluster has no governance yet.
 var ErrRuleVersion1 = errors.New("governance requires rule version 2: upgrade every replica first")
 
+// ErrMinorityControl means that a plan would pass through signers of which too few hosts are a majority.
+var ErrMinorityControl = errors.New("outgoing keys and a minority of the hosts would control the intermediate set")
+
 // Cluster is the state on which the next action builds.
 type Cluster struct {
 	Domain  *protocol.Domain
@@ -117,9 +120,23 @@ func (c *Cluster) ListPausers() []protocol.Address {
 //
 // A replica has only claimed the current signers, so one that stays in an intermediate set must be in trusted, and each
 // set must pass checkIntermediateSet.
-func (c *Cluster) PlanSignerSets(target, trusted []protocol.Address) (sets []protocol.SignerSet, err error) {
-	version := c.getUnusedSignerVersion()
-	signers := c.ListSigners()
+func (c *Cluster) PlanSignerSets(target, trusted []protocol.Address) ([]protocol.SignerSet, error) {
+	return c.planSetsFrom(c.getUnusedSignerVersion(), c.ListSigners(), target, trusted)
+}
+
+// PlanSignerSetsThrough joins the plans of two actions: the one for remaining, and the one from there to target.
+func (c *Cluster) PlanSignerSetsThrough(remaining, target, trusted []protocol.Address) ([]protocol.SignerSet, error) {
+	removals, err := c.PlanSignerSets(remaining, trusted)
+	if err != nil {
+		return nil, err
+	}
+	additions, err := c.planSetsFrom(c.getUnusedSignerVersion()+protocol.Uint64(len(removals)), remaining, target, nil)
+	return append(removals, additions...), err
+}
+
+func (c *Cluster) planSetsFrom(
+	version protocol.Uint64, signers, target, trusted []protocol.Address,
+) (sets []protocol.SignerSet, err error) {
 	initialCount := len(signers)
 	outgoing := Subtract(signers, target)
 	incoming := Subtract(target, signers)
@@ -166,8 +183,8 @@ func (c *Cluster) getUnusedSignerVersion() protocol.Uint64 {
 func checkIntermediateSet(signers, target []protocol.Address) error {
 	minorityCount := (len(target) - 1) / 2
 	if len(Subtract(signers, target))+minorityCount >= protocol.Majority(len(signers)) {
-		return fmt.Errorf("outgoing keys and a minority of the hosts would control the intermediate set %v; "+
-			"if the report is true, change one voter per action with --signers", signers)
+		return fmt.Errorf("%w %v; if the report is true, change one voter per action with --signers",
+			ErrMinorityControl, signers)
 	}
 	return nil
 }

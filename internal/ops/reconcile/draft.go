@@ -17,7 +17,7 @@ var ErrNothingToApprove = errors.New("the cluster already has the deployment's s
 // Draft returns the unnumbered action that approves the files' signers, revokes the retired instances' keys, and gives
 // the other instances their roles. isCompromised means that someone else may have the retired instances' files.
 func (r *Reconciler) Draft(cluster *governance.Cluster, isCompromised bool) (*protocol.Governance, error) {
-	sets, err := cluster.PlanSignerSets(listSigners(r.files.Instances), listSigners(r.files.RetiredInstances))
+	sets, err := r.planSignerSets(cluster)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,8 @@ type Reconciler struct {
 	Contracts *l1.Contracts
 	// KeysToRevoke and KeysToKeep are the operator's decisions for Draft about keys that no local file holds.
 	KeysToRevoke, KeysToKeep []protocol.Address
+	// RemainingSigners is optional. Draft then removes every other voter before it adds one.
+	RemainingSigners []protocol.Address
 
 	files   *deployment.Inventory
 	arbiter *client.Client
