@@ -59,6 +59,10 @@ func listRoots(ctx context.Context, command *cli.Command, arbiter *client.Client
 	if err != nil {
 		return err
 	}
+	if !command.IsSet("from") {
+		status, _ := arbiter.GetStatus(ctx) // The zero value leaves from unchanged.
+		from = selectCertifiedStart(ctx, arbiter.GetRoots, status.RootCheck, from, command.Int("limit"))
+	}
 	page, err := collectRoots(ctx, arbiter.GetRoots, from, command.Int("limit"))
 	if err != nil {
 		return err
@@ -66,6 +70,24 @@ func listRoots(ctx context.Context, command *cli.Command, arbiter *client.Client
 	return printPage(command, page, "from", []any{"EPOCH", "L2 BLOCK", "ROOT"}, func(root protocol.Root) []any {
 		return []any{root.Epoch, root.L2BlockNumber, root.Root}
 	})
+}
+
+// selectCertifiedStart returns from, unless its root has no certificate and a voter's check has stopped before it.
+// It then returns the first of the last limit epochs that the voter has confirmed.
+func selectCertifiedStart(
+	ctx context.Context, getPage client.PageFunc[protocol.Root], check protocol.RootCheck,
+	from protocol.Uint64, limit int,
+) protocol.Uint64 {
+	const probeTimeout = 2 * time.Second
+	if check.Problem == "" || check.ConfirmedEpoch >= from {
+		return from
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if _, err := getPage(ctx, from, 1); err == nil || ctx.Err() == nil {
+		return from
+	}
+	return max(check.ConfirmedEpoch+1, protocol.Uint64(limit)) - protocol.Uint64(limit)
 }
 
 // laterPageTimeout ends a list at a root without a certificate, for which a request would wait.

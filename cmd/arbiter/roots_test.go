@@ -40,3 +40,19 @@ func TestRootListJoinsPagesAndEndsAtAnUncertifiedRoot(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
+
+func TestDefaultRootListStartsBeforeTheUncertifiedRoots(t *testing.T) {
+	const certifiedEpoch = 50
+	getPage := func(ctx context.Context, from protocol.Uint64, _ int) (page protocol.Page[protocol.Root], _ error) {
+		if from > certifiedEpoch {
+			<-ctx.Done()
+		}
+		return page, ctx.Err()
+	}
+	synctest.Test(t, func(t *testing.T) {
+		check := protocol.RootCheck{ConfirmedEpoch: certifiedEpoch, Problem: "the rollup node disagrees"}
+		require.EqualValues(t, 31, selectCertifiedStart(t.Context(), getPage, check, 60, 20))
+		check.ConfirmedEpoch = 10 // The other voters have certified the later roots.
+		require.EqualValues(t, 40, selectCertifiedStart(t.Context(), getPage, check, 40, 20))
+	})
+}
