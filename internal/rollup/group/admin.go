@@ -194,18 +194,13 @@ func (l *Log) replaceLostLog(ctx context.Context) error {
 	defer cancel()
 	_, _ = l.ReadCommittedBlock(readContext) // An election can finish meanwhile, which the statuses then show.
 	statuses := l.collectStatuses(ctx)
-	members := l.getKnownMembers(statuses)
-	presentCount := 0
-	for name, status := range statuses {
+	for _, status := range statuses {
 		if status.GetReady() {
 			return nil
 		}
-		if members[name] != "" {
-			presentCount++
-		}
 	}
-	if majority := protocol.Majority(len(members)); presentCount < majority {
-		return fmt.Errorf("%d of %d members answer, expected at least %d", presentCount, len(members), majority)
+	if _, err := selectMembers(l.getKnownMembers(statuses), l.options.Peers, statuses); err != nil {
+		return err
 	}
 	var seeds []*grouppb.Seed
 	for name := range statuses {
@@ -218,7 +213,7 @@ func (l *Log) replaceLostLog(ctx context.Context) error {
 		}
 		seeds = append(seeds, seed)
 	}
-	return l.runOnNode(ctx, selectBestSeed(seeds).GetName(), l.createLog, grouppb.NodeClient.CreateLog)
+	return l.runOnNode(ctx, selectBestSeed(seeds).GetName(), l.createPromotedLog, grouppb.NodeClient.CreateLog)
 }
 
 type emptyMethod = func(grouppb.NodeClient, context.Context, *grouppb.Empty, ...grpc.CallOption) (*grouppb.Empty, error)

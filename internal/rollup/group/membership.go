@@ -123,7 +123,7 @@ func (l *Log) joinLog(ctx context.Context) error {
 			return err
 		}
 	}
-	return l.createLog(ctx)
+	return l.createLog(ctx, nil)
 }
 
 // isSuperseded reports whether a majority of the voters runs another log, so that this one can never commit again.

@@ -266,5 +266,5 @@ func (s nodeServer) DiscardLog(ctx context.Context, _ *grouppb.Empty) (*grouppb.
 }
 
 func (s nodeServer) CreateLog(ctx context.Context, _ *grouppb.Empty) (*grouppb.Empty, error) {
-	return &grouppb.Empty{}, s.log.createLog(ctx)
+	return &grouppb.Empty{}, s.log.createPromotedLog(ctx)
 }

@@ -192,7 +192,8 @@ func extendSeed(seed *grouppb.Seed, entryData []byte) {
 }
 
 // createLog starts a log from the node's seed, with this node as its only voter and the other members as learners.
-func (l *Log) createLog(ctx context.Context) error {
+// members replaces those of the seed, unless it is nil.
+func (l *Log) createLog(ctx context.Context, members map[string]string) error {
 	l.seedMutex.Lock()
 	defer l.seedMutex.Unlock()
 	return l.host.Rebuild(ctx, func(directory *storage.Directory) error {
@@ -202,6 +203,9 @@ func (l *Log) createLog(ctx context.Context) error {
 		seed, err := l.loadSeed()
 		if err != nil {
 			return err
+		}
+		if members != nil {
+			seed.Members = members
 		}
 		snapshot, err := l.newFirstSnapshot(seed)
 		if err != nil {
