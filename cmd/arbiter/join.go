@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -11,6 +12,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/agent/prover"
+	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -37,12 +39,29 @@ func newJoinCommand() *cli.Command {
 				if err == nil {
 					err = configureOutsideProver(command, &c)
 				}
+				if err == nil {
+					err = checkSignersVote(ctx, arbiter, c.Signers)
+				}
 				if err != nil {
 					return err
 				}
 				return saveOutsideProver(command, domain, &c)
 			}),
 	}
+}
+
+// checkSignersVote returns an error if the reported voters can form no certificate for pinned.
+func checkSignersVote(ctx context.Context, arbiter *client.Client, pinned []protocol.Address) error {
+	reported, err := arbiter.GetConfig(ctx)
+	if err != nil || len(pinned) == 0 || len(reported.Signers) == 0 {
+		return err
+	}
+	votingCount := len(pinned) - len(governance.Subtract(pinned, reported.Signers))
+	if votingCount < protocol.Majority(len(pinned)) {
+		return fmt.Errorf("a replica reports that only %d of the %d signers in --network still vote: "+
+			"get the current network.toml from the operator", votingCount, len(pinned))
+	}
+	return nil
 }
 
 func configureOutsideProver(command *cli.Command, c *prover.Config) error {

@@ -21,7 +21,8 @@ func (t *Tracker) checkParent() error {
 		t.isResolvedRootConfirmed() {
 		return nil
 	}
-	return fmt.Errorf("%w %s of epoch %d", errParentUnconfirmed, chain.LastRoot, chain.LastEpoch)
+	return fmt.Errorf("%w %s of epoch %d; if signers is set, it must list the current voters",
+		errParentUnconfirmed, chain.LastRoot, chain.LastEpoch)
 }
 
 // pollCertificates reads the certificate of each root for which the chain waits, until ctx ends.
