@@ -8,7 +8,12 @@
 **Fix.** A new node that answers stands for an absent member that `replication.peers` no longer lists. The new log then has the configured
 nodes as its members. A member that is still configured is never replaced, so an outage alone changes no membership.
 
-**Tests.** `TestOperatorContinuesWithTheSuccessorsOfALostMajority` and `TestNewNodeStandsOnlyForAMemberThatIsNoLongerConfigured`.
+The printed `restore` also named the successors' unused keys and bridges. The manifest's new optional `predecessor` lasts until `apply` has
+completed a replacement, and the command names that instance meanwhile, unless it is compromised.
 
-**Cost and limits.** No format or message changes. Lost nodes that return with their data can continue the old log.
+**Tests.** `TestRestoreStepNamesThePredecessorsUntilAReplacementIsApplied`,
+`TestOperatorContinuesWithTheSuccessorsOfALostMajority` and `TestNewNodeStandsOnlyForAMemberThatIsNoLongerConfigured`.
+
+**Cost and limits.** No message between nodes changes. Lost nodes that return with their data can continue the old log.
 Empty nodes under their names had the same limit.
+The restore still pauses the bridge for a successor without a record, because that one may have paid.

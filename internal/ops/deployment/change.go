@@ -79,7 +79,9 @@ func (d *Deployment) AddInstance(service Service, host string) (*Change, error) 
 
 // HasUnpinnedSigners reports whether PinSigners would change a file.
 func (d *Deployment) HasUnpinnedSigners() bool {
-	return slices.ContainsFunc(d.Instances, func(instance *Instance) bool { return instance.IsUnpinned })
+	return slices.ContainsFunc(d.Instances, func(instance *Instance) bool {
+		return instance.IsUnpinned || instance.Predecessor != ""
+	})
 }
 
 // PinSigners pins the signer of every voting replica in every file. All of them must vote in the cluster.
@@ -88,6 +90,7 @@ func (d *Deployment) PinSigners() (*Change, error) {
 	previous := d.clone()
 	for _, instance := range d.Instances {
 		instance.IsUnpinned = false
+		instance.Predecessor = ""
 	}
 	change := new(Change)
 	if err := d.updateConfigs(previous, change); err != nil {
@@ -142,6 +145,7 @@ func (d *Deployment) ReplaceHost(oldHost, newHost string) (*Change, error) {
 		successor := d.appendInstance(removed.Service, newHost)
 		successor.IsNonVoting = removed.IsNonVoting
 		successor.IsUnpinned = removed.IsUnpinned
+		successor.Predecessor = removed.Name
 		added = append(added, successor)
 	}
 	if len(added) == 0 {

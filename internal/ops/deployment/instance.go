@@ -55,6 +55,8 @@ type Instance struct {
 	IsCompromised bool `json:"compromised,omitzero"`
 	// IsUnpinned marks a new voting replica whose signer no file pins until it votes.
 	IsUnpinned bool `json:"unpinned,omitzero"`
+	// Predecessor names the retired instance that this one replaces, until `apply` has completed that replacement.
+	Predecessor string `json:"predecessor,omitzero"`
 	// HasRestoreKey marks a voting replica whose Signer is from ReplaceSigners.
 	HasRestoreKey bool `json:"restoreKey,omitzero"`
 	// ReplacedSigners is the last key that a cluster used before ReplaceSigners, followed by each key that

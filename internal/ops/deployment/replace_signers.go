@@ -43,8 +43,8 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 	previous := d.clone()
 	var keyFlags, restoreFlags []string
 	for _, voter := range voters {
+		restoreFlags = append(restoreFlags, "--signer", d.findLastUsedSigner(voter, usedSigners).Hex())
 		voter.ReplacedSigners = append(voter.listEarlierSigners(usedSigners), voter.Signer)
-		restoreFlags = append(restoreFlags, "--signer", voter.ReplacedSigners[0].Hex())
 		oldPath := voter.getRetiredKeyPath(voter.Signer)
 		newPath, pathError := filepath.Rel(d.Directory, string(voter.GetKey().Keystore))
 		if err := errors.Join(pathError,
@@ -70,6 +70,29 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 	}
 	change, err := d.applyChange(previous, &Change{})
 	return change, d.listRestoreSteps(strings.Join(keyFlags, " "), strings.Join(restoreFlags, " "), hasContracts), err
+}
+
+// findPredecessor returns nil unless a replacement by instance is incomplete.
+func (d *Deployment) findPredecessor(instance *Instance) *Instance {
+	for _, retired := range d.RetiredInstances {
+		if retired.Name == instance.Predecessor {
+			return retired
+		}
+	}
+	return nil
+}
+
+// findLastUsedSigner returns the key that the lost cluster had for voter. It never returns a stolen predecessor's.
+func (d *Deployment) findLastUsedSigner(voter *Instance, usedSigners []protocol.Address) protocol.Address {
+	signer := voter.Signer
+	if earlier := voter.listEarlierSigners(usedSigners); len(earlier) > 0 {
+		signer = earlier[0]
+	}
+	predecessor := d.findPredecessor(voter)
+	if predecessor == nil || predecessor.IsCompromised || slices.Contains(usedSigners, signer) {
+		return signer
+	}
+	return d.findLastUsedSigner(predecessor, usedSigners)
 }
 
 // ListUnreplacedSigners returns the keys of the listed voters that ReplaceSigners has not created.
@@ -137,7 +160,12 @@ func (d *Deployment) listRestoreSteps(keyFlags, restoreFlags string, hasContract
 func (d *Deployment) newRestoreStep(restoreFlags string) Step {
 	title := "Create the data directories. Prefer one --bridge for each bridge's data directory to --no-bridge"
 	recordFlags := "--no-bridge"
-	bridgeFlags := mapInstances(d, Bridge, func(bridge *Instance) string { return "--bridge record-" + bridge.Name })
+	bridgeFlags := mapInstances(d, Bridge, func(bridge *Instance) string {
+		for older := d.findPredecessor(bridge); older != nil && !older.IsCompromised; older = d.findPredecessor(older) {
+			bridge = older
+		}
+		return "--bridge record-" + bridge.Name
+	})
 	if d.Domain.Vault == nil && len(bridgeFlags) > 0 {
 		title = "Copy each bridge's data directory to record-NAME, and create the replicas' data directories"
 		recordFlags = strings.Join(bridgeFlags, " ")

@@ -89,3 +89,32 @@ func TestRepeatedReplaceSignersNamesTheKeysOfTheLostCluster(t *testing.T) {
 		requireStepsName(restoredVoters)
 	}
 }
+
+func TestRestoreStepNamesThePredecessorsUntilAReplacementIsApplied(t *testing.T) {
+	options := DefaultOptions()
+	options.SetHosts([]string{"a.example", "b.example", "c.example"})
+	d, err := Create(t.TempDir(), options)
+	require.NoError(t, err)
+	bridge := d.GetInstances(Bridge)[0]
+	change, err := d.ReplaceHost(bridge.Host, "d.example")
+	require.NoError(t, err)
+	oldSigner, newSigner := change.Removed[0].Signer, change.Added[0].Signer
+	listSteps := func() string {
+		d, err = Load(d.Directory)
+		require.NoError(t, err)
+		_, steps, err := d.ReplaceSigners()
+		require.NoError(t, err)
+		return fmt.Sprint(steps)
+	}
+	steps := listSteps()
+	require.Contains(t, steps, "--signer "+oldSigner.Hex())
+	require.Contains(t, steps, "--bridge record-"+bridge.Name)
+	require.NotContains(t, steps, "record-bridge-3")
+
+	require.True(t, d.HasUnpinnedSigners())
+	_, err = d.PinSigners()
+	require.NoError(t, err)
+	steps = listSteps()
+	require.Contains(t, steps, "--signer "+newSigner.Hex())
+	require.Contains(t, steps, "--bridge record-bridge-3")
+}
