@@ -12,3 +12,5 @@ list once.
 
 **Cost.** A payer's JSON record needs `releases` and `bridge` to avoid the pause. An old copy of a complete record still
 counts.
+Its files equal those of a bridge that stopped at that time, so no check can tell them apart. Comparing it with the source would
+miss every copy that is newer than the backup. Pausing after every restore would leave the operator with the same question.
