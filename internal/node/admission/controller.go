@@ -60,7 +60,7 @@ type Controller struct {
 	// pendingCount counts the queued jobs and the barrier waits of all sessions.
 	pendingCount    atomic.Int32
 	rules           atomic.Pointer[cachedRules]
-	usedCredentials *lru.Cache[usedCredential, struct{}]
+	usedCredentials *credentialSet
 }
 
 // New returns a controller. It does no work until Run is called.
@@ -70,7 +70,7 @@ func New(options Options) *Controller {
 		capacity:        newCapacity(runtime.GOMAXPROCS(0), options.BytesPerSecond),
 		clients:         newClientRegistry(options.MaxSessions),
 		sources:         lru.NewCache[netip.Prefix, *client](options.MaxSessions),
-		usedCredentials: lru.NewCache[usedCredential, struct{}](options.MaxSessions),
+		usedCredentials: newCredentialSet(options.MaxSessions),
 	}
 	c.checker = precheck.NewChecker(windowedReplica{options.Replica, c.capacity}, c.GetRules)
 	for owner := range classCount {

@@ -87,6 +87,30 @@ func TestUnusedBondedIdentitiesDoNotDelayAnIdentityInAnotherNetwork(t *testing.T
 	})
 }
 
+func TestFloodOfCredentialsDoesNotRenewAUsedOne(t *testing.T) {
+	runHarness(t, func(t *testing.T, h *harness) {
+		honest, attacker := h.bondIdentity(), h.bondIdentity()
+		signCredential := func(identity *protocol.Signer) string {
+			return protocol.SignCredential(identity, h.Domain.GenesisHash, time.Now())
+		}
+		isAccepted := func(credential string) bool {
+			session := h.openSession()
+			defer session.Close()
+			session.PresentCredential(credential)
+			session.FinishHandshake()
+			return session.HasCredential()
+		}
+		captured := signCredential(honest)
+		require.True(t, isAccepted(captured))
+		for range maxSessions {
+			time.Sleep(time.Second / 10)
+			require.True(t, isAccepted(signCredential(attacker)))
+		}
+		require.False(t, isAccepted(captured))
+		require.True(t, isAccepted(signCredential(honest)))
+	})
+}
+
 func TestUnusedBondedIdentitiesDoNotDelayAJobFromAnotherNetwork(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	runHarness(t, func(t *testing.T, h *harness) {

@@ -101,14 +101,12 @@ func (s *Session) verifyCredential(credential string) {
 	if err != nil {
 		return
 	}
-	// A signature has several encodings, so a credential is identified by its signer and its signed content.
-	key := usedCredential{signer: address}
-	copy(key.prefix[:], credential)
-	if controller.usedCredentials.Contains(key) {
+	key := newUsedCredential(address, credential)
+	if controller.usedCredentials.hasCredential(key) {
 		return
 	}
 	if s.bindIdentity(address, false) && s.selectClass(KindSetup).hasPriority() {
-		controller.usedCredentials.Add(key, struct{}{})
+		controller.usedCredentials.addCredential(key)
 	}
 }
 
@@ -120,11 +118,6 @@ func (s *Session) FinishHandshake() {
 	for _, backlog := range s.backlogs {
 		backlog.MarkFinished()
 	}
-}
-
-type usedCredential struct {
-	signer protocol.Address
-	prefix [32]byte
 }
 
 // StartAuthentication returns the kind of the job that may call Authenticate. Only a connection's first attempt is
