@@ -28,7 +28,8 @@ const (
 	maxGuestConnections   = 128
 	guestHandshakeTimeout = 30 * time.Second
 	maxGuestMessageSize   = 1 << 10
-	// guestBytesPerSecond limits the reads from all guests. A handshake has about 2 KB and a call 200 bytes.
+	// guestBytesPerSecond limits the reads from all bonded guests, and separately those from all other callers.
+	// A handshake has about 2 KB and a call 200 bytes.
 	guestBytesPerSecond = 128 << 10
 	guestReadSize       = 2 << 10
 	// minGuestReadCost is the least that a read counts, so that the number of reads is limited too.
@@ -70,10 +71,7 @@ func serveGuests(ctx context.Context, settings *Config, handler *handler) error 
 		connections.CloseConnections() // Stop waits for unfinished handshakes.
 		server.Stop()
 	})()
-	limited := &throttledListener{
-		Listener: connections,
-		limiter:  rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond),
-	}
+	limited := newThrottledListener(connections, connections.IsRetained)
 	if err := server.Serve(limited); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
@@ -137,10 +135,19 @@ func (g *guestService) recoverCaller(ctx context.Context) (protocol.Address, err
 	return signature.RecoverSigner(digest)
 }
 
-// throttledListener makes all its connections share one read rate.
+// throttledListener makes the connections of bonded guests share one read rate, and all others another.
 type throttledListener struct {
 	net.Listener
-	limiter *rate.Limiter
+	isBonded               func(remoteAddress net.Addr) bool
+	limiter, bondedLimiter *rate.Limiter
+}
+
+func newThrottledListener(listener net.Listener, isBonded func(net.Addr) bool) *throttledListener {
+	return &throttledListener{
+		Listener: listener, isBonded: isBonded,
+		limiter:       rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond),
+		bondedLimiter: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond),
+	}
 }
 
 func (l *throttledListener) Accept() (net.Conn, error) {
@@ -149,16 +156,20 @@ func (l *throttledListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &throttledConnection{Conn: connection, limiter: l.limiter}, nil
+	return &throttledConnection{Conn: connection, listener: l}, nil
 }
 
 type throttledConnection struct {
 	net.Conn
-	limiter *rate.Limiter
+	listener *throttledListener
 }
 
 func (c *throttledConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer[:min(len(buffer), guestReadSize)])
-	time.Sleep(c.limiter.ReserveN(time.Now(), max(size, minGuestReadCost)).Delay())
+	limiter := c.listener.limiter
+	if c.listener.isBonded(c.RemoteAddr()) {
+		limiter = c.listener.bondedLimiter
+	}
+	time.Sleep(limiter.ReserveN(time.Now(), max(size, minGuestReadCost)).Delay())
 	return size, err
 }

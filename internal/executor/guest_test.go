@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -89,4 +91,43 @@ func TestGuestGetsHeartbeatsWhileItsAccountIsRead(t *testing.T) {
 	receipt, err := guest.ProveWithOptions(t.Context(), f.newJob(0), options)
 	require.NoError(t, err)
 	require.Equal(t, f.roots[1], receipt.PostRoot)
+}
+
+// saturatedConnection fills the buffer of every read.
+type saturatedConnection struct {
+	net.Conn
+	address net.Addr
+}
+
+func (saturatedConnection) Read(buffer []byte) (int, error) { return len(buffer), nil }
+
+func (c saturatedConnection) RemoteAddr() net.Addr { return c.address }
+
+// measureReadDuringFlood returns the duration of a guest's read while anonymous callers saturate all other connections.
+func measureReadDuringFlood(t *testing.T, isAuthenticated bool) (duration time.Duration) {
+	synctest.Test(t, func(*testing.T) {
+		listener := newThrottledListener(nil, func(address net.Addr) bool { return isAuthenticated && address != nil })
+		readFrom := func(address net.Addr) {
+			connection := throttledConnection{saturatedConnection{address: address}, listener}
+			_, _ = connection.Read(make([]byte, guestReadSize))
+		}
+		start := time.Now().Add(5 * time.Second)
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for range maxGuestConnections - 1 {
+			callers.Go(func() {
+				for time.Now().Before(start) {
+					readFrom(nil)
+				}
+			})
+		}
+		time.Sleep(time.Until(start))
+		readFrom(&net.TCPAddr{})
+		duration = time.Since(start)
+	})
+	return duration
+}
+
+func TestAnonymousFloodDoesNotDelayAnAuthenticatedGuest(t *testing.T) {
+	require.Zero(t, measureReadDuringFlood(t, true))
 }

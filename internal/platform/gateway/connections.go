@@ -74,6 +74,14 @@ func (l *Listener) Retain(address net.Addr, owner string) {
 	l.mutex.Unlock()
 }
 
+// IsRetained reports whether Retain has exempted the connection from address.
+func (l *Listener) IsRetained(address net.Addr) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	current := l.open[address.String()]
+	return current != nil && current.owner != ""
+}
+
 // Accept implements net.Listener.
 func (l *Listener) Accept() (net.Conn, error) {
 	socket, err := l.FairListener.Accept()
