@@ -9,7 +9,8 @@ reports another host's address, so the limit applies as the test's comment said.
 **`TestClientsThatDoNotReadAreEvicted`** sampled the held memory every millisecond, and once saw 3.8 MB against 3 MiB. A response
 exists before it is counted, and `AddHeldBytes` counts it and then evicts, so a sample can fall between the two. Evicting first would
 change only the counter. The test now requires the limit once the evictions are done, and within 20 s instead of 60 s: after 30 s the
-write timeout alone would close the connections. Package connlimit's tests check the limit at each return of `AddHeldBytes`.
+write timeout alone would close the connections. It admits the clients one at a time, and every sample must be within twice the
+limit. Package connlimit's tests check the limit at each return of `AddHeldBytes`.
 
 **The expected failure of history-4** depends on a race, but was listed as certain. It passed once, which failed the run.
 

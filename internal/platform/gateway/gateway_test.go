@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -133,16 +134,20 @@ func TestClientsThatDoNotReadAreEvicted(t *testing.T) {
 	const clientCount, maxMemory = 16, 3 << 20
 	f := startServer(t, Options{MaxMemory: maxMemory})
 	call := formatCall("repeat", "1000000")
+	// Before writeStallTimeout, only eviction frees memory.
+	deadline := time.Now().Add(writeStallTimeout * 2 / 3)
 	for range clientCount {
-		f.sendWithoutReading(t, "["+strings.Repeat(call+",", 999)+call+"]")
+		socket := f.sendWithoutReading(t, "["+strings.Repeat(call+",", 999)+call+"]")
+		// The first byte, or an eviction, shows that the server has counted this client's response.
+		require.NoError(t, socket.SetReadDeadline(deadline))
+		_, err := socket.Read(make([]byte, 1))
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Eventually(t, func() bool {
+			connectionCount, memory := f.getUsage()
+			assert.LessOrEqual(t, memory, 2*maxMemory, "only reservations that await their eviction exceed the limit")
+			return connectionCount <= 3 && memory <= maxMemory
+		}, time.Until(deadline), time.Millisecond)
 	}
-	f.waitForCalls(t, clientCount)
-	// A sample can fall between a reservation and its eviction. Before writeStallTimeout, only eviction frees memory.
-	require.Eventually(t, func() bool {
-		connectionCount, memory := f.getUsage()
-		assert.LessOrEqual(t, memory, 3*maxMemory, "only reservations that await their eviction exceed the limit")
-		return connectionCount <= 3 && memory <= maxMemory
-	}, writeStallTimeout*2/3, time.Millisecond)
 	require.Less(t, f.api.callCount.Load(), int64(1000), "a batch runs only as fast as its client reads")
 	_, actual := f.postBody(t, "/", formatCall("repeat", "2"))
 	require.Contains(t, actual, `"xx"`)
