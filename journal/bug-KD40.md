@@ -21,3 +21,4 @@ times of five. **88109 still failed four times of five,** by 171 to 376 ms.
 
 **What remains.** The second loss. A new leader that made up the time could take it from a window in which nobody could
 submit, so safety needs the loss. The check is unchanged.
+`TestLeaderChangesDoNotStretchAWindow` is the expected failure: five transfers of the leadership lose over 250 ms.

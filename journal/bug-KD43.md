@@ -10,8 +10,8 @@ every member supports it.
 its own governance history before it signs the smaller set. The version then rises as always, and `apply` submits the
 action. `draft` accepts an action that removes such a voter.
 
-**Test.** `TestVoterThatIsLostUnderRuleVersion2CanBeRemoved` covers the voters' side, also with a forged approval. It uses
-the new request, so it cannot run without the fix. The original case fails before the fix, and passes with `apply` in
+**Test.** `TestVoterThatIsLostUnderRuleVersion2CanBeRemoved` covers the voters' side, also with a forged approval. It fails
+if the voters ignore the approval. The original case fails before the fix, and passes with `apply` in
 place of `governance submit`.
 
 **Cost.** One optional field in the admin API. No rule changes.

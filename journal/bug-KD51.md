@@ -14,3 +14,4 @@ no other.
 
 **Limits.** A new data directory has no pin, and only the configuration can vouch for a history. Such a voter refuses with an
 error that names both keys, until they are set back.
+`TestVoterWithoutAPinKeepsItsFirstGovernorsAfterAnEditOfItsConfiguration` is the expected failure.

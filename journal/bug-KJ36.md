@@ -16,3 +16,4 @@ release ignores them.
 
 **Attempts and limits.** A file system with neither attribute still relies on the change time, because nothing else there
 distinguishes an old copy. A majority that is copied to new disks at once needs a restore for the same reason.
+`TestClusterResumesAfterItsDirectoriesWereCopiedAtOnce` is its expected failure.

@@ -9,6 +9,6 @@ voters answer pings. A voter with a stalled disk answers, but can't sign. The ti
 
 **Fix.** A voter whose running fsync is 50 ms old doesn't count, and the wait looks at the voters every 20 ms.
 
-**Test.** `TestEarlierSetDoesNotWaitForAVoterWithAStalledDisk`.
+**Test.** `TestEarlierSetDoesNotWaitForAVoterWithAStalledDisk` fails without the condition on the fsync.
 
 **Cost.** Beside a slow disk, a client that pins an earlier set more often needs a second request.
