@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -189,12 +190,18 @@ func (n *Incarnation) saveProgress(ctx context.Context) error {
 		mismatches := n.hashes.listMismatches()
 		previous := d.directory.Manifest()
 		ruleVersion := max(previous.RuleVersion, uint64(n.applier.getState().RuleVersion))
+		revoked := previous.RevokedCertificates
+		if n.HasReplayedLog() {
+			revoked = d.options.GetRevokedCertificates()
+		}
 		if own != saved || ruleVersion != previous.RuleVersion || !maps.Equal(others, previous.Peers) ||
-			!maps.Equal(evidence, previous.Evidence) || !maps.Equal(mismatches, previous.HashMismatches) {
+			!maps.Equal(evidence, previous.Evidence) || !maps.Equal(mismatches, previous.HashMismatches) ||
+			!slices.Equal(revoked, previous.RevokedCertificates) {
 			err := d.directory.Update(func(manifest *storage.Manifest) {
 				manifest.Peers, manifest.Evidence = others, evidence
 				manifest.HashMismatches = mismatches
 				manifest.RuleVersion = ruleVersion
+				manifest.RevokedCertificates = revoked
 			})
 			if err != nil {
 				return fmt.Errorf("update the manifest: %w", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -141,6 +142,20 @@ func TestRevokedCertificatesAreRefused(t *testing.T) {
 		summary, _ := revoked.Watch()
 		return summary.DepositCount == 2
 	}, time.Second, pollInterval)
+}
+
+func TestSuspectReplicaKeepsItsRevocationsAcrossARestart(t *testing.T) {
+	cluster := newTestCluster(t, 1)
+	suspect, admin := cluster.nodes[0], cluster.newAdmin(pki.RoleOperator)
+	revoked := cluster.issueIdentity("removed", pki.RoleReplica).NewServerConfig(pki.RoleReplica).Certificates[0].Leaf
+	cluster.waitUntil(func() error { return admin.RevokeCertificate(t.Context(), pki.GetSerial(revoked)) })
+	suspect.stop()
+	copyPath := suspect.settings.DataDir + "-copy"
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(suspect.settings.DataDir)))
+	suspect.settings.DataDir = copyPath
+	suspect.start()
+	require.Error(t, suspect.host.GetDirectory().Verify())
+	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(suspect.host.CheckCertificate(revoked)))
 }
 
 func TestBackupIncludesAcknowledgedWrites(t *testing.T) {

@@ -122,6 +122,10 @@ func (r *Replica) Run(ctx context.Context, listener net.Listener) error {
 	return r.host.Run(ctx, serve, certifyRoots, r.pinGovernance, coordinator{r}.run)
 }
 
+// getRevokedCertificates falls back on the manifest, so that a suspect replica does not recover from a revoked peer.
 func (r *Replica) getRevokedCertificates() []protocol.Hash {
-	return getTournament(r.host.GetState()).rules.RevokedCertificates
+	if state := r.host.GetState(); state.Index != 0 {
+		return getTournament(state).rules.RevokedCertificates
+	}
+	return r.host.GetDirectory().Manifest().RevokedCertificates
 }

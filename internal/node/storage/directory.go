@@ -59,6 +59,8 @@ type Manifest struct {
 	// HashMismatches maps the Raft ID of each peer that disputes the state to the index at which their hashes differ.
 	// It is empty once a majority has decided.
 	HashMismatches map[uint64]uint64 `json:"hashMismatches,omitempty"`
+	// RevokedCertificates holds the revoked serial numbers, for a start at which the state cannot be used.
+	RevokedCertificates []protocol.Hash `json:"revokedCertificates,omitempty"`
 	// RuleVersion is the highest rule version that the replica is known to have applied.
 	RuleVersion uint64 `json:"ruleVersion,omitzero"`
 	// RecoveredAt and DivergedAt are the wall-clock times of the last recovery and divergence, for monitoring.
