@@ -101,6 +101,11 @@ type Options struct {
 	GuardSnapshot func(context.Context, *storage.Directory, storage.Snapshot) storage.Snapshot
 	// OnReconnect, if set, is called when the host replaces its connections to a silent or revoked peer.
 	OnReconnect func(name string)
+	// CreateVoterProof, if set, returns evidence that this member is among the voters of members.
+	CreateVoterProof func(members *membership.Record) []byte
+	// VerifyVoterProof, if set, returns the version of a set of signers after that of members in which the named peer
+	// is a voter, or 0.
+	VerifyVoterProof func(members *membership.Record, name string, proof []byte) protocol.Uint64
 	// CheckNonVoterEntry returns an error unless a non-voting member may propose an entry with this data.
 	// cosignatureCount is the number of signatures that each replica recovers to apply it.
 	CheckNonVoterEntry func(data []byte) (cosignatureCount int, err error)
@@ -135,6 +140,8 @@ type dependencies struct {
 	// nonVotingIDs maps the ID of a peer to the last certificate of a non-voting replica that it has presented, until
 	// that is revoked and the peer presents a voter's.
 	nonVotingIDs sync.Map
+	// provenSignerVersions maps the ID of a peer to the result of Options.VerifyVoterProof.
+	provenSignerVersions sync.Map
 }
 
 // New locks the data directory. The caller must call Run, which releases it.

@@ -90,7 +90,8 @@ func TestClusterResumesAfterItsDirectoriesWereCopiedAtOnce(t *testing.T) {
 		n.start()
 	}
 	isReady := func(n *testNode) bool { return n.isReadyWithin(2 * minContactTimeout) }
-	knownissue.ExpectFailure(t, !slices.ContainsFunc(cluster.nodes, isReady), "complete copies of all voters stay suspect")
+	knownissue.ExpectFailure(t, !slices.ContainsFunc(cluster.nodes, isReady),
+		"complete copies of all voters stay suspect")
 }
 
 // Known issue KD40.
@@ -115,4 +116,13 @@ func TestLeaderChangesDoNotStretchAWindow(t *testing.T) {
 	elapsedLogTime := readLogTime() - startLogTime
 	knownissue.ExpectFailure(t, time.Since(start)-elapsedLogTime > proofTime,
 		"five leader changes put log time more than 250 ms behind")
+}
+
+// Known issue quorums-5.
+func TestInitialDirectoryOfASoleVoterWaitsForCallers(t *testing.T) {
+	voter := newTestCluster(t, 1).nodes[0]
+	voter.restoreInitialDirectory()
+	voter.start()
+	knownissue.ExpectFailure(t, voter.waitForIncarnation().hasConsultedWitnesses.Load(),
+		"a sole voter's initial directory takes part in Raft before a member outside its configuration can call")
 }

@@ -266,6 +266,8 @@ func (l *loop) dispatchMessage(message *raftpb.Message) {
 	case raftpb.MsgStorageApply:
 		router.commits.push(message)
 		return
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		setDurableIndex(message, l.node)
 	case raftpb.MsgReadIndexResp:
 		request := message.GetEntries()[0].GetData()
 		message.Index = new(l.earlyCommit.raiseReadIndex(message.GetTo(), request, message.GetIndex()))

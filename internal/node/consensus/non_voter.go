@@ -9,7 +9,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/wire/codec"
+	"arbiter/protocol"
 )
 
 const (
@@ -27,9 +30,25 @@ func (d *dependencies) isNonVoting(id uint64) bool {
 		return true
 	}
 	members := d.publisher.getState().Members
+	version, isProven := d.provenSignerVersions.Load(id)
+	if isProven && version.(protocol.Uint64) >= members.GetNextSignerVersion() {
+		return false
+	}
 	member := members.FindMember(id)
 	// In an unsigned group the member may have been promoted by an entry that it has yet to send to this one.
 	return member != nil && member.IsNonVoting && !members.IsUnsigned
+}
+
+// acceptVoterProof lets a peer whose name has passed to a voter send the entries that say so. The proof counts only
+// until this member has applied them.
+func (d *dependencies) acceptVoterProof(peer *peers.Peer, members *membership.Record, proof []byte) {
+	if len(proof) == 0 || d.options.VerifyVoterProof == nil || !d.isNonVoting(peer.ID) {
+		return
+	}
+	if version := d.options.VerifyVoterProof(members, peer.Name, proof); version != 0 {
+		d.provenSignerVersions.Store(peer.ID, version)
+		d.nonVotingIDs.Delete(peer.ID)
+	}
 }
 
 // nonVoterFilter lets a non-voting replica, which faces the public, send nothing but acknowledgements, read requests

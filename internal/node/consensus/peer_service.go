@@ -85,6 +85,10 @@ func (s *peerService) answerPing(name string, caller peerapi.Status) (peerapi.St
 	}
 	if current, err := s.supervisor.getIncarnation(); err == nil {
 		own.Compared = current.findComparable(caller.Position)
+		createProof := s.dependencies.options.CreateVoterProof
+		if createProof != nil && !caller.IsReady && caller.Index < own.Index {
+			own.VoterProof = createProof(current.GetState().Members)
+		}
 	}
 	if own.Index != 0 && s.dependencies.isNonVoting(membership.ComputeID(name)) {
 		own.ProgressMAC = s.dependencies.computeProgressMAC(own.ClusterID, getShownProgress(&own))
@@ -109,6 +113,7 @@ func (s *peerService) checkAnswer(peer *peers.Peer, answer *peerapi.Status, ping
 	if err := checkClusterID(answer.ClusterID, members); err != nil {
 		return err
 	}
+	s.dependencies.acceptVoterProof(peer, members, answer.VoterProof)
 	shown := getShownProgress(answer) // This is how followers learn a leader's progress.
 	if !s.dependencies.progress.advanceProgress(peer.Name, shown) {
 		return nil // The state of a boot that has not passed findRollback decides no dispute.

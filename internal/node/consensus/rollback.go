@@ -61,6 +61,14 @@ func (r *progressRecords) admitBoot(name string, start storage.Progress) string 
 	return rollback
 }
 
+// setDurableIndex adds the leader's last durable entry of its term to an append or a heartbeat, in the field Vote,
+// which Raft does not use there. Whoever learns of a commit thus also learns whether that counted the leader's disk.
+func setDurableIndex(message *raftpb.Message, leader *raftNode) {
+	if lastIndex, _ := leader.log.LastIndex(); leader.hasDurableEntry(lastIndex, message.GetTerm()) {
+		message.Vote = &lastIndex
+	}
+}
+
 // observeMessage records what a message proves to be on its sender's disk.
 // It returns false if the sender has booted again.
 func (r *progressRecords) observeMessage(name string, boot storage.Boot, message *raftpb.Message) bool {
@@ -68,6 +76,8 @@ func (r *progressRecords) observeMessage(name string, boot storage.Boot, message
 	switch kind := message.GetType(); {
 	case kind == raftpb.MsgAppResp && !message.GetReject():
 		shown.Term, shown.Index = message.GetTerm(), message.GetIndex()
+	case (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetVote() != 0:
+		shown.Term, shown.Index = message.GetTerm(), message.GetVote()
 	case kind == raftpb.MsgVoteResp, kind == raftpb.MsgHeartbeat:
 		shown.Term = message.GetTerm()
 	}

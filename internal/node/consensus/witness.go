@@ -40,7 +40,7 @@ func (s *supervisor) consultWitnesses(n *Incarnation) error {
 	if !s.hasConsultedWitnesses && n.router.sender.Handshake.Start.Term > initialTerm {
 		return nil
 	}
-	witnesses := slices.DeleteFunc(d.peers.List(), func(peer *peers.Peer) bool {
+	witnesses := slices.DeleteFunc(d.peers.ListWithConfigured(nil), func(peer *peers.Peer) bool {
 		// After the first incarnation, the pings show which peers are reachable.
 		return d.isNonVoting(peer.ID) ||
 			(s.hasConsultedWitnesses && d.peers.GetStatus(peer.ID) == nil && !n.requiresAnswer(peer))
@@ -86,18 +86,21 @@ func (n *Incarnation) askWitnesses(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	var finishedCount atomic.Int64
+	// A sole voter can have added members of which no known peer has heard, so it always waits for their pings.
+	isSoleVoter, retryDeadline := n.GetState().Members.GetMajority() == 1, start.Add(witnessRetryDuration)
 	for time.Since(start) < n.getContactTimeout() {
 		previouslyFinishedCount := int(finishedCount.Load())
 		for _, peer := range n.listWitnesses() {
 			if !isAsked[peer.ID] {
 				isAsked[peer.ID] = true
 				requests.Go(func() {
-					n.askWitness(ctx, peer, start.Add(witnessRetryDuration))
+					n.askWitness(ctx, peer, retryDeadline)
 					finishedCount.Add(1)
 				})
 			}
 		}
-		if previouslyFinishedCount == len(isAsked) || !service.Sleep(ctx, contactPollInterval) {
+		isComplete := previouslyFinishedCount == len(isAsked) && (!isSoleVoter || time.Now().After(retryDeadline))
+		if isComplete || !service.Sleep(ctx, contactPollInterval) {
 			return
 		}
 	}

@@ -170,6 +170,35 @@ func TestRestartedVoterWaitsForANonVoterThatCallsLate(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(calledAt), minContactTimeout)
 }
 
+func TestRestartedSoleVoterWaitsForCallers(t *testing.T) {
+	voter := newTestCluster(t, 1).nodes[0]
+	voter.stop()
+	start := time.Now()
+	voter.start()
+	require.Eventually(t, voter.waitForIncarnation().hasConsultedWitnesses.Load, testTimeout, pollInterval)
+	require.GreaterOrEqual(t, time.Since(start), witnessRetryDuration)
+	voter.commit()
+}
+
+// restoreInitialDirectory stops the sole voter n, and returns a running member that has seen its last boot.
+func (n *testNode) restoreInitialDirectory() (witness *testNode) {
+	witness = n.cluster.addNode()
+	witness.startAsLostMember(n)
+	clusterID := n.GetState().Members.ClusterID
+	n.stop()
+	n.settings.DataDir, n.settings.ElectionTimeout = n.cluster.TempDir(), longElectionTimeout
+	n.cluster.initializeNodes(clusterID, n)
+	return witness
+}
+
+func TestInitialDirectoryOfASoleVoterAsksItsConfiguredPeers(t *testing.T) {
+	voter := newTestCluster(t, 1).nodes[0]
+	witness := voter.restoreInitialDirectory()
+	voter.settings.Peers = map[string]string{witness.member.Name: witness.member.Address}
+	voter.start()
+	voter.requireOutage(errRolledBack.Error())
+}
+
 func TestOnePeerThatIsAheadIsNoMajorityOfFiveVoters(t *testing.T) {
 	cluster := newTestCluster(t, 5)
 	restarted, ahead := cluster.nodes[0], cluster.nodes[1]

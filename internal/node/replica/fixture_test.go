@@ -142,21 +142,27 @@ func (c *testCluster) addNode() *testNode {
 	}
 	n.socket, err = listener.File()
 	require.NoError(c, err)
-	identity := c.issueIdentity(name, pki.RoleReplica)
 	n.settings = Options{
 		Name: name, Domain: c.domain, DataDir: filepath.Join(c.TempDir(), "data"), Signer: signer,
-		ServerTLS: identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator), ElectionTimeout: testElectionTimeout,
-		ClientTLS: func(peer string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, peer) },
-		Retention: storage.Retention{Interval: 50 * time.Millisecond, PassCount: 10, EntryCount: 10},
-		Logger:    slog.New(slog.NewTextHandler(c.Output(), nil)).With("replica", name),
-		RootCheck: certify.CheckOptions{IsDisabled: true},
+		ElectionTimeout: testElectionTimeout,
+		Retention:       storage.Retention{Interval: 50 * time.Millisecond, PassCount: 10, EntryCount: 10},
+		Logger:          slog.New(slog.NewTextHandler(c.Output(), nil)).With("replica", name),
+		RootCheck:       certify.CheckOptions{IsDisabled: true},
 	}
+	n.issueCertificate()
 	c.nodes = append(c.nodes, n)
 	c.Cleanup(func() {
 		n.stop()
 		require.NoError(c, n.socket.Close())
 	})
 	return n
+}
+
+// issueCertificate gives the next start a new certificate.
+func (n *testNode) issueCertificate() {
+	identity := n.cluster.issueIdentity(n.member.Name, pki.RoleReplica)
+	n.settings.ServerTLS = identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator)
+	n.settings.ClientTLS = func(peer string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, peer) }
 }
 
 func (c *testCluster) issueIdentity(name string, role pki.Role) *pki.Identity {

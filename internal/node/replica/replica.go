@@ -86,6 +86,7 @@ func New(options Options) (*Replica, error) {
 		Retention: options.Retention, Logger: options.Logger, MetricPrefix: "arbiter_replica_",
 		MaxRuleVersion: options.MaxRuleVersion, GovernorsHash: hashGovernors(options.FirstGovernors),
 		OpenMachine: r.openMachine, CheckNonVoterEntry: r.checkNonVoterEntry,
+		CreateVoterProof: r.createVoterProof, VerifyVoterProof: r.verifyVoterProof,
 		GetRevokedCertificates: r.getRevokedCertificates, AbsentVoters: options.AbsentVoters,
 	})
 	if err != nil {

@@ -27,6 +27,7 @@ type Status struct {
 	RevokedCertificates []protocol.Hash
 	Majority            int
 	PeerAddresses       map[string]string
+	VoterProof          []byte
 	// ReceivedAt is when the answer to a ping arrived. It is not transmitted.
 	ReceivedAt time.Time
 }
@@ -112,7 +113,7 @@ func encodeStatus(s Status) *peerpb.Status {
 		MaxRuleVersion: uint64(s.MaxRuleVersion), GovernorsHash: s.GovernorsHash[:],
 		LastSyncNs: int64(s.LastSync), RunningSyncNs: int64(s.RunningSync), NeededIndex: s.NeededIndex,
 		ProgressMac: s.ProgressMAC[:], RevokedCertificates: revoked,
-		Majority: uint32(s.Majority), PeerAddresses: s.PeerAddresses,
+		Majority: uint32(s.Majority), PeerAddresses: s.PeerAddresses, VoterProof: s.VoterProof,
 	}
 }
 
@@ -128,7 +129,7 @@ func decodeStatus(s *peerpb.Status) Status {
 		MaxRuleVersion: MaxRuleVersion(s.GetMaxRuleVersion()), GovernorsHash: decodeHash(s.GetGovernorsHash()),
 		LastSync: time.Duration(s.GetLastSyncNs()), RunningSync: time.Duration(s.GetRunningSyncNs()),
 		NeededIndex: s.GetNeededIndex(), ProgressMAC: decodeHash(s.GetProgressMac()), RevokedCertificates: revoked,
-		Majority: int(s.GetMajority()), PeerAddresses: s.GetPeerAddresses(),
+		Majority: int(s.GetMajority()), PeerAddresses: s.GetPeerAddresses(), VoterProof: s.GetVoterProof(),
 	}
 }
 

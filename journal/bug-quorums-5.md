@@ -1,0 +1,18 @@
+# A rolled-back voter that had been the only one waited for no witness
+
+**Found.** A model that tested quorums found it. A sole voter's host was snapshotted, and the cluster grew to three.
+Started from the snapshot, it elected itself before the others had called, and acknowledged a deposit that was then lost.
+
+**Cause.** A restarted member waited for callers only while a known peer had not answered, and it knew none. The first
+start of a directory from `init` did not ask the configured peers either.
+
+**Fix.** A restarted sole voter always waits 800 ms for callers. A first start asks the configured peers too.
+
+**Test.** `TestRestartedSoleVoterWaitsForCallers` and `TestInitialDirectoryOfASoleVoterAsksItsConfiguredPeers` fail without
+the fix. The original case and its control pass.
+
+**Cost.** Each restart of a sole voter or a sole rollup node takes 800 ms longer.
+
+**What remains.** A sole voter's directory that has never been started, with the `config.toml` of that time, serves until
+a later member calls. The same wait would close this, but would delay the first start of every single replica, and was not
+tried. `TestInitialDirectoryOfASoleVoterWaitsForCallers` is the expected failure.
