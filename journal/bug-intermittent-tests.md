@@ -12,6 +12,9 @@ change only the counter. The test now requires the limit once the evictions are 
 write timeout alone would close the connections. It admits the clients one at a time, and every sample must be within twice the
 limit. Package connlimit's tests check the limit at each return of `AddHeldBytes`.
 
+**`TestRecentCopyWrittenOverACrashedNodeCountsTowardNoMajority`** copied a running node's segment before the log's bounds. After a
+write between the two, the node refused the copy as damaged instead of as a copy. The bounds are now copied first.
+
 **The expected failure of history-4** depends on a race, but was listed as certain. It passed once, which failed the run.
 
 The first guess was that all were caused by saturated cores alone, and `scripts/test` was changed to run fewer packages at once.

@@ -2,10 +2,10 @@ package rollup_test
 
 import (
 	"context"
-	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -126,17 +126,18 @@ func TestEmptyNodeCatchesUpAcrossTheLossOfTheSequencer(t *testing.T) {
 }
 
 // overwriteFiles writes the files under source over those under destination, which keep their identities. It skips a
-// file that a running node has just deleted.
+// file that a running node has just deleted. In reverse order, a log's bounds are never newer than its segments.
 func overwriteFiles(t *testing.T, destination, source string) {
-	require.NoError(t, fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, _ error) error {
+	require.NoError(t, os.MkdirAll(destination, 0o700))
+	entries, _ := os.ReadDir(source)
+	for _, entry := range slices.Backward(entries) {
+		destinationPath, sourcePath := filepath.Join(destination, entry.Name()), filepath.Join(source, entry.Name())
 		if entry.IsDir() {
-			return os.MkdirAll(filepath.Join(destination, path), 0o700)
+			overwriteFiles(t, destinationPath, sourcePath)
+		} else if content, err := os.ReadFile(sourcePath); err == nil {
+			require.NoError(t, os.WriteFile(destinationPath, content, 0o600))
 		}
-		if content, err := os.ReadFile(filepath.Join(source, path)); err == nil {
-			return os.WriteFile(filepath.Join(destination, path), content, 0o600)
-		}
-		return nil
-	}))
+	}
 }
 
 // frozenManifestFS keeps a node from replacing its manifest and marker, as a crash before the next replacement does.

@@ -27,7 +27,8 @@ func startSequencer(t *testing.T) *Log {
 	t.Parallel()
 	log, err := Open(Options{
 		DataDir: t.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler), Chain: emptyChain{},
-		GetProductionLimit: func() protocol.Uint64 { return 0 },
+		GetProductionLimit:     func() protocol.Uint64 { return 0 },
+		GetRevokedCertificates: func() []protocol.Hash { return nil },
 	})
 	require.NoError(t, err)
 	var tasks errgroup.Group
