@@ -98,12 +98,16 @@ func waitUntil(t *testing.T, check func() error) {
 	require.NoError(t, service.WaitUntil(ctx, rolluptest.PollInterval, check))
 }
 
-func (g *testGroup) runCommand(m *member, role pki.Role, command group.Command) ([]group.NodeInfo, error) {
+func (g *testGroup) issueIdentity(role pki.Role) *pki.Identity {
 	files, err := g.authority.Issue(g.t.TempDir(), "caller", role)
 	require.NoError(g.t, err)
 	identity, err := files.Load(role)
 	require.NoError(g.t, err)
-	return group.RunCommand(g.t.Context(), m.Config.Replication.Listen, identity, command)
+	return identity
+}
+
+func (g *testGroup) runCommand(m *member, role pki.Role, command group.Command) ([]group.NodeInfo, error) {
+	return group.RunCommand(g.t.Context(), m.Config.Replication.Listen, g.issueIdentity(role), command)
 }
 
 func (g *testGroup) promoteNode(m *member, promotion group.Promotion) {
