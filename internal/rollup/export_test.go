@@ -62,6 +62,9 @@ func useEmptyNode(
 		return err
 	}
 	writer.log = n.log
+	if n.sealer != nil {
+		n.sealer.log = n.log
+	}
 	return use(n, writer)
 }
 

@@ -173,7 +173,7 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 	tasks.Go(func() error { return server.Serve(ctx, userListener) })
 	tasks.Go(func() error { return writer.applyLog(ctx, snapshots, n.disagreements.withSequencer) })
 	tasks.Go(func() error { return n.producer.produceBlocks(ctx) })
-	tasks.Go(func() error { return n.producer.transferWhenStalled(ctx) })
+	tasks.Go(func() error { return n.producer.transferWhenStalled(ctx, n.checkCanSettle) })
 	tasks.Go(func() error { return n.store.waitForDamage(ctx) })
 	tasks.Go(func() error { return n.watchSync(ctx, access) })
 	return tasks.Wait()

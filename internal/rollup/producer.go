@@ -87,22 +87,23 @@ func (p *producer) followSchedule(ctx context.Context) error {
 	return errReplaced
 }
 
-// transferWhenStalled gives the leadership away if the node cannot produce a block that another voter could. Raft
-// elects a node whatever its backlog, and whether or not it reaches a replica. Two consecutive searches must agree,
-// because the nodes learn of a higher limit at slightly different times.
-func (p *producer) transferWhenStalled(ctx context.Context) error {
+// transferWhenStalled gives the leadership away if the node cannot produce a block or admit a transaction, and another
+// voter could. Raft elects a node whatever its backlog or chain, and whether or not it reaches a replica. Two
+// consecutive searches must agree, because the nodes learn of a higher limit at slightly different times.
+func (p *producer) transferWhenStalled(ctx context.Context, checkAdmission func() error) error {
 	hadSuccessor := false
 	for head := p.log.GetView().CommittedBlock; service.Sleep(ctx, stallTimeout); {
 		previousHead := head
 		head = p.log.GetView().CommittedBlock
 		isStalled := head == previousHead && (head >= p.getLimit() || p.store.head.Load().Number < head)
 		var successor string
-		if isStalled && p.log.IsSequencer() {
-			successor = p.log.FindSuccessor(ctx, head)
+		if (isStalled || checkAdmission() != nil) && p.log.IsSequencer() {
+			successor = p.log.FindSuccessor(ctx, previousHead)
 		}
 		if successor != "" && hadSuccessor {
 			err := p.log.TransferLeadership(ctx, successor)
-			p.logger.Warn("the sequencer cannot produce blocks, and transfers its role", "to", successor, "error", err)
+			p.logger.Warn("the sequencer cannot extend the chain, and transfers its role",
+				"to", successor, "error", err)
 			p.log.RefuseQueued(errReplaced)
 		}
 		hadSuccessor = successor != ""

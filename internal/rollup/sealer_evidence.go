@@ -9,7 +9,6 @@ import (
 	"arbiter/protocol"
 )
 
-// errSealMismatch has the reason with which a sequencer refuses a forwarded transaction for good.
 var errSealMismatch = &protocol.Error{
 	Reason:  protocol.ReasonOverloaded,
 	Message: "the node's chain lacks or contradicts blocks that the arbiter settles, so it takes no transactions",

@@ -174,8 +174,7 @@ func (l *Log) getIncarnation() (*consensus.Incarnation, error) {
 	if err != nil {
 		return nil, err
 	}
-	members := current.GetState().Members
-	if len(members.VoterIDs) < protocol.Majority(len(getMemberAddresses(members))) {
+	if !hasFullQuorum(current.GetState().Members) {
 		return nil, errIncomplete
 	}
 	return current, nil
@@ -221,9 +220,11 @@ func (l *Log) getStatus() *grouppb.Status {
 	_, readyErr := l.getIncarnation()
 	status := &grouppb.Status{
 		Name: l.name, ChainHash: l.options.ChainHash[:], ClusterId: members.ClusterID[:],
-		ExecutedBlock: l.options.Chain.GetHead().Number, ProductionLimit: uint64(l.options.GetProductionLimit()),
+		ExecutedBlock: l.options.Chain.GetHead().Number, LastBlock: l.lastBlock.Load(),
 		Ready: readyErr == nil, Follower: self != nil && self.IsNonVoting, Sequencer: l.IsSequencer(),
-		LastBlock: l.lastBlock.Load(),
+	}
+	if l.options.CheckAdmission() == nil { // A node that refuses transactions is nobody's successor.
+		status.ProductionLimit = uint64(l.options.GetProductionLimit())
 	}
 	if seals := l.options.GetSeals(); seals != nil {
 		status.SealedBlock = seals.SealedBlock

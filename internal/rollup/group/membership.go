@@ -37,6 +37,11 @@ func getMemberAddresses(members *membership.Record) map[string]string {
 
 func isAwaitingVote(member membership.Member) bool { return member.IsLearner && !member.IsNonVoting }
 
+// hasFullQuorum reports whether each majority of the voters is also a majority of all members.
+func hasFullQuorum(members *membership.Record) bool {
+	return members.GetMajority() >= protocol.Majority(len(getMemberAddresses(members)))
+}
+
 func (l *Log) maintainMembership(ctx context.Context) error {
 	for ctx.Err() == nil {
 		var joinErr error
@@ -66,10 +71,14 @@ func (l *Log) removeSeed() {
 }
 
 // promoteLearners gives the members of a new log their votes, once they have copied it. The caller repeats it.
+// After a majority of the members has joined, absent ones get votes too, until the log has its full quorum.
 func (l *Log) promoteLearners(ctx context.Context, current *consensus.Incarnation) {
 	for _, member := range current.GetState().Members.Members {
 		isReady := l.host.GetPeers().IsReady(membership.ComputeID(member.Name))
-		if current.IsLeader() && isAwaitingVote(member) && isReady {
+		members := current.GetState().Members
+		hasMajorityJoined := len(members.VoterIDs) >= protocol.Majority(len(getMemberAddresses(members)))
+		isNeeded := hasMajorityJoined && !hasFullQuorum(members)
+		if current.IsLeader() && isAwaitingVote(member) && (isReady || isNeeded) {
 			_ = commitChange(ctx, current, raftpb.ConfChangeAddNode, member)
 		}
 	}

@@ -78,6 +78,9 @@ func (q *transactionQueue) completeSubmissions(taken []*submission, err error) {
 func (l *Log) SubmitTransaction(ctx context.Context, sender protocol.Address, encoded []byte) (protocol.Uint64, error) {
 	transaction := &grouppb.Transaction{Sender: sender[:], Encoded: encoded}
 	for {
+		if refusal := l.options.CheckAdmission(); refusal != nil {
+			return 0, refusal
+		}
 		block, err := l.sendToSequencer(ctx, transaction)
 		if err == nil || protocol.GetReason(err) == protocol.ReasonOverloaded || !service.Sleep(ctx, retryInterval) {
 			return protocol.Uint64(block), err
@@ -139,7 +142,8 @@ func (l *Log) AppendBlocks(ctx context.Context, baseBlock, lastBlock protocol.Ui
 	var taken []*submission
 	for block := uint64(baseBlock) + 1; block <= uint64(lastBlock) && len(taken) < maxQueuedTransactions; block++ {
 		if refusal := l.options.CheckAdmission(); refusal != nil {
-			l.RefuseQueued(refusal)
+			// Without the reason, a node that admits transactions sends them again, until a successor takes them.
+			l.RefuseQueued(errors.New("the sequencer refuses: " + refusal.Error()))
 			break
 		}
 		inputs := &grouppb.BlockInputs{Block: block}
@@ -186,10 +190,12 @@ func (l *Log) RefuseQueued(refusal error) {
 	l.queue.completeSubmissions(l.queue.takeSubmissions(maxQueuedTransactions), refusal)
 }
 
-// FindSuccessor returns the name of another voter that could produce the block after head at once, or "".
+// FindSuccessor returns the name of another voter that has executed head and could produce the next block, or "".
 func (l *Log) FindSuccessor(ctx context.Context, head protocol.Uint64) string {
 	for name, status := range l.collectStatuses(ctx) {
-		canProduce := status.GetExecutedBlock() == uint64(head) && status.GetProductionLimit() > uint64(head)
+		executedBlock := protocol.Uint64(status.GetExecutedBlock())
+		isCurrent := head <= executedBlock && executedBlock <= l.GetView().CommittedBlock
+		canProduce := isCurrent && status.GetProductionLimit() > uint64(head)
 		if name != l.name && status.GetReady() && status.GetVoting() && canProduce {
 			return name
 		}
