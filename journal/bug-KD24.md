@@ -14,6 +14,9 @@ the promise that settlement resumes within 2 s of a majority's return.
 
 **Tests.** `TestVerifyStateFindsADamagedBodyInACompactedSegment`, `TestMemberWaitsForItsVerificationOnlyWhileTheOthersSuffice` and
 `TestMemberRecoversFromDamageThatItsVerificationFinds`. The original case covered tables beyond 256 MiB.
+Each of the three fails without its part of the fix. None failed with the limit of 256 MiB restored, because the scan for
+bodies also reads the data blocks. `TestVerifyStateFindsADamagedTableBeyondTheLimitOfOpenStore` damages a filter block, and
+does.
 
 **Cost and limits.** A start reads the whole state, on half of the processors, and a majority returns up to 100 ms later. A replica
 that a majority needs votes during the rest of its check, as it does between damage that occurs while it runs and the scrub that

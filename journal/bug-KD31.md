@@ -14,6 +14,7 @@ addresses merges distinct nodes behind one reverse proxy. A stored random ID is 
 nodes may start. So the ID is a hash of the certificate's name, the host name and the directory's path.
 
 **Tests.** `TestNodeUnderTwoAddressesCountsOnce`, `TestOpNodeUnderTwoAddressesCountsOnce` and `TestEpochNeedsAMajorityOfDistinctNodes`.
+All three fail if equal IDs count separately.
 
 **Cost and limits.** Two host names of the only node are no majority, and the error says why. OP Stack nodes that share a
 P2P key count as one. `opp2p_self` ran only against a mock. A node without P2P, one of an earlier release, and one behind a proxy

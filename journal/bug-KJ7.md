@@ -16,6 +16,7 @@ miss the blocks that are committed but not executed.
 
 **Tests.** `TestFaultyBatchReplacesNoCommittedBlock` and `TestNodeRefusesASnapshotThatContradictsItsCommittedBlocks`.
 `TestNodeThatMissedAPromotionAcceptsTheNewLog` guards the exception.
+They fail without the check of batches, without the guard and without the exception, in that order.
 
 **Cost.** A node reads its inputs once before each snapshot. After an undetected rollback of the others, the node with the lost
 blocks no longer votes, and the operator must rebuild it, as its disagreement already required.

@@ -7,6 +7,7 @@ A review found it (also KD36), and a model that tested withdrawals reproduced it
 **Fix.** Each call ends after 30 s. The node then tries another source, or executes the blocks.
 
 **Test.** `TestReadFromASilentSnapshotSourceTimesOut`.
+It fails without the timeout.
 
 **Cost and limits.** A source must deliver 4 MiB in 30 s. One whose disk stalls only for some reads passes the probe of
 [history-2](bug-history-2.md), and can cost 30 s for each source.

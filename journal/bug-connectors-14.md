@@ -11,5 +11,6 @@ the other replicas have read those by now.
 every second round. Deposits waited up to 9 s.
 
 **Test.** The last step of `TestDepositFromL1ToItsPayout`.
+It fails without the timeout, and also if a round asks for the newest deposit.
 
 **Cost.** While finality advances every second, a deposit can wait one more round.

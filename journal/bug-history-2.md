@@ -8,5 +8,6 @@ A model that checked histories found it. A host returned far behind while anothe
 sealed after 3.3 s.
 
 **Test.** `TestNoSnapshotIsAttemptedWithoutAMajorityOfTheOtherMembers`.
+It fails without the probe before an attempt.
 
 **Cost.** One round trip for each attempt.

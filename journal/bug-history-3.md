@@ -7,5 +7,6 @@ A model that checked histories found it.
 **Fix.** The first waits for a number after its head, and the second for a tag.
 
 **Test.** `requireNoService` checks both in each test of a node without a majority.
+With either wait removed, `TestRecentCopyWrittenOverACrashedNodeCountsTowardNoMajority` fails and names that method.
 
 **Cost.** One round trip to a majority. A waiting call gives up its CPU slot, so storage proofs at a tag run one at a time.

@@ -8,5 +8,6 @@ retransmission backoff.
 **Fix.** That connection is closed whenever the host replaces its Raft connections to the peer.
 
 **Test.** `TestConnectionForSealsIsReplacedAfterAMissedPing`.
+It fails without `OnReconnect`.
 
 **Cost.** Calls to a peer fail once it has been silent for 3 s.

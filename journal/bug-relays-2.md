@@ -7,5 +7,6 @@
 **Fix.** It takes a slot of its own lane again.
 
 **Test.** `TestSlotThatIsAcquiredAgainBelongsToTheLaneOfItsCall`, and the tester's script.
+The test fails if both lanes share one slot in `AcquireSlot`.
 
 **Cost.** None.

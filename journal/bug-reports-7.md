@@ -11,6 +11,7 @@ that is 252, so their bound on disk use stays. The node computes it, because a v
 **Wrong guess.** The first version always counted the fallback window, which has a long default even without vanguards.
 
 **Test.** `TestProductionContinuesThroughAWindowOfMoreThanTheRetainedEpochs`.
+It fails if the limit is `retained_epochs`.
 
 **Cost and limits.** Such a window needs more disk space. After the governors shorten it, production can pause until the
 claims with the former deadlines have resolved.

@@ -17,12 +17,13 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// startupVerifySize bounds the time that verifyTables adds to a restart. Only tests change it.
+var startupVerifySize uint64 = 256 << 20
+
 const (
-	// startupVerifySize bounds the time that verifyTables adds to a restart.
-	startupVerifySize = 256 << 20
-	scrubSizePerPass  = 4 << 20
-	scrubInterval     = time.Hour
-	bodiesPerTask     = 256
+	scrubSizePerPass = 4 << 20
+	scrubInterval    = time.Hour
+	bodiesPerTask    = 256
 )
 
 // scrub reads the next part of the state, so that damage is found while the other replicas are still intact.

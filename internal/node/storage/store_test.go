@@ -2,10 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -192,5 +194,30 @@ func TestVerifyStateFindsADamagedBodyInACompactedSegment(t *testing.T) {
 	require.NoError(t, file.Close())
 	f.store, err = f.directory.OpenStore()
 	require.NoError(t, err)
+	require.ErrorIs(t, f.store.VerifyState(t.Context()), ErrDamaged)
+}
+
+func TestVerifyStateFindsADamagedTableBeyondTheLimitOfOpenStore(t *testing.T) {
+	defer func(size uint64) { startupVerifySize = size }(startupVerifySize)
+	startupVerifySize = 0
+	f := newFixture(t)
+	f.commit(nil, func(state *State) {
+		for index := range 2000 {
+			value := sha256.Sum256(fmt.Append(nil, index))
+			state.Set(value[:], value[:])
+		}
+	})
+	require.NoError(t, f.store.db.waitForCommits().Flush())
+	paths := f.findFiles("*/state/*.sst")
+	file, err := vfs.Default.OpenReadWrite(paths[len(paths)-1], vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	readable, err := sstable.NewSimpleReadable(file)
+	require.NoError(t, err)
+	table, err := sstable.NewReader(t.Context(), readable, newPebbleOptions(vfs.Default, nil).MakeReaderOptions())
+	require.NoError(t, err)
+	layout, err := table.Layout()
+	require.NoError(t, err)
+	flipBit(t, file, int64(layout.Filter[0].Offset)) // The scan for bodies reads no filter block.
+	require.NoError(t, table.Close())
 	require.ErrorIs(t, f.store.VerifyState(t.Context()), ErrDamaged)
 }
