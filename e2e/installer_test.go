@@ -21,7 +21,7 @@ import (
 // installerStubs replace the commands that need root or a running service. The call that equals $FAILING_CALL fails.
 const installerStubs = `
 systemctl() { echo "systemctl $*"; [[ $* != "$FAILING_CALL" ]]; }
-curl() { if [[ $* == *--retry* ]]; then echo "curl ${*: -1}"; else echo "$READINESS"; fi; }
+curl() { if [[ $* == *--retry* ]]; then echo "curl ${*: -1}"; eval "$DURING_WAIT"; else echo "$READINESS"; fi; }
 install() { command install $(printf '%s\n' "$@" | grep -vxE -e '-o|-g|arbiter'); }
 id() { :; }; chown() { :; }; sync() { :; }
 export -f systemctl curl install id chown sync
@@ -34,6 +34,8 @@ type installerHost struct {
 	root string
 	// readiness is the answer of the installed replica's /readyz before its restart.
 	readiness string
+	// concurrentCommand runs in a shell while the installer waits for the restarted replica.
+	concurrentCommand string
 }
 
 func createOnHosts(t *testing.T, hosts ...string) *deployment.Deployment {
@@ -62,7 +64,8 @@ func newInstalledHost(t *testing.T) *installerHost {
 func (h *installerHost) runInstaller(failingCall string) (string, error) {
 	script := installerStubs + `cp -aT "$1" "$DESTDIR/instances" && ../deploy/systemd/install "$DESTDIR/instances"`
 	command := exec.CommandContext(h.t.Context(), "bash", "-c", script, "bash", filepath.Join(h.Directory, "hosts/a"))
-	command.Env = append(os.Environ(), "DESTDIR="+h.root, "FAILING_CALL="+failingCall, "READINESS="+h.readiness)
+	command.Env = append(os.Environ(), "DESTDIR="+h.root, "FAILING_CALL="+failingCall, "READINESS="+h.readiness,
+		"DURING_WAIT="+h.concurrentCommand)
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
@@ -94,6 +97,14 @@ func TestInstallerCompletesAnInterruptedRun(t *testing.T) {
 	assert.Contains(t, output, "systemctl restart arbiter-node@1")
 	assert.Contains(t, output, "curl http://localhost:9100/readyz")
 	assert.NotContains(t, h.requireInstalled(), "systemctl restart")
+}
+
+// A run outlives a dropped SSH connection, so the operator's repetition can overlap its wait.
+func TestInstallerSucceedsIfARepetitionOverlapsItsWait(t *testing.T) {
+	h := newInstalledHost(t)
+	h.replaceInReplicaConfig("127.0.0.1:7402", ":9100")
+	h.concurrentCommand = `DURING_WAIT= ../deploy/systemd/install "$DESTDIR/instances"`
+	assert.Equal(t, 2, strings.Count(h.requireInstalled(), "curl http://localhost:9100/readyz"))
 }
 
 func TestInstallerDeletesOnlyUnusedFilesThatItInstalled(t *testing.T) {
