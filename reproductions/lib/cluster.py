@@ -50,9 +50,10 @@ class ChangingCluster(history.Cluster):
         super().set_config(name, **values)
 
     def delay_peer_links(self, name, delay_ms):
-        """Delays each direction of the connections that a stopped replica opens to its configured peers. Partitions still apply to them."""
-        peers = re.findall(r"(?m)^(node-(\d+)) = ", self.get_path(name, "config.toml").read_text())
-        ports = {peer: 20000 + 100 * int(name.split("-")[1]) + int(number) for peer, number in peers if peer != name}
+        """Delays each direction of the connections that a stopped replica or rollup node opens to its configured peers. Partitions still apply to them."""
+        peers = re.findall(r"(?m)^((?:node|rollup)-(\d+)) = ", self.get_path(name, "config.toml").read_text())
+        first_port = 20000 + 5000 * name.startswith("rollup") + 100 * int(name.split("-")[1])
+        ports = {peer: first_port + int(number) for peer, number in peers if peer != name}
         routes = [f"{port}={self.instances[peer]['peerAddress']}" for peer, port in ports.items()]
         subprocess.Popen([sys.executable, "-c", DELAY_PROXY_SOURCE, str(delay_ms / 1000), *routes], group=self.instances[name]["gid"])
         self.set_config(name, **{peer: f"127.0.0.1:{port}" for peer, port in ports.items()})

@@ -315,7 +315,7 @@ class Cluster:
         self.binary, self.output_directory = build("arbiter"), Path(output_directory).resolve()
         self.memory_directory = self.output_directory / "memory"
         self.memory_directory.mkdir(parents=True)
-        run_program("mount", "-t", "tmpfs", "-o", "size=1500m", "tmpfs", self.memory_directory)
+        run_program("mount", "-t", "tmpfs", "-o", f"size={500 * len(HOSTS)}m", "tmpfs", self.memory_directory)
         self.directory, self.processes, self.exit_counts, self.partitions = self.memory_directory / "deployment", {}, {}, {}
         self.record_lock, self.process_lock, self.partition_lock = threading.Lock(), threading.RLock(), threading.Lock()
         self.history_file, self.is_closed = open(self.output_directory / "history.jsonl", "w"), False
