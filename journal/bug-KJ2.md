@@ -15,6 +15,18 @@ only the handler's return releases. The rollup nodes share this code.
 
 **Cost.** A large public request can wait for evicted ones to finish.
 
-**What remains.** The oversubscribed run still reaches 724 to 1,008 MB in four runs, against a target of 512 MB. Heap
-profiles then have at most 120 MB live. The rest is garbage that is allocated during a mark phase of up to 100 ms, and
-doubles the next goal. A fixed memory limit was not tried: the bridge's live data has no fixed size.
+**Second fix.** Heap profiles then had at most 120 MB live. The rest is garbage that is allocated during a mark phase of up
+to 100 ms, and doubles the next goal. A bridge now uses the replicas' memory limit, which follows the live heap
+(`TestBridgeLimitsItsGarbage`). That costs more collections once its heap exceeds 150 MB. A fixed limit was not tried,
+because the bridge's live data has no fixed size.
+
+| code | peak of six alternating runs, MB | median |
+|---|---|---|
+| without the limit | 620, 819, 873, 1,073, 1,383, 2,704 | 973 |
+| with it | 327, 480, 492, 610, 667, 959 | 551 |
+
+**What remains.** Half of the runs miss the target of 512 MB. The command saturates eight cores for a minute, so CI omits it:
+
+```sh
+GOMAXPROCS=32 taskset -c 0-7 arbiter-bench search --mixes 0 --names large-long-polls --load-processors 6 --proof-cost 100ms
+```

@@ -40,6 +40,9 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return server.Serve(ctx, listener) })
 		group.Go(func() error { return f.run(ctx) })
+		// Requests that arrive during a slow mark phase count as live, and must not double the collector's next goal.
+		const defaultGCPercent = 100
+		group.Go(func() error { return service.LimitGarbage(ctx, defaultGCPercent, func() uint64 { return 0 }) })
 		return group.Wait()
 	})
 }
