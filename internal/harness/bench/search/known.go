@@ -72,6 +72,9 @@ func listKnownMixes() []Mix {
 			newLoad("arbiter_getAccount", "", load.IdentityBonded, load.PatternLoop, 1000),
 			newLoad("arbiter_getSummary", "", load.IdentityBonded, load.PatternLoop, 1000),
 		}},
+		{Name: "pipelined-correct-claims", Loads: []load.Load{
+			newLoad("arbiter_submit", load.VariantCorrectClaim, load.IdentityBonded, load.PatternPipeline, 7000),
+		}},
 		{Name: "bonded-settlement-calls", Loads: []load.Load{
 			newLoad("arbiter_getSummary", "", load.IdentityBonded, load.PatternPipeline, 1000),
 			newLoad("arbiter_getDivergences", "", load.IdentityBonded, load.PatternLoop, 1000),
