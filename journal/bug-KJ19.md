@@ -16,23 +16,14 @@ single backers would now be held.
 **Test.** `TestRefusedProverPublishesNoReceiptBesideTwoEndorsedWrongClaims`, and
 `TestRefusedProverTargetsTheEndorsedClaimAlthoughItsBackersAreCovered` for progress.
 
-**Cost.** Under rule version 3, the epoch waits for an honest vanguard or the governors, and an attacker with receipts of its
-own can release a claim at any time.
+**Cost.** The epoch waits for an honest vanguard or the governors.
 
-## Rule version 4
+**Still open.** An attacker with receipts of its own can release a claim while the prover is refused.
+`TestLateProverBlocksAttackersThatHaveAnExecutor` is the expected failure.
 
-**Fix.** Entry is open while two siblings are endorsed, so the late prover's claim blocks both, and it settles the epoch alone.
-One of the two is wrong, and the only bound that needs the cutoff assumes honest vanguards. `delay_bound` holds without it.
-
-**Test.** `TestLateProverBlocksTwoEndorsedWrongClaims` and `TestEntryIsOpenWhileTwoSiblingsAreEndorsed` fail without the rule.
-The two tests of held proofs keep rule version 3, under which the prover is refused.
-
-**Cost.** Attackers can enter one after another until a dishonest vanguard's claim is convicted.
-
-**Still open.** Beside one endorsed wrong claim and an unendorsed decoy, the late prover is refused until its proof convicts that
-claim, which takes P. It holds that proof if the decoy is past its fallback deadline. An attacker that convicts the decoy first
-resolves the claim, as it could have before the prover appeared.
-`TestLateProverBlocksOneEndorsedWrongClaimBeforeItsFirstProof` is the expected failure.
+**Failed attempt.** Commit 8cea791 kept entry open while two siblings are endorsed, and the late prover then blocked both. It was
+undone. The promise that new siblings get `entry_closed` exempts only vanguards, so the rule weakened it. It also stopped no
+attacker: one endorsed wrong claim and an unendorsed decoy still resolved before the prover's first proof.
 
 **No rule can fix that.** Before any receipt, the log of a wrong endorsed claim with a late honest proposal differs from that of a
 correct endorsed claim with a late attacker only in checkpoints, which the arbiter can't judge. A rule that lets the first proposal

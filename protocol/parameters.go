@@ -17,7 +17,7 @@ const (
 	// RuleVersion3 lets no single key move funds or change the signers, and extends the entry cutoff to backers.
 	RuleVersion3 = 3
 	// RuleVersion4 makes the events of a removal independent of restarts, keeps voided convictions void after a
-	// further revocation, keeps a withdrawal valid across vault deposits, and opens entry beside two endorsed claims.
+	// further revocation, and keeps a withdrawal valid across vault deposits.
 	RuleVersion4 = 4
 	// LatestRuleVersion is the highest version that this release applies, and that of a new deployment.
 	LatestRuleVersion = RuleVersion4

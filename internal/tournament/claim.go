@@ -104,8 +104,7 @@ type claim struct {
 
 type claimLinks struct {
 	children claimSet
-	// endorsedChildren is in deadline order. Its first and last entries are pending and endorsed; the others may no
-	// longer be. A child that was endorsed again can have two entries.
+	// endorsedChildren is in deadline order. Its first entry is pending and endorsed; later ones may no longer be.
 	endorsedChildren []*claim
 	// furtherBackers is in the order of the claim's keys in tablePending, so it keeps eliminated accounts.
 	// Once the claim has ended, only its length is meaningful.

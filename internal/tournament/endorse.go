@@ -19,29 +19,13 @@ func (c *claim) markEndorsed() {
 
 // trimEndorsedChildren restores the invariant of endorsedChildren after a child has ended or lost its mark.
 func (l *claimLinks) trimEndorsedChildren() {
-	first := slices.IndexFunc(l.endorsedChildren, (*claim).isPendingAndEndorsed)
-	if first < 0 {
-		l.endorsedChildren = nil
-		return
-	}
-	end := len(l.endorsedChildren)
-	for !l.endorsedChildren[end-1].isPendingAndEndorsed() {
-		end--
-	}
-	l.endorsedChildren = l.endorsedChildren[first:end]
-}
-
-func (c *claim) isPendingAndEndorsed() bool { return c.isPending() && c.isEndorsed }
-
-// hasConflictingEndorsements reports whether two pending children are endorsed. The last entry decides, unless it
-// repeats the first.
-func (l *claimLinks) hasConflictingEndorsements() bool {
-	for _, c := range slices.Backward(l.endorsedChildren) {
-		if c != l.endorsedChildren[0] && c.isPendingAndEndorsed() {
-			return true
+	for len(l.endorsedChildren) > 0 {
+		if first := l.endorsedChildren[0]; first.isPending() && first.isEndorsed {
+			return
 		}
+		l.endorsedChildren = l.endorsedChildren[1:]
 	}
-	return false
+	l.endorsedChildren = nil
 }
 
 // checkEntryOpen applies the entry cutoff to a proposal of a child of parent. The cutoff is suspended while resolution
@@ -52,10 +36,6 @@ func (m *Machine) checkEntryOpen(parent *claim, command *Command) error {
 		return nil
 	}
 	if m.rules.Parameters.IsVanguard(command.Sender) {
-		return nil
-	}
-	// One of two endorsed siblings is wrong, so the endorsements don't show that the correct claim is pending.
-	if m.hasVersion4() && parent.links.hasConflictingEndorsements() {
 		return nil
 	}
 	if existing := m.findPending(command.ClaimID); existing != nil && (existing.isEndorsed || !m.hasVersion3()) {

@@ -93,10 +93,6 @@ func (m *model) checkPropose(s protocol.Identified, timeMs protocol.Uint64) prot
 	existing := m.claims[s.ClaimID]
 	isProvenSibling := func(c *claim) bool { return c.proven && c.id != s.ClaimID }
 	closesEntry := func(c *claim) bool { return c.endorsed && timeMs >= max(c.deadlineMs, m.frozenUntilMs) }
-	hasConflictingEndorsements := func() bool {
-		return m.ruleVersion >= protocol.RuleVersion4 &&
-			len(parent.markedChildren.selectClaims(func(c *claim) bool { return c.endorsed })) > 1
-	}
 	isExempt := m.isVanguard(s.Sender) ||
 		existing.isPending() && (existing.endorsed || m.ruleVersion < protocol.RuleVersion3)
 	switch {
@@ -117,7 +113,7 @@ func (m *model) checkPropose(s protocol.Identified, timeMs protocol.Uint64) prot
 		return protocol.ReasonAlreadyProposed
 	case m.exceedsProposalLimit(sender, parent):
 		return protocol.ReasonProposalLimit
-	case !isExempt && len(parent.markedChildren.selectClaims(closesEntry)) > 0 && !hasConflictingEndorsements():
+	case !isExempt && len(parent.markedChildren.selectClaims(closesEntry)) > 0:
 		return protocol.ReasonEntryClosed
 	}
 	return ""

@@ -39,21 +39,3 @@ func TestUnderfundedProverBlocksAnOverdueWrongClaim(t *testing.T) {
 	require.False(t, resolvesWrongClaim(true))
 	knownissue.ExpectFailure(t, resolvesWrongClaim(false), "a wrong root resolves beside a prover without a bond")
 }
-
-// Known issue KJ19. The attackers compute their own receipt, and win only if it precedes the prover's.
-func TestLateProverBlocksOneEndorsedWrongClaimBeforeItsFirstProof(t *testing.T) {
-	resolvesWrongClaim := func(attackDelayMs uint64) bool {
-		s := newSimulation(t, parameters{role: outsideProver})
-		s.sealEpochs(1)
-		wrong := s.proposeWrongClaim(s.takeVanguard(), 1, 1)
-		decoy := s.proposeWrongClaim(s.addAttacker(), 1, 2)
-		s.advanceTime(2 * s.windowMs)
-		s.startProver()
-		s.advanceTime(attackDelayMs)
-		s.convictOwnClaim(decoy)
-		root := s.Archive.GetRoot(1)
-		return root != nil && root.ClaimID == wrong.id
-	}
-	require.False(t, resolvesWrongClaim(2*jobMs))
-	knownissue.ExpectFailure(t, resolvesWrongClaim(jobMs/2), "a wrong root resolves beside a prover with entry_closed")
-}

@@ -39,9 +39,8 @@ const vanguardCount = 4
 
 type parameters struct {
 	role role
-	// hasVersion2 and hasVersion3 replace the newest rule version, unless role is version1Prover.
+	// hasVersion2 replaces the newest rule version, unless role is version1Prover.
 	hasVersion2             bool
-	hasVersion3             bool
 	hasSmallPages           bool
 	seed                    uint64
 	segmentCount, slotCount int
@@ -94,13 +93,9 @@ func (s *simulation) selectRules(genesis *protocol.Genesis) {
 	for index := range byte(vanguardCount) {
 		s.unusedVanguards = append(s.unusedVanguards, protocol.Address{0xff, 19: 1 + index})
 	}
-	switch {
-	case s.hasVersion2:
+	genesis.RuleVersion = protocol.RuleVersion3
+	if s.hasVersion2 {
 		genesis.RuleVersion = protocol.RuleVersion2
-	case s.hasVersion3:
-		genesis.RuleVersion = protocol.RuleVersion3
-	default:
-		genesis.RuleVersion = protocol.LatestRuleVersion
 	}
 	genesis.Vanguards = s.unusedVanguards
 }

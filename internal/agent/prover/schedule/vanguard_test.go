@@ -88,7 +88,7 @@ func TestRefusedProverReopensEntryWithoutReleasingAWrongClaim(t *testing.T) {
 }
 
 func TestRefusedProverHoldsProofsThatWouldLeaveOneEndorsedWrongClaim(t *testing.T) {
-	s := newSimulation(t, parameters{role: outsideProver, hasVersion3: true})
+	s := newSimulation(t, parameters{role: outsideProver})
 	s.sealEpochs(1)
 	s.proposeWrongClaim(s.takeVanguard(), 1, 1)
 	s.proposeWrongClaim(s.takeVanguard(), 1, 2)
