@@ -40,13 +40,13 @@ func NewDeploymentSource(previous previousArbiter, network config.Network) Relea
 			return errors.New(
 				"the earlier deployment can still release withdrawals: run 'arbiter bridge deny --all' on it")
 		}
-		if err := checkSameChain(domain, target); err != nil || summary.ReleaseCount == 0 {
+		if err := checkSameChain(domain, target); err != nil {
 			return err
 		}
 		payers := previousPayers{
 			releaseCount: summary.ReleaseCount, bridges: fetchStatuses(ctx, network.GetBridgeURLs()),
 		}
-		if err := payers.checkNothingHeld(); err != nil {
+		if err := cmp.Or(payers.checkNothingUnlisted(), payers.checkNothingHeld()); err != nil {
 			return err
 		}
 		return newReleaseSource(previous).visitPages(ctx, 1, summary.ReleaseCount, func(releases []Release) error {
@@ -68,6 +68,17 @@ type previousPayers struct {
 	certifiedEpoch, uncertifiedEpoch protocol.Uint64
 	// bridges has nil for a bridge that does not answer.
 	bridges []*Status
+}
+
+// checkNothingUnlisted returns an error if a bridge has a release that a restore or a rollback has lost.
+func (p *previousPayers) checkNothingUnlisted() error {
+	for _, status := range p.bridges {
+		if status != nil && (status.UnreplicatedCount > 0 || status.ReleaseCount > p.releaseCount+status.UnpaidCount) {
+			return errors.New("a bridge of the earlier deployment has releases that its arbiter lacks: restore that " +
+				"deployment with every bridge's record, or list the paid releases for --from-file")
+		}
+	}
+	return nil
 }
 
 // checkNothingHeld returns an error if a bridge holds a release, and none is known to have credited it.

@@ -39,11 +39,7 @@ func TestImportRefusesAReleaseUntilItsRootIsCertified(t *testing.T) {
 	arbiter.uncertifiedCount = 0
 	require.ErrorContains(t, source(t.Context(), newTestDomain(), visit), "has passed the hold")
 	require.Empty(t, imported)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(writer, `{"jsonrpc": "2.0", "id": 1, "result": {"epoch": "0x2", "releaseCount": "0x1"}}`)
-	}))
-	defer server.Close()
-	source = NewDeploymentSource(arbiter, config.Network{BridgeURL: server.URL})
+	source = NewDeploymentSource(arbiter, serveBridgeStatus(t, `{"epoch": "0x2", "releaseCount": "0x1"}`))
 	require.NoError(t, source(t.Context(), newTestDomain(), visit))
 	require.Len(t, imported, 1)
 
@@ -92,4 +88,26 @@ func TestImportNeedsABridgeThatHasCreditedARelease(t *testing.T) {
 	spent, err := payers.selectSpent(releases)
 	require.NoError(t, err)
 	require.Equal(t, releases, spent)
+}
+
+func serveBridgeStatus(t *testing.T, status string) config.Network {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"jsonrpc": "2.0", "id": 1, "result": %s}`, status)
+	}))
+	t.Cleanup(server.Close)
+	return config.Network{BridgeURL: server.URL}
+}
+
+func TestImportRefusesAListThatLacksAReleaseOfABridge(t *testing.T) {
+	arbiter := newArbiter()
+	arbiter.appendItems(1)
+	arbiter.control.DeniedEpoch = 1
+	for _, status := range []string{
+		`{"releaseCount": "0x1"}`, `{"epoch": "0x1", "releaseCount": "0x1", "unreplicatedCount": "0x1"}`,
+	} {
+		source := NewDeploymentSource(arbiter, serveBridgeStatus(t, status))
+		err := source(t.Context(), newTestDomain(), func([]Release) error { return nil })
+		require.ErrorContains(t, err, "releases that its arbiter lacks")
+		arbiter.listRelease(newClaim(t, 1, 1).toRelease())
+	}
 }
