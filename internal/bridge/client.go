@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"arbiter/internal/wire/httpconn"
@@ -72,7 +73,9 @@ func callMethod[T any](ctx context.Context, c *Client, method string, params ...
 	if dataError, ok := errors.AsType[rpc.DataError](err); ok {
 		data, _ := dataError.ErrorData().(map[string]any)
 		if data["held"] == true {
-			return result, ErrCreditHeld
+			text, _ := data["epoch"].(string)
+			epoch, _ := hexutil.DecodeUint64(text) // The error of a balance has none.
+			return result, CreditHeldError{Epoch: protocol.Uint64(epoch)}
 		}
 		if reason, ok := data["reason"].(string); ok {
 			return result, protocol.Errorf(protocol.Reason(reason), "%v", err)

@@ -88,6 +88,12 @@ func (f *follower) hasHoldEnded(t *transaction, epoch protocol.Uint64) bool {
 var ErrCreditHeld = protocol.Errorf(protocol.ReasonRecovering,
 	"a pause, a denial or this bridge's hold delays a listed payment, which another bridge may have made")
 
+// CreditHeldError is ErrCreditHeld with the epoch of the release. Epoch is 0 for a balance.
+type CreditHeldError struct{ Epoch protocol.Uint64 }
+
+func (CreditHeldError) Error() string { return ErrCreditHeld.Error() }
+func (CreditHeldError) Unwrap() error { return ErrCreditHeld }
+
 // checkBalanceIsComplete returns ErrCreditHeld if the hold or a pause delays a credit to address.
 func checkBalanceIsComplete(reader pebble.Reader, recorded header, address protocol.Address) error {
 	targets, err := scanTable[protocol.Address](reader, tableHeldTargets.makeKey(address[:]...), 1)

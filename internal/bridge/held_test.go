@@ -44,7 +44,7 @@ func TestListedReleaseWaitsForTheHoldAndThePause(t *testing.T) {
 		require.ErrorAs(t, err, &refusal)
 		data, err := json.Marshal(refusal.ErrorData())
 		require.NoError(t, err)
-		require.JSONEq(t, `{"reason": "recovering", "held": true}`, string(data))
+		require.JSONEq(t, `{"reason": "recovering", "held": true, "epoch": "0x1"}`, string(data))
 		requireOutcome(t, f, claim, testHold, ReasonAlreadyReleased)
 		advanceClock(2 * time.Second)
 		requireBalance(t, f.store, withdrawalWei)

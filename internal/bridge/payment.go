@@ -86,7 +86,7 @@ func (s *store) findRelease(withdrawalHash protocol.Hash) (release *Release, err
 		}
 		isHeld, err := decodeValue(reader, makeHeldTargetKey(recorded), new(protocol.Address))
 		if isHeld || err != nil {
-			return cmp.Or(err, ErrCreditHeld)
+			return cmp.Or[error](err, CreditHeldError{Epoch: recorded.Epoch})
 		}
 		isUnpaid, err := decodeValue(reader, makeUnpaidKey(recorded), new(Release))
 		if err == nil && !isUnpaid {

@@ -158,6 +158,8 @@ type errorData struct {
 	jsonrpc.ErrorData
 	// Held distinguishes ErrCreditHeld from errCatchingUp, which has the same reason.
 	Held bool `json:"held,omitzero"`
+	// Epoch is that of a CreditHeldError.
+	Epoch protocol.Uint64 `json:"epoch,omitzero"`
 }
 
 func newRPCError(err error) error {
@@ -165,7 +167,8 @@ func newRPCError(err error) error {
 		return nil
 	}
 	cause := jsonrpc.ConvertError(err)
-	return rpcError{cause, errorData{ErrorData: cause.Data, Held: errors.Is(err, ErrCreditHeld)}}
+	held, _ := errors.AsType[CreditHeldError](err)
+	return rpcError{cause, errorData{ErrorData: cause.Data, Held: errors.Is(err, ErrCreditHeld), Epoch: held.Epoch}}
 }
 
 func (e rpcError) Error() string  { return e.cause.Message }

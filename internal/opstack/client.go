@@ -136,13 +136,28 @@ func queryPreferringMajority[T any](
 		}
 		return []T{result}, err
 	}
-	if results, err := QueryMajorityList(majorityContext, c, isDeepEqual, queryNode); err == nil {
+	results, majorityError := QueryMajorityList(majorityContext, c, isDeepEqual, queryNode)
+	if majorityError == nil {
 		return results[0], nil
 	}
 	if result := first.Load(); result != nil {
 		return *result, nil
 	}
-	return queryNodes(ctx, c, query)
+	if !errors.Is(majorityError, ErrPruned) {
+		return queryNodes(ctx, c, query)
+	}
+	// A silent node must leave the caller time to request a later block.
+	timeout := majorityTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/3)
+	}
+	minorityContext, cancelMinority := context.WithTimeout(ctx, timeout)
+	defer cancelMinority()
+	result, err := queryNodes(minorityContext, c, query)
+	if err != nil {
+		err = majorityError
+	}
+	return result, err
 }
 
 func (c *Client) canOutvoteOne() bool { return IsMajority(len(c.nodes)-1, len(c.nodes)) }

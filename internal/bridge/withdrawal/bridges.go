@@ -92,6 +92,8 @@ type bridgeView struct {
 	root       *bridge.HeldRoot
 	// isCreditHeld means that the arbiter lists the release, and this bridge has not paid it.
 	isCreditHeld bool
+	// heldEpoch is the epoch of that release, and then also of root.
+	heldEpoch protocol.Uint64
 }
 
 // getRank orders views from the most advanced. Each bridge has its own hold, and one may be catching up or halted.
@@ -101,7 +103,7 @@ func (v bridgeView) getRank() (class int, holdLeftMs protocol.Uint64) {
 		return 0, 0
 	case v.status.HaltCause != "":
 		return 4, 0
-	case v.status.NotReadyCause != "":
+	case v.status.NotReadyCause != "" && !v.status.LacksLaterRoot:
 		return 3, 0
 	case v.root == nil:
 		return 2, 0
@@ -119,8 +121,11 @@ func (c *Client) selectBridge(ctx context.Context, hash protocol.Hash, epoch pro
 		if err == nil {
 			view.release, err = connection.GetRelease(ctx, hash)
 		}
-		view.isCreditHeld = errors.Is(err, bridge.ErrCreditHeld)
-		if err == nil || view.isCreditHeld {
+		if held, isHeld := errors.AsType[bridge.CreditHeldError](err); isHeld {
+			view.isCreditHeld, view.heldEpoch = true, cmp.Or(held.Epoch, epoch)
+			view.root, err = connection.GetRoot(ctx, view.heldEpoch)
+		}
+		if err == nil {
 			view.status, err = fetchStatus(ctx, connection, c.genesis.Hash())
 		}
 		return view, err

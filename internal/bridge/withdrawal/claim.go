@@ -15,7 +15,11 @@ import (
 	"arbiter/protocol"
 )
 
-const pollInterval = 250 * time.Millisecond
+const (
+	pollInterval = 250 * time.Millisecond
+	// proofRetryTimeout is the most that silent rollup nodes delay a claim that already has a proof.
+	proofRetryTimeout = 5 * time.Second
+)
 
 // claimant is the state that the attempts to claim one withdrawal share.
 type claimant struct {
@@ -105,7 +109,7 @@ func (a *claimant) submitClaim(ctx context.Context) (bridge.Release, error) {
 		return *view.release, nil
 	}
 	isDelayed := !slices.Contains([]State{StateClaimable, StateReleased}, progress.State)
-	if isDelayed && a.claim.Epoch > a.firstEpoch {
+	if isDelayed && view != nil && !view.isCreditHeld && a.claim.Epoch > a.firstEpoch {
 		switch err := a.retryFirstEpoch(ctx); {
 		case err == nil:
 			return a.submitClaim(ctx)
@@ -180,6 +184,8 @@ func (a *claimant) buildProof(ctx context.Context, view *bridgeView) error {
 func (a *claimant) retryFirstEpoch(ctx context.Context) error {
 	ctx, cancel := withTimeShare(ctx, 4)
 	defer cancel()
+	ctx, cancelRetry := context.WithTimeout(ctx, proofRetryTimeout)
+	defer cancelRetry()
 	return a.buildProofAt(ctx, a.firstEpoch)
 }
 

@@ -1,9 +1,11 @@
 package withdrawal
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -85,4 +87,30 @@ func TestClaimReturnsToItsFirstEpochOnceANodeProvesIt(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, release.Epoch)
 	}
+}
+
+func TestHeldReleaseAgainstALaterRootHasTheStateOfThatRoot(t *testing.T) {
+	client := newBridgeClient(t, `{"deniedEpoch": "0x2"}`,
+		`"error": {"code": -32002, "message": "held", "data": {"reason": "recovering", "held": true, "epoch": "0x2"}}`)
+	progress, _ := client.readProgress(t.Context(), protocol.Hash{}, 1)
+	require.Equal(t, StateDenied, progress.State, progress.Detail)
+}
+
+func TestSilentRollupNodeDoesNotHideThatAMajorityHasPrunedAnEpoch(t *testing.T) {
+	reportPruned := func(string, gjson.Result) string {
+		return `"error": {"code": -32000, "message": "missing trie node"}`
+	}
+	silentURL := startRPCServer(t, func(string, gjson.Result) string {
+		<-t.Context().Done()
+		return `"result": null`
+	})
+	urls := []string{silentURL, startRPCServer(t, reportPruned), startRPCServer(t, reportPruned)}
+	rollup, err := opstack.NewFailoverClient(urls, new(protocol.Genesis))
+	require.NoError(t, err)
+	defer rollup.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err = rollup.BuildProof(ctx, protocol.Hash{}, 1)
+	require.ErrorContains(t, err, "missing trie node")
+	require.NoError(t, ctx.Err())
 }

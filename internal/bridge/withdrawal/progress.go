@@ -1,6 +1,7 @@
 package withdrawal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -19,7 +20,7 @@ func (c *Client) readProgress(ctx context.Context, hash protocol.Hash, epoch pro
 	if err != nil {
 		return newProgress(StateOutage, nil, "no bridge answers: %v", err), nil
 	}
-	if progress, isKnown := describeView(view, epoch); isKnown {
+	if progress, isKnown := describeView(view, cmp.Or(view.heldEpoch, epoch)); isKnown {
 		return progress, view
 	}
 	return c.readEpochProgress(ctx, epoch, view.status.HoldMs), view

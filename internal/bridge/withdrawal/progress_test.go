@@ -15,3 +15,11 @@ func TestLaterRootWithoutACertificateIsNoOutageOfAnEarlierWithdrawal(t *testing.
 		require.Equal(t, expected, progress.State)
 	}
 }
+
+func TestBridgeThatOnlyLacksALaterRootPrecedesAnUnreadyOne(t *testing.T) {
+	view := bridgeView{status: bridge.Status{NotReadyCause: "unready"}, root: new(bridge.HeldRoot)}
+	unreadyClass, _ := view.getRank()
+	view.status.LacksLaterRoot = true
+	class, _ := view.getRank()
+	require.Less(t, class, unreadyClass)
+}
