@@ -5,9 +5,8 @@
 **Cause.** The runbook omitted `--l1-url`. Its other commands need `ARBITER_L1_URL`, which `init` took for that flag. One L1 node then
 decided for every voter.
 
-**Fix.** The runbook names the flag. For several hosts, `init` takes the variable only if it is a loopback URL, which names each host's own node.
+**Fix.** The runbook names the flag. `init` and `audit` already list each voter that shares another host's L1 node. No test covers the
+runbook's wording, and the fix costs nothing.
 
-**Test.** `TestInitGivesNoHostsTheL1NodeOfTheEnvironment`. The original case puts all hosts and the workstation on one machine, with a loopback
-URL, so the check does not apply to it.
-
-**Cost.** A script that gave `init --hosts` another URL through the variable must pass the flag.
+**Failed attempt.** Commit 3da607c made `init --hosts` refuse a remote URL from the variable. It was undone, because every flag is
+promised to read its variable, and scripts that follow the manual would have failed.

@@ -2,9 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
-	"slices"
-	"strings"
 
 	"github.com/urfave/cli/v3"
 
@@ -33,12 +30,6 @@ func readVaultFlags(command *cli.Command, options *deployment.Options, l1ChainID
 		return nil
 	}
 	options.SetL1(l1ChainID, command.String("l1-url"))
-	// The workstation's commands need the variable for an L1 node of their own.
-	isURLFlag := func(argument string) bool { return strings.HasPrefix(strings.TrimLeft(argument, "-"), "l1-url") }
-	if options.MayShareL1Node() && !slices.ContainsFunc(command.Root().Args().Slice(), isURLFlag) {
-		return errors.New("ARBITER_L1_URL would give all hosts one L1 node: " +
-			"pass --l1-url with the URL at which each host reaches its own")
-	}
 	return cmp.Or(
 		config.CheckRequired("--l1-chain-id", l1ChainID),
 		l1.CheckURL("--l1-url", command.String("l1-url")),

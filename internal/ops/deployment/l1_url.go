@@ -67,9 +67,6 @@ func (d *Deployment) ListL1Problems() (problems []string) {
 	return problems
 }
 
-// MayShareL1Node reports whether several hosts get one L1 URL that is no loopback address.
-func (o *Options) MayShareL1Node() bool { return len(o.Hosts) > 1 && namesRemoteHost(o.Node.L1URL) }
-
 func namesRemoteHost(rawURL string) bool {
 	hostname := getHostname(rawURL)
 	return hostname != "" && hostname != "localhost" && !net.ParseIP(hostname).IsLoopback()
