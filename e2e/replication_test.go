@@ -100,7 +100,9 @@ func (h *harness) requireStoredOnEachReplica(t *testing.T, expected []protocol.R
 	require.NoError(t, err)
 	defer reader.Close()
 	for index := range urls {
-		stored, err := client.CollectItems(h.ctx, reader.SingleAttempt(index).GetSubmissions, 1)
+		replica := reader.SingleAttempt(index)
+		require.NoError(t, replica.Connect(h.ctx)) // A single attempt doesn't wait for a slow TLS handshake.
+		stored, err := client.CollectItems(h.ctx, replica.GetSubmissions, 1)
 		require.NoError(t, err)
 		for _, result := range expected {
 			require.LessOrEqual(t, int(result.Sequence), len(stored), "replica %d lost a submission", index)

@@ -15,6 +15,9 @@ limit. Package connlimit's tests check the limit at each return of `AddHeldBytes
 **`TestRecentCopyWrittenOverACrashedNodeCountsTowardNoMajority`** copied a running node's segment before the log's bounds. After a
 write between the two, the node refused the copy as damaged instead of as a copy. The bounds are now copied first.
 
+**`TestRollingUpgradeFromTheSecondRelease`** once failed with "no connection yet". It reads each replica in a single attempt, which by
+design doesn't wait for a slow handshake. It now connects first. A failed dial or read still fails the test.
+
 **The expected failure of history-4** depends on a race, but was listed as certain. It passed once, which failed the run.
 
 The first guess was that all were caused by saturated cores alone, and `scripts/test` was changed to run fewer packages at once.
