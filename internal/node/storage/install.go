@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -64,14 +65,21 @@ func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change f
 	return d.removeOthers(generationPrefix, generation)
 }
 
-// keepDivergedGeneration keeps the last state that a majority contradicted. After an undetected rollback of another
+// keepDivergedGeneration keeps each state that a majority contradicted. After an undetected rollback of another
 // member's volume, it can be the only copy of acknowledged entries.
 func (d *Directory) keepDivergedGeneration(generation string) error {
-	path := filepath.Join(d.path, divergedName)
-	if err := d.fs.RemoveAll(path); err != nil {
+	names, err := d.fs.List(d.path)
+	if err != nil {
 		return err
 	}
-	return d.fs.Rename(filepath.Join(d.path, generation), path)
+	name := divergedName
+	for number := 2; slices.Contains(names, name); number++ {
+		name = fmt.Sprintf("%s-%d", divergedName, number)
+	}
+	if err := d.fs.Rename(filepath.Join(d.path, generation), filepath.Join(d.path, name)); err != nil {
+		return err
+	}
+	return datadir.SyncDirectory(d.fs, d.path)
 }
 
 // Clear atomically makes the directory empty. No Store may be open.
