@@ -116,7 +116,15 @@ func selectDeniedEpoch(
 }
 
 func resumeBridge(ctx context.Context, command *cli.Command) error {
-	if command.IsSet("config") {
+	clearsHalt := command.IsSet("config")
+	if clearsHalt && command.IsSet("keystore") {
+		clearsHalt = cliutil.IsSetExplicitly(command, "config")
+		if clearsHalt == cliutil.IsSetExplicitly(command, "keystore") {
+			return errors.New("--keystore, which ends a pause, and --config, which clears a halt, are both set: " +
+				"give one of them, and unset the other's variable, ARBITER_KEYSTORE or ARBITER_CONFIG")
+		}
+	}
+	if clearsHalt {
 		return clearBridgeHalt(ctx, command)
 	}
 	if !command.IsSet("keystore") {

@@ -46,9 +46,7 @@ func applyConventions(command *cli.Command) {
 		flag := replaceNumberParser(command.Flags[index])
 		command.Flags[index] = flag
 		rejectConflictingValues(flag)
-		getFlagField(flag, "Sources").Set(
-			reflect.ValueOf(cli.EnvVars("ARBITER_" + strings.ToUpper(strings.ReplaceAll(flag.Names()[0], "-", "_")))),
-		)
+		getFlagField(flag, "Sources").Set(reflect.ValueOf(cli.EnvVars(getVariableName(flag.Names()[0]))))
 	}
 	for _, subcommand := range command.Commands {
 		applyConventions(subcommand)
@@ -66,6 +64,16 @@ func applyConventions(command *cli.Command) {
 		}
 		return action(ctx, command)
 	}
+}
+
+func getVariableName(flagName string) string {
+	return "ARBITER_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+// IsSetExplicitly reports whether the string flag name is set to a value that its environment variable does not supply.
+func IsSetExplicitly(command *cli.Command, name string) bool {
+	value, hasVariable := os.LookupEnv(getVariableName(name))
+	return command.IsSet(name) && (!hasVariable || value != command.String(name))
 }
 
 func showHelp(command *cli.Command) error {
