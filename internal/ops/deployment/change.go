@@ -42,7 +42,7 @@ func (d *Deployment) AddNonVotingNode(host string) (*Instance, error) {
 
 // AddUnlistedNode is AddNode or AddNonVotingNode, and also returns the settings that need an edit.
 func (d *Deployment) AddUnlistedNode(host string, isNonVoting bool) (*Change, error) {
-	if err := d.checkNewHost(host); err != nil {
+	if err := d.checkNewHost(host, true); err != nil {
 		return nil, err
 	}
 	previous := d.clone()
@@ -68,7 +68,7 @@ func getAddedInstance(change *Change, err error) (*Instance, error) {
 
 // AddInstance generates a further instance of a service, and adds it to the configuration of those that call it.
 func (d *Deployment) AddInstance(service Service, host string) (*Change, error) {
-	if err := d.checkNewHost(host); err != nil {
+	if err := d.checkNewHost(host, service == Node); err != nil {
 		return nil, err
 	}
 	previous := d.clone()
@@ -136,7 +136,7 @@ func (d *Deployment) RemoveInstance(name string) (*Change, error) {
 
 // ReplaceHost generates a successor on newHost, with new keys, for each instance on oldHost. The two may be equal.
 func (d *Deployment) ReplaceHost(oldHost, newHost string) (*Change, error) {
-	if err := d.checkNewHost(newHost); err != nil {
+	if err := d.checkNewHost(newHost, d.hasReplicaOn(oldHost)); err != nil {
 		return nil, err
 	}
 	previous := d.clone()

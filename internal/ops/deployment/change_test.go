@@ -141,3 +141,24 @@ func TestNonVotingReplicaIsNoSigner(t *testing.T) {
 	require.NoError(t, err)
 	assert.NotContains(t, d.GetNetwork().Signers, added.Signer)
 }
+
+func TestReplicaHostNamedLikeAnInstanceIsRefused(t *testing.T) {
+	const expected = "could impersonate"
+	d := createOnThreeHosts(t)
+	for _, host := range []string{"node-1", "Executor-12", "operator"} {
+		options := DefaultOptions()
+		options.SetHosts([]string{"a", "b", host})
+		_, err := Create(t.TempDir(), options)
+		require.ErrorContains(t, err, expected)
+		_, err = d.AddNode(host)
+		require.ErrorContains(t, err, expected)
+		_, err = d.AddInstance(Node, host)
+		require.ErrorContains(t, err, expected)
+		_, err = d.ReplaceHost("a.example", host)
+		require.ErrorContains(t, err, expected)
+	}
+	_, err := d.AddInstance(Executor, "executor-1")
+	require.NoError(t, err)
+	_, err = d.AddNode("node-1.example")
+	require.NoError(t, err)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"arbiter/protocol"
@@ -131,13 +132,33 @@ func (d *Deployment) getVoters(service Service) []*Instance {
 }
 
 // checkNewHost also refuses another spelling of a present host, which would count as a second machine.
-func (d *Deployment) checkNewHost(host string) error {
+func (d *Deployment) checkNewHost(host string, addsReplica bool) error {
 	for _, present := range listHosts(d.Instances) {
 		if present != host && strings.EqualFold(present, host) {
 			return fmt.Errorf("host %s is in the deployment as %s: use that spelling", host, present)
 		}
 	}
+	if addsReplica && !d.hasReplicaOn(host) {
+		return cmp.Or(checkHost(host), checkReplicaHost(host))
+	}
 	return checkHost(host)
+}
+
+func (d *Deployment) hasReplicaOn(host string) bool {
+	return slices.Contains(listHosts(d.GetInstances(Node)), host)
+}
+
+// checkReplicaHost refuses the DNS name of a present or future peer certificate, which a standard TLS client would
+// accept for the public API at host.
+func checkReplicaHost(host string) error {
+	service, number, _ := strings.Cut(strings.ToLower(host), "-")
+	_, err := strconv.ParseUint(number, 10, 16)
+	isInstanceName := err == nil && number[0] != '0' && slices.Contains(Services, Service(service))
+	if isInstanceName || strings.EqualFold(host, "operator") {
+		return fmt.Errorf("host %s: the peer certificate of that name could impersonate its public API: "+
+			"use its fully qualified DNS name or its IP address", host)
+	}
+	return nil
 }
 
 func checkHosts(hosts []string) error {

@@ -99,3 +99,14 @@ func TestPublicCertificateIsVerifiedByAddressAndHasNoRole(t *testing.T) {
 		assert.ErrorIs(t, err, ErrWrongRole)
 	}
 }
+
+func TestPublicClientRefusesAPeerCertificateWithTheHostName(t *testing.T) {
+	files, err := newTestAuthority(t).Issue(t.TempDir(), "node-1", RoleReplica)
+	require.NoError(t, err)
+	pair, err := LoadKeyPair(string(files.Cert), string(files.Key))
+	require.NoError(t, err)
+	client, err := LoadPublicClientConfig(files.CA)
+	require.NoError(t, err)
+	client.ServerName = "node-1"
+	require.ErrorContains(t, runHandshake(t, &tls.Config{Certificates: []tls.Certificate{pair}}, client), "public API")
+}

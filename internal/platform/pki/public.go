@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"arbiter/internal/platform/atomicfile"
@@ -64,14 +65,22 @@ func (a *Authority) SaveCertificate(path string) error {
 }
 
 // LoadPublicClientConfig returns a client configuration that trusts only the certificates in the PEM file at caPath.
-// It refuses those that the file revokes. For an empty caPath it trusts the system's root certificates.
+// It refuses those that the file revokes, and those with a role, whose DNS name is an instance and not a host.
+// For an empty caPath it trusts the system's root certificates.
 func LoadPublicClientConfig(caPath config.Path) (*tls.Config, error) {
 	if caPath == "" {
 		return &tls.Config{}, nil
 	}
 	roots, rootsError := loadRoots(caPath)
 	hosts, hostsError := loadRevokedHosts(string(caPath))
-	checkServer := func(state tls.ConnectionState) error { return hosts.checkGeneration(state.PeerCertificates[0]) }
+	checkServer := func(state tls.ConnectionState) error {
+		certificate := state.PeerCertificates[0]
+		if role := GetRole(certificate); slices.Contains(Roles, role) {
+			return fmt.Errorf("%w: %s has role %s, expected none for a public API",
+				ErrWrongRole, GetName(certificate), role)
+		}
+		return hosts.checkGeneration(certificate)
+	}
 	return &tls.Config{RootCAs: roots, VerifyConnection: checkServer}, cmp.Or(rootsError, hostsError)
 }
 
