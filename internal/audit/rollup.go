@@ -18,7 +18,7 @@ const (
 	// maxComparedEpochs bounds one call of CompareRoots.
 	maxComparedEpochs = 64
 	retryInterval     = 200 * time.Millisecond
-	// certificateTimeout is the time after which a resolved root counts as uncertified.
+	// certificateTimeout bounds a read of roots, which waits for their certificates.
 	certificateTimeout = 10 * time.Second
 	// maxRollupAttempts is the number of consecutive failures of the rollup nodes that ends an audit.
 	maxRollupAttempts = 150

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"time"
 
 	"arbiter/protocol"
 )
@@ -41,20 +42,34 @@ func (a *auditor) checkRoots(ctx context.Context) error {
 // readCertifiedRoots returns the roots from epoch 1. isWithheld is set if the next one stays without a certificate.
 func (a *auditor) readCertifiedRoots(ctx context.Context) (roots []protocol.Root, isWithheld bool, err error) {
 	for next := new(protocol.Uint64(1)); next != nil && *next <= a.Summary.ResolvedEpoch; {
-		pageCtx, cancel := context.WithTimeout(ctx, certificateTimeout)
-		page, err := a.source.GetRoots(pageCtx, *next, protocol.MaxPageSize)
-		hasTimedOut := pageCtx.Err() != nil && ctx.Err() == nil
-		cancel()
-		if err != nil && hasTimedOut {
-			return roots, true, nil
-		}
-		if err != nil {
-			return nil, false, err
+		page, isWithheld, err := a.readRootPage(ctx, *next)
+		if err != nil || isWithheld {
+			return roots, isWithheld, err
 		}
 		roots = append(roots, page.Items...)
 		next = page.Next
 	}
 	return roots, false, nil
+}
+
+// readRootPage returns the roots from epoch first. An outage times out like a withheld certificate, so isWithheld takes
+// two timeouts, each followed by a summary, whose read lasts until an outage ends.
+func (a *auditor) readRootPage(
+	ctx context.Context, first protocol.Uint64,
+) (page protocol.Page[protocol.Root], isWithheld bool, err error) {
+	for _, timeout := range []time.Duration{certificateTimeout, certificateTimeout / 2} {
+		pageCtx, cancel := context.WithTimeout(ctx, timeout)
+		page, err = a.source.GetRoots(pageCtx, first, protocol.MaxPageSize)
+		hasTimedOut := pageCtx.Err() != nil && ctx.Err() == nil
+		cancel()
+		if err == nil || !hasTimedOut {
+			return page, false, err
+		}
+		if _, err := a.source.GetSummary(ctx); err != nil {
+			return page, false, err
+		}
+	}
+	return page, true, nil
 }
 
 func (a *auditor) checkCertificate(ctx context.Context, root protocol.Root) error {
