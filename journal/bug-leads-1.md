@@ -5,9 +5,11 @@
 
 **Cause.** `keepDivergedGeneration` removed the directory to reuse its name.
 
-**Fix.** It takes the first free name of `diverged`, `diverged-2` and so on, and syncs the rename.
+**Fix.** It takes the first free name of `diverged`, `diverged-2` and so on, and syncs the rename. A crash before the
+rename also left the files to be deleted as unused, so the manifest now names them, and the next start renames them.
 
-**Test.** `TestInstallKeepsEveryDivergedGeneration` fails without the fix.
+**Test.** `TestInstallKeepsEveryDivergedGeneration` and `TestDivergedGenerationSurvivesAnInterruptedInstall` fail without
+the fix.
 
-**Cost and limits.** Each divergence keeps one state on disk. From reading, untested: a crash between the manifest's
-update and the rename leaves the files under their `generation-` name, which is later deleted as unused.
+**Cost and limits.** Each divergence keeps one state on disk. The manifest has a new field, which earlier releases
+ignore.

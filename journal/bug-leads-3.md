@@ -13,4 +13,5 @@ IP address works. Hosts without a replica have no public certificate, and may ha
 fail without the fix.
 
 **Cost and limits.** Standard clients of an existing host with such a name stay exposed until `init --replace-host` gives
-it another name. `certificate issue --name` does not compare its name with the hosts.
+it another name (`TestStandardClientRefusesAPeerCertificateForAHostOfItsName`, expected to fail).
+`certificate issue --name` does not compare its name with the hosts.

@@ -53,23 +53,25 @@ func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change f
 		manifest.Generation = generation
 		manifest.UntrustedReason = ""
 		manifest.HashMismatches = nil
+		if previous.DivergedAt.After(previous.RecoveredAt) {
+			manifest.DivergedGeneration = previous.Generation
+		}
 		change(manifest)
 	}); err != nil {
 		return err
 	}
-	if previous.DivergedAt.After(previous.RecoveredAt) {
-		if err := d.keepDivergedGeneration(previous.Generation); err != nil {
-			return err
-		}
-	}
-	return d.removeOthers(generationPrefix, generation)
+	return d.removeUnusedGenerations()
 }
 
 // keepDivergedGeneration keeps each state that a majority contradicted. After an undetected rollback of another
 // member's volume, it can be the only copy of acknowledged entries.
-func (d *Directory) keepDivergedGeneration(generation string) error {
+func (d *Directory) keepDivergedGeneration() error {
+	generation := d.Manifest().DivergedGeneration
+	if generation == "" {
+		return nil
+	}
 	names, err := d.fs.List(d.path)
-	if err != nil {
+	if err != nil || !slices.Contains(names, generation) {
 		return err
 	}
 	name := divergedName
@@ -138,6 +140,9 @@ func (d *Directory) fillGeneration(path string, snapshot Snapshot, state raftlog
 // removeUnusedGenerations deletes what crashes have left. Without a manifest it keeps every complete generation,
 // because one of them can be the previous content.
 func (d *Directory) removeUnusedGenerations() error {
+	if err := d.keepDivergedGeneration(); err != nil {
+		return err
+	}
 	if current := d.Manifest().Generation; current != "" {
 		return d.removeOthers(generationPrefix, current)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/storage/raftlog"
@@ -26,4 +27,28 @@ func TestInstallKeepsEveryDivergedGeneration(t *testing.T) {
 		require.FileExists(t, filepath.Join(f.path, name, name))
 		require.DirExists(t, filepath.Join(f.path, name, logDirectoryName))
 	}
+}
+
+// failingRenameFS interrupts an Install after the update of the manifest.
+type failingRenameFS struct{ vfs.FS }
+
+func (f failingRenameFS) Rename(oldPath, newPath string) error {
+	if filepath.Base(newPath) == divergedName {
+		return os.ErrPermission
+	}
+	return f.FS.Rename(oldPath, newPath)
+}
+
+func TestDivergedGenerationSurvivesAnInterruptedInstall(t *testing.T) {
+	f := newFixture(t)
+	f.closeStore()
+	f.directory.fs = failingRenameFS{f.directory.fs}
+	snapshot := Snapshot{Position: Position{Index: 1, Term: 1}, Pairs: func(func([]byte, []byte) bool) {}}
+	require.NoError(t, f.directory.Update(func(m *Manifest) { m.DivergedAt = time.Now() }))
+	markRecovered := func(m *Manifest) { m.RecoveredAt = m.DivergedAt }
+	require.ErrorIs(t, f.directory.Install(snapshot, raftlog.HardState{Term: 1}, markRecovered), os.ErrPermission)
+	f.close()
+	f.openDirectory()
+	f.openStore()
+	require.DirExists(t, filepath.Join(f.path, divergedName, logDirectoryName))
 }

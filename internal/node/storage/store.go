@@ -48,6 +48,9 @@ type Store struct {
 
 // OpenStore opens the current generation.
 func (d *Directory) OpenStore() (*Store, error) {
+	if err := d.keepDivergedGeneration(); err != nil { // A crash may have interrupted Install.
+		return nil, err
+	}
 	if d.Manifest().Marker == (datadir.Marker{}) {
 		if err := d.syncContent(); err != nil {
 			return nil, fmt.Errorf("sync the new data directory: %w", err)

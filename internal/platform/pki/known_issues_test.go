@@ -31,3 +31,18 @@ func TestStandardClientRefusesARevokedPublicCertificate(t *testing.T) {
 	_, err = stolen.Verify(x509.VerifyOptions{Roots: roots, DNSName: "a.example"})
 	knownissue.ExpectFailure(t, err == nil, "a standard TLS client accepts a revoked rpc.crt")
 }
+
+// Known issue leads-3.
+func TestStandardClientRefusesAPeerCertificateForAHostOfItsName(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	files, err := authority.Issue(t.TempDir(), "node-1", pki.RoleReplica)
+	require.NoError(t, err)
+	peer, err := pki.LoadCertificate(string(files.Cert))
+	require.NoError(t, err)
+	client, err := pki.LoadPublicClientConfig(files.CA)
+	require.NoError(t, err)
+
+	_, err = peer.Verify(x509.VerifyOptions{Roots: client.RootCAs, DNSName: "node-1"})
+	knownissue.ExpectFailure(t, err == nil, "a standard TLS client accepts a peer certificate for a host of its name")
+}
