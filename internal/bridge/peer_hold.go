@@ -21,6 +21,7 @@ type observations struct {
 	// PausedUntil is the Unix time up to which PausedTime covers the current pause, or 0 outside of a pause.
 	PausedUntil    time.Duration   `json:"pausedUntil"`
 	ControlVersion protocol.Uint64 `json:"controlVersion"`
+	IsRestorePause bool            `json:"isRestorePause,omitzero"`
 	// CaughtUpAt is an unpaused time at which no root after the recorded ones had resolved, or 0.
 	CaughtUpAt time.Duration `json:"caughtUpAt"`
 }
@@ -31,17 +32,20 @@ func (o observations) getUnpausedTime(now time.Time) time.Duration {
 
 // recordPause takes the bridge state that a majority had between requestedAt and answeredAt.
 func (o *observations) recordPause(control protocol.BridgeState, requestedAt, answeredAt time.Time) {
+	isRestorePause := control.Paused && control.PausedBy == protocol.Address{}
+	// A resume and another pause take two versions, but a restore can lose a resume with its version.
+	isNewPause := o.PausedUntil == 0 || control.Version-o.ControlVersion > 1 || isRestorePause != o.IsRestorePause
 	switch {
 	case !control.Paused:
 		o.PausedUntil = 0
-	case o.PausedUntil == 0 || control.Version-o.ControlVersion > 1: // A resume and another pause take two versions.
+	case isNewPause:
 		o.PausedUntil = time.Duration(answeredAt.UnixNano()) + holdLease
 	default:
 		elapsed := max(0, time.Duration(requestedAt.UnixNano())-o.PausedUntil)
 		o.PausedTime += elapsed
 		o.PausedUntil += elapsed
 	}
-	o.ControlVersion = control.Version
+	o.ControlVersion, o.IsRestorePause = control.Version, isRestorePause
 }
 
 // saveObservations records a majority's answer to a request at requestedAt.
@@ -53,7 +57,8 @@ func (f *follower) saveObservations(ctx context.Context, control protocol.Bridge
 	return f.store.updateState(func(t *transaction) error {
 		observed := &t.header.Observations
 		observed.recordPause(control, requestedAt, answeredAt)
-		if isCaughtUp {
+		// A restored cluster can lack roots that had resolved and passed a peer's hold.
+		if isCaughtUp && !observed.IsRestorePause {
 			observed.CaughtUpAt = observed.getUnpausedTime(requestedAt)
 		}
 		key := tableDenials.makeNumberKey(control.DeniedEpoch)

@@ -78,6 +78,13 @@ func (p clearingPeer) GetRoot(ctx context.Context, epoch protocol.Uint64) (*Held
 	return &HeldRoot{Root: page.Items[0]}, err
 }
 
+func runFollowerWithClearingPeer(t *testing.T, arbiter *fakeArbiter, s *store) (stop func()) {
+	t.Helper()
+	f := newTestFollower(arbiter, s, newPolledReplicas(arbiter)...)
+	f.hold, f.peers = testHold, []*peer{{peerClient: clearingPeer{arbiter}}}
+	return runFollower(t, f)
+}
+
 func TestPeerClearsADeniedRootOnlyIfAHoldCanHaveEndedBeforeTheDenial(t *testing.T) {
 	for name, scenario := range map[string]struct {
 		delay               time.Duration
@@ -93,12 +100,7 @@ func TestPeerClearsADeniedRootOnlyIfAHoldCanHaveEndedBeforeTheDenial(t *testing.
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				arbiter, s := newArbiter(), openTestStore(t, vfs.NewMem())
-				startBridge := func() (stop func()) {
-					f := newTestFollower(arbiter, s, newPolledReplicas(arbiter)...)
-					f.hold, f.peers = testHold, []*peer{{peerClient: clearingPeer{arbiter}}}
-					return runFollower(t, f)
-				}
-				stop := startBridge()
+				stop := runFollowerWithClearingPeer(t, arbiter, s)
 				advanceClock(testHold)
 				arbiter.resolveEpoch(t)
 				arbiter.applyChange(func(a *fakeArbiter) {
@@ -112,7 +114,7 @@ func TestPeerClearsADeniedRootOnlyIfAHoldCanHaveEndedBeforeTheDenial(t *testing.
 				advanceClock(scenario.delay)
 				stop()
 				arbiter.control.DeniedEpoch, arbiter.control.Version = 1, 1
-				startBridge()
+				runFollowerWithClearingPeer(t, arbiter, s)
 				advanceClock(majorityPollInterval)
 				arbiter.applyChange(func(a *fakeArbiter) { a.control.Paused, a.control.Version = false, 2 })
 				advanceClock(2 * testHold)
@@ -129,4 +131,34 @@ func TestTimeBetweenTwoPausesDoesNotCountAsPaused(t *testing.T) {
 	endTime := startTime.Add(time.Hour)
 	observed.recordPause(protocol.BridgeState{Paused: true, Version: 3}, endTime, endTime)
 	require.Equal(t, time.Hour, observed.getUnpausedTime(endTime)-observations{}.getUnpausedTime(startTime))
+}
+
+func TestPeerClearsADeniedRootThatResolvesAgainAfterARestore(t *testing.T) {
+	for name, control := range map[string]protocol.BridgeState{
+		"backup without a pause": {},
+		"backup during a pause":  {Paused: true, PausedBy: protocol.Address{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				arbiter, s := newArbiter(), openTestStore(t, vfs.NewMem())
+				arbiter.control = control
+				stop := runFollowerWithClearingPeer(t, arbiter, s)
+				advanceClock(testHold)
+				stop()
+				advanceClock(2 * testHold) // The peer's hold ends in the history that the restore loses.
+				arbiter.control = control.PauseForRestore("restored")
+				runFollowerWithClearingPeer(t, arbiter, s)
+				advanceClock(testHold)
+				arbiter.resolveEpoch(t)
+				arbiter.applyChange(func(a *fakeArbiter) {
+					a.listRelease(newClaim(t, 1, 1).toRelease())
+					a.control.DeniedEpoch, a.control.Version = 1, 1
+				})
+				advanceClock(majorityPollInterval)
+				arbiter.applyChange(func(a *fakeArbiter) { a.control.Paused, a.control.Version = false, 2 })
+				advanceClock(2 * testHold)
+				requireBalance(t, s, withdrawalWei)
+			})
+		})
+	}
 }
