@@ -3,7 +3,9 @@ package l1
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"arbiter/internal/wire/retry"
@@ -13,7 +15,8 @@ import (
 const hedgeDelay = 4 * time.Second
 
 // hedgingTransport repeats a request that a node has not answered, and returns the first outcome. The earlier copies
-// keep running, so a slow node gets to answer, and an HTTP error counts only once every copy has received one.
+// keep running, so a slow node gets to answer, and a refusal counts only once every copy has failed. A refusal is an
+// HTTP error, a rate limit or a connection that the node closes or resets.
 // A repeated transaction has the same hash, and takes effect once.
 type hedgingTransport struct {
 	// next has read the whole body, which therefore outlives the context of its attempt.
@@ -25,15 +28,15 @@ func (t hedgingTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	const delayFactor = 2 // With one target, it also applies to the first wait.
 	response, errs := retry.Hedge[*http.Response]{
 		TargetCount: 1, Delay: hedgeDelay / delayFactor, DelayFactor: delayFactor,
-		IsFinal: func(err error) bool { return !errors.As(err, new(statusError)) },
+		IsFinal: isConnectFailure,
 		Attempt: func(ctx context.Context, _ int) (_ *http.Response, err error) {
 			attempt := request.Clone(ctx)
 			attempt.Body, err = request.GetBody()
 			if err != nil {
 				return nil, err
 			}
-			response, err := t.next.RoundTrip(attempt)
-			if err == nil && response.StatusCode >= http.StatusBadRequest {
+			response, isLimited, err := t.next.sendRequest(attempt)
+			if err == nil && (isLimited || response.StatusCode >= http.StatusBadRequest) {
 				return nil, statusError{response}
 			}
 			return response, err
@@ -49,7 +52,16 @@ func (t hedgingTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return nil, err
 }
 
-// statusError carries a response with an HTTP error status.
+// isConnectFailure reports whether the node accepts no connection, in which case no earlier copy is awaited.
+func isConnectFailure(err error) bool {
+	if failure, isNetError := errors.AsType[net.Error](err); isNetError && failure.Timeout() {
+		return true
+	}
+	failure, isOpError := errors.AsType[*net.OpError](err)
+	return isOpError && (failure.Op == "dial" || failure.Op == "proxyconnect") && !errors.Is(err, syscall.ECONNRESET)
+}
+
+// statusError carries a response with an HTTP error status or a rate limit error.
 type statusError struct{ response *http.Response }
 
 func (e statusError) Error() string { return e.response.Status }

@@ -51,27 +51,27 @@ type rateLimitTransport struct {
 	retryDelay time.Duration
 }
 
-// RoundTrip implements http.RoundTripper.
-func (t rateLimitTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+// sendRequest returns the last response, and whether that is still a refusal for the rate.
+func (t rateLimitTransport) sendRequest(request *http.Request) (*http.Response, bool, error) {
 	for retryCount := 0; ; retryCount++ {
 		response, err := t.next.RoundTrip(request)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		body, err := io.ReadAll(response.Body)
 		if err := errors.Join(err, response.Body.Close()); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		response.Body = io.NopCloser(bytes.NewReader(body))
 		canRetry := retryCount < maxRateLimitRetries && request.GetBody != nil
-		isRetryDue := canRetry && isRateLimited(request, response, body)
-		if !isRetryDue || !service.Sleep(request.Context(), t.retryDelay) {
-			return response, nil
+		isLimited := isRateLimited(request, response, body)
+		if !canRetry || !isLimited || !service.Sleep(request.Context(), t.retryDelay) {
+			return response, isLimited, nil
 		}
 		request = request.Clone(request.Context())
 		request.Body, err = request.GetBody()
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 }
