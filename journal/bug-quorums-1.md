@@ -15,3 +15,6 @@ successor, and nodes that all disagree don't rotate the role. A node whose own c
 
 **Cost.** Transactions wait about 2 s after such an election. If no voter can take over, a node that has not seen the mismatch
 itself reports the refusal only after a minute.
+
+**Regression.** The status then read the sealer's log, which a starting node set only after it had registered its metrics, so an early scrape
+could have dereferenced nil. The race detector reported it in the package's tests. The log is now set first.

@@ -149,6 +149,9 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 	access.log = n.log
 	writer.log = n.log
 	n.producer.log = n.log
+	if n.sealer != nil {
+		n.sealer.log = n.log // The metrics call checkCanSettle, which reads it.
+	}
 	n.syncErr.Store(&service.ErrStarting)
 	n.runtime.SetReadiness(n.checkReadiness)
 	registerMetrics(n.runtime.Registry, n.store, n.log)
@@ -157,7 +160,6 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 	tasks, ctx := errgroup.WithContext(ctx)
 	var snapshots *snapshotLoader
 	if n.sealer != nil {
-		n.sealer.log = n.log
 		snapshots = &snapshotLoader{
 			writer: writer, log: n.log, logger: n.runtime.Logger, startTime: time.Now(),
 			getCertifiedOutput: n.sealer.getCertifiedOutput,
