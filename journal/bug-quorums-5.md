@@ -6,13 +6,11 @@ Started from the snapshot, it elected itself before the others had called, and a
 **Cause.** A restarted member waited for callers only while a known peer had not answered, and it knew none. The first
 start of a directory from `init` did not ask the configured peers either.
 
-**Fix.** A restarted sole voter always waits 800 ms for callers. A first start asks the configured peers too.
+**Fix.** A sole voter waits 800 ms for callers at every start. The first version omitted the first start, so a kept
+copy of the directory from `init` still served. A first start asks the configured peers too.
 
-**Test.** `TestRestartedSoleVoterWaitsForCallers` and `TestInitialDirectoryOfASoleVoterAsksItsConfiguredPeers` fail without
+**Test.** `TestRestartedSoleVoterWaitsForCallers`, `TestInitialDirectoryOfASoleVoterWaitsForCallers` and
+`TestInitialDirectoryOfASoleVoterAsksItsConfiguredPeers` fail without
 the fix. The original case and its control pass.
 
-**Cost.** Each restart of a sole voter or a sole rollup node takes 800 ms longer.
-
-**What remains.** A sole voter's directory that has never been started, with the `config.toml` of that time, serves until
-a later member calls. The same wait would close this, but would delay the first start of every single replica, and was not
-tried. `TestInitialDirectoryOfASoleVoterWaitsForCallers` is the expected failure.
+**Cost.** Each start of a sole voter or a sole rollup node takes 800 ms longer.

@@ -117,12 +117,3 @@ func TestLeaderChangesDoNotStretchAWindow(t *testing.T) {
 	knownissue.ExpectFailure(t, time.Since(start)-elapsedLogTime > proofTime,
 		"five leader changes put log time more than 250 ms behind")
 }
-
-// Known issue quorums-5.
-func TestInitialDirectoryOfASoleVoterWaitsForCallers(t *testing.T) {
-	voter := newTestCluster(t, 1).nodes[0]
-	voter.restoreInitialDirectory()
-	voter.start()
-	knownissue.ExpectFailure(t, voter.waitForIncarnation().hasConsultedWitnesses.Load(),
-		"a sole voter's initial directory takes part in Raft before a member outside its configuration can call")
-}

@@ -34,10 +34,11 @@ const (
 var errMissedFirstStart = fmt.Errorf("%w, or has missed the first start of its cluster", errRolledBack)
 
 // consultWitnesses lets every reachable peer report a rollback before the member sends or accepts any Raft message.
-// It returns the cause if the incarnation has ended. At a restart it leaves that to consultWitnessesAfterContact.
+// It returns the cause if the incarnation has ended. It leaves a restart to consultWitnessesAfterContact, and also a
+// sole voter's first start, for which no other voter can rule out an earlier one.
 func (s *supervisor) consultWitnesses(n *Incarnation) error {
 	d := s.dependencies
-	if !s.hasConsultedWitnesses && n.router.sender.Handshake.Start.Term > initialTerm {
+	if !s.hasConsultedWitnesses && (n.router.sender.Handshake.Start.Term > initialTerm || n.hasSoleVoter()) {
 		return nil
 	}
 	witnesses := slices.DeleteFunc(d.peers.ListWithConfigured(nil), func(peer *peers.Peer) bool {
@@ -87,7 +88,7 @@ func (n *Incarnation) askWitnesses(ctx context.Context) {
 	defer requests.Wait()
 	var finishedCount atomic.Int64
 	// A sole voter can have added members of which no known peer has heard, so it always waits for their pings.
-	isSoleVoter, retryDeadline := n.GetState().Members.GetMajority() == 1, start.Add(witnessRetryDuration)
+	isSoleVoter, retryDeadline := n.hasSoleVoter(), start.Add(witnessRetryDuration)
 	for time.Since(start) < n.getContactTimeout() {
 		previouslyFinishedCount := int(finishedCount.Load())
 		for _, peer := range n.listWitnesses() {
@@ -146,6 +147,8 @@ func (n *Incarnation) askWitness(ctx context.Context, peer *peers.Peer, retryDea
 		}
 	}
 }
+
+func (n *Incarnation) hasSoleVoter() bool { return n.GetState().Members.GetMajority() == 1 }
 
 func (n *Incarnation) getContactTimeout() time.Duration {
 	return max(n.dependencies.options.ElectionTimeout, minContactTimeout)

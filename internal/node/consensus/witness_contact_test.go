@@ -191,6 +191,15 @@ func (n *testNode) restoreInitialDirectory() (witness *testNode) {
 	return witness
 }
 
+func TestInitialDirectoryOfASoleVoterWaitsForCallers(t *testing.T) {
+	voter := newTestCluster(t, 1).nodes[0]
+	voter.restoreInitialDirectory().stop()
+	start := time.Now()
+	voter.start()
+	require.Eventually(t, voter.waitForIncarnation().hasConsultedWitnesses.Load, testTimeout, pollInterval)
+	require.GreaterOrEqual(t, time.Since(start), witnessRetryDuration)
+}
+
 func TestInitialDirectoryOfASoleVoterAsksItsConfiguredPeers(t *testing.T) {
 	voter := newTestCluster(t, 1).nodes[0]
 	witness := voter.restoreInitialDirectory()
