@@ -105,3 +105,26 @@ func TestCopiedEpochHasCheckpointsOnceTheArbiterReopensIt(t *testing.T) {
 		require.False(t, isEpochCopied(t, successor, epoch), "the host's voter signs only an executed epoch")
 	}
 }
+
+func TestRebuiltEpochsAreServedWhileLaterOnesStayPruned(t *testing.T) {
+	t.Parallel()
+	const prunedCount, retainedCount = 3, 2
+	node := rolluptest.NewNode(t)
+	node.Config.EpochLimit, node.Config.RetainedEpochs = 20, 20
+	attachArbiter(t, node)
+	stop := node.Start(t)
+	node.WaitForEpoch(t, 20)
+	expected, err := node.Client.GetCheckpoints(t.Context(), 1, retainedCount)
+	require.NoError(t, err)
+	stop()
+	require.NoError(t, rollup.PruneEpochs(&node.Config, node.Domain, prunedCount))
+
+	node.Config.RetainedEpochs = retainedCount
+	node.Start(t)
+	require.Eventually(t, func() bool {
+		actual, err := node.Client.GetCheckpoints(t.Context(), 1, prunedCount+1)
+		return err == nil && slices.EqualFunc(expected, actual, slices.Equal)
+	}, rolluptest.Timeout, rolluptest.PollInterval)
+	_, err = node.Client.GetCheckpoints(t.Context(), prunedCount, 1)
+	require.ErrorIs(t, err, opstack.ErrPruned)
+}

@@ -2,6 +2,7 @@ package rollup
 
 import (
 	"context"
+	"errors"
 
 	"arbiter/internal/opstack"
 	"arbiter/internal/rollup/chain"
@@ -61,12 +62,16 @@ type rollupAPI struct {
 	access *chainAccess
 }
 
-// GetEpochs returns up to count consecutive completed epochs from firstEpoch.
+// GetEpochs returns up to count consecutive completed epochs from firstEpoch. A later pruned epoch ends the result,
+// because epochRebuilder may reach it only once the earlier ones have resolved.
 func (a *rollupAPI) GetEpochs(firstEpoch, count protocol.Uint64) ([]opstack.Epoch, error) {
 	count = min(count, maxEpochsPerResponse, protocol.Uint64(maxCheckpointsPerResponse/a.store.genesis.SegmentCount()))
 	epochs := []opstack.Epoch{}
 	for number := firstEpoch; number-firstEpoch < count && number <= a.store.getCompletedEpoch(); number++ {
 		epoch, err := a.store.getEpoch(number)
+		if errors.Is(err, errPruned) && len(epochs) > 0 {
+			break
+		}
 		if err != nil {
 			return nil, err
 		}
