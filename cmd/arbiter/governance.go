@@ -117,6 +117,11 @@ func submitActionFiles(
 	if err != nil {
 		return nil, err
 	}
+	for _, path := range paths {
+		if err := governance.CheckPreviousAction(ctx, arbiter, domain, path); err != nil {
+			return nil, err
+		}
+	}
 	// An earlier run may have submitted the action from another sender, so the history decides the outcome.
 	_, submitError := arbiter.SignAndSubmit(ctx, sender, &protocol.Submission{Governance: action})
 	page, err := arbiter.GetGovernance(ctx, action.Number, 1)

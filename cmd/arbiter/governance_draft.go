@@ -294,7 +294,7 @@ func writeDraft(command *cli.Command, cluster *governance.Cluster, action *proto
 	if action.Revoke != nil && !command.Bool("revoke-only") {
 		followUps = cluster.PlanFollowUps(action)
 	}
-	followUpPaths, err := governance.CreateFollowUpFiles(command.String("output"), cluster.Domain, followUps)
+	followUpPaths, err := governance.CreateFollowUpFiles(command.String("output"), cluster.Domain, action, followUps)
 	if err != nil {
 		return err
 	}

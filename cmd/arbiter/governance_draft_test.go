@@ -27,13 +27,24 @@ func startDraftFixture(t *testing.T, ruleVersion protocol.Uint64) draftFixture {
 	}), t}
 }
 
+func (f draftFixture) runCommand(name string, arguments ...string) error {
+	command := newRootCommand()
+	command.Writer, command.ErrWriter = io.Discard, io.Discard
+	prefix := []string{"arbiter", "governance", name, "--rpc-url", f.URL, "--timeout", "1m"}
+	return command.Run(f.t.Context(), append(prefix, arguments...))
+}
+
+func (f draftFixture) signAndSubmitFile(path string) error {
+	action, err := governance.LoadFile(path, f.Domain)
+	require.NoError(f.t, err)
+	require.NoError(f.t, governance.SignFile(path, f.Domain, action, f.Governor))
+	return f.runCommand("submit", path)
+}
+
 // draftFiles returns the paths in the order of their actions.
 func (f draftFixture) draftFiles(flags ...string) ([]string, error) {
 	path := filepath.Join(f.t.TempDir(), "draft")
-	command := newRootCommand()
-	command.Writer, command.ErrWriter = io.Discard, io.Discard
-	arguments := []string{"arbiter", "governance", "draft", "--rpc-url", f.URL, "--timeout", "1m", "--output", path}
-	if err := command.Run(f.t.Context(), append(arguments, flags...)); err != nil {
+	if err := f.runCommand("draft", append([]string{"--output", path}, flags...)...); err != nil {
 		return nil, err
 	}
 	followUpPaths, err := filepath.Glob(path + ".action-*.toml")
@@ -45,9 +56,7 @@ func (f draftFixture) submitDraft(flags ...string) (fileCount int) {
 	paths, err := f.draftFiles(flags...)
 	require.NoError(f.t, err)
 	for _, path := range paths {
-		action, err := governance.LoadFile(path, f.Domain)
-		require.NoError(f.t, err)
-		f.Submit(f.t, f.SignGovernance(*action))
+		require.NoError(f.t, f.signAndSubmitFile(path))
 	}
 	return len(paths)
 }
@@ -123,4 +132,24 @@ func TestDraftRefusesToEndTheFallbackWindowUnderVersion2(t *testing.T) {
 	_, err := f.draftFiles("--revoke", onlyVanguard.Hex())
 	require.ErrorContains(t, err, "revoking the last vanguard")
 	f.submitDraft("--revoke", onlyVanguard.Hex(), "--compromised", "--add-vanguards", protocol.Address{8}.Hex())
+}
+
+func TestSubmitRefusesAFollowUpWithoutItsPreviousAction(t *testing.T) {
+	for _, version := range []protocol.Uint64{protocol.LatestRuleVersion, protocol.RuleVersion2} {
+		f := startDraftFixture(t, version)
+		f.submitDraft("--executors", protocol.Address{2}.Hex())
+		paths, err := f.draftFiles(
+			"--revoke", f.Executor.Address().Hex(), "--compromised", "--add-executors", protocol.Address{3}.Hex())
+		require.NoError(t, err)
+		previousPath, cancellationPath := paths[len(paths)-2], paths[len(paths)-1]
+		if version == protocol.RuleVersion2 {
+			require.NoError(t, f.signAndSubmitFile(paths[0]))
+		}
+		require.Error(t, f.signAndSubmitFile(cancellationPath))
+
+		f.submitDraft("--revoke", protocol.Address{4}.Hex(), "--revoke-only")
+		require.Error(t, f.signAndSubmitFile(previousPath))
+		require.ErrorContains(t, f.signAndSubmitFile(cancellationPath), "previous_action", "version %d", version)
+		require.Len(t, f.listParameters(), 2, "the change stays pending")
+	}
 }

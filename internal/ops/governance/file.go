@@ -26,6 +26,9 @@ type file struct {
 	Number      uint64        `toml:"number" comment:"One more than the number of the last accepted action."`
 	Cancel      uint64        `toml:"cancel,omitempty" comment:"Number of the pending change to cancel."`
 
+	// PreviousAction is no part of the signed action, so only CheckPreviousAction enforces it.
+	PreviousAction *protocol.Hash `toml:"previous_action,omitempty" comment:"Hash of the action that must precede this one."`
+
 	WithoutVanguards   bool            `toml:"without_vanguards,omitempty" comment:"With the change, any lone claim resolves after one window."`
 	RevokeCertificates []protocol.Hash `toml:"revoke_certificates,omitempty,multiline" comment:"Serial numbers of TLS certificates to revoke at once."`
 	SpentWithdrawals   []protocol.Hash `toml:"spent_withdrawals,omitempty,multiline" comment:"These withdrawals can then never be claimed."`
@@ -57,6 +60,13 @@ type signature struct {
 // CreateFile writes an unsigned action, with warnings as comments for the governors, who can't see the cluster's state.
 // It never overwrites a file, which may hold signatures.
 func CreateFile(path string, domain *protocol.Domain, action *protocol.Governance, warnings ...string) error {
+	return createFileAfter(nil, path, domain, action, warnings...)
+}
+
+func createFileAfter(
+	previousAction *protocol.Hash, path string, domain *protocol.Domain, action *protocol.Governance,
+	warnings ...string,
+) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w", path, fs.ErrExist)
 	}
@@ -64,7 +74,7 @@ func CreateFile(path string, domain *protocol.Domain, action *protocol.Governanc
 		Version: formatVersion, GenesisHash: domain.GenesisHash,
 		Number: uint64(action.Number), Cancel: uint64(action.Cancel), Revoke: (*revocation)(action.Revoke),
 		WithoutVanguards: action.WithoutVanguards, RevokeCertificates: action.RevokeCertificates,
-		SpentWithdrawals: action.SpentWithdrawals,
+		SpentWithdrawals: action.SpentWithdrawals, PreviousAction: previousAction,
 	}
 	for _, set := range action.SignerSets {
 		content.SignerSets = append(content.SignerSets, signerSet{uint64(set.Version), set.Signers})

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"arbiter/client"
+	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
 
@@ -56,7 +59,7 @@ func (c *Cluster) planSeparateChange(action *protocol.Governance) *protocol.Gove
 // CreateFollowUpFiles writes each action beside revocationPath, and returns the paths. If that file or one of its own
 // exists, it writes none.
 func CreateFollowUpFiles(
-	revocationPath string, domain *protocol.Domain, followUps []*protocol.Governance,
+	revocationPath string, domain *protocol.Domain, revocation *protocol.Governance, followUps []*protocol.Governance,
 ) (paths []string, err error) {
 	prefix := strings.TrimSuffix(revocationPath, filepath.Ext(revocationPath))
 	for _, action := range followUps {
@@ -67,11 +70,35 @@ func CreateFollowUpFiles(
 			return nil, fmt.Errorf("%s: %w", path, fs.ErrExist)
 		}
 	}
+	previous := revocation
 	for index, action := range followUps {
 		warning := "this action completes the revocation in " + filepath.Base(revocationPath)
-		if err := CreateFile(paths[index], domain, action, warning); err != nil {
+		previousHash := domain.HashGovernance(previous)
+		if err := createFileAfter(&previousHash, paths[index], domain, action, warning); err != nil {
 			return nil, err
 		}
+		previous = action
 	}
 	return paths, nil
+}
+
+// CheckPreviousAction returns an error if the file at path has a previous_action that the cluster has not accepted.
+// An accepted action never changes, so a nil result still holds at the submission.
+func CheckPreviousAction(ctx context.Context, arbiter *client.Client, domain *protocol.Domain, path string) error {
+	var content file
+	if err := config.Decode(path, &content); err != nil || content.PreviousAction == nil {
+		return err
+	}
+	number := protocol.Uint64(content.Number - 1)
+	page, err := arbiter.GetGovernance(ctx, number, 1)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w; it is safe to run the command again", err)
+	case len(page.Items) == 0:
+		return fmt.Errorf("%s: submit action %d first", path, number)
+	case domain.HashGovernance(&page.Items[0].Governance) != *content.PreviousAction:
+		return fmt.Errorf("%s: the accepted action %d differs from previous_action: delete this file, and draft again",
+			path, number)
+	}
+	return nil
 }
