@@ -21,24 +21,41 @@ func (c *Cluster) PlanFollowUps(action *protocol.Governance) (followUps []*proto
 	if action.Revoke == nil {
 		return nil
 	}
+	cancellations, remaining := planCancellations(action, c.Rules)
 	if action.Change == nil {
-		change := c.planSeparateChange(action)
-		if change == nil {
-			return nil
-		}
-		followUps = append(followUps, change)
-	}
-	// The oldest change takes effect first, and its rejected cancellation would block the later numbers.
-	for _, pending := range slices.Backward(listRemainingChanges(action, &c.Rules)) {
-		withdrawsApproval := len(pending.SignerSets) > 0 && len(action.SignerSets) == 0
-		if len(listRemovedAppointments(&pending, action.Revoke)) > 0 && !withdrawsApproval {
-			followUps = append(followUps, &protocol.Governance{Cancel: pending.Number})
+		intended, actual := predictIntendedOutcome(action.Revoke, &c.Rules), predictOutcome(action, remaining)
+		if change := c.planSeparateChange(action); change != nil {
+			followUps = append(followUps, change)
+		} else if intended.parameters.Hash() != actual.parameters.Hash() ||
+			intended.requiresEndorsement != actual.requiresEndorsement {
+			return nil // No change would repeat the cancelled settings.
 		}
 	}
+	followUps = append(followUps, cancellations...)
 	for index, followUp := range followUps {
 		followUp.Number = action.Number + protocol.Uint64(index+1)
 	}
 	return followUps
+}
+
+// planCancellations cancels the pending changes that would remove a key which the revocation in action appoints.
+// remaining is rules without those changes.
+func planCancellations(
+	action *protocol.Governance, rules protocol.Rules,
+) (cancellations []*protocol.Governance, remaining *protocol.Rules) {
+	changes := listRemainingChanges(action, &rules)
+	rules.PendingChanges = nil
+	for _, pending := range changes {
+		withdrawsApproval := len(pending.SignerSets) > 0 && len(action.SignerSets) == 0
+		if len(listRemovedAppointments(&pending, action.Revoke)) > 0 && !withdrawsApproval {
+			cancellations = append(cancellations, &protocol.Governance{Cancel: pending.Number})
+		} else {
+			rules.PendingChanges = append(rules.PendingChanges, pending)
+		}
+	}
+	// The oldest change takes effect first, and its rejected cancellation would block the later numbers.
+	slices.Reverse(cancellations)
+	return cancellations, &rules
 }
 
 // planSeparateChange returns nil if the revocation in action loses no setting, or no valid change repeats them.

@@ -75,8 +75,10 @@ func (c *Cluster) KeepPendingChanges(action *protocol.Governance) {
 	intended := predictIntendedOutcome(action.Revoke, &c.Rules)
 	completed := *action
 	completed.Change = cmp.Or(action.Change, fillVacantRoles(intended.parameters, &c.Domain.Genesis))
+	_, afterFollowUps := planCancellations(action, c.Rules)
 	if len(completed.Change.Vanguards) == 0 && !intended.requiresEndorsement &&
-		predictOutcome(&completed, &c.Rules).requiresEndorsement {
+		(predictOutcome(&completed, &c.Rules).requiresEndorsement ||
+			predictOutcome(&completed, afterFollowUps).requiresEndorsement) {
 		completed.WithoutVanguards = true
 	}
 	actual := predictOutcome(action, &c.Rules)
