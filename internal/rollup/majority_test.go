@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup/group"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
@@ -31,6 +32,28 @@ func TestPromotionWithoutSomeMembersStillCommitsOnAMajorityOfAll(t *testing.T) {
 	g.requireNoService(first)
 	g.startReady(g.members[2:]...)
 	g.requireHistory(g.members...)
+}
+
+func TestRemovalAfterAPromotionWithoutSomeMembersKeepsAReadyMajorityOfAll(t *testing.T) {
+	g, sequencer, emptied, absent := startGroup(t)
+	absent.stop()
+	g.withdrawAt(sequencer)
+	emptied.stop()
+	restoreDirectory(t, emptied, t.TempDir())
+	g.startNodes(emptied)
+	emptied.WaitForEpoch(t, 0)
+	g.promoteNode(sequencer, group.Promotion{AcceptsDataLoss: true})
+
+	removal := group.MemberChange{Name: emptied.name}
+	_, err := group.RunCommand(t.Context(), sequencer.Config.Replication.Listen, g.issueIdentity(pki.RoleOperator),
+		group.Command{MemberChange: &removal})
+	require.ErrorContains(t, err, "would leave 1 ready voters of 2")
+	g.withdrawAt(sequencer)
+
+	g.startReady(absent)
+	g.changeMembers(sequencer, removal)
+	g.withdrawAt(absent)
+	g.requireHistory(sequencer, absent)
 }
 
 // Only one node has an arbiter. Its key seals nothing, and its chain contradicts the first resolved epoch.

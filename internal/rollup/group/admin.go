@@ -183,8 +183,30 @@ func (l *Log) removeNode(ctx context.Context, current *consensus.Incarnation, na
 	case id == current.GetLeaderID():
 		return protocol.Errorf(protocol.ReasonMalformed, "%s is the sequencer; promote another node first", name)
 	default:
+		if err := l.checkRemoval(current.GetState().Members, name); err != nil {
+			return err
+		}
 		return commitChange(ctx, current, raftpb.ConfChangeRemoveNode, *known)
 	}
+}
+
+// checkRemoval returns nil if the ready voters without the named node are a majority of the remaining members, which
+// include those that await their vote. With fewer, the log cannot regain its full quorum.
+func (l *Log) checkRemoval(members *membership.Record, name string) error {
+	remaining := getMemberAddresses(members)
+	delete(remaining, name)
+	readyCount := 0
+	for member := range remaining {
+		id := membership.ComputeID(member)
+		if members.IsVoter(id) && (member == l.name || l.host.GetPeers().IsReady(id)) {
+			readyCount++
+		}
+	}
+	if readyCount < protocol.Majority(len(remaining)) {
+		return protocol.Errorf(protocol.ReasonNoQuorum, "the change would leave %d ready voters of %d members",
+			readyCount, len(remaining))
+	}
+	return nil
 }
 
 // replaceLostLog starts a new log from the best seed among the nodes that answer, unless the log has a majority. A
