@@ -136,6 +136,7 @@ func (l *Log) joinLog(ctx context.Context) error {
 }
 
 // isSuperseded reports whether a majority of the voters runs another log, so that this one can never commit again.
+// The successors of lost members count as they do in a promotion.
 func (l *Log) isSuperseded(statuses map[string]*grouppb.Status) bool {
 	// Until an intact log has been replayed, its creator can appear to be the only voter.
 	current, err := l.host.GetIncarnation()
@@ -143,11 +144,15 @@ func (l *Log) isSuperseded(statuses map[string]*grouppb.Status) bool {
 		return false
 	}
 	members := l.host.GetState().Members
+	known := getMemberAddresses(members)
 	count := 0
 	for name, status := range statuses {
 		runsAnotherLog := status.GetReady() && !bytes.Equal(status.GetClusterId(), members.ClusterID[:])
 		if runsAnotherLog && members.IsVoter(membership.ComputeID(name)) {
 			count++
+		}
+		if runsAnotherLog && hasPromotionMajority(status.GetClusterId(), known, l.options.Peers, statuses) {
+			return true
 		}
 	}
 	return count >= members.GetMajority()

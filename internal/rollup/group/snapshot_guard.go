@@ -121,18 +121,21 @@ func (l *Log) guardSnapshot(
 }
 
 // isPromotedLog reports whether the snapshot is of another log, which a majority of the committed members runs.
+// The successors of lost members count as they do in a promotion.
 func (l *Log) isPromotedLog(ctx context.Context, committed committedInputs, snapshot storage.Snapshot) bool {
 	origin, err := membership.Decode(snapshot.Cluster)
 	if err != nil || origin.ClusterID == committed.clusterID {
 		return false
 	}
+	statuses := l.collectStatuses(ctx)
 	count := 0
-	for name, status := range l.collectStatuses(ctx) {
+	for name, status := range statuses {
 		if committed.members[name] != "" && bytes.Equal(status.GetClusterId(), origin.ClusterID[:]) {
 			count++
 		}
 	}
-	return count >= protocol.Majority(len(committed.members))
+	return count >= protocol.Majority(len(committed.members)) ||
+		hasPromotionMajority(origin.ClusterID[:], committed.members, l.options.Peers, statuses)
 }
 
 // CheckRefusal returns an ErrChainMismatch from the refusal of a snapshot until the log is ready again.

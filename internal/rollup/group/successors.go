@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -37,6 +38,23 @@ func selectMembers(
 		return configured, nil
 	}
 	return nil, fmt.Errorf("%d of %d members answer, expected at least %d", presentCount, len(known), majority)
+}
+
+// hasPromotionMajority reports whether the ready nodes of the log clusterID satisfy selectMembers, so that a promotion
+// has replaced the log of the known members. No successor stands for a member that answers.
+func hasPromotionMajority(
+	clusterID []byte, known, configured map[string]string, statuses map[string]*grouppb.Status,
+) bool {
+	readyStatuses := map[string]*grouppb.Status{}
+	for name, status := range statuses {
+		if status.GetReady() && bytes.Equal(status.GetClusterId(), clusterID) {
+			readyStatuses[name] = status
+		} else if known[name] != "" && configured[name] == "" {
+			return false
+		}
+	}
+	_, err := selectMembers(known, configured, readyStatuses)
+	return err == nil
 }
 
 // createPromotedLog is createLog for an operator's promotion.
