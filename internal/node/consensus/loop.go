@@ -29,6 +29,7 @@ type loop struct {
 	store    *storage.Store
 	pending  *pendingEntries
 	barriers *barriers
+	evidence evidenceIssuer
 	// canVoteFor and canFollow are those of Options.
 	canVoteFor, canFollow func(peerID uint64) bool
 	// leaderUptime dates the proposals that this replica forwards.
@@ -59,6 +60,8 @@ func newLoop(n *Incarnation) (*loop, error) {
 		canVoteFor: d.options.CanVoteFor, canFollow: d.options.CanFollow,
 		isAwaitingWitnesses: !n.hasConsultedWitnesses.Load(), dropsPeerMessages: !n.hasConsultedWitnesses.Load(),
 	}
+	handshake := n.router.sender.Handshake
+	l.evidence = evidenceIssuer{dependencies: d, clusterID: handshake.ClusterID, boot: handshake.Start.Boot}
 	l.leadership = &leadership{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
 		checkReady: n.checkReady,
@@ -268,6 +271,7 @@ func (l *loop) dispatchMessage(message *raftpb.Message) {
 		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		setDurableIndex(message, l.node)
+		l.evidence.attachEvidence(message)
 	case raftpb.MsgReadIndexResp:
 		request := message.GetEntries()[0].GetData()
 		message.Index = new(l.earlyCommit.raiseReadIndex(message.GetTo(), request, message.GetIndex()))

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/storage"
+	"arbiter/protocol"
 )
 
 // progressSaveInterval bounds how much a replica forgets about its peers in a crash.
@@ -73,15 +74,21 @@ func setDurableIndex(message *raftpb.Message, leader *raftNode) {
 // It returns false if the sender has booted again.
 func (r *progressRecords) observeMessage(name string, boot storage.Boot, message *raftpb.Message) bool {
 	shown := storage.Progress{Boot: boot}
+	var mac protocol.Hash
 	switch kind := message.GetType(); {
 	case kind == raftpb.MsgAppResp && !message.GetReject():
 		shown.Term, shown.Index = message.GetTerm(), message.GetIndex()
 	case (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetVote() != 0:
 		shown.Term, shown.Index = message.GetTerm(), message.GetVote()
+		mac = readAttachedMAC(message)
 	case kind == raftpb.MsgVoteResp, kind == raftpb.MsgHeartbeat:
 		shown.Term = message.GetTerm()
 	}
-	return r.advanceProgress(name, shown)
+	isCurrentBoot := r.advanceProgress(name, shown)
+	if isCurrentBoot && mac != (protocol.Hash{}) {
+		r.setEvidence(name, storage.Evidence{Progress: shown, MAC: mac})
+	}
+	return isCurrentBoot
 }
 
 func (r *progressRecords) advanceProgress(name string, shown storage.Progress) bool {
@@ -107,10 +114,13 @@ func (r *progressRecords) clone() map[string]storage.Progress {
 	return maps.Clone(r.byName)
 }
 
+// setEvidence keeps the furthest evidence of a boot, because pings and the two lanes are not ordered.
 func (r *progressRecords) setEvidence(name string, evidence storage.Evidence) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.evidence[name] = evidence
+	if recorded := r.evidence[name]; recorded.Boot != evidence.Boot || !isBehind(evidence.Progress, recorded.Progress) {
+		r.evidence[name] = evidence
+	}
 }
 
 func (r *progressRecords) cloneEvidence() map[string]storage.Evidence {
