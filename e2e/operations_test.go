@@ -117,11 +117,10 @@ func TestInitRefusesWhatItWouldIgnoreOrMisread(t *testing.T) {
 	}
 }
 
-// newOperator also returns the command that creates its deployment.
 // operatorSlots gives each deployment on three hosts four cores. It has over 20 processes with the race detector.
 var operatorSlots = make(chan struct{}, max(1, runtime.NumCPU()/4))
 
-// newOperator marks the test as parallel.
+// newOperator marks the test as parallel. It also returns the command that creates its deployment.
 func newOperator(t *testing.T) (*operator, string) {
 	t.Parallel()
 	operatorSlots <- struct{}{}

@@ -10,7 +10,8 @@ reports another host's address, so the limit applies as the test's comment said.
 exists before it is counted, and `AddHeldBytes` counts it and then evicts, so a sample can fall between the two. Evicting first would
 change only the counter. The test now requires the limit once the evictions are done, and within 20 s instead of 60 s: after 30 s the
 write timeout alone would close the connections. It admits the clients one at a time, and every sample must be within twice the
-limit. Package connlimit's tests check the limit at each return of `AddHeldBytes`.
+limit. `TestBurstOfClientsThatDoNotReadIsEvicted` admits all at once, and allows three times the limit.
+Package connlimit's tests check the limit at each return of `AddHeldBytes`.
 
 **`TestRecentCopyWrittenOverACrashedNodeCountsTowardNoMajority`** copied a running node's segment before the log's bounds. After a
 write between the two, the node refused the copy as damaged instead of as a copy. The bounds are now copied first.

@@ -153,6 +153,21 @@ func TestClientsThatDoNotReadAreEvicted(t *testing.T) {
 	require.Contains(t, actual, `"xx"`)
 }
 
+func TestBurstOfClientsThatDoNotReadIsEvicted(t *testing.T) {
+	const clientCount, maxMemory = 16, 3 << 20
+	f := startServer(t, Options{MaxMemory: maxMemory})
+	call := formatCall("repeat", "1000000")
+	for range clientCount {
+		f.sendWithoutReading(t, "["+strings.Repeat(call+",", 999)+call+"]")
+	}
+	f.waitForCalls(t, clientCount)
+	require.Eventually(t, func() bool {
+		connectionCount, memory := f.getUsage()
+		assert.LessOrEqual(t, memory, 3*maxMemory, "several reservations can await their evictions at once")
+		return connectionCount <= 3 && memory <= maxMemory
+	}, writeStallTimeout*2/3, time.Millisecond)
+}
+
 func TestPriorityRequestIsServedWhilePublicCapacityIsExhausted(t *testing.T) {
 	f := startServer(t, Options{PriorityToken: "secret", MaxConnections: 4, Slots: 1})
 	for range 20 {
