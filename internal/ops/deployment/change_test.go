@@ -162,3 +162,13 @@ func TestReplicaHostNamedLikeAnInstanceIsRefused(t *testing.T) {
 	_, err = d.AddNode("node-1.example")
 	require.NoError(t, err)
 }
+
+func TestHostWithoutAReplicaMayBeNamedLikeAnInstance(t *testing.T) {
+	options := DefaultOptions()
+	options.SetHosts([]string{"a", "b", "c", "prover-1"})
+	options.Counts[Node] = 3
+	d, err := Create(t.TempDir(), options)
+	require.NoError(t, err)
+	_, err = d.AddInstance(Node, "prover-1")
+	require.ErrorContains(t, err, "could impersonate")
+}

@@ -48,6 +48,11 @@ func (d *Deployment) placeInstances(options Options) error {
 			hostIndex++
 		}
 	}
+	for _, node := range d.GetInstances(Node) {
+		if err := checkReplicaHost(node.Host); err != nil {
+			return err
+		}
+	}
 	d.assignPrivateAddresses(d.Instances)
 	if len(options.Hosts) < 2 {
 		return nil

@@ -79,9 +79,6 @@ func (o *Options) validate() error {
 	for _, service := range Services {
 		err = cmp.Or(err, config.CheckRange(string(service)+" count", o.Counts[service], 0, maxInstanceCount))
 	}
-	for _, host := range o.Hosts {
-		err = cmp.Or(err, checkReplicaHost(host))
-	}
 	return cmp.Or(err, checkHosts(o.Hosts), checkHosts(o.ExecutorHosts))
 }
 
