@@ -167,7 +167,8 @@ func loadRestoreFiles(command *cli.Command, options *backup.RestoreOptions) (err
 	if err != nil {
 		return err
 	}
-	for _, path := range command.StringSlice("governance") {
+	options.ActionPaths = command.StringSlice("governance")
+	for _, path := range options.ActionPaths {
 		action, err := governance.LoadFile(path, options.Domain)
 		if err != nil {
 			return err

@@ -34,6 +34,8 @@ type RestoreOptions struct {
 	Records []protocol.BridgeRecord
 	// Actions are signed governance actions that the old cluster accepted, in case no record has them.
 	Actions []protocol.Governance
+	// ActionPaths are the files of Actions. The restored history must have the previous_action of each.
+	ActionPaths []string
 	// Notices state which changes had taken effect and which freezes had ended, where no record does.
 	Notices []NoticeStatus
 	// Deployment is the directory of init, which holds the operator's record. It is nil if that directory is lost.
@@ -158,6 +160,11 @@ func (s *source) reconcileState(
 	}
 	report.Restored = machine.Summary()
 	report.Actions = appendRemainingItems(nil, plan.Archive.GetGovernance)
+	for _, path := range options.ActionPaths {
+		if err := governance.CheckPreviousActionInHistory(report.Actions, options.Domain, path); err != nil {
+			return report, nil, err
+		}
+	}
 	report.RevokedCertificates = machine.GetRules().RevokedCertificates
 	if s.lastLoggedEpoch > report.Restored.ResolvedEpoch {
 		report.ReopenedEpoch = report.Restored.ResolvedEpoch + 1

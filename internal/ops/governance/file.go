@@ -26,7 +26,7 @@ type file struct {
 	Number      uint64        `toml:"number" comment:"One more than the number of the last accepted action."`
 	Cancel      uint64        `toml:"cancel,omitempty" comment:"Number of the pending change to cancel."`
 
-	// PreviousAction is no part of the signed action, so only CheckPreviousAction enforces it.
+	// PreviousAction is no part of the signed action, so only checkPreviousAction enforces it.
 	PreviousAction *protocol.Hash `toml:"previous_action,omitempty" comment:"Hash of the action that must precede this one."`
 
 	WithoutVanguards   bool            `toml:"without_vanguards,omitempty" comment:"With the change, any lone claim resolves after one window."`

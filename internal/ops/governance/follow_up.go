@@ -102,18 +102,39 @@ func CreateFollowUpFiles(
 // CheckPreviousAction returns an error if the file at path has a previous_action that the cluster has not accepted.
 // An accepted action never changes, so a nil result still holds at the submission.
 func CheckPreviousAction(ctx context.Context, arbiter *client.Client, domain *protocol.Domain, path string) error {
+	return checkPreviousAction(domain, path, func(number protocol.Uint64) ([]protocol.GovernanceRecord, error) {
+		page, err := arbiter.GetGovernance(ctx, number, 1)
+		if err != nil {
+			return nil, fmt.Errorf("%w; it is safe to run the command again", err)
+		}
+		return page.Items, nil
+	})
+}
+
+// CheckPreviousActionInHistory returns an error if the file at path has a previous_action that history lacks.
+func CheckPreviousActionInHistory(history []protocol.GovernanceRecord, domain *protocol.Domain, path string) error {
+	return checkPreviousAction(domain, path, func(protocol.Uint64) ([]protocol.GovernanceRecord, error) {
+		return history, nil
+	})
+}
+
+// checkPreviousAction needs a listActions whose result includes the accepted action of that number, if there is one.
+func checkPreviousAction(
+	domain *protocol.Domain, path string, listActions func(number protocol.Uint64) ([]protocol.GovernanceRecord, error),
+) error {
 	var content file
 	if err := config.Decode(path, &content); err != nil || content.PreviousAction == nil {
 		return err
 	}
 	number := protocol.Uint64(content.Number - 1)
-	page, err := arbiter.GetGovernance(ctx, number, 1)
+	actions, err := listActions(number)
+	index := slices.IndexFunc(actions, func(action protocol.GovernanceRecord) bool { return action.Number == number })
 	switch {
 	case err != nil:
-		return fmt.Errorf("%w; it is safe to run the command again", err)
-	case len(page.Items) == 0:
+		return err
+	case index < 0:
 		return fmt.Errorf("%s: submit action %d first", path, number)
-	case domain.HashGovernance(&page.Items[0].Governance) != *content.PreviousAction:
+	case domain.HashGovernance(&actions[index].Governance) != *content.PreviousAction:
 		return fmt.Errorf("%s: the accepted action %d differs from previous_action: delete this file, and draft again",
 			path, number)
 	}
