@@ -6,6 +6,6 @@ resubmitting its release, the successor's import omitted it, and the successor p
 **Cause.** The import compared the bridges' counts with the list in one direction only, and asked no bridge if the list was empty.
 
 **Fix.** It refuses if a bridge reports unreplicated releases, or more than the list has. The alert's advice no longer starts with a resume.
-An old bridge that does not answer can't be checked.
+[imports-1](bug-imports-1.md) covers halted and stopped bridges.
 
 **Test.** `TestImportRefusesAListThatLacksAReleaseOfABridge`.

@@ -24,7 +24,11 @@ func newBridgeImportCommand() *cli.Command {
 			Usage:     "`PATH` of the replaced deployment's network.toml",
 			TakesFile: true,
 		},
-		&cli.StringFlag{Name: "from-bridge", Usage: "configuration `FILE` of a stopped bridge", TakesFile: true},
+		&cli.StringSliceFlag{
+			Name:      "from-bridge",
+			Usage:     "configuration `FILE` of a stopped bridge; with --from-network, one for each stopped bridge",
+			TakesFile: true,
+		},
 		&cli.StringFlag{
 			Name:      "from-file",
 			Usage:     "JSON `FILE` with [{withdrawalHash, target, value}]",
@@ -53,13 +57,25 @@ func setDefaultTimeout(flags []cli.Flag, timeout time.Duration) []cli.Flag {
 
 func importReleases(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
 	isUnset := func(name string) bool { return command.String(name) == "" && !command.Bool(name) }
-	selected := slices.DeleteFunc([]string{"from-network", "from-bridge", "from-file", "none"}, isUnset)
+	selected := slices.DeleteFunc([]string{"from-network", "from-file", "none"}, isUnset)
+	var settings bridge.Config
+	var dataDirs []string
+	for _, path := range command.StringSlice("from-bridge") {
+		if isUnset("from-network") {
+			selected = append(selected, "from-bridge")
+		}
+		settings = bridge.DefaultConfig()
+		if err := config.Load(path, &settings); err != nil {
+			return fmt.Errorf("--from-bridge: %w", err)
+		}
+		dataDirs = append(dataDirs, string(settings.DataDir))
+	}
 	if len(selected) != 1 {
-		return errors.New("give exactly one of --from-network, --from-bridge, --from-file and --none")
+		return errors.New("give exactly one of --from-network, --from-bridge, --from-file and --none, " +
+			"or --from-network with --from-bridge")
 	}
 	path := command.String(selected[0])
 	source := bridge.VisitNoReleases
-	settings := bridge.DefaultConfig()
 	switch selected[0] {
 	case "from-network":
 		previous, network, err := openPreviousDeployment(path)
@@ -67,11 +83,8 @@ func importReleases(ctx context.Context, command *cli.Command, arbiter *client.C
 			return fmt.Errorf("--from-network: %w", err)
 		}
 		defer previous.Close()
-		source = bridge.NewDeploymentSource(previous, network)
+		source = bridge.NewDeploymentSource(previous, network, dataDirs...)
 	case "from-bridge":
-		if err := config.Load(path, &settings); err != nil {
-			return fmt.Errorf("--from-bridge: %w", err)
-		}
 		source = bridge.NewBridgeSource(settings)
 	case "from-file":
 		source = bridge.NewFileSource(path)

@@ -55,6 +55,28 @@ func (c *Client) GetRelease(ctx context.Context, withdrawalHash protocol.Hash) (
 	return callMethod[*Release](ctx, c, "bridge_getRelease", withdrawalHash)
 }
 
+// countSpentReleases returns how many of releases the bridge has paid or holds. They must fit in one batch.
+func (c *Client) countSpentReleases(ctx context.Context, releases []Release) (count protocol.Uint64, err error) {
+	const method = "bridge_getRelease"
+	results := make([]*Release, len(releases))
+	batch := make([]rpc.BatchElem, len(releases))
+	for index, release := range releases {
+		batch[index] = rpc.BatchElem{Method: method, Args: []any{release.WithdrawalHash}, Result: &results[index]}
+	}
+	if err := c.rpc.BatchCallContext(ctx, batch); err != nil {
+		return 0, convertCallError(method, err)
+	}
+	for index, call := range batch {
+		switch err := convertCallError(method, call.Error); {
+		case results[index] != nil, errors.Is(err, ErrCreditHeld):
+			count++
+		case err != nil && protocol.GetReason(err) != protocol.ReasonRecovering: // errCatchingUp: the record lacks it.
+			return 0, err
+		}
+	}
+	return count, nil
+}
+
 // GetBalance returns the sum of the withdrawals and payouts that an address has received.
 func (c *Client) GetBalance(ctx context.Context, address protocol.Address) (protocol.Amount, error) {
 	return callMethod[protocol.Amount](ctx, c, "bridge_getBalance", address)
@@ -67,19 +89,23 @@ func (c *Client) ClaimWithdrawal(ctx context.Context, claim WithdrawalClaim) (Re
 
 func callMethod[T any](ctx context.Context, c *Client, method string, params ...any) (result T, err error) {
 	err = c.rpc.CallContext(ctx, &result, method, params...)
+	return result, convertCallError(method, err)
+}
+
+func convertCallError(method string, err error) error {
 	if err == nil {
-		return result, nil
+		return nil
 	}
 	if dataError, ok := errors.AsType[rpc.DataError](err); ok {
 		data, _ := dataError.ErrorData().(map[string]any)
 		if data["held"] == true {
 			text, _ := data["epoch"].(string)
 			epoch, _ := hexutil.DecodeUint64(text) // The error of a balance has none.
-			return result, CreditHeldError{Epoch: protocol.Uint64(epoch)}
+			return CreditHeldError{Epoch: protocol.Uint64(epoch)}
 		}
 		if reason, ok := data["reason"].(string); ok {
-			return result, protocol.Errorf(protocol.Reason(reason), "%v", err)
+			return protocol.Errorf(protocol.Reason(reason), "%v", err)
 		}
 	}
-	return result, fmt.Errorf("%s: %w", method, err)
+	return fmt.Errorf("%s: %w", method, err)
 }

@@ -5,11 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
+
+// minRestoredVersion is below the BridgeState.Version that a restore sets, which is its Unix time in microseconds, and
+// above any that a cluster reaches without a restore.
+const minRestoredVersion = 1 << 40
 
 // previousArbiter is the part of client.Client that reads an earlier deployment.
 type previousArbiter interface {
@@ -19,7 +24,8 @@ type previousArbiter interface {
 }
 
 // NewDeploymentSource returns the releases that the earlier deployment of network pays. All its roots must be denied.
-func NewDeploymentSource(previous previousArbiter, network config.Network) ReleaseSource {
+// dataDirs are those of its stopped bridges.
+func NewDeploymentSource(previous previousArbiter, network config.Network, dataDirs ...string) ReleaseSource {
 	return func(ctx context.Context, target *protocol.Domain, visit func([]Release) error) error {
 		domain, err := previous.GetDomain(ctx)
 		if err != nil {
@@ -43,21 +49,46 @@ func NewDeploymentSource(previous previousArbiter, network config.Network) Relea
 		if err := checkSameChain(domain, target); err != nil {
 			return err
 		}
-		payers := previousPayers{
-			releaseCount: summary.ReleaseCount, bridges: fetchStatuses(ctx, network.GetBridgeURLs()),
-		}
-		if err := cmp.Or(payers.checkNothingUnlisted(), payers.checkNothingHeld()); err != nil {
+		records, err := readStoppedRecords(domain, dataDirs)
+		if err != nil {
 			return err
 		}
-		return newReleaseSource(previous).visitPages(ctx, 1, summary.ReleaseCount, func(releases []Release) error {
-			payers.readCertificates(ctx, previous, releases)
-			spent, err := payers.selectSpent(releases)
-			if err != nil {
-				return err
-			}
-			return visit(removeProofs(spent))
-		})
+		payers, err := fetchPayers(ctx, previous, summary, network.GetBridgeURLs(), records)
+		if err != nil {
+			return err
+		}
+		return payers.visitSpent(ctx, previous, records, visit)
 	}
+}
+
+// fetchPayers fails if a bridge at urls can have paid a release that both the list and records lack.
+func fetchPayers(
+	ctx context.Context, previous previousArbiter, summary protocol.Summary, urls []string, records stoppedRecords,
+) (*previousPayers, error) {
+	payers := &previousPayers{releaseCount: summary.ReleaseCount}
+	var unreachableURLs []string
+	for index, status := range fetchStatuses(ctx, urls) {
+		if status == nil {
+			unreachableURLs = append(unreachableURLs, urls[index])
+			continue
+		}
+		err := checkNothingUnlisted(ctx, urls[index], *status, newReleaseSource(previous), summary.ReleaseCount)
+		if err != nil {
+			return nil, err
+		}
+		payers.bridges = append(payers.bridges, status)
+	}
+	for _, epoch := range records.successorEpochs {
+		payers.bridges = append(payers.bridges, &Status{Totals: Totals{SuccessorEpoch: epoch}})
+	}
+	unknownCount := max(0, len(urls)-len(payers.bridges))
+	if unknownCount > 0 && summary.Bridge.Version >= minRestoredVersion {
+		return nil, fmt.Errorf("the earlier deployment's restore can have lost releases of the bridges at %v, which "+
+			"do not answer: start each, or add --from-bridge with its configuration file. If its record is lost, "+
+			"remove its URL from that deployment's network.toml", unreachableURLs)
+	}
+	payers.bridges = append(payers.bridges, make([]*Status, unknownCount)...)
+	return payers, payers.checkNothingHeld()
 }
 
 // previousPayers decides which of an earlier deployment's releases its bridges pay.
@@ -70,15 +101,28 @@ type previousPayers struct {
 	bridges []*Status
 }
 
-// checkNothingUnlisted returns an error if a bridge has a release that a restore or a rollback has lost.
-func (p *previousPayers) checkNothingUnlisted() error {
-	for _, status := range p.bridges {
-		if status != nil && (status.UnreplicatedCount > 0 || status.ReleaseCount > p.releaseCount+status.UnpaidCount) {
-			return errors.New("a bridge of the earlier deployment has releases that its arbiter lacks: restore that " +
-				"deployment with every bridge's record, or list the paid releases for --from-file")
+// visitSpent passes the listed releases that a bridge pays to visit, and then those that only records has.
+func (p *previousPayers) visitSpent(
+	ctx context.Context, previous previousArbiter, records stoppedRecords, visit func([]Release) error,
+) error {
+	err := newReleaseSource(previous).visitPages(ctx, 1, p.releaseCount, func(releases []Release) error {
+		p.readCertificates(ctx, previous, releases)
+		credited, others := records.removeListed(releases)
+		spent, err := p.selectSpent(others)
+		if err != nil {
+			return err
 		}
+		return visit(removeProofs(append(credited, spent...)))
+	})
+	if err == nil {
+		err = visit(slices.Collect(maps.Values(records.credited)))
 	}
-	return nil
+	if err == nil && len(records.uncredited) > 0 {
+		return fmt.Errorf("a stopped bridge has not credited the withdrawals %v, which its arbiter lacks: add "+
+			"--from-bridge for the bridge that has paid them, or list the paid ones among them for --from-file",
+			slices.Collect(maps.Keys(records.uncredited)))
+	}
+	return err
 }
 
 // checkNothingHeld returns an error if a bridge holds a release, and none is known to have credited it.

@@ -2,11 +2,11 @@ package bridge
 
 import (
 	"context"
-	"fmt"
-	"net/http"
+	"encoding/json"
 	"net/http/httptest"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/platform/config"
@@ -90,10 +90,19 @@ func TestImportNeedsABridgeThatHasCreditedARelease(t *testing.T) {
 	require.Equal(t, releases, spent)
 }
 
+// fixedBridge reports a fixed status, and has every requested release.
+type fixedBridge struct{ status json.RawMessage }
+
+func (b fixedBridge) GetStatus() json.RawMessage { return b.status }
+
+func (fixedBridge) GetRelease(hash protocol.Hash) Release {
+	return Release{Release: protocol.Release{WithdrawalHash: hash}}
+}
+
 func serveBridgeStatus(t *testing.T, status string) config.Network {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(writer, `{"jsonrpc": "2.0", "id": 1, "result": %s}`, status)
-	}))
+	handler := rpc.NewServer()
+	require.NoError(t, handler.RegisterName("bridge", fixedBridge{json.RawMessage(status)}))
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return config.Network{BridgeURL: server.URL}
 }
