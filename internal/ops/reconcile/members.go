@@ -15,8 +15,8 @@ import (
 	"arbiter/protocol"
 )
 
-// rollupRoundTimeout bounds one attempt through one rollup node, which may be paused.
-const rollupRoundTimeout = 30 * time.Second
+// rollupCommandTimeout bounds one command to a rollup node, which may be paused.
+const rollupCommandTimeout = 30 * time.Second
 
 // changeMembers removes only what the files list as retired, never a member that they do not know.
 func (a *application) changeMembers(ctx context.Context) error {
@@ -82,7 +82,7 @@ func (a *application) changeRollupNodes(ctx context.Context) (failures error) {
 		if instance.PeerAddress == "" {
 			continue
 		}
-		err := a.changeRollupNodesThrough(ctx, instance.PeerAddress)
+		err := a.changeRollupNodesThrough(ctx, instance.PeerAddress, rollupCommandTimeout)
 		if err == nil {
 			return nil
 		}
@@ -91,16 +91,21 @@ func (a *application) changeRollupNodes(ctx context.Context) (failures error) {
 	return failures
 }
 
-func (a *application) changeRollupNodesThrough(ctx context.Context, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, rollupRoundTimeout)
-	defer cancel()
-	nodes, err := group.RunCommand(ctx, address, a.operator, group.Command{})
+// changeRollupNodesThrough applies timeout to each command separately. A node retries a refused removal for all of it,
+// and that removal may need the vote of a successor that a later command adds.
+func (a *application) changeRollupNodesThrough(ctx context.Context, address string, timeout time.Duration) error {
+	sendCommand := func(command group.Command) ([]group.NodeInfo, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return group.RunCommand(ctx, address, a.operator, command)
+	}
+	nodes, err := sendCommand(group.Command{})
 	if err != nil {
 		return err
 	}
 	var failures []error
 	runCommand := func(command group.Command, report string) (hasSucceeded bool) {
-		_, err := group.RunCommand(ctx, address, a.operator, command)
+		_, err := sendCommand(command)
 		failures = append(failures, a.reportSuccess(err, report))
 		return err == nil
 	}
