@@ -10,3 +10,4 @@ A model that tested the fix of [operations-21](bug-operations-21.md) found it.
 - **Cost:** Earlier releases refuse the new key, so governors sign follow-ups with this one. The revocation's file is unchanged.
 - **Limit:** The signed action has no such field, and voters replay all history under the latest rules. Whoever deletes the
   key, or calls the API directly, can still submit the cancellation that the governors signed, until its number is used.
+  Refusing it needs a new replicated rule. `TestReplicasRefuseAFollowUpWithoutItsRevocation` is expected to fail.

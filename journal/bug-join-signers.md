@@ -13,3 +13,4 @@ so bring back a retired key.
 **Test.** `TestJoinRefusesOutdatedSigners`.
 
 **Limits.** A running prover's `signers` need an update after later replacements, like those of every other verifier.
+`TestAgentAcceptsACertificateOfThePinnedVotersSuccessor` is expected to fail.

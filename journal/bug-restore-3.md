@@ -18,3 +18,4 @@ and a deployment without L1 would gain nothing.
 
 **Remains.** Epochs that a majority of OP Stack nodes has pruned need a newer backup, a bridge's record or archive nodes. The fix of
 [signers-1](bug-signers-1.md) covers witnesses, copied epochs, and those that release 3 has pruned.
+`TestAgentHasAClaimForAPrunedEpochThatARestoreReopens` is expected to fail: a claim needs checkpoints from a majority of the nodes.

@@ -9,6 +9,7 @@ import (
 	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/tournament/tournamenttest"
 	"arbiter/protocol"
+	"arbiter/protocol/protocoltest"
 )
 
 func (c *testCluster) submitWithFollowUps(action *protocol.Governance) {
@@ -64,4 +65,26 @@ func TestRevocationFromAnotherProgramKeepsTheFallbackWindow(t *testing.T) {
 	require.False(t, endsFallbackWindow(protocol.RuleVersion3))
 	knownissue.ExpectFailure(t, endsFallbackWindow(protocol.RuleVersion2),
 		"under rule version 2, the replicas accept a revocation that ends the fallback window")
+}
+
+// Known issue governors-2.
+func TestReplicasRefuseAFollowUpWithoutItsRevocation(t *testing.T) {
+	c := newTestCluster(t)
+	change := c.draftChange(func(p *protocol.Parameters) { p.Executors = []protocol.Address{{1}} })
+	c.submitAction(change)
+	revocation, _ := c.draftRevocation(protocol.Revocation{
+		Keys: c.Rules.Parameters.Executors, Compromised: true, Executors: []protocol.Address{{2}},
+	})
+	change.Number, revocation.Number = 1, 2
+	followUps := c.PlanFollowUps(revocation)
+	require.Len(t, followUps, 1)
+
+	a := tournamenttest.NewArbiter(t, 1, 1000, protocoltest.WithLatestRules)
+	unrelated := protocol.Governance{Number: revocation.Number, SpentWithdrawals: []protocol.Hash{{1}}}
+	require.NoError(t, a.SubmitSigned(a.SignGovernance(*change)).Err)
+	require.NoError(t, a.SubmitSigned(a.SignGovernance(unrelated)).Err)
+	require.Len(t, a.Machine.GetRules().PendingChanges, 1)
+	err := a.SubmitSigned(a.SignGovernance(*followUps[0])).Err
+	knownissue.ExpectFailure(t, err == nil && len(a.Machine.GetRules().PendingChanges) == 0,
+		"a follow-up cancels a pending change although another action has its revocation's number")
 }
