@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -88,8 +89,15 @@ func TestDrillStolenExecutorKeyForgesAValidityProof(t *testing.T) {
 	correctID := d.waitForEvent(protocol.EventProposed, 1).ClaimID
 	d.waitUntil("both agents back the correct claim", func() bool { return d.getClaim(correctID).BackerCount == 2 })
 	stolen := d.loadKey(deployment.Executor)
+	// The forged proof must precede the conviction of its claim.
+	for _, process := range d.GetProcesses(deployment.Prover) {
+		process.Signal(syscall.SIGSTOP)
+	}
 	forged := d.proposeFalseWithdrawal(d.bondSigner())
 	require.NoError(t, d.forgeValidityProof(stolen, forged.root))
+	for _, process := range d.GetProcesses(deployment.Prover) {
+		process.Signal(syscall.SIGCONT)
+	}
 	require.Equal(t, protocol.StatusFaulty, d.getClaim(correctID).Status)
 	d.waitForAlert("forged_proof")
 	d.waitUntil("the monitor names the stolen key", func() bool {

@@ -128,7 +128,7 @@ func newOperator(t *testing.T) (*operator, string) {
 	return newSerialOperator(t)
 }
 
-// newSerialOperator is for a test whose timeouts are already running, and which therefore can't wait for its turn.
+// newSerialOperator is for a test that runs alone, or whose timeouts are already running, so that it can't wait.
 func newSerialOperator(t *testing.T) (*operator, string) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux routes all of 127.0.0.0/8")

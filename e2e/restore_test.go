@@ -39,9 +39,9 @@ func (h *harness) withdrawBond(signer *protocol.Signer) error {
 	return err
 }
 
-// proposeWrongSibling disputes the first epoch that is still open when the proposal arrives.
+// proposeWrongSibling disputes an epoch that is still open when the proposal arrives.
 func (h *harness) proposeWrongSibling(attacker *protocol.Signer) protocol.Result {
-	for epoch := protocol.Uint64(1); ; epoch++ {
+	for epoch := protocol.Uint64(1); ; epoch = h.getSummary().SealedEpoch + 1 {
 		wrong := &protocol.Propose{
 			Parent:      h.waitForEvent(protocol.EventProposed, epoch).Parent,
 			Checkpoints: make([]protocol.Hash, h.Domain.SegmentCount()),

@@ -33,6 +33,14 @@ func newUpgrader(t *testing.T, getBinary func(testing.TB) string) *upgrader {
 	return u
 }
 
+// newSerialUpgrader is for a test that needs every core. The earlier release has no race detector, so its replicas
+// accept a load that the upgraded ones can't apply on shared cores.
+func newSerialUpgrader(t *testing.T, getBinary func(testing.TB) string) *upgrader {
+	u := &upgrader{oldBinary: getBinary(t)}
+	u.operator, u.initCommand = newSerialOperator(t)
+	return u
+}
+
 // createDeployment starts nothing.
 func (u *upgrader) createDeployment(flags string) {
 	u.runOldCommand(u.initCommand + " " + flags)
@@ -114,6 +122,17 @@ func (u *upgrader) readLog(process *devnet.Process) string {
 
 func (u *upgrader) waitForLatestRules() {
 	u.waitUntil(func() bool { return u.getSummary().RuleVersion == protocol.LatestRuleVersion })
+}
+
+// waitForEachReplicaToServe ends at each replica's first answer, whatever its content. The fastest replicas set the
+// rate of a load, so a slower one can have a backlog after it, and answers "recovering" until it has applied that.
+func (u *upgrader) waitForEachReplicaToServe() {
+	for index := range u.GetProcesses(deployment.Node) {
+		u.waitUntil(func() bool {
+			_, err := u.Client.SingleAttempt(index).GetSummary(u.ctx)
+			return err == nil
+		})
+	}
 }
 
 // requireUnharmed requires that epochs still settle, that each voter checks them, and that no honest bond was lost.

@@ -27,7 +27,7 @@ import (
 )
 
 func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
-	u := newUpgrader(t, devnettest.GetRelease2Binary)
+	u := newSerialUpgrader(t, devnettest.GetRelease2Binary)
 	trusted := u.upgradeUnderLoad(protocol.RuleVersion2)
 	require.Len(t, trusted.Roots, 1)
 	require.NotEmpty(t, trusted.Deposits)
@@ -35,7 +35,7 @@ func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
 }
 
 func TestRollingUpgradeFromTheThirdRelease(t *testing.T) {
-	u := newUpgrader(t, devnettest.GetRelease3Binary)
+	u := newSerialUpgrader(t, devnettest.GetRelease3Binary)
 	require.Empty(t, u.upgradeUnderLoad(protocol.RuleVersion3).Deposits)
 	u.runCommand("init --dir . --upgrade")
 }
@@ -103,6 +103,7 @@ func (u *upgrader) upgradeUnderLoad(oldRuleVersion protocol.Uint64) config.Trust
 	stopAttack()
 	deposits := stopDeposits()
 	require.NotEmpty(t, deposits)
+	u.waitForEachReplicaToServe()
 	u.requireStoredOnEachReplica(t, deposits)
 	u.requireUnharmed()
 	u.requireEachReleasedOnce()

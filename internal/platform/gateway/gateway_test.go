@@ -130,6 +130,13 @@ func TestBatchFollowsJSONRPC(t *testing.T) {
 	require.Equal(t, http.StatusRequestEntityTooLarge, status)
 }
 
+// waitForResponseOrEviction reads at most one byte, which shows that the server has counted the response.
+func waitForResponseOrEviction(t *testing.T, socket net.Conn, deadline time.Time) {
+	require.NoError(t, socket.SetReadDeadline(deadline))
+	_, err := socket.Read(make([]byte, 1))
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
 func TestClientsThatDoNotReadAreEvicted(t *testing.T) {
 	const clientCount, maxMemory = 16, 3 << 20
 	f := startServer(t, Options{MaxMemory: maxMemory})
@@ -137,11 +144,7 @@ func TestClientsThatDoNotReadAreEvicted(t *testing.T) {
 	// Before writeStallTimeout, only eviction frees memory.
 	deadline := time.Now().Add(writeStallTimeout * 2 / 3)
 	for range clientCount {
-		socket := f.sendWithoutReading(t, "["+strings.Repeat(call+",", 999)+call+"]")
-		// The first byte, or an eviction, shows that the server has counted this client's response.
-		require.NoError(t, socket.SetReadDeadline(deadline))
-		_, err := socket.Read(make([]byte, 1))
-		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		waitForResponseOrEviction(t, f.sendWithoutReading(t, "["+strings.Repeat(call+",", 999)+call+"]"), deadline)
 		require.Eventually(t, func() bool {
 			connectionCount, memory := f.getUsage()
 			assert.LessOrEqual(t, memory, 2*maxMemory, "only reservations that await their eviction exceed the limit")
@@ -157,15 +160,20 @@ func TestBurstOfClientsThatDoNotReadIsEvicted(t *testing.T) {
 	const clientCount, maxMemory = 16, 3 << 20
 	f := startServer(t, Options{MaxMemory: maxMemory})
 	call := formatCall("repeat", "1000000")
+	deadline := time.Now().Add(writeStallTimeout * 2 / 3)
+	var sockets []net.Conn
 	for range clientCount {
-		f.sendWithoutReading(t, "["+strings.Repeat(call+",", 999)+call+"]")
+		sockets = append(sockets, f.sendWithoutReading(t, "["+strings.Repeat(call+",", 999)+call+"]"))
 	}
-	f.waitForCalls(t, clientCount)
+	// An eviction can precede a client's first call.
+	for _, socket := range sockets {
+		waitForResponseOrEviction(t, socket, deadline)
+	}
 	require.Eventually(t, func() bool {
 		connectionCount, memory := f.getUsage()
 		assert.LessOrEqual(t, memory, 3*maxMemory, "several reservations can await their evictions at once")
 		return connectionCount <= 3 && memory <= maxMemory
-	}, writeStallTimeout*2/3, time.Millisecond)
+	}, time.Until(deadline), time.Millisecond)
 }
 
 func TestPriorityRequestIsServedWhilePublicCapacityIsExhausted(t *testing.T) {
