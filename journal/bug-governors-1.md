@@ -7,6 +7,6 @@ A model that tested the fixes of governance and restores found it.
 - **Cause:** A node rebuilds only `retained_epochs` beyond the resolved epoch, and `rollup_getEpochs` failed the whole page at
   the first pruned one. The agents' fallback reads 128 outputs at once, so it failed too.
 - **Fix:** The response ends before a pruned epoch. A pruned first epoch is still an error. Responses could already be short.
-- **Test:** `TestRebuiltEpochsAreServedWhileLaterOnesStayPruned`.
-- **Cost and limits:** No cost. By reading, agents behind a proxy that refuses `rollup_getEpochs` still need a
-  `retained_epochs` that covers 128 checkpoints after such a restore, as the default does.
+  The fallback, which agents use behind a proxy that refuses `rollup_getEpochs`, reads the first epoch alone if a block is pruned.
+- **Tests:** `TestRebuiltEpochsAreServedWhileLaterOnesStayPruned` and `TestRebuiltEpochsAreReadFromOutputsWhileLaterOnesStayPruned`.
+- **Cost:** The fallback returns one epoch per read until the nodes have caught up, and asks twice for a pruned first epoch.

@@ -24,6 +24,8 @@ type standardNode struct {
 	stateRoot protocol.Hash
 	isSilent  bool
 	isPruned  bool
+	// lastRebuiltBlock is the last block that the node serves despite isPruned.
+	lastRebuiltBlock protocol.Uint64
 }
 
 func (n standardNode) SyncStatus(ctx context.Context) (status opstack.SyncStatus) {
@@ -45,7 +47,7 @@ func (n standardNode) OutputAtBlock(ctx context.Context, block protocol.Uint64) 
 	if uint64(block) > n.finalizedBlock {
 		return nil, errors.New("not found")
 	}
-	if n.isPruned {
+	if n.isPruned && block > n.lastRebuiltBlock {
 		return nil, errors.New("missing trie node")
 	}
 	output := &opstack.Output{StateRoot: n.stateRoot, SyncStatus: new(n.SyncStatus(ctx))}
@@ -70,6 +72,18 @@ func serveStandardNodes(t *testing.T, nodes ...standardNode) *opstack.Client {
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
+}
+
+func TestRebuiltEpochsAreReadFromOutputsWhileLaterOnesStayPruned(t *testing.T) {
+	node := standardNode{finalizedBlock: 900, isPruned: true, lastRebuiltBlock: 120}
+	client := serveStandardNodes(t, node, node, standardNode{finalizedBlock: 900})
+	for _, epoch := range []protocol.Uint64{1, 2} {
+		epochs, err := client.GetCheckpoints(t.Context(), epoch, 10)
+		require.NoError(t, err)
+		require.NotEmpty(t, epochs)
+	}
+	_, err := client.GetCheckpoints(t.Context(), 3, 10)
+	require.ErrorIs(t, err, opstack.ErrPruned)
 }
 
 func TestSealsFollowTheFinalizedHeadOfTheMajority(t *testing.T) {

@@ -138,6 +138,10 @@ func (r *epochReader) readOutputs(
 		}
 	}
 	roots, err := r.outputs.readRoots(ctx, blocks, finalizedBlock)
+	// A node that rebuilds pruned epochs after a restore serves the later ones only once the first has resolved.
+	if errors.Is(err, ErrPruned) && len(blocks) > int(segmentCount) {
+		roots, err = r.outputs.readRoots(ctx, blocks[:segmentCount], finalizedBlock)
+	}
 	if err != nil || count == 0 {
 		return nil, err
 	}
