@@ -13,7 +13,12 @@ the bridge counted its outage between an earlier pause and the restore's as paus
 
 **Test.** `TestPeerClearsADeniedRootThatResolvesAgainAfterARestore`.
 
-**Not tested.** By reading, the bound is still too low if the lost epoch resolves again only after the guardian's resume, or if one outage
-of the bridge spans the pauses of two restores. The bridge then holds the denied release until its trusted history lists it.
+**Still open.** The bound is too low if the lost epoch resolves again only after the guardian's resume, and is denied within a hold. The bridge
+then holds the release until its trusted history lists it. `TestPeerClearsADeniedRootThatResolvesAgainAfterTheRestoresPause` is expected to
+fail. Nothing tells the bridge how many epochs the lost history had. Accepting a peer's word for all epochs after a restore would bring
+back payouts-peer, in which a false peer gets a denied release paid, and that is worse.
+
+**Ruled out.** An outage that spans the pauses of two restores does not count as paused time, because each restore sets the bridge version to
+its Unix time in microseconds: `TestOutageBetweenThePausesOfTwoRestoresDoesNotCountAsPaused`.
 
 **Cost.** The bridge's record has one more optional field.

@@ -142,3 +142,37 @@ func TestBridgeThatWasStoppedForAHoldIgnoresAFalsePeer(t *testing.T) {
 	knownissue.ExpectFailure(t, recorded.ReleaseCount == 1 && recorded.HeldCount == 0,
 		"a bridge that has not observed the denial credits a denied release on one peer's status")
 }
+
+// Known issue holds-4.
+func TestPeerClearsADeniedRootThatResolvesAgainAfterTheRestoresPause(t *testing.T) {
+	var heldCount protocol.Uint64
+	synctest.Test(t, func(t *testing.T) {
+		lost, restored, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
+		stop := runFollowerWithClearingPeer(t, lost, s)
+		advanceClock(testHold)
+		stop()
+		payer := newHoldingFollower(t, lost)
+		lost.resolveEpoch(t)
+		stop = runFollower(t, payer)
+		advanceClock(2 * testHold)
+		requireOutcome(t, payer, newClaim(t, 1, 1), testHold, "")
+		stop()
+
+		restored.control.Version = minRestoredVersion
+		f := newTestFollower(restored, s, newPolledReplicas(restored)...)
+		f.hold = testHold
+		addPeer(f, payer)
+		runFollower(t, f)
+		advanceClock(testHold)
+		restored.resolveEpoch(t)
+		restored.applyChange(func(a *fakeArbiter) {
+			a.listRelease(newClaim(t, 1, 1).toRelease())
+			a.control.DeniedEpoch = 1
+			a.control.Version++
+		})
+		advanceClock(2 * testHold)
+		require.True(t, f.hasPeerCleared(1))
+		heldCount = s.getHeader().HeldCount
+	})
+	knownissue.ExpectFailure(t, heldCount > 0, "a bridge holds a denied release that its peer paid before a restore")
+}

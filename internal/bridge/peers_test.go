@@ -162,3 +162,13 @@ func TestPeerClearsADeniedRootThatResolvesAgainAfterARestore(t *testing.T) {
 		})
 	}
 }
+
+func TestOutageBetweenThePausesOfTwoRestoresDoesNotCountAsPaused(t *testing.T) {
+	var observed observations
+	startTime := time.Now()
+	for _, restoreTime := range []time.Time{startTime, startTime.Add(time.Hour)} {
+		control := protocol.BridgeState{Version: protocol.Uint64(restoreTime.UnixMicro())}
+		observed.recordPause(control.PauseForRestore("restored"), restoreTime, restoreTime)
+	}
+	require.Zero(t, observed.PausedTime)
+}
