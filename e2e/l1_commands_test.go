@@ -67,6 +67,27 @@ func TestL1DepositThatCannotPrintItsResultCanBeRepeated(t *testing.T) {
 	require.Equal(t, depositCount+1, h.getVaultDepositCount())
 }
 
+func TestKilledL1DepositCanBeRepeated(t *testing.T) {
+	h := startSingleReplicaL1Harness(t)
+	depositCount := h.getVaultDepositCount()
+	user, err := h.GetAdminKey(deployment.UserKey).Load()
+	require.NoError(t, err)
+	h.L1.SetSchedule(geth.Schedule{})
+	deposit := h.withAdminKey(deployment.UserKey, "l1", "deposit", "--amount", "1wei", "--network", h.Directory)
+	var stderr strings.Builder
+	command := newArbiterCommand(t, deposit...)
+	command.Stderr = &stderr
+	require.NoError(t, command.Start())
+	h.waitForPendingTransaction(user.Address())
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait())
+	h.L1.SetSchedule(quickL1Schedule)
+	flags := regexp.MustCompile(`--nonce \d+ --deposit-id \d+`).FindString(stderr.String())
+	require.NotEmpty(t, flags, stderr.String())
+	runArbiter(t, append(deposit, strings.Fields(flags)...)...)
+	require.Equal(t, depositCount+1, h.getVaultDepositCount())
+}
+
 func TestL1ClaimNamesThePauseThatDelaysAPayout(t *testing.T) {
 	h := startSingleReplicaL1Harness(t)
 	h.withdrawProverBond()

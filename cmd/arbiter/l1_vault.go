@@ -94,6 +94,9 @@ func sendDeposit(
 		return "", errors.New("--deposit-id requires --nonce")
 	} else {
 		id := rand.Uint64()
+		s.wallet.ReportNonce = func(nonce uint64) {
+			s.printProgress("sending with --nonce %d --deposit-id %d", nonce, id)
+		}
 		var receipt *types.Receipt
 		receipt, err = s.wallet.Send(ctx, contracts.NewIdentifiedDepositCall(transfer.Account, transfer.Amount, &id))
 		if err == nil {

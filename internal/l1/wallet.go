@@ -46,6 +46,8 @@ type Wallet struct {
 	Logger *slog.Logger
 	// LastNonce is the nonce of the last call that Send or Resend has tried to make.
 	LastNonce uint64
+	// ReportNonce, unless nil, gets each new LastNonce before a transaction with it is sent.
+	ReportNonce func(nonce uint64)
 
 	client *Client
 	signer *protocol.Signer
@@ -183,6 +185,9 @@ func (w *Wallet) sendWithNonce(ctx context.Context, call Call, nonce uint64) (*t
 	sender := NewSender(w, unlimitedFee)
 	a := sender.getAttempt(nonce)
 	w.LastNonce = nonce
+	if w.ReportNonce != nil {
+		w.ReportNonce(nonce)
+	}
 	batch := NewSingleBatch(call)
 	var state accountState
 	if call.CheckState != nil {
