@@ -52,6 +52,24 @@ func TestBondedFloodOfEveryKindDoesNotDelayAnotherBondedClient(t *testing.T) {
 	})
 }
 
+// All sessions share one network, and the setup calls of authenticated ones share the queue of KindStatus.
+func TestSetupCallsOfUnusedIdentitiesDoNotOutrankASmallerStatusCall(t *testing.T) {
+	runHarness(t, func(t *testing.T, h *harness) {
+		const attackerCount = maxSessions / 2
+		h.authenticateSession(h.bondIdentity()).Charge(admission.KindStatus, time.Minute, 0) // No job starts yet.
+		var runCount, honestPosition atomic.Int64
+		for range attackerCount {
+			attacker := h.authenticateSession(h.bondIdentity())
+			attacker.Schedule(admission.KindSetup, cost.MaxJob, func() { runCount.Add(1) })
+		}
+		honest := h.authenticateSession(h.bondIdentity())
+		honest.Schedule(admission.KindStatus, cost.MaxJob/2, func() { honestPosition.Store(runCount.Add(1)) })
+		time.Sleep(10 * time.Minute)
+		require.Positive(t, honestPosition.Load())
+		require.Less(t, int(honestPosition.Load()), attackerCount/8)
+	})
+}
+
 func TestChangeOfClassDoesNotClearUsage(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		var attackers []*admission.Session

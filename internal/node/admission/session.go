@@ -138,9 +138,7 @@ func (s *Session) getPayer(kind Kind) *client {
 func (s *Session) selectClass(kind Kind) class { return s.getPayer(kind).selectClass(kind) }
 
 func (s *Session) getBacklog(kind Kind) sessionBacklog {
-	if kind == KindSetup && s.IsAuthenticated() {
-		kind = KindStatus // Later calls must not raise the usage that ranks the client's next handshake.
-	}
+	kind = s.getQueueKind(kind)
 	payer := s.getPayer(kind)
 	queue := s.controller.capacity.queues[payer.selectClass(kind)][kind]
 	s.mutex.Lock()
@@ -164,6 +162,14 @@ func (s *Session) getBacklog(kind Kind) sessionBacklog {
 	return created
 }
 
+// getQueueKind returns the kind whose queue takes the session's jobs of kind.
+func (s *Session) getQueueKind(kind Kind) Kind {
+	if kind == KindSetup && s.IsAuthenticated() {
+		return KindStatus // Later calls must not raise the usage that ranks the client's next handshake.
+	}
+	return kind
+}
+
 // Schedule queues a job, and charges estimate before it runs. A job may block only on the dependency of its kind.
 func (s *Session) Schedule(kind Kind, estimate time.Duration, run func()) {
 	s.addJob(kind, fairqueue.Job{Cost: estimate, ByteCount: replyOverheadBytes, Run: run})
@@ -175,7 +181,8 @@ func (s *Session) addJob(kind Kind, job fairqueue.Job) {
 	}
 	if kind.isHandshake() {
 		s.handshakeJobCount.Add(1)
-	} else {
+	}
+	if kind = s.getQueueKind(kind); !kind.isHandshake() { // All jobs of one queue are ranked alike.
 		job.RankOffset = cost.Multiply(min(int(s.source.pendingCount.Load()), maxRankedJobs), rankPerPendingJob)
 	}
 	backlog := s.getBacklog(kind)
