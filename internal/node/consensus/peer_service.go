@@ -165,7 +165,18 @@ func (s *peerService) acceptStream(
 		return response, nil, err
 	}
 	response.Rollback = s.dependencies.progress.admitBoot(name, request.Start)
-	consume := func(stream peerapi.RaftStream) error { return s.receiveMessages(current, name, request, stream) }
+	// The stream ends with the incarnation even while it is idle, so that the sender's next message takes a new one.
+	// The return of consume also ends a pending Receive.
+	consume := func(stream peerapi.RaftStream) error {
+		result := make(chan error, 1)
+		go func() { result <- s.receiveMessages(current, name, request, stream) }()
+		select {
+		case err := <-result:
+			return err
+		case <-current.ctx.Done():
+			return ErrIncarnationEnded
+		}
+	}
 	return response, consume, nil
 }
 
