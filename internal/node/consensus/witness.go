@@ -158,12 +158,25 @@ func (n *Incarnation) getContactTimeout() time.Duration {
 // a failed connection says nothing about a witness. A peer that is ahead can have a smaller majority, which an earlier
 // release reports as 0. If it is also ready, its majority works without this member.
 func (n *Incarnation) hasMajorityContact() bool {
-	applied, statuses := n.GetState(), n.dependencies.listVoterStatuses()
-	contactCount := 1 + len(statuses)
-	suffices := func(status *peerapi.Status) bool {
-		return status.Index > applied.Index && (status.IsReady || contactCount >= status.Majority)
+	d, applied := n.dependencies, n.GetState()
+	var statuses []*peerapi.Status
+	voterCount := 1
+	for _, peer := range d.peers.List() {
+		status := d.peers.GetStatus(peer.ID)
+		// A suspect or starting peer reports the index 0, and casts no vote.
+		if status == nil || status.Index == 0 || d.isNonVoting(peer.ID) {
+			continue
+		}
+		statuses = append(statuses, status)
+		if applied.Members.IsVoter(peer.ID) {
+			voterCount++
+		}
 	}
-	return contactCount >= applied.Members.GetMajority() || slices.ContainsFunc(statuses, suffices)
+	// The membership of a peer that is ahead is unknown, so any other peer can be one of its voters.
+	suffices := func(status *peerapi.Status) bool {
+		return status.Index > applied.Index && (status.IsReady || 1+len(statuses) >= status.Majority)
+	}
+	return voterCount >= applied.Members.GetMajority() || slices.ContainsFunc(statuses, suffices)
 }
 
 // requiresAnswer reports whether the member must wait for the peer even if that is unreachable. An initial directory

@@ -226,6 +226,46 @@ func TestOnePeerThatIsAheadIsNoMajorityOfFiveVoters(t *testing.T) {
 	restarted.commit()
 }
 
+// restartBeside starts n and peer, and requires that contact with peer is no majority for n.
+func (n *testNode) restartBeside(peer *testNode) {
+	peer.start()
+	n.start()
+	current := n.waitForIncarnation()
+	require.Eventually(n.cluster, func() bool {
+		return current.HasReplayedLog() && n.GetPeers().GetStatus(peer.GetID()) != nil
+	}, testTimeout, pollInterval)
+	require.Never(n.cluster, current.hasMajorityContact, minContactTimeout, pollInterval)
+}
+
+func TestSuspectPeerCountsTowardNoMajorityContact(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	restarted, suspect, intact := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+	for _, n := range cluster.nodes {
+		n.stop()
+	}
+	suspect.updateManifest(func(manifest *storage.Manifest) { manifest.UntrustedReason = "damaged" })
+	restarted.restartBeside(suspect)
+	intact.start()
+	restarted.commit()
+}
+
+func TestUnsignedLearnerCountsTowardNoMajorityContact(t *testing.T) {
+	cluster := newTestCluster(t, 2)
+	restarted, voter, learner := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+	restarted.commitMemberChange(raftpb.ConfChangeAddLearnerNode, learner.member)
+	learner.start()
+	learner.readCount()
+	learner.stop()
+	// The second entry stores a commit index beyond the learner's log.
+	restarted.commit()
+	restarted.commit()
+	restarted.stop()
+	voter.stop()
+	restarted.restartBeside(learner)
+	voter.start()
+	restarted.commit()
+}
+
 func TestRestartedVoterResumesBesideADeadHost(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	restarted, dead := cluster.nodes[0], cluster.nodes[2]
