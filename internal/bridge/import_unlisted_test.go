@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"net"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -128,4 +130,25 @@ func TestImportFromARestoredDeploymentAddsTheRecordsOfItsStoppedBridges(t *testi
 	hashes, err := listImportedHashes(t, NewDeploymentSource(restored, network, paid, holding))
 	require.NoError(t, err)
 	require.ElementsMatch(t, expected, hashes)
+}
+
+func TestImportComparesMoreReleasesThanFitInOneBatch(t *testing.T) {
+	const releaseCount = 2*maxBatchSize + 1
+	arbiter := newRetiredArbiter(t)
+	for index := range releaseCount {
+		arbiter.listRelease(protocol.Release{WithdrawalHash: protocol.Hash{1, byte(index)}, Imported: true})
+	}
+	f := newTestFollower(arbiter, openTestStore(t, vfs.NewMem()))
+	require.NoError(t, f.copyReleases(t.Context()))
+	server, err := newServer(&rpcService{follower: f})
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	var group errgroup.Group
+	group.Go(func() error { return server.Serve(t.Context(), listener) })
+	t.Cleanup(func() { require.NoError(t, group.Wait()) })
+	network := config.Network{BridgeURL: "http://" + listener.Addr().String()}
+	hashes, err := listImportedHashes(t, NewDeploymentSource(arbiter, network))
+	require.NoError(t, err)
+	require.Len(t, hashes, releaseCount)
 }

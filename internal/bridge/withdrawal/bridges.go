@@ -94,6 +94,8 @@ type bridgeView struct {
 	isCreditHeld bool
 	// heldEpoch is the epoch of that release, and then also of root.
 	heldEpoch protocol.Uint64
+	// isLeftToPortal means that every bridge that has answered leaves the withdrawal to a portal.
+	isLeftToPortal bool
 }
 
 // getRank orders views from the most advanced. Each bridge has its own hold, and one may be catching up or halted.
@@ -134,9 +136,13 @@ func (c *Client) selectBridge(ctx context.Context, hash protocol.Hash, epoch pro
 	if err != nil {
 		return nil, err
 	}
-	return new(slices.MinFunc(views, func(first, second bridgeView) int {
+	selected := slices.MinFunc(views, func(first, second bridgeView) int {
 		firstClass, firstHoldMs := first.getRank()
 		secondClass, secondHoldMs := second.getRank()
 		return cmp.Or(cmp.Compare(firstClass, secondClass), cmp.Compare(firstHoldMs, secondHoldMs))
-	})), nil
+	})
+	selected.isLeftToPortal = !slices.ContainsFunc(views, func(view bridgeView) bool {
+		return !view.status.PaidOnL1 || view.release != nil || view.isCreditHeld
+	})
+	return &selected, nil
 }

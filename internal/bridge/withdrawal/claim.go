@@ -66,7 +66,7 @@ func (c *Client) WaitAndClaim(
 	err = service.WaitUntil(ctx, pollInterval, func() (err error) {
 		release, err = attempts.submitClaim(ctx)
 		switch protocol.GetReason(err) {
-		case bridge.ReasonAlreadyReleased, bridge.ReasonInvalidProof, protocol.ReasonRootDenied:
+		case bridge.ReasonAlreadyReleased, bridge.ReasonInvalidProof, bridge.ReasonPaidOnL1, protocol.ReasonRootDenied:
 			return service.MarkPermanent(err)
 		}
 		return err
@@ -107,6 +107,9 @@ func (a *claimant) submitClaim(ctx context.Context) (bridge.Release, error) {
 	progress, view := a.client.readProgress(ctx, a.claim.Withdrawal.Hash(), a.claim.Epoch)
 	if progress.State == StateReleased && a.mayBeReleased {
 		return *view.release, nil
+	}
+	if view != nil && view.isLeftToPortal {
+		return bridge.Release{}, protocol.Errorf(bridge.ReasonPaidOnL1, "%s", progress.Detail)
 	}
 	isDelayed := !slices.Contains([]State{StateClaimable, StateReleased}, progress.State)
 	if isDelayed && view != nil && !view.isCreditHeld && a.claim.Epoch > a.firstEpoch {

@@ -114,3 +114,24 @@ func TestSilentRollupNodeDoesNotHideThatAMajorityHasPrunedAnEpoch(t *testing.T) 
 	require.ErrorContains(t, err, "missing trie node")
 	require.NoError(t, ctx.Err())
 }
+
+func TestWithdrawalIsNotClaimableAtBridgesThatLeaveItToAPortal(t *testing.T) {
+	connection, err := bridge.NewClient(startRPCServer(t, func(method string, _ gjson.Result) string {
+		if method == "bridge_getRelease" {
+			return `"result": null`
+		}
+		return `"result": {"epoch": "0x1", "paidOnL1": true}`
+	}))
+	require.NoError(t, err)
+	client := &Client{bridges: []*bridge.Client{connection}}
+	progress, _ := client.readProgress(t.Context(), protocol.Hash{}, 1)
+	require.Equal(t, StateOutage, progress.State)
+	require.Contains(t, progress.Detail, "l1 finalize")
+	attempts := claimant{client: client, claim: bridge.WithdrawalClaim{Epoch: 1}, firstEpoch: 1}
+	_, err = attempts.submitClaim(t.Context())
+	require.Equal(t, bridge.ReasonPaidOnL1, protocol.GetReason(err))
+
+	client.bridges = append(client.bridges, newBridgeClient(t, `{}`, `"result": null`).bridges...)
+	progress, _ = client.readProgress(t.Context(), protocol.Hash{}, 1)
+	require.Equal(t, StateClaimable, progress.State)
+}

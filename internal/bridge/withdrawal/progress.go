@@ -50,6 +50,9 @@ func describeView(view *bridgeView, epoch protocol.Uint64) (progress Progress, i
 	case view.release != nil:
 		progress = newProgress(StateReleased, new(protocol.Uint64), "the bridge paid it as release %d",
 			view.release.Number)
+	case view.isLeftToPortal:
+		progress = newProgress(StateOutage, nil, "the bridges leave withdrawals to a portal that network.toml does "+
+			"not name: get the current network.toml, and run `arbiter l1 finalize`")
 	case status.HaltCause != "":
 		progress = newProgress(StateHalted, nil, "the bridge has halted: %s", status.HaltCause)
 	case suspension == protocol.ReasonRootDenied && view.isCreditHeld:
