@@ -15,7 +15,8 @@ could not have followed the earlier advice, `--from-file`.
 listed in another order. Requiring every bridge's answer without a restore would let one dead host block the recovery from a wrong root.
 
 **Tests.** `TestImportComparesTheReleasesOfAHaltedBridgeWithTheList`, `TestImportRefusesAnUnlistedReleaseOfADisconnectedBridge` and
-`TestImportFromARestoredDeploymentAddsTheRecordsOfItsStoppedBridges`. The original case, continued with the error's advice, paid once.
+`TestImportFromARestoredDeploymentAddsTheRecordsOfItsStoppedBridges`. The original case, continued with the error's advice, paid once,
+also with an old deployment that ran release 3. Releases 1 and 2 were checked only by reading.
 
 **Cost.** One batch request per 100 releases and bridge. After a restore, the operator must remove the URL of a bridge whose record is lost.
 A record does not name its URL, so the import only counts the records against the bridges that do not answer.

@@ -1,4 +1,4 @@
-# status-portal: a withdrawal was `claimable` at bridges that leave it to a portal
+# agents-3: a withdrawal was `claimable` at bridges that leave it to a portal
 
 **Found by** a model that tested the users' commands. With a `network.toml` from before the operator added `portal`, `withdrawal status` showed
 `claimable`, and `withdrawal claim --wait` repeated the refused claim until its timeout.

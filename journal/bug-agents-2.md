@@ -1,6 +1,6 @@
-# killed-deposit: a killed `l1 deposit` could not be repeated safely
+# agents-2: a killed `l1 deposit` could not be repeated safely
 
-**Found by** a model that tested the users' commands. `l1 deposit` got SIGHUP or SIGKILL while its transaction was pending, and had printed nothing.
+**Found by** a model that tested the users' commands. `l1 deposit` got SIGHUP while its transaction was pending, and had printed nothing.
 The user's second run deposited again.
 
 **Cause.** Only the `outcome_unknown` error had the nonce and the deposit ID. `deposit` and `withdrawal start` print theirs before they send, and
