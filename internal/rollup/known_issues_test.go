@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/gateway"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/rollup/group"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -100,6 +102,33 @@ func TestSealedBlockSurvivesARollbackWithoutAReachableWitness(t *testing.T) {
 		return connection.CallContext(ctx, &nonce, "eth_getTransactionCount", c.User.Address(), "latest")
 	})
 	knownissue.ExpectFailure(t, err == nil && nonce == 1, "a majority serves a chain without a sealed withdrawal")
+}
+
+// c has built a longer chain of its own and has lost its log. The directories of a and b have been copied.
+// Known issue promotion-seals.
+func TestPromotionPrefersTheSealedChainToALongerOne(t *testing.T) {
+	g, server, _ := startSealingGroup(t)
+	a, b, c := g.members[0], g.members[1], g.members[2]
+	sealed := startWithdrawal(t, a.Node)
+	waitForSealAfter(t, server, a.Node, sealed.BlockNumber)
+	for _, m := range g.members {
+		m.stop()
+	}
+	restoreDirectory(t, a, copyDirectory(t, a))
+	restoreDirectory(t, b, copyDirectory(t, b))
+	restoreDirectory(t, c, t.TempDir())
+	sequencer := c.Config.Sequencer
+	c.Config.Sequencer = nil
+	runAlone(t, c, 1, getSealedEpoch(server)+300)
+	c.Config.Sequencer = sequencer
+	require.NoError(t, os.RemoveAll(filepath.Join(string(c.Config.DataDir), "log")))
+	g.startNodes(a, b, c)
+	for _, m := range g.members {
+		m.WaitForEpoch(t, 0)
+	}
+	g.promoteNode(c, group.Promotion{AcceptsDataLoss: true})
+	nonce := callMethod[protocol.Uint64](t, dialNode(t, c.Node), "eth_getTransactionCount", c.User.Address(), "latest")
+	knownissue.ExpectFailure(t, nonce == 0, "a promotion drops a sealed withdrawal that two answering nodes have")
 }
 
 // Known issue KD30.
