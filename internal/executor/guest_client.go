@@ -5,13 +5,18 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
 
+	"arbiter/internal/wire/httpconn"
 	"arbiter/protocol"
 )
 
@@ -21,12 +26,20 @@ const (
 	guestSignatureHeader = "arbiter-signature-bin"
 )
 
+// guestKeepaliveInterval is the silence before a guest sends a ping, and the timeout of that ping. gRPC also makes it
+// the TCP user timeout. A missed heartbeat ends only a call, so only these replace a connection that has no reset.
+const guestKeepaliveInterval = 10 * time.Second
+
 // NewGuestClient returns a client for an executor's public_listen address. signer must be bonded.
 //
 // The executor is not authenticated: jobs hold no secret, and the arbiter accepts only its executors' receipts.
 func NewGuestClient(address string, genesisHash protocol.Hash, signer *protocol.Signer) (*Client, error) {
 	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true} //nolint:gosec // See above.
 	connection, err := grpc.NewClient("passthrough:///"+address,
+		selectGuestDialer(address),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{
+			Time: guestKeepaliveInterval, Timeout: guestKeepaliveInterval,
+		}),
 		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 		grpc.WithPerRPCCredentials(guestCredentials{genesisHash: genesisHash, signer: signer}),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -38,6 +51,17 @@ func NewGuestClient(address string, genesisHash protocol.Hash, signer *protocol.
 		return nil, fmt.Errorf("executor address %q: %w", address, err)
 	}
 	return &Client{address: address, connection: connection, minTimeout: minHeartbeatTimeout}, nil
+}
+
+// selectGuestDialer returns a hedged dialer, unless the environment names a proxy, which only gRPC's own dialer uses.
+func selectGuestDialer(address string) grpc.DialOption {
+	request := &http.Request{URL: &url.URL{Scheme: "https", Host: address}}
+	if proxy, _ := http.ProxyFromEnvironment(request); proxy != nil {
+		return grpc.EmptyDialOption{}
+	}
+	return grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+		return httpconn.Dial(ctx, "tcp", address)
+	})
 }
 
 func hashConnection(genesisHash protocol.Hash, authInfo credentials.AuthInfo) (protocol.Hash, error) {

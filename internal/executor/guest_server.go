@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -63,6 +64,7 @@ func serveGuests(ctx context.Context, settings *Config, handler *handler) error 
 		grpc.Creds(credentials.NewTLS(tlsConfig)), grpc.ConnectionTimeout(guestHandshakeTimeout),
 		grpc.MaxRecvMsgSize(maxGuestMessageSize), grpc.MaxHeaderListSize(4*maxGuestMessageSize),
 		grpc.MaxConcurrentStreams(maxCallsPerGuest+1),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: guestKeepaliveInterval / 2}),
 	)
 	connections := gateway.LimitConnections(listener, maxGuestConnections)
 	guests := &guestService{handler: handler, accounts: arbiter, connections: connections}

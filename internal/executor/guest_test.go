@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/url"
 	"strings"
@@ -23,12 +24,12 @@ import (
 	"arbiter/protocol"
 )
 
-func (f *fixture) connectBondedGuest(t *testing.T, server *nodetest.Server) *Client {
+func (f *fixture) connectBondedGuest(t *testing.T, server *nodetest.Server, address string) *Client {
 	outsider := protocol.GenerateSigner()
 	deposit := &protocol.Submission{Deposit: &protocol.Deposit{Account: outsider.Address(), Amount: f.node.Domain.Bond}}
 	_, err := server.Client.SignAndSubmit(t.Context(), f.node.User, deposit)
 	require.NoError(t, err)
-	guest, err := NewGuestClient(f.config.PublicListen, f.node.Domain.GenesisHash, outsider)
+	guest, err := NewGuestClient(address, f.node.Domain.GenesisHash, outsider)
 	require.NoError(t, err)
 	waitForExecutor(t, keepClient(t, guest))
 	return guest
@@ -36,7 +37,7 @@ func (f *fixture) connectBondedGuest(t *testing.T, server *nodetest.Server) *Cli
 
 func TestConnectionFloodDisplacesNeitherProversNorAnIdleGuest(t *testing.T) {
 	f, server := startWithArbiter(t)
-	guest := f.connectBondedGuest(t, server)
+	guest := f.connectBondedGuest(t, server, f.config.PublicListen)
 	getLocalAddress := func() string {
 		var connection peer.Peer
 		_, err := executorpb.NewExecutorClient(guest.connection).
@@ -84,13 +85,57 @@ func TestGuestGetsHeartbeatsWhileItsAccountIsRead(t *testing.T) {
 	defer proxy.Close()
 	f.config.ArbiterURLs = []string{strings.Replace(server.URL, address.Host, proxy.Address(), 1)}
 	f.config.PublicListen = rolluptest.FindFreeAddress(t)
-	guest := f.startExecutor(t).connectBondedGuest(t, server)
+	guest := f.startExecutor(t).connectBondedGuest(t, server, f.config.PublicListen)
 
 	proxy.SetBlocked(true)
 	options := ProveOptions{OnProgress: func(Progress) { proxy.SetBlocked(false) }}
 	receipt, err := guest.ProveWithOptions(t.Context(), f.newJob(0), options)
 	require.NoError(t, err)
 	require.Equal(t, f.roots[1], receipt.PostRoot)
+}
+
+// startLossyRelay relays connections to target. After silenceConnections, the established ones deliver no response
+// but stay open, and new ones work.
+func startLossyRelay(t *testing.T, target string) (address string, silenceConnections func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	var upstreams sync.Map
+	relayConnection := func(downstream net.Conn) {
+		defer downstream.Close()
+		upstream, err := net.Dial("tcp", target)
+		if err != nil {
+			return
+		}
+		defer upstream.Close()
+		upstreams.Store(upstream, nil)
+		go func() { _, _ = io.Copy(downstream, upstream) }()
+		_, _ = io.Copy(upstream, downstream)
+	}
+	go func() {
+		for downstream, err := listener.Accept(); err == nil; downstream, err = listener.Accept() {
+			go relayConnection(downstream)
+		}
+	}()
+	return listener.Addr().String(), func() {
+		for upstream := range upstreams.Range {
+			_ = upstream.(net.Conn).SetReadDeadline(time.Unix(1, 0))
+		}
+	}
+}
+
+func TestGuestReplacesASilentConnection(t *testing.T) {
+	f, server := startWithArbiter(t)
+	address, silenceConnections := startLossyRelay(t, f.config.PublicListen)
+	f.client = f.connectBondedGuest(t, server, address)
+	silenceConnections()
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := f.client.GetInfo(ctx)
+		return err == nil
+	}, 90*time.Second, rolluptest.PollInterval)
+	f.requireProof(t, 0)
 }
 
 // saturatedConnection fills the buffer of every read.
