@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"arbiter/client"
 	"arbiter/internal/agent"
 	"arbiter/protocol"
 )
@@ -47,7 +48,19 @@ func (p *Proposer) checkInitialBond(ctx context.Context) error {
 	if err != nil || account.Eliminated || account.Balance.Cmp(p.Domain.Bond) >= 0 || account.PendingProposals > 0 {
 		return err
 	}
-	return p.checkBalance(account.Balance, p.GetParameters().Bond)
+	shortfall := p.checkBalance(account.Balance, p.GetParameters().Bond)
+	if view, _ := p.Tracker.Watch(); shortfall == nil || view.Rules.GovernanceCount == 0 {
+		return shortfall
+	}
+	for record, err := range client.IterateItems(ctx, p.Arbiter.GetGovernance, 0) {
+		if err != nil {
+			return fmt.Errorf("read the earlier bonds: %w", err)
+		}
+		if record.Effect != nil && account.Balance.Cmp(record.Effect.Parameters.Bond) >= 0 {
+			return nil
+		}
+	}
+	return shortfall
 }
 
 func (p *Proposer) checkNotEliminated() error {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent/agenttest"
+	"arbiter/internal/node/nodetest"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
@@ -108,4 +109,33 @@ func TestEliminatedProposerKeepsRunningAndIsNotReady(t *testing.T) {
 		return err
 	})
 	e.WaitUntil(func() bool { return protocol.GetReason(runtime.CheckReadiness()) == protocol.ReasonEliminated })
+}
+
+func TestAgentStartsWithAnyBondThatWasOnceInForce(t *testing.T) {
+	e := agenttest.NewEnvironment(t, 100*time.Millisecond)
+	const lowestBondWei = 10
+	require.Negative(t, protocol.NewAmount(lowestBondWei).Cmp(e.Domain.Bond))
+	for index, bondWei := range []uint64{lowestBondWei, 2 * lowestBondWei} {
+		parameters := e.Domain.GetInitialParameters()
+		parameters.Bond = protocol.NewAmount(bondWei)
+		action := protocol.Governance{Number: protocol.Uint64(index + 1), Change: &parameters}
+		e.RequireAccepted(e.SignGovernance(action))
+		e.WaitUntil(func() bool {
+			current, err := e.Client.GetConfig(t.Context())
+			return err == nil && current.Parameters.Bond == parameters.Bond
+		})
+	}
+	connectWithBalance := func(balanceWei uint64) error {
+		signer := protocol.GenerateSigner()
+		e.RequireAccepted(e.Sign(e.Custodian, protocol.Submission{Deposit: &protocol.Deposit{
+			DepositID: nodetest.GenerateHash(), Account: signer.Address(), Amount: protocol.NewAmount(balanceWei),
+		}}))
+		p, err := Connect(t.Context(), writeConfig(t, e, signer), service.NewRuntime(slog.New(slog.DiscardHandler)))
+		if err == nil {
+			p.Close()
+		}
+		return err
+	}
+	require.NoError(t, connectWithBalance(lowestBondWei))
+	require.Equal(t, protocol.ReasonInsufficientBond, protocol.GetReason(connectWithBalance(lowestBondWei-1)))
 }
