@@ -29,6 +29,8 @@ func newUsedCredential(signer protocol.Address, credential string) usedCredentia
 // credentialSet contains each added credential at least until that expires. It is safe for concurrent use.
 type credentialSet struct {
 	capacity int
+	// Every credential from before the second of createdAt counts as contained: an earlier process may have added it.
+	createdAt time.Time
 
 	mutex  sync.Mutex
 	recent lru.BasicLRU[usedCredential, struct{}]
@@ -41,14 +43,17 @@ type credentialSet struct {
 func newCredentialSet(capacity int) *credentialSet {
 	return &credentialSet{
 		capacity: capacity, recent: lru.NewBasicLRU[usedCredential, struct{}](capacity),
-		evictedTimes: map[protocol.Address]uint64{},
+		evictedTimes: map[protocol.Address]uint64{}, createdAt: time.Now(),
 	}
 }
 
 func (s *credentialSet) hasCredential(key usedCredential) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.recent.Contains(key) || key.unixTime <= s.evictedTimes[key.signer]
+	// The monotonic age keeps this bound correct after a step of the wall clock.
+	startTime := time.Now().Add(-time.Since(s.createdAt))
+	return int64(key.unixTime) < startTime.Unix() || s.recent.Contains(key) ||
+		key.unixTime <= s.evictedTimes[key.signer]
 }
 
 func (s *credentialSet) addCredential(key usedCredential) {

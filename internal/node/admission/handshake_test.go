@@ -87,27 +87,49 @@ func TestUnusedBondedIdentitiesDoNotDelayAnIdentityInAnotherNetwork(t *testing.T
 	})
 }
 
+func (h *harness) isCredentialAccepted(credential string) bool {
+	session := h.openSession()
+	defer session.Close()
+	session.PresentCredential(credential)
+	session.FinishHandshake()
+	return session.HasCredential()
+}
+
+// replayAfterRestart reports whether a used credential works again. The signer's clock is ahead by clockOffset.
+func replayAfterRestart(t *testing.T, clockOffset time.Duration) (isAccepted bool) {
+	runHarness(t, func(t *testing.T, h *harness) {
+		identity := h.bondIdentity()
+		signCredential := func() string {
+			return protocol.SignCredential(identity, h.Domain.GenesisHash, time.Now().Add(clockOffset))
+		}
+		captured := signCredential()
+		require.True(t, h.isCredentialAccepted(captured))
+		time.Sleep(1500 * time.Millisecond)
+		h.startController()
+		require.True(t, h.isCredentialAccepted(signCredential()))
+		isAccepted = h.isCredentialAccepted(captured)
+	})
+	return isAccepted
+}
+
+func TestRestartDoesNotRenewAUsedCredential(t *testing.T) {
+	require.False(t, replayAfterRestart(t, 0))
+}
+
 func TestFloodOfCredentialsDoesNotRenewAUsedOne(t *testing.T) {
 	runHarness(t, func(t *testing.T, h *harness) {
 		honest, attacker := h.bondIdentity(), h.bondIdentity()
 		signCredential := func(identity *protocol.Signer) string {
 			return protocol.SignCredential(identity, h.Domain.GenesisHash, time.Now())
 		}
-		isAccepted := func(credential string) bool {
-			session := h.openSession()
-			defer session.Close()
-			session.PresentCredential(credential)
-			session.FinishHandshake()
-			return session.HasCredential()
-		}
 		captured := signCredential(honest)
-		require.True(t, isAccepted(captured))
+		require.True(t, h.isCredentialAccepted(captured))
 		for range maxSessions {
 			time.Sleep(time.Second / 10)
-			require.True(t, isAccepted(signCredential(attacker)))
+			require.True(t, h.isCredentialAccepted(signCredential(attacker)))
 		}
-		require.False(t, isAccepted(captured))
-		require.True(t, isAccepted(signCredential(honest)))
+		require.False(t, h.isCredentialAccepted(captured))
+		require.True(t, h.isCredentialAccepted(signCredential(honest)))
 	})
 }
 

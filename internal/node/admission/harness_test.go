@@ -86,17 +86,23 @@ type harness struct {
 	genesis, correct nodetest.Claim
 }
 
+// startController replaces the controller, as a restart of the replica does.
+func (h *harness) startController() {
+	controller := admission.New(admission.Options{
+		Replica: h.replica, MaxSessions: maxSessions, BytesPerSecond: bytesPerSecond,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	h.controller = controller
+	go func() { assert.NoError(h.t, controller.Run(h.t.Context())) }()
+}
+
 func runHarness(t *testing.T, test func(*testing.T, *harness), changes ...func(*protocol.Genesis)) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &harness{Deployment: nodetest.NewDeployment(t, changes...), t: t}
 		h.genesis, h.correct = h.GetGenesisClaim(), h.ComputeChild(h.GetGenesisClaim())
 		store := tournament.NewMemoryStore()
 		h.replica = &steppedReplica{domain: h.Domain, machine: tournament.Open(h.Domain, store), store: store}
-		h.controller = admission.New(admission.Options{
-			Replica: h.replica, MaxSessions: maxSessions, BytesPerSecond: bytesPerSecond,
-			Logger: slog.New(slog.DiscardHandler),
-		})
-		go func() { assert.NoError(t, h.controller.Run(t.Context())) }()
+		h.startController()
 		h.applySubmissions(h.SignSeal(1))
 		test(t, h)
 	})

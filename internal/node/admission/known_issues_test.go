@@ -31,3 +31,8 @@ func TestUnusedBondedIdentitiesWithOwnNetworksDoNotDelayAnAgent(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, isDelayed, "an agent's handshake waits behind those of unused identities")
 }
+
+// Known issue agents-4.
+func TestRestartDoesNotRenewAUsedCredentialWithAFutureTime(t *testing.T) {
+	knownissue.ExpectFailure(t, replayAfterRestart(t, time.Minute), "the credential works a second time")
+}

@@ -64,6 +64,8 @@ func NewTicket(token string, serverTime time.Time) string {
 // Verifier checks the credentials that one server receives. It is safe for concurrent use.
 type Verifier struct {
 	token string
+	// A ticket from before the second of createdAt is refused: an earlier process may have accepted it.
+	createdAt time.Time
 
 	mutex       sync.Mutex
 	usedTickets lru.BasicLRU[ticketHeader, struct{}]
@@ -71,7 +73,9 @@ type Verifier struct {
 
 // NewVerifier returns a verifier that accepts nothing if token is empty.
 func NewVerifier(token string) *Verifier {
-	return &Verifier{token: token, usedTickets: lru.NewBasicLRU[ticketHeader, struct{}](usedTicketCapacity)}
+	return &Verifier{
+		token: token, createdAt: time.Now(), usedTickets: lru.NewBasicLRU[ticketHeader, struct{}](usedTicketCapacity),
+	}
 }
 
 // AcceptCredential reports whether credential is an unused ticket, or the token itself, which other clients send.
@@ -85,8 +89,11 @@ func (v *Verifier) acceptTicket(encoded string) bool {
 		return false
 	}
 	header := ticketHeader(ticket)
-	age := time.Since(time.Unix(int64(binary.BigEndian.Uint64(ticket)), 0))
-	if age.Abs() > maxClockOffset || !hmac.Equal(ticket[headerSize:], header.computeMAC(v.token)) {
+	unixTime := int64(binary.BigEndian.Uint64(ticket))
+	// The monotonic age keeps this bound correct after a step of the wall clock.
+	startTime := time.Now().Add(-time.Since(v.createdAt))
+	if unixTime < startTime.Unix() || time.Since(time.Unix(unixTime, 0)).Abs() > maxClockOffset ||
+		!hmac.Equal(ticket[headerSize:], header.computeMAC(v.token)) {
 		return false
 	}
 	v.mutex.Lock()

@@ -130,3 +130,14 @@ func TestVerifierRefusesExpiredAndForeignTickets(t *testing.T) {
 		require.False(t, priority.NewVerifier("").AcceptCredential(priority.NewTicket("", time.Now())))
 	})
 }
+
+func TestRestartDoesNotRenewAUsedTicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		captured := priority.NewTicket("secret", time.Now())
+		require.True(t, priority.NewVerifier("secret").AcceptCredential(captured))
+		time.Sleep(1500 * time.Millisecond)
+		restarted := priority.NewVerifier("secret")
+		require.False(t, restarted.AcceptCredential(captured))
+		require.True(t, restarted.AcceptCredential(priority.NewTicket("secret", time.Now())))
+	})
+}
