@@ -24,6 +24,8 @@ type Proxy struct {
 	delay    atomic.Int64
 	cancel   context.CancelFunc
 	workers  sync.WaitGroup
+	// maxPacketSize is 0 if there is no limit.
+	maxPacketSize atomic.Int64
 
 	mutex sync.Mutex
 	// unblocked is nil while the link passes data. Otherwise it closes when the link passes data again.
@@ -81,6 +83,10 @@ func (p *Proxy) SetBlocked(blocked bool) {
 		p.unblocked = nil
 	}
 }
+
+// SetMaxPacketSize simulates a path MTU black hole. One read of over size bytes silences its direction of its
+// connection permanently.
+func (p *Proxy) SetMaxPacketSize(size int) { p.maxPacketSize.Store(int64(size)) }
 
 // Close closes the listener and every connection.
 func (p *Proxy) Close() error {
@@ -155,6 +161,10 @@ func (p *Proxy) writeChunks(ctx context.Context, connection net.Conn, queue <-ch
 			return
 		}
 		if !p.waitUntilUnblocked(ctx) || len(next.data) == 0 {
+			return
+		}
+		if limit := int(p.maxPacketSize.Load()); limit != 0 && len(next.data) > limit {
+			<-ctx.Done()
 			return
 		}
 		if _, err := connection.Write(next.data); err != nil {

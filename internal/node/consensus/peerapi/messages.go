@@ -28,6 +28,8 @@ type Status struct {
 	Majority            int
 	PeerAddresses       map[string]string
 	VoterProof          []byte
+	// PaddingSize is the number of zero bytes that are sent with the status. It is 0 in a received status.
+	PaddingSize int
 	// ReceivedAt is when the answer to a ping arrived. It is not transmitted.
 	ReceivedAt time.Time
 }
@@ -114,6 +116,7 @@ func encodeStatus(s Status) *peerpb.Status {
 		LastSyncNs: int64(s.LastSync), RunningSyncNs: int64(s.RunningSync), NeededIndex: s.NeededIndex,
 		ProgressMac: s.ProgressMAC[:], RevokedCertificates: revoked,
 		Majority: uint32(s.Majority), PeerAddresses: s.PeerAddresses, VoterProof: s.VoterProof,
+		Padding: make([]byte, s.PaddingSize),
 	}
 }
 

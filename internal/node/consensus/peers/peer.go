@@ -39,6 +39,7 @@ type Peer struct {
 	// Only the goroutine that pings writes the fields below.
 	status    atomic.Pointer[peerapi.Status]
 	roundTrip atomic.Int64
+	padding   paddingSchedule
 	// loggedFailure is the class of the failure that was logged since the last answer, or nil.
 	loggedFailure *protocol.Reason
 }
@@ -96,6 +97,7 @@ func (p *Peer) connect(ctx context.Context) error {
 	}
 	defer bulk.Close()
 	p.controlClient.Store(control)
+	p.padding = paddingSchedule{} // A black hole must block the new connection at its first ping.
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() { p.runLane(ctx, control, p.control) })
@@ -124,7 +126,9 @@ func (p *Peer) ping(ctx context.Context, client *peerapi.Client) bool {
 	defer cancel()
 	wasEstablished := client.IsEstablished()
 	start := time.Now()
-	answer, err := client.Ping(callContext, options.GetStatus())
+	own := options.GetStatus()
+	own.PaddingSize = p.padding.takeSize(start)
+	answer, err := client.Ping(callContext, own)
 	elapsed := time.Since(start)
 	isUsable := callContext.Err() == nil || !wasEstablished
 	if err == nil {

@@ -2,6 +2,7 @@ package peers
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,4 +16,17 @@ func TestOnlyAPeerThatAnswersUnreadyIsPingedSooner(t *testing.T) {
 	require.Less(t, peer.getPingInterval(), pingInterval/5)
 	peer.status.Store(&peerapi.Status{IsReady: true})
 	require.Equal(t, pingInterval, peer.getPingInterval())
+}
+
+func TestPaddingRateIsIndependentOfThePingInterval(t *testing.T) {
+	start := time.Now()
+	for _, interval := range []time.Duration{pingInterval, unreadyPingInterval} {
+		var schedule paddingSchedule
+		countBySize := map[int]int{}
+		for elapsed := time.Duration(0); elapsed < 2*jumboPaddingInterval; elapsed += interval {
+			countBySize[schedule.takeSize(start.Add(elapsed))]++
+		}
+		require.Equal(t, 2, countBySize[jumboMTU])
+		require.Equal(t, 38, countBySize[ethernetMTU])
+	}
 }

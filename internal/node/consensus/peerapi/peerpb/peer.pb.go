@@ -173,7 +173,9 @@ type Status struct {
 	// In an answer to a caller that is not ready, the address of each replica that the sender knows, by name.
 	PeerAddresses map[string]string `protobuf:"bytes,15,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In a voter's answer to a caller that is behind and not ready, evidence in JSON that the signers include the sender.
-	VoterProof    []byte `protobuf:"bytes,16,opt,name=voter_proof,json=voterProof,proto3" json:"voter_proof,omitempty"`
+	VoterProof []byte `protobuf:"bytes,16,opt,name=voter_proof,json=voterProof,proto3" json:"voter_proof,omitempty"`
+	// In a request, zeros that fill a packet of the sender's MTU. The server ignores them.
+	Padding       []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *Status) GetPeerAddresses() map[string]string {
 func (x *Status) GetVoterProof() []byte {
 	if x != nil {
 		return x.VoterProof
+	}
+	return nil
+}
+
+func (x *Status) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -1112,7 +1121,7 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x04Boot\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\xd4\x05\n" +
+	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\xee\x05\n" +
 	"\x06Status\x123\n" +
 	"\aapplied\x18\x01 \x01(\v2\x19.arbiter.peer.v2.PositionR\aapplied\x12\x1d\n" +
 	"\n" +
@@ -1133,7 +1142,8 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\bmajority\x18\x0e \x01(\rR\bmajority\x12Q\n" +
 	"\x0epeer_addresses\x18\x0f \x03(\v2*.arbiter.peer.v2.Status.PeerAddressesEntryR\rpeerAddresses\x12\x1f\n" +
 	"\vvoter_proof\x18\x10 \x01(\fR\n" +
-	"voterProof\x1a@\n" +
+	"voterProof\x12\x18\n" +
+	"\apadding\x18\x11 \x01(\fR\apadding\x1a@\n" +
 	"\x12PeerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x01\n" +
