@@ -12,6 +12,7 @@ import (
 
 	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/node/storage"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -92,6 +93,29 @@ func TestClusterResumesAfterItsDirectoriesWereCopiedAtOnce(t *testing.T) {
 	isReady := func(n *testNode) bool { return n.isReadyWithin(2 * minContactTimeout) }
 	knownissue.ExpectFailure(t, !slices.ContainsFunc(cluster.nodes, isReady),
 		"complete copies of all voters stay suspect")
+}
+
+// The restart clears the majority's hash histories. Known issue snapshot-replaces-fork.
+func TestForkBehindTheCompactedLogsIsReported(t *testing.T) {
+	const forkIndex = 5
+	cluster := newStoppedCluster(t, 3)
+	forked, majority := cluster.nodes[0], cluster.nodes[1:]
+	forked.installFork(forkIndex, 2, 100)
+	for _, n := range majority {
+		n.installFork(forkIndex, 3, 1)
+		n.settings.Retention = storage.Retention{Interval: 50 * time.Millisecond, PassCount: 2, EntryCount: 2}
+		n.start()
+	}
+	for _, n := range majority {
+		n.commitUntilCompacted(n, forkIndex+1)
+		n.stop()
+		n.start()
+	}
+	majority[1].readCount()
+	forked.start()
+	forked.readCount()
+	knownissue.ExpectFailure(t, forked.GetMetrics().DivergenceCount.Load() == 0,
+		"a snapshot replaces a fork without a report")
 }
 
 // Known issue KD40.

@@ -13,6 +13,17 @@ import (
 	"arbiter/internal/platform/service"
 )
 
+// commitUntilCompacted commits entries until the log of member starts after index.
+func (n *testNode) commitUntilCompacted(member *testNode, index uint64) {
+	for firstIndex := uint64(0); firstIndex <= index; time.Sleep(pollInterval) {
+		n.commit()
+		member.retryWhenReady(func(_ context.Context, current *Incarnation) (err error) {
+			firstIndex, err = current.GetStore().Log.FirstIndex()
+			return err
+		})
+	}
+}
+
 // prepareSlowSnapshot returns a stopped follower whose entries both other voters have compacted after 0.1 s. Each of
 // its snapshots takes installDuration, as one of a large state does, and increments snapshotCount.
 func prepareSlowSnapshot(
@@ -29,13 +40,7 @@ func prepareSlowSnapshot(
 	leader.commit()
 	missingIndex := leader.GetState().Index + 1
 	for _, n := range []*testNode{leader, other} {
-		for firstIndex := uint64(0); firstIndex <= missingIndex; time.Sleep(pollInterval) {
-			leader.commit()
-			n.retryWhenReady(func(_ context.Context, current *Incarnation) (err error) {
-				firstIndex, err = current.GetStore().Log.FirstIndex()
-				return err
-			})
-		}
+		leader.commitUntilCompacted(n, missingIndex)
 	}
 	lagging.settings.GuardSnapshot = func(
 		ctx context.Context, _ *storage.Directory, snapshot storage.Snapshot,
