@@ -99,6 +99,8 @@ type testNode struct {
 	disk     *faultfs.FS
 	// wrapDisk, if set, returns the file system of the next start.
 	wrapDisk func(vfs.FS) vfs.FS
+	// checksCallers makes the server of the next start apply CheckCertificate.
+	checksCallers bool
 	// socket keeps the port while the host is stopped.
 	socket *os.File
 	stop   func()
@@ -186,6 +188,9 @@ func (n *testNode) start() {
 	n.Host, err = New(n.settings)
 	require.NoError(n.cluster, err)
 	server := transport.NewServer()
+	if n.checksCallers {
+		server.SetCertificateCheck(n.CheckCertificate)
+	}
 	peerapi.Register(server, pki.RoleReplica, n.GetPeerHandlers())
 	listener, err := net.FileListener(n.socket)
 	require.NoError(n.cluster, err)

@@ -239,7 +239,10 @@ func (h *Host) GetMetrics() *Metrics { return h.dependencies.metrics }
 // GetPeerHandlers returns the handlers that the other members call.
 func (h *Host) GetPeerHandlers() peerapi.Handlers {
 	s := h.service
-	return peerapi.Handlers{AnswerPing: s.answerPing, AcceptStream: s.acceptStream, SendSnapshot: s.sendSnapshot}
+	return peerapi.Handlers{
+		AnswerPing: s.answerPing, AcceptStream: s.acceptStream, SendSnapshot: s.sendSnapshot,
+		FindRollback: s.findCallerRollback,
+	}
 }
 
 // GetState returns the latest state. Its index is 0 before the first incarnation, and falls only in Rebuild or

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"io"
@@ -140,28 +141,33 @@ func checkClusterID(id protocol.Hash, members *membership.Record) error {
 	return nil
 }
 
+// findCallerRollback answers a handshake without recording the caller's boot.
+func (s *peerService) findCallerRollback(name string, request peerapi.HandshakeRequest) peerapi.HandshakeResponse {
+	d := s.dependencies
+	response := peerapi.HandshakeResponse{
+		MaxRuleVersion: d.options.MaxRuleVersion, Evidence: d.progress.cloneEvidence()[name],
+	}
+	if request.ClusterID == d.directory.Manifest().ClusterID {
+		response.Rollback = findRollback(request.Start, d.progress.clone()[name])
+	}
+	return response
+}
+
 // acceptStream is the receiving side of one lane.
 func (s *peerService) acceptStream(
 	name string, request peerapi.HandshakeRequest,
 ) (peerapi.HandshakeResponse, func(peerapi.RaftStream) error, error) {
-	response := peerapi.HandshakeResponse{
-		MaxRuleVersion: s.dependencies.options.MaxRuleVersion, Evidence: s.dependencies.progress.cloneEvidence()[name],
-	}
+	response := s.findCallerRollback(name, request)
 	current, err := s.supervisor.getIncarnation()
+	if err == nil {
+		err = cmp.Or(checkClusterID(request.ClusterID, current.applier.getState().Members),
+			s.dependencies.checkPeerVersion(name, request.MaxRuleVersion))
+	}
 	if err != nil {
-		// A member that is starting or recovering is still a witness.
-		if request.ClusterID == s.dependencies.directory.Manifest().ClusterID {
-			response.Rollback = findRollback(request.Start, s.dependencies.progress.clone()[name])
-		}
+		// A member that is starting, recovering or refusing the caller is still a witness, and a refusal is an answer.
 		if response.Rollback != "" {
 			err = nil
 		}
-		return response, nil, err
-	}
-	if err := checkClusterID(request.ClusterID, current.applier.getState().Members); err != nil {
-		return response, nil, err
-	}
-	if err := s.dependencies.checkPeerVersion(name, request.MaxRuleVersion); err != nil {
 		return response, nil, err
 	}
 	response.Rollback = s.dependencies.progress.admitBoot(name, request.Start)

@@ -35,6 +35,8 @@ type Server struct {
 	roles            map[string]pki.Role
 	services         map[*grpc.ServiceDesc]any
 	checkCertificate func(*x509.Certificate) error
+	// refusalHandlers holds the arguments of SetRefusalHandler, by full method name.
+	refusalHandlers map[string]func(Stream)
 }
 
 // NewServer returns a server without methods.
@@ -43,12 +45,19 @@ func NewServer() *Server {
 		roles:            map[string]pki.Role{},
 		services:         map[*grpc.ServiceDesc]any{},
 		checkCertificate: func(*x509.Certificate) error { return nil },
+		refusalHandlers:  map[string]func(Stream){},
 	}
 }
 
 // SetCertificateCheck installs a check of the caller's certificate. It runs for each call, and for each message of a
 // stream, so that a revocation also ends the use of an established connection.
 func (s *Server) SetCertificateCheck(check func(*x509.Certificate) error) { s.checkCertificate = check }
+
+// SetRefusalHandler lets handle use a stream of method whose caller has the required role but fails the certificate
+// check. The stream then ends with the error of that check.
+func (s *Server) SetRefusalHandler(method string, handle func(Stream)) {
+	s.refusalHandlers[method] = handle
+}
 
 // ForRole returns a registrar for generated services whose callers must have the role.
 func (s *Server) ForRole(role pki.Role) grpc.ServiceRegistrar { return registrar{s, role} }
@@ -121,6 +130,9 @@ func (s *Server) interceptStream(
 ) error {
 	caller := GetCaller(stream.Context())
 	if err := s.authorizeCaller(caller, info.FullMethod); err != nil {
+		if answer, ok := s.refusalHandlers[info.FullMethod]; ok && pki.GetRole(caller) == s.roles[info.FullMethod] {
+			answer(stream)
+		}
 		return encodeError(err)
 	}
 	return encodeError(handle(service, checkedStream{stream, caller, s.checkCertificate}))

@@ -21,6 +21,8 @@ type Handlers struct {
 	AddSignatures func(caller string, roots []SignedRoot)
 	SignStatement func(ctx context.Context, topic string, payload []byte) (protocol.Signature, error)
 	GetGovernance func() []protocol.GovernanceRecord
+	// FindRollback answers the handshake of a caller whose certificate is revoked. It must change no state.
+	FindRollback func(caller string, request HandshakeRequest) HandshakeResponse
 }
 
 // Register adds the API to a server, for callers with the role. Without handlers.SignRoots it omits the
@@ -31,6 +33,9 @@ func Register(target *transport.Server, role pki.Role, handlers Handlers) {
 		implementation = signingServer{server{handlers: handlers}}
 	}
 	peerpb.RegisterPeerServer(target.ForRole(role), implementation)
+	if handlers.FindRollback != nil {
+		target.SetRefusalHandler(peerpb.Peer_StreamRaft_FullMethodName, server{handlers: handlers}.reportRollback)
+	}
 }
 
 func getCaller(ctx context.Context) string { return pki.GetName(transport.GetCaller(ctx)) }
@@ -59,6 +64,18 @@ func (s server) StreamRaft(stream peerpb.Peer_StreamRaftServer) error {
 		return err
 	}
 	return consume(RaftStream{stream: stream})
+}
+
+// reportRollback precedes the refusal of a revoked certificate, which the rollback of a volume can have restored.
+func (s server) reportRollback(stream transport.Stream) {
+	var first peerpb.RaftFrame
+	if stream.RecvMsg(&first) != nil {
+		return
+	}
+	response := s.handlers.FindRollback(getCaller(stream.Context()), decodeHandshake(first.GetHandshake()))
+	if response.Rollback != "" {
+		_ = stream.SendMsg(encodeHandshakeResponse(response)) // The stream ends in either case.
+	}
 }
 
 func (s server) DownloadSnapshot(request *peerpb.SnapshotRequest, stream peerpb.Peer_DownloadSnapshotServer) error {

@@ -1,0 +1,91 @@
+package consensus
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/node/storage"
+	"arbiter/protocol"
+)
+
+// prepareRevocation returns a flag that revokes the certificate of revoked at n, which must not have started.
+func (n *testNode) prepareRevocation(revoked *testNode) *atomic.Bool {
+	isRevoked, serials := new(atomic.Bool), []protocol.Hash{revoked.getSerial()}
+	n.checksCallers = true
+	n.settings.GetRevokedCertificates = func() []protocol.Hash {
+		if isRevoked.Load() {
+			return serials
+		}
+		return nil
+	}
+	return isRevoked
+}
+
+func TestWitnessReportsARollbackToARevokedCertificate(t *testing.T) {
+	cluster := newStoppedCluster(t, 3)
+	rolledBack, witness, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+	isRevoked := witness.prepareRevocation(rolledBack)
+	cluster.startNodes()
+	cluster.rollBack(rolledBack, witness, candidate)
+	isRevoked.Store(true)
+	rolledBack.start()
+	rolledBack.requireRollbackWithoutElection(candidate)
+}
+
+func TestRefusedCallerGetsNoStreamAndRecordsNoBoot(t *testing.T) {
+	t.Parallel()
+	for _, reason := range []protocol.Reason{protocol.ReasonUnauthorized, protocol.ReasonRuleVersion} {
+		t.Run(string(reason), func(t *testing.T) {
+			cluster := newStoppedCluster(t, 1)
+			witness, caller := cluster.nodes[0], cluster.addNode()
+			isRevoked := witness.prepareRevocation(caller)
+			witness.settings.OpenMachine, witness.settings.MaxRuleVersion = openVersion2Counter, protocol.RuleVersion2
+			witness.start()
+			witness.readCount()
+			client, err := peerapi.Dial(witness.member.Address, caller.settings.ClientTLS(witness.member.Name))
+			require.NoError(t, err)
+			defer client.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			request := witness.getIncarnation().router.sender.Handshake
+			sendHandshake := func(bootCount uint64) (rollback string, _ error) {
+				request.Start.Boot.Count = bootCount
+				_, response, err := client.OpenRaftStream(ctx, request)
+				return response.Rollback, err
+			}
+			_, err = sendHandshake(2)
+			require.NoError(t, err)
+
+			if reason == protocol.ReasonRuleVersion {
+				request.MaxRuleVersion = protocol.RuleVersion1
+			} else {
+				isRevoked.Store(true)
+			}
+			rollback, err := sendHandshake(1)
+			require.NoError(t, err)
+			require.Equal(t, "recorded boot 2 before this boot 1", rollback)
+			_, err = sendHandshake(3)
+			require.Equal(t, reason, protocol.GetReason(err))
+			require.EqualValues(t, 2, witness.dependencies.progress.clone()[caller.member.Name].Boot.Count)
+		})
+	}
+}
+
+// version2Counter is a counter at rule version 2.
+type version2Counter struct{ Machine }
+
+func openVersion2Counter(state *storage.State, members *membership.Record) (Machine, error) {
+	machine, err := openCounter(state, members)
+	return version2Counter{machine}, err
+}
+
+func (c version2Counter) SummarizeState() Summary {
+	summary := c.Machine.SummarizeState()
+	summary.RuleVersion = protocol.RuleVersion2
+	return summary
+}
