@@ -124,6 +124,11 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 		SignerChanges: old.signerChanges, MinSignerVersion: numberOffset,
 	}
 	report.RequiresOldHosts = !options.KeepsSigners && plan.keepsSignerMajority()
+	if report.RequiresOldHosts {
+		if err := plan.checkOldMajoritiesAreFenced(options.Deployment, old.listLaterSignerSets(&report)); err != nil {
+			return RestoreReport{}, err
+		}
+	}
 	marker := replica.RestoreMarker{
 		ClusterID: report.ClusterID, ReplacedClusterID: old.clusterID, RequiresFence: report.RequiresOldHosts,
 	}
@@ -132,8 +137,12 @@ func Restore(options RestoreOptions) (RestoreReport, error) {
 
 // keepsSignerMajority reports whether keys of earlier clusters are a majority of the restored one.
 func (p *RestorePlan) keepsSignerMajority() bool {
-	newKeys := governance.Subtract(listSigners(p.NewVoters), slices.Concat(listSigners(p.OldVoters), p.UsedSigners))
+	newKeys := governance.Subtract(listSigners(p.NewVoters), p.listOldSigners())
 	return len(p.NewVoters)-len(newKeys) >= protocol.Majority(len(p.NewVoters))
+}
+
+func (p *RestorePlan) listOldSigners() []protocol.Address {
+	return slices.Concat(listSigners(p.OldVoters), p.UsedSigners)
 }
 
 // reconcileState replays every record and signed action on the state, and returns the recorded roots.
