@@ -18,6 +18,9 @@ import (
 // concurrency is the number of epochs or eliminations that are fetched and checked at once.
 const concurrency = 16
 
+// maxAttempts bounds the restarts that a replica can cause by reporting new governance actions.
+const maxAttempts = 3
+
 // Source is the part of client.Client that an audit reads. It should not verify certificates itself, so that an
 // invalid one becomes a finding.
 type Source interface {
@@ -98,9 +101,18 @@ func Run(
 	if err != nil {
 		return Report{}, fmt.Errorf("read the summary: %w", err)
 	}
-	a := &auditor{source: source, domain: domain, signers: signers}
-	a.Report = Report{Summary: summary, Violations: []Finding{}, Unverified: []Finding{}}
-	err = a.checkArbiter(ctx)
+	var a *auditor
+	for range maxAttempts {
+		a = &auditor{source: source, domain: domain, signers: signers}
+		a.Report = Report{Summary: summary, Violations: []Finding{}, Unverified: []Finding{}}
+		if err = a.checkArbiter(ctx); err != nil || !slices.ContainsFunc(a.Violations, isEliminationFinding) {
+			break
+		}
+		// An action that a.history lacks can have voided the seal of a correct elimination.
+		if summary, err = source.GetSummary(ctx); err != nil || summary.GovernanceCount <= a.Summary.GovernanceCount {
+			break
+		}
+	}
 	if err == nil {
 		for _, check := range checks {
 			err = errors.Join(err, check(ctx, &a.Report))
@@ -110,6 +122,8 @@ func Run(
 	slices.SortStableFunc(a.Unverified, compareFindings)
 	return a.Report, err
 }
+
+func isEliminationFinding(finding Finding) bool { return finding.Subject == SubjectElimination }
 
 func (a *auditor) checkArbiter(ctx context.Context) error {
 	if err := a.checkGovernance(ctx); err != nil {

@@ -68,10 +68,14 @@ func TestEliminationUnderAVoidedSealIsUnverified(t *testing.T) {
 		Keys: []protocol.Address{f.Domain.Sequencer}, Compromised: true,
 	}}
 	action.Signatures = []protocol.Signature{governor.SignDigest(f.Domain.HashGovernance(&action))}
-	f.submitAll(t, f.Sign(governor, protocol.Submission{Governance: &action}))
+	revocation := f.Sign(governor, protocol.Submission{Governance: &action})
+	revokeDuringAudit := changeEvidence(1, func(*protocol.Evidence) { f.submitAll(t, revocation) })
 
-	report, err := f.runAudit(t, func(any) error { return nil })
-	require.NoError(t, err)
-	require.Empty(t, report.Violations)
-	require.Equal(t, []string{"elimination 1"}, listSubjects(report.Unverified))
+	// The second audit starts after the revocation.
+	for _, intercept := range []func(any) error{revokeDuringAudit, func(any) error { return nil }} {
+		report, err := f.runAudit(t, intercept)
+		require.NoError(t, err)
+		require.Empty(t, report.Violations)
+		require.Equal(t, []string{"elimination 1"}, listSubjects(report.Unverified))
+	}
 }
