@@ -93,11 +93,11 @@ func submitAction(ctx context.Context, command *cli.Command, arbiter *client.Cli
 		return err
 	}
 	if err := recordRules(ctx, command, arbiter); err != nil {
-		return err
+		return markAccepted(err, "action %d was accepted, but recording it failed", record.Number)
 	}
 	summary, err := arbiter.GetSummary(ctx)
 	if err != nil {
-		return fmt.Errorf("action %d was accepted, but reading its status failed: %w", record.Number, err)
+		return markAccepted(err, "action %d was accepted, but reading its status failed", record.Number)
 	}
 	return cliutil.Print(command, record, func(table *cliutil.Table) {
 		table.AddRow("action", record.Number)
@@ -125,6 +125,9 @@ func submitActionFiles(
 	// An earlier run may have submitted the action from another sender, so the history decides the outcome.
 	_, submitError := arbiter.SignAndSubmit(ctx, sender, &protocol.Submission{Governance: action})
 	page, err := arbiter.GetGovernance(ctx, action.Number, 1)
+	if err != nil && submitError == nil {
+		err = markAccepted(err, "action %d was accepted, but reading its record failed", action.Number)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; it is safe to run the command again", errors.Join(submitError, err))
 	}

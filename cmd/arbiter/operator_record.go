@@ -72,8 +72,8 @@ func recordChange(
 		err = backup.ExtendOperatorRecord(found, change)
 	}
 	if err != nil && !errors.Is(err, governance.ErrRuleVersion1) {
-		return fmt.Errorf("the cluster keeps this command's changes, but a restore can undo them until you repeat "+
-			"the command or take a new backup: update %s: %w", backup.OperatorRecordName, err)
+		return fmt.Errorf("the cluster keeps this command's changes, but a restore can undo them until you take "+
+			"a new backup: update %s: %w", backup.OperatorRecordName, err)
 	}
 	return nil
 }

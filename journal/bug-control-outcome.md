@@ -1,0 +1,10 @@
+# control-outcome: `bridge pause`, `resume` and `deny` reported a plain error after they had acted
+
+**Found by** a model that read the commands. A test with a damaged `deployment.json` confirmed it.
+
+**Cause.** After the accepted submission, the commands read the new state and save it in the operator's record. Those errors lacked
+`outcome_unknown`, and one advised repeating the command, which for `resume` can end a later pause. `governance submit` had the same plain errors.
+
+**Fix.** They have the reason `outcome_unknown`, and say that the request was accepted. The advice after a failed save is a new backup.
+
+**Test.** `TestBridgeControlThatHasActedFailsOnlyWithOutcomeUnknown`, which covers the failed save of a pause and a resume.
