@@ -94,8 +94,13 @@ type bridgeView struct {
 	isCreditHeld bool
 	// heldEpoch is the epoch of that release, and then also of root.
 	heldEpoch protocol.Uint64
-	// isLeftToPortal means that every bridge that has answered leaves the withdrawal to a portal.
+	// isLeftToPortal means that every bridge has answered, and leaves the withdrawal to a portal.
 	isLeftToPortal bool
+}
+
+// isDeclined reports whether this bridge leaves the withdrawal to a portal.
+func (v bridgeView) isDeclined() bool {
+	return v.status.PaidOnL1 && v.release == nil && !v.isCreditHeld
 }
 
 // getRank orders views from the most advanced. Each bridge has its own hold, and one may be catching up or halted.
@@ -103,6 +108,8 @@ func (v bridgeView) getRank() (class int, holdLeftMs protocol.Uint64) {
 	switch {
 	case v.release != nil:
 		return 0, 0
+	case v.isDeclined():
+		return 5, 0
 	case v.status.HaltCause != "":
 		return 4, 0
 	case v.status.NotReadyCause != "" && !v.status.LacksLaterRoot:
@@ -141,8 +148,7 @@ func (c *Client) selectBridge(ctx context.Context, hash protocol.Hash, epoch pro
 		secondClass, secondHoldMs := second.getRank()
 		return cmp.Or(cmp.Compare(firstClass, secondClass), cmp.Compare(firstHoldMs, secondHoldMs))
 	})
-	selected.isLeftToPortal = !slices.ContainsFunc(views, func(view bridgeView) bool {
-		return !view.status.PaidOnL1 || view.release != nil || view.isCreditHeld
-	})
+	selected.isLeftToPortal = len(views) == len(c.bridges) &&
+		!slices.ContainsFunc(views, func(view bridgeView) bool { return !view.isDeclined() })
 	return &selected, nil
 }

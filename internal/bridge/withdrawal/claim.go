@@ -124,7 +124,7 @@ func (a *claimant) submitClaim(ctx context.Context) (bridge.Release, error) {
 		}
 	}
 	// The view may be a moment older than the end of a pause or of an outage, so only the bridge can refuse for those.
-	isProvable := view != nil && view.root != nil && !view.isCreditHeld &&
+	isProvable := view != nil && view.root != nil && !view.isCreditHeld && !view.isDeclined() &&
 		slices.Contains([]State{StateHeld, StateClaimable, StatePaused, StateOutage}, progress.State)
 	if isProvable && !a.hasProof {
 		if err := a.buildProof(ctx, view); err != nil {

@@ -115,7 +115,7 @@ func TestSilentRollupNodeDoesNotHideThatAMajorityHasPrunedAnEpoch(t *testing.T) 
 	require.NoError(t, ctx.Err())
 }
 
-func TestWithdrawalIsNotClaimableAtBridgesThatLeaveItToAPortal(t *testing.T) {
+func newPortalBridge(t *testing.T) *bridge.Client {
 	connection, err := bridge.NewClient(startRPCServer(t, func(method string, _ gjson.Result) string {
 		if method == "bridge_getRelease" {
 			return `"result": null`
@@ -123,15 +123,41 @@ func TestWithdrawalIsNotClaimableAtBridgesThatLeaveItToAPortal(t *testing.T) {
 		return `"result": {"epoch": "0x1", "paidOnL1": true}`
 	}))
 	require.NoError(t, err)
-	client := &Client{bridges: []*bridge.Client{connection}}
+	return connection
+}
+
+func TestWithdrawalIsNotClaimableAtBridgesThatLeaveItToAPortal(t *testing.T) {
+	client := &Client{bridges: []*bridge.Client{newPortalBridge(t)}}
 	progress, _ := client.readProgress(t.Context(), protocol.Hash{}, 1)
 	require.Equal(t, StateOutage, progress.State)
 	require.Contains(t, progress.Detail, "l1 finalize")
 	attempts := claimant{client: client, claim: bridge.WithdrawalClaim{Epoch: 1}, firstEpoch: 1}
-	_, err = attempts.submitClaim(t.Context())
+	_, err := attempts.submitClaim(t.Context())
 	require.Equal(t, bridge.ReasonPaidOnL1, protocol.GetReason(err))
 
 	client.bridges = append(client.bridges, newBridgeClient(t, `{}`, `"result": null`).bridges...)
 	progress, _ = client.readProgress(t.Context(), protocol.Hash{}, 1)
 	require.Equal(t, StateClaimable, progress.State)
+}
+
+func TestOneBridgeThatLeavesAWithdrawalToAPortalEndsNoWait(t *testing.T) {
+	portalBridge := newPortalBridge(t)
+	failingBridge, err := bridge.NewClient(startRPCServer(t, func(string, gjson.Result) string {
+		return `"error": {"code": -32000, "message": "starting"}`
+	}))
+	require.NoError(t, err)
+	var reported Progress
+	attempts := claimant{
+		client: &Client{bridges: []*bridge.Client{portalBridge, failingBridge}}, firstEpoch: 1,
+		claim: bridge.WithdrawalClaim{Epoch: 1}, report: func(progress Progress) { reported = progress },
+	}
+	_, err = attempts.submitClaim(t.Context())
+	require.True(t, isFailure(err), "%v", err)
+	require.Equal(t, StateOutage, reported.State)
+
+	portalClass, _ := bridgeView{
+		root: new(bridge.HeldRoot), status: bridge.Status{Totals: bridge.Totals{PaidOnL1: true}},
+	}.getRank()
+	laggingClass, _ := bridgeView{}.getRank()
+	require.Greater(t, portalClass, laggingClass)
 }

@@ -53,6 +53,9 @@ func describeView(view *bridgeView, epoch protocol.Uint64) (progress Progress, i
 	case view.isLeftToPortal:
 		progress = newProgress(StateOutage, nil, "the bridges leave withdrawals to a portal that network.toml does "+
 			"not name: get the current network.toml, and run `arbiter l1 finalize`")
+	case view.isDeclined():
+		progress = newProgress(StateOutage, nil, "a bridge does not answer, and the others leave withdrawals to a "+
+			"portal: if the current network.toml names one, run `arbiter l1 finalize`")
 	case status.HaltCause != "":
 		progress = newProgress(StateHalted, nil, "the bridge has halted: %s", status.HaltCause)
 	case suspension == protocol.ReasonRootDenied && view.isCreditHeld:
