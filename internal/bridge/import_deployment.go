@@ -65,10 +65,15 @@ func NewDeploymentSource(previous previousArbiter, network config.Network, dataD
 func fetchPayers(
 	ctx context.Context, previous previousArbiter, summary protocol.Summary, urls []string, records stoppedRecords,
 ) (*previousPayers, error) {
+	domain, domainError := previous.GetDomain(ctx)
+	settings, configError := previous.GetConfig(ctx)
+	if err := cmp.Or(domainError, configError); err != nil {
+		return nil, fmt.Errorf("read the earlier deployment: %w", err)
+	}
 	payers := &previousPayers{releaseCount: summary.ReleaseCount}
 	var unreachableURLs []string
 	for index, status := range fetchStatuses(ctx, urls) {
-		if status == nil {
+		if status == nil || status.Genesis.Hash() != domain.Hash() {
 			unreachableURLs = append(unreachableURLs, urls[index])
 			continue
 		}
@@ -78,14 +83,16 @@ func fetchPayers(
 		}
 		payers.bridges = append(payers.bridges, status)
 	}
-	for _, epoch := range records.successorEpochs {
-		payers.bridges = append(payers.bridges, &Status{Totals: Totals{SuccessorEpoch: epoch}})
+	knownCount := records.countDistinctBridges(payers.bridges, settings.Parameters.Bridges)
+	unknownCount := min(len(unreachableURLs), max(0, len(urls)-knownCount))
+	for _, recorded := range records.headers {
+		payers.bridges = append(payers.bridges, &Status{Totals: Totals{SuccessorEpoch: recorded.SuccessorEpoch}})
 	}
-	unknownCount := max(0, len(urls)-len(payers.bridges))
 	if unknownCount > 0 && summary.Bridge.Version >= minRestoredVersion {
 		return nil, fmt.Errorf("the earlier deployment's restore can have lost releases of the bridges at %v, which "+
-			"do not answer: start each, or add --from-bridge with its configuration file. If its record is lost, "+
-			"remove its URL from that deployment's network.toml", unreachableURLs)
+			"do not answer with its genesis: start each, or add --from-bridge with its own configuration file, and "+
+			"with every other bridge's if one has an earlier release. If its record is lost, or has a key that is "+
+			"shared or no longer listed, remove its URL from that deployment's network.toml", unreachableURLs)
 	}
 	payers.bridges = append(payers.bridges, make([]*Status, unknownCount)...)
 	return payers, payers.checkNothingHeld()

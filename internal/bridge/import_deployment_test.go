@@ -93,7 +93,11 @@ func TestImportNeedsABridgeThatHasCreditedARelease(t *testing.T) {
 // fixedBridge reports a fixed status, and has every requested release.
 type fixedBridge struct{ status json.RawMessage }
 
-func (b fixedBridge) GetStatus() json.RawMessage { return b.status }
+func (b fixedBridge) GetStatus() (Status, error) {
+	status := Status{Genesis: newTestDomain().Genesis}
+	err := json.Unmarshal(b.status, &status)
+	return status, err
+}
 
 func (fixedBridge) GetRelease(hash protocol.Hash) Release {
 	return Release{Release: protocol.Release{WithdrawalHash: hash}}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -67,21 +68,21 @@ func (t Totals) getSpentCount() protocol.Uint64 { return t.ReleaseCount - t.Unpa
 type stoppedRecords struct {
 	// credited has the releases that one of them has credited or imported, and uncredited the other spent ones.
 	credited, uncredited map[protocol.Hash]Release
-	// successorEpochs has the Totals.SuccessorEpoch of each data directory.
-	successorEpochs map[string]protocol.Uint64
+	// headers has the header of each data directory.
+	headers map[string]header
 }
 
 func readStoppedRecords(domain *protocol.Domain, dataDirs []string) (stoppedRecords, error) {
 	records := stoppedRecords{
 		credited: map[protocol.Hash]Release{}, uncredited: map[protocol.Hash]Release{},
-		successorEpochs: map[string]protocol.Uint64{},
+		headers: map[string]header{},
 	}
 	for _, dataDir := range dataDirs {
 		if err := checkStoreExists(dataDir); err != nil {
 			return records, err
 		}
 		err := withStore(dataDir, domain.GenesisHash, &pebble.Options{}, func(s *store) error {
-			records.successorEpochs[dataDir] = s.getHeader().SuccessorEpoch
+			records.headers[dataDir] = s.getHeader()
 			return s.viewState(func(reader pebble.Reader) error {
 				releases, err := listSpentReleases(reader)
 				return cmp.Or(err, checkRecordIsComplete(s.getHeader(), releases, domain, domain),
@@ -113,6 +114,28 @@ func (r stoppedRecords) addReleases(reader pebble.Reader, releases []Release) er
 		}
 	}
 	return nil
+}
+
+// countDistinctBridges returns a lower bound of the number of bridges that have one of the records or of statuses.
+// A record counts only if its key is in listedKeys, or if it is from a release that recorded none. Such a record can
+// belong to any bridge that answers, so it counts only together with other records.
+func (r stoppedRecords) countDistinctBridges(statuses []*Status, listedKeys []protocol.Address) int {
+	var addresses []protocol.Address
+	anonymousCount := 0
+	for _, recorded := range r.headers {
+		if slices.Contains(listedKeys, recorded.Signer) {
+			addresses = protocol.AppendMissing(addresses, recorded.Signer)
+		} else if recorded.Signer == (protocol.Address{}) && !recorded.RequiresSigner {
+			anonymousCount++
+		}
+	}
+	recordCount := len(addresses) + anonymousCount
+	for _, status := range statuses {
+		if status.Address != (protocol.Address{}) {
+			addresses = protocol.AppendMissing(addresses, status.Address)
+		}
+	}
+	return max(recordCount, len(addresses))
 }
 
 // removeListed deletes listed from the records, and splits it by whether one of them has credited the release.

@@ -1,7 +1,6 @@
 package bridge
 
 import (
-	"context"
 	"net"
 	"net/http/httptest"
 	"testing"
@@ -102,18 +101,10 @@ func TestImportRefusesAnUnlistedReleaseOfADisconnectedBridge(t *testing.T) {
 }
 
 func TestImportFromARestoredDeploymentAddsTheRecordsOfItsStoppedBridges(t *testing.T) {
-	createRecord := func(hold time.Duration, numbers ...uint64) string {
-		dataDir := t.TempDir()
-		err := withRepairedStore(t.Context(), dataDir, protocol.Hash{}, func(_ context.Context, s *store) error {
-			recordReleases(t, s, hold, numbers...)
-			return nil
-		})
-		require.NoError(t, err)
-		return dataDir
-	}
-	restored := newRetiredArbiter(t, 1, 3)
-	restored.control.Version = protocol.Uint64(time.Now().UnixMicro())
-	network := serveRecord(t, recordReleases(t, openTestStore(t, vfs.NewMem()), 0, 1, 3))
+	restored := newRestoredArbiter(t, 1, 3)
+	running := recordReleases(t, openTestStore(t, vfs.NewMem()), 0, 1, 3)
+	setRecordSigner(t, running.store, runningSigner)
+	network := serveRecord(t, running)
 	unavailable := httptest.NewServer(rpc.NewServer())
 	t.Cleanup(unavailable.Close)
 	network.BridgeURLs = []string{unavailable.URL}
@@ -124,7 +115,8 @@ func TestImportFromARestoredDeploymentAddsTheRecordsOfItsStoppedBridges(t *testi
 	for number := range uint64(3) {
 		expected = append(expected, newClaim(t, 1, number+1).Withdrawal.Hash())
 	}
-	holding, paid := createRecord(time.Hour, 1, 2), createRecord(0, 1, 2)
+	holding := createStoppedRecord(t, stoppedSigner, time.Hour, 1, 2)
+	paid := createStoppedRecord(t, stoppedSigner, 0, 1, 2)
 	_, err = listImportedHashes(t, NewDeploymentSource(restored, network, holding))
 	require.ErrorContains(t, err, "has not credited the withdrawals ["+expected[1].Hex()+"]")
 	hashes, err := listImportedHashes(t, NewDeploymentSource(restored, network, paid, holding))

@@ -53,7 +53,9 @@ func (r *rpcService) GetStatus() Status {
 		status.NotReadyCause = err.Error()
 		status.LacksLaterRoot = true
 	}
-	status.Totals = r.follower.store.getHeader().Totals
+	recorded := r.follower.store.getHeader()
+	status.Totals = recorded.Totals
+	status.Address = recorded.Signer
 	return status
 }
 

@@ -71,6 +71,8 @@ type Status struct {
 	Genesis protocol.Genesis   `json:"genesis"`
 	Signers []protocol.Address `json:"signers"`
 	HoldMs  protocol.Uint64    `json:"holdMs"`
+	// Address is that of the bridge's own key. It is zero until the bridge has first had every listed release.
+	Address protocol.Address `json:"address,omitzero"`
 	// NotReadyCause is empty while /readyz succeeds.
 	NotReadyCause string `json:"notReadyCause,omitzero"`
 	// LacksLaterRoot is set if the only cause is a resolved root after Epoch, so that claims up to Epoch succeed.
