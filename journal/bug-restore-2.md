@@ -12,5 +12,5 @@ the spelling of their paths.
 **Test.** `TestRestorePausesUnlessEachBridgeHasItsOwnRecord`, `TestTwoPathsOfOneRecordCountOnce` and
 `TestRecordIdentifiesItsBridgeAndTheEndOfAFreeze`.
 
-**Cost.** A rotated or not yet appointed bridge key also pauses releases, until a guardian resumes them. Records of
-earlier releases name no key, so their copies still count twice.
+**Cost.** A rotated or not yet appointed bridge key also pauses releases, until a guardian resumes them. For records of
+earlier releases, which name no key, see [bug-record-without-signer.md](bug-record-without-signer.md).

@@ -108,6 +108,22 @@ func TestRestorePausesUnlessEachBridgeHasItsOwnRecord(t *testing.T) {
 	require.False(t, requireRestore(t, options).Restored.Bridge.Paused)
 }
 
+func TestRecordWithoutASignerCountsOnlyForASingleBridge(t *testing.T) {
+	d, options := newGenesisOptions(t)
+	anonymous := newBridgeRecord(d, protocol.Address{})
+	options.Records = []protocol.BridgeRecord{anonymous}
+	require.False(t, requireRestore(t, options).Restored.Bridge.Paused)
+
+	parameters := d.Domain.GetInitialParameters()
+	parameters.Bridges = []protocol.Address{d.Bridge.Address(), {2}}
+	action := d.SignGovernance(protocol.Governance{Number: 1, Change: &parameters}).Governance
+	options.Actions = []protocol.Governance{*action}
+	for _, signer := range []protocol.Address{{}, d.Bridge.Address()} {
+		options.Records = []protocol.BridgeRecord{anonymous, newBridgeRecord(d, signer)}
+		require.True(t, requireRestore(t, options).Restored.Bridge.Paused, signer)
+	}
+}
+
 func TestTwoPathsOfOneRecordCountOnce(t *testing.T) {
 	directory := t.TempDir()
 	writeJSON(t, directory+"/record.json", protocol.BridgeRecord{})

@@ -237,18 +237,18 @@ func pauseIfIncomplete(record *protocol.BridgeRecord, options *RestoreOptions, s
 	}
 	// Copies of one bridge's record count once, and the record of a former bridge does not count.
 	unrecorded := bridges
-	anonymousCount := 0
 	for index := range options.Records {
 		if !coversReleases(&options.Records[index]) {
 			continue
 		}
 		signer := options.Records[index].Signer
-		if signer == (protocol.Address{}) {
-			anonymousCount++ // It is the data directory of an earlier release.
+		// The data directory of an earlier release has no signer. With several bridges it can be a copy of any record.
+		if signer == (protocol.Address{}) && len(bridges) == 1 {
+			signer = bridges[0]
 		}
 		unrecorded = governance.Subtract(unrecorded, []protocol.Address{signer})
 	}
-	if missingCount := len(unrecorded) - anonymousCount; missingCount > 0 && options.Domain.Vault == nil {
+	if missingCount := len(unrecorded); missingCount > 0 && options.Domain.Vault == nil {
 		note := fmt.Sprintf("restored with the records of %d of %d bridges", len(bridges)-missingCount, len(bridges))
 		record.Bridge = record.Bridge.PauseForRestore(note)
 	}
