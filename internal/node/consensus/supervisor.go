@@ -224,6 +224,7 @@ func (s *supervisor) saveUntrustedReason() error {
 		manifest.UntrustedReason = reason.Error()
 		if errors.Is(reason, errDiverged) {
 			manifest.DivergedAt = time.Now()
+			manifest.DivergedGeneration = manifest.Generation
 			manifest.RevokedCertificates = nil // Those of a fork could exclude every source of a snapshot.
 		}
 	})

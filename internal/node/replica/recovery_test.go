@@ -187,6 +187,23 @@ func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
 		t, others[0].host.GetMetrics().DivergenceCount.Load()+others[1].host.GetMetrics().DivergenceCount.Load())
 }
 
+func TestDivergedStateIsKeptAfterABackwardClockStep(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	diverged, others := cluster.findLeader()
+	require.NoError(t, diverged.host.GetDirectory().Update(func(manifest *storage.Manifest) {
+		manifest.RecoveredAt = time.Now().Add(time.Hour)
+	}))
+	s := diverged.getIncarnation()
+	require.NoError(t, s.GetStore().Update(func(*storage.State) {
+		s.GetMachine().(*machine).tournament.Apply(1<<30, nil)
+	}))
+	others[0].commit(cluster.newDeposit())
+	require.Eventually(t, func() bool {
+		return diverged.host.GetMetrics().RecoveryCount.Load() == 1
+	}, testTimeout, pollInterval)
+	require.DirExists(t, filepath.Join(diverged.settings.DataDir, "diverged", "log"))
+}
+
 // The survivor's records of the old cluster would make every member of the new one look rolled back.
 func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
 	cluster := newTestCluster(t, 3)

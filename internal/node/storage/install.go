@@ -53,7 +53,8 @@ func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change f
 		manifest.Generation = generation
 		manifest.UntrustedReason = ""
 		manifest.HashMismatches = nil
-		if previous.DivergedAt.After(previous.RecoveredAt) {
+		// An earlier release records a divergence only by its wall-clock time.
+		if previous.DivergedGeneration == "" && previous.DivergedAt.After(previous.RecoveredAt) {
 			manifest.DivergedGeneration = previous.Generation
 		}
 		change(manifest)
@@ -66,8 +67,9 @@ func (d *Directory) Install(snapshot Snapshot, state raftlog.HardState, change f
 // keepDivergedGeneration keeps each state that a majority contradicted. After an undetected rollback of another
 // member's volume, it can be the only copy of acknowledged entries.
 func (d *Directory) keepDivergedGeneration() error {
-	generation := d.Manifest().DivergedGeneration
-	if generation == "" {
+	manifest := d.Manifest()
+	generation := manifest.DivergedGeneration
+	if generation == "" || generation == manifest.Generation {
 		return nil
 	}
 	names, err := d.fs.List(d.path)

@@ -19,9 +19,8 @@ func TestInstallKeepsEveryDivergedGeneration(t *testing.T) {
 	names := []string{"diverged", "diverged-2", "diverged-3"}
 	for _, name := range names {
 		require.NoError(t, os.WriteFile(filepath.Join(f.path, f.directory.Manifest().Generation, name), nil, 0o600))
-		require.NoError(t, f.directory.Update(func(m *Manifest) { m.DivergedAt = m.RecoveredAt.Add(time.Second) }))
-		markRecovered := func(m *Manifest) { m.RecoveredAt = m.DivergedAt }
-		require.NoError(t, f.directory.Install(snapshot, raftlog.HardState{Term: 1}, markRecovered))
+		require.NoError(t, f.directory.Update(func(m *Manifest) { m.DivergedGeneration = m.Generation }))
+		require.NoError(t, f.directory.Install(snapshot, raftlog.HardState{Term: 1}, func(*Manifest) {}))
 	}
 	for _, name := range names {
 		require.FileExists(t, filepath.Join(f.path, name, name))
