@@ -45,6 +45,47 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 	return errors.Join(err, s.Close())
 }
 
+// withStoreCopy calls action on a migrated temporary copy of dataDir, so that a bridge of an earlier release can
+// still open dataDir.
+func withStoreCopy(dataDir string, genesisHash protocol.Hash, action func(*store) error) error {
+	lock, err := lockDirectory(dataDir, genesisHash, true)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	copyDirectory, err := os.MkdirTemp("", "arbiter-bridge-record-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(copyDirectory)
+	if err := copyDataDirectory(dataDir, copyDirectory); err != nil {
+		return fmt.Errorf("copy the data directory to TMPDIR: %w", err)
+	}
+	return withStore(copyDirectory, genesisHash, &pebble.Options{}, action)
+}
+
+// copyDataDirectory copies the store, also through a symbolic link, and the files beside it. It omits other
+// directories, such as archived records and lost+found.
+func copyDataDirectory(dataDir, target string) error {
+	entries, err := os.ReadDir(dataDir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() {
+			continue
+		}
+		content, err := os.ReadFile(filepath.Join(dataDir, entry.Name()))
+		if err == nil {
+			err = os.WriteFile(filepath.Join(target, entry.Name()), content, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return os.CopyFS(filepath.Join(target, storeDirectoryName), os.DirFS(filepath.Join(dataDir, storeDirectoryName)))
+}
+
 func (s *store) prepareForWrites(file *watermarkFile) error {
 	err := s.updateState(func(t *transaction) error {
 		t.inheritWatermark(file.saved)

@@ -130,3 +130,21 @@ func TestEarlierReleasesRefuseAMigratedDirectory(t *testing.T) {
 		require.ErrorIs(t, err, datadir.ErrMismatch)
 	}
 }
+
+func TestImportDoesNotMigrateTheDirectoryOfAnEarlierDeploymentsBridge(t *testing.T) {
+	dataDir := t.TempDir()
+	domain := &protocol.Domain{GenesisHash: version1Pin.GenesisHash}
+	lock, err := datadir.Open(dataDir, version1Pin)
+	require.NoError(t, err)
+	writeVersion1Record(t, filepath.Join(dataDir, storeDirectoryName), vfs.Default)
+	_, err = readStoppedRecords(domain, []string{dataDir})
+	require.ErrorIs(t, err, datadir.ErrLocked)
+	require.NoError(t, lock.Close())
+
+	records, err := readStoppedRecords(domain, []string{dataDir})
+	require.NoError(t, err)
+	require.Contains(t, records.credited, newClaim(t, 1, 1).Withdrawal.Hash())
+	lock, err = datadir.Open(dataDir, version1Pin)
+	require.NoError(t, err)
+	require.NoError(t, lock.Close())
+}

@@ -81,7 +81,7 @@ func readStoppedRecords(domain *protocol.Domain, dataDirs []string) (stoppedReco
 		if err := checkStoreExists(dataDir); err != nil {
 			return records, err
 		}
-		err := withStore(dataDir, domain.GenesisHash, &pebble.Options{}, func(s *store) error {
+		err := withStoreCopy(dataDir, domain.GenesisHash, func(s *store) error {
 			records.headers[dataDir] = s.getHeader()
 			return s.viewState(func(reader pebble.Reader) error {
 				releases, err := listSpentReleases(reader)
