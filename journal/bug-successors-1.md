@@ -13,3 +13,4 @@ also with an old deployment of release 3.
 
 **Cost and limits.** If a restored deployment has a silent bridge and one of an earlier release, the import needs every bridge's record. It still
 takes an outdated copy of the right record as current, and two copies of one record of an earlier release for two bridges.
+`TestTwoCopiesOfARecordOfAnEarlierReleaseCountOnce` is expected to fail: two such bridges can have equal records.

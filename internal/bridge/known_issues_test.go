@@ -176,3 +176,12 @@ func TestPeerClearsADeniedRootThatResolvesAgainAfterTheRestoresPause(t *testing.
 	})
 	knownissue.ExpectFailure(t, heldCount > 0, "a bridge holds a denied release that its peer paid before a restore")
 }
+
+// Known issue successors-1.
+func TestTwoCopiesOfARecordOfAnEarlierReleaseCountOnce(t *testing.T) {
+	dataDir, copyDirectory := createStoppedRecord(t, protocol.Address{}, 0, 1), t.TempDir()
+	require.NoError(t, copyDataDirectory(dataDir, copyDirectory))
+	records, err := readStoppedRecords(newTestDomain(), []string{dataDir, copyDirectory})
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, records.countDistinctBridges(nil, nil) == 2, "one record counts for two bridges")
+}
