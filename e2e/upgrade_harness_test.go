@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -127,9 +128,16 @@ func (u *upgrader) waitForLatestRules() {
 // waitForEachReplicaToServe ends at each replica's first answer, whatever its content. The fastest replicas set the
 // rate of a load, so a slower one can have a backlog after it, and answers "recovering" until it has applied that.
 func (u *upgrader) waitForEachReplicaToServe() {
+	deadline := time.Now().Add(20 * time.Second)
 	for index := range u.GetProcesses(deployment.Node) {
+		replica := u.Client.SingleAttempt(index)
+		require.NoError(u.t, replica.Connect(u.ctx))
 		u.waitUntil(func() bool {
-			_, err := u.Client.SingleAttempt(index).GetSummary(u.ctx)
+			_, err := replica.GetSummary(u.ctx)
+			if err != nil {
+				require.ErrorContains(u.t, err, "has not caught up with a majority")
+				require.True(u.t, time.Now().Before(deadline), "replica %d keeps its backlog", index)
+			}
 			return err == nil
 		})
 	}

@@ -2,12 +2,12 @@ package agent
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -18,7 +18,7 @@ func TestUnavailableHistoryDoesNotStopTheTracker(t *testing.T) {
 		"the second page is slow": {finalizedEpoch: 99, firstRecentEpoch: 40, archiveDelay: time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				f := &fixture{nodes: []nodeState{node}}
 				requireCorrectChain(t, f.startTracker(t, newSummary(1, 50, 52)))
 			})
@@ -27,7 +27,7 @@ func TestUnavailableHistoryDoesNotStopTheTracker(t *testing.T) {
 }
 
 func TestResolutionsDoNotRestartTheWaitForHistory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{{finalizedEpoch: 99}}}
 		f.startTracker(t, newSummary(1, 10, 60))
 		f.changeNode(0, nodeState{finalizedEpoch: 99, delay: 3 * time.Second})
@@ -40,7 +40,7 @@ func TestResolutionsDoNotRestartTheWaitForHistory(t *testing.T) {
 }
 
 func TestLaggingNodeOnAnotherChainDoesNotOverrulePrunedNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		pruned := nodeState{finalizedEpoch: 99, firstRetainedEpoch: 49}
 		f := &fixture{nodes: []nodeState{{finalizedEpoch: 48, forkEpoch: 2}, pruned, pruned}}
 		requireCorrectChain(t, f.startTracker(t, newSummary(1, 50, 52)))
@@ -48,7 +48,7 @@ func TestLaggingNodeOnAnotherChainDoesNotOverrulePrunedNodes(t *testing.T) {
 }
 
 func TestVerdictOfAForkedNodeEndsWhenAPrunedNodeReplacesIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{{finalizedEpoch: 99, forkEpoch: 2}}}
 		require.ErrorIs(t, f.startTracker(t, newSummary(1, 50, 52)).Err, ErrDiverged)
 		requireCorrectChain(t, f.changeNode(0, nodeState{finalizedEpoch: 99, firstRetainedEpoch: 49}))
@@ -56,7 +56,7 @@ func TestVerdictOfAForkedNodeEndsWhenAPrunedNodeReplacesIt(t *testing.T) {
 }
 
 func TestRecordCarriesAWrongRootAcrossARestartUntilARestoreUndoesIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		summary := newSummary(1, 5000, 5001)
 		first := &fixture{nodes: []nodeState{healthyNode}, wrongEpoch: 1}
 		first.startTracker(t, summary)
@@ -76,7 +76,7 @@ func TestRecordCarriesAWrongRootAcrossARestartUntilARestoreUndoesIt(t *testing.T
 
 func TestRecordSkipsOnlyTheRootsOfAResolvedClaim(t *testing.T) {
 	for claimChain, expectedEpoch := range map[byte]protocol.Uint64{9: 100_000, 8: 99_000} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			record := HistoryRecord{VerifiedEpoch: 99_000, VerifiedClaimID: computeRoot(99_000, claimChain)}
 			f := &fixture{nodes: []nodeState{healthyNode}, record: record}
 			requireCorrectChain(t, f.startTracker(t, newSummary(1, 100_000, 100_001)))

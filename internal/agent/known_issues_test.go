@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +11,7 @@ import (
 	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/node/api"
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
@@ -20,7 +20,7 @@ import (
 // Known issue provers-1.
 func TestProverWithoutExecutorsDoesNotExtendAWrongPrunedRoot(t *testing.T) {
 	extendsWrongRoot := func(hasNoExecutors bool) (isExtended bool) {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := &fixture{
 				nodes: []nodeState{{finalizedEpoch: 99, firstRetainedEpoch: 51}}, wrongEpoch: 50,
 				pendingClaims: []protocol.Claim{{Epoch: 51}}, hasNoExecutors: hasNoExecutors,
@@ -39,7 +39,7 @@ func TestProverWithoutExecutorsDoesNotExtendAWrongPrunedRoot(t *testing.T) {
 // Known issue restore-3. The model nodes, like OP Stack nodes, keep nothing of a pruned epoch.
 func TestAgentHasAClaimForAPrunedEpochThatARestoreReopens(t *testing.T) {
 	hasClaimAfter := func(restoredEpoch protocol.Uint64) (hasClaim bool) {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			pruned := nodeState{finalizedEpoch: 99, firstRetainedEpoch: 51}
 			f := &fixture{nodes: []nodeState{pruned, pruned, {finalizedEpoch: 99}}}
 			f.startTracker(t, newSummary(1, restoredEpoch, 52))

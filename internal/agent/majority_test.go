@@ -2,12 +2,12 @@ package agent
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -23,7 +23,7 @@ func computeClaimID(chain byte) protocol.Hash {
 }
 
 func TestFastWrongNodeIsOutvotedEvenAtTheDeadline(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		correct := protocol.Claim{ID: computeClaimID(0), Epoch: 1, Endorsed: true}
 		f := &fixture{nodes: []nodeState{lyingNode, slowNode, slowNode}, pendingClaims: []protocol.Claim{correct}}
 		requireCorrectChain(t, f.startTracker(t, newSummary(1, 0, 2)))
@@ -33,7 +33,7 @@ func TestFastWrongNodeIsOutvotedEvenAtTheDeadline(t *testing.T) {
 
 func TestOneFrozenOrEmptyNodeDelaysNothing(t *testing.T) {
 	for _, third := range []nodeState{healthyNode, emptyNode, {delay: time.Hour}} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := &fixture{nodes: []nodeState{third, healthyNode, healthyNode}}
 			f.startTracker(t, newSummary(1, 3, 3))
 			// A foreign claim resolves, so the history is compared too.
@@ -46,7 +46,7 @@ func TestOneFrozenOrEmptyNodeDelaysNothing(t *testing.T) {
 }
 
 func TestNodeThatKeepsChangingItsAnswersEndsNoGeneration(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{healthyNode, healthyNode, healthyNode}}
 		expected := f.startTracker(t, newSummary(1, 1, 3))
 		for _, state := range []nodeState{lyingNode, healthyNode, emptyNode, lyingNode} {
@@ -79,7 +79,7 @@ func TestMinorityIsFollowedOnlyAgainstAnUrgentRival(t *testing.T) {
 		"tie with an unendorsed rival":   {firstNode: lyingNode, claims: []protocol.Claim{urgent}, expectedEpoch: 1},
 		"wrong child of a correct claim": {claims: []protocol.Claim{correct, child}, expectedEpoch: 2},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := &fixture{nodes: []nodeState{test.firstNode, healthyNode, emptyNode}, pendingClaims: test.claims}
 			view := f.startTracker(t, newSummary(1, 0, 3))
 			require.ErrorIs(t, view.Err, opstack.ErrNoMajority, name)
@@ -89,7 +89,7 @@ func TestMinorityIsFollowedOnlyAgainstAnUrgentRival(t *testing.T) {
 }
 
 func TestMinorityIsNotFollowedIfAMajorityDeniesTheSeal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		denying := nodeState{finalizedEpoch: 9, forkEpoch: 1}
 		f := &fixture{nodes: []nodeState{healthyNode, denying, denying}, pendingClaims: []protocol.Claim{{Epoch: 1}}}
 		require.Empty(t, f.startTracker(t, newSummary(1, 0, 2)).Chain.Claims)
@@ -97,7 +97,7 @@ func TestMinorityIsNotFollowedIfAMajorityDeniesTheSeal(t *testing.T) {
 }
 
 func TestMajorityOverrulesTheMinorityThatWasFollowed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{lyingNode, emptyNode, emptyNode}, pendingClaims: []protocol.Claim{{Epoch: 1}}}
 		require.Equal(t, computeRoot(1, 1), f.startTracker(t, newSummary(1, 0, 2)).Chain.LastRoot)
 		f.changeNode(1, healthyNode)
@@ -106,7 +106,7 @@ func TestMajorityOverrulesTheMinorityThatWasFollowed(t *testing.T) {
 }
 
 func TestRejudgingReplacesCheckpointsThatTheNodesNoLongerReport(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		// The tracker polls only the last root, which does not change here.
 		f := &fixture{nodes: []nodeState{{finalizedEpoch: 9, corruptEpoch: 1}}}
 		f.startTracker(t, newSummary(1, 0, 2))
@@ -128,7 +128,7 @@ func TestVoidedSealsAreReadAgain(t *testing.T) {
 			})
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := &fixture{nodes: []nodeState{{finalizedEpoch: 9, hidesInputs: true}}, hasFalseSeals: true}
 			require.Zero(t, f.startTracker(t, newSummary(1, 0, 1)).Chain.Claims[0].InputsRoot)
 			f.mutex.Lock()

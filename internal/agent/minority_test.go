@@ -3,11 +3,11 @@ package agent
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -40,7 +40,7 @@ func TestWrongMinorityCostsNoBondAndIsOpposed(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				f := &fixture{
 					nodes: []nodeState{lyingNode, test.secondNode, emptyNode}, pendingClaims: test.claims,
 					isProposer: test.isProposer, hasNoExecutors: test.hasNoExecutors,
@@ -53,7 +53,7 @@ func TestWrongMinorityCostsNoBondAndIsOpposed(t *testing.T) {
 }
 
 func TestProverWithoutReceiptsOpposesARivalAlthoughItsNodesDisagree(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		rival := protocol.Claim{ID: computeClaimID(2), Epoch: 1, Status: protocol.StatusPending, Endorsed: true}
 		f := &fixture{
 			nodes: []nodeState{healthyNode, lyingNode, emptyNode}, pendingClaims: []protocol.Claim{rival},
@@ -65,7 +65,7 @@ func TestProverWithoutReceiptsOpposesARivalAlthoughItsNodesDisagree(t *testing.T
 }
 
 func TestPrunedParentWithoutACertificateIsNotExtended(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{
 			nodes: []nodeState{{finalizedEpoch: 99, firstRetainedEpoch: 51}}, wrongEpoch: 50,
 			pendingClaims: []protocol.Claim{{Epoch: 51}},
@@ -83,7 +83,7 @@ func TestPrunedParentWithoutACertificateIsNotExtended(t *testing.T) {
 func TestProverWithoutReceiptsOpposesARivalOnAnUncertifiedPrunedParent(t *testing.T) {
 	// The window is 5 s and the arbiter's time is 0, so only the deadline of 500 ms is within W / 8.
 	for deadlineMs, expectedEpoch := range map[protocol.Uint64]protocol.Uint64{2000: 50, 500: 52} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := &fixture{
 				nodes:          []nodeState{{finalizedEpoch: 99, firstRetainedEpoch: 51}},
 				pendingClaims:  []protocol.Claim{{Epoch: 51, DeadlineMs: deadlineMs}},

@@ -3,14 +3,15 @@ package agent
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 func TestReadinessHasAGracePeriodOnlyAfterItsFirstPass(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		err := ErrDiverged
 		r := &readiness{logger: slog.New(slog.DiscardHandler), checks: []func() error{func() error { return err }}}
 		require.ErrorIs(t, r.check(), ErrDiverged)

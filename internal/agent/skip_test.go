@@ -2,10 +2,11 @@ package agent
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 // At its speed, the returning node would need 20 s for the pending epochs.
@@ -15,7 +16,7 @@ func TestReturningNodeVotesOnTheNextEpochWithoutReadingTheJudgedOnes(t *testing.
 		"lying":   {finalizedEpoch: 200, forkEpoch: 100, hasSealedInputs: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				f := &fixture{nodes: []nodeState{before, {finalizedEpoch: 200}, {finalizedEpoch: 201}}}
 				requireCorrectChain(t, f.startTracker(t, newSummary(1, 0, 200)))
 				f.changeNode(0, nodeState{finalizedEpoch: 201, delay: 50 * time.Millisecond})
@@ -30,7 +31,7 @@ func TestReturningNodeVotesOnTheNextEpochWithoutReadingTheJudgedOnes(t *testing.
 }
 
 func TestSkippedEpochsAreReadOnceTheirVotesAreNeeded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{{}, {finalizedEpoch: 50}, {finalizedEpoch: 50}}}
 		f.startTracker(t, newSummary(1, 0, 50))
 		f.changeNode(0, nodeState{finalizedEpoch: 50})
@@ -43,7 +44,7 @@ func TestSkippedEpochsAreReadOnceTheirVotesAreNeeded(t *testing.T) {
 }
 
 func TestRejudgingSkipsNoEpochAlthoughTheLastRootIsUnchanged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{{finalizedEpoch: 50, corruptEpoch: 20}}}
 		f.startTracker(t, newSummary(1, 0, 50))
 		f.changeNode(0, nodeState{finalizedEpoch: 50})

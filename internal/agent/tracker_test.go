@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -26,7 +27,7 @@ func requireCorrectChain(t *testing.T, view View) {
 }
 
 func TestTrackerJudgesOnlySealedEpochsThatTheRollupHas(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{{finalizedEpoch: 2}}}
 		view := f.startTracker(t, newSummary(1, 0, 40))
 		require.Len(t, view.Chain.Claims, 2)
@@ -40,7 +41,7 @@ func TestTrackerJudgesOnlySealedEpochsThatTheRollupHas(t *testing.T) {
 }
 
 func TestBacklogThatGrewWithoutSealsIsJudgedAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{{finalizedEpoch: 300, delay: 10 * time.Millisecond}}}
 		f.startTracker(t, newSummary(1, 0, 0))
 		time.Sleep(15 * time.Second)
@@ -52,7 +53,7 @@ func TestBacklogThatGrewWithoutSealsIsJudgedAtOnce(t *testing.T) {
 }
 
 func TestTrackerFollowsTheResolvedClaim(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{healthyNode}, wrongEpoch: 3}
 		claims := f.startTracker(t, newSummary(1, 0, 4)).Chain.Claims
 
@@ -78,7 +79,7 @@ func TestTrackerFollowsTheResolvedClaim(t *testing.T) {
 
 func TestNoChainExtendsAnEarlierWrongRoot(t *testing.T) {
 	for _, resolvedEpoch := range []protocol.Uint64{2, 1000, 5000} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := &fixture{nodes: []nodeState{healthyNode}, wrongEpoch: 1}
 			view := f.startTracker(t, newSummary(1, resolvedEpoch, resolvedEpoch+1))
 			// Only a root that the check does not reach within maxHistoryDelay lets the agent start.
@@ -92,7 +93,7 @@ func TestNoChainExtendsAnEarlierWrongRoot(t *testing.T) {
 }
 
 func TestPrunedHistoryDoesNotStopTheTracker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		pruned := nodeState{finalizedEpoch: 99, firstRetainedEpoch: 51}
 		f := &fixture{nodes: []nodeState{{delay: time.Hour}, pruned, pruned}}
 		requireCorrectChain(t, f.startTracker(t, newSummary(1, 50, 52)))
@@ -103,7 +104,7 @@ func TestNodeOnAnotherChainIsNeverUsed(t *testing.T) {
 	// From epoch 3 on, the fork has the sealed inputs again.
 	forked := nodeState{finalizedEpoch: 9, forkEpoch: 2}
 	for resolvedEpoch, expected := range map[protocol.Uint64]error{1: ErrOtherChain, 3: ErrDiverged} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := &fixture{nodes: []nodeState{forked, forked, healthyNode}}
 			view := f.startTracker(t, newSummary(1, resolvedEpoch, 5))
 			require.ErrorIs(t, view.Err, expected)
@@ -116,7 +117,7 @@ func TestNodeOnAnotherChainIsNeverUsed(t *testing.T) {
 }
 
 func TestReplacedFinalizedBlocksAreJudgedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{{finalizedEpoch: 9, forkEpoch: 1, hidesInputs: true}}}
 		view := f.startTracker(t, newSummary(1, 0, 2))
 		require.Equal(t, computeRoot(2, 1), view.Chain.LastRoot)
@@ -129,7 +130,7 @@ func TestRestoreDiscardsTheBackingAndAnOvertakenSummaryDoesNot(t *testing.T) {
 	resealed := newSummary(1<<32, 3, 5)
 	resealed.SubmissionCount--
 	for _, restored := range []protocol.Summary{newSummary(1<<32, 1, 2), newSummary(50, 3, 5), resealed} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := &fixture{nodes: []nodeState{healthyNode}}
 			view := f.startTracker(t, current)
 			f.tracker.RecordBacking(view.Generation, 5, nil)
@@ -148,7 +149,7 @@ func TestRestoreDiscardsTheBackingAndAnOvertakenSummaryDoesNot(t *testing.T) {
 }
 
 func TestRulesAreReadAgainUntilTheyAreCurrent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{healthyNode}, rules: protocol.Rules{ConfigVersion: 1}}
 		f.startTracker(t, newSummary(1, 0, 0))
 		f.tracker.observeEvents([]protocol.Event{{Number: 2, Kind: protocol.EventConfigChanged, ConfigVersion: 2}})
@@ -161,7 +162,7 @@ func TestRulesAreReadAgainUntilTheyAreCurrent(t *testing.T) {
 }
 
 func TestOvertakenSummaryWithARevocationDiscardsTheBackingOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := &fixture{nodes: []nodeState{healthyNode}}
 		f.tracker.RecordBacking(f.startTracker(t, newSummary(1, 0, 4)).Generation, 4, nil)
 		requestPosition := f.tracker.getPosition()

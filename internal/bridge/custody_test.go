@@ -2,14 +2,15 @@ package bridge
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/clocktest"
 )
 
 func TestBridgeHaltsIfOnlyTheIDOfARecordedDepositChanges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.listDeposit(signDeposit(custodian, 1, 10))
 		f, stop := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))

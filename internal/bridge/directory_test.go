@@ -6,13 +6,13 @@ import (
 	"io/fs"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/datadir"
 	"arbiter/protocol"
 )
@@ -81,7 +81,7 @@ func writeVersion1Record(t *testing.T, directory string, fileSystem vfs.FS) {
 }
 
 func TestVersion1RecordIsKeptWholeAndPaysNothingUntilTheListIsOpen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.control.Open = false
 		arbiter.resolveEpoch(t)

@@ -5,18 +5,18 @@ import (
 	"fmt"
 	"iter"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
 func TestPayoutsExecuteOnceAcrossPowerLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		const itemCount = 2*pageSize + 1
 		arbiter := newArbiter()
 		arbiter.appendItems(itemCount)
@@ -50,7 +50,7 @@ func (silentReplica) StreamRoots(ctx context.Context, _ protocol.Uint64) iter.Se
 }
 
 func TestRootsArriveFromAnyStreamOrWithoutOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		streaming, stop := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()), silentReplica{}, arbiter)
 		polling, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()), silentReplica{})
@@ -80,7 +80,7 @@ func TestContradictionHaltsBeforeAnyNewPayout(t *testing.T) {
 	} {
 		for _, ruleVersion := range []protocol.Uint64{protocol.RuleVersion1, protocol.RuleVersion2} {
 			t.Run(fmt.Sprint(name, " ", ruleVersion), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				clocktest.RunTest(t, func(t *testing.T) {
 					arbiter := newArbiter()
 					arbiter.ruleVersion = ruleVersion
 					arbiter.appendItems(3)
@@ -101,7 +101,7 @@ func TestContradictionHaltsBeforeAnyNewPayout(t *testing.T) {
 }
 
 func TestOldPayoutThatChangedUnderVersion1IsDetectedWhenTheVersionRises(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := &fakeArbiter{ruleVersion: protocol.RuleVersion1}
 		arbiter.appendItems(3)
 		f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
@@ -116,7 +116,7 @@ func TestOldPayoutThatChangedUnderVersion1IsDetectedWhenTheVersionRises(t *testi
 }
 
 func TestChangedOldPayoutIsDetectedUnderVersion1(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := &fakeArbiter{ruleVersion: protocol.RuleVersion1}
 		arbiter.appendItems(3)
 		f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
@@ -128,7 +128,7 @@ func TestChangedOldPayoutIsDetectedUnderVersion1(t *testing.T) {
 }
 
 func TestHaltPersistsUntilOperatorResumesWithAgreeingArbiter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.appendItems(2)
 		fs := vfs.NewCrashableMem()

@@ -3,12 +3,12 @@ package bridge
 import (
 	"encoding/json"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -30,7 +30,7 @@ func requireHeldBalance(t *testing.T, f *follower) {
 }
 
 func TestListedReleaseWaitsForTheHoldAndThePause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter, claim := newArbiter(), newClaim(t, 1, 1)
 		arbiter.resolveEpoch(t)
 		arbiter.listRelease(claim.toRelease())
@@ -63,7 +63,7 @@ func TestListedReleaseWaitsForTheHoldAndThePause(t *testing.T) {
 }
 
 func TestDenialStopsAHeldReleaseUnlessAnotherBridgeHasPaidIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.resolveEpoch(t)
 		arbiter.listRelease(newClaim(t, 1, 1).toRelease())
@@ -90,7 +90,7 @@ func TestDenialStopsAHeldReleaseUnlessAnotherBridgeHasPaidIt(t *testing.T) {
 }
 
 func TestEmptyBridgeCreditsOnlyTheTrustedReleasesOfADeniedRoot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter, paid := newArbiter(), newClaim(t, 1, 1).toRelease()
 		arbiter.resolveEpoch(t)
 		arbiter.listRelease(paid)
@@ -107,7 +107,7 @@ func TestEmptyBridgeCreditsOnlyTheTrustedReleasesOfADeniedRoot(t *testing.T) {
 
 func TestRepairedRecordCreditsAPaidReleaseAfterADenial(t *testing.T) {
 	dataDir := createDamagedRecord(t, "MANIFEST-*", Totals{ClearedEpoch: 1})
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		for epoch := protocol.Uint64(1); epoch <= 2; epoch++ {
 			arbiter.resolveEpoch(t)
@@ -123,7 +123,7 @@ func TestRepairedRecordCreditsAPaidReleaseAfterADenial(t *testing.T) {
 }
 
 func TestPauseButNoDenialDelaysPayouts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.appendItems(1)
 		arbiter.control.Paused, arbiter.control.DeniedEpoch = true, 1

@@ -4,12 +4,12 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
@@ -66,7 +66,7 @@ func TestRecordKeepsTheReleasesThatARolledBackArbiterLacks(t *testing.T) {
 }
 
 func TestListedProofHasNoPaddingOfTheClaim(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.resolveEpoch(t)
 		f, stop := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))

@@ -7,13 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/knownissue"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -34,7 +34,7 @@ func newPolledReplicas(arbiters ...*fakeArbiter) (replicas []replicaClient) {
 // Known issue KD6.
 func TestOldBridgeOfAReplacedClusterPaysNothing(t *testing.T) {
 	var err error
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		replaced, oldStore := newArbiter(), openTestStore(t, vfs.NewMem())
 		replaced.resolveEpoch(t)
 		_, stop := startFollower(t, replaced, oldStore, newPolledReplicas(replaced)...)
@@ -63,7 +63,7 @@ func TestDisconnectedBridgesOfTwoCertifiedForksPayAWithdrawalOnce(t *testing.T) 
 // Known issue KJ26.
 func TestHoldDoesNotEndWhileNoMonitorRuns(t *testing.T) {
 	var err error
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		const hold = time.Minute
 		arbiter, claim := newArbiter(), newClaim(t, 1, 1)
 		arbiter.resolveEpoch(t)
@@ -98,7 +98,7 @@ func TestImportRefusesARolledBackRecordOfTheFirstRelease(t *testing.T) {
 // Known issue consumers-2.
 func TestEmptyBridgeDerivesAPaidBalanceAfterADenial(t *testing.T) {
 	var heldCount protocol.Uint64
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.resolveEpoch(t)
 		arbiter.listRelease(newClaim(t, 1, 1).toRelease())
@@ -127,7 +127,7 @@ func TestDamagedRecordWithoutAWatermarkIsReplaced(t *testing.T) {
 // Known issue payouts-peer.
 func TestBridgeThatWasStoppedForAHoldIgnoresAFalsePeer(t *testing.T) {
 	var recorded header
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.resolveEpoch(t)
 		arbiter.listRelease(newClaim(t, 1, 1).toRelease())
@@ -146,7 +146,7 @@ func TestBridgeThatWasStoppedForAHoldIgnoresAFalsePeer(t *testing.T) {
 // Known issue holds-4.
 func TestPeerClearsADeniedRootThatResolvesAgainAfterTheRestoresPause(t *testing.T) {
 	var heldCount protocol.Uint64
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		lost, restored, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
 		stop := runFollowerWithClearingPeer(t, lost, s)
 		advanceClock(testHold)

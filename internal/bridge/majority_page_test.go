@@ -2,13 +2,13 @@ package bridge
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -24,7 +24,7 @@ func TestListsOfOneFaultyReplicaNeitherStopTheBridgeNorAreRecorded(t *testing.T)
 		"omitted new deposit":   func(a *fakeArbiter) { a.deposits = a.deposits[:1] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				honest, faulty, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
 				honest.appendItems(1)
 				faulty.appendItems(1)
@@ -46,7 +46,7 @@ func TestListsOfOneFaultyReplicaNeitherStopTheBridgeNorAreRecorded(t *testing.T)
 }
 
 func TestListsNeedAllAnswersToAgreeWithoutAMajority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		honest, other, lost, s := newArbiter(), newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
 		honest.appendItems(1)
 		other.appendItems(1)
@@ -65,7 +65,7 @@ func TestListsNeedAllAnswersToAgreeWithoutAMajority(t *testing.T) {
 }
 
 func TestChangedPayoutOfAMajorityHaltsTheBridge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		changed, original, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
 		changed.appendItems(1)
 		original.appendItems(1)

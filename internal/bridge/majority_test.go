@@ -2,18 +2,18 @@ package bridge
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
 func TestDenialIsPermanentOnlyOnceAMajorityHasReportedIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		honest, faulty, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
 		honest.resolveEpoch(t)
 		faulty.resolveEpoch(t)
@@ -41,7 +41,7 @@ func TestSummaryOfOneFaultyReplicaDoesNotStopTheBridge(t *testing.T) {
 		"changed root": func(a *fakeArbiter) { a.roots[0].Root[0]++ },
 		"lost payout":  func(a *fakeArbiter) { a.payouts = nil },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			honest, faulty, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
 			honest.appendItems(1)
 			faulty.appendItems(1)
@@ -56,7 +56,7 @@ func TestSummaryOfOneFaultyReplicaDoesNotStopTheBridge(t *testing.T) {
 
 func TestOneFaultyReplicaDoesNotEndAPause(t *testing.T) {
 	for name, thirdError := range map[string]error{"all answer": nil, "one is unreachable": client.ErrUnreachable} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			honest, third, faulty := newArbiter(), newArbiter(), newArbiter()
 			for _, arbiter := range []*fakeArbiter{honest, third, faulty} {
 				arbiter.appendItems(1)
@@ -79,7 +79,7 @@ func TestOneFaultyReplicaDoesNotEndAPause(t *testing.T) {
 }
 
 func TestReplicaThatNeverReportsAPauseCausesNoPayout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		honest, faulty := newArbiter(), newArbiter()
 		honest.appendItems(1)
 		faulty.appendItems(1)
@@ -91,7 +91,7 @@ func TestReplicaThatNeverReportsAPauseCausesNoPayout(t *testing.T) {
 }
 
 func TestLostReplicasDoNotBlockAResume(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		honest, lost := newArbiter(), newArbiter()
 		honest.resolveEpoch(t)
 		honest.control.Paused, lost.err = true, client.ErrUnreachable
@@ -107,7 +107,7 @@ func TestReplicaThatOmitsAPauseOrADenialCausesNoRelease(t *testing.T) {
 		protocol.ReasonBridgePaused: {Paused: true}, protocol.ReasonRootDenied: {DeniedEpoch: 1},
 	} {
 		for _, thirdError := range []error{nil, client.ErrUnreachable} {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				honest, third, faulty := newArbiter(), newArbiter(), newArbiter()
 				for _, arbiter := range []*fakeArbiter{honest, third, faulty} {
 					arbiter.resolveEpoch(t)
@@ -134,7 +134,7 @@ func TestReplicaThatOmitsAPauseOrADenialCausesNoRelease(t *testing.T) {
 }
 
 func TestReleaseThatIsListedRightAfterAnOmittedPauseIsNotCredited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		honest, faulty := newArbiter(), newArbiter()
 		honest.resolveEpoch(t)
 		faulty.resolveEpoch(t)
@@ -148,7 +148,7 @@ func TestReleaseThatIsListedRightAfterAnOmittedPauseIsNotCredited(t *testing.T) 
 }
 
 func TestFaultyReplicaDoesNotExtendADenialToEarlierEpochs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		honest, faulty := newArbiter(), newArbiter()
 		honest.resolveEpoch(t)
 		faulty.resolveEpoch(t)
@@ -164,7 +164,7 @@ func TestFaultyReplicaDoesNotExtendADenialToEarlierEpochs(t *testing.T) {
 
 func TestOtherReplicasThatAreSilentOrFaultyStopNeitherTheHoldNorARelease(t *testing.T) {
 	for _, areSilent := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			honest, faulty := newArbiter(), newArbiter()
 			honest.resolveEpoch(t)
 			faulty.control.Paused, faulty.control.DeniedEpoch = true, 1

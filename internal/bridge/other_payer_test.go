@@ -4,12 +4,12 @@ import (
 	"context"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -22,7 +22,7 @@ func (s fakePortalSource) GetL1Status(context.Context) (*protocol.L1Status, erro
 func TestBridgePaysNothingOnceMostReplicasReportAPortal(t *testing.T) {
 	withPortal := fakePortalSource{new(protocol.L1Status)}
 	for expected, third := range map[protocol.Reason]fakePortalSource{"": {}, ReasonPaidOnL1: withPortal} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			arbiter := newArbiter()
 			arbiter.resolveEpoch(t)
 			f := newTestFollower(arbiter, openTestStore(t, vfs.NewMem()))
@@ -36,7 +36,7 @@ func TestBridgePaysNothingOnceMostReplicasReportAPortal(t *testing.T) {
 
 func TestBridgeNeverPaysAListedReleaseOfAnotherPayer(t *testing.T) {
 	for paidCount, settings := range []Config{{Portal: protocol.Address{1}}, {SuccessorEpoch: 2}, {}} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			arbiter := newArbiter()
 			for number := range uint64(2) {
 				arbiter.resolveEpoch(t)
@@ -66,7 +66,7 @@ func TestPortalIsRefusedWhileABridgeWouldPay(t *testing.T) {
 
 func TestBridgeOfPortalDeploymentIsReadyWithoutImport(t *testing.T) {
 	for expected, settings := range map[error]Config{errRecordIncomplete: {}, nil: {Portal: protocol.Address{1}}} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			arbiter := newArbiter()
 			arbiter.applyChange(func(a *fakeArbiter) { a.control.Open = false })
 			s := openTestStore(t, vfs.NewMem())

@@ -2,11 +2,11 @@ package bridge
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -17,7 +17,7 @@ func TestListedReleaseIsNotPaidUnlessACertifiedRootProvesIt(t *testing.T) {
 		"another root": func(r *protocol.Release) { r.Proof = newClaim(t, 2, 1).toRelease().Proof },
 		"later epoch":  func(r *protocol.Release) { *r = newClaim(t, 2, 1).toRelease() },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			arbiter := newArbiter()
 			arbiter.resolveEpoch(t)
 			claim := newClaim(t, 1, 1)
@@ -44,7 +44,7 @@ func TestListedReleaseIsNotPaidUnlessACertifiedRootProvesIt(t *testing.T) {
 }
 
 func TestImportedReleaseIsSpentButNotPaid(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.ruleVersion = protocol.RuleVersion2
 		arbiter.resolveEpoch(t)
@@ -60,7 +60,7 @@ func TestImportedReleaseIsSpentButNotPaid(t *testing.T) {
 }
 
 func TestRootWithoutACertificateDelaysOnlyItsOwnReleases(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.resolveEpoch(t)
 		arbiter.resolveEpoch(t)
@@ -82,7 +82,7 @@ func TestRootWithoutACertificateDelaysOnlyItsOwnReleases(t *testing.T) {
 }
 
 func TestProofsBecomeMandatoryWhenTheRuleVersionRises(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.ruleVersion = protocol.RuleVersion2
 		arbiter.resolveEpoch(t)

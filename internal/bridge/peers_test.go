@@ -3,12 +3,12 @@ package bridge
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -27,7 +27,7 @@ func addPeer(f, other *follower) {
 
 // claimOnTwoForks claims one withdrawal on two bridges, each of which pins the signer of its own fork.
 func claimOnTwoForks(t *testing.T, signers [2]*protocol.Signer, areConnected bool) (reasons [2]protocol.Reason) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		claims := []WithdrawalClaim{newClaim(t, 1, 1), newClaim(t, 2, 1)}
 		claims[1].Epoch = 1
 		require.Equal(t, claims[0].Withdrawal, claims[1].Withdrawal)
@@ -98,7 +98,7 @@ func TestPeerClearsADeniedRootOnlyIfAHoldCanHaveEndedBeforeTheDenial(t *testing.
 		"outage as long as a hold": {delay: testHold, isStopped: true, expectedWei: withdrawalWei},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				arbiter, s := newArbiter(), openTestStore(t, vfs.NewMem())
 				stop := runFollowerWithClearingPeer(t, arbiter, s)
 				advanceClock(testHold)
@@ -139,7 +139,7 @@ func TestPeerClearsADeniedRootThatResolvesAgainAfterARestore(t *testing.T) {
 		"backup during a pause":  {Paused: true, PausedBy: protocol.Address{1}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				arbiter, s := newArbiter(), openTestStore(t, vfs.NewMem())
 				arbiter.control = control
 				stop := runFollowerWithClearingPeer(t, arbiter, s)

@@ -3,13 +3,13 @@ package bridge
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -34,7 +34,7 @@ func (s fakeProofSource) BuildProof(_ context.Context, hash protocol.Hash, _ pro
 }
 
 func TestFetchedProofsCreditOnlyGenuineReleasesOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.ruleVersion = protocol.RuleVersion2
 		arbiter.resolveEpoch(t)

@@ -15,6 +15,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
 )
@@ -95,7 +96,7 @@ func TestInvalidClaimIsRefusedAndChangesNothing(t *testing.T) {
 }
 
 func TestWithdrawalIsReleasedOnceAcrossEpochsBridgesAndDirectories(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.resolveEpoch(t)
 		arbiter.resolveEpoch(t)
@@ -128,7 +129,7 @@ func TestWithdrawalIsReleasedOnceAcrossEpochsBridgesAndDirectories(t *testing.T)
 }
 
 func TestEmptyBridgeDeniesNoPaymentBeforeItHasCaughtUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f, _ := startFollower(t, &fakeArbiter{err: client.ErrUnreachable}, openTestStore(t, vfs.NewMem()))
 		methods := &rpcService{follower: f}
 		_, err := methods.GetRelease(t.Context(), protocol.Hash{1})
@@ -148,7 +149,7 @@ func TestReleasesThatTheArbiterHasLostAreResubmitted(t *testing.T) {
 			a.releases[1].Release = other
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			arbiter := newArbiter()
 			arbiter.resolveEpoch(t)
 			f, _ := startFollower(t, arbiter, openTestStore(t, vfs.NewMem()))
@@ -169,7 +170,7 @@ func TestReleasesThatTheArbiterHasLostAreResubmitted(t *testing.T) {
 }
 
 func TestHoldRunsOnlyWhileTheBridgeRunsUnpausedAndConnected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		const hold = time.Minute
 		arbiter := newArbiter()
 		arbiter.resolveEpoch(t)
@@ -202,7 +203,7 @@ func TestHoldRunsOnlyWhileTheBridgeRunsUnpausedAndConnected(t *testing.T) {
 }
 
 func TestDenialCoversDescendantsAndSurvivesARollback(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		for range 3 {
 			arbiter.resolveEpoch(t)

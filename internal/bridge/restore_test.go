@@ -2,13 +2,13 @@ package bridge
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -30,7 +30,7 @@ func TestRecordIdentifiesItsBridgeAndTheEndOfAFreeze(t *testing.T) {
 }
 
 func TestBridgeIgnoresAReplacedCluster(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		const restoredVersion = 1 << 50
 		arbiter := newArbiter()
 		arbiter.appendItems(1)
@@ -66,7 +66,7 @@ func TestRecordIsPartialFromItsFirstSummaryUntilItHasEveryRelease(t *testing.T) 
 }
 
 func TestOnlyAMajorityOfReplicasOverrulesTheRecordedVersion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		first, second, third := newArbiter(), newArbiter(), newArbiter()
 		for _, replica := range []*fakeArbiter{first, second, third} {
 			replica.control.Version = 1 << 50

@@ -2,17 +2,17 @@ package bridge
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
 func TestStartingBridgeDeniesNoPaymentWhileAnOutageWithholdsItsRoot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.appendItems(2)
 		arbiter.uncertifiedCount = 1

@@ -2,13 +2,13 @@ package bridge
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/client"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -45,7 +45,7 @@ func TestActionOfAnAbandonedRestoreHidesNoLaterAction(t *testing.T) {
 }
 
 func TestRecordKeepsOnlyRevocationsThatNoMajorityContradicts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		honest, faulty, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
 		revoked, forged := protocol.Hash{1}, protocol.Hash{2}
 		honest.revoked, faulty.revoked = []protocol.Hash{revoked}, []protocol.Hash{revoked, forged}

@@ -2,11 +2,11 @@ package bridge
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -18,7 +18,7 @@ func newUnprovenRelease(t *testing.T, number uint64) protocol.Release {
 
 func TestUnprovenReleaseOfAnUpgradedDeploymentIsSpentButNotCredited(t *testing.T) {
 	for _, reportedVersion := range []protocol.Uint64{protocol.RuleVersion2, protocol.RuleVersion3} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			arbiter := newArbiter()
 			arbiter.ruleVersion = reportedVersion
 			arbiter.resolveEpoch(t)
@@ -39,7 +39,7 @@ func TestUnprovenReleaseOfAnUpgradedDeploymentIsSpentButNotCredited(t *testing.T
 }
 
 func TestTrustedHistoryCreditsItsReleasesOnceAndNoImport(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		genuine := newUnprovenRelease(t, 1)
 		inflated := newUnprovenRelease(t, 2)
 		imported := newUnprovenRelease(t, 3)
@@ -69,7 +69,7 @@ func TestTrustedHistoryCreditsItsReleasesOnceAndNoImport(t *testing.T) {
 }
 
 func TestOwnReleaseOfRuleVersion2IsCreditedAfterAPowerLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		arbiter := newArbiter()
 		arbiter.ruleVersion = protocol.RuleVersion2
 		arbiter.resolveEpoch(t)

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +19,7 @@ import (
 	"arbiter/internal/executor/executorpb"
 	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -150,7 +150,7 @@ func (c saturatedConnection) RemoteAddr() net.Addr { return c.address }
 
 // measureReadDuringFlood returns the duration of a guest's read while anonymous callers saturate all other connections.
 func measureReadDuringFlood(t *testing.T, isAuthenticated bool) (duration time.Duration) {
-	synctest.Test(t, func(*testing.T) {
+	clocktest.RunTest(t, func(*testing.T) {
 		listener := newThrottledListener(nil, func(address net.Addr) bool { return isAuthenticated && address != nil })
 		readFrom := func(address net.Addr) {
 			connection := throttledConnection{saturatedConnection{address: address}, listener}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -37,7 +38,7 @@ type simulation struct {
 }
 
 func simulateScheduler(t *testing.T, slotCount int, run func(*simulation)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		s := &simulation{
 			scheduler: newScheduler(sleepingSystem{}, slotCount, rolluptest.NewRuntime()), t: t, start: time.Now(),
 		}

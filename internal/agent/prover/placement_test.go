@@ -4,12 +4,12 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/executor"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -53,7 +53,7 @@ func TestPipelineEndsOneProvingTimeAfterTheSeal(t *testing.T) {
 		"restart in the epoch":      {segmentCount / 2, restart},
 	} {
 		for faultyIndex := range 3 {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunTest(t, func(t *testing.T) {
 				f := newPoolFixture(t)
 				f.info.InstanceID = 1
 				for index := range 3 {

@@ -2,13 +2,13 @@ package prover
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/internal/executor"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
@@ -16,7 +16,7 @@ import (
 func waitForHealthChecks() { time.Sleep(healthCheckInterval + time.Millisecond) }
 
 func TestPoolFillsEachExecutorUpToItsSlots(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		small := f.addExecutor(2)
 		large := f.addExecutor(5)
@@ -41,7 +41,7 @@ func TestPoolAvoidsAnExecutorThatPassesHealthChecksButFailsJobs(t *testing.T) {
 		"wrong signature":   func(r *protocol.Receipt) { r.Signature[9]++ },
 	}
 	for name, corrupt := range faults {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := newPoolFixture(t)
 			faulty := f.addExecutor(2)
 			faulty.corrupt = corrupt
@@ -59,7 +59,7 @@ func TestPoolAvoidsAnExecutorThatPassesHealthChecksButFailsJobs(t *testing.T) {
 
 func TestOnlyACorrectlySignedReceiptContradictsTheView(t *testing.T) {
 	for _, isSigned := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := newPoolFixture(t)
 			added := f.addExecutor(1)
 			if !isSigned {
@@ -77,7 +77,7 @@ func TestOnlyACorrectlySignedReceiptContradictsTheView(t *testing.T) {
 }
 
 func TestJobTimeoutBelowTheProofCostRestartsNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		f.config.JobTimeout = config.Duration(time.Second)
 		f.addExecutor(1)
@@ -87,7 +87,7 @@ func TestJobTimeoutBelowTheProofCostRestartsNothing(t *testing.T) {
 }
 
 func TestStalledJobMovesToAnIdleExecutor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		f.addExecutor(1).isStalled = true
 		f.addExecutor(1)
@@ -98,7 +98,7 @@ func TestStalledJobMovesToAnIdleExecutor(t *testing.T) {
 }
 
 func TestJobWithAnEndlessDownloadMovesToAnotherExecutor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		faulty := f.addExecutor(1)
 		faulty.isFetchEndless = true
@@ -112,7 +112,7 @@ func TestJobWithAnEndlessDownloadMovesToAnotherExecutor(t *testing.T) {
 
 func TestTwoProversShareEveryJob(t *testing.T) {
 	for _, slotCounts := range [][]int{{20, 20, 20}, {32, 8, 24}} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := newPoolFixture(t)
 			for _, slotCount := range slotCounts {
 				f.addExecutor(slotCount)
@@ -126,7 +126,7 @@ func TestTwoProversShareEveryJob(t *testing.T) {
 
 func TestSilentExecutorCostsOneMoreProvingTime(t *testing.T) {
 	for _, lossTime := range []time.Duration{proofCost / 2, proofCost - time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			f := newPoolFixture(t)
 			lost := f.addExecutor(20)
 			f.addExecutor(20)
@@ -140,7 +140,7 @@ func TestSilentExecutorCostsOneMoreProvingTime(t *testing.T) {
 }
 
 func TestPoolFollowsTheExecutorsInForce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		f.addExecutor(1)
 		appointed := f.rules.Swap(&protocol.Rules{GovernanceCount: 1})
@@ -159,7 +159,7 @@ func TestUnknownExecutorIsFatalOnlyAtStart(t *testing.T) {
 	for _, change := range []func(*executor.Info){
 		func(info *executor.Info) { info.Address[0]++ }, func(info *executor.Info) { info.GenesisHash[0]++ },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			starting := newPoolFixture(t)
 			change(&starting.info)
 			starting.addExecutor(1)
@@ -178,7 +178,7 @@ func TestUnknownExecutorIsFatalOnlyAtStart(t *testing.T) {
 }
 
 func TestExecutorThatStartsLateInAnotherDeploymentDoesNotEndTheProver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		late := f.addExecutor(1)
 		late.info.Store(nil)
@@ -192,7 +192,7 @@ func TestExecutorThatStartsLateInAnotherDeploymentDoesNotEndTheProver(t *testing
 }
 
 func TestRestartedProverUsesTheOthersBesideOneMisconfiguredExecutor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		f.addExecutor(1)
 		f.info.GenesisHash[0]++
@@ -204,7 +204,7 @@ func TestRestartedProverUsesTheOthersBesideOneMisconfiguredExecutor(t *testing.T
 }
 
 func TestSlowRollupNodeCostsNoSecondProof(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		const fetchTime = 3 * stallTimeout
 		f := newPoolFixture(t)
 		for range 3 {
@@ -226,7 +226,7 @@ func TestSlowRollupNodeCostsNoSecondProof(t *testing.T) {
 }
 
 func TestRestartedExecutorGetsAStalledJobAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		const restartTime = 10 * time.Second
 		f := newPoolFixture(t)
 		f.addExecutor(1).isStalled = true
@@ -239,7 +239,7 @@ func TestRestartedExecutorGetsAStalledJobAgain(t *testing.T) {
 }
 
 func TestStalledJobWaitsInTheQueueOfABusyExecutor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		f.addExecutor(1).isStalled = true
 		f.addExecutor(1).isNeverIdle = true
@@ -249,7 +249,7 @@ func TestStalledJobWaitsInTheQueueOfABusyExecutor(t *testing.T) {
 }
 
 func TestJobWithEndlessProgressMovesToAnotherExecutor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		f := newPoolFixture(t)
 		faulty := f.addExecutor(1)
 		faulty.isProofEndless = true

@@ -12,12 +12,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
@@ -47,7 +47,7 @@ func (nodes fakeNodes) RoundTrip(request *http.Request) (*http.Response, error) 
 
 // simulateSource gives run a context that ends after an hour.
 func simulateSource(t *testing.T, nodes fakeNodes, run func(context.Context, *testing.T, *Source)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
 		options := Options{
 			Domain: new(protocol.Domain), CacheDirectory: t.TempDir(), CacheEpochs: 3,
 			Logger: slog.New(slog.DiscardHandler),

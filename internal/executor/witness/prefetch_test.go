@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
 )
@@ -32,7 +32,7 @@ func TestPrefetchWaitsOnlyForANodeThatIsAboutToCatchUp(t *testing.T) {
 	for block, expectedDelay := range map[protocol.Uint64]time.Duration{
 		0: 0, 3: 3 * blockInterval, 59: maxCatchUpDelay, 60: 0,
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunTest(t, func(t *testing.T) {
 			domain := new(protocol.Domain)
 			domain.BlocksPerSegment = 60
 			source := NewSource(Options{Domain: domain, URLs: []string{"http://rollup.invalid"}})

@@ -132,9 +132,9 @@ func TestBatchFollowsJSONRPC(t *testing.T) {
 
 // waitForResponseOrEviction reads at most one byte, which shows that the server has counted the response.
 func waitForResponseOrEviction(t *testing.T, socket net.Conn, deadline time.Time) {
-	require.NoError(t, socket.SetReadDeadline(deadline))
+	assert.NoError(t, socket.SetReadDeadline(deadline))
 	_, err := socket.Read(make([]byte, 1))
-	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	assert.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }
 
 func TestClientsThatDoNotReadAreEvicted(t *testing.T) {
@@ -165,15 +165,23 @@ func TestBurstOfClientsThatDoNotReadIsEvicted(t *testing.T) {
 	for range clientCount {
 		sockets = append(sockets, f.sendWithoutReading(t, "["+strings.Repeat(call+",", 999)+call+"]"))
 	}
-	// An eviction can precede a client's first call.
-	for _, socket := range sockets {
-		waitForResponseOrEviction(t, socket, deadline)
-	}
+	// An eviction can precede a client's first call, so the count of calls does not show that all were admitted.
+	var isAdmitted atomic.Bool
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	reader.Go(func() {
+		for _, socket := range sockets {
+			waitForResponseOrEviction(t, socket, deadline)
+		}
+		isAdmitted.Store(true)
+	})
 	require.Eventually(t, func() bool {
+		wasAdmitted := isAdmitted.Load()
 		connectionCount, memory := f.getUsage()
 		assert.LessOrEqual(t, memory, 3*maxMemory, "several reservations can await their evictions at once")
-		return connectionCount <= 3 && memory <= maxMemory
+		return wasAdmitted && connectionCount <= 3 && memory <= maxMemory
 	}, time.Until(deadline), time.Millisecond)
+	require.Greater(t, f.api.callCount.Load(), int64(3), "only responses beyond maxMemory cause an eviction")
 }
 
 func TestPriorityRequestIsServedWhilePublicCapacityIsExhausted(t *testing.T) {
