@@ -1,6 +1,6 @@
 # Tests that failed now and then
 
-Full runs of `.ci/run` found these. None was a defect of the product.
+Full runs of `.ci/run`, and repeated runs on saturated cores, found these. None was a defect of the product.
 
 **`TestBondedAgentConnectsAndSettlesWhilePublicHandshakesWait`** waited for 500 queued handshakes behind a limit of 1 Mbit/s.
 Loopback clients are exempt from that limit, so a queue formed only while the dialers outran the server. Its listener now
@@ -18,6 +18,27 @@ write between the two, the node refused the copy as damaged instead of as a copy
 
 **`TestRollingUpgradeFromTheSecondRelease`** once failed with "no connection yet". It reads each replica in a single attempt, which by
 design doesn't wait for a slow handshake. It now connects first. A failed dial or read still fails the test.
+
+It failed again with "has not caught up with a majority". The first suspicion was a stalled applier. Sampling showed a backlog instead:
+on shared cores, a replica with the race detector applied about 45 entries a second, while the earlier release's replicas, which lack
+the detector, accepted 60 to 95. Its reads took 0.6, 0.8, 1.4 and 2.9 s in turn, and it leaves service at 3.85 s. With five tests at
+once on eight cores, the upgrade from the third release timed out in three of three runs. Both rolling upgrades now run alone, with the
+same workload, and allow that one error for 20 s after the load. A model that checked the change rejected a first version, which allowed
+any error until the test's timeout. The cost is that these two tests no longer meet contention.
+
+**Tests on a simulated clock crashed the race detector.** Go 1.26 fires a bubble's timers on several threads with one context of the
+detector (go.dev/issue/78156 reports such a crash). The simulations of package witness crashed in 16 of 88 runs, and those of package
+agent in 3 of 19. `clocktest.RunTest` runs a bubble on one processor, and they then crashed in 0 of 81 and 0 of 19. The five packages
+that fire the most timers use it. The detector still sees their races, but they get fewer interleavings.
+
+**`TestDrillStolenExecutorKeyForgesAValidityProof`** failed when the honest prover convicted the claim before the test had forged its
+proof. The provers are now suspended between the two submissions.
+
+**`TestRestoreFromStaleBackupAgreesWithTheBridge`** tried to dispute each epoch in turn, and on saturated cores never caught up with
+their resolution. After a miss it now takes the next epoch to be sealed.
+
+**`TestBurstOfClientsThatDoNotReadIsEvicted`** waited for one call per client, but a client can be evicted before its first call. It now
+waits for each client's first byte or eviction, and samples the memory meanwhile.
 
 **The expected failure of history-4** depends on a race, but was listed as certain. It passed once, which failed the run.
 
