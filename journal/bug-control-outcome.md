@@ -4,7 +4,10 @@
 
 **Cause.** After the accepted submission, the commands read the new state and save it in the operator's record. Those errors lacked
 `outcome_unknown`, and one advised repeating the command, which for `resume` can end a later pause. `governance submit` had the same plain errors.
+So had `certificate revoke`, `member remove` (also for a failed revocation after the removal), and `apply` for any step after its first change.
 
 **Fix.** They have the reason `outcome_unknown`, and say that the request was accepted. The advice after a failed save is a new backup.
+`apply` reports the reason once a step is past its preconditions, even if that step has changed nothing.
 
-**Test.** `TestBridgeControlThatHasActedFailsOnlyWithOutcomeUnknown`, which covers the failed save of a pause and a resume.
+**Test.** `TestBridgeControlThatHasActedFailsOnlyWithOutcomeUnknown`, which covers the failed save of a pause, a resume and a denial,
+`TestAdminCommandThatHasActedFailsOnlyWithOutcomeUnknown` and `TestCommandThatHasSubmittedAnActionFailsOnlyWithOutcomeUnknown`.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -58,11 +59,23 @@ func newApplyCommand() *cli.Command {
 
 func applyDeployment(
 	ctx context.Context, command *cli.Command, arbiter *client.Client, options reconcile.ApplyOptions,
-) error {
+) (err error) {
 	reconciler, err := loadReconciler(command, arbiter)
 	if err != nil {
 		return err
 	}
+	// Each step that gets past its preconditions calls ReportProgress or FindContracts.
+	var mayHaveActed atomic.Bool
+	reportProgress := options.ReportProgress
+	options.ReportProgress = func(line string) {
+		mayHaveActed.Store(true)
+		reportProgress(line)
+	}
+	defer func() {
+		if err != nil && mayHaveActed.Load() {
+			err = markAccepted(err, "apply may have made some of its changes")
+		}
+	}()
 	// A revocation is urgent, so it precedes everything that can fail for another reason.
 	if command.NArg() > 0 {
 		if err := removeLostVoters(ctx, command, arbiter, reconciler, options); err != nil {
@@ -78,6 +91,7 @@ func applyDeployment(
 		}
 	}
 	options.FindContracts = func(ctx context.Context) (*l1.Contracts, error) {
+		mayHaveActed.Store(true)
 		return findReconciledContracts(ctx, command, arbiter)
 	}
 	applyError := adviseRepetition(reconciler.Apply(ctx, options))

@@ -16,10 +16,13 @@ import (
 
 func TestBridgeControlThatHasActedFailsOnlyWithOutcomeUnknown(t *testing.T) {
 	chain := nodetest.StartChain(t)
+	chain.ResolveEpochs(t, 1)
 	t.Chdir(t.TempDir())
 	require.NoError(t, config.SaveGenesis("genesis.toml", chain.Domain.Genesis))
 	require.NoError(t, os.WriteFile("deployment.json", []byte("damaged"), 0o600))
-	for _, control := range []protocol.BridgeControl{{Action: protocol.BridgePause}, {Action: protocol.BridgeResume}} {
+	for _, control := range []protocol.BridgeControl{
+		{Action: protocol.BridgePause}, {Action: protocol.BridgeResume}, {Action: protocol.BridgeDeny, Epoch: 1},
+	} {
 		command := &cli.Command{Writer: io.Discard, Action: func(ctx context.Context, command *cli.Command) error {
 			return controlBridge(ctx, command, chain.Client, chain.Guardian, control)
 		}}
@@ -27,6 +30,7 @@ func TestBridgeControlThatHasActedFailsOnlyWithOutcomeUnknown(t *testing.T) {
 		summary, err := chain.Client.GetSummary(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, control.Action == protocol.BridgePause, summary.Bridge.Paused)
+		require.Equal(t, control.Epoch, summary.Bridge.DeniedEpoch)
 		require.Equal(t, protocol.ReasonOutcomeUnknown, protocol.GetReason(controlError), "%v", controlError)
 		require.NotContains(t, controlError.Error(), "repeat the command")
 	}

@@ -23,6 +23,9 @@ const (
 	memberRetryInterval = 200 * time.Millisecond
 )
 
+// errRemovalAccepted marks an error that follows an accepted removal, which retryAdminRequest must not repeat.
+var errRemovalAccepted = protocol.Errorf(protocol.ReasonOutcomeUnknown, "the removal has taken effect")
+
 type memberOperation func(context.Context, *cli.Command, replica.Admin) (replica.Membership, error)
 
 func newMemberCommand() *cli.Command {
@@ -115,11 +118,13 @@ func (r *memberRemoval) run(
 	}
 	err = revokeMemberCertificates(ctx, admin, certificates, remaining.HasRevokedCertificate)
 	if err = errors.Join(listError, err); err != nil {
-		// The cause is not wrapped, because a retryable one would repeat the removal.
-		err = fmt.Errorf("%s is removed, but its certificate may still be valid: run arbiter certificate revoke: %s",
-			command.String("name"), err.Error())
+		err = fmt.Errorf("%s is removed, but its certificate may still be valid: run arbiter certificate revoke: %w",
+			command.String("name"), err)
 	}
-	return remaining, errors.Join(err, recordMemberRemoval(ctx, command))
+	if err := errors.Join(err, recordMemberRemoval(ctx, command)); err != nil {
+		return remaining, fmt.Errorf("%w: %w", errRemovalAccepted, err)
+	}
+	return remaining, nil
 }
 
 // commit removes the member. A name that is absent and was never known, such as a misspelled one, is an error.
@@ -175,7 +180,7 @@ func revokeMemberCertificates(
 func retryAdminRequest(ctx context.Context, sendRequest func() error) error {
 	return service.WaitUntil(ctx, memberRetryInterval, func() error {
 		err := sendRequest()
-		if err != nil && !protocol.GetReason(err).IsRetryable() {
+		if err != nil && (!protocol.GetReason(err).IsRetryable() || errors.Is(err, errRemovalAccepted)) {
 			return service.MarkPermanent(err)
 		}
 		return err

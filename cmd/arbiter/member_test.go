@@ -3,7 +3,10 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -12,8 +15,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/consensus/membership"
+	"arbiter/internal/node/nodetest"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/node/replica/adminpb"
+	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
@@ -35,11 +40,17 @@ func (staleAdminServer) RemoveMember(_ context.Context, request *adminpb.MemberN
 	return nil, err
 }
 
-func TestRepeatedRemovalSucceedsAlthoughAStaleReplicaListsTheMember(t *testing.T) {
+func (staleAdminServer) RevokeCertificate(context.Context, *adminpb.Certificate) (*adminpb.Membership, error) {
+	return &adminpb.Membership{StatusJson: []byte("{}")}, nil
+}
+
+// startAdminServer returns a client of a staleAdminServer, and the directory with that client's certificate.
+func startAdminServer(t *testing.T) (admin replica.Admin, tlsDirectory string) {
+	directory := t.TempDir()
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	issueIdentity := func(role pki.Role) *pki.Identity {
-		files, err := authority.Issue(t.TempDir(), string(role), role)
+		files, err := authority.Issue(filepath.Join(directory, string(role)), string(role), role)
 		require.NoError(t, err)
 		identity, err := files.Load(role)
 		require.NoError(t, err)
@@ -53,11 +64,33 @@ func TestRepeatedRemovalSucceedsAlthoughAStaleReplicaListsTheMember(t *testing.T
 	var task sync.WaitGroup
 	t.Cleanup(task.Wait)
 	task.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener, serverConfig)) })
-	admin := replica.Admin{
+	admin = replica.Admin{
 		Addresses: []string{listener.Addr().String()},
 		TLS:       issueIdentity(pki.RoleOperator).NewClientConfig(pki.RoleReplica, ""),
 	}
+	return admin, filepath.Join(directory, string(pki.RoleOperator))
+}
 
+func TestAdminCommandThatHasActedFailsOnlyWithOutcomeUnknown(t *testing.T) {
+	admin, tlsDirectory := startAdminServer(t)
+	t.Chdir(t.TempDir())
+	require.NoError(t, config.SaveGenesis("genesis.toml", nodetest.NewDeployment(t).Domain.Genesis))
+	require.NoError(t, os.WriteFile("deployment.json", []byte("damaged"), 0o600))
+	for _, arguments := range [][]string{
+		{"arbiter", "member", "remove", "--name", "node-4"},
+		{"arbiter", "certificate", "revoke", "--serial", protocol.Hash{1}.Hex()},
+	} {
+		command := newRootCommand()
+		command.Writer, command.ErrWriter = io.Discard, io.Discard
+		err := command.Run(t.Context(), append(arguments, "--peer", admin.Addresses[0], "--tls-dir", tlsDirectory))
+		require.ErrorContains(t, err, "the cluster keeps this command's changes")
+		require.NotErrorIs(t, err, context.DeadlineExceeded)
+		assert.Equal(t, protocol.ReasonOutcomeUnknown, protocol.GetReason(err), "%v: %v", arguments, err)
+	}
+}
+
+func TestRepeatedRemovalSucceedsAlthoughAStaleReplicaListsTheMember(t *testing.T) {
+	admin, _ := startAdminServer(t)
 	remaining, err := new(memberRemoval).commit(t.Context(), admin, "node-4", true)
 	require.NoError(t, err)
 	require.Empty(t, remaining.Members)
