@@ -10,7 +10,8 @@ would wait for a certificate for good. Neither its message nor the manual named 
 **Rejected.** Following `getSignerChanges` needs the version of the pins, which the file lacks. A replica could replay an earlier change, and
 so bring back a retired key.
 
-**Test.** `TestJoinRefusesOutdatedSigners`.
+**Test.** `TestJoinRefusesOutdatedSigners` runs the command, and fails without the fix. Its first version called only the check,
+and passed when the command did not call it.
 
 **Limits.** A running prover's `signers` need an update after later replacements, like those of every other verifier.
 `TestAgentAcceptsACertificateOfThePinnedVotersSuccessor` is expected to fail.
