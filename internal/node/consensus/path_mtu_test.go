@@ -1,7 +1,11 @@
 package consensus
 
 import (
+	"encoding/binary"
+	"io"
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +41,53 @@ func TestLeaderBehindAPathMTUBlackHoleIsReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+// relayRecords relays a TLS connection to address, and passes visit the position of each record that source sends.
+func relayRecords(source net.Conn, address string, visit func(offset, length int64)) {
+	defer source.Close()
+	target, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer target.Close()
+	go func() { _, _ = io.Copy(source, target) }()
+	records := io.TeeReader(source, target)
+	for offset := int64(0); ; {
+		var header [5]byte
+		if _, err := io.ReadFull(records, header[:]); err != nil {
+			return
+		}
+		length, _ := io.CopyN(io.Discard, records, int64(binary.BigEndian.Uint16(header[3:])))
+		visit(offset, length)
+		offset += length
+	}
+	return
+}
+
+func TestFirstPingOfAConnectionFillsAJumboFrame(t *testing.T) {
+	const frameSize = 9000
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	cluster := newStoppedCluster(t, 3)
+	source, target := cluster.nodes[0], cluster.nodes[1]
+	proxy := target.newProxy()
+	var hasJumboRecord atomic.Bool
+	go func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go relayRecords(connection, proxy.Address(), func(offset, length int64) {
+				if offset < frameSize && length >= frameSize {
+					hasJumboRecord.Store(true)
+				}
+			})
+		}
+	}()
+	source.settings.Peers = map[string]string{target.member.Name: listener.Addr().String()}
+	cluster.startNodes()
+	require.Eventually(t, hasJumboRecord.Load, testTimeout, pollInterval)
 }

@@ -59,6 +59,7 @@ func (p *Peer) dialAndNotify(onCertificate func()) (*peerapi.Client, error) {
 		p.certificate.Store(state.PeerCertificates[0])
 		return p.checkCertificate()
 	}
+	config.DynamicRecordSizingDisabled = true // Small initial records would keep a padded ping from filling a packet.
 	return peerapi.Dial(p.address, config)
 }
 
@@ -134,6 +135,8 @@ func (p *Peer) ping(ctx context.Context, client *peerapi.Client) bool {
 	if err == nil {
 		err = p.checkCertificate()
 		isUsable = err == nil
+	} else if !wasEstablished {
+		p.padding = paddingSchedule{} // The connection's first ping may be the next one.
 	}
 	err = options.CheckAnswer(p, &answer, err)
 	switch {
