@@ -230,5 +230,9 @@ func addRestoreNotes(table *cliutil.Table, report *backup.RestoreReport) {
 		table.AddRow("The signers are unchanged, so a majority must start on their old hosts. " +
 			"For new hosts, follow `arbiter init --replace-signers`.")
 	}
+	if restored.Bridge.Paused {
+		table.AddRow(fmt.Sprintf("Releases are paused: %q. Resume only once each of these causes has ended.",
+			restored.Bridge.Note))
+	}
 	table.AddRow("Repeat any revocation, denial or pause from another machine that no record or source has.")
 }

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"encoding/json"
 	"io"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,4 +52,26 @@ func TestRestoreRefusesAFollowUpWithoutItsPreviousAction(t *testing.T) {
 	require.ErrorContains(t, restoreAfter(otherPath), "action 1 differs from previous_action")
 	require.NoDirExists(t, outputPath)
 	require.NoError(t, restoreAfter(createSignedFile("previous.toml", previous)))
+}
+
+func TestRestoreReportsThePauseThatItReplaces(t *testing.T) {
+	d, err := deployment.Create(t.TempDir(), deployment.DefaultOptions())
+	require.NoError(t, err)
+	// The signer is no bridge's, so the restore pauses for lack of a record.
+	record, err := json.Marshal(protocol.BridgeRecord{
+		GenesisHash: d.Domain.GenesisHash, Signer: protocol.Address{2},
+		Bridge: protocol.BridgeState{Version: 2, Paused: true, PausedBy: protocol.Address{1}, Note: "suspected theft"},
+	})
+	require.NoError(t, err)
+	recordPath := filepath.Join(t.TempDir(), "record.json")
+	require.NoError(t, os.WriteFile(recordPath, record, 0o600))
+
+	var output strings.Builder
+	command := newRootCommand()
+	command.Writer, command.ErrWriter = &output, io.Discard
+	require.NoError(t, command.Run(t.Context(), []string{
+		"arbiter", "restore", "--genesis", filepath.Join(d.Directory, "genesis.toml"), "--bridge", recordPath,
+		"--source", filepath.Join(d.Directory, "node-1", "data"), "--output", filepath.Join(t.TempDir(), "restored"),
+	}))
+	require.Contains(t, output.String(), "earlier: suspected theft")
 }
