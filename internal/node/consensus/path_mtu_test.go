@@ -62,7 +62,6 @@ func relayRecords(source net.Conn, address string, visit func(offset, length int
 		visit(offset, length)
 		offset += length
 	}
-	return
 }
 
 func TestFirstPingOfAConnectionFillsAJumboFrame(t *testing.T) {
