@@ -53,7 +53,9 @@ func TestBridgeOfTheFirstReleaseMigratesAndIsImported(t *testing.T) {
 	_, err = h.Client.SignAndSubmit(h.ctx, governor, &protocol.Submission{Governance: action})
 	require.NoError(t, err)
 	second.restartBridge()
-	second.waitForBridge(func(bridge.Status) bool { return h.getSummary().PendingChangeCount == 0 })
+	second.waitForBridge(func(status bridge.Status) bool {
+		return status.Epoch >= claims[1].Epoch && h.getSummary().PendingChangeCount == 0
+	})
 	second.requireClaimOutcome(claims[1], protocol.ReasonRecordIncomplete)
 	require.Error(t, second.process.CheckReadiness(h.ctx))
 

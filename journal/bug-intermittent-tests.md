@@ -40,6 +40,8 @@ their resolution. After a miss it now takes the next epoch to be sealed.
 **`TestBurstOfClientsThatDoNotReadIsEvicted`** waited for one call per client, but a client can be evicted before its first call. It now
 waits for each client's first byte or eviction, and samples the memory meanwhile.
 
+**`TestBridgeOfTheFirstReleaseMigratesAndIsImported`** claimed at a new bridge before that had read the claim's root. It now waits for it.
+
 **The expected failure of history-4** depends on a race, but was listed as certain. It passed once, which failed the run.
 
 The first guess was that all were caused by saturated cores alone, and `scripts/test` was changed to run fewer packages at once.

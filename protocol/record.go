@@ -1,6 +1,9 @@
 package protocol
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // BridgeRecord is what a bridge and its custodian have taken from the arbiter. A restore makes the restored state
 // agree with it. Each list is in order and has no gaps.
@@ -48,8 +51,9 @@ func (r *BridgeRecord) GetLastLedgerSequence() (sequence Uint64) {
 
 // PauseForRestore returns b with a pause by no key. It replaces an earlier pause, but keeps that one's epoch and note.
 func (b BridgeState) PauseForRestore(note string) BridgeState {
-	if b.Paused && !strings.Contains(note, b.Note) {
-		note += "; earlier: " + b.Note
+	suffix := "; earlier: " + cmp.Or(b.Note, "a pause without a note")
+	if b.Paused && note != b.Note && !strings.HasSuffix(note, suffix) {
+		note += suffix
 	}
 	b.Paused = true
 	b.PausedBy = Address{}

@@ -55,12 +55,19 @@ func TestRestoreRefusesAFollowUpWithoutItsPreviousAction(t *testing.T) {
 }
 
 func TestRestoreReportsThePauseThatItReplaces(t *testing.T) {
+	require.Contains(t, restorePausedRecord(t, "suspected theft"), `bridges; earlier: suspected theft"`)
+	require.Contains(t, restorePausedRecord(t, ""), `bridges; earlier: a pause without a note"`)
+	require.Contains(t, restorePausedRecord(t, "records"), `bridges; earlier: records"`)
+}
+
+// restorePausedRecord returns the report of a restore from a record with a guardian's pause.
+func restorePausedRecord(t *testing.T, note string) string {
 	d, err := deployment.Create(t.TempDir(), deployment.DefaultOptions())
 	require.NoError(t, err)
 	// The signer is no bridge's, so the restore pauses for lack of a record.
 	record, err := json.Marshal(protocol.BridgeRecord{
 		GenesisHash: d.Domain.GenesisHash, Signer: protocol.Address{2},
-		Bridge: protocol.BridgeState{Version: 2, Paused: true, PausedBy: protocol.Address{1}, Note: "suspected theft"},
+		Bridge: protocol.BridgeState{Version: 2, Paused: true, PausedBy: protocol.Address{1}, Note: note},
 	})
 	require.NoError(t, err)
 	recordPath := filepath.Join(t.TempDir(), "record.json")
@@ -73,5 +80,5 @@ func TestRestoreReportsThePauseThatItReplaces(t *testing.T) {
 		"arbiter", "restore", "--genesis", filepath.Join(d.Directory, "genesis.toml"), "--bridge", recordPath,
 		"--source", filepath.Join(d.Directory, "node-1", "data"), "--output", filepath.Join(t.TempDir(), "restored"),
 	}))
-	require.Contains(t, output.String(), "earlier: suspected theft")
+	return output.String()
 }
