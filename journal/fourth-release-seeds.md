@@ -10,9 +10,17 @@ On 1a27d76, every seed passed:
 | 96001 to 96010 | `--combined-attack` | 10 each |
 | 97001 to 97010 | `--l1` | 22 for all ten |
 
-Of 98001 to 98008, which ran on later code with eight cores each, six passed.
+On later code:
 
-These failed on other commits of the release. Each missed only a time limit.
+| commit | seeds | flags | cores | passed |
+|---|---|---|---|---|
+| before 9a48ccb | 98001 to 98008 | none | 8 each | 6 |
+| 9a48ccb | 99001 to 99040 | none | 8 each | 39 |
+| 9a48ccb | 99101 to 99110 | `--l1` | shared | 10 |
+| 38e41d2 | 100001 to 100040 | none | 8 each | 37 |
+| 38e41d2 | 100201 to 100210 | `--l1` | 32 for five | 10 |
+
+These seeds failed. Each missed only a time limit.
 
 | seed | cores | violation | state |
 |---|---|---|---|
@@ -22,3 +30,10 @@ These failed on other commits of the release. Each missed only a time limit.
 | 92003, `--combined-attack` | 10 | `honest_proposal`: 2.35 s against 2.25 | Undiagnosed and not repeated, with 7.5 s of starvation. |
 | 98002 | 8 | `delay_bound`, by 115 ms | bug-KD40.md: the leader changed four times within that window. |
 | 98008 | 8 | `honest_proposal`: 280 ms against 250 | Undiagnosed, with 2 s of starvation. No process logged anything in that interval. |
+| 99038 | 8 | `honest_proposal`: 268 ms | Undiagnosed. |
+| 100006 | 8 | `honest_proposal`: 344 ms | Undiagnosed, with 5.6 s of starvation. |
+| 100007 | 8 | `honest_proposal`: 267 ms | Undiagnosed, with 0.9 s of starvation. It was the first seal after all rollup nodes had restarted. |
+| 100013 | 8 | `resumption`: 2.004 s against 2 | Two of three voters restarted after a power loss, on delayed links. They elected a leader 1.04 s after reaching each other, which fits the 800 ms for which they ask the absent voter for a rollback report. That wait prevents a loss of data, so it stays. |
+
+The last three misses of the 250 ms limit follow the final `rollup_restart`. That need not be their cause: the limit applies
+only outside faults, and each of 34 sampled runs had its smallest margin after second 75.
