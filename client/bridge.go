@@ -9,7 +9,9 @@ import (
 
 // ControlBridge submits control at the current version of the bridge state. It repeats the submission if another
 // control is accepted first, except for a resume, whose sender must first see why that happened.
-func (c *Client) ControlBridge(ctx context.Context, signer *protocol.Signer, control protocol.BridgeControl) error {
+func (c *Client) ControlBridge(
+	ctx context.Context, signer protocol.DigestSigner, control protocol.BridgeControl,
+) error {
 	for {
 		summary, err := c.GetSummary(ctx)
 		if err != nil {

@@ -51,8 +51,8 @@ type Options struct {
 	// SkipCertificateVerification returns roots unverified, for a caller that verifies them itself.
 	SkipCertificateVerification bool
 	// Identity authenticates each connection. A bonded identity, and one with a role in the parameters, gets priority.
-	// Set GenesisHash too, so that the first handshake already has it.
-	Identity *protocol.Signer
+	// Set GenesisHash too, so that the first handshake already has it. While it cannot sign, no connection opens.
+	Identity protocol.DigestSigner
 	// TLS configures https and wss endpoints. If it is nil, the system's root certificates are used.
 	TLS *tls.Config
 	// FailoverTimeout is how long a replica may be silent before the client tries the next one as well.
@@ -117,6 +117,9 @@ func New(options Options) (*Client, error) {
 		}
 		parsed.Scheme = webSocketSchemes[parsed.Scheme]
 		urls = append(urls, parsed.String())
+	}
+	if local, isLocal := options.Identity.(*protocol.Signer); isLocal && local == nil {
+		options.Identity = nil
 	}
 	client := &Client{deployment: newDeployment(options, urls), selector: newSelector(0, false)}
 	client.unanswered = lru.NewCache[protocol.Signature, struct{}](unansweredCapacity)

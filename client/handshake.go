@@ -25,8 +25,12 @@ type handshake struct {
 // dialReplica returns an authenticated connection to a replica of this deployment, and its round-trip time.
 // Only ctx bounds its duration.
 func (d *deployment) dialReplica(ctx context.Context, url string) (*wsconn.Conn, time.Duration, error) {
+	dialer, err := d.newDialer(ctx)
+	if err != nil {
+		return nil, 0, newUnreachableError(url, err)
+	}
 	startedAt := time.Now()
-	conn, err := d.newDialer().Dial(ctx, url)
+	conn, err := dialer.Dial(ctx, url)
 	if err != nil {
 		return nil, 0, newUnreachableError(url, err)
 	}
@@ -34,7 +38,7 @@ func (d *deployment) dialReplica(ctx context.Context, url string) (*wsconn.Conn,
 	stopInterruption := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	defer stopInterruption()
 	h := handshake{deployment: d, conn: conn, roundTrip: time.Since(startedAt)}
-	err = h.run()
+	err = h.run(ctx)
 	if err == nil {
 		return conn, h.roundTrip, nil
 	}
@@ -46,22 +50,25 @@ func (d *deployment) dialReplica(ctx context.Context, url string) (*wsconn.Conn,
 }
 
 // newDialer adds a credential if the client has an identity and knows the genesis hash.
-func (d *deployment) newDialer() wsconn.Dialer {
+func (d *deployment) newDialer(ctx context.Context) (wsconn.Dialer, error) {
 	dialer := wsconn.Dialer{TLS: d.options.TLS}
 	genesisHash := d.options.GenesisHash
 	if domain := d.domain.Load(); domain != nil {
 		genesisHash = domain.GenesisHash
 	}
 	if d.options.Identity != nil && genesisHash != (protocol.Hash{}) {
-		credential := protocol.SignCredential(d.options.Identity, genesisHash, time.Now())
+		credential, err := protocol.SignCredentialContext(ctx, d.options.Identity, genesisHash, time.Now())
+		if err != nil {
+			return dialer, fmt.Errorf("sign the connection's credential: %w", err)
+		}
 		dialer.ExtraProtocols = []string{credential}
 		dialer.Header = http.Header{protocol.CredentialHeader: {credential}}
 	}
-	return dialer
+	return dialer, nil
 }
 
 // run takes one round trip, and a second one for an identity.
-func (h *handshake) run() error {
+func (h *handshake) run(ctx context.Context) error {
 	var config protocol.Config
 	var challenge protocol.Hash
 	identity := h.deployment.options.Identity
@@ -75,7 +82,11 @@ func (h *handshake) run() error {
 	if err := h.deployment.acceptConfig(&config); err != nil || identity == nil {
 		return err
 	}
-	signature := identity.SignDigest(h.deployment.domain.Load().HashChallenge(identity.Address(), challenge))
+	digest := h.deployment.domain.Load().HashChallenge(identity.Address(), challenge)
+	signature, err := identity.SignDigestContext(ctx, digest)
+	if err != nil {
+		return fmt.Errorf("sign the connection's challenge: %w", err)
+	}
 	return h.callMethods(handshakeCall{
 		method: "arbiter_authenticate", params: []any{identity.Address(), signature}, result: new(any),
 	})

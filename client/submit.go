@@ -28,13 +28,13 @@ func (c *Client) Submit(ctx context.Context, submission *protocol.Submission) (p
 
 // SignAndSubmit sets the submission's sender and signature, and calls Submit.
 func (c *Client) SignAndSubmit(
-	ctx context.Context, signer *protocol.Signer, submission *protocol.Submission,
+	ctx context.Context, signer protocol.DigestSigner, submission *protocol.Submission,
 ) (protocol.Result, error) {
 	domain, err := c.GetDomain(ctx)
 	if err != nil {
 		return protocol.Result{}, err
 	}
-	if _, err := domain.Sign(submission, signer); err != nil {
+	if err := domain.SignAll(ctx, signer, submission); err != nil {
 		return protocol.Result{}, err
 	}
 	return c.Submit(ctx, submission)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
@@ -31,11 +32,20 @@ func hashCredential(genesisHash Hash, content []byte) Hash {
 // SignCredential returns a credential for one new connection. It gives the connection's handshake the priority of the
 // signer. It travels unencrypted, so it does not authenticate the connection.
 func SignCredential(signer *Signer, genesisHash Hash, now time.Time) string {
+	credential, _ := SignCredentialContext(context.Background(), signer, genesisHash, now) // A *Signer cannot fail.
+	return credential
+}
+
+// SignCredentialContext is SignCredential for any DigestSigner.
+func SignCredentialContext(ctx context.Context, signer DigestSigner, genesisHash Hash, now time.Time) (string, error) {
 	content := make([]byte, credentialContentSize)
 	binary.BigEndian.PutUint64(content, uint64(now.Unix()))
 	rand.Read(content[8:])
-	signature := signer.SignDigest(hashCredential(genesisHash, content))
-	return CredentialPrefix + base64.RawURLEncoding.EncodeToString(append(content, signature[:]...))
+	signature, err := signer.SignDigestContext(ctx, hashCredential(genesisHash, content))
+	if err != nil {
+		return "", err
+	}
+	return CredentialPrefix + base64.RawURLEncoding.EncodeToString(append(content, signature[:]...)), nil
 }
 
 // RecoverCredentialSigner returns the address that signed an unexpired credential.

@@ -61,7 +61,7 @@ func (d *Domain) ComputeHashes(submission *Submission) Identified {
 	return identified
 }
 
-// Sign sets the submission's sender and signature.
+// Sign sets the submission's sender and signature with a key in memory. SignAll takes any DigestSigner.
 func (d *Domain) Sign(submission *Submission, signer *Signer) (Identified, error) {
 	submission.Sender = signer.Address()
 	identified, err := d.Identify(submission)

@@ -47,7 +47,7 @@ type Agent struct {
 }
 
 // New makes no request. identity may be nil. The caller calls Agent.Connect before Agent.Run, and Agent.Close.
-func New(c Config, identity *protocol.Signer, runtime *service.Runtime) (*Agent, error) {
+func New(c Config, identity protocol.DigestSigner, runtime *service.Runtime) (*Agent, error) {
 	domain, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
 		return nil, err

@@ -240,7 +240,7 @@ func (a *fakeArbiter) listRelease(release protocol.Release) {
 	a.releases = append(a.releases, Release{Number: protocol.Uint64(len(a.releases) + 1), Release: release})
 }
 
-func (a *fakeArbiter) ControlBridge(_ context.Context, _ *protocol.Signer, control protocol.BridgeControl) error {
+func (a *fakeArbiter) ControlBridge(_ context.Context, _ protocol.DigestSigner, control protocol.BridgeControl) error {
 	a.applyChange(func(a *fakeArbiter) { a.control.Open = control.Action == protocol.BridgeOpen })
 	return nil
 }

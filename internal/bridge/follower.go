@@ -46,7 +46,7 @@ type arbiterClient interface {
 		ctx context.Context, from protocol.Uint64, limit int,
 	) (protocol.Page[protocol.GovernanceRecord], error)
 	SubmitAll(ctx context.Context, submissions []*protocol.Submission) []client.Outcome
-	ControlBridge(ctx context.Context, signer *protocol.Signer, control protocol.BridgeControl) error
+	ControlBridge(ctx context.Context, signer protocol.DigestSigner, control protocol.BridgeControl) error
 }
 
 type linkVerifier interface {

@@ -50,7 +50,7 @@ type Wallet struct {
 	ReportNonce func(nonce uint64)
 
 	client *Client
-	signer *protocol.Signer
+	signer protocol.DigestSigner
 	// chainID is nil until the first transaction.
 	chainID *big.Int
 	// nextNonce follows the last transaction of Submit, or is 0 once Send has seen a later one included.
@@ -60,7 +60,7 @@ type Wallet struct {
 }
 
 // NewWallet returns the wallet of a key.
-func (c *Client) NewWallet(signer *protocol.Signer) *Wallet {
+func (c *Client) NewWallet(signer protocol.DigestSigner) *Wallet {
 	return &Wallet{PollInterval: pollInterval, Logger: slog.New(slog.DiscardHandler), client: c, signer: signer}
 }
 
@@ -101,8 +101,8 @@ func (w *Wallet) SignTransaction(
 			return nil, err
 		}
 	}
-	return types.SignNewTx(w.signer.PrivateKey(), types.LatestSignerForChainID(w.chainID), &types.DynamicFeeTx{
-		Nonce: nonce, Gas: gas, GasTipCap: fees.Tip, GasFeeCap: fees.Cap,
+	return opstack.SignTransaction(ctx, w.signer, &types.DynamicFeeTx{
+		ChainID: w.chainID, Nonce: nonce, Gas: gas, GasTipCap: fees.Tip, GasFeeCap: fees.Cap,
 		To: &call.To, Data: call.Data, Value: ToWei(call.Value),
 	})
 }

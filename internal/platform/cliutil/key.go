@@ -1,6 +1,7 @@
 package cliutil
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -31,6 +32,15 @@ func GetKeyFile(command *cli.Command) keys.File {
 		file.PasswordFile = config.Path(command.String("password-file"))
 	}
 	return file
+}
+
+// OpenSigner returns the key that the flags of NewKeyFlags name.
+func OpenSigner(_ context.Context, command *cli.Command) (protocol.DigestSigner, error) {
+	signer, err := LoadSigner(command)
+	if err != nil {
+		return nil, err
+	}
+	return signer, nil
 }
 
 // LoadSigner decrypts the key that the flags of NewKeyFlags name.

@@ -31,7 +31,7 @@ func (e Endpoints) NewClient(options client.Options) (*client.Client, error) {
 }
 
 // NewNetworkClient returns a client that pins the network's genesis hash and signers. identity may be nil.
-func NewNetworkClient(network config.Network, identity *protocol.Signer) (*client.Client, error) {
+func NewNetworkClient(network config.Network, identity protocol.DigestSigner) (*client.Client, error) {
 	endpoints := Endpoints{ArbiterURLs: network.ArbiterURLs, ArbiterCA: network.ArbiterCA}
 	options := client.Options{GenesisHash: network.GenesisHash, Signers: network.Signers, Identity: identity}
 	return endpoints.NewClient(options)

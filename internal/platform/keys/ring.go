@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
 
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -69,6 +71,20 @@ func (r *Ring) Refresh() error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// OpenRing opens the configured key of a service.
+func OpenRing(_ context.Context, file File, _ *service.Runtime) (*Ring, error) { return LoadRing(file) }
+
+// GetConfiguredKey returns the key that the configuration named at the start.
+func (r *Ring) GetConfiguredKey() protocol.DigestSigner { return r.Configured }
+
+// FindKey returns the key of the last of addresses that the ring has, or nil. It is safe for concurrent use.
+func (r *Ring) FindKey(addresses ...protocol.Address) protocol.DigestSigner {
+	if signer := r.FindSigner(addresses...); signer != nil {
+		return signer
+	}
+	return nil
 }
 
 // FindSigner returns the key of the last of addresses that the ring has, or nil. It is safe for concurrent use.
