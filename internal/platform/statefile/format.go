@@ -1,0 +1,62 @@
+package statefile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+)
+
+// A file is one JSON object: the version, the members of the value, and the CRC-32 of all preceding bytes.
+//
+//	{"stateVersion":1,"epoch":"0x7","stateChecksum":"01234567"}
+//
+// So an object keeps its shape for other readers. Any other value becomes the member stateValue. A file with neither
+// the first nor the last member is the bare JSON value that releases 1 to 4 wrote, and has version 1.
+const (
+	versionPrefix  = `{"stateVersion":`
+	valuePrefix    = `"stateValue":`
+	checksumPrefix = `,"stateChecksum":`
+)
+
+func appendChecksum(body []byte) []byte {
+	return fmt.Appendf(body, `%s"%08x"}`, checksumPrefix, crc32.ChecksumIEEE(body))
+}
+
+func encodeValue(value any, version int) ([]byte, error) {
+	members, err := json.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.HasPrefix(members, []byte(`{"`)) {
+		members = members[1 : len(members)-1]
+	} else {
+		members = append([]byte(valuePrefix), members...)
+	}
+	return appendChecksum(fmt.Appendf(nil, "%s%d,%s", versionPrefix, version, members)), nil
+}
+
+func decodeValue(content []byte, maxVersion int, target any) error {
+	content = bytes.TrimSpace(content)
+	bodyLength := bytes.LastIndex(content, []byte(checksumPrefix))
+	if bodyLength >= 0 || bytes.HasPrefix(content, []byte(versionPrefix)) {
+		body := bytes.Clone(content[:max(bodyLength, 0)])
+		var version int
+		_, err := fmt.Fscanf(bytes.NewReader(body), versionPrefix+"%d,", &version)
+		if err != nil || !bytes.Equal(appendChecksum(body), content) {
+			return fmt.Errorf("%w: the checksum does not match", ErrDamaged)
+		}
+		if version > maxVersion {
+			return fmt.Errorf("format version is %d, but this release reads up to version %d", version, maxVersion)
+		}
+		_, members, _ := bytes.Cut(body, []byte(","))
+		var isWrapped bool
+		if content, isWrapped = bytes.CutPrefix(members, []byte(valuePrefix)); !isWrapped {
+			content = fmt.Appendf(nil, "{%s}", members)
+		}
+	}
+	if err := json.Unmarshal(content, target); err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return nil
+}
