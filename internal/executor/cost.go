@@ -31,6 +31,15 @@ func runWithCost(ctx context.Context, cost time.Duration, reportStep func(), exe
 	return ctx.Err()
 }
 
+// measureThreadCPUTime calls work, and returns the CPU time that it has used on the calling goroutine.
+func measureThreadCPUTime(work func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	start := readThreadCPUTime()
+	work()
+	return readThreadCPUTime() - start
+}
+
 func readThreadCPUTime() time.Duration {
 	var reading unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &reading); err != nil {

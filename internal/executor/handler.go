@@ -12,6 +12,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/executor/executorpb"
+	"arbiter/internal/platform/tasklog"
 	"arbiter/protocol"
 )
 
@@ -23,10 +24,18 @@ type handler struct {
 	rules     *ruleFollower
 	system    ProofSystem
 	scheduler *scheduler
+	tasks     *tasklog.Log
 	// instanceID is Info.InstanceID.
 	instanceID uint64
 	// arbiter is nil without arbiter_urls.
 	arbiter *client.Client
+}
+
+// recordTask logs a task that covers its whole segment.
+func (h *handler) recordTask(record tasklog.Record) {
+	record.LastBlock = uint64(h.domain.SegmentEndBlock(protocol.Uint64(record.Epoch), protocol.Uint64(record.Segment)))
+	record.FirstBlock = record.LastBlock - uint64(h.domain.BlocksPerSegment) + 1
+	h.tasks.Add(record)
 }
 
 func (h *handler) checkReadiness() error {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/tasklog"
 	"arbiter/protocol"
 )
 
@@ -30,6 +31,8 @@ type scheduler struct {
 	logger    *slog.Logger
 	jobCount  *prometheus.CounterVec
 	attempts  sync.WaitGroup
+	// recordTask receives each ended attempt, without its worker and its blocks.
+	recordTask func(tasklog.Record)
 	// guestAttempts bounds the memory of guests. A cancelled attempt frees its slot at once, so that no prover waits
 	// for it, but it holds one of these until it has returned.
 	guestAttempts *semaphore.Weighted
@@ -54,7 +57,7 @@ type share struct {
 func newScheduler(system ProofSystem, slotCount int, runtime *service.Runtime) *scheduler {
 	metrics := promauto.With(runtime.Registry)
 	s := &scheduler{
-		system: system, slotCount: slotCount, logger: runtime.Logger,
+		system: system, slotCount: slotCount, logger: runtime.Logger, recordTask: func(tasklog.Record) {},
 		tasks: map[Job]*task{}, results: lru.NewBasicLRU[Job, *task](retainedResultCount),
 		shares: map[protocol.Address]*share{}, guestAttempts: semaphore.NewWeighted(int64(slotCount)),
 		jobCount: metrics.NewCounterVec(
@@ -153,8 +156,14 @@ func (s *scheduler) startAttempt(t *task, owner protocol.Address) {
 	assignment := Assignment{Job: t.job, IsBackground: current.isBackground, ReportWork: func(stage Stage, amount int) {
 		t.reportWork(ctx, current, stage, amount)
 	}}
+	readyTime := t.readyTime
 	s.attempts.Go(func() {
-		transition, err := s.runAttempt(ctx, assignment)
+		var transition Transition
+		var err error
+		cpuTime := measureThreadCPUTime(func() { transition, err = s.runAttempt(ctx, assignment) })
+		record := current.describe(ctx, t.job, err)
+		record.ReadyAt, record.CPUTime = readyTime, cpuTime
+		s.recordTask(record)
 		s.finishAttempt(t, current, transition, err)
 	})
 }
@@ -201,6 +210,7 @@ func (s *scheduler) finishAttempt(t *task, finished *attempt, transition Transit
 func (s *scheduler) releaseSlot(t *task) {
 	t.attempt.cancel()
 	t.attempt = nil
+	t.readyTime = time.Now()
 	s.running = slices.DeleteFunc(s.running, func(other *task) bool { return other == t })
 	if t.callCount == 0 {
 		s.removeTask(t)

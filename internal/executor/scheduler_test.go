@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/platform/clocktest"
+	"arbiter/internal/platform/tasklog"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -227,5 +229,23 @@ func TestGuestDoesNotReorderOwnJobs(t *testing.T) {
 		s.expectProof(firstGuest, 2, 3*proofTime)
 		s.expectProof(ownCall, 1, 2*proofTime)
 		s.expectProof(ownCall, 2, 3*proofTime)
+	})
+}
+
+func TestEachAttemptIsRecordedWithItsTimesAndOutcome(t *testing.T) {
+	simulateScheduler(t, 1, func(s *simulation) {
+		log := tasklog.New()
+		s.recordTask = log.Add
+		s.expectProof(firstGuest, 0, 2*proofTime+time.Second)
+		time.Sleep(time.Second)
+		s.expectProof(ownCall, 1, proofTime+time.Second)
+		s.calls.Wait()
+		records, _ := log.ListRecords(0)
+		var summaries []string
+		for _, record := range records {
+			summaries = append(summaries, fmt.Sprint(record.Segment, " ", record.Outcome, " ",
+				record.ReadyAt.Sub(s.start), record.StartedAt.Sub(s.start), record.EndedAt.Sub(s.start)))
+		}
+		require.Equal(t, []string{"0 cancelled 0s 0s 1s", "1 done 1s 1s 21s", "0 done 1s 21s 41s"}, summaries)
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/tasklog"
 	"arbiter/internal/platform/transport"
 )
 
@@ -90,10 +91,12 @@ func newHandler(settings *Config, usesSpareCores bool, runtime *service.Runtime)
 	if usesSpareCores {
 		system = lowPrioritySystem{system}
 	}
-	return &handler{
+	created := &handler{
 		settings: settings, domain: domain, rules: rules, system: system, arbiter: arbiter,
-		scheduler: newScheduler(system, settings.Slots, runtime), instanceID: rand.Uint64() | 1,
-	}, nil
+		scheduler: newScheduler(system, settings.Slots, runtime), instanceID: rand.Uint64() | 1, tasks: tasklog.New(),
+	}
+	created.scheduler.recordTask = created.recordTask
+	return created, nil
 }
 
 func newProofSystem(settings *Config, options witness.Options, runtime *service.Runtime) (ProofSystem, error) {
@@ -126,6 +129,7 @@ func serveProvers(ctx context.Context, settings *Config, handler *handler, runti
 		return pki.CheckNotRevoked(certificate, handler.rules.revocations.GetSerials())
 	})
 	executorpb.RegisterExecutorServer(server.ForRole(pki.RoleProver), handler)
+	runtime.HandlePrivate("GET "+tasklog.Path, handler.tasks.NewHandler(identity.Name, settings.Slots))
 	runtime.SetReadiness(handler.checkReadiness)
 	runtime.Logger.Info("executor is serving",
 		"address", listener.Addr(), "slots", settings.Slots, "proof_cost", settings.ProofCost)

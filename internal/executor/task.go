@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"arbiter/internal/platform/tasklog"
 	"arbiter/protocol"
 )
 
@@ -61,6 +62,8 @@ type task struct {
 	// attempt is nil unless the task has a slot.
 	attempt      *attempt
 	abandonTimer *time.Timer
+	// readyTime is when the task last entered the queue.
+	readyTime time.Time
 }
 
 type taskCaller struct {
@@ -79,6 +82,23 @@ type attempt struct {
 	// startTime is when the attempt got its slot, and fetchDuration the nanoseconds from then until StageProving.
 	startTime     time.Time
 	fetchDuration atomic.Int64
+}
+
+// describe returns the record of an attempt that has just ended with err, and whose context is ctx.
+func (a *attempt) describe(ctx context.Context, job Job, err error) tasklog.Record {
+	record := tasklog.Record{
+		Epoch: uint64(job.Epoch), Segment: uint32(job.Segment), Kind: tasklog.KindProof,
+		StartedAt: a.startTime, EndedAt: time.Now(), Outcome: tasklog.OutcomeDone,
+	}
+	if duration := a.fetchDuration.Load(); duration > 0 {
+		record.DataAt = a.startTime.Add(time.Duration(duration))
+	}
+	if ctx.Err() != nil {
+		record.Outcome = tasklog.OutcomeCancelled
+	} else if err != nil {
+		record.Outcome = tasklog.OutcomeFailed
+	}
+	return record
 }
 
 // setPaused requires the scheduler's mutex.
@@ -157,6 +177,7 @@ func (s *scheduler) joinTask(job Job, c call) (*task, error) {
 	if !isFinished && s.tasks[job] == nil {
 		s.tasks[job] = &task{job: job, finished: make(chan struct{}), callers: map[protocol.Address]*taskCaller{}}
 		s.tasks[job].stage.Store(int32(StageQueued))
+		s.tasks[job].readyTime = time.Now()
 	}
 	if !isFinished {
 		t = s.tasks[job]

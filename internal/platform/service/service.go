@@ -38,6 +38,8 @@ type Runtime struct {
 	Logger    *slog.Logger
 	Registry  *prometheus.Registry
 	readiness atomic.Pointer[func() error]
+	// privateRoutes holds the service's own routes on the metrics port.
+	privateRoutes http.ServeMux
 }
 
 // NewRuntime returns a runtime with an empty registry and no listener.
@@ -47,6 +49,11 @@ func NewRuntime(logger *slog.Logger) *Runtime {
 
 // SetReadiness installs the check behind /readyz. The check must not block, and must be safe for concurrent use.
 func (r *Runtime) SetReadiness(check func() error) { r.readiness.Store(&check) }
+
+// HandlePrivate adds a handler to the metrics port. pattern is that of http.ServeMux, and must be new.
+func (r *Runtime) HandlePrivate(pattern string, handler http.Handler) {
+	r.privateRoutes.Handle(pattern, handler)
+}
 
 // CheckReadiness returns nil, or the reason why the service is not ready.
 func (r *Runtime) CheckReadiness() error {
@@ -91,6 +98,7 @@ func Run(ctx context.Context, name string, settings Settings, run func(context.C
 
 func (r *Runtime) newHandler(address net.Addr) http.Handler {
 	mux := http.NewServeMux()
+	mux.Handle("/", &r.privateRoutes)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(r.Registry, promhttp.HandlerOpts{}))
 	HandleHealth(mux, r.CheckReadiness)
 	if address.(*net.TCPAddr).IP.IsLoopback() {

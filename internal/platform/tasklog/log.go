@@ -1,0 +1,87 @@
+// Package tasklog records where the time of proving goes. A process that runs tasks keeps their latest records in a
+// Log, and serves them with the operating system's counters. Fetch reads both from any machine.
+package tasklog
+
+import (
+	"sync"
+	"time"
+)
+
+// The values of Record.Kind.
+const (
+	// KindProof is a whole proof on one slot.
+	KindProof   = "proof"
+	KindExecute = "execute"
+	KindLeaf    = "leaf"
+	KindJoin    = "join"
+	KindWrap    = "wrap"
+	// KindConfirm is an executor's check of another process's result.
+	KindConfirm = "confirm"
+)
+
+// The values of Record.Outcome.
+const (
+	OutcomeDone      = "done"
+	OutcomeCancelled = "cancelled"
+	OutcomeFailed    = "failed"
+)
+
+// capacity is the number of records that a Log retains, in about 12 MB.
+const capacity = 1 << 16
+
+// Record describes one use of a slot that has ended. Its times are those of the recording machine's clock.
+type Record struct {
+	Epoch   uint64 `json:"epoch"`
+	Segment uint32 `json:"segment"`
+	Kind    string `json:"kind"`
+	// FirstBlock and LastBlock bound the task's blocks inclusively. Two tasks are duplicates if they agree in these and
+	// in the three fields above.
+	FirstBlock uint64 `json:"firstBlock"`
+	LastBlock  uint64 `json:"lastBlock"`
+	// Worker names the process that ran the task. If it is empty, the Log's handler reports its own worker.
+	Worker string `json:"worker"`
+	// ReadyAt is when the task could have run, and StartedAt is when it got a slot.
+	ReadyAt   time.Time `json:"readyAt"`
+	StartedAt time.Time `json:"startedAt"`
+	// DataAt is when the task had its data. It is zero if the task ended first.
+	DataAt  time.Time     `json:"dataAt,omitzero"`
+	EndedAt time.Time     `json:"endedAt"`
+	CPUTime time.Duration `json:"cpuTimeNs"`
+	Outcome string        `json:"outcome"`
+}
+
+// Log retains the latest records. It is safe for concurrent use.
+type Log struct {
+	mutex sync.Mutex
+	// records holds record number n, counted from 0, at index n % capacity.
+	records    []Record
+	addedCount uint64
+}
+
+// New returns an empty log.
+func New() *Log { return new(Log) }
+
+// Add appends a record, and drops the oldest one if the log is full.
+func (l *Log) Add(record Record) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.records) < capacity {
+		l.records = append(l.records, record)
+	} else {
+		l.records[l.addedCount%capacity] = record
+	}
+	l.addedCount++
+}
+
+// ListRecords returns the retained records after the first skippedCount that were ever added, the oldest first, and
+// the number of all records ever added.
+func (l *Log) ListRecords(skippedCount uint64) (records []Record, addedCount uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	first := min(max(skippedCount, l.addedCount-uint64(len(l.records))), l.addedCount)
+	records = make([]Record, 0, l.addedCount-first)
+	for number := first; number < l.addedCount; number++ {
+		records = append(records, l.records[number%capacity])
+	}
+	return records, l.addedCount
+}
