@@ -257,12 +257,20 @@ func (r *Roots) storeSignatures(signer protocol.Address, roots []peerapi.SignedR
 	pinnedSigners := r.getPinnedSigners()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	hasNewSignature := false
 	for _, root := range roots {
-		r.getCertificate(root.RootKey).signatures[signer] = root.Signature
+		signatures := r.getCertificate(root.RootKey).signatures
+		if _, isCached := signatures[signer]; !isCached {
+			hasNewSignature = true
+		}
+		signatures[signer] = root.Signature
 		r.updateLastCertificate(root.RootKey, pinnedSigners)
 	}
-	close(r.changed)
-	r.changed = make(chan struct{})
+	// Each woken caller repeats its requests, so a wake-up for a cached signature would be a busy loop.
+	if hasNewSignature {
+		close(r.changed)
+		r.changed = make(chan struct{})
+	}
 }
 
 func (r *Roots) findSignature(signer protocol.Address, key peerapi.RootKey) (protocol.Signature, bool) {
