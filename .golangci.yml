@@ -105,6 +105,14 @@ linters:
             - arbiter/internal/l1
             - arbiter/internal/tournament
             - arbiter/internal/bridge
+        fleet:
+          files: ["**/internal/fleet/**", "!$test", "!**/*test/*.go"]
+          <<: *only-allowed
+          allow:
+            - arbiter/internal/wire
+            - arbiter/protocol
+            - arbiter/internal/platform
+            - arbiter/internal/fleet
         executor:
           files: ["**/internal/executor/**", "!$test", "!**/*test/*.go"]
           <<: *only-allowed
@@ -115,6 +123,7 @@ linters:
             - arbiter/internal/opstack
             - arbiter/internal/platform
             - arbiter/internal/rollup
+            - arbiter/internal/fleet
             - arbiter/internal/executor
         agent:
           files: ["**/internal/agent/**", "!$test", "!**/*test/*.go"]
@@ -128,12 +137,13 @@ linters:
             - arbiter/internal/l1
             - arbiter/internal/rollup
             - arbiter/internal/bridge
+            - arbiter/internal/fleet
             - arbiter/internal/executor
             - arbiter/internal/audit
             - arbiter/internal/agent
         unlisted:
           files: ["**/internal/**", "!**/internal/{wire,tournament,opstack,platform,l1,relayer,sealer,node}/**",
-            "!**/internal/{rollup,bridge,executor,audit,agent,ops,harness}/**"]
+            "!**/internal/{rollup,bridge,fleet,executor,audit,agent,ops,harness}/**"]
           deny: [{ pkg: arbiter/, desc: "a new directory under internal/ needs a rule in .golangci.yml" }]
         no-harness:
           files: ["**/internal/ops/**", "**/cmd/arbiter/**", "!**/internal/ops/devnet/**", "!$test"]
