@@ -14,6 +14,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -65,9 +66,7 @@ func New(c Config, identity protocol.DigestSigner, runtime *service.Runtime) (*A
 	if err != nil {
 		return nil, err
 	}
-	for index := range c.ArbiterURLs {
-		a.replicas = append(a.replicas, a.Arbiter.SingleAttempt(index))
-	}
+	a.replicas = connect.ListReplicas(a.Arbiter, c.ArbiterURLs)
 	var nodes []RollupNode
 	for _, url := range c.GetRollupURLs() {
 		node := opstack.NewNode(url, &domain.Genesis)

@@ -2,10 +2,13 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"arbiter/client"
+	"arbiter/internal/wire/quorum"
 	"arbiter/protocol"
 )
 
@@ -64,32 +67,27 @@ func (a *Agent) getChildClaims(
 // replica reports. Without pinned signers, a majority of the endpoints must serve the root, which an honest replica
 // does only with a certificate.
 func (a *Agent) findCertifiedRoot(ctx context.Context, epoch protocol.Uint64) *protocol.Root {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	roots := make(chan *protocol.Root, len(a.replicas))
-	for _, replica := range a.replicas {
-		go func() {
+	signers := a.signers
+	reader := quorum.Reader[*client.Client, *protocol.Root]{
+		Nodes: a.replicas,
+		Query: func(ctx context.Context, replica *client.Client) (*protocol.Root, error) {
 			root, err := replica.GetRoot(ctx, epoch)
-			if err != nil {
-				root = nil
+			if err == nil && root == nil {
+				err = errors.New("the epoch is unresolved")
+			} else if err == nil && len(signers) > 0 {
+				err = a.Domain.VerifyCertificate(*root, signers)
 			}
-			roots <- root
-		}()
+			return root, err
+		},
 	}
-	countByDigest := map[protocol.Hash]int{}
-	for range a.replicas {
-		switch root := <-roots; {
-		case root == nil:
-		case len(a.signers) > 0:
-			if a.Domain.VerifyCertificate(*root, a.signers) == nil {
-				return root
-			}
-		default:
-			digest := a.Domain.HashRoot(*root)
-			if countByDigest[digest]++; countByDigest[digest] == protocol.Majority(len(a.replicas)) {
-				return root
-			}
-		}
+	if len(signers) == 0 {
+		isEqual := func(x, y *protocol.Root) bool { return a.Domain.HashRoot(*x) == a.Domain.HashRoot(*y) }
+		root, _, _ := reader.ReadMajority(ctx, isEqual, quorum.FailEarly)
+		return root
+	}
+	hasRoot := func(results quorum.Results[*protocol.Root]) bool { return len(results.ListVotes()) > 0 }
+	if results := reader.Collect(ctx, hasRoot); hasRoot(results) {
+		return results.ListVotes()[0].Answer
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
@@ -88,8 +89,7 @@ func withFollower(
 	defer arbiter.Close()
 	arbiter.Preconnect()
 	options.arbiter = arbiter
-	for index := range settings.ArbiterURLs {
-		replica := arbiter.SingleAttempt(index)
+	for _, replica := range connect.ListReplicas(arbiter, settings.ArbiterURLs) {
 		options.replicas = append(options.replicas, replica)
 		if domain.Vault == nil {
 			options.portalSources = append(options.portalSources, replica)

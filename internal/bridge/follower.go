@@ -91,9 +91,7 @@ type follower struct {
 	rootsCurrentAt atomic.Pointer[time.Time]
 	// isControlOmitted is the last result of pollMajority.
 	isControlOmitted atomic.Bool
-	// portalReportCount is the number of portalSources that have reported a portal.
-	portalReportCount atomic.Int32
-	rootProgress      rootProgress
+	rootProgress     rootProgress
 	// rules is nil until the control poller has read them.
 	rules   atomic.Pointer[protocol.Rules]
 	custody *custody
@@ -189,12 +187,10 @@ func (f *follower) followArbiter(ctx context.Context) error {
 	for _, source := range f.proofSources {
 		group.Go(func() error { return proofFetcher{f.followerOptions, source}.run(ctx) })
 	}
-	for _, source := range f.portalSources {
-		group.Go(func() error {
-			f.watchForPortal(ctx, source)
-			return nil
-		})
-	}
+	group.Go(func() error {
+		f.watchForPortal(ctx)
+		return nil
+	})
 	for index := range f.peers {
 		group.Go(func() error { return f.watchPeer(ctx, index) })
 	}

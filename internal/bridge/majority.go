@@ -3,9 +3,9 @@ package bridge
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
+	"arbiter/internal/wire/quorum"
 	"arbiter/protocol"
 )
 
@@ -15,42 +15,23 @@ import (
 // majorityTimeout ends the wait for a replica that does not answer.
 const majorityTimeout = 5 * time.Second
 
+func (f *follower) newSummaryReader() quorum.Reader[replicaClient, protocol.Summary] {
+	return quorum.Reader[replicaClient, protocol.Summary]{
+		Nodes: f.replicas, Timeout: majorityTimeout,
+		Query: func(ctx context.Context, replica replicaClient) (protocol.Summary, error) {
+			return replica.GetSummary(ctx)
+		},
+	}
+}
+
 // fetchMajoritySummary returns a summary for which predicate has the same value as for a majority of the replicas.
 // It returns false if neither value has a majority.
 func (f *follower) fetchMajoritySummary(
 	ctx context.Context, predicate func(protocol.Summary) bool,
 ) (protocol.Summary, bool) {
-	return fetchSummaryWithMajorityKey(ctx, f.replicas, predicate)
-}
-
-// fetchSummaryWithMajorityKey returns a summary whose key a majority of replicas shares, or false if there is none.
-func fetchSummaryWithMajorityKey[K comparable](
-	ctx context.Context, replicas []replicaClient, getKey func(protocol.Summary) K,
-) (protocol.Summary, bool) {
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
-	defer cancel()
-	answers := make(chan *protocol.Summary, len(replicas))
-	for _, replica := range replicas {
-		requests.Go(func() {
-			if summary, err := replica.GetSummary(ctx); err == nil {
-				answers <- &summary
-			} else {
-				answers <- nil
-			}
-		})
-	}
-	counts := map[K]int{}
-	for range replicas {
-		if summary := <-answers; summary != nil {
-			key := getKey(*summary)
-			if counts[key]++; counts[key] == protocol.Majority(len(replicas)) {
-				return *summary, true
-			}
-		}
-	}
-	return protocol.Summary{}, false
+	isEqual := func(a, b protocol.Summary) bool { return predicate(a) == predicate(b) }
+	summary, _, err := f.newSummaryReader().ReadMajority(ctx, isEqual, quorum.FailEarly)
+	return summary, err == nil
 }
 
 func (f *follower) isConfirmed(ctx context.Context, predicate func(protocol.Summary) bool) bool {
@@ -81,13 +62,14 @@ func (f *follower) overruleSummary(ctx context.Context, summary protocol.Summary
 // fetchMajorityControl returns the bridge state of a majority of the replicas. If no majority agrees, it returns every
 // reported pause and denial, so lost replicas in arbiter_urls neither end a pause nor block a payment.
 func (f *follower) fetchMajorityControl(ctx context.Context) (_ protocol.BridgeState, hasMajority bool) {
-	var merged protocol.BridgeState
-	getControl := func(summary protocol.Summary) protocol.BridgeState {
-		merged = merged.Merge(summary.Bridge)
-		return summary.Bridge
-	}
-	if summary, hasMajority := fetchSummaryWithMajorityKey(ctx, f.replicas, getControl); hasMajority {
+	isEqual := func(a, b protocol.Summary) bool { return a.Bridge == b.Bridge }
+	summary, results, err := f.newSummaryReader().ReadMajority(ctx, isEqual, quorum.WaitForAll)
+	if err == nil {
 		return summary.Bridge, true
+	}
+	var merged protocol.BridgeState
+	for _, vote := range results.ListVotes() {
+		merged = merged.Merge(vote.Answer.Bridge)
 	}
 	return merged, false
 }

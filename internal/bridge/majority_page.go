@@ -3,10 +3,10 @@ package bridge
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"arbiter/client"
-	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/quorum"
+	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
 
@@ -21,59 +21,26 @@ func readFromMajority[T comparable](
 		return getOwnPage
 	}
 	return func(ctx context.Context, from protocol.Uint64, limit int) (protocol.Page[T], error) {
-		var requests sync.WaitGroup
-		defer requests.Wait()
-		requestContext, cancel := context.WithTimeout(ctx, majorityTimeout)
-		defer cancel()
-		answers := make(chan *protocol.Page[T], len(f.replicas))
-		for _, replica := range f.replicas {
-			requests.Go(func() {
-				var answer *protocol.Page[T]
-				_ = service.WaitUntil(requestContext, pollInterval, func() error { // A nil answer stands for the error.
-					page, err := getPage(replica, requestContext, from, limit)
-					if err == nil {
-						answer = &page
-					}
-					return err
-				})
-				answers <- answer
-			})
-		}
-		var pages [][]T
-		for range f.replicas {
-			if answer := <-answers; answer != nil {
-				pages = append(pages, answer.Items)
+		hasSameHead := quorum.CompareHeads(quorum.IsEqual[T])
+		_, results, err := quorum.Reader[replicaClient, []T]{
+			Nodes: f.replicas, Timeout: majorityTimeout, RetryDelay: retry.NewConstant(pollInterval),
+			Query: func(ctx context.Context, replica replicaClient) ([]T, error) {
+				page, err := getPage(replica, ctx, from, limit)
+				return page.Items, err
+			},
+		}.ReadMajority(ctx, hasSameHead, quorum.WaitForAll)
+		votes, nodeCount := results.ListVotes(), len(f.replicas)
+		if err != nil {
+			if ctx.Err() != nil { // The other replicas have not had majorityTimeout to answer.
+				return protocol.Page[T]{}, err
+			} else if len(votes) == 0 {
+				return getOwnPage(ctx, from, limit)
 			}
-			if items, isShared := findSharedPrefix(pages, protocol.Majority(len(f.replicas))); isShared {
-				return protocol.Page[T]{Items: items}, nil
+			nodeCount = 2*len(votes) - 1 // A majority of that many nodes needs every vote.
+			if _, isUnanimous := quorum.FindMajority(votes, nodeCount, hasSameHead); !isUnanimous {
+				return protocol.Page[T]{}, fmt.Errorf("replicas disagree, and no majority decides: %w", err)
 			}
 		}
-		if len(pages) == 0 {
-			return getOwnPage(ctx, from, limit)
-		} else if items, isShared := findSharedPrefix(pages, len(pages)); isShared {
-			return protocol.Page[T]{Items: items}, nil
-		}
-		return protocol.Page[T]{}, fmt.Errorf("%d replicas disagree, and no majority decides", len(pages))
+		return protocol.Page[T]{Items: quorum.FindMajorityPrefix(votes, nodeCount, quorum.IsEqual)}, nil
 	}
-}
-
-// findSharedPrefix returns a prefix of at least minimumCount pages. It is empty only if that many pages are.
-func findSharedPrefix[T comparable](pages [][]T, minimumCount int) (_ []T, isShared bool) {
-	for _, candidate := range pages {
-		length, count := len(candidate), 0
-		for _, page := range pages {
-			equalCount := 0
-			for equalCount < min(len(candidate), len(page)) && candidate[equalCount] == page[equalCount] {
-				equalCount++
-			}
-			if equalCount > 0 || len(candidate)+len(page) == 0 {
-				length = min(length, equalCount)
-				count++
-			}
-		}
-		if count >= minimumCount {
-			return candidate[:length], true
-		}
-	}
-	return nil, false
 }

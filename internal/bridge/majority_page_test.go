@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -62,6 +63,29 @@ func TestListsNeedAllAnswersToAgreeWithoutAMajority(t *testing.T) {
 		require.NoError(t, f.checkReadiness())
 		requireBalance(t, s, 3)
 	})
+}
+
+func TestStoppingBridgeRecordsNoPayoutOfOneReplica(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		faulty, slow, s := newArbiter(), newArbiter(), openTestStore(t, vfs.NewMem())
+		faulty.appendItems(1)
+		slow.appendItems(1)
+		_, stop := startFollower(t, faulty, s, polledReplica{faulty}, slowPayouts{polledReplica{slow}},
+			slowPayouts{polledReplica{slow}})
+		advanceClock(majorityTimeout / 2)
+		stop()
+		require.Zero(t, s.getHeader().PayoutCount)
+	})
+}
+
+// slowPayouts is a replica that answers every request except those for payouts.
+type slowPayouts struct{ replicaClient }
+
+func (slowPayouts) GetPayouts(
+	ctx context.Context, _ protocol.Uint64, _ int,
+) (page protocol.Page[protocol.Payout], _ error) {
+	<-ctx.Done()
+	return page, ctx.Err()
 }
 
 func TestChangedPayoutOfAMajorityHaltsTheBridge(t *testing.T) {

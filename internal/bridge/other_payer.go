@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/quorum"
+	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
 
@@ -50,10 +52,12 @@ func (s *store) saveOtherPayers(settings Config) error {
 }
 
 // watchForPortal records a portal once a majority of the replicas has reported one, so that no single replica can stop
-// the payments. It returns when ctx ends or source has reported one.
-func (f *follower) watchForPortal(ctx context.Context, source portalSource) {
-	if service.WaitUntil(ctx, portalPollInterval, func() error { return checkReportsPortal(ctx, source) }) != nil ||
-		int(f.portalReportCount.Add(1)) < protocol.Majority(len(f.portalSources)) {
+// the payments. It returns then, or when ctx ends.
+func (f *follower) watchForPortal(ctx context.Context) {
+	_, _, err := quorum.Reader[portalSource, bool]{
+		Nodes: f.portalSources, Query: checkReportsPortal, RetryDelay: retry.NewConstant(portalPollInterval),
+	}.ReadMajority(ctx, quorum.IsEqual, quorum.FailEarly)
+	if err != nil {
 		return
 	}
 	_ = service.WaitUntil(ctx, portalPollInterval, func() error {
@@ -64,14 +68,14 @@ func (f *follower) watchForPortal(ctx context.Context, source portalSource) {
 	})
 }
 
-func checkReportsPortal(ctx context.Context, source portalSource) error {
+func checkReportsPortal(ctx context.Context, source portalSource) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := source.GetL1Status(ctx)
 	if err == nil && status == nil {
-		return errors.New("the replica knows no portal")
+		return false, errors.New("the replica knows no portal")
 	}
-	return err
+	return true, err
 }
 
 // fetchStatuses returns the status of the bridge at each of urls, or nil for one that does not answer.

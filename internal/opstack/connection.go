@@ -12,6 +12,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"arbiter/internal/wire/httpconn"
+	"arbiter/internal/wire/quorum"
 	"arbiter/internal/wire/redact"
 )
 
@@ -78,8 +79,8 @@ func (c *connection) sendRequest(ctx context.Context, method string, request req
 	ctx = withResponseLimit(ctx, method)
 	for delay := minRateLimitDelay; ; delay *= 2 {
 		err := c.attemptRequest(ctx, request)
-		if (err == nil || isNodeError(err)) && isNodeIDMissing(ctx) {
-			recordNodeID(ctx, c.getPeerID(ctx))
+		if (err == nil || isNodeError(err)) && quorum.IsNodeIDMissing(ctx) {
+			quorum.RecordNodeID(ctx, c.getPeerID(ctx))
 		}
 		if !isRateLimited(err) || delay > maxRateLimitDelay {
 			return err

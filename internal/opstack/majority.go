@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"arbiter/internal/wire/priority"
+	"arbiter/internal/wire/quorum"
 	"arbiter/internal/wire/retry"
-	"arbiter/protocol"
 )
 
 // The delay before QueryMajorityList repeats the query of a node that failed doubles within these bounds.
@@ -26,38 +26,16 @@ const maxAnswerAge = 5 * time.Second
 // ErrNoMajority is the ErrUnknown of rollup nodes of which no majority gave the same answer.
 var ErrNoMajority = fmt.Errorf("%w: no majority of the rollup nodes agrees", ErrUnknown)
 
-// FindMajority returns the answer that more than half of the nodeCount configured nodes gave. votes has at most one
-// element per URL. A node that gave none counts against every answer, so a minority decides nothing, however the
-// other nodes fail. Everything that stakes a bond, seals, pauses or reports a violation uses this rule.
+// FindMajority is quorum.FindMajority. Everything that stakes a bond, seals, pauses or reports a violation uses it.
 func FindMajority[T any](votes []Vote[T], nodeCount int, isEqual func(a, b T) bool) (majority T, exists bool) {
-	for _, candidate := range votes {
-		var ids []NodeID
-		for _, vote := range votes {
-			if isEqual(candidate.Answer, vote.Answer) {
-				ids = append(ids, vote.NodeID)
-			}
-		}
-		if IsMajority(CountDistinctNodes(ids), nodeCount) {
-			return candidate.Answer, true
-		}
-	}
-	return majority, false
+	return quorum.FindMajority(votes, nodeCount, isEqual)
 }
 
 // CheckDistinctNodes explains a missing majority if two of the votes are from one node.
-func CheckDistinctNodes[T any](votes []Vote[T]) error {
-	var ids []NodeID
-	for _, vote := range votes {
-		ids = append(ids, vote.NodeID)
-	}
-	if CountDistinctNodes(ids) < len(ids) {
-		return errors.New("several rollup URLs reach the same node, which counts once: list each node once")
-	}
-	return nil
-}
+func CheckDistinctNodes[T any](votes []Vote[T]) error { return quorum.CheckDistinctNodes(votes) }
 
 // IsMajority reports whether count nodes are a majority of the nodeCount configured ones.
-func IsMajority(count, nodeCount int) bool { return count >= protocol.Majority(nodeCount) }
+func IsMajority(count, nodeCount int) bool { return quorum.IsMajority(count, nodeCount) }
 
 // IsEqual is the isEqual argument for comparable answers.
 func IsEqual[T comparable](a, b T) bool { return a == b }
@@ -98,126 +76,42 @@ func QueryMajorityList[T any](
 func queryMajorityList[N fmt.Stringer, T any](
 	ctx context.Context, nodes []N, isEqual func(a, b T) bool, query func(context.Context, N) ([]T, error),
 ) ([]T, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan nodeResult[T])
-	latest := make([]nodeResult[T], len(nodes))
-	for index, node := range nodes {
-		latest[index].err = fmt.Errorf("%w: %w from %s", ErrUnknown, errTimeout, node)
-		go repeatQuery(ctx, index, func(ctx context.Context) ([]T, error) { return query(ctx, node) }, results)
-	}
-	for canStillDecide(latest, isEqual) {
-		select {
-		case result := <-results:
-			latest[result.nodeIndex] = result
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %w", explainNoMajority(latest), ctx.Err())
-		}
-		if prefix := findMajorityPrefix(latest, isEqual); len(prefix) > 0 {
-			return prefix, nil
-		}
-	}
-	return nil, explainNoMajority(latest)
-}
-
-// nodeResult is the outcome of one query of one node. list is nil if err is set. A node whose err wraps errTimeout is
-// still expected to answer.
-type nodeResult[T any] struct {
-	nodeIndex int
-	nodeID    NodeID
-	list      []T
-	err       error
-}
-
-// repeatQuery sends each outcome of query to results, until ctx ends.
-func repeatQuery[T any](
-	ctx context.Context, nodeIndex int, query func(context.Context) ([]T, error), results chan<- nodeResult[T],
-) {
-	ctx, getNodeID := TrackNodeID(ctx)
-	backoff := retry.Backoff{Min: minRequeryDelay, Max: maxRequeryDelay}
-	answerAge := retry.Backoff{Min: maxAnswerAge, Max: maxAnswerAge}
-	for ctx.Err() == nil {
-		list, err := query(ctx)
-		if err != nil {
-			list = nil
-		}
-		select {
-		case results <- nodeResult[T]{nodeIndex: nodeIndex, nodeID: getNodeID(), list: list, err: err}:
-		case <-ctx.Done():
-			return
-		}
-		if err == nil {
-			answerAge.Wait(ctx)
-		} else {
-			backoff.Wait(ctx)
-		}
-	}
-}
-
-// listAnswers returns the element at index of each list that has one.
-func listAnswers[T any](results []nodeResult[T], index int) (answers []Vote[T]) {
-	for _, result := range results {
-		if index < len(result.list) {
-			answers = append(answers, Vote[T]{result.nodeID, result.list[index]})
-		}
-	}
-	return answers
-}
-
-func findMajorityPrefix[T any](results []nodeResult[T], isEqual func(a, b T) bool) (prefix []T) {
-	for {
-		element, exists := FindMajority(listAnswers(results, len(prefix)), len(results), isEqual)
-		if !exists {
-			return prefix
-		}
-		prefix = append(prefix, element)
-	}
-}
-
-func countErrors[T any](results []nodeResult[T], target error) (count int) {
-	for _, result := range results {
-		if errors.Is(result.err, target) {
-			count++
-		}
-	}
-	return count
-}
-
-// canStillDecide reports whether the nodes that have not answered could complete a majority, or establish ErrPruned.
-func canStillDecide[T any](results []nodeResult[T], isEqual func(a, b T) bool) bool {
-	nodeCount := len(results)
-	pendingCount := countErrors(results, errTimeout)
-	prunedCount := countErrors(results, ErrPruned)
-	if !IsMajority(nodeCount-prunedCount, nodeCount) {
-		return false
-	}
-	if prunedCount > 0 && !IsMajority(nodeCount-prunedCount-pendingCount, nodeCount) {
-		return true
-	}
-	answers := listAnswers(results, 0)
-	return IsMajority(pendingCount, nodeCount) || slices.ContainsFunc(answers, func(candidate Vote[T]) bool {
-		possibleAnswers := slices.Concat(answers, slices.Repeat([]Vote[T]{{Answer: candidate.Answer}}, pendingCount))
-		_, exists := FindMajority(possibleAnswers, nodeCount, isEqual)
-		return exists
+	hasSameHead := quorum.CompareHeads(isEqual)
+	results := quorum.Reader[N, []T]{
+		Nodes: nodes, Query: query,
+		RetryDelay: retry.Backoff{Min: minRequeryDelay, Max: maxRequeryDelay}, MaxAnswerAge: maxAnswerAge,
+		IsPending: func(err error) bool { return errors.Is(err, errTimeout) },
+	}.Collect(ctx, func(results quorum.Results[[]T]) bool {
+		_, hasMajority := results.FindMajority(hasSameHead)
+		isPruned, mayBePruned := checkPruned(results)
+		return hasMajority || isPruned || (!mayBePruned && !results.CanReachMajority(hasSameHead))
 	})
+	if prefix := quorum.FindMajorityPrefix(results.ListVotes(), len(nodes), isEqual); len(prefix) > 0 {
+		return prefix, nil
+	}
+	if len(nodes) == 1 && results[0].Err != nil {
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("%w: %w: %w", ErrUnknown, results[0].Err, ctx.Err())
+		}
+		return nil, results[0].Err
+	}
+	isPruned, _ := checkPruned(results)
+	faults := slices.DeleteFunc(results.ListFaults(hasSameHead), func(err error) bool {
+		return errors.Is(err, ErrPruned) != isPruned
+	})
+	return nil, errors.Join(ErrNoMajority, CheckDistinctNodes(results.ListVotes()), errors.Join(faults...), ctx.Err())
 }
 
-func explainNoMajority[T any](results []nodeResult[T]) error {
-	nodeCount := len(results)
-	if nodeCount == 1 && results[0].err != nil {
-		return results[0].err
-	}
-	isPruned := !IsMajority(nodeCount-countErrors(results, ErrPruned), nodeCount)
-	votes := listAnswers(results, 0)
-	errs := []error{
-		fmt.Errorf("%w: %d of %d answered", ErrNoMajority, len(votes), nodeCount), CheckDistinctNodes(votes),
-	}
+// checkPruned reports whether no majority retains the data, and whether the pending nodes could still establish that.
+func checkPruned[T any](results quorum.Results[T]) (isPruned, mayBePruned bool) {
+	retainingCount := len(results)
 	for _, result := range results {
-		if errors.Is(result.err, ErrPruned) == isPruned {
-			errs = append(errs, result.err)
+		if errors.Is(result.Err, ErrPruned) {
+			retainingCount--
 		}
 	}
-	return errors.Join(errs...)
+	return !IsMajority(retainingCount, len(results)),
+		retainingCount < len(results) && !IsMajority(retainingCount-results.CountPending(), len(results))
 }
 
 // RemoveDuplicateURLs keeps the first URL of each endpoint, so that no node votes twice. Two host names or ports of

@@ -2,6 +2,7 @@ package opstack
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -78,6 +79,22 @@ func TestDataIsPrunedOnceNoMajorityRetainsIt(t *testing.T) {
 		_, err := queryScriptedNodes(t, scripts...)
 		require.ErrorIs(t, err, ErrPruned, scripts)
 	}
+}
+
+func TestErrorNamesOnlyTheNodesThatAreDown(t *testing.T) {
+	nodes := []*Node{
+		NewNode("http://a.invalid", nil), NewNode("http://b.invalid", nil), NewNode("http://c.invalid", nil),
+	}
+	_, err := QueryMajorityOf(t.Context(), nodes, func(ctx context.Context, node *Node) (int, error) {
+		if node == nodes[0] {
+			<-ctx.Done() // It is healthy, but slower than a refused connection.
+		}
+		return 0, fmt.Errorf("%s is down", node)
+	})
+	require.ErrorIs(t, err, ErrNoMajority)
+	require.ErrorContains(t, err, "b.invalid is down")
+	require.ErrorContains(t, err, "c.invalid is down")
+	require.NotContains(t, err.Error(), "a.invalid")
 }
 
 func TestSpellingsOfOneURLAreOneNode(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"arbiter/internal/wire/quorum"
 )
 
 const (
@@ -33,7 +35,7 @@ func (c *connection) getPeerID(ctx context.Context) NodeID {
 		PeerID NodeID `json:"peerID"`
 	}
 	// Without a tracker, sendRequest does not call this method again.
-	requestContext, cancel := context.WithTimeout(context.WithValue(ctx, nodeIDKey{}, nil), peerIDTimeout)
+	requestContext, cancel := context.WithTimeout(quorum.StopTracking(ctx), peerIDTimeout)
 	defer cancel()
 	if c.callMethod(requestContext, &self, peerIDMethod) == nil {
 		cache.id = self.PeerID

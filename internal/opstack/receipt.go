@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 
+	"arbiter/internal/wire/quorum"
 	"arbiter/protocol"
 )
 
@@ -75,7 +76,7 @@ func (c *Client) listConfirmedWithdrawals(ctx context.Context, hash protocol.Has
 	queryNode := func(ctx context.Context, node *Node) ([][]*IncludedWithdrawal, error) {
 		nodeContext, getNodeID := TrackNodeID(ctx)
 		withdrawals, err := node.listWithdrawals(nodeContext, hash)
-		recordNodeID(ctx, getNodeID())
+		quorum.RecordNodeID(ctx, getNodeID())
 		if err != nil || len(withdrawals) > 0 {
 			return [][]*IncludedWithdrawal{withdrawals}, err
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"strings"
+
+	"arbiter/internal/wire/quorum"
 )
 
 // These limit the body of one HTTP response after decompression, so that a faulty node cannot exhaust the memory of the
@@ -40,7 +42,7 @@ type limitedTransport struct{ next http.RoundTripper }
 func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.next.RoundTrip(request)
 	if err == nil {
-		recordNodeID(request.Context(), NodeID(response.Header.Get(NodeIDHeader)))
+		quorum.RecordNodeID(request.Context(), NodeID(response.Header.Get(NodeIDHeader)))
 		limit, _ := request.Context().Value(responseLimitKey{}).(int64)
 		response.Body = http.MaxBytesReader(nil, response.Body, limit)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/wire/quorum"
 	"arbiter/protocol"
 )
 
@@ -57,17 +59,22 @@ func readSummary(ctx context.Context, voter HistorySource, timeout time.Duration
 
 // readReachedSummary sets only ResolvedEpoch, DepositCount and RuleVersion.
 func readReachedSummary(ctx context.Context, voters []HistorySource, timeout time.Duration) (protocol.Summary, error) {
-	summaries, err := queryVoters(voters, func(voter HistorySource) (protocol.Summary, error) {
+	query := func(ctx context.Context, voter HistorySource) (protocol.Summary, error) {
 		return readSummary(ctx, voter, timeout)
-	})
+	}
+	summaries, err := queryVoters(ctx, voters, query)
 	if err != nil {
 		return protocol.Summary{}, err
 	}
-	majority := protocol.Majority(len(voters))
 	// findReached returns the highest value that a majority has reached, so no minority can prolong a scan.
 	findReached := func(getValue func(protocol.Summary) protocol.Uint64) protocol.Uint64 {
-		slices.SortFunc(summaries, func(a, b protocol.Summary) int { return cmp.Compare(getValue(b), getValue(a)) })
-		return getValue(summaries[majority-1])
+		var reached protocol.Uint64
+		for _, vote := range summaries.ListVotes() {
+			if summaries.IsMajority(func(s protocol.Summary) bool { return getValue(s) >= getValue(vote.Answer) }) {
+				reached = max(reached, getValue(vote.Answer))
+			}
+		}
+		return reached
 	}
 	return protocol.Summary{
 		ResolvedEpoch: findReached(func(s protocol.Summary) protocol.Uint64 { return s.ResolvedEpoch }),
@@ -84,59 +91,56 @@ func extendHistory(
 	if err != nil {
 		return err
 	}
-	majority := protocol.Majority(len(voters))
 	includesLast = includesLast || reached.RuleVersion < protocol.RuleVersion3
-	roots, rootsError := queryVoters(voters, func(voter HistorySource) (map[rootKey]bool, error) {
+	readRoots := func(ctx context.Context, voter HistorySource) (map[rootKey]bool, error) {
 		return findUnlinkedRoots(ctx, voter, reached.ResolvedEpoch, includesLast)
-	})
-	deposits, depositsError := queryVoters(voters, func(voter HistorySource) (map[protocol.Deposit]bool, error) {
+	}
+	readDeposits := func(ctx context.Context, voter HistorySource) (map[protocol.Deposit]bool, error) {
 		return findUnsignedDeposits(ctx, voter, reached.DepositCount)
-	})
+	}
+	roots, rootsError := queryVoters(ctx, voters, readRoots)
+	deposits, depositsError := queryVoters(ctx, voters, readDeposits)
 	if err := errors.Join(rootsError, depositsError); err != nil {
 		return err
 	}
-	for _, key := range selectReported(roots, majority) {
+	for _, key := range selectReported(roots) {
 		root := protocol.Root{Epoch: key.epoch, L2BlockNumber: key.block, Root: key.root, ClaimID: key.claimID}
 		history.Roots = append(history.Roots, root)
 	}
 	// The sorts are stable, so an earlier entry wins over a new one with the same epoch or deposit ID.
 	slices.SortStableFunc(history.Roots, func(a, b protocol.Root) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	history.Roots = slices.CompactFunc(history.Roots, func(a, b protocol.Root) bool { return a.Epoch == b.Epoch })
-	merged := slices.Concat(history.Deposits, selectReported(deposits, majority))
+	merged := slices.Concat(history.Deposits, selectReported(deposits))
 	slices.SortStableFunc(merged, func(a, b protocol.Deposit) int { return a.DepositID.Cmp(b.DepositID) })
 	hasSameID := func(a, b protocol.Deposit) bool { return a.DepositID == b.DepositID }
 	history.Deposits = slices.CompactFunc(merged, hasSameID)
 	return nil
 }
 
-// queryVoters returns the successful answers, unless they are fewer than a majority.
-func queryVoters[T any](voters []HistorySource, query func(HistorySource) (T, error)) (answers []T, err error) {
-	var failures []error
-	for _, voter := range voters {
-		answer, err := query(voter)
-		if err == nil {
-			answers = append(answers, answer)
-		}
-		failures = append(failures, err)
+// queryVoters fails unless a majority answers. It waits for every voter, because a faulty one among the first majority
+// could otherwise omit an item.
+func queryVoters[T any](
+	ctx context.Context, voters []HistorySource, query func(context.Context, HistorySource) (T, error),
+) (quorum.Results[T], error) {
+	results := quorum.Reader[HistorySource, T]{Nodes: voters, Query: query}.Collect(ctx, nil)
+	if !results.IsMajority(func(T) bool { return true }) {
+		faults := errors.Join(results.ListFaults(func(_, _ T) bool { return true })...)
+		return nil, fmt.Errorf("%d of %d voters have answered: %w", len(results.ListVotes()), len(voters), faults)
 	}
-	if len(answers) < protocol.Majority(len(voters)) {
-		return nil, fmt.Errorf("%d of %d voters have answered: %w", len(answers), len(voters), errors.Join(failures...))
-	}
-	return answers, nil
+	return results, ctx.Err()
 }
 
-// selectReported returns the items that at least minCount of the reports have.
-func selectReported[T comparable](reports []map[T]bool, minCount int) (selected []T) {
-	counts := map[T]int{}
-	for _, report := range reports {
-		for item := range report {
-			counts[item]++
-			if counts[item] == minCount {
-				selected = append(selected, item)
+// selectReported returns the items that a majority of the voters reports.
+func selectReported[T comparable](reports quorum.Results[map[T]bool]) []T {
+	selected := map[T]bool{}
+	for _, vote := range reports.ListVotes() {
+		for item := range vote.Answer {
+			if reports.IsMajority(func(report map[T]bool) bool { return report[item] }) {
+				selected[item] = true
 			}
 		}
 	}
-	return selected
+	return slices.Collect(maps.Keys(selected))
 }
 
 // visitPages passes the first count items of a list to visit.

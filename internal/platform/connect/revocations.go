@@ -10,6 +10,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/wire/quorum"
 	"arbiter/protocol"
 )
 
@@ -87,38 +88,33 @@ func (r *Revocations) AddReport(ctx context.Context, replicas []*client.Client, 
 
 // ConfirmSerials omits the candidates that a majority of the replicas lacks.
 func ConfirmSerials[R RulesReader](ctx context.Context, replicas []R, candidates []protocol.Hash) RevokedSerials {
-	result := RevokedSerials{Unconfirmed: candidates}
 	if len(candidates) == 0 {
-		return result
+		return RevokedSerials{Unconfirmed: candidates}
 	}
-	var requests sync.WaitGroup
-	defer requests.Wait()
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	answers := make(chan *protocol.Rules, len(replicas))
-	for _, replica := range replicas {
-		requests.Go(func() {
-			rules, _ := ReadCurrentRules(ctx, replica)
-			answers <- rules
-		})
-	}
-	majority, answerCount, reportCounts := protocol.Majority(len(replicas)), 0, map[protocol.Hash]int{}
-	for pendingCount := len(replicas); pendingCount > 0 && len(result.Unconfirmed) > 0; pendingCount-- {
-		rules := <-answers
-		if rules == nil {
-			continue
-		}
-		answerCount++
-		for _, serial := range mergeSerials(rules.RevokedCertificates) {
-			if reportCounts[serial]++; reportCounts[serial] == majority && slices.Contains(result.Unconfirmed, serial) {
-				result.Confirmed = append(result.Confirmed, serial)
+	classify := func(results quorum.Results[[]protocol.Hash]) (serials RevokedSerials) {
+		for _, serial := range candidates {
+			hasSerial := func(sorted []protocol.Hash) bool {
+				_, exists := slices.BinarySearchFunc(sorted, serial, protocol.Hash.Cmp)
+				return exists
+			}
+			if results.IsMajority(hasSerial) {
+				serials.Confirmed = append(serials.Confirmed, serial)
+			} else if !results.IsMajority(func(sorted []protocol.Hash) bool { return !hasSerial(sorted) }) {
+				serials.Unconfirmed = append(serials.Unconfirmed, serial)
 			}
 		}
-		result.Unconfirmed = slices.DeleteFunc(result.Unconfirmed, func(serial protocol.Hash) bool {
-			return max(reportCounts[serial], answerCount-reportCounts[serial]) >= majority
-		})
+		return serials
 	}
-	return result
+	return classify(quorum.Reader[R, []protocol.Hash]{
+		Nodes: replicas, Timeout: confirmationTimeout,
+		Query: func(ctx context.Context, replica R) ([]protocol.Hash, error) {
+			rules, err := ReadCurrentRules(ctx, replica)
+			if err != nil {
+				return nil, err
+			}
+			return mergeSerials(rules.RevokedCertificates), nil
+		},
+	}.Collect(ctx, func(results quorum.Results[[]protocol.Hash]) bool { return classify(results).Unconfirmed == nil }))
 }
 
 func mergeSerials(lists ...[]protocol.Hash) []protocol.Hash {

@@ -3,8 +3,10 @@ package connect
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"arbiter/client"
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
@@ -32,10 +34,11 @@ func ReadCurrentRules(ctx context.Context, arbiter RulesReader) (*protocol.Rules
 	return &current.Rules, nil
 }
 
-// ListReplicas returns a single-attempt client for each of the endpoints with which arbiter was created.
+// ListReplicas returns a single-attempt client for each of the endpoints with which arbiter was created. Replicas
+// report no node ID, so it omits repeated endpoints, each of which would be another vote in a quorum read.
 func ListReplicas(arbiter *client.Client, endpoints []string) (replicas []*client.Client) {
-	for index := range endpoints {
-		replicas = append(replicas, arbiter.SingleAttempt(index))
+	for _, endpoint := range opstack.RemoveDuplicateURLs(endpoints) {
+		replicas = append(replicas, arbiter.SingleAttempt(slices.Index(endpoints, endpoint)))
 	}
 	return replicas
 }

@@ -16,9 +16,10 @@ import (
 
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/platform/pki"
-	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/transport"
 	"arbiter/internal/rollup/group/grouppb"
+	"arbiter/internal/wire/quorum"
+	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
 
@@ -192,30 +193,15 @@ func (l *Log) ConfirmValues(ctx context.Context, keys [][]byte) bool {
 	if err != nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	members := getMemberAddresses(l.host.GetState().Members)
-	matches := make(chan bool, len(members))
-	for name := range members {
-		go func() {
-			var values [][]byte
-			err := service.WaitUntil(ctx, confirmationInterval, func() (err error) {
-				values, err = l.readValues(ctx, name, keys)
-				return err
-			})
-			matches <- err == nil && slices.EqualFunc(values, expected, bytes.Equal)
-		}()
-	}
-	missingCount := protocol.Majority(len(members))
-	for range members {
-		if <-matches {
-			missingCount--
-		}
-		if missingCount == 0 {
-			return true
-		}
-	}
-	return false
+	isEqual, _, _ := quorum.Reader[string, bool]{
+		Nodes:   slices.Collect(maps.Keys(getMemberAddresses(l.host.GetState().Members))),
+		Timeout: statusTimeout, RetryDelay: retry.NewConstant(confirmationInterval),
+		Query: func(ctx context.Context, name string) (bool, error) {
+			values, err := l.readValues(ctx, name, keys)
+			return slices.EqualFunc(values, expected, bytes.Equal), err
+		},
+	}.ReadMajority(ctx, quorum.IsEqual, quorum.FailEarly)
+	return isEqual
 }
 
 // serveCalls answers other nodes and operators until ctx ends.

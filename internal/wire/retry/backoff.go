@@ -12,6 +12,9 @@ type Backoff struct {
 	delay    time.Duration
 }
 
+// NewConstant returns a Backoff whose delay does not grow.
+func NewConstant(delay time.Duration) Backoff { return Backoff{Min: delay, Max: delay} }
+
 // Wait sleeps for the next delay, and reports whether ctx is still active.
 func (b *Backoff) Wait(ctx context.Context) bool {
 	b.delay = min(max(2*b.delay, b.Min), b.Max)
