@@ -32,7 +32,7 @@ func (c *Client) SuggestFees(ctx context.Context, head *types.Header) (Fees, err
 	if err != nil {
 		return Fees{}, fmt.Errorf("read the suggested tip: %w", err)
 	}
-	maxTip := maxWei(big.NewInt(2*params.GWei), scaleWei(GetNextBaseFee(head), 1, 4))
+	maxTip := getMaxUnconfirmedTip(head)
 	if tip.Cmp(maxTip) > 0 && isBusy(head) {
 		// Without this evidence the offer is only lower, and a block that leaves it out raises it.
 		if competingTip, err := c.readCompetingTip(ctx, head); err == nil {
@@ -40,6 +40,11 @@ func (c *Client) SuggestFees(ctx context.Context, head *types.Header) (Fees, err
 		}
 	}
 	return newFees(head, minWei(tip, maxTip)), nil
+}
+
+// getMaxUnconfirmedTip returns the highest tip that needs no evidence from a block.
+func getMaxUnconfirmedTip(head *types.Header) *big.Int {
+	return maxWei(big.NewInt(2*params.GWei), scaleWei(GetNextBaseFee(head), 1, 4))
 }
 
 // isBusy reports whether a block is so full that its tips count as the price of inclusion.

@@ -1,6 +1,7 @@
 package l1
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type attempt struct {
 	nonce uint64
 	// hashes lists every transaction that a node can have accepted.
 	hashes []protocol.Hash
+	// signed is the last transaction that was signed, or nil.
+	signed *types.Transaction
 	// accepted is the last transaction that the node accepted, or nil. It has itemCount items of batchID.
 	accepted  *types.Transaction
 	batchID   string
@@ -241,13 +244,9 @@ func (s *Sender) sendWithinNodeFeeLimit(
 }
 
 // selectFees returns at least the suggested fees. It outbids the latest block if that has left out pending, which may
-// be nil. It only matches a busy block, which can hold the sender's own batch. One builder chooses a block's tips, so
-// they can at most raise the tip to the former cap.
+// be nil. It only matches a busy block, which can hold the sender's own batch.
 func (s *Sender) selectFees(ctx context.Context, state accountState, pending *types.Transaction) Fees {
-	formerCap := state.fees.Cap
-	if pending != nil {
-		formerCap = pending.GasFeeCap()
-	} else if !isBusy(state.head) {
+	if pending == nil && !isBusy(state.head) {
 		return state.fees
 	}
 	competingTip, err := s.wallet.client.readCompetingTip(ctx, state.head)
@@ -258,7 +257,21 @@ func (s *Sender) selectFees(ctx context.Context, state accountState, pending *ty
 	if pending != nil {
 		competingTip = raiseFee(competingTip)
 	}
-	return state.fees.raiseTo(newFees(state.head, minWei(competingTip, formerCap)))
+	return state.fees.raiseTo(newFees(state.head, minWei(competingTip, getMaxCompetingTip(state, pending))))
+}
+
+// getMaxCompetingTip limits what the tips of one block can make the sender offer, because one builder chooses them.
+// The former cap is no room to outbid while the base fee is low, so a busy block that has left out pending can also
+// double the tip. A lying node gains nothing by that: with a busy block, SuggestFees already accepts any tip from it.
+func getMaxCompetingTip(state accountState, pending *types.Transaction) *big.Int {
+	switch {
+	case pending == nil:
+		return state.fees.Cap
+	case !isBusy(state.head):
+		return pending.GasFeeCap()
+	}
+	tip := maxWei(maxWei(pending.GasTipCap(), state.fees.Tip), getMaxUnconfirmedTip(state.head))
+	return maxWei(pending.GasFeeCap(), scaleWei(tip, 2, 1))
 }
 
 // isUnderpriced reports whether the transaction would pay the next block less than nine tenths of the usual tip.
@@ -366,8 +379,20 @@ func (s *Sender) cancelLaterAttempts(ctx context.Context, state accountState, no
 	return hasFreedFunds
 }
 
+// signDraft signs a repeated draft only once. An external key gives each signature another hash, so a node that holds
+// the first transaction would refuse the second as underpriced, and thereby raise the tip.
+func (s *Sender) signDraft(ctx context.Context, a *attempt, next draft) (_ *types.Transaction, err error) {
+	last := a.signed
+	if last == nil || *last.To() != next.call.To || !bytes.Equal(last.Data(), next.call.Data) ||
+		ToAmount(last.Value()) != next.call.Value || last.Gas() != next.gas ||
+		last.GasTipCap().Cmp(next.fees.Tip) != 0 || last.GasFeeCap().Cmp(next.fees.Cap) != 0 {
+		a.signed, err = s.wallet.SignTransaction(ctx, next.call, a.nonce, next.gas, next.fees)
+	}
+	return a.signed, err
+}
+
 func (s *Sender) broadcastDraft(ctx context.Context, state accountState, a *attempt, batchID string, next draft) error {
-	transaction, err := s.wallet.SignTransaction(ctx, next.call, a.nonce, next.gas, next.fees)
+	transaction, err := s.signDraft(ctx, a, next)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,9 @@ package relayer_test
 
 import (
 	"errors"
+	"fmt"
 	"math/big"
+	"regexp"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -10,6 +12,8 @@ import (
 
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/bindings"
+	"arbiter/internal/l1/l1test"
+	"arbiter/internal/relayer"
 	"arbiter/protocol"
 )
 
@@ -129,9 +133,31 @@ func TestIdleRelayerIsNotReadyIfTheFactoryWouldRefuseARoot(t *testing.T) {
 
 	f.summary.ResolvedEpoch = 1
 	f.addPayouts(1)
-	require.ErrorContains(t, r.RunRound(f.ctx), "IncorrectBondAmount")
+	require.ErrorContains(t, r.RunRound(f.ctx), "the factory demands a bond")
 	f.chain.IncludePending()
 	f.requirePayoutsCreditedOnce()
+}
+
+func TestRootWaitsWhileThePortalTrustsAnotherGameType(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	setType := func(gameType uint32) {
+		call := f.Portal.NewCall(bindings.Portal.PackSetRespectedGameType(gameType))
+		guardian, err := l1.Read(f.ctx, f.Portal, bindings.Portal.PackGuardian(), bindings.Portal.UnpackGuardian)
+		require.NoError(t, err)
+		call = l1.Call{To: guardian, Data: bindings.Guardian.PackExecute(call.To, call.Data)}
+		_, err = f.chain.Owner.Submit(f.ctx, call)
+		require.NoError(t, err)
+		f.chain.IncludePending()
+	}
+	setType(0)
+	f.summary.ResolvedEpoch = 1
+	require.ErrorContains(t, r.RunRound(f.ctx), "another game type")
+	f.chain.IncludePending()
+	require.EqualValues(t, 1, f.getProgress().NextEpoch)
+
+	setType(l1.GetGameType(f.Domain))
+	require.Equal(t, 1, f.relayUntilCurrent(r))
 }
 
 func TestBatchThatArrivesTooLateForOneBlockKeepsItsSize(t *testing.T) {
@@ -178,4 +204,62 @@ func TestRootIsSentWithALowerTipIfTheWalletCannotPayTheSuggestedOne(t *testing.T
 	require.ErrorIs(t, r.RunRound(f.ctx), l1.ErrInsufficientFunds, "the relayer is not ready")
 	f.chain.IncludePending()
 	require.True(t, f.isCurrent())
+}
+
+// With a base fee near zero, the fee cap of a transaction is hardly more than its tip.
+func (f *fixture) lowerBaseFee() {
+	for range 60 {
+		f.buildEmptyBlock()
+	}
+}
+
+func TestRootOutbidsABacklogOfTransactionsWithItsOwnTip(t *testing.T) {
+	for name, tips := range map[string]struct{ suggested, competing int64 }{
+		"2 gwei": {2 * params.GWei, 2 * params.GWei}, "30 gwei": {30 * params.GWei, 30 * params.GWei},
+		"lagging suggestion": {params.GWei / 1000, 2 * params.GWei},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			r := f.newRelayer(f.keys[0])
+			f.lowerBaseFee()
+			f.suggestedTipWei.Store(uint64(tips.suggested))
+			f.chain.FillBlocks(1, tips.competing)
+			f.summary.ResolvedEpoch = 1
+			require.NoError(t, r.RunRound(f.ctx))
+			// A builder takes the earlier of two transactions with equal tips.
+			f.chain.FillBlocks(1, tips.competing)
+			require.Equal(t, 1, f.relayUntilCurrent(r))
+			require.Equal(t, tips.competing*9/8+1, f.getLatestTransactions()[0].GasTipCap().Int64())
+		})
+	}
+}
+
+func TestOneBlockOfHighTipsRaisesTheTipOnlyToTwiceTheUsualLimit(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0])
+	f.lowerBaseFee()
+	f.summary.ResolvedEpoch = 1
+	require.NoError(t, r.RunRound(f.ctx))
+	f.chain.FillBlocks(1, 400*params.GWei)
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	require.EqualValues(t, 4*params.GWei, f.getLatestTransactions()[0].GasTipCap().Int64())
+}
+
+func TestFalseTipsOfBlocksWithFreeSpaceCauseNoReplacement(t *testing.T) {
+	f := startFixture(t)
+	r := f.newRelayer(f.keys[0], func(c *relayer.Config) {
+		c.L1URL = l1test.StartProxy(t, c.L1URL, func(request []byte, forward l1test.Handler) []byte {
+			reward := fmt.Appendf(nil, `"reward":[["%#x"]]`, int64(400*params.GWei))
+			return regexp.MustCompile(`"reward":\[\[.*?\]\]`).ReplaceAll(forward(request), reward)
+		})
+	})
+	f.lowerBaseFee()
+	f.suggestedTipWei.Store(400 * params.GWei)
+	f.summary.ResolvedEpoch = 1
+	for range 5 {
+		require.NoError(t, r.RunRound(f.ctx))
+		f.buildEmptyBlock()
+	}
+	require.Equal(t, 1, f.relayUntilCurrent(r))
+	require.EqualValues(t, 2*params.GWei, f.getLatestTransactions()[0].GasTipCap().Int64())
 }

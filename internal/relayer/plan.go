@@ -51,7 +51,7 @@ func (r *relayer) planBatches(ctx context.Context, contracts *l1.Contracts) ([]l
 			summary.ResolvedEpoch, summary.PayoutCount, r.progress.NextEpoch-1, r.progress.PayoutCount)
 	}
 	var batches []l1.Batch
-	if r.isAttached && r.progress.NextEpoch <= uint64(summary.ResolvedEpoch) {
+	if r.acceptsRoots && r.progress.NextEpoch <= uint64(summary.ResolvedEpoch) {
 		batches = append(batches, r.newRootBatch(contracts, summary))
 	}
 	if contracts.Domain.Vault != nil && !summary.Bridge.Paused && r.progress.PayoutCount < uint64(summary.PayoutCount) {

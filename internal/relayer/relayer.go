@@ -36,8 +36,9 @@ type relayer struct {
 	contracts *l1.Contracts
 	progress  l1.Progress
 	balance   protocol.Amount
-	// isAttached is false while the deployment only runs beside a chain, whose factory takes none of its roots.
-	isAttached bool
+	// acceptsRoots is false while the factory would refuse a game, or the portal would never trust it. Such a game
+	// would still use up its epoch.
+	acceptsRoots bool
 	// deliveryError is why a root that resolved now could not be delivered after head, or nil.
 	deliveryError error
 	// progressTime is when progress last changed or nothing was left to send.
@@ -50,7 +51,7 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 	if err != nil {
 		return err
 	}
-	signer, err := c.Key.Load()
+	signer, err := c.Key.Open(ctx, runtime)
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 }
 
 func newRelayer(
-	c Config, domain *protocol.Domain, signer *protocol.Signer, arbiter source, runtime *service.Runtime,
+	c Config, domain *protocol.Domain, signer protocol.DigestSigner, arbiter source, runtime *service.Runtime,
 ) (*relayer, error) {
 	locator, err := c.NewLocator(domain)
 	if err != nil {
@@ -140,14 +141,12 @@ func (r *relayer) checkReserve() error {
 }
 
 // checkDelivery returns an error unless the relayer could pay for a root, and the portal would then accept it.
-// It also sets isAttached.
+// It also sets acceptsRoots.
 func (r *relayer) checkDelivery(ctx context.Context, contracts *l1.Contracts) error {
 	problems, err := contracts.FindRegistrationProblems(ctx)
-	r.isAttached = true
+	r.acceptsRoots = len(problems) == 0
 	for _, problem := range problems {
-		if problem.Kind == protocol.L1NotAttached {
-			r.isAttached = false
-		} else {
+		if problem.Kind != protocol.L1NotAttached { // The deployment only runs beside a chain.
 			err = errors.Join(err, errors.New(problem.Detail))
 		}
 	}
