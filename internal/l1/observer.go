@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"arbiter/internal/l1/bindings"
-	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -54,7 +54,9 @@ type Observer struct {
 // NewObserver returns an observer that reports L1Unavailable until its first read.
 func NewObserver(options ObserverOptions, runtime *service.Runtime) *Observer {
 	o := &Observer{options: options}
-	o.peak = peakTracker{file: atomicfile.JSONFile[peakBalance](options.PeakBalancePath), logger: runtime.Logger}
+	o.peak.file = statefile.File[peakBalance]{
+		Path: options.PeakBalancePath, OnDamage: statefile.Recompute, Logger: runtime.Logger,
+	}
 	o.poller = service.NewPoller(service.PollerOptions{
 		Task: "observing L1", Logger: runtime.Logger, Interval: observerInterval, Timeout: observerTimeout,
 	}, o.runRound)

@@ -1,21 +1,15 @@
 package l1
 
 import (
-	"log/slog"
-
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
-const (
-	peakBalanceVersion = 1
-	// peakBalanceDivisor converts the portal's peak balance to the default minimum.
-	peakBalanceDivisor = 10
-)
+// peakBalanceDivisor converts the portal's peak balance to the default minimum.
+const peakBalanceDivisor = 10
 
 // peakBalance is the stored record of the highest balance that a replica has read for a portal.
 type peakBalance struct {
-	Version int              `json:"version"`
 	Portal  protocol.Address `json:"portal"`
 	Balance protocol.Amount  `json:"balance"`
 }
@@ -23,9 +17,8 @@ type peakBalance struct {
 // peakTracker derives a minimum balance from the portal's own scale, because no single read of L1 or of the rollup
 // yields what the portal owes. It stores the peak, so that a restart clears no alert.
 type peakTracker struct {
-	file   atomicfile.JSONFile[peakBalance]
-	logger *slog.Logger
-	peak   peakBalance
+	file statefile.File[peakBalance]
+	peak peakBalance
 }
 
 // computeMinBalance records the current balance, and returns the one at which the portal counts as underfunded.
@@ -36,18 +29,15 @@ func (t *peakTracker) computeMinBalance(portal protocol.Address, balance protoco
 	if balance.Cmp(t.peak.Balance) > 0 {
 		t.peak.Balance = balance
 		if err := t.file.SaveValue(t.peak); err != nil {
-			t.logger.Warn("cannot save the portal's peak balance", "error", err)
+			t.file.Logger.Warn("cannot save the portal's peak balance", "error", err)
 		}
 	}
 	return ToAmount(scaleWei(ToWei(t.peak.Balance), 1, peakBalanceDivisor))
 }
 
 func (t *peakTracker) loadPeak(portal protocol.Address) {
-	t.peak = peakBalance{Version: peakBalanceVersion, Portal: portal}
-	saved, err := t.file.LoadValue()
-	if err != nil {
-		t.logger.Warn("ignoring the portal's saved peak balance", "error", err)
-	} else if saved.Version == peakBalanceVersion && saved.Portal == portal {
+	t.peak = peakBalance{Portal: portal}
+	if saved, _ := t.file.LoadValue(); saved.Portal == portal { // The file has logged any damage.
 		t.peak = saved
 	}
 }
