@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -133,7 +134,14 @@ func newL1Client(command *cli.Command, network config.Network) (*l1.Client, erro
 	if err := l1.CheckURL("--l1-url", url); err != nil {
 		return nil, err
 	}
-	return l1.NewClient(url)
+	client, err := l1.NewClient(url)
+	if err != nil {
+		return nil, err
+	}
+	if directory, err := os.UserCacheDir(); err == nil {
+		client.CheckpointDirectory = filepath.Join(directory, "arbiter")
+	}
+	return client, nil
 }
 
 func (s *l1Session) loadDomain(ctx context.Context) (err error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/l1"
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/backup"
 	"arbiter/internal/ops/governance"
@@ -88,6 +89,7 @@ func newRestoreCommand() *cli.Command {
 				return err
 			}
 			if options.Domain.Vault != nil {
+				ctx := l1.WithQuotaWait(ctx)
 				contracts, err := findVault(ctx, command, config.Network{}, options.Domain)
 				if err != nil {
 					return err

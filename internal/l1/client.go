@@ -28,7 +28,10 @@ const (
 // Client is a client of one L1 node. It is safe for concurrent use.
 type Client struct {
 	*ethclient.Client
-	transport *rateLimitTransport
+	// CheckpointDirectory, unless it is empty, keeps the progress of an unfinished scan for the next process.
+	CheckpointDirectory string
+	url                 string
+	transport           *rateLimitTransport
 }
 
 // CheckURL returns an error that names the field unless text is an HTTP URL. The error does not repeat the text,
@@ -59,7 +62,7 @@ func NewClient(rawURL string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{Client: ethclient.NewClient(connection), transport: transport}, nil
+	return &Client{Client: ethclient.NewClient(connection), url: rawURL, transport: transport}, nil
 }
 
 // GetHead returns the header of the node's latest block.

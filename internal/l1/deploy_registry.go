@@ -37,6 +37,7 @@ func (c *Contracts) planRespectCalls(ctx context.Context, registry protocol.Addr
 // trustsEarlierGameType reports whether a registry still accepts a game of another type. The search ends at a game of
 // this deployment, whose type is registered only after the retirement.
 func (c *Contracts) trustsEarlierGameType(ctx context.Context) (bool, error) {
+	ctx = WithQuotaWait(ctx)
 	count, countError := Read(ctx, c.Factory, bindings.Factory.PackGameCount(), bindings.Factory.UnpackGameCount)
 	retirementTime, timeError := Read(ctx, c.Portal,
 		bindings.Portal.PackRespectedGameTypeUpdatedAt(), bindings.Portal.UnpackRespectedGameTypeUpdatedAt)
@@ -44,14 +45,18 @@ func (c *Contracts) trustsEarlierGameType(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	for index := count.Int64() - 1; index >= 0; index-- {
-		game, err := Read(ctx, c.Factory,
-			bindings.Factory.PackGameAtIndex(big.NewInt(index)), bindings.Factory.UnpackGameAtIndex)
+		game, err := retryRead(ctx, c.Client, func(ctx context.Context) (bindings.GameAtIndexOutput, error) {
+			return Read(ctx, c.Factory,
+				bindings.Factory.PackGameAtIndex(big.NewInt(index)), bindings.Factory.UnpackGameAtIndex)
+		})
 		if err != nil || game.GameType == GetGameType(c.Domain) || game.Timestamp <= retirementTime {
 			return false, err
 		}
-		contract := c.Client.BindContract(gameArtifact, game.Proxy)
-		wasRespected, err := Read(ctx, contract,
-			bindings.Game.PackWasRespectedGameTypeWhenCreated(), bindings.Game.UnpackWasRespectedGameTypeWhenCreated)
+		wasRespected, err := retryRead(ctx, c.Client, func(ctx context.Context) (bool, error) {
+			return Read(ctx, c.Client.BindContract(gameArtifact, game.Proxy),
+				bindings.Game.PackWasRespectedGameTypeWhenCreated(),
+				bindings.Game.UnpackWasRespectedGameTypeWhenCreated)
+		})
 		if err != nil || wasRespected {
 			return wasRespected, err
 		}

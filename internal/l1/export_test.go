@@ -48,3 +48,5 @@ func ReadNamed[T any](ctx context.Context, contract Contract, method string, arg
 	}
 	return Read(ctx, contract, contract.artifact.PackNamed(method, arguments...), unpack)
 }
+
+func (c *Client) DisableRetryDelays() { c.transport.retryDelay = 0 }

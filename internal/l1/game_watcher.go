@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -13,38 +14,30 @@ import (
 )
 
 const (
-	// historyBatchSize is the number of old games that one call reads, so that they never delay a new one for long.
-	historyBatchSize = 32
-	// assumedUnfinalizedCount is the number of games that each call reads again if their finality is unknown.
-	assumedUnfinalizedCount = 256
-	// gameReadTimeout ends a request to L1 that hangs.
-	gameReadTimeout = 2 * time.Minute
+	// watcherPageSize is so small that the verification of a page of old games never delays a new one for long.
+	watcherPageSize = 128
+	// newGameTimeout ends a read of the newest games that hangs. It outlasts the period of a request quota.
+	newGameTimeout = 2 * time.Minute
 	// minVerificationTimeout keeps a brief lag of the rollup node from pausing a portal with a very short delay.
 	minVerificationTimeout = time.Minute
 )
 
-// GameRecord holds the roots that a watcher has verified, across restarts.
-type GameRecord interface {
-	HasRoot(l2BlockNumber protocol.Uint64, root protocol.Hash) bool
-	AddRoot(l2BlockNumber protocol.Uint64, root protocol.Hash)
-}
-
-// GameWatcher compares each of the deployment's games with its sources, the newest first. A new watcher reads all
-// history again. It is not safe for concurrent use.
+// GameWatcher compares each of the deployment's games with its sources. Each round verifies the newest games, and only
+// then reads any older ones. It is not safe for concurrent use.
 type GameWatcher struct {
-	// Record is optional. It decides only a claim that the sources can't decide.
-	Record GameRecord
-
 	locator *Locator
 	sources RootSources
-	// verificationTimeout is how long a claim may stay undecided at most. It is 0 until the cursors are set.
+	// verificationTimeout is how long a claim may stay undecided at most. It is 0 until the portal has been read.
 	verificationTimeout time.Duration
-	// The games in [oldIndex, newIndex) are finalized and have been read. A reorganization can replace any later one.
-	oldIndex, newIndex uint64
+	games               gameCursors
+	// Old games have a scanner of their own, so that their rejections never shrink the page of the newest ones.
+	newScanner, oldScanner scanner[gameClaim]
 	// undecided holds the time at which each claim is overdue.
 	undecided map[gameClaim]time.Time
-	// recent holds the claims of the games from newIndex on, at the last complete read.
-	recent map[gameClaim]bool
+	// verifiedUnfinalized holds the claims that need no verification when they are read again.
+	verifiedUnfinalized map[gameClaim]bool
+	// verifiedRoots is GameProgress.Roots. It decides only a claim that the sources can't decide.
+	verifiedRoots map[protocol.Uint64]protocol.Hash
 	// wrong describes wrongClaim, or is empty. Only a confirmation of that claim clears it: a restored arbiter lacks
 	// correct roots until it has resolved their epochs again.
 	wrong      string
@@ -53,124 +46,205 @@ type GameWatcher struct {
 
 // NewGameWatcher takes ownership of locator.
 func NewGameWatcher(locator *Locator, sources RootSources) *GameWatcher {
-	return &GameWatcher{locator: locator, sources: sources, undecided: map[gameClaim]time.Time{}}
+	games := scanner[gameClaim]{pageSize: watcherPageSize, maxPageSize: watcherPageSize}
+	return &GameWatcher{
+		locator: locator, sources: sources, newScanner: games, oldScanner: games, undecided: map[gameClaim]time.Time{},
+		verifiedUnfinalized: map[gameClaim]bool{}, verifiedRoots: map[protocol.Uint64]protocol.Hash{},
+	}
 }
 
-// FindProblem returns a reason to pause the portal, or "": a game is wrong, or has been undecided for half of the
-// withdrawal delay. It keeps its progress after an error, and can return a reason together with one.
+// FindProblem runs one round, and returns a reason to pause the portal, or "": a game is wrong, or has been undecided
+// for half of the withdrawal delay. It keeps its progress after an error, and can return a reason together with one.
 func (w *GameWatcher) FindProblem(ctx context.Context) (string, error) {
-	readContext, cancelRead := context.WithTimeout(ctx, gameReadTimeout)
-	defer cancelRead()
-	if w.wrong != "" && w.sources.verifyClaim(readContext, w.locator.domain, w.wrongClaim) != nil {
+	if w.wrong != "" && !w.isWrongClaimConfirmed(ctx) {
 		return w.wrong, nil
 	}
 	w.wrong = ""
-	contracts, err := w.locator.GetContracts(readContext)
-	if err != nil {
-		return "", err
+	contracts, readError := w.readNewestGames(ctx)
+	err := w.verifyClaims(ctx, slices.SortedFunc(maps.Keys(w.undecided), compareNewestFirst))
+	if contracts != nil && w.wrong == "" && w.findOverdueClaim() == "" {
+		err = cmp.Or(err, w.checkOlderGames(ctx, contracts))
 	}
-	err = w.readGames(readContext, contracts)
+	if w.wrong != "" {
+		return w.wrong, nil
+	}
+	return w.findOverdueClaim(), cmp.Or(readError, err)
+}
 
-	// A source that hangs must not keep a claim from becoming overdue.
-	deadline := time.Now().Add(w.verificationTimeout)
-	for _, dueTime := range w.undecided {
-		if dueTime.Before(deadline) {
-			deadline = dueTime
-		}
+func (w *GameWatcher) isWrongClaimConfirmed(ctx context.Context) (isConfirmed bool) {
+	for _, finding := range w.querySources(ctx, []gameClaim{w.wrongClaim}) {
+		isConfirmed = finding == nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(time.Until(deadline), minVerificationTimeout))
+	return isConfirmed
+}
+
+// readNewestGames adds the claims of the last page of the factory's list to undecided, if they can have changed.
+func (w *GameWatcher) readNewestGames(ctx context.Context) (*Contracts, error) {
+	ctx, cancel := context.WithTimeout(WithQuotaWait(ctx), newGameTimeout)
 	defer cancel()
-	var overdue string
-	compareNewestFirst := func(a, b gameClaim) int { return cmp.Compare(b.l2BlockNumber, a.l2BlockNumber) }
-	for _, claim := range slices.SortedFunc(maps.Keys(w.undecided), compareNewestFirst) {
-		finding := w.applyRecord(claim, w.sources.verifyClaim(ctx, contracts.Domain, claim))
-		switch {
-		case finding == nil:
-			delete(w.undecided, claim)
-		case errors.Is(finding, ErrWrongGame):
-			w.wrong = finding.Error()
-			w.wrongClaim = claim
-			return w.wrong, nil
-		case time.Now().After(w.undecided[claim]):
-			overdue = fmt.Sprintf("the root of L2 block %d on L1 cannot be verified", claim.l2BlockNumber)
-		}
-		err = cmp.Or(err, finding)
-	}
-	return overdue, err
-}
-
-// applyRecord records a verified claim. It returns finding, or nil for an undecided claim that was verified before.
-func (w *GameWatcher) applyRecord(claim gameClaim, finding error) error {
-	switch {
-	case w.Record == nil || errors.Is(finding, ErrWrongGame):
-	case finding == nil:
-		w.Record.AddRoot(claim.l2BlockNumber, claim.root)
-	case w.Record.HasRoot(claim.l2BlockNumber, claim.root):
-		return nil
-	}
-	return finding
-}
-
-// readGames adds the claims of all new games, and of some old ones, to undecided.
-func (w *GameWatcher) readGames(ctx context.Context, contracts *Contracts) error {
-	finalizedCount, finalizedError := contracts.getGameCount(ctx, finalizedBlock)
-	count, err := contracts.getGameCount(ctx, nil)
+	contracts, err := w.locator.RefreshContracts(ctx)
 	if err != nil {
-		return err
+		if contracts = w.locator.contracts.Load(); contracts == nil {
+			return nil, err
+		}
 	}
-	if finalizedError != nil { // While finality stalls, a full node prunes the finalized block's state.
-		finalizedCount = count - min(count, assumedUnfinalizedCount)
-	}
-	finalizedCount = min(finalizedCount, count) // A load balancer can send the two reads to different nodes.
+	refreshError := err
 	if w.verificationTimeout == 0 {
 		delay, err := contracts.GetWithdrawalDelay(ctx)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		w.verificationTimeout = max(delay/2, minVerificationTimeout)
-		w.oldIndex = finalizedCount
-		w.newIndex = finalizedCount
+	}
+	counts, err := contracts.readGameCounts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if w.games.factory != contracts.Factory.Address {
+		w.games = gameCursors{factory: contracts.Factory.Address, oldCount: counts.finalized}
 	}
 
-	recent := map[gameClaim]bool{}
-	for index := w.newIndex; index < count; index++ {
-		claim, err := w.readGame(ctx, contracts, index)
-		switch {
-		case err != nil:
-			return err
-		case index < finalizedCount:
-			w.newIndex++
-		case claim != nil:
-			recent[*claim] = true
-		}
+	changed := w.games.applyCounts(counts)
+	if changed.isEmpty() {
+		return contracts, refreshError
 	}
-	w.recent = recent
-
-	for range min(historyBatchSize, w.oldIndex) {
-		if len(w.undecided) >= historyBatchSize {
-			break
-		}
-		if _, err := w.readGame(ctx, contracts, w.oldIndex-1); err != nil {
-			return err
-		}
-		w.oldIndex--
+	newest, err := w.newScanner.readPage(ctx, changed, contracts.readGameClaims)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	w.addPage(newest)
+	if w.games.unfinalized.isEmpty() {
+		w.games.unfinalized.End = newest.Start
+	}
+	return contracts, refreshError
 }
 
-func (w *GameWatcher) readGame(ctx context.Context, contracts *Contracts, index uint64) (*gameClaim, error) {
-	claim, err := contracts.readGameClaim(ctx, index)
-	if claim != nil && !w.recent[*claim] && w.undecided[*claim].IsZero() {
-		w.undecided[*claim] = time.Now().Add(w.getTimeout(*claim))
+// checkOlderGames verifies one page of each of the cursors.
+func (w *GameWatcher) checkOlderGames(ctx context.Context, contracts *Contracts) error {
+	unfinalized, unfinalizedError := w.readOlderPage(ctx, contracts, w.games.unfinalized)
+	if unfinalizedError == nil && !unfinalized.isEmpty() {
+		w.games.unfinalized.End = unfinalized.Start
+		unfinalizedError = w.verifyClaims(ctx, w.addPage(unfinalized))
 	}
-	return claim, err
+
+	// While the sources fail, old games would only lengthen each round. The undecided ones cause the pause anyway.
+	var unreadError error
+	if next := w.games.unread.getLastRange(); next.End > w.games.oldCount || len(w.undecided) < watcherPageSize {
+		unread, err := w.readOlderPage(ctx, contracts, next)
+		unreadError = cmp.Or(err, w.verifyClaims(ctx, w.addPage(unread)))
+	}
+	if err := cmp.Or(unfinalizedError, unreadError); err != nil {
+		return err
+	}
+	return w.repeatVerification(ctx, contracts)
+}
+
+// readOlderPage returns an empty page if indexes is empty, or if the round has already found a wrong game.
+func (w *GameWatcher) readOlderPage(
+	ctx context.Context, contracts *Contracts, indexes indexRange,
+) (page[gameClaim], error) {
+	if indexes.isEmpty() || w.wrong != "" {
+		return page[gameClaim]{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, RoundTimeout)
+	defer cancel()
+	return w.oldScanner.readPage(ctx, indexes, contracts.readGameClaims)
+}
+
+// repeatVerification checks one page of verifiedEarlier. Only a contradiction counts there. It repeats a page of which
+// the sources confirm nothing, because they can still be starting.
+func (w *GameWatcher) repeatVerification(ctx context.Context, contracts *Contracts) error {
+	earlier, err := w.readOlderPage(ctx, contracts, w.games.verifiedEarlier.getLastRange())
+	isAnswered := len(earlier.items) == 0
+	for claim, finding := range w.querySources(ctx, earlier.items) {
+		if errors.Is(finding, ErrWrongGame) {
+			w.reportWrongClaim(claim, finding)
+			return nil
+		}
+		isAnswered = isAnswered || finding == nil
+	}
+	if isAnswered {
+		w.games.verifiedEarlier = w.games.verifiedEarlier.removeRange(earlier.indexRange)
+	}
+	return err
+}
+
+// querySources is RootSources.verifyClaims with timeouts. A source that hangs must not keep a claim from becoming
+// overdue, nor a new game from being read.
+func (w *GameWatcher) querySources(ctx context.Context, claims []gameClaim) iter.Seq2[gameClaim, error] {
+	return func(yield func(gameClaim, error) bool) {
+		ctx, cancel := context.WithTimeout(ctx, minVerificationTimeout)
+		defer cancel()
+		sources := w.sources
+		sources.Arbiter = &failFastArbiter{next: sources.Arbiter}
+		sources.verifyClaims(ctx, w.locator.domain, claims)(yield)
+	}
+}
+
+// addPage marks a page as read, and returns the claims that it has added to undecided.
+func (w *GameWatcher) addPage(read page[gameClaim]) (added []gameClaim) {
+	w.games.unread = w.games.unread.removeRange(read.indexRange)
+	for _, claim := range read.items {
+		if w.verifiedUnfinalized[claim] {
+			w.markVerified(claim)
+		} else if _, exists := w.undecided[claim]; !exists {
+			w.undecided[claim] = time.Now().Add(w.getTimeout(claim))
+			added = append(added, claim)
+		}
+	}
+	return added
+}
+
+// verifyClaims decides undecided claims until one is wrong. It returns the error of the first one that stays undecided.
+func (w *GameWatcher) verifyClaims(ctx context.Context, claims []gameClaim) (err error) {
+	for claim, finding := range w.querySources(ctx, claims) {
+		switch root, wasVerified := w.verifiedRoots[claim.L2BlockNumber]; {
+		case errors.Is(finding, ErrWrongGame):
+			w.reportWrongClaim(claim, finding)
+			return nil
+		case finding == nil || (wasVerified && root == claim.Root):
+			w.markVerified(claim)
+		default:
+			err = cmp.Or(err, finding)
+		}
+	}
+	return err
+}
+
+func (w *GameWatcher) markVerified(claim gameClaim) {
+	delete(w.undecided, claim)
+	if claim.Index < w.games.finalizedCount {
+		delete(w.verifiedUnfinalized, claim)
+		delete(w.verifiedRoots, claim.L2BlockNumber)
+	} else {
+		w.verifiedUnfinalized[claim] = true
+		w.verifiedRoots[claim.L2BlockNumber] = claim.Root
+	}
+}
+
+func (w *GameWatcher) reportWrongClaim(claim gameClaim, finding error) {
+	w.wrong = finding.Error()
+	w.wrongClaim = claim
+	w.undecided[claim] = time.Now().Add(w.getTimeout(claim))
+	if w.verifiedRoots[claim.L2BlockNumber] == claim.Root {
+		delete(w.verifiedRoots, claim.L2BlockNumber)
+	}
+}
+
+func (w *GameWatcher) findOverdueClaim() string {
+	for _, claim := range slices.SortedFunc(maps.Keys(w.undecided), compareNewestFirst) {
+		if time.Now().After(w.undecided[claim]) {
+			return fmt.Sprintf("the root of L2 block %d on L1 cannot be verified", claim.L2BlockNumber)
+		}
+	}
+	return ""
 }
 
 // getTimeout returns half of the time until the portal can first pay against a claim. That time counts from the game's
 // creation, so no number of restarts postpones a pause beyond it. A claim against which the portal could already pay
 // gets the whole verificationTimeout: after a restart, those are all the old and correct ones.
 func (w *GameWatcher) getTimeout(claim gameClaim) time.Duration {
-	timeLeft := time.Until(time.Unix(int64(claim.creationTime), 0).Add(2 * w.verificationTimeout))
+	timeLeft := time.Until(time.Unix(int64(claim.CreationTime), 0).Add(2 * w.verificationTimeout))
 	if timeLeft <= 0 || w.verificationTimeout == minVerificationTimeout {
 		return w.verificationTimeout
 	}

@@ -2,31 +2,135 @@ package l1_test
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/l1"
+	"arbiter/internal/l1/l1test"
+	"arbiter/internal/ops/devnet/geth"
 	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
-type memoryRecord map[protocol.Uint64]protocol.Hash
-
-func (r memoryRecord) HasRoot(block protocol.Uint64, root protocol.Hash) bool {
-	return r[block] == root
+// restartWatcher returns a new watcher with the progress of previous, after a round trip through JSON.
+func (f *gamesFixture) restartWatcher(previous *l1.GameWatcher) *l1.GameWatcher {
+	encoded, err := json.Marshal(previous.GetProgress())
+	require.NoError(f.t, err)
+	return f.resumeWatcher(encoded)
 }
 
-func (r memoryRecord) AddRoot(block protocol.Uint64, root protocol.Hash) { r[block] = root }
+func (f *gamesFixture) resumeWatcher(encoded []byte) *l1.GameWatcher {
+	var progress l1.GameProgress
+	require.NoError(f.t, json.Unmarshal(encoded, &progress))
+	watcher := f.newWatcher()
+	watcher.Resume(progress)
+	return watcher
+}
+
+// finalizeAllBlocks also stops the chain.
+func (f *gamesFixture) finalizeAllBlocks() {
+	f.chain.SetSchedule(geth.Schedule{})
+	head, err := f.chain.BuildBlock(f.chain.Context)
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.chain.FinalizeBlock(f.chain.Context, head))
+}
+
+func TestRestartedWatcherContinuesItsScanAndFindsAWrongGameAgain(t *testing.T) {
+	f := startGames(t)
+	f.relayRoots(1, 270, 2)
+	f.finalizeAllBlocks()
+	watcher := f.newWatcher()
+	require.Empty(t, f.findProblem(watcher), "a round reads 256 games")
+	for range 2 {
+		watcher = f.restartWatcher(watcher)
+		require.Contains(t, f.findProblem(watcher), "epoch 2 has")
+	}
+	require.Empty(t, watcher.GetProgress().Roots, "a final game needs no entry")
+}
+
+func TestRestartedWatcherComparesVerifiedGamesWithARepairedRollup(t *testing.T) {
+	f := startGames(t)
+	f.relayRoots(1, 1, 1)
+	f.finalizeAllBlocks()
+	locator, err := l1.Location{L1URL: f.chain.URL}.NewLocator(f.Domain)
+	require.NoError(t, err)
+	watcher := l1.NewGameWatcher(locator, l1.RootSources{Rollup: constantRollup(forgedRoot)})
+	require.Empty(t, f.findProblem(watcher))
+
+	watcher = f.restartWatcher(watcher)
+	f.rollupError, f.arbiterError = opstack.ErrUnknown, assert.AnError
+	require.Empty(t, f.findProblem(watcher))
+	f.rollupError = nil
+	require.Contains(t, f.findProblem(watcher), "epoch 1 has")
+
+	f.rollupError = opstack.ErrUnknown
+	_, err = f.restartWatcher(watcher).FindProblem(f.chain.Context)
+	require.ErrorIs(t, err, opstack.ErrUnknown, "the game no longer counts as verified")
+}
+
+func TestSavedProgressHidesNoGameOfAShorterOrAnotherList(t *testing.T) {
+	f := startGames(t)
+	const format = `{"factory": "%s", "finalizedCount": %d}`
+	afterLongerList := f.resumeWatcher(fmt.Appendf(nil, format, f.Factory.Address, 1000))
+	require.Empty(t, f.findProblem(afterLongerList))
+	f.relayRoots(1, 1, 1)
+	watchers := []*l1.GameWatcher{afterLongerList, f.resumeWatcher(fmt.Appendf(nil, format, protocol.Address{0xfa}, 1))}
+	f.rollupError, f.arbiterError = opstack.ErrUnknown, assert.AnError
+	for _, watcher := range watchers {
+		_, err := watcher.FindProblem(f.chain.Context)
+		require.ErrorContains(t, err, "verify the root of epoch 1")
+	}
+}
+
+func TestRecordOfRelease4DecidesAGameAndShrinks(t *testing.T) {
+	f := startGames(t)
+	f.relayRoots(1, 1, 0)
+	f.finalizeAllBlocks()
+	f.rollupError, f.arbiterError = opstack.ErrUnknown, assert.AnError
+	record, err := json.Marshal(map[protocol.Uint64]protocol.Hash{f.Domain.EpochEndBlock(1): f.NewRoot(1).Root})
+	require.NoError(t, err)
+	watcher := f.resumeWatcher(record)
+	require.Empty(t, f.findProblem(watcher))
+	require.Empty(t, watcher.GetProgress().Roots)
+	require.Empty(t, f.findProblem(f.restartWatcher(watcher)))
+}
+
+// silentReplicas never answer, and their rollup has only epoch 1.
+type silentReplicas struct{ *gamesFixture }
+
+func (s silentReplicas) GetEpochRoot(_ context.Context, epoch protocol.Uint64) (protocol.Hash, error) {
+	if epoch > 1 {
+		return protocol.Hash{}, opstack.ErrLagging
+	}
+	return s.NewRoot(epoch).Root, nil
+}
+
+func (silentReplicas) GetEpoch(ctx context.Context, _ protocol.Uint64) (protocol.Epoch, error) {
+	<-ctx.Done()
+	return protocol.Epoch{}, ctx.Err()
+}
+
+func TestRootsOfFutureEpochsAndSilentReplicasHideNoWrongGame(t *testing.T) {
+	f := startGames(t)
+	f.relayRoots(1, 128, 1)
+	locator, err := l1.Location{L1URL: f.chain.URL}.NewLocator(f.Domain)
+	require.NoError(t, err)
+	watcher := l1.NewGameWatcher(locator, l1.RootSources{Rollup: silentReplicas{f}, Arbiter: silentReplicas{f}})
+	require.Contains(t, f.findProblem(watcher), "epoch 1 has")
+}
 
 func TestGameIsDecidedWithoutAMajorityIfItIsRecordedOrPartlyPruned(t *testing.T) {
 	f := startGames(t)
+	f.chain.SetSchedule(geth.Schedule{Interval: l1test.QuickBlocks.Interval, FinalityDepth: 1 << 30})
 	f.chain.SendCall(f.NewTransitionsCall(f.NewTransition(1, f.Replicas...)))
 	f.resolvedEpoch = 1
-	record := memoryRecord{}
+	watcher := f.newWatcher()
 	for _, f.rollupError = range []error{nil, opstack.ErrNoMajority} {
-		watcher := f.newWatcher()
-		watcher.Record = record
+		watcher = f.restartWatcher(watcher)
 		require.Empty(t, f.findProblem(watcher))
 	}
 

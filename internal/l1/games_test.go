@@ -87,16 +87,9 @@ func TestWatcherFindsAWrongGameThatAReorganizationSubstitutes(t *testing.T) {
 
 func TestNewWatcherFindsAWrongGameBehindManyCorrectOnes(t *testing.T) {
 	f := startGames(t)
-	f.relayForgedRoot(1)
-	roots := []protocol.Transition{f.SignTransition(forgedRoot, f.NewRoot(2), f.Replicas...)}
-	for epoch := range protocol.Uint64(39) {
-		roots = append(roots, f.NewTransition(epoch+3, f.Replicas...))
-	}
-	f.chain.SendCall(f.NewTransitionsCall(roots...))
+	f.relayRoots(1, 140, 1)
 	f.chain.SetSchedule(geth.Schedule{})
-	watcher := f.newWatcher()
-	require.Empty(t, f.findProblem(watcher))
-	require.Contains(t, f.findProblem(watcher), "epoch 1 has")
+	require.Contains(t, f.findProblem(f.newWatcher()), "epoch 1 has")
 
 	findings, err := f.VerifyGames(f.chain.Context, l1.RootSources{Rollup: f, Arbiter: f})
 	require.NoError(t, err)

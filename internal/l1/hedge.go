@@ -23,8 +23,24 @@ type hedgingTransport struct {
 	next *rateLimitTransport
 }
 
-// RoundTrip implements http.RoundTripper.
+// RoundTrip implements http.RoundTripper. It waits for a quota between hedges, so that the wait starts no copies.
 func (t hedgingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	backoff := retry.Backoff{Min: t.next.retryDelay, Max: t.next.getMaxRetryDelay()}
+	deadline := time.Now().Add(maxQuotaWait)
+	for {
+		response, err := t.sendHedged(request)
+		refusal, isRefusal := errors.AsType[statusError](err)
+		if !isRefusal {
+			return response, err
+		}
+		canWait := refusal.isRateLimit && hasQuotaWait(request) && time.Now().Before(deadline)
+		if !canWait || !backoff.Wait(request.Context()) {
+			return refusal.response, nil
+		}
+	}
+}
+
+func (t hedgingTransport) sendHedged(request *http.Request) (*http.Response, error) {
 	const delayFactor = 2 // With one target, it also applies to the first wait.
 	response, errs := retry.Hedge[*http.Response]{
 		TargetCount: 1, Delay: hedgeDelay / delayFactor, DelayFactor: delayFactor,
@@ -37,7 +53,7 @@ func (t hedgingTransport) RoundTrip(request *http.Request) (*http.Response, erro
 			}
 			response, isLimited, err := t.next.sendRequest(attempt)
 			if err == nil && (isLimited || response.StatusCode >= http.StatusBadRequest) {
-				return nil, statusError{response}
+				return nil, statusError{response, isLimited}
 			}
 			return response, err
 		},
@@ -45,11 +61,7 @@ func (t hedgingTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if len(errs) == 0 {
 		return response, nil
 	}
-	err := errs[len(errs)-1]
-	if refusal, isRefusal := errors.AsType[statusError](err); isRefusal {
-		return refusal.response, nil
-	}
-	return nil, err
+	return nil, errs[len(errs)-1]
 }
 
 // isConnectFailure reports whether the node accepts no connection, in which case no earlier copy is awaited.
@@ -62,6 +74,9 @@ func isConnectFailure(err error) bool {
 }
 
 // statusError carries a response with an HTTP error status or a rate limit error.
-type statusError struct{ response *http.Response }
+type statusError struct {
+	response    *http.Response
+	isRateLimit bool
+}
 
 func (e statusError) Error() string { return e.response.Status }

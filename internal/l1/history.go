@@ -28,7 +28,9 @@ func (c *Contracts) ListLatestDeposits(ctx context.Context, skipCount protocol.U
 func listDeposits(ctx context.Context, vault Contract, skipCount protocol.Uint64) ([]Deposit, error) {
 	var deposits []Deposit
 	for {
-		page, err := getDeposits(ctx, vault, skipCount+protocol.Uint64(len(deposits)), DepositPageSize)
+		page, err := retryRead(ctx, vault.client, func(ctx context.Context) ([]Deposit, error) {
+			return getDeposits(ctx, vault, skipCount+protocol.Uint64(len(deposits)), DepositPageSize)
+		})
 		deposits = append(deposits, page...)
 		if len(page) < DepositPageSize {
 			return deposits, err
@@ -54,7 +56,9 @@ func (c *Contracts) ListCreditedPayouts(ctx context.Context, first, last protoco
 		if err != nil {
 			return nil, err
 		}
-		if payout.Number != last {
+		if payout.Number < last {
+			break // The node has omitted a log, which no earlier block can have.
+		} else if payout.Number > last {
 			continue
 		}
 		payouts = append(payouts, payout)

@@ -2,6 +2,7 @@ package l1
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -15,12 +16,16 @@ const (
 	// The retries of one request span more than a second, which is the period of most providers' limits.
 	rateLimitRetryDelay = 150 * time.Millisecond
 	maxRateLimitRetries = 8
+	// maxRetryDelayFactor is the ratio of the longest delay to the first, where delays double.
+	maxRetryDelayFactor = 16
+	// maxQuotaWait outlasts a quota per minute. A quota per day or month ends the request with an error.
+	maxQuotaWait = 2 * time.Minute
 	// maxRefusalSize is the size in bytes above which a response is not searched for rateLimitPattern.
 	maxRefusalSize = 1024
 )
 
 // rateLimitPattern ignores the error code, because providers use the same one for a log query that is too large.
-var rateLimitPattern = regexp.MustCompile(`(?i)rate.?limit|too many requests`)
+var rateLimitPattern = regexp.MustCompile(`(?i)rate.?limit|request rate|too many requests`)
 
 // limitExceededPattern matches the error of EIP-1474, which means a rate limit for any request but a log query.
 var limitExceededPattern = regexp.MustCompile(`(?i)"code":\s*-32005\b|"limit exceeded`)
@@ -44,6 +49,16 @@ func isLogQuery(request *http.Request) bool {
 	return bytes.Contains(body, []byte(`"eth_getLogs"`))
 }
 
+type quotaWaitKey struct{}
+
+// WithQuotaWait returns a context whose L1 requests wait for the next period of a provider's quota, instead of failing
+// after a second. It suits a sequence of reads that a failure would start again.
+func WithQuotaWait(ctx context.Context) context.Context {
+	return context.WithValue(ctx, quotaWaitKey{}, true)
+}
+
+func hasQuotaWait(request *http.Request) bool { return request.Context().Value(quotaWaitKey{}) != nil }
+
 // rateLimitTransport repeats a request that a provider has refused for its rate. A pause or a root needs about ten
 // requests in sequence, so repeating all of them would never get past a provider whose burst is smaller.
 type rateLimitTransport struct {
@@ -51,7 +66,12 @@ type rateLimitTransport struct {
 	retryDelay time.Duration
 }
 
-// sendRequest returns the last response, and whether that is still a refusal for the rate.
+func (t rateLimitTransport) getMaxRetryDelay() time.Duration {
+	return maxRetryDelayFactor * t.retryDelay
+}
+
+// sendRequest returns the last response, and whether that is still a refusal for the rate. It leaves the retries of a
+// request from WithQuotaWait to its caller.
 func (t rateLimitTransport) sendRequest(request *http.Request) (*http.Response, bool, error) {
 	for retryCount := 0; ; retryCount++ {
 		response, err := t.next.RoundTrip(request)
@@ -63,7 +83,7 @@ func (t rateLimitTransport) sendRequest(request *http.Request) (*http.Response, 
 			return nil, false, err
 		}
 		response.Body = io.NopCloser(bytes.NewReader(body))
-		canRetry := retryCount < maxRateLimitRetries && request.GetBody != nil
+		canRetry := retryCount < maxRateLimitRetries && request.GetBody != nil && !hasQuotaWait(request)
 		isLimited := isRateLimited(request, response, body)
 		if !canRetry || !isLimited || !service.Sleep(request.Context(), t.retryDelay) {
 			return response, isLimited, nil

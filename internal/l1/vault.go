@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/errgroup"
@@ -99,19 +102,20 @@ func (c *Client) GetDepositNumber(ctx context.Context, transactionHash protocol.
 func (c *Contracts) FindDeposit(
 	ctx context.Context, call Call, account, sender protocol.Address, nonce uint64,
 ) (protocol.Hash, error) {
+	ctx = WithQuotaWait(ctx)
 	// This read comes first, so that a transaction which is found with a lower nonce is final.
 	finalizedNonce, finalizedCount, err := c.readFinalizedCounts(ctx, sender)
 	isFinal := err == nil && nonce < finalizedNonce
-	transaction, loggedCount, err := c.findDepositTransaction(ctx, account, sender, nonce)
+	transaction, searchedCount, searchError := c.findDepositTransaction(ctx, account, call.Value, sender, nonce)
 	hasDeposited := transaction != nil
-	if !hasDeposited && err == nil {
-		if isFinal && loggedCount >= finalizedCount {
+	if !hasDeposited {
+		if isFinal && searchError == nil && searchedCount >= finalizedCount {
 			return protocol.Hash{}, fmt.Errorf("%w: L1 has finalized it without this deposit", ErrNonceTaken)
 		}
 		transaction, err = c.Client.getFinalizedTransaction(ctx, sender, nonce)
-	}
-	if err != nil {
-		return protocol.Hash{}, err
+		if err != nil {
+			return protocol.Hash{}, errors.Join(searchError, err)
+		}
 	}
 	hash := transaction.Hash()
 	isSameCall := bytes.HasPrefix(transaction.Data(), call.Data) && ToAmount(transaction.Value()) == call.Value
@@ -156,40 +160,69 @@ func (c *Client) getFinalizedTransaction(
 	return transaction, err
 }
 
-// findDepositTransaction returns sender's transaction with nonce if that has made a deposit for account, or else nil.
-// With nil it returns loggedCount: the node has served the logs of deposits 1 to loggedCount.
+// findDepositTransaction returns sender's transaction with nonce if that has deposited amount for account, or else nil.
+// With nil it returns searchedCount: that transaction has made none of the deposits 1 to searchedCount.
+//
+// The vault's list tells which deposits are equal to this one, so the search needs no log before the first of them.
 func (c *Contracts) findDepositTransaction(
-	ctx context.Context, account, sender protocol.Address, nonce uint64,
-) (_ *types.Transaction, loggedCount uint64, _ error) {
+	ctx context.Context, account protocol.Address, amount protocol.Amount, sender protocol.Address, nonce uint64,
+) (_ *types.Transaction, searchedCount uint64, _ error) {
+	deposits, err := c.ListLatestDeposits(ctx, 0)
+	searchedCount = uint64(len(deposits))
+	candidates := slices.DeleteFunc(deposits, func(d Deposit) bool {
+		return d.Account != account || d.Amount != amount
+	})
+	if err != nil || len(candidates) == 0 {
+		return nil, searchedCount, err
+	}
+	firstNumber := candidates[0].Number
 	eventID := vaultArtifact.ABI.Events[bindings.BondVaultDepositedEventName].ID
-	isLogged := map[uint64]bool{}
 	for log, err := range c.Client.searchLogs(ctx, ethereum.FilterQuery{
-		Addresses: []protocol.Address{c.Vault.Address}, Topics: [][]protocol.Hash{{eventID}},
+		Addresses: []protocol.Address{c.Vault.Address},
+		Topics:    [][]protocol.Hash{{eventID}, nil, {common.BytesToHash(account[:])}},
 	}) {
 		if err != nil {
 			return nil, 0, err
 		}
-		event, err := bindings.Vault.UnpackDepositedEvent(&log)
-		if err != nil {
-			return nil, 0, err
+		number, transaction, err := c.readDepositOfSender(ctx, log, sender)
+		if err != nil || (transaction != nil && transaction.Nonce() == nonce) {
+			return transaction, 0, err
 		}
-		isLogged[event.Number.Uint64()] = true
-		if event.Account != account {
-			continue
+		// No earlier deposit can have a higher nonce of the sender than this one.
+		isBeforeNonce := transaction != nil && transaction.Nonce() < nonce
+		candidates = slices.DeleteFunc(candidates, func(d Deposit) bool {
+			return d.Number == number || (isBeforeNonce && d.Number < number)
+		})
+		if isBeforeNonce || number <= firstNumber {
+			break
 		}
+	}
+	if len(candidates) > 0 { // The node has omitted their logs.
+		searchedCount = uint64(candidates[0].Number) - 1
+	}
+	return nil, searchedCount, nil
+}
+
+// readDepositOfSender returns the number of a logged deposit, and its transaction if sender has signed that.
+func (c *Contracts) readDepositOfSender(
+	ctx context.Context, log types.Log, sender protocol.Address,
+) (protocol.Uint64, *types.Transaction, error) {
+	event, err := bindings.Vault.UnpackDepositedEvent(&log)
+	if err != nil {
+		return 0, nil, err
+	}
+	transaction, err := retryRead(ctx, c.Client, func(ctx context.Context) (*types.Transaction, error) {
 		transaction, _, err := c.Client.TransactionByHash(ctx, log.TxHash)
-		if err != nil {
-			return nil, 0, fmt.Errorf("read transaction %s: %w", log.TxHash, err)
-		}
-		from, err := types.Sender(types.LatestSignerForChainID(toBig(c.Domain.Vault.L1ChainID)), transaction)
-		if err == nil && from == sender && transaction.Nonce() == nonce {
-			return transaction, 0, nil
-		}
+		return transaction, err
+	})
+	if err != nil {
+		return 0, nil, fmt.Errorf("read transaction %s: %w", log.TxHash, err)
 	}
-	for isLogged[loggedCount+1] {
-		loggedCount++
+	from, err := types.Sender(types.LatestSignerForChainID(toBig(c.Domain.Vault.L1ChainID)), transaction)
+	if err != nil || from != sender {
+		transaction = nil
 	}
-	return nil, loggedCount, nil
+	return protocol.Uint64(event.Number.Uint64()), transaction, nil
 }
 
 // GetClaimedAmount returns what a successful transaction of NewClaimCall has sent.

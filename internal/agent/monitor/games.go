@@ -18,13 +18,12 @@ func (m *monitor) addGameCheck() (*alert, error) {
 	watcher := l1.NewGameWatcher(locator, l1.RootSources{
 		Rollup: m.Rollup, Arbiter: m.Arbiter, IsPrunedOrEqual: m.Rollup.IsPrunedOrEqual,
 	})
-	verified := loadVerifiedGames(m)
-	watcher.Record = verified
-	save := m.newCheck("save_verified_games", verified.saveRoots)
+	record := loadGameRecord(m, watcher)
+	save := m.newCheck("save_verified_games", record.saveProgress)
 	m.portalTasks = append(m.portalTasks, func(ctx context.Context) error {
-		return errors.Join(save.run(ctx), verified.saveRoots(ctx))
+		return errors.Join(save.run(ctx), record.saveProgress(ctx))
 	})
 	state := m.newAlert(AlertWrongRootOnL1)
-	m.portalTasks = append(m.portalTasks, m.newCheck(AlertWrongRootOnL1, state.newStep(watcher.FindProblem)).run)
+	m.portalTasks = append(m.portalTasks, m.newCheck(AlertWrongRootOnL1, state.newStep(record.findProblem)).run)
 	return state, nil
 }

@@ -2,62 +2,51 @@ package monitor
 
 import (
 	"context"
-	"maps"
-	"sync"
+	"path/filepath"
+	"reflect"
+	"sync/atomic"
 
-	"arbiter/internal/platform/atomicfile"
-	"arbiter/protocol"
+	"arbiter/internal/l1"
+	"arbiter/internal/platform/statefile"
 )
 
-// verifiedGames implements l1.GameRecord. It is safe for concurrent use, and only saveRoots waits for the disk.
-type verifiedGames struct {
-	// The goroutine of saveRoots owns file and saved.
-	file  atomicfile.JSONFile[rootsByBlock]
-	saved rootsByBlock
+// gameRecordVersion is 1 for the record of release 4, which l1.GameProgress also decodes.
+const gameRecordVersion = 2
 
-	mutex sync.Mutex
-	roots rootsByBlock
+// gameRecord keeps a watcher's progress across restarts. findProblem and saveProgress each have a goroutine, so that
+// the watcher never waits for the disk.
+type gameRecord struct {
+	watcher *l1.GameWatcher
+	latest  atomic.Pointer[l1.GameProgress]
+
+	file  statefile.File[l1.GameProgress]
+	saved l1.GameProgress
 }
 
-type rootsByBlock = map[protocol.Uint64]protocol.Hash
-
-func loadVerifiedGames(m *monitor) *verifiedGames {
-	g := &verifiedGames{file: newStateFile[rootsByBlock](m, "verified_games"), roots: rootsByBlock{}}
-	saved, err := g.file.LoadValue()
-	if err != nil {
-		m.Logger.Warn("ignoring the record of verified games", "error", err)
-		return g
-	}
-	g.saved = saved
-	maps.Copy(g.roots, saved)
-	return g
+func loadGameRecord(m *monitor, watcher *l1.GameWatcher) *gameRecord {
+	r := &gameRecord{watcher: watcher, file: statefile.File[l1.GameProgress]{
+		Path: filepath.Join(string(m.settings.DataDir), "verified_games.json"), Version: gameRecordVersion,
+		OnDamage: statefile.Recompute, Logger: m.Logger,
+	}}
+	r.saved, _ = r.file.LoadValue() // The file logs any damage, and the watcher then verifies all games again.
+	watcher.Resume(r.saved)
+	return r
 }
 
-// HasRoot implements l1.GameRecord.
-func (g *verifiedGames) HasRoot(l2BlockNumber protocol.Uint64, root protocol.Hash) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	verified, exists := g.roots[l2BlockNumber]
-	return exists && verified == root
+func (r *gameRecord) findProblem(ctx context.Context) (string, error) {
+	problem, err := r.watcher.FindProblem(ctx)
+	r.latest.Store(new(r.watcher.GetProgress()))
+	return problem, err
 }
 
-// AddRoot implements l1.GameRecord.
-func (g *verifiedGames) AddRoot(l2BlockNumber protocol.Uint64, root protocol.Hash) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.roots[l2BlockNumber] = root
-}
-
-func (g *verifiedGames) saveRoots(context.Context) error {
-	g.mutex.Lock()
-	roots := maps.Clone(g.roots)
-	g.mutex.Unlock()
-	if maps.Equal(roots, g.saved) {
+func (r *gameRecord) saveProgress(context.Context) error {
+	latest := r.latest.Load()
+	if latest == nil || reflect.DeepEqual(*latest, r.saved) {
 		return nil
 	}
-	if err := g.file.SaveValue(roots); err != nil {
+	if err := r.file.SaveValue(*latest); err != nil {
 		return err
 	}
-	g.saved = roots
+	r.saved = *latest
 	return nil
 }

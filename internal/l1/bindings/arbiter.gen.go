@@ -4207,4 +4207,3 @@ func (rootRelay *RootRelay) UnpackUnexpectedParentRootError(raw []byte) (*RootRe
 	}
 	return out, nil
 }
-
