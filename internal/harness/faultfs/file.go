@@ -3,9 +3,10 @@ package faultfs
 import (
 	"errors"
 	"os"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"arbiter/internal/platform/iomutex"
 )
 
 // file journals the old content of every range before it is written.
@@ -14,7 +15,7 @@ type file struct {
 	fs     *FS
 	name   string
 	inode  uint64
-	lock   *sync.Mutex
+	lock   *iomutex.Mutex
 	offset int64
 }
 
@@ -32,7 +33,7 @@ func (f *FS) wrapFile(open func() (vfs.File, error)) (vfs.File, error) {
 	inode := getInode(info)
 	f.openCounts[inode]++
 	if f.inodeLocks[inode] == nil {
-		f.inodeLocks[inode] = new(sync.Mutex)
+		f.inodeLocks[inode] = new(iomutex.Mutex)
 	}
 	return &file{File: inner, fs: f, name: info.Name(), inode: inode, lock: f.inodeLocks[inode]}, nil
 }

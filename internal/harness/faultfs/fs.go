@@ -6,15 +6,19 @@
 package faultfs
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"arbiter/internal/platform/iomutex"
 )
 
 // Conditions describes the simulated disk. The zero value is a healthy disk without latency.
@@ -33,13 +37,15 @@ type FS struct {
 	root       string
 	journal    journal
 	isPowerCut atomic.Bool
+	// isClockSimulated is set by OpenSimulated.
+	isClockSimulated bool
 
 	// mutex orders changes to directories and guards the fields below.
 	mutex             sync.Mutex
 	conditions        Conditions
 	conditionsChanged *sync.Cond
 	// inodeLocks keeps a write from overlapping a sync of the same file.
-	inodeLocks map[uint64]*sync.Mutex
+	inodeLocks map[uint64]*iomutex.Mutex
 	// openCounts holds the number of open handles of each inode.
 	openCounts map[uint64]int
 	// trash holds the paths of the removed files whose content is still kept.
@@ -51,7 +57,7 @@ type FS struct {
 func Open(root, journalDirectory string) (*FS, error) {
 	f := &FS{
 		FS: vfs.Default, root: root, journal: journal(journalDirectory),
-		inodeLocks: map[uint64]*sync.Mutex{}, openCounts: map[uint64]int{}, trash: map[string]bool{},
+		inodeLocks: map[uint64]*iomutex.Mutex{}, openCounts: map[uint64]int{}, trash: map[string]bool{},
 	}
 	names, _ := fs.Glob(os.DirFS(journalDirectory), "trash-*") // Only an invalid pattern is an error.
 	for _, name := range names {
@@ -63,6 +69,18 @@ func Open(root, journalDirectory string) (*FS, error) {
 	}
 	return f, f.journal.initialize(root)
 }
+
+// OpenSimulated is Open for a test on a simulated clock. The syncs of pebble.Open neither stall nor take time: it
+// holds a sync.Mutex during them, and a goroutine that waits for that mutex would stop the clock for good.
+func OpenSimulated(root, journalDirectory string) (*FS, error) {
+	f, err := Open(root, journalDirectory)
+	if err == nil {
+		f.isClockSimulated = true
+	}
+	return f, err
+}
+
+func isCalledByPebbleOpen() bool { return bytes.Contains(debug.Stack(), []byte("/pebble/v2.Open(")) }
 
 // CutPower makes every later sync ineffective, so that a process can stop cleanly before DropUnsynced.
 func (f *FS) CutPower() { f.isPowerCut.Store(true) }
@@ -86,6 +104,10 @@ func (f *FS) checkSpace(operation, name string) error {
 
 func (f *FS) waitForDisk() {
 	f.mutex.Lock()
+	if f.isClockSimulated && f.conditions != (Conditions{}) && isCalledByPebbleOpen() {
+		f.mutex.Unlock()
+		return
+	}
 	for f.conditions.Stalled {
 		f.conditionsChanged.Wait()
 	}

@@ -44,12 +44,13 @@ func Listen(address, target string) (*Proxy, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start the proxy to %s: %w", target, err)
 	}
-	return start(listener, func(ctx context.Context) (net.Conn, error) {
+	return Start(listener, func(ctx context.Context) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", target)
 	}), nil
 }
 
-func start(listener net.Listener, dial func(context.Context) (net.Conn, error)) *Proxy {
+// Start starts a proxy that accepts from listener, which it closes, and relays to the connections that dial returns.
+func Start(listener net.Listener, dial func(context.Context) (net.Conn, error)) *Proxy {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Proxy{listener: listener, dial: dial, cancel: cancel}
 	p.workers.Go(func() {

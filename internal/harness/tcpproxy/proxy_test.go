@@ -26,7 +26,7 @@ func serveEcho(t *testing.T, listener net.Listener) {
 func dialInMemory(t *testing.T) (*Proxy, net.Conn) {
 	proxyListener, echoListener := bufconn.Listen(chunkSize), bufconn.Listen(chunkSize)
 	serveEcho(t, echoListener)
-	proxy := start(proxyListener, echoListener.DialContext)
+	proxy := Start(proxyListener, echoListener.DialContext)
 	t.Cleanup(func() { require.NoError(t, proxy.Close()) })
 	connection, err := proxyListener.Dial()
 	require.NoError(t, err)

@@ -83,7 +83,7 @@ func (a *applier) applyEntries(ctx context.Context, entries []*raftpb.Entry) err
 		for size := 0; count < len(entries) && size < applyBatchSize; count++ {
 			size += len(entries[count].GetData())
 		}
-		if err := a.disk.updates.measure(func() error {
+		if err := a.disk.updates.measure(a.disk.getUptime, func() error {
 			return a.applyBatch(entries[:count])
 		}); err != nil {
 			return err

@@ -26,28 +26,22 @@ const (
 	maxPeakLatency = 4 * time.Second
 )
 
-var (
-	errDiskSlow = fmt.Errorf("each fsync of the log takes over %v", slowSyncThreshold)
-
-	processStart = time.Now()
-)
-
-// getUptime reads the monotonic clock as a positive number that fits an atomic integer.
-func getUptime() time.Duration { return time.Since(processStart) + 1 }
+var errDiskSlow = fmt.Errorf("each fsync of the log takes over %v", slowSyncThreshold)
 
 // stopwatch exposes the durations of one goroutine's operations to all others.
 type stopwatch struct {
 	// startedAt is 0 while no operation runs.
 	startedAt atomic.Int64
-	last      atomic.Int64
-	previous  atomic.Int64
+	// last and previous are 0 until an operation has ended.
+	last     atomic.Int64
+	previous atomic.Int64
 }
 
-func (w *stopwatch) measure(operation func() error) error {
+func (w *stopwatch) measure(getUptime uptimeClock, operation func() error) error {
 	startedAt := getUptime()
 	w.startedAt.Store(int64(startedAt))
 	err := operation()
-	w.previous.Store(w.last.Swap(int64(getUptime() - startedAt)))
+	w.previous.Store(w.last.Swap(int64(max(getUptime()-startedAt, 1))))
 	w.startedAt.Store(0)
 	return err
 }
@@ -92,6 +86,7 @@ type diskMonitor struct {
 	directory *storage.Directory
 	peers     *peers.Set
 	publisher *publisher
+	getUptime uptimeClock
 	// syncs belongs to the log writer, and updates to the applier.
 	syncs   stopwatch
 	updates stopwatch
@@ -148,7 +143,7 @@ func (d *diskMonitor) checkDisk(now time.Duration) error {
 func (d *diskMonitor) logProblems(ctx context.Context, logger *slog.Logger) {
 	var logged error
 	for service.Sleep(ctx, diskCheckInterval) {
-		now := getUptime()
+		now := d.getUptime()
 		problem := d.checkDisk(now)
 		if problem == nil && d.syncs.getSustained(now) > slowSyncThreshold {
 			problem = errDiskSlow

@@ -8,6 +8,7 @@ import (
 
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peers"
+	"arbiter/internal/platform/clocktest"
 )
 
 func newSoleVoterDisk() *diskMonitor {
@@ -45,23 +46,25 @@ func TestVoteDoesNotWaitForAStallThatHasEnded(t *testing.T) {
 
 // The whole election runs between two ticks, as it can when the candidate's stall has just ended.
 func TestMessagesThatAStallReleasesAreNotDropped(t *testing.T) {
-	cluster := newStoppedCluster(t, 1)
-	n := cluster.nodes[0]
-	n.settings.CanCampaign = func() bool { return false }
-	n.start()
-	require.Eventually(t, func() bool { return n.getIncarnation() != nil }, testTimeout, pollInterval)
-	hasCommitted := make(chan bool, 1)
-	n.getIncarnation().router.inbox.push(func(l *loop) {
-		l.dropsPeerMessages = true
-		_ = l.node.raw.Campaign()
-		for start := time.Now(); l.node.raw.BasicStatus().GetCommit() == 1 && time.Since(start) < testTimeout; {
-			l.dispatchReady()
-			time.Sleep(pollInterval)
-			for _, work := range l.node.router.inbox.drain() {
-				work(l)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 1)
+		n := cluster.nodes[0]
+		n.settings.CanCampaign = func() bool { return false }
+		n.start()
+		require.Eventually(t, func() bool { return n.getIncarnation() != nil }, testTimeout, pollInterval)
+		hasCommitted := make(chan bool, 1)
+		n.getIncarnation().router.inbox.push(func(l *loop) {
+			l.dropsPeerMessages = true
+			_ = l.node.raw.Campaign()
+			for start := time.Now(); l.node.raw.BasicStatus().GetCommit() == 1 && time.Since(start) < testTimeout; {
+				l.dispatchReady()
+				time.Sleep(pollInterval)
+				for _, work := range l.node.router.inbox.drain() {
+					work(l)
+				}
 			}
-		}
-		hasCommitted <- l.node.raw.BasicStatus().GetCommit() > 1
+			hasCommitted <- l.node.raw.BasicStatus().GetCommit() > 1
+		})
+		require.True(t, <-hasCommitted)
 	})
-	require.True(t, <-hasCommitted)
 }

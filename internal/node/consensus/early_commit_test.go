@@ -16,6 +16,7 @@ import (
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/node/storage/raftlog"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -24,9 +25,7 @@ func startDistantCluster(t *testing.T, size int) (*testCluster, map[*testNode]*t
 	cluster := newStoppedCluster(t, size)
 	proxies, addresses := map[*testNode]*tcpproxy.Proxy{}, map[string]string{}
 	for _, n := range cluster.nodes {
-		proxy, err := tcpproxy.Listen("127.0.0.1:0", n.member.Address)
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, proxy.Close()) })
+		proxy := n.newProxy()
 		proxy.SetDelay(earlyCommitRoundTrip)
 		proxies[n] = proxy
 		addresses[n.member.Name] = proxy.Address()
@@ -38,9 +37,8 @@ func startDistantCluster(t *testing.T, size int) (*testCluster, map[*testNode]*t
 }
 
 func TestFollowerCommitsWithoutTheLeadersConfirmation(t *testing.T) {
-	t.Parallel()
 	for _, size := range []int{3, 5} {
-		t.Run(fmt.Sprint(size, " voters"), func(t *testing.T) {
+		clocktest.RunSubtest(t, fmt.Sprint(size, " voters"), func(t *testing.T) {
 			cluster, proxies := startDistantCluster(t, size)
 			leader, others := cluster.findLeader()
 			leader.waitForAnnouncements()
@@ -58,23 +56,25 @@ func TestFollowerCommitsWithoutTheLeadersConfirmation(t *testing.T) {
 // The followers confirm the leadership, but acknowledge no entry. The leader cannot tell that from acknowledgements
 // that were lost after a follower had committed the entry and answered its client.
 func TestReadWaitsForWhatAFollowerMayHaveCommitted(t *testing.T) {
-	cluster, _ := startDistantCluster(t, 3)
-	leader, others := cluster.findLeader()
-	leader.waitForAnnouncements()
-	for _, follower := range others {
-		follower.disk.SetConditions(faultfs.Conditions{Stalled: true})
-	}
-	leader.submit(ignoreResult)
-	leader.waitForLoop(func(l *loop) bool {
-		return l.earlyCommit.durableIndexes[l.node.id] > l.node.status.GetCommit()
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster, _ := startDistantCluster(t, 3)
+		leader, others := cluster.findLeader()
+		leader.waitForAnnouncements()
+		for _, follower := range others {
+			follower.disk.SetConditions(faultfs.Conditions{Stalled: true})
+		}
+		leader.submit(ignoreResult)
+		leader.waitForLoop(func(l *loop) bool {
+			return l.earlyCommit.durableIndexes[l.node.id] > l.node.status.GetCommit()
+		})
+		for _, n := range []*testNode{leader, others[0]} {
+			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+			require.Error(t, n.getIncarnation().WaitForBarrier(ctx, ScopeState))
+			cancel()
+		}
+		others[0].disk.SetConditions(faultfs.Conditions{})
+		require.EqualValues(t, 1, leader.readCount())
 	})
-	for _, n := range []*testNode{leader, others[0]} {
-		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-		require.Error(t, n.getIncarnation().WaitForBarrier(ctx, ScopeState))
-		cancel()
-	}
-	others[0].disk.SetConditions(faultfs.Conditions{})
-	require.EqualValues(t, 1, leader.readCount())
 }
 
 func (n *testNode) waitForAnnouncements() {

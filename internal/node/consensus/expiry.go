@@ -18,7 +18,7 @@ const lifetimePerByte = 500 * time.Nanosecond
 
 // leaderUptime is a follower's lower bound of the leader's uptime. The Raft loop owns it.
 type leaderUptime struct {
-	// offset is the uptime of the leader of term minus this process's, less the transit time of one message.
+	// offset is the uptime of the leader of term minus this host's, less the transit time of one message.
 	term   uint64
 	offset time.Duration
 }
@@ -28,15 +28,15 @@ func carriesUptime(message *raftpb.Message) bool {
 }
 
 // observeMessage prefers heartbeats, which never wait behind entries.
-func (u *leaderUptime) observeMessage(message *raftpb.Message) {
+func (u *leaderUptime) observeMessage(message *raftpb.Message, now time.Duration) {
 	term := message.GetTerm()
 	isNewer := term > u.term || (term == u.term && message.GetType() == raftpb.MsgHeartbeat)
 	if carriesUptime(message) && message.GetRejectHint() != 0 && isNewer {
-		*u = leaderUptime{term: term, offset: time.Duration(message.GetRejectHint()) - getUptime()}
+		*u = leaderUptime{term: term, offset: time.Duration(message.GetRejectHint()) - now}
 	}
 }
 
-// setDeadline makes a proposal expire no later than at this process's uptime expiresAt.
+// setDeadline makes a proposal expire no later than at this host's uptime expiresAt.
 func (u *leaderUptime) setDeadline(message *raftpb.Message, expiresAt time.Duration) {
 	if message.GetTerm() == u.term {
 		message.RejectHint = new(uint64(expiresAt + u.offset))
@@ -44,7 +44,7 @@ func (u *leaderUptime) setDeadline(message *raftpb.Message, expiresAt time.Durat
 }
 
 // hasExpired must run on the leader for which the proposal was sent.
-func hasExpired(message *raftpb.Message) bool {
+func hasExpired(message *raftpb.Message, now time.Duration) bool {
 	deadline := time.Duration(message.GetRejectHint())
-	return deadline != 0 && getUptime() >= deadline
+	return deadline != 0 && now >= deadline
 }

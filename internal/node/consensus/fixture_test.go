@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -21,6 +20,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/harness/memnet"
+	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/storage"
@@ -83,10 +84,11 @@ func (increment) Encode(encoder *codec.Codec) { encoder.Fixed([]byte{1}) }
 
 func (i increment) Complete(result any, _ int, err error) { i(result, err) }
 
-// testCluster runs hosts in this process, on real sockets and files.
+// testCluster runs hosts on real files and an in-memory network. It needs clocktest.RunTest.
 type testCluster struct {
 	*testing.T
 	authority *pki.Authority
+	network   *memnet.Network
 	nodes     []*testNode
 }
 
@@ -101,8 +103,8 @@ type testNode struct {
 	wrapDisk func(vfs.FS) vfs.FS
 	// checksCallers makes the server of the next start apply CheckCertificate.
 	checksCallers bool
-	// socket keeps the port while the host is stopped.
-	socket *os.File
+	// socket keeps the address while the host is stopped.
+	socket *memnet.Socket
 	stop   func()
 }
 
@@ -113,10 +115,11 @@ func newTestCluster(t *testing.T, size int) *testCluster {
 }
 
 func newStoppedCluster(t *testing.T, size int) *testCluster {
-	t.Parallel()
+	// The clock stops when the test ends, so goroutines that outlive their node must reach their timeouts before.
+	t.Cleanup(func() { time.Sleep(time.Hour) })
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
-	c := &testCluster{T: t, authority: authority}
+	c := &testCluster{T: t, network: memnet.New(), authority: authority}
 	for range size {
 		c.addNode()
 	}
@@ -149,21 +152,18 @@ func (c *testCluster) addNode() *testNode {
 	require.NoError(c, err)
 	n.identity, err = files.Load(pki.RoleReplica)
 	require.NoError(c, err)
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	require.NoError(c, err)
-	n.member = membership.Member{Name: name, Address: listener.Addr().String()}
-	n.socket, err = listener.File()
-	require.NoError(c, errors.Join(err, listener.Close()))
+	n.socket = c.network.Bind()
+	n.member = membership.Member{Name: name, Address: n.socket.Address()}
 	n.settings = Options{
 		Name: name, DataDir: c.TempDir(), ElectionTimeout: testElectionTimeout, OpenMachine: openCounter,
-		GetRevokedCertificates: func() []protocol.Hash { return nil },
+		GetRevokedCertificates: func() []protocol.Hash { return nil }, Dialer: c.network.Dial,
 		ClientTLS: func(peer string) *tls.Config {
 			return n.identity.NewClientConfig(pki.RoleReplica, peer)
 		},
 		Retention: storage.DefaultRetention, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("host", name),
 	}
 	c.nodes = append(c.nodes, n)
-	c.Cleanup(func() { _ = n.socket.Close() })
+	c.Cleanup(n.socket.Close)
 	c.Cleanup(func() { n.stop() })
 	return n
 }
@@ -179,7 +179,7 @@ func (c *testCluster) startNodes() {
 
 func (n *testNode) start() {
 	var err error
-	n.disk, err = faultfs.Open(n.settings.DataDir, filepath.Join(n.cluster.TempDir(), "journal"))
+	n.disk, err = faultfs.OpenSimulated(n.settings.DataDir, filepath.Join(n.cluster.TempDir(), "journal"))
 	require.NoError(n.cluster, err)
 	n.settings.FS = n.disk
 	if n.wrapDisk != nil {
@@ -192,8 +192,7 @@ func (n *testNode) start() {
 		server.SetCertificateCheck(n.CheckCertificate)
 	}
 	peerapi.Register(server, pki.RoleReplica, n.GetPeerHandlers())
-	listener, err := net.FileListener(n.socket)
-	require.NoError(n.cluster, err)
+	listener := n.socket.Listen()
 	serve := func(ctx context.Context) error {
 		return server.Serve(ctx, listener, n.identity.NewServerConfig(pki.RoleReplica))
 	}
@@ -263,4 +262,19 @@ func (c *testCluster) findLeader() (leader *testNode, others []*testNode) {
 		return index >= 0
 	}, testTimeout, pollInterval)
 	return c.nodes[index], slices.Delete(slices.Clone(c.nodes), index, index+1)
+}
+
+// newProxy returns a proxy in front of n.
+func (n *testNode) newProxy() *tcpproxy.Proxy {
+	network := n.cluster.network
+	proxy := tcpproxy.Start(network.Listen(), func(ctx context.Context) (net.Conn, error) {
+		return network.Dial(ctx, n.member.Address)
+	})
+	n.cluster.Cleanup(func() { require.NoError(n.cluster, proxy.Close()) })
+	return proxy
+}
+
+// dial connects to the peer API of n.
+func (n *testNode) dial(tlsConfig *tls.Config) (*peerapi.Client, error) {
+	return peerapi.Dial(n.cluster.network.Dial, n.member.Address, tlsConfig)
 }

@@ -11,6 +11,7 @@ import (
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/storage"
 	"arbiter/internal/node/storage/raftlog"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -36,22 +37,23 @@ func (n *testNode) isServing() bool {
 }
 
 func TestLongerForkIsReplacedFromTheMajority(t *testing.T) {
-	cluster := newStoppedCluster(t, 3)
-	forked := cluster.nodes[0]
-	forked.installFork(1000, 2, 100)
-	for _, n := range cluster.nodes[1:] {
-		n.installFork(5, 3, 1)
-	}
-	cluster.startNodes()
-	require.EqualValues(t, 1, forked.readCount())
-	require.EqualValues(t, 1, forked.GetMetrics().DivergenceCount.Load())
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 3)
+		forked := cluster.nodes[0]
+		forked.installFork(1000, 2, 100)
+		for _, n := range cluster.nodes[1:] {
+			n.installFork(5, 3, 1)
+		}
+		cluster.startNodes()
+		require.EqualValues(t, 1, forked.readCount())
+		require.EqualValues(t, 1, forked.GetMetrics().DivergenceCount.Load())
+	})
 }
 
 // The leader's entries have the last term of the longer fork, or a later one.
 func TestForkedFollowerCountsTowardNoCommit(t *testing.T) {
-	t.Parallel()
 	for name, forkTerm := range map[string]uint64{"equal term": 4, "later term": 2} {
-		t.Run(name, func(t *testing.T) {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
 			cluster := newStoppedCluster(t, 3)
 			forked, leader, follower := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
 			forked.installFork(1000, forkTerm, 100)
@@ -76,24 +78,26 @@ func TestForkedFollowerCountsTowardNoCommit(t *testing.T) {
 }
 
 func TestDisputedStateIsNeitherServedNorExportedAfterARestart(t *testing.T) {
-	cluster := newStoppedCluster(t, 2)
-	for index, n := range cluster.nodes {
-		n.installFork(5, 2, byte(index))
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 2)
+		for index, n := range cluster.nodes {
+			n.installFork(5, 2, byte(index))
+			n.start()
+		}
+		n := cluster.nodes[0]
+		var err error
+		require.Eventually(t, func() bool {
+			_, err = n.GetServingIncarnation()
+			return err == nil || errors.Is(err, ErrHashMismatch)
+		}, testTimeout, pollInterval)
+		require.Equal(t, ErrHashMismatch, err)
+		cluster.nodes[1].stop()
+		n.stop()
 		n.start()
-	}
-	n := cluster.nodes[0]
-	var err error
-	require.Eventually(t, func() bool {
-		_, err = n.GetServingIncarnation()
-		return err == nil || errors.Is(err, ErrHashMismatch)
-	}, testTimeout, pollInterval)
-	require.Equal(t, ErrHashMismatch, err)
-	cluster.nodes[1].stop()
-	n.stop()
-	n.start()
-	require.Eventually(t, func() bool { return n.getIncarnation() != nil }, testTimeout, pollInterval)
-	err = n.getIncarnation().ExportSnapshot(t.Context(), peerapi.SnapshotRequest{}, io.Discard)
-	require.Equal(t, ErrHashMismatch, err)
+		require.Eventually(t, func() bool { return n.getIncarnation() != nil }, testTimeout, pollInterval)
+		err = n.getIncarnation().ExportSnapshot(t.Context(), peerapi.SnapshotRequest{}, io.Discard)
+		require.Equal(t, ErrHashMismatch, err)
+	})
 }
 
 func TestMatchAtAnEarlierIndexDecidesNothing(t *testing.T) {

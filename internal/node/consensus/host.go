@@ -56,13 +56,14 @@ import (
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
 )
 
 // shutdownTimeout is how long Run waits for its disk. Leaving earlier is as safe as a crash.
 const shutdownTimeout = 5 * time.Second
 
-// Options configures a host. Every field but Peers, AbsentVoters, MaxRuleVersion and GovernorsHash is required.
+// Options configures a host. Peers, Dialer, AbsentVoters, MaxRuleVersion and GovernorsHash are optional.
 type Options struct {
 	Name string
 	// GenesisHash identifies the machine's rules. The host refuses a directory or a snapshot with another.
@@ -71,6 +72,8 @@ type Options struct {
 	FS          vfs.FS
 	// Peers maps names to addresses. It overrides the addresses in the membership record.
 	Peers map[string]string
+	// Dialer connects to the peers. It is nil for TCP.
+	Dialer transport.Dialer
 	// AbsentVoters names the voters for which the first start of an initial data directory does not wait.
 	AbsentVoters []string
 	// ClientTLS returns a new configuration that verifies the named peer.
@@ -137,6 +140,7 @@ type dependencies struct {
 	publisher *publisher
 	disk      *diskMonitor
 	metrics   *Metrics
+	getUptime uptimeClock
 	// nonVotingIDs maps the ID of a peer to the last certificate of a non-voting replica that it has presented, until
 	// that is revoked and the peer presents a voter's.
 	nonVotingIDs sync.Map
@@ -157,6 +161,7 @@ func New(options Options) (*Host, error) {
 	d := &dependencies{
 		options: options, id: membership.ComputeID(options.Name), directory: directory,
 		progress: newProgressRecords(manifest), publisher: newPublisher(), metrics: new(Metrics),
+		getUptime: startUptimeClock(),
 	}
 	d.metrics.SyncSeconds = prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name:    options.MetricPrefix + "fsync_seconds",
@@ -166,11 +171,13 @@ func New(options Options) (*Host, error) {
 	h := &Host{dependencies: d, supervisor: newSupervisor(d)}
 	h.service = &peerService{dependencies: d, supervisor: h.supervisor, nonVoters: &nonVoterFilter{dependencies: d}}
 	d.peers = peers.NewSet(peers.Options{
-		Name: options.Name, Addresses: options.Peers, ClientTLS: options.ClientTLS,
+		Name: options.Name, Addresses: options.Peers, Dialer: options.Dialer, ClientTLS: options.ClientTLS,
 		PingTimeout: 3 * options.ElectionTimeout, Logger: options.Logger, OnReconnect: options.OnReconnect,
 		GetStatus: h.service.getStatus, CheckAnswer: h.service.checkAnswer, CheckCertificate: h.CheckCertificate,
 	})
-	d.disk = &diskMonitor{id: d.id, directory: directory, peers: d.peers, publisher: d.publisher}
+	d.disk = &diskMonitor{
+		id: d.id, directory: directory, peers: d.peers, publisher: d.publisher, getUptime: d.getUptime,
+	}
 	return h, nil
 }
 

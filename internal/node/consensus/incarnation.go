@@ -67,7 +67,7 @@ func (s *supervisor) runIncarnation(ctx context.Context, store *storage.Store, e
 		<-check.done
 	}()
 	n.router = newRouter(d.id, d.peers, n.ctx.Done(), n.checkHandshakeResponse)
-	n.pending = &pendingEntries{wakeLoop: n.router.inbox.wake, lastID: RequestID{Origin: nonce}}
+	n.pending = &pendingEntries{wakeLoop: n.router.inbox.wake, getUptime: d.getUptime, lastID: RequestID{Origin: nonce}}
 	n.barriers = &barriers{
 		wakeLoop: n.router.inbox.wake, getSyncTimeoutMargin: d.disk.getSyncTimeoutMargin,
 		lastID:        RequestID{Origin: nonce},
@@ -100,7 +100,7 @@ func (s *supervisor) runIncarnation(ctx context.Context, store *storage.Store, e
 
 func (n *Incarnation) run(raftLoop *loop, marker *storage.SyncMarker) error {
 	writer := &logWriter{
-		syncs: &n.dependencies.disk.syncs, syncSeconds: n.dependencies.metrics.SyncSeconds,
+		disk: n.dependencies.disk, syncSeconds: n.dependencies.metrics.SyncSeconds,
 		log: n.store.Log, marker: marker, router: n.router, view: n.view,
 	}
 	n.dependencies.peers.SetSender(n.router.sender)
@@ -181,7 +181,7 @@ func (n *Incarnation) saveProgress(ctx context.Context) error {
 		}
 		// The last pass makes every copy from before a clean shutdown recognizable.
 		isLastPass := ctx.Err() != nil
-		if isLastPass && d.disk.checkDisk(getUptime()) != nil {
+		if isLastPass && d.disk.checkDisk(d.getUptime()) != nil {
 			return nil
 		}
 		lastIndex, _ := n.store.Log.LastIndex()
@@ -232,7 +232,7 @@ func (n *Incarnation) checkReady() error {
 	if err := n.checkServing(); err != nil {
 		return err
 	}
-	now := getUptime()
+	now := n.dependencies.getUptime()
 	if err := n.dependencies.disk.checkDisk(now); err != nil {
 		return err
 	}

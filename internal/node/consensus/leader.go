@@ -64,7 +64,7 @@ func (l *leadership) appendLeaderEntries() {
 		return
 	}
 	// node.now can precede the arrival of a waiting proposal, whose window would then start before its submission.
-	uptime := getUptime()
+	uptime := node.getUptime()
 	committed := applied.Time
 	if l.term != term {
 		l.term = term

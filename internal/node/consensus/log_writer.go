@@ -13,7 +13,7 @@ import (
 
 // logWriter is the only goroutine that appends to the log.
 type logWriter struct {
-	syncs       *stopwatch
+	disk        *diskMonitor
 	syncSeconds prometheus.Observer
 	log         *raftlog.Log
 	marker      *storage.SyncMarker
@@ -39,10 +39,10 @@ func (w *logWriter) writeBatch(messages []*raftpb.Message) error {
 		w.log.Stage(state, message.GetEntries())
 	}
 	if w.log.HasStaged() {
-		if err := w.syncs.measure(w.syncLog); err != nil {
+		if err := w.disk.syncs.measure(w.disk.getUptime, w.syncLog); err != nil {
 			return fmt.Errorf("write the log: %w", err)
 		}
-		w.syncSeconds.Observe(w.syncs.getLast().Seconds())
+		w.syncSeconds.Observe(w.disk.syncs.getLast().Seconds())
 	}
 	for _, message := range messages {
 		w.router.sendMessages(message.GetResponses()...)

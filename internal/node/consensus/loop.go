@@ -103,7 +103,7 @@ func (l *loop) runIterations(ctx context.Context) {
 		case <-node.router.inbox.signal:
 		case <-timer.C:
 		}
-		node.now = getUptime()
+		node.now = node.getUptime()
 		for _, work := range node.router.inbox.drain() {
 			work(l)
 		}
@@ -136,7 +136,7 @@ func (l *loop) step(message *raftpb.Message) {
 	case l.forks.isFromForkedLeader(message), l.forks.isFalseAck(message, l.highestIndex):
 		return
 	case kind == raftpb.MsgProp:
-		if !hasExpired(message) {
+		if !hasExpired(message, l.node.getUptime()) {
 			l.leadership.waiting = append(l.leadership.waiting, message)
 		}
 		return
@@ -156,7 +156,7 @@ func (l *loop) step(message *raftpb.Message) {
 			message.GetCommit())
 		return
 	}
-	l.leaderUptime.observeMessage(message)
+	l.leaderUptime.observeMessage(message, l.node.getUptime())
 	l.elector.observeMessage(message)
 	l.earlyCommit.observeMessage(message)
 	if response := l.newDirectReadResponse(message); response != nil {
@@ -280,7 +280,7 @@ func (l *loop) dispatchMessage(message *raftpb.Message) {
 		l.node.raw.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 	}
 	if carriesUptime(message) {
-		message.RejectHint = new(uint64(getUptime()))
+		message.RejectHint = new(uint64(l.node.getUptime()))
 	}
 	router.sendMessages(message)
 }

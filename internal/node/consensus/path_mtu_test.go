@@ -11,13 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/tcpproxy"
+	"arbiter/internal/platform/clocktest"
 )
 
 func TestLeaderBehindAPathMTUBlackHoleIsReplaced(t *testing.T) {
-	t.Parallel()
 	type link struct{ source, target *testNode }
 	for name, isInbound := range map[string]bool{"to the leader": true, "from the leader": false} {
-		t.Run(name, func(t *testing.T) {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
 			cluster, proxies := newStoppedCluster(t, 3), map[link]*tcpproxy.Proxy{}
 			for _, source := range cluster.nodes {
 				source.settings.Peers = map[string]string{}
@@ -44,9 +44,9 @@ func TestLeaderBehindAPathMTUBlackHoleIsReplaced(t *testing.T) {
 }
 
 // relayRecords relays a TLS connection to address, and passes visit the position of each record that source sends.
-func relayRecords(source net.Conn, address string, visit func(offset, length int64)) {
+func (c *testCluster) relayRecords(source net.Conn, address string, visit func(offset, length int64)) {
 	defer source.Close()
-	target, err := net.Dial("tcp", address)
+	target, err := c.network.Dial(c.Context(), address)
 	if err != nil {
 		return
 	}
@@ -65,28 +65,29 @@ func relayRecords(source net.Conn, address string, visit func(offset, length int
 }
 
 func TestFirstPingOfAConnectionFillsAJumboFrame(t *testing.T) {
-	const frameSize = 9000
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	cluster := newStoppedCluster(t, 3)
-	source, target := cluster.nodes[0], cluster.nodes[1]
-	proxy := target.newProxy()
-	var hasJumboRecord atomic.Bool
-	go func() {
-		for {
-			connection, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go relayRecords(connection, proxy.Address(), func(offset, length int64) {
-				if offset < frameSize && length >= frameSize {
-					hasJumboRecord.Store(true)
+	clocktest.RunTest(t, func(t *testing.T) {
+		const frameSize = 9000
+		cluster := newStoppedCluster(t, 3)
+		listener := cluster.network.Listen()
+		defer listener.Close()
+		source, target := cluster.nodes[0], cluster.nodes[1]
+		proxy := target.newProxy()
+		var hasJumboRecord atomic.Bool
+		go func() {
+			for {
+				connection, err := listener.Accept()
+				if err != nil {
+					return
 				}
-			})
-		}
-	}()
-	source.settings.Peers = map[string]string{target.member.Name: listener.Addr().String()}
-	cluster.startNodes()
-	require.Eventually(t, hasJumboRecord.Load, testTimeout, pollInterval)
+				go cluster.relayRecords(connection, proxy.Address(), func(offset, length int64) {
+					if offset < frameSize && length >= frameSize {
+						hasJumboRecord.Store(true)
+					}
+				})
+			}
+		}()
+		source.settings.Peers = map[string]string{target.member.Name: listener.Addr().String()}
+		cluster.startNodes()
+		require.Eventually(t, hasJumboRecord.Load, testTimeout, pollInterval)
+	})
 }

@@ -47,7 +47,7 @@ func (s *peerService) getStatus() peerapi.Status {
 	d := s.dependencies
 	status := peerapi.Status{
 		MaxRuleVersion: d.options.MaxRuleVersion, GovernorsHash: d.options.GovernorsHash,
-		LastSync: d.disk.syncs.getLast(), RunningSync: d.disk.syncs.getRunning(getUptime()),
+		LastSync: d.disk.syncs.getLast(), RunningSync: d.disk.syncs.getRunning(d.getUptime()),
 		NeededIndex: s.supervisor.neededIndex.Load(),
 	}
 	current, err := s.supervisor.getIncarnation()

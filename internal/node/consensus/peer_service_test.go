@@ -9,6 +9,7 @@ import (
 
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
@@ -40,15 +41,17 @@ func TestNameIsNonVotingUntilItsCertificateIsRevoked(t *testing.T) {
 
 // A stream that stayed open would discard its next message, such as a proposal once its receiver is the leader.
 func TestIdleStreamEndsWithTheIncarnationOfItsReceiver(t *testing.T) {
-	cluster := newTestCluster(t, 2)
-	sender, receiver := cluster.nodes[0], cluster.nodes[1]
-	client, err := sender.GetPeers().Find(receiver.GetID()).Dial()
-	require.NoError(t, err)
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	stream, _, err := client.OpenRaftStream(ctx, sender.getIncarnation().router.sender.Handshake)
-	require.NoError(t, err)
-	require.NoError(t, receiver.Rebuild(ctx, func(*storage.Directory) error { return nil }))
-	require.ErrorContains(t, stream.WaitForEnd(), ErrIncarnationEnded.Error())
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 2)
+		sender, receiver := cluster.nodes[0], cluster.nodes[1]
+		client, err := sender.GetPeers().Find(receiver.GetID()).Dial()
+		require.NoError(t, err)
+		defer client.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		stream, _, err := client.OpenRaftStream(ctx, sender.getIncarnation().router.sender.Handshake)
+		require.NoError(t, err)
+		require.NoError(t, receiver.Rebuild(ctx, func(*storage.Directory) error { return nil }))
+		require.ErrorContains(t, stream.WaitForEnd(), ErrIncarnationEnded.Error())
+	})
 }

@@ -49,15 +49,16 @@ type proposal struct {
 }
 
 // markAbandoned reports whether the proposal has expired, and so can be completed.
-func (p *proposal) markAbandoned() bool {
+func (p *proposal) markAbandoned(now time.Duration) bool {
 	p.isAbandoned = true
-	return getUptime() >= p.expiresAt
+	return now >= p.expiresAt
 }
 
 // pendingEntries batches this replica's commands into entries, and follows each entry through changes of leader.
 // Any goroutine adds work, the Raft loop sends it, and the applier completes it.
 type pendingEntries struct {
-	wakeLoop func()
+	wakeLoop  func()
+	getUptime uptimeClock
 
 	mutex    sync.Mutex
 	lastID   RequestID
@@ -115,7 +116,7 @@ func WaitForResult(ctx context.Context, result <-chan error) error {
 }
 
 func (p *pendingEntries) add(entryType raftpb.EntryType, data []byte, complete func(any, error)) {
-	added := &proposal{id: p.lastID, entryType: entryType, data: data, createdAt: getUptime(), complete: complete}
+	added := &proposal{id: p.lastID, entryType: entryType, data: data, createdAt: p.getUptime(), complete: complete}
 	p.inFlight = append(p.inFlight, added)
 	p.pendingSize += len(data)
 }
@@ -172,7 +173,7 @@ func (p *pendingEntries) takeUnsent(term uint64, maxSentSize int, minLifetime ti
 		}
 		if minLifetime != 0 {
 			lifetime := min(minLifetime+time.Duration(sentSize)*lifetimePerByte, proposalTimeout)
-			pending.expiresAt = getUptime() + lifetime
+			pending.expiresAt = p.getUptime() + lifetime
 		}
 		if pending.term != 0 {
 			// The leader sets the time in place, and the first copy can still be in use.
@@ -203,7 +204,7 @@ func (p *pendingEntries) remove(matches func(*proposal) bool) (removed []*propos
 func (p *pendingEntries) finish(id RequestID, result any, err error) {
 	for _, pending := range p.remove(func(pending *proposal) bool {
 		isLost := pending.id.Origin == id.Origin && pending.id.Sequence < id.Sequence
-		return pending.id == id || (isLost && pending.markAbandoned())
+		return pending.id == id || (isLost && pending.markAbandoned(p.getUptime()))
 	}) {
 		if pending.id == id {
 			pending.complete(result, err)
@@ -216,8 +217,9 @@ func (p *pendingEntries) finish(id RequestID, result any, err error) {
 // abandon fails the proposals created up to limit: with err if they were never sent, otherwise as unknown once
 // they have expired.
 func (p *pendingEntries) abandon(limit time.Duration, err error) {
+	now := p.getUptime()
 	for _, pending := range p.remove(func(pending *proposal) bool {
-		return p.isClosed || ((pending.isAbandoned || pending.createdAt <= limit) && pending.markAbandoned())
+		return p.isClosed || ((pending.isAbandoned || pending.createdAt <= limit) && pending.markAbandoned(now))
 	}) {
 		if pending.term != 0 {
 			pending.complete(nil, errOutcomeUnknown)
@@ -231,6 +233,6 @@ func (p *pendingEntries) close() {
 	p.mutex.Lock()
 	p.isClosed = true
 	p.mutex.Unlock()
-	p.closeBatches(getUptime() + batchInterval)
-	p.abandon(getUptime(), ErrIncarnationEnded)
+	p.closeBatches(p.getUptime() + batchInterval)
+	p.abandon(p.getUptime(), ErrIncarnationEnded)
 }

@@ -25,6 +25,7 @@ type raftNode struct {
 	router *router
 	// getApplied returns the applier's latest state.
 	getApplied func() *AppliedState
+	getUptime  uptimeClock
 
 	// status is read once in each iteration, after the inbox has been handled.
 	status raft.BasicStatus
@@ -35,7 +36,8 @@ type raftNode struct {
 
 func newRaftNode(n *Incarnation) (*raftNode, error) {
 	node := &raftNode{
-		id: n.dependencies.id, log: n.store.Log, router: n.router, getApplied: n.applier.getState, now: getUptime(),
+		id: n.dependencies.id, log: n.store.Log, router: n.router, getApplied: n.applier.getState,
+		getUptime: n.dependencies.getUptime, now: n.dependencies.getUptime(),
 	}
 	handler := n.dependencies.options.Logger.With("component", "raft").Handler()
 	var err error

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/platform/clocktest"
 )
 
 func newReadRequest(senderID, term uint64) *raftpb.Message {
@@ -20,9 +21,8 @@ func newReadRequest(senderID, term uint64) *raftpb.Message {
 }
 
 func TestOnlyAMajorityInTheLeadersTermSkipsTheHeartbeats(t *testing.T) {
-	t.Parallel()
 	for _, size := range []int{3, 4} {
-		t.Run(fmt.Sprint(size, " voters"), func(t *testing.T) {
+		clocktest.RunSubtest(t, fmt.Sprint(size, " voters"), func(t *testing.T) {
 			leader, others := newTestCluster(t, size).findLeader()
 			senderID := others[0].GetID()
 			leader.waitForLoop(func(l *loop) bool {
@@ -54,23 +54,27 @@ func TestOnlyAMajorityInTheLeadersTermSkipsTheHeartbeats(t *testing.T) {
 }
 
 func TestPartialBarrierDoesNotWaitForTheLocalDisk(t *testing.T) {
-	leader, others := newTestCluster(t, 3).findLeader()
-	others[0].disk.SetConditions(faultfs.Conditions{Stalled: true})
-	leader.commit()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	require.NoError(t, others[0].getIncarnation().WaitForBarrier(ctx, ScopePartial))
-	require.Zero(t, others[0].getCount())
+	clocktest.RunTest(t, func(t *testing.T) {
+		leader, others := newTestCluster(t, 3).findLeader()
+		others[0].disk.SetConditions(faultfs.Conditions{Stalled: true})
+		leader.commit()
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		require.NoError(t, others[0].getIncarnation().WaitForBarrier(ctx, ScopePartial))
+		require.Zero(t, others[0].getCount())
+	})
 }
 
 func TestPartialBarrierWaitsForEntriesThatWereNotPreviewed(t *testing.T) {
-	n := newTestCluster(t, 1).nodes[0]
-	n.waitForLoop(func(l *loop) bool {
-		isolated := *l
-		isolated.barriers = new(barriers)
-		metadata := &raftpb.SnapshotMetadata{Index: new(l.highestIndex + 1)}
-		isolated.previewEntries(&raft.Ready{Snapshot: &raftpb.Snapshot{Metadata: metadata}})
-		assert.Zero(t, isolated.barriers.currentIndexes[ScopePartial])
-		return true
+	clocktest.RunTest(t, func(t *testing.T) {
+		n := newTestCluster(t, 1).nodes[0]
+		n.waitForLoop(func(l *loop) bool {
+			isolated := *l
+			isolated.barriers = new(barriers)
+			metadata := &raftpb.SnapshotMetadata{Index: new(l.highestIndex + 1)}
+			isolated.previewEntries(&raft.Ready{Snapshot: &raftpb.Snapshot{Metadata: metadata}})
+			assert.Zero(t, isolated.barriers.currentIndexes[ScopePartial])
+			return true
+		})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/clocktest"
 )
 
 func TestFindRollback(t *testing.T) {
@@ -34,14 +35,16 @@ func TestFindRollback(t *testing.T) {
 
 // With two voters, each commit needs the leader's copy. The check precedes the follower's next ping.
 func TestFollowerThatHasCommittedAnEntryWitnessesTheLeadersCopy(t *testing.T) {
-	cluster := newTestCluster(t, 2)
-	leader, followers := cluster.findLeader()
-	for range 10 {
-		followers[0].commit()
-		committed := followers[0].GetState().Position
-		recorded := followers[0].dependencies.progress.clone()[leader.member.Name]
-		start := storage.Progress{Boot: recorded.Boot, Term: committed.Term, Index: committed.Index - 1}
-		start.Boot.Count++
-		require.NotEmpty(t, findRollback(start, recorded))
-	}
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 2)
+		leader, followers := cluster.findLeader()
+		for range 10 {
+			followers[0].commit()
+			committed := followers[0].GetState().Position
+			recorded := followers[0].dependencies.progress.clone()[leader.member.Name]
+			start := storage.Progress{Boot: recorded.Boot, Term: committed.Term, Index: committed.Index - 1}
+			start.Boot.Count++
+			require.NotEmpty(t, findRollback(start, recorded))
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"arbiter/internal/harness/knownissue"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/service"
 )
 
@@ -53,30 +54,34 @@ func prepareSlowSnapshot(
 }
 
 func TestFollowerCatchesUpUnderLoadAlthoughEachSnapshotOutlastsTheRetention(t *testing.T) {
-	var snapshotCount atomic.Int64
-	leader, _, lagging := prepareSlowSnapshot(t, time.Second, &snapshotCount)
-	lagging.start()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	require.NoError(t, service.WaitUntil(ctx, pollInterval, func() error {
-		leader.commit()
-		_, err := lagging.GetReadyIncarnation()
-		return err
-	}))
-	t.Logf("the follower took %d snapshots", snapshotCount.Load())
-	require.NotZero(t, snapshotCount.Load())
+	clocktest.RunTest(t, func(t *testing.T) {
+		var snapshotCount atomic.Int64
+		leader, _, lagging := prepareSlowSnapshot(t, time.Second, &snapshotCount)
+		lagging.start()
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		require.NoError(t, service.WaitUntil(ctx, pollInterval, func() error {
+			leader.commit()
+			_, err := lagging.GetReadyIncarnation()
+			return err
+		}))
+		t.Logf("the follower took %d snapshots", snapshotCount.Load())
+		require.NotZero(t, snapshotCount.Load())
+	})
 }
 
 // Known issue KD35.
 func TestMajorityResumesWhileItsVoterInstallsALargeSnapshot(t *testing.T) {
-	const resumptionLimit = 2 * time.Second
-	leader, other, lagging := prepareSlowSnapshot(t, resumptionLimit+time.Second/2, new(atomic.Int64))
-	countBefore := leader.readCount()
-	other.stop()
-	startTime := time.Now()
-	lagging.start()
-	leader.commit()
-	duration := time.Since(startTime)
-	require.Greater(t, lagging.readCount(), countBefore)
-	knownissue.ExpectFailure(t, duration > resumptionLimit, "nothing commits during the installation")
+	clocktest.RunTest(t, func(t *testing.T) {
+		const resumptionLimit = 2 * time.Second
+		leader, other, lagging := prepareSlowSnapshot(t, resumptionLimit+time.Second/2, new(atomic.Int64))
+		countBefore := leader.readCount()
+		other.stop()
+		startTime := time.Now()
+		lagging.start()
+		leader.commit()
+		duration := time.Since(startTime)
+		require.Greater(t, lagging.readCount(), countBefore)
+		knownissue.ExpectFailure(t, duration > resumptionLimit, "nothing commits during the installation")
+	})
 }

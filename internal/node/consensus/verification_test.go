@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/clocktest"
 )
 
 // verificationFS passes the second verification of a table, which is that of VerifyState, to intercept. Pebble's own
@@ -52,30 +53,34 @@ func (n *testNode) restartWithBlockedVerification() (finish func(error)) {
 }
 
 func TestMemberWaitsForItsVerificationOnlyWhileTheOthersSuffice(t *testing.T) {
-	c := newTestCluster(t, 3)
-	verifying := c.nodes[0]
-	// A member joins early if its peers are slow to answer, as on a saturated machine.
-	require.Eventually(t, func() bool {
-		finish := verifying.restartWithBlockedVerification()
-		for verifying.getIncarnation() == nil {
-			if *verifying.supervisor.outage.Load() == errVerifying.Error() {
-				return true
+	clocktest.RunTest(t, func(t *testing.T) {
+		c := newTestCluster(t, 3)
+		verifying := c.nodes[0]
+		// A member joins early if its peers are slow to answer, as on a saturated machine.
+		require.Eventually(t, func() bool {
+			finish := verifying.restartWithBlockedVerification()
+			for verifying.getIncarnation() == nil {
+				if *verifying.supervisor.outage.Load() == errVerifying.Error() {
+					return true
+				}
+				time.Sleep(pollInterval)
 			}
-			time.Sleep(pollInterval)
-		}
-		finish(nil)
-		return false
-	}, testTimeout, pollInterval)
-	c.nodes[1].stop()
-	c.nodes[2].commit()
+			finish(nil)
+			return false
+		}, testTimeout, pollInterval)
+		c.nodes[1].stop()
+		c.nodes[2].commit()
+	})
 }
 
 func TestMemberRecoversFromDamageThatItsVerificationFinds(t *testing.T) {
-	c := newTestCluster(t, 3)
-	damaged := c.nodes[0]
-	damaged.restartWithBlockedVerification()(storage.ErrDamaged)
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		assert.NotZero(collect, damaged.GetDirectory().Manifest().Boot.RecoveryIndex)
-	}, testTimeout, pollInterval)
-	damaged.commit()
+	clocktest.RunTest(t, func(t *testing.T) {
+		c := newTestCluster(t, 3)
+		damaged := c.nodes[0]
+		damaged.restartWithBlockedVerification()(storage.ErrDamaged)
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			assert.NotZero(collect, damaged.GetDirectory().Manifest().Boot.RecoveryIndex)
+		}, testTimeout, pollInterval)
+		damaged.commit()
+	})
 }

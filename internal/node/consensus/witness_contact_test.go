@@ -8,26 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/clocktest"
 )
 
 const (
 	// witnessDelay is the one-way delay to a witness. Nearby voters elect a leader long before its handshake ends.
 	witnessDelay = 250 * time.Millisecond
-	// longElectionTimeout keeps a witness at witnessDelay reachable on a loaded machine.
+	// longElectionTimeout keeps a witness at witnessDelay reachable.
 	longElectionTimeout = 10 * time.Second
-	// unusedAddress refuses every connection, because no socket can listen on port 0.
+	// unusedAddress refuses every connection, because no socket has port 0.
 	unusedAddress = "127.0.0.1:0"
 )
-
-func (n *testNode) newProxy() *tcpproxy.Proxy {
-	proxy, err := tcpproxy.Listen("127.0.0.1:0", n.member.Address)
-	require.NoError(n.cluster, err)
-	n.cluster.Cleanup(func() { _ = proxy.Close() })
-	return proxy
-}
 
 func (n *testNode) commitMemberChange(kind raftpb.ConfChangeType, member membership.Member) {
 	n.retryWhenReady(func(ctx context.Context, current *Incarnation) error {
@@ -69,41 +62,45 @@ func (n *testNode) requireRollbackWithoutElection(candidate *testNode) {
 }
 
 func TestVoterThatStartsBeforeItsNetworkWaitsForItsWitnesses(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	rolledBack, witness, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
-	cluster.rollBack(rolledBack, witness, candidate)
-	toWitness, toCandidate := witness.newProxy(), candidate.newProxy()
-	toWitness.SetDelay(witnessDelay)
-	toWitness.SetBlocked(true)
-	toCandidate.SetBlocked(true)
-	rolledBack.settings.Peers = map[string]string{
-		witness.member.Name: toWitness.Address(), candidate.member.Name: toCandidate.Address(),
-	}
-	rolledBack.start()
-	require.Eventually(t, rolledBack.waitForIncarnation().HasReplayedLog, testTimeout, pollInterval)
-	time.Sleep(2 * witnessRetryDuration)
-	toWitness.SetBlocked(false)
-	toCandidate.SetBlocked(false)
-	rolledBack.requireRollbackWithoutElection(candidate)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		rolledBack, witness, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+		cluster.rollBack(rolledBack, witness, candidate)
+		toWitness, toCandidate := witness.newProxy(), candidate.newProxy()
+		toWitness.SetDelay(witnessDelay)
+		toWitness.SetBlocked(true)
+		toCandidate.SetBlocked(true)
+		rolledBack.settings.Peers = map[string]string{
+			witness.member.Name: toWitness.Address(), candidate.member.Name: toCandidate.Address(),
+		}
+		rolledBack.start()
+		require.Eventually(t, rolledBack.waitForIncarnation().HasReplayedLog, testTimeout, pollInterval)
+		time.Sleep(2 * witnessRetryDuration)
+		toWitness.SetBlocked(false)
+		toCandidate.SetBlocked(false)
+		rolledBack.requireRollbackWithoutElection(candidate)
+	})
 }
 
 func TestVoterOutsideTheStoredMembershipIsAWitness(t *testing.T) {
-	cluster := newStoppedCluster(t, 2)
-	rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
-	rolledBack.settings.Retention.Interval = time.Hour // The state is never flushed.
-	rolledBack.start()
-	candidate.start()
-	toWitness := witness.newProxy()
-	added := membership.Member{Name: witness.member.Name, Address: toWitness.Address()}
-	rolledBack.commitMemberChange(raftpb.ConfChangeAddLearnerNode, added)
-	witness.start()
-	witness.readCount()
-	rolledBack.commitMemberChange(raftpb.ConfChangeAddNode, added)
-	candidate.readCount()
-	cluster.rollBack(rolledBack, witness, candidate)
-	toWitness.SetDelay(witnessDelay)
-	rolledBack.start()
-	rolledBack.requireRollbackWithoutElection(candidate)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 2)
+		rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+		rolledBack.settings.Retention.Interval = time.Hour // The state is never flushed.
+		rolledBack.start()
+		candidate.start()
+		toWitness := witness.newProxy()
+		added := membership.Member{Name: witness.member.Name, Address: toWitness.Address()}
+		rolledBack.commitMemberChange(raftpb.ConfChangeAddLearnerNode, added)
+		witness.start()
+		witness.readCount()
+		rolledBack.commitMemberChange(raftpb.ConfChangeAddNode, added)
+		candidate.readCount()
+		cluster.rollBack(rolledBack, witness, candidate)
+		toWitness.SetDelay(witnessDelay)
+		rolledBack.start()
+		rolledBack.requireRollbackWithoutElection(candidate)
+	})
 }
 
 // startAsLostMember starts n with the records of a member that was added in the lost part of the log of rolledBack.
@@ -128,56 +125,64 @@ func (n *testNode) receivePing(caller *testNode, address string) {
 }
 
 func TestConfiguredPeerOutsideTheLogIsAWitness(t *testing.T) {
-	cluster := newTestCluster(t, 2)
-	rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
-	witness.startAsLostMember(rolledBack)
-	cluster.rollBack(rolledBack, witness, candidate)
-	toWitness := witness.newProxy()
-	toWitness.SetDelay(witnessDelay)
-	rolledBack.settings.Peers = map[string]string{witness.member.Name: toWitness.Address()}
-	rolledBack.start()
-	rolledBack.requireRollbackWithoutElection(candidate)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 2)
+		rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+		witness.startAsLostMember(rolledBack)
+		cluster.rollBack(rolledBack, witness, candidate)
+		toWitness := witness.newProxy()
+		toWitness.SetDelay(witnessDelay)
+		rolledBack.settings.Peers = map[string]string{witness.member.Name: toWitness.Address()}
+		rolledBack.start()
+		rolledBack.requireRollbackWithoutElection(candidate)
+	})
 }
 
 func TestMemberThatHasCalledOnlyAnotherVoterIsAWitness(t *testing.T) {
-	cluster := newTestCluster(t, 2)
-	rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
-	witness.startAsLostMember(rolledBack)
-	cluster.rollBack(rolledBack, witness, candidate)
-	toWitness := witness.newProxy()
-	toWitness.SetDelay(witnessDelay)
-	candidate.receivePing(witness, toWitness.Address())
-	rolledBack.start()
-	rolledBack.requireRollbackWithoutElection(candidate)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 2)
+		rolledBack, candidate, witness := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+		witness.startAsLostMember(rolledBack)
+		cluster.rollBack(rolledBack, witness, candidate)
+		toWitness := witness.newProxy()
+		toWitness.SetDelay(witnessDelay)
+		candidate.receivePing(witness, toWitness.Address())
+		rolledBack.start()
+		rolledBack.requireRollbackWithoutElection(candidate)
+	})
 }
 
 // The non-voting replica calls while the request to a voter is pending, and then never answers.
 func TestRestartedVoterWaitsForANonVoterThatCallsLate(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	restarted, slow, nonVoter := cluster.nodes[0], cluster.nodes[2], cluster.addNonVoter()
-	slow.stop()
-	restarted.stop()
-	restarted.settings.ElectionTimeout = longElectionTimeout
-	restarted.start()
-	current := restarted.waitForIncarnation()
-	require.Eventually(t, current.hasMajorityContact, testTimeout, pollInterval)
-	time.Sleep(10 * contactPollInterval)
-	require.NoError(t, restarted.CheckCertificate(nonVoter.getCertificate()))
-	calledAt := time.Now()
-	restarted.receivePing(nonVoter, nonVoter.member.Address)
-	slow.start()
-	require.Eventually(t, current.hasConsultedWitnesses.Load, testTimeout, pollInterval)
-	require.GreaterOrEqual(t, time.Since(calledAt), minContactTimeout)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		restarted, slow, nonVoter := cluster.nodes[0], cluster.nodes[2], cluster.addNonVoter()
+		slow.stop()
+		restarted.stop()
+		restarted.settings.ElectionTimeout = longElectionTimeout
+		restarted.start()
+		current := restarted.waitForIncarnation()
+		require.Eventually(t, current.hasMajorityContact, testTimeout, pollInterval)
+		time.Sleep(10 * contactPollInterval)
+		require.NoError(t, restarted.CheckCertificate(nonVoter.getCertificate()))
+		calledAt := time.Now()
+		restarted.receivePing(nonVoter, nonVoter.member.Address)
+		slow.start()
+		require.Eventually(t, current.hasConsultedWitnesses.Load, testTimeout, pollInterval)
+		require.GreaterOrEqual(t, time.Since(calledAt), minContactTimeout)
+	})
 }
 
 func TestRestartedSoleVoterWaitsForCallers(t *testing.T) {
-	voter := newTestCluster(t, 1).nodes[0]
-	voter.stop()
-	start := time.Now()
-	voter.start()
-	require.Eventually(t, voter.waitForIncarnation().hasConsultedWitnesses.Load, testTimeout, pollInterval)
-	require.GreaterOrEqual(t, time.Since(start), witnessRetryDuration)
-	voter.commit()
+	clocktest.RunTest(t, func(t *testing.T) {
+		voter := newTestCluster(t, 1).nodes[0]
+		voter.stop()
+		start := time.Now()
+		voter.start()
+		require.Eventually(t, voter.waitForIncarnation().hasConsultedWitnesses.Load, testTimeout, pollInterval)
+		require.GreaterOrEqual(t, time.Since(start), witnessRetryDuration)
+		voter.commit()
+	})
 }
 
 // restoreInitialDirectory stops the sole voter n, and returns a running member that has seen its last boot.
@@ -192,38 +197,44 @@ func (n *testNode) restoreInitialDirectory() (witness *testNode) {
 }
 
 func TestInitialDirectoryOfASoleVoterWaitsForCallers(t *testing.T) {
-	voter := newTestCluster(t, 1).nodes[0]
-	voter.restoreInitialDirectory().stop()
-	start := time.Now()
-	voter.start()
-	require.Eventually(t, voter.waitForIncarnation().hasConsultedWitnesses.Load, testTimeout, pollInterval)
-	require.GreaterOrEqual(t, time.Since(start), witnessRetryDuration)
+	clocktest.RunTest(t, func(t *testing.T) {
+		voter := newTestCluster(t, 1).nodes[0]
+		voter.restoreInitialDirectory().stop()
+		start := time.Now()
+		voter.start()
+		require.Eventually(t, voter.waitForIncarnation().hasConsultedWitnesses.Load, testTimeout, pollInterval)
+		require.GreaterOrEqual(t, time.Since(start), witnessRetryDuration)
+	})
 }
 
 func TestInitialDirectoryOfASoleVoterAsksItsConfiguredPeers(t *testing.T) {
-	voter := newTestCluster(t, 1).nodes[0]
-	witness := voter.restoreInitialDirectory()
-	voter.settings.Peers = map[string]string{witness.member.Name: witness.member.Address}
-	voter.start()
-	voter.requireOutage(errRolledBack.Error())
+	clocktest.RunTest(t, func(t *testing.T) {
+		voter := newTestCluster(t, 1).nodes[0]
+		witness := voter.restoreInitialDirectory()
+		voter.settings.Peers = map[string]string{witness.member.Name: witness.member.Address}
+		voter.start()
+		voter.requireOutage(errRolledBack.Error())
+	})
 }
 
 func TestOnePeerThatIsAheadIsNoMajorityOfFiveVoters(t *testing.T) {
-	cluster := newTestCluster(t, 5)
-	restarted, ahead := cluster.nodes[0], cluster.nodes[1]
-	restarted.stop()
-	ahead.commit()
-	for _, n := range cluster.nodes[2:] {
-		n.stop()
-	}
-	require.Eventually(t, func() bool { return !ahead.service.getStatus().IsReady }, testTimeout, pollInterval)
-	restarted.start()
-	current := restarted.waitForIncarnation()
-	require.Eventually(t, func() bool { return restarted.GetPeers().GetStatus(ahead.GetID()) != nil },
-		testTimeout, pollInterval)
-	require.Never(t, current.hasConsultedWitnesses.Load, 2*minContactTimeout, pollInterval)
-	cluster.nodes[2].start()
-	restarted.commit()
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 5)
+		restarted, ahead := cluster.nodes[0], cluster.nodes[1]
+		restarted.stop()
+		ahead.commit()
+		for _, n := range cluster.nodes[2:] {
+			n.stop()
+		}
+		require.Eventually(t, func() bool { return !ahead.service.getStatus().IsReady }, testTimeout, pollInterval)
+		restarted.start()
+		current := restarted.waitForIncarnation()
+		require.Eventually(t, func() bool { return restarted.GetPeers().GetStatus(ahead.GetID()) != nil },
+			testTimeout, pollInterval)
+		require.Never(t, current.hasConsultedWitnesses.Load, 2*minContactTimeout, pollInterval)
+		cluster.nodes[2].start()
+		restarted.commit()
+	})
 }
 
 // restartBeside starts n and peer, and requires that contact with peer is no majority for n.
@@ -238,55 +249,63 @@ func (n *testNode) restartBeside(peer *testNode) {
 }
 
 func TestSuspectPeerCountsTowardNoMajorityContact(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	restarted, suspect, intact := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
-	for _, n := range cluster.nodes {
-		n.stop()
-	}
-	suspect.updateManifest(func(manifest *storage.Manifest) { manifest.UntrustedReason = "damaged" })
-	restarted.restartBeside(suspect)
-	intact.start()
-	restarted.commit()
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		restarted, suspect, intact := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+		for _, n := range cluster.nodes {
+			n.stop()
+		}
+		suspect.updateManifest(func(manifest *storage.Manifest) { manifest.UntrustedReason = "damaged" })
+		restarted.restartBeside(suspect)
+		intact.start()
+		restarted.commit()
+	})
 }
 
 func TestUnsignedLearnerCountsTowardNoMajorityContact(t *testing.T) {
-	cluster := newTestCluster(t, 2)
-	restarted, voter, learner := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
-	restarted.commitMemberChange(raftpb.ConfChangeAddLearnerNode, learner.member)
-	learner.start()
-	learner.readCount()
-	learner.stop()
-	// The second entry stores a commit index beyond the learner's log.
-	restarted.commit()
-	restarted.commit()
-	restarted.stop()
-	voter.stop()
-	restarted.restartBeside(learner)
-	voter.start()
-	restarted.commit()
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 2)
+		restarted, voter, learner := cluster.nodes[0], cluster.nodes[1], cluster.addNode()
+		restarted.commitMemberChange(raftpb.ConfChangeAddLearnerNode, learner.member)
+		learner.start()
+		learner.readCount()
+		learner.stop()
+		// The second entry stores a commit index beyond the learner's log.
+		restarted.commit()
+		restarted.commit()
+		restarted.stop()
+		voter.stop()
+		restarted.restartBeside(learner)
+		voter.start()
+		restarted.commit()
+	})
 }
 
 func TestRestartedVoterResumesBesideADeadHost(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	restarted, dead := cluster.nodes[0], cluster.nodes[2]
-	dead.stop()
-	restarted.stop()
-	restarted.start()
-	restarted.commit()
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		restarted, dead := cluster.nodes[0], cluster.nodes[2]
+		dead.stop()
+		restarted.stop()
+		restarted.start()
+		restarted.commit()
+	})
 }
 
 // The lagging voter knows five voters, of which it reaches one. That one needs its vote.
 func TestRestartedVoterJoinsAMajorityThatHasShrunk(t *testing.T) {
-	cluster := newTestCluster(t, 5)
-	leader, others := cluster.findLeader()
-	lagging := others[0]
-	lagging.stop()
-	for _, removed := range others[1:3] {
-		leader.commitMemberChange(raftpb.ConfChangeRemoveNode, removed.member)
-	}
-	for _, n := range others[1:] {
-		n.stop()
-	}
-	lagging.start()
-	lagging.commit()
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 5)
+		leader, others := cluster.findLeader()
+		lagging := others[0]
+		lagging.stop()
+		for _, removed := range others[1:3] {
+			leader.commitMemberChange(raftpb.ConfChangeRemoveNode, removed.member)
+		}
+		for _, n := range others[1:] {
+			n.stop()
+		}
+		lagging.start()
+		lagging.commit()
+	})
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/consensus/membership"
-	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -27,27 +27,28 @@ func (n *testNode) prepareRevocation(revoked *testNode) *atomic.Bool {
 }
 
 func TestWitnessReportsARollbackToARevokedCertificate(t *testing.T) {
-	cluster := newStoppedCluster(t, 3)
-	rolledBack, witness, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
-	isRevoked := witness.prepareRevocation(rolledBack)
-	cluster.startNodes()
-	cluster.rollBack(rolledBack, witness, candidate)
-	isRevoked.Store(true)
-	rolledBack.start()
-	rolledBack.requireRollbackWithoutElection(candidate)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 3)
+		rolledBack, witness, candidate := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+		isRevoked := witness.prepareRevocation(rolledBack)
+		cluster.startNodes()
+		cluster.rollBack(rolledBack, witness, candidate)
+		isRevoked.Store(true)
+		rolledBack.start()
+		rolledBack.requireRollbackWithoutElection(candidate)
+	})
 }
 
 func TestRefusedCallerGetsNoStreamAndRecordsNoBoot(t *testing.T) {
-	t.Parallel()
 	for _, reason := range []protocol.Reason{protocol.ReasonUnauthorized, protocol.ReasonRuleVersion} {
-		t.Run(string(reason), func(t *testing.T) {
+		clocktest.RunSubtest(t, string(reason), func(t *testing.T) {
 			cluster := newStoppedCluster(t, 1)
 			witness, caller := cluster.nodes[0], cluster.addNode()
 			isRevoked := witness.prepareRevocation(caller)
 			witness.settings.OpenMachine, witness.settings.MaxRuleVersion = openVersion2Counter, protocol.RuleVersion2
 			witness.start()
 			witness.readCount()
-			client, err := peerapi.Dial(witness.member.Address, caller.settings.ClientTLS(witness.member.Name))
+			client, err := witness.dial(caller.settings.ClientTLS(witness.member.Name))
 			require.NoError(t, err)
 			defer client.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/clocktest"
 )
 
 func (n *testNode) copyDirectory() string {
@@ -41,39 +41,43 @@ func (n *testNode) requireOutage(text string) {
 }
 
 func TestInitialDirectoryWaitsForEveryVoterThatIsNotAbsent(t *testing.T) {
-	cluster := newStoppedCluster(t, 3)
-	a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
-	initialPath := b.copyDirectory()
-	for _, n := range []*testNode{a, b} {
-		n.settings.AbsentVoters = []string{c.member.Name}
-		n.start()
-	}
-	a.commit()
-	a.stop()
-	b.stop()
-	b.settings.DataDir = initialPath
-	b.start()
-	c.start()
-	b.requireOutage("waiting for " + a.member.Name)
-	c.requireOutage("waiting for " + a.member.Name)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 3)
+		a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+		initialPath := b.copyDirectory()
+		for _, n := range []*testNode{a, b} {
+			n.settings.AbsentVoters = []string{c.member.Name}
+			n.start()
+		}
+		a.commit()
+		a.stop()
+		b.stop()
+		b.settings.DataDir = initialPath
+		b.start()
+		c.start()
+		b.requireOutage("waiting for " + a.member.Name)
+		c.requireOutage("waiting for " + a.member.Name)
 
-	a.start()
-	for _, n := range cluster.nodes {
-		require.NotZero(t, n.readCount())
-	}
-	require.EqualValues(t, 1, b.GetMetrics().RecoveryCount.Load())
+		a.start()
+		for _, n := range cluster.nodes {
+			require.NotZero(t, n.readCount())
+		}
+		require.EqualValues(t, 1, b.GetMetrics().RecoveryCount.Load())
+	})
 }
 
 func TestLateVoterJoinsARunningClusterWithoutTheOtherAbsentOne(t *testing.T) {
-	cluster := newStoppedCluster(t, 5)
-	late, dead := cluster.nodes[3], cluster.nodes[4]
-	for _, n := range cluster.nodes[:3] {
-		n.settings.AbsentVoters = []string{late.member.Name, dead.member.Name}
-		n.start()
-	}
-	cluster.nodes[0].commit()
-	late.start()
-	require.NotZero(t, late.readCount())
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 5)
+		late, dead := cluster.nodes[3], cluster.nodes[4]
+		for _, n := range cluster.nodes[:3] {
+			n.settings.AbsentVoters = []string{late.member.Name, dead.member.Name}
+			n.start()
+		}
+		cluster.nodes[0].commit()
+		late.start()
+		require.NotZero(t, late.readCount())
+	})
 }
 
 // newRolledBackPair returns two stopped voters. The witness has recorded a later boot of the other.
@@ -88,23 +92,25 @@ func newRolledBackPair(t *testing.T) (witness, rolledBack *testNode) {
 
 // The certificate arrives after one round trip, within the election timeout, and the response after three.
 func TestStartWaitsForADistantWitness(t *testing.T) {
-	witness, rolledBack := newRolledBackPair(t)
-	proxy, err := tcpproxy.Listen("127.0.0.1:0", witness.member.Address)
-	require.NoError(t, err)
-	defer proxy.Close()
-	rolledBack.settings.ElectionTimeout *= 8
-	proxy.SetDelay(rolledBack.settings.ElectionTimeout / 4)
-	rolledBack.settings.Peers = map[string]string{witness.member.Name: proxy.Address()}
-	witness.start()
-	rolledBack.start()
-	rolledBack.requireOutage(errRolledBack.Error())
+	clocktest.RunTest(t, func(t *testing.T) {
+		witness, rolledBack := newRolledBackPair(t)
+		proxy := witness.newProxy()
+		rolledBack.settings.ElectionTimeout *= 8
+		proxy.SetDelay(rolledBack.settings.ElectionTimeout / 4)
+		rolledBack.settings.Peers = map[string]string{witness.member.Name: proxy.Address()}
+		witness.start()
+		rolledBack.start()
+		rolledBack.requireOutage(errRolledBack.Error())
+	})
 }
 
 func TestMemberWithoutAnIncarnationReportsARollback(t *testing.T) {
-	witness, rolledBack := newRolledBackPair(t)
-	witness.updateManifest(func(manifest *storage.Manifest) { manifest.UntrustedReason = "damaged data" })
-	rolledBack.settings.ElectionTimeout = testTimeout
-	witness.start()
-	rolledBack.start()
-	rolledBack.requireOutage(errRolledBack.Error())
+	clocktest.RunTest(t, func(t *testing.T) {
+		witness, rolledBack := newRolledBackPair(t)
+		witness.updateManifest(func(manifest *storage.Manifest) { manifest.UntrustedReason = "damaged data" })
+		rolledBack.settings.ElectionTimeout = testTimeout
+		witness.start()
+		rolledBack.start()
+		rolledBack.requireOutage(errRolledBack.Error())
+	})
 }

@@ -39,6 +39,8 @@ type Admin struct {
 	Addresses []string
 	// TLS presents an operator's certificate and accepts any replica's.
 	TLS *tls.Config
+	// dialer is nil for TCP.
+	dialer transport.Dialer
 }
 
 // List returns one replica's view, even if the cluster has no majority.
@@ -145,7 +147,7 @@ func (a Admin) tryEach(ctx context.Context, attempt func(*grpc.ClientConn) error
 
 // connect returns a connection on which the replica has answered. It is closed when ctx ends.
 func (a Admin) connect(ctx context.Context, address string) adminConnection {
-	connection, err := transport.Dial(address, a.TLS)
+	connection, err := a.dialer.Dial(address, a.TLS)
 	if err != nil {
 		return adminConnection{address: address, err: err}
 	}

@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,6 +21,8 @@ import (
 	"go.uber.org/goleak"
 
 	"arbiter/internal/harness/faultfs"
+	"arbiter/internal/harness/memnet"
+	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/node/consensus"
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/replica/certify"
@@ -35,23 +35,23 @@ import (
 
 const (
 	testTimeout = 30 * time.Second
-	// testElectionTimeout keeps a busy machine from causing elections.
+	// testElectionTimeout is longer than the faults of the tests that expect no election.
 	testElectionTimeout = 3 * DefaultElectionTimeout
-	pollInterval        = 5 * time.Millisecond
+	// loadInterval exceeds the retention of 10 entries within 0.1 s.
+	loadInterval = 10 * time.Millisecond
+	pollInterval = 5 * time.Millisecond
 )
-
-// clusterSlots limits the running clusters, whose pings alone can exhaust a busy machine under the race detector.
-var clusterSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m, goleak.IgnoreCurrent()) }
 
-// testCluster runs replicas in this process, on real sockets and files.
+// testCluster runs replicas on real files and an in-memory network. It needs clocktest.RunTest.
 type testCluster struct {
 	*testing.T
 	domain *protocol.Domain
 	// operator is the sequencer, the custodian and the treasury.
 	operator  *protocol.Signer
 	authority *pki.Authority
+	network   *memnet.Network
 	nodes     []*testNode
 }
 
@@ -62,8 +62,8 @@ type testNode struct {
 	member      Member
 	settings    Options
 	disk        *faultfs.FS
-	// socket keeps the port while the replica is stopped.
-	socket       *os.File
+	// socket keeps the address while the replica is stopped.
+	socket       *memnet.Socket
 	stop         func()
 	isNearlyFull atomic.Bool
 	// checkStatement is registered for the topic "test".
@@ -98,10 +98,9 @@ func (c *testCluster) startNodes() {
 
 // newStoppedCluster creates the data directories. A ruleVersion of 0 gives a genesis of the first release.
 func newStoppedCluster(t *testing.T, size int, ruleVersion protocol.Uint64) *testCluster {
-	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
-	c := &testCluster{T: t, operator: protocol.GenerateSigner()}
+	// The clock stops when the test ends, so goroutines that outlive their node must reach their timeouts before.
+	t.Cleanup(func() { time.Sleep(time.Hour) })
+	c := &testCluster{T: t, network: memnet.New(), operator: protocol.GenerateSigner()}
 	address := c.operator.Address()
 	genesis := protocol.Genesis{
 		ChainID: 1, BlocksPerEpoch: 2, BlocksPerSegment: 1, WindowMs: 300, MaxExtraProposals: 1,
@@ -132,18 +131,15 @@ func newStoppedCluster(t *testing.T, size int, ruleVersion protocol.Uint64) *tes
 }
 
 func (c *testCluster) addNode() *testNode {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	require.NoError(c, err)
-	defer listener.Close()
+	socket := c.network.Bind()
 	name, signer := fmt.Sprint("replica-", len(c.nodes)), protocol.GenerateSigner()
 	n := &testNode{
-		cluster: c, member: Member{Name: name, Address: listener.Addr().String(), Signer: signer.Address()},
-		stop: func() {},
+		cluster: c, member: Member{Name: name, Address: socket.Address(), Signer: signer.Address()},
+		socket: socket, stop: func() {},
 	}
-	n.socket, err = listener.File()
-	require.NoError(c, err)
 	n.settings = Options{
 		Name: name, Domain: c.domain, DataDir: filepath.Join(c.TempDir(), "data"), Signer: signer,
+		Dialer:          c.network.Dial,
 		ElectionTimeout: testElectionTimeout,
 		Retention:       storage.Retention{Interval: 50 * time.Millisecond, PassCount: 10, EntryCount: 10},
 		Logger:          slog.New(slog.NewTextHandler(c.Output(), nil)).With("replica", name),
@@ -153,7 +149,7 @@ func (c *testCluster) addNode() *testNode {
 	c.nodes = append(c.nodes, n)
 	c.Cleanup(func() {
 		n.stop()
-		require.NoError(c, n.socket.Close())
+		n.socket.Close()
 	})
 	return n
 }
@@ -175,9 +171,8 @@ func (c *testCluster) issueIdentity(name string, role pki.Role) *pki.Identity {
 
 func (n *testNode) start() {
 	c := n.cluster
-	listener, err := net.FileListener(n.socket)
-	require.NoError(c, err)
-	n.disk, err = faultfs.Open(n.settings.DataDir, filepath.Join(c.TempDir(), "journal"))
+	var err error
+	n.disk, err = faultfs.OpenSimulated(n.settings.DataDir, filepath.Join(c.TempDir(), "journal"))
 	require.NoError(c, err)
 	n.settings.FS = nearlyFullFS{n.disk, &n.isNearlyFull}
 	n.Replica, err = New(n.settings)
@@ -186,7 +181,7 @@ func (n *testNode) start() {
 	n.transitions = n.RegisterTransitions()
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
-	go func() { result <- n.Run(ctx, listener) }()
+	go func() { result <- n.Run(ctx, n.socket.Listen()) }()
 	n.stop = func() {
 		n.stop = func() {}
 		n.disk.SetConditions(faultfs.Conditions{})
@@ -333,7 +328,7 @@ func (n *testNode) startLoad() (stop func()) {
 	group.Go(func() {
 		for ctx.Err() == nil {
 			n.submit(n.cluster.newDeposit())
-			time.Sleep(time.Millisecond)
+			time.Sleep(loadInterval)
 		}
 	})
 	return func() {
@@ -380,4 +375,19 @@ func (c *testCluster) requireRefusal(expected protocol.Reason, call func() (Memb
 		return err
 	})
 	require.Equal(c, expected, protocol.GetReason(err))
+}
+
+// newProxy returns a proxy in front of n.
+func (n *testNode) newProxy() *tcpproxy.Proxy {
+	network := n.cluster.network
+	proxy := tcpproxy.Start(network.Listen(), func(ctx context.Context) (net.Conn, error) {
+		return network.Dial(ctx, n.member.Address)
+	})
+	n.cluster.Cleanup(func() { require.NoError(n.cluster, proxy.Close()) })
+	return proxy
+}
+
+// dial connects to the peer API of n.
+func (n *testNode) dial(tlsConfig *tls.Config) (*peerapi.Client, error) {
+	return peerapi.Dial(n.cluster.network.Dial, n.member.Address, tlsConfig)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -52,5 +53,7 @@ func signWithdrawnApproval(t *testing.T, hasWitness bool) error {
 }
 
 func TestVoterWithANewDiskRefusesAWithdrawnApproval(t *testing.T) {
-	require.ErrorContains(t, signWithdrawnApproval(t, true), "the state lacks governance action 3")
+	clocktest.RunTest(t, func(t *testing.T) {
+		require.ErrorContains(t, signWithdrawnApproval(t, true), "the state lacks governance action 3")
+	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"arbiter/internal/harness/faultfs"
 	"arbiter/internal/node/storage"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -73,13 +74,12 @@ func (n *testNode) truncateLog(string) {
 
 // A and B acknowledge a write, B loses it and A is down. With plain Raft, B and C would elect a leader without it.
 func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
-	t.Parallel()
 	for name, loseData := range map[string]func(*testNode, string){
 		"wiped": (*testNode).wipeData, "copied": (*testNode).restoreData,
 		"disk image": (*testNode).restoreImage, "truncated": (*testNode).truncateLog,
 		"mirrored": (*testNode).mirrorData, "overwritten": (*testNode).overwriteData,
 	} {
-		t.Run(name, func(t *testing.T) {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
 			cluster := newTestCluster(t, 3)
 			a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
 			b.stop()
@@ -111,130 +111,142 @@ func TestSuspectReplicaWaitsForTheHolderOfAnAcknowledgedWrite(t *testing.T) {
 // Overwriting keeps the identity of existing files, so only a replaced marker reveals the copy. A sole voter has no
 // peer that could report the rollback instead.
 func TestCopyOfARunningReplicaIsRecognizedWhenWrittenOverItsFiles(t *testing.T) {
-	n := newTestCluster(t, 1).nodes[0]
-	directory := n.host.GetDirectory()
-	var manifest []byte
-	var markerName string
-	n.cluster.waitUntil(func() (err error) {
-		markerName = directory.Manifest().Marker.Name
-		manifest, err = os.ReadFile(filepath.Join(n.settings.DataDir, "manifest"))
-		if err == nil && !bytes.Contains(manifest, []byte(markerName)) {
-			return errors.New("the marker was replaced during the copy")
-		}
-		return err
+	clocktest.RunTest(t, func(t *testing.T) {
+		n := newTestCluster(t, 1).nodes[0]
+		directory := n.host.GetDirectory()
+		var manifest []byte
+		var markerName string
+		n.cluster.waitUntil(func() (err error) {
+			markerName = directory.Manifest().Marker.Name
+			manifest, err = os.ReadFile(filepath.Join(n.settings.DataDir, "manifest"))
+			if err == nil && !bytes.Contains(manifest, []byte(markerName)) {
+				return errors.New("the marker was replaced during the copy")
+			}
+			return err
+		})
+		n.commit(n.cluster.newDeposit())
+		n.stop()
+		root, err := os.OpenRoot(n.settings.DataDir)
+		require.NoError(t, err)
+		defer root.Close()
+		require.NoError(t, root.WriteFile("manifest", manifest, 0o600))
+		require.NoError(t, root.WriteFile(markerName, nil, 0o600))
+		directory, err = storage.OpenDirectory(vfs.Default, n.settings.DataDir)
+		require.NoError(t, err)
+		defer directory.Close()
+		require.ErrorIs(t, directory.Verify(), storage.ErrCopied)
 	})
-	n.commit(n.cluster.newDeposit())
-	n.stop()
-	root, err := os.OpenRoot(n.settings.DataDir)
-	require.NoError(t, err)
-	defer root.Close()
-	require.NoError(t, root.WriteFile("manifest", manifest, 0o600))
-	require.NoError(t, root.WriteFile(markerName, nil, 0o600))
-	directory, err = storage.OpenDirectory(vfs.Default, n.settings.DataDir)
-	require.NoError(t, err)
-	defer directory.Close()
-	require.ErrorIs(t, directory.Verify(), storage.ErrCopied)
 }
 
 func TestLaggingReplicaTakesASnapshotWithoutAThirdReplica(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
-	c.stop()
-	generation, depositCount := c.host.GetDirectory().Manifest().Generation, 0
-	for firstIndex := uint64(0); firstIndex < 30; firstIndex, _ = a.getIncarnation().GetStore().Log.FirstIndex() {
-		a.commit(cluster.newDeposit())
-		depositCount++
-	}
-	b.stop()
-	c.start()
-	require.EqualValues(t, depositCount, c.readSummary().DepositCount)
-	require.NotEqual(t, generation, c.host.GetDirectory().Manifest().Generation)
-	require.Zero(t, c.host.GetMetrics().RecoveryCount.Load())
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		a, b, c := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+		c.stop()
+		generation, depositCount := c.host.GetDirectory().Manifest().Generation, 0
+		for firstIndex := uint64(0); firstIndex < 30; firstIndex, _ = a.getIncarnation().GetStore().Log.FirstIndex() {
+			a.commit(cluster.newDeposit())
+			depositCount++
+			time.Sleep(loadInterval)
+		}
+		b.stop()
+		c.start()
+		require.EqualValues(t, depositCount, c.readSummary().DepositCount)
+		require.NotEqual(t, generation, c.host.GetDirectory().Manifest().Generation)
+		require.Zero(t, c.host.GetMetrics().RecoveryCount.Load())
+	})
 }
 
 func TestLaggingReplicaCatchesUpUnderLoad(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	leader, others := cluster.findLeader()
-	lagging := others[0]
-	lagging.stop()
-	defer leader.startLoad()()
-	leader.waitForCompaction()
-	lagging.start()
-	require.NotZero(t, lagging.readSummary().DepositCount)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		leader, others := cluster.findLeader()
+		lagging := others[0]
+		lagging.stop()
+		defer leader.startLoad()()
+		leader.waitForCompaction()
+		lagging.start()
+		require.NotZero(t, lagging.readSummary().DepositCount)
+	})
 }
 
 func TestDivergedReplicaIsReplacedFromTheMajority(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	diverged, others := cluster.findLeader()
-	s := diverged.getIncarnation()
-	require.NoError(t, s.GetStore().Update(func(*storage.State) {
-		s.GetMachine().(*machine).tournament.Apply(1<<30, nil)
-	}))
-	others[0].commit(cluster.newDeposit())
-	require.Eventually(t, func() bool {
-		return diverged.host.GetMetrics().RecoveryCount.Load() == 1
-	}, testTimeout, pollInterval)
-	require.Equal(t, others[0].readSummary(), diverged.readSummary())
-	require.EqualValues(t, 1, diverged.host.GetMetrics().DivergenceCount.Load())
-	require.DirExists(t, filepath.Join(diverged.settings.DataDir, "diverged", "log"))
-	require.NotZero(t, diverged.GetStateGeneration())
-	diverged.stop()
-	diverged.start() // The alerts depend on these times, which a restart must not clear.
-	manifest := diverged.host.GetDirectory().Manifest()
-	require.WithinDuration(t, time.Now(), manifest.DivergedAt, testTimeout)
-	require.WithinDuration(t, time.Now(), manifest.RecoveredAt, testTimeout)
-	require.Zero(
-		t, others[0].host.GetMetrics().DivergenceCount.Load()+others[1].host.GetMetrics().DivergenceCount.Load())
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		diverged, others := cluster.findLeader()
+		s := diverged.getIncarnation()
+		require.NoError(t, s.GetStore().Update(func(*storage.State) {
+			s.GetMachine().(*machine).tournament.Apply(1<<30, nil)
+		}))
+		others[0].commit(cluster.newDeposit())
+		require.Eventually(t, func() bool {
+			return diverged.host.GetMetrics().RecoveryCount.Load() == 1
+		}, testTimeout, pollInterval)
+		require.Equal(t, others[0].readSummary(), diverged.readSummary())
+		require.EqualValues(t, 1, diverged.host.GetMetrics().DivergenceCount.Load())
+		require.DirExists(t, filepath.Join(diverged.settings.DataDir, "diverged", "log"))
+		require.NotZero(t, diverged.GetStateGeneration())
+		diverged.stop()
+		diverged.start() // The alerts depend on these times, which a restart must not clear.
+		manifest := diverged.host.GetDirectory().Manifest()
+		require.WithinDuration(t, time.Now(), manifest.DivergedAt, testTimeout)
+		require.WithinDuration(t, time.Now(), manifest.RecoveredAt, testTimeout)
+		require.Zero(
+			t, others[0].host.GetMetrics().DivergenceCount.Load()+others[1].host.GetMetrics().DivergenceCount.Load())
+	})
 }
 
 func TestDivergedStateIsKeptAfterABackwardClockStep(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	diverged, others := cluster.findLeader()
-	require.NoError(t, diverged.host.GetDirectory().Update(func(manifest *storage.Manifest) {
-		manifest.RecoveredAt = time.Now().Add(time.Hour)
-	}))
-	s := diverged.getIncarnation()
-	require.NoError(t, s.GetStore().Update(func(*storage.State) {
-		s.GetMachine().(*machine).tournament.Apply(1<<30, nil)
-	}))
-	others[0].commit(cluster.newDeposit())
-	require.Eventually(t, func() bool {
-		return diverged.host.GetMetrics().RecoveryCount.Load() == 1
-	}, testTimeout, pollInterval)
-	require.DirExists(t, filepath.Join(diverged.settings.DataDir, "diverged", "log"))
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		diverged, others := cluster.findLeader()
+		require.NoError(t, diverged.host.GetDirectory().Update(func(manifest *storage.Manifest) {
+			manifest.RecoveredAt = time.Now().Add(time.Hour)
+		}))
+		s := diverged.getIncarnation()
+		require.NoError(t, s.GetStore().Update(func(*storage.State) {
+			s.GetMachine().(*machine).tournament.Apply(1<<30, nil)
+		}))
+		others[0].commit(cluster.newDeposit())
+		require.Eventually(t, func() bool {
+			return diverged.host.GetMetrics().RecoveryCount.Load() == 1
+		}, testTimeout, pollInterval)
+		require.DirExists(t, filepath.Join(diverged.settings.DataDir, "diverged", "log"))
+	})
 }
 
 // The survivor's records of the old cluster would make every member of the new one look rolled back.
 func TestSuspectSurvivorDoesNotAccuseARestoredCluster(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	survivor, restored := cluster.nodes[0], cluster.nodes[1:]
-	members := survivor.host.GetState().Members.Members
-	require.Eventually(t, func() bool {
-		return len(survivor.host.GetDirectory().Manifest().Peers) == 2
-	}, testTimeout, pollInterval)
-	for _, n := range cluster.nodes {
-		n.stop()
-	}
-	for _, n := range restored {
-		n.wipeData("")
-		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{
-			Domain: cluster.domain, ClusterID: protocol.Hash{2}, Name: n.member.Name, Members: members,
-		}))
-		n.start()
-	}
-	survivor.restoreData(survivor.copyData())
-	survivor.start()
-	for _, n := range cluster.nodes {
-		n.commit(cluster.newDeposit())
-	}
-	require.Zero(
-		t, restored[0].host.GetMetrics().RecoveryCount.Load()+restored[1].host.GetMetrics().RecoveryCount.Load())
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		survivor, restored := cluster.nodes[0], cluster.nodes[1:]
+		members := survivor.host.GetState().Members.Members
+		require.Eventually(t, func() bool {
+			return len(survivor.host.GetDirectory().Manifest().Peers) == 2
+		}, testTimeout, pollInterval)
+		for _, n := range cluster.nodes {
+			n.stop()
+		}
+		for _, n := range restored {
+			n.wipeData("")
+			require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{
+				Domain: cluster.domain, ClusterID: protocol.Hash{2}, Name: n.member.Name, Members: members,
+			}))
+			n.start()
+		}
+		survivor.restoreData(survivor.copyData())
+		survivor.start()
+		for _, n := range cluster.nodes {
+			n.commit(cluster.newDeposit())
+		}
+		require.Zero(
+			t, restored[0].host.GetMetrics().RecoveryCount.Load()+restored[1].host.GetMetrics().RecoveryCount.Load())
+	})
 }
 
 func TestFailingDiskMovesLeadership(t *testing.T) {
-	t.Parallel()
 	for name, conditions := range map[string]faultfs.Conditions{"full": {Full: true}, "stalled": {Stalled: true}} {
-		t.Run(name, func(t *testing.T) {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
 			cluster := newTestCluster(t, 3)
 			failing, others := cluster.findLeader()
 			failing.disk.SetConditions(conditions)
@@ -251,13 +263,15 @@ func TestFailingDiskMovesLeadership(t *testing.T) {
 }
 
 func TestDataDirectoryIsPinnedToItsNameAndGenesis(t *testing.T) {
-	n := newTestCluster(t, 1).nodes[0]
-	n.stop()
-	renamed, moved := n.settings, n.settings
-	renamed.Name, moved.Domain = "other", &protocol.Domain{}
-	for _, options := range []Options{renamed, moved} {
-		_, err := New(options)
-		require.Error(t, err)
-	}
-	n.start()
+	clocktest.RunTest(t, func(t *testing.T) {
+		n := newTestCluster(t, 1).nodes[0]
+		n.stop()
+		renamed, moved := n.settings, n.settings
+		renamed.Name, moved.Domain = "other", &protocol.Domain{}
+		for _, options := range []Options{renamed, moved} {
+			_, err := New(options)
+			require.Error(t, err)
+		}
+		n.start()
+	})
 }

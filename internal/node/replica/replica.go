@@ -30,7 +30,7 @@ const DefaultElectionTimeout = 500 * time.Millisecond
 type Member = membership.Member
 
 // Options configures a replica.
-// Every field but FencePath, Peers, AbsentVoters, FirstGovernors and MaxRuleVersion is required.
+// Every field but FencePath, Peers, Dialer, AbsentVoters, FirstGovernors and MaxRuleVersion is required.
 type Options struct {
 	Name    string
 	Domain  *protocol.Domain
@@ -44,6 +44,8 @@ type Options struct {
 	RootCheck certify.CheckOptions
 	// Peers maps names to addresses. It overrides the addresses in the membership record.
 	Peers map[string]string
+	// Dialer is consensus.Options.Dialer.
+	Dialer transport.Dialer
 	// AbsentVoters is consensus.Options.AbsentVoters.
 	AbsentVoters []string
 	// ServerTLS verifies callers, and ClientTLS returns a new configuration that verifies the named peer.
@@ -87,7 +89,7 @@ func New(options Options) (*Replica, error) {
 		MaxRuleVersion: options.MaxRuleVersion, GovernorsHash: hashGovernors(options.FirstGovernors),
 		OpenMachine: r.openMachine, CheckNonVoterEntry: r.checkNonVoterEntry,
 		CreateVoterProof: r.createVoterProof, VerifyVoterProof: r.verifyVoterProof,
-		GetRevokedCertificates: r.getRevokedCertificates, AbsentVoters: options.AbsentVoters,
+		GetRevokedCertificates: r.getRevokedCertificates, AbsentVoters: options.AbsentVoters, Dialer: options.Dialer,
 	})
 	if err != nil {
 		return nil, err

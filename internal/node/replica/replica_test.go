@@ -11,6 +11,7 @@ import (
 	"arbiter/internal/harness/faultfs"
 	"arbiter/internal/node/consensus"
 	"arbiter/internal/node/replica/certify"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -33,123 +34,132 @@ func (n *testNode) readCertifiedRoots() (roots []protocol.Root) {
 }
 
 func TestTimeAloneResolvesARootThatEveryReplicaCertifies(t *testing.T) {
-	cluster := newTestCluster(t, 5)
-	cluster.nodes[0].settleEpoch()
-	for _, n := range cluster.nodes {
-		root := n.readCertifiedRoots()[1]
-		require.Equal(t, protocol.Hash{2}, root.Root)
-		require.NoError(t, cluster.domain.VerifyCertificate(root, n.GetSigners()))
-	}
-	for _, unresolved := range []protocol.Root{{Epoch: 1, Root: protocol.Hash{3}}, {Epoch: 2}} {
-		require.ErrorIs(t, cluster.nodes[0].Certify(t.Context(), []protocol.Root{unresolved}), certify.ErrUncertified)
-	}
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 5)
+		cluster.nodes[0].settleEpoch()
+		for _, n := range cluster.nodes {
+			root := n.readCertifiedRoots()[1]
+			require.Equal(t, protocol.Hash{2}, root.Root)
+			require.NoError(t, cluster.domain.VerifyCertificate(root, n.GetSigners()))
+		}
+		for _, unresolved := range []protocol.Root{{Epoch: 1, Root: protocol.Hash{3}}, {Epoch: 2}} {
+			require.ErrorIs(t, cluster.nodes[0].Certify(t.Context(), []protocol.Root{unresolved}),
+				certify.ErrUncertified)
+		}
+	})
 }
 
 func TestMinorityRefusesWritesAndReads(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	leader, others := cluster.findLeader()
-	others[0].stop()
-	others[1].stop()
-	require.ErrorIs(t, leader.WaitForReadIndex(t.Context()), consensus.ErrNoQuorum)
-	require.ErrorIs(t, leader.submit(cluster.newDeposit()).Err, consensus.ErrNoQuorum)
-	others[0].start()
-	require.Zero(t, leader.readSummary().DepositCount)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		leader, others := cluster.findLeader()
+		others[0].stop()
+		others[1].stop()
+		require.ErrorIs(t, leader.WaitForReadIndex(t.Context()), consensus.ErrNoQuorum)
+		require.ErrorIs(t, leader.submit(cluster.newDeposit()).Err, consensus.ErrNoQuorum)
+		others[0].start()
+		require.Zero(t, leader.readSummary().DepositCount)
+	})
 }
 
 func TestRootBarrierSkipsOnlyEntriesThatCannotResolveAnEpoch(t *testing.T) {
-	t.Parallel()
 	for name, isProof := range map[string]bool{"proof": true, "deadline": false} {
-		t.Run(name, func(t *testing.T) {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
 			cluster := newTestCluster(t, 3)
 			leader, others := cluster.findLeader()
 			follower := others[0]
 			leader.commit(cluster.newDeposit())
 			follower.readSummary()
-			// The follower applies nothing meanwhile.
-			require.NoError(t, follower.ViewMachine(func(*tournament.Machine) {
-				result := leader.commit(cluster.newDeposit())
-				if uint64(result.TimeMs) < getTournament(follower.host.GetState()).earliestResolutionMs {
-					require.NoError(t, follower.WaitForRootIndex(t.Context()))
-				}
-				if isProof {
-					leader.submit(protocol.Submission{ProveFault: new(protocol.ProveFault)})
-				} else {
-					leader.settleEpoch()
-				}
-				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-				defer cancel()
-				require.Error(t, follower.WaitForRootIndex(ctx))
-			}))
+			follower.disk.SetConditions(faultfs.Conditions{Stalled: true}) // It applies only what it has stored.
+			result := leader.commit(cluster.newDeposit())
+			require.Less(t, uint64(result.TimeMs), getTournament(follower.host.GetState()).earliestResolutionMs)
+			require.NoError(t, follower.WaitForRootIndex(t.Context()))
+			if isProof {
+				leader.submit(protocol.Submission{ProveFault: new(protocol.ProveFault)})
+			} else {
+				leader.settleEpoch()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			defer cancel()
+			require.ErrorIs(t, follower.WaitForRootIndex(ctx), context.DeadlineExceeded)
 		})
 	}
 }
 
 // An endorsement after the deadline resolves the epoch without any advance of time.
 func TestRootReadWaitsForAnEndorsement(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	leader, others := cluster.findLeader()
-	vanguard, outsider := cluster.operator, protocol.GenerateSigner()
-	deposit := cluster.newDeposit()
-	deposit.Deposit.Account = outsider.Address()
-	leader.commit(deposit)
-	leader.commit(cluster.newDeposit())
-	leader.commit(protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
-	propose := &protocol.Propose{Parent: cluster.domain.GenesisHash, Checkpoints: []protocol.Hash{{1}, {2}}}
-	cluster.operator = outsider
-	deadlineMs := leader.commit(protocol.Submission{Propose: propose}).DeadlineMs
-	cluster.operator = vanguard
-	require.Eventually(t, func() bool { return others[0].readSummary().NowMs > deadlineMs }, testTimeout, pollInterval)
-	require.NoError(t, others[0].ViewMachine(func(*tournament.Machine) { // The follower applies nothing meanwhile.
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		leader, others := cluster.findLeader()
+		vanguard, outsider := cluster.operator, protocol.GenerateSigner()
+		deposit := cluster.newDeposit()
+		deposit.Deposit.Account = outsider.Address()
+		leader.commit(deposit)
+		leader.commit(cluster.newDeposit())
+		leader.commit(protocol.Submission{Seal: &protocol.Seal{Epoch: 1}})
+		propose := &protocol.Propose{Parent: cluster.domain.GenesisHash, Checkpoints: []protocol.Hash{{1}, {2}}}
+		cluster.operator = outsider
+		deadlineMs := leader.commit(protocol.Submission{Propose: propose}).DeadlineMs
+		cluster.operator = vanguard
+		require.Eventually(t, func() bool { return others[0].readSummary().NowMs > deadlineMs }, testTimeout,
+			pollInterval)
+		others[0].disk.SetConditions(faultfs.Conditions{Stalled: true}) // It applies only what it has stored.
 		leader.commit(protocol.Submission{Propose: propose})
 		require.EqualValues(t, 1, leader.readSummary().ResolvedEpoch)
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
-		require.Error(t, others[0].WaitForRootIndex(ctx))
-	}))
+		require.ErrorIs(t, others[0].WaitForRootIndex(ctx), context.DeadlineExceeded)
+	})
 }
 
 func TestNonVotingReplicaServesCertifiedRootsAndIsNeverNeeded(t *testing.T) {
-	cluster := newTestCluster(t, 1)
-	voter, first, second := cluster.nodes[0], cluster.addMember(true), cluster.addMember(true)
-	first.settleEpoch()
-	signers := []protocol.Address{voter.member.Signer}
-	require.NoError(t, cluster.domain.VerifyCertificate(second.readCertifiedRoots()[1], signers))
-	require.Never(t, func() bool { return len(voter.GetSigners()) > 1 }, 5*coordinationInterval, pollInterval)
-	first.stop()
-	second.disk.SetConditions(faultfs.Conditions{Stalled: true})
-	voter.commit(cluster.newDeposit())
-	require.EqualValues(t, 2, voter.readSummary().DepositCount)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1)
+		voter, first, second := cluster.nodes[0], cluster.addMember(true), cluster.addMember(true)
+		first.settleEpoch()
+		signers := []protocol.Address{voter.member.Signer}
+		require.NoError(t, cluster.domain.VerifyCertificate(second.readCertifiedRoots()[1], signers))
+		require.Never(t, func() bool { return len(voter.GetSigners()) > 1 }, 5*coordinationInterval, pollInterval)
+		first.stop()
+		second.disk.SetConditions(faultfs.Conditions{Stalled: true})
+		voter.commit(cluster.newDeposit())
+		require.EqualValues(t, 2, voter.readSummary().DepositCount)
+	})
 }
 
 func TestNonVotingReplicaBoundsItsReadRequests(t *testing.T) {
-	n := newTestCluster(t, 1).addMember(true)
-	start, readCount := time.Now(), 0
-	for ; time.Since(start) < 500*time.Millisecond; readCount++ {
-		n.readSummary()
-	}
-	require.LessOrEqual(t, readCount, 2+int(time.Since(start)/consensus.NonVoterReadInterval))
+	clocktest.RunTest(t, func(t *testing.T) {
+		n := newTestCluster(t, 1).addMember(true)
+		start, readCount := time.Now(), 0
+		for ; time.Since(start) < 500*time.Millisecond; readCount++ {
+			n.readSummary()
+		}
+		require.LessOrEqual(t, readCount, 2+int(time.Since(start)/consensus.NonVoterReadInterval))
+	})
 }
 
 func TestStatementNeedsAMajorityOfChecks(t *testing.T) {
-	cluster := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
-	for index, n := range cluster.nodes {
-		n.checkStatement = func(_ context.Context, payload []byte) (protocol.Hash, error) {
-			if index >= int(payload[0]) {
-				return protocol.Hash{}, errors.New("not observed")
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
+		for index, n := range cluster.nodes {
+			n.checkStatement = func(_ context.Context, payload []byte) (protocol.Hash, error) {
+				if index >= int(payload[0]) {
+					return protocol.Hash{}, errors.New("not observed")
+				}
+				return protocol.Hash{payload[0]}, nil
 			}
-			return protocol.Hash{payload[0]}, nil
 		}
-	}
-	cluster.startNodes()
-	_, err := cluster.nodes[0].CollectSignatures(t.Context(), "test", []byte{1})
-	require.ErrorContains(t, err, "not observed")
-	var signatures []protocol.Signature
-	cluster.waitUntil(func() error {
-		signatures, err = cluster.nodes[0].CollectSignatures(t.Context(), "test", []byte{2})
-		return err
+		cluster.startNodes()
+		_, err := cluster.nodes[0].CollectSignatures(t.Context(), "test", []byte{1})
+		require.ErrorContains(t, err, "not observed")
+		var signatures []protocol.Signature
+		cluster.waitUntil(func() error {
+			signatures, err = cluster.nodes[0].CollectSignatures(t.Context(), "test", []byte{2})
+			return err
+		})
+		sign := func(n *testNode) protocol.Signature { return n.settings.Signer.SignDigest(protocol.Hash{2}) }
+		require.ElementsMatch(t, []protocol.Signature{sign(cluster.nodes[0]), sign(cluster.nodes[1])}, signatures)
 	})
-	sign := func(n *testNode) protocol.Signature { return n.settings.Signer.SignDigest(protocol.Hash{2}) }
-	require.ElementsMatch(t, []protocol.Signature{sign(cluster.nodes[0]), sign(cluster.nodes[1])}, signatures)
 }
 
 func FuzzDecodeEntry(f *testing.F) {

@@ -14,6 +14,7 @@ import (
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/replica/certify"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -125,28 +126,32 @@ func (n *testNode) waitForConfirmation(epoch protocol.Uint64) {
 }
 
 func TestOneWrongRollupNodeCertifiesNeitherAWrongRootNorItsDescendant(t *testing.T) {
-	c, rollupNodes := newCheckingCluster(t, 0, 1, 2, 3)
-	rollupNodes[0].Store(protocol.Uint64(2), wrongRoot)
-	first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
-	wrong := c.resolveRoot(wrongRoot, protocol.Hash{})
-	// The ID of this claim commits to the wrong root, so its certificate would let any voter sign that root.
-	descendant := c.resolveRoot(getCorrectRoot(3), protocol.Hash{})
-	c.nodes[0].waitForConfirmation(3)
-	c.nodes[1].requireUncertified(wrong, "but the rollup node has")
-	c.nodes[2].requireUncertified(descendant, "but the rollup node has")
-	c.nodes[1].requireCertified(first)
+	clocktest.RunTest(t, func(t *testing.T) {
+		c, rollupNodes := newCheckingCluster(t, 0, 1, 2, 3)
+		rollupNodes[0].Store(protocol.Uint64(2), wrongRoot)
+		first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+		wrong := c.resolveRoot(wrongRoot, protocol.Hash{})
+		// The ID of this claim commits to the wrong root, so its certificate would let any voter sign that root.
+		descendant := c.resolveRoot(getCorrectRoot(3), protocol.Hash{})
+		c.nodes[0].waitForConfirmation(3)
+		c.nodes[1].requireUncertified(wrong, "but the rollup node has")
+		c.nodes[2].requireUncertified(descendant, "but the rollup node has")
+		c.nodes[1].requireCertified(first)
+	})
 }
 
 func TestVoterDoesNotAttachItsForkToACertifiedRootOfAnother(t *testing.T) {
-	c, rollupNodes := newCheckingCluster(t, 1)
-	rollupNodes[2].Store(protocol.Uint64(1), wrongRoot)
-	rollupNodes[2].executeEpochs(2)
-	rollupNodes[0].executeEpochs(2) // The faulty host signs both forks.
-	c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
-	c.nodes[2].waitForConfirmation(1)
-	spliced := c.resolveRoot(getCorrectRoot(2), protocol.Hash{})
-	c.nodes[0].waitForConfirmation(2)
-	c.nodes[2].requireUncertified(spliced, "epoch 1 has resolved to")
+	clocktest.RunTest(t, func(t *testing.T) {
+		c, rollupNodes := newCheckingCluster(t, 1)
+		rollupNodes[2].Store(protocol.Uint64(1), wrongRoot)
+		rollupNodes[2].executeEpochs(2)
+		rollupNodes[0].executeEpochs(2) // The faulty host signs both forks.
+		c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+		c.nodes[2].waitForConfirmation(1)
+		spliced := c.resolveRoot(getCorrectRoot(2), protocol.Hash{})
+		c.nodes[0].waitForConfirmation(2)
+		c.nodes[2].requireUncertified(spliced, "epoch 1 has resolved to")
+	})
 }
 
 func TestVotersRecomputeTheClaimID(t *testing.T) {
@@ -154,7 +159,7 @@ func TestVotersRecomputeTheClaimID(t *testing.T) {
 		"wrong root with the correct ID": {wrongRoot, getCorrectRoot(1)},
 		"correct root with a wrong ID":   {getCorrectRoot(1), wrongRoot},
 	} {
-		t.Run(name, func(t *testing.T) {
+		clocktest.RunSubtest(t, name, func(t *testing.T) {
 			c, _ := newCheckingCluster(t, 0, 1)
 			claimID := protocol.ComputeClaimID(c.domain.GenesisHash, []protocol.Hash{{}, roots[1]})
 			c.nodes[1].requireUncertified(c.resolveRoot(roots[0], claimID), "epoch 1 has resolved to")
@@ -163,95 +168,107 @@ func TestVotersRecomputeTheClaimID(t *testing.T) {
 }
 
 func TestVoterWithoutEarlierEpochsContinuesFromTheirCertificate(t *testing.T) {
-	c, rollupNodes := newCheckingCluster(t)
-	rollupNodes[0].executeEpochs(1, 2, 3)
-	rollupNodes[1].executeEpochs(1, 2)
-	rollupNodes[2].executeEpochs(3)
-	c.nodes[2].stop()
-	var roots []protocol.Root
-	for epoch := range protocol.Uint64(3) {
-		roots = append(roots, c.resolveRoot(getCorrectRoot(epoch+1), protocol.Hash{}))
-	}
-	c.nodes[2].start()
-	c.nodes[1].requireCertified(roots[2])
-	c.nodes[1].stop()
-	c.nodes[0].stop()
-	c.nodes[0].start()
-	c.nodes[0].requireCertified(roots[0])
+	clocktest.RunTest(t, func(t *testing.T) {
+		c, rollupNodes := newCheckingCluster(t)
+		rollupNodes[0].executeEpochs(1, 2, 3)
+		rollupNodes[1].executeEpochs(1, 2)
+		rollupNodes[2].executeEpochs(3)
+		c.nodes[2].stop()
+		var roots []protocol.Root
+		for epoch := range protocol.Uint64(3) {
+			roots = append(roots, c.resolveRoot(getCorrectRoot(epoch+1), protocol.Hash{}))
+		}
+		c.nodes[2].start()
+		c.nodes[1].requireCertified(roots[2])
+		c.nodes[1].stop()
+		c.nodes[0].stop()
+		c.nodes[0].start()
+		c.nodes[0].requireCertified(roots[0])
+	})
 }
 
 func TestVoterIgnoresCertificatesOfSignersThatOnlyTheLogNames(t *testing.T) {
-	c, rollupNodes := newCheckingCluster(t, 1)
-	voter := c.nodes[2]
-	voter.stop()
-	rollupNodes[2].Clear()
-	voter.settings.RootCheck.Signers = []protocol.Address{c.nodes[0].member.Signer, voter.member.Signer, {1}}
-	voter.start()
-	voter.requireCertified(c.resolveRoot(getCorrectRoot(1), protocol.Hash{}))
-	voter.waitForProblem("no root for epoch 1")
-	require.Zero(t, voter.GetStatus().RootCheck.ConfirmedEpoch)
+	clocktest.RunTest(t, func(t *testing.T) {
+		c, rollupNodes := newCheckingCluster(t, 1)
+		voter := c.nodes[2]
+		voter.stop()
+		rollupNodes[2].Clear()
+		voter.settings.RootCheck.Signers = []protocol.Address{c.nodes[0].member.Signer, voter.member.Signer, {1}}
+		voter.start()
+		voter.requireCertified(c.resolveRoot(getCorrectRoot(1), protocol.Hash{}))
+		voter.waitForProblem("no root for epoch 1")
+		require.Zero(t, voter.GetStatus().RootCheck.ConfirmedEpoch)
+	})
 }
 
 func TestRootIsCertifiedOnceTheRollupNodesAreRepaired(t *testing.T) {
-	c, rollupNodes := newCheckingCluster(t, 0, 1)
-	rollupNodes[1].Store(protocol.Uint64(1), wrongRoot)
-	rollupNodes[2].Clear()
-	root := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
-	c.nodes[1].requireUncertified(root, "but the rollup node has")
-	rollupNodes[1].executeEpochs(1)
-	c.nodes[2].requireCertified(root)
-	isHealthy := func() bool { return c.nodes[1].GetStatus().RootCheck.Problem == "" }
-	require.Eventually(t, isHealthy, testTimeout, pollInterval)
-	c.nodes[2].waitForProblem("no root for epoch 1")
+	clocktest.RunTest(t, func(t *testing.T) {
+		c, rollupNodes := newCheckingCluster(t, 0, 1)
+		rollupNodes[1].Store(protocol.Uint64(1), wrongRoot)
+		rollupNodes[2].Clear()
+		root := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+		c.nodes[1].requireUncertified(root, "but the rollup node has")
+		rollupNodes[1].executeEpochs(1)
+		c.nodes[2].requireCertified(root)
+		isHealthy := func() bool { return c.nodes[1].GetStatus().RootCheck.Problem == "" }
+		require.Eventually(t, isHealthy, testTimeout, pollInterval)
+		c.nodes[2].waitForProblem("no root for epoch 1")
+	})
 }
 
 func TestVotersWithoutARollupNodeSignNothing(t *testing.T) {
-	c := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
-	for _, n := range c.nodes {
-		n.settings.RootCheck = certify.CheckOptions{}
-	}
-	c.startNodes()
-	root := c.resolveRoot(wrongRoot, protocol.Hash{})
-	c.nodes[0].requireUncertified(root, "rollup_urls is not set")
-	_, err := c.nodes[0].transitions.Certify(t.Context(), root.Epoch, 1)
-	require.Equal(t, protocol.ReasonNoQuorum, protocol.GetReason(err))
+	clocktest.RunTest(t, func(t *testing.T) {
+		c := newStoppedCluster(t, 3, protocol.LatestRuleVersion)
+		for _, n := range c.nodes {
+			n.settings.RootCheck = certify.CheckOptions{}
+		}
+		c.startNodes()
+		root := c.resolveRoot(wrongRoot, protocol.Hash{})
+		c.nodes[0].requireUncertified(root, "rollup_urls is not set")
+		_, err := c.nodes[0].transitions.Certify(t.Context(), root.Epoch, 1)
+		require.Equal(t, protocol.ReasonNoQuorum, protocol.GetReason(err))
+	})
 }
 
 func TestAllVotersRestartAfterTheirNodesHavePruned(t *testing.T) {
-	c, rollupNodes := newCheckingCluster(t, 1, 2)
-	first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
-	restartVoters := func(edit func(*certify.CheckOptions)) {
-		for _, n := range c.nodes {
-			n.stop()
-			edit(&n.settings.RootCheck)
+	clocktest.RunTest(t, func(t *testing.T) {
+		c, rollupNodes := newCheckingCluster(t, 1, 2)
+		first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+		restartVoters := func(edit func(*certify.CheckOptions)) {
+			for _, n := range c.nodes {
+				n.stop()
+				edit(&n.settings.RootCheck)
+			}
+			c.startNodes()
 		}
-		c.startNodes()
-	}
-	for index, n := range c.nodes {
-		c.waitUntil(func() error {
-			_, err := os.Stat(n.settings.RootCheck.Path)
-			return err
-		})
-		rollupNodes[index].Delete(first.Epoch)
-	}
-	restartVoters(func(*certify.CheckOptions) {})
-	second := c.resolveRoot(getCorrectRoot(2), protocol.Hash{})
-	c.nodes[0].requireCertified(second)
-	c.nodes[0].requireCertified(first)
+		for index, n := range c.nodes {
+			c.waitUntil(func() error {
+				_, err := os.Stat(n.settings.RootCheck.Path)
+				return err
+			})
+			rollupNodes[index].Delete(first.Epoch)
+		}
+		restartVoters(func(*certify.CheckOptions) {})
+		second := c.resolveRoot(getCorrectRoot(2), protocol.Hash{})
+		c.nodes[0].requireCertified(second)
+		c.nodes[0].requireCertified(first)
 
-	restartVoters(func(check *certify.CheckOptions) { require.NoError(t, os.Remove(check.Path)) })
-	c.nodes[0].requireUncertified(second, "no root for epoch 1")
-	restartVoters(func(check *certify.CheckOptions) { check.TrustedRoots = []protocol.Root{first} })
-	c.nodes[0].requireCertified(second)
+		restartVoters(func(check *certify.CheckOptions) { require.NoError(t, os.Remove(check.Path)) })
+		c.nodes[0].requireUncertified(second, "no root for epoch 1")
+		restartVoters(func(check *certify.CheckOptions) { check.TrustedRoots = []protocol.Root{first} })
+		c.nodes[0].requireCertified(second)
+	})
 }
 
 func TestInvalidSignatureOfOneVoterSpoilsNoCertificate(t *testing.T) {
-	c, _ := newCheckingCluster(t, 1)
-	claimID := protocol.ComputeClaimID(c.domain.GenesisHash, []protocol.Hash{{}, getCorrectRoot(1)})
-	key := peerapi.RootKey{Epoch: 1, Root: getCorrectRoot(1), ClaimID: claimID}
-	c.nodes[2].stop()
-	c.nodes[0].roots.AddSignatures(c.nodes[2].member.Name, []peerapi.SignedRoot{{RootKey: key}})
-	roots := []protocol.Root{c.resolveRoot(key.Root, protocol.Hash{})}
-	c.waitUntil(func() error { return c.nodes[0].Certify(t.Context(), roots) })
-	require.NotContains(t, roots[0].Signatures, protocol.Signature{})
+	clocktest.RunTest(t, func(t *testing.T) {
+		c, _ := newCheckingCluster(t, 1)
+		claimID := protocol.ComputeClaimID(c.domain.GenesisHash, []protocol.Hash{{}, getCorrectRoot(1)})
+		key := peerapi.RootKey{Epoch: 1, Root: getCorrectRoot(1), ClaimID: claimID}
+		c.nodes[2].stop()
+		c.nodes[0].roots.AddSignatures(c.nodes[2].member.Name, []peerapi.SignedRoot{{RootKey: key}})
+		roots := []protocol.Root{c.resolveRoot(key.Root, protocol.Hash{})}
+		c.waitUntil(func() error { return c.nodes[0].Certify(t.Context(), roots) })
+		require.NotContains(t, roots[0].Signatures, protocol.Signature{})
+	})
 }

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/consensus/membership"
-	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/platform/clocktest"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
@@ -64,38 +64,41 @@ func (n *testNode) signSigners(version protocol.Uint64, signers []protocol.Addre
 }
 
 func TestOnlyAnApprovedSetAndVersionChangesTheSigners(t *testing.T) {
-	cluster := newGovernedCluster(t, 3)
-	admin := cluster.newAdmin(pki.RoleOperator)
-	admin.Addresses = admin.Addresses[:1]
-	first, removed := cluster.nodes[0], cluster.nodes[2]
-	voters := first.GetSigners()
-	added := cluster.addNode()
-	added.settings.FirstGovernors = first.settings.FirstGovernors
-	add := func() error { _, err := admin.Add(t.Context(), added.member); return err }
-	remove := func() error { _, err := admin.Remove(t.Context(), removed.member.Name); return err }
-	require.ErrorContains(t, cluster.getDefiniteResult(add), "governors have not approved")
-	require.ErrorContains(t, cluster.getDefiniteResult(remove), "governors have not approved")
-	require.ErrorContains(t, first.signSigners(1, voters[:2]), "governors have not approved")
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newGovernedCluster(t, 3)
+		admin := cluster.newAdmin(pki.RoleOperator)
+		admin.Addresses = admin.Addresses[:1]
+		first, removed := cluster.nodes[0], cluster.nodes[2]
+		voters := first.GetSigners()
+		added := cluster.addNode()
+		added.settings.FirstGovernors = first.settings.FirstGovernors
+		add := func() error { _, err := admin.Add(t.Context(), added.member); return err }
+		remove := func() error { _, err := admin.Remove(t.Context(), removed.member.Name); return err }
+		require.ErrorContains(t, cluster.getDefiniteResult(add), "governors have not approved")
+		require.ErrorContains(t, cluster.getDefiniteResult(remove), "governors have not approved")
+		require.ErrorContains(t, first.signSigners(1, voters[:2]), "governors have not approved")
 
-	replaced := []protocol.Address{voters[0], voters[1], added.member.Signer}
-	first.commit(cluster.signApproval(cluster.governor, voters[:2], replaced))
-	require.ErrorContains(t, first.signSigners(1, voters[1:]), "governors have not approved")
-	require.ErrorContains(t, first.signSigners(9, voters[:2]), "signer version is 9, expected 1")
+		replaced := []protocol.Address{voters[0], voters[1], added.member.Signer}
+		first.commit(cluster.signApproval(cluster.governor, voters[:2], replaced))
+		require.ErrorContains(t, first.signSigners(1, voters[1:]), "governors have not approved")
+		require.ErrorContains(t, first.signSigners(9, voters[:2]), "signer version is 9, expected 1")
 
-	cluster.requireRemoval(remove)
-	require.Len(t, first.GetSigners(), 2)
-	serial := pki.GetSerial(removed.settings.ServerTLS.Certificates[0].Leaf)
-	require.Equal(t, []protocol.Hash{serial}, first.getRevokedCertificates())
-	require.NoError(t, cluster.getDefiniteResult(add))
-	require.ErrorContains(t, first.signSigners(2, replaced), "has not proved that it has the key")
-	added.start()
-	require.Eventually(t, func() bool { return slices.Equal(replaced, first.GetSigners()) }, testTimeout, pollInterval)
+		cluster.requireRemoval(remove)
+		require.Len(t, first.GetSigners(), 2)
+		serial := pki.GetSerial(removed.settings.ServerTLS.Certificates[0].Leaf)
+		require.Equal(t, []protocol.Hash{serial}, first.getRevokedCertificates())
+		require.NoError(t, cluster.getDefiniteResult(add))
+		require.ErrorContains(t, first.signSigners(2, replaced), "has not proved that it has the key")
+		added.start()
+		require.Eventually(t, func() bool { return slices.Equal(replaced, first.GetSigners()) }, testTimeout,
+			pollInterval)
+	})
 }
 
 // A snapshot from a modified replica can hold any state.
 func TestVoterVerifiesTheGovernanceHistoryOfItsState(t *testing.T) {
 	for expected, replacesGovernors := range map[string]bool{"0 governors have signed": false, "differ from": true} {
-		t.Run(expected, func(t *testing.T) {
+		clocktest.RunSubtest(t, expected, func(t *testing.T) {
 			cluster := newStoppedGovernedCluster(t, 2)
 			thief := protocol.GenerateSigner()
 			appointed := newSoleGovernor(cluster.governor)
@@ -125,154 +128,169 @@ func TestVoterVerifiesTheGovernanceHistoryOfItsState(t *testing.T) {
 }
 
 func TestVoterKeepsItsFirstGovernorsAfterAnEditOfItsConfiguration(t *testing.T) {
-	cluster := newGovernedCluster(t, 2)
-	voter := cluster.nodes[0]
-	approved := []protocol.Address{cluster.nodes[1].member.Signer}
-	voter.commit(cluster.signApproval(cluster.governor, approved))
-	require.NoError(t, voter.signSigners(1, approved))
-	for _, edited := range []protocol.FirstGovernors{newSoleGovernor(protocol.GenerateSigner()), {}} {
-		voter.stop()
-		voter.settings.FirstGovernors = edited
-		voter.start()
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newGovernedCluster(t, 2)
+		voter := cluster.nodes[0]
+		approved := []protocol.Address{cluster.nodes[1].member.Signer}
+		voter.commit(cluster.signApproval(cluster.governor, approved))
 		require.NoError(t, voter.signSigners(1, approved))
-		unapproved := []protocol.Address{voter.member.Signer}
-		require.ErrorContains(t, voter.signSigners(1, unapproved), "governors have not approved")
-	}
+		for _, edited := range []protocol.FirstGovernors{newSoleGovernor(protocol.GenerateSigner()), {}} {
+			voter.stop()
+			voter.settings.FirstGovernors = edited
+			voter.start()
+			require.NoError(t, voter.signSigners(1, approved))
+			unapproved := []protocol.Address{voter.member.Signer}
+			require.ErrorContains(t, voter.signSigners(1, unapproved), "governors have not approved")
+		}
+	})
 }
 
 func TestVoterRefusesAStateThatOmitsTheWithdrawalOfAnApproval(t *testing.T) {
-	cluster := newGovernedCluster(t, 2)
-	voter := cluster.nodes[0]
-	signers := []protocol.Address{cluster.nodes[1].member.Signer}
-	approval := cluster.signApproval(cluster.governor, signers)
-	current := protocol.SignerSet{Version: 2, Signers: voter.GetSigners()}
-	withdrawal := &protocol.Governance{Number: 3, SignerSets: []protocol.SignerSet{current}}
-	withdrawal.Signatures = []protocol.Signature{
-		cluster.governor.SignDigest(cluster.domain.HashGovernance(withdrawal)),
-	}
-	voter.commit(approval)
-	voter.commit(protocol.Submission{Governance: withdrawal})
-	require.ErrorContains(t, voter.signSigners(1, signers), "governors have not approved")
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newGovernedCluster(t, 2)
+		voter := cluster.nodes[0]
+		signers := []protocol.Address{cluster.nodes[1].member.Signer}
+		approval := cluster.signApproval(cluster.governor, signers)
+		current := protocol.SignerSet{Version: 2, Signers: voter.GetSigners()}
+		withdrawal := &protocol.Governance{Number: 3, SignerSets: []protocol.SignerSet{current}}
+		withdrawal.Signatures = []protocol.Signature{
+			cluster.governor.SignDigest(cluster.domain.HashGovernance(withdrawal)),
+		}
+		voter.commit(approval)
+		voter.commit(protocol.Submission{Governance: withdrawal})
+		require.ErrorContains(t, voter.signSigners(1, signers), "governors have not approved")
 
-	command, err := voter.newCommand(approval)
-	require.NoError(t, err)
-	appointment := protocol.Internal{FirstGovernors: &voter.settings.FirstGovernors}
-	forged := tournament.NewMemoryStore()
-	commands := []tournament.Command{tournament.NewInternalCommand(cluster.domain, appointment), command}
-	require.NoError(t, tournament.Open(cluster.domain, forged).Apply(0, commands)[1].Err)
-	for _, n := range cluster.nodes {
-		n.stop()
-		savedPath := filepath.Join(n.settings.DataDir, "seen-governance.json")
-		n.settings.DataDir += "-forged"
-		require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{
-			Domain: cluster.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, State: forged,
-			Members: []Member{voter.member, cluster.nodes[1].member},
-		}))
-		// The installation of a snapshot keeps this file. The other replica may not have written it yet.
-		_ = os.Rename(savedPath, filepath.Join(n.settings.DataDir, filepath.Base(savedPath)))
-	}
-	cluster.startNodes()
-	require.ErrorContains(t, voter.signSigners(1, signers), "lacks governance actions")
+		command, err := voter.newCommand(approval)
+		require.NoError(t, err)
+		appointment := protocol.Internal{FirstGovernors: &voter.settings.FirstGovernors}
+		forged := tournament.NewMemoryStore()
+		commands := []tournament.Command{tournament.NewInternalCommand(cluster.domain, appointment), command}
+		require.NoError(t, tournament.Open(cluster.domain, forged).Apply(0, commands)[1].Err)
+		for _, n := range cluster.nodes {
+			n.stop()
+			savedPath := filepath.Join(n.settings.DataDir, "seen-governance.json")
+			n.settings.DataDir += "-forged"
+			require.NoError(t, Bootstrap(n.settings.DataDir, BootstrapOptions{
+				Domain: cluster.domain, ClusterID: protocol.Hash{1}, Name: n.member.Name, State: forged,
+				Members: []Member{voter.member, cluster.nodes[1].member},
+			}))
+			// The installation of a snapshot keeps this file. The other replica may not have written it yet.
+			_ = os.Rename(savedPath, filepath.Join(n.settings.DataDir, filepath.Base(savedPath)))
+		}
+		cluster.startNodes()
+		require.ErrorContains(t, voter.signSigners(1, signers), "lacks governance actions")
+	})
 }
 
 func TestLogEntryWithoutAMajoritysSignaturesChangesNoVoter(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	proposer := cluster.nodes[0]
-	signed := &protocol.SignerChange{Version: 1, Signers: proposer.GetSigners()[:2]}
-	signature := proposer.settings.Signer.SignDigest(cluster.domain.HashSigners(signed.Version, signed.Signers))
-	signed.Signatures = []protocol.Signature{signature, signature}
-	for _, certificate := range []*protocol.SignerChange{nil, signed} {
-		change := membership.Change{
-			Kind: raftpb.ConfChangeRemoveNode, Member: cluster.nodes[2].member, Signers: certificate,
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 3)
+		proposer := cluster.nodes[0]
+		signed := &protocol.SignerChange{Version: 1, Signers: proposer.GetSigners()[:2]}
+		signature := proposer.settings.Signer.SignDigest(cluster.domain.HashSigners(signed.Version, signed.Signers))
+		signed.Signatures = []protocol.Signature{signature, signature}
+		for _, certificate := range []*protocol.SignerChange{nil, signed} {
+			change := membership.Change{
+				Kind: raftpb.ConfChangeRemoveNode, Member: cluster.nodes[2].member, Signers: certificate,
+			}
+			err := cluster.getDefiniteResult(func() error {
+				return proposer.getIncarnation().CommitMemberChange(t.Context(), change)
+			})
+			require.ErrorContains(t, err, "no majority of the voters has signed")
 		}
-		err := cluster.getDefiniteResult(func() error {
-			return proposer.getIncarnation().CommitMemberChange(t.Context(), change)
-		})
-		require.ErrorContains(t, err, "no majority of the voters has signed")
-	}
-	require.Len(t, proposer.GetSigners(), 3)
+		require.Len(t, proposer.GetSigners(), 3)
+	})
 }
 
 func TestLearnerWithAnotherKeyIsNotPromoted(t *testing.T) {
-	cluster := newTestCluster(t, 1)
-	admin := cluster.newAdmin(pki.RoleOperator)
-	leader, added := cluster.nodes[0], cluster.addNode()
-	// A replica compares its key with its member's only when it loads its state, which here precedes the addition.
-	added.settings.Peers = map[string]string{leader.member.Name: leader.member.Address}
-	added.start()
-	require.Eventually(t, func() bool { return added.getIncarnation() != nil }, testTimeout, pollInterval)
-	added.member.Signer = protocol.GenerateSigner().Address()
-	cluster.waitUntil(func() error { _, err := admin.Add(t.Context(), added.member); return err })
-	cluster.waitUntilReady(added)
-	require.Never(t, func() bool { return len(leader.GetSigners()) == 2 }, 15*coordinationInterval, pollInterval)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1)
+		admin := cluster.newAdmin(pki.RoleOperator)
+		leader, added := cluster.nodes[0], cluster.addNode()
+		// A replica compares its key with its member's only when it loads its state, which here precedes the addition.
+		added.settings.Peers = map[string]string{leader.member.Name: leader.member.Address}
+		added.start()
+		require.Eventually(t, func() bool { return added.getIncarnation() != nil }, testTimeout, pollInterval)
+		added.member.Signer = protocol.GenerateSigner().Address()
+		cluster.waitUntil(func() error { _, err := admin.Add(t.Context(), added.member); return err })
+		cluster.waitUntilReady(added)
+		require.Never(t, func() bool { return len(leader.GetSigners()) == 2 }, 15*coordinationInterval, pollInterval)
+	})
 }
 
 func TestCollectorCountsNoInvalidSignature(t *testing.T) {
-	cluster := newStoppedCluster(t, 2, protocol.LatestRuleVersion)
-	for index, n := range cluster.nodes {
-		digest := protocol.Hash{byte(index)}
-		n.checkStatement = func(context.Context, []byte) (protocol.Hash, error) { return digest, nil }
-	}
-	cluster.startNodes()
-	_, err := cluster.nodes[0].CollectSignatures(t.Context(), "test", nil)
-	require.ErrorContains(t, err, "1 of 2 voters signed")
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, 2, protocol.LatestRuleVersion)
+		for index, n := range cluster.nodes {
+			digest := protocol.Hash{byte(index)}
+			n.checkStatement = func(context.Context, []byte) (protocol.Hash, error) { return digest, nil }
+		}
+		cluster.startNodes()
+		_, err := cluster.nodes[0].CollectSignatures(t.Context(), "test", nil)
+		require.ErrorContains(t, err, "1 of 2 voters signed")
+	})
 }
 
 func TestNonVotingCertificateOfANonMemberCannotAppendEntries(t *testing.T) {
-	cluster := newTestCluster(t, 1)
-	voter := cluster.nodes[0]
-	files, err := cluster.authority.IssueNonVoting(t.TempDir(), "unadded")
-	require.NoError(t, err)
-	identity, err := files.Load(pki.RoleReplica)
-	require.NoError(t, err)
-	client, err := peerapi.Dial(voter.member.Address, identity.NewClientConfig(pki.RoleReplica, ""))
-	require.NoError(t, err)
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	stream, _, err := client.OpenRaftStream(ctx, voter.getHandshake())
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(membership.ComputeID("unadded")), To: new(voter.host.GetID()),
-		Term: new(uint64(voter.GetStatus().Term + 1)),
-	}))
-	require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(stream.WaitForEnd()))
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := newTestCluster(t, 1)
+		voter := cluster.nodes[0]
+		files, err := cluster.authority.IssueNonVoting(t.TempDir(), "unadded")
+		require.NoError(t, err)
+		identity, err := files.Load(pki.RoleReplica)
+		require.NoError(t, err)
+		client, err := voter.dial(identity.NewClientConfig(pki.RoleReplica, ""))
+		require.NoError(t, err)
+		defer client.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		stream, _, err := client.OpenRaftStream(ctx, voter.getHandshake())
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(membership.ComputeID("unadded")), To: new(voter.host.GetID()),
+			Term: new(uint64(voter.GetStatus().Term + 1)),
+		}))
+		require.Equal(t, protocol.ReasonUnauthorized, protocol.GetReason(stream.WaitForEnd()))
+	})
 }
 
 func TestVoterThatIsLostUnderRuleVersion2CanBeRemoved(t *testing.T) {
-	cluster := governedCluster{newStoppedCluster(t, 3, protocol.RuleVersion2), protocol.GenerateSigner()}
-	first, lost := cluster.nodes[0], cluster.nodes[2]
-	for _, n := range cluster.nodes {
-		n.settings.FirstGovernors = newSoleGovernor(cluster.governor)
-		if n != lost {
-			setLatestVersion(&n.settings)
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster := governedCluster{newStoppedCluster(t, 3, protocol.RuleVersion2), protocol.GenerateSigner()}
+		first, lost := cluster.nodes[0], cluster.nodes[2]
+		for _, n := range cluster.nodes {
+			n.settings.FirstGovernors = newSoleGovernor(cluster.governor)
+			if n != lost {
+				setLatestVersion(&n.settings)
+			}
 		}
-	}
-	cluster.startNodes()
-	require.Eventually(t, func() bool { return first.readSummary().GovernanceCount == 1 }, testTimeout, pollInterval)
-	lost.stop()
-	admin := cluster.newAdmin(pki.RoleOperator)
-	admin.Addresses = admin.Addresses[:1]
-	remove := func(approval protocol.Submission) error {
-		return cluster.getDefiniteResult(func() error {
-			_, err := admin.RemoveWithApproval(t.Context(), lost.member.Name, approval.Governance)
+		cluster.startNodes()
+		require.Eventually(t, func() bool { return first.readSummary().GovernanceCount == 1 }, testTimeout,
+			pollInterval)
+		lost.stop()
+		admin := cluster.newAdmin(pki.RoleOperator)
+		admin.Addresses = admin.Addresses[:1]
+		remove := func(approval protocol.Submission) error {
+			return cluster.getDefiniteResult(func() error {
+				_, err := admin.RemoveWithApproval(t.Context(), lost.member.Name, approval.Governance)
+				return err
+			})
+		}
+		remaining := first.GetSigners()[:2]
+		forged := cluster.signApproval(protocol.GenerateSigner(), remaining)
+		require.ErrorContains(t, remove(forged), "0 governors have signed")
+		require.ErrorContains(t, cluster.getDefiniteResult(func() error {
+			statement := &signerStatement{protocol.SignerChange{Version: 1, Signers: remaining}, forged.Governance}
+			_, err := first.statements.Sign(t.Context(), signersTopic, encodeSignerChange(statement))
 			return err
-		})
-	}
-	remaining := first.GetSigners()[:2]
-	forged := cluster.signApproval(protocol.GenerateSigner(), remaining)
-	require.ErrorContains(t, remove(forged), "0 governors have signed")
-	require.ErrorContains(t, cluster.getDefiniteResult(func() error {
-		statement := &signerStatement{protocol.SignerChange{Version: 1, Signers: remaining}, forged.Governance}
-		_, err := first.statements.Sign(t.Context(), signersTopic, encodeSignerChange(statement))
-		return err
-	}), "0 governors have signed")
+		}), "0 governors have signed")
 
-	approval := cluster.signApproval(cluster.governor, remaining)
-	_ = remove(approval) // After an unknown outcome, the repetition finds no such member.
-	require.Equal(t, remaining, first.GetSigners())
-	require.Eventually(t, func() bool {
-		return first.readSummary().RuleVersion == protocol.LatestRuleVersion
-	}, testTimeout, pollInterval)
-	first.commit(approval)
+		approval := cluster.signApproval(cluster.governor, remaining)
+		_ = remove(approval) // After an unknown outcome, the repetition finds no such member.
+		require.Equal(t, remaining, first.GetSigners())
+		require.Eventually(t, func() bool {
+			return first.readSummary().RuleVersion == protocol.LatestRuleVersion
+		}, testTimeout, pollInterval)
+		first.commit(approval)
+	})
 }

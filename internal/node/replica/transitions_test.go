@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/clocktest"
 	"arbiter/protocol"
 )
 
@@ -29,27 +30,29 @@ func (n *testNode) requireTransitions(roots ...protocol.Root) {
 }
 
 func TestTransitionsNeedOnlyAMajorityThatTrustsTheirRoots(t *testing.T) {
-	c, rollupNodes := newCheckingCluster(t)
-	rollupNodes[0].executeEpochs(1, 2)
-	rollupNodes[1].executeEpochs(1, 2)
-	first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
-	second := c.resolveRoot(getCorrectRoot(2), protocol.Hash{})
-	for _, n := range c.nodes {
-		n.waitForConfirmation(2)
-	}
+	clocktest.RunTest(t, func(t *testing.T) {
+		c, rollupNodes := newCheckingCluster(t)
+		rollupNodes[0].executeEpochs(1, 2)
+		rollupNodes[1].executeEpochs(1, 2)
+		first := c.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+		second := c.resolveRoot(getCorrectRoot(2), protocol.Hash{})
+		for _, n := range c.nodes {
+			n.waitForConfirmation(2)
+		}
 
-	// The third voter's node now executes epoch 3 on another fork.
-	rollupNodes[2].Store(protocol.Uint64(2), wrongRoot)
-	rollupNodes[2].executeEpochs(3)
-	c.resolveRoot(getCorrectRoot(3), protocol.Hash{})
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	_, err := c.nodes[2].transitions.Check(ctx, []byte(`"0x3"`))
-	require.ErrorIs(t, err, context.DeadlineExceeded)
+		// The third voter's node now executes epoch 3 on another fork.
+		rollupNodes[2].Store(protocol.Uint64(2), wrongRoot)
+		rollupNodes[2].executeEpochs(3)
+		c.resolveRoot(getCorrectRoot(3), protocol.Hash{})
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		_, err := c.nodes[2].transitions.Check(ctx, []byte(`"0x3"`))
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 
-	// One voter is down, the node of the second has pruned both epochs, and that of the third never had them.
-	c.nodes[0].stop()
-	rollupNodes[1].Clear()
-	c.nodes[2].requireTransitions(first, second)
-	require.Len(t, c.nodes[2].transitions.ListCached(1, 3), 2)
+		// One voter is down, the node of the second has pruned both epochs, and that of the third never had them.
+		c.nodes[0].stop()
+		rollupNodes[1].Clear()
+		c.nodes[2].requireTransitions(first, second)
+		require.Len(t, c.nodes[2].transitions.ListCached(1, 3), 2)
+	})
 }

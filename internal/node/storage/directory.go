@@ -18,6 +18,7 @@ import (
 
 	"arbiter/internal/node/storage/record"
 	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/iomutex"
 	"arbiter/protocol"
 )
 
@@ -103,7 +104,7 @@ type Directory struct {
 	hasFailedFlush atomic.Bool
 
 	// updateMutex is held during writes of the manifest. It precedes mutex, which is never held during I/O.
-	updateMutex sync.Mutex
+	updateMutex iomutex.Mutex
 	mutex       sync.Mutex
 	manifest    Manifest
 	// loadErr is why the manifest that was found cannot be trusted. Install clears it.

@@ -14,3 +14,9 @@ func RunTest(t *testing.T, test func(*testing.T)) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, test)
 }
+
+// RunSubtest runs test as the subtest name, on a simulated clock of its own.
+func RunSubtest(t *testing.T, name string, test func(*testing.T)) {
+	t.Helper()
+	t.Run(name, func(t *testing.T) { RunTest(t, test) })
+}

@@ -20,10 +20,13 @@ import (
 // connectTimeout covers name resolution through silent nameservers, and both handshakes.
 const connectTimeout = 30 * time.Second
 
-// Dial returns a connection that is established on first use, and again soon after each failure.
+// Dialer opens a stream connection to a host and port. The nil Dialer uses TCP.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+// Dial returns a connection over TCP that is established on first use, and again soon after each failure.
 // Calls on it return the handler's *protocol.Error unchanged.
 func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
-	return DialWithRevocations(address, tlsConfig, func() []protocol.Hash { return nil })
+	return Dialer(nil).Dial(address, tlsConfig)
 }
 
 // DialWithRevocations is Dial for a connection that carries no data while getRevokedSerials lists the server's
@@ -31,16 +34,30 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 func DialWithRevocations(
 	address string, tlsConfig *tls.Config, getRevokedSerials func() []protocol.Hash,
 ) (*grpc.ClientConn, error) {
-	dialer := &tls.Dialer{Config: tlsConfig.Clone()}
-	dialer.Config.NextProtos = []string{"h2"}
+	return Dialer(nil).newClient(address, tlsConfig, getRevokedSerials)
+}
+
+// Dial is the function Dial on the network of d.
+func (d Dialer) Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+	return d.newClient(address, tlsConfig, func() []protocol.Hash { return nil })
+}
+
+func (d Dialer) newClient(
+	address string, tlsConfig *tls.Config, getRevokedSerials func() []protocol.Hash,
+) (*grpc.ClientConn, error) {
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.NextProtos = []string{"h2"}
+	if tlsConfig.ServerName == "" {
+		tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // The dial reports a malformed address.
+	}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			return retry.DialHedged(ctx, func(ctx context.Context) (net.Conn, error) {
-				connection, err := dialer.DialContext(ctx, "tcp", address)
+				connection, err := d.dialTLS(ctx, address, tlsConfig)
 				if err != nil {
 					return nil, err
 				}
-				server := connection.(*tls.Conn).ConnectionState().PeerCertificates[0]
+				server := connection.ConnectionState().PeerCertificates[0]
 				return &revocableConn{connection, server, getRevokedSerials}, nil
 			})
 		}),
@@ -57,6 +74,26 @@ func DialWithRevocations(
 			MinConnectTimeout: connectTimeout,
 		}),
 	)
+}
+
+func (d Dialer) dialTLS(ctx context.Context, address string, tlsConfig *tls.Config) (*tls.Conn, error) {
+	if d == nil {
+		d = dialTCP
+	}
+	plain, err := d(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	connection := tls.Client(plain, tlsConfig)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		plain.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
 // revocableConn fails once the server's certificate is revoked.

@@ -103,7 +103,7 @@ func (c *cluster) useReplicaCertificates(ctx context.Context) error {
 // requestSignerChanges asks a voter to sign each set of signers that differs by one. Together with the thief's own
 // signature, one would move L1's vault to that set.
 func (c *cluster) requestSignerChanges(ctx context.Context, identity *pki.Identity, voterAddress string) error {
-	peer, err := peerapi.Dial(voterAddress, identity.NewClientConfig(pki.RoleReplica, ""))
+	peer, err := peerapi.Dial(nil, voterAddress, identity.NewClientConfig(pki.RoleReplica, ""))
 	if err != nil {
 		return err
 	}

@@ -23,8 +23,8 @@ type Client struct {
 }
 
 // Dial returns a client. It connects on first use.
-func Dial(address string, tlsConfig *tls.Config) (*Client, error) {
-	connection, err := transport.Dial(address, tlsConfig)
+func Dial(dialer transport.Dialer, address string, tlsConfig *tls.Config) (*Client, error) {
+	connection, err := dialer.Dial(address, tlsConfig)
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func (p *Peer) dialAndNotify(onCertificate func()) (*peerapi.Client, error) {
 		return p.checkCertificate()
 	}
 	config.DynamicRecordSizingDisabled = true // Small initial records would keep a padded ping from filling a packet.
-	return peerapi.Dial(p.address, config)
+	return peerapi.Dial(p.set.options.Dialer, p.address, config)
 }
 
 // GetCertificate returns the certificate that a peer has presented last, or nil.

@@ -14,6 +14,7 @@ import (
 
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peerapi"
+	"arbiter/internal/platform/transport"
 )
 
 // Options configures a Set. The set calls the functions from its own goroutines, with no lock held.
@@ -22,6 +23,7 @@ type Options struct {
 	Name string
 	// Addresses maps names to addresses. It overrides the addresses in the membership record.
 	Addresses map[string]string
+	Dialer    transport.Dialer
 	ClientTLS func(name string) *tls.Config
 	// PingTimeout is the silence after which established connections are replaced.
 	PingTimeout time.Duration

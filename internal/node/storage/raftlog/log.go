@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/storage/record"
+	"arbiter/internal/platform/iomutex"
 )
 
 const (
@@ -41,7 +42,7 @@ type Log struct {
 	staged []location
 
 	// boundsMutex is held during writes to boundsFile, so that a stalled disk does not block readers.
-	boundsMutex sync.Mutex
+	boundsMutex iomutex.Mutex
 	boundsFile  vfs.File
 	bounds      logBounds
 
