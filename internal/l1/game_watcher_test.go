@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,19 +15,26 @@ import (
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/devnet/geth"
 	"arbiter/internal/opstack"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
-// restartWatcher returns a new watcher with the progress of previous, after a round trip through JSON.
+// restartWatcher returns a new watcher with the progress of previous, after a round trip through a state file.
 func (f *gamesFixture) restartWatcher(previous *l1.GameWatcher) *l1.GameWatcher {
-	encoded, err := json.Marshal(previous.GetProgress())
-	require.NoError(f.t, err)
-	return f.resumeWatcher(encoded)
+	file := statefile.File[l1.GameProgress]{Path: filepath.Join(f.t.TempDir(), "progress.json")}
+	require.NoError(f.t, file.SaveValue(previous.GetProgress()))
+	return f.loadWatcher(file)
 }
 
-func (f *gamesFixture) resumeWatcher(encoded []byte) *l1.GameWatcher {
-	var progress l1.GameProgress
-	require.NoError(f.t, json.Unmarshal(encoded, &progress))
+func (f *gamesFixture) resumeWatcher(fileContent []byte) *l1.GameWatcher {
+	file := statefile.File[l1.GameProgress]{Path: filepath.Join(f.t.TempDir(), "progress.json")}
+	require.NoError(f.t, os.WriteFile(file.Path, fileContent, 0o600))
+	return f.loadWatcher(file)
+}
+
+func (f *gamesFixture) loadWatcher(file statefile.File[l1.GameProgress]) *l1.GameWatcher {
+	progress, err := file.LoadValue()
+	require.NoError(f.t, err)
 	watcher := f.newWatcher()
 	watcher.Resume(progress)
 	return watcher
