@@ -112,6 +112,9 @@ func (c *Contracts) FindDeposit(
 		if isFinal && searchError == nil && searchedCount >= finalizedCount {
 			return protocol.Hash{}, fmt.Errorf("%w: L1 has finalized it without this deposit", ErrNonceTaken)
 		}
+		if err == nil && !isFinal {
+			return protocol.Hash{}, errors.Join(searchError, fmt.Errorf("nonce %d is not finalized yet", nonce))
+		}
 		transaction, err = c.Client.getFinalizedTransaction(ctx, sender, nonce)
 		if err != nil {
 			return protocol.Hash{}, errors.Join(searchError, err)
