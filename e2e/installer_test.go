@@ -154,7 +154,7 @@ func TestInstallerDoesNotWaitForARestoredReplica(t *testing.T) {
 	require.NoError(t, markerFile.SaveValue(replica.RestoreMarker{}))
 	output, err := h.runInstaller("restart arbiter-node@1")
 	require.Error(t, err, output)
-	require.NoError(t, os.Remove(string(markerFile)), "as the replica does when it starts")
+	require.NoError(t, markerFile.Remove(), "as the replica does when it starts")
 	output = h.requireInstalled()
 	assert.Contains(t, output, "systemctl restart arbiter-node@1")
 	assert.NotContains(t, output, "/readyz")

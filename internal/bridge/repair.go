@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -62,10 +63,10 @@ func archiveRecord(dataDir string, genesisHash protocol.Hash, cause error) error
 	case saved.UnreplicatedCount > 0:
 		return fmt.Errorf("the record has %d releases that the arbiter lacked: %s", saved.UnreplicatedCount, advice)
 	}
-	path := filepath.Join(dataDir, storeDirectoryName)
-	archivePath := fmt.Sprintf("%s.damaged-%d", path, time.Now().UnixNano())
+	archiveName := fmt.Sprintf("%s.damaged-%d", storeDirectoryName, time.Now().UnixNano())
+	archivePath, err := statefile.Quarantine(vfs.Default, filepath.Join(dataDir, storeDirectoryName), archiveName)
 	slog.Error("reading the damaged record from the arbiter again", "kept_in", archivePath, "error", cause)
-	return os.Rename(path, archivePath)
+	return err
 }
 
 // inheritWatermark gives the record what the data directory has enforced. The record lacks that if it has replaced a

@@ -1,14 +1,11 @@
 package bridge
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -59,7 +56,7 @@ func (w watermark) String() string {
 // watermarkFile is written only after a commit, so it never exceeds an intact record. It is not synced: a file that is
 // old or unreadable after a power loss only detects less.
 type watermarkFile struct {
-	path  string
+	file  statefile.File[watermarkContent]
 	saved watermark
 	// The file repeats the genesis hash of the directory's pin, so that a damaged pin can be replaced.
 	genesisHash, savedGenesisHash protocol.Hash
@@ -71,9 +68,9 @@ type watermarkContent struct {
 }
 
 func loadWatermarkFile(dataDir string) *watermarkFile {
-	path := filepath.Join(dataDir, watermarkName)
-	content, _ := atomicfile.JSONFile[watermarkContent](path).LoadValue()
-	return &watermarkFile{path: path, saved: content.watermark, savedGenesisHash: content.GenesisHash}
+	file := statefile.File[watermarkContent]{Path: filepath.Join(dataDir, watermarkName), OnDamage: statefile.Recompute}
+	content, _ := file.LoadValue()
+	return &watermarkFile{file: file, saved: content.watermark, savedGenesisHash: content.GenesisHash}
 }
 
 // raiseTo does not fail, because the commit has taken effect. The next call repeats a failed write.
@@ -85,25 +82,11 @@ func (f *watermarkFile) raiseTo(previous, committed header) {
 	if raised == f.saved && f.genesisHash == f.savedGenesisHash {
 		return
 	}
-	if err := f.overwriteValue(raised); err != nil {
+	if err := f.file.OverwriteValue(watermarkContent{watermark: raised, GenesisHash: f.genesisHash}); err != nil {
 		slog.Warn("cannot save the watermark", "error", err)
 		return
 	}
 	f.saved, f.savedGenesisHash = raised, f.genesisHash
-}
-
-// overwriteValue truncates after it has written, so that the end of the process leaves no empty file.
-func (f *watermarkFile) overwriteValue(value watermark) error {
-	encoded, err := json.Marshal(watermarkContent{watermark: value, GenesisHash: f.genesisHash})
-	if err != nil {
-		return err
-	}
-	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(encoded)
-	return errors.Join(err, file.Truncate(int64(len(encoded))), file.Close())
 }
 
 // checkWatermark returns an error if the record lacks something that the data directory has committed.
@@ -114,7 +97,7 @@ func checkWatermark(dataDir string, recorded header) error {
 	if expected := file.saved.mergeHeader(recorded); actual != expected {
 		return fmt.Errorf("the record has %s, but the bridge had recorded %s. It is damaged, or was copied over an "+
 			"earlier copy: copy it to an empty directory, or use another bridge's. To accept the loss, delete %s",
-			actual, expected, file.path)
+			actual, expected, filepath.Join(dataDir, watermarkName))
 	}
 	return nil
 }

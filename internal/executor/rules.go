@@ -2,7 +2,6 @@ package executor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -12,10 +11,10 @@ import (
 	"time"
 
 	"arbiter/client"
-	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -33,8 +32,8 @@ type ruleFollower struct {
 	rules  atomic.Pointer[protocol.Rules]
 	// revocations replaces the list in rules, which is one replica's word.
 	revocations *connect.Revocations
-	// file is empty if the executor has no directory. The goroutine of run owns it and saved, which is its content.
-	file  atomicfile.JSONFile[*protocol.Rules]
+	// file has no Path if the executor has no directory. The goroutine of run owns it and saved, which is its content.
+	file  statefile.File[*protocol.Rules]
 	saved *protocol.Rules
 }
 
@@ -53,16 +52,15 @@ func newRuleFollower(ring *keys.Ring, initial protocol.Rules, logger *slog.Logge
 
 func (f *ruleFollower) loadRules(directory string, genesisHash protocol.Hash) {
 	getPath := func(format string) string { return filepath.Join(directory, fmt.Sprintf(format, genesisHash)) }
-	f.file = atomicfile.JSONFile[*protocol.Rules](getPath(rulesFileFormat))
-	revocationsFile := atomicfile.JSONFile[*connect.RevokedSerials](getPath(revocationsFileFormat))
-	saved, rulesErr := f.file.LoadValue()
-	serials, serialsErr := revocationsFile.LoadValue()
-	if err := errors.Join(rulesErr, serialsErr); err != nil {
-		f.logger.Warn("revocations are unknown until a replica answers", "error", err)
+	f.file = statefile.File[*protocol.Rules]{
+		Path: getPath(rulesFileFormat), OnDamage: statefile.RecoverFromPeers, Logger: f.logger,
 	}
-	if rulesErr == nil && saved != nil {
-		f.saved = saved
-		f.rules.Store(saved)
+	revocationsFile := statefile.File[*connect.RevokedSerials]{
+		Path: getPath(revocationsFileFormat), OnDamage: statefile.RecoverFromPeers, Logger: f.logger,
+	}
+	serials, _ := revocationsFile.LoadValue()
+	if f.saved, _ = f.file.LoadValue(); f.saved != nil {
+		f.rules.Store(f.saved)
 	}
 	save := func(serials connect.RevokedSerials) error { return revocationsFile.SaveValue(&serials) }
 	if serials == nil {
@@ -77,7 +75,7 @@ func (f *ruleFollower) loadRules(directory string, genesisHash protocol.Hash) {
 
 func (f *ruleFollower) setRules(rules *protocol.Rules) {
 	f.rules.Store(rules)
-	if f.file == "" || reflect.DeepEqual(rules, f.saved) {
+	if f.file.Path == "" || reflect.DeepEqual(rules, f.saved) {
 		return
 	}
 	if err := f.file.SaveValue(rules); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"arbiter/internal/platform/statefile"
 	"arbiter/internal/rollup/group"
 )
 
@@ -38,15 +39,15 @@ func (s *store) waitForDamage(ctx context.Context) error {
 
 // moveStoreAside keeps the first damaged store and the latest one. Those in between were executed from the group's log.
 func (n *node) moveStoreAside(fs vfs.FS, cause error) error {
-	path := filepath.Join(string(n.settings.DataDir), databaseName)
-	damagedPath := path + ".damaged"
-	if _, err := fs.Stat(damagedPath); err == nil {
-		damagedPath += ".latest"
-		if err := fs.RemoveAll(damagedPath); err != nil {
+	dataDir, name := string(n.settings.DataDir), databaseName+".damaged"
+	if _, err := fs.Stat(filepath.Join(dataDir, name)); err == nil {
+		name += ".latest"
+		if err := fs.RemoveAll(filepath.Join(dataDir, name)); err != nil {
 			return err
 		}
 	}
+	damagedPath, err := statefile.Quarantine(fs, filepath.Join(dataDir, databaseName), name)
 	n.runtime.Logger.Error("the chain store is unusable, so the chain is executed again",
 		"kept_in", damagedPath, "error", cause)
-	return fs.Rename(path, damagedPath)
+	return err
 }

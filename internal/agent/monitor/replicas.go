@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"arbiter/client"
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -34,7 +34,7 @@ type replicaCheck struct {
 	urls    []string
 	isReady *prometheus.GaugeVec
 	// file holds a disagreement until an operator deletes it. The replicas may never be at an equal position again.
-	file atomicfile.JSONFile[string]
+	file statefile.File[string]
 
 	mutex        sync.Mutex
 	observations lru.BasicLRU[string, observation]
@@ -44,7 +44,8 @@ type replicaCheck struct {
 
 func newReplicaCheck(m *monitor) *replicaCheck {
 	return &replicaCheck{
-		arbiter: m.Arbiter, urls: m.settings.ArbiterURLs, file: newStateFile[string](m, AlertReplicasDisagree),
+		arbiter: m.Arbiter, urls: m.settings.ArbiterURLs,
+		file:         getStateFile[string](m, AlertReplicasDisagree, statefile.Refuse),
 		observations: lru.NewBasicLRU[string, observation](maxObservations),
 		isReady: m.metrics.NewGaugeVec(prometheus.GaugeOpts{
 			Name: "arbiter_monitor_replica_ready", Help: "1 if the replica answers the monitor's linearizable reads.",

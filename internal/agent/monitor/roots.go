@@ -8,7 +8,7 @@ import (
 
 	"arbiter/internal/audit"
 	"arbiter/internal/opstack"
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -23,12 +23,9 @@ func (m *monitor) addRootChecks(historyRollup *opstack.Client) (*wrongRoots, err
 		return nil, err
 	}
 	m.addCheck("save_wrong_root", wrong.saveClaim).getTrigger = wrong.getChanged
-	history := &historyCheck{file: newStateFile[protocol.Root](m, "verified_root")}
+	history := &historyCheck{file: getStateFile[protocol.Root](m, "verified_root", statefile.Recompute)}
 	history.cursor = rootCursor{monitor: m, rollup: historyRollup, wrong: wrong}
-	history.cursor.last, err = history.file.LoadValue()
-	if err != nil {
-		return nil, err
-	}
+	history.cursor.last, _ = history.file.LoadValue()
 	m.addAlertCheck(AlertHistoryUnverified, history.findProblem)
 
 	recent := &rootCursor{monitor: m, rollup: m.Rollup, wrong: wrong}
@@ -118,7 +115,7 @@ func (c *rootCursor) compareNextEpochs(ctx context.Context, lastEpoch protocol.U
 type historyCheck struct {
 	cursor rootCursor
 	// file holds the last root up to which every claim has been compared and is correct.
-	file    atomicfile.JSONFile[protocol.Root]
+	file    statefile.File[protocol.Root]
 	problem string
 }
 

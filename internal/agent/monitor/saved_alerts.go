@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"arbiter/internal/agent"
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 )
 
 // savedAlerts keeps the firing alerts across a restart, after which their sources may be unreachable.
 // It is safe for concurrent use.
 type savedAlerts struct {
-	file atomicfile.JSONFile[[]string]
+	file statefile.File[[]string]
 	// writtenNames is the content of file. After loadSavedAlerts, only keepAlertsSaved uses it.
 	writtenNames []string
 
@@ -40,14 +40,11 @@ func (s *savedAlerts) setFiring(name string, isFiring bool) {
 	}
 }
 
-// loadSavedAlerts must precede newAlert. The checks recompute what a damaged file held.
+// loadSavedAlerts must precede newAlert.
 func (m *monitor) loadSavedAlerts() {
 	s := &m.savedAlerts
-	s.file = newStateFile[[]string](m, "firing_alerts")
-	names, err := s.file.LoadValue()
-	if err != nil {
-		m.Logger.Warn("the alerts that fired before the restart are unknown", "error", err)
-	}
+	s.file = getStateFile[[]string](m, "firing_alerts", statefile.Recompute)
+	names, _ := s.file.LoadValue()
 	s.names, s.writtenNames = names, slices.Clone(names)
 }
 

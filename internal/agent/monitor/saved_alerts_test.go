@@ -3,6 +3,8 @@ package monitor
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -31,4 +33,16 @@ func TestRestartWithoutAMajorityClearsNoAlert(t *testing.T) {
 	f.settings.ArbiterURLs = f.Config.ArbiterURLs
 	f.restartMonitor()
 	f.waitForAlerts()
+}
+
+func TestMonitorStartsWithDamagedFilesThatItCanRecompute(t *testing.T) {
+	f := startMonitor(t, agenttest.NewEnvironment(t, time.Hour))
+	f.waitForAlerts()
+	f.stop()
+	for _, name := range []string{"firing_alerts.json", "seals.json", "verified_root.json"} {
+		require.NoError(t, os.WriteFile(filepath.Join(string(f.settings.DataDir), name), []byte("{"), 0o600))
+	}
+	f.restartMonitor()
+	f.RequireAccepted(f.SignSeal(1), f.SignProposal(f.BondIdentity(), f.GenerateFaultyChild(f.Claims[0]), 0))
+	f.waitForAlerts(AlertUnopposedWrongClaim)
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -17,7 +17,7 @@ import (
 type stallCheck struct {
 	monitor     *monitor
 	excessDelay prometheus.Gauge
-	file        atomicfile.JSONFile[[]observedSeal]
+	file        statefile.File[[]observedSeal]
 	// seals holds, in order, each unresolved epoch that was the last sealed one at some run.
 	seals []observedSeal
 }
@@ -28,7 +28,7 @@ type observedSeal struct {
 }
 
 func newStallCheck(m *monitor) (c *stallCheck, err error) {
-	c = &stallCheck{monitor: m, file: newStateFile[[]observedSeal](m, "seals")}
+	c = &stallCheck{monitor: m, file: getStateFile[[]observedSeal](m, "seals", statefile.Recompute)}
 	c.excessDelay = m.metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "arbiter_monitor_excess_delay_seconds",
 		Help: "Time since the oldest unresolved epoch was first seen sealed, beyond the window.",

@@ -3,13 +3,14 @@ package monitor
 import (
 	"path/filepath"
 
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 )
 
 // formatVersion is that of the data directory, which holds what a restart could not recompute quickly or at all.
 const formatVersion = 1
 
-// newStateFile returns a file of the data directory. One check owns it.
-func newStateFile[T any](m *monitor, name string) atomicfile.JSONFile[T] {
-	return atomicfile.JSONFile[T](filepath.Join(string(m.settings.DataDir), name+".json"))
+// getStateFile returns a file of the data directory. One check owns it.
+func getStateFile[T any](m *monitor, name string, onDamage statefile.Policy) statefile.File[T] {
+	path := filepath.Join(string(m.settings.DataDir), name+".json")
+	return statefile.File[T]{Path: path, OnDamage: onDamage, Logger: m.Logger}
 }

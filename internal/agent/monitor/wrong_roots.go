@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"arbiter/internal/audit"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -26,7 +27,8 @@ type wrongRoots struct {
 }
 
 func loadWrongRoots(m *monitor) (w *wrongRoots, err error) {
-	file := newStateFile[audit.WrongClaim](m, AlertWrongRootResolved)
+	file := getStateFile[audit.WrongClaim](m, AlertWrongRootResolved, statefile.Refuse)
+	file.Remedy = "it may record a wrong root, so run arbiter audit before you delete it"
 	w = &wrongRoots{
 		saveValue: file.SaveValue,
 		alert:     m.newAlert(AlertWrongRootResolved), isLoaded: true, changed: make(chan struct{}),

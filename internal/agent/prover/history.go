@@ -6,21 +6,19 @@ import (
 	"time"
 
 	"arbiter/internal/agent"
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 )
 
 const historySaveInterval = time.Second
 
-func (s *receiptStore) getHistoryFile() atomicfile.JSONFile[agent.HistoryRecord] {
-	return atomicfile.JSONFile[agent.HistoryRecord](filepath.Join(s.directory, "history.json"))
+func (p *prover) getHistoryFile() statefile.File[agent.HistoryRecord] {
+	return statefile.File[agent.HistoryRecord]{
+		Path: filepath.Join(p.store.directory, "history.json"), OnDamage: statefile.Recompute, Logger: p.Logger,
+	}
 }
 
 func (p *prover) loadHistory() {
-	record, err := p.store.getHistoryFile().LoadValue()
-	if err != nil {
-		p.Logger.Warn("all resolved roots will be compared again", "error", err)
-		return
-	}
+	record, _ := p.getHistoryFile().LoadValue()
 	p.Tracker.SetHistoryRecord(record)
 }
 
@@ -32,7 +30,7 @@ func (p *prover) saveHistory(ctx context.Context) error {
 		if record == saved {
 			continue
 		}
-		if err := p.store.getHistoryFile().SaveValue(record); err != nil {
+		if err := p.getHistoryFile().SaveValue(record); err != nil {
 			p.Logger.Warn("the record of compared roots was not saved", "error", err)
 			continue
 		}

@@ -3,12 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"arbiter/internal/node/consensus"
 	"arbiter/internal/node/storage"
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -23,23 +22,25 @@ type fence struct {
 	ReplacedClusterIDs []protocol.Hash `json:"replacedClusterIds,omitempty"`
 }
 
-// loadFence takes a damaged fence for an absent one, as on a new host.
-func loadFence(options *Options) fence {
-	saved, err := atomicfile.JSONFile[fence](options.FencePath).LoadValue()
-	if err != nil {
-		options.Logger.Error("ignoring the fence", "error", err)
-		return fence{}
+// getFenceFile refuses a damaged fence. As an absent one, it would let the replica rejoin a replaced cluster.
+func (o *Options) getFenceFile() statefile.File[fence] {
+	return statefile.File[fence]{
+		FS: o.FS, Path: o.FencePath, OnDamage: statefile.Refuse,
+		Remedy: "delete it only if data_dir and peers belong to the cluster of the latest restore, or if the " +
+			"deployment has never been restored",
 	}
-	return saved
 }
 
 // distrustUnfencedRestore makes a replica copy its state from a majority, instead of starting from a restored directory
 // that requires a fence which this host lacks.
 func distrustUnfencedRestore(options *Options) error {
-	if options.FencePath == "" || loadFence(options).ClusterID != (protocol.Hash{}) {
+	if options.FencePath == "" {
 		return nil
 	}
-	if marker, err := GetRestoreMarkerFile(options.DataDir).LoadValue(); err == nil && !marker.RequiresFence {
+	if saved, err := options.getFenceFile().LoadValue(); err != nil || saved.ClusterID != (protocol.Hash{}) {
+		return err
+	}
+	if marker, err := options.getRestoreMarkerFile().LoadValue(); err == nil && !marker.RequiresFence {
 		return nil
 	}
 	reason := fmt.Sprintf("the restore kept the old signers, but %s is absent, so the old replica may still start on "+
@@ -59,7 +60,10 @@ func updateFence(options *Options, clusterID protocol.Hash) error {
 	if options.FencePath == "" {
 		return nil
 	}
-	saved := loadFence(options)
+	saved, err := options.getFenceFile().LoadValue()
+	if err != nil {
+		return fmt.Errorf("%w: %w", consensus.ErrMisconfigured, err)
+	}
 	if slices.Contains(saved.ReplacedClusterIDs, clusterID) {
 		return fmt.Errorf("%w: data_dir belongs to cluster %s, which a restore has replaced according to %s; "+
 			"use the restored directory or an empty one", consensus.ErrMisconfigured, clusterID, options.FencePath)
@@ -70,15 +74,11 @@ func updateFence(options *Options, clusterID protocol.Hash) error {
 		}
 	}
 	// The marker applies only to the first start, so that a later loss of the fence discards no state.
-	err := os.Remove(string(GetRestoreMarkerFile(options.DataDir)))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return errors.Join(err, atomicfile.SyncDirectory(options.DataDir))
+	return options.getRestoreMarkerFile().Remove()
 }
 
 func saveFence(options *Options, saved fence, clusterID protocol.Hash) error {
-	marker, markerError := GetRestoreMarkerFile(options.DataDir).LoadValue()
+	marker, markerError := options.getRestoreMarkerFile().LoadValue()
 	isRestored := markerError != nil || marker.ClusterID == clusterID
 	isRequired := isRestored && marker.RequiresFence && saved.ClusterID != protocol.Hash{}
 	for _, id := range []protocol.Hash{saved.ClusterID, marker.ReplacedClusterID} {
@@ -87,7 +87,7 @@ func saveFence(options *Options, saved fence, clusterID protocol.Hash) error {
 		}
 	}
 	saved.ClusterID = clusterID
-	if err := atomicfile.JSONFile[fence](options.FencePath).SaveValue(saved); err != nil {
+	if err := options.getFenceFile().SaveValue(saved); err != nil {
 		if isRequired {
 			return fmt.Errorf("save the fence: %w", err)
 		}

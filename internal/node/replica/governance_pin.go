@@ -2,22 +2,20 @@ package replica
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
 	"reflect"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
 
-	"arbiter/internal/platform/atomicfile"
-	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/iomutex"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/statefile"
 	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
@@ -37,7 +35,7 @@ type seenGovernance struct {
 	Version int           `json:"version"`
 	Count   int           `json:"count"`
 	Hash    protocol.Hash `json:"hash"`
-	// Checksum reveals damage, which would otherwise block every change of the signers.
+	// Checksum reveals damage to a file of release 3 or 4, which would otherwise block every change of the signers.
 	Checksum uint32 `json:"checksum"`
 	// Actions are for the other voters, which verify them. The third release saved none.
 	Actions []protocol.GovernanceRecord `json:"actions,omitempty"`
@@ -51,23 +49,26 @@ func (s seenGovernance) computeChecksum() uint32 {
 // the last actions, such as the withdrawal of an approval. It is safe for concurrent use.
 type governancePin struct {
 	options *Options
-	mutex   sync.Mutex
+	mutex   iomutex.Mutex
 	seen    seenGovernance
 }
 
 // newGovernancePin starts empty if the file is damaged, as it does on a new disk.
 func newGovernancePin(options *Options) *governancePin {
 	p := &governancePin{options: options}
-	seen, err := atomicfile.JSONFile[seenGovernance](p.getPath()).LoadValue()
-	if err != nil {
-		options.Logger.Warn("ignoring the saved governance history", "error", err)
-	} else if seen.Version == seenGovernanceVersion && seen.Checksum == seen.computeChecksum() {
+	seen, _ := p.getFile().LoadValue()
+	if seen.Version == seenGovernanceVersion && seen.Checksum == seen.computeChecksum() {
 		p.seen = seen
 	}
 	return p
 }
 
-func (p *governancePin) getPath() string { return filepath.Join(p.options.DataDir, seenGovernanceName) }
+func (p *governancePin) getFile() statefile.File[seenGovernance] {
+	return statefile.File[seenGovernance]{
+		FS: p.options.FS, Path: filepath.Join(p.options.DataDir, seenGovernanceName),
+		OnDamage: statefile.RecoverFromPeers, Logger: p.options.Logger,
+	}
+}
 
 func (p *governancePin) hashActions(history []protocol.GovernanceRecord) (hash protocol.Hash) {
 	for index := range history {
@@ -97,8 +98,7 @@ func (p *governancePin) extendHistory(history []protocol.GovernanceRecord) error
 	p.seen = seenGovernance{Version: seenGovernanceVersion, Count: len(history), Hash: p.hashActions(history)}
 	p.seen.Actions = history
 	p.seen.Checksum = p.seen.computeChecksum()
-	encoded, _ := json.Marshal(p.seen) // No field has an encoding that can fail.
-	if err := datadir.ReplaceSyncedFile(p.options.FS, p.getPath(), encoded); err != nil {
+	if err := p.getFile().SaveValue(p.seen); err != nil {
 		p.options.Logger.Warn("cannot save the governance history", "error", err)
 	}
 	return nil

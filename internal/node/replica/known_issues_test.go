@@ -27,7 +27,7 @@ func TestVoterWithoutAPinKeepsItsFirstGovernorsAfterAnEditOfItsConfiguration(t *
 		voter.commit(cluster.signApproval(cluster.governor, approved))
 		require.NoError(t, voter.signSigners(1, approved))
 		voter.stop()
-		require.NoError(t, os.Remove(voter.governance.getPath()))
+		require.NoError(t, os.Remove(voter.governance.getFile().Path))
 		voter.settings.FirstGovernors = newSoleGovernor(protocol.GenerateSigner())
 		voter.start()
 		knownissue.ExpectFailure(t, voter.signSigners(1, approved) != nil, "a voter refuses an approved set of signers")

@@ -3,7 +3,7 @@ package replica
 import (
 	"path/filepath"
 
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -19,6 +19,13 @@ type RestoreMarker struct {
 }
 
 // GetRestoreMarkerFile returns the marker's file in a data directory.
-func GetRestoreMarkerFile(dataDir string) atomicfile.JSONFile[RestoreMarker] {
-	return atomicfile.JSONFile[RestoreMarker](filepath.Join(dataDir, restoreMarkerName))
+func GetRestoreMarkerFile(dataDir string) statefile.File[RestoreMarker] {
+	path := filepath.Join(dataDir, restoreMarkerName)
+	return statefile.File[RestoreMarker]{Path: path, OnDamage: statefile.RecoverFromPeers}
+}
+
+func (o *Options) getRestoreMarkerFile() statefile.File[RestoreMarker] {
+	file := GetRestoreMarkerFile(o.DataDir)
+	file.FS, file.Logger = o.FS, o.Logger
+	return file
 }

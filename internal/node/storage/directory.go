@@ -19,6 +19,7 @@ import (
 	"arbiter/internal/node/storage/record"
 	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/iomutex"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -206,7 +207,7 @@ func (d *Directory) saveManifest(manifest Manifest) error {
 		return err
 	}
 	path := filepath.Join(d.path, manifestName)
-	if err := datadir.WriteSyncedFile(d.fs, path+".new", record.Append(nil, payload)); err != nil {
+	if err := statefile.WriteSyncedFile(d.fs, path+".new", record.Append(nil, payload)); err != nil {
 		return err
 	}
 	if err := d.fs.Rename(path+".new", path); err != nil {
@@ -216,7 +217,7 @@ func (d *Directory) saveManifest(manifest Manifest) error {
 	d.manifest = manifest
 	d.loadErr = nil
 	d.mutex.Unlock()
-	return datadir.SyncDirectory(d.fs, d.path)
+	return statefile.SyncDirectory(d.fs, d.path)
 }
 
 // removeOthers deletes the entries that start with prefix, except current.

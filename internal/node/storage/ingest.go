@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
 
-	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/statefile"
 )
 
 const (
@@ -110,7 +110,7 @@ func (d *database) writeTable(path string, buffer *tableBuffer) error {
 	if err := errors.Join(copyErr, table.Close()); err != nil {
 		return err
 	}
-	return datadir.WriteSyncedFile(d.options.FS, path, buffer.encoded)
+	return statefile.WriteSyncedFile(d.options.FS, path, buffer.encoded)
 }
 
 func copyPairs(table *sstable.Writer, pairs *pebble.Batch) error {

@@ -5,14 +5,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"arbiter/internal/node/storage/raftlog"
-	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/statefile"
 )
 
 const (
@@ -72,18 +72,11 @@ func (d *Directory) keepDivergedGeneration() error {
 	if generation == "" || generation == manifest.Generation {
 		return nil
 	}
-	names, err := d.fs.List(d.path)
-	if err != nil || !slices.Contains(names, generation) {
-		return err
+	_, err := statefile.Quarantine(d.fs, filepath.Join(d.path, generation), divergedName)
+	if errors.Is(err, os.ErrNotExist) { // It has been renamed before.
+		return nil
 	}
-	name := divergedName
-	for number := 2; slices.Contains(names, name); number++ {
-		name = fmt.Sprintf("%s-%d", divergedName, number)
-	}
-	if err := d.fs.Rename(filepath.Join(d.path, generation), filepath.Join(d.path, name)); err != nil {
-		return err
-	}
-	return datadir.SyncDirectory(d.fs, d.path)
+	return err
 }
 
 // Clear atomically makes the directory empty. No Store may be open.
@@ -97,7 +90,7 @@ func (d *Directory) Clear() error {
 	d.manifest = Manifest{}
 	d.loadErr = ErrEmpty
 	d.mutex.Unlock()
-	return datadir.SyncDirectory(d.fs, d.path) // The next Install deletes the generation.
+	return statefile.SyncDirectory(d.fs, d.path) // The next Install deletes the generation.
 }
 
 func (d *Directory) writeGeneration(snapshot Snapshot, state raftlog.HardState) (string, error) {
@@ -118,7 +111,7 @@ func (d *Directory) fillGeneration(path string, snapshot Snapshot, state raftlog
 		return err
 	}
 	partialPath := filepath.Join(path, partialName)
-	if err := datadir.WriteSyncedFile(d.fs, partialPath, nil); err != nil {
+	if err := statefile.WriteSyncedFile(d.fs, partialPath, nil); err != nil {
 		return err
 	}
 	logPath := filepath.Join(path, logDirectoryName)
@@ -132,7 +125,7 @@ func (d *Directory) fillGeneration(path string, snapshot Snapshot, state raftlog
 		return err
 	}
 	for _, parent := range []string{path, d.path, filepath.Dir(d.path)} {
-		if err := datadir.SyncDirectory(d.fs, parent); err != nil {
+		if err := statefile.SyncDirectory(d.fs, parent); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/statefile"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -29,7 +29,7 @@ func (w *spaceWaiter) wait() {
 	w.waiterCount.Add(1)
 	defer w.waiterCount.Add(-1)
 	for !w.isStopped.Load() {
-		err := datadir.WriteSyncedFile(w.fs, w.probePath, make([]byte, spaceProbeSize))
+		err := statefile.WriteSyncedFile(w.fs, w.probePath, make([]byte, spaceProbeSize))
 		if !errors.Is(errors.Join(err, w.fs.RemoveAll(w.probePath)), syscall.ENOSPC) {
 			return
 		}

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/statefile"
 )
 
 // syncContent makes a never-started directory durable. The tool that copied it to its host need not have synced it.
@@ -16,7 +16,7 @@ func (d *Directory) syncContent() error {
 		switch path := filepath.Join(d.path, name); {
 		case err != nil:
 		case entry.IsDir():
-			err = datadir.SyncDirectory(d.fs, path)
+			err = statefile.SyncDirectory(d.fs, path)
 		case entry.Type().IsRegular() && name != lockName: // Closing any descriptor of a file releases its lock.
 			err = d.syncFile(path)
 		}
@@ -24,7 +24,7 @@ func (d *Directory) syncContent() error {
 	})
 	// The parent is the instance's directory, which is copied together with this one.
 	for _, ancestor := range []string{"..", "../.."} {
-		err = errors.Join(err, ignoreInaccessible(datadir.SyncDirectory(d.fs, filepath.Join(d.path, ancestor))))
+		err = errors.Join(err, ignoreInaccessible(statefile.SyncDirectory(d.fs, filepath.Join(d.path, ancestor))))
 	}
 	return err
 }

@@ -12,7 +12,7 @@ import (
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -24,8 +24,11 @@ const OperatorRecordName = "operator-record.json"
 // that is further ahead comes from an abandoned restore or a faulty replica.
 const maxConcurrentControls = 1000
 
-func getOperatorRecordFile(d *deployment.Deployment) atomicfile.JSONFile[*protocol.BridgeRecord] {
-	return atomicfile.JSONFile[*protocol.BridgeRecord](filepath.Join(d.Directory, OperatorRecordName))
+func getOperatorRecordFile(d *deployment.Deployment) statefile.File[*protocol.BridgeRecord] {
+	return statefile.File[*protocol.BridgeRecord]{
+		Path: filepath.Join(d.Directory, OperatorRecordName), OnDamage: statefile.Refuse,
+		Remedy: "replace it with a copy, or delete it and take a new backup",
+	}
 }
 
 // ListRevokedSerials returns the revoked certificates in the operator's record.
@@ -40,7 +43,7 @@ func ListRevokedSerials(d *deployment.Deployment) ([]protocol.Hash, error) {
 // ExtendOperatorRecord durably adds what a command has read from the cluster. Concurrent commands lose no addition.
 func ExtendOperatorRecord(d *deployment.Deployment, added protocol.BridgeRecord) error {
 	file := getOperatorRecordFile(d)
-	lock := flock.New(string(file) + ".lock")
+	lock := flock.New(file.Path + ".lock")
 	defer lock.Close()
 	if err := lock.Lock(); err != nil {
 		return err
@@ -55,7 +58,8 @@ func ExtendOperatorRecord(d *deployment.Deployment, added protocol.BridgeRecord)
 	}
 	merged, err := mergeRecords(d.Domain, []protocol.BridgeRecord{*saved, added})
 	if err != nil {
-		return fmt.Errorf("%s differs from the cluster's history; repeat its revocations and delete it: %w", file, err)
+		return fmt.Errorf("%s differs from the cluster's history; repeat its revocations and delete it: %w",
+			file.Path, err)
 	}
 	slices.SortFunc(merged.RevokedCertificates, protocol.Hash.Cmp)
 	merged.RevokedCertificates = slices.Compact(merged.RevokedCertificates)

@@ -187,8 +187,13 @@ func TestRestoreKeepsWhatTheOperatorHasRecorded(t *testing.T) {
 	require.EqualValues(t, 7, report.Restored.Bridge.DeniedEpoch)
 	require.False(t, report.Restored.Bridge.Paused)
 
-	require.NoError(t, os.WriteFile(filepath.Join(options.Deployment.Directory, backup.OperatorRecordName), nil, 0o600))
-	_, err := runRestore(t, options)
+	path := filepath.Join(options.Deployment.Directory, backup.OperatorRecordName)
+	record, err := backup.LoadRecord(path, d.Domain.GenesisHash)
+	require.NoError(t, err, "the file is also valid as a payer's record")
+	require.EqualValues(t, 7, record.Bridge.DeniedEpoch)
+
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	_, err = runRestore(t, options)
 	require.ErrorContains(t, err, backup.OperatorRecordName)
 }
 

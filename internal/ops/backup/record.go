@@ -14,6 +14,7 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
 	"arbiter/internal/platform/config"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -27,6 +28,9 @@ func LoadRecord(path string, genesisHash protocol.Hash) (record protocol.BridgeR
 	text, err := config.ReadText(path)
 	if err != nil {
 		return record, err
+	}
+	if text, err = statefile.UnwrapJSON(text, 1); err != nil { // It can be a copy of the operator's record.
+		return record, fmt.Errorf("read the bridge record %s: %w", path, err)
 	}
 	// A misspelled list would otherwise count as empty.
 	decoder := json.NewDecoder(bytes.NewReader(text))

@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 )
 
 const (
@@ -27,8 +28,8 @@ type commitRecord struct {
 	Change  *Change
 }
 
-func getCommitFile(directory string) atomicfile.JSONFile[*commitRecord] {
-	return atomicfile.JSONFile[*commitRecord](filepath.Join(directory, commitName))
+func getCommitFile(directory string) statefile.File[*commitRecord] {
+	return statefile.File[*commitRecord]{Path: filepath.Join(directory, commitName), OnDamage: statefile.Refuse}
 }
 
 // Edit runs edit as a transaction on the deployment in directory, and returns the edited deployment. If edit fails, no
@@ -133,7 +134,7 @@ func commitEdit(directory string) (*Deployment, error) {
 	if err := d.moveRetiredDirectories(); err != nil {
 		return nil, err
 	}
-	if err := os.Remove(string(getCommitFile(directory))); err != nil {
+	if err := os.Remove(getCommitFile(directory).Path); err != nil {
 		return nil, err
 	}
 	return d, errors.Join(atomicfile.SyncDirectory(directory), os.RemoveAll(staging))

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -19,8 +19,11 @@ import (
 const usedSignersName = "restored-signers.json"
 
 // GetUsedSignersFile returns the file to which each restore adds its signers.
-func (d *Deployment) GetUsedSignersFile() atomicfile.JSONFile[[]protocol.Address] {
-	return atomicfile.JSONFile[[]protocol.Address](filepath.Join(d.Directory, usedSignersName))
+func (d *Deployment) GetUsedSignersFile() statefile.File[[]protocol.Address] {
+	return statefile.File[[]protocol.Address]{
+		Path: filepath.Join(d.Directory, usedSignersName), OnDamage: statefile.Refuse,
+		Remedy: "replace it with a copy, or with a JSON array of the signers of every restored cluster",
+	}
 }
 
 // ReplaceSigners gives every voting replica a new key, as a restore with a vault or on new hosts requires, and pins

@@ -16,8 +16,8 @@ import (
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet/geth"
 	"arbiter/internal/ops/devnet/opgeth"
-	"arbiter/internal/platform/atomicfile"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/statefile"
 )
 
 const (
@@ -65,7 +65,7 @@ func startL2Chain(ctx context.Context, binary, directory string, manifest l2Mani
 }
 
 func (c *L2Chain) openDirectory(directory string, manifest l2Manifest) (err error) {
-	file := atomicfile.JSONFile[l2Manifest](filepath.Join(directory, "chain.json"))
+	file := statefile.File[l2Manifest]{Path: filepath.Join(directory, "chain.json"), OnDamage: statefile.Refuse}
 	c.manifest, err = file.LoadValue()
 	if err != nil {
 		return err
@@ -78,7 +78,7 @@ func (c *L2Chain) openDirectory(directory string, manifest l2Manifest) (err erro
 	case l2FormatVersion:
 		c.portLock, err = reserveUsedBlock(directory, c.manifest.LockPort)
 	default:
-		err = fmt.Errorf("%s has formatVersion %d, expected %d", file, c.manifest.FormatVersion, l2FormatVersion)
+		err = fmt.Errorf("%s has formatVersion %d, expected %d", file.Path, c.manifest.FormatVersion, l2FormatVersion)
 	}
 	if err != nil {
 		return err

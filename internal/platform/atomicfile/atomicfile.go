@@ -1,4 +1,5 @@
-// Package atomicfile writes files durably, so that a crash leaves either the old content or the new content.
+// Package atomicfile writes files durably, so that a crash leaves either the old content or the new content. It is
+// for keys, configuration and other files that users handle. Package statefile stores a service's own state.
 package atomicfile
 
 import (

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -31,20 +31,23 @@ type TrustedHistory struct {
 	GovernorThreshold protocol.Uint64    `json:"governorThreshold,omitzero"`
 }
 
-func getTrustedHistoryFile(directory string) atomicfile.JSONFile[TrustedHistory] {
-	return atomicfile.JSONFile[TrustedHistory](filepath.Join(directory, TrustedHistoryName))
+// getTrustedHistoryFile has no checksum, because the operator adds Releases by hand.
+func getTrustedHistoryFile(directory string) statefile.File[*TrustedHistory] {
+	return statefile.File[*TrustedHistory]{
+		Path: filepath.Join(directory, TrustedHistoryName), OnDamage: statefile.Refuse, OmitsChecksum: true,
+	}
 }
 
 // LoadTrustedHistory reads the file in directory. It returns the zero value if there is none.
 func LoadTrustedHistory(directory string, genesisHash protocol.Hash) (TrustedHistory, error) {
 	file := getTrustedHistoryFile(directory)
-	history, err := atomicfile.JSONFile[*TrustedHistory](file).LoadValue()
+	history, err := file.LoadValue()
 	if history == nil || err != nil {
 		return TrustedHistory{}, err
 	}
 	if history.Version != trustedHistoryVersion || history.GenesisHash != genesisHash {
 		return TrustedHistory{}, fmt.Errorf("%s has version %d and genesisHash %s, expected %d and %s",
-			file, history.Version, history.GenesisHash, trustedHistoryVersion, genesisHash)
+			file.Path, history.Version, history.GenesisHash, trustedHistoryVersion, genesisHash)
 	}
 	return *history, nil
 }
@@ -53,7 +56,7 @@ func LoadTrustedHistory(directory string, genesisHash protocol.Hash) (TrustedHis
 func SaveTrustedHistory(directory string, genesisHash protocol.Hash, history TrustedHistory) error {
 	history.Version = trustedHistoryVersion
 	history.GenesisHash = genesisHash
-	return getTrustedHistoryFile(directory).SaveValue(history)
+	return getTrustedHistoryFile(directory).SaveValue(&history)
 }
 
 // SelectRoots returns the roots that a reader who pins signers trusts. The writer removes each certificate that it has

@@ -2,7 +2,6 @@
 package datadir
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -81,21 +81,21 @@ func IsLocked(path string) (bool, error) {
 }
 
 func checkPin(directory string, expected Pin, isDamaged func(stored Pin) bool, migrate func(stored Pin) error) error {
-	data, err := os.ReadFile(filepath.Join(directory, pinName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return writePin(directory, expected)
-	} else if err != nil {
-		return err
-	}
+	file, err := getPinFile(directory).LoadValue()
 	var stored Pin
-	if err = json.Unmarshal(data, &stored); err != nil {
-		stored = Pin{}
+	switch {
+	case file != nil:
+		stored = file.Pin
+	case err == nil:
+		return writePin(directory, expected)
+	case !errors.Is(err, statefile.ErrDamaged):
+		return err
 	}
 	switch {
 	case stored != expected && stored.FormatVersion <= expected.FormatVersion && isDamaged(stored):
 		return writePin(directory, expected)
 	case err != nil:
-		return fmt.Errorf("decode %s: %w", pinName, err)
+		return err
 	case stored.Service != expected.Service:
 		return fmt.Errorf("%w: service is %q, expected %q", ErrMismatch, stored.Service, expected.Service)
 	case migrate != nil && stored != expected && stored.FormatVersion <= expected.FormatVersion:
@@ -112,12 +112,14 @@ func checkPin(directory string, expected Pin, isDamaged func(stored Pin) bool, m
 	return nil
 }
 
+// getPinFile reports all damage, because only the directory's other content shows whether the pin can be replaced.
+func getPinFile(directory string) statefile.File[*pinFile] {
+	path := filepath.Join(directory, pinName)
+	return statefile.File[*pinFile]{Path: path, OnDamage: statefile.Refuse, OmitsChecksum: true}
+}
+
 func writePin(directory string, pin Pin) error {
-	data, err := json.Marshal(pinFile{Pin: pin, Checksum: pin.computeChecksum()})
-	if err != nil {
-		return err
-	}
-	if err := atomicfile.Write(filepath.Join(directory, pinName), data, 0o600); err != nil {
+	if err := getPinFile(directory).SaveValue(&pinFile{Pin: pin, Checksum: pin.computeChecksum()}); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(directory)))

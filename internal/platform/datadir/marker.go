@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"arbiter/internal/platform/statefile"
 )
 
 // MarkerPrefix starts the name of every marker file.
@@ -50,10 +52,10 @@ func ReadBirthTime(path string) (birthTimeNs int64, generation uint64, _ error) 
 // CreateMarker durably creates a marker file in directory, whose subdirectory contentPath holds the data.
 func CreateMarker(fs vfs.FS, directory, contentPath string) (Marker, error) {
 	name := MarkerPrefix + rand.Text()
-	if err := WriteSyncedFile(fs, filepath.Join(directory, name), nil); err != nil {
+	if err := statefile.WriteSyncedFile(fs, filepath.Join(directory, name), nil); err != nil {
 		return Marker{}, err
 	}
-	if err := SyncDirectory(fs, directory); err != nil {
+	if err := statefile.SyncDirectory(fs, directory); err != nil {
 		return Marker{}, err
 	}
 	return readMarker(directory, contentPath, name)

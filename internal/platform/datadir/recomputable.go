@@ -2,11 +2,8 @@ package datadir
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 
 	"arbiter/protocol"
 )
@@ -27,11 +24,9 @@ func OpenRecomputable(path string, pin Pin) (io.Closer, error) {
 }
 
 func checkRecomputablePin(directory string, expected Pin) error {
-	var stored pinFile
-	data, err := os.ReadFile(filepath.Join(directory, pinName))
-	switch {
-	case err != nil:
-	case json.Unmarshal(data, &stored) != nil, stored.Pin != expected && stored.isDamagedCopy(expected):
+	switch stored, _ := getPinFile(directory).LoadValue(); {
+	case stored == nil: // checkPin handles an absent or undecodable file.
+	case stored.Pin != expected && stored.isDamagedCopy(expected):
 		return writePin(directory, expected)
 	case stored.Pin == expected && stored.Checksum != expected.computeChecksum():
 		_ = writePin(directory, expected) // The pin matches, so a full disk must not prevent the start.

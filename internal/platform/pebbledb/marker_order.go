@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/statefile"
 )
 
 // markerPrefix starts the names of the empty files with which Pebble selects its manifest and its format version.
@@ -35,5 +35,5 @@ func (f markerOrderingFS) syncBeforeMarker(path string) error {
 	if !strings.HasPrefix(f.PathBase(path), markerPrefix) {
 		return nil
 	}
-	return datadir.SyncDirectory(f.FS, f.PathDir(path))
+	return statefile.SyncDirectory(f.FS, f.PathDir(path))
 }

@@ -23,39 +23,43 @@ func appendChecksum(body []byte) []byte {
 	return fmt.Appendf(body, `%s"%08x"}`, checksumPrefix, crc32.ChecksumIEEE(body))
 }
 
-func encodeValue(value any, version int) ([]byte, error) {
-	members, err := json.Marshal(value)
-	if err != nil {
-		return nil, err
+func wrapJSON(value []byte, version int) []byte {
+	members := append([]byte(valuePrefix), value...)
+	if bytes.HasPrefix(value, []byte(`{"`)) {
+		members = value[1 : len(value)-1]
 	}
-	if bytes.HasPrefix(members, []byte(`{"`)) {
-		members = members[1 : len(members)-1]
-	} else {
-		members = append([]byte(valuePrefix), members...)
+	return appendChecksum(fmt.Appendf(nil, "%s%d,%s", versionPrefix, version, members))
+}
+
+// UnwrapJSON verifies the content of a file, and returns the JSON value that it holds.
+func UnwrapJSON(content []byte, maxVersion int) ([]byte, error) {
+	content = bytes.TrimSpace(content)
+	bodyLength := bytes.LastIndex(content, []byte(checksumPrefix))
+	if bodyLength < 0 && !bytes.HasPrefix(content, []byte(versionPrefix)) {
+		return content, nil
 	}
-	return appendChecksum(fmt.Appendf(nil, "%s%d,%s", versionPrefix, version, members)), nil
+	body := bytes.Clone(content[:max(bodyLength, 0)])
+	var version int
+	_, err := fmt.Fscanf(bytes.NewReader(body), versionPrefix+"%d,", &version)
+	if err != nil || !bytes.Equal(appendChecksum(body), content) {
+		return nil, fmt.Errorf("%w: the checksum does not match", ErrDamaged)
+	}
+	if version > maxVersion {
+		return nil, fmt.Errorf("format version is %d, but this release reads up to version %d", version, maxVersion)
+	}
+	_, members, _ := bytes.Cut(body, []byte(","))
+	if value, isWrapped := bytes.CutPrefix(members, []byte(valuePrefix)); isWrapped {
+		return value, nil
+	}
+	return fmt.Appendf(nil, "{%s}", members), nil
 }
 
 func decodeValue(content []byte, maxVersion int, target any) error {
-	content = bytes.TrimSpace(content)
-	bodyLength := bytes.LastIndex(content, []byte(checksumPrefix))
-	if bodyLength >= 0 || bytes.HasPrefix(content, []byte(versionPrefix)) {
-		body := bytes.Clone(content[:max(bodyLength, 0)])
-		var version int
-		_, err := fmt.Fscanf(bytes.NewReader(body), versionPrefix+"%d,", &version)
-		if err != nil || !bytes.Equal(appendChecksum(body), content) {
-			return fmt.Errorf("%w: the checksum does not match", ErrDamaged)
-		}
-		if version > maxVersion {
-			return fmt.Errorf("format version is %d, but this release reads up to version %d", version, maxVersion)
-		}
-		_, members, _ := bytes.Cut(body, []byte(","))
-		var isWrapped bool
-		if content, isWrapped = bytes.CutPrefix(members, []byte(valuePrefix)); !isWrapped {
-			content = fmt.Appendf(nil, "{%s}", members)
-		}
+	value, err := UnwrapJSON(content, maxVersion)
+	if err != nil {
+		return err
 	}
-	if err := json.Unmarshal(content, target); err != nil {
+	if err := json.Unmarshal(value, target); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return nil

@@ -1,9 +1,10 @@
 // Package statefile stores a service's local state in small JSON files with a checksum and a format version. All I/O
-// goes through a vfs.FS, so that tests can inject faults. Files that users edit belong to package atomicfile.
+// goes through a vfs.FS, so that tests can inject faults.
 package statefile
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +38,8 @@ type File[T any] struct {
 	// Version is the format version of T, which defaults to 1. LoadValue decodes every version up to it into a T.
 	Version  int
 	OnDamage Policy
+	// OmitsChecksum makes the file bare JSON, because users edit it, or because T has its own checksum and version.
+	OmitsChecksum bool
 	// Remedy tells the operator what to do about damage. It ends the error message.
 	Remedy string
 	// Logger defaults to slog.Default().
@@ -47,6 +50,14 @@ func (f File[T]) getFS() vfs.FS { return cmp.Or(f.FS, vfs.Default) }
 
 func (f File[T]) getVersion() int { return max(f.Version, 1) }
 
+func (f File[T]) encodeValue(value T) ([]byte, error) {
+	content, err := json.Marshal(value)
+	if err != nil || f.OmitsChecksum {
+		return content, err
+	}
+	return wrapJSON(content, f.getVersion()), nil
+}
+
 // LoadValue returns the zero value if the file is absent or unusable. OnDamage determines the error.
 func (f File[T]) LoadValue() (zero T, _ error) {
 	content, err := readFile(f.getFS(), f.Path)
@@ -54,10 +65,12 @@ func (f File[T]) LoadValue() (zero T, _ error) {
 		return zero, nil
 	}
 	var value T
-	if err != nil {
+	if err == nil {
+		if err = decodeValue(content, f.getVersion(), &value); err == nil {
+			return value, nil
+		}
+	} else if !errors.Is(err, fs.ErrPermission) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
-	} else if err = decodeValue(content, f.getVersion(), &value); err == nil {
-		return value, nil
 	}
 	if errors.Is(err, ErrDamaged) && f.Remedy != "" {
 		err = fmt.Errorf("%w; %s", err, f.Remedy)
@@ -75,7 +88,7 @@ func (f File[T]) LoadValue() (zero T, _ error) {
 
 // SaveValue replaces the file atomically and durably. Only its owner can read it.
 func (f File[T]) SaveValue(value T) error {
-	content, err := encodeValue(value, f.getVersion())
+	content, err := f.encodeValue(value)
 	if err == nil {
 		err = replaceFile(f.getFS(), f.Path, content)
 	}
@@ -88,7 +101,7 @@ func (f File[T]) SaveValue(value T) error {
 // OverwriteValue writes in place with one system call and no sync. It is for frequent updates of a Recompute file,
 // which a power loss can leave old or damaged.
 func (f File[T]) OverwriteValue(value T) error {
-	content, err := encodeValue(value, f.getVersion())
+	content, err := f.encodeValue(value)
 	if err != nil {
 		return err
 	}

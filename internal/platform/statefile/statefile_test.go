@@ -32,9 +32,8 @@ func requireRoundTrip[T any](t *testing.T, value T) {
 	requireValue(t, file, *new(T))
 	require.NoError(t, file.SaveValue(value))
 	requireValue(t, file, value)
-	bare, err := json.Marshal(value)
-	require.NoError(t, err)
-	require.NoError(t, WriteSyncedFile(file.FS, file.Path, bare))
+	file.OmitsChecksum = true
+	require.NoError(t, file.SaveValue(value))
 	requireValue(t, file, value)
 }
 
@@ -46,6 +45,19 @@ func TestEveryKindOfValueLoadsWithAndWithoutAChecksum(t *testing.T) {
 	requireRoundTrip(t, map[int]string{})
 	requireRoundTrip(t, []string{"a", "b"})
 	requireRoundTrip(t, versionPrefix)
+}
+
+// A devnet and a restore of the fourth release wrote these files.
+func TestFilesOfTheFourthReleaseKeepTheirValues(t *testing.T) {
+	paths, err := filepath.Glob("testdata/release4/*")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		requireValue(t, File[json.RawMessage]{Path: path}, content)
+		requireRoundTrip(t, json.RawMessage(content))
+	}
 }
 
 func TestStoredBytesAndMode(t *testing.T) {
@@ -65,7 +77,7 @@ func TestStoredBytesAndMode(t *testing.T) {
 }
 
 func TestEveryChangedByteAndTruncationIsDamage(t *testing.T) {
-	intact, err := encodeValue(record{Epoch: 7, Note: "note"}, 1)
+	intact, err := File[record]{}.encodeValue(record{Epoch: 7, Note: "note"})
 	require.NoError(t, err)
 	for index := range intact {
 		require.ErrorIs(t, decodeValue(intact[:index], 1, &record{}), ErrDamaged)
@@ -78,7 +90,7 @@ func TestEveryChangedByteAndTruncationIsDamage(t *testing.T) {
 }
 
 func TestPoliciesForUnusableFiles(t *testing.T) {
-	newer, err := encodeValue(record{Epoch: 7}, 3)
+	newer, err := File[record]{Version: 3}.encodeValue(record{Epoch: 7})
 	require.NoError(t, err)
 	for content, expectedError := range map[string]string{
 		`{"epoch":7,"note":1}`: "; delete it",

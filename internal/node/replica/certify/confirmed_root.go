@@ -3,7 +3,7 @@ package certify
 import (
 	"path/filepath"
 
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -17,7 +17,7 @@ func ReadConfirmedRoot(dataDir string) protocol.Root { return readSavedRoot(data
 func ReadLastCertificate(dataDir string) protocol.Root { return readSavedRoot(dataDir).Certificate }
 
 func readSavedRoot(dataDir string) savedRoot {
-	saved, err := atomicfile.JSONFile[savedRoot](filepath.Join(dataDir, ConfirmedRootName)).LoadValue()
+	saved, err := statefile.File[savedRoot]{Path: filepath.Join(dataDir, ConfirmedRootName)}.LoadValue()
 	if err != nil || saved.Version != savedRootVersion {
 		return savedRoot{}
 	}

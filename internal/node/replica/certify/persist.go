@@ -2,13 +2,11 @@ package certify
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"time"
 
-	"arbiter/internal/platform/atomicfile"
-	"arbiter/internal/platform/datadir"
 	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
 
@@ -28,11 +26,10 @@ type savedRoot struct {
 
 // persistRoot loads the file and then keeps it current. No signature waits for it, and its loss costs only time.
 func (c *checker) persistRoot(ctx context.Context) {
-	file := atomicfile.JSONFile[savedRoot](c.settings.Path)
 	logger := c.settings.Logger
-	saved, err := c.loadRoot(file)
+	saved, err := c.loadRoot()
 	if err != nil {
-		logger.Warn("ignoring the saved confirmed root", "path", file, "error", err)
+		logger.Warn("ignoring the saved confirmed root", "path", c.settings.Path, "error", err)
 	}
 	savedEpoch, certifiedEpoch := saved.Root.Epoch, saved.Certificate.Epoch
 	for delay := adoptionInterval; service.Sleep(ctx, delay); {
@@ -50,8 +47,14 @@ func (c *checker) persistRoot(ctx context.Context) {
 	}
 }
 
-func (c *checker) loadRoot(file atomicfile.JSONFile[savedRoot]) (savedRoot, error) {
-	saved, err := file.LoadValue()
+func (c *checker) getFile() statefile.File[savedRoot] {
+	return statefile.File[savedRoot]{
+		FS: c.settings.FS, Path: c.settings.Path, OnDamage: statefile.Recompute, Logger: c.settings.Logger,
+	}
+}
+
+func (c *checker) loadRoot() (savedRoot, error) {
+	saved, err := c.getFile().LoadValue()
 	if err != nil || saved.Version == 0 {
 		return savedRoot{}, err
 	}
@@ -74,9 +77,5 @@ func (c *checker) saveRoot(epoch protocol.Uint64, certificate protocol.Root) err
 	}
 	root := c.roots.toRoot(signed[0].RootKey)
 	root.Signatures = []protocol.Signature{signed[0].Signature}
-	encoded, err := json.Marshal(savedRoot{Version: savedRootVersion, Root: root, Certificate: certificate})
-	if err != nil {
-		return err
-	}
-	return datadir.ReplaceSyncedFile(c.settings.FS, c.settings.Path, encoded)
+	return c.getFile().SaveValue(savedRoot{Version: savedRootVersion, Root: root, Certificate: certificate})
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/statefile"
 )
 
 // HardState returns the state last passed to Stage, or found on disk. Only the appending goroutine may call it.
@@ -91,7 +91,7 @@ func (l *Log) startSegment() error {
 			return err
 		}
 	}
-	if err := datadir.SyncDirectory(l.fs, l.path); err != nil {
+	if err := statefile.SyncDirectory(l.fs, l.path); err != nil {
 		return err
 	}
 	return l.Sync()

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"arbiter/internal/node/storage/record"
-	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/statefile"
 )
 
 func reopenLog(t require.TestingT, fs vfs.FS) *Log {
@@ -24,7 +24,7 @@ func reopenLog(t require.TestingT, fs vfs.FS) *Log {
 func newMemoryLog(t require.TestingT) (*vfs.MemFS, *Log) {
 	fs := vfs.NewCrashableMem()
 	require.NoError(t, Create(fs, "/log", 0, 0, HardState{Term: 1}))
-	require.NoError(t, datadir.SyncDirectory(fs, "/"))
+	require.NoError(t, statefile.SyncDirectory(fs, "/"))
 	return fs, reopenLog(t, fs)
 }
 

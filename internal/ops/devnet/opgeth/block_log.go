@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"arbiter/internal/opstack"
-	"arbiter/internal/platform/atomicfile"
+	"arbiter/internal/platform/statefile"
 )
 
 // l1Position relates an L2 block to L1.
@@ -50,8 +50,8 @@ func openBlockLog(directory string) (*blockLog, error) {
 	}
 }
 
-func (l *blockLog) getFile(number uint64) atomicfile.JSONFile[blockRecord] {
-	return atomicfile.JSONFile[blockRecord](filepath.Join(l.directory, fmt.Sprintf("%d.json", number)))
+func (l *blockLog) getFile(number uint64) statefile.File[blockRecord] {
+	return statefile.File[blockRecord]{Path: filepath.Join(l.directory, fmt.Sprintf("%d.json", number))}
 }
 
 func (l *blockLog) appendBlock(record blockRecord) error {
