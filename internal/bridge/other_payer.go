@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"arbiter/internal/platform/service"
@@ -79,25 +78,22 @@ func checkReportsPortal(ctx context.Context, source portalSource) (bool, error) 
 }
 
 // fetchStatuses returns the status of the bridge at each of urls, or nil for one that does not answer.
-func fetchStatuses(ctx context.Context, urls []string) []*Status {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	statuses := make([]*Status, len(urls))
-	var requests sync.WaitGroup
-	for index, url := range urls {
-		requests.Go(func() {
-			bridge, err := NewClient(url)
-			if err != nil {
-				return
-			}
-			defer bridge.rpc.Close()
-			if status, err := bridge.GetStatus(ctx); err == nil {
-				statuses[index] = &status
-			}
-		})
+func fetchStatuses(ctx context.Context, urls []string) (statuses []*Status) {
+	reader := quorum.Reader[string, *Status]{Nodes: urls, Query: fetchStatus, Timeout: statusTimeout}
+	for _, result := range reader.Collect(ctx, nil) {
+		statuses = append(statuses, result.Answer)
 	}
-	requests.Wait()
 	return statuses
+}
+
+func fetchStatus(ctx context.Context, url string) (*Status, error) {
+	bridge, err := NewClient(url)
+	if err != nil {
+		return nil, err
+	}
+	defer bridge.rpc.Close()
+	status, err := bridge.GetStatus(ctx)
+	return &status, err
 }
 
 // CheckNoBridgePays returns an error if a bridge at one of urls runs, and would pay a withdrawal beside a portal.
