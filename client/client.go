@@ -51,7 +51,8 @@ type Options struct {
 	// SkipCertificateVerification returns roots unverified, for a caller that verifies them itself.
 	SkipCertificateVerification bool
 	// Identity authenticates each connection. A bonded identity, and one with a role in the parameters, gets priority.
-	// Set GenesisHash too, so that the first handshake already has it. While it cannot sign, no connection opens.
+	// Set GenesisHash too, so that the first handshake already has it.
+	// While it cannot sign, the client connects without it, and reconnects once it can.
 	Identity protocol.DigestSigner
 	// TLS configures https and wss endpoints. If it is nil, the system's root certificates are used.
 	TLS *tls.Config
@@ -75,8 +76,8 @@ type Client struct {
 	// reportedEpoch is the highest epoch that any other result has shown as resolved. It is one replica's word, so it
 	// only makes a read linearizable, and never invalidates a response.
 	reportedEpoch atomic.Uint64
-	// unanswered holds the signatures of the submissions that got outcome_unknown. A SingleAttempt client has none.
-	unanswered *lru.Cache[protocol.Signature, struct{}]
+	// unanswered holds the IDs of the submissions that got outcome_unknown. A SingleAttempt client has none.
+	unanswered *lru.Cache[protocol.Hash, struct{}]
 }
 
 // selector holds the index of the endpoint in use. It is safe for concurrent use.
@@ -122,7 +123,7 @@ func New(options Options) (*Client, error) {
 		options.Identity = nil
 	}
 	client := &Client{deployment: newDeployment(options, urls), selector: newSelector(0, false)}
-	client.unanswered = lru.NewCache[protocol.Signature, struct{}](unansweredCapacity)
+	client.unanswered = lru.NewCache[protocol.Hash, struct{}](unansweredCapacity)
 	client.mainPool = newPool(client.lifetime, client.deployment)
 	client.pagePool = client.mainPool
 	if options.Identity != nil {
@@ -145,7 +146,8 @@ func (c *Client) SingleAttempt(index int) *Client {
 	}
 }
 
-// Connect returns once the client has a connection, authenticated if Options.Identity is set. Calling it is optional.
+// Connect returns once the client has a connection, authenticated if Options.Identity can sign.
+// Calling it is optional.
 // Unlike the other calls of a SingleAttempt client, it waits for the outcome of a slow dial until ctx ends.
 func (c *Client) Connect(ctx context.Context) error {
 	finishAtOnce := func(context.Context) (struct{}, error) { return struct{}{}, nil }

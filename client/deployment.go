@@ -18,6 +18,8 @@ import (
 // deployment is the state that a client shares with its SingleAttempt clients.
 type deployment struct {
 	options Options
+	// identity is nil without Options.Identity.
+	identity *identity
 	// urls holds the WebSocket URL of each endpoint.
 	urls     []string
 	lifetime context.Context
@@ -32,6 +34,9 @@ type deployment struct {
 func newDeployment(options Options, urls []string) *deployment {
 	lifetime, cancel := context.WithCancelCause(context.Background())
 	d := &deployment{options: options, urls: urls, lifetime: lifetime, cancel: cancel, verifiedRoots: newRootCache()}
+	if options.Identity != nil {
+		d.identity = newIdentity(lifetime, options.Identity)
+	}
 	d.reportedSigners.Store(new([]protocol.Address))
 	return d
 }

@@ -147,9 +147,11 @@ func TestRejectionIsInconclusiveWhileACopyCanStillAct(t *testing.T) {
 	require.NoError(t, c.SingleAttempt(0).Connect(ctx))
 	proxy.SetBlocked(true)
 
-	// The second call sends nothing to the proxy.
-	for range 2 {
-		outcomes := c.SubmitAll(ctx, []*protocol.Submission{chain.SignSeal(2), {}})
+	// The second call sends nothing to the proxy, and has another signature of the same submission.
+	resigned := chain.SignSeal(2)
+	resigned.Signature[len(resigned.Signature)-1] -= 27
+	for _, seal := range []*protocol.Submission{chain.SignSeal(2), resigned} {
+		outcomes := c.SubmitAll(ctx, []*protocol.Submission{seal, {}})
 		require.Equal(t, protocol.ReasonOutcomeUnknown, protocol.GetReason(outcomes[0].Err))
 		require.Equal(t, protocol.ReasonSealOutOfOrder, client.GetRejection(outcomes[0].Err))
 		require.Equal(t, protocol.ReasonMalformed, protocol.GetReason(outcomes[1].Err))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"time"
 
@@ -22,23 +23,18 @@ type handshake struct {
 	roundTrip time.Duration
 }
 
-// dialReplica returns an authenticated connection to a replica of this deployment, and its round-trip time.
-// Only ctx bounds its duration.
+// dialReplica returns a connection to a replica of this deployment, and its round-trip time.
+// Only ctx bounds its wait for the replica.
 func (d *deployment) dialReplica(ctx context.Context, url string) (*wsconn.Conn, time.Duration, error) {
-	dialer, err := d.newDialer(ctx)
-	if err != nil {
-		return nil, 0, newUnreachableError(url, err)
-	}
-	startedAt := time.Now()
-	conn, err := dialer.Dial(ctx, url)
+	conn, dialDuration, err := d.openSocket(ctx, url)
 	if err != nil {
 		return nil, 0, newUnreachableError(url, err)
 	}
 	conn.SetReadLimit(maxResponseBytes)
 	stopInterruption := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	defer stopInterruption()
-	h := handshake{deployment: d, conn: conn, roundTrip: time.Since(startedAt)}
-	err = h.run(ctx)
+	h := handshake{deployment: d, conn: conn, roundTrip: dialDuration}
+	err = h.run()
 	if err == nil {
 		return conn, h.roundTrip, nil
 	}
@@ -49,26 +45,33 @@ func (d *deployment) dialReplica(ctx context.Context, url string) (*wsconn.Conn,
 	return nil, 0, newUnreachableError(url, err)
 }
 
-// newDialer adds a credential if the client has an identity and knows the genesis hash.
-func (d *deployment) newDialer(ctx context.Context) (wsconn.Dialer, error) {
+// openSocket offers a credential if the client has an identity and knows the genesis hash. It also returns the
+// duration of the dial.
+func (d *deployment) openSocket(ctx context.Context, url string) (*wsconn.Conn, time.Duration, error) {
 	dialer := wsconn.Dialer{TLS: d.options.TLS}
 	genesisHash := d.options.GenesisHash
 	if domain := d.domain.Load(); domain != nil {
 		genesisHash = domain.GenesisHash
 	}
-	if d.options.Identity != nil && genesisHash != (protocol.Hash{}) {
-		credential, err := protocol.SignCredentialContext(ctx, d.options.Identity, genesisHash, time.Now())
-		if err != nil {
-			return dialer, fmt.Errorf("sign the connection's credential: %w", err)
-		}
-		dialer.ExtraProtocols = []string{credential}
-		dialer.Header = http.Header{protocol.CredentialHeader: {credential}}
+	var offered credential
+	if d.identity != nil && genesisHash != (protocol.Hash{}) {
+		offered = d.identity.takeCredential(genesisHash)
 	}
-	return dialer, nil
+	if offered.text != "" {
+		dialer.ExtraProtocols = []string{offered.text}
+		dialer.Header = http.Header{protocol.CredentialHeader: {offered.text}}
+	}
+	startedAt := time.Now()
+	conn, err := dialer.Dial(ctx, url)
+	if failure, isSocketError := errors.AsType[*net.OpError](err); isSocketError && failure.Op == "dial" &&
+		offered.text != "" {
+		d.identity.returnCredential(offered)
+	}
+	return conn, time.Since(startedAt), err
 }
 
 // run takes one round trip, and a second one for an identity.
-func (h *handshake) run(ctx context.Context) error {
+func (h *handshake) run() error {
 	var config protocol.Config
 	var challenge protocol.Hash
 	identity := h.deployment.options.Identity
@@ -83,9 +86,14 @@ func (h *handshake) run(ctx context.Context) error {
 		return err
 	}
 	digest := h.deployment.domain.Load().HashChallenge(identity.Address(), challenge)
-	signature, err := identity.SignDigestContext(ctx, digest)
-	if err != nil {
-		return fmt.Errorf("sign the connection's challenge: %w", err)
+	var signature protocol.Signature
+	outage := h.deployment.identity.trySigning(func(ctx context.Context) (err error) {
+		signature, err = identity.SignDigestContext(ctx, digest)
+		return err
+	})
+	if outage != nil {
+		context.AfterFunc(outage, func() { _ = h.conn.Close() })
+		return nil
 	}
 	return h.callMethods(handshakeCall{
 		method: "arbiter_authenticate", params: []any{identity.Address(), signature}, result: new(any),

@@ -56,13 +56,20 @@ func (c *Client) SubmitAll(ctx context.Context, submissions []*protocol.Submissi
 
 // concludeDelivery returns the outcome of a delivery, given the unanswered copies of earlier calls.
 func (c *Client) concludeDelivery(submission *protocol.Submission, d *delivery, failure error) Outcome {
-	if c.selector.isSingleAttempt {
-		return d.getOutcome(failure)
-	}
-	d.mayBeSaved = d.mayBeSaved || c.unanswered.Contains(submission.Signature)
 	outcome := d.getOutcome(failure)
+	domain := c.domain.Load()
+	if c.selector.isSingleAttempt || outcome.Err == nil || domain == nil {
+		return outcome
+	}
+	// Copies are matched by ID, because two signatures of one submission can differ.
+	identified, err := domain.Identify(submission)
+	if err != nil {
+		return outcome
+	}
+	d.mayBeSaved = d.mayBeSaved || c.unanswered.Contains(identified.ID)
+	outcome = d.getOutcome(failure)
 	if isOutcomeUnknown(outcome.Err) {
-		c.unanswered.Add(submission.Signature, struct{}{})
+		c.unanswered.Add(identified.ID, struct{}{})
 	}
 	return outcome
 }

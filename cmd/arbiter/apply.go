@@ -34,6 +34,7 @@ func newApplyCommand() *cli.Command {
 			DefaultText: "that in admin/", TakesFile: true,
 		},
 		&cli.StringFlag{Name: "password-file", Usage: "`FILE` with the keystore's password", TakesFile: true},
+		cliutil.NewKeyURLFlag(),
 	)
 	return &cli.Command{
 		Name:      "apply",
@@ -45,8 +46,8 @@ func newApplyCommand() *cli.Command {
 		Flags: setDefaultTimeout(flags, time.Hour),
 		Action: cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
 			options.ReportProgress = func(line string) { fmt.Fprintln(command.Root().ErrWriter, line) }
-			if command.IsSet("keystore") {
-				payer, err := cliutil.LoadSigner(command)
+			if cliutil.HasKey(command) {
+				payer, err := cliutil.OpenSigner(ctx, command)
 				if err != nil {
 					return err
 				}

@@ -29,7 +29,7 @@ func TestCommandThatHasSubmittedAnActionFailsOnlyWithOutcomeUnknown(t *testing.T
 	path := filepath.Join(t.TempDir(), "action.toml")
 	action := &protocol.Governance{Number: 1, Revoke: &protocol.Revocation{Keys: []protocol.Address{{1}}}}
 	require.NoError(t, governance.CreateFile(path, d.Domain, action))
-	require.NoError(t, governance.SignFile(path, d.Domain, action, governor))
+	require.NoError(t, governance.SignFile(t.Context(), path, d.Domain, action, governor))
 
 	// The server's signers differ from the deployment's, so apply refuses every step after the action.
 	err = runCommand("arbiter", "apply")

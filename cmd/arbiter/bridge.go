@@ -61,14 +61,18 @@ func makeFlagsOptional(flags []cli.Flag) []cli.Flag {
 	return flags
 }
 
-func pauseBridge(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+func pauseBridge(
+	ctx context.Context, command *cli.Command, arbiter *client.Client, signer protocol.DigestSigner,
+) error {
 	control := protocol.BridgeControl{Action: protocol.BridgePause, Note: command.String("note")}
 	return controlBridge(ctx, command, arbiter, signer, control)
 }
 
 func newBridgeDenyCommand() *cli.Command {
 	var root protocol.Hash
-	deny := func(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+	deny := func(
+		ctx context.Context, command *cli.Command, arbiter *client.Client, signer protocol.DigestSigner,
+	) error {
 		epoch, err := selectDeniedEpoch(ctx, command, arbiter, root)
 		if err != nil {
 			return err
@@ -117,9 +121,9 @@ func selectDeniedEpoch(
 
 func resumeBridge(ctx context.Context, command *cli.Command) error {
 	clearsHalt := command.IsSet("config")
-	if clearsHalt && command.IsSet("keystore") {
+	if clearsHalt && cliutil.HasKey(command) {
 		clearsHalt = cliutil.IsSetExplicitly(command, "config")
-		if clearsHalt == cliutil.IsSetExplicitly(command, "keystore") {
+		if clearsHalt == (cliutil.IsSetExplicitly(command, "keystore") || cliutil.IsSetExplicitly(command, "key-url")) {
 			return errors.New("--keystore, which ends a pause, and --config, which clears a halt, are both set: " +
 				"give one of them, and unset the other's variable, ARBITER_KEYSTORE or ARBITER_CONFIG")
 		}
@@ -127,12 +131,14 @@ func resumeBridge(ctx context.Context, command *cli.Command) error {
 	if clearsHalt {
 		return clearBridgeHalt(ctx, command)
 	}
-	if !command.IsSet("keystore") {
+	if !cliutil.HasKey(command) {
 		return errors.New(
 			"give a guardian's --keystore to end a pause, or a stopped bridge's --config to clear its halt",
 		)
 	}
-	resume := func(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+	resume := func(
+		ctx context.Context, command *cli.Command, arbiter *client.Client, signer protocol.DigestSigner,
+	) error {
 		return controlBridge(ctx, command, arbiter, signer, protocol.BridgeControl{Action: protocol.BridgeResume})
 	}
 	return cliutil.WithSigner(resume)(ctx, command)
@@ -152,7 +158,7 @@ func clearBridgeHalt(ctx context.Context, command *cli.Command) error {
 
 // controlBridge submits control and prints the resulting state.
 func controlBridge(
-	ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer,
+	ctx context.Context, command *cli.Command, arbiter *client.Client, signer protocol.DigestSigner,
 	control protocol.BridgeControl,
 ) error {
 	if err := arbiter.ControlBridge(ctx, signer, control); err != nil {

@@ -55,7 +55,9 @@ func setDefaultTimeout(flags []cli.Flag, timeout time.Duration) []cli.Flag {
 	return flags
 }
 
-func importReleases(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+func importReleases(
+	ctx context.Context, command *cli.Command, arbiter *client.Client, signer protocol.DigestSigner,
+) error {
 	isUnset := func(name string) bool { return command.String(name) == "" && !command.Bool(name) }
 	selected := slices.DeleteFunc([]string{"from-network", "from-file", "none"}, isUnset)
 	var settings bridge.Config

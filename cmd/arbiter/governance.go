@@ -30,14 +30,14 @@ func newGovernanceSignCommand() *cli.Command {
 	genesisFlag := &cli.StringFlag{Name: "genesis", Usage: "genesis `FILE`", Required: true, TakesFile: true}
 	return &cli.Command{
 		Name:      "sign",
-		Usage:     "add a governor's signature to a drafted file, without any network access",
+		Usage:     "add a governor's signature to a drafted file, without access to the deployment",
 		ArgsUsage: "FILE",
 		Flags:     append(cliutil.NewKeyFlags(genesisFlag), cliutil.NewJSONFlag()),
-		Action:    func(_ context.Context, command *cli.Command) error { return signAction(command) },
+		Action:    signAction,
 	}
 }
 
-func signAction(command *cli.Command) error {
+func signAction(ctx context.Context, command *cli.Command) error {
 	if command.NArg() != 1 {
 		return fmt.Errorf("got %d arguments, expected the FILE to sign", command.NArg())
 	}
@@ -50,11 +50,11 @@ func signAction(command *cli.Command) error {
 	if err != nil {
 		return err
 	}
-	governor, err := cliutil.LoadSigner(command)
+	governor, err := cliutil.OpenSigner(ctx, command)
 	if err != nil {
 		return err
 	}
-	if err := governance.SignFile(path, domain, action, governor); err != nil {
+	if err := governance.SignFile(ctx, path, domain, action, governor); err != nil {
 		return err
 	}
 	return cliutil.Print(command, action, func(table *cliutil.Table) {
@@ -75,9 +75,10 @@ func newGovernanceSubmitCommand() *cli.Command {
 				Usage: "keystore `FILE` of the sender; a key with a role, such as a guardian's, has reserved capacity",
 			},
 			&cli.StringFlag{Name: "password-file", Usage: "`FILE` with the keystore's password", TakesFile: true},
+			cliutil.NewKeyURLFlag(),
 		),
 		Action: func(ctx context.Context, command *cli.Command) error {
-			if command.IsSet("keystore") {
+			if cliutil.HasKey(command) {
 				return cliutil.WithSigner(submitAction)(ctx, command)
 			}
 			return cliutil.WithClient(func(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
@@ -87,7 +88,9 @@ func newGovernanceSubmitCommand() *cli.Command {
 	}
 }
 
-func submitAction(ctx context.Context, command *cli.Command, arbiter *client.Client, sender *protocol.Signer) error {
+func submitAction(
+	ctx context.Context, command *cli.Command, arbiter *client.Client, sender protocol.DigestSigner,
+) error {
 	record, err := submitActionFiles(ctx, arbiter, sender, command.Args().Slice())
 	if err != nil {
 		return err
@@ -107,7 +110,7 @@ func submitAction(ctx context.Context, command *cli.Command, arbiter *client.Cli
 
 // submitActionFiles returns the record of the action whose signed copies are at paths, once it has been accepted.
 func submitActionFiles(
-	ctx context.Context, arbiter *client.Client, sender *protocol.Signer, paths []string,
+	ctx context.Context, arbiter *client.Client, sender protocol.DigestSigner, paths []string,
 ) (*protocol.GovernanceRecord, error) {
 	domain, err := arbiter.GetDomain(ctx)
 	if err != nil {

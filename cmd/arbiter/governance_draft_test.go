@@ -37,7 +37,7 @@ func (f draftFixture) runCommand(name string, arguments ...string) error {
 func (f draftFixture) signAndSubmitFile(path string) error {
 	action, err := governance.LoadFile(path, f.Domain)
 	require.NoError(f.t, err)
-	require.NoError(f.t, governance.SignFile(path, f.Domain, action, f.Governor))
+	require.NoError(f.t, governance.SignFile(f.t.Context(), path, f.Domain, action, f.Governor))
 	return f.runCommand("submit", path)
 }
 

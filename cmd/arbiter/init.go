@@ -26,6 +26,7 @@ func newInitCommand() *cli.Command {
 		&cli.StringFlag{Name: "dir", Usage: "`DIR` of the deployment", Required: true, TakesFile: true},
 		cliutil.NewJSONFlag(),
 		newRollupURLsFlag(),
+		newExternalKeyFlag(),
 		&cli.BoolFlag{Name: "compromised", Usage: "with --replace-host or --remove: the old keys may be stolen"},
 		cliutil.NewTextFlag("deposit-total",
 			"with --upgrade: `AMOUNT` that the custodian received before rule version 3", &depositTotal),
@@ -117,6 +118,9 @@ func createDeployment(ctx context.Context, command *cli.Command, options *deploy
 		err = readVaultFlags(command, options, cmp.Or(l1ChainID, command.Uint64("l1-chain-id")))
 	}
 	if err != nil {
+		return err
+	}
+	if options.ExternalKeys, err = readExternalKeys(ctx, command); err != nil {
 		return err
 	}
 	created, err := deployment.Create(command.String("dir"), *options)

@@ -43,7 +43,18 @@ func changeDeployment(ctx context.Context, command *cli.Command, flagName string
 		request += " --compromised"
 	}
 	edit := func(staged *deployment.Deployment) (*deployment.Change, error) {
-		return editDeployment(command, staged, flagName)
+		externalKeys, err := readExternalKeys(ctx, command)
+		if err == nil {
+			err = staged.SetExternalKeys(externalKeys)
+		}
+		if err != nil {
+			return nil, err
+		}
+		change, err := editDeployment(command, staged, flagName)
+		if err != nil {
+			return nil, err
+		}
+		return change, staged.CheckExternalKeys()
 	}
 	loaded, change, err := deployment.Edit(command.String("dir"), request, edit)
 	if err != nil {

@@ -33,7 +33,9 @@ func newJoinCommand() *cli.Command {
 			newRollupURLFlag(),
 		)...),
 		Action: cliutil.WithSigner(
-			func(ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer) error {
+			func(
+				ctx context.Context, command *cli.Command, arbiter *client.Client, signer protocol.DigestSigner,
+			) error {
 				c.RewardAddress = cmp.Or(c.RewardAddress, signer.Address())
 				domain, err := arbiter.GetDomain(ctx)
 				if err == nil {
@@ -79,8 +81,10 @@ func configureOutsideProver(command *cli.Command, c *prover.Config) error {
 	c.Signers = network.Signers
 	c.RollupURLs = network.GetRollupURLs()
 	c.Executors = network.Executors
-	c.Key = cliutil.GetKeyFile(command)
-	if _, err := os.Stat(string(c.Key.PasswordFile)); err != nil {
+	if c.Key, err = cliutil.SelectKey(command); err != nil {
+		return err
+	}
+	if _, err := os.Stat(string(c.Key.PasswordFile)); err != nil && !c.Key.IsExternal() {
 		return errors.Join(errors.New("a prover starts unattended, so it needs a --password-file"), err)
 	}
 	for _, path := range []*config.Path{&c.ArbiterCA, &c.Key.Keystore, &c.Key.PasswordFile} {

@@ -34,34 +34,58 @@ func newKeysCommand() *cli.Command {
 			},
 		}, {
 			Name:  "import",
-			Usage: "create a keystore from an unencrypted private key",
+			Usage: "create a keystore from an unencrypted private key, or a file that names the external key --key-url",
 			Flags: newCreateFlags(&cli.StringFlag{
-				Name: "private-key-file", Usage: "`FILE` with the key as 64 hex digits, or /dev/stdin", Required: true,
-				TakesFile: true,
+				Name: "private-key-file", Usage: "`FILE` with the key as 64 hex digits, or /dev/stdin", TakesFile: true,
 			}),
-			Action: func(_ context.Context, command *cli.Command) error {
-				signer, err := keys.ReadPrivateKey(command.String("private-key-file"))
-				if err != nil {
-					return err
-				}
-				return createKeystore(command, signer)
-			},
+			Action: importKey,
 		}, {
 			Name:  "address",
-			Usage: "decrypt a keystore and print its address",
+			Usage: "print the address of a keystore or an external key",
 			Flags: append(cliutil.NewKeyFlags(), cliutil.NewJSONFlag()),
-			Action: func(_ context.Context, command *cli.Command) error {
-				signer, err := cliutil.LoadSigner(command)
+			Action: func(ctx context.Context, command *cli.Command) error {
+				signer, err := cliutil.OpenSigner(ctx, command)
 				if err != nil {
 					return err
 				}
-				return printAddress(command, signer)
+				return printAddress(command, signer.Address())
 			},
 		}},
 	}
 }
 
+var errNoKeystore = errors.New("--keystore is required: it names the file to create")
+
+func importKey(ctx context.Context, command *cli.Command) error {
+	switch {
+	case command.IsSet("private-key-file"):
+		signer, err := keys.ReadPrivateKey(command.String("private-key-file"))
+		if err != nil {
+			return err
+		}
+		return createKeystore(command, signer)
+	case !command.IsSet("key-url"):
+		return errors.New("--private-key-file or --key-url is required")
+	case !command.IsSet("keystore"):
+		return errNoKeystore
+	}
+	reference, err := keys.NewReference(ctx, command.String("key-url"))
+	if err == nil {
+		err = reference.CreateFile(cliutil.GetKeyFile(command).Keystore)
+	}
+	if err != nil {
+		return err
+	}
+	return printAddress(command, reference.Address)
+}
+
 func createKeystore(command *cli.Command, signer *protocol.Signer) (err error) {
+	switch {
+	case cliutil.IsSetExplicitly(command, "key-url"):
+		return errors.New("--key-url is not accepted here: create an external key with its signer's own tools")
+	case !command.IsSet("keystore"):
+		return errNoKeystore
+	}
 	if command.Bool("random-password") {
 		err = cliutil.GetKeyFile(command).Create(signer)
 	} else {
@@ -70,7 +94,7 @@ func createKeystore(command *cli.Command, signer *protocol.Signer) (err error) {
 	if err != nil {
 		return err
 	}
-	return printAddress(command, signer)
+	return printAddress(command, signer.Address())
 }
 
 func encryptWithUserPassword(command *cli.Command, signer *protocol.Signer) error {
@@ -90,7 +114,7 @@ func encryptWithUserPassword(command *cli.Command, signer *protocol.Signer) erro
 	return keys.Encrypt(command.String("keystore"), signer, password)
 }
 
-func printAddress(command *cli.Command, signer *protocol.Signer) error {
-	result := map[string]any{"address": signer.Address()}
-	return cliutil.Print(command, result, func(table *cliutil.Table) { table.AddRow(signer.Address()) })
+func printAddress(command *cli.Command, address protocol.Address) error {
+	result := map[string]any{"address": address}
+	return cliutil.Print(command, result, func(table *cliutil.Table) { table.AddRow(address) })
 }

@@ -70,7 +70,7 @@ func newL1Flags(timeout time.Duration, ownFlags ...cli.Flag) []cli.Flag {
 // withL1Session returns an action that calls action with a context that ends after --timeout.
 func withL1Session(action func(context.Context, *l1Session) error) cli.ActionFunc {
 	return func(ctx context.Context, command *cli.Command) error {
-		s, err := newL1Session(command)
+		s, err := newL1Session(ctx, command)
 		if err != nil {
 			return err
 		}
@@ -108,7 +108,7 @@ func withContracts(action func(context.Context, *l1Session, *l1.Contracts) error
 	})
 }
 
-func newL1Session(command *cli.Command) (*l1Session, error) {
+func newL1Session(ctx context.Context, command *cli.Command) (*l1Session, error) {
 	network, err := cliutil.LoadNetwork(command)
 	if err != nil {
 		return nil, err
@@ -119,7 +119,7 @@ func newL1Session(command *cli.Command) (*l1Session, error) {
 	if err != nil || !slices.Contains(getFlagNames(command.Flags), "keystore") {
 		return s, err
 	}
-	signer, err := cliutil.LoadSigner(command)
+	signer, err := cliutil.OpenSigner(ctx, command)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func newProposeCommand() *cli.Command {
 			&cli.StringFlag{Name: "rollup-url", Usage: "`URL` of a rollup node that you trust; overrides --network"},
 		)...),
 		Action: cliutil.WithSigner(func(
-			ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer,
+			ctx context.Context, command *cli.Command, arbiter *client.Client, signer protocol.DigestSigner,
 		) error {
 			summary, err := arbiter.GetSummary(ctx)
 			if err != nil {

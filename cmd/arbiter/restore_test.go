@@ -29,14 +29,14 @@ func TestRestoreRefusesAFollowUpWithoutItsPreviousAction(t *testing.T) {
 	createSignedFile := func(name string, action *protocol.Governance) string {
 		path := filepath.Join(directory, name)
 		require.NoError(t, governance.CreateFile(path, d.Domain, action))
-		require.NoError(t, governance.SignFile(path, d.Domain, action, governor))
+		require.NoError(t, governance.SignFile(t.Context(), path, d.Domain, action, governor))
 		return path
 	}
 	previous, followUp := newRevocation(1, protocol.Address{1}), newRevocation(2, protocol.Address{2})
 	followUpPaths, err := governance.CreateFollowUpFiles(
 		filepath.Join(directory, "previous.toml"), d.Domain, previous, []*protocol.Governance{followUp})
 	require.NoError(t, err)
-	require.NoError(t, governance.SignFile(followUpPaths[0], d.Domain, followUp, governor))
+	require.NoError(t, governance.SignFile(t.Context(), followUpPaths[0], d.Domain, followUp, governor))
 
 	outputPath := filepath.Join(directory, "restored")
 	restoreAfter := func(firstPath string) error {

@@ -43,7 +43,7 @@ func newDepositCommand() *cli.Command {
 				&deposit.DepositID),
 		)...),
 		Action: cliutil.WithSigner(func(
-			ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer,
+			ctx context.Context, command *cli.Command, arbiter *client.Client, signer protocol.DigestSigner,
 		) error {
 			if !command.IsSet("deposit-id") {
 				rand.Read(deposit.DepositID[:])
@@ -69,7 +69,7 @@ func newWithdrawCommand() *cli.Command {
 		Usage: "pay out the whole balance of an account that has no pending proposal",
 		Flags: cliutil.NewClientFlags(cliutil.NewKeyFlags()...),
 		Action: cliutil.WithSigner(func(
-			ctx context.Context, command *cli.Command, arbiter *client.Client, signer *protocol.Signer,
+			ctx context.Context, command *cli.Command, arbiter *client.Client, signer protocol.DigestSigner,
 		) error {
 			account, err := arbiter.GetAccount(ctx, signer.Address())
 			if err != nil {

@@ -56,7 +56,7 @@ func newWithdrawalStartCommand() *cli.Command {
 		)...),
 		Action: withWithdrawalClient(func(ctx context.Context, command *cli.Command,
 			withdrawals *withdrawal.Client) error {
-			signer, err := cliutil.LoadSigner(command)
+			signer, err := cliutil.OpenSigner(ctx, command)
 			if err != nil {
 				return err
 			}
@@ -71,7 +71,7 @@ func newWithdrawalStartCommand() *cli.Command {
 }
 
 func startWithdrawal(
-	ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client, signer *protocol.Signer,
+	ctx context.Context, command *cli.Command, withdrawals *withdrawal.Client, signer protocol.DigestSigner,
 	options withdrawal.StartOptions,
 ) error {
 	var retryAdvice string

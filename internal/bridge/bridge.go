@@ -27,7 +27,7 @@ import (
 
 // Run follows the arbiter and serves the bridge's API until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
-	return withFollower(ctx, settings, runtime.Logger, func(ctx context.Context, f *follower) error {
+	return withFollower(ctx, settings, runtime, func(ctx context.Context, f *follower) error {
 		server, err := newServer(&rpcService{settings: settings, follower: f})
 		if err != nil {
 			return err
@@ -51,12 +51,12 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 // Resume clears the halt of a stopped bridge. It fails with ErrContradiction unless the arbiter agrees with the
 // whole record.
 func Resume(ctx context.Context, settings Config) error {
-	return withFollower(ctx, settings, slog.New(slog.DiscardHandler),
+	return withFollower(ctx, settings, service.NewRuntime(slog.New(slog.DiscardHandler)),
 		func(ctx context.Context, f *follower) error { return f.clearHalt(ctx) })
 }
 
 func withFollower(
-	ctx context.Context, settings Config, logger *slog.Logger, action func(context.Context, *follower) error,
+	ctx context.Context, settings Config, runtime *service.Runtime, action func(context.Context, *follower) error,
 ) error {
 	// Without pinned signers the client would trust the replicas' own list.
 	if err := settings.Validate(); err != nil {
@@ -67,7 +67,7 @@ func withFollower(
 		return err
 	}
 	options := followerOptions{
-		domain: domain, logger: logger, signers: settings.Signers, hold: time.Duration(settings.Hold),
+		domain: domain, logger: runtime.Logger, signers: settings.Signers, hold: time.Duration(settings.Hold),
 	}
 	options.trusted, err = config.LoadTrustedHistory(filepath.Dir(string(settings.Genesis)), domain.GenesisHash)
 	if err != nil {
@@ -75,7 +75,7 @@ func withFollower(
 	}
 	options.trusted.Roots = options.trusted.SelectRoots(domain, settings.Signers)
 	if settings.Key != (keys.File{}) {
-		options.signer, err = settings.Key.Load()
+		options.signer, err = settings.Key.Open(ctx, runtime)
 		if err != nil {
 			return err
 		}

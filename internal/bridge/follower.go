@@ -68,7 +68,7 @@ type followerOptions struct {
 	arbiter  arbiterClient
 	replicas []replicaClient
 	// signer is nil if the bridge has no key.
-	signer *protocol.Signer
+	signer protocol.DigestSigner
 	store  *store
 	logger *slog.Logger
 	// trusted has only the roots that SelectRoots returns.

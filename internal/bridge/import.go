@@ -22,7 +22,7 @@ type ReleaseSource func(ctx context.Context, target *protocol.Domain, visit func
 // ImportReleases adds the releases of source to the arbiter's list, and then opens that list to the bridges. signer is
 // a guardian or a bridge. It returns the number of releases in source, and is safe to repeat.
 func ImportReleases(
-	ctx context.Context, arbiter *client.Client, signer *protocol.Signer, source ReleaseSource,
+	ctx context.Context, arbiter *client.Client, signer protocol.DigestSigner, source ReleaseSource,
 ) (int, error) {
 	domain, err := arbiter.GetDomain(ctx)
 	if err != nil {

@@ -13,7 +13,9 @@ const secondRestoreAdvice = "Do not resume: stop the cluster, and restore it wit
 
 // ReconcileRestore handles what a stopped bridge of a restored deployment has recorded besides its releases. It follows
 // ImportReleases, because a denial refuses those. It does nothing for the bridge of another deployment.
-func ReconcileRestore(ctx context.Context, arbiter *client.Client, signer *protocol.Signer, settings Config) error {
+func ReconcileRestore(
+	ctx context.Context, arbiter *client.Client, signer protocol.DigestSigner, settings Config,
+) error {
 	source, err := config.LoadGenesis(settings.Genesis)
 	if err != nil {
 		return err

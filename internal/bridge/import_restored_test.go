@@ -17,7 +17,9 @@ import (
 // denyingArbiter applies denials.
 type denyingArbiter struct{ *fakeArbiter }
 
-func (a denyingArbiter) ControlBridge(_ context.Context, _ protocol.DigestSigner, control protocol.BridgeControl) error {
+func (a denyingArbiter) ControlBridge(
+	_ context.Context, _ protocol.DigestSigner, control protocol.BridgeControl,
+) error {
 	if control.Action == protocol.BridgeDeny {
 		a.control.DeniedEpoch = control.Epoch
 	}

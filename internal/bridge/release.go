@@ -8,6 +8,7 @@ import (
 
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/gateway"
+	"arbiter/internal/platform/keys"
 	"arbiter/protocol"
 )
 
@@ -163,6 +164,9 @@ func newAlreadyReleasedError(release Release) error {
 func convertOutage(err error) error {
 	if err == nil || protocol.GetReason(err) != "" {
 		return err
+	}
+	if errors.Is(err, keys.ErrSigner) {
+		return protocol.Errorf(protocol.ReasonNoQuorum, "the bridge cannot sign; its /readyz gives the cause")
 	}
 	return protocol.Errorf(protocol.ReasonNoQuorum, "the bridge cannot read the arbiter; its /readyz gives the cause")
 }

@@ -13,14 +13,12 @@ import (
 type submitter struct {
 	domain  *protocol.Domain
 	arbiter arbiterClient
-	signer  *protocol.Signer
+	signer  protocol.DigestSigner
 }
 
 func (s submitter) submitAll(ctx context.Context, submissions ...*protocol.Submission) ([]client.Outcome, error) {
-	for _, submission := range submissions {
-		if _, err := s.domain.Sign(submission, s.signer); err != nil {
-			return nil, err
-		}
+	if err := s.domain.SignAll(ctx, s.signer, submissions...); err != nil {
+		return nil, err
 	}
 	return s.arbiter.SubmitAll(ctx, submissions), nil
 }

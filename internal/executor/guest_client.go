@@ -33,7 +33,7 @@ const guestKeepaliveInterval = 10 * time.Second
 // NewGuestClient returns a client for an executor's public_listen address. signer must be bonded.
 //
 // The executor is not authenticated: jobs hold no secret, and the arbiter accepts only its executors' receipts.
-func NewGuestClient(address string, genesisHash protocol.Hash, signer *protocol.Signer) (*Client, error) {
+func NewGuestClient(address string, genesisHash protocol.Hash, signer protocol.DigestSigner) (*Client, error) {
 	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true} //nolint:gosec // See above.
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		selectGuestDialer(address),
@@ -75,7 +75,7 @@ func hashConnection(genesisHash protocol.Hash, authInfo credentials.AuthInfo) (p
 
 type guestCredentials struct {
 	genesisHash protocol.Hash
-	signer      *protocol.Signer
+	signer      protocol.DigestSigner
 }
 
 // GetRequestMetadata implements credentials.PerRPCCredentials.
@@ -85,7 +85,10 @@ func (c guestCredentials) GetRequestMetadata(ctx context.Context, _ ...string) (
 	if err != nil {
 		return nil, err
 	}
-	signature := c.signer.SignDigest(digest)
+	signature, err := c.signer.SignDigestContext(ctx, digest)
+	if err != nil {
+		return nil, err
+	}
 	return map[string]string{guestSignatureHeader: string(signature[:])}, nil
 }
 

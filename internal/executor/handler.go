@@ -47,6 +47,7 @@ func (h *handler) checkReadiness() error {
 // GetInfo implements executorpb.ExecutorServer.
 func (h *handler) GetInfo(context.Context, *executorpb.GetInfoRequest) (*executorpb.GetInfoResponse, error) {
 	signer, err := h.rules.selectSigner()
+	err = cmp.Or(err, h.rules.keys.CheckSigner())
 	if canProve, systemErr := h.system.CheckHealth(); !canProve {
 		err = cmp.Or(err, systemErr)
 	}
@@ -114,7 +115,10 @@ func (h *handler) computeReceipt(
 		// The key is selected at the end of the job, so a change of key loses no work. The caller may know newer rules,
 		// under which the configured key is valid.
 		signer, _ := h.rules.selectSigner()
-		receipt.Signature = signer.SignDigest(h.domain.HashReceipt(&receipt))
+		receipt.Signature, err = signer.SignDigestContext(ctx, h.domain.HashReceipt(&receipt))
+		if err != nil {
+			return nil, status.Errorf(codes.Unavailable, "sign the receipt: %v", err)
+		}
 	}
 	return &receipt, nil
 }

@@ -119,11 +119,12 @@ func (f *ruleFollower) refreshRules(ctx context.Context, arbiter *client.Client)
 }
 
 // selectSigner returns the key for receipts. With an error it returns the configured key, which the arbiter rejects.
-func (f *ruleFollower) selectSigner() (*protocol.Signer, error) {
+func (f *ruleFollower) selectSigner() (protocol.DigestSigner, error) {
 	executors := f.rules.Load().Parameters.Executors
-	if signer := f.keys.FindSigner(executors...); signer != nil {
+	if signer := f.keys.FindKey(executors...); signer != nil {
 		return signer, nil
 	}
-	return f.keys.Configured, fmt.Errorf("key has address %s, and neither it nor a keystore in its directory is among "+
-		"the executors %v", f.keys.Configured, executors)
+	configured := f.keys.GetConfiguredKey()
+	return configured, fmt.Errorf("key has address %s, and neither it nor a keystore in its directory is among "+
+		"the executors %v", configured.Address(), executors)
 }

@@ -30,7 +30,7 @@ const spareThreadCount = 2
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	usesSpareCores := settings.Slots == 0
 	settings.Slots = settings.countSlots()
-	handler, err := newHandler(&settings, usesSpareCores, runtime)
+	handler, err := newHandler(ctx, &settings, usesSpareCores, runtime)
 	if err != nil {
 		return err
 	}
@@ -57,12 +57,14 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	return group.Wait()
 }
 
-func newHandler(settings *Config, usesSpareCores bool, runtime *service.Runtime) (*handler, error) {
+func newHandler(
+	ctx context.Context, settings *Config, usesSpareCores bool, runtime *service.Runtime,
+) (*handler, error) {
 	domain, err := config.LoadGenesis(settings.Genesis)
 	if err != nil {
 		return nil, err
 	}
-	ring, err := keys.LoadRing(settings.Key)
+	ring, err := keys.OpenRing(ctx, settings.Key, runtime)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +80,8 @@ func newHandler(settings *Config, usesSpareCores bool, runtime *service.Runtime)
 	}
 	var arbiter *client.Client
 	if len(settings.ArbiterURLs) > 0 {
-		arbiter, err = settings.NewClient(client.Options{GenesisHash: domain.GenesisHash, Identity: ring.Configured})
+		clientOptions := client.Options{GenesisHash: domain.GenesisHash, Identity: ring.GetConfiguredKey()}
+		arbiter, err = settings.NewClient(clientOptions)
 		if err != nil {
 			return nil, err
 		}

@@ -255,7 +255,8 @@ func (w *Wallet) findReceipt(ctx context.Context, call Call, a *attempt) (*types
 	if call.Value.IsZero() {
 		blockTag = "latest"
 	}
-	hash, err := opstack.FindTransaction(ctx, w.client.Client.Client().CallContext, blockTag, w.Address(), a.nonce)
+	hash, err := opstack.FindTransaction(
+		WithQuotaWait(ctx), w.client.Client.Client().CallContext, blockTag, w.Address(), a.nonce)
 	if err == nil && (hash == protocol.Hash{} || slices.Contains(a.hashes, hash)) {
 		err = fmt.Errorf("nonce %d of %s is used: waiting for a receipt, or for another transaction in the %s blocks",
 			a.nonce, w.Address(), blockTag)

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"time"
 
 	"arbiter/internal/node/api"
@@ -19,6 +22,7 @@ type Config struct {
 	Name                string             `toml:"name" comment:"Name of this replica in the membership and in its certificate."`
 	Genesis             config.Path        `toml:"genesis" comment:"Genesis file of the deployment."`
 	DataDir             config.Path        `toml:"data_dir" comment:"Raft log and state. A replica with an empty directory catches up from its peers."`
+	FencePath           config.Path        `toml:"fence_path,omitempty" comment:"File outside data_dir that names the clusters which a restore has replaced. By default it is beside the keystore, or beside tls.key if the key has a url."`
 	RPCListen           string             `toml:"rpc_listen" comment:"host:port of the public API and the dashboard."`
 	PrivateListen       string             `toml:"private_listen,omitempty" comment:"host:port of the same API for your own services, without TLS. Keep it unreachable for the public."`
 	MaxConnections      int                `toml:"max_connections" comment:"Connections that the public API keeps open."`
@@ -58,6 +62,26 @@ func DefaultConfig() Config {
 	}
 }
 
+// getFencePath gives the same default for a key's URL as for the keystore of `arbiter init`, so a move to an external
+// signer keeps the fence.
+func (c *Config) getFencePath() string {
+	keystore := cmp.Or(string(c.Key.Keystore), filepath.Join(filepath.Dir(string(c.TLS.Key)), "key.json"))
+	return cmp.Or(string(c.FencePath), keystore+".fence")
+}
+
+// validateFencePath accepts any path beside a keystore, which is lost only together with the key.
+func (c *Config) validateFencePath() error {
+	if c.FencePath == "" && c.Key.URL == "" {
+		return nil
+	}
+	dataDir, dataError := filepath.Abs(string(c.DataDir))
+	fencePath, fenceError := filepath.Abs(c.getFencePath())
+	if relative, err := filepath.Rel(dataDir, fencePath); c.DataDir != "" && err == nil && filepath.IsLocal(relative) {
+		return fmt.Errorf("fence_path is %s, expected a path outside data_dir, which a restore replaces", fencePath)
+	}
+	return errors.Join(dataError, fenceError)
+}
+
 func (c *Config) getFirstGovernors() protocol.FirstGovernors {
 	return protocol.FirstGovernors{Governors: c.Governors, Threshold: protocol.Uint64(c.GovernorThreshold)}
 }
@@ -86,6 +110,7 @@ func (c *Config) Validate() error {
 		config.CheckRange("election_timeout", c.ElectionTimeout,
 			config.Duration(100*time.Millisecond), config.Duration(3*time.Second)),
 		c.Key.Validate("key"),
+		c.validateFencePath(),
 		c.TLS.Validate("tls"),
 		c.Dashboard.Validate(),
 		c.validateRootCheck(),

@@ -41,7 +41,7 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 // RunWith is Run in another environment.
 func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environment Environment) error {
 	limitProcessors()
-	options, err := c.loadReplicaOptions(runtime, environment)
+	options, err := c.loadReplicaOptions(ctx, runtime, environment)
 	if err != nil {
 		return err
 	}
@@ -108,12 +108,14 @@ func RunWith(ctx context.Context, c Config, runtime *service.Runtime, environmen
 	return group.Wait()
 }
 
-func (c *Config) loadReplicaOptions(runtime *service.Runtime, environment Environment) (replica.Options, error) {
+func (c *Config) loadReplicaOptions(
+	ctx context.Context, runtime *service.Runtime, environment Environment,
+) (replica.Options, error) {
 	domain, err := config.LoadGenesis(c.Genesis)
 	if err != nil {
 		return replica.Options{}, err
 	}
-	signer, err := c.Key.Load()
+	signer, err := c.Key.Open(ctx, runtime)
 	if err != nil {
 		return replica.Options{}, err
 	}
@@ -134,6 +136,6 @@ func (c *Config) loadReplicaOptions(runtime *service.Runtime, environment Enviro
 			storage.DefaultRetention),
 		Logger: runtime.Logger, Version: service.GetVersion(), FirstGovernors: c.getFirstGovernors(),
 		MaxRuleVersion: protocol.LatestRuleVersion,
-		FencePath:      string(c.Key.Keystore) + ".fence", AbsentVoters: c.AbsentVoters,
+		FencePath:      c.getFencePath(), AbsentVoters: c.AbsentVoters,
 	}, nil
 }

@@ -27,7 +27,7 @@ var invalidTransactionPattern = regexp.MustCompile(`invalid transaction: |insuff
 
 // StartWithdrawal withdraws value from the signer's account to target. It returns once that is in a block.
 func (c *Client) StartWithdrawal(
-	ctx context.Context, signer *protocol.Signer, target protocol.Address, value protocol.Amount,
+	ctx context.Context, signer protocol.DigestSigner, target protocol.Address, value protocol.Amount,
 ) (*IncludedWithdrawal, error) {
 	transaction, err := c.PrepareWithdrawal(ctx, signer, NewWithdrawal(target, value, SafeGasLimit), nil)
 	if err != nil {
@@ -39,7 +39,7 @@ func (c *Client) StartWithdrawal(
 // PrepareWithdrawal signs a unique transaction for a result of NewWithdrawal. A nil nonce selects the account's next
 // one. The error wraps ErrNonceTaken if a block has used nonce.
 func (c *Client) PrepareWithdrawal(
-	ctx context.Context, signer *protocol.Signer, withdrawal Withdrawal, nonce *uint64,
+	ctx context.Context, signer protocol.DigestSigner, withdrawal Withdrawal, nonce *uint64,
 ) (*types.Transaction, error) {
 	selectedNonce, err := c.selectNonce(ctx, signer.Address(), nonce)
 	if err != nil {
@@ -50,7 +50,8 @@ func (c *Client) PrepareWithdrawal(
 		return nil, err
 	}
 	calldata := AppendRandomSuffix(withdrawal.EncodeCall())
-	return signWithdrawalCall(signer, c.genesis.ChainID, selectedNonce, withdrawal.getValue(), calldata, prices), nil
+	content := newWithdrawalCall(c.genesis.ChainID, selectedNonce, withdrawal.getValue(), calldata, prices)
+	return SignTransaction(ctx, signer, content)
 }
 
 func (c *Client) selectNonce(ctx context.Context, sender protocol.Address, requested *uint64) (protocol.Uint64, error) {

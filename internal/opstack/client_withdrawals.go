@@ -51,7 +51,9 @@ func SignWithdrawal(
 	signer *protocol.Signer, chainID, nonce protocol.Uint64, target protocol.Address, value protocol.Amount,
 ) *types.Transaction {
 	withdrawal := NewWithdrawal(target, value, SafeGasLimit)
-	return signWithdrawalCall(signer, chainID, nonce, withdrawal.getValue(), withdrawal.EncodeCall(), gasPrices{})
+	content := newWithdrawalCall(chainID, nonce, withdrawal.getValue(), withdrawal.EncodeCall(), gasPrices{})
+	transaction, _ := SignTransaction(context.Background(), signer, content) // A *protocol.Signer cannot fail.
+	return transaction
 }
 
 // NewWithdrawal returns the part of a withdrawal of ETH that its sender chooses.
@@ -70,16 +72,16 @@ func (c *Client) getGasPrices(ctx context.Context) (prices gasPrices, err error)
 	return prices, err
 }
 
-func signWithdrawalCall(
-	signer *protocol.Signer, chainID, nonce protocol.Uint64, value *big.Int, calldata []byte, prices gasPrices,
-) *types.Transaction {
-	scheme := types.NewLondonSigner(new(big.Int).SetUint64(uint64(chainID)))
-	return types.MustSignNewTx(signer.PrivateKey(), scheme, &types.DynamicFeeTx{
-		Nonce: uint64(nonce), Gas: DefaultGasLimit, To: &MessagePasser,
+func newWithdrawalCall(
+	chainID, nonce protocol.Uint64, value *big.Int, calldata []byte, prices gasPrices,
+) *types.DynamicFeeTx {
+	return &types.DynamicFeeTx{
+		ChainID: new(big.Int).SetUint64(uint64(chainID)),
+		Nonce:   uint64(nonce), Gas: DefaultGasLimit, To: &MessagePasser,
 		Value: value, Data: calldata,
 		// The cap lets the base fee double.
 		GasTipCap: prices.tip.ToInt(), GasFeeCap: new(big.Int).Lsh(prices.total.ToInt(), 1),
-	})
+	}
 }
 
 // GetWithdrawal is SelectWithdrawal without an index.

@@ -19,6 +19,7 @@ import (
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/datadir"
+	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/service"
 	"arbiter/internal/rollup/group"
@@ -35,7 +36,8 @@ type node struct {
 	log           *group.Log
 	revocations   *connect.Revocations
 	disagreements *disagreements
-	// sealer is nil without [sequencer].
+	// keys and sealer are nil without [sequencer].
+	keys   *keys.Ring
 	sealer *sealer
 	// syncErr is why the node was not current at the last check.
 	syncErr atomic.Pointer[error]
@@ -118,6 +120,11 @@ func (n *node) openChain(ctx context.Context) (*writer, error) {
 	if n.settings.Sequencer == nil {
 		n.producer.epochLimit.Store(n.settings.EpochLimit)
 		return writer, nil
+	}
+	if n.keys == nil { // The chain can be opened twice, and the ring's metrics must be registered once.
+		if n.keys, err = keys.OpenRing(ctx, n.settings.Sequencer.Key, n.runtime); err != nil {
+			return nil, err
+		}
 	}
 	n.sealer, err = newSealer(n)
 	return writer, err

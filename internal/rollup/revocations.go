@@ -24,7 +24,7 @@ func loadRevocations(store *store) (*connect.Revocations, error) {
 
 // followRevocations adopts the revocations that followRules reads, until ctx ends.
 func (s *sealer) followRevocations(ctx context.Context) error {
-	arbiter, err := s.newClient(s.keys.Configured)
+	arbiter, err := s.newClient(s.keys.GetCurrentKey())
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (s *sealer) followRevocations(ctx context.Context) error {
 
 // refreshRevocations returns nil once revocations covers all from before the call. Any goroutine may call it.
 func (s *sealer) refreshRevocations(ctx context.Context) error {
-	arbiter, err := s.newClient(s.keys.Configured)
+	arbiter, err := s.newClient(s.keys.GetCurrentKey())
 	if err != nil {
 		return err
 	}

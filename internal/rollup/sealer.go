@@ -67,12 +67,8 @@ type sealer struct {
 }
 
 func newSealer(n *node) (*sealer, error) {
-	ring, err := keys.LoadRing(n.settings.Sequencer.Key)
-	if err != nil {
-		return nil, err
-	}
 	s := &sealer{
-		settings: n.settings, domain: n.domain, keys: ring, store: n.store, producer: n.producer,
+		settings: n.settings, domain: n.domain, keys: n.keys, store: n.store, producer: n.producer,
 		logger: n.runtime.Logger, revocations: n.revocations, disagreements: n.disagreements,
 		rules: n.domain.GetInitialRules(),
 	}
@@ -213,7 +209,7 @@ func (s *sealer) getCertifiedOutput(ctx context.Context) (resolvedOutput, error)
 	if len(s.settings.Sequencer.Signers) == 0 {
 		return resolvedOutput{}, errors.New("sequencer.signers is not set, so no certificate can be verified")
 	}
-	arbiter, err := s.newClient(s.keys.Configured)
+	arbiter, err := s.newClient(s.keys.GetCurrentKey())
 	if err != nil {
 		return resolvedOutput{}, err
 	}
@@ -225,7 +221,7 @@ func (s *sealer) getCertifiedOutput(ctx context.Context) (resolvedOutput, error)
 	return resolvedOutput{block: s.domain.EpochEndBlock(root.Epoch), root: root.Root, certified: certified}, err
 }
 
-func (s *sealer) newClient(signer *protocol.Signer) (*client.Client, error) {
+func (s *sealer) newClient(signer protocol.DigestSigner) (*client.Client, error) {
 	sequencer := s.settings.Sequencer
 	endpoints := connect.Endpoints{ArbiterURLs: sequencer.Endpoints, ArbiterCA: sequencer.CA}
 	options := client.Options{GenesisHash: s.domain.GenesisHash, Signers: sequencer.Signers, Identity: signer}
@@ -244,11 +240,10 @@ func (s *sealer) sendSeals(ctx context.Context, lastEpoch protocol.Uint64) error
 		if err != nil {
 			return err
 		}
-		submission := &protocol.Submission{Seal: &seal}
-		if _, err := s.domain.Sign(submission, s.arbiter.Signer); err != nil {
-			return err
-		}
-		submissions = append(submissions, submission)
+		submissions = append(submissions, &protocol.Submission{Seal: &seal})
+	}
+	if err := s.domain.SignAll(ctx, s.arbiter.Signer, submissions...); err != nil {
+		return err
 	}
 	for _, outcome := range s.arbiter.SubmitAll(ctx, submissions) {
 		if outcome.Err != nil {

@@ -37,7 +37,7 @@ type sealer struct {
 // Run seals until ctx ends.
 func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 	domain, genesisError := config.LoadGenesis(c.Genesis)
-	ring, keyError := keys.LoadRing(c.Key)
+	ring, keyError := keys.OpenRing(ctx, c.Key, runtime)
 	if err := errors.Join(genesisError, keyError); err != nil {
 		return err
 	}
@@ -46,9 +46,10 @@ func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
 		return err
 	}
 	defer nodes.Close()
-	arbiter, err := connect.NewSequencer(ring, runtime.Logger, func(identity *protocol.Signer) (*client.Client, error) {
+	newClient := func(identity protocol.DigestSigner) (*client.Client, error) {
 		return c.NewClient(client.Options{GenesisHash: domain.GenesisHash, Identity: identity})
-	})
+	}
+	arbiter, err := connect.NewSequencer(ring, runtime.Logger, newClient)
 	if err != nil {
 		return err
 	}

@@ -68,14 +68,15 @@ func (p *Proposer) checkNotEliminated() error {
 		return nil
 	}
 	return protocol.Errorf(protocol.ReasonEliminated,
-		"account %s has been eliminated: check the rollup nodes and the executors, then bond a new key", p.Signer)
+		"account %s has been eliminated: check the rollup nodes and the executors, then bond a new key",
+		p.Signer.Address())
 }
 
 // readAccount records the balance, and whether the identity is eliminated.
 func (p *Proposer) readAccount(ctx context.Context) (protocol.Account, error) {
 	account, err := p.Arbiter.GetAccount(ctx, p.Signer.Address())
 	if err != nil {
-		return account, fmt.Errorf("read account %s: %w", p.Signer, err)
+		return account, fmt.Errorf("read account %s: %w", p.Signer.Address(), err)
 	}
 	wasEliminated := p.isEliminated.Swap(account.Eliminated)
 	if account.Eliminated && !wasEliminated {
@@ -96,7 +97,8 @@ func (p *Proposer) checkBalance(balance, bond protocol.Amount) error {
 		return nil
 	}
 	return protocol.Errorf(protocol.ReasonInsufficientBond,
-		"account %s has a balance of %s and needs a deposit of at least the bond, %s", p.Signer, balance, bond)
+		"account %s has a balance of %s and needs a deposit of at least the bond, %s",
+		p.Signer.Address(), balance, bond)
 }
 
 // findHighestBond returns the largest of the bond in force and those of the pending changes.

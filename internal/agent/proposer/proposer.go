@@ -18,7 +18,7 @@ import (
 // Proposer is a bonded agent. A prover is a Proposer with further tasks.
 type Proposer struct {
 	*agent.Agent
-	Signer *protocol.Signer
+	Signer protocol.DigestSigner
 
 	// balance is that of the last read of the account.
 	balance atomic.Pointer[protocol.Amount]
@@ -43,7 +43,7 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 // Connect returns an error with the reason insufficient_bond if the identity is neither bonded nor eliminated.
 // The caller runs ProposeClaims and AuditAccount, and calls Close.
 func Connect(ctx context.Context, config Config, runtime *service.Runtime) (*Proposer, error) {
-	signer, err := config.Key.Load()
+	signer, err := config.Key.Open(ctx, runtime)
 	if err != nil {
 		return nil, err
 	}
@@ -94,10 +94,8 @@ func (p *Proposer) CheckReadiness() error {
 // SubmitAll signs the submissions and sends them in order, without waiting for each result.
 // A replica that delays them is bypassed.
 func (p *Proposer) SubmitAll(ctx context.Context, submissions ...*protocol.Submission) ([]client.Outcome, error) {
-	for _, submission := range submissions {
-		if _, err := p.Domain.Sign(submission, p.Signer); err != nil {
-			return nil, err
-		}
+	if err := p.Domain.SignAll(ctx, p.Signer, submissions...); err != nil {
+		return nil, err
 	}
 	startTime := time.Now()
 	outcomes := p.Arbiter.SubmitAll(ctx, submissions)

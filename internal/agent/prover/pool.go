@@ -77,7 +77,7 @@ func newPool(config *Config, domain *protocol.Domain, getRules func() *protocol.
 }
 
 // dialExecutors authenticates with the prover's certificate, or as a guest with its bonded key if it has none.
-func (p *pool) dialExecutors(signer *protocol.Signer, getRevokedSerials func() []protocol.Hash) error {
+func (p *pool) dialExecutors(signer protocol.DigestSigner, getRevokedSerials func() []protocol.Hash) error {
 	dial := func(address string) (*executor.Client, error) {
 		return executor.NewGuestClient(address, p.domain.GenesisHash, signer)
 	}

@@ -116,7 +116,7 @@ type StartOptions struct {
 }
 
 // Start withdraws from the signer's rollup account. Unless the error's reason is outcome_unknown, it withdraws nothing.
-func (c *Client) Start(ctx context.Context, signer *protocol.Signer, options StartOptions) (Status, error) {
+func (c *Client) Start(ctx context.Context, signer protocol.DigestSigner, options StartOptions) (Status, error) {
 	gasLimit, err := c.selectGasLimit(ctx, options.Target, options.Value, options.GasLimit)
 	if err != nil {
 		return Status{}, err

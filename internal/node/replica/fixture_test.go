@@ -391,3 +391,9 @@ func (n *testNode) newProxy() *tcpproxy.Proxy {
 func (n *testNode) dial(tlsConfig *tls.Config) (*peerapi.Client, error) {
 	return peerapi.Dial(n.cluster.network.Dial, n.member.Address, tlsConfig)
 }
+
+func (n *testNode) signDigest(digest protocol.Hash) protocol.Signature {
+	signature, err := n.settings.Signer.SignDigestContext(n.cluster.Context(), digest)
+	require.NoError(n.cluster, err)
+	return signature
+}

@@ -66,7 +66,7 @@ func (r *Replica) openMachine(state *storage.State, members *membership.Record) 
 	options := &r.options
 	if self := members.FindMember(r.host.GetID()); self != nil && self.Signer != options.Signer.Address() {
 		return nil, fmt.Errorf("%w: key has address %s, but member %q has signer %s",
-			consensus.ErrMisconfigured, options.Signer, self.Name, self.Signer)
+			consensus.ErrMisconfigured, options.Signer.Address(), self.Name, self.Signer)
 	}
 	if err := tournament.NewArchive(options.Domain, state).CheckFormat(); err != nil {
 		return nil, fmt.Errorf("%w: %w", consensus.ErrMisconfigured, err)

@@ -37,7 +37,7 @@ type Options struct {
 	DataDir string
 	FS      vfs.FS
 	// Signer signs certificates.
-	Signer *protocol.Signer
+	Signer protocol.DigestSigner
 	// FencePath is the file beside that key which names the clusters that a restore has replaced.
 	FencePath string
 	// RootCheck decides which roots it signs.
@@ -69,6 +69,7 @@ type Replica struct {
 	roots      *certify.Roots
 	statements *certify.Statements
 	governance *governancePin
+	nameSigner nameSigner
 	server     *transport.Server
 	// logRejectionCount counts the committed submissions that the state machine has rejected.
 	logRejectionCount atomic.Uint64

@@ -157,7 +157,7 @@ func TestStatementNeedsAMajorityOfChecks(t *testing.T) {
 			signatures, err = cluster.nodes[0].CollectSignatures(t.Context(), "test", []byte{2})
 			return err
 		})
-		sign := func(n *testNode) protocol.Signature { return n.settings.Signer.SignDigest(protocol.Hash{2}) }
+		sign := func(n *testNode) protocol.Signature { return n.signDigest(protocol.Hash{2}) }
 		require.ElementsMatch(t, []protocol.Signature{sign(cluster.nodes[0]), sign(cluster.nodes[1])}, signatures)
 	})
 }

@@ -187,7 +187,7 @@ func TestLogEntryWithoutAMajoritysSignaturesChangesNoVoter(t *testing.T) {
 		cluster := newTestCluster(t, 3)
 		proposer := cluster.nodes[0]
 		signed := &protocol.SignerChange{Version: 1, Signers: proposer.GetSigners()[:2]}
-		signature := proposer.settings.Signer.SignDigest(cluster.domain.HashSigners(signed.Version, signed.Signers))
+		signature := proposer.signDigest(cluster.domain.HashSigners(signed.Version, signed.Signers))
 		signed.Signatures = []protocol.Signature{signature, signature}
 		for _, certificate := range []*protocol.SignerChange{nil, signed} {
 			change := membership.Change{

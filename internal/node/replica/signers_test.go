@@ -104,7 +104,7 @@ func TestCertificateSatisfiesThePinsFromBeforeAReplacement(t *testing.T) {
 		roots := added.readCertifiedRoots()[1:]
 		key := peerapi.RootKey{Epoch: 1, Root: roots[0].Root, ClaimID: roots[0].ClaimID}
 		for _, n := range []*testNode{leader, added} {
-			signature := n.settings.Signer.SignDigest(cluster.domain.HashRoot(roots[0]))
+			signature := n.signDigest(cluster.domain.HashRoot(roots[0]))
 			collector.AddSignatures(n.member.Name, []peerapi.SignedRoot{{RootKey: key, Signature: signature}})
 		}
 		cluster.waitUntil(func() error {

@@ -37,7 +37,7 @@ func TestCertificateDoesNotWaitForASilentVoterOfAnEarlierSet(t *testing.T) {
 		}, certify.CheckOptions{})
 		root := protocol.Root{Epoch: 1, L2BlockNumber: cluster.domain.EpochEndBlock(1)}
 		for _, voter := range []*testNode{n, other} {
-			signature := voter.settings.Signer.SignDigest(cluster.domain.HashRoot(root))
+			signature := voter.signDigest(cluster.domain.HashRoot(root))
 			signed := peerapi.SignedRoot{RootKey: peerapi.RootKey{Epoch: root.Epoch}, Signature: signature}
 			collector.AddSignatures(voter.member.Name, []peerapi.SignedRoot{signed})
 		}

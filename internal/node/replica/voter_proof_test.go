@@ -52,7 +52,7 @@ func TestOnlyANewVoterHasAVoterProof(t *testing.T) {
 			"the proof is for another name")
 
 		uncertified := protocol.SignerChange{Version: 1, Signers: []protocol.Address{nonVoter.member.Signer}}
-		signature := nonVoter.settings.Signer.SignDigest(hashVoterName(current, nonVoter.member.Name))
+		signature := nonVoter.signDigest(hashVoterName(current, nonVoter.member.Name))
 		for _, changes := range [][]protocol.SignerChange{current.GetSignerChanges(), {uncertified}} {
 			forged, err := json.Marshal(voterProof{changes, signature})
 			require.NoError(t, err)

@@ -154,7 +154,7 @@ func TestRestoreRefusesToOmitASignedFileOrToReviveARetiredVoter(t *testing.T) {
 	path := filepath.Join(options.Deployment.Directory, "revoke.toml")
 	require.NoError(t, governance.CreateFile(path, d.Domain, action))
 	require.Zero(t, requireRestore(t, options).Restored.GovernanceCount, "an unsigned draft can't have been accepted")
-	require.NoError(t, governance.SignFile(path, d.Domain, new(*action), protocol.GenerateSigner()))
+	require.NoError(t, governance.SignFile(t.Context(), path, d.Domain, new(*action), protocol.GenerateSigner()))
 	_, err := runRestore(t, options)
 	require.ErrorContains(t, err, "revoke.toml holds the signed action 1")
 	options.Actions = []protocol.Governance{*action}

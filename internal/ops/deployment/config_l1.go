@@ -31,7 +31,7 @@ func (d *Deployment) setVaultAddress(genesis *config.Genesis) error {
 		return nil
 	}
 	var owner protocol.Address
-	err := generateKey(d.GetAdminKey(L1OwnerKey), &owner)
+	err := d.createKey(L1OwnerKey, "", d.GetAdminKey(L1OwnerKey), &owner)
 	address := l1.ComputeVaultAddress(genesis.ToProtocol(), owner)
 	genesis.Vault = &config.Vault{L1ChainID: genesis.Vault.L1ChainID, Address: address}
 	return err

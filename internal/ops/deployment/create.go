@@ -31,9 +31,16 @@ func Create(directory string, options Options) (*Deployment, error) {
 		Directory: staging, BasePort: options.BasePort, RewardAddress: options.RewardAddress,
 		HasOpenExecutors: options.HasOpenExecutors, Chain: options.Chain,
 	}
+	if err := d.SetExternalKeys(options.ExternalKeys); err != nil {
+		return nil, err
+	}
 	if err := d.generateFiles(options); err != nil {
 		return nil, err
 	}
+	if err := d.CheckExternalKeys(); err != nil {
+		return nil, err
+	}
+	d.keyPlan = nil
 	if err := moveEntries(staging, directory); err != nil {
 		return nil, err
 	}

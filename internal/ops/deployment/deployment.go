@@ -68,6 +68,9 @@ type Deployment struct {
 	ReplacedHostCount int `json:"replacedHostCount,omitzero"`
 	// RetiredInstances have been removed or replaced. Their names are never used again.
 	RetiredInstances []*Instance `json:"retiredInstances,omitzero"`
+
+	// keyPlan is nil until SetExternalKeys.
+	keyPlan *keyPlan
 }
 
 // Load reads a directory that Create wrote. The error wraps ErrNotFound if the directory has no manifest.

@@ -158,23 +158,27 @@ func (d *Deployment) rotateSequencerKey(change *Change) error {
 	if err != nil {
 		return err
 	}
-	successor := protocol.GenerateSigner()
-	for _, instance := range d.Instances {
-		if !d.isSealing(instance) || slices.Contains(change.Added, instance) {
-			continue
-		}
-		path := filepath.Join(instance.Directory, fmt.Sprintf("key-%x.json", successor.Address().Bytes()[:4]))
-		name, err := filepath.Rel(d.Directory, path)
-		if err := errors.Join(err, keys.NewFile(path).Create(successor)); err != nil {
-			return err
-		}
-		change.Updated = append(change.Updated, name)
-	}
 	admin := d.GetAdminKey(SequencerKey)
 	if err := moveKey(admin, d.GetAdminKey(fmt.Sprintf("retired-%s-%x", SequencerKey, old[:4]))); err != nil {
 		return err
 	}
-	return admin.Create(successor)
+	var successor protocol.Address
+	if err := d.createKey(SequencerKey, getSealingService(d.Chain), admin, &successor); err != nil {
+		return err
+	}
+	for _, instance := range d.Instances {
+		if !d.isSealing(instance) || slices.Contains(change.Added, instance) {
+			continue
+		}
+		path := filepath.Join(instance.Directory, fmt.Sprintf("key-%x.json", successor[:4]))
+		name, nameError := filepath.Rel(d.Directory, path)
+		_, copyError := copyKey(admin, keys.NewFile(path))
+		if err := errors.Join(nameError, copyError); err != nil {
+			return err
+		}
+		change.Updated = append(change.Updated, name)
+	}
+	return nil
 }
 
 // moveKey moves those files of a key that exist. It copies their content, because in an Edit they are symbolic links.

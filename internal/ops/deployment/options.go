@@ -39,6 +39,7 @@ type Options struct {
 	RewardAddress protocol.Address
 	// Vanguards default to the proposers and provers, and Governors and Guardians to new keys.
 	Vanguards, Governors, Guardians config.AddressList
+	ExternalKeys                    ExternalKeys
 	Templates
 }
 

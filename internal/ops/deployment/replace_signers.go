@@ -51,7 +51,7 @@ func (d *Deployment) ReplaceSigners() (*Change, []Step, error) {
 		oldPath := voter.getRetiredKeyPath(voter.Signer)
 		newPath, pathError := filepath.Rel(d.Directory, string(voter.GetKey().Keystore))
 		if err := errors.Join(pathError,
-			voter.replaceKey(keys.NewFile(filepath.Join(d.Directory, oldPath)))); err != nil {
+			d.replaceKey(voter, keys.NewFile(filepath.Join(d.Directory, oldPath)))); err != nil {
 			return nil, nil, err
 		}
 		// The contracts have any one of these keys, because `l1 signers` may have followed an earlier call.
@@ -121,14 +121,14 @@ func (i *Instance) getRetiredKeyPath(signer protocol.Address) string {
 	return filepath.Join(retiredName, fmt.Sprintf("%s-%x.json", i.Name, signer[:4]))
 }
 
-func (i *Instance) replaceKey(retired keys.File) error {
+func (d *Deployment) replaceKey(i *Instance, retired keys.File) error {
 	current := i.GetKey()
 	if err := moveKey(current, retired); err != nil {
 		return err
 	}
 	i.IsUnpinned = false // Every replica votes in a restored cluster.
 	i.HasRestoreKey = true
-	return generateKey(current, &i.Signer)
+	return d.createKey(i.Name, i.Service, current, &i.Signer)
 }
 
 func (d *Deployment) listRestoreSteps(keyFlags, restoreFlags string, hasContracts bool) []Step {

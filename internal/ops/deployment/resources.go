@@ -9,9 +9,7 @@ import (
 	"slices"
 	"strconv"
 
-	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
-	"arbiter/protocol"
 )
 
 // resources is what an instance of a service needs besides its configuration and its metrics listener.
@@ -118,23 +116,16 @@ func (d *Deployment) generateInstanceCredentials(instance *Instance, authority *
 }
 
 // generateInstanceKey writes a new key. Each instance that may seal gets the sequencer's instead.
-func (d *Deployment) generateInstanceKey(instance *Instance) error {
+func (d *Deployment) generateInstanceKey(instance *Instance) (err error) {
 	if err := os.MkdirAll(instance.Directory, 0o700); err != nil {
 		return err
 	}
-	if instance.Service != getSealingService(d.Chain) {
-		return generateKey(instance.GetKey(), &instance.Signer)
-	}
-	sequencer, err := d.GetAdminKey(SequencerKey).Load()
-	if err != nil {
+	switch {
+	case d.isSealing(instance):
+		instance.Signer, err = copyKey(d.GetAdminKey(SequencerKey), instance.GetKey())
 		return err
+	case instance.IsNonVoting: // Its key signs no certificate, so it need not be external.
+		return d.createKey(instance.Name, "", instance.GetKey(), &instance.Signer)
 	}
-	instance.Signer = sequencer.Address()
-	return instance.GetKey().Create(sequencer)
-}
-
-func generateKey(file keys.File, address *protocol.Address) error {
-	signer := protocol.GenerateSigner()
-	*address = signer.Address()
-	return file.Create(signer)
+	return d.createKey(instance.Name, instance.Service, instance.GetKey(), &instance.Signer)
 }

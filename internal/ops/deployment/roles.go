@@ -47,7 +47,7 @@ func (d *Deployment) generateAdminKeys(options *Options) error {
 	var group errgroup.Group
 	for name, address := range addresses {
 		if *address == (protocol.Address{}) {
-			group.Go(func() error { return generateKey(d.GetAdminKey(name), address) })
+			group.Go(func() error { return d.createKey(name, "", d.GetAdminKey(name), address) })
 		}
 	}
 	return group.Wait()

@@ -2,6 +2,7 @@
 package governance
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -149,11 +150,13 @@ func LoadCopies(paths []string, domain *protocol.Domain) (*protocol.Governance, 
 		if merged == nil {
 			merged = action
 		}
-		if domain.HashGovernance(action) != domain.HashGovernance(merged) {
+		digest := domain.HashGovernance(action)
+		if digest != domain.HashGovernance(merged) {
 			return nil, fmt.Errorf("%s and %s hold different actions", paths[0], path)
 		}
 		for _, added := range action.Signatures {
-			if !slices.Contains(merged.Signatures, added) {
+			governor, _ := added.RecoverSigner(digest) // LoadFile has verified it.
+			if !hasSignatureOf(governor, merged, digest) {
 				merged.Signatures = append(merged.Signatures, added)
 			}
 		}
@@ -164,12 +167,29 @@ func LoadCopies(paths []string, domain *protocol.Domain) (*protocol.Governance, 
 	return merged, nil
 }
 
-// SignFile appends a governor's signature over action to its file, unless it is there. It keeps the file's comments.
-func SignFile(path string, domain *protocol.Domain, action *protocol.Governance, governor *protocol.Signer) error {
-	added := signature{Governor: governor.Address(), Signature: governor.SignDigest(domain.HashGovernance(action))}
-	if slices.Contains(action.Signatures, added.Signature) {
+// hasSignatureOf compares signers, because two signatures of an external key over one digest can differ.
+func hasSignatureOf(governor protocol.Address, action *protocol.Governance, digest protocol.Hash) bool {
+	return slices.ContainsFunc(action.Signatures, func(existing protocol.Signature) bool {
+		signer, err := existing.RecoverSigner(digest)
+		return err == nil && signer == governor
+	})
+}
+
+// SignFile appends a governor's signature over action to its file, unless the file has one of that governor.
+// It keeps the file's comments.
+func SignFile(
+	ctx context.Context, path string, domain *protocol.Domain, action *protocol.Governance,
+	governor protocol.DigestSigner,
+) error {
+	digest := domain.HashGovernance(action)
+	if hasSignatureOf(governor.Address(), action, digest) {
 		return nil
 	}
+	signed, err := governor.SignDigestContext(ctx, digest)
+	if err != nil {
+		return err
+	}
+	added := signature{Governor: governor.Address(), Signature: signed}
 	text, readError := config.ReadText(path)
 	table, encodeError := toml.Marshal(map[string][]signature{"signatures": {added}})
 	if err := errors.Join(readError, encodeError); err != nil {

@@ -1,6 +1,7 @@
 package governance_test
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,16 +23,25 @@ func newChange(d *protocoltest.Deployment) *protocol.Governance {
 }
 
 func createSignedFile(
-	t *testing.T, domain *protocol.Domain, action *protocol.Governance, governors ...*protocol.Signer,
+	t *testing.T, domain *protocol.Domain, action *protocol.Governance, governors ...protocol.DigestSigner,
 ) string {
 	path := filepath.Join(t.TempDir(), "action.toml")
 	require.NoError(t, governance.CreateFile(path, domain, action))
 	for _, governor := range governors {
 		loaded, err := governance.LoadFile(path, domain)
 		require.NoError(t, err)
-		require.NoError(t, governance.SignFile(path, domain, loaded, governor))
+		require.NoError(t, governance.SignFile(t.Context(), path, domain, loaded, governor))
 	}
 	return path
+}
+
+// reencodingSigner gives another signature than its key for the same digest, as an external signer does.
+type reencodingSigner struct{ *protocol.Signer }
+
+func (s reencodingSigner) SignDigestContext(_ context.Context, digest protocol.Hash) (protocol.Signature, error) {
+	signature := s.SignDigest(digest)
+	signature[len(signature)-1] -= 27
+	return signature, nil
 }
 
 func TestSignaturesOfSeveralCopiesAreMerged(t *testing.T) {
@@ -45,8 +55,8 @@ func TestSignaturesOfSeveralCopiesAreMerged(t *testing.T) {
 	for _, action := range []*protocol.Governance{
 		newChange(d), {Number: 2, Cancel: 1}, {Number: 3, Revoke: revocation},
 	} {
-		first := createSignedFile(t, d.Domain, action, d.Governor, d.Governor)
-		second := createSignedFile(t, d.Domain, action, d.Guardian, d.Governor)
+		first := createSignedFile(t, d.Domain, action, d.Governor, reencodingSigner{d.Governor})
+		second := createSignedFile(t, d.Domain, action, d.Guardian, reencodingSigner{d.Governor})
 		merged, err := governance.LoadCopies([]string{first, second}, d.Domain)
 		require.NoError(t, err)
 		digest := d.Domain.HashGovernance(action)

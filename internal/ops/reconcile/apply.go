@@ -25,7 +25,7 @@ const retryInterval = 500 * time.Millisecond
 // ApplyOptions configures Apply.
 type ApplyOptions struct {
 	// Payer is the L1 owner's key, or without an L1 the custodian's. Nil selects that key in the admin directory.
-	Payer *protocol.Signer
+	Payer protocol.DigestSigner
 	// Gas is the L1 balance to which an underfunded monitor, relayer or guardian is topped up.
 	Gas protocol.Amount
 	// FindContracts returns nil for a deployment without an L1. Its failure or delay affects only the L1 steps.
@@ -185,7 +185,7 @@ func (a *application) checkNotRevoked(name string, address protocol.Address) err
 }
 
 func (a *application) depositBond(ctx context.Context, bond missingBond) error {
-	custodian, err := a.loadPayer(deployment.CustodianKey)
+	custodian, err := a.loadPayer(ctx, deployment.CustodianKey)
 	if err != nil {
 		return err
 	}
@@ -196,11 +196,11 @@ func (a *application) depositBond(ctx context.Context, bond missingBond) error {
 	return a.reportSuccess(err, bond.describeDeposit())
 }
 
-func (a *application) loadPayer(keyName string) (*protocol.Signer, error) {
+func (a *application) loadPayer(ctx context.Context, keyName string) (protocol.DigestSigner, error) {
 	if a.Payer != nil && (a.Contracts == nil || keyName == deployment.L1OwnerKey) {
 		return a.Payer, nil
 	}
-	payer, err := a.files.GetAdminKey(keyName).Load()
+	payer, err := a.files.GetAdminKey(keyName).Open(ctx, nil)
 	if err != nil {
 		return nil, fmt.Errorf("the %s key is needed, in the admin directory or as --keystore: %w", keyName, err)
 	}

@@ -117,7 +117,7 @@ func (a *application) planPausers(ctx context.Context, block *big.Int) ([]planne
 	if err != nil {
 		return nil, err
 	}
-	if err := a.loadWallet(); err != nil {
+	if err := a.loadWallet(ctx); err != nil {
 		return nil, err
 	}
 	if call.From != a.wallet.Address() {
@@ -167,7 +167,7 @@ func (a *application) sendCalls(ctx context.Context, plan planFunc) error {
 	if calls, err := plan(ctx, nil); len(calls) == 0 {
 		return err
 	}
-	if err := a.loadWallet(); err != nil {
+	if err := a.loadWallet(ctx); err != nil {
 		return err
 	}
 	for {
@@ -192,11 +192,11 @@ func (a *application) sendSequence(ctx context.Context, plan planFunc) error {
 	return planError
 }
 
-func (a *application) loadWallet() error {
+func (a *application) loadWallet(ctx context.Context) error {
 	if a.wallet != nil {
 		return nil
 	}
-	payer, err := a.loadPayer(deployment.L1OwnerKey)
+	payer, err := a.loadPayer(ctx, deployment.L1OwnerKey)
 	if err == nil {
 		a.wallet = a.Contracts.Client.NewWallet(payer)
 	}

@@ -75,7 +75,7 @@ func Connect(ctx context.Context, command *cli.Command) (*client.Client, error) 
 	return connectAs(ctx, command, nil)
 }
 
-func connectAs(ctx context.Context, command *cli.Command, identity *protocol.Signer) (*client.Client, error) {
+func connectAs(ctx context.Context, command *cli.Command, identity protocol.DigestSigner) (*client.Client, error) {
 	network, err := LoadNetwork(command)
 	if err != nil {
 		return nil, err
@@ -109,9 +109,11 @@ func WithClient(action func(context.Context, *cli.Command, *client.Client) error
 
 // WithSigner is like WithClient for a command that also has NewKeyFlags. The key authenticates the connection, and the
 // timeout starts after the password prompt.
-func WithSigner(action func(context.Context, *cli.Command, *client.Client, *protocol.Signer) error) cli.ActionFunc {
+func WithSigner(
+	action func(context.Context, *cli.Command, *client.Client, protocol.DigestSigner) error,
+) cli.ActionFunc {
 	return func(ctx context.Context, command *cli.Command) error {
-		signer, err := LoadSigner(command)
+		signer, err := OpenSigner(ctx, command)
 		if err != nil {
 			return err
 		}
@@ -124,7 +126,7 @@ func WithSigner(action func(context.Context, *cli.Command, *client.Client, *prot
 func useClient(
 	ctx context.Context,
 	command *cli.Command,
-	identity *protocol.Signer,
+	identity protocol.DigestSigner,
 	use func(context.Context, *client.Client) error,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, command.Duration("timeout"))

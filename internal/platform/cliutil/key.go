@@ -14,18 +14,30 @@ import (
 	"arbiter/protocol"
 )
 
-// NewKeyFlags returns --keystore and --password-file after the command's own flags.
+// NewKeyFlags returns --keystore, --password-file and --key-url after the command's own flags.
 func NewKeyFlags(ownFlags ...cli.Flag) []cli.Flag {
 	return append(ownFlags,
-		&cli.StringFlag{Name: "keystore", Usage: "encrypted Ethereum keystore `FILE`", Required: true, TakesFile: true},
+		&cli.StringFlag{
+			Name: "keystore", Usage: "encrypted Ethereum keystore `FILE`, or a file that names an external key",
+			TakesFile: true,
+		},
 		&cli.StringFlag{
 			Name: "password-file", Usage: "`FILE` whose first line is the keystore's password", TakesFile: true,
 			DefaultText: "NAME.password beside NAME.json if it exists, otherwise a prompt",
 		},
+		NewKeyURLFlag(),
 	)
 }
 
-// GetKeyFile returns the files that the flags of NewKeyFlags name.
+// NewKeyURLFlag returns --key-url.
+func NewKeyURLFlag() cli.Flag {
+	return &cli.StringFlag{Name: "key-url", Usage: "pkcs11: or awskms: `URL` of an external key, instead of --keystore"}
+}
+
+// HasKey reports whether --keystore or --key-url is set.
+func HasKey(command *cli.Command) bool { return command.IsSet("keystore") || command.IsSet("key-url") }
+
+// GetKeyFile returns the files that --keystore and --password-file name.
 func GetKeyFile(command *cli.Command) keys.File {
 	file := keys.NewFile(command.String("keystore"))
 	if command.IsSet("password-file") {
@@ -34,25 +46,46 @@ func GetKeyFile(command *cli.Command) keys.File {
 	return file
 }
 
-// OpenSigner returns the key that the flags of NewKeyFlags name.
-func OpenSigner(_ context.Context, command *cli.Command) (protocol.DigestSigner, error) {
-	signer, err := LoadSigner(command)
+// SelectKey returns the key that the flags of NewKeyFlags name. A flag overrides the other one's environment variable.
+func SelectKey(command *cli.Command) (keys.File, error) {
+	usesURL := command.IsSet("key-url")
+	if usesURL && command.IsSet("keystore") {
+		usesURL = IsSetExplicitly(command, "key-url")
+		if usesURL == IsSetExplicitly(command, "keystore") {
+			return keys.File{}, newUsageError(command,
+				errors.New("--keystore and --key-url are both set, expected one"))
+		}
+	}
+	switch {
+	case usesURL:
+		return keys.File{URL: command.String("key-url")}, keys.CheckURL("--key-url", command.String("key-url"))
+	case !command.IsSet("keystore"):
+		return keys.File{}, newUsageError(command, errors.New("--keystore or --key-url is required"))
+	}
+	if _, err := os.Stat(command.String("keystore")); err != nil {
+		return keys.File{}, fmt.Errorf("--keystore: %w", err)
+	}
+	return GetKeyFile(command), nil
+}
+
+// OpenSigner returns the key of SelectKey for signing. It can prompt for a keystore's password.
+func OpenSigner(ctx context.Context, command *cli.Command) (protocol.DigestSigner, error) {
+	file, err := SelectKey(command)
 	if err != nil {
 		return nil, err
 	}
-	return signer, nil
-}
-
-// LoadSigner decrypts the key that the flags of NewKeyFlags name.
-func LoadSigner(command *cli.Command) (*protocol.Signer, error) {
-	if _, err := os.Stat(command.String("keystore")); err != nil {
-		return nil, fmt.Errorf("--keystore: %w", err)
+	if file.IsExternal() {
+		return file.Open(ctx, nil)
 	}
 	password, _, err := ReadPassword(command)
 	if err != nil {
 		return nil, err
 	}
-	return keys.Decrypt(command.String("keystore"), password)
+	signer, err := keys.Decrypt(string(file.Keystore), password)
+	if err != nil {
+		return nil, err
+	}
+	return signer, nil
 }
 
 // ReadPassword returns the password of --keystore, and whether the user typed it.

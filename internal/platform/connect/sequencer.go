@@ -13,22 +13,23 @@ import (
 // congestion. One goroutine owns it.
 type Sequencer struct {
 	*client.Client
-	Signer *protocol.Signer
+	Signer protocol.DigestSigner
 
 	ring      *keys.Ring
 	logger    *slog.Logger
-	newClient func(identity *protocol.Signer) (*client.Client, error)
+	newClient func(identity protocol.DigestSigner) (*client.Client, error)
 }
 
 // NewSequencer starts with the configured key of ring. The caller must call Close.
 func NewSequencer(
-	ring *keys.Ring, logger *slog.Logger, newClient func(identity *protocol.Signer) (*client.Client, error),
+	ring *keys.Ring, logger *slog.Logger, newClient func(identity protocol.DigestSigner) (*client.Client, error),
 ) (*Sequencer, error) {
-	arbiter, err := newClient(ring.Configured)
+	signer := ring.GetConfiguredKey()
+	arbiter, err := newClient(signer)
 	if err != nil {
 		return nil, err
 	}
-	return &Sequencer{Client: arbiter, Signer: ring.Configured, ring: ring, logger: logger, newClient: newClient}, nil
+	return &Sequencer{Client: arbiter, Signer: signer, ring: ring, logger: logger, newClient: newClient}, nil
 }
 
 // Close closes the client that is current when Close runs, also if the call was deferred before a change of key.
@@ -39,7 +40,7 @@ func (s *Sequencer) SelectKey(address protocol.Address) error {
 	if err := s.ring.Refresh(); err != nil {
 		s.logger.Warn("a keystore beside the sequencer key is unreadable", "error", err)
 	}
-	signer := s.ring.FindSigner(address)
+	signer := s.ring.FindKey(address)
 	if signer == nil {
 		return fmt.Errorf("the sequencer is %s, and no keystore beside the configured one has that key", address)
 	}

@@ -1,4 +1,5 @@
-// Package keys stores secp256k1 keys in encrypted Ethereum keystore files (Web3 Secret Storage, version 3).
+// Package keys opens secp256k1 keys: in an encrypted Ethereum keystore file (Web3 Secret Storage, version 3), in a
+// PKCS#11 token, or in AWS KMS.
 package keys
 
 import (
@@ -18,27 +19,41 @@ import (
 	"arbiter/protocol"
 )
 
-// File refers to an encrypted key and its password.
+// File refers to an encrypted key and its password, or to an external key.
 type File struct {
 	Keystore     config.Path `toml:"keystore" json:"keystore" comment:"Encrypted Ethereum keystore file."`
 	PasswordFile config.Path `toml:"password_file" json:"passwordFile" comment:"File whose first line is the keystore's password."`
+	URL          string      `toml:"url,omitempty" json:"url,omitempty" comment:"Key in a PKCS#11 token or in AWS KMS, instead of keystore and password_file."`
 }
 
 // NewFile returns the reference to a keystore NAME.json whose password is in NAME.password.
 func NewFile(keystorePath string) File {
-	return File{config.Path(keystorePath), config.Path(strings.TrimSuffix(keystorePath, ".json") + ".password")}
+	passwordPath := strings.TrimSuffix(keystorePath, ".json") + ".password"
+	return File{Keystore: config.Path(keystorePath), PasswordFile: config.Path(passwordPath)}
 }
 
 // Validate returns an error that names the missing field of the TOML table.
 func (f File) Validate(table string) error {
+	switch {
+	case f.URL != "" && (f.Keystore != "" || f.PasswordFile != ""):
+		return fmt.Errorf("%[1]s.url excludes %[1]s.keystore and %[1]s.password_file", table)
+	case f.URL != "":
+		return CheckURL(table+".url", f.URL)
+	case f.IsExternal():
+		return nil
+	}
 	return cmp.Or(
 		config.CheckRequired(table+".keystore", f.Keystore),
 		config.CheckRequired(table+".password_file", f.PasswordFile),
 	)
 }
 
-// Load decrypts the key.
+// Load decrypts a keystore. Code that only signs calls Open, which also accepts an external key.
 func (f File) Load() (*protocol.Signer, error) {
+	if f.IsExternal() {
+		return nil, fmt.Errorf("%s is an external key, expected an encrypted keystore",
+			cmp.Or(f.URL, string(f.Keystore)))
+	}
 	password, err := ReadPassword(string(f.PasswordFile))
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -71,7 +73,7 @@ func TestReadPrivateKeyAcceptsPrefixAndWhitespace(t *testing.T) {
 
 func TestRingLoadsAKeyThatWasUnreadable(t *testing.T) {
 	file, _ := createFile(t)
-	ring, err := LoadRing(file)
+	ring, err := OpenRing(t.Context(), file, service.NewRuntime(slog.New(slog.DiscardHandler)))
 	require.NoError(t, err)
 	added := NewFile(filepath.Join(filepath.Dir(string(file.Keystore)), "key-2.json"))
 	signer := protocol.GenerateSigner()
@@ -83,11 +85,11 @@ func TestRingLoadsAKeyThatWasUnreadable(t *testing.T) {
 	require.NoError(t, os.Chtimes(path, modificationTime, modificationTime))
 	require.Error(t, ring.Refresh())
 	require.NoError(t, ring.Refresh(), "the error is reported once")
-	require.Nil(t, ring.FindSigner(signer.Address()))
+	require.Nil(t, ring.FindKey(signer.Address()))
 
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.Rename(path+".saved", path))
 	require.NoError(t, os.Chtimes(path, modificationTime, modificationTime))
 	require.NoError(t, ring.Refresh())
-	require.NotNil(t, ring.FindSigner(signer.Address()))
+	require.NotNil(t, ring.FindKey(signer.Address()))
 }

@@ -35,9 +35,9 @@ func (s *Settings) GetSettings() *Settings { return s }
 
 // Runtime is a service's access to its process.
 type Runtime struct {
-	Logger    *slog.Logger
-	Registry  *prometheus.Registry
-	readiness atomic.Pointer[func() error]
+	Logger                     *slog.Logger
+	Registry                   *prometheus.Registry
+	readiness, signerReadiness atomic.Pointer[func() error]
 	// privateRoutes holds the service's own routes on the metrics port.
 	privateRoutes http.ServeMux
 }
@@ -55,8 +55,16 @@ func (r *Runtime) HandlePrivate(pattern string, handler http.Handler) {
 	r.privateRoutes.Handle(pattern, handler)
 }
 
+// SetSignerReadiness installs a second check, for the service's key. It has the requirements of SetReadiness.
+func (r *Runtime) SetSignerReadiness(check func() error) { r.signerReadiness.Store(&check) }
+
 // CheckReadiness returns nil, or the reason why the service is not ready.
 func (r *Runtime) CheckReadiness() error {
+	if check := r.signerReadiness.Load(); check != nil {
+		if err := (*check)(); err != nil {
+			return err
+		}
+	}
 	if check := r.readiness.Load(); check != nil {
 		return (*check)()
 	}

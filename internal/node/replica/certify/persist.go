@@ -38,7 +38,7 @@ func (c *checker) persistRoot(ctx context.Context) {
 			delay = adoptionInterval
 			continue
 		}
-		if err := c.saveRoot(epoch, certificate); err != nil {
+		if err := c.saveRoot(ctx, epoch, certificate); err != nil {
 			logger.Warn("cannot save the confirmed root", "epoch", epoch, "error", err)
 		} else {
 			savedEpoch, certifiedEpoch = epoch, certificate.Epoch
@@ -70,8 +70,11 @@ func (c *checker) loadRoot() (savedRoot, error) {
 	return saved, nil
 }
 
-func (c *checker) saveRoot(epoch protocol.Uint64, certificate protocol.Root) error {
-	signed := c.roots.signEpochs([]protocol.Uint64{epoch})
+func (c *checker) saveRoot(ctx context.Context, epoch protocol.Uint64, certificate protocol.Root) error {
+	signed, err := c.roots.signEpochs(ctx, []protocol.Uint64{epoch})
+	if err != nil {
+		return err
+	}
 	if len(signed) == 0 {
 		return fmt.Errorf("the state has no confirmed root for epoch %d", epoch)
 	}

@@ -20,7 +20,8 @@ const (
 	// maxPushCount is the number of newest roots that are pushed when many resolve at once.
 	maxPushCount = 256
 	// pushChunkLength roots take about a millisecond to sign, and two to verify.
-	pushChunkLength = 32
+	pushChunkLength        = 32
+	maxRequestedBatchCount = 2
 )
 
 // SignRoots answers a member's request. It waits until this voter has confirmed the first epoch, and then returns its
@@ -45,7 +46,7 @@ func (r *Roots) SignRoots(ctx context.Context, caller string, keys []peerapi.Roo
 			return nil, err
 		}
 	}
-	return r.signEpochs(listEpochs(keys)), nil
+	return r.signRequested(ctx, listEpochs(keys))
 }
 
 func listEpochs(keys []peerapi.RootKey) []protocol.Uint64 {
@@ -56,8 +57,33 @@ func listEpochs(keys []peerapi.RootKey) []protocol.Uint64 {
 	return epochs
 }
 
+// signRequested is signEpochs for a request. If it fails, a repetition finds the finished batches in the cache.
+func (r *Roots) signRequested(ctx context.Context, epochs []protocol.Uint64) (signed []peerapi.SignedRoot, _ error) {
+	if _, isLocal := r.options.Signer.(*protocol.Signer); isLocal {
+		return r.signEpochs(ctx, epochs)
+	}
+	for batch := range slices.Chunk(epochs, protocol.SigningConcurrency) {
+		select {
+		case r.requestSlots <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		// A canceled request would free its slot while the signer is still working.
+		batchContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		roots, err := r.signEpochs(batchContext, batch)
+		cancel()
+		<-r.requestSlots
+		if err != nil {
+			return nil, err
+		}
+		signed = append(signed, roots...)
+	}
+	return signed, nil
+}
+
 // signEpochs is the only function that signs a root. It skips the epochs whose root does not pass the check.
-func (r *Roots) signEpochs(epochs []protocol.Uint64) []peerapi.SignedRoot {
+// It holds no lock while it waits for the signer.
+func (r *Roots) signEpochs(ctx context.Context, epochs []protocol.Uint64) ([]peerapi.SignedRoot, error) {
 	var signed []peerapi.SignedRoot
 	err := r.options.State.ReadArchive(func(archive tournament.Archive) {
 		for _, epoch := range epochs {
@@ -67,17 +93,27 @@ func (r *Roots) signEpochs(epochs []protocol.Uint64) []peerapi.SignedRoot {
 		}
 	})
 	if err != nil {
-		return nil
+		return nil, err
 	}
+	var missingIndexes []int
+	var digests []protocol.Hash
 	for index, root := range signed {
 		signature, isCached := r.findSignature(r.options.Signer.Address(), root.RootKey)
 		if !isCached {
-			signature = r.options.Signer.SignDigest(r.hashRoot(root.RootKey))
+			missingIndexes = append(missingIndexes, index)
+			digests = append(digests, r.hashRoot(root.RootKey))
 		}
 		signed[index].Signature = signature
 	}
+	signatures, err := protocol.SignDigests(ctx, r.options.Signer, digests)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range missingIndexes {
+		signed[index].Signature = signatures[position]
+	}
 	r.storeSignatures(r.options.Signer.Address(), signed)
-	return signed
+	return signed, nil
 }
 
 // Run confirms resolved roots and signs them, until ctx ends.
@@ -115,11 +151,14 @@ func (r *Roots) signAndPush(ctx context.Context, members *membership.Record, epo
 	signers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	for chunk := range slices.Chunk(epochs, pushChunkLength) {
 		signers.Go(func() error {
-			r.pushSignatures(ctx, members, r.signEpochs(chunk))
-			return nil
+			signed, err := r.signEpochs(ctx, chunk)
+			if err == nil {
+				r.pushSignatures(ctx, members, signed)
+			}
+			return err
 		})
 	}
-	_ = signers.Wait() // No goroutine returns an error.
+	_ = signers.Wait() // A reader requests the missing signatures, and the signer reports its own health.
 }
 
 func (r *Roots) pushSignatures(ctx context.Context, members *membership.Record, roots []peerapi.SignedRoot) {

@@ -24,7 +24,7 @@ type State interface {
 // Options is what both kinds of collector need.
 type Options struct {
 	Name       string
-	Signer     *protocol.Signer
+	Signer     protocol.DigestSigner
 	State      State
 	GetMembers func() *membership.Record
 	Peers      *peers.Set
@@ -54,7 +54,7 @@ func (s *Statements) Sign(ctx context.Context, topic string, payload []byte) (pr
 	if err != nil {
 		return protocol.Signature{}, err
 	}
-	return s.options.Signer.SignDigest(digest), nil
+	return s.options.Signer.SignDigestContext(ctx, digest)
 }
 
 func (s *Statements) checkStatement(ctx context.Context, topic string, payload []byte) (protocol.Hash, error) {

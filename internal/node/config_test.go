@@ -1,0 +1,24 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/platform/keys"
+)
+
+func TestFenceOfAnExternalKeyIsOutsideTheDataDirectory(t *testing.T) {
+	c := Config{DataDir: "/node-1/data", Key: keys.NewFile("/node-1/key.json")}
+	c.TLS.Key = "/node-1/tls.key"
+	keystoreFence := c.getFencePath()
+	c.Key = keys.File{URL: "awskms:///alias/node-1"}
+	require.Equal(t, keystoreFence, c.getFencePath())
+	require.NoError(t, c.validateFencePath())
+
+	c.DataDir = "/node-1"
+	require.ErrorContains(t, c.validateFencePath(), "expected a path outside data_dir")
+	c.FencePath = "/node-1.fence"
+	require.NoError(t, c.validateFencePath())
+	require.Equal(t, "/node-1.fence", c.getFencePath())
+}

@@ -1,0 +1,90 @@
+package keystest
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/kms"
+	"github.com/aws/aws-sdk-go-v2/service/kms/types"
+	localkmsconfig "github.com/nsmithuk/local-kms/src/config"
+	localkmsdata "github.com/nsmithuk/local-kms/src/data"
+	localkmshandler "github.com/nsmithuk/local-kms/src/handler"
+	"github.com/sirupsen/logrus"
+	"github.com/stretchr/testify/require"
+)
+
+const region = "eu-west-2"
+
+var configureLocalKMS = sync.OnceFunc(func() {
+	localkmsconfig.AWSRegion, localkmsconfig.AWSAccountId = region, "111122223333"
+})
+
+// KMS serves CreateKey and Sign of local-kms, whose own program would listen on every interface.
+type KMS struct {
+	// Delay is the time.Duration that each request takes at least.
+	Delay atomic.Int64
+	// IsSilent makes each new request hang until its client cancels it.
+	IsSilent     atomic.Bool
+	RequestCount atomic.Int64
+
+	t   *testing.T
+	url string
+}
+
+// StartKMS also gives the AWS SDK dummy credentials, and disables its metadata lookup and its configuration files.
+func StartKMS(t *testing.T) *KMS {
+	for name, value := range map[string]string{
+		"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_PROFILE": "", "AWS_REGION": "",
+		"AWS_DEFAULT_REGION": "",
+	} {
+		t.Setenv(name, value)
+	}
+	configureLocalKMS()
+	database := localkmsdata.NewDatabase(t.TempDir())
+	t.Cleanup(database.Close)
+	k := &KMS{t: t}
+	logger := logrus.New()
+	logger.SetOutput(io.Discard)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		k.RequestCount.Add(1)
+		isSilent := k.IsSilent.Load()
+		delay := time.After(time.Duration(k.Delay.Load()))
+		handler := localkmshandler.NewRequestHandler(request, logger, database)
+		operation := handler.Sign
+		if request.Header.Get("X-Amz-Target") == "TrentService.CreateKey" {
+			operation = handler.CreateKey
+		}
+		response := operation()
+		if isSilent {
+			delay = nil
+		}
+		select {
+		case <-delay:
+			writer.WriteHeader(response.Code)
+			_, _ = io.WriteString(writer, response.Body)
+		case <-request.Context().Done():
+		case <-t.Context().Done():
+		}
+	}))
+	t.Cleanup(server.Close)
+	k.url = server.URL
+	return k
+}
+
+// CreateKey generates a secp256k1 key, and returns its URL.
+func (k *KMS) CreateKey() string {
+	client := kms.New(kms.Options{Region: region, BaseEndpoint: &k.url})
+	created, err := client.CreateKey(k.t.Context(), &kms.CreateKeyInput{
+		KeySpec: types.KeySpecEccSecgP256k1, KeyUsage: types.KeyUsageTypeSignVerify,
+	})
+	require.NoError(k.t, err)
+	return fmt.Sprintf("awskms:///%s?endpoint=%s", *created.KeyMetadata.Arn, k.url)
+}
