@@ -9,7 +9,7 @@ import solc from "solc";
 /** @typedef {{abi: {type: string, name?: string}[], bin: string}} Contract */
 
 const bindingDirectory = "../internal/l1/bindings";
-const testArtifactDirectory = "../internal/l1/testdata";
+const testArtifactDirectory = "../internal/l1/l1test/testdata";
 const opStackPackage = "node_modules/@eth-optimism/contracts-bedrock";
 
 /** The functions and events that get a binding. Constructors and errors always do. */
@@ -96,7 +96,8 @@ function compileContracts(directory) {
   const paths = readdirSync(directory).map((name) => `${directory}/${name}`);
   const sources = Object.fromEntries(paths.map((path) => [path, { content: readText(path) }]));
   const readImport = (/** @type {string} */ path) => ({
-    contents: readText(path.startsWith("@") ? `node_modules/${path}` : path),
+    // A test double imports the OP Stack's trie library, of which one file pins the compiler's version.
+    contents: readText(path.startsWith("@") ? `node_modules/${path}` : path).replace("solidity 0.8", "solidity ^0.8"),
   });
   const input = JSON.stringify({ language: "Solidity", sources, settings });
   const output = JSON.parse(solc.compile(input, { import: readImport }));

@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {IExpiringPause} from "../src/CurrentOpStack.sol";
 
-/// @title A mock of a current SuperchainConfig, with the getters that portal 3.10.0 reads.
+/// @title A test double of SuperchainConfig 2.4.1, with the getter that portal 3.10.0 reads.
 /// @dev As there, a pause ends by itself, and even then `pause` reverts until the guardian has called `unpause`.
 contract ExpiringPause is IExpiringPause {
     uint256 private constant PAUSE_DURATION = 7_884_000;
@@ -11,12 +11,8 @@ contract ExpiringPause is IExpiringPause {
     address public immutable guardian;
     mapping(address identifier => uint256 timestamp) public expiration;
 
-    error AlreadyPaused();
-    error NotGuardian();
-    error NotPaused();
-
     modifier onlyGuardian() {
-        require(msg.sender == guardian, NotGuardian());
+        require(msg.sender == guardian, SuperchainConfig_OnlyGuardian());
         _;
     }
 
@@ -25,12 +21,12 @@ contract ExpiringPause is IExpiringPause {
     }
 
     function pause(address identifier) external onlyGuardian {
-        require(expiration[identifier] == 0, AlreadyPaused());
+        require(expiration[identifier] == 0, SuperchainConfig_AlreadyPaused(identifier));
         expiration[identifier] = block.timestamp + PAUSE_DURATION;
     }
 
     function extend(address identifier) external onlyGuardian {
-        require(expiration[identifier] != 0, NotPaused());
+        require(expiration[identifier] != 0, SuperchainConfig_NotAlreadyPaused(identifier));
         expiration[identifier] = block.timestamp + PAUSE_DURATION;
     }
 
@@ -38,8 +34,12 @@ contract ExpiringPause is IExpiringPause {
         delete expiration[identifier];
     }
 
-    /// @notice Whether the portal that calls it is paused.
+    /// @notice Whether the portal 3.10.0 that calls it is paused.
     function paused() external view returns (bool) {
-        return block.timestamp < expiration[msg.sender];
+        return isLocalOrGlobalPaused(msg.sender);
+    }
+
+    function isLocalOrGlobalPaused(address identifier) public view returns (bool) {
+        return block.timestamp < expiration[identifier] || block.timestamp < expiration[address(0)];
     }
 }

@@ -20,7 +20,7 @@ import (
 // installExpiringPause upgrades the portal's SuperchainConfig to one whose pauses last 91.25 days.
 func installExpiringPause(t *testing.T, chain *l1test.Chain, d *l1test.Deployment) {
 	guardian := bindGuardian(t, d)
-	artifact := loadTestArtifact(t, "ExpiringPause")
+	artifact := l1test.LoadArtifact(t, "ExpiringPause")
 	creation, implementation := l1.NewCreationCall(protocol.Hash{}, artifact, artifact.PackNamed("", guardian.Address))
 	chain.SendCall(creation)
 	proxy := readValue[protocol.Address](t, d.Portal, "superchainConfig")

@@ -22,12 +22,12 @@ func registerRelease2(t *testing.T, chain *l1test.Chain) (_ *l1test.Deployment, 
 	d := chain.NewDeployment(stock.Replicas...)
 	d.Options.Portal = stock.Portal.Address
 	createContract := func(name string, arguments []byte) protocol.Address {
-		call, address := l1.NewCreationCall(protocol.Hash{}, loadTestArtifact(t, "dae5c98/"+name), arguments)
+		call, address := l1.NewCreationCall(protocol.Hash{}, l1test.LoadArtifact(t, "dae5c98/"+name), arguments)
 		chain.SendCall(call)
 		return address
 	}
 	domain := d.Options.Domain
-	relay = createContract("RootRelay", loadTestArtifact(t, "dae5c98/RootRelay").PackNamed("",
+	relay = createContract("RootRelay", l1test.LoadArtifact(t, "dae5c98/RootRelay").PackNamed("",
 		uint64(domain.ChainID), domain.GenesisHash, uint64(0), d.Options.Signers.Signers, d.Options.Portal))
 	game = createContract("ArbiterGame", bindings.Game.PackConstructor(relay, protocol.Address{}))
 	callAsGuardian(t, chain, stock, bindings.Portal.PackSetRespectedGameType(l1.GetGameType(domain)))

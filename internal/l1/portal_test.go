@@ -171,7 +171,7 @@ func TestFactoryBondDelaysRootsAndLosesNone(t *testing.T) {
 
 func TestWithdrawalIsUnpaidWhileItsMessengerKeepsAFailedMessage(t *testing.T) {
 	chain, d := startDeployment(t)
-	artifact := loadTestArtifact(t, "FailingMessenger")
+	artifact := l1test.LoadArtifact(t, "FailingMessenger")
 	creation, messenger := l1.NewCreationCall(protocol.Hash{}, artifact, nil)
 	chain.SendCall(creation)
 	withdrawal := opstack.NewWithdrawal(messenger, protocol.NewAmount(1), opstack.SafeGasLimit)

@@ -1,8 +1,6 @@
 package l1_test
 
 import (
-	"encoding/json"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,14 +9,6 @@ import (
 	"arbiter/internal/l1/l1test"
 	"arbiter/protocol"
 )
-
-func loadTestArtifact(t *testing.T, name string) *l1.Artifact {
-	encoded, err := os.ReadFile("testdata/" + name + ".json")
-	require.NoError(t, err)
-	artifact := &l1.Artifact{Name: name}
-	require.NoError(t, json.Unmarshal(encoded, artifact))
-	return artifact
-}
 
 // relayFirstRoot returns the address of the new game.
 func relayFirstRoot(chain *l1test.Chain, d *l1test.Deployment) protocol.Address {
@@ -48,12 +38,10 @@ func TestGameIsNotRegisteredBeforeThePortalRespectsIt(t *testing.T) {
 
 func TestSuccessorVoidsEarlierGamesAtAPortalWithARegistry(t *testing.T) {
 	chain, stock := startDeployment(t)
-	portalArtifact := loadTestArtifact(t, "RegistryPortal")
-	creation, portal := l1.NewCreationCall(protocol.Hash{}, portalArtifact,
-		portalArtifact.PackNamed("", chain.Owner.Address(), stock.Factory.Address))
-	chain.SendCall(creation)
-	registry := chain.Client.BindContract(loadTestArtifact(t, "GameRegistry"),
-		readValue[protocol.Address](t, chain.Client.BindContract(portalArtifact, portal), "anchorStateRegistry"))
+	stack := chain.UpgradeStack(stock)
+	stack.SetGuardian(chain.Owner.Address())
+	portal := stack.Portal.Address
+	registry := chain.Client.BindContract(l1test.LoadArtifact(t, "GameRegistry"), stack.Registry.Address)
 	newDeployment := func() *l1test.Deployment {
 		d := chain.NewDeployment(stock.Replicas...)
 		d.Options.Portal = portal
@@ -72,8 +60,6 @@ func TestSuccessorVoidsEarlierGamesAtAPortalWithARegistry(t *testing.T) {
 
 		// A later game of a type that the portal does not respect is no reason to void the successor's games.
 		if !isResumed {
-			chain.SendCall(bindGuardian(t, stock).NewNamedCall("execute", stock.Portal.Address,
-				[]byte(stock.Portal.NewNamedCall("setRespectedGameType", uint32(0)).Data)))
 			relayFirstRoot(chain, stock)
 		}
 		successor.Options.ReportCall = func(call l1.Call) { t.Errorf("unexpected call %s", call.Description) }

@@ -2,10 +2,8 @@ package l1_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math/big"
-	"os"
 	"testing"
 	"time"
 
@@ -132,15 +130,12 @@ func TestVaultPaysEachCertifiedPayoutOnce(t *testing.T) {
 
 func TestHostilePayeesHarmNobody(t *testing.T) {
 	f := startVault(t)
-	encoded, err := os.ReadFile("testdata/HostilePayee.json")
-	require.NoError(t, err)
-	var artifact l1.Artifact
-	require.NoError(t, json.Unmarshal(encoded, &artifact))
+	artifact := l1test.LoadArtifact(t, "HostilePayee")
 	createPayee := func(isReentrant bool) l1.Contract {
-		call, address := l1.NewCreationCall(protocol.Hash{}, &artifact,
+		call, address := l1.NewCreationCall(protocol.Hash{}, artifact,
 			artifact.PackNamed("", f.Vault.Address, isReentrant))
 		f.chain.SendCall(call)
-		return f.Client.BindContract(&artifact, address)
+		return f.Client.BindContract(artifact, address)
 	}
 	reverting := createPayee(false)
 	reentrant := createPayee(true)

@@ -1895,9 +1895,304 @@ func (iAnchorStateRegistry *IAnchorStateRegistry) TryPackUpdateRetirementTimesta
 	return iAnchorStateRegistry.abi.Pack("updateRetirementTimestamp")
 }
 
+// IDeputyPauseModuleMetaData contains all meta data concerning the IDeputyPauseModule contract.
+var IDeputyPauseModuleMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"string\",\"name\":\"revertData\",\"type\":\"string\"}],\"name\":\"DeputyPauseModule_ExecutionFailed\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_InvalidDeputy\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_NonceAlreadyUsed\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_SuperchainNotPaused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_Unauthorized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"deputy\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"signature\",\"type\":\"bytes\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"superchainConfig\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"}],\"name\":\"usedNonces\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "721cc9b93aecdc15e9622262d72b8ef744",
+}
+
+// IDeputyPauseModule is an auto generated Go binding around an Ethereum contract.
+type IDeputyPauseModule struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *IDeputyPauseModule) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewIDeputyPauseModule creates a new instance of IDeputyPauseModule.
+func NewIDeputyPauseModule() *IDeputyPauseModule {
+	parsed, err := IDeputyPauseModuleMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &IDeputyPauseModule{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *IDeputyPauseModule) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackDeputy is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf1c9eed7.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function deputy() view returns(address)
+func (iDeputyPauseModule *IDeputyPauseModule) PackDeputy() []byte {
+	enc, err := iDeputyPauseModule.abi.Pack("deputy")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDeputy is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf1c9eed7.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function deputy() view returns(address)
+func (iDeputyPauseModule *IDeputyPauseModule) TryPackDeputy() ([]byte, error) {
+	return iDeputyPauseModule.abi.Pack("deputy")
+}
+
+// UnpackDeputy is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf1c9eed7.
+//
+// Solidity: function deputy() view returns(address)
+func (iDeputyPauseModule *IDeputyPauseModule) UnpackDeputy(data []byte) (common.Address, error) {
+	out, err := iDeputyPauseModule.abi.Unpack("deputy", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x142b53c9.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function pause(bytes32 nonce, address identifier, bytes signature) returns()
+func (iDeputyPauseModule *IDeputyPauseModule) PackPause(nonce [32]byte, identifier common.Address, signature []byte) []byte {
+	enc, err := iDeputyPauseModule.abi.Pack("pause", nonce, identifier, signature)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPause is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x142b53c9.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function pause(bytes32 nonce, address identifier, bytes signature) returns()
+func (iDeputyPauseModule *IDeputyPauseModule) TryPackPause(nonce [32]byte, identifier common.Address, signature []byte) ([]byte, error) {
+	return iDeputyPauseModule.abi.Pack("pause", nonce, identifier, signature)
+}
+
+// PackSuperchainConfig is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x35e80ab3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function superchainConfig() view returns(address)
+func (iDeputyPauseModule *IDeputyPauseModule) PackSuperchainConfig() []byte {
+	enc, err := iDeputyPauseModule.abi.Pack("superchainConfig")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSuperchainConfig is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x35e80ab3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function superchainConfig() view returns(address)
+func (iDeputyPauseModule *IDeputyPauseModule) TryPackSuperchainConfig() ([]byte, error) {
+	return iDeputyPauseModule.abi.Pack("superchainConfig")
+}
+
+// UnpackSuperchainConfig is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x35e80ab3.
+//
+// Solidity: function superchainConfig() view returns(address)
+func (iDeputyPauseModule *IDeputyPauseModule) UnpackSuperchainConfig(data []byte) (common.Address, error) {
+	out, err := iDeputyPauseModule.abi.Unpack("superchainConfig", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackUsedNonces is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfeb61724.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function usedNonces(bytes32 nonce) view returns(bool)
+func (iDeputyPauseModule *IDeputyPauseModule) PackUsedNonces(nonce [32]byte) []byte {
+	enc, err := iDeputyPauseModule.abi.Pack("usedNonces", nonce)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackUsedNonces is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xfeb61724.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function usedNonces(bytes32 nonce) view returns(bool)
+func (iDeputyPauseModule *IDeputyPauseModule) TryPackUsedNonces(nonce [32]byte) ([]byte, error) {
+	return iDeputyPauseModule.abi.Pack("usedNonces", nonce)
+}
+
+// UnpackUsedNonces is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xfeb61724.
+//
+// Solidity: function usedNonces(bytes32 nonce) view returns(bool)
+func (iDeputyPauseModule *IDeputyPauseModule) UnpackUsedNonces(data []byte) (bool, error) {
+	out, err := iDeputyPauseModule.abi.Unpack("usedNonces", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (iDeputyPauseModule *IDeputyPauseModule) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], iDeputyPauseModule.abi.Errors["DeputyPauseModule_ExecutionFailed"].ID.Bytes()[:4]) {
+		return iDeputyPauseModule.UnpackDeputyPauseModuleExecutionFailedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iDeputyPauseModule.abi.Errors["DeputyPauseModule_InvalidDeputy"].ID.Bytes()[:4]) {
+		return iDeputyPauseModule.UnpackDeputyPauseModuleInvalidDeputyError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iDeputyPauseModule.abi.Errors["DeputyPauseModule_NonceAlreadyUsed"].ID.Bytes()[:4]) {
+		return iDeputyPauseModule.UnpackDeputyPauseModuleNonceAlreadyUsedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iDeputyPauseModule.abi.Errors["DeputyPauseModule_SuperchainNotPaused"].ID.Bytes()[:4]) {
+		return iDeputyPauseModule.UnpackDeputyPauseModuleSuperchainNotPausedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iDeputyPauseModule.abi.Errors["DeputyPauseModule_Unauthorized"].ID.Bytes()[:4]) {
+		return iDeputyPauseModule.UnpackDeputyPauseModuleUnauthorizedError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// IDeputyPauseModuleDeputyPauseModuleExecutionFailed represents a DeputyPauseModule_ExecutionFailed error raised by the IDeputyPauseModule contract.
+type IDeputyPauseModuleDeputyPauseModuleExecutionFailed struct {
+	RevertData string
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error DeputyPauseModule_ExecutionFailed(string revertData)
+func IDeputyPauseModuleDeputyPauseModuleExecutionFailedErrorID() common.Hash {
+	return common.HexToHash("0x8d1364be648ed4497ccfe19de64bab6a4842cfcbb8088675807567968bcf9a3c")
+}
+
+// UnpackDeputyPauseModuleExecutionFailedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error DeputyPauseModule_ExecutionFailed(string revertData)
+func (iDeputyPauseModule *IDeputyPauseModule) UnpackDeputyPauseModuleExecutionFailedError(raw []byte) (*IDeputyPauseModuleDeputyPauseModuleExecutionFailed, error) {
+	out := new(IDeputyPauseModuleDeputyPauseModuleExecutionFailed)
+	if err := iDeputyPauseModule.abi.UnpackIntoInterface(out, "DeputyPauseModule_ExecutionFailed", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// IDeputyPauseModuleDeputyPauseModuleInvalidDeputy represents a DeputyPauseModule_InvalidDeputy error raised by the IDeputyPauseModule contract.
+type IDeputyPauseModuleDeputyPauseModuleInvalidDeputy struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error DeputyPauseModule_InvalidDeputy()
+func IDeputyPauseModuleDeputyPauseModuleInvalidDeputyErrorID() common.Hash {
+	return common.HexToHash("0x0618de0793b8e50a3b0b18e161fc7b63d132ac8a9fc97089466ceae7445d3866")
+}
+
+// UnpackDeputyPauseModuleInvalidDeputyError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error DeputyPauseModule_InvalidDeputy()
+func (iDeputyPauseModule *IDeputyPauseModule) UnpackDeputyPauseModuleInvalidDeputyError(raw []byte) (*IDeputyPauseModuleDeputyPauseModuleInvalidDeputy, error) {
+	out := new(IDeputyPauseModuleDeputyPauseModuleInvalidDeputy)
+	if err := iDeputyPauseModule.abi.UnpackIntoInterface(out, "DeputyPauseModule_InvalidDeputy", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// IDeputyPauseModuleDeputyPauseModuleNonceAlreadyUsed represents a DeputyPauseModule_NonceAlreadyUsed error raised by the IDeputyPauseModule contract.
+type IDeputyPauseModuleDeputyPauseModuleNonceAlreadyUsed struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error DeputyPauseModule_NonceAlreadyUsed()
+func IDeputyPauseModuleDeputyPauseModuleNonceAlreadyUsedErrorID() common.Hash {
+	return common.HexToHash("0x73134565aa200b5c18ae4939e55dbf7cc50cea58997dfc8148d98e242a3443cc")
+}
+
+// UnpackDeputyPauseModuleNonceAlreadyUsedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error DeputyPauseModule_NonceAlreadyUsed()
+func (iDeputyPauseModule *IDeputyPauseModule) UnpackDeputyPauseModuleNonceAlreadyUsedError(raw []byte) (*IDeputyPauseModuleDeputyPauseModuleNonceAlreadyUsed, error) {
+	out := new(IDeputyPauseModuleDeputyPauseModuleNonceAlreadyUsed)
+	if err := iDeputyPauseModule.abi.UnpackIntoInterface(out, "DeputyPauseModule_NonceAlreadyUsed", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// IDeputyPauseModuleDeputyPauseModuleSuperchainNotPaused represents a DeputyPauseModule_SuperchainNotPaused error raised by the IDeputyPauseModule contract.
+type IDeputyPauseModuleDeputyPauseModuleSuperchainNotPaused struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error DeputyPauseModule_SuperchainNotPaused()
+func IDeputyPauseModuleDeputyPauseModuleSuperchainNotPausedErrorID() common.Hash {
+	return common.HexToHash("0xeb7171cd4e9be8a5202b654e2380b8e47f98c79bcf2ffe1e800da080fc0f774a")
+}
+
+// UnpackDeputyPauseModuleSuperchainNotPausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error DeputyPauseModule_SuperchainNotPaused()
+func (iDeputyPauseModule *IDeputyPauseModule) UnpackDeputyPauseModuleSuperchainNotPausedError(raw []byte) (*IDeputyPauseModuleDeputyPauseModuleSuperchainNotPaused, error) {
+	out := new(IDeputyPauseModuleDeputyPauseModuleSuperchainNotPaused)
+	if err := iDeputyPauseModule.abi.UnpackIntoInterface(out, "DeputyPauseModule_SuperchainNotPaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// IDeputyPauseModuleDeputyPauseModuleUnauthorized represents a DeputyPauseModule_Unauthorized error raised by the IDeputyPauseModule contract.
+type IDeputyPauseModuleDeputyPauseModuleUnauthorized struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error DeputyPauseModule_Unauthorized()
+func IDeputyPauseModuleDeputyPauseModuleUnauthorizedErrorID() common.Hash {
+	return common.HexToHash("0x8d279ab5be75cdefb2bdd26f93b2527a3f57b6188fbfd6b67905ace61bad0232")
+}
+
+// UnpackDeputyPauseModuleUnauthorizedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error DeputyPauseModule_Unauthorized()
+func (iDeputyPauseModule *IDeputyPauseModule) UnpackDeputyPauseModuleUnauthorizedError(raw []byte) (*IDeputyPauseModuleDeputyPauseModuleUnauthorized, error) {
+	out := new(IDeputyPauseModuleDeputyPauseModuleUnauthorized)
+	if err := iDeputyPauseModule.abi.UnpackIntoInterface(out, "DeputyPauseModule_Unauthorized", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // IExpiringPauseMetaData contains all meta data concerning the IExpiringPause contract.
 var IExpiringPauseMetaData = bind.MetaData{
-	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"expiration\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"extend\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"unpause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"SuperchainConfig_AlreadyPaused\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"SuperchainConfig_NotAlreadyPaused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"SuperchainConfig_OnlyGuardian\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"expiration\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"extend\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"}],\"name\":\"unpause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
 	ID:  "073ad337b92bf65614d8c9523222a330a3",
 }
 
@@ -2027,9 +2322,161 @@ func (iExpiringPause *IExpiringPause) TryPackUnpause(identifier common.Address) 
 	return iExpiringPause.abi.Pack("unpause", identifier)
 }
 
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (iExpiringPause *IExpiringPause) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], iExpiringPause.abi.Errors["SuperchainConfig_AlreadyPaused"].ID.Bytes()[:4]) {
+		return iExpiringPause.UnpackSuperchainConfigAlreadyPausedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iExpiringPause.abi.Errors["SuperchainConfig_NotAlreadyPaused"].ID.Bytes()[:4]) {
+		return iExpiringPause.UnpackSuperchainConfigNotAlreadyPausedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iExpiringPause.abi.Errors["SuperchainConfig_OnlyGuardian"].ID.Bytes()[:4]) {
+		return iExpiringPause.UnpackSuperchainConfigOnlyGuardianError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// IExpiringPauseSuperchainConfigAlreadyPaused represents a SuperchainConfig_AlreadyPaused error raised by the IExpiringPause contract.
+type IExpiringPauseSuperchainConfigAlreadyPaused struct {
+	Identifier common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SuperchainConfig_AlreadyPaused(address identifier)
+func IExpiringPauseSuperchainConfigAlreadyPausedErrorID() common.Hash {
+	return common.HexToHash("0xb7d86894fa22be56dfc4b164548c21ec8c2dbf84537de2fbe2e3972d9f8c2fcb")
+}
+
+// UnpackSuperchainConfigAlreadyPausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SuperchainConfig_AlreadyPaused(address identifier)
+func (iExpiringPause *IExpiringPause) UnpackSuperchainConfigAlreadyPausedError(raw []byte) (*IExpiringPauseSuperchainConfigAlreadyPaused, error) {
+	out := new(IExpiringPauseSuperchainConfigAlreadyPaused)
+	if err := iExpiringPause.abi.UnpackIntoInterface(out, "SuperchainConfig_AlreadyPaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// IExpiringPauseSuperchainConfigNotAlreadyPaused represents a SuperchainConfig_NotAlreadyPaused error raised by the IExpiringPause contract.
+type IExpiringPauseSuperchainConfigNotAlreadyPaused struct {
+	Identifier common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SuperchainConfig_NotAlreadyPaused(address identifier)
+func IExpiringPauseSuperchainConfigNotAlreadyPausedErrorID() common.Hash {
+	return common.HexToHash("0x335b8695119b0bfe15d1cfad24a2be73e6f6ef21960cb445a18b3de18c455ea3")
+}
+
+// UnpackSuperchainConfigNotAlreadyPausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SuperchainConfig_NotAlreadyPaused(address identifier)
+func (iExpiringPause *IExpiringPause) UnpackSuperchainConfigNotAlreadyPausedError(raw []byte) (*IExpiringPauseSuperchainConfigNotAlreadyPaused, error) {
+	out := new(IExpiringPauseSuperchainConfigNotAlreadyPaused)
+	if err := iExpiringPause.abi.UnpackIntoInterface(out, "SuperchainConfig_NotAlreadyPaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// IExpiringPauseSuperchainConfigOnlyGuardian represents a SuperchainConfig_OnlyGuardian error raised by the IExpiringPause contract.
+type IExpiringPauseSuperchainConfigOnlyGuardian struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SuperchainConfig_OnlyGuardian()
+func IExpiringPauseSuperchainConfigOnlyGuardianErrorID() common.Hash {
+	return common.HexToHash("0xafbe9bc6b2979fa38bafb62571c3b1240d3dd74f5ecc986610255862a6bf47e9")
+}
+
+// UnpackSuperchainConfigOnlyGuardianError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SuperchainConfig_OnlyGuardian()
+func (iExpiringPause *IExpiringPause) UnpackSuperchainConfigOnlyGuardianError(raw []byte) (*IExpiringPauseSuperchainConfigOnlyGuardian, error) {
+	out := new(IExpiringPauseSuperchainConfigOnlyGuardian)
+	if err := iExpiringPause.abi.UnpackIntoInterface(out, "SuperchainConfig_OnlyGuardian", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// IGasTokenConfigMetaData contains all meta data concerning the IGasTokenConfig contract.
+var IGasTokenConfigMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[],\"name\":\"isCustomGasToken\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "f7dc62c46d34486a449dcd78878d0d4742",
+}
+
+// IGasTokenConfig is an auto generated Go binding around an Ethereum contract.
+type IGasTokenConfig struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *IGasTokenConfig) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewIGasTokenConfig creates a new instance of IGasTokenConfig.
+func NewIGasTokenConfig() *IGasTokenConfig {
+	parsed, err := IGasTokenConfigMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &IGasTokenConfig{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *IGasTokenConfig) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackIsCustomGasToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x21326849.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isCustomGasToken() view returns(bool)
+func (iGasTokenConfig *IGasTokenConfig) PackIsCustomGasToken() []byte {
+	enc, err := iGasTokenConfig.abi.Pack("isCustomGasToken")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsCustomGasToken is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x21326849.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isCustomGasToken() view returns(bool)
+func (iGasTokenConfig *IGasTokenConfig) TryPackIsCustomGasToken() ([]byte, error) {
+	return iGasTokenConfig.abi.Pack("isCustomGasToken")
+}
+
+// UnpackIsCustomGasToken is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x21326849.
+//
+// Solidity: function isCustomGasToken() view returns(bool)
+func (iGasTokenConfig *IGasTokenConfig) UnpackIsCustomGasToken(data []byte) (bool, error) {
+	out, err := iGasTokenConfig.abi.Unpack("isCustomGasToken", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
 // ILockboxPortalMetaData contains all meta data concerning the ILockboxPortal contract.
 var ILockboxPortalMetaData = bind.MetaData{
-	ABI: "[{\"inputs\":[],\"name\":\"OptimismPortal_GasEstimation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ethLockbox\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ABI: "[{\"inputs\":[],\"name\":\"ETHLockbox_InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ETHLockbox_Paused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ETHLockbox_Unauthorized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_AlreadyFinalized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_BadTarget\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_CallPaused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_GasEstimation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_ImproperDisputeGame\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidDisputeGame\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidMerkleProof\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidOutputRootProof\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidProofTimestamp\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidRootClaim\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_NoReentrancy\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_NotAllowedOnCGTMode\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_ProofNotOldEnough\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_Unproven\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"first\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"second\",\"type\":\"bytes32\"}],\"name\":\"WithdrawalHeld\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"ethLockbox\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
 	ID:  "f0473f88c955d834a316bdf6cac254cd78",
 }
 
@@ -2093,13 +2540,244 @@ func (iLockboxPortal *ILockboxPortal) UnpackEthLockbox(data []byte) (common.Addr
 	return out0, nil
 }
 
+// ILockboxPortalWithdrawalHeld represents a WithdrawalHeld event raised by the ILockboxPortal contract.
+type ILockboxPortalWithdrawalHeld struct {
+	First  [32]byte
+	Second [32]byte
+	Raw    *types.Log // Blockchain specific contextual infos
+}
+
+const ILockboxPortalWithdrawalHeldEventName = "WithdrawalHeld"
+
+// ContractEventName returns the user-defined event name.
+func (ILockboxPortalWithdrawalHeld) ContractEventName() string {
+	return ILockboxPortalWithdrawalHeldEventName
+}
+
+// UnpackWithdrawalHeldEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event WithdrawalHeld(bytes32 indexed first, bytes32 indexed second)
+func (iLockboxPortal *ILockboxPortal) UnpackWithdrawalHeldEvent(log *types.Log) (*ILockboxPortalWithdrawalHeld, error) {
+	event := "WithdrawalHeld"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != iLockboxPortal.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(ILockboxPortalWithdrawalHeld)
+	if len(log.Data) > 0 {
+		if err := iLockboxPortal.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range iLockboxPortal.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
 // UnpackError attempts to decode the provided error data using user-defined
 // error definitions.
 func (iLockboxPortal *ILockboxPortal) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["ETHLockbox_InsufficientBalance"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackETHLockboxInsufficientBalanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["ETHLockbox_Paused"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackETHLockboxPausedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["ETHLockbox_Unauthorized"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackETHLockboxUnauthorizedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_AlreadyFinalized"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalAlreadyFinalizedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_BadTarget"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalBadTargetError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_CallPaused"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalCallPausedError(raw[4:])
+	}
 	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_GasEstimation"].ID.Bytes()[:4]) {
 		return iLockboxPortal.UnpackOptimismPortalGasEstimationError(raw[4:])
 	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_ImproperDisputeGame"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalImproperDisputeGameError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_InvalidDisputeGame"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalInvalidDisputeGameError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_InvalidMerkleProof"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalInvalidMerkleProofError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_InvalidOutputRootProof"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalInvalidOutputRootProofError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_InvalidProofTimestamp"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalInvalidProofTimestampError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_InvalidRootClaim"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalInvalidRootClaimError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_NoReentrancy"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalNoReentrancyError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_NotAllowedOnCGTMode"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalNotAllowedOnCGTModeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_ProofNotOldEnough"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalProofNotOldEnoughError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], iLockboxPortal.abi.Errors["OptimismPortal_Unproven"].ID.Bytes()[:4]) {
+		return iLockboxPortal.UnpackOptimismPortalUnprovenError(raw[4:])
+	}
 	return nil, errors.New("Unknown error")
+}
+
+// ILockboxPortalETHLockboxInsufficientBalance represents a ETHLockbox_InsufficientBalance error raised by the ILockboxPortal contract.
+type ILockboxPortalETHLockboxInsufficientBalance struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ETHLockbox_InsufficientBalance()
+func ILockboxPortalETHLockboxInsufficientBalanceErrorID() common.Hash {
+	return common.HexToHash("0xe1ba92270e3739886fc73f8e999bb2fe7da544c6f21c61cd1cc1fd1c8228c37e")
+}
+
+// UnpackETHLockboxInsufficientBalanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ETHLockbox_InsufficientBalance()
+func (iLockboxPortal *ILockboxPortal) UnpackETHLockboxInsufficientBalanceError(raw []byte) (*ILockboxPortalETHLockboxInsufficientBalance, error) {
+	out := new(ILockboxPortalETHLockboxInsufficientBalance)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "ETHLockbox_InsufficientBalance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalETHLockboxPaused represents a ETHLockbox_Paused error raised by the ILockboxPortal contract.
+type ILockboxPortalETHLockboxPaused struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ETHLockbox_Paused()
+func ILockboxPortalETHLockboxPausedErrorID() common.Hash {
+	return common.HexToHash("0x9e7299423780563efe0af062cae64ae1f10452ce1b501da49fa53b0cd8e0f47f")
+}
+
+// UnpackETHLockboxPausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ETHLockbox_Paused()
+func (iLockboxPortal *ILockboxPortal) UnpackETHLockboxPausedError(raw []byte) (*ILockboxPortalETHLockboxPaused, error) {
+	out := new(ILockboxPortalETHLockboxPaused)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "ETHLockbox_Paused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalETHLockboxUnauthorized represents a ETHLockbox_Unauthorized error raised by the ILockboxPortal contract.
+type ILockboxPortalETHLockboxUnauthorized struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ETHLockbox_Unauthorized()
+func ILockboxPortalETHLockboxUnauthorizedErrorID() common.Hash {
+	return common.HexToHash("0x665a1d1c5314a9b2a6899fb021f26d0d7f57cfbc2c1dd425718861a775a3977a")
+}
+
+// UnpackETHLockboxUnauthorizedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ETHLockbox_Unauthorized()
+func (iLockboxPortal *ILockboxPortal) UnpackETHLockboxUnauthorizedError(raw []byte) (*ILockboxPortalETHLockboxUnauthorized, error) {
+	out := new(ILockboxPortalETHLockboxUnauthorized)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "ETHLockbox_Unauthorized", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalAlreadyFinalized represents a OptimismPortal_AlreadyFinalized error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalAlreadyFinalized struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_AlreadyFinalized()
+func ILockboxPortalOptimismPortalAlreadyFinalizedErrorID() common.Hash {
+	return common.HexToHash("0x730a1074a9bb79dfbd475058a425676a9f7d9d7fcc58f0394a03d992edfa1e3f")
+}
+
+// UnpackOptimismPortalAlreadyFinalizedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_AlreadyFinalized()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalAlreadyFinalizedError(raw []byte) (*ILockboxPortalOptimismPortalAlreadyFinalized, error) {
+	out := new(ILockboxPortalOptimismPortalAlreadyFinalized)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_AlreadyFinalized", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalBadTarget represents a OptimismPortal_BadTarget error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalBadTarget struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_BadTarget()
+func ILockboxPortalOptimismPortalBadTargetErrorID() common.Hash {
+	return common.HexToHash("0xc5defbadfc82123c06d9be3cab0d0e172a0f34091e235e2f1e309fea84b84c6a")
+}
+
+// UnpackOptimismPortalBadTargetError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_BadTarget()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalBadTargetError(raw []byte) (*ILockboxPortalOptimismPortalBadTarget, error) {
+	out := new(ILockboxPortalOptimismPortalBadTarget)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_BadTarget", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalCallPaused represents a OptimismPortal_CallPaused error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalCallPaused struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_CallPaused()
+func ILockboxPortalOptimismPortalCallPausedErrorID() common.Hash {
+	return common.HexToHash("0xb9c3c2ef1a8ae62b5f397b7b328607fcb745b2d598f7e56296b79be542375399")
+}
+
+// UnpackOptimismPortalCallPausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_CallPaused()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalCallPausedError(raw []byte) (*ILockboxPortalOptimismPortalCallPaused, error) {
+	out := new(ILockboxPortalOptimismPortalCallPaused)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_CallPaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 // ILockboxPortalOptimismPortalGasEstimation represents a OptimismPortal_GasEstimation error raised by the ILockboxPortal contract.
@@ -2120,6 +2798,236 @@ func ILockboxPortalOptimismPortalGasEstimationErrorID() common.Hash {
 func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalGasEstimationError(raw []byte) (*ILockboxPortalOptimismPortalGasEstimation, error) {
 	out := new(ILockboxPortalOptimismPortalGasEstimation)
 	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_GasEstimation", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalImproperDisputeGame represents a OptimismPortal_ImproperDisputeGame error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalImproperDisputeGame struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_ImproperDisputeGame()
+func ILockboxPortalOptimismPortalImproperDisputeGameErrorID() common.Hash {
+	return common.HexToHash("0xf395240ed477d22fe64b42522f66df6f7380c0b472663779e22dc1a3ea8018e4")
+}
+
+// UnpackOptimismPortalImproperDisputeGameError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_ImproperDisputeGame()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalImproperDisputeGameError(raw []byte) (*ILockboxPortalOptimismPortalImproperDisputeGame, error) {
+	out := new(ILockboxPortalOptimismPortalImproperDisputeGame)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_ImproperDisputeGame", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalInvalidDisputeGame represents a OptimismPortal_InvalidDisputeGame error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalInvalidDisputeGame struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_InvalidDisputeGame()
+func ILockboxPortalOptimismPortalInvalidDisputeGameErrorID() common.Hash {
+	return common.HexToHash("0xe29927ed709dfe3791e070296e9cf0ddd4ea4e107c19a12b81f7f78dc02de307")
+}
+
+// UnpackOptimismPortalInvalidDisputeGameError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_InvalidDisputeGame()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalInvalidDisputeGameError(raw []byte) (*ILockboxPortalOptimismPortalInvalidDisputeGame, error) {
+	out := new(ILockboxPortalOptimismPortalInvalidDisputeGame)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_InvalidDisputeGame", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalInvalidMerkleProof represents a OptimismPortal_InvalidMerkleProof error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalInvalidMerkleProof struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_InvalidMerkleProof()
+func ILockboxPortalOptimismPortalInvalidMerkleProofErrorID() common.Hash {
+	return common.HexToHash("0x2e57ef3a3ec7735847f06e2835bbd4da209a337abae5ca10ac5865078cd42af3")
+}
+
+// UnpackOptimismPortalInvalidMerkleProofError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_InvalidMerkleProof()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalInvalidMerkleProofError(raw []byte) (*ILockboxPortalOptimismPortalInvalidMerkleProof, error) {
+	out := new(ILockboxPortalOptimismPortalInvalidMerkleProof)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_InvalidMerkleProof", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalInvalidOutputRootProof represents a OptimismPortal_InvalidOutputRootProof error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalInvalidOutputRootProof struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_InvalidOutputRootProof()
+func ILockboxPortalOptimismPortalInvalidOutputRootProofErrorID() common.Hash {
+	return common.HexToHash("0x426149af805023d6931f6bb96a8f179b5c81a68d63f163b9df6d0a8b94b6cfe1")
+}
+
+// UnpackOptimismPortalInvalidOutputRootProofError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_InvalidOutputRootProof()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalInvalidOutputRootProofError(raw []byte) (*ILockboxPortalOptimismPortalInvalidOutputRootProof, error) {
+	out := new(ILockboxPortalOptimismPortalInvalidOutputRootProof)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_InvalidOutputRootProof", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalInvalidProofTimestamp represents a OptimismPortal_InvalidProofTimestamp error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalInvalidProofTimestamp struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_InvalidProofTimestamp()
+func ILockboxPortalOptimismPortalInvalidProofTimestampErrorID() common.Hash {
+	return common.HexToHash("0xb4caa4e5aecdd558fec8bc0ede27c24782a6c622bfaa90dacb73bc51642f34c5")
+}
+
+// UnpackOptimismPortalInvalidProofTimestampError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_InvalidProofTimestamp()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalInvalidProofTimestampError(raw []byte) (*ILockboxPortalOptimismPortalInvalidProofTimestamp, error) {
+	out := new(ILockboxPortalOptimismPortalInvalidProofTimestamp)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_InvalidProofTimestamp", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalInvalidRootClaim represents a OptimismPortal_InvalidRootClaim error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalInvalidRootClaim struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_InvalidRootClaim()
+func ILockboxPortalOptimismPortalInvalidRootClaimErrorID() common.Hash {
+	return common.HexToHash("0x332a57f8fc402a456ebf5639b2a0c04b7137b624adcc5844248bca5441492ed2")
+}
+
+// UnpackOptimismPortalInvalidRootClaimError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_InvalidRootClaim()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalInvalidRootClaimError(raw []byte) (*ILockboxPortalOptimismPortalInvalidRootClaim, error) {
+	out := new(ILockboxPortalOptimismPortalInvalidRootClaim)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_InvalidRootClaim", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalNoReentrancy represents a OptimismPortal_NoReentrancy error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalNoReentrancy struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_NoReentrancy()
+func ILockboxPortalOptimismPortalNoReentrancyErrorID() common.Hash {
+	return common.HexToHash("0xdfeaaeb899ef9901a10a6c78c72e6bfc948041ec48fc68708fdc2b864925f591")
+}
+
+// UnpackOptimismPortalNoReentrancyError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_NoReentrancy()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalNoReentrancyError(raw []byte) (*ILockboxPortalOptimismPortalNoReentrancy, error) {
+	out := new(ILockboxPortalOptimismPortalNoReentrancy)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_NoReentrancy", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalNotAllowedOnCGTMode represents a OptimismPortal_NotAllowedOnCGTMode error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalNotAllowedOnCGTMode struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_NotAllowedOnCGTMode()
+func ILockboxPortalOptimismPortalNotAllowedOnCGTModeErrorID() common.Hash {
+	return common.HexToHash("0xbd58e0a28fbb6f688bb1bca599889eb1adbb505b5b7e0e887e8708e60245cdb8")
+}
+
+// UnpackOptimismPortalNotAllowedOnCGTModeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_NotAllowedOnCGTMode()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalNotAllowedOnCGTModeError(raw []byte) (*ILockboxPortalOptimismPortalNotAllowedOnCGTMode, error) {
+	out := new(ILockboxPortalOptimismPortalNotAllowedOnCGTMode)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_NotAllowedOnCGTMode", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalProofNotOldEnough represents a OptimismPortal_ProofNotOldEnough error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalProofNotOldEnough struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_ProofNotOldEnough()
+func ILockboxPortalOptimismPortalProofNotOldEnoughErrorID() common.Hash {
+	return common.HexToHash("0xd9bc01be8ff2adf05643a6bad8780feef42d4969bceb92e68bb3dad24fcf304e")
+}
+
+// UnpackOptimismPortalProofNotOldEnoughError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_ProofNotOldEnough()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalProofNotOldEnoughError(raw []byte) (*ILockboxPortalOptimismPortalProofNotOldEnough, error) {
+	out := new(ILockboxPortalOptimismPortalProofNotOldEnough)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_ProofNotOldEnough", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ILockboxPortalOptimismPortalUnproven represents a OptimismPortal_Unproven error raised by the ILockboxPortal contract.
+type ILockboxPortalOptimismPortalUnproven struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error OptimismPortal_Unproven()
+func ILockboxPortalOptimismPortalUnprovenErrorID() common.Hash {
+	return common.HexToHash("0xcca6afdacc11528a039e49552380a48b500084f2af2330e59bdf4365ad918b70")
+}
+
+// UnpackOptimismPortalUnprovenError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error OptimismPortal_Unproven()
+func (iLockboxPortal *ILockboxPortal) UnpackOptimismPortalUnprovenError(raw []byte) (*ILockboxPortalOptimismPortalUnproven, error) {
+	out := new(ILockboxPortalOptimismPortalUnproven)
+	if err := iLockboxPortal.abi.UnpackIntoInterface(out, "OptimismPortal_Unproven", raw); err != nil {
 		return nil, err
 	}
 	return out, nil
@@ -2233,6 +3141,81 @@ func (iMessenger *IMessenger) UnpackFailedRelayedMessageEvent(log *types.Log) (*
 	}
 	out.Raw = log
 	return out, nil
+}
+
+// ISafeMetaData contains all meta data concerning the ISafe contract.
+var ISafeMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"start\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"pageSize\",\"type\":\"uint256\"}],\"name\":\"getModulesPaginated\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"modules\",\"type\":\"address[]\"},{\"internalType\":\"address\",\"name\":\"next\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "1beb79c2b3d7468c57c744179bce9102da",
+}
+
+// ISafe is an auto generated Go binding around an Ethereum contract.
+type ISafe struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *ISafe) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewISafe creates a new instance of ISafe.
+func NewISafe() *ISafe {
+	parsed, err := ISafeMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &ISafe{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *ISafe) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackGetModulesPaginated is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xcc2f8452.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getModulesPaginated(address start, uint256 pageSize) view returns(address[] modules, address next)
+func (iSafe *ISafe) PackGetModulesPaginated(start common.Address, pageSize *big.Int) []byte {
+	enc, err := iSafe.abi.Pack("getModulesPaginated", start, pageSize)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetModulesPaginated is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xcc2f8452.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getModulesPaginated(address start, uint256 pageSize) view returns(address[] modules, address next)
+func (iSafe *ISafe) TryPackGetModulesPaginated(start common.Address, pageSize *big.Int) ([]byte, error) {
+	return iSafe.abi.Pack("getModulesPaginated", start, pageSize)
+}
+
+// GetModulesPaginatedOutput serves as a container for the return parameters of contract
+// method GetModulesPaginated.
+type GetModulesPaginatedOutput struct {
+	Modules []common.Address
+	Next    common.Address
+}
+
+// UnpackGetModulesPaginated is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xcc2f8452.
+//
+// Solidity: function getModulesPaginated(address start, uint256 pageSize) view returns(address[] modules, address next)
+func (iSafe *ISafe) UnpackGetModulesPaginated(data []byte) (GetModulesPaginatedOutput, error) {
+	out, err := iSafe.abi.Unpack("getModulesPaginated", data)
+	outstruct := new(GetModulesPaginatedOutput)
+	if err != nil {
+		return *outstruct, err
+	}
+	outstruct.Modules = *abi.ConvertType(out[0], new([]common.Address)).(*[]common.Address)
+	outstruct.Next = *abi.ConvertType(out[1], new(common.Address)).(*common.Address)
+	return *outstruct, nil
 }
 
 // IUnchainedRelayMetaData contains all meta data concerning the IUnchainedRelay contract.
