@@ -97,7 +97,10 @@ func (d drill) forgeValidityProof(executor *protocol.Signer, root protocol.Hash)
 func (d drill) waitForAlert(name string) { d.waitForAlertValue(name, 1) }
 
 func (d drill) waitForAlertValue(name string, value int) {
-	sample := fmt.Sprintf("arbiter_monitor_alert{alert=%q} %d", name, value)
+	d.waitForMonitorSample(fmt.Sprintf("arbiter_monitor_alert{alert=%q} %d", name, value))
+}
+
+func (d drill) waitForMonitorSample(sample string) {
 	url := d.GetProcesses(deployment.Monitor)[0].GetMetricsURL()
 	d.waitUntil("the monitor reports "+sample, func() bool {
 		request, err := http.NewRequestWithContext(d.ctx, http.MethodGet, url, nil)

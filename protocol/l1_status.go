@@ -13,14 +13,18 @@ const (
 	L1NotAttached L1ProblemKind = "not_attached"
 	// L1NotRespected means that the portal has selected another game type.
 	L1NotRespected L1ProblemKind = "not_respected"
+	// L1FactoryReplaced means that the portal has migrated to a factory in which the deployment has no relay.
+	L1FactoryReplaced L1ProblemKind = "factory_replaced"
 	// L1FactoryMisconfigured means that the factory would not create the deployment's next game.
 	L1FactoryMisconfigured L1ProblemKind = "factory_misconfigured"
 	// L1RootsDelayed means that no relayer has delivered a resolved root for ten L1 blocks.
 	L1RootsDelayed L1ProblemKind = "roots_delayed"
-	// L1GameVoid means that the guardian has voided the latest game.
+	// L1GameVoid means that the guardian or an upgrade of the portal has voided the latest game.
 	L1GameVoid L1ProblemKind = "game_void"
 	// L1PortalPaused means that the portal neither proves nor finalizes withdrawals.
 	L1PortalPaused L1ProblemKind = "portal_paused"
+	// L1PauseMisconfigured means that the PortalGuardian has stored a call that no longer pauses the portal.
+	L1PauseMisconfigured L1ProblemKind = "pause_misconfigured"
 	// L1PauseExpiring means that a pause ends by itself within two weeks, or has ended and blocks the next one.
 	L1PauseExpiring L1ProblemKind = "pause_expiring"
 	// L1PortalUnderfunded means that the portal has no more ETH than the observer's configured minimum.
@@ -30,7 +34,7 @@ const (
 // L1ProblemKinds lists every L1ProblemKind.
 var L1ProblemKinds = []L1ProblemKind{
 	L1Unavailable, L1NotAttached, L1NotRespected, L1FactoryMisconfigured, L1RootsDelayed, L1GameVoid, L1PortalPaused,
-	L1PauseExpiring, L1PortalUnderfunded,
+	L1PauseExpiring, L1PortalUnderfunded, L1FactoryReplaced, L1PauseMisconfigured,
 }
 
 // L1Problem is one reason for which withdrawals to L1 wait.
@@ -43,7 +47,7 @@ type L1Problem struct {
 type L1Status struct {
 	Portal        Address `json:"portal"`
 	PortalBalance Amount  `json:"portalBalance"`
-	// WithdrawalDelayMs is the time from a withdrawal's proof to its earliest payment.
+	// WithdrawalDelayMs is the time from a withdrawal's proof against a new root to its earliest payment.
 	WithdrawalDelayMs Uint64 `json:"withdrawalDelayMs"`
 	// RelayedEpoch is the last epoch whose root is on L1.
 	RelayedEpoch Uint64 `json:"relayedEpoch"`

@@ -24,19 +24,48 @@ func newL1PauseCommand() *cli.Command {
 		Flags: newL1Flags(time.Hour, cliutil.NewKeyFlags(
 			&cli.StringFlag{Name: "note", Usage: "public `TEXT` that says why"},
 		)...),
-		Action: withL1Session(func(ctx context.Context, s *l1Session) error {
-			// A node that lags can still broadcast a pause.
-			contracts, err := s.client.FindContracts(ctx, s.domain, s.portal)
-			if err != nil {
-				return err
-			}
-			call, err := contracts.NewPauseCall(ctx, s.wallet.Address(), s.command.String("note"))
-			if err != nil {
-				return err
-			}
-			return s.sendAndPrint(ctx, call)
-		}),
+		Action: withL1Session(pausePortal),
 	}
+}
+
+// pausePortal succeeds only if the portal reports that it is paused.
+func pausePortal(ctx context.Context, s *l1Session) error {
+	// A node that lags can still broadcast a pause.
+	contracts, err := s.client.FindContracts(ctx, s.domain, s.portal)
+	if err != nil {
+		return err
+	}
+	route, routeError := contracts.FindPauseRoute(ctx, s.wallet)
+	head, headError := s.client.GetHead(ctx)
+	isPaused, pausedError := contracts.IsPaused(ctx)
+	if err := errors.Join(routeError, headError, pausedError); err != nil {
+		return err
+	}
+	if isPaused && route.IsExhausted(head) {
+		return errors.Join(l1.CheckHeadAge(head),
+			printWithoutTransaction(s, "The portal is already paused in L1 block %d.", head.Number))
+	}
+	if _, err := route.Simulate(ctx); errors.Is(err, l1.ErrPauseIneffective) {
+		return err
+	}
+	call, err := route.NewCall(ctx, s.command.String("note"))
+	if err != nil {
+		return err
+	}
+	receipt, err := s.wallet.Send(ctx, call)
+	if err == nil {
+		err = contracts.CheckPaused(ctx, receipt, true)
+	}
+	if err != nil {
+		return err
+	}
+	return s.printCall(call, receipt.TxHash)
+}
+
+func printWithoutTransaction(s *l1Session, format string, arguments ...any) error {
+	return cliutil.Print(s.command, map[string]any{"transactionHash": nil}, func(table *cliutil.Table) {
+		table.AddRow(fmt.Sprintf(format, arguments...))
+	})
 }
 
 func newL1UnpauseCommand() *cli.Command {
@@ -54,6 +83,7 @@ func newL1UnpauseCommand() *cli.Command {
 // unpausePortal verifies the roots first: the portal's delay runs during a pause, so a false withdrawal would be paid
 // right after the call. A paused portal accepts no proof, so a root after the verified block gets the whole delay.
 func unpausePortal(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
+	ctx = l1.WithQuotaWait(ctx)
 	sequence, err := s.wallet.StartSequence(ctx)
 	if err != nil {
 		return err
@@ -77,13 +107,14 @@ func unpausePortal(ctx context.Context, s *l1Session, contracts *l1.Contracts) e
 	case err != nil:
 		return err
 	case !isPaused: // The call could end a pause that begins before its block.
-		return cliutil.Print(s.command, map[string]any{"transactionHash": nil}, func(table *cliutil.Table) {
-			table.AddRow(fmt.Sprintf("The portal is not paused in L1 block %d.", block))
-		})
+		return printWithoutTransaction(s, "The portal is not paused in L1 block %d.", block)
 	case call.From != s.wallet.Address():
 		return reportRemainingCalls(s.command, call)
 	}
 	receipt, err := sequence.Send(ctx, call.Call)
+	if err == nil {
+		err = contracts.CheckPaused(ctx, receipt, false)
+	}
 	if err != nil {
 		return err
 	}
@@ -163,7 +194,7 @@ func newL1SignersCommand() *cli.Command {
 			&cli.BoolFlag{Name: "wait", Usage: "return only once L1 has finalized the change"},
 		)...),
 		Action: withContracts(func(ctx context.Context, s *l1Session, contracts *l1.Contracts) error {
-			incoming, err := loadSigners(s.command.StringSlice("new-key"))
+			incoming, err := openSigners(ctx, s.command.StringSlice("new-key"))
 			if err != nil {
 				return err
 			}
@@ -184,7 +215,7 @@ func newL1SignersCommand() *cli.Command {
 }
 
 func changeL1Signers(ctx context.Context, s *l1Session, contracts *l1.Contracts, signers []protocol.Address) error {
-	outgoing, outgoingError := loadSigners(s.command.StringSlice("old-key"))
+	outgoing, outgoingError := openSigners(ctx, s.command.StringSlice("old-key"))
 	progress, progressError := contracts.GetProgress(ctx, nil)
 	if err := errors.Join(outgoingError, progressError); err != nil {
 		return err
@@ -197,7 +228,11 @@ func changeL1Signers(ctx context.Context, s *l1Session, contracts *l1.Contracts,
 	}
 	digest := s.domain.HashSigners(change.Version, change.Signers)
 	for _, signer := range outgoing {
-		change.Signatures = append(change.Signatures, signer.SignDigest(digest))
+		signature, err := signer.SignDigestContext(ctx, digest)
+		if err != nil {
+			return fmt.Errorf("sign the change with %s: %w", signer.Address(), err)
+		}
+		change.Signatures = append(change.Signatures, signature)
 	}
 	if !s.domain.IsSignerChangeCertified(change, progress.Signers) {
 		return fmt.Errorf("--old-key names no majority of the contracts' signers %v", progress.Signers)
@@ -205,9 +240,9 @@ func changeL1Signers(ctx context.Context, s *l1Session, contracts *l1.Contracts,
 	return s.sendAndPrint(ctx, contracts.NewSignersCall(change))
 }
 
-func loadSigners(paths []string) (signers []*protocol.Signer, err error) {
+func openSigners(ctx context.Context, paths []string) (signers []protocol.DigestSigner, err error) {
 	for _, path := range paths {
-		signer, err := keys.NewFile(path).Load()
+		signer, err := keys.NewFile(path).Open(ctx, nil)
 		if err != nil {
 			return nil, err
 		}

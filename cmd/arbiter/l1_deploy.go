@@ -24,8 +24,8 @@ func newL1DeployCommand() *cli.Command {
 		Name:  "deploy",
 		Usage: "deploy the vault, the root relay and a portal, or attach them to --portal",
 		Description: "Start the replicas first, and pass admin/l1-owner.json as --keystore.\n" +
-			"Running it again resumes an interrupted run, updates who may pause the portal, and replaces\n" +
-			"the root relay of the second release once the cluster has rule version 3.",
+			"Running it again resumes an interrupted run, updates who may pause the portal and how, continues the\n" +
+			"roots after an upgrade of the portal, and replaces the root relay of the second release.",
 		Flags: newL1Flags(2*time.Hour, cliutil.NewKeyFlags(
 			cliutil.NewTextFlag("portal-balance",
 				"`AMOUNT` that --keystore pays into a new portal: all ETH that exists on the rollup",
@@ -36,6 +36,10 @@ func newL1DeployCommand() *cli.Command {
 			&cli.BoolFlag{
 				Name: "trial", Destination: &options.IsTrial,
 				Usage: "run beside an existing portal's fault proofs: deploy only the vault and the relay",
+			},
+			&cli.BoolFlag{
+				Name: "reattach", Destination: &options.Reattaches,
+				Usage: "take the portal back after an upgrade has selected a stock game type, and void those games",
 			},
 		)...),
 		Action: withL1Session(func(ctx context.Context, s *l1Session) error {
@@ -62,6 +66,8 @@ func newL1DeployCommand() *cli.Command {
 			switch {
 			case errors.Is(err, l1.ErrNoPortalBalance):
 				return fmt.Errorf("%w: pass --portal-balance, or attach to an existing --portal", err)
+			case errors.Is(err, l1.ErrDetached):
+				return fmt.Errorf("%w. To void those games and continue this deployment's roots, pass --reattach", err)
 			case err != nil:
 				return err
 			case len(remainingCalls) > 0:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -173,7 +174,11 @@ func (w *portalWithdrawal) proveWithdrawal(ctx context.Context) error {
 
 // newProveCall fails until the portal would accept a proof.
 func (w *portalWithdrawal) newProveCall(ctx context.Context) (l1.Call, error) {
-	game, err := w.contracts.FindGame(ctx, w.BlockNumber)
+	contracts, err := w.contracts.FollowPortal(ctx) // A game's index refers to the portal's current factory.
+	if err != nil {
+		return l1.Call{}, err
+	}
+	game, err := contracts.FindGame(ctx, w.BlockNumber)
 	if err != nil {
 		return l1.Call{}, err
 	}
@@ -182,10 +187,10 @@ func (w *portalWithdrawal) newProveCall(ctx context.Context) (l1.Call, error) {
 		return l1.Call{}, err
 	}
 	isPaused, err := w.contracts.IsPaused(ctx)
-	if isPaused {
-		err = errors.New("the portal is paused")
+	if isPaused || err != nil {
+		return l1.Call{}, cmp.Or(err, errors.New("the portal is paused"))
 	}
-	return w.contracts.NewProveCall(&w.Withdrawal, game, proof), err
+	return w.contracts.NewProveCall(&w.Withdrawal, game, proof), w.contracts.CheckGameAge(ctx, game)
 }
 
 // waitWithProgress polls check, and prints each new reason for waiting. It sets w.head.

@@ -17,6 +17,7 @@ import (
 // l1Status is the output of `l1 status` and `l1 deploy`.
 type l1Status struct {
 	Portal             protocol.Address     `json:"portal"`
+	Lockbox            protocol.Address     `json:"lockbox,omitzero"`
 	DisputeGameFactory protocol.Address     `json:"disputeGameFactory"`
 	RootRelay          protocol.Address     `json:"rootRelay"`
 	BondVault          protocol.Address     `json:"bondVault,omitzero"`
@@ -46,6 +47,9 @@ func printL1Status(ctx context.Context, s *l1Session, contracts *l1.Contracts) e
 	}
 	return cliutil.Print(s.command, status, func(table *cliutil.Table) {
 		table.AddRow("portal", status.Portal)
+		if status.Lockbox != (protocol.Address{}) {
+			table.AddRow("  lockbox", status.Lockbox)
+		}
 		table.AddRow("  balance", status.PortalBalance)
 		table.AddRow("  withdrawal delay", status.WithdrawalDelay)
 		table.AddRow("  paused", status.IsPaused)
@@ -84,11 +88,12 @@ func readL1Status(ctx context.Context, contracts *l1.Contracts) (l1Status, error
 	progress, progressError := contracts.GetProgress(ctx, nil)
 	isRespected, respectedError := contracts.IsRespected(ctx)
 	portal, portalError := contracts.GetStatus(ctx, protocol.Amount{})
-	if err := errors.Join(progressError, respectedError, portalError); err != nil {
+	lockbox, lockboxError := contracts.GetLockbox(ctx)
+	if err := errors.Join(progressError, respectedError, portalError, lockboxError); err != nil {
 		return l1Status{}, err
 	}
 	status := l1Status{
-		Portal: contracts.Portal.Address, DisputeGameFactory: contracts.Factory.Address,
+		Portal: contracts.Portal.Address, Lockbox: lockbox, DisputeGameFactory: contracts.Factory.Address,
 		RootRelay: contracts.Relay.Address, BondVault: contracts.Vault.Address,
 		GameType: l1.GetGameType(contracts.Domain), IsRespected: isRespected, Progress: progress,
 		IsPaused: portal.HasProblem(protocol.L1PortalPaused), PortalBalance: portal.PortalBalance,

@@ -95,7 +95,7 @@ func newRestoreCommand() *cli.Command {
 					return err
 				}
 				options.ExtendRecord = backup.NewVaultExtender(ctx, options.Domain, contracts)
-				options.L1Roots, err = contracts.ReadGameRoots(ctx)
+				options.L1Roots, err = contracts.ReadRootsOfAllFactories(ctx)
 				if err != nil {
 					return fmt.Errorf("read the roots on L1: %w", err)
 				}

@@ -45,6 +45,7 @@ interface ILockboxPortal {
     error OptimismPortal_ProofNotOldEnough();
     error OptimismPortal_Unproven();
 
+    function bridgeHook() external view returns (address);
     function ethLockbox() external view returns (address);
 }
 
@@ -71,7 +72,6 @@ interface IDeputyPauseModule {
 
     function pause(bytes32 nonce, address identifier, bytes calldata signature) external;
     function deputy() external view returns (address);
-    function superchainConfig() external view returns (address);
     function usedNonces(bytes32 nonce) external view returns (bool);
 }
 

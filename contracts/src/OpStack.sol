@@ -13,5 +13,7 @@ interface IDisputeGameFactory {
 /// @dev The part of the OP Stack's OptimismPortal2 that the arbiter calls.
 interface IOptimismPortal {
     function disputeGameFactory() external view returns (IDisputeGameFactory);
+    function paused() external view returns (bool);
     function respectedGameType() external view returns (uint32);
+    function superchainConfig() external view returns (address);
 }

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
-import {IOptimismPortal} from "./OpStack.sol";
+import {IDisputeGameFactory, IOptimismPortal} from "./OpStack.sol";
 import {RootChain} from "./RootChain.sol";
 
 /// @dev The RootRelay of release 2, which does not check that a root was computed from the previous one.
@@ -15,6 +15,7 @@ interface IUnchainedRelay {
     }
 
     function relayRoots(CertifiedRoot[] calldata roots) external;
+    function disputeGameFactory() external view returns (IDisputeGameFactory);
     function genesisHash() external view returns (bytes32);
     function nextEpoch() external view returns (uint64);
     function portal() external view returns (IOptimismPortal);
@@ -41,9 +42,9 @@ contract ReplacementRelay is RootChain {
 
     function _extendsLastRoot(Transition calldata next) internal view override returns (bool) {
         if (next.epoch == _lastEpoch + 1) return super._extendsLastRoot(next);
-        // The replaced relay stores no root, but the factory has its game, whose extra data is the L2 block number.
+        // The replaced relay stores no root, but its factory has its game, whose extra data is the L2 block number.
         bytes memory extraData = abi.encode(next.l2BlockNumber - _blocksPerEpoch);
-        (address game,) = disputeGameFactory.games(gameType, next.parentRoot, extraData);
+        (address game,) = replacedRelay.disputeGameFactory().games(gameType, next.parentRoot, extraData);
         return game != address(0);
     }
 

@@ -10,13 +10,13 @@ import {GuardianSafe} from "./GuardianSafe.sol";
 /// @dev `setDeputy` has no access control, and the constructor sets no deputy.
 contract DeputyPause is IDeputyPauseModule, EIP712("DeputyPauseModule", "1") {
     GuardianSafe private immutable _safe;
-    address public immutable superchainConfig;
+    address private immutable _superchainConfig;
     address public deputy;
     mapping(bytes32 nonce => bool) public usedNonces;
 
-    constructor(GuardianSafe safe, address superchainConfig_) {
+    constructor(GuardianSafe safe, address superchainConfig) {
         _safe = safe;
-        superchainConfig = superchainConfig_;
+        _superchainConfig = superchainConfig;
     }
 
     function setDeputy(address deputy_, bytes calldata signature) external {
@@ -32,7 +32,7 @@ contract DeputyPause is IDeputyPauseModule, EIP712("DeputyPauseModule", "1") {
         require(!usedNonces[nonce], DeputyPauseModule_NonceAlreadyUsed());
         usedNonces[nonce] = true;
         bytes memory data = abi.encodeCall(IExpiringPause.pause, (identifier));
-        (bool success, bytes memory output) = _safe.execTransactionFromModuleReturnData(superchainConfig, data);
+        (bool success, bytes memory output) = _safe.execTransactionFromModuleReturnData(_superchainConfig, data);
         require(success, DeputyPauseModule_ExecutionFailed(string(output)));
     }
 

@@ -42,7 +42,8 @@ contract LockboxPortal is ILockboxPortal layout at 1000 {
     GameRegistry public anchorStateRegistry;
     address public ethLockbox;
     bool public isCustomGasToken;
-    bool private _holdsWithdrawals;
+    /// @notice Holds every withdrawal unless it is zero.
+    address public bridgeHook;
     mapping(bytes32 hash => bool) public finalizedWithdrawals;
     mapping(bytes32 hash => mapping(address submitter => Proof)) public provenWithdrawals;
     mapping(bytes32 hash => address[]) public proofSubmitters;
@@ -82,7 +83,7 @@ contract LockboxPortal is ILockboxPortal layout at 1000 {
 
     function setFeatures(bool isCustomGasToken_, bool holdsWithdrawals) external {
         isCustomGasToken = isCustomGasToken_;
-        _holdsWithdrawals = holdsWithdrawals;
+        bridgeHook = holdsWithdrawals ? address(this) : address(0);
     }
 
     function proveWithdrawalTransaction(
@@ -118,7 +119,7 @@ contract LockboxPortal is ILockboxPortal layout at 1000 {
         require(anchorStateRegistry.isGameClaimValid(proof.game), OptimismPortal_InvalidRootClaim());
         finalizedWithdrawals[hash] = true;
         if (ethLockbox != address(0)) Lockbox(ethLockbox).unlockETH(withdrawal.value);
-        if (_holdsWithdrawals) emit WithdrawalHeld(hash, keccak256(abi.encode(hash)));
+        if (bridgeHook != address(0)) emit WithdrawalHeld(keccak256(abi.encode(hash)), hash);
         else completeWithdrawalTransaction(withdrawal);
     }
 

@@ -21,6 +21,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A root on L1 is wrong or cannot be verified."
+      - alert: ArbiterPortalChanged
+        expr: arbiter_monitor_alert{alert="portal_changed"} == 1
+        keep_firing_for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The portal has another factory, game type or lockbox than the deployment uses."
       - alert: ArbiterForgedProof
         expr: arbiter_monitor_alert{alert="forged_proof"} == 1
         keep_firing_for: 1m
@@ -102,7 +108,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "No monitor has a key that can pause the bridge."
+          summary: "No monitor can pause both the bridge and the L1 portal."
       - alert: ArbiterNoReadyMonitor
         expr: absent(arbiter_ready{job="arbiter-monitor"} == 1)
         for: 1m
@@ -164,6 +170,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The balance of agent {{ $labels.instance }} is below the current or the next bond."
+      - alert: ArbiterSignerUnavailable
+        expr: arbiter_signer_up == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The external signer of {{ $labels.instance }} fails or is slow."
       - alert: ArbiterRollupNodeUnusable
         expr: arbiter_agent_unusable_rollup_nodes > 0
         for: 2m

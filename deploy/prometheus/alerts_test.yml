@@ -296,6 +296,17 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'arbiter_monitor_alert{alert="portal_changed"}', values: 0x9 1x20}
+    alert_rule_test:
+      - {alertname: ArbiterPortalChanged, eval_time: 4m}
+      - alertname: ArbiterPortalChanged
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, alert: portal_changed}
+            exp_annotations: {summary: "The portal has another factory, game type or lockbox than the deployment uses."}
+
+  - interval: 30s
+    input_series:
       - {series: 'arbiter_monitor_can_pause', values: 1x9 0x20}
     alert_rule_test:
       - {alertname: ArbiterNoMonitorCanPause, eval_time: 4m}
@@ -303,7 +314,7 @@ tests:
         eval_time: 14m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "No monitor has a key that can pause the bridge."}
+            exp_annotations: {summary: "No monitor can pause both the bridge and the L1 portal."}
 
   - interval: 30s
     input_series:
@@ -339,6 +350,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: a}
             exp_annotations: {summary: "The balance of agent a is below the current or the next bond."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_signer_up{instance="a"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {alertname: ArbiterSignerUnavailable, eval_time: 4m}
+      - alertname: ArbiterSignerUnavailable
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The external signer of a fails or is slow."}
 
   - interval: 30s
     input_series:

@@ -26,6 +26,10 @@ var (
 	replacementArtifact = &Artifact{
 		"ReplacementRelay", bindings.Replacement.GetABI(), bindings.ReplacementRelayMetaData.Bin,
 	}
+	successorArtifact = &Artifact{
+		"SuccessorRelay", bindings.Successor.GetABI(), bindings.SuccessorRelayMetaData.Bin,
+	}
+	probeArtifact          = &Artifact{"PauseProbe", bindings.Probe.GetABI(), bindings.PauseProbeMetaData.Bin}
 	unchainedRelayArtifact = &Artifact{Name: "RootRelay", ABI: bindings.UnchainedRelay.GetABI()}
 
 	portalArtifact  = &Artifact{"OptimismPortal2", bindings.Portal.GetABI(), bindings.OptimismPortal2MetaData.Bin}
@@ -39,8 +43,16 @@ var (
 	systemConfigArtifact = &Artifact{"SystemConfig", bindings.System.GetABI(), bindings.SystemConfigMetaData.Bin}
 
 	registryArtifact  = &Artifact{Name: "AnchorStateRegistry", ABI: bindings.Registry.GetABI()}
+	safeArtifact      = &Artifact{Name: "Safe", ABI: bindings.Safe.GetABI()}
+	deputyArtifact    = &Artifact{Name: "DeputyPauseModule", ABI: bindings.Deputy.GetABI()}
 	messengerArtifact = &Artifact{Name: "L1CrossDomainMessenger", ABI: bindings.Messenger.GetABI()}
 )
+
+// errorArtifacts have the custom errors that explainRevert names.
+var errorArtifacts = []*Artifact{
+	relayArtifact, vaultArtifact, gameArtifact, guardianArtifact, factoryArtifact, portalArtifact, deputyArtifact,
+	{ABI: bindings.LockboxPortal.GetABI()}, {ABI: bindings.ExpiringPause.GetABI()},
+}
 
 // GetMulticallCode returns the runtime code of Multicall3, which viem expects on every L1.
 func GetMulticallCode() []byte { return common.FromHex(bindings.Multicall3MetaData.Bin) }

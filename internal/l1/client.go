@@ -147,9 +147,7 @@ func explainRevert(err error) error {
 	if len(data) < selectorLength {
 		return err
 	}
-	for _, artifact := range []*Artifact{
-		relayArtifact, vaultArtifact, gameArtifact, guardianArtifact, factoryArtifact, portalArtifact,
-	} {
+	for _, artifact := range errorArtifacts {
 		definition, lookupError := artifact.ABI.ErrorByID([selectorLength]byte(data))
 		if lookupError != nil {
 			continue

@@ -23,9 +23,13 @@ type Contracts struct {
 	// IsChained is false for the relay of release 2, which takes roots without checking their parents.
 	IsChained bool
 	// Vault has the zero address in a deployment with a custodian.
-	Vault   Contract
-	Portal  Contract
+	Vault  Contract
+	Portal Contract
+	// Factory is the portal's current factory. After a migration, Relay is bound to another until Deploy has run.
 	Factory Contract
+
+	// relay describes Relay, and firstRelay describes SignerSet.
+	relay, firstRelay relayBinding
 }
 
 // AtBlock returns a copy whose contracts read the state after a block, or after the latest one if number is nil.
@@ -39,9 +43,11 @@ func (c *Contracts) AtBlock(number *big.Int) *Contracts {
 	return &pinned
 }
 
+// The game types of all deployments are in [firstGameType, 2 * firstGameType).
+const firstGameType = 1 << 30
+
 // GetGameType returns the dispute game type of a deployment, as RootRelay derives it.
 func GetGameType(domain *protocol.Domain) uint32 {
-	const firstGameType = 1 << 30
 	return firstGameType + binary.BigEndian.Uint32(domain.GenesisHash[:])%firstGameType
 }
 
@@ -74,7 +80,7 @@ func (c *Client) FindContracts(
 	if portal != (protocol.Address{}) && portal != contracts.Portal.Address {
 		return nil, fmt.Errorf("the deployment is bound to portal %s, not %s", contracts.Portal.Address, portal)
 	}
-	return contracts.followReplacement(ctx)
+	return contracts, nil
 }
 
 // FindCurrentContracts is FindContracts for a caller that reports the node's state or acts on it. It fails if the node
@@ -116,6 +122,12 @@ func (c *Client) findRegisteredRelay(
 	if err != nil {
 		return protocol.Address{}, err
 	}
+	return c.readRegisteredRelay(ctx, domain, factory)
+}
+
+func (c *Client) readRegisteredRelay(
+	ctx context.Context, domain *protocol.Domain, factory protocol.Address,
+) (protocol.Address, error) {
 	game, err := readDeployedAddress(ctx, c.BindContract(factoryArtifact, factory),
 		bindings.Factory.PackGameImpls(GetGameType(domain)), bindings.Factory.UnpackGameImpls)
 	if err != nil {
@@ -151,13 +163,11 @@ func (c *Client) bindContracts(
 		return nil, fmt.Errorf("probe root relay %s: %w", relay.Address, err)
 	}
 	contracts := &Contracts{
-		Client: c, Domain: domain, Relay: relay, SignerSet: relay, IsChained: err == nil, Vault: c.bindVault(domain),
-		Portal: c.BindContract(portalArtifact, portal), Factory: c.BindContract(factoryArtifact, factory),
+		Client: c, Domain: domain, SignerSet: relay, Vault: c.bindVault(domain),
+		Portal:     c.BindContract(portalArtifact, portal),
+		firstRelay: relayBinding{address: relay.Address, factory: factory, isChained: err == nil},
 	}
-	if relay.Address != relayAddress {
-		return contracts.withReplacement(relayAddress), nil
-	}
-	return contracts, nil
+	return contracts.FollowPortal(ctx)
 }
 
 // readDeployedAddress reads an address that is zero until a step of the deployment sets it.

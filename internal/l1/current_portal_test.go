@@ -24,10 +24,8 @@ func installExpiringPause(t *testing.T, chain *l1test.Chain, d *l1test.Deploymen
 	creation, implementation := l1.NewCreationCall(protocol.Hash{}, artifact, artifact.PackNamed("", guardian.Address))
 	chain.SendCall(creation)
 	proxy := readValue[protocol.Address](t, d.Portal, "superchainConfig")
-	pause := bindings.ExpiringPause.PackPause(d.Portal.Address)
 	upgrade := bindings.AdminProxy.PackUpgradeToAndCall(implementation, artifact.PackNamed("guardian"))
 	chain.SendCall(l1.Call{To: proxy, Data: upgrade})
-	chain.SendCall(guardian.NewCall(bindings.Guardian.PackSetPauseCall(proxy, pause)))
 }
 
 func TestMonitorLetsNoPauseExpire(t *testing.T) {

@@ -11,6 +11,9 @@ import (
 	"arbiter/protocol"
 )
 
+// ErrDetached means that Deploy needs DeployOptions.Reattaches.
+var ErrDetached = errors.New("the portal no longer trusts this deployment")
+
 // DeployOptions describes the contracts of one deployment.
 type DeployOptions struct {
 	Domain *protocol.Domain
@@ -28,6 +31,8 @@ type DeployOptions struct {
 	AcceptsDeposits bool
 	// IsTrial deploys only the vault and the relay, and changes nothing at the existing Portal.
 	IsTrial bool
+	// Reattaches lets the deployment take back a portal that has trusted it before, and now trusts a stock game type.
+	Reattaches bool
 	// ReplacesRelay moves the roots from a relay that is not chained to one that is. Every replica and every relayer
 	// must be of release 3 or later.
 	ReplacesRelay bool
@@ -48,7 +53,7 @@ type deployer struct {
 // Deploy makes the L1 state match options, and returns the calls that other keys must still make.
 //
 // Every address derives from the genesis and every step first reads whether it is done. So Deploy keeps no state, and
-// running it again resumes an interrupted run, or updates the pausers.
+// running it again resumes an interrupted run, updates the pausers, or follows an upgrade of the portal.
 func Deploy(ctx context.Context, wallet *Wallet, options DeployOptions) (*Contracts, []AuthorizedCall, error) {
 	d := &deployer{DeployOptions: options, wallet: wallet, client: wallet.client}
 	if err := d.client.CheckChainID(ctx, d.Domain); err != nil {
@@ -69,12 +74,15 @@ func Deploy(ctx context.Context, wallet *Wallet, options DeployOptions) (*Contra
 	if err == nil && !contracts.IsChained && d.ReplacesRelay && !d.IsTrial {
 		contracts, err = d.deployReplacement(ctx, contracts)
 	}
+	if err == nil && !d.IsTrial {
+		contracts, err = d.deploySuccessor(ctx, contracts)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	steps := []func(context.Context, *Contracts) error{d.initializeVault}
 	if !d.IsTrial {
-		steps = append(steps, d.setPausers, d.registerGame)
+		steps = append(steps, d.updatePauseCall, d.setPausers, d.registerGame)
 	}
 	for _, step := range steps {
 		err := step(ctx, contracts)
@@ -134,17 +142,23 @@ func (d *deployer) deployRelay(ctx context.Context) (*Contracts, error) {
 	return d.client.bindContracts(ctx, d.Domain, address)
 }
 
-// checkNotReplaced keeps a run with an old deployment from taking the portal and its pause back from the successor.
-// registerGame registers a game only after the portal trusts it, so a registered game without that trust has lost it.
+// checkNotReplaced keeps a run with an old deployment from taking the portal and its pause back from the successor, or
+// from the stock games. registerGame registers a game only after the portal trusts it, so an attached deployment
+// without that trust has lost it.
 func (d *deployer) checkNotReplaced(ctx context.Context, contracts *Contracts) error {
-	game, gameError := contracts.getRegisteredGame(ctx)
-	isRespected, respectedError := contracts.IsRespected(ctx)
-	if err := errors.Join(gameError, respectedError); err != nil || isRespected || game == (protocol.Address{}) {
+	isAttached, attachedError := contracts.IsAttached(ctx)
+	gameType, typeError := contracts.getRespectedGameType(ctx)
+	switch err := errors.Join(attachedError, typeError); {
+	case err != nil || !isAttached || gameType == GetGameType(d.Domain):
 		return err
+	case gameType/firstGameType == 1:
+		return fmt.Errorf("portal %s has replaced this deployment with another: use that one's network. "+
+			"Only the guardian's own call of setRespectedGameType(%d) undoes that",
+			contracts.Portal.Address, GetGameType(d.Domain))
+	case !d.Reattaches:
+		return fmt.Errorf("%w: it trusts game type %d", ErrDetached, gameType)
 	}
-	return fmt.Errorf("portal %s has replaced this deployment with another: use that one's network. "+
-		"Only the guardian's own call of setRespectedGameType(%d) undoes that",
-		contracts.Portal.Address, GetGameType(d.Domain))
+	return nil
 }
 
 // getRegisteredGame returns the factory's implementation of the deployment's game type, or zero.
@@ -215,7 +229,7 @@ func (d *deployer) registerGame(ctx context.Context, contracts *Contracts) error
 		return err
 	}
 	owner, ownerError := Read(ctx, contracts.Factory, bindings.Factory.PackOwner(), bindings.Factory.UnpackOwner)
-	respectCalls, respectError := contracts.planRespectCalls(ctx, registry)
+	respectCalls, respectError := contracts.planRespectCalls(ctx, registry, registeredGame == game)
 	guardian, guardianError := contracts.getGuardian(ctx)
 	if err := errors.Join(ownerError, respectError, guardianError); err != nil {
 		return err

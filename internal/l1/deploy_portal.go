@@ -51,9 +51,8 @@ func (d *deployer) deployPortal(ctx context.Context) (protocol.Address, error) {
 	}
 	superchainConfig, systemConfig, factory, portal := proxies[0], proxies[1], proxies[2], proxies[3]
 
-	pause := superchainConfig.NewCall(bindings.Superchain.PackPause("arbiter"))
 	guardian, err := d.createContract(ctx, d.Domain.GenesisHash, guardianArtifact,
-		bindings.Guardian.PackConstructor(owner, pause.To, pause.Data))
+		bindings.Guardian.PackConstructor(owner, portal.Address))
 	if err != nil {
 		return protocol.Address{}, err
 	}

@@ -10,8 +10,11 @@ import (
 )
 
 // planRespectCalls returns the guardian's calls after which the portal trusts the games of this deployment, and no
-// others. registry is the portal's AnchorStateRegistry, or zero if it has none.
-func (c *Contracts) planRespectCalls(ctx context.Context, registry protocol.Address) ([]Call, error) {
+// others. registry is the portal's AnchorStateRegistry, or zero if it has none. isRegistered means that the relay can
+// already create games.
+func (c *Contracts) planRespectCalls(
+	ctx context.Context, registry protocol.Address, isRegistered bool,
+) ([]Call, error) {
 	isRespected, err := c.IsRespected(ctx)
 	hasRegistry := registry != protocol.Address{}
 	if err != nil || (isRespected && !hasRegistry) {
@@ -24,6 +27,10 @@ func (c *Contracts) planRespectCalls(ctx context.Context, registry protocol.Addr
 	selectType := contract.NewCall(bindings.Registry.PackSetRespectedGameType(GetGameType(c.Domain)))
 	// A registry keeps trusting the games of the previous type, and so a predecessor's wrong root, until this call.
 	retireGames := contract.NewCall(bindings.Registry.PackUpdateRetirementTimestamp())
+	// The relayers resume at selectType, so a later retirement would void their games.
+	if !isRespected && isRegistered {
+		return []Call{retireGames, selectType}, nil
+	}
 	if !isRespected {
 		return []Call{selectType, retireGames}, nil
 	}

@@ -150,15 +150,15 @@ func TestDeployAttachesToAnExistingPortal(t *testing.T) {
 
 func TestPausersCanOnlyPause(t *testing.T) {
 	chain := l1test.StartChain(t)
-	pauser := chain.NewWallet(chain.NewFundedSigner())
+	key := chain.NewFundedSigner()
+	pauser := chain.NewWallet(key)
 	d := chain.NewDeployment(l1test.NewSigners(3)...)
 	d.Options.Pausers = []protocol.Address{pauser.Address()}
 	chain.Deploy(d)
 
-	pause, err := d.NewPauseCall(chain.Context, pauser.Address(), "wrong root")
-	require.NoError(t, err)
+	pause := newPauseCall(t, d, key)
 	chain.RequireRevert(pause, "NotPauser")
-	_, err = pauser.Send(chain.Context, pause)
+	_, err := pauser.Send(chain.Context, pause)
 	require.NoError(t, err)
 	require.True(t, readValue[bool](t, d.Portal, "paused"))
 

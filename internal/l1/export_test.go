@@ -24,6 +24,7 @@ var (
 	GameArtifact     = gameArtifact
 	GuardianArtifact = guardianArtifact
 	VaultArtifact    = vaultArtifact
+	EncodeWithdrawal = encodeWithdrawal
 	ComputeVaultSalt = computeVaultSalt
 )
 

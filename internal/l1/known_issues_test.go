@@ -1,15 +1,12 @@
 package l1_test
 
 import (
-	"bytes"
-	"fmt"
 	"math/big"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
@@ -76,21 +73,6 @@ func TestClientRefusesAVaultThatItsOwnerHasBoundToAnotherRelay(t *testing.T) {
 	bindVault(chain, domain, relay)
 	_, err := chain.Client.FindContracts(chain.Context, domain, portal)
 	knownissue.ExpectFailure(t, err == nil, "a client accepts a relay with other code")
-}
-
-// Known issue KD14.
-func TestMonitorPausesAPortalWhoseGuardianIsNoPortalGuardian(t *testing.T) {
-	f := startPauserFixture(t)
-	guardianQuery := []byte(hexutil.Encode(bindings.Portal.PackGuardian()))
-	pauser := f.newPauser(l1test.StartProxy(t, f.chain.URL, func(request []byte, forward l1test.Handler) []byte {
-		if bytes.Contains(request, guardianQuery) {
-			return fmt.Appendf(nil, `{"jsonrpc": "2.0", "id": 1, "result": "0x%064x"}`, 0xaaaa)
-		}
-		return forward(request)
-	}))
-	err := pauser.RunPauseRound(f.chain.Context)
-	knownissue.ExpectFailure(t, err != nil && strings.Contains(err.Error(), "is not a pauser"),
-		"a monitor can't pause a portal whose guardian is a plain account")
 }
 
 // Known issue KJ42.

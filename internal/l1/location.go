@@ -2,6 +2,7 @@ package l1
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"arbiter/protocol"
@@ -43,14 +44,24 @@ func (l *Locator) GetContracts(ctx context.Context) (*Contracts, error) {
 	return contracts, err
 }
 
-// RefreshContracts is GetContracts, and also finds a relay that has replaced the cached one.
+// RefreshContracts is GetContracts, and also finds a factory or a relay that has replaced the cached one.
 func (l *Locator) RefreshContracts(ctx context.Context) (*Contracts, error) {
 	contracts, err := l.GetContracts(ctx)
 	if err == nil {
-		contracts, err = contracts.followReplacement(ctx)
+		contracts, err = contracts.FollowPortal(ctx)
 	}
-	if err == nil {
-		l.contracts.Store(contracts)
+	if err != nil {
+		return nil, err
 	}
-	return contracts, err
+	// Without a vault, only a factory names the first relay. So Deploy can have created another after a migration.
+	if l.domain.Vault == nil && contracts.relay.factory != contracts.Factory.Address {
+		switch found, err := l.Client.FindContracts(ctx, l.domain, l.portal); {
+		case err == nil:
+			contracts = found
+		case !errors.Is(err, ErrNotDeployed):
+			return nil, err
+		}
+	}
+	l.contracts.Store(contracts)
+	return contracts, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -24,7 +25,8 @@ const (
 	pauseExtensionLead = 30 * 24 * time.Hour
 )
 
-// Pauser keeps the portal paused for as long as there is a reason. It never unpauses, and lets no pause expire.
+// Pauser keeps the portal paused for as long as there is a reason. It never unpauses, and lets no pause expire
+// unless it is a deputy, which cannot extend one.
 type Pauser struct {
 	locator *Locator
 	wallet  *Wallet
@@ -35,11 +37,14 @@ type Pauser struct {
 	// nextCheck is the time of the next request while there is no reason to pause.
 	nextCheck      time.Time
 	lastPausedTime time.Time
+	// pausedHead is the block in which the last round found the portal paused for a reason, and had nothing to send.
+	pausedHead protocol.Hash
+	canPause   atomic.Bool
 }
 
 // NewPauser returns a pauser whose transactions signer pays for.
 func NewPauser(
-	location Location, domain *protocol.Domain, signer *protocol.Signer, logger *slog.Logger,
+	location Location, domain *protocol.Domain, signer protocol.DigestSigner, logger *slog.Logger,
 ) (*Pauser, error) {
 	locator, err := location.NewLocator(domain)
 	if err != nil {
@@ -69,6 +74,9 @@ func (p *Pauser) runRoundIfDue(ctx context.Context) error {
 	if reason == "" && time.Now().Before(p.nextCheck) {
 		return nil
 	}
+	if reason != "" { // A quota that is smaller than one round would otherwise restart the round forever.
+		ctx = WithQuotaWait(ctx)
+	}
 	if err := p.runRound(ctx, reason); err != nil {
 		p.nextCheck = time.Time{}
 		return fmt.Errorf("unable to pause the portal: %w", err)
@@ -77,47 +85,76 @@ func (p *Pauser) runRoundIfDue(ctx context.Context) error {
 	return nil
 }
 
-// CheckReadiness returns an error if the pauser lacks a current L1 node, a pause call that succeeds, or the ETH for it.
+// CanPause reports whether the last simulated pause has paused the portal, and the wallet could pay for it. It is safe
+// for concurrent use.
+func (p *Pauser) CanPause() bool { return p.canPause.Load() }
+
+// CheckReadiness returns an error unless CanPause holds, or the portal has never trusted the deployment.
 func (p *Pauser) CheckReadiness() error { return p.poller.CheckReadiness() }
 
 func (p *Pauser) runRound(ctx context.Context, reason string) error {
-	contracts, err := p.locator.GetContracts(ctx)
+	var canPause bool
+	defer func() { p.canPause.Store(canPause) }()
+	head, err := p.locator.Client.GetHead(ctx)
 	if err != nil {
 		return err
 	}
-	head, headError := contracts.Client.GetHead(ctx)
-	isPaused, pausedError := contracts.IsPaused(ctx)
-	isAttached, attachedError := contracts.IsAttached(ctx)
-	if err := cmp.Or(headError, pausedError, attachedError); err != nil {
+	if head.Hash() == p.pausedHead && CheckHeadAge(head) == nil {
+		canPause = true
+		p.lastPausedTime = time.Now()
+		return nil
+	}
+	contracts, err := p.locator.RefreshContracts(ctx)
+	if err != nil {
 		return err
 	}
-	if !isAttached {
-		return CheckHeadAge(head)
+	isPaused, pausedError := contracts.IsPaused(ctx)
+	isAttached, attachedError := contracts.IsAttached(ctx)
+	if err := cmp.Or(pausedError, attachedError); err != nil {
+		return err
 	}
 	if isPaused {
 		p.lastPausedTime = time.Now()
-		isDue, err := contracts.isExtensionDue(ctx, head, reason != "")
-		if err != nil || !isDue {
-			return errors.Join(CheckHeadAge(head), err)
-		}
-		reason = cmp.Or(reason, "the pause was about to expire")
 	}
-	call, err := contracts.NewPauseCall(ctx, p.wallet.Address(), reason)
+	route, err := contracts.FindPauseRoute(ctx, p.wallet)
 	switch {
 	case err != nil:
-	case reason != "":
-		batch := NewSingleBatch(call)
-		batch.ID = call.Description // Another reason does not make a pending pause obsolete.
-		err = p.sender.SendBatches(ctx, head, batch)
+	case isAttached && !isPaused && reason != "":
+		err = p.sendPause(ctx, head, route, reason)
+	case isAttached && isPaused && route.isExtensionDue(head, reason != ""):
+		err = p.sendPause(ctx, head, route, cmp.Or(reason, "the pause was about to expire"))
 	default:
-		err = p.checkPause(ctx, head, call)
+		if !isPaused || !route.IsExhausted(head) {
+			err = p.checkPause(ctx, head, route)
+		}
+		if err == nil && isPaused && reason != "" {
+			p.pausedHead = head.Hash()
+		}
 	}
-	return errors.Join(CheckHeadAge(head), err)
+	ageError := CheckHeadAge(head)
+	canPause = err == nil && ageError == nil
+	if !isAttached { // A trial shows whether the pauser could pause, but does not require it.
+		return ageError
+	}
+	return errors.Join(ageError, err)
 }
 
-// checkPause returns an error if the call would revert, or if the wallet has too little reserve for it.
-func (p *Pauser) checkPause(ctx context.Context, head *types.Header, call Call) error {
-	gas, err := p.wallet.EstimateGas(ctx, call)
+// sendPause also sends a pause that the node cannot simulate. The next round reads its effect from the portal.
+func (p *Pauser) sendPause(ctx context.Context, head *types.Header, route *PauseRoute, reason string) error {
+	_, simulationError := route.Simulate(ctx)
+	if errors.Is(simulationError, ErrPauseIneffective) {
+		return simulationError
+	}
+	// The ID is constant, because another reason does not make a pending pause obsolete.
+	batch := Batch{ID: "pause", Count: 1, NewCall: func(ctx context.Context, _ int) (Call, error) {
+		return route.NewCall(ctx, reason)
+	}}
+	return errors.Join(simulationError, p.sender.SendBatches(ctx, head, batch))
+}
+
+// checkPause returns an error if a pause would have no effect, or if the wallet has too little reserve for it.
+func (p *Pauser) checkPause(ctx context.Context, head *types.Header, route *PauseRoute) error {
+	gas, err := route.Simulate(ctx)
 	if err != nil {
 		return err
 	}

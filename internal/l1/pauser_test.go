@@ -53,6 +53,14 @@ func (f *pauserFixture) newPauser(url string) *l1.Pauser {
 	return pauser
 }
 
+func newPauseCall(t *testing.T, d *l1test.Deployment, key *protocol.Signer) l1.Call {
+	route, err := d.FindPauseRoute(t.Context(), d.Client.NewWallet(key))
+	require.NoError(t, err)
+	call, err := route.NewCall(t.Context(), "wrong root")
+	require.NoError(t, err)
+	return call
+}
+
 func TestDroppedAndRefusedPausesRaiseNoFee(t *testing.T) {
 	f := startPauserFixture(t)
 	var sendResponse atomic.Pointer[[]byte]
@@ -103,8 +111,7 @@ func TestPauserIsReadyOnlyIfItCouldPauseNow(t *testing.T) {
 
 func TestPauseCommandFollowsTheBaseFeeAndReplacesAnEarlierRun(t *testing.T) {
 	f := startPauserFixture(t)
-	call, err := f.NewPauseCall(f.chain.Context, f.key.Address(), "")
-	require.NoError(t, err)
+	call := newPauseCall(t, f.Deployment, f.key)
 	waitForViableTransaction := func() {
 		head, err := f.Client.GetHead(f.chain.Context)
 		require.NoError(t, err)
@@ -152,8 +159,7 @@ func TestPauseCommandFollowsATransactionThatItCannotReplace(t *testing.T) {
 		return response
 	}))
 	require.NoError(t, err)
-	call, err := f.NewPauseCall(f.chain.Context, f.key.Address(), "")
-	require.NoError(t, err)
+	call := newPauseCall(t, f.Deployment, f.key)
 	_, err = client.NewWallet(f.key).Send(f.chain.Context, call)
 	require.NoError(t, err)
 	require.True(t, readValue[bool](t, f.Portal, "paused"))

@@ -24,7 +24,7 @@ import (
 // ErrPaymentFails means that the portal would mark a withdrawal as finalized without paying it.
 var ErrPaymentFails = errors.New("the portal lacks the ETH or the target rejects it, so finalizing would lose it")
 
-var errVoidGame = errors.New("the portal's guardian has voided it, so the withdrawal needs the next root")
+var errVoidGame = errors.New("the portal's guardian or an upgrade has voided it, so the withdrawal needs the next root")
 
 var errNoGame = errors.New("not on L1 yet")
 
@@ -36,6 +36,7 @@ type Game struct {
 	// Index is the position in that list, which is not the epoch.
 	Index         *big.Int
 	L2BlockNumber protocol.Uint64
+	creationTime  uint64
 }
 
 // FindGame returns the deployment's latest game, or an error if that is void or does not cover an L2 block yet.
@@ -73,7 +74,7 @@ func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64)
 	if err != nil {
 		return Game{}, err
 	}
-	return Game{Index: games[0].Index, L2BlockNumber: block}, nil
+	return Game{Index: games[0].Index, L2BlockNumber: block, creationTime: entry.Timestamp}, nil
 }
 
 // checkGame returns a game's creation time, or errVoidGame if the portal finalizes no withdrawal against it.
@@ -90,10 +91,30 @@ func (c *Contracts) checkGame(ctx context.Context, address protocol.Address) (ui
 		return 0, err
 	}
 	// Portal 3.10.0 still accepts a game from the second of the retirement. Later versions do not.
-	if gameType != GetGameType(c.Domain) || creationTime <= retirementTime || isBlacklisted {
+	isVoid := gameType != GetGameType(c.Domain) || creationTime <= retirementTime || isBlacklisted
+	if !isVoid {
+		var err error
+		if isVoid, err = c.isRefusedByRegistry(ctx, game); err != nil {
+			return 0, err
+		}
+	}
+	if isVoid {
 		return 0, fmt.Errorf("game %s: %w", address, errVoidGame)
 	}
 	return creationTime, nil
+}
+
+// isRefusedByRegistry reports whether the portal has a registry, and the game names another or was created while the
+// registry respected another game type.
+func (c *Contracts) isRefusedByRegistry(ctx context.Context, game Contract) (bool, error) {
+	registry, err := c.Client.readRegistry(ctx, c.Portal.Address)
+	if err != nil || registry == (protocol.Address{}) {
+		return false, err
+	}
+	gameRegistry, registryError := c.Client.readRegistry(ctx, game.Address)
+	wasRespected, respectedError := Read(ctx, game,
+		bindings.Game.PackWasRespectedGameTypeWhenCreated(), bindings.Game.UnpackWasRespectedGameTypeWhenCreated)
+	return gameRegistry != registry || !wasRespected, errors.Join(registryError, respectedError)
 }
 
 // NewProveCall returns the call that proves a withdrawal against a game.
@@ -105,6 +126,20 @@ func (c *Contracts) NewProveCall(withdrawal *opstack.Withdrawal, game Game, proo
 	}
 	return c.Portal.NewCall(bindings.Portal.PackProveWithdrawalTransaction(
 		encodeWithdrawal(withdrawal), game.Index, outputRootProof, proof.ListPortalNodes(withdrawal.Hash())))
+}
+
+// CheckGameAge returns an error if a proof against game must wait for the next block. A portal with a registry accepts
+// none with its game's timestamp, and a node simulates a call with that of the latest block.
+func (c *Contracts) CheckGameAge(ctx context.Context, game Game) error {
+	registry, err := c.Client.readRegistry(ctx, c.Portal.Address)
+	if err != nil || registry == (protocol.Address{}) {
+		return err
+	}
+	head, err := c.Client.GetHead(ctx)
+	if err == nil && head.Time <= game.creationTime {
+		return errors.New("the portal accepts a proof only in a later block than its game")
+	}
+	return err
 }
 
 // NewFinalizeCall returns the call that pays a withdrawal which submitter has proven. It fails unless the portal would
@@ -143,6 +178,10 @@ func (c *Contracts) checkPayment(receipt *types.Receipt) error {
 	for _, log := range slices.Backward(receipt.Logs) {
 		if log.Address != c.Portal.Address {
 			continue
+		}
+		if isHeldEvent(log) {
+			return fmt.Errorf("transaction %s has finalized the withdrawal, and the portal's bridge hook holds it "+
+				"until the chain's operator releases it", receipt.TxHash)
 		}
 		switch event, err := bindings.Portal.UnpackWithdrawalFinalizedEvent(log); {
 		case err != nil:

@@ -42,6 +42,9 @@ func proveWithdrawal(
 	game, err := d.FindGame(chain.Context, 1)
 	require.NoError(t, err)
 	require.Equal(t, d.Domain.EpochEndBlock(epoch), game.L2BlockNumber)
+	require.NoError(t, service.WaitUntil(chain.Context, l1test.QuickBlocks.Interval, func() error {
+		return d.CheckGameAge(chain.Context, game)
+	}))
 	chain.SendCall(d.NewProveCall(withdrawal, game, proof))
 	return receipt.Logs[0].Address
 }

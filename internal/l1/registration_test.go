@@ -54,6 +54,7 @@ func TestSuccessorVoidsEarlierGamesAtAPortalWithARegistry(t *testing.T) {
 		if isResumed {
 			chain.SendCall(registry.NewNamedCall("setRespectedGameType", l1.GetGameType(successor.Options.Domain)))
 		}
+		chain.SendCall(l1.Call{To: chain.Owner.Address()}) // A claim is valid only after its game's block.
 		require.True(t, readValue[bool](t, registry, "isGameClaimValid", wrongGame))
 		game := relayFirstRoot(chain, chain.Deploy(successor))
 		require.False(t, readValue[bool](t, registry, "isGameClaimValid", wrongGame))

@@ -1,7 +1,6 @@
 package l1_test
 
 import (
-	"errors"
 	"math/big"
 	"testing"
 
@@ -18,27 +17,32 @@ func callAsGuardian(t *testing.T, chain *l1test.Chain, d *l1test.Deployment, cal
 	chain.SendCall(bindGuardian(t, d).NewCall(bindings.Guardian.PackExecute(d.Portal.Address, calldata)))
 }
 
+func listProblemKinds(t *testing.T, d *l1test.Deployment, minBalance protocol.Amount) (kinds []protocol.L1ProblemKind) {
+	t.Helper()
+	status, err := d.GetStatus(t.Context(), minBalance)
+	require.NoError(t, err)
+	for _, problem := range status.Problems {
+		kinds = append(kinds, problem.Kind)
+	}
+	return kinds
+}
+
 func TestStatusNamesEachProblemOfTheContracts(t *testing.T) {
 	chain := l1test.StartChain(t)
 	d := chain.NewDeployment(l1test.NewSigners(1)...)
-	d.Options.Pausers = []protocol.Address{chain.Owner.Address()}
+	pauser := chain.NewFundedSigner()
+	d.Options.Pausers = []protocol.Address{pauser.Address()}
 	gameType := l1.GetGameType(chain.Deploy(d).Domain)
 	var minBalance protocol.Amount
 	requireProblems := func(d *l1test.Deployment, expected ...protocol.L1ProblemKind) {
 		t.Helper()
-		status, err := d.GetStatus(chain.Context, minBalance)
-		require.NoError(t, err)
-		var kinds []protocol.L1ProblemKind
-		for _, problem := range status.Problems {
-			kinds = append(kinds, problem.Kind)
-		}
-		require.Equal(t, expected, kinds)
+		require.Equal(t, expected, listProblemKinds(t, d, minBalance))
 	}
 	pauseAndUnpause := func(expected protocol.L1ProblemKind) {
-		pause, pauseError := d.NewPauseCall(chain.Context, chain.Owner.Address(), "")
-		unpause, unpauseError := d.NewUnpauseCall(chain.Context)
-		require.NoError(t, errors.Join(pauseError, unpauseError))
-		chain.SendCall(pause)
+		unpause, err := d.NewUnpauseCall(chain.Context)
+		require.NoError(t, err)
+		_, err = chain.NewWallet(pauser).Send(chain.Context, newPauseCall(t, d, pauser))
+		require.NoError(t, err)
 		requireProblems(d, expected)
 		chain.SendCall(unpause.Call)
 		requireProblems(d)
@@ -76,6 +80,8 @@ func TestDeployOfAReplacedDeploymentChangesNothing(t *testing.T) {
 	successor.Options.Pausers = []protocol.Address{{1}}
 	chain.Deploy(successor)
 	old.Options.ReportCall = func(call l1.Call) { t.Errorf("unexpected call %s", call.Description) }
-	_, _, err := l1.Deploy(chain.Context, chain.Owner, old.Options)
-	require.ErrorContains(t, err, "has replaced this deployment")
+	for _, old.Options.Reattaches = range []bool{false, true} {
+		_, _, err := l1.Deploy(chain.Context, chain.Owner, old.Options)
+		require.ErrorContains(t, err, "has replaced this deployment")
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -28,6 +29,8 @@ type WithdrawalState struct {
 	IsPaid *bool `json:"paid"`
 	// IsReplayable means that it is unpaid, but its target is a messenger that keeps the message for another attempt.
 	IsReplayable bool `json:"replayable,omitempty"`
+	// IsHeld means that the portal's bridge hook has taken it in place of the payment, and can still release it.
+	IsHeld bool `json:"held,omitempty"`
 	// TimeLeftMs is the rest of the portal's delays for the proof that matures first, or nil if there is none.
 	TimeLeftMs *protocol.Uint64 `json:"timeLeftMs"`
 }
@@ -59,11 +62,22 @@ func (c *Contracts) getFinalizedState(ctx context.Context, hash protocol.Hash) W
 	ctx, cancel := context.WithTimeout(ctx, paymentSearchTimeout)
 	defer cancel()
 	eventID := portalArtifact.ABI.Events[bindings.OptimismPortal2WithdrawalFinalizedEventName].ID
-	for log, err := range c.Client.searchLogs(ctx, ethereum.FilterQuery{
-		Addresses: []protocol.Address{c.Portal.Address}, Topics: [][]protocol.Hash{{eventID}, {hash}},
-	}) {
+	topics := [][]protocol.Hash{{eventID}, {hash}}
+	// The hash has no fixed position in a hold's event, so the node cannot filter both events by it.
+	hook, _ := Read(ctx, c.Portal, bindings.LockboxPortal.PackBridgeHook(), bindings.LockboxPortal.UnpackBridgeHook)
+	if hook != (protocol.Address{}) {
+		topics = [][]protocol.Hash{{eventID, heldEventID}}
+	}
+	query := ethereum.FilterQuery{Addresses: []protocol.Address{c.Portal.Address}, Topics: topics}
+	for log, err := range c.Client.searchLogs(ctx, query) {
 		if err != nil {
 			break
+		}
+		if !slices.Contains(log.Topics, hash) {
+			continue
+		}
+		if isHeldEvent(&log) {
+			return WithdrawalState{IsFinalized: true, IsPaid: new(false), IsHeld: true}
 		}
 		event, eventError := bindings.Portal.UnpackWithdrawalFinalizedEvent(&log)
 		hasFailed, messageError := c.hasFailedMessage(ctx, log)
@@ -74,6 +88,10 @@ func (c *Contracts) getFinalizedState(ctx context.Context, hash protocol.Hash) W
 	}
 	return WithdrawalState{IsFinalized: true}
 }
+
+var heldEventID = bindings.LockboxPortal.GetABI().Events[bindings.ILockboxPortalWithdrawalHeldEventName].ID
+
+func isHeldEvent(log *types.Log) bool { return len(log.Topics) > 0 && log.Topics[0] == heldEventID }
 
 // hasFailedMessage reports whether the event before a finalization is a messenger's failure that nobody has repaired.
 func (c *Contracts) hasFailedMessage(ctx context.Context, finalization types.Log) (bool, error) {

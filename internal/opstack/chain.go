@@ -154,6 +154,9 @@ func (c *Client) ListFinalizedSeals(ctx context.Context, sealedEpoch, limit prot
 			if err := node.checkAnchor(ctx); err != nil {
 				return nil, err
 			}
+			if status.FinalizedL1.Hash == (protocol.Hash{}) { // As after a restart of op-node, until it has polled L1.
+				return nil, fmt.Errorf("%s reports no finalized L1 block", node)
+			}
 		}
 		for epoch := sealedEpoch + 1; epoch <= lastEpoch; epoch++ {
 			seals = append(seals, protocol.Seal{Epoch: epoch, InputsRoot: status.FinalizedL1.Hash})

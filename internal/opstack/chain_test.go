@@ -24,6 +24,8 @@ type standardNode struct {
 	stateRoot protocol.Hash
 	isSilent  bool
 	isPruned  bool
+	// isRestarted omits the finalized L1 block, as op-node does until it has polled L1.
+	isRestarted bool
 	// lastRebuiltBlock is the last block that the node serves despite isPruned.
 	lastRebuiltBlock protocol.Uint64
 }
@@ -34,7 +36,9 @@ func (n standardNode) SyncStatus(ctx context.Context) (status opstack.SyncStatus
 	}
 	status.FinalizedL2.Number = n.finalizedBlock
 	status.SafeL2.Number = n.finalizedBlock + 1000
-	status.FinalizedL1.Hash = protocol.Hash{0x11}
+	if !n.isRestarted {
+		status.FinalizedL1.Hash = protocol.Hash{0x11}
+	}
 	return status
 }
 
@@ -152,6 +156,17 @@ func TestNodeOfAnotherChainCompletesNoMajorityForASeal(t *testing.T) {
 	client := serveStandardNodes(t, standardNode{finalizedBlock: 150}, standardNode{}, foreign)
 	_, err := client.ListFinalizedSeals(t.Context(), 1, 3)
 	require.ErrorContains(t, err, "follows another chain")
+}
+
+func TestNodeWithoutAFinalizedL1BlockCastsNoVoteForASeal(t *testing.T) {
+	current := standardNode{finalizedBlock: 120}
+	restarted := standardNode{finalizedBlock: 120, isRestarted: true}
+	seals, err := serveStandardNodes(t, restarted, restarted, current).ListFinalizedSeals(t.Context(), 1, 3)
+	require.ErrorContains(t, err, "no finalized L1 block")
+	require.Empty(t, seals)
+	seals, err = serveStandardNodes(t, restarted, current, current).ListFinalizedSeals(t.Context(), 1, 3)
+	require.NoError(t, err)
+	require.Equal(t, []protocol.Seal{{Epoch: 2, InputsRoot: protocol.Hash{0x11}}}, seals)
 }
 
 // The stalled node answers first, because only the others have their anchor checked.

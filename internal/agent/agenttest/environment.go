@@ -69,6 +69,7 @@ type rollupAPI struct{ environment *Environment }
 
 // SyncStatus reports the end of SafeEpoch as finalized.
 func (r rollupAPI) SyncStatus() (status opstack.SyncStatus) {
+	status.FinalizedL1.Hash = protocol.Hash{1}
 	status.FinalizedL2.Number = r.environment.SafeEpoch.Load() * uint64(r.environment.Domain.BlocksPerEpoch)
 	return status
 }

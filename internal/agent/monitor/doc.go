@@ -5,6 +5,8 @@
 //     Only a wrong root causes a pause.
 //   - wrong_root_on_l1: a root on L1 differs from the rollup's, or has been unverifiable for half of the portal's
 //     delay. It pauses the portal.
+//   - portal_changed: the portal's factory, registry or game type refuses the deployment's roots, or its PortalGuardian
+//     pauses a former lockbox.
 //   - unopposed_wrong_claim: a wrong claim has a correct parent and no correct sibling.
 //     arbiter_monitor_wrong_claim_time_left_seconds is the time to its deadline.
 //   - forged_proof: a wrong claim has a validity proof, or a correct claim has been convicted.

@@ -14,8 +14,10 @@ import (
 // addBridgePause keeps the bridge paused while a wrong resolved root is not denied. The monitor is not ready while that
 // fails.
 func (m *monitor) addBridgePause(roots *wrongRoots) {
-	m.AddGauge("arbiter_monitor_can_pause", "1 if the parameter monitors lists this monitor's key.", func() float64 {
-		if m.signer != nil && slices.Contains(m.GetParameters().Monitors, m.signer.Address()) {
+	const help = "1 if the parameter monitors lists this monitor's key, and its simulated pause stops any L1 portal."
+	m.AddGauge("arbiter_monitor_can_pause", help, func() float64 {
+		isListed := m.signer != nil && slices.Contains(m.GetParameters().Monitors, m.signer.Address())
+		if isListed && (m.portal == nil || m.portal.CanPause()) {
 			return 1
 		}
 		return 0
@@ -53,7 +55,7 @@ func (m *monitor) addPortalPause(roots *wrongRoots, bridgePaused *alert) (err er
 		return errors.New("key is required, because the monitor pauses the L1 portal")
 	}
 	wrongGame, err := m.addGameCheck()
-	if err != nil {
+	if err := errors.Join(err, m.addAttachmentCheck()); err != nil {
 		return err
 	}
 	m.portal, err = l1.NewPauser(m.settings.Location, m.Domain, m.signer, m.Logger)

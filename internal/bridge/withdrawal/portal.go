@@ -59,7 +59,7 @@ func (c *Client) readPortal(ctx context.Context, hash protocol.Hash) (protocol.L
 		}
 		return *status, l1.WithdrawalState{}, err
 	}
-	contracts, err := c.locator.GetContracts(ctx)
+	contracts, err := c.locator.RefreshContracts(ctx)
 	if err != nil {
 		return protocol.L1Status{}, l1.WithdrawalState{}, err
 	}
@@ -101,7 +101,9 @@ func fetchL1Status[R l1StatusReader](ctx context.Context, arbiter R, replicas []
 
 // describePortal returns the progress of a withdrawal, unless it only waits for its root to reach L1.
 func describePortal(status Status, portal protocol.L1Status, state l1.WithdrawalState) (_ Progress, isKnown bool) {
-	blockers := []protocol.L1ProblemKind{protocol.L1Unavailable, protocol.L1NotAttached, protocol.L1NotRespected}
+	blockers := []protocol.L1ProblemKind{
+		protocol.L1Unavailable, protocol.L1NotAttached, protocol.L1FactoryReplaced, protocol.L1NotRespected,
+	}
 	if state.TimeLeftMs == nil {
 		blockers = append(blockers, protocol.L1GameVoid)
 	}
@@ -112,6 +114,9 @@ func describePortal(status Status, portal protocol.L1Status, state l1.Withdrawal
 			"the portal has finalized it, but the L1 node serves no log that shows whether it was paid")
 	case state.IsFinalized && *state.IsPaid:
 		progress = newProgress(StateFinalized, new(protocol.Uint64), "the portal has finalized and paid it")
+	case state.IsHeld:
+		progress = newProgress(StateHeld, nil,
+			"the portal's bridge hook holds it until the chain's operator releases it")
 	case state.IsReplayable:
 		progress = newProgress(StateOutage, nil,
 			"the portal has finalized it, but the messenger's call failed: anyone can repeat its relayMessage")

@@ -30,6 +30,8 @@ func TestPortalStateDecidesTheProgress(t *testing.T) {
 		{1, 5, "", mature, StateClaimable},
 		{1, 6, "", mature, StateUnderfunded},
 		{1, 5, protocol.L1NotRespected, mature, StateOutage},
+		{1, 5, protocol.L1FactoryReplaced, unproven, StateOutage},
+		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(false), IsHeld: true}, StateHeld},
 		{1, 5, protocol.L1PortalPaused, mature, StatePaused},
 		{1, 6, protocol.L1PortalPaused, l1.WithdrawalState{IsFinalized: true}, StateOutage},
 		{1, 5, "", l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)}, StateFinalized},

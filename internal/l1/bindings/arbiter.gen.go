@@ -1897,7 +1897,7 @@ func (iAnchorStateRegistry *IAnchorStateRegistry) TryPackUpdateRetirementTimesta
 
 // IDeputyPauseModuleMetaData contains all meta data concerning the IDeputyPauseModule contract.
 var IDeputyPauseModuleMetaData = bind.MetaData{
-	ABI: "[{\"inputs\":[{\"internalType\":\"string\",\"name\":\"revertData\",\"type\":\"string\"}],\"name\":\"DeputyPauseModule_ExecutionFailed\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_InvalidDeputy\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_NonceAlreadyUsed\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_SuperchainNotPaused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_Unauthorized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"deputy\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"signature\",\"type\":\"bytes\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"superchainConfig\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"}],\"name\":\"usedNonces\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ABI: "[{\"inputs\":[{\"internalType\":\"string\",\"name\":\"revertData\",\"type\":\"string\"}],\"name\":\"DeputyPauseModule_ExecutionFailed\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_InvalidDeputy\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_NonceAlreadyUsed\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_SuperchainNotPaused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"DeputyPauseModule_Unauthorized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"deputy\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"identifier\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"signature\",\"type\":\"bytes\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"nonce\",\"type\":\"bytes32\"}],\"name\":\"usedNonces\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
 	ID:  "721cc9b93aecdc15e9622262d72b8ef744",
 }
 
@@ -1981,41 +1981,6 @@ func (iDeputyPauseModule *IDeputyPauseModule) PackPause(nonce [32]byte, identifi
 // Solidity: function pause(bytes32 nonce, address identifier, bytes signature) returns()
 func (iDeputyPauseModule *IDeputyPauseModule) TryPackPause(nonce [32]byte, identifier common.Address, signature []byte) ([]byte, error) {
 	return iDeputyPauseModule.abi.Pack("pause", nonce, identifier, signature)
-}
-
-// PackSuperchainConfig is the Go binding used to pack the parameters required for calling
-// the contract method with ID 0x35e80ab3.  This method will panic if any
-// invalid/nil inputs are passed.
-//
-// Solidity: function superchainConfig() view returns(address)
-func (iDeputyPauseModule *IDeputyPauseModule) PackSuperchainConfig() []byte {
-	enc, err := iDeputyPauseModule.abi.Pack("superchainConfig")
-	if err != nil {
-		panic(err)
-	}
-	return enc
-}
-
-// TryPackSuperchainConfig is the Go binding used to pack the parameters required for calling
-// the contract method with ID 0x35e80ab3.  This method will return an error
-// if any inputs are invalid/nil.
-//
-// Solidity: function superchainConfig() view returns(address)
-func (iDeputyPauseModule *IDeputyPauseModule) TryPackSuperchainConfig() ([]byte, error) {
-	return iDeputyPauseModule.abi.Pack("superchainConfig")
-}
-
-// UnpackSuperchainConfig is the Go binding that unpacks the parameters returned
-// from invoking the contract method with ID 0x35e80ab3.
-//
-// Solidity: function superchainConfig() view returns(address)
-func (iDeputyPauseModule *IDeputyPauseModule) UnpackSuperchainConfig(data []byte) (common.Address, error) {
-	out, err := iDeputyPauseModule.abi.Unpack("superchainConfig", data)
-	if err != nil {
-		return *new(common.Address), err
-	}
-	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
-	return out0, nil
 }
 
 // PackUsedNonces is the Go binding used to pack the parameters required for calling
@@ -2476,7 +2441,7 @@ func (iGasTokenConfig *IGasTokenConfig) UnpackIsCustomGasToken(data []byte) (boo
 
 // ILockboxPortalMetaData contains all meta data concerning the ILockboxPortal contract.
 var ILockboxPortalMetaData = bind.MetaData{
-	ABI: "[{\"inputs\":[],\"name\":\"ETHLockbox_InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ETHLockbox_Paused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ETHLockbox_Unauthorized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_AlreadyFinalized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_BadTarget\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_CallPaused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_GasEstimation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_ImproperDisputeGame\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidDisputeGame\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidMerkleProof\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidOutputRootProof\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidProofTimestamp\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidRootClaim\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_NoReentrancy\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_NotAllowedOnCGTMode\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_ProofNotOldEnough\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_Unproven\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"first\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"second\",\"type\":\"bytes32\"}],\"name\":\"WithdrawalHeld\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"ethLockbox\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ABI: "[{\"inputs\":[],\"name\":\"ETHLockbox_InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ETHLockbox_Paused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ETHLockbox_Unauthorized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_AlreadyFinalized\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_BadTarget\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_CallPaused\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_GasEstimation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_ImproperDisputeGame\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidDisputeGame\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidMerkleProof\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidOutputRootProof\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidProofTimestamp\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_InvalidRootClaim\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_NoReentrancy\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_NotAllowedOnCGTMode\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_ProofNotOldEnough\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"OptimismPortal_Unproven\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"first\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"second\",\"type\":\"bytes32\"}],\"name\":\"WithdrawalHeld\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"bridgeHook\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"ethLockbox\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
 	ID:  "f0473f88c955d834a316bdf6cac254cd78",
 }
 
@@ -2503,6 +2468,41 @@ func NewILockboxPortal() *ILockboxPortal {
 // Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
 func (c *ILockboxPortal) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
 	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackBridgeHook is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x0ac2d181.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function bridgeHook() view returns(address)
+func (iLockboxPortal *ILockboxPortal) PackBridgeHook() []byte {
+	enc, err := iLockboxPortal.abi.Pack("bridgeHook")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBridgeHook is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x0ac2d181.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function bridgeHook() view returns(address)
+func (iLockboxPortal *ILockboxPortal) TryPackBridgeHook() ([]byte, error) {
+	return iLockboxPortal.abi.Pack("bridgeHook")
+}
+
+// UnpackBridgeHook is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x0ac2d181.
+//
+// Solidity: function bridgeHook() view returns(address)
+func (iLockboxPortal *ILockboxPortal) UnpackBridgeHook(data []byte) (common.Address, error) {
+	out, err := iLockboxPortal.abi.Unpack("bridgeHook", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
 }
 
 // PackEthLockbox is the Go binding used to pack the parameters required for calling
@@ -3220,7 +3220,7 @@ func (iSafe *ISafe) UnpackGetModulesPaginated(data []byte) (GetModulesPaginatedO
 
 // IUnchainedRelayMetaData contains all meta data concerning the IUnchainedRelay contract.
 var IUnchainedRelayMetaData = bind.MetaData{
-	ABI: "[{\"inputs\":[],\"name\":\"genesisHash\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structIUnchainedRelay.CertifiedRoot[]\",\"name\":\"roots\",\"type\":\"tuple[]\"}],\"name\":\"relayRoots\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"structHash\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"verifyCertificate\",\"outputs\":[],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ABI: "[{\"inputs\":[],\"name\":\"disputeGameFactory\",\"outputs\":[{\"internalType\":\"contractIDisputeGameFactory\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"genesisHash\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structIUnchainedRelay.CertifiedRoot[]\",\"name\":\"roots\",\"type\":\"tuple[]\"}],\"name\":\"relayRoots\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"structHash\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"name\":\"verifyCertificate\",\"outputs\":[],\"stateMutability\":\"view\",\"type\":\"function\"}]",
 	ID:  "c3c12c6e4c9229e5ae20af28f00c6b14ed",
 }
 
@@ -3247,6 +3247,41 @@ func NewIUnchainedRelay() *IUnchainedRelay {
 // Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
 func (c *IUnchainedRelay) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
 	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackDisputeGameFactory is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2b4e617.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (iUnchainedRelay *IUnchainedRelay) PackDisputeGameFactory() []byte {
+	enc, err := iUnchainedRelay.abi.Pack("disputeGameFactory")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDisputeGameFactory is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2b4e617.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (iUnchainedRelay *IUnchainedRelay) TryPackDisputeGameFactory() ([]byte, error) {
+	return iUnchainedRelay.abi.Pack("disputeGameFactory")
+}
+
+// UnpackDisputeGameFactory is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf2b4e617.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (iUnchainedRelay *IUnchainedRelay) UnpackDisputeGameFactory(data []byte) (common.Address, error) {
+	out, err := iUnchainedRelay.abi.Unpack("disputeGameFactory", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
 }
 
 // PackGenesisHash is the Go binding used to pack the parameters required for calling
@@ -3398,11 +3433,168 @@ func (iUnchainedRelay *IUnchainedRelay) TryPackVerifyCertificate(structHash [32]
 	return iUnchainedRelay.abi.Pack("verifyCertificate", structHash, signatures)
 }
 
+// PauseProbeMetaData contains all meta data concerning the PauseProbe contract.
+var PauseProbeMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"portal\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"}],\"name\":\"AddressEmptyCode\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"PortalNotPaused\",\"type\":\"error\"}]",
+	ID:  "3990fc2ec511b380fea8f8e3bf89184677",
+	Bin: "0x608080604052346101405761021f803803809161001c828561016b565b833981016060828203126101405781516001600160a01b03811690819003610140576020830151926001600160a01b0384168403610140576040810151906001600160401b038211610140570182601f82011215610140578051926001600160401b038411610157576040519061009d601f8601601f19166020018361016b565b84825260208584010111610140576004945f6020868197826100c797018387015e8401015261018e565b50604051635c975abb60e01b815292839182905afa90811561014c575f9161010d575b50156100fe576040516003908161021c8239f35b63b15fa7d760e01b5f5260045ffd5b90506020813d602011610144575b816101286020938361016b565b8101031261014057518015158103610140575f6100ea565b5f80fd5b3d915061011b565b6040513d5f823e3d90fd5b634e487b7160e01b5f52604160045260245ffd5b601f909101601f19168101906001600160401b0382119082101761015757604052565b905f809160208151910182855af18080610208575b156101c35750506040513d81523d5f602083013e60203d82010160405290565b156101e857639996b31560e01b5f9081526001600160a01b0391909116600452602490fd5b3d156101f9576040513d5f823e3d90fd5b63d6bda27560e01b5f5260045ffd5b503d1515806101a35750813b15156101a356fe5f80fd",
+}
+
+// PauseProbe is an auto generated Go binding around an Ethereum contract.
+type PauseProbe struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *PauseProbe) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewPauseProbe creates a new instance of PauseProbe.
+func NewPauseProbe() *PauseProbe {
+	parsed, err := PauseProbeMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &PauseProbe{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *PauseProbe) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address portal, address target, bytes data) returns()
+func (pauseProbe *PauseProbe) PackConstructor(portal common.Address, target common.Address, data []byte) []byte {
+	enc, err := pauseProbe.abi.Pack("", portal, target, data)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (pauseProbe *PauseProbe) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], pauseProbe.abi.Errors["AddressEmptyCode"].ID.Bytes()[:4]) {
+		return pauseProbe.UnpackAddressEmptyCodeError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], pauseProbe.abi.Errors["FailedCall"].ID.Bytes()[:4]) {
+		return pauseProbe.UnpackFailedCallError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], pauseProbe.abi.Errors["InsufficientBalance"].ID.Bytes()[:4]) {
+		return pauseProbe.UnpackInsufficientBalanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], pauseProbe.abi.Errors["PortalNotPaused"].ID.Bytes()[:4]) {
+		return pauseProbe.UnpackPortalNotPausedError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// PauseProbeAddressEmptyCode represents a AddressEmptyCode error raised by the PauseProbe contract.
+type PauseProbeAddressEmptyCode struct {
+	Target common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error AddressEmptyCode(address target)
+func PauseProbeAddressEmptyCodeErrorID() common.Hash {
+	return common.HexToHash("0x9996b315c842ff135b8fc4a08ad5df1c344efbc03d2687aecc0678050d2aac89")
+}
+
+// UnpackAddressEmptyCodeError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error AddressEmptyCode(address target)
+func (pauseProbe *PauseProbe) UnpackAddressEmptyCodeError(raw []byte) (*PauseProbeAddressEmptyCode, error) {
+	out := new(PauseProbeAddressEmptyCode)
+	if err := pauseProbe.abi.UnpackIntoInterface(out, "AddressEmptyCode", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PauseProbeFailedCall represents a FailedCall error raised by the PauseProbe contract.
+type PauseProbeFailedCall struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error FailedCall()
+func PauseProbeFailedCallErrorID() common.Hash {
+	return common.HexToHash("0xd6bda27508c0fb6d8a39b4b122878dab26f731a7d4e4abe711dd3731899052a4")
+}
+
+// UnpackFailedCallError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error FailedCall()
+func (pauseProbe *PauseProbe) UnpackFailedCallError(raw []byte) (*PauseProbeFailedCall, error) {
+	out := new(PauseProbeFailedCall)
+	if err := pauseProbe.abi.UnpackIntoInterface(out, "FailedCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PauseProbeInsufficientBalance represents a InsufficientBalance error raised by the PauseProbe contract.
+type PauseProbeInsufficientBalance struct {
+	Balance *big.Int
+	Needed  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func PauseProbeInsufficientBalanceErrorID() common.Hash {
+	return common.HexToHash("0xcf4791818fba6e019216eb4864093b4947f674afada5d305e57d598b641dad1d")
+}
+
+// UnpackInsufficientBalanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error InsufficientBalance(uint256 balance, uint256 needed)
+func (pauseProbe *PauseProbe) UnpackInsufficientBalanceError(raw []byte) (*PauseProbeInsufficientBalance, error) {
+	out := new(PauseProbeInsufficientBalance)
+	if err := pauseProbe.abi.UnpackIntoInterface(out, "InsufficientBalance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// PauseProbePortalNotPaused represents a PortalNotPaused error raised by the PauseProbe contract.
+type PauseProbePortalNotPaused struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error PortalNotPaused()
+func PauseProbePortalNotPausedErrorID() common.Hash {
+	return common.HexToHash("0xb15fa7d760f422339e7f09891e471cb88bcc3b1c859836e5bbef4a5d99cafb74")
+}
+
+// UnpackPortalNotPausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error PortalNotPaused()
+func (pauseProbe *PauseProbe) UnpackPortalNotPausedError(raw []byte) (*PauseProbePortalNotPaused, error) {
+	out := new(PauseProbePortalNotPaused)
+	if err := pauseProbe.abi.UnpackIntoInterface(out, "PortalNotPaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PortalGuardianMetaData contains all meta data concerning the PortalGuardian contract.
 var PortalGuardianMetaData = bind.MetaData{
-	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner_\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"pauseTarget_\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"pauseData_\",\"type\":\"bytes\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"}],\"name\":\"AddressEmptyCode\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"}],\"name\":\"NotPauser\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"OwnableInvalidOwner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"OwnableUnauthorizedAccount\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferStarted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferred\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"PauseCallChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"pauser\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"string\",\"name\":\"reason\",\"type\":\"string\"}],\"name\":\"PauseRequested\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address[]\",\"name\":\"pausers\",\"type\":\"address[]\"}],\"name\":\"PausersChanged\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"acceptOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"execute\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPausers\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"\",\"type\":\"address[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"isPauser\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"owner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"reason\",\"type\":\"string\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pauseData\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pauseTarget\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pendingOwner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"renounceOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"setPauseCall\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"pausers\",\"type\":\"address[]\"}],\"name\":\"setPausers\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"transferOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner_\",\"type\":\"address\"},{\"internalType\":\"contractIOptimismPortal\",\"name\":\"portal_\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"}],\"name\":\"AddressEmptyCode\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"}],\"name\":\"NotPauser\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"OwnableInvalidOwner\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"OwnableUnauthorizedAccount\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"PortalNotPaused\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferStarted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"previousOwner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"OwnershipTransferred\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"PauseCallChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"pauser\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"string\",\"name\":\"reason\",\"type\":\"string\"}],\"name\":\"PauseRequested\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address[]\",\"name\":\"pausers\",\"type\":\"address[]\"}],\"name\":\"PausersChanged\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"acceptOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"execute\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPausers\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"\",\"type\":\"address[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"isPauser\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"owner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"reason\",\"type\":\"string\"}],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pauseData\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pauseTarget\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pendingOwner\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"renounceOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"setPauseCall\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"pausers\",\"type\":\"address[]\"}],\"name\":\"setPausers\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newOwner\",\"type\":\"address\"}],\"name\":\"transferOwnership\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
 	ID:  "73daebaa016f8cfd371ed560dfd6260ccc",
-	Bin: "0x6080604052346102ac5761133a80380380610019816102b0565b9283398101906060818303126102ac57610032816102d5565b61003e602083016102d5565b604083015190926001600160401b0382116102ac570183601f820112156102ac578051906001600160401b03821161028557610083601f8301601f19166020016102b0565b94828652602083830101116102ac57815f9260208093018388015e850101526001600160a01b0316801561029957600180546001600160a01b03199081169091555f8054918216831781556001600160a01b03909116907f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e09080a3600280546001600160a01b0319166001600160a01b039290921691909117905580516001600160401b03811161028557600354600181811c9116801561027b575b602082101461026757601f81116101f9575b50602091601f8211600114610199579181925f9261018e575b50508160011b915f199060031b1c1916176003555b60405161105090816102ea8239f35b015190505f8061016a565b601f1982169260035f52805f20915f5b8581106101e1575083600195106101c9575b505050811b0160035561017f565b01515f1960f88460031b161c191690555f80806101bb565b919260206001819286850151815501940192016101a9565b818111156101515760035f52601f820160051c7fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b6020841061025f575b81601f9101920160051c03905f5b828110610252575050610151565b5f82820155600101610244565b5f9150610236565b634e487b7160e01b5f52602260045260245ffd5b90607f169061013f565b634e487b7160e01b5f52604160045260245ffd5b631e4fbdf760e01b5f525f60045260245ffd5b5f80fd5b6040519190601f01601f191682016001600160401b0381118382101761028557604052565b51906001600160a01b03821682036102ac5756fe608060405260033611610010575f80fd5b5f3560e01c806304280b9214610acc5780631cff79cd14610a7b57806346fbf68e14610a315780636da663551461074a578063715018a6146106a657806379ba5097146105bc5780638da5cb5b1461058a5780639ddc3f5c146104a8578063a53b9f14146101f8578063acaee38c146101b0578063c0bcd7d71461017d578063e30c39781461014a5763f2fde38b146100a7575f80fd5b346101465760206003193601126101465773ffffffffffffffffffffffffffffffffffffffff6100d5610d05565b6100dd610f68565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600154161760015573ffffffffffffffffffffffffffffffffffffffff5f54167f38d16b8cac22d99fc7c124b9cd0de2d3fa1faef420bfe791d8c362d765e227005f80a3005b5f80fd5b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff60015416604051908152f35b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff60025416604051908152f35b34610146575f60031936011261014657602060406101cc610e1b565b601f19601f835194859381855280519182918282880152018686015e5f85828601015201168101030190f35b346101465760206003193601126101465760043567ffffffffffffffff8111610146573660238201121561014657806004013567ffffffffffffffff81116101465760248201903660248260051b8501011161014657610256610f68565b5f5b6005548110156102d65760019073ffffffffffffffffffffffffffffffffffffffff817f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db00154165f52600460205260405f207fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00815416905501610258565b50905f5b828110156103455760019073ffffffffffffffffffffffffffffffffffffffff61030b60248360051b880101610f47565b165f52600460205260405f20827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00825416179055016102da565b509068010000000000000000811161047b576005548160055581818110610447575b50508160055f525f5b82811061040c57505060405190806020830160208452526040820192905f905b8082106103bf577f12b4124f0aadf0d2bc2bdf100dd2e3f209beac41008cf631a80979943db2623584860385a1005b90919384359073ffffffffffffffffffffffffffffffffffffffff82168203610146576020809173ffffffffffffffffffffffffffffffffffffffff600194168152019501920190610390565b600190602061041a84610f47565b930192817f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db0015501610370565b6104749103827f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db001610ef0565b8281610367565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b34610146575f600319360112610146576040518060206005549283815201809260055f527f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db0905f5b81811061055e5750505081610506910382610df8565b604051918291602083019060208452518091526040830191905f5b81811061052f575050500390f35b825173ffffffffffffffffffffffffffffffffffffffff16845285945060209384019390920191600101610521565b825473ffffffffffffffffffffffffffffffffffffffff168452602090930192600192830192016104f0565b34610146575f60031936011261014657602073ffffffffffffffffffffffffffffffffffffffff5f5416604051908152f35b34610146575f600319360112610146573373ffffffffffffffffffffffffffffffffffffffff600154160361067a577fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f54337fffffffffffffffffffffffff00000000000000000000000000000000000000008216175f5573ffffffffffffffffffffffffffffffffffffffff3391167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e05f80a3005b7f118cdaa7000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b34610146575f600319360112610146576106be610f68565b7fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f73ffffffffffffffffffffffffffffffffffffffff81547fffffffffffffffffffffffff000000000000000000000000000000000000000081168355167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e08280a3005b346101465760206003193601126101465760043567ffffffffffffffff81116101465761077b903690600401610d28565b90335f52600460205260ff60405f20541615610a05576107cc7f3ce41dd7bb4484dc267bd0f3ef20ba425442444be7b2a07a6232d2510f934a6d916040519182916020835233956020840191610f0b565b0390a26107d7610e1b565b80517f76a67a51000000000000000000000000000000000000000000000000000000007fffffffff00000000000000000000000000000000000000000000000000000000602084015181811690600485106109f1575b501614610859575b6108578273ffffffffffffffffffffffffffffffffffffffff60025416610f88565b005b8060041081600418028118908181039081116109c4578061087b602092610f2b565b906108896040519283610df8565b8082528261089682610f2b565b94601f198285019601368737860101845e80518101031261014657519073ffffffffffffffffffffffffffffffffffffffff821680920361014657602491602073ffffffffffffffffffffffffffffffffffffffff60025416604051948580927f04dbe3fe0000000000000000000000000000000000000000000000000000000082528560048301525afa80156109b9575f90610985575b610857935061093f575b5090610835565b9050604051907f8200571500000000000000000000000000000000000000000000000000000000602083015260248201526024815261097f604482610df8565b82610938565b506020833d6020116109b1575b8161099f60209383610df8565b8101031261014657610857925161092e565b3d9150610992565b6040513d5f823e3d90fd5b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b828092508560040360031b1b16168561082d565b7f206a346e000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b346101465760206003193601126101465773ffffffffffffffffffffffffffffffffffffffff610a5f610d05565b165f526004602052602060ff60405f2054166040519015158152f35b3461014657610a8936610d56565b9091610a93610f68565b610a9c82610f2b565b91610aaa6040519384610df8565b8083523681850111610146576020815f92610857968387013784010152610f88565b346101465773ffffffffffffffffffffffffffffffffffffffff610aef36610d56565b91610afb939193610f68565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600254161760025567ffffffffffffffff821161047b57610b40600354610da7565b601f8111610ca5575b505f92601f8311600114610be157610bd190837f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f4955f91610bd6575b508460011b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8660031b1c1916176003555b6040519384938452604060208501526040840191610f0b565b0390a1005b905081013586610b85565b601f19831660035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b905f5b818110610c8d5750907f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f49585610bd1949310610c55575b5050600184811b01600355610bb8565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff60f88760031b161c19908301351690558580610c45565b83870135835560209687019660019093019201610c0e565b82811115610b4957610cf79060035f52601f840160051c9060208510610cfd575b601f82910160051c03907fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b01610ef0565b83610b49565b5f9150610cc6565b6004359073ffffffffffffffffffffffffffffffffffffffff8216820361014657565b9181601f840112156101465782359167ffffffffffffffff8311610146576020838186019501011161014657565b9060406003198301126101465760043573ffffffffffffffffffffffffffffffffffffffff8116810361014657916024359067ffffffffffffffff821161014657610da391600401610d28565b9091565b90600182811c92168015610dee575b6020831014610dc157565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602260045260245ffd5b91607f1691610db6565b90601f601f19910116810190811067ffffffffffffffff82111761047b57604052565b604051905f8260035491610e2e83610da7565b8083529260018116908115610eb35750600114610e54575b610e5292500383610df8565b565b5060035f90815290917fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b5b818310610e97575050906020610e5292820101610e46565b6020919350806001915483858901015201910190918492610e7f565b60209250610e529491507fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff001682840152151560051b820101610e46565b5f5b828110610efe57505050565b5f82820155600101610ef2565b601f8260209493601f1993818652868601375f8582860101520116010190565b67ffffffffffffffff811161047b57601f01601f191660200190565b3573ffffffffffffffffffffffffffffffffffffffff811681036101465790565b73ffffffffffffffffffffffffffffffffffffffff5f5416330361067a57565b905f809160208151910182855af1808061103d575b15610fbd5750506040513d81523d5f602083013e60203d82010160405290565b156110045773ffffffffffffffffffffffffffffffffffffffff907f9996b315000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b3d15611015576040513d5f823e3d90fd5b7fd6bda275000000000000000000000000000000000000000000000000000000005f5260045ffd5b503d151580610f9d5750813b1515610f9d56",
+	Bin: "0x60a0346100fc57601f61159a38819003918201601f19168301916001600160401b038311848410176101005780849260409485528339810103126100fc5780516001600160a01b03811691908290036100fc57602001516001600160a01b03811681036100fc5781156100e957600180546001600160a01b03199081169091555f80549182168417815560405193916001600160a01b0316907f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e09080a36080526114859081610115823960805181818161089b01528181610b380152818161128501526113180152f35b631e4fbdf760e01b5f525f60045260245ffd5b5f80fd5b634e487b7160e01b5f52604160045260245ffdfe608060405260033611610010575f80fd5b5f3560e01c806304280b9214610bf95780631cff79cd14610ba657806346fbf68e14610b5c5780636425666b14610b0c5780636da663551461075a578063715018a6146106b657806379ba5097146105cc5780638da5cb5b1461059a5780639ddc3f5c146104b8578063a53b9f1414610208578063acaee38c146101c0578063c0bcd7d714610188578063e30c3978146101555763f2fde38b146100b2575f80fd5b346101515760206003193601126101515773ffffffffffffffffffffffffffffffffffffffff6100e0610e32565b6100e86112e1565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600154161760015573ffffffffffffffffffffffffffffffffffffffff5f54167f38d16b8cac22d99fc7c124b9cd0de2d3fa1faef420bfe791d8c362d765e227005f80a3005b5f80fd5b34610151575f60031936011261015157602073ffffffffffffffffffffffffffffffffffffffff60015416604051908152f35b34610151575f6003193601126101515760206101a2611223565b73ffffffffffffffffffffffffffffffffffffffff60405191168152f35b34610151575f60031936011261015157602060406101dc610fc0565b601f19601f835194859381855280519182918282880152018686015e5f85828601015201168101030190f35b346101515760206003193601126101515760043567ffffffffffffffff8111610151573660238201121561015157806004013567ffffffffffffffff81116101515760248201903660248260051b85010111610151576102666112e1565b5f5b6003548110156102e65760019073ffffffffffffffffffffffffffffffffffffffff817fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b0154165f52600260205260405f207fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00815416905501610268565b50905f5b828110156103555760019073ffffffffffffffffffffffffffffffffffffffff61031b60248360051b880101610f9f565b165f52600260205260405f20827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff00825416179055016102ea565b509068010000000000000000811161048b576003548160035581818110610457575b50508160035f525f5b82811061041c57505060405190806020830160208452526040820192905f905b8082106103cf577f12b4124f0aadf0d2bc2bdf100dd2e3f209beac41008cf631a80979943db2623584860385a1005b90919384359073ffffffffffffffffffffffffffffffffffffffff82168203610151576020809173ffffffffffffffffffffffffffffffffffffffff6001941681520195019201906103a0565b600190602061042a84610f9f565b930192817fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b015501610380565b6104849103827fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b01610f25565b8281610377565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b34610151575f600319360112610151576040518060206003549283815201809260035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b905f5b81811061056e5750505081610516910382610f60565b604051918291602083019060208452518091526040830191905f5b81811061053f575050500390f35b825173ffffffffffffffffffffffffffffffffffffffff16845285945060209384019390920191600101610531565b825473ffffffffffffffffffffffffffffffffffffffff16845260209093019260019283019201610500565b34610151575f60031936011261015157602073ffffffffffffffffffffffffffffffffffffffff5f5416604051908152f35b34610151575f600319360112610151573373ffffffffffffffffffffffffffffffffffffffff600154160361068a577fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f54337fffffffffffffffffffffffff00000000000000000000000000000000000000008216175f5573ffffffffffffffffffffffffffffffffffffffff3391167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e05f80a3005b7f118cdaa7000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b34610151575f600319360112610151576106ce6112e1565b7fffffffffffffffffffffffff0000000000000000000000000000000000000000600154166001555f73ffffffffffffffffffffffffffffffffffffffff81547fffffffffffffffffffffffff000000000000000000000000000000000000000081168355167f8be0079c531659141344cd1fd0a4f28419497f9722a3daafe3b4186f6b6457e08280a3005b346101515760206003193601126101515760043567ffffffffffffffff81116101515761078b903690600401610e55565b90335f52600260205260ff60405f20541615610ae0576107dc7f3ce41dd7bb4484dc267bd0f3ef20ba425442444be7b2a07a6232d2510f934a6d916040519182916020835233956020840191610f40565b0390a26107e7611223565b6107ef610fc0565b80517f76a67a51000000000000000000000000000000000000000000000000000000007fffffffff0000000000000000000000000000000000000000000000000000000060208401518181169060048510610acc575b501614610941575b50610857916113bd565b506040517f5c975abb00000000000000000000000000000000000000000000000000000000815260208160048173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa908115610936575f916108fb575b50156108d357005b7fb15fa7d7000000000000000000000000000000000000000000000000000000005f5260045ffd5b90506020813d60201161092e575b8161091660209383610f60565b810103126101515751801515810361015157816108cb565b3d9150610909565b6040513d5f823e3d90fd5b806004108160041802811890818103908111610a9f5780610963602092610f83565b906109716040519283610f60565b8082528261097e82610f83565b94601f198285019601368737860101845e80518101031261015157519173ffffffffffffffffffffffffffffffffffffffff831680930361015157604051927f04dbe3fe00000000000000000000000000000000000000000000000000000000845280600485015260208460248173ffffffffffffffffffffffffffffffffffffffff86165afa8015610936575f90610a6b575b6108579450610a23575b509161084d565b909150604051907f82005715000000000000000000000000000000000000000000000000000000006020830152602482015260248152610a64604482610f60565b9083610a1c565b506020843d602011610a97575b81610a8560209383610f60565b81010312610151576108579351610a12565b3d9150610a78565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b828092508560040360031b1b161686610845565b7f206a346e000000000000000000000000000000000000000000000000000000005f523360045260245ffd5b34610151575f60031936011261015157602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346101515760206003193601126101515773ffffffffffffffffffffffffffffffffffffffff610b8a610e32565b165f526002602052602060ff60405f2054166040519015158152f35b3461015157610bb436610e83565b9091610bbe6112e1565b610bc782610f83565b91610bd56040519384610f60565b8083523681850111610151576020815f92610bf79683870137840101526113bd565b005b346101515773ffffffffffffffffffffffffffffffffffffffff610c1c36610e83565b91610c289391936112e1565b16807fffffffffffffffffffffffff0000000000000000000000000000000000000000600454161760045567ffffffffffffffff821161048b57610c6d600554610ed4565b601f8111610dd2575b505f92601f8311600114610d0e57610cfe90837f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f4955f91610d03575b508460011b907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8660031b1c1916176005555b6040519384938452604060208501526040840191610f40565b0390a1005b905081013586610cb2565b601f19831660055f527f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db0905f5b818110610dba5750907f10e58c41d846e930cf104fbe085787313fa18cc6f45a95631a112dafa25537f49585610cfe949310610d82575b5050600184811b01600555610ce5565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff60f88760031b161c19908301351690558580610d72565b83870135835560209687019660019093019201610d3b565b82811115610c7657610e249060055f52601f840160051c9060208510610e2a575b601f82910160051c03907f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db001610f25565b83610c76565b5f9150610df3565b6004359073ffffffffffffffffffffffffffffffffffffffff8216820361015157565b9181601f840112156101515782359167ffffffffffffffff8311610151576020838186019501011161015157565b9060406003198301126101515760043573ffffffffffffffffffffffffffffffffffffffff8116810361015157916024359067ffffffffffffffff821161015157610ed091600401610e55565b9091565b90600182811c92168015610f1b575b6020831014610eee57565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52602260045260245ffd5b91607f1691610ee3565b5f5b828110610f3357505050565b5f82820155600101610f27565b601f8260209493601f1993818652868601375f8582860101520116010190565b90601f601f19910116810190811067ffffffffffffffff82111761048b57604052565b67ffffffffffffffff811161048b57601f01601f191660200190565b3573ffffffffffffffffffffffffffffffffffffffff811681036101515790565b73ffffffffffffffffffffffffffffffffffffffff6004541661112657610fe5611301565b73ffffffffffffffffffffffffffffffffffffffff602081611005611223565b16926024604051809481937f04dbe3fe00000000000000000000000000000000000000000000000000000000835216958660048301525afa90816110f7575b506110b957506040517f6da6635500000000000000000000000000000000000000000000000000000000602082015260206024820152600760448201527f61726269746572000000000000000000000000000000000000000000000000006064820152606481526110b6608482610f60565b90565b604051907f76a67a510000000000000000000000000000000000000000000000000000000060208301526024820152602481526110b6604482610f60565b6020813d60201161111e575b8161111060209383610f60565b810103126101515751611044565b3d9150611103565b604051600554815f61113783610ed4565b80835292600181169081156111ba575060011461115b575b6110b692500382610f60565b509060055f527f036b6384b5eca791c62761152d0c79bb0604c104a5fb6f4eb0703f3154bb3db0905f915b81831061119e5750509060206110b69282010161114f565b6020919350806001915483858801015201910190918392611186565b602092506110b69491507fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff001682840152151560051b82010161114f565b90816020910312610151575173ffffffffffffffffffffffffffffffffffffffff811681036101515790565b60045473ffffffffffffffffffffffffffffffffffffffff16806110b657506040517f35e80ab300000000000000000000000000000000000000000000000000000000815260208160048173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa908115610936575f916112b8575090565b6110b6915060203d6020116112da575b6112d28183610f60565b8101906111f7565b503d6112c8565b73ffffffffffffffffffffffffffffffffffffffff5f5416330361068a57565b73ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000166040517fb682c444000000000000000000000000000000000000000000000000000000008152602081600481855afa5f918161139c575b50611378575090565b73ffffffffffffffffffffffffffffffffffffffff8116611397575090565b905090565b6113b691925060203d6020116112da576112d28183610f60565b905f61136f565b905f809160208151910182855af18080611472575b156113f25750506040513d81523d5f602083013e60203d82010160405290565b156114395773ffffffffffffffffffffffffffffffffffffffff907f9996b315000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b3d1561144a576040513d5f823e3d90fd5b7fd6bda275000000000000000000000000000000000000000000000000000000005f5260045ffd5b503d1515806113d25750813b15156113d256",
 }
 
 // PortalGuardian is an auto generated Go binding around an Ethereum contract.
@@ -3433,9 +3625,9 @@ func (c *PortalGuardian) Instance(backend bind.ContractBackend, addr common.Addr
 // PackConstructor is the Go binding used to pack the parameters required for
 // contract deployment.
 //
-// Solidity: constructor(address owner_, address pauseTarget_, bytes pauseData_) returns()
-func (portalGuardian *PortalGuardian) PackConstructor(owner_ common.Address, pauseTarget_ common.Address, pauseData_ []byte) []byte {
-	enc, err := portalGuardian.abi.Pack("", owner_, pauseTarget_, pauseData_)
+// Solidity: constructor(address owner_, address portal_) returns()
+func (portalGuardian *PortalGuardian) PackConstructor(owner_ common.Address, portal_ common.Address) []byte {
+	enc, err := portalGuardian.abi.Pack("", owner_, portal_)
 	if err != nil {
 		panic(err)
 	}
@@ -3711,6 +3903,41 @@ func (portalGuardian *PortalGuardian) TryPackPendingOwner() ([]byte, error) {
 // Solidity: function pendingOwner() view returns(address)
 func (portalGuardian *PortalGuardian) UnpackPendingOwner(data []byte) (common.Address, error) {
 	out, err := portalGuardian.abi.Unpack("pendingOwner", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function portal() view returns(address)
+func (portalGuardian *PortalGuardian) PackPortal() []byte {
+	enc, err := portalGuardian.abi.Pack("portal")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function portal() view returns(address)
+func (portalGuardian *PortalGuardian) TryPackPortal() ([]byte, error) {
+	return portalGuardian.abi.Pack("portal")
+}
+
+// UnpackPortal is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x6425666b.
+//
+// Solidity: function portal() view returns(address)
+func (portalGuardian *PortalGuardian) UnpackPortal(data []byte) (common.Address, error) {
+	out, err := portalGuardian.abi.Unpack("portal", data)
 	if err != nil {
 		return *new(common.Address), err
 	}
@@ -4051,6 +4278,9 @@ func (portalGuardian *PortalGuardian) UnpackError(raw []byte) (any, error) {
 	if bytes.Equal(raw[:4], portalGuardian.abi.Errors["OwnableUnauthorizedAccount"].ID.Bytes()[:4]) {
 		return portalGuardian.UnpackOwnableUnauthorizedAccountError(raw[4:])
 	}
+	if bytes.Equal(raw[:4], portalGuardian.abi.Errors["PortalNotPaused"].ID.Bytes()[:4]) {
+		return portalGuardian.UnpackPortalNotPausedError(raw[4:])
+	}
 	return nil, errors.New("Unknown error")
 }
 
@@ -4198,11 +4428,34 @@ func (portalGuardian *PortalGuardian) UnpackOwnableUnauthorizedAccountError(raw 
 	return out, nil
 }
 
+// PortalGuardianPortalNotPaused represents a PortalNotPaused error raised by the PortalGuardian contract.
+type PortalGuardianPortalNotPaused struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error PortalNotPaused()
+func PortalGuardianPortalNotPausedErrorID() common.Hash {
+	return common.HexToHash("0xb15fa7d760f422339e7f09891e471cb88bcc3b1c859836e5bbef4a5d99cafb74")
+}
+
+// UnpackPortalNotPausedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error PortalNotPaused()
+func (portalGuardian *PortalGuardian) UnpackPortalNotPausedError(raw []byte) (*PortalGuardianPortalNotPaused, error) {
+	out := new(PortalGuardianPortalNotPaused)
+	if err := portalGuardian.abi.UnpackIntoInterface(out, "PortalNotPaused", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplacementRelayMetaData contains all meta data concerning the ReplacementRelay contract.
 var ReplacementRelayMetaData = bind.MetaData{
 	ABI: "[{\"inputs\":[{\"internalType\":\"contractIUnchainedRelay\",\"name\":\"replacedRelay_\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"genesisRoot\",\"type\":\"bytes32\"},{\"internalType\":\"uint64\",\"name\":\"blocksPerEpoch\",\"type\":\"uint64\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"expectedEpoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedEpoch\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedParentRoot\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"game\",\"type\":\"address\"}],\"name\":\"RootRelayed\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"disputeGameFactory\",\"outputs\":[{\"internalType\":\"contractIDisputeGameFactory\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"gameType\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"parentRoot\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structRootChain.Transition[]\",\"name\":\"transitions\",\"type\":\"tuple[]\"}],\"name\":\"relayTransitions\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"replacedRelay\",\"outputs\":[{\"internalType\":\"contractIUnchainedRelay\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
 	ID:  "5ca9962ca68edf105f6864a576912370a8",
-	Bin: "0x61012080604052346101cf57606081610ea580380380916100208285610260565b8339810103126101cf5780516001600160a01b038116918282036101cf576020810151604090910151926001600160401b03841684036101cf57604051636425666b60e01b8152602081600481855afa9081156101db575f9161021b575b506020600492604051938480926394391a6d60e01b82525afa9182156101db575f926101e6575b50608081905260405163f2b4e61760e01b81529190602090839060049082906001600160a01b03165afa80156101db575f9061018f575b633fffffff925060a05260e01c1663400000000163ffffffff811161017b5760c05260401c60018060c01b03195f5416175f5560e05261010052604051610c0d90816102988239608051816107e7015260a0518181816089015281816101d80152610b36015260c05181818160cd015281816101fb0152610af5015260e05181818161014901528181610257015261096e01526101005181610a6d0152f35b634e487b7160e01b5f52601160045260245ffd5b50906020813d6020116101d3575b816101aa60209383610260565b810103126101cf5751906001600160a01b03821682036101cf57633fffffff916100dc565b5f80fd5b3d915061019d565b6040513d5f823e3d90fd5b91506020823d602011610213575b8161020160209383610260565b810103126101cf5790519060206100a5565b3d91506101f4565b90506020813d602011610258575b8161023660209383610260565b810103126101cf5751906001600160a01b03821682036101cf5790602061007e565b3d9150610229565b601f909101601f19168101906001600160401b0382119082101761028357604052565b634e487b7160e01b5f52604160045260245ffdfe60808060405260033611610011575f80fd5b5f3560e01c9081636425666b146107bd5750806364c4d1dd1461016d57806381e618a61461011d578063aea0e78b146100f1578063bbdc02db146100b15763f2b4e6171461005d575f80fd5b346100ad575f6003193601126100ad57602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b5f80fd5b346100ad575f6003193601126100ad57602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100ad575f6003193601126100ad57602061010b610920565b67ffffffffffffffff60405191168152f35b346100ad575f6003193601126100ad57602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100ad5760206003193601126100ad5760043567ffffffffffffffff81116100ad57366023820112156100ad57806004013567ffffffffffffffff81116100ad573660248260051b840101116100ad57905f9173ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016917f00000000000000000000000000000000000000000000000000000000000000007fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff1d823603019073ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000169163ffffffff4211907fffffffff000000000000000000000000000000000000000000000000000000004260e01b16945b868910156107bb5760248960051b82010135828112156100ad5781019860248a01996102f36102d5610920565b8c67ffffffffffffffff806102e98361080b565b931693849261080b565b9216036107825750506103058b610a2a565b61030e8c61080b565b901561074c575061031e8b61080b565b90604481019161032d8361080b565b9160848101359160a48201359367ffffffffffffffff604051918160208401947f368a0fcb259bcdb503cfe15f5ba5cfb286b5b433cfde0343417dfb0ee04f1e668652166040840152166060820152606483013560808201528360a08201528460c082015260c081526103a160e082610820565b5190209060c48101357fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffbd36839003018112156100ad570160240180359067ffffffffffffffff82116100ad5760208101918060051b9081360384136100ad578d3b156100ad579182604051957f7678af6200000000000000000000000000000000000000000000000000000000875260448701906004880152604060248801525260648086019286010193925f917fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc181360301905b8284106106a257505050505050818b9e9f9798999a9b9d9e819d9e9d805f9403915afa801561065657899467ffffffffffffffff926104ef92610692575b507fffffffffffffffff0000000000000000000000000000000000000000000000006104df8961080b565b60c01b168460401c175f5561080b565b169261066157610552928d60209260405192848401528d60408401526024835261051a604484610820565b5f8c604051978895869485937f82ecf2f6000000000000000000000000000000000000000000000000000000008552600485016108af565b03925af1918215610656575f926105ce575b5060407ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc9173ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff6105b260019861080b565b16948351928352166020820152a20197969594939291906102a8565b9391506020843d821161064e575b816105e960209383610820565b810103126100ad5760407ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc9173ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff6105b261064160019961088e565b9698505050509150610564565b3d91506105dc565b6040513d5f823e3d90fd5b7f6dfcc650000000000000000000000000000000000000000000000000000000005f5260206004524260245260445ffd5b5f61069c91610820565b5f6104b4565b9091929394957fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff9c8882030186528635838112156100ad578201906040602083013592019167ffffffffffffffff81116100ad5780360383136100ad576020827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f8480600198869897879852868601375f85828601015201160101980196019401929190610476565b67ffffffffffffffff907f710d4eb9000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b67ffffffffffffffff907f3e481fd3000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b005b346100ad575f6003193601126100ad5760209073ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b3567ffffffffffffffff811681036100ad5790565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff82111761086157604052565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b519073ffffffffffffffffffffffffffffffffffffffff821682036100ad57565b916020608094601f9263ffffffff7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe09516865282860152606060408601528051918291826060880152018686015e5f8582860101520116010190565b519067ffffffffffffffff821682036100ad57565b5f5460c01c806109d857506040517faea0e78b00000000000000000000000000000000000000000000000000000000815260208160048173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa908115610656575f916109a1575090565b90506020813d6020116109d0575b816109bc60209383610820565b810103126100ad576109cd9061090b565b90565b3d91506109af565b6109cd905b67ffffffffffffffff60019116019067ffffffffffffffff82116109fd57565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b610a338161080b565b5f549067ffffffffffffffff80610a4c8460c01c6109dd565b16911614610bdd5750610a616020820161080b565b67ffffffffffffffff807f0000000000000000000000000000000000000000000000000000000000000000169116039067ffffffffffffffff82116109fd576040809167ffffffffffffffff82519416602085015260208452610ac48285610820565b610b1d825194859384937f5f0150cb00000000000000000000000000000000000000000000000000000000855201357f0000000000000000000000000000000000000000000000000000000000000000600485016108af565b038173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa8015610656575f90610b82575b73ffffffffffffffffffffffffffffffffffffffff915016151590565b506040813d604011610bd5575b81610b9c60409383610820565b810103126100ad5780610bcf6020610bc873ffffffffffffffffffffffffffffffffffffffff9461088e565b920161090b565b50610b65565b3d9150610b8f565b60407fffffffffffffffffffffffffffffffffffffffffffffffff00000000000000008092821b1692013516149056",
+	Bin: "0x61012080604052346101cf57606081610f5080380380916100208285610260565b8339810103126101cf5780516001600160a01b038116918282036101cf576020810151604090910151926001600160401b03841684036101cf57604051636425666b60e01b8152602081600481855afa9081156101db575f9161021b575b506020600492604051938480926394391a6d60e01b82525afa9182156101db575f926101e6575b50608081905260405163f2b4e61760e01b81529190602090839060049082906001600160a01b03165afa80156101db575f9061018f575b633fffffff925060a05260e01c1663400000000163ffffffff811161017b5760c05260401c60018060c01b03195f5416175f5560e05261010052604051610cb890816102988239608051816107e7015260a051818181608901526101d8015260c05181818160cd015281816101fb0152610b83015260e051818181610149015281816102570152818161096e0152610b0401526101005181610a6d0152f35b634e487b7160e01b5f52601160045260245ffd5b50906020813d6020116101d3575b816101aa60209383610260565b810103126101cf5751906001600160a01b03821682036101cf57633fffffff916100dc565b5f80fd5b3d915061019d565b6040513d5f823e3d90fd5b91506020823d602011610213575b8161020160209383610260565b810103126101cf5790519060206100a5565b3d91506101f4565b90506020813d602011610258575b8161023660209383610260565b810103126101cf5751906001600160a01b03821682036101cf5790602061007e565b3d9150610229565b601f909101601f19168101906001600160401b0382119082101761028357604052565b634e487b7160e01b5f52604160045260245ffdfe60808060405260033611610011575f80fd5b5f3560e01c9081636425666b146107bd5750806364c4d1dd1461016d57806381e618a61461011d578063aea0e78b146100f1578063bbdc02db146100b15763f2b4e6171461005d575f80fd5b346100ad575f6003193601126100ad57602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b5f80fd5b346100ad575f6003193601126100ad57602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100ad575f6003193601126100ad57602061010b610920565b67ffffffffffffffff60405191168152f35b346100ad575f6003193601126100ad57602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100ad5760206003193601126100ad5760043567ffffffffffffffff81116100ad57366023820112156100ad57806004013567ffffffffffffffff81116100ad573660248260051b840101116100ad57905f9173ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016917f00000000000000000000000000000000000000000000000000000000000000007fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff1d823603019073ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000169163ffffffff4211907fffffffff000000000000000000000000000000000000000000000000000000004260e01b16945b868910156107bb5760248960051b82010135828112156100ad5781019860248a01996102f36102d5610920565b8c67ffffffffffffffff806102e98361080b565b931693849261080b565b9216036107825750506103058b610a2a565b61030e8c61080b565b901561074c575061031e8b61080b565b90604481019161032d8361080b565b9160848101359160a48201359367ffffffffffffffff604051918160208401947f368a0fcb259bcdb503cfe15f5ba5cfb286b5b433cfde0343417dfb0ee04f1e668652166040840152166060820152606483013560808201528360a08201528460c082015260c081526103a160e082610820565b5190209060c48101357fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffbd36839003018112156100ad570160240180359067ffffffffffffffff82116100ad5760208101918060051b9081360384136100ad578d3b156100ad579182604051957f7678af6200000000000000000000000000000000000000000000000000000000875260448701906004880152604060248801525260648086019286010193925f917fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc181360301905b8284106106a257505050505050818b9e9f9798999a9b9d9e819d9e9d805f9403915afa801561065657899467ffffffffffffffff926104ef92610692575b507fffffffffffffffff0000000000000000000000000000000000000000000000006104df8961080b565b60c01b168460401c175f5561080b565b169261066157610552928d60209260405192848401528d60408401526024835261051a604484610820565b5f8c604051978895869485937f82ecf2f6000000000000000000000000000000000000000000000000000000008552600485016108af565b03925af1918215610656575f926105ce575b5060407ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc9173ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff6105b260019861080b565b16948351928352166020820152a20197969594939291906102a8565b9391506020843d821161064e575b816105e960209383610820565b810103126100ad5760407ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc9173ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff6105b261064160019961088e565b9698505050509150610564565b3d91506105dc565b6040513d5f823e3d90fd5b7f6dfcc650000000000000000000000000000000000000000000000000000000005f5260206004524260245260445ffd5b5f61069c91610820565b5f6104b4565b9091929394957fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff9c8882030186528635838112156100ad578201906040602083013592019167ffffffffffffffff81116100ad5780360383136100ad576020827fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0601f8480600198869897879852868601375f85828601015201160101980196019401929190610476565b67ffffffffffffffff907f710d4eb9000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b67ffffffffffffffff907f3e481fd3000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b005b346100ad575f6003193601126100ad5760209073ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b3567ffffffffffffffff811681036100ad5790565b90601f7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe0910116810190811067ffffffffffffffff82111761086157604052565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b519073ffffffffffffffffffffffffffffffffffffffff821682036100ad57565b916020608094601f9263ffffffff7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe09516865282860152606060408601528051918291826060880152018686015e5f8582860101520116010190565b519067ffffffffffffffff821682036100ad57565b5f5460c01c806109d857506040517faea0e78b00000000000000000000000000000000000000000000000000000000815260208160048173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa908115610656575f916109a1575090565b90506020813d6020116109d0575b816109bc60209383610820565b810103126100ad576109cd9061090b565b90565b3d91506109af565b6109cd905b67ffffffffffffffff60019116019067ffffffffffffffff82116109fd57565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b610a338161080b565b5f549067ffffffffffffffff80610a4c8460c01c6109dd565b16911614610c885750610a616020820161080b565b67ffffffffffffffff807f00000000000000000000000000000000000000000000000000000000000000001691160367ffffffffffffffff81116109fd5767ffffffffffffffff6040519116602082015260208152610ac1604082610820565b6040517ff2b4e61700000000000000000000000000000000000000000000000000000000815260208160048173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa908115610656575f91610c35575b50906040918273ffffffffffffffffffffffffffffffffffffffff610bab958251968795869485937f5f0150cb00000000000000000000000000000000000000000000000000000000855201357f0000000000000000000000000000000000000000000000000000000000000000600485016108af565b0392165afa8015610656575f90610bda575b73ffffffffffffffffffffffffffffffffffffffff915016151590565b506040813d604011610c2d575b81610bf460409383610820565b810103126100ad5780610c276020610c2073ffffffffffffffffffffffffffffffffffffffff9461088e565b920161090b565b50610bbd565b3d9150610be7565b90506020813d602011610c80575b81610c5060209383610820565b810103126100ad57519073ffffffffffffffffffffffffffffffffffffffff821682036100ad5790610bab610b34565b3d9150610c43565b60407fffffffffffffffffffffffffffffffffffffffffffffffff00000000000000008092821b1692013516149056",
 }
 
 // ReplacementRelay is an auto generated Go binding around an Ethereum contract.
@@ -5186,6 +5439,443 @@ func RootRelayUnexpectedParentRootErrorID() common.Hash {
 func (rootRelay *RootRelay) UnpackUnexpectedParentRootError(raw []byte) (*RootRelayUnexpectedParentRoot, error) {
 	out := new(RootRelayUnexpectedParentRoot)
 	if err := rootRelay.abi.UnpackIntoInterface(out, "UnexpectedParentRoot", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// SuccessorRelayMetaData contains all meta data concerning the SuccessorRelay contract.
+var SuccessorRelayMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"contractSignerSet\",\"name\":\"signerSet\",\"type\":\"address\"},{\"internalType\":\"contractRootChain\",\"name\":\"predecessor\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"blocksPerEpoch\",\"type\":\"uint64\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"FactoryNotReplaced\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"expectedEpoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedEpoch\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"}],\"name\":\"UnexpectedParentRoot\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"game\",\"type\":\"address\"}],\"name\":\"RootRelayed\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"disputeGameFactory\",\"outputs\":[{\"internalType\":\"contractIDisputeGameFactory\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"gameType\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getLastRootHolder\",\"outputs\":[{\"internalType\":\"contractRootChain\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"nextEpoch\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"portal\",\"outputs\":[{\"internalType\":\"contractIOptimismPortal\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"epoch\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"l2BlockNumber\",\"type\":\"uint64\"},{\"internalType\":\"bytes32\",\"name\":\"parentRoot\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"root\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"claimId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes[]\",\"name\":\"signatures\",\"type\":\"bytes[]\"}],\"internalType\":\"structRootChain.Transition[]\",\"name\":\"transitions\",\"type\":\"tuple[]\"}],\"name\":\"relayTransitions\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"replacedRelay\",\"outputs\":[{\"internalType\":\"contractSignerSet\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "f82e6048421488c8c4242b8ec48a12fd73",
+	Bin: "0x6101408060405234610231576060816114a98038038091610020828561033b565b8339810103126102315780516001600160a01b038116919082810361023157604061004d60208401610372565b920151916001600160401b038316830361023157604051636425666b60e01b81526001600160a01b0382169490602081600481895afa90811561027b575f916102f6575b506020600492604051938480926394391a6d60e01b82525afa91821561027b575f926102c1575b50608081905260405163f2b4e61760e01b81529190602090839060049082906001600160a01b03165afa91821561027b575f9261029a575b50633fffffff908260a05260e01c1663400000000163ffffffff81116102865760c0525f80546001600160c01b031916905560405163f2b4e61760e01b8152602081600481895afa90811561027b575f9161024c575b506001600160a01b0391821691161461023d5760049260209260e05261012052926040519283809263e93e650760e01b82525afa5f91816101fd575b506101f5575b506101005260405161110390816103a6823960805181610826015260a0518181816095015261024d015260c05181818161013c01526102d6015260e0518181816101b801526102ac01526101005181818160da0152818161095e0152610a8501526101205181610b200152f35b90505f610188565b9091506020813d602011610235575b816102196020938361033b565b810103126102315761022a90610372565b905f610182565b5f80fd5b3d915061020c565b634ba13fd360e01b5f5260045ffd5b61026e915060203d602011610274575b610266818361033b565b810190610386565b5f610146565b503d61025c565b6040513d5f823e3d90fd5b634e487b7160e01b5f52601160045260245ffd5b633fffffff9192506102ba9060203d60201161027457610266818361033b565b91906100f0565b91506020823d6020116102ee575b816102dc6020938361033b565b810103126102315790519060206100b8565b3d91506102cf565b90506020813d602011610333575b816103116020938361033b565b810103126102315751906001600160a01b038216820361023157906020610091565b3d9150610304565b601f909101601f19168101906001600160401b0382119082101761035e57604052565b634e487b7160e01b5f52604160045260245ffd5b51906001600160a01b038216820361023157565b9081602091031261023157516001600160a01b0381168103610231579056fe6101008060405260033611610012575f80fd5b5f3560e01c9081636425666b146107fc5750806364c4d1dd146101dc57806381e618a61461018c578063aea0e78b14610160578063bbdc02db14610120578063e93e6507146100bd5763f2b4e61714610069575f80fd5b346100b9575f6003193601126100b957602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b5f80fd5b346100b9575f6003193601126100b9575f5460c01c6101185760207f00000000000000000000000000000000000000000000000000000000000000005b73ffffffffffffffffffffffffffffffffffffffff60405191168152f35b6020306100fa565b346100b9575f6003193601126100b957602060405163ffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100b9575f6003193601126100b957602061017a610910565b67ffffffffffffffff60405191168152f35b346100b9575f6003193601126100b957602060405173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b346100b95760206003193601126100b95760043567ffffffffffffffff81116100b957366023820112156100b957806004013560c05267ffffffffffffffff60c051116100b95736602460c05160051b830101116100b9575f9073ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000166080527fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff1d8136030173ffffffffffffffffffffffffffffffffffffffff7f00000000000000000000000000000000000000000000000000000000000000001660e05263ffffffff7f000000000000000000000000000000000000000000000000000000000000000016927fffffffff000000000000000000000000000000000000000000000000000000004260e01b1660a0525b60c0518110156107fa5760248160051b84010135828112156100b9578301906024820161034c610910565b67ffffffffffffffff61035e8361084a565b9116908167ffffffffffffffff6103748561084a565b9216036107c157505061038681610a63565b61038f8261084a565b901561078b575061039f8161084a565b9060448401936103ae8561084a565b9460848201359360a48301359667ffffffffffffffff604051918160208401947f368a0fcb259bcdb503cfe15f5ba5cfb286b5b433cfde0343417dfb0ee04f1e668652166040840152166060820152606484013560808201528560a08201528760c082015260c0815261042260e0826108a8565b5190209160c48101357fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffbd36839003018112156100b9570160240180359067ffffffffffffffff82116100b95760208101918060051b9081360384136100b95760e0513b156100b95794919085916040519687947f7678af6200000000000000000000000000000000000000000000000000000000865260448601906004870152604060248701525260648085019285010194925f917fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc181360301905b8284106106fb57505050505050805f92038160e0515afa9081156106af5767ffffffffffffffff9261056a926106eb575b507fffffffffffffffff00000000000000000000000000000000000000000000000061055a8561084a565b60c01b168560401c175f5561084a565b169163ffffffff42116106ba576105e492602091604051918383015260a05160408301526024825261059d6044836108a8565b60405194859283927f82ecf2f60000000000000000000000000000000000000000000000000000000084528c600485015260248401526060604484015260648301906108cb565b03815f6080515af19182156106af575f9261065c575b50604060019473ffffffffffffffffffffffffffffffffffffffff67ffffffffffffffff6106487ff3bc4f24ab5bada85d7da334e207fbf4d018770b18a50b3e3bf5c25347d47bdc9561084a565b16948351928352166020820152a201610321565b9091506020813d82116106a7575b81610677602093836108a8565b810103126100b957519273ffffffffffffffffffffffffffffffffffffffff841684036100b957929060406105fa565b3d915061066a565b6040513d5f823e3d90fd5b7f6dfcc650000000000000000000000000000000000000000000000000000000005f5260206004524260245260445ffd5b5f6106f5916108a8565b8a61052f565b9193957fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff9c908892949698030186528635838112156100b9578201906040602083013592019167ffffffffffffffff81116100b95780360383136100b957602082601f19601f8480600198869897879852868601375f858286010152011601019801960194019188959493916104fe565b67ffffffffffffffff907f710d4eb9000000000000000000000000000000000000000000000000000000005f521660045260245ffd5b67ffffffffffffffff907f3e481fd3000000000000000000000000000000000000000000000000000000005f521660045260245260445ffd5b005b346100b9575f6003193601126100b95760209073ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000168152f35b3567ffffffffffffffff811681036100b95790565b60c0810190811067ffffffffffffffff82111761087b57604052565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b90601f601f19910116810190811067ffffffffffffffff82111761087b57604052565b90601f19601f602080948051918291828752018686015e5f8582860101520116010190565b908160209103126100b9575167ffffffffffffffff811681036100b95790565b5f5460c01c80610a3757506040517faea0e78b00000000000000000000000000000000000000000000000000000000815260208160048173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa80156106af5767ffffffffffffffff915f91610a08575b5016600181036109a75750600190565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff0167ffffffffffffffff81116109db5790565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b610a2a915060203d602011610a30575b610a2281836108a8565b8101906108f0565b5f610997565b503d610a18565b610a4090610a43565b90565b67ffffffffffffffff60019116019067ffffffffffffffff82116109db57565b5f548060c01c611099575073ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000166040517faea0e78b000000000000000000000000000000000000000000000000000000008152602081600481855afa9081156106af5760019167ffffffffffffffff915f9161107a575b501614610e4157610b07610b028361084a565b610a43565b90610b146020840161084a565b67ffffffffffffffff807f00000000000000000000000000000000000000000000000000000000000000001691160167ffffffffffffffff81116109db57604092835191610b6285846108a8565b60018352601f1985015f5b818110610e07575050606060209667ffffffffffffffff875193610b918a866108a8565b5f855281895196610ba18861085f565b16865216888501520135858301525f60608301525f608083015260a0820152610bc9826110c9565b52610bd3816110c9565b508251848101917f64c4d1dd00000000000000000000000000000000000000000000000000000000835260448201866024840152815180915260648301908760648260051b8601019301915f905b828210610d0657505050509181610c445f9593869503601f1981018352826108a8565b51915afa3d15610cfd573d9167ffffffffffffffff831161087b575191610c7484601f19601f84011601846108a8565b82523d5f8484013e5b159182610c8957505090565b7fc83491b4000000000000000000000000000000000000000000000000000000009250907fffffffff000000000000000000000000000000000000000000000000000000009181519101518281169160048110610ce8575b5050161490565b839250829060040360031b1b16165f80610ce1565b60609150610c7d565b90919293807fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff9c878c930301835285519060a060c082019267ffffffffffffffff815116835267ffffffffffffffff8582015116858401528c8101518d840152606081015160608401526080810151608084015201519160c060a0830152825180915260e08201908460e08260051b8501019401925f5b828110610dbb5750505050509080600192960192019201909291610c21565b91939580610df5877fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff2085600196989a0301895289516108cb565b970195019101918e9594939192610d9c565b6020908751610e158161085f565b5f81525f838201525f898201525f60608201525f6080820152606060a082015282828801015201610b6d565b610e4d6020830161084a565b90604091825190610e5e84836108a8565b60018252601f1984015f5b81811061104057505060209484805191610e8388846108a8565b5f835267ffffffffffffffff825194610e9b8661085f565b6001865216888501520135858301525f60608301525f608083015260a0820152610ec4826110c9565b52610ece816110c9565b508251848101917f64c4d1dd00000000000000000000000000000000000000000000000000000000835260448201866024840152815180915260648301908760648260051b8601019301915f905b828210610f3f57505050509181610c445f9593869503601f1981018352826108a8565b90919293807fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff9c878c930301835285519060a060c082019267ffffffffffffffff815116835267ffffffffffffffff8582015116858401528c8101518d840152606081015160608401526080810151608084015201519160c060a0830152825180915260e08201908460e08260051b8501019401925f5b828110610ff45750505050509080600192960192019201909291610f1c565b9193958061102e877fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff2085600196989a0301895289516108cb565b970195019101918e9594939192610fd5565b602090865161104e8161085f565b5f81525f838201525f888201525f60608201525f6080820152606060a082015282828701015201610e69565b611093915060203d602011610a3057610a2281836108a8565b5f610aef565b60407fffffffffffffffffffffffffffffffffffffffffffffffff00000000000000008092821b16920135161490565b8051156110d65760200190565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52603260045260245ffd",
+}
+
+// SuccessorRelay is an auto generated Go binding around an Ethereum contract.
+type SuccessorRelay struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *SuccessorRelay) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewSuccessorRelay creates a new instance of SuccessorRelay.
+func NewSuccessorRelay() *SuccessorRelay {
+	parsed, err := SuccessorRelayMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &SuccessorRelay{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *SuccessorRelay) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address signerSet, address predecessor, uint64 blocksPerEpoch) returns()
+func (successorRelay *SuccessorRelay) PackConstructor(signerSet common.Address, predecessor common.Address, blocksPerEpoch uint64) []byte {
+	enc, err := successorRelay.abi.Pack("", signerSet, predecessor, blocksPerEpoch)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackDisputeGameFactory is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2b4e617.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (successorRelay *SuccessorRelay) PackDisputeGameFactory() []byte {
+	enc, err := successorRelay.abi.Pack("disputeGameFactory")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDisputeGameFactory is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf2b4e617.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (successorRelay *SuccessorRelay) TryPackDisputeGameFactory() ([]byte, error) {
+	return successorRelay.abi.Pack("disputeGameFactory")
+}
+
+// UnpackDisputeGameFactory is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf2b4e617.
+//
+// Solidity: function disputeGameFactory() view returns(address)
+func (successorRelay *SuccessorRelay) UnpackDisputeGameFactory(data []byte) (common.Address, error) {
+	out, err := successorRelay.abi.Unpack("disputeGameFactory", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbbdc02db.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function gameType() view returns(uint32)
+func (successorRelay *SuccessorRelay) PackGameType() []byte {
+	enc, err := successorRelay.abi.Pack("gameType")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGameType is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbbdc02db.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function gameType() view returns(uint32)
+func (successorRelay *SuccessorRelay) TryPackGameType() ([]byte, error) {
+	return successorRelay.abi.Pack("gameType")
+}
+
+// UnpackGameType is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xbbdc02db.
+//
+// Solidity: function gameType() view returns(uint32)
+func (successorRelay *SuccessorRelay) UnpackGameType(data []byte) (uint32, error) {
+	out, err := successorRelay.abi.Unpack("gameType", data)
+	if err != nil {
+		return *new(uint32), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint32)).(*uint32)
+	return out0, nil
+}
+
+// PackGetLastRootHolder is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe93e6507.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getLastRootHolder() view returns(address)
+func (successorRelay *SuccessorRelay) PackGetLastRootHolder() []byte {
+	enc, err := successorRelay.abi.Pack("getLastRootHolder")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetLastRootHolder is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xe93e6507.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getLastRootHolder() view returns(address)
+func (successorRelay *SuccessorRelay) TryPackGetLastRootHolder() ([]byte, error) {
+	return successorRelay.abi.Pack("getLastRootHolder")
+}
+
+// UnpackGetLastRootHolder is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xe93e6507.
+//
+// Solidity: function getLastRootHolder() view returns(address)
+func (successorRelay *SuccessorRelay) UnpackGetLastRootHolder(data []byte) (common.Address, error) {
+	out, err := successorRelay.abi.Unpack("getLastRootHolder", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackNextEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xaea0e78b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (successorRelay *SuccessorRelay) PackNextEpoch() []byte {
+	enc, err := successorRelay.abi.Pack("nextEpoch")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackNextEpoch is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xaea0e78b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (successorRelay *SuccessorRelay) TryPackNextEpoch() ([]byte, error) {
+	return successorRelay.abi.Pack("nextEpoch")
+}
+
+// UnpackNextEpoch is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xaea0e78b.
+//
+// Solidity: function nextEpoch() view returns(uint64)
+func (successorRelay *SuccessorRelay) UnpackNextEpoch(data []byte) (uint64, error) {
+	out, err := successorRelay.abi.Unpack("nextEpoch", data)
+	if err != nil {
+		return *new(uint64), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint64)).(*uint64)
+	return out0, nil
+}
+
+// PackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function portal() view returns(address)
+func (successorRelay *SuccessorRelay) PackPortal() []byte {
+	enc, err := successorRelay.abi.Pack("portal")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPortal is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6425666b.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function portal() view returns(address)
+func (successorRelay *SuccessorRelay) TryPackPortal() ([]byte, error) {
+	return successorRelay.abi.Pack("portal")
+}
+
+// UnpackPortal is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x6425666b.
+//
+// Solidity: function portal() view returns(address)
+func (successorRelay *SuccessorRelay) UnpackPortal(data []byte) (common.Address, error) {
+	out, err := successorRelay.abi.Unpack("portal", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackRelayTransitions is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x64c4d1dd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function relayTransitions((uint64,uint64,bytes32,bytes32,bytes32,bytes[])[] transitions) returns()
+func (successorRelay *SuccessorRelay) PackRelayTransitions(transitions []RootChainTransition) []byte {
+	enc, err := successorRelay.abi.Pack("relayTransitions", transitions)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRelayTransitions is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x64c4d1dd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function relayTransitions((uint64,uint64,bytes32,bytes32,bytes32,bytes[])[] transitions) returns()
+func (successorRelay *SuccessorRelay) TryPackRelayTransitions(transitions []RootChainTransition) ([]byte, error) {
+	return successorRelay.abi.Pack("relayTransitions", transitions)
+}
+
+// PackReplacedRelay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x81e618a6.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function replacedRelay() view returns(address)
+func (successorRelay *SuccessorRelay) PackReplacedRelay() []byte {
+	enc, err := successorRelay.abi.Pack("replacedRelay")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackReplacedRelay is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x81e618a6.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function replacedRelay() view returns(address)
+func (successorRelay *SuccessorRelay) TryPackReplacedRelay() ([]byte, error) {
+	return successorRelay.abi.Pack("replacedRelay")
+}
+
+// UnpackReplacedRelay is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x81e618a6.
+//
+// Solidity: function replacedRelay() view returns(address)
+func (successorRelay *SuccessorRelay) UnpackReplacedRelay(data []byte) (common.Address, error) {
+	out, err := successorRelay.abi.Unpack("replacedRelay", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// SuccessorRelayRootRelayed represents a RootRelayed event raised by the SuccessorRelay contract.
+type SuccessorRelayRootRelayed struct {
+	Epoch   uint64
+	ClaimId [32]byte
+	Game    common.Address
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const SuccessorRelayRootRelayedEventName = "RootRelayed"
+
+// ContractEventName returns the user-defined event name.
+func (SuccessorRelayRootRelayed) ContractEventName() string {
+	return SuccessorRelayRootRelayedEventName
+}
+
+// UnpackRootRelayedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event RootRelayed(uint64 indexed epoch, bytes32 claimId, address game)
+func (successorRelay *SuccessorRelay) UnpackRootRelayedEvent(log *types.Log) (*SuccessorRelayRootRelayed, error) {
+	event := "RootRelayed"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != successorRelay.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(SuccessorRelayRootRelayed)
+	if len(log.Data) > 0 {
+		if err := successorRelay.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range successorRelay.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (successorRelay *SuccessorRelay) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], successorRelay.abi.Errors["FactoryNotReplaced"].ID.Bytes()[:4]) {
+		return successorRelay.UnpackFactoryNotReplacedError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], successorRelay.abi.Errors["SafeCastOverflowedUintDowncast"].ID.Bytes()[:4]) {
+		return successorRelay.UnpackSafeCastOverflowedUintDowncastError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], successorRelay.abi.Errors["UnexpectedEpoch"].ID.Bytes()[:4]) {
+		return successorRelay.UnpackUnexpectedEpochError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], successorRelay.abi.Errors["UnexpectedParentRoot"].ID.Bytes()[:4]) {
+		return successorRelay.UnpackUnexpectedParentRootError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// SuccessorRelayFactoryNotReplaced represents a FactoryNotReplaced error raised by the SuccessorRelay contract.
+type SuccessorRelayFactoryNotReplaced struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error FactoryNotReplaced()
+func SuccessorRelayFactoryNotReplacedErrorID() common.Hash {
+	return common.HexToHash("0x4ba13fd31d990a41f4f3834057e4e428fdb04d49031315d437b01daa1543bdbb")
+}
+
+// UnpackFactoryNotReplacedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error FactoryNotReplaced()
+func (successorRelay *SuccessorRelay) UnpackFactoryNotReplacedError(raw []byte) (*SuccessorRelayFactoryNotReplaced, error) {
+	out := new(SuccessorRelayFactoryNotReplaced)
+	if err := successorRelay.abi.UnpackIntoInterface(out, "FactoryNotReplaced", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// SuccessorRelaySafeCastOverflowedUintDowncast represents a SafeCastOverflowedUintDowncast error raised by the SuccessorRelay contract.
+type SuccessorRelaySafeCastOverflowedUintDowncast struct {
+	Bits  uint8
+	Value *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func SuccessorRelaySafeCastOverflowedUintDowncastErrorID() common.Hash {
+	return common.HexToHash("0x6dfcc6503a32754ce7a89698e18201fc5294fd4aad43edefee786f88423b1a12")
+}
+
+// UnpackSafeCastOverflowedUintDowncastError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SafeCastOverflowedUintDowncast(uint8 bits, uint256 value)
+func (successorRelay *SuccessorRelay) UnpackSafeCastOverflowedUintDowncastError(raw []byte) (*SuccessorRelaySafeCastOverflowedUintDowncast, error) {
+	out := new(SuccessorRelaySafeCastOverflowedUintDowncast)
+	if err := successorRelay.abi.UnpackIntoInterface(out, "SafeCastOverflowedUintDowncast", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// SuccessorRelayUnexpectedEpoch represents a UnexpectedEpoch error raised by the SuccessorRelay contract.
+type SuccessorRelayUnexpectedEpoch struct {
+	Epoch         uint64
+	ExpectedEpoch uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnexpectedEpoch(uint64 epoch, uint64 expectedEpoch)
+func SuccessorRelayUnexpectedEpochErrorID() common.Hash {
+	return common.HexToHash("0x3e481fd340804db7457b2d0e18cf2de1f9db349866f5e54b2f0b60e097708c52")
+}
+
+// UnpackUnexpectedEpochError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnexpectedEpoch(uint64 epoch, uint64 expectedEpoch)
+func (successorRelay *SuccessorRelay) UnpackUnexpectedEpochError(raw []byte) (*SuccessorRelayUnexpectedEpoch, error) {
+	out := new(SuccessorRelayUnexpectedEpoch)
+	if err := successorRelay.abi.UnpackIntoInterface(out, "UnexpectedEpoch", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// SuccessorRelayUnexpectedParentRoot represents a UnexpectedParentRoot error raised by the SuccessorRelay contract.
+type SuccessorRelayUnexpectedParentRoot struct {
+	Epoch uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error UnexpectedParentRoot(uint64 epoch)
+func SuccessorRelayUnexpectedParentRootErrorID() common.Hash {
+	return common.HexToHash("0x710d4eb9d73649e0a2a125255d2b472b299066b0bf5f646fcda9e716b5e8b17c")
+}
+
+// UnpackUnexpectedParentRootError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error UnexpectedParentRoot(uint64 epoch)
+func (successorRelay *SuccessorRelay) UnpackUnexpectedParentRootError(raw []byte) (*SuccessorRelayUnexpectedParentRoot, error) {
+	out := new(SuccessorRelayUnexpectedParentRoot)
+	if err := successorRelay.abi.UnpackIntoInterface(out, "UnexpectedParentRoot", raw); err != nil {
 		return nil, err
 	}
 	return out, nil

@@ -9,6 +9,8 @@ var (
 	Vault    = NewBondVault()
 	Guardian = NewPortalGuardian()
 
+	Probe          = NewPauseProbe()
+	Successor      = NewSuccessorRelay()
 	Replacement    = NewReplacementRelay()
 	UnchainedRelay = NewIUnchainedRelay()
 
@@ -21,5 +23,8 @@ var (
 	Registry      = NewIAnchorStateRegistry()
 	ExpiringPause = NewIExpiringPause()
 	LockboxPortal = NewILockboxPortal()
+	GasToken      = NewIGasTokenConfig()
+	Safe          = NewISafe()
+	Deputy        = NewIDeputyPauseModule()
 	Messenger     = NewIMessenger()
 )

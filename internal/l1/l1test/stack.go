@@ -99,6 +99,22 @@ func (s *Stack) SetGuardian(guardian protocol.Address) {
 	s.upgradeProxy(s.SuperchainConfig, implementation.Address, bindings.Portal.PackGuardian())
 }
 
+// InstallSafe makes a new Safe the guardian. Its first module is none of the deputies', and has no code.
+func (s *Stack) InstallSafe(deputies ...*l1.Wallet) Double {
+	safe := s.CreateDouble("GuardianSafe")
+	modules := []protocol.Address{{0xaa}}
+	for _, deputy := range deputies {
+		module := s.CreateDouble("DeputyPause", safe.Address, s.SuperchainConfig)
+		consent, err := deputy.SignDeputyConsent(s.ctx, module.Address)
+		require.NoError(s.t, err)
+		module.Call("setDeputy", deputy.Address(), consent[:])
+		modules = append(modules, module.Address)
+	}
+	safe.Call("setModules", modules)
+	s.SetGuardian(safe.Address)
+	return safe
+}
+
 // ReplaceLockbox moves the ETH to a new lockbox, which changes the pause identifier.
 func (s *Stack) ReplaceLockbox() {
 	s.moveLiquidity("initialize")

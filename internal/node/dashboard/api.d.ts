@@ -97,7 +97,7 @@ declare namespace Api {
     services: Services;
     bridge: Bridge;
     hold: Hold | null;
-    portal: { finalized: boolean; paid: boolean | null; replayable?: true; timeLeftMs: Hex | null } | null;
+    portal: { finalized: boolean; paid: boolean | null; replayable?: true; held?: true; timeLeftMs: Hex | null } | null;
     release: Release | null;
     withdrawal: { transactionHash: Hex } | null;
     receipt: { blockNumber: Hex; status?: Hex; logs: Log[] } | null;

@@ -66,6 +66,8 @@ func TestWithdrawalThroughThePortal(t *testing.T) {
 	p.waitForText("#results", `Payment failed`)
 	state.Store(&l1.WithdrawalState{IsFinalized: true, IsPaid: new(false), IsReplayable: true})
 	p.waitForText("#results", `Message failed`)
+	state.Store(&l1.WithdrawalState{IsFinalized: true, IsPaid: new(false), IsHeld: true})
+	p.waitForText("#results", `Held by the chain`)
 }
 
 func TestReceiptShowsEachWithdrawalOfTheMessagePasser(t *testing.T) {

@@ -9,16 +9,18 @@ export const problemTitles = {
   l1_unavailable: "L1 state unknown",
   not_attached: "Portal not attached",
   not_respected: "Portal trusts other roots",
+  factory_replaced: "Portal has a new factory",
   factory_misconfigured: "L1 refuses roots",
   roots_delayed: "Roots not reaching L1",
   game_void: "Latest root voided on L1",
   portal_paused: "Portal paused",
+  pause_misconfigured: "Monitors cannot pause",
   pause_expiring: "Pause expiring",
   portal_underfunded: "Portal underfunded",
 };
 
 const finalizeHint = 'Run "arbiter l1 finalize HASH", or use an OP Stack wallet.';
-const paymentBlockers = ["l1_unavailable", "not_attached", "not_respected", "portal_paused"];
+const paymentBlockers = ["l1_unavailable", "not_attached", "factory_replaced", "not_respected", "portal_paused"];
 
 /** @param {Api.L1Status} l1 @param {string[]} kinds @returns {Answer | undefined} */
 export function describeProblem(l1, kinds = paymentBlockers) {
@@ -51,6 +53,10 @@ export async function loadPortalAnswer(l1, hash, { value }) {
     return { state: "warning", headline: problemTitles.l1_unavailable, explanation };
   }
   if (record.paid) return { state: "ok", headline: "Finalized", explanation: "The portal has finalized and paid it." };
+  if (record.held) {
+    const explanation = "The portal's bridge hook holds it until the chain's operator releases it.";
+    return { state: "warning", headline: "Held by the chain", explanation };
+  }
   if (record.replayable) {
     const explanation = "The portal has finalized it, but the messenger's call failed. Anyone can repeat relayMessage.";
     return { state: "error", headline: "Message failed", explanation };
