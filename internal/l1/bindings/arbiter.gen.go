@@ -5880,3 +5880,4 @@ func (successorRelay *SuccessorRelay) UnpackUnexpectedParentRootError(raw []byte
 	}
 	return out, nil
 }
+

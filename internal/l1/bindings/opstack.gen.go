@@ -1961,3 +1961,4 @@ func (systemConfig *SystemConfig) PackInitialize(owner common.Address, basefeeSc
 func (systemConfig *SystemConfig) TryPackInitialize(owner common.Address, basefeeScalar uint32, blobbasefeeScalar uint32, batcherHash [32]byte, gasLimit uint64, unsafeBlockSigner common.Address, config ResourceMeteringResourceConfig, batchInbox common.Address, addresses SystemConfigAddresses) ([]byte, error) {
 	return systemConfig.abi.Pack("initialize", owner, basefeeScalar, blobbasefeeScalar, batcherHash, gasLimit, unsafeBlockSigner, config, batchInbox, addresses)
 }
+
