@@ -19,6 +19,9 @@ import (
 var binaryDirectory string
 
 var buildBinary = sync.OnceValues(func() (path string, err error) {
+	if path := os.Getenv("ARBITER_TEST_BINARY"); path != "" {
+		return path, nil
+	}
 	binaryDirectory, err = os.MkdirTemp("", "arbiter-test-")
 	if err != nil {
 		return "", err
@@ -34,7 +37,8 @@ func RunTests(m *testing.M) {
 	os.RemoveAll(binaryDirectory)
 }
 
-// GetBinary builds the arbiter binary once per test process, with the race detector if the test has it.
+// GetBinary returns the path in ARBITER_TEST_BINARY, which scripts/test sets. Without that variable it builds the
+// arbiter binary once per test process, with the race detector if the test has it.
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildBinary()

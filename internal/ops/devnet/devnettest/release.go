@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,37 +14,49 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// GetRelease1Binary returns the arbiter binary of the first release, which has only rule version 1.
-func GetRelease1Binary(t testing.TB) string {
-	t.Helper()
-	return getReleaseBinary(t, "41e94065d2bcac246f1d788608aeee897b72df12", "ARBITER_RELEASE_1_BINARY")
+// Release is an earlier release, which has the rule versions up to its number.
+type Release struct {
+	Number int
+	commit string
 }
 
-// GetRelease2Binary returns the arbiter binary of the second release, which has rule versions 1 and 2.
-func GetRelease2Binary(t testing.TB) string {
-	t.Helper()
-	return getReleaseBinary(t, "dae5c980bfa0bc5af52ac4b479e18f430f5fdf2a", "ARBITER_RELEASE_2_BINARY")
+// Releases lists the earlier releases in order.
+var Releases = []Release{
+	{1, "41e94065d2bcac246f1d788608aeee897b72df12"},
+	{2, "dae5c980bfa0bc5af52ac4b479e18f430f5fdf2a"},
+	{3, "9c0ecdee172ef9ceb56066423afc099815951717"},
 }
 
-// GetRelease3Binary returns the arbiter binary of the third release, which has rule versions 1 to 3.
-func GetRelease3Binary(t testing.TB) string {
-	t.Helper()
-	return getReleaseBinary(t, "9c0ecdee172ef9ceb56066423afc099815951717", "ARBITER_RELEASE_3_BINARY")
-}
+// GetRelease1Binary returns the arbiter binary of the first release.
+func GetRelease1Binary(t testing.TB) string { return Releases[0].getBinary(t) }
 
-// getReleaseBinary returns the path in the environment variable. If that is unset, it builds commit from the
-// repository's history, once, into the user's cache directory.
-func getReleaseBinary(t testing.TB, commit, variable string) string {
-	t.Helper()
-	if path := os.Getenv(variable); path != "" {
-		return path
-	}
-	path, err := buildRelease(t.Context(), commit)
-	require.NoError(t, err, "this test needs a clone with the full history, or %s", variable)
+// GetRelease2Binary returns the arbiter binary of the second release.
+func GetRelease2Binary(t testing.TB) string { return Releases[1].getBinary(t) }
+
+// GetRelease3Binary returns the arbiter binary of the third release.
+func GetRelease3Binary(t testing.TB) string { return Releases[2].getBinary(t) }
+
+func (r Release) getBinary(t testing.TB) string {
+	path, err := r.BuildBinary(t.Context(), io.Discard)
+	require.NoError(t, err)
 	return path
 }
 
-func buildRelease(ctx context.Context, commit string) (string, error) {
+// BuildBinary returns the path in the variable ARBITER_RELEASE_<Number>_BINARY. If that is unset, it builds the release
+// from the repository's history, once, into the user's cache directory.
+func (r Release) BuildBinary(ctx context.Context, progress io.Writer) (string, error) {
+	variable := fmt.Sprintf("ARBITER_RELEASE_%d_BINARY", r.Number)
+	if path := os.Getenv(variable); path != "" {
+		return path, nil
+	}
+	path, err := buildCommit(ctx, r.commit, progress)
+	if err != nil {
+		return "", fmt.Errorf("release %d needs a clone with the full history, or %s: %w", r.Number, variable, err)
+	}
+	return path, nil
+}
+
+func buildCommit(ctx context.Context, commit string, progress io.Writer) (string, error) {
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
@@ -62,6 +75,7 @@ func buildRelease(ctx context.Context, commit string) (string, error) {
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 		return path, err
 	}
+	fmt.Fprintf(progress, "Building %s once.\n", path)
 	defer os.RemoveAll(sourceDirectory)
 	const script = `mkdir -p "$2"
 		git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2"
