@@ -5,7 +5,8 @@
 #
 # PATTERN is a regular expression over the row names. Without it, every row runs except those named long-*.
 # SLOTS (default: half the cores, at most 8), SEED, ETCD and ARBITER (default: both built here)
-# configure the runs. REPORTS names a directory that keeps each row's full report.
+# configure the runs. REPORTS names a directory that keeps each row's full report and log, and CHAIN_CACHE one that keeps
+# the full-size chains, which take two minutes to produce. LOST_HOST (1 to 3; default: by SEED) selects a lost host.
 # The exit status is 1 if a row fails or reports a violation. A missed target is only marked.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -21,6 +22,7 @@ go build -o "$temporary_directory/" ./cmd/arbiter ./cmd/arbiter-bench
 export ARBITER_SEED=${SEED:-$RANDOM} ARBITER_EXECUTOR_SLOTS=$slots
 exit_status=0
 row=
+launcher=(env)
 
 is_selected() { [[ (-n $pattern || $1 != long-*) && $1 =~ $pattern ]]; }
 
@@ -29,11 +31,11 @@ run_row() {
 	row=
 	if ! is_selected "$1"; then return; fi
 	echo "$1: arbiter-bench ${*:2}"
-	if "$temporary_directory/arbiter-bench" --arbiter "${ARBITER:-$temporary_directory/arbiter}" "${@:2}" \
-		>"$reports/$1.txt" 2>"$temporary_directory/stderr"; then
+	if "${launcher[@]}" "$temporary_directory/arbiter-bench" --arbiter "${ARBITER:-$temporary_directory/arbiter}" "${@:2}" \
+		>"$reports/$1.txt" 2>"$reports/$1.log"; then
 		row=$1
 	else
-		echo "  FAILED: $(tail -n 1 "$temporary_directory/stderr") $(head -n 1 "$reports/$1.txt")"
+		echo "  FAILED: $(tail -n 1 "$reports/$1.log") $(head -n 1 "$reports/$1.txt")"
 		exit_status=1
 	fi
 }
@@ -233,16 +235,54 @@ run_row long-sustained-80ms run "${combined[@]}" --replica-rtt 80ms --window 25s
 check_field elections == 0
 check_field replicaPeakRssBytes
 
-# These rows need 32 cores: 8 for each host, and the rest for the attack.
-hosts=(run --hosts 3 --host-cores 8 --full-size --identities 500 --junk-per-minute 100000 --proof-cost 20s)
-run_row long-hosts "${hosts[@]}" --executor-slots 0 --epoch-interval 130s --window 10s --flood-lead 400ms
-check_field maxExcessDelayMs '<=' 65000
-check_field maxHonestAckMs '<=' 250
-hosts+=(--validity --entry seal --window 1h)
-run_row long-validity "${hosts[@]}" --executor-slots 0 --epoch-interval 130s
-check_field maxSealToBridgeMs '<=' 22000
+# check_proving FIELD LIMIT checks a delay, and prints it with its floor and its CPU time.
+check_proving() {
+	check_field "$1" '<=' "$2"
+	check_field floorMs
+	check_field proofCpuSeconds
+	check_field maxHonestAckMs '<=' 250
+}
+
+# The remaining rows need 32 cores. These two compare a checkpoint for every 60 blocks with one for every block. The proof
+# of one block costs a sixtieth of a segment's execution and leaves, and a whole wrap.
+checkpoints=(run "${combined[@]}" --kill-leader --blocks-per-epoch 3600 --flood-lead 3500ms --executor-slots 21)
+for segments_and_cost in 60:20s 3600:1020ms; do
+	segments=${segments_and_cost%:*}
+	run_row "long-checkpoints-$segments" "${checkpoints[@]}" --segments "$segments" --proof-cost "${segments_and_cost#*:}"
+	for field in maxExcessDelayMs floorMs proofCpuSeconds maxHonestAckMs attackProposalsAccepted replicaCpuSeconds \
+		replicaPeakRssBytes peakDiskBytes; do
+		check_field $field
+	done
+done
+
+# Each host has 8 cores, and the attack has the last 8.
+launcher=(taskset --cpu-list 24-31)
+hosts=(run --hosts 3 --host-cores 8 --full-size --junk-per-minute 100000 --proof-cost 20s)
+cached=(--executor-slots 0 --chain-cache "${CHAIN_CACHE:-$temporary_directory/chains}")
+
+# The executors have prefetched the epoch when its last 90 blocks are produced.
+dispute=("${hosts[@]}" "${cached[@]}" --live-blocks 90 --epoch-interval 130s)
+run_row long-dispute-one "${dispute[@]}" --window 3s --identities 1
+check_proving maxExcessDelayMs 4000
+run_row long-dispute-lost-host "${dispute[@]}" --window 3s --identities 1 \
+	--lose-host --lost-host "${LOST_HOST:-$((ARBITER_SEED % 3 + 1))}" --host-loss-delay 1s
+check_proving maxExcessDelayMs 7000
+run_row long-dispute-expensive "${dispute[@]}" --window 3s --identities 1 --proof-profile expensive
+check_proving maxExcessDelayMs 11500
+run_row long-dispute-flood "${dispute[@]}" --window 6s "${flood[@]}" --flood-lead 3500ms
+check_proving maxExcessDelayMs 3000
+check_field floodLeadMs == 3500
+run_row long-dispute-spread "${dispute[@]}" --window 3s --identities 500 --flood-lead 400ms
+check_proving maxExcessDelayMs 62000
+
+# The provers start with a backlog of the earlier blocks, which 21 slots clear at least 20 s before the seal.
+hosts+=(--validity --identities 500 --entry seal --window 1h)
+run_row long-validity-1h "${hosts[@]}" "${cached[@]}" --live-blocks 90 --epoch-interval 1h
+check_proving maxSealToBridgeMs 2500
+run_row long-validity-130s "${hosts[@]}" "${cached[@]}" --live-blocks 2400 --epoch-interval 130s
+check_proving maxSealToBridgeMs 3000
 run_row long-validity-one-slot "${hosts[@]}" --executor-slots 1 --epoch-interval 1h
-check_field maxSealToBridgeMs '<=' 22000
+check_proving maxSealToBridgeMs 22000
 run_row long-validity-lost-host "${hosts[@]}" --executor-slots 0 --epoch-interval 130s --lose-host
 check_field maxSealToBridgeMs '<=' 60000
 

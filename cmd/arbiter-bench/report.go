@@ -7,6 +7,7 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/harness/bench"
 	"arbiter/internal/platform/cliutil"
 )
 
@@ -17,6 +18,23 @@ func writeReport(command *cli.Command, report any) error {
 		return err
 	}
 	return cliutil.Print(command, report, func(table *cliutil.Table) { addFields(table, "", encoded) })
+}
+
+// writeRunReport is writeReport, except that the text ends with the time table in its own layout.
+func writeRunReport(command *cli.Command, report *bench.Report) error {
+	fields := *report
+	fields.TimeTable = nil
+	encoded, err := json.Marshal(fields)
+	if err != nil {
+		return err
+	}
+	return cliutil.Print(command, report, func(table *cliutil.Table) {
+		addFields(table, "", encoded)
+		if report.TimeTable != nil {
+			table.AddRow()
+			report.TimeTable.AddRows(table)
+		}
+	})
 }
 
 // addFields adds the fields of a valid JSON object in order, those of nested objects with dotted names.

@@ -25,7 +25,8 @@ const derivedDefault = "derived from the attack"
 var localFlagNames = []string{
 	"replicas", "segments", "window", "vanguards", "fallback-window", "replica-processors", "replica-rtt", "tls",
 	"full-size", "depth", "rounds", "no-proposer", "kill-leader", "restart-agents", "chain",
-	"validity", "hosts", "host-cores", "epoch-interval", "lose-host",
+	"validity", "hosts", "host-cores", "epoch-interval", "lose-host", "lost-host", "host-loss-delay",
+	"blocks-per-epoch", "live-blocks", "chain-cache",
 }
 
 func newRunCommand() *cli.Command {
@@ -52,7 +53,7 @@ func newRunCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			return errors.Join(writeReport(command, report), failOnViolations(len(report.Violations)))
+			return errors.Join(writeRunReport(command, report), failOnViolations(len(report.Violations)))
 		}),
 	}
 }
@@ -98,6 +99,8 @@ func newClusterFlags(options *cluster.Options) []cli.Flag {
 	return []cli.Flag{
 		newCountFlag("replicas", &options.Replicas, 3, "number of replicas"),
 		newCountFlag("segments", &options.Segments, 60, "checkpoints per epoch"),
+		newCountFlag("blocks-per-epoch", &options.BlocksPerEpoch, 0,
+			"blocks of a small epoch; 0 is one per segment, whose proof cannot be split"),
 	}
 }
 
@@ -110,6 +113,7 @@ func newEnvironmentFlags(s *bench.Scenario) []cli.Flag {
 		cliutil.NewTextFlag("vanguards", "`ADDRESSES` instead of the agents' own, or none", &s.Vanguards),
 		cliutil.NewTextFlag("fallback-window", "window of an unendorsed claim, as a `DURATION`", &s.FallbackWindow),
 		newTimeFlag("proof-cost", &s.ProofCost, derivedDefault, "CPU time of one proof"),
+		cliutil.NewTextFlag("proof-profile", "`NAME` of the cost model: default or expensive", &s.ProofProfile),
 		newCountFlag("executor-slots", &s.ExecutorSlots, min(8, halfCoreCount),
 			"proofs that each executor computes at once; 0 uses the spare cores"),
 		newCountFlag("replica-processors", &s.ReplicaProcessors, 0, "GOMAXPROCS of each replica; 0 is its default"),
@@ -122,7 +126,7 @@ func newDeploymentFlags(s *bench.Scenario) []cli.Flag {
 	return []cli.Flag{
 		&cli.StringFlag{
 			Name: "deployment", Destination: &s.Deployment, TakesFile: true,
-			Usage: "attack the next epoch of the running test deployment that arbiter init wrote to `DIR`",
+			Usage: "attack the next epochs of the running test deployment that arbiter init wrote to `DIR`",
 		},
 		newSwitchFlag("full-size", &s.IsFullSize, "4,000,000 accounts, and 3,600 blocks of 30,000 transfers per epoch"),
 		newSwitchFlag("tls", &s.HasTLS, "serve the public API over TLS"),
@@ -131,11 +135,17 @@ func newDeploymentFlags(s *bench.Scenario) []cli.Flag {
 		newCountFlag("rounds", &s.Rounds, 1, "repetitions of the scenario on one cluster, with new identities"),
 		newSwitchFlag("validity", &s.ProvesValidity, "prove every segment"),
 		newCountFlag("hosts", &s.Hosts, 1,
-			"loopback hosts; 3 or more have the layout of init --hosts, and seal one epoch"),
+			"loopback hosts; 3 or more have the layout of init --hosts, and seal their own epochs"),
 		newCountFlag("host-cores", &s.HostCores, 0, "CPUs to which taskset confines each of --hosts; 0 is all"),
 		&cli.DurationFlag{
 			Name: "epoch-interval", Value: 10 * time.Second, Destination: &s.EpochInterval,
-			Usage: "time in which several --hosts produce the epoch",
+			Usage: "time in which several --hosts produce an epoch",
+		},
+		newCountFlag("live-blocks", &s.LiveBlocks, 0,
+			"last blocks that several --hosts produce themselves, after one node has produced the others; 0 is all"),
+		&cli.StringFlag{
+			Name: "chain-cache", Destination: &s.ChainCache, TakesFile: true,
+			Usage: "keep the blocks before --live-blocks in `DIR`, and reuse them",
 		},
 		newSwitchFlag("no-proposer", &s.NoProposer, "make the prover the only honest party"),
 	}
@@ -143,8 +153,9 @@ func newDeploymentFlags(s *bench.Scenario) []cli.Flag {
 
 func newAttackFlags(s *bench.Scenario) []cli.Flag {
 	return []cli.Flag{
-		newCountFlag("identities", &s.Identities, 0, "bonded attackers"),
-		newCountFlag("roots-per-identity", &s.RootsPerIdentity, 1, "wrong roots of each attacker in the first epoch"),
+		newCountFlag("identities", &s.Identities, 0, "bonded attackers of each attacked epoch"),
+		newCountFlag("attacked-epochs", &s.AttackedEpochs, 1, "epochs that are pending together, and attacked at once"),
+		newCountFlag("roots-per-identity", &s.RootsPerIdentity, 1, "wrong roots of each attacker in its epoch"),
 		&cli.StringFlag{
 			Name: "entry", Value: string(bench.EntryLast), Destination: (*string)(&s.Entry),
 			Usage: "when attackers post: early, seal, last or serial",
@@ -161,7 +172,10 @@ func newAttackFlags(s *bench.Scenario) []cli.Flag {
 			Name: "junk-url", Destination: &s.JunkURLs, Usage: "send the junk and the mix only to this replica `URL`",
 		},
 		newSwitchFlag("kill-leader", &s.KillLeader, "send SIGKILL to the leader just before the first deadline"),
-		newSwitchFlag("lose-host", &s.LoseHost, "freeze the leader's host about a second before the seal"),
+		newSwitchFlag("lose-host", &s.LoseHost, "freeze all processes of one of --hosts"),
+		newCountFlag("lost-host", &s.LostHost, 0, "number of that host, from 1; 0 is the leader's"),
+		newTimeFlag("host-loss-delay", &s.HostLossDelay, "about a second before the seal",
+			"time from the start of the flood until the host is lost"),
 		newSwitchFlag("restart-agents", &s.RestartAgents,
 			"in the middle round, restart the agents and the bridge after the attackers have posted"),
 	}

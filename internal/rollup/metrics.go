@@ -3,10 +3,11 @@ package rollup
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"arbiter/internal/platform/gateway"
 	"arbiter/internal/rollup/group"
 )
 
-func registerMetrics(registry *prometheus.Registry, store *store, log *group.Log) {
+func registerMetrics(registry *prometheus.Registry, store *store, log *group.Log, server *gateway.Server) {
 	addGauge := func(name, help string, getValue func() uint64) {
 		options := prometheus.GaugeOpts{Name: name, Help: help}
 		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) }))
@@ -33,7 +34,9 @@ func registerMetrics(registry *prometheus.Registry, store *store, log *group.Log
 	addFlag("arbiter_rollup_voting", "1 if the node is a member that counts toward a majority.", func() bool {
 		return log.DescribeSelf().IsVoting
 	})
-	registry.MustRegister(log.GetSyncHistogram())
+	registry.MustRegister(log.GetSyncHistogram(), prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "arbiter_rollup_sent_data_bytes_total", Help: "Data sent to executors, without JSON-RPC.",
+	}, func() float64 { return float64(server.CountSentBytes()) }))
 }
 
 func registerDisagreement(registry *prometheus.Registry, d *disagreement) {

@@ -161,7 +161,7 @@ func (n *node) serveChain(ctx context.Context, writer *writer, logFS vfs.FS) err
 	}
 	n.syncErr.Store(&service.ErrStarting)
 	n.runtime.SetReadiness(n.checkReadiness)
-	registerMetrics(n.runtime.Registry, n.store, n.log)
+	registerMetrics(n.runtime.Registry, n.store, n.log, server)
 	n.runtime.Logger.Info("rollup node is serving", "address", userListener.Addr(), "block", n.store.GetHead().Number)
 
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -20,12 +20,13 @@ const killLead = 10 * time.Millisecond
 // planFlood describes the wrong siblings of a correct claim, and their branches.
 func (s *Scenario) planFlood(correct *agent.Claim) adversary.Plan {
 	plan := adversary.Plan{
-		Seed: adversary.NewSeed(s.Seed), Correct: correct, BranchLength: s.Depth - 1,
+		Seed: adversary.NewSeed(s.Seed), Correct: correct, BranchLength: s.Depth - s.AttackedEpochs,
 		RootCounts: slices.Repeat([]int{s.RootsPerIdentity}, s.Identities),
 	}
 	if s.RootsPerIdentity == 1 {
+		offset := plan.Seed.Derive("first segment", correct.Epoch).NewRandom().IntN(s.Segments)
 		plan.ChooseSegment = func(index int) int {
-			return index * s.Segments / min(s.Identities, s.Segments) % s.Segments
+			return (offset + index*s.Segments/min(s.Identities, s.Segments)) % s.Segments
 		}
 	}
 	return plan
@@ -43,9 +44,11 @@ func (r *round) signDecoys() []*adversary.Attacker {
 	})
 }
 
-// prepareAttack signs, bonds and connects everything before the seal, so that none of it is timed.
+// prepareAttack signs, bonds and connects everything before the attack, so that none of it is timed.
 func (r *round) prepareAttack(ctx context.Context) (err error) {
-	r.flood = r.planFlood(r.claims[0]).SignAttackers(r.cluster.Domain)
+	for _, correct := range r.claims[:r.AttackedEpochs] {
+		r.flood = append(r.flood, r.planFlood(correct).SignAttackers(r.cluster.Domain)...)
+	}
 	r.decoys = r.signDecoys()
 	if r.UnbondedProof {
 		r.proofTargets = adversary.Plan{
@@ -71,7 +74,7 @@ func (r *round) prepareAttack(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.updateJunk(ctx), r.startMix(ctx))
+	return errors.Join(r.updateJunk(ctx, r.describeJunkTarget()), r.startMix(ctx))
 }
 
 func (r *round) getRecordedConnections() []adversary.Arbiter {
@@ -97,7 +100,11 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 	if err != nil {
 		return err
 	}
+	r.deadline = deadline
 	r.Logger.Info("the correct claim is pending", "deadline", deadline)
+	if r.AttackedEpochs > 1 && r.Entry == EntryLast && time.Until(deadline) < 0 {
+		return errors.New("the first window has ended before all --attacked-epochs were pending; raise the window")
+	}
 	scheduleBeforeDeadline := func(lead time.Duration, activity func(context.Context)) {
 		activities.Go(func(ctx context.Context) {
 			if service.Sleep(ctx, time.Until(deadline)-lead) {
@@ -120,6 +127,11 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 		// The decoys occupy every slot just before the first attacker enters.
 		scheduleBeforeDeadline(r.FloodLead+2*r.getSubmitLatency(), func(ctx context.Context) {
 			adversary.SendFlood(ctx, r.getRecordedConnections(), r.decoys)
+		})
+	}
+	if r.HostLossDelay > 0 {
+		r.startActivity(activities, "--lose-host", func(ctx context.Context) error {
+			return r.freezeHostAt(ctx, deadline.Add(r.HostLossDelay-r.FloodLead))
 		})
 	}
 	r.startMoves(activities, deadline)
@@ -146,6 +158,7 @@ func (r *round) findDeadline(ctx context.Context) (time.Time, error) {
 
 func (r *round) sendFlood(ctx context.Context) {
 	start := time.Now()
+	r.floodTime = start
 	adversary.SendFlood(ctx, r.getRecordedConnections(), r.flood)
 	adversary.SendFlood(ctx, r.getRecordedConnections(), r.descendants)
 	r.report.FloodMs = max(r.report.FloodMs, measure.ToMilliseconds(time.Since(start)))

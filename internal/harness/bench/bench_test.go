@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/harness/bench/cluster"
+	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet/devnettest"
+	"arbiter/protocol"
 )
 
 func TestMain(m *testing.M) { devnettest.RunTests(m) }
@@ -46,6 +49,44 @@ func TestCombinedAttackSettlesWithoutViolations(t *testing.T) {
 	require.Positive(t, report.MaxAgentAckMs)
 }
 
+func TestTimeTableCoversEveryAttackedEpoch(t *testing.T) {
+	scenario := newScenario(t)
+	scenario.Replicas, scenario.Identities, scenario.AttackedEpochs, scenario.Entry = 1, 2, 3, EntryEarly
+	report, err := Run(t.Context(), scenario)
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Equal(t, 3, report.ResolvedEpochs)
+	require.Equal(t, 3*2, report.EliminatedIdentities)
+	table := report.TimeTable
+	require.Empty(t, table.Unmeasured)
+	require.Equal(t, 0.3, table.CPU.Floor)
+	require.GreaterOrEqual(t, table.CPU.Done, table.CPU.Floor-0.01)
+	require.NotEmpty(t, table.Phases)
+	require.Positive(t, report.ProofCPUSeconds)
+	require.Positive(t, report.OriginBytes)
+}
+
+func TestEveryHostStartsFromTheKeptChain(t *testing.T) {
+	options := newScenario(t).Options
+	options.Hosts, options.HasRollup, options.EpochInterval, options.Window = 3, true, time.Hour, time.Hour
+	options.EpochCount, options.BlocksPerEpoch, options.LiveBlocks, options.ChainCache = 1, 400, 300, t.TempDir()
+	var genesisRoots []protocol.Hash
+	for range 2 {
+		options.Directory = t.TempDir()
+		started, err := cluster.Start(t.Context(), options)
+		require.NoError(t, err)
+		t.Cleanup(started.Close)
+		for _, node := range started.GetProcesses(deployment.Rollup) {
+			require.NoError(t, node.WaitUntilReady(t.Context()))
+			head, err := measure.ReadMetric(t.Context(), node.GetMetricsURL(), "arbiter_rollup_head_block")
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, head, 100.0)
+		}
+		genesisRoots = append(genesisRoots, started.Domain.GenesisRoot)
+	}
+	require.Equal(t, genesisRoots[0], genesisRoots[1], "each new chain funds a random user")
+}
+
 func TestSeventeenBackersOfEveryClaimBuyAtMostOneJobEach(t *testing.T) {
 	scenario := newScenario(t)
 	scenario.Replicas, scenario.Segments, scenario.Strategy = 1, 25, knownStrategies[1]
@@ -80,6 +121,10 @@ func TestInconsistentScenariosAreRejected(t *testing.T) {
 		"negative identities":         func(s *Scenario) { s.Identities = -1 },
 		"decoys without later epochs": func(s *Scenario) { s.Decoys = 1 },
 		"self-elimination in a flood": func(s *Scenario) { s.SelfEliminate = true },
+		"blocks that no segment has":  func(s *Scenario) { s.BlocksPerEpoch = 6 },
+		"lost host beyond the hosts":  func(s *Scenario) { s.Hosts, s.LoseHost, s.LostHost = 3, true, 4 },
+		"loss without a flood":        func(s *Scenario) { s.Hosts, s.LoseHost, s.HostLossDelay = 3, true, 1 },
+		"epochs without attack":       func(s *Scenario) { s.AttackedEpochs = 2 },
 		"repeated leader kill":        func(s *Scenario) { s.Rounds, s.KillLeader = 2, true },
 	} {
 		scenario := newScenario(t)

@@ -23,6 +23,8 @@ const (
 // the flood far too early on a fast machine, which hides proving time inside the window, and too late on a slow one.
 func estimateFloodTime(ctx context.Context, s Scenario) (time.Duration, error) {
 	totalCount := s.countFloodProposals()
+	// The sample has all attackers in one epoch.
+	s.Identities, s.Depth, s.AttackedEpochs = s.Identities*s.AttackedEpochs, s.Depth-s.AttackedEpochs+1, 1
 	if s.Entry == EntrySerial || s.Entry == EntrySeal || s.FloodLead > 0 {
 		return 0, nil
 	}
@@ -47,6 +49,7 @@ func timeFlood(ctx context.Context, s Scenario) (time.Duration, error) {
 	s.Window = calibrationWindow
 	s.OpGeth = nil
 	s.IsFullSize = false
+	s.LiveBlocks = 0
 	scratch, err := cluster.Start(ctx, s.Options)
 	if err != nil {
 		return 0, err

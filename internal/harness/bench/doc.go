@@ -9,14 +9,16 @@
 // The rollup node produces all epochs beforehand. The tool bonds the attackers and signs their proposals, then sends
 // the seals and waits until a running bridge has accepted the roots.
 //
-// Each segment is one small block, unless you pass --full-size. Give such a run a --window in which the executor can
-// fetch the epoch. --chain op-geth uses three op-geth nodes instead of the reference rollup.
+// Each segment is one small block, unless you pass --blocks-per-epoch or --full-size. Give a full-size run a --window
+// in which the executor can fetch the epoch. --chain op-geth uses three op-geth nodes instead of the reference rollup.
 //
 // Unless you set them, the window is 2 s, plus the flood's lead, plus time for the agents to catch up. The proof cost
 // is 200 ms, or 1.25 times the flood's lead, so that every root is saved before a proof ends.
 //
 // The --identities attack the first epoch, and each extends one wrong root to --depth. With one root each, their faults
-// are spread evenly over the segments. With more, they are random. --descendants needs --depth 2.
+// are spread evenly over the segments, from a random one. With more, they are random. --descendants needs --depth 2.
+//
+// With --attacked-epochs, each of that many epochs has its own --identities, and all enter before the first deadline.
 //
 // The value of --entry decides when the attackers act:
 //
@@ -70,6 +72,30 @@
 //   - readsPerSecond, readP99Ms: achieved rate, and latency from each read's scheduled time.
 //   - maxSubscriberDelayMs: from the first client that had a root to the last.
 //
+// # The time table
+//
+// A run that needs proofs also reports timeTable, for its last round. Package timetable defines its fields. It comes
+// from what each executor serves at /tasks on its metrics port. For a release without that route it has only the delay,
+// the floor and the CPU time. Its times count from the first deadline, or with --validity from the last seal.
+//
+//   - floorMs: the least delay that the cost model of --proof-profile permits on all executors' slots. The fewest
+//     proofs that convict every attacker start with the flood, and share the slots equally. It counts no transfer of
+//     data and no lost host. It is not computed for serial attackers, decoys or --unbonded-proof, nor for --validity on
+//     one host.
+//   - proofCpuSeconds: the operating system's CPU time of all executors, from when proving could start until they were
+//     idle. It includes prefetching and the check of the cache. timeTable.cpuSeconds lists the tasks apart.
+//   - originBytes: the data that the rollup nodes have sent to executors since they started.
+//
+// # Several hosts
+//
+// With --hosts, the rollup nodes produce and seal the epochs themselves, and the junk starts before the seal. A
+// full-size epoch takes over a minute to produce. With --live-blocks, one node produces all but the last blocks first,
+// and --chain-cache keeps them for later runs. The hosts then start on copies, and continue at --epoch-interval once
+// the executors have prefetched that chain. A kept chain has the traffic of the --seed that produced it.
+//
+// --lose-host sends SIGSTOP to a host's processes, so that no connection is closed. The probes use that host too, so
+// after --host-loss-delay their times include a failover.
+//
 // # Probes
 //
 // The agents send too few requests to reveal a short stall, so three probes run throughout. One makes a linearizable
@@ -94,10 +120,15 @@
 //
 // # Other machines
 //
-// With --deployment, the run waits for the rollup's next seal, prepares the attack during that epoch's window, and
-// measures from the start of its last read that found the epoch unsealed. --proof-cost must repeat the deployment's
-// value. The report has remote, and its proof counts, maxAgentAckMs, CPU, memory and disk are not measured.
+// With --deployment, the run waits for the rollup's next seals, one for each of --attacked-epochs, and prepares the
+// attack during the first epoch's window, which must last that long. It measures each epoch from the start of its last
+// read that found the epoch unsealed. --proof-cost and --proof-profile must repeat the deployment's values. The report
+// has remote, and its proof counts, maxAgentAckMs, and the replicas' and agents' resources are not measured.
 // junkCommitted omits log rejections.
+//
+// The time table needs the metrics ports of the executors and the rollup nodes, which init binds to loopback. In
+// their metrics_listen, replace 127.0.0.1 with the host's address on a private network, and keep the port. The table
+// names each process that did not answer. The machines' clocks need not agree.
 //
 // # Age
 //

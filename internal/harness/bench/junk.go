@@ -16,14 +16,13 @@ const (
 	junkWarmUp = 500 * time.Millisecond
 )
 
-// updateJunk derives the junk from this round's first epoch. The first round starts the generator.
-func (r *round) updateJunk(ctx context.Context) error {
+// updateJunk derives the junk from target. The first call starts the generator.
+func (r *runner) updateJunk(ctx context.Context, target junk.Target) error {
 	if r.JunkPerMinute == 0 {
 		return nil
 	}
 	seed := r.seed.Derive("junk")
 	spammers := seed.NewIdentities(spammerCount)
-	target := r.describeJunkTarget()
 	for _, spammer := range spammers {
 		deposit := adversary.SignBond(r.cluster.Domain, r.cluster.Custodian, spammer.Address())
 		target.Accepted = append(target.Accepted, deposit)
@@ -60,5 +59,6 @@ func (r *runner) stopJunk() {
 		r.report.JunkSentPerMinute = statistics.SentPerMinute
 		r.report.JunkAnsweredPerMinute = statistics.AnsweredPerMinute
 		r.report.JunkAnswers = statistics.Answers
+		r.junk = nil
 	}
 }

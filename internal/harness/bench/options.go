@@ -50,8 +50,9 @@ type Scenario struct {
 	cluster.Options
 	// Deployment, if set, is the directory of a running deployment that is attacked instead of a new cluster.
 	Deployment    string
-	Seed          uint64
 	Depth, Rounds int
+	// AttackedEpochs of 0 is 1. Run raises Depth to it.
+	AttackedEpochs int
 
 	Identities, RootsPerIdentity        int
 	Entry                               Entry
@@ -62,6 +63,8 @@ type Scenario struct {
 	JunkURLs                            []string
 	Descendants                         int
 	KillLeader, RestartAgents, LoseHost bool
+	LostHost                            int
+	HostLossDelay                       time.Duration
 	// Strategy is set by SearchStrategies.
 	Strategy adversary.Strategy
 
@@ -84,6 +87,8 @@ func (s *Scenario) Validate() error {
 		config.CheckRange("--executor-slots", s.ExecutorSlots, 0, maxCount),
 		s.validateHosts(),
 		config.CheckRange("--depth", s.Depth, 1, maxCount),
+		config.CheckRange("--attacked-epochs", s.AttackedEpochs, 0, maxCount),
+		config.CheckRange("--blocks-per-epoch", s.BlocksPerEpoch, 0, protocol.MaxBlocksPerEpoch),
 		config.CheckRange("--rounds", s.Rounds, 1, maxCount),
 		config.CheckRange("--identities", s.Identities, 0, maxCount),
 		config.CheckRange("--roots-per-identity", s.RootsPerIdentity, 1, maxCount),
@@ -120,8 +125,14 @@ func (s *Scenario) Validate() error {
 	if s.RestartAgents && s.Entry != EntryLast || s.isRemote() && s.Entry == EntryEarly {
 		problems = append(problems, fmt.Errorf("--entry %s conflicts with --restart-agents or --deployment", s.Entry))
 	}
-	if (s.IsFullSize || s.OpGeth != nil) && s.Segments > 0 && cluster.FullBlocksPerEpoch%s.Segments != 0 {
-		problems = append(problems, fmt.Errorf("--segments must divide %d blocks", cluster.FullBlocksPerEpoch))
+	if s.Segments > 0 && s.GetBlocksPerEpoch()%s.Segments != 0 {
+		problems = append(problems, fmt.Errorf("--segments must divide %d blocks", s.GetBlocksPerEpoch()))
+	}
+	if s.BlocksPerEpoch > 0 && s.BlocksPerEpoch != s.GetBlocksPerEpoch() {
+		problems = append(problems, errors.New("--blocks-per-epoch conflicts with --full-size and --chain op-geth"))
+	}
+	if s.AttackedEpochs > 1 && (s.Entry == EntrySerial || s.Identities == 0) {
+		problems = append(problems, errors.New("--attacked-epochs requires --identities and no --entry serial"))
 	}
 	for index, load := range s.Loads {
 		if err := load.Validate(); err != nil {
@@ -137,23 +148,31 @@ func (s *Scenario) isRemote() bool { return s.Deployment != "" }
 func (s *Scenario) isSelfSealing() bool { return s.isRemote() || s.Hosts > 1 }
 
 func (s *Scenario) validateHosts() error {
-	isUnsupported := s.Depth > 1 || s.Rounds > 1 || s.NoProposer || s.RestartAgents || s.Entry == EntryEarly
+	isUnsupported := s.Rounds > 1 || s.NoProposer || s.RestartAgents || s.Entry == EntryEarly
 	switch {
 	case s.Hosts > 1 && (isUnsupported || len(s.Loads) > 0):
-		return errors.New("--hosts conflicts with --depth, --rounds, --no-proposer, --restart-agents, --mix " +
-			"and --entry early")
-	case s.Hosts <= 1 && (s.LoseHost || s.HostCores > 0):
-		return errors.New("--lose-host and --host-cores require at least 3 --hosts")
+		return errors.New("--hosts conflicts with --rounds, --no-proposer, --restart-agents, --mix and --entry early")
+	case s.Hosts <= 1 && (s.LoseHost || s.HostCores > 0 || s.LiveBlocks > 0):
+		return errors.New("--lose-host, --host-cores and --live-blocks require at least 3 --hosts")
+	case !s.LoseHost && (s.LostHost > 0 || s.HostLossDelay > 0):
+		return errors.New("--lost-host and --host-loss-delay require --lose-host")
+	case s.HostLossDelay > 0 && (s.Entry != EntryLast || s.Identities == 0):
+		return errors.New("--host-loss-delay requires --identities and --entry last")
+	case s.ChainCache != "" && s.LiveBlocks == 0:
+		return errors.New("--chain-cache requires --live-blocks")
 	}
 	return errors.Join(
 		config.CheckRange("--hosts", s.Hosts, 0, maxHostCount),
+		config.CheckRange("--lost-host", s.LostHost, 0, max(0, s.Hosts)),
+		config.CheckRange("--host-loss-delay", s.HostLossDelay, 0, maxDuration),
+		config.CheckRange("--live-blocks", s.LiveBlocks, 0, math.MaxInt32),
 		config.CheckRange("--host-cores", s.HostCores, 0, maxCount),
 		config.CheckRange("--epoch-interval", s.EpochInterval, 0, maxDuration),
 	)
 }
 
 func (s *Scenario) countFloodProposals() int {
-	return s.Identities * (s.RootsPerIdentity + s.Depth - 1)
+	return s.AttackedEpochs * s.Identities * (s.RootsPerIdentity + s.Depth - s.AttackedEpochs)
 }
 
 // getSubmitLatency is the allowance for one submission to be committed.
@@ -186,7 +205,7 @@ func (s *Scenario) deriveDurations(floodTime time.Duration) {
 
 // getResolutionTimeout is the time after its seal at which an epoch counts as unresolved: far beyond every bound.
 func (s *Scenario) getResolutionTimeout() time.Duration {
-	proofCount := min(s.Identities, s.Segments) + s.Segments + s.Decoys + 1
+	proofCount := s.AttackedEpochs*min(s.Identities, s.Segments) + s.Segments + s.Decoys + 1
 	provingTime := s.ProofCost * time.Duration(3+proofCount/min(max(1, s.ExecutorSlots), runtime.NumCPU()))
 	return s.Window + 4*(s.FloodLead+provingTime) + timeoutSlack
 }

@@ -62,7 +62,12 @@ func (r *round) backCorrectClaim(ctx context.Context, replicaIndex int, identity
 	if err != nil {
 		return err
 	}
-	return r.submitHonestly(ctx, proposer, r.cluster.SignProposal(identity, r.getLastClaim()))
+	err = r.submitHonestly(ctx, proposer, r.cluster.SignProposal(identity, r.getLastClaim()))
+	if protocol.GetReason(err) == protocol.ReasonProposalLimit {
+		// While very many proposals are pending, an identity must back a claim's ancestors first.
+		return r.submitHonestly(ctx, proposer, r.cluster.SignProposal(identity, r.claims[0]))
+	}
+	return err
 }
 
 // sendUnbondedProof times a valid proof from a new key on a new connection, including the handshake.

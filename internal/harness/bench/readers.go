@@ -85,7 +85,7 @@ func (r *runner) sendReads(ctx context.Context) {
 	if len(r.loadReaders) == 0 {
 		return
 	}
-	ages := rand.NewZipf(r.seed.Derive("reads").NewRandom(), epochZipfExponent, 1, uint64(r.epochCount))
+	ages := rand.NewZipf(r.seed.Derive("reads").NewRandom(), epochZipfExponent, 1, uint64(r.EpochCount))
 	var reads sync.WaitGroup
 	var answeredCount atomic.Int64
 	start := time.Now()

@@ -2,62 +2,69 @@ package bench
 
 import (
 	"context"
-	"errors"
+	"slices"
 	"time"
 
 	"arbiter/internal/agent"
 	"arbiter/internal/harness/bench/cluster"
 )
 
-// attachCluster selects the next epoch that a running deployment seals. The attack on it is prepared during its window.
+// attachCluster selects the next epochs that a running deployment seals. The attack is prepared during the window of
+// the first.
 func (r *runner) attachCluster(ctx context.Context) (err error) {
 	r.cluster, err = cluster.Attach(ctx, r.Deployment)
 	if err != nil {
 		return err
 	}
+	r.startCollector(ctx)
 	r.custodian = r.connectClient(0, r.cluster.Custodian)
 	config, err := r.custodian.GetConfig(ctx)
 	if err != nil {
 		return err
 	}
 	r.Window = config.Parameters.Window()
+	r.Segments = r.cluster.Domain.SegmentCount()
 	r.deriveDurations(time.Duration(r.countFloodProposals()) * uncalibratedCost)
-	return r.selectSealedEpoch(ctx)
-}
-
-// selectSealedEpoch waits for the seal of the measured epoch, and reads its correct claim.
-func (r *runner) selectSealedEpoch(ctx context.Context) (err error) {
-	if err := r.waitForSeal(ctx); err != nil {
+	r.sealTimes = slices.Repeat([]time.Time{time.Now()}, r.EpochCount)
+	r.initial, err = r.custodian.GetSummary(ctx)
+	if err != nil {
 		return err
 	}
-	if r.remoteSealTime.IsZero() {
-		return errors.New("the epoch was sealed before the run was ready; raise --epoch-interval")
+	r.firstEpoch = r.initial.SealedEpoch + 1
+	return r.selectSealedEpochs(ctx)
+}
+
+// selectSealedEpochs waits for the seals of the measured epochs, and reads their correct claims.
+func (r *runner) selectSealedEpochs(ctx context.Context) (err error) {
+	if err := r.waitForSeals(ctx); err != nil {
+		return err
 	}
-	r.chain = agent.NewChain(r.initial)
-	r.seals, err = r.cluster.ExtendChain(ctx, &r.chain, r.firstEpoch)
+	r.chain = r.cluster.NewGenesisChain()
+	if r.isRemote() {
+		r.chain = agent.NewChain(r.initial)
+	}
+	r.seals, err = r.cluster.ExtendChain(ctx, &r.chain, r.getLastEpoch())
 	if err != nil {
 		return err
 	}
 	return r.connectReaders(ctx)
 }
 
-// waitForSeal sets remoteSealTime to the start of the last linearizable read that found the epoch unsealed.
-func (r *runner) waitForSeal(ctx context.Context) error {
-	r.Logger.Info("waiting for the deployment's next seal")
+// waitForSeals advances each of sealTimes to the start of the last linearizable read that found its epoch unsealed.
+func (r *runner) waitForSeals(ctx context.Context) error {
+	r.Logger.Info("waiting for the deployment's seals", "last_epoch", uint64(r.getLastEpoch()))
 	return cluster.WaitUntil(ctx, func() (bool, error) {
 		readTime := time.Now()
 		summary, err := r.custodian.GetSummary(ctx)
 		if err != nil {
 			return false, err
 		}
-		if r.firstEpoch == 0 {
-			r.firstEpoch = summary.SealedEpoch + 1
+		if r.isRemote() && summary.SealedEpoch < r.firstEpoch {
+			r.initial = summary
 		}
-		if summary.SealedEpoch >= r.firstEpoch {
-			return true, nil
+		for epoch := max(summary.SealedEpoch+1, r.firstEpoch); epoch <= r.getLastEpoch(); epoch++ {
+			r.sealTimes[epoch-r.firstEpoch] = readTime
 		}
-		r.initial = summary
-		r.remoteSealTime = readTime
-		return false, nil
+		return summary.SealedEpoch >= r.getLastEpoch(), nil
 	})
 }

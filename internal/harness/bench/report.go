@@ -1,6 +1,9 @@
 package bench
 
-import "arbiter/internal/harness/adversary/load"
+import (
+	"arbiter/internal/harness/adversary/load"
+	"arbiter/internal/harness/bench/timetable"
+)
 
 // Report is the result of a run. The package comment defines each field.
 type Report struct {
@@ -17,7 +20,12 @@ type Report struct {
 	ReplicaCPUSeconds       float64  `json:"replicaCpuSeconds"`
 	ReplicaPeakRSSBytes     uint64   `json:"replicaPeakRssBytes"`
 
-	// IsRemote means that the agents' counters and all resource usage were not measured, and are zero.
+	FloorMs         float64 `json:"floorMs"`
+	ProofCPUSeconds float64 `json:"proofCpuSeconds"`
+	OriginBytes     uint64  `json:"originBytes"`
+	LostHost        string  `json:"lostHost,omitzero"`
+
+	// IsRemote means that the agents' counters and the resource usage outside TimeTable were not measured.
 	IsRemote      bool    `json:"remote,omitzero"`
 	WindowMs      float64 `json:"windowMs"`
 	ProofCostMs   float64 `json:"proofCostMs"`
@@ -65,4 +73,6 @@ type Report struct {
 	InitialDiskBytes int64 `json:"initialDiskBytes"`
 	PeakDiskBytes    int64 `json:"peakDiskBytes"`
 	FinalDiskBytes   int64 `json:"finalDiskBytes"`
+
+	TimeTable *timetable.Table `json:"timeTable,omitzero"`
 }

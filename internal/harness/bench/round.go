@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -22,7 +21,9 @@ type round struct {
 	claims []*agent.Claim
 	// hasRestart selects the round whose seal and attack find the agents and the bridge stopped.
 	hasRestart bool
-	sealTime   time.Time
+	// sealTime is when the benchmark sent the seals. deadline and lastDeadline are those of the first and the last
+	// correct claim, and floodTime is the start of the flood. Each is zero until it is known.
+	sealTime, deadline, lastDeadline, floodTime time.Time
 
 	flood, decoys, descendants []*adversary.Attacker
 	// proofTargets is empty, or holds the identity that the unbonded sender convicts.
@@ -33,6 +34,14 @@ type round struct {
 }
 
 func (r *round) getLastClaim() *agent.Claim { return r.claims[len(r.claims)-1] }
+
+// getSealTime returns the time from which the delay of r.claims[index] counts.
+func (r *round) getSealTime(index int) time.Time {
+	if r.isSelfSealing() {
+		return r.sealTimes[index]
+	}
+	return r.sealTime
+}
 
 func (r *round) newReceiptSigner(epochIndex int) *adversary.ReceiptSigner {
 	correct := r.claims[epochIndex]
@@ -60,12 +69,12 @@ func (r *round) runRound(ctx context.Context) error {
 	if r.hasRestart {
 		r.killAgents(resolution)
 	}
-	r.sealTime = cmp.Or(r.remoteSealTime, time.Now())
+	r.sealTime = time.Now()
 	activities := cluster.NewBackground(resolution)
 	activities.Go(r.probeReads)
 	activities.Go(r.probeNewClients)
 	activities.Go(r.sendReads)
-	if r.cluster.Prover.IsRunning() {
+	if r.cluster.Prover.IsRunning() && !r.isSelfSealing() { // Otherwise the proposal precedes the round.
 		activities.Go(r.timeFirstProposal)
 	}
 	r.startActivity(activities, "seal and attack", func(ctx context.Context) error {
@@ -78,7 +87,7 @@ func (r *round) runRound(ctx context.Context) error {
 	})
 	r.deliveries.waitForEpoch(resolution, r.getLastClaim().Epoch)
 	activities.Stop()
-	r.recordDelays(ctx, r.sealTime)
+	r.recordDelays(ctx)
 	return ctx.Err()
 }
 
@@ -100,9 +109,10 @@ func (r *round) waitForClaim(ctx context.Context, id protocol.Hash) (claim *prot
 	return claim, err
 }
 
-func (r *round) recordDelays(ctx context.Context, sealTime time.Time) {
+func (r *round) recordDelays(ctx context.Context) {
 	report := &r.report
 	for index, claim := range r.claims {
+		sealTime := r.getSealTime(index)
 		delivery := r.deliveries.getDelivery(claim.Epoch)
 		if delivery.bridgeTime.IsZero() {
 			r.violations.Addf("epoch %d is unresolved %s after its seal",
@@ -147,6 +157,7 @@ func (r *round) recordReleaseDelay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.lastDeadline = r.recorder.estimateLocalTime(last.DeadlineMs)
 	resolutionMs := last.DeadlineMs
 	if len(eliminations) > 0 {
 		resolutionMs = max(resolutionMs, eliminations[0].TimeMs)

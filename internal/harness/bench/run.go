@@ -12,6 +12,7 @@ import (
 	"arbiter/internal/harness/adversary/junk"
 	"arbiter/internal/harness/bench/cluster"
 	"arbiter/internal/harness/bench/measure"
+	"arbiter/internal/harness/bench/timetable"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/platform/service"
@@ -23,14 +24,20 @@ type runner struct {
 	Scenario
 	cluster *cluster.Cluster
 	seed    adversary.Seed
-	// chain and seals are the rollup's own. They end with the epochCount measured epochs, which start at firstEpoch.
+	// chain and seals are the rollup's own. They end with the EpochCount measured epochs, which start at firstEpoch.
 	chain      agent.Chain
 	seals      cluster.Seals
 	firstEpoch protocol.Uint64
-	epochCount int
-	// initial is the state of a remote deployment before the run, and remoteSealTime is when it sealed firstEpoch.
-	initial        protocol.Summary
-	remoteSealTime time.Time
+	// initial is the state of a remote deployment before the run.
+	initial protocol.Summary
+	// sealTimes holds, for each measured epoch that the deployment seals itself, a time before its window started.
+	sealTimes []time.Time
+	lastRound *round
+
+	// collection has run collector since collectionTime.
+	collector      *timetable.Collector
+	collection     *cluster.Background
+	collectionTime time.Time
 
 	recorder *recorder
 	// The custodian's connection also carries the queries that steer the run, because junk cannot starve it.
@@ -61,10 +68,13 @@ func Run(ctx context.Context, scenario Scenario) (*Report, error) {
 	if err := scenario.Validate(); err != nil {
 		return nil, err
 	}
+	scenario.AttackedEpochs = max(1, scenario.AttackedEpochs)
+	scenario.Depth = max(scenario.Depth, scenario.AttackedEpochs)
+	scenario.EpochCount = scenario.Depth * scenario.Rounds
 	r := &runner{
 		Scenario: scenario, seed: adversary.NewSeed(scenario.Seed), recorder: newRecorder(),
 		attackers: map[protocol.Address]protocol.Uint64{}, deadlines: map[protocol.Uint64]protocol.Uint64{},
-		epochCount: scenario.Depth * scenario.Rounds,
+		collection: cluster.NewBackground(ctx),
 	}
 	openCluster := r.startCluster
 	if r.isRemote() {
@@ -74,6 +84,8 @@ func Run(ctx context.Context, scenario Scenario) (*Report, error) {
 	if r.cluster != nil {
 		defer r.cluster.Close()
 	}
+	defer r.collection.Stop()
+	defer r.stopJunk()
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +103,7 @@ func (r *runner) connectClient(firstReplica int, identity *protocol.Signer) reco
 }
 
 func (r *runner) getLastEpoch() protocol.Uint64 {
-	return r.firstEpoch + protocol.Uint64(r.epochCount) - 1
+	return r.firstEpoch + protocol.Uint64(r.EpochCount) - 1
 }
 
 func (r *runner) startCluster(ctx context.Context) error {
@@ -108,6 +120,7 @@ func (r *runner) startCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.startCollector(ctx)
 	r.custodian = r.connectClient(0, r.cluster.Custodian)
 	r.sequencer = r.connectClient(0, r.cluster.Sequencer)
 	r.firstEpoch = 1
@@ -131,7 +144,7 @@ func (r *runner) startCluster(ctx context.Context) error {
 // produceEpochs starts the rollup, and reads its claims and seals up to the last measured epoch.
 func (r *runner) produceEpochs(ctx context.Context) (err error) {
 	if r.OpGeth == nil {
-		err = r.cluster.StartRollup(ctx, r.Seed, r.getLastEpoch())
+		err = r.cluster.StartRollup(ctx, r.getLastEpoch())
 	} else {
 		err = r.cluster.StartOpGeth(ctx, r.OpGeth.GethBinary, r.Logger)
 	}
@@ -179,14 +192,16 @@ func (r *runner) measureRounds(ctx context.Context) error {
 	service.Sleep(ctx, r.Cooldown)
 	background.Stop()
 	r.fillReport(ctx)
+	r.lastRound.reportTimeTable(ctx)
 	return nil
 }
 
 func (r *runner) runRounds(ctx context.Context) error {
-	measured := r.chain.Claims[len(r.chain.Claims)-r.epochCount:]
+	measured := r.chain.Claims[len(r.chain.Claims)-r.EpochCount:]
 	for index := 0; index < r.Rounds && r.report.ResolvedEpochs == index*r.Depth; index++ {
 		round := &round{runner: r, claims: measured[index*r.Depth:][:r.Depth]}
 		round.hasRestart = r.RestartAgents && index == r.Rounds/2
+		r.lastRound = round
 		if err := round.runRound(ctx); err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ func (r *runner) verifyFinalState(ctx context.Context) {
 		r.violations.Addf("%v", err)
 	}
 	timeout := preparationTimeout
-	if r.report.ResolvedEpochs < r.epochCount {
+	if r.report.ResolvedEpochs < r.EpochCount {
 		timeout = timeoutSlack // The cluster may be down.
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -117,7 +117,7 @@ func (r *runner) verifyEliminations(ctx context.Context, wrongBackers map[protoc
 		}
 		delete(wrongBackers, elimination.Account)
 	}
-	if len(wrongBackers) > 0 && r.report.ResolvedEpochs == r.epochCount {
+	if len(wrongBackers) > 0 && r.report.ResolvedEpochs == r.EpochCount {
 		r.violations.Addf("%d identities backed a wrong root and were not eliminated", len(wrongBackers))
 	}
 	return nil

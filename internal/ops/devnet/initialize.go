@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"slices"
+	"strings"
 
 	"arbiter/internal/ops/deployment"
 )
@@ -17,6 +20,10 @@ func Initialize(ctx context.Context, binary, directory string, flags map[string]
 		return nil, err
 	}
 	command := exec.CommandContext(ctx, binary, "init", "--dir="+directory, fmt.Sprint("--base-port=", lockPort+1))
+	// The caller's own flags may come from these variables, and init would read them too.
+	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		return strings.HasPrefix(entry, "ARBITER_")
+	})
 	for name, value := range flags {
 		if text := fmt.Sprint(value); text != "" {
 			command.Args = append(command.Args, "--"+name+"="+text)

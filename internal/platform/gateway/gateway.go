@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,6 +62,7 @@ type Server struct {
 	public      *lane
 	priority    *lane
 	verifier    *priority.Verifier
+	sentSize    atomic.Uint64
 }
 
 // New returns a server without routes.
@@ -95,6 +97,7 @@ func (s *Server) Handle(pattern string, handler http.Handler) {
 		current := getExchange(request.Context())
 		response := current.runHandler(pattern, 0, handler, request, writer.Header())
 		writer.WriteHeader(response.status)
+		s.sentSize.Add(uint64(response.body.Len()))
 		current.writeBuffered(writer, response.body.Bytes())
 	})
 }
@@ -111,7 +114,7 @@ func (s *Server) HandleDownload(pattern string, handler http.Handler) {
 			timer := time.AfterFunc(publicDownloadTimeout, func() { _ = current.connection.Close() })
 			defer timer.Stop()
 		}
-		handler.ServeHTTP(writer, request)
+		handler.ServeHTTP(countingWriter{ResponseWriter: writer, size: &s.sentSize}, request)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"arbiter/internal/fleet/cost"
 	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
@@ -37,14 +38,16 @@ type Options struct {
 	Binary, Directory string
 	Logger            *slog.Logger
 	Replicas          int
+	// Seed determines the reference rollup's traffic, unless ChainCache has the chain.
+	Seed uint64
 	// ReplicaRoundTrip is added to every link between two replicas.
 	ReplicaRoundTrip time.Duration
 	// HasPeerProxies relays those links through proxies even if ReplicaRoundTrip is 0.
 	HasPeerProxies bool
-	// Segments is the number of checkpoints per epoch. Each segment is one block, unless IsFullSize is set.
-	Segments   int
-	IsFullSize bool
-	HasTLS     bool
+	// Segments is the number of checkpoints per epoch. For BlocksPerEpoch, see GetBlocksPerEpoch.
+	Segments, BlocksPerEpoch int
+	IsFullSize               bool
+	HasTLS                   bool
 	// HasPrivateListeners lets the services bypass the replicas' public listeners, as those of arbiter init do.
 	HasPrivateListeners bool
 	// OpGeth is nil for the reference rollup.
@@ -60,14 +63,19 @@ type Options struct {
 	Window         time.Duration
 	// MaxExtraProposals raises the default of the genesis.
 	MaxExtraProposals int
-	// ProofCost and ExecutorSlots matter only after StartRollup.
+	// ProofCost, ProofProfile and ExecutorSlots matter only once an executor runs.
 	ProofCost      time.Duration
+	ProofProfile   cost.Profile
 	ExecutorSlots  int
 	ProvesValidity bool
 	// Hosts, if above 1, selects the layout of `arbiter init --hosts` on loopback addresses. HostCores, if positive,
-	// confines each host to that many CPUs, counting from CPU 0. EpochInterval matters only after StartSequencing.
+	// confines each host to that many CPUs, counting from CPU 0.
 	Hosts, HostCores int
-	EpochInterval    time.Duration
+	// On several hosts, the rollup nodes produce and seal EpochCount epochs, each in EpochInterval. If LiveBlocks is
+	// positive, they start with all but that many blocks. ChainCache, if set, keeps those earlier blocks between runs.
+	EpochCount, LiveBlocks int
+	EpochInterval          time.Duration
+	ChainCache             string
 }
 
 // Cluster is a devnet whose replicas are running.
@@ -93,7 +101,12 @@ type Cluster struct {
 
 // Start generates a deployment and returns once its replicas are ready.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	network, err := options.initializeDevnet(ctx)
+	flags := options.listInitFlags()
+	earlierBlocks, err := options.continueEarlierBlocks(ctx, flags)
+	if err != nil {
+		return nil, err
+	}
+	network, err := options.initializeDevnet(ctx, flags)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +116,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 				replica.Environment = append(replica.Environment, fmt.Sprint("GOMAXPROCS=", options.ReplicaProcessors))
 			}
 		}
-		c.confineHosts(options.listHosts(), options.HostCores)
+		c.confineHosts(options.ListHosts(), options.HostCores)
 		if !options.HasRollup {
 			if err := c.DisableRootChecks(); err != nil {
 				return err
@@ -116,6 +129,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		}
 		if options.HasPeerProxies || options.ReplicaRoundTrip > 0 {
 			if err := c.proxyLinks(options.ReplicaRoundTrip); err != nil {
+				return err
+			}
+		}
+		if options.Hosts > 1 {
+			if err := c.prepareSequencing(ctx, &options, earlierBlocks); err != nil {
 				return err
 			}
 		}

@@ -1,17 +1,19 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 
+	"arbiter/internal/fleet/cost"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/platform/config"
 )
 
-// listHosts returns loopback addresses for which a deployment serves its public API over TLS, or nil for the default.
-func (o *Options) listHosts() (hosts []string) {
+// ListHosts returns loopback addresses for which a deployment serves its public API over TLS, or nil for the default.
+func (o *Options) ListHosts() (hosts []string) {
 	if o.Hosts > 1 || o.HasTLS {
 		for index := range max(1, o.Hosts) {
 			hosts = append(hosts, fmt.Sprint("127.0.0.", 2+index))
@@ -20,14 +22,22 @@ func (o *Options) listHosts() (hosts []string) {
 	return hosts
 }
 
-// listInitFlags uses only flags that the previous release has too.
+// GetBlocksPerEpoch returns BlocksPerEpoch if it is set. The default is one block per segment, except at full size.
+func (o *Options) GetBlocksPerEpoch() int {
+	if o.IsFullSize || o.OpGeth != nil {
+		return FullBlocksPerEpoch
+	}
+	return cmp.Or(o.BlocksPerEpoch, o.Segments)
+}
+
+// listInitFlags uses a flag that the previous release lacks only for a value that differs from its default.
 func (o *Options) listInitFlags() map[string]any {
 	defaults := devnet.DefaultOptions()
 	flags := map[string]any{
-		"hosts": strings.Join(o.listHosts(), ","), "replicas": o.Replicas, "hold": defaults.Bridge.Hold,
+		"hosts": strings.Join(o.ListHosts(), ","), "replicas": o.Replicas, "hold": defaults.Bridge.Hold,
 		"executor-slots": o.ExecutorSlots, "proof-cost": o.ProofCost, "validity": o.ProvesValidity,
 		"window": o.Window, "vanguards": o.Vanguards, "epoch-interval": o.EpochInterval,
-		"blocks-per-epoch": o.Segments, "blocks-per-segment": 1,
+		"blocks-per-epoch": o.GetBlocksPerEpoch(), "blocks-per-segment": o.GetBlocksPerEpoch() / o.Segments,
 		"max-extra-proposals": max(defaults.Genesis.MaxExtraProposals, uint64(o.MaxExtraProposals)),
 	}
 	if !o.HasAgents {
@@ -37,9 +47,13 @@ func (o *Options) listInitFlags() map[string]any {
 	if o.FallbackWindow > 0 {
 		flags["fallback-window"] = o.FallbackWindow
 	}
+	if o.OpGeth == nil {
+		flags["seed"] = o.Seed
+	}
+	if o.ProofProfile == cost.Expensive {
+		flags["proof-profile"] = o.ProofProfile
+	}
 	if o.IsFullSize {
-		flags["blocks-per-epoch"] = FullBlocksPerEpoch
-		flags["blocks-per-segment"] = FullBlocksPerEpoch / o.Segments
 		flags["accounts"] = fullAccountCount
 		flags["tx-per-block"] = fullTransfersPerBlock
 	}

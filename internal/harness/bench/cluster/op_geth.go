@@ -30,13 +30,10 @@ type OpGethOptions struct {
 	Seed                     uint64
 }
 
-func (o *Options) initializeDevnet(ctx context.Context) (*devnet.Devnet, error) {
-	flags := o.listInitFlags()
+func (o *Options) initializeDevnet(ctx context.Context, flags map[string]any) (*devnet.Devnet, error) {
 	if o.OpGeth == nil {
 		return devnet.Initialize(ctx, o.Binary, o.Directory, flags)
 	}
-	flags["blocks-per-epoch"] = FullBlocksPerEpoch
-	flags["blocks-per-segment"] = FullBlocksPerEpoch / o.Segments
 	delete(flags, "epoch-interval")
 	traffic := opgeth.Chain{
 		ChainID: deployment.DefaultOptions().Genesis.ChainID, AccountCount: opGethAccountCount,

@@ -25,12 +25,11 @@ const (
 type Seals map[protocol.Uint64]protocol.Seal
 
 // StartRollup starts an executor, and a rollup node that produces epochCount epochs at once and seals none.
-func (c *Cluster) StartRollup(ctx context.Context, seed uint64, epochCount protocol.Uint64) error {
+func (c *Cluster) StartRollup(ctx context.Context, epochCount protocol.Uint64) error {
 	err := editConfig(c.GetProcesses(deployment.Rollup)[0], func(keys map[string]any) {
 		delete(keys, "sequencer")
 		keys["epoch_interval"] = "0s"
 		keys["epoch_limit"] = uint64(epochCount)
-		keys["chain"].(map[string]any)["seed"] = seed
 	})
 	if err != nil {
 		return err
@@ -38,14 +37,18 @@ func (c *Cluster) StartRollup(ctx context.Context, seed uint64, epochCount proto
 	return c.StartServices(ctx, deployment.Rollup, deployment.Executor)
 }
 
-// StartSequencing starts all remaining services. The rollup nodes produce one epoch in EpochInterval, and seal it.
-func (c *Cluster) StartSequencing(ctx context.Context) error {
+// prepareSequencing limits the rollup nodes to EpochCount epochs, and loads the directory earlierBlocks, if it is set.
+func (c *Cluster) prepareSequencing(ctx context.Context, options *Options, earlierBlocks string) error {
 	for _, process := range c.GetProcesses(deployment.Rollup) {
-		if err := editConfig(process, func(keys map[string]any) { keys["epoch_limit"] = 1 }); err != nil {
+		err := editConfig(process, func(keys map[string]any) { keys["epoch_limit"] = options.EpochCount })
+		if err != nil {
 			return err
 		}
 	}
-	return c.StartServices(ctx, deployment.Services...)
+	if earlierBlocks == "" {
+		return nil
+	}
+	return c.loadEarlierBlocks(ctx, options, earlierBlocks)
 }
 
 // ExtendChain waits until the rollup has produced lastEpoch, appends the correct claims up to it, and returns their

@@ -20,8 +20,10 @@ type Latencies struct {
 }
 
 // RecordSince adds the time since start.
-func (l *Latencies) RecordSince(start time.Time) {
-	elapsed := time.Since(start)
+func (l *Latencies) RecordSince(start time.Time) { l.Record(time.Since(start)) }
+
+// Record adds a sample.
+func (l *Latencies) Record(elapsed time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.samples = append(l.samples, elapsed)

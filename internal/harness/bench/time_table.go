@@ -1,0 +1,97 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"arbiter/internal/fleet/cost"
+	"arbiter/internal/harness/bench/timetable"
+	"arbiter/internal/ops/deployment"
+)
+
+// startCollector polls the executors and the rollup nodes until the run ends. For a deployment on other machines it
+// uses the port of each metrics address at the instance's host.
+func (r *runner) startCollector(ctx context.Context) {
+	var sources []timetable.Source
+	for _, process := range r.cluster.GetProcesses(deployment.Executor, deployment.Rollup) {
+		_, port, _ := net.SplitHostPort(process.MetricsAddress)
+		sources = append(sources, timetable.Source{
+			Name: process.Name, Address: net.JoinHostPort(process.Host, port),
+			IsOrigin: process.Service == deployment.Rollup,
+		})
+	}
+	r.collector = timetable.NewCollector(sources)
+	r.collector.PollSources(ctx)
+	r.collectionTime = time.Now()
+	r.collection.Go(r.collector.Run)
+}
+
+// reportTimeTable describes the round, unless it needed no proof or did not resolve.
+func (r *round) reportTimeTable(ctx context.Context) {
+	r.collection.Stop()
+	hasAttackers := len(r.flood)+len(r.decoys)+len(r.moves) > 0
+	if r.report.ResolvedEpochs < r.EpochCount || !hasAttackers && !r.ProvesValidity {
+		return
+	}
+	r.collector.PollUntilIdle(ctx)
+	input := timetable.Input{Histories: r.collector.ListHistories()}
+	for _, claim := range r.claims {
+		input.RootTimes = append(input.RootTimes, r.deliveries.getDelivery(claim.Epoch).bridgeTime)
+	}
+	fleet := timetable.Fleet{
+		Model:            cost.Model{Total: r.ProofCost, Profile: r.ProofProfile},
+		SlotCount:        timetable.CountSlots(input.Histories),
+		BlocksPerSegment: int(r.cluster.Domain.BlocksPerSegment),
+	}
+	// Without a deadline, the round has ended before the claim was found pending.
+	if r.ProvesValidity || r.deadline.IsZero() {
+		input.ZeroTime, input.ZeroEvent = r.getSealTime(len(r.claims)-1), "the last seal"
+		input.StartTime, input.PathStartTime = r.collectionTime, input.ZeroTime
+	} else {
+		input.ZeroTime, input.ZeroEvent = r.deadline, "the first deadline"
+		input.StartTime = r.getSealTime(0)
+		if r.isPlainFlood() {
+			input.StartTime = cmp.Or(r.floodTime, input.StartTime)
+		}
+		input.PathStartTime, input.WindowEndTime = input.StartTime, r.lastDeadline
+	}
+	input.Floor = r.computeFloor(fleet, input.ZeroTime.Sub(input.StartTime))
+	table := timetable.Build(input)
+	r.report.TimeTable = table
+	r.report.FloorMs = table.FloorMs
+	r.report.ProofCPUSeconds = table.CPU.Total
+	r.report.OriginBytes = timetable.CountOriginBytes(input.Histories)
+	r.report.ExecutorSlots = fleet.SlotCount
+}
+
+// isPlainFlood reports whether all wrong roots are sent at one time, and only the provers convict them.
+func (r *round) isPlainFlood() bool {
+	return r.Entry != EntrySerial && r.Decoys == 0 && len(r.Strategy) == 0 && !r.UnbondedProof
+}
+
+// computeFloor returns the floor for proving that can start lead before the zero of the table.
+func (r *round) computeFloor(fleet timetable.Fleet, lead time.Duration) timetable.Floor {
+	switch {
+	case fleet.SlotCount == 0:
+		return timetable.Floor{Basis: "not computed, because no executor reports its slots"}
+	case r.ProvesValidity && r.Hosts > 1:
+		blockInterval := r.EpochInterval / time.Duration(r.cluster.Domain.BlocksPerEpoch)
+		return fleet.ComputeValidityFloor(r.EpochCount*r.Segments, blockInterval)
+	case r.ProvesValidity || r.deadline.IsZero() || !r.isPlainFlood():
+		return timetable.Floor{Basis: "not computed for this scenario"}
+	}
+	var faults [][][]int
+	for attackers := range slices.Chunk(r.flood, r.Identities) {
+		segments := make([][]int, len(attackers))
+		for index, attacker := range attackers {
+			for _, proposal := range attacker.Proposals[:r.RootsPerIdentity] {
+				segments[index] = append(segments[index], proposal.GetFaultSegment())
+			}
+		}
+		faults = append(faults, segments)
+	}
+	return fleet.ComputeDisputeFloor(faults, lead)
+}
