@@ -34,12 +34,12 @@ type KMS struct {
 	IsSilent     atomic.Bool
 	RequestCount atomic.Int64
 
-	t   *testing.T
+	t   testing.TB
 	url string
 }
 
 // StartKMS also gives the AWS SDK dummy credentials, and disables its metadata lookup and its configuration files.
-func StartKMS(t *testing.T) *KMS {
+func StartKMS(t testing.TB) *KMS {
 	for name, value := range map[string]string{
 		"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
 		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_PROFILE": "", "AWS_REGION": "",
