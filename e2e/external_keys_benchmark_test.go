@@ -44,7 +44,9 @@ func pollEpochs(ctx context.Context, count protocol.Uint64, hasEpoch func(protoc
 type settlementTimes struct{ executed, sealed, resolved, bridged epochTimes }
 
 // measureSettlement runs epochCount epochs. A zero epochInterval seals all of them before the proposer starts.
-func measureSettlement(b *testing.B, usesKMS bool, epochCount protocol.Uint64, epochInterval time.Duration) settlementTimes {
+func measureSettlement(
+	b *testing.B, usesKMS bool, epochCount protocol.Uint64, epochInterval time.Duration,
+) settlementTimes {
 	options := newQuickOptions()
 	options.Genesis.BlocksPerEpoch, options.Genesis.BlocksPerSegment = 4, 2
 	options.Genesis.Window = config.Duration(time.Second)
@@ -74,7 +76,9 @@ func measureSettlement(b *testing.B, usesKMS bool, epochCount protocol.Uint64, e
 	return observeSettlement(ctx, b, network, epochCount)
 }
 
-func observeSettlement(ctx context.Context, b *testing.B, network *devnet.Devnet, count protocol.Uint64) settlementTimes {
+func observeSettlement(
+	ctx context.Context, b *testing.B, network *devnet.Devnet, count protocol.Uint64,
+) settlementTimes {
 	rollup, err := opstack.NewClient(network.GetNetwork().RollupURL, &network.Domain.Genesis)
 	require.NoError(b, err)
 	defer rollup.Close()

@@ -16,6 +16,7 @@ import (
 	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/clocktest"
+	"arbiter/internal/platform/keys"
 	"arbiter/protocol"
 	"arbiter/protocol/protocoltest"
 )
@@ -238,5 +239,25 @@ func FuzzVerifyClaim(f *testing.F) {
 			valid := newClaim(t, 1, 1)
 			require.Equal(t, valid.Withdrawal.Hash(), claim.Withdrawal.Hash())
 		}
+	})
+}
+
+func TestClaimCanBeRepeatedAfterASignerFailure(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		arbiter := newArbiter()
+		arbiter.resolveEpoch(t)
+		signer := protocoltest.NewFaultySigner(bridgeSigner)
+		f := newTestFollower(arbiter, openTestStore(t, vfs.NewMem()))
+		f.signer = signer
+		runFollower(t, f)
+		synctest.Wait()
+
+		signer.SetError(keys.ErrSigner)
+		_, err := f.releaseWithdrawal(t.Context(), newClaim(t, 1, 1), 0)
+		require.Equal(t, protocol.ReasonNoQuorum, protocol.GetReason(err))
+		require.ErrorContains(t, err, "cannot sign")
+		signer.SetError(nil)
+		_, err = f.releaseWithdrawal(t.Context(), newClaim(t, 1, 1), 0)
+		require.NoError(t, err)
 	})
 }

@@ -44,7 +44,7 @@ type monitor struct {
 	settings Config
 	metrics  promauto.Factory
 	// signer is nil if the monitor has no key.
-	signer      *protocol.Signer
+	signer      protocol.DigestSigner
 	alerts      *prometheus.GaugeVec
 	savedAlerts savedAlerts
 	checks      []*check
@@ -58,7 +58,7 @@ type monitor struct {
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) (err error) {
 	m := &monitor{settings: settings, metrics: promauto.With(runtime.Registry)}
 	if settings.Key != (keys.File{}) {
-		m.signer, err = settings.Key.Load()
+		m.signer, err = settings.Key.Open(ctx, runtime)
 		if err != nil {
 			return err
 		}
