@@ -29,7 +29,8 @@ func newL1Command() *cli.Command {
 		Description: "docs/l1.md describes the contracts and each procedure.",
 		Commands: []*cli.Command{
 			newL1StatusCommand(), newL1DepositCommand(), newL1ClaimCommand(), newL1FinalizeCommand(),
-			newL1DeployCommand(), newL1PauseCommand(), newL1UnpauseCommand(), newL1SignersCommand(),
+			newL1DeployCommand(), newL1PauseCommand(), newL1UnpauseCommand(), newL1DeputyCommand(),
+			newL1SignersCommand(),
 		},
 	}
 }
