@@ -1,12 +1,18 @@
 package e2e
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/big"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent/monitor"
@@ -26,23 +32,16 @@ func TestL1PaysWithdrawalsThroughALockboxChangeAndAFactoryMigration(t *testing.T
 	require.NoError(t, deployment.EditConfig(monitorProcess.Instance, func(c *monitor.Config) {
 		c.Interval = config.Duration(100 * time.Millisecond)
 	}))
-	owner, err := h.GetAdminKey(deployment.L1OwnerKey).Load()
-	require.NoError(t, err)
-	wallet := h.L1.Client.NewWallet(owner)
-	wallet.PollInterval = l1test.QuickBlocks.Interval
+	wallet := h.newOwnerWallet()
 	deploy := h.withAdminKey(deployment.L1OwnerKey, "l1", "deploy")
 	pause := h.withAdminKey(deployment.GuardianKey, "l1", "pause")
-	requirePayment := func(target protocol.Address, hash protocol.Hash) {
-		runClientCommand[any](h.harness, h.withAdminKey(deployment.UserKey, "l1", "finalize", hash.Hex())...)
-		require.Equal(t, big.NewInt(1), h.getL1Balance(target))
-	}
 	targets := []protocol.Address{{0xaa}, {0xbb}}
 	hashes := []protocol.Hash{h.startOneWeiWithdrawal(targets[0]), h.startOneWeiWithdrawal(targets[1])}
 
 	// The guardian is that of the fourth release, which stores its identifier.
 	stack := l1test.UpgradeStack(h.ctx, t, wallet, h.contracts)
 	stack.SetGuardian(stack.CreateDouble("869c424/PortalGuardian",
-		owner.Address(), stack.SuperchainConfig, bindings.ExpiringPause.PackPause(stack.Portal.Address)).Address)
+		wallet.Address(), stack.SuperchainConfig, bindings.ExpiringPause.PackPause(stack.Portal.Address)).Address)
 	runClientCommand[any](h.harness, deploy...)
 	stack.ReplaceLockbox()
 	require.NoError(t, monitorProcess.Start())
@@ -53,7 +52,7 @@ func TestL1PaysWithdrawalsThroughALockboxChangeAndAFactoryMigration(t *testing.T
 	runClientCommand[any](h.harness, deploy...)
 	drill{h.harness}.waitForMonitorSample("arbiter_monitor_can_pause 1")
 	drill{h.harness}.waitForAlertValue(monitor.AlertPortalChanged, 0)
-	requirePayment(targets[0], hashes[0])
+	h.requireOneWeiPayment(targets[0], hashes[0])
 
 	// The guardian becomes a Safe, with one module for the monitor and one for the guardian's key.
 	safe := stack.InstallSafe()
@@ -87,7 +86,7 @@ func TestL1PaysWithdrawalsThroughALockboxChangeAndAFactoryMigration(t *testing.T
 		}
 	}
 	runClientCommand[any](h.harness, reattach...)
-	requirePayment(targets[1], hashes[1])
+	h.requireOneWeiPayment(targets[1], hashes[1])
 	drill{h.harness}.waitForAlertValue(monitor.AlertPortalChanged, 0)
 	runClientCommand[any](h.harness, "audit")
 
@@ -115,6 +114,84 @@ func TestL1PaysWithdrawalsThroughALockboxChangeAndAFactoryMigration(t *testing.T
 		return err
 	})
 	h.waitUntilPortalIsPaused()
+}
+
+// The steps are those of "Detach for an upgrade" in docs/op-stack.md. The detached portal also stands for a trial's.
+func TestL1ComparesStockGamesWhileDetachedAndPaysAfterReattaching(t *testing.T) {
+	h := startSingleReplicaL1Harness(t, deployment.Rollup, deployment.Proposer, deployment.Relayer)
+	target := protocol.Address{0xaa}
+	hash := h.startOneWeiWithdrawal(target)
+	wallet := h.newOwnerWallet()
+	sendCall := func(to protocol.Address, data []byte) *types.Receipt {
+		receipt, err := wallet.Send(h.ctx, l1.Call{To: to, Data: data})
+		require.NoError(t, err)
+		return receipt
+	}
+	stack := l1test.UpgradeStack(h.ctx, t, wallet, h.contracts)
+	stack.SetGuardian(wallet.Address())
+	runClientCommand[any](h.harness, h.withAdminKey(deployment.L1OwnerKey, "l1", "deploy")...)
+	h.requireCommandFails("already trusts", "l1", "compare")
+	h.requireSettled(1)
+
+	// A block of the reference rollup has its number as its timestamp.
+	const block, outputGameType, superGameType = 20, 0, 5
+	root, err := h.rollup.GetFinalizedRoot(h.ctx, block)
+	require.NoError(t, err)
+	implementation := stack.CreateDouble("StockGame")
+	createSuperGame := func(timestamp uint64, chainID protocol.Uint64, root protocol.Hash) {
+		preimage := slices.Concat(binary.BigEndian.AppendUint64([]byte{1}, timestamp), make([]byte, 64),
+			common.BigToHash(big.NewInt(int64(chainID))).Bytes(), root[:])
+		sendCall(stack.Factory, bindings.Factory.PackCreate(superGameType, crypto.Keccak256Hash(preimage), preimage))
+	}
+	selectGameType := func(gameType uint32) {
+		stack.Registry.Call("setRespectedGameType", gameType)
+		sendCall(stack.Factory, bindings.Factory.PackSetImplementation(gameType, implementation.Address))
+	}
+	requireResults := func(expected ...string) {
+		var results []string
+		for _, row := range runClientCommand[[]struct{ Result string }](h.harness, "l1", "compare") {
+			results = append(results, row.Result)
+		}
+		require.Equal(t, expected, results)
+	}
+	selectGameType(superGameType)
+	h.requireCommandFails("no game has a claim", "l1", "compare")
+	createSuperGame(block, h.Domain.ChainID, root)
+	createSuperGame(block+1, h.Domain.ChainID, root)
+	createSuperGame(block, h.Domain.ChainID+1, root)
+	createSuperGame(math.MaxUint64, h.Domain.ChainID, root)
+	requireResults("unresolved", "malformed", "different", "equal")
+
+	selectGameType(outputGameType)
+	var receipt *types.Receipt
+	for _, number := range []uint64{0, math.MaxUint64, block, block + 1} {
+		extraData := common.BigToHash(new(big.Int).SetUint64(number))
+		receipt = sendCall(stack.Factory, bindings.Factory.PackCreate(outputGameType, root, extraData[:]))
+	}
+	requireResults("different", "equal", "unresolved", "before_anchor")
+	const defenderWins = uint8(2)
+	wrongGame := implementation
+	wrongGame.Address = common.BytesToAddress(receipt.Logs[0].Topics[1][:])
+	wrongGame.Call("setStatus", defenderWins)
+	h.requireCommandFails("contradicts the arbiter's epoch 1", "l1", "compare")
+
+	h.requireCommandFails("pass --reattach", h.withAdminKey(deployment.L1OwnerKey, "l1", "deploy")...)
+	runClientCommand[any](h.harness, h.withAdminKey(deployment.L1OwnerKey, "l1", "deploy", "--reattach")...)
+	h.requireOneWeiPayment(target, hash)
+}
+
+func (h *l1Harness) newOwnerWallet() *l1.Wallet {
+	owner, err := h.GetAdminKey(deployment.L1OwnerKey).Load()
+	require.NoError(h.t, err)
+	wallet := h.L1.Client.NewWallet(owner)
+	wallet.PollInterval = l1test.QuickBlocks.Interval
+	return wallet
+}
+
+func (h *l1Harness) requireOneWeiPayment(target protocol.Address, hash protocol.Hash) {
+	h.t.Helper()
+	runClientCommand[any](h.harness, h.withAdminKey(deployment.UserKey, "l1", "finalize", hash.Hex())...)
+	require.Equal(h.t, big.NewInt(1), h.getL1Balance(target))
 }
 
 // requirePortalProblem requires that the replica's status, `l1 status`, `audit` and the monitor all report a problem.

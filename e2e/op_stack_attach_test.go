@@ -65,6 +65,7 @@ func TestOpStackOperatorTakesOverARunningChain(t *testing.T) {
 	executorLog, err := os.ReadFile(h.GetProcesses(deployment.Executor)[0].LogPath)
 	require.NoError(t, err)
 	require.Contains(t, string(executorLog), "before_seal=true", "no validity proof was pipelined")
+	require.Contains(t, string(executorLog), "proof_cost=0s")
 }
 
 // initForExistingChain creates and funds a deployment with two sealers. Only validity proofs beat its window.
@@ -73,7 +74,7 @@ func (h *l1Harness) initForExistingChain() *l1Harness {
 	directory := t.TempDir()
 	// The ports of the devnet's own services are free.
 	runArbiter(t, append(strings.Fields(fmt.Sprintf("init --base-port %d --rollup-urls %s --l2-urls %s --l1-url %s "+
-		"--replicas 1 --blocks-per-epoch 12 --blocks-per-segment 6 --proof-cost 20ms --validity --open-executors",
+		"--replicas 1 --blocks-per-epoch 12 --blocks-per-segment 6 --validity --open-executors",
 		h.BasePort, strings.Join(h.L2.RollupURLs, ","), h.L2.Nodes[0].GetURL(), h.L1.URL)), "--dir", directory)...)
 	runArbiter(t, "init", "--dir", directory, "--add-sealer", deployment.Loopback)
 	network, err := devnet.Attach(directory)

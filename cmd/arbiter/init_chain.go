@@ -52,6 +52,9 @@ func readChainFlags(ctx context.Context, command *cli.Command, options *deployme
 	if err != nil {
 		return 0, err
 	}
+	if !command.IsSet("proof-cost") { // The default models a prover, and would only delay an attestation.
+		options.Executor.ProofCost = 0
+	}
 	nodes, err := opstack.NewFailoverClient(urls, nil)
 	if err != nil {
 		return 0, err

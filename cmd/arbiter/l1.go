@@ -30,7 +30,7 @@ func newL1Command() *cli.Command {
 		Commands: []*cli.Command{
 			newL1StatusCommand(), newL1DepositCommand(), newL1ClaimCommand(), newL1FinalizeCommand(),
 			newL1DeployCommand(), newL1PauseCommand(), newL1UnpauseCommand(), newL1DeputyCommand(),
-			newL1SignersCommand(),
+			newL1SignersCommand(), newL1CompareCommand(),
 		},
 	}
 }

@@ -182,6 +182,25 @@ func TestMonitorPausesThroughADeputyPauseModule(t *testing.T) {
 	f.requirePause()
 }
 
+// The guardian can end a pause of all chains at any time, and it must not take this portal's pause with it.
+func TestPauseOfAllChainsDoesNotReplaceThePortalsOwn(t *testing.T) {
+	f := startStackFixture(t)
+	ctx := f.chain.Context
+	safe := f.stack.InstallSafe(f.wallet)
+	safe.Call("execute", f.stack.SuperchainConfig, bindings.ExpiringPause.PackPause(protocol.Address{}))
+	f.requireReady()
+	f.chain.SetSchedule(geth.Schedule{})
+	require.NoError(t, f.pauser.RunPauseRound(ctx))
+	f.chain.IncludePending()
+	f.chain.SetSchedule(l1test.QuickBlocks)
+	safe.Call("execute", f.stack.SuperchainConfig, bindings.ExpiringPause.PackUnpause(protocol.Address{}))
+	require.True(t, readValue[bool](t, f.Portal, "paused"))
+
+	safe.Call("execute", f.stack.SuperchainConfig, bindings.ExpiringPause.PackPause(protocol.Address{}))
+	f.stack.SetGuardian(f.chain.Owner.Address())
+	require.ErrorContains(t, f.CheckPaused(ctx, f.chain.SendCall(f.getUnpauseCall()), false), "is still paused")
+}
+
 func TestDeputysSimulationGivesTheNodeNoValidSignature(t *testing.T) {
 	f := startStackFixture(t)
 	f.stack.InstallSafe(f.wallet)

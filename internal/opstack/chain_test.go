@@ -35,6 +35,7 @@ func (n standardNode) SyncStatus(ctx context.Context) (status opstack.SyncStatus
 		<-ctx.Done()
 	}
 	status.FinalizedL2.Number = n.finalizedBlock
+	status.FinalizedL2.Timestamp = 1000 + 2*n.finalizedBlock
 	status.SafeL2.Number = n.finalizedBlock + 1000
 	if !n.isRestarted {
 		status.FinalizedL1.Hash = protocol.Hash{0x11}
@@ -56,6 +57,7 @@ func (n standardNode) OutputAtBlock(ctx context.Context, block protocol.Uint64) 
 	}
 	output := &opstack.Output{StateRoot: n.stateRoot, SyncStatus: new(n.SyncStatus(ctx))}
 	output.BlockRef.Number = uint64(block)
+	output.BlockRef.Timestamp = 1000 + 2*uint64(block)
 	output.OutputRoot = output.GetProof().Hash()
 	return output, nil
 }
@@ -115,6 +117,18 @@ func TestSealsFollowTheFinalizedHeadOfTheMajority(t *testing.T) {
 	}
 	lagging := serveStandardNodes(t, standardNode{finalizedBlock: 900}, standardNode{}, standardNode{})
 	_, err := lagging.ListFinalizedSeals(t.Context(), 1, 3)
+	require.ErrorIs(t, err, opstack.ErrLagging)
+}
+
+func TestTimestampSelectsTheLastFinalizedBlockAtOrBeforeIt(t *testing.T) {
+	client := serveStandardNodes(t,
+		standardNode{finalizedBlock: 150}, standardNode{finalizedBlock: 170}, standardNode{finalizedBlock: 120})
+	for timestamp, expected := range map[protocol.Uint64]protocol.Uint64{1: 0, 1260: 130, 1261: 130, 1300: 150} {
+		block, err := client.FindFinalizedBlock(t.Context(), timestamp)
+		require.NoError(t, err)
+		require.Equal(t, expected, block)
+	}
+	_, err := client.FindFinalizedBlock(t.Context(), 1302)
 	require.ErrorIs(t, err, opstack.ErrLagging)
 }
 
