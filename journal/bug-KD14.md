@@ -1,10 +1,10 @@
 # KD14: no monitor can pause a portal whose guardian is no `PortalGuardian`
 
-**Found by** a model that read the manual. It is open.
+**Found by** a model that read the manual. It is fixed for a guardian Safe, which is what a stock chain has.
 
-**Cause.** The stock portal lets only its guardian pause. Each monitor reports the lack of that right as not ready.
+**Cause.** The stock portal lets only its guardian pause, and the monitors knew only one kind of guardian.
 
-**Considered.** A refusal in `l1 deploy` would exclude every chain with a multisignature guardian. Letting monitors void a game needs
-another relay contract, and a vault is bound to its relay for good.
+**Fix.** A monitor pauses as the deputy of one of the Safe's `DeputyPauseModule`s. [portal-pause.md](portal-pause.md) has the options.
+A guardian that is a plain account can't delegate, so there only its own key pauses.
 
-**Test.** `TestMonitorPausesAPortalWhoseGuardianIsNoPortalGuardian` is expected to fail.
+**Test.** `TestMonitorPausesThroughADeputyPauseModule`, against a test double of the module.

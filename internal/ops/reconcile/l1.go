@@ -13,8 +13,8 @@ import (
 	"arbiter/protocol"
 )
 
-// gasReserve is the gas that an online key must be able to buy at the current fee cap: about ten pauses.
-const gasReserve = 2_000_000
+// gasReserve is the gas that an online key must be able to buy at the current fee cap: ten pauses of a deputy.
+const gasReserve = 3_000_000
 
 // gasAccount is a key that sends L1 transactions.
 type gasAccount struct {
