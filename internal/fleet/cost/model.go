@@ -41,11 +41,11 @@ type Model struct {
 }
 
 // getShare returns a number of thousandths of Total, which depends on the profile.
-func (m Model) getShare(defaultShare, expensiveShare time.Duration) time.Duration {
+func (m Model) getShare(defaultShare, expensiveShare int64) time.Duration {
 	if m.Profile == Expensive {
-		return m.Total * expensiveShare / 1000
+		return time.Duration(int64(m.Total) * expensiveShare / 1000)
 	}
-	return m.Total * defaultShare / 1000
+	return time.Duration(int64(m.Total) * defaultShare / 1000)
 }
 
 // Execute returns the cost of the serial pass over a whole segment.

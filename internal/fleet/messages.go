@@ -1,0 +1,55 @@
+package fleet
+
+import "time"
+
+// ReportInterval is the longest time between two reports of a worker.
+const ReportInterval = 200 * time.Millisecond
+
+// Order is a message from a planner to a worker. The worker ignores a Cancel that Status.IsCancellable forbids, and a
+// Start for which it has no free slot. Its next report shows the effect.
+type Order struct {
+	// Exactly one field is set.
+	Start  *Task
+	Cancel *TaskID
+}
+
+// Report is the complete state of a worker's slots, and the results since its previous report to the same planner.
+type Report struct {
+	SlotCount int
+	// OrderCount is the number of this planner's orders that the report reflects.
+	OrderCount uint64
+	Tasks      []Status
+	Results    []Result
+}
+
+// Status describes a running task.
+type Status struct {
+	TaskID
+	Rank Rank
+	// IsOwn is set if the recipient has ordered the task.
+	IsOwn         bool
+	IsCancellable bool
+	Progress
+}
+
+// Progress tells a slow task from a stuck one.
+type Progress struct {
+	// Work has no unit. It rises only when the task obtains data or uses CPU time.
+	Work uint64
+	// CPUTime is 0 until the task has its data.
+	CPUTime time.Duration
+	// ExecutedEnd is the block index that a task of KindExecute has reached.
+	ExecutedEnd int
+}
+
+// Result is the end of a task that was not cancelled.
+type Result struct {
+	TaskID
+	// IsOwn is set if the recipient has ordered the task.
+	IsOwn bool
+	// Part is the output of a leaf, a join or a wrap, and Trace that of KindConfirm.
+	Part  Part
+	Trace Trace
+	// Err carries one of the status codes that executor.proto lists.
+	Err error
+}

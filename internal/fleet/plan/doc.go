@@ -1,0 +1,30 @@
+// Package plan decides which tasks a fleet runs. It is deterministic, and has neither a clock nor I/O: the caller
+// reports jobs, traces and the workers' reports, calls Plan, and performs the returned actions.
+//
+// # Order
+//
+// There is one queue, in the order of fleet.Rank. The jobs of one class and epoch form a group, and a group gets a
+// slot only if no earlier group can use it.
+//
+// # Size of a leaf
+//
+// The horizon is the time at which the leaves would end if their work could be spread evenly over all slots. A new
+// leaf is as long as the horizon. So one job is split over the whole fleet, while a saturated fleet splits only its
+// last jobs. The first group has a horizon of its own, and a later one has that of its whole class. Before the seal, a
+// leaf may also take half of the expected time until the seal, so the leaves shrink toward the epoch's last block.
+//
+// # Cost
+//
+// Each cut between two leaves costs a join, and a cancelled task loses its CPU time. A proof may spend
+// overheadPercent of its cost on both together. Within that budget a more urgent group takes a running task's slot, and
+// a long leaf is cancelled and split when slots have become idle. Three cases are outside the budget: a fault, the
+// loss of a guest's task, and the one slot that a job without any takes from a less urgent class or another planner.
+// No finished task is discarded.
+//
+// # Faults
+//
+// A task that makes no progress, or takes far longer than its cost, is stalled. It keeps running, but its blocks are
+// assigned again, to other workers. A worker whose result contradicts the trace, or whose task fails, gets no more
+// tasks of that job, and none at all for a time. If that happens to every worker, the trace is the suspect: the
+// executor computes it itself, and the workers get one more attempt.
+package plan

@@ -1,0 +1,74 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"arbiter/internal/fleet"
+)
+
+const (
+	// overheadPercent is the share of its cost that a proof may spend on joins and on tasks that the planner cancels.
+	overheadPercent = 35
+	// maxRetainedResults is twice what the finest split yields. Only a faulty worker reaches it.
+	maxRetainedResults = 4 * fleet.MaxStepCount
+)
+
+// proof is what the jobs with an equal fleet.Job.RemoveSeal share.
+type proof struct {
+	key  fleet.Job
+	jobs []*Job
+	runs []*run
+	// results are the workers' unchecked claims. A later job checks them against its own trace.
+	results []fleet.Result
+	// executedEnd is the block index that finished passes have reached.
+	executedEnd int
+	// overhead is the spent part of the budget. A fault resets it, so that the lost blocks can be split again.
+	overhead time.Duration
+	// changeTime is when the proof last got a job, a result or blocks.
+	changeTime time.Time
+}
+
+// acquireProof returns the proof of a job. Unless the caller adds a job or a run to it, it must call releaseProof.
+func (p *Planner) acquireProof(job fleet.Job) *proof {
+	key := job.RemoveSeal()
+	if p.proofs[key] == nil {
+		retained, isRetained := p.idleProofs.Peek(key)
+		if !isRetained {
+			retained = &proof{key: key}
+		}
+		p.idleProofs.Remove(key)
+		p.proofs[key] = retained
+	}
+	return p.proofs[key]
+}
+
+func (p *Planner) releaseProof(f *proof) {
+	if len(f.jobs) > 0 || len(f.runs) > 0 {
+		return
+	}
+	delete(p.proofs, f.key)
+	if len(f.results) > 0 || f.executedEnd > 0 {
+		p.idleProofs.Add(f.key, f)
+	}
+}
+
+func (f *proof) retainResult(result fleet.Result) {
+	isEqual := func(other fleet.Result) bool {
+		return other.Kind == result.Kind && other.Range == result.Range &&
+			other.Part.PreRoot == result.Part.PreRoot && other.Part.PostRoot == result.Part.PostRoot
+	}
+	if len(f.results) < maxRetainedResults && !slices.ContainsFunc(f.results, isEqual) {
+		f.results = append(f.results, result)
+	}
+}
+
+// getBudget returns the CPU time that a proof may still spend beyond its cost. It can be negative.
+func (p *Planner) getBudget(f *proof) time.Duration {
+	return p.model.Total*overheadPercent/100 - f.overhead
+}
+
+// countCuts returns the number of further leaves that a budget pays for.
+func (p *Planner) countCuts(budget time.Duration) int {
+	return int(max(0, budget) / max(1, p.model.Join()))
+}

@@ -1,0 +1,62 @@
+package plan
+
+import "arbiter/internal/fleet"
+
+// observeResult blames a worker only for a task that this planner has ordered. Another planner can order nonsense.
+func (p *Planner) observeResult(w *Worker, result fleet.Result) {
+	f := p.acquireProof(result.Job)
+	defer p.releaseProof(f)
+	f.changeTime = p.now
+	switch {
+	case result.Err != nil || result.Kind == fleet.KindConfirm:
+	case result.Kind == fleet.KindExecute:
+		f.executedEnd = max(f.executedEnd, result.End)
+	default:
+		f.retainResult(result)
+	}
+	for _, j := range f.jobs {
+		j.work++
+		isOrdered := result.IsOwn && result.Job == j.Job
+		switch {
+		case result.Kind == fleet.KindConfirm:
+			if isOrdered && w == p.local {
+				p.observeExecution(j, result)
+			}
+		case result.Err != nil:
+			if isOrdered {
+				j.recordFailure(w, result.Err)
+				w.penalize(p.now, minPenalty)
+			}
+		case result.Kind != fleet.KindExecute:
+			if isAccepted := p.acceptResult(j, result); isOrdered {
+				p.rateWorker(w, j, result.Kind, isAccepted)
+			}
+		}
+	}
+}
+
+func (p *Planner) observeExecution(j *Job, result fleet.Result) {
+	if result.Err != nil {
+		j.Err = result.Err
+		return
+	}
+	j.isExecuted, j.isConfirmed = true, true
+	clear(j.lossCounts)
+	p.replaceTrace(j, result.Trace)
+}
+
+func (p *Planner) rateWorker(w *Worker, j *Job, kind fleet.Kind, isAccepted bool) {
+	switch {
+	case isAccepted:
+		j.HasOwnWrap = j.HasOwnWrap || kind == fleet.KindWrap
+		if p.isHealthy(w) {
+			w.penalty = 0
+		}
+	case len(j.trace) > 0:
+		j.recordFailure(w, errContradiction)
+		// Without a confirmed trace and a seal, an honest worker can differ.
+		if j.isConfirmed && !j.IsBeforeSeal && w != p.local {
+			w.penalize(p.now, maxPenalty)
+		}
+	}
+}

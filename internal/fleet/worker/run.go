@@ -1,0 +1,120 @@
+package worker
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"arbiter/internal/fleet"
+	"arbiter/internal/fleet/cost"
+	"arbiter/internal/platform/tasklog"
+)
+
+// niceness gives a task a tenth of the weight of another thread. An idle priority would let a flood of junk, which
+// needs no bond, stop the proofs on a replica's host altogether.
+const niceness = 10
+
+// run is a task in a slot. It is the task's Reporter.
+type run struct {
+	worker *Worker
+	task   fleet.Task
+	owner  *session
+	cancel context.CancelFunc
+
+	work                 atomic.Uint64
+	cpuTime, executedEnd atomic.Int64
+	// dataTime belongs to the task's goroutine.
+	dataTime time.Time
+}
+
+// canBeCancelledBy keeps a stolen executor from cancelling the proofs that an epoch needs. It requires the mutex.
+func (r *run) canBeCancelledBy(s *session) bool {
+	return s == r.owner || s.isLocal || r.owner.isClosed || r.task.Rank.Class != fleet.ClassRequired
+}
+
+func (r *run) getProgress() fleet.Progress {
+	return fleet.Progress{
+		Work: r.work.Load(), CPUTime: time.Duration(r.cpuTime.Load()), ExecutedEnd: int(r.executedEnd.Load()),
+	}
+}
+
+// ReportData implements Reporter.
+func (r *run) ReportData(size int) { r.work.Add(uint64(size)) }
+
+// ReportCPUTime implements Reporter.
+func (r *run) ReportCPUTime(total time.Duration) {
+	r.work.Add(1)
+	if r.cpuTime.Swap(int64(max(1, total))) == 0 {
+		r.dataTime = time.Now()
+	}
+}
+
+// ReportExecution implements Reporter. Only the task's planner starts leaves behind it, so only that one hears at once.
+func (r *run) ReportExecution(end int) {
+	if r.executedEnd.Swap(int64(end)) != int64(end) {
+		r.owner.notify()
+	}
+}
+
+// compute runs the task on the calling goroutine, which must end afterwards, and records it.
+func (r *run) compute(ctx context.Context) fleet.Result {
+	options := &r.worker.options
+	if options.HasLowPriority {
+		LowerThreadPriority()
+	}
+	meter := cost.StartMeter()
+	defer meter.Stop()
+	job, startTime := r.task.Job, time.Now()
+	result := r.callSystem(ctx)
+
+	parent := uint64(options.Genesis.SegmentEndBlock(job.Epoch, job.Segment) - options.Genesis.BlocksPerSegment)
+	record := tasklog.Record{
+		Epoch: uint64(job.Epoch), Segment: uint32(job.Segment), Kind: r.task.Kind.String(),
+		FirstBlock: parent + uint64(r.task.Start) + 1, LastBlock: parent + uint64(r.task.End),
+		ReadyAt: startTime.Add(-r.task.QueueTime), StartedAt: startTime, DataAt: r.dataTime, EndedAt: time.Now(),
+		CPUTime: meter.GetCPUTime(), Outcome: tasklog.OutcomeDone,
+	}
+	if ctx.Err() != nil {
+		record.Outcome = tasklog.OutcomeCancelled
+	} else if result.Err != nil {
+		record.Outcome = tasklog.OutcomeFailed
+		options.Logger.Warn("a task failed",
+			"kind", record.Kind, "epoch", record.Epoch, "segment", record.Segment, "error", result.Err)
+	}
+	options.Records.Add(record)
+	return result
+}
+
+func (r *run) callSystem(ctx context.Context) fleet.Result {
+	system, assignment := r.worker.options.System, Assignment{Task: r.task, Reporter: r}
+	result := fleet.Result{TaskID: r.task.TaskID}
+	if assignment.IsBackground() {
+		if result.Err = r.worker.backgroundSlots.Acquire(ctx, 1); result.Err != nil {
+			return result
+		}
+		defer r.worker.backgroundSlots.Release(1)
+	}
+	switch r.task.Kind {
+	case fleet.KindExecute:
+		result.Err = system.Execute(ctx, assignment)
+	case fleet.KindLeaf:
+		result.Part, result.Err = system.ProveLeaf(ctx, assignment)
+	case fleet.KindJoin:
+		result.Part, result.Err = system.Join(ctx, assignment)
+	case fleet.KindWrap:
+		result.Part, result.Err = system.Wrap(ctx, assignment)
+	case fleet.KindConfirm:
+		result.Trace, result.Err = system.Confirm(ctx, assignment)
+	}
+	return result
+}
+
+// LowerThreadPriority lets other threads preempt the calling goroutine. That cannot be undone without privileges, so
+// the thread stays locked and ends with its goroutine. On Linux the process's other threads keep their priority.
+func LowerThreadPriority() {
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness) // It fails only if the priority is already lower.
+}

@@ -1,0 +1,88 @@
+package worker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"arbiter/internal/fleet"
+)
+
+// Link is a connection to one planner. Both of its methods return once the context of Serve ends.
+type Link interface {
+	Send(report fleet.Report) error
+	Receive() (fleet.Order, error)
+}
+
+// session is the state of one link.
+type session struct {
+	// isLocal is set for the planner in the worker's own process.
+	isLocal bool
+	// changed holds a value while the planner lacks a change.
+	changed    chan struct{}
+	isClosed   bool
+	orderCount uint64
+	// results are those that no report has carried yet.
+	results []fleet.Result
+}
+
+func (s *session) notify() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Serve follows a planner's orders until ctx ends or the link fails. The planner's tasks outlast the link, because
+// another planner may continue their jobs.
+func (w *Worker) Serve(ctx context.Context, link Link, isLocal bool) error {
+	s := &session{isLocal: isLocal, changed: make(chan struct{}, 1)}
+	w.mutex.Lock()
+	s.results = slices.Clone(w.retained)
+	w.sessions = append(w.sessions, s)
+	w.mutex.Unlock()
+	defer w.closeSession(s)
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		order, err := link.Receive()
+		for ; err == nil && ctx.Err() == nil; order, err = link.Receive() {
+			w.applyOrder(s, order)
+		}
+		cancel(err)
+	}()
+	for ctx.Err() == nil {
+		if err := link.Send(w.takeReport(s)); err != nil {
+			return err
+		}
+		select {
+		case <-s.changed:
+		case <-time.After(fleet.ReportInterval):
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (w *Worker) closeSession(s *session) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	s.isClosed = true
+	w.sessions = slices.DeleteFunc(w.sessions, func(other *session) bool { return other == s })
+	w.notifySessions()
+}
+
+func (w *Worker) takeReport(s *session) fleet.Report {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	report := fleet.Report{SlotCount: w.options.SlotCount, OrderCount: s.orderCount, Results: s.results}
+	s.results = nil
+	for _, r := range w.runs {
+		report.Tasks = append(report.Tasks, fleet.Status{
+			TaskID: r.task.TaskID, Rank: r.task.Rank, IsOwn: r.owner == s, IsCancellable: r.canBeCancelledBy(s),
+			Progress: r.getProgress(),
+		})
+	}
+	return report
+}

@@ -1,0 +1,133 @@
+// Package worker runs the tasks of split proofs in a fixed number of slots, for any number of planners.
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"arbiter/internal/fleet"
+	"arbiter/internal/platform/tasklog"
+	"arbiter/protocol"
+)
+
+// retainedResultCount limits the results that a planner gets when it connects.
+const retainedResultCount = 1 << 14
+
+// Options configures a Worker.
+type Options struct {
+	Genesis   *protocol.Genesis
+	System    ProofSystem
+	SlotCount int
+	// HasLowPriority lets the other processes of the host preempt the tasks.
+	HasLowPriority bool
+	Records        *tasklog.Log
+	Logger         *slog.Logger
+}
+
+// Worker is safe for concurrent use.
+type Worker struct {
+	options    Options
+	goroutines sync.WaitGroup
+	// backgroundSlots bounds the memory of guests. A cancelled task frees its slot at once, so that no prover waits for
+	// it, but a guest's task holds one of these until it has returned.
+	backgroundSlots *semaphore.Weighted
+
+	// mutex guards the following fields, and those of the sessions.
+	mutex    sync.Mutex
+	isClosed bool
+	runs     []*run
+	sessions []*session
+	// retained holds the latest successful results, apart from confirmations.
+	retained []fleet.Result
+}
+
+// New returns a worker without a planner.
+func New(options Options) *Worker {
+	return &Worker{options: options, backgroundSlots: semaphore.NewWeighted(int64(options.SlotCount))}
+}
+
+// Close stops all tasks, and starts no more.
+func (w *Worker) Close() {
+	w.mutex.Lock()
+	w.isClosed = true
+	for _, r := range w.runs {
+		r.cancel()
+	}
+	w.runs = nil
+	w.mutex.Unlock()
+	w.goroutines.Wait()
+}
+
+// CountBusySlots returns the number of running tasks.
+func (w *Worker) CountBusySlots() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.runs)
+}
+
+func (w *Worker) applyOrder(s *session, order fleet.Order) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	s.orderCount++
+	w.notifySessions()
+	if order.Cancel != nil {
+		if r := w.findRun(*order.Cancel); r != nil && r.canBeCancelledBy(s) {
+			r.cancel()
+			w.removeRun(r)
+		}
+		return
+	}
+	task := *order.Start
+	isAllowed := s.isLocal || task.Kind != fleet.KindConfirm
+	if isAllowed && !w.isClosed && len(w.runs) < w.options.SlotCount && w.findRun(task.TaskID) == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		r := &run{worker: w, task: task, owner: s, cancel: cancel}
+		w.runs = append(w.runs, r)
+		w.goroutines.Go(func() {
+			defer cancel()
+			w.finishRun(r, r.compute(ctx))
+		})
+	}
+}
+
+func (w *Worker) findRun(id fleet.TaskID) *run {
+	if index := slices.IndexFunc(w.runs, func(r *run) bool { return r.task.TaskID == id }); index >= 0 {
+		return w.runs[index]
+	}
+	return nil
+}
+
+func (w *Worker) removeRun(r *run) {
+	w.runs = slices.DeleteFunc(w.runs, func(other *run) bool { return other == r })
+}
+
+// finishRun sends a part to every planner, and a failure or a trace only to the one that has ordered it.
+func (w *Worker) finishRun(r *run, result fleet.Result) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !slices.Contains(w.runs, r) {
+		return
+	}
+	w.removeRun(r)
+	isShared := result.Err == nil && result.Kind != fleet.KindConfirm
+	if isShared {
+		w.retained = append(w.retained[max(0, len(w.retained)+1-retainedResultCount):], result)
+	}
+	for _, s := range w.sessions {
+		if result.IsOwn = s == r.owner; isShared || result.IsOwn {
+			// A planner that reads nothing loses the oldest results, which costs only their time.
+			s.results = append(s.results[max(0, len(s.results)+1-retainedResultCount):], result)
+		}
+	}
+	w.notifySessions()
+}
+
+func (w *Worker) notifySessions() {
+	for _, s := range w.sessions {
+		s.notify()
+	}
+}
