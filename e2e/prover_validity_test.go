@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,19 +27,39 @@ func (d *dispute) countProofs(executors []*devnet.Process) (count int) {
 	return count
 }
 
+// waitForFleet returns once each executor can use the slots of all.
+func (d *dispute) waitForFleet(executors []*devnet.Process) {
+	readMetric := func(process *devnet.Process, name string) float64 {
+		value, _ := measure.ReadMetric(d.ctx, process.GetMetricsURL(), name)
+		return value
+	}
+	expected := readMetric(executors[0], "arbiter_executor_slots") * float64(len(executors))
+	for _, process := range executors {
+		d.waitUntil(func() bool { return readMetric(process, "arbiter_executor_fleet_slots") == expected })
+	}
+}
+
 func TestPipelinedEpochNeedsNoProofAfterItsSealDespiteALostExecutor(t *testing.T) {
 	d := startDispute(t, withProofsOnly, withInstanceCount(deployment.Executor, 3),
 		func(options *deployment.Options) { options.Rollup.EpochLimit = 1 })
 	d.startServices(deployment.Executor)
+	executors := d.GetProcesses(deployment.Executor)
+	d.waitForFleet(executors)
 	d.launchProver("--validity")
-	d.waitForMetric(storedResultsMetric, 2*d.Domain.SegmentCount())
+	d.waitForMetric(storedResultsMetric, d.Domain.SegmentCount())
+	require.GreaterOrEqual(t, d.countProofs(executors), d.Domain.SegmentCount())
 
-	d.executor.Kill()
+	busiest := slices.MaxFunc(executors, func(a, b *devnet.Process) int {
+		return d.countProofs([]*devnet.Process{a}) - d.countProofs([]*devnet.Process{b})
+	})
+	survivors := slices.DeleteFunc(slices.Clone(executors), func(p *devnet.Process) bool { return p == busiest })
+	proofCount := d.countProofs(survivors)
+	busiest.Kill()
 	d.waitForMetric("arbiter_prover_unusable_executors", 1)
-	d.waitForMetric(storedResultsMetric, 2*d.Domain.SegmentCount())
+	d.waitForMetric(storedResultsMetric, d.Domain.SegmentCount())
 	d.sealEpoch()
 	d.requireSettlement(0)
-	require.Equal(t, 2*d.Domain.SegmentCount(), d.countProofs(d.GetProcesses(deployment.Executor)[1:]))
+	require.Equal(t, proofCount, d.countProofs(survivors))
 }
 
 func TestProversAndExecutorsOfTheSecondReleaseWorkWithThisOne(t *testing.T) {

@@ -35,12 +35,14 @@ func newDeploymentFlags(options *deployment.Options) []cli.Flag {
 	genesis := &options.Genesis
 	rollup := &options.Rollup
 	return append(flags,
-		newIntFlag("executor-slots", "`COUNT` of proofs that each executor computes at once", &options.Executor.Slots),
+		newIntFlag("executor-slots", "`COUNT` of tasks that each executor computes at once", &options.Executor.Slots),
 		&cli.BoolFlag{
 			Name: "open-executors", Usage: "let any bonded identity use the executors' idle slots",
 			Destination: &options.HasOpenExecutors,
 		},
 		cliutil.NewTextFlag("proof-cost", "CPU time of one proof, as a `DURATION`", &options.Executor.ProofCost),
+		cliutil.NewTextFlag("proof-profile",
+			"`PROFILE` that divides that time among a proof's tasks: default or expensive", &options.Executor.ProofProfile),
 		&cli.BoolFlag{
 			Name: "validity", Usage: "prove every epoch, so that an endorsed claim resolves at once",
 			Destination: &options.Prover.Validity,

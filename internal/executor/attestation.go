@@ -8,7 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"arbiter/internal/opstack"
+	"arbiter/internal/fleet"
+	"arbiter/internal/fleet/worker"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -26,52 +27,63 @@ const (
 	healthTimeout  = 30 * time.Second
 )
 
-// attestation is the ProofSystem of an OP Stack chain. Its receipt is no cryptographic proof. It attests only that a
+// attestation is the backend of an OP Stack chain. Its receipt is no cryptographic proof. It attests only that a
 // majority of the executor's rollup nodes has finalized both roots, so a defect that those nodes share passes.
 //
 // One node is not enough: after it had finalized a wrong block, its receipt would convict every honest backer.
 // The seal is not an input, so a wrong one can neither select a root nor prevent a receipt.
 type attestation struct {
-	nodes  *opstack.Client
-	cost   time.Duration
+	reader *traceReader
 	health *service.Poller
 }
 
-func newAttestation(settings *Config, genesis *protocol.Genesis, logger *slog.Logger) (*attestation, error) {
-	nodes, err := opstack.NewFailoverClient(settings.getRollupURLs(), genesis)
-	a := &attestation{nodes: nodes, cost: time.Duration(settings.ProofCost)}
-	a.health = service.NewPoller(service.PollerOptions{
+func newAttestation(reader *traceReader, logger *slog.Logger) *attestation {
+	return &attestation{reader: reader, health: service.NewPoller(service.PollerOptions{
 		Task: "reading the rollup nodes", Logger: logger, Interval: healthInterval, Timeout: healthTimeout,
-	}, nodes.CheckAnchor)
-	return a, err
+	}, reader.nodes.CheckAnchor)}
 }
 
-// Prove implements ProofSystem.
-func (a *attestation) Prove(ctx context.Context, assignment Assignment) (Transition, error) {
-	assignment.ReportWork(StageFetching, 1)
-	roots, err := a.nodes.GetSegmentRoots(ctx, assignment.Epoch, assignment.Segment)
+// readRoots returns the boundaries at block indexes of the assignment's segment, if the first has preRoot.
+func (a *attestation) readRoots(
+	ctx context.Context, assignment worker.Assignment, preRoot protocol.Hash, indexes ...int,
+) (fleet.Trace, error) {
+	assignment.ReportData(1)
+	boundaries, err := a.reader.readBoundaries(ctx, assignment.Job, indexes)
+	switch {
+	case err != nil:
+		return nil, status.Error(codes.NotFound, err.Error())
+	case len(boundaries) < len(indexes):
+		return nil, status.Error(codes.NotFound, "no majority of the rollup nodes has finalized the same blocks")
+	}
+	return boundaries, checkRoot("the rollup nodes' finalized pre-root", boundaries[0].Root, preRoot)
+}
+
+func (a *attestation) replayBlocks(ctx context.Context, assignment worker.Assignment, _ func()) error {
+	_, err := a.readRoots(ctx, assignment, assignment.Job.PreRoot, 0, assignment.End)
+	return err
+}
+
+func (a *attestation) computePostRoot(
+	ctx context.Context, assignment worker.Assignment, _ func(),
+) (protocol.Hash, error) {
+	boundaries, err := a.readRoots(ctx, assignment, assignment.Before.Root, assignment.Start, assignment.End)
 	if err != nil {
-		return Transition{}, status.Error(codes.NotFound, err.Error())
+		return protocol.Hash{}, err
 	}
-	if roots.PreRoot != assignment.PreRoot {
-		return Transition{}, status.Errorf(codes.InvalidArgument,
-			"pre_root is %s, but the rollup nodes have finalized %s", assignment.PreRoot, roots.PreRoot)
-	}
-	reportStep := func() { assignment.ReportWork(StageProving, 1) }
-	return Transition{PostRoot: roots.PostRoot}, runWithCost(ctx, a.cost, reportStep, func() error { return nil })
+	return boundaries[1].Root, nil
 }
 
-// CheckSeal implements ProofSystem.
-func (*attestation) CheckSeal(context.Context, Job, Transition) error { return nil }
+func (a *attestation) computeTrace(ctx context.Context, assignment worker.Assignment, _ func()) (fleet.Trace, error) {
+	return a.readRoots(ctx, assignment, assignment.Job.PreRoot, a.reader.indexes...)
+}
 
-// CheckHealth implements ProofSystem.
-func (a *attestation) CheckHealth() (canProve bool, err error) {
+func (*attestation) pauseBackgroundWork() (resume func()) { return func() {} }
+
+func (a *attestation) checkHealth() (canProve bool, err error) {
 	err = a.health.CheckReadiness()
 	return err == nil, err
 }
 
-// Run implements ProofSystem.
-func (a *attestation) Run(ctx context.Context) {
-	defer a.nodes.Close()
+func (a *attestation) run(ctx context.Context) {
 	_ = a.health.Run(ctx) // The poller has no FatalError.
 }

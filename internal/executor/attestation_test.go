@@ -11,9 +11,11 @@ func TestAttestationIsHealthyOnlyWithNodesOfItsOwnChain(t *testing.T) {
 	f := newFixture(t)
 	genesis := f.node.Domain.Genesis
 	checkHealth := func() error {
-		system, err := newAttestation(&f.config, new(genesis), slog.New(slog.DiscardHandler))
+		reader, err := newTraceReader(&f.config, new(genesis), simulatedLayout)
 		require.NoError(t, err)
-		go system.Run(t.Context())
+		defer reader.nodes.Close()
+		system := newAttestation(reader, slog.New(slog.DiscardHandler))
+		go system.run(t.Context())
 		return system.health.RequestRound(t.Context())
 	}
 	require.NoError(t, checkHealth())

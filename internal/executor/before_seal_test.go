@@ -39,7 +39,7 @@ func TestResultFromBeforeTheSealIsSignedOnlyWithItsSeal(t *testing.T) {
 		otherSeal := job
 		otherSeal.InputsRoot[0]++
 		_, err = f.client.Prove(t.Context(), otherSeal)
-		require.ErrorIs(t, err, ErrNoData)
+		require.ErrorIs(t, err, ErrRefused)
 
 		receipt, err := f.client.Prove(t.Context(), job)
 		require.NoError(t, err)

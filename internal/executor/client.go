@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"arbiter/internal/executor/executorpb"
+	"arbiter/internal/fleet/fleetpb"
+	"arbiter/internal/fleet/wire"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
 	"arbiter/protocol"
@@ -52,6 +56,9 @@ type ProveOptions struct {
 	NoWait bool
 	// IsBackup gives a job before the seal the lowest priority among the deployment's jobs.
 	IsBackup bool
+	Purpose  Purpose
+	// DueEpoch, unless it is 0, gives the job the urgency of an earlier epoch that waits for it.
+	DueEpoch protocol.Uint64
 	// OnProgress, unless it is nil, receives each heartbeat on the caller's goroutine.
 	OnProgress func(Progress)
 }
@@ -74,24 +81,33 @@ func (c *Client) Close() error { return c.connection.Close() }
 func (c *Client) GetInfo(ctx context.Context) (Info, error) {
 	var info Info
 	err := c.superviseCall(ctx, nil, func(ctx context.Context, _ func(Progress)) error {
-		reply, err := executorpb.NewExecutorClient(c.connection).GetInfo(ctx, &executorpb.GetInfoRequest{})
+		var header metadata.MD
+		reply, err := executorpb.NewExecutorClient(c.connection).
+			GetInfo(ctx, &executorpb.GetInfoRequest{}, grpc.Header(&header))
 		if err != nil {
 			return err
 		}
+		info.Fleet = decodeFleetInfo(header)
 		info.Slots = int(reply.GetSlots())
 		info.ProofCost = time.Duration(reply.GetProofCostNs())
 		info.NotReadyReason = reply.GetNotReadyReason()
 		info.InstanceID = reply.GetInstanceId()
 		return errors.Join(
-			copyField("address", info.Address[:], reply.GetAddress()),
-			copyField("genesis_hash", info.GenesisHash[:], reply.GetGenesisHash()),
+			wire.CopyField("address", info.Address[:], reply.GetAddress()),
+			wire.CopyField("genesis_hash", info.GenesisHash[:], reply.GetGenesisHash()),
 		)
 	})
 	return info, err
 }
 
-// Prove waits for a slot and returns the job's signed receipt. Calls for equal jobs share one slot. A job that has no
-// caller left continues for a few seconds, unless another needs its slot.
+// Withdraw tells an executor with a FleetInfo that the caller no longer needs a job. A guest need not call it.
+func (c *Client) Withdraw(ctx context.Context, job Job) error {
+	_, err := fleetpb.NewQueueClient(c.connection).Withdraw(ctx, wire.EncodeJob(job))
+	return err
+}
+
+// Prove returns the job's signed receipt. Calls for equal jobs share one computation. A job of the deployment that has
+// no caller left continues for a few seconds, unless it is withdrawn.
 func (c *Client) Prove(ctx context.Context, job Job) (protocol.Receipt, error) {
 	return c.ProveWithOptions(ctx, job, ProveOptions{})
 }
@@ -109,6 +125,8 @@ func (c *Client) ProveWithOptions(ctx context.Context, job Job, options ProveOpt
 func (c *Client) requestProof(
 	ctx context.Context, job Job, options ProveOptions, onHeartbeat func(Progress),
 ) (protocol.Receipt, error) {
+	ctx = metadata.AppendToOutgoingContext(ctx, purposeHeader, purposeNames[options.Purpose],
+		dueEpochHeader, strconv.FormatUint(uint64(options.DueEpoch), 10))
 	stream, err := executorpb.NewExecutorClient(c.connection).Prove(ctx, &executorpb.ProveRequest{
 		Epoch: uint64(job.Epoch), Segment: uint64(job.Segment), InputsRoot: job.InputsRoot[:], PreRoot: job.PreRoot[:],
 		Beneficiary: job.Beneficiary[:], BeforeSeal: job.IsBeforeSeal,
@@ -123,10 +141,10 @@ func (c *Client) requestProof(
 			return protocol.Receipt{}, err
 		}
 		if proof := message.GetProof(); proof != nil {
-			receipt := job.newReceipt(protocol.Hash{})
+			receipt := newReceipt(job, protocol.Hash{})
 			err := errors.Join(
-				copyField("post_root", receipt.PostRoot[:], proof.GetPostRoot()),
-				copyField("signature", receipt.Signature[:], proof.GetSignature()),
+				wire.CopyField("post_root", receipt.PostRoot[:], proof.GetPostRoot()),
+				wire.CopyField("signature", receipt.Signature[:], proof.GetSignature()),
 			)
 			return receipt, err
 		}

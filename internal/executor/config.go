@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
+	"arbiter/internal/fleet/cost"
+	"arbiter/internal/fleet/wire"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
@@ -16,7 +19,6 @@ import (
 )
 
 const (
-	maxSlots       = 1024
 	maxCacheEpochs = 512
 	maxProofCost   = config.Duration(24 * time.Hour)
 )
@@ -26,15 +28,17 @@ type Config struct {
 	service.Settings
 	connect.Endpoints
 	Genesis      config.Path     `toml:"genesis" comment:"Genesis file of the deployment."`
-	Listen       string          `toml:"listen" comment:"host:port that the deployment's provers call, with mutual TLS."`
+	Listen       string          `toml:"listen" comment:"host:port that the deployment's provers and executors call, with mutual TLS."`
+	Peers        []string        `toml:"peers,omitempty" comment:"listen address of each other executor that may use this one's slots for its proofs."`
 	PublicListen string          `toml:"public_listen" comment:"host:port at which any bonded identity may use idle slots. An empty value disables it."`
 	ProofSystem  string          `toml:"proof_system" comment:"reexecution for the reference rollup, or attestation for an OP Stack chain."`
-	RollupURL    string          `toml:"rollup_url" comment:"HTTP URL of a rollup node. Reexecution verifies its data. Attestation trusts a majority of the nodes."`
+	RollupURL    string          `toml:"rollup_url" comment:"HTTP URL of a rollup node. A majority of three or more nodes confirms a proof. Attestation trusts a majority of any number."`
 	RollupURLs   []string        `toml:"rollup_urls" comment:"Further rollup nodes."`
 	CacheDir     config.Path     `toml:"cache_dir" comment:"Directory for prefetched data and the last known rules. An empty value disables both."`
 	CacheEpochs  int             `toml:"cache_epochs" comment:"Unresolved epochs to prefetch, the oldest first. One takes 2.6 GB at full size."`
-	Slots        int             `toml:"slots" comment:"Proofs computed at once. Each uses one core. 0 uses the spare cores: all but one, at a low CPU priority."`
-	ProofCost    config.Duration `toml:"proof_cost" comment:"CPU time of one proof, re-execution included."`
+	Slots        int             `toml:"slots" comment:"Tasks computed at once. Each uses one core. 0 uses the spare cores: all but one, at a low CPU priority."`
+	ProofCost    config.Duration `toml:"proof_cost" comment:"CPU time of one proof, re-execution included, if it is not split."`
+	ProofProfile cost.Profile    `toml:"proof_profile,omitempty" comment:"How that time is divided among a proof's tasks: default or expensive."`
 	Key          keys.File       `toml:"key" comment:"Key that signs receipts. After a governed change, the executor uses the matching keystore in the same directory."`
 	TLS          pki.Files       `toml:"tls" comment:"Certificate with the executor role."`
 }
@@ -49,6 +53,10 @@ func DefaultConfig() Config {
 
 func (c *Config) getRollupURLs() []string { return config.JoinURLs(c.RollupURL, c.RollupURLs) }
 
+func (c *Config) getCostModel() cost.Model {
+	return cost.Model{Total: time.Duration(c.ProofCost), Profile: c.ProofProfile}
+}
+
 // countSlots respects the process's CPU affinity and quota. Its result changes once Run has raised GOMAXPROCS.
 func (c *Config) countSlots() int { return cmp.Or(c.Slots, max(1, runtime.GOMAXPROCS(0)-1)) }
 
@@ -59,7 +67,7 @@ func (c *Config) Validate() error {
 		config.CheckAddress("listen", c.Listen),
 		config.CheckURLs("rollup_url", c.getRollupURLs()...),
 		config.CheckRange("cache_epochs", c.CacheEpochs, 0, maxCacheEpochs),
-		config.CheckRange("slots", c.Slots, 0, maxSlots),
+		config.CheckRange("slots", c.Slots, 0, wire.MaxSlotCount),
 		config.CheckRange("proof_cost", c.ProofCost, 0, maxProofCost),
 		c.Key.Validate("key"),
 		c.TLS.Validate("tls"),
@@ -67,6 +75,12 @@ func (c *Config) Validate() error {
 	for _, url := range c.getRollupURLs() {
 		if strings.HasPrefix(strings.ToLower(url), "ws") {
 			errs = append(errs, errors.New("rollup_url or rollup_urls has a WebSocket URL, expected http or https"))
+		}
+	}
+	for index, address := range c.Peers {
+		errs = append(errs, config.CheckAddress("peers", address))
+		if slices.Contains(c.Peers[:index], address) {
+			errs = append(errs, fmt.Errorf("peers lists %q twice", address))
 		}
 	}
 	if c.ProofSystem != Reexecution && c.ProofSystem != Attestation {

@@ -118,7 +118,10 @@ func TestQueuedJobsGetVerifiableReceipts(t *testing.T) {
 		signer, err := f.node.Domain.RecoverReceiptSigner(&receipt)
 		require.NoError(t, err)
 		require.Equal(t, f.node.Executor.Address(), signer)
-		actual := Job{receipt.Epoch, receipt.Segment, receipt.InputsRoot, receipt.PreRoot, receipt.Beneficiary, false}
+		actual := Job{
+			Epoch: receipt.Epoch, Segment: receipt.Segment, InputsRoot: receipt.InputsRoot, PreRoot: receipt.PreRoot,
+			Beneficiary: receipt.Beneficiary,
+		}
 		require.Equal(t, f.newJob(protocol.Uint64(segment)), actual)
 		require.Equal(t, f.roots[segment+1], receipt.PostRoot)
 	}
@@ -201,7 +204,7 @@ func TestKeyOutsideGenesisIsReported(t *testing.T) {
 	require.EqualError(t, f.runtime.CheckReadiness(), info.NotReadyReason)
 	require.Contains(t, info.NotReadyReason, f.node.User.String())
 	info.NotReadyReason = ""
-	info.InstanceID = 0
+	info.InstanceID, info.Fleet = 0, FleetInfo{}
 	require.Equal(t, Info{Address: f.node.User.Address(), GenesisHash: f.node.Domain.GenesisHash, Slots: 1}, info)
 }
 

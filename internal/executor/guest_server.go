@@ -19,6 +19,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/executor/executorpb"
+	"arbiter/internal/fleet/wire"
 	"arbiter/internal/platform/gateway"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
@@ -96,7 +97,7 @@ func (g *guestService) Prove(request *executorpb.ProveRequest, stream executorpb
 		guest, err = g.admitCaller(stream.Context())
 		return err
 	}
-	if err := runCheck(stream.Context(), StageUnknown, admitGuest, newProgressSender(stream)); err != nil {
+	if err := runCheck(stream, admitGuest); err != nil {
 		return err
 	}
 	return g.proveFor(guest, request, stream)
@@ -131,7 +132,7 @@ func (g *guestService) recoverCaller(ctx context.Context) (protocol.Address, err
 	}
 	var signature protocol.Signature
 	header := strings.Join(metadata.ValueFromIncomingContext(ctx, guestSignatureHeader), "")
-	if err := copyField(guestSignatureHeader, signature[:], []byte(header)); err != nil {
+	if err := wire.CopyField(guestSignatureHeader, signature[:], []byte(header)); err != nil {
 		return protocol.Address{}, err
 	}
 	return signature.RecoverSigner(digest)

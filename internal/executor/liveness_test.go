@@ -3,7 +3,6 @@ package executor
 import (
 	"context"
 	"net"
-	"runtime"
 	"testing"
 	"time"
 
@@ -94,17 +93,4 @@ func TestExecutorWithoutHeartbeatsIsUnavailable(t *testing.T) {
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.ErrorContains(t, err, expected)
 	}
-}
-
-func TestCostCountsOnlyCPUTime(t *testing.T) {
-	const cost = 50 * time.Millisecond
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	start := readThreadCPUTime()
-	err := runWithCost(t.Context(), cost, func() {}, func() error {
-		time.Sleep(cost) // Blocked time must not count toward the cost.
-		return nil
-	})
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, readThreadCPUTime()-start, cost)
 }

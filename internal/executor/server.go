@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"crypto/x509"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -10,11 +11,15 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/client"
 	"arbiter/internal/executor/executorpb"
 	"arbiter/internal/executor/witness"
+	"arbiter/internal/fleet"
+	"arbiter/internal/fleet/fleetpb"
+	"arbiter/internal/fleet/worker"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
 	"arbiter/internal/platform/pki"
@@ -23,118 +28,160 @@ import (
 	"arbiter/internal/platform/transport"
 )
 
-// spareThreadCount is the part of GOMAXPROCS that jobs never occupy, so that no call waits for a preemption.
+// spareThreadCount is the part of GOMAXPROCS that tasks never occupy, so that no call waits for a preemption.
 const spareThreadCount = 2
 
 // Run runs an executor until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 	usesSpareCores := settings.Slots == 0
 	settings.Slots = settings.countSlots()
-	handler, err := newHandler(ctx, &settings, usesSpareCores, runtime)
-	if err != nil {
-		return err
-	}
-	defer handler.scheduler.close()
-	goruntime.GOMAXPROCS(max(goruntime.GOMAXPROCS(0), settings.Slots+spareThreadCount))
-	group, ctx := errgroup.WithContext(ctx)
-	if handler.arbiter == nil {
-		runtime.Logger.Warn("arbiter_urls is empty, so key changes and revoked certificates are not followed")
-	} else {
-		defer handler.arbiter.Close()
-		group.Go(func() error {
-			handler.rules.run(ctx, handler.arbiter, settings.ArbiterURLs)
-			return nil
-		})
-	}
-	if settings.PublicListen != "" {
-		group.Go(func() error { return serveGuests(ctx, &settings, handler) })
-	}
-	group.Go(func() error {
-		handler.system.Run(ctx)
-		return nil
-	})
-	group.Go(func() error { return serveProvers(ctx, &settings, handler, runtime) })
-	return group.Wait()
-}
-
-func newHandler(
-	ctx context.Context, settings *Config, usesSpareCores bool, runtime *service.Runtime,
-) (*handler, error) {
-	domain, err := config.LoadGenesis(settings.Genesis)
-	if err != nil {
-		return nil, err
-	}
-	ring, err := keys.OpenRing(ctx, settings.Key, runtime)
-	if err != nil {
-		return nil, err
-	}
-	rules := newRuleFollower(ring, domain.GetInitialRules(), runtime.Logger)
-	options := witness.Options{Domain: domain, URLs: settings.getRollupURLs(), Logger: runtime.Logger}
-	directory := string(settings.CacheDir)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		runtime.Logger.Warn("cache_dir is unusable, so every job downloads its data", "error", err)
-	} else {
-		rules.loadRules(directory, domain.GenesisHash)
-		options.CacheDirectory = directory
-		options.CacheEpochs = settings.CacheEpochs
-	}
-	var arbiter *client.Client
-	if len(settings.ArbiterURLs) > 0 {
-		clientOptions := client.Options{GenesisHash: domain.GenesisHash, Identity: ring.GetConfiguredKey()}
-		arbiter, err = settings.NewClient(clientOptions)
-		if err != nil {
-			return nil, err
-		}
-		options.Arbiter = arbiter
-	}
-	system, err := newProofSystem(settings, options, runtime)
-	if err != nil {
-		return nil, err
-	}
-	if usesSpareCores {
-		system = lowPrioritySystem{system}
-	}
-	created := &handler{
-		settings: settings, domain: domain, rules: rules, system: system, arbiter: arbiter,
-		scheduler: newScheduler(system, settings.Slots, runtime), instanceID: rand.Uint64() | 1, tasks: tasklog.New(),
-	}
-	created.scheduler.recordTask = created.recordTask
-	return created, nil
-}
-
-func newProofSystem(settings *Config, options witness.Options, runtime *service.Runtime) (ProofSystem, error) {
-	if settings.ProofSystem == Attestation {
-		return newAttestation(settings, &options.Domain.Genesis, runtime.Logger)
-	}
-	source := witness.NewSource(options)
-	runtime.Registry.MustRegister(
-		prometheus.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "arbiter_executor_cached_segments", Help: "Segments that need no download."},
-			func() float64 { return float64(source.CountCachedSegments()) }),
-		prometheus.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "arbiter_executor_verified_segments", Help: "Cached segments that are correct."},
-			func() float64 { return float64(source.CountVerifiedSegments()) }),
-	)
-	return &reexecution{genesis: &options.Domain.Genesis, source: source, cost: time.Duration(settings.ProofCost)}, nil
-}
-
-func serveProvers(ctx context.Context, settings *Config, handler *handler, runtime *service.Runtime) error {
 	identity, err := settings.TLS.Load(pki.RoleExecutor)
 	if err != nil {
 		return err
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.Listen)
+	h, closeHandler, err := newHandler(ctx, &settings, runtime)
+	if err != nil {
+		return err
+	}
+	defer closeHandler()
+	goruntime.GOMAXPROCS(max(goruntime.GOMAXPROCS(0), settings.Slots+spareThreadCount))
+	local := newLocalWorker(h, identity.Name, usesSpareCores, runtime)
+	defer local.Close()
+
+	group, ctx := errgroup.WithContext(ctx)
+	start := func(run func()) {
+		group.Go(func() error {
+			run()
+			return nil
+		})
+	}
+	if h.arbiter == nil {
+		runtime.Logger.Warn("arbiter_urls is empty, so key changes and revoked certificates are not followed")
+	} else {
+		start(func() { h.rules.run(ctx, h.arbiter, settings.ArbiterURLs) })
+	}
+	start(func() {
+		if usesSpareCores {
+			worker.LowerThreadPriority()
+		}
+		h.backend.run(ctx)
+	})
+	start(func() { h.queue.run(ctx) })
+	start(func() { h.queue.serveLocalWorker(ctx, local) })
+	for _, address := range settings.Peers {
+		group.Go(func() error {
+			tlsConfig := identity.NewClientConfig(pki.RoleExecutor, "")
+			peer, err := transport.DialWithRevocations(address, tlsConfig, h.rules.revocations.GetSerials)
+			if err != nil {
+				return fmt.Errorf("peers has %q: %w", address, err)
+			}
+			h.workForPeer(ctx, local, peer, runtime.Logger.With("peer", address))
+			return peer.Close()
+		})
+	}
+	if settings.PublicListen != "" {
+		group.Go(func() error { return serveGuests(ctx, &settings, h) })
+	}
+	group.Go(func() error { return serveDeployment(ctx, h, identity, runtime) })
+	return group.Wait()
+}
+
+func newHandler(
+	ctx context.Context, settings *Config, runtime *service.Runtime,
+) (_ *handler, closeHandler func(), _ error) {
+	domain, err := config.LoadGenesis(settings.Genesis)
+	if err != nil {
+		return nil, nil, err
+	}
+	ring, err := keys.OpenRing(ctx, settings.Key, runtime)
+	if err != nil {
+		return nil, nil, err
+	}
+	layout := fleet.NewLayout(&domain.Genesis, settings.getCostModel())
+	reader, err := newTraceReader(settings, &domain.Genesis, layout)
+	if err != nil {
+		return nil, nil, err
+	}
+	h := &handler{
+		settings: settings, domain: domain, rules: newRuleFollower(ring, domain.GetInitialRules(), runtime.Logger),
+		queue:      newQueue(layout, settings.getCostModel(), reader, runtime),
+		instanceID: rand.Uint64() | 1, startTime: time.Now(),
+	}
+	options := witness.Options{
+		Domain: domain, URLs: settings.getRollupURLs(), MaxIdleWitnesses: settings.Slots, Logger: runtime.Logger,
+	}
+	directory := string(settings.CacheDir)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		runtime.Logger.Warn("cache_dir is unusable, so every job downloads its data", "error", err)
+	} else {
+		h.rules.loadRules(directory, domain.GenesisHash)
+		options.CacheDirectory = directory
+		options.CacheEpochs = settings.CacheEpochs
+	}
+	if len(settings.ArbiterURLs) > 0 {
+		clientOptions := client.Options{GenesisHash: domain.GenesisHash, Identity: ring.GetConfiguredKey()}
+		h.arbiter, err = settings.NewClient(clientOptions)
+		if err != nil {
+			return nil, nil, err
+		}
+		options.Arbiter = h.arbiter
+	}
+	if settings.ProofSystem == Attestation {
+		h.backend = newAttestation(reader, runtime.Logger)
+	} else {
+		h.backend = newReexecution(&domain.Genesis, layout, newWitnessSource(options, runtime))
+	}
+	return h, func() {
+		reader.nodes.Close()
+		if h.arbiter != nil {
+			h.arbiter.Close()
+		}
+	}, nil
+}
+
+func addGauge(runtime *service.Runtime, name, help string, getValue func() int) {
+	promauto.With(runtime.Registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
+		func() float64 { return float64(getValue()) })
+}
+
+func newWitnessSource(options witness.Options, runtime *service.Runtime) *witness.Source {
+	source := witness.NewSource(options)
+	addGauge(runtime, "arbiter_executor_cached_segments", "Segments that need no download.", source.CountCachedSegments)
+	addGauge(runtime, "arbiter_executor_verified_segments", "Cached segments that are correct.",
+		source.CountVerifiedSegments)
+	return source
+}
+
+func newLocalWorker(h *handler, name string, hasLowPriority bool, runtime *service.Runtime) *worker.Worker {
+	records, slotCount := tasklog.New(), h.settings.Slots
+	local := worker.New(worker.Options{
+		Genesis: &h.domain.Genesis, SlotCount: slotCount, HasLowPriority: hasLowPriority,
+		System:  &standIn{backend: h.backend, model: h.settings.getCostModel(), blockCount: h.queue.layout.BlockCount},
+		Records: records, Logger: runtime.Logger,
+	})
+	runtime.HandlePrivate("GET "+tasklog.Path, records.NewHandler(name, slotCount))
+	addGauge(runtime, "arbiter_executor_slots", "Configured slots.", func() int { return slotCount })
+	addGauge(runtime, "arbiter_executor_busy_slots", "Slots that run a task.", local.CountBusySlots)
+	addGauge(runtime, "arbiter_executor_fleet_slots", "Slots among which the executor can split a proof, with its own.",
+		h.queue.countSlots)
+	return local
+}
+
+// serveDeployment serves the deployment's provers and its other executors.
+func serveDeployment(ctx context.Context, h *handler, identity *pki.Identity, runtime *service.Runtime) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", h.settings.Listen)
 	if err != nil {
 		return err
 	}
 	server := transport.NewServer()
 	server.SetCertificateCheck(func(certificate *x509.Certificate) error {
-		return pki.CheckNotRevoked(certificate, handler.rules.revocations.GetSerials())
+		return pki.CheckNotRevoked(certificate, h.rules.revocations.GetSerials())
 	})
-	executorpb.RegisterExecutorServer(server.ForRole(pki.RoleProver), handler)
-	runtime.HandlePrivate("GET "+tasklog.Path, handler.tasks.NewHandler(identity.Name, settings.Slots))
-	runtime.SetReadiness(handler.checkReadiness)
+	executorpb.RegisterExecutorServer(server.ForRole(pki.RoleProver), h)
+	fleetpb.RegisterQueueServer(server.ForRole(pki.RoleProver), queueService{handler: h})
+	fleetpb.RegisterFleetServer(server.ForRole(pki.RoleExecutor), fleetService{handler: h})
+	runtime.SetReadiness(h.checkReadiness)
 	runtime.Logger.Info("executor is serving",
-		"address", listener.Addr(), "slots", settings.Slots, "proof_cost", settings.ProofCost)
-	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleProver))
+		"address", listener.Addr(), "slots", h.settings.Slots, "proof_cost", h.settings.ProofCost)
+	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleProver, pki.RoleExecutor))
 }

@@ -40,7 +40,11 @@ func newLargeFixture(t *testing.T) *fixture {
 
 // startProxy returns the URL of a proxy of the rollup node that passes the bodies under pathPrefix through change.
 func (f *fixture) startProxy(t *testing.T, pathPrefix string, change func(*http.Response) io.Reader) string {
-	target, err := url.Parse(f.node.URL)
+	return startProxyOf(t, f.node.URL, pathPrefix, change)
+}
+
+func startProxyOf(t *testing.T, nodeURL, pathPrefix string, change func(*http.Response) io.Reader) string {
+	target, err := url.Parse(nodeURL)
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.FlushInterval = -1
@@ -149,6 +153,7 @@ func TestDownloadLeavesSilentAndStalledNodes(t *testing.T) {
 	f := newLargeFixture(t)
 	var lastRange atomic.Value
 	f.config.RollupURL = startServer(t, func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body) // Only then does the server notice a closed connection.
 		<-request.Context().Done()
 	})
 	f.config.RollupURLs = []string{

@@ -2,10 +2,10 @@
 package executor
 
 import (
-	"fmt"
 	"time"
 
 	"arbiter/internal/executor/executorpb"
+	"arbiter/internal/fleet"
 	"arbiter/protocol"
 )
 
@@ -17,7 +17,7 @@ type Info struct {
 	// Address signs the receipts. It follows a governed change of key.
 	Address     protocol.Address
 	GenesisHash protocol.Hash
-	// Slots is the number of jobs that run at once.
+	// Slots counts the executor's own.
 	Slots int
 	// ProofCost is the minimum CPU time of a job.
 	ProofCost time.Duration
@@ -25,25 +25,11 @@ type Info struct {
 	NotReadyReason string
 	// InstanceID changes when the executor loses its stored results. It is 0 if Job.IsBeforeSeal is not supported.
 	InstanceID uint64
+	Fleet      FleetInfo
 }
 
 // Job asks for the proof of one segment.
-type Job struct {
-	Epoch, Segment protocol.Uint64
-	// InputsRoot is the epoch's seal. It is zero if IsBeforeSeal is set.
-	InputsRoot  protocol.Hash
-	PreRoot     protocol.Hash
-	Beneficiary protocol.Address
-	// IsBeforeSeal stores the result for the job with the seal, and leaves the receipt unsigned.
-	IsBeforeSeal bool
-}
-
-// RemoveSeal returns the job that can prove the same segment before the seal.
-func (j Job) RemoveSeal() Job {
-	j.InputsRoot = protocol.Hash{}
-	j.IsBeforeSeal = true
-	return j
-}
+type Job = fleet.Job
 
 // Stage is what a job is doing.
 type Stage = executorpb.Stage
@@ -63,18 +49,9 @@ type Progress struct {
 	Work uint64
 }
 
-func (j Job) newReceipt(postRoot protocol.Hash) protocol.Receipt {
+func newReceipt(j Job, postRoot protocol.Hash) protocol.Receipt {
 	return protocol.Receipt{
 		Epoch: j.Epoch, Segment: j.Segment, InputsRoot: j.InputsRoot,
 		PreRoot: j.PreRoot, PostRoot: postRoot, Beneficiary: j.Beneficiary,
 	}
-}
-
-// copyField fills target with a bytes field of a protobuf message.
-func copyField(name string, target, field []byte) error {
-	if len(field) != len(target) {
-		return fmt.Errorf("%s has %d bytes, expected %d", name, len(field), len(target))
-	}
-	copy(target, field)
-	return nil
 }

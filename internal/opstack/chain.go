@@ -118,22 +118,6 @@ func (n *Node) checkChainID(ctx context.Context, expected protocol.Uint64) error
 	return err
 }
 
-// SegmentRoots are the output roots before and after a segment.
-type SegmentRoots struct{ PreRoot, PostRoot protocol.Hash }
-
-// GetSegmentRoots returns the roots that a majority of the nodes has finalized.
-func (c *Client) GetSegmentRoots(ctx context.Context, epoch, segment protocol.Uint64) (SegmentRoots, error) {
-	endBlock := c.genesis.SegmentEndBlock(epoch, segment)
-	return QueryMajority(ctx, c, func(ctx context.Context, node *Node) (roots SegmentRoots, err error) {
-		roots.PostRoot, err = node.getOutputRoot(ctx, endBlock)
-		if err != nil {
-			return roots, err
-		}
-		roots.PreRoot, err = node.getOutputRoot(ctx, endBlock-c.genesis.BlocksPerSegment)
-		return roots, err
-	})
-}
-
 // ListFinalizedSeals returns a seal for each epoch after sealedEpoch that a majority of the nodes has finalized, up to
 // limit. Its inputs root is the hash of one of those nodes' finalized L1 block. The error wraps ErrLagging if no
 // majority has finalized sealedEpoch itself. A node of another chain casts no vote for a new epoch.

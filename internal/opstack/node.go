@@ -108,14 +108,8 @@ func (n *Node) GetEpochs(ctx context.Context, firstEpoch protocol.Uint64, count 
 }
 
 func (n *Node) getOutputRoot(ctx context.Context, block protocol.Uint64) (protocol.Hash, error) {
-	var output Output
-	if err := n.callMethod(ctx, &output, outputMethod, block); err != nil {
-		return protocol.Hash{}, err
-	}
-	if err := checkOutput(&output, block); err != nil {
-		return protocol.Hash{}, err
-	}
-	return output.OutputRoot, nil
+	boundary, err := n.getBoundary(ctx, block)
+	return boundary.Root, err
 }
 
 func checkOutput(output *Output, block protocol.Uint64) error {

@@ -58,7 +58,8 @@ func (c *outputCache) readRoots(
 		return isCached
 	})
 	c.isUnconfirmed = c.isUnconfirmed || len(missing) > 0
-	if err := c.fetcher.fetchRoots(ctx, missing, c.roots); err != nil {
+	addRoot := func(block protocol.Uint64, boundary BlockBoundary) { c.roots[block] = boundary.Root }
+	if err := c.fetcher.fetchOutputs(ctx, missing, addRoot); err != nil {
 		return nil, err
 	}
 	if c.isUnconfirmed {

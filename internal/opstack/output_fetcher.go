@@ -31,7 +31,8 @@ type outputFetcher struct {
 }
 
 type outputResult struct {
-	blockRoot
+	block protocol.Uint64
+	BlockBoundary
 	err error
 }
 
@@ -39,9 +40,9 @@ func newOutputFetcher(node *Node) outputFetcher {
 	return outputFetcher{node: node, concurrency: initialConcurrency, batchSize: 1}
 }
 
-// fetchRoots adds the roots of blocks to roots. It fails only when a lone call does, and keeps the roots that it read.
-func (f *outputFetcher) fetchRoots(
-	ctx context.Context, blocks []protocol.Uint64, roots map[protocol.Uint64]protocol.Hash,
+// fetchOutputs passes each block's output to accept, in any order. It fails only when a lone call does.
+func (f *outputFetcher) fetchOutputs(
+	ctx context.Context, blocks []protocol.Uint64, accept func(protocol.Uint64, BlockBoundary),
 ) error {
 	for len(blocks) > 0 {
 		batchSize := min(f.batchSize, (len(blocks)+f.concurrency-1)/f.concurrency)
@@ -50,7 +51,7 @@ func (f *outputFetcher) fetchRoots(
 		var firstErr error
 		for _, result := range f.runRound(ctx, blocks[:count], batchSize) {
 			if result.err == nil {
-				roots[result.block] = result.root
+				accept(result.block, result.BlockBoundary)
 			} else {
 				failedBlocks = append(failedBlocks, result.block)
 				firstErr = cmp.Or(firstErr, result.err)
@@ -104,7 +105,7 @@ func (f *outputFetcher) runRound(ctx context.Context, blocks []protocol.Uint64, 
 // fetchBatch sends a single call without the batch syntax, which some gateways refuse.
 func (f *outputFetcher) fetchBatch(ctx context.Context, results []outputResult) {
 	if len(results) == 1 {
-		results[0].root, results[0].err = f.node.getOutputRoot(ctx, results[0].block)
+		results[0].BlockBoundary, results[0].err = f.node.getBoundary(ctx, results[0].block)
 		return
 	}
 	outputs := make([]Output, len(results))
@@ -117,7 +118,7 @@ func (f *outputFetcher) fetchBatch(ctx context.Context, results []outputResult) 
 	})
 	for index := range results {
 		result := &results[index]
-		result.root = outputs[index].OutputRoot
+		result.BlockBoundary = outputs[index].getBoundary()
 		result.err = f.node.wrapError(outputMethod, cmp.Or(batchErr, batch[index].Error))
 		if result.err == nil {
 			result.err = checkOutput(&outputs[index], result.block)

@@ -22,10 +22,12 @@ const maxBufferedWitnessSize = 1 << 20
 
 // download is a route that serves executors. It supports Range requests.
 type download struct {
-	store *store
-	// encode gets an epoch whose parent is complete, and a valid segment index.
-	encode func(ctx context.Context, epoch, segment protocol.Uint64) ([]byte, error)
+	store  *store
+	encode func(context.Context, selection) ([]byte, error)
 }
+
+// selection is an epoch whose parent is complete, a valid segment index, and a number of that segment's first blocks.
+type selection struct{ epoch, segment, blockCount protocol.Uint64 }
 
 func registerDownloads(server *gateway.Server, s *store, bandwidthMbps int) {
 	witnessSize := s.config.GetBulkWitnessSize(s.genesis)
@@ -34,14 +36,16 @@ func registerDownloads(server *gateway.Server, s *store, bandwidthMbps int) {
 	if witnessSize <= maxBufferedWitnessSize {
 		handleBulk = server.Handle
 	}
-	handleBulk("GET /v1/witnesses/{epoch}/{segment}", download{s, s.encodeWitness})
-	handleBulk("GET /v1/segments/{epoch}/{segment}", download{s, s.encodeSegment})
-	encodeLedger := func(ctx context.Context, epoch, _ protocol.Uint64) ([]byte, error) {
-		return s.rebuildLedger(ctx, s.genesis.EpochEndBlock(epoch-1))
+	for _, suffix := range []string{"/{epoch}/{segment}", "/{epoch}/{segment}/{blocks}"} {
+		handleBulk("GET /v1/witnesses"+suffix, download{s, s.encodeWitness})
+		handleBulk("GET /v1/segments"+suffix, download{s, s.encodeSegment})
+	}
+	encodeLedger := func(ctx context.Context, selected selection) ([]byte, error) {
+		return s.rebuildLedger(ctx, s.genesis.EpochEndBlock(selected.epoch-1))
 	}
 	handleBulk("GET /v1/ledgers/{epoch}", download{s, encodeLedger})
-	encodeHashes := func(_ context.Context, epoch, _ protocol.Uint64) ([]byte, error) {
-		return s.getSegmentHashes(epoch)
+	encodeHashes := func(_ context.Context, selected selection) ([]byte, error) {
+		return s.getSegmentHashes(selected.epoch)
 	}
 	server.Handle("GET /v1/segment-hashes/{epoch}", download{s, encodeHashes})
 	genesisHash := s.genesis.Hash()
@@ -65,11 +69,19 @@ func (d download) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, message, http.StatusBadRequest)
 		return
 	}
+	maxBlockCount := uint64(d.store.genesis.BlocksPerSegment)
+	blockCount, err := strconv.ParseUint(cmp.Or(request.PathValue("blocks"), fmt.Sprint(maxBlockCount)), 10, 64)
+	if err != nil || blockCount == 0 || blockCount > maxBlockCount {
+		message := fmt.Sprintf("expected a decimal block count from 1 to %d", maxBlockCount)
+		http.Error(writer, message, http.StatusBadRequest)
+		return
+	}
 	if epoch == 0 || epoch > uint64(d.store.getCompletedEpoch())+1 {
 		http.Error(writer, fmt.Sprintf("epoch %d: %v", epoch, errNotProduced), http.StatusNotFound)
 		return
 	}
-	data, err := d.encode(request.Context(), protocol.Uint64(epoch), protocol.Uint64(segment))
+	data, err := d.encode(request.Context(),
+		selection{protocol.Uint64(epoch), protocol.Uint64(segment), protocol.Uint64(blockCount)})
 	switch {
 	case errors.Is(err, errNotFound):
 		http.Error(writer, err.Error(), http.StatusNotFound)
@@ -81,22 +93,22 @@ func (d download) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (s *store) encodeSegment(_ context.Context, epoch, segment protocol.Uint64) ([]byte, error) {
-	witness, err := s.buildSegment(epoch, segment)
+func (s *store) encodeSegment(_ context.Context, selected selection) ([]byte, error) {
+	witness, err := s.buildSegment(selected)
 	if err != nil {
 		return nil, err
 	}
 	return witness.EncodePrefix()
 }
 
-// encodeWitness omits the segment hashes while the epoch is incomplete.
-func (s *store) encodeWitness(ctx context.Context, epoch, segment protocol.Uint64) ([]byte, error) {
-	witness, err := s.buildSegment(epoch, segment)
+// encodeWitness omits the segment hashes while the epoch is incomplete, and for a part of a segment.
+func (s *store) encodeWitness(ctx context.Context, selected selection) ([]byte, error) {
+	witness, err := s.buildSegment(selected)
 	if err != nil {
 		return nil, err
 	}
-	if epoch <= s.getCompletedEpoch() {
-		segmentHashes, err := s.getSegmentHashes(epoch)
+	if selected.epoch <= s.getCompletedEpoch() && selected.blockCount == s.genesis.BlocksPerSegment {
+		segmentHashes, err := s.getSegmentHashes(selected.epoch)
 		if err != nil {
 			return nil, err
 		}

@@ -43,13 +43,14 @@ func (s *store) replayTransfers(ctx context.Context, ledger chain.Ledger, parent
 	}
 }
 
-// buildSegment returns the witness of a produced, retained segment, without its ledger and its segment hashes.
-func (s *store) buildSegment(epoch, segment protocol.Uint64) (*chain.Witness, error) {
-	lastBlock := s.genesis.SegmentEndBlock(epoch, segment)
+// buildSegment returns the witness of produced, retained blocks, without its ledger and its segment hashes.
+func (s *store) buildSegment(selected selection) (*chain.Witness, error) {
+	parentBlock := s.genesis.SegmentEndBlock(selected.epoch, selected.segment) - s.genesis.BlocksPerSegment
+	lastBlock := parentBlock + selected.blockCount
 	if lastBlock > s.head.Load().Number {
 		return nil, fmt.Errorf("block %d: %w", lastBlock, errNotProduced)
 	}
-	parent, err := s.getBlock(lastBlock - s.genesis.BlocksPerSegment)
+	parent, err := s.getBlock(parentBlock)
 	if err != nil {
 		return nil, err
 	}

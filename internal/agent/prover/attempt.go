@@ -33,7 +33,7 @@ var (
 type attemptState int
 
 const (
-	// attemptStarting has not reported progress yet, and is not overdue.
+	// attemptStarting has not reported progress yet or waits in a moving queue, and is not overdue.
 	attemptStarting attemptState = iota
 	attemptQueued
 	attemptAdvancing
@@ -67,11 +67,11 @@ func (p *pool) describeRequest(job *schedule.Job) executor.Job {
 
 // startAttempt calls an executor, and sends the attempt to finished when the call has returned.
 func (p *pool) startAttempt(
-	ctx context.Context, job *schedule.Job, m *member, isQueued bool, finished chan<- *attempt,
+	ctx context.Context, job *schedule.Job, m *member, options executor.ProveOptions, finished chan<- *attempt,
 ) *attempt {
 	a := &attempt{member: m, startTime: time.Now(), progressTime: time.Now()}
 	ctx, a.cancel = context.WithCancelCause(ctx)
-	options := executor.ProveOptions{NoWait: !isQueued, OnProgress: a.recordProgress}
+	options.OnProgress = a.recordProgress
 	go func() {
 		a.receipt, a.err = m.client.ProveWithOptions(ctx, p.describeRequest(job), options)
 		if a.err == nil {
@@ -82,6 +82,18 @@ func (p *pool) startAttempt(
 		finished <- a
 	}()
 	return a
+}
+
+// withdrawJob ignores a failure, after which the executor ends the job a few seconds later.
+func (p *pool) withdrawJob(ctx context.Context, job *schedule.Job, m *member) {
+	p.mutex.Lock()
+	hasQueue := m.info.Fleet.SlotCount > 0
+	p.mutex.Unlock()
+	if hasQueue && p.config.hasCertificate() {
+		ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+		defer cancel()
+		_ = m.client.Withdraw(ctx, p.describeRequest(job))
+	}
 }
 
 func (a *attempt) recordProgress(progress executor.Progress) {
@@ -110,7 +122,8 @@ func (a *attempt) isProving() bool {
 func (p *pool) checkAttempt(a *attempt) attemptState {
 	a.mutex.Lock()
 	progress := a.progress
-	idleTime := time.Since(a.progressTime)
+	progressTime := a.progressTime
+	idleTime := time.Since(progressTime)
 	isFetchOverdue := progress.Stage == executor.StageFetching && time.Since(a.startTime) >= maxFetchDuration
 	firstStartTime := a.firstStartTime
 	a.mutex.Unlock()
@@ -119,7 +132,13 @@ func (p *pool) checkAttempt(a *attempt) attemptState {
 	defer p.mutex.Unlock()
 	m := a.member
 	isOverdue := isFetchOverdue || (!firstStartTime.IsZero() && time.Since(firstStartTime) >= p.getMaxJobDuration(m))
-	p.setStalled(a, (isOverdue || idleTime >= stallTimeout) && progress.Stage != executor.StageQueued)
+	p.setStalled(a, (isOverdue || idleTime >= m.getStallTimeout()) && progress.Stage != executor.StageQueued)
+	if progress.Stage != executor.StageQueued && progressTime.After(m.progressTime) {
+		m.progressTime = progressTime
+	}
+	// The other executors have no further slot for a job in a queue that moves. Its first job waits for one task.
+	isQueueMoving := p.plansForAllSlots(m) &&
+		min(idleTime, time.Since(m.progressTime)) < m.getProofTime()+m.getStallTimeout()
 	switch {
 	case a.isStalled:
 		if timeout := max(time.Duration(p.config.JobTimeout), m.timeout); idleTime >= timeout {
@@ -127,9 +146,9 @@ func (p *pool) checkAttempt(a *attempt) attemptState {
 			a.cancel(fmt.Errorf("%w for %s", errNoProgress, timeout))
 		}
 		return attemptStalled
-	case progress.Stage == executor.StageQueued:
+	case progress.Stage == executor.StageQueued && !isQueueMoving:
 		return attemptQueued
-	case progress.Work == 0:
+	case progress.Stage == executor.StageQueued || progress.Work == 0:
 		return attemptStarting
 	}
 	return attemptAdvancing

@@ -33,7 +33,7 @@ func (c *Config) hasCertificate() bool { return c.TLS != pki.Files{} }
 
 // DefaultConfig returns the values of the fields that a file omits.
 //
-// Validity gains finality one proving time after the seal instead of one window. It is off because it costs S proofs
+// Validity gains finality seconds after the seal instead of one window. It is off because it costs S proofs
 // for every epoch, disputed or not. Turn it on if the executors prove an epoch faster than the rollup produces one.
 // See journal/pipelined-validity.md.
 func DefaultConfig() Config {

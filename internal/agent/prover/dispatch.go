@@ -19,6 +19,8 @@ const (
 	offerRetryInterval = time.Second
 )
 
+var errJobWithdrawn = errors.New("the schedule no longer needs the job")
+
 // dispatch is one job and its attempts, each on another executor. One goroutine owns it.
 //
 // A job that advances is never restarted, however long it takes. While no attempt advances, the job is offered to the
@@ -26,6 +28,7 @@ const (
 type dispatch struct {
 	pool     *pool
 	job      *schedule.Job
+	urgency  schedule.Urgency
 	attempts []*attempt
 	finished chan *attempt
 	// busy holds the executors that had no slot in the current offer.
@@ -36,9 +39,13 @@ type dispatch struct {
 }
 
 // computeReceipt returns a job's verified receipt. It fails when ctx ends or every usable executor has failed.
-func (p *pool) computeReceipt(ctx context.Context, job *schedule.Job) (*protocol.Receipt, error) {
+// promoted delivers each change of its urgency.
+func (p *pool) computeReceipt(
+	ctx context.Context, job *schedule.Job, promoted <-chan schedule.Urgency,
+) (*protocol.Receipt, error) {
 	d := &dispatch{pool: p, job: job, finished: make(chan *attempt, len(p.members)), failed: map[*member]time.Time{}}
-	defer d.cancelAttempts()
+	d.urgency = job.Urgency
+	defer d.cancelAttempts(ctx)
 	ticker := time.NewTicker(progressCheckInterval)
 	defer ticker.Stop()
 	d.offerJob(ctx)
@@ -49,6 +56,11 @@ func (p *pool) computeReceipt(ctx context.Context, job *schedule.Job) (*protocol
 			if a.err == nil {
 				return &a.receipt, nil
 			}
+		case d.urgency = <-promoted:
+			// The executor continues the job until the new call has replaced these.
+			for _, a := range d.attempts {
+				a.cancel(nil)
+			}
 		case <-ticker.C:
 			d.checkProgress(ctx)
 		case <-ctx.Done():
@@ -58,8 +70,10 @@ func (p *pool) computeReceipt(ctx context.Context, job *schedule.Job) (*protocol
 	return nil, cmp.Or(ctx.Err(), d.lastErr, errNoExecutor)
 }
 
-// offerJob asks the next executor for a free slot. If none has one and every attempt has stalled, the job waits in the
-// queue of the first. A failed executor is asked again only beside an open attempt, so that the dispatch can fail.
+// offerJob asks the next executor for a free slot, or queues the job there if it plans for all slots. If none has a
+// slot and every attempt has stalled, the job waits in the queue of the first.
+//
+// A failed executor is asked again only beside an open attempt, so that the dispatch can fail.
 func (d *dispatch) offerJob(ctx context.Context) {
 	var excluded []*member
 	for m, retryTime := range d.failed {
@@ -72,11 +86,19 @@ func (d *dispatch) offerJob(ctx context.Context) {
 	}
 	m := d.pool.selectMember(d.pool.describeRequest(d.job), slices.Concat(excluded, d.busy))
 	isQueued := m == nil && d.pool.areAllStalled(d.attempts)
-	if isQueued {
+	if m != nil {
+		isQueued = d.pool.isPlanner(m)
+	} else if isQueued {
 		m = d.pool.selectMember(d.pool.describeRequest(d.job), excluded)
 	}
 	if m != nil {
-		d.attempts = append(d.attempts, d.pool.startAttempt(ctx, d.job, m, isQueued, d.finished))
+		options := executor.ProveOptions{NoWait: !isQueued, DueEpoch: d.urgency.DueEpoch}
+		if d.job.Kind == jobCheck {
+			options.Purpose = executor.PurposeCheck
+		} else if d.urgency.IsOptional {
+			options.Purpose = executor.PurposeOptional
+		}
+		d.attempts = append(d.attempts, d.pool.startAttempt(ctx, d.job, m, options, d.finished))
 	}
 }
 
@@ -129,8 +151,12 @@ func (d *dispatch) cancelRedundantAttempts(states []attemptState) {
 	}
 }
 
-func (d *dispatch) cancelAttempts() {
+// cancelAttempts withdraws the job, unless the prover stops: the executor then continues it for the prover's restart.
+func (d *dispatch) cancelAttempts(ctx context.Context) {
 	for _, a := range d.attempts {
 		d.pool.releaseAttempt(a, context.Canceled)
+		if ctx.Err() == nil || errors.Is(context.Cause(ctx), errJobWithdrawn) {
+			go d.pool.withdrawJob(context.WithoutCancel(ctx), d.job, a.member)
+		}
 	}
 }

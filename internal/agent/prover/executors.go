@@ -21,7 +21,7 @@ func (p *pool) ComputePostRoot(
 	receipt, err := p.computeReceipt(ctx, &schedule.Job{
 		Kind: jobCheck, Epoch: claim.Epoch, Segment: segment,
 		InputsRoot: claim.InputsRoot, PreRoot: claim.GetPreRoot(segment),
-	})
+	}, nil)
 	if errors.Is(err, executor.ErrRefused) {
 		err = errors.Join(agent.ErrJobRefused, err)
 	}

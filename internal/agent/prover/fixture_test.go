@@ -30,12 +30,15 @@ const (
 // fakeExecutor has the slots, merging and heartbeats of a real executor, in the simulated time of synctest.
 type fakeExecutor struct {
 	// info is nil once the executor's machine is silent.
-	info      atomic.Pointer[executor.Info]
-	receipts  []protocol.Receipt
-	corrupt   func(*protocol.Receipt)
-	isStalled bool
-	fetchTime time.Duration
-	jobCount  atomic.Int32
+	info            atomic.Pointer[executor.Info]
+	receipts        []protocol.Receipt
+	corrupt         func(*protocol.Receipt)
+	isStalled       bool
+	fetchTime       time.Duration
+	jobCount        atomic.Int32
+	withdrawalCount atomic.Int32
+	// lastOptions are those of the last call.
+	lastOptions atomic.Pointer[executor.ProveOptions]
 	// isFetchEndless makes every job receive data forever.
 	isFetchEndless bool
 	// isProofEndless makes every job report proving work forever.
@@ -87,6 +90,7 @@ func (e *fakeExecutor) leaveTask(segment protocol.Uint64) {
 func (e *fakeExecutor) ProveWithOptions(
 	ctx context.Context, job executor.Job, options executor.ProveOptions,
 ) (protocol.Receipt, error) {
+	e.lastOptions.Store(&options)
 	if options.NoWait && e.isNeverIdle {
 		return protocol.Receipt{}, executor.ErrBusy
 	}
@@ -120,6 +124,11 @@ func (e *fakeExecutor) ProveWithOptions(
 		}
 	}
 	return protocol.Receipt{}, ctx.Err()
+}
+
+func (e *fakeExecutor) Withdraw(context.Context, executor.Job) error {
+	e.withdrawalCount.Add(1)
+	return nil
 }
 
 func (e *fakeExecutor) Close() error { return nil }
@@ -195,7 +204,7 @@ func (f *poolFixture) proveSegments(t *testing.T, count int, pools ...*pool) tim
 			jobs.Go(func() {
 				var receipt *protocol.Receipt
 				assert.NoError(t, service.WaitUntil(ctx, retryDelay, func() (err error) {
-					receipt, err = p.computeReceipt(ctx, job)
+					receipt, err = p.computeReceipt(ctx, job, nil)
 					return err
 				}))
 				assert.Equal(t, &expected, receipt)

@@ -11,7 +11,7 @@ import (
 
 const pipelineInterval = 200 * time.Millisecond
 
-// runPipeline proves each segment of the first unsealed epoch once its blocks are final, until ctx ends.
+// runPipeline proves the blocks of the first unsealed epoch as they become final, until ctx ends.
 //
 // The schedule does not know of this work. Its jobs follow the seal as always, and the pool sends each to an executor
 // that already has the result. Nothing is staked or signed here, so a wrong or lost result costs only time.
@@ -34,25 +34,27 @@ func (p *prover) runPipeline(ctx context.Context) error {
 	return nil
 }
 
-// appendFinalSegments stops at the first root that is unknown. The tracker reports unusable rollup nodes.
+// appendFinalSegments stops at the first root that is unknown, so only the last segment can lack its post-root. The
+// tracker reports unusable rollup nodes.
 func (p *prover) appendFinalSegments(
 	ctx context.Context, epoch protocol.Uint64, segments []finalSegment,
 ) []finalSegment {
 	ctx, cancel := context.WithTimeout(ctx, agent.RequestTimeout)
 	defer cancel()
-	for len(segments) < p.Domain.SegmentCount() {
+	segmentCount := p.Domain.SegmentCount()
+	for len(segments) < segmentCount || segments[segmentCount-1].postRoot == (protocol.Hash{}) {
 		index := protocol.Uint64(len(segments))
-		lastBlock := p.Domain.SegmentEndBlock(epoch, index)
-		postRoot, err := p.Rollup.GetFinalizedRoot(ctx, lastBlock)
+		root, err := p.Rollup.GetFinalizedRoot(ctx, p.Domain.EpochEndBlock(epoch-1)+index*p.Domain.BlocksPerSegment)
 		if err != nil {
 			break
 		}
-		preRoot, err := p.Rollup.GetFinalizedRoot(ctx, lastBlock-p.Domain.BlocksPerSegment)
-		if err != nil {
-			break
+		if index > 0 {
+			segments[index-1].postRoot = root
 		}
-		job := executor.Job{Epoch: epoch, Segment: index, PreRoot: preRoot, Beneficiary: p.pool.config.RewardAddress}
-		segments = append(segments, finalSegment{job: job.RemoveSeal(), postRoot: postRoot})
+		if len(segments) < segmentCount {
+			job := executor.Job{Epoch: epoch, Segment: index, PreRoot: root, Beneficiary: p.pool.config.RewardAddress}
+			segments = append(segments, finalSegment{job: job.RemoveSeal()})
+		}
 	}
 	return segments
 }

@@ -30,9 +30,10 @@ type placement struct {
 	cancel     context.CancelFunc
 }
 
-// finalSegment is a segment whose blocks are final.
+// finalSegment is a segment whose pre-root is final.
 type finalSegment struct {
-	job      executor.Job
+	job executor.Job
+	// postRoot is zero until the segment's last block is final.
 	postRoot protocol.Hash
 }
 
@@ -48,11 +49,24 @@ func (p *pool) getPlacementState(job executor.Job, m *member) (state placementSt
 
 // placeSegments gives each segment to two usable executors, so that the loss of one costs no proof after the seal.
 // An executor has at most one open call of each kind per slot.
+//
+// An executor that plans for all slots needs no second one, because every executor hears of its workers' results. It
+// also gets the segment whose blocks are still arriving.
 func (p *pool) placeSegments(ctx context.Context, segments []finalSegment) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, segment := range segments {
 		ring := p.listRing(segment.job.Segment)
+		if len(ring) > 0 && p.plansForAllSlots(ring[0]) {
+			if m := ring[0]; p.getPlacementState(segment.job, m) < placementPrimary &&
+				m.placementCounts[placementPrimary] < queuedJobsPerSlot*m.info.Fleet.SlotCount {
+				p.startPlacement(ctx, segment, m, placementPrimary)
+			}
+			continue
+		}
+		if segment.postRoot == (protocol.Hash{}) {
+			continue
+		}
 		state := p.findMissingPlacement(segment.job, ring)
 		ring = slices.DeleteFunc(ring, func(m *member) bool {
 			isUnsuitable := m.info.InstanceID == 0 || (state == placementBackup && m.hasPenalty())
@@ -94,7 +108,7 @@ func (p *pool) startPlacement(ctx context.Context, segment finalSegment, m *memb
 		defer cancel()
 		options := executor.ProveOptions{IsBackup: state == placementBackup}
 		result, err := m.client.ProveWithOptions(ctx, segment.job, options)
-		if err == nil && result.PostRoot != segment.postRoot {
+		if err == nil && segment.postRoot != (protocol.Hash{}) && result.PostRoot != segment.postRoot {
 			err = errWrongReceipt
 		}
 		p.finishPlacement(segment.job, placed, err)
@@ -141,6 +155,9 @@ func (p *pool) countStoredResults() (count int) {
 		for _, m := range p.members {
 			if m.err == nil && p.getPlacementState(job, m) == placementFinished {
 				count++
+				if p.plansForAllSlots(m) {
+					break // Its peers hold the same result, not a second one.
+				}
 			}
 		}
 	}

@@ -16,6 +16,13 @@ import (
 	"arbiter/protocol"
 )
 
+const (
+	// queuedJobsPerSlot lets the executor see that further rounds of jobs follow, so that it splits only the last one.
+	queuedJobsPerSlot = 3
+	// maxGuestQueueLength is half of the calls that an executor accepts from one guest.
+	maxGuestQueueLength = 64
+)
+
 var (
 	errNoExecutor = errors.New("no executor is usable")
 	errNotChecked = errors.New("the first health check has not finished")
@@ -25,6 +32,7 @@ var (
 type executorClient interface {
 	GetInfo(ctx context.Context) (executor.Info, error)
 	ProveWithOptions(ctx context.Context, job executor.Job, options executor.ProveOptions) (protocol.Receipt, error)
+	Withdraw(ctx context.Context, job executor.Job) error
 	Close() error
 }
 
@@ -44,11 +52,21 @@ type member struct {
 	penaltyEndTime time.Time
 	// timeout replaces job_timeout once it is longer. It doubles whenever it expires.
 	timeout time.Duration
+	// progressTime is when one of this prover's jobs last advanced.
+	progressTime time.Time
 	// jobDuration is a slowly decaying maximum of the durations of the finished jobs.
 	jobDuration time.Duration
 }
 
 func (m *member) getProofTime() time.Duration { return max(m.info.ProofCost, m.jobDuration) }
+
+// getStallTimeout leaves an executor that splits jobs the time to notice a stalled task, and to repeat it.
+func (m *member) getStallTimeout() time.Duration {
+	if m.info.Fleet.SlotCount > m.info.Slots {
+		return 2 * stallTimeout
+	}
+	return stallTimeout
+}
 
 func (m *member) hasPenalty() bool { return time.Now().Before(m.penaltyEndTime) || m.stalledCount > 0 }
 
@@ -127,7 +145,35 @@ func (p *pool) getCapacity() (capacity schedule.Capacity) {
 		}
 	}
 	capacity.SlotCount = cmp.Or(capacity.SlotCount, stalledSlotCount)
+	if slices.ContainsFunc(p.members, p.plansForAllSlots) {
+		capacity.QueueLength = queuedJobsPerSlot * capacity.SlotCount
+		if !p.config.hasCertificate() {
+			capacity.QueueLength = min(capacity.QueueLength, maxGuestQueueLength)
+		}
+	}
 	return capacity
+}
+
+// plansForAllSlots reports whether m is usable, and splits its jobs over the slots of all usable executors. It requires
+// the mutex.
+func (p *pool) plansForAllSlots(m *member) bool {
+	if m.err != nil || m.info.Fleet.SlotCount == 0 {
+		return false
+	}
+	slotCount := 0
+	for _, other := range p.members {
+		if other.err == nil {
+			slotCount += other.info.Slots
+		}
+	}
+	return m.info.Fleet.SlotCount >= slotCount
+}
+
+// isPlanner is plansForAllSlots for a caller that does not hold the mutex.
+func (p *pool) isPlanner(m *member) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.plansForAllSlots(m)
 }
 
 func (p *pool) notifyCapacityChange() {
@@ -172,7 +218,10 @@ func (p *pool) selectMember(job executor.Job, excluded []*member) *member {
 
 // listRing returns the usable executors in the order in which a segment tries them. It requires the mutex.
 //
-// Consecutive segments start at consecutive executors, and a full executor passes its turn on by refusing the job.
+// The executors that plan for all slots come first. The one that has run longest precedes the others, because it knows
+// the most results, and a restarted one takes no jobs away. Among the remaining executors, consecutive segments start
+// at consecutive ones, and a full executor passes its turn on by refusing the job.
+//
 // Apart from penalties, the order does not depend on the prover. So provers that share executors send an equal job to
 // the same one, which computes it once.
 func (p *pool) listRing(segment protocol.Uint64) []*member {
@@ -180,9 +229,14 @@ func (p *pool) listRing(segment protocol.Uint64) []*member {
 	slices.SortFunc(ring, func(a, b *member) int {
 		return cmp.Or(a.info.Address.Cmp(b.info.Address), cmp.Compare(a.address, b.address))
 	})
+	planners := slices.DeleteFunc(slices.Clone(ring), func(m *member) bool { return !p.plansForAllSlots(m) })
+	slices.SortStableFunc(planners, func(a, b *member) int {
+		return cmp.Compare(a.info.Fleet.StartUnixMs, b.info.Fleet.StartUnixMs)
+	})
+	ring = slices.DeleteFunc(ring, p.plansForAllSlots)
+	offset := int(segment) % max(1, len(ring))
 	var preferred, penalized []*member
-	for offset := range ring {
-		m := ring[(int(segment)+offset)%len(ring)]
+	for _, m := range slices.Concat(planners, ring[offset:], ring[:offset]) {
 		if m.hasPenalty() {
 			penalized = append(penalized, m)
 		} else {

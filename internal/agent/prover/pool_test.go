@@ -69,7 +69,7 @@ func TestOnlyACorrectlySignedReceiptContradictsTheView(t *testing.T) {
 			f.reportContradiction = func(epoch protocol.Uint64) { isReported = epoch == 1 }
 			f.startPool(t)
 			job := &schedule.Job{Epoch: 1, InputsRoot: f.receipts[0].InputsRoot, PreRoot: f.receipts[0].PreRoot}
-			_, err := f.computeReceipt(t.Context(), job)
+			_, err := f.computeReceipt(t.Context(), job, nil)
 			require.Error(t, err)
 			require.Equal(t, isSigned, isReported)
 		})

@@ -33,11 +33,11 @@ type prover struct {
 	status atomic.Pointer[schedule.Status]
 
 	// inputs carries functions to the goroutine of runSchedule, which owns the fields below.
-	inputs    chan func()
-	options   schedule.Options
-	schedule  *schedule.Schedule
-	cancelJob map[*schedule.Job]context.CancelFunc
-	workers   sync.WaitGroup
+	inputs   chan func()
+	options  schedule.Options
+	schedule *schedule.Schedule
+	jobs     map[*schedule.Job]runningJob
+	workers  sync.WaitGroup
 }
 
 // Run runs a prover until ctx ends. It keeps proving if its identity is eliminated.
@@ -48,7 +48,7 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	}
 	defer bonded.Close()
 	p := &prover{
-		Proposer: bonded, inputs: make(chan func(), inputQueueSize), cancelJob: map[*schedule.Job]context.CancelFunc{},
+		Proposer: bonded, inputs: make(chan func(), inputQueueSize), jobs: map[*schedule.Job]runningJob{},
 		options: schedule.Options{
 			Genesis: &bonded.Domain.Genesis, Beneficiary: config.RewardAddress, ProvesEveryEpoch: config.Validity,
 		},

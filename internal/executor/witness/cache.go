@@ -34,6 +34,7 @@ type epochCache struct {
 	epoch         protocol.Uint64
 	segmentCount  int
 	file          *os.File
+	firstLedger   extent
 	segmentHashes atomic.Pointer[[]protocol.Hash]
 	// verifiedCount is the number of leading segments that have been executed against the seal.
 	verifiedCount atomic.Int64
@@ -66,6 +67,7 @@ func newEpochCache(
 	if err := errors.Join(os.Remove(file.Name()), cache.storeLedger()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	cache.firstLedger = cache.storedLedger
 	return cache, nil
 }
 
@@ -135,33 +137,51 @@ func (c *epochCache) buildWitness(ctx context.Context, index int, addWork func(i
 	if index >= len(segments) {
 		return nil, errNotCached
 	}
-	first := index
-	for first > 0 && segments[first].ledger.size == 0 {
-		first--
+	witness, err := c.readSegment(segments[index], make([]byte, segments[index].encoding.size))
+	if err != nil {
+		return nil, err
 	}
-	ledger := make(chain.Ledger, segments[first].ledger.size)
-	if _, err := c.file.ReadAt(ledger, segments[first].ledger.offset); err != nil {
+	addWork(segments[index].encoding.size)
+	witness.Ledger, err = c.buildLedger(ctx, index, addWork)
+	return witness, err
+}
+
+// buildLedger returns the ledger before a cached segment, or before the first one that is not cached.
+func (c *epochCache) buildLedger(ctx context.Context, index int, addWork func(int)) (chain.Ledger, error) {
+	segments := c.listSegments()
+	if index > len(segments) {
+		return nil, errNotCached
+	}
+	first, stored := index, c.firstLedger
+	for ; first > 0; first-- {
+		if first < len(segments) && segments[first].ledger.size > 0 {
+			stored = segments[first].ledger
+			break
+		}
+	}
+	ledger := make(chain.Ledger, stored.size)
+	if _, err := c.file.ReadAt(ledger, stored.offset); err != nil {
 		return nil, fmt.Errorf("read from cache_dir: %w", err)
 	}
 	var buffer []byte
-	witness := new(chain.Witness)
-	for _, segment := range segments[first : index+1] {
-		if err := ctx.Err(); err != nil {
+	for _, segment := range segments[first:index] {
+		buffer = slices.Grow(buffer[:0], segment.encoding.size)[:segment.encoding.size]
+		witness, err := c.readSegment(segment, buffer)
+		if err = errors.Join(ctx.Err(), err); err != nil {
 			return nil, err
 		}
 		applyTransfers(ledger, witness)
-		buffer = slices.Grow(buffer[:0], segment.encoding.size)[:segment.encoding.size]
-		_, err := c.file.ReadAt(buffer, segment.encoding.offset)
-		if err == nil {
-			witness, err = chain.DecodeWitness(buffer)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read from cache_dir: %w", err)
-		}
 		addWork(len(buffer))
 	}
-	witness.Ledger = ledger
-	return witness, nil
+	return ledger, nil
+}
+
+// readSegment returns a witness that shares memory with buffer, which has the size of the segment's encoding.
+func (c *epochCache) readSegment(segment cachedSegment, buffer []byte) (*chain.Witness, error) {
+	if _, err := c.file.ReadAt(buffer, segment.encoding.offset); err != nil {
+		return nil, fmt.Errorf("read from cache_dir: %w", err)
+	}
+	return chain.DecodeWitness(buffer)
 }
 
 func applyTransfers(ledger chain.Ledger, witness *chain.Witness) {

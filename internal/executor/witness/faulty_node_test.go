@@ -3,6 +3,7 @@ package witness
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -97,8 +98,16 @@ func openEndlessBody(request *http.Request) io.Reader {
 	return throttleBody(request, readerFunc(func([]byte) (int, error) { return 1, nil }))
 }
 
+var requestNumber atomic.Int64
+
+// hasCorrectWitness makes a request that shares its witness with no other.
 func hasCorrectWitness(ctx context.Context, source *Source, isBackground bool) bool {
 	request := Request{Epoch: 1, IsBeforeSeal: true, IsBackground: isBackground, AddWork: func(int) {}}
+	binary.BigEndian.PutUint64(request.InputsRoot[:], uint64(requestNumber.Add(1)))
+	return findCorrectWitness(ctx, source, request)
+}
+
+func findCorrectWitness(ctx context.Context, source *Source, request Request) bool {
 	for witness, err := range source.ListWitnesses(ctx, request) {
 		if err == nil && bytes.Equal(witness.Ledger, chain.NewLedger(1)) {
 			return true

@@ -33,18 +33,22 @@ type Options struct {
 	CacheDirectory string
 	// CacheEpochs is the number of unresolved epochs to prefetch, the oldest first.
 	CacheEpochs int
+	// MaxIdleWitnesses limits those that stay in memory briefly after their last use.
+	MaxIdleWitnesses int
 	// Arbiter is optional. Without it the cache is verified only by the jobs that use it.
 	Arbiter Arbiter
 	Logger  *slog.Logger
 }
 
-// Request names the witness of one job.
+// Request names the witness of one task.
 type Request struct {
 	Epoch, Segment protocol.Uint64
 	// InputsRoot is the epoch's seal, unless IsBeforeSeal is set.
 	InputsRoot protocol.Hash
 	// IsBeforeSeal omits the segment hashes, which exist only once the epoch is complete.
 	IsBeforeSeal bool
+	// BlockCount is how many of the segment's first blocks a request before the seal needs. 0 means all.
+	BlockCount int
 	// IsBackground limits the request to the bandwidth that other requests leave.
 	IsBackground bool
 	// AddWork receives the size of each piece of data that the request obtains.
@@ -61,8 +65,9 @@ type Source struct {
 	// urgentCount is the number of running downloads for foreground requests. No other starts while it is positive.
 	urgentCount    atomic.Int64
 	backgroundSlot *semaphore.Weighted
-	// requestCount is the number of foreground requests whose caller still uses a witness.
-	requestCount atomic.Int64
+	// pauseCount is the number of callers of PauseVerification that have not resumed it.
+	pauseCount atomic.Int64
+	shared     sharedWitnesses
 	// prefetchedSize counts the bytes of segments that the prefetch has received.
 	prefetchedSize atomic.Int64
 	// wrongCacheCount counts the caches that failed their verification. The goroutine of prefetchEpochs owns it.
@@ -118,20 +123,22 @@ func (s *Source) CountCachedSegments() int {
 	return count
 }
 
-// ListWitnesses yields the witness, or an error, from each origin in turn: the cache, whichever nodes answer, and each
-// node alone. The caller stops at the first that it can verify, so one honest node suffices.
-func (s *Source) ListWitnesses(ctx context.Context, request Request) iter.Seq2[*chain.Witness, error] {
+// listOrigins is ListWitnesses without the sharing.
+func (s *Source) listOrigins(ctx context.Context, request Request) iter.Seq2[*chain.Witness, error] {
 	return func(yield func(*chain.Witness, error) bool) {
-		if !request.IsBackground {
-			s.requestCount.Add(1)
-			defer s.requestCount.Add(-1)
+		target := object{chain.FormatWitnessPath(request.Epoch, request.Segment), chain.MaxWitnessSize}
+		var cached *chain.Witness
+		var err error
+		if blockCount, isPrefix := s.selectPrefix(request); isPrefix {
+			target.path = chain.FormatPrefixPath(target.path, blockCount)
+			cached, err = s.extendCache(ctx, request, blockCount)
+		} else {
+			s.waitForPrefetch(ctx, request)
+			cached, err = s.readCache(ctx, request)
 		}
-		s.waitForPrefetch(ctx, request)
-		cached, err := s.readCache(ctx, request)
 		if !errors.Is(err, errNotCached) && !yield(cached, err) {
 			return
 		}
-		target := object{chain.FormatWitnessPath(request.Epoch, request.Segment), chain.MaxWitnessSize}
 		downloads := s.newRace(target, request.IsBackground, request.AddWork)
 		for {
 			data, err := s.downloadWitness(ctx, downloads)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"arbiter/internal/platform/service"
+	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
 )
 
@@ -48,11 +49,17 @@ func (s *Source) readSettlement(ctx context.Context) []protocol.Epoch {
 	return page.Items
 }
 
-// verifyNext executes the oldest cached segment that is sealed and unverified, unless a job is running. Starting from
+// PauseVerification leaves the cores to a task until it calls resume.
+func (s *Source) PauseVerification() (resume func()) {
+	s.pauseCount.Add(1)
+	return func() { s.pauseCount.Add(-1) }
+}
+
+// verifyNext executes the oldest cached segment that is sealed and unverified, unless that is paused. Starting from
 // the resolved root and the arbiter's seals, that finds wrong data before a job would have to replace it.
 func (s *Source) verifyNext(ctx context.Context) (hasAdvanced bool, err error) {
 	settlement := *s.settlement.Load()
-	if len(settlement) == 0 || settlement[0].Root == nil || s.requestCount.Load() > 0 {
+	if len(settlement) == 0 || settlement[0].Root == nil || s.pauseCount.Load() > 0 {
 		return false, nil
 	}
 	root := *settlement[0].Root
@@ -77,23 +84,27 @@ func (s *Source) verifyNext(ctx context.Context) (hasAdvanced bool, err error) {
 }
 
 // verifySegment drops the cache if its next segment is wrong, with the later epochs, which have the same origin.
-// It stops when a job starts.
+// It stops when a task starts.
 func (s *Source) verifySegment(
 	ctx context.Context, cache *epochCache, inputsRoot, preRoot protocol.Hash,
 ) (isVerified bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	segment := protocol.Uint64(cache.verifiedCount.Load())
+	genesis := &s.options.Domain.Genesis
 	var postRoot protocol.Hash
 	witness, err := s.readCache(ctx, Request{Epoch: cache.epoch, Segment: segment, AddWork: func(int) {}})
 	if err == nil {
-		witness.OnBlock = func() {
-			if s.requestCount.Load() > 0 {
+		err = witness.CheckInputs(genesis, protocol.Seal{Epoch: cache.epoch, InputsRoot: inputsRoot}, segment)
+	}
+	if err == nil {
+		span := chain.Span{Epoch: cache.epoch, Segment: segment, End: len(witness.Bodies), PreRoot: preRoot}
+		err = witness.ExecuteSpan(ctx, genesis, span, func(block *chain.Block) {
+			postRoot = block.ComputeOutputRoot()
+			if s.pauseCount.Load() > 0 {
 				cancel()
 			}
-		}
-		seal := protocol.Seal{Epoch: cache.epoch, InputsRoot: inputsRoot}
-		postRoot, err = witness.Execute(ctx, &s.options.Domain.Genesis, seal, segment, preRoot)
+		})
 	}
 	switch {
 	case errors.Is(err, context.Canceled):

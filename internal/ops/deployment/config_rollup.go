@@ -66,6 +66,10 @@ func (d *Deployment) derivePriorityToken() string {
 	return hex.EncodeToString(digest.Sum(nil)[:16])
 }
 
+// maxPlanningExecutors is the number of executors to which all others offer their slots. One of them survives the loss
+// of a minority of seven hosts.
+const maxPlanningExecutors = 4
+
 func (d *Deployment) configureExecutor(instance *Instance, c *executor.Config) *executor.Config {
 	c.Genesis = genesisName
 	c.Key = relativeKey
@@ -74,6 +78,13 @@ func (d *Deployment) configureExecutor(instance *Instance, c *executor.Config) *
 	c.Listen = getListenAddress(instance.PeerAddress)
 	if instance.RPCAddress != "" {
 		c.PublicListen = getListenAddress(instance.RPCAddress)
+	}
+	c.Peers = nil
+	executors := d.GetInstances(Executor)
+	for _, peer := range executors[:min(len(executors), maxPlanningExecutors)] {
+		if peer.Name != instance.Name {
+			c.Peers = append(c.Peers, peer.PeerAddress)
+		}
 	}
 	c.RollupURL, c.RollupURLs = cutFirst(d.getRollupURLs(instance))
 	c.ArbiterURLs = d.getArbiterURLs(instance)

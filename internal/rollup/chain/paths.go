@@ -30,6 +30,12 @@ func FormatSegmentPath(epoch, segment protocol.Uint64) string {
 	return fmt.Sprintf("/v1/segments/%d/%d", epoch, segment)
 }
 
+// FormatPrefixPath returns the path of a witness or a segment that has only its first blockCount blocks, and no
+// SegmentHashes. It exists as soon as those blocks do.
+func FormatPrefixPath(path string, blockCount int) string {
+	return fmt.Sprintf("%s/%d", path, blockCount)
+}
+
 // FormatLedgerPath returns the path of the ledger before an epoch's first block.
 func FormatLedgerPath(epoch protocol.Uint64) string { return fmt.Sprintf("/v1/ledgers/%d", epoch) }
 

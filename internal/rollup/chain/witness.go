@@ -1,11 +1,9 @@
 package chain
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"arbiter/protocol"
@@ -17,7 +15,8 @@ const MaxWitnessSize = 1 << 30
 // ErrInputsMismatch means that block bodies are not those that a seal commits to.
 var ErrInputsMismatch = errors.New("transaction data does not match the seal")
 
-// Witness is all that the re-execution of one segment needs. None of it is trusted.
+// Witness is all that the re-execution of one segment, or of its first blocks, needs. None of it is trusted. Its
+// execution does not modify it, so several goroutines may share it.
 type Witness struct {
 	// Parent is the block before the segment.
 	Parent Block
@@ -28,8 +27,6 @@ type Witness struct {
 	SegmentHashes []protocol.Hash
 	// Ledger is the ledger at Parent. It follows the RLP list of the other fields, so that neither side copies it.
 	Ledger Ledger `rlp:"-"`
-	// OnBlock, unless it is nil, is called after each block that Execute finishes.
-	OnBlock func() `rlp:"-"`
 }
 
 // EncodePrefix returns the part of the encoding that precedes Ledger.
@@ -107,46 +104,6 @@ func (w *Witness) CollectNodes(load NodeLoader, chainID protocol.Uint64) error {
 	return err
 }
 
-// Execute checks the witness against seal and preRoot, and returns the output root after the segment.
-// It consumes Ledger. The seal's epoch is at least 1, and segment is less than the genesis's segment count.
-func (w *Witness) Execute(
-	ctx context.Context, genesis *protocol.Genesis, seal protocol.Seal, segment protocol.Uint64, preRoot protocol.Hash,
-) (protocol.Hash, error) {
-	if err := w.checkInputs(genesis, seal, segment); err != nil {
-		return protocol.Hash{}, err
-	}
-	return w.ExecuteWithoutSeal(ctx, genesis, seal.Epoch, segment, preRoot)
-}
-
-// ExecuteWithoutSeal is Execute for a caller that compares HashInputs with the seal later.
-func (w *Witness) ExecuteWithoutSeal(
-	ctx context.Context, genesis *protocol.Genesis, epoch, segment protocol.Uint64, preRoot protocol.Hash,
-) (protocol.Hash, error) {
-	if err := ctx.Err(); err != nil {
-		return protocol.Hash{}, err
-	}
-	if len(w.Bodies) != int(genesis.BlocksPerSegment) {
-		return protocol.Hash{}, fmt.Errorf("%w: %d blocks, expected %d",
-			ErrInputsMismatch, len(w.Bodies), genesis.BlocksPerSegment)
-	}
-	state, err := w.openState(genesis.SegmentEndBlock(epoch, segment)-genesis.BlocksPerSegment, preRoot)
-	if err != nil {
-		return protocol.Hash{}, err
-	}
-	for _, body := range w.Bodies {
-		if err := errors.Join(ctx.Err(), state.applyTransactions(body, genesis.ChainID)); err != nil {
-			return protocol.Hash{}, err
-		}
-		if _, err := state.FinishBlock(body.Transfers); err != nil {
-			return protocol.Hash{}, err
-		}
-		if w.OnBlock != nil {
-			w.OnBlock()
-		}
-	}
-	return state.head.ComputeOutputRoot(), nil
-}
-
 // HashInputs returns the leaf of the epoch's inputs tree for Bodies, as the segment that ends at lastBlock.
 func (w *Witness) HashInputs(lastBlock protocol.Uint64) protocol.Hash {
 	bodyHashes := make([]protocol.Hash, len(w.Bodies))
@@ -156,7 +113,11 @@ func (w *Witness) HashInputs(lastBlock protocol.Uint64) protocol.Hash {
 	return HashSegment(lastBlock, bodyHashes)
 }
 
-func (w *Witness) checkInputs(genesis *protocol.Genesis, seal protocol.Seal, segment protocol.Uint64) error {
+// CheckInputs returns an error unless Bodies are the blocks of a segment to which seal commits.
+func (w *Witness) CheckInputs(genesis *protocol.Genesis, seal protocol.Seal, segment protocol.Uint64) error {
+	if len(w.Bodies) != int(genesis.BlocksPerSegment) {
+		return fmt.Errorf("%w: %d blocks, expected %d", ErrInputsMismatch, len(w.Bodies), genesis.BlocksPerSegment)
+	}
 	if len(w.SegmentHashes) != genesis.SegmentCount() {
 		return fmt.Errorf("%w: %d segment hashes, expected %d",
 			ErrInputsMismatch, len(w.SegmentHashes), genesis.SegmentCount())
@@ -170,18 +131,6 @@ func (w *Witness) checkInputs(genesis *protocol.Genesis, seal protocol.Seal, seg
 			ErrInputsMismatch, segment, actual, w.SegmentHashes[segment])
 	}
 	return nil
-}
-
-func (w *Witness) openState(parentNumber protocol.Uint64, preRoot protocol.Hash) (*State, error) {
-	if actual := w.Parent.ComputeOutputRoot(); actual != preRoot || w.Parent.Number != parentNumber {
-		return nil, fmt.Errorf("%w: the pre-state is block %d with output root %s, expected block %d with %s",
-			ErrStateMismatch, w.Parent.Number, actual, parentNumber, preRoot)
-	}
-	nodes := newNodeStore(nil)
-	for _, node := range w.Nodes {
-		nodes.added[crypto.Keccak256Hash(node)] = node
-	}
-	return OpenState(nodes.getNode, &w.Parent, w.Ledger)
 }
 
 func (s *State) applyTransactions(body Body, chainID protocol.Uint64) error {

@@ -33,6 +33,7 @@ func (s *Schedule) addTarget(g *segment, p proposal) {
 		return
 	}
 	a.segments[g] = true
+	g.dispute.lastTargetMs = s.nowMs
 	t := target{attacker: a, segment: g, claimID: p.claimID}
 	g.targets = append(g.targets, t)
 	if a.coverCount == 0 {
@@ -44,6 +45,7 @@ func (s *Schedule) addTarget(g *segment, p proposal) {
 	if g.receipt != nil {
 		s.queueConviction(t)
 	}
+	s.advanceCover(a, g.dispute.claim.Epoch)
 }
 
 func (s *Schedule) queueConviction(t target) {

@@ -28,6 +28,8 @@ type dispute struct {
 	nextSegment protocol.Uint64
 	// uncoveredCount is the sum over segments.
 	uncoveredCount int
+	// lastTargetMs is the arbiter time at which a segment last got a target.
+	lastTargetMs protocol.Uint64
 
 	// isFallback is set while the claim gets a validity proof because no vanguard endorses it.
 	isFallback bool

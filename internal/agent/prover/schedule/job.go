@@ -21,7 +21,32 @@ type Job struct {
 	Epoch, Segment                protocol.Uint64
 	InputsRoot, PreRoot, PostRoot protocol.Hash
 
+	// Urgency is the job's first one. Actions.Promotions has each later one.
+	Urgency Urgency
+
 	segment *segment
+	// dueEpoch is the earliest epoch that waits for the job, and reported the caller's last knowledge of its urgency.
+	dueEpoch protocol.Uint64
+	reported Urgency
+}
+
+// Urgency is the position of a job in an executor's queue.
+type Urgency struct {
+	// IsOptional is set if the epoch resolves without the job, although later.
+	IsOptional bool
+	// DueEpoch precedes the job's own epoch if one of its attackers also blocks that earlier epoch.
+	DueEpoch protocol.Uint64
+}
+
+// Promotion makes a running job more urgent.
+type Promotion struct {
+	Job     *Job
+	Urgency Urgency
+}
+
+func (j *Job) getUrgency() Urgency {
+	isRequired := j.Kind == JobFault || len(j.segment.targets) > 0 || j.segment.dispute.isFallback
+	return Urgency{IsOptional: !isRequired, DueEpoch: j.dueEpoch}
 }
 
 // IsProvenBy reports whether a receipt states the job's transition.
@@ -41,6 +66,9 @@ func (s *Schedule) describeJob(g *segment) *Job {
 func (s *Schedule) startJob(g *segment, kind JobKind) {
 	g.job = s.describeJob(g)
 	g.job.Kind = kind
+	g.job.dueEpoch = g.job.Epoch
+	g.job.Urgency = g.job.getUrgency()
+	g.job.reported = g.job.Urgency
 	s.runningJobs = append(s.runningJobs, g.job)
 	s.actions.StartedJobs = append(s.actions.StartedJobs, g.job)
 	for _, t := range g.targets {

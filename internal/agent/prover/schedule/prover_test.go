@@ -49,7 +49,11 @@ func (s *simulation) restartProver(address protocol.Address, receipts []protocol
 	p.schedule = schedule.New(schedule.Options{
 		Genesis: &s.Domain.Genesis, Beneficiary: address, ProvesEveryEpoch: s.provesEveryEpoch, Receipts: receipts,
 	}, p.view)
-	p.schedule.SetCapacity(schedule.Capacity{SlotCount: s.slotCount, ProofTime: jobMs * time.Millisecond})
+	capacity := schedule.Capacity{SlotCount: s.slotCount, ProofTime: jobMs * time.Millisecond}
+	if s.hasFleet {
+		capacity.QueueLength = 3 * s.slotCount
+	}
+	p.schedule.SetCapacity(capacity)
 	s.provers = append(s.provers, p)
 	p.pollSummary()
 	return p
@@ -112,6 +116,9 @@ func (p *prover) sendInput(input func()) {
 		}
 		for _, job := range actions.StartedJobs {
 			p.runJob(job)
+		}
+		if p.sim.fleet != nil {
+			p.sim.fleet.changeJobs(actions)
 		}
 		for _, proof := range actions.Proofs {
 			p.submitProof(proof)
@@ -184,7 +191,7 @@ func (p *prover) runQuery(query *schedule.Query) {
 func (p *prover) runJob(job *schedule.Job) {
 	p.sim.jobCounts[job.Kind]++
 	p.sim.onJobStart(job)
-	p.sim.runAfter(jobMs, func() {
+	finish := func() {
 		p.sendInput(func() {
 			var receipt *protocol.Receipt
 			if !p.sim.drawFailure() {
@@ -194,7 +201,12 @@ func (p *prover) runJob(job *schedule.Job) {
 			}
 			p.schedule.FinishJob(job, receipt)
 		})
-	})
+	}
+	if p.sim.fleet != nil {
+		p.sim.fleet.startJob(job, p.address, finish)
+	} else {
+		p.sim.runAfter(jobMs, finish)
+	}
 }
 
 func (p *prover) submitProof(proof *schedule.Proof) {

@@ -24,6 +24,9 @@ type Options struct {
 // Capacity describes the reachable executors.
 type Capacity struct {
 	SlotCount int
+	// QueueLength is positive if one executor splits the jobs over all slots and serves them by urgency. It limits the
+	// jobs that wait there ahead of a new one.
+	QueueLength int
 	// ProofTime is P, the time to compute one proof on a free slot.
 	ProofTime time.Duration
 }
@@ -50,7 +53,9 @@ type Actions struct {
 	Queries       []*Query
 	CancelledJobs []*Job
 	StartedJobs   []*Job
-	Proofs        []*Proof
+	// Promotions occur only with Capacity.QueueLength.
+	Promotions []Promotion
+	Proofs     []*Proof
 }
 
 // Schedule is the state of one prover. One goroutine owns it.

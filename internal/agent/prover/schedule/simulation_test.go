@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,6 +47,8 @@ type parameters struct {
 	segmentCount, slotCount int
 	windowMs                uint64
 	provesEveryEpoch        bool
+	// hasFleet gives the jobs to a real planner, which splits them. Otherwise each takes jobMs in a slot of its own.
+	hasFleet bool
 	// failurePercent is the probability with which a query, job or proof fails.
 	failurePercent int
 }
@@ -69,6 +72,8 @@ type simulation struct {
 	wrongClaimCount  int
 	listedClaimCount int
 	jobCounts        map[schedule.JobKind]int
+	// fleet is nil unless hasFleet is set.
+	fleet *simulatedFleet
 	// onJobStart lets an adversary time its actions.
 	onJobStart func(*schedule.Job)
 }
@@ -80,6 +85,9 @@ func newSimulation(tb testing.TB, p parameters) *simulation {
 	s := &simulation{
 		parameters: p, tb: tb, random: rand.New(rand.NewPCG(p.seed, 0)), timers: map[uint64][]func(){},
 		jobCounts: map[schedule.JobKind]int{}, onJobStart: func(*schedule.Job) {},
+	}
+	if p.hasFleet {
+		s.fleet = newSimulatedFleet(s)
 	}
 	s.Arbiter = tournamenttest.NewArbiter(tb, p.segmentCount, p.windowMs, s.selectRules)
 	s.chain = agent.NewChain(s.Machine.Summary())
@@ -124,6 +132,9 @@ func (s *simulation) advanceTime(durationMs uint64) {
 			action()
 		}
 		delete(s.timers, s.NowMs)
+		if s.fleet != nil {
+			s.fleet.AdvanceTo(s.fleet.Now + time.Millisecond)
+		}
 		s.NowMs++
 		deadlineMs, exists := s.Machine.NextDeadlineMs()
 		if (exists && deadlineMs <= s.NowMs) || s.NowMs%heartbeatMs == 0 {

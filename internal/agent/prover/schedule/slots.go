@@ -10,16 +10,25 @@ import (
 // planJobs gives slots to, in this order: faults in the oldest epoch, its fallback, faults in later epochs from the
 // lowest, and their fallbacks and optional validity proofs from the lowest.
 func (s *Schedule) planJobs() {
+	if s.capacity.QueueLength > 0 {
+		s.planQueuedJobs()
+		return
+	}
 	for d := s.findUncoveredDispute(); d != nil && s.acquireFaultSlot(d); d = s.findUncoveredDispute() {
 		s.startJob(s.chooseFaultSegment(d), JobFault)
 	}
 	for s.countFreeSlots() > 0 {
-		d := s.validityQueue.findFirst(func(d *dispute) bool { return s.needsValidity(d) && d.hasUnstartedSegment() })
+		d := s.findUnprovenDispute()
 		if d == nil {
 			return
 		}
 		s.startJob(d.getSegment(d.nextSegment), JobValidity)
 	}
+}
+
+// findUnprovenDispute returns the dispute that gets the next validity job, or nil.
+func (s *Schedule) findUnprovenDispute() *dispute {
+	return s.validityQueue.findFirst(func(d *dispute) bool { return s.needsValidity(d) && d.hasUnstartedSegment() })
 }
 
 // findUncoveredDispute returns the dispute that gets the next fault job, or nil.

@@ -1,0 +1,104 @@
+package schedule
+
+import (
+	"slices"
+
+	"arbiter/protocol"
+)
+
+const (
+	// floodPauseMs is the arbiter time without a new target after which a flood of claims counts as ended.
+	floodPauseMs = 300
+	// slotsPerFloodJob is about how many slots one split proof keeps busy from its start to its end.
+	slotsPerFloodJob = 12
+)
+
+// planQueuedJobs is planJobs for an executor that has a queue. That executor assigns the slots, so a job never has to
+// be cancelled for another one. The schedule only keeps the queue free of jobs that no epoch needs.
+func (s *Schedule) planQueuedJobs() {
+	for _, job := range s.runningJobs {
+		if urgency := job.getUrgency(); urgency != job.reported && !urgency.IsOptional {
+			job.reported = urgency
+			s.actions.Promotions = append(s.actions.Promotions, Promotion{Job: job, Urgency: urgency})
+		}
+	}
+	s.cancelRedundantJobs()
+	for d := s.findUncoveredDispute(); d != nil && s.countRequiredJobs(d) < s.getFaultJobLimit(d); {
+		s.startJob(s.chooseFaultSegment(d), JobFault)
+		d = s.findUncoveredDispute()
+	}
+	for d := s.findUnprovenDispute(); d != nil; d = s.findUnprovenDispute() {
+		aheadCount := len(s.runningJobs)
+		if d.isFallback {
+			aheadCount = s.countRequiredJobs(d)
+		}
+		if aheadCount >= s.capacity.QueueLength {
+			return
+		}
+		s.startJob(d.getSegment(d.nextSegment), JobValidity)
+	}
+}
+
+// countRequiredJobs returns the number of jobs that the executor serves before a new required job of d.
+func (s *Schedule) countRequiredJobs(d *dispute) (count int) {
+	for _, job := range s.runningJobs {
+		if job.dueEpoch <= d.claim.Epoch && !job.reported.IsOptional {
+			count++
+		}
+	}
+	return count
+}
+
+// getFaultJobLimit allows only as many jobs as keep the slots busy while wrong claims keep arriving before the
+// deadline. Later claims often let those jobs cover the other attackers too. An attacker that prolongs this gains
+// nothing that it would not get by entering at the deadline.
+func (s *Schedule) getFaultJobLimit(d *dispute) int {
+	if s.nowMs < min(d.lastTargetMs+floodPauseMs, d.record.DeadlineMs) {
+		return (s.capacity.SlotCount + slotsPerFloodJob - 1) / slotsPerFloodJob
+	}
+	return s.capacity.QueueLength
+}
+
+// cancelRedundantJobs cancels, from the newest, each fault job whose attackers are all eliminated, or covered by
+// another job that is due no later. So every attacker stays covered, and no epoch waits for a later one.
+// A job has no target between a reload and the scan that follows it, and then continues. So does the last job, because
+// it delays nothing and its receipt may serve against the next attacker.
+func (s *Schedule) cancelRedundantJobs() {
+	for _, job := range slices.Backward(slices.Clone(s.runningJobs)) {
+		g := job.segment
+		isNeeded := func(t target) bool { return !t.attacker.isEliminated && !t.attacker.hasOtherCover(job) }
+		if len(s.runningJobs) > 1 && job.Kind == JobFault && !s.needsValidity(g.dispute) &&
+			len(g.targets) > 0 && !slices.ContainsFunc(g.targets, isNeeded) {
+			s.cancelJob(job)
+		}
+	}
+}
+
+// hasOtherCover reports whether the attacker has a receipt against it, or another job that is due no later than job.
+func (a *attacker) hasOtherCover(job *Job) bool {
+	if a.hasReceipt || a.coverCount < 2 {
+		return a.hasReceipt
+	}
+	for g := range a.segments {
+		if g.job != nil && g.job != job && g.job.dueEpoch <= job.dueEpoch {
+			return true
+		}
+	}
+	return false
+}
+
+// advanceCover makes sure that an attacker that blocks epoch does not wait behind later epochs for its job.
+func (s *Schedule) advanceCover(a *attacker, epoch protocol.Uint64) {
+	if a.coverCount == 0 || a.hasReceipt {
+		return
+	}
+	var first *Job
+	for _, job := range s.runningJobs {
+		if a.segments[job.segment] && (first == nil || job.dueEpoch < first.dueEpoch) {
+			first = job
+		}
+	}
+	if first != nil {
+		first.dueEpoch = min(first.dueEpoch, epoch)
+	}
+}

@@ -1,0 +1,125 @@
+package executor
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"arbiter/internal/fleet"
+	"arbiter/internal/fleet/cost"
+	"arbiter/internal/fleet/plan"
+	"arbiter/internal/platform/service"
+	"arbiter/protocol"
+)
+
+// queue connects a planner to the callers, the workers and the clock. It is safe for concurrent use.
+type queue struct {
+	layout   fleet.Layout
+	traces   traceSource
+	logger   *slog.Logger
+	jobCount *prometheus.CounterVec
+	// changed holds a value while the planner has an input that it has not planned for.
+	changed chan struct{}
+
+	// mutex guards the following fields, and the entries.
+	mutex   sync.Mutex
+	planner *plan.Planner
+	links   map[*plan.Worker]*link
+	// entries holds the unfinished jobs, and entriesByJob the same ones.
+	entries      map[entryKey]*entry
+	entriesByJob map[*plan.Job]*entry
+	// guestCalls holds the open calls of each guest that has one.
+	guestCalls map[protocol.Address][]*call
+	// ownTurn is the turn of the last call of the deployment's provers.
+	ownTurn uint64
+}
+
+func newQueue(layout fleet.Layout, model cost.Model, traces traceSource, runtime *service.Runtime) *queue {
+	q := &queue{
+		layout: layout, traces: traces, logger: runtime.Logger, changed: make(chan struct{}, 1),
+		planner: plan.New(layout, model), links: map[*plan.Worker]*link{},
+		entries: map[entryKey]*entry{}, entriesByJob: map[*plan.Job]*entry{},
+		guestCalls: map[protocol.Address][]*call{},
+		jobCount: promauto.With(runtime.Registry).NewCounterVec(
+			prometheus.CounterOpts{Name: "arbiter_executor_jobs_total", Help: "Ended jobs, by gRPC status code."},
+			[]string{"code"}),
+	}
+	q.jobCount.WithLabelValues(codes.OK.String())
+	return q
+}
+
+// update calls change under the mutex, and then has the planner plan again.
+func (q *queue) update(change func(now time.Time)) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	change(time.Now())
+	select {
+	case q.changed <- struct{}{}:
+	default:
+	}
+}
+
+// run plans after each change until ctx ends. The local worker's reports are changes, so it needs no timer.
+func (q *queue) run(ctx context.Context) {
+	for {
+		select {
+		case <-q.changed:
+			q.performActions()
+		case <-ctx.Done():
+			q.update(func(time.Time) {
+				for _, e := range q.entries {
+					q.removeEntry(e)
+				}
+			})
+			return
+		}
+	}
+}
+
+func (q *queue) performActions() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	actions := q.planner.Plan(time.Now())
+	for _, order := range actions.Orders {
+		q.links[order.Worker].sendOrder(order.Order)
+	}
+	for _, job := range actions.FinishedJobs {
+		e := q.entriesByJob[job]
+		q.removeEntry(e)
+		close(e.finished)
+		logger := q.logger.With("epoch", uint64(job.Epoch), "segment", uint64(job.Segment))
+		switch {
+		case job.Err != nil:
+			logger.Warn("job failed", "error", job.Err)
+		case job.HasOwnWrap:
+			logger.Info("proved a segment", "before_seal", job.IsBeforeSeal,
+				"duration", time.Since(e.startTime).Round(time.Millisecond))
+		default:
+			continue
+		}
+		q.jobCount.WithLabelValues(status.Code(job.Err).String()).Inc()
+	}
+}
+
+// countSlots returns the slots of all workers that the planner can reach.
+func (q *queue) countSlots() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.planner.CountSlots()
+}
+
+func (q *queue) getProgress(e *entry) Progress {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	stage, work := q.planner.GetProgress(e.job)
+	stages := [...]Stage{
+		plan.StageQueued: StageQueued, plan.StageFetching: StageFetching, plan.StageProving: StageProving,
+	}
+	return Progress{Stage: stages[stage], Work: work}
+}

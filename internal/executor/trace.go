@@ -1,0 +1,92 @@
+package executor
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"arbiter/internal/fleet"
+	"arbiter/internal/opstack"
+	"arbiter/protocol"
+)
+
+// retainedTraceCount holds two of the longest epochs, because a trace from before the seal must last until the seal.
+const retainedTraceCount = 2 * protocol.MaxSegmentCount
+
+// traceSource is the methods of traceReader that the queue uses.
+type traceSource interface {
+	readTrace(ctx context.Context, job Job) (fleet.Trace, error)
+	isAuthoritative() bool
+}
+
+// traceReader reads what a majority of the executor's rollup nodes has finalized. It is safe for concurrent use.
+type traceReader struct {
+	genesis *protocol.Genesis
+	nodes   *opstack.Client
+	// attests means that receipts state the nodes' word, whatever their number, and that the seal is no input.
+	attests bool
+	// indexes are the block indexes of a complete trace.
+	indexes []int
+	// traces holds what has been read, by epoch and segment. Finalized blocks never change.
+	traces *lru.Cache[[2]protocol.Uint64, fleet.Trace]
+}
+
+func newTraceReader(settings *Config, genesis *protocol.Genesis, layout fleet.Layout) (*traceReader, error) {
+	nodes, err := opstack.NewFailoverClient(settings.getRollupURLs(), genesis)
+	r := &traceReader{
+		genesis: genesis, nodes: nodes, attests: settings.ProofSystem == Attestation,
+		traces: lru.NewCache[[2]protocol.Uint64, fleet.Trace](retainedTraceCount),
+	}
+	for step := range layout.CountSteps() + 1 {
+		r.indexes = append(r.indexes, layout.GetBlockIndex(step))
+	}
+	return r, err
+}
+
+// isAuthoritative reports whether a trace of the nodes confirms a proof. With three or more nodes, every majority
+// includes one that a thief of one host does not control. With fewer, a trace only tells the leaves where to start.
+func (r *traceReader) isAuthoritative() bool { return r.attests || r.nodes.CanOutvoteOne() }
+
+// readTrace returns the finalized part of a job's trace. It returns errContradicted unless that starts at the job's
+// pre-root and, after the seal, the nodes have the job's seal.
+func (r *traceReader) readTrace(ctx context.Context, job Job) (fleet.Trace, error) {
+	if !job.IsBeforeSeal && !r.attests {
+		seals, err := r.nodes.GetSeals(ctx, job.Epoch, 1)
+		if err != nil {
+			return nil, err
+		}
+		if seals[0].InputsRoot != job.InputsRoot {
+			return nil, errContradicted
+		}
+	}
+	key := [2]protocol.Uint64{job.Epoch, job.Segment}
+	trace, _ := r.traces.Get(key)
+	if len(trace) < len(r.indexes) {
+		added, err := r.readBoundaries(ctx, job, r.indexes[len(trace):])
+		if err != nil {
+			return nil, err
+		}
+		trace = slices.Concat(trace, added)
+		r.traces.Add(key, trace)
+	}
+	if trace[0].Root != job.PreRoot {
+		r.traces.Remove(key)
+		return nil, errContradicted
+	}
+	return trace, nil
+}
+
+// readBoundaries returns the boundaries at a prefix of ascending block indexes of the job's segment.
+func (r *traceReader) readBoundaries(ctx context.Context, job Job, indexes []int) (trace fleet.Trace, err error) {
+	parent := r.genesis.SegmentEndBlock(job.Epoch, job.Segment) - r.genesis.BlocksPerSegment
+	blocks := make([]protocol.Uint64, len(indexes))
+	for position, index := range indexes {
+		blocks[position] = parent + protocol.Uint64(index)
+	}
+	boundaries, err := r.nodes.ListBoundaries(ctx, blocks)
+	for _, boundary := range boundaries {
+		trace = append(trace, fleet.Boundary(boundary))
+	}
+	return trace, err
+}
