@@ -11,6 +11,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/audit"
+	"arbiter/internal/l1"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/reconcile"
 	"arbiter/internal/opstack"
@@ -42,6 +43,7 @@ func newAuditCommand() *cli.Command {
 }
 
 func printAudit(ctx context.Context, command *cli.Command, arbiter *client.Client) error {
+	ctx = l1.WithQuotaWait(ctx)
 	report, auditError := runAudit(ctx, command, arbiter)
 	if auditError != nil && len(report.Violations) == 0 {
 		return auditError

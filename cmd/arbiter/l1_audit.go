@@ -37,7 +37,6 @@ func (a l1Audit) checkContracts(ctx context.Context, report *audit.Report) error
 	if a.domain.Vault == nil && a.network.Portal == (protocol.Address{}) {
 		return nil
 	}
-	ctx = l1.WithQuotaWait(ctx)
 	contracts, err := findVault(ctx, a.command, a.network, a.domain)
 	if errors.Is(err, l1.ErrNotDeployed) && report.Summary.DepositCount == 0 {
 		return nil
