@@ -26,7 +26,7 @@ another relayer is faster.
 | | broadcast it again, and look for "already known" | not built: after a drop it resends a batch that has become too small |
 | | **ask the node for it by hash** | a missing one is rebuilt at the usual fees. After 120 dropped or refused pauses the tip is unchanged |
 | How high a tip? | the node's suggestion | it samples 20 blocks, so it follows a spike late |
-| | **match the cheapest quarter of a busy block, and outbid one that left us out** | limited to the former cap, because one builder controls a block |
+| | **match the cheapest quarter of a busy block, and outbid one that left us out** | limited to the former cap, because one builder controls a block. [l1-equal-tips.md](l1-equal-tips.md) widens that |
 | Roots behind payouts | one pending transaction | not built: payouts would starve whenever epochs are as short as blocks |
 | | **at each head, batches take the nonces in order of urgency** | needs no cancellation, except to free funds |
 | Batch size | a binary search | up to seven simulations of 60 million gas |
