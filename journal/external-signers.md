@@ -39,8 +39,8 @@ recovery ID. Then s is normalized.
 - **A ping signed.** A voter's answer to a lagging peer's ping contains a signed proof. It is now requested in the
   background, and the answer omits it until then.
 - **Every handshake signed twice.** The first version failed the dial if the signer failed. That would have blinded a
-  monitor, and stopped a rollup node's reads of revocations, which its own Raft group waits for. Authentication gives only
-  priority, so the client now connects anonymously, and closes those connections when the signer returns. Authenticating
+  monitor, and stopped a rollup node's reads of the rules and revocations. Authentication gives only priority,
+  so the client now connects anonymously, and closes those connections when the signer returns. Authenticating
   an open connection later was rejected, because a subscription's connection can make no calls.
 - **Dials to a stopped replica signed.** The KMS log of the first end-to-end run showed 5 to 10 signatures a second from
   each of several services while one voter was stopped: each refused dial signed a new credential. An unsent credential is
