@@ -30,6 +30,7 @@ Raft's own election timeout also ends a vote, so followers no longer tick Raft a
 
 A leader hands over when two consecutive fsyncs take over four times the fastest ready voter's plus 25 ms, for a second. The ratio
 keeps replicas that share one overloaded disk from passing the leadership around, and the constant does the same for fast disks.
+The ratio later proved insufficient, and slow-leader.md describes the rule that replaced this one.
 
 ## The repeated download
 

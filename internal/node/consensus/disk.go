@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peerapi"
 	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/node/storage"
@@ -60,11 +61,6 @@ func (w *stopwatch) getSustained(now time.Duration) time.Duration {
 	return min(w.getLast(), max(time.Duration(w.previous.Load()), w.getRunning(now)))
 }
 
-// isMuchSlower is true for no two disks that are both fast, and for no two that share a bottleneck.
-func isMuchSlower(latency, reference time.Duration) bool {
-	return latency > 4*reference+25*time.Millisecond
-}
-
 // latencyPeak remembers a recent slow fsync, so that a fast one in between does not reset the timeouts.
 type latencyPeak struct{ lastSample, latency, expiresAt time.Duration }
 
@@ -111,7 +107,27 @@ func (d *diskMonitor) updateSyncTimeoutMargin(now time.Duration) {
 // getMajorityLatency returns the highest latency in the fastest majority of the reachable voters.
 func (d *diskMonitor) getMajorityLatency(now time.Duration, get func(*peerapi.Status) time.Duration) time.Duration {
 	members := d.publisher.getState().Members
-	var latencies []time.Duration
+	latencies := d.listLatencies(members, now, get)
+	if len(latencies) == 0 {
+		return 0
+	}
+	return latencies[min(members.GetMajority(), len(latencies))-1]
+}
+
+// getSharedLatency returns the highest fsync latency that a majority of all voters reaches now.
+func (d *diskMonitor) getSharedLatency(now time.Duration) time.Duration {
+	members := d.publisher.getState().Members
+	latencies := d.listLatencies(members, now, (*peerapi.Status).GetSyncLatency)
+	if len(latencies) < members.GetMajority() {
+		return 0
+	}
+	return latencies[len(latencies)-members.GetMajority()]
+}
+
+// listLatencies returns the latencies of the reachable voters in ascending order.
+func (d *diskMonitor) listLatencies(
+	members *membership.Record, now time.Duration, get func(*peerapi.Status) time.Duration,
+) (latencies []time.Duration) {
 	for _, id := range members.VoterIDs {
 		status := d.peers.GetStatus(id)
 		if id == d.id {
@@ -121,11 +137,8 @@ func (d *diskMonitor) getMajorityLatency(now time.Duration, get func(*peerapi.St
 			latencies = append(latencies, get(status))
 		}
 	}
-	if len(latencies) == 0 {
-		return 0
-	}
 	slices.Sort(latencies)
-	return latencies[min(members.GetMajority(), len(latencies))-1]
+	return latencies
 }
 
 // checkDisk returns an error if the disk keeps the replica from serving.

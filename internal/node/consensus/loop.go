@@ -14,12 +14,13 @@ import (
 	"arbiter/internal/node/storage"
 )
 
-// loop is the goroutine that owns the Raft node and the four parts below it. It never waits for a write, for the
+// loop is the goroutine that owns the Raft node and the five parts below it. It never waits for a write, for the
 // network or for the state machine. Other goroutines reach it through the router's inbox.
 type loop struct {
 	node        *raftNode
 	elector     *elector
 	leadership  *leadership
+	slowLeader  *slowLeaderDetector
 	earlyCommit *earlyCommit
 	forks       *forkFilter
 
@@ -62,9 +63,10 @@ func newLoop(n *Incarnation) (*loop, error) {
 	}
 	handshake := n.router.sender.Handshake
 	l.evidence = evidenceIssuer{dependencies: d, clusterID: handshake.ClusterID, boot: handshake.Start.Boot}
-	l.leadership = &leadership{
+	l.leadership = &leadership{node: node, peers: d.peers, checkReady: n.checkReady}
+	l.slowLeader = &slowLeaderDetector{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
-		checkReady: n.checkReady,
+		electionTimeout: d.options.ElectionTimeout,
 	}
 	l.elector = &elector{
 		node: node, peers: d.peers, disk: d.disk, metrics: d.metrics, logger: d.options.Logger,
@@ -145,6 +147,8 @@ func (l *loop) step(message *raftpb.Message) {
 		return
 	case l.isSenderRefused(message):
 		return
+	case kind == raftpb.MsgTimeoutNow && !l.slowLeader.acceptTransfer(message):
+		return
 	case kind == raftpb.MsgPreVote && l.elector.ignorePreVote(message):
 		return
 	case kind == raftpb.MsgReadIndex && len(l.node.getApplied().Members.VoterIDs) == 1 &&
@@ -196,10 +200,10 @@ func (l *loop) tick() {
 	l.dropsPeerMessages = (diskErr != nil && !isLeader) || l.isAwaitingWitnesses
 	if isLeader {
 		l.node.raw.Tick()
-		l.leadership.checkDisk(diskErr)
 	} else if !l.dropsPeerMessages {
 		l.elector.tick()
 	}
+	l.slowLeader.tick(new(l.node.raw.BasicStatus()), diskErr)
 	l.earlyCommit.isDistant = l.elector.getRoundTrip() >= earlyCommitRoundTrip
 	l.store.RetainEntriesAfter(l.peers.GetNeededIndex())
 	l.barriers.expire(now)
@@ -275,6 +279,8 @@ func (l *loop) dispatchMessage(message *raftpb.Message) {
 	case raftpb.MsgReadIndexResp:
 		request := message.GetEntries()[0].GetData()
 		message.Index = new(l.earlyCommit.raiseReadIndex(message.GetTo(), request, message.GetIndex()))
+	case raftpb.MsgTimeoutNow:
+		l.slowLeader.describeTransfer(message)
 	case raftpb.MsgSnap:
 		// The message carries no state: the follower downloads that itself.
 		l.node.raw.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)

@@ -10,25 +10,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"arbiter/internal/harness/tcpproxy"
 	"arbiter/internal/platform/clocktest"
 )
 
 func TestLeaderBehindAPathMTUBlackHoleIsReplaced(t *testing.T) {
-	type link struct{ source, target *testNode }
 	for name, isInbound := range map[string]bool{"to the leader": true, "from the leader": false} {
 		clocktest.RunSubtest(t, name, func(t *testing.T) {
-			cluster, proxies := newStoppedCluster(t, 3), map[link]*tcpproxy.Proxy{}
-			for _, source := range cluster.nodes {
-				source.settings.Peers = map[string]string{}
-				for _, target := range cluster.nodes {
-					proxy := target.newProxy()
-					proxies[link{source, target}], source.settings.Peers[target.member.Name] = proxy, proxy.Address()
-				}
-			}
-			cluster.startNodes()
+			cluster := startLinkedCluster(t, 3)
 			leader, followers := cluster.findLeader()
-			for ends, proxy := range proxies {
+			for ends, proxy := range cluster.proxies {
 				if (isInbound && ends.target == leader) || (!isInbound && ends.source == leader) {
 					proxy.SetMaxPacketSize(1400)
 				}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"errors"
 	"io"
 
 	"go.etcd.io/raft/v3"
@@ -64,6 +65,10 @@ func (s *peerService) getStatus() peerapi.Status {
 	}
 	_, err = s.supervisor.getReadyIncarnation()
 	status.IsReady = err == nil
+	// A slow leader keeps every voter from being ready.
+	if (status.IsReady || errors.Is(err, ErrNoQuorum)) && applied.Members.IsVoter(d.id) {
+		status.MajorityRoundTrip = d.peers.GetMajorityRoundTrip(applied.Members, current.GetLeaderID())
+	}
 	if status.IsReady {
 		s.supervisor.neededIndex.CompareAndSwap(status.NeededIndex, 0)
 	}

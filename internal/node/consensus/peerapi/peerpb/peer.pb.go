@@ -175,9 +175,12 @@ type Status struct {
 	// In a voter's answer to a caller that is behind and not ready, evidence in JSON that the signers include the sender.
 	VoterProof []byte `protobuf:"bytes,16,opt,name=voter_proof,json=voterProof,proto3" json:"voter_proof,omitempty"`
 	// In a request, zeros that fill a packet of the sender's MTU. The server ignores them.
-	Padding       []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Padding []byte `protobuf:"bytes,17,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The current round trip in which the sender reaches a majority of the voters without its leader. It is 0 if there
+	// is no such majority, or if the sender could not lead.
+	MajorityRoundTripNs int64 `protobuf:"varint,18,opt,name=majority_round_trip_ns,json=majorityRoundTripNs,proto3" json:"majority_round_trip_ns,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -327,6 +330,13 @@ func (x *Status) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *Status) GetMajorityRoundTripNs() int64 {
+	if x != nil {
+		return x.MajorityRoundTripNs
+	}
+	return 0
 }
 
 type HandshakeRequest struct {
@@ -1121,7 +1131,7 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x04Boot\x12%\n" +
 	"\x0erecovery_index\x18\x01 \x01(\x04R\rrecoveryIndex\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\xee\x05\n" +
+	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\"\xa3\x06\n" +
 	"\x06Status\x123\n" +
 	"\aapplied\x18\x01 \x01(\v2\x19.arbiter.peer.v2.PositionR\aapplied\x12\x1d\n" +
 	"\n" +
@@ -1143,7 +1153,8 @@ const file_node_consensus_peerapi_peerpb_peer_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18\x0f \x03(\v2*.arbiter.peer.v2.Status.PeerAddressesEntryR\rpeerAddresses\x12\x1f\n" +
 	"\vvoter_proof\x18\x10 \x01(\fR\n" +
 	"voterProof\x12\x18\n" +
-	"\apadding\x18\x11 \x01(\fR\apadding\x1a@\n" +
+	"\apadding\x18\x11 \x01(\fR\apadding\x123\n" +
+	"\x16majority_round_trip_ns\x18\x12 \x01(\x03R\x13majorityRoundTripNs\x1a@\n" +
 	"\x12PeerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x01\n" +
