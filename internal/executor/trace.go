@@ -28,7 +28,8 @@ type traceReader struct {
 	attests bool
 	// indexes are the block indexes of a complete trace.
 	indexes []int
-	// traces holds what has been read, by epoch and segment. Finalized blocks never change.
+	// traces holds what has been read, by epoch and segment. An operator can replace finalized blocks, so it only
+	// saves reads: each job with a seal has the nodes confirm the ends of its trace again.
 	traces *lru.Cache[[2]protocol.Uint64, fleet.Trace]
 }
 
@@ -49,19 +50,27 @@ func newTraceReader(settings *Config, genesis *protocol.Genesis, layout fleet.La
 func (r *traceReader) isAuthoritative() bool { return r.attests || r.nodes.CanOutvoteOne() }
 
 // readTrace returns the finalized part of a job's trace. It returns errContradicted unless that starts at the job's
-// pre-root and, after the seal, the nodes have the job's seal.
+// pre-root. After the seal, one majority of the nodes must also have the job's seal and both ends of a complete trace.
 func (r *traceReader) readTrace(ctx context.Context, job Job) (fleet.Trace, error) {
-	if !job.IsBeforeSeal && !r.attests {
-		seals, err := r.nodes.GetSeals(ctx, job.Epoch, 1)
-		if err != nil {
+	var expected opstack.Transition
+	if !job.IsBeforeSeal {
+		var err error
+		if expected, err = r.nodes.GetTransition(ctx, job.Epoch, job.Segment, !r.attests); err != nil {
 			return nil, err
 		}
-		if seals[0].InputsRoot != job.InputsRoot {
+		if expected.PreRoot != job.PreRoot || (!r.attests && expected.InputsRoot != job.InputsRoot) {
 			return nil, errContradicted
 		}
 	}
+	isContradicted := func(trace fleet.Trace) bool {
+		hasPostRoot := !job.IsBeforeSeal && len(trace) == len(r.indexes)
+		return trace[0].Root != job.PreRoot || (hasPostRoot && trace[len(trace)-1].Root != expected.PostRoot)
+	}
 	key := [2]protocol.Uint64{job.Epoch, job.Segment}
-	trace, _ := r.traces.Get(key)
+	trace, isRetained := r.traces.Get(key)
+	if isRetained && isContradicted(trace) {
+		trace = nil
+	}
 	if len(trace) < len(r.indexes) {
 		added, err := r.readBoundaries(ctx, job, r.indexes[len(trace):])
 		if err != nil {
@@ -70,8 +79,7 @@ func (r *traceReader) readTrace(ctx context.Context, job Job) (fleet.Trace, erro
 		trace = slices.Concat(trace, added)
 		r.traces.Add(key, trace)
 	}
-	if trace[0].Root != job.PreRoot {
-		r.traces.Remove(key)
+	if isContradicted(trace) {
 		return nil, errContradicted
 	}
 	return trace, nil

@@ -1,6 +1,7 @@
 package opstack
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,6 +21,33 @@ func (o *Output) getBoundary() BlockBoundary {
 func (c *Client) ListBoundaries(ctx context.Context, blocks []protocol.Uint64) ([]BlockBoundary, error) {
 	return QueryMajorityList(ctx, c, IsEqual, func(ctx context.Context, node *Node) ([]BlockBoundary, error) {
 		return node.listBoundaries(ctx, blocks)
+	})
+}
+
+// Transition is the effect of one segment.
+type Transition struct{ InputsRoot, PreRoot, PostRoot protocol.Hash }
+
+// GetTransition returns what one majority of the nodes has finalized for a segment. Separate queries for its fields
+// could combine two chains, because a faulty node can complete the majority of each. InputsRoot is zero unless
+// includesSeal is set, which needs the reference rollup.
+func (c *Client) GetTransition(
+	ctx context.Context, epoch, segment protocol.Uint64, includesSeal bool,
+) (Transition, error) {
+	lastBlock := c.genesis.SegmentEndBlock(epoch, segment)
+	return QueryMajority(ctx, c, func(ctx context.Context, node *Node) (t Transition, err error) {
+		if t.PreRoot, err = node.getOutputRoot(ctx, lastBlock-c.genesis.BlocksPerSegment); err != nil {
+			return t, err
+		}
+		if !includesSeal {
+			t.PostRoot, err = node.getOutputRoot(ctx, lastBlock)
+			return t, err
+		}
+		epochs, err := node.listEpochs(ctx, epoch, 1)
+		if len(epochs) == 0 {
+			return t, cmp.Or(err, fmt.Errorf("%w: epoch %d is incomplete", ErrLagging, epoch))
+		}
+		t.InputsRoot, t.PostRoot = epochs[0].InputsRoot, protocol.BytesToHashes(epochs[0].Checkpoints)[segment]
+		return t, nil
 	})
 }
 
