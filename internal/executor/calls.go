@@ -37,6 +37,8 @@ type call struct {
 	dueEpoch protocol.Uint64
 	// distrustsNodes lets only the executor's own execution confirm the result.
 	distrustsNodes bool
+	// cannotWithdraw is set for a caller that can end a job only by ending its call.
+	cannotWithdraw bool
 
 	// joinJob sets the remaining fields.
 	rank  fleet.Rank
@@ -57,9 +59,11 @@ type entry struct {
 	finished    chan struct{}
 	stopReading context.CancelFunc
 
-	calls        []*call
-	isWithdrawn  bool
-	abandonTimer *time.Timer
+	calls       []*call
+	isWithdrawn bool
+	// abandonedCall is the last call that a prover has left without a withdrawal. It counts until abandonTimer fires.
+	abandonedCall *call
+	abandonTimer  *time.Timer
 }
 
 // joinJob sets c.entry. Unless it fails, the caller must call leaveJob.
@@ -84,11 +88,11 @@ func (q *queue) joinJob(job Job, c *call) (err error) {
 		if e.stopReading == nil || (e.job.Rank.Class == fleet.ClassGuest && c.class != fleet.ClassGuest) {
 			q.startReading(e, c.class)
 		}
-		if e.abandonTimer != nil {
-			e.abandonTimer.Stop()
+		if c.caller == ownProvers {
+			e.isWithdrawn = false
 		}
-		c.entry, e.calls, e.isWithdrawn = e, append(e.calls, c), false
-		e.updateRank()
+		c.entry, e.calls = e, append(e.calls, c)
+		q.reviewEntry(e)
 	})
 	return err
 }
@@ -117,7 +121,8 @@ func (q *queue) admitCall(key entryKey, c *call) error {
 			rivalCount++
 		}
 	}
-	if slotCount := q.planner.CountSlots(); rivalCount >= slotCount {
+	// The caller counts the peers' slots for them, and gives them jobs of their own.
+	if slotCount := q.planner.CountLocalSlots(); rivalCount >= slotCount {
 		return status.Errorf(codes.ResourceExhausted, "all %d slots are in use", slotCount)
 	}
 	return nil
@@ -140,11 +145,6 @@ func (q *queue) takeTurn(caller protocol.Address) uint64 {
 	return oldest + 1 // Without a guest that is 0.
 }
 
-// updateRank gives a job the rank of its most urgent call, so that no caller delays a job by requesting it too.
-func (e *entry) updateRank() {
-	e.job.Rank = slices.MinFunc(e.calls, func(a, b *call) int { return a.rank.Compare(b.rank) }).rank
-}
-
 func (q *queue) leaveJob(c *call) {
 	q.update(func(time.Time) {
 		isLeaving := func(other *call) bool { return other == c }
@@ -154,31 +154,59 @@ func (q *queue) leaveJob(c *call) {
 		}
 		e := c.entry
 		e.calls = slices.DeleteFunc(e.calls, isLeaving)
-		switch {
-		case q.entries[e.key] != e:
-		case len(e.calls) > 0:
-			e.updateRank()
-		case e.isWithdrawn || c.caller != ownProvers:
-			q.cancelEntry(e)
-		default:
-			e.abandonTimer = time.AfterFunc(abandonTimeout, func() { q.update(func(time.Time) { q.cancelEntry(e) }) })
+		if q.entries[e.key] == e && c.caller == ownProvers && !c.cannotWithdraw && !e.isWithdrawn {
+			q.abandonCall(c)
 		}
+		q.reviewEntry(e)
 	})
+}
+
+func (q *queue) abandonCall(c *call) {
+	e := c.entry
+	e.forgetAbandonedCall()
+	e.abandonedCall = c
+	e.abandonTimer = time.AfterFunc(abandonTimeout, func() {
+		q.update(func(time.Time) {
+			if e.abandonedCall == c {
+				e.forgetAbandonedCall()
+				q.reviewEntry(e)
+			}
+		})
+	})
+}
+
+func (e *entry) forgetAbandonedCall() {
+	if e.abandonedCall != nil {
+		e.abandonTimer.Stop()
+		e.abandonedCall = nil
+	}
 }
 
 // withdrawJob ends a job once it has no call. That may be before or after the end of the withdrawing prover's own.
 func (q *queue) withdrawJob(job Job) {
 	q.update(func(time.Time) {
-		if e := q.entries[entryKey{job: job}]; e != nil {
-			e.isWithdrawn = true
-			q.cancelEntry(e)
+		for _, distrustsNodes := range []bool{false, true} {
+			if e := q.entries[entryKey{job: job, distrustsNodes: distrustsNodes}]; e != nil {
+				e.isWithdrawn = true
+				e.forgetAbandonedCall()
+				q.reviewEntry(e)
+			}
 		}
 	})
 }
 
-// cancelEntry removes a job that is unfinished and has no call.
-func (q *queue) cancelEntry(e *entry) {
-	if q.entries[e.key] == e && len(e.calls) == 0 {
+// reviewEntry gives an unfinished job the rank of its most urgent call, so that no caller delays a job by requesting
+// it too. It removes a job that has no call.
+func (q *queue) reviewEntry(e *entry) {
+	calls := e.calls
+	if e.abandonedCall != nil {
+		calls = append(slices.Clip(calls), e.abandonedCall)
+	}
+	switch {
+	case q.entries[e.key] != e:
+	case len(calls) > 0:
+		e.job.Rank = slices.MinFunc(calls, func(a, b *call) int { return a.rank.Compare(b.rank) }).rank
+	default:
 		q.removeEntry(e)
 		q.jobCount.WithLabelValues(codes.Canceled.String()).Inc()
 	}
@@ -186,9 +214,7 @@ func (q *queue) cancelEntry(e *entry) {
 
 func (q *queue) removeEntry(e *entry) {
 	e.stopReading()
-	if e.abandonTimer != nil {
-		e.abandonTimer.Stop()
-	}
+	e.forgetAbandonedCall()
 	q.planner.RemoveJob(e.job)
 	delete(q.entries, e.key)
 	delete(q.entriesByJob, e.job)

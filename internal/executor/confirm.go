@@ -15,6 +15,8 @@ const (
 	// tracePollInterval is the time between two reads of a segment whose blocks are still arriving.
 	tracePollInterval = 100 * time.Millisecond
 	maxTraceRetry     = 2 * time.Second
+	// maxGuestReadCount limits the traces that guests read at once. Each takes up to 65 calls of every rollup node.
+	maxGuestReadCount = 2
 )
 
 var errContradicted = errors.New("the rollup nodes contradict the job's pre-root or seal")
@@ -29,6 +31,12 @@ func (q *queue) confirmJob(ctx context.Context, e *entry, class fleet.Class) {
 	isFollowing := e.job.IsBeforeSeal && class != fleet.ClassGuest
 	if !isFollowing {
 		defer time.AfterFunc(traceTimeout, requestExecution).Stop()
+	}
+	if class == fleet.ClassGuest {
+		if q.guestReads.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer q.guestReads.Release(1)
 	}
 	isAuthoritative := q.traces.isAuthoritative() && !e.key.distrustsNodes
 	backoff := retry.Backoff{Min: tracePollInterval, Max: maxTraceRetry}

@@ -158,3 +158,34 @@ func TestStolenExecutorCannotKeepAnotherFromItsOwnSlots(t *testing.T) {
 		require.LessOrEqual(t, s.waitForProof(s.queue, s.openCall(ownCall, job)), time.Second+proofTime*14/10)
 	})
 }
+
+func TestFailuresThatNoWorkerCausedDoNotSlowTheNextJob(t *testing.T) {
+	for name, failingCall := range map[string]call{"a guest's jobs": firstGuest, "an outage": ownCall} {
+		simulateExecutors(t, threeHosts, func(s *simulation) {
+			for _, e := range s.executors {
+				e.system.intercept = func(_ context.Context, a worker.Assignment) error {
+					if a.Job.Segment > 0 {
+						return status.Error(codes.NotFound, "")
+					}
+					return nil
+				}
+			}
+			for range 100 {
+				c := s.openCall(failingCall, newSimulatedJob(1))
+				<-c.entry.finished
+				s.leaveJob(c)
+				time.Sleep(time.Second)
+			}
+			s.start = time.Now()
+			require.Less(t, s.prove(ownCall, 0), splitTime, name)
+		})
+	}
+}
+
+// Provers that find no planner for all slots count only each executor's own.
+func TestCallThatCannotWaitNeedsOneOfTheExecutorsOwnSlots(t *testing.T) {
+	simulateExecutors(t, []int{1, 7}, func(s *simulation) {
+		s.openCall(noWaitCall, newSimulatedJob(0))
+		require.ErrorIs(t, classifyError(s.joinJob(newSimulatedJob(1), new(noWaitCall))), ErrBusy)
+	})
+}

@@ -69,8 +69,7 @@ func (h *handler) proveFor(
 	if err != nil {
 		return err
 	}
-	c := describeCall(caller, request, readPurpose(ctx))
-	c.dueEpoch = readDueEpoch(ctx)
+	c := describeCall(ctx, caller, request)
 	if err := h.queue.joinJob(job, c); err != nil {
 		return err
 	}
@@ -99,8 +98,12 @@ func (h *handler) proveFor(
 	return stream.Send(&executorpb.ProveResponse{Content: &executorpb.ProveResponse_Proof{Proof: proof}})
 }
 
-func describeCall(caller protocol.Address, request *executorpb.ProveRequest, purpose Purpose) *call {
-	c := &call{caller: caller, noWait: request.GetNoWait(), distrustsNodes: purpose == PurposeCheck}
+func describeCall(ctx context.Context, caller protocol.Address, request *executorpb.ProveRequest) *call {
+	purpose, isStated := readPurpose(ctx)
+	c := &call{
+		caller: caller, noWait: request.GetNoWait(), dueEpoch: readDueEpoch(ctx),
+		distrustsNodes: purpose == PurposeCheck, cannotWithdraw: !isStated,
+	}
 	switch {
 	case caller != ownProvers:
 		c.class = fleet.ClassGuest

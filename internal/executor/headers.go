@@ -35,12 +35,12 @@ const (
 var purposeNames = [...]string{PurposeRequired: "required", PurposeOptional: "optional", PurposeCheck: "check"}
 
 // readPurpose returns PurposeCheck for a caller that states none, because that trusts the least.
-func readPurpose(ctx context.Context) Purpose {
+func readPurpose(ctx context.Context) (purpose Purpose, isStated bool) {
 	name := strings.Join(metadata.ValueFromIncomingContext(ctx, purposeHeader), "")
 	if index := slices.Index(purposeNames[:], name); index >= 0 {
-		return Purpose(index)
+		return Purpose(index), true
 	}
-	return PurposeCheck
+	return PurposeCheck, false
 }
 
 // readDueEpoch returns ProveOptions.DueEpoch, or 0.

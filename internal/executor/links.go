@@ -5,21 +5,37 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/plan"
+	"arbiter/internal/fleet/wire"
 	"arbiter/internal/fleet/worker"
 )
 
-var errLinkClosed = errors.New("the link to the planner is closed")
+const (
+	// maxOrderBacklog limits the orders that a worker has not read, and those that its reports do not reflect.
+	maxOrderBacklog = 4 * wire.MaxSlotCount
+	// maxLinksPerCertificate leaves room for the connections of a peer's earlier processes, which have yet to time out.
+	maxLinksPerCertificate = 4
+)
 
-// link is the queue's side of a connection to one worker. The planner starts a task only in a slot that it sees as
-// free, so a worker that reads nothing gets a bounded number of orders before it counts as silent.
+var (
+	errLinkClosed   = errors.New("the link to the planner is closed")
+	errOrderBacklog = status.Errorf(codes.ResourceExhausted, "the worker is over %d orders behind", maxOrderBacklog)
+	errTooManyLinks = status.Errorf(codes.ResourceExhausted,
+		"%d workers already use this certificate: give each executor its own", maxLinksPerCertificate)
+)
+
+// link is the queue's side of a connection to one worker.
 type link struct {
 	queue  *queue
 	worker *plan.Worker
 	closed <-chan struct{}
-	// orders are those that Receive has not returned. The queue's mutex guards them.
+	// orders are those that Receive has not returned, and orderCount counts all. The queue's mutex guards both.
 	orders     []fleet.Order
+	orderCount uint64
 	hasOrdered chan struct{}
 }
 
@@ -33,20 +49,24 @@ func (q *queue) openLink(ctx context.Context, w *plan.Worker) *link {
 // sendOrder requires the queue's mutex.
 func (l *link) sendOrder(order fleet.Order) {
 	l.orders = append(l.orders, order)
+	l.orderCount++
 	select {
 	case l.hasOrdered <- struct{}{}:
 	default:
 	}
 }
 
-// Send implements worker.Link.
-func (l *link) Send(report fleet.Report) error {
+// Send implements worker.Link. Reports cause orders, so it refuses those of a peer that does not follow them.
+func (l *link) Send(report fleet.Report) (err error) {
 	l.queue.update(func(now time.Time) {
-		if l.queue.links[l.worker] == l {
+		isBehind := len(l.orders) > maxOrderBacklog || l.orderCount-report.OrderCount > maxOrderBacklog
+		if isBehind && l.worker != l.queue.planner.GetLocalWorker() {
+			err = errOrderBacklog
+		} else if l.queue.links[l.worker] == l {
 			l.queue.planner.ObserveReport(now, l.worker, report)
 		}
 	})
-	return nil
+	return err
 }
 
 // Receive implements worker.Link.
@@ -80,14 +100,21 @@ func (q *queue) serveLocalWorker(ctx context.Context, local *worker.Worker) {
 	_ = local.Serve(ctx, l, true) // Only ctx ends it.
 }
 
-// addWorker returns the link of another process's worker, which lasts until ctx ends.
-func (q *queue) addWorker(ctx context.Context) (l *link) {
-	q.update(func(time.Time) { l = q.openLink(ctx, q.planner.AddWorker()) })
+// addWorker returns the link of another process's worker, which lasts until ctx ends. name identifies its certificate.
+func (q *queue) addWorker(ctx context.Context, name string) (l *link, _ error) {
+	q.update(func(time.Time) {
+		if q.planner.CountWorkers(name) < maxLinksPerCertificate {
+			l = q.openLink(ctx, q.planner.AddWorker(name))
+		}
+	})
+	if l == nil {
+		return nil, errTooManyLinks
+	}
 	context.AfterFunc(ctx, func() {
 		q.update(func(time.Time) {
 			q.planner.RemoveWorker(l.worker)
 			delete(q.links, l.worker)
 		})
 	})
-	return l
+	return l, nil
 }

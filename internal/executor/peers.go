@@ -18,6 +18,7 @@ import (
 	"arbiter/internal/fleet/fleetpb"
 	"arbiter/internal/fleet/wire"
 	"arbiter/internal/fleet/worker"
+	"arbiter/internal/platform/transport"
 	"arbiter/internal/wire/retry"
 	"arbiter/protocol"
 )
@@ -58,7 +59,10 @@ func (f fleetService) Work(stream fleetpb.Fleet_WorkServer) error {
 	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	l := f.queue.addWorker(ctx)
+	l, err := f.queue.addWorker(ctx, transport.GetCaller(ctx).SerialNumber.String())
+	if err != nil {
+		return err
+	}
 	go func() { cancel(receiveReports(stream, &f.domain.Genesis, l)) }()
 	for {
 		order, err := l.Receive()
@@ -81,7 +85,9 @@ func receiveReports(stream fleetpb.Fleet_WorkServer, genesis *protocol.Genesis, 
 		if err != nil {
 			return err
 		}
-		_ = l.Send(report) // It never fails.
+		if err := l.Send(report); err != nil {
+			return err
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -25,7 +26,8 @@ type queue struct {
 	logger   *slog.Logger
 	jobCount *prometheus.CounterVec
 	// changed holds a value while the planner has an input that it has not planned for.
-	changed chan struct{}
+	changed    chan struct{}
+	guestReads *semaphore.Weighted
 
 	// mutex guards the following fields, and the entries.
 	mutex   sync.Mutex
@@ -45,7 +47,7 @@ func newQueue(layout fleet.Layout, model cost.Model, traces traceSource, runtime
 		layout: layout, traces: traces, logger: runtime.Logger, changed: make(chan struct{}, 1),
 		planner: plan.New(layout, model), links: map[*plan.Worker]*link{},
 		entries: map[entryKey]*entry{}, entriesByJob: map[*plan.Job]*entry{},
-		guestCalls: map[protocol.Address][]*call{},
+		guestCalls: map[protocol.Address][]*call{}, guestReads: semaphore.NewWeighted(maxGuestReadCount),
 		jobCount: promauto.With(runtime.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "arbiter_executor_jobs_total", Help: "Ended jobs, by gRPC status code."},
 			[]string{"code"}),

@@ -181,3 +181,43 @@ func TestEachTaskIsRecordedWithItsTimesAndOutcome(t *testing.T) {
 		}, summaries)
 	})
 }
+
+func TestGuestDoesNotEndTheJobOfARestartingProver(t *testing.T) {
+	simulateExecutor(t, 1, func(s *simulation) {
+		own := s.openCall(ownCall, newSimulatedJob(0))
+		time.Sleep(proofTime / 2)
+		s.leaveJob(own)
+		s.leaveJob(s.openCall(firstGuest, newSimulatedJob(0)))
+		synctest.Wait()
+		require.Equal(t, proofTime, s.prove(ownCall, 0))
+	})
+}
+
+func TestCheckIsWithdrawnToo(t *testing.T) {
+	simulateExecutor(t, 1, func(s *simulation) {
+		s.leaveJob(s.openCall(call{distrustsNodes: true}, newSimulatedJob(0)))
+		s.withdrawJob(newSimulatedJob(0))
+		synctest.Wait()
+		require.Zero(t, s.worker.CountBusySlots())
+	})
+}
+
+// A prover that knows only executor.proto ends a job by ending its call, and expects the slot to be free.
+func TestJobEndsWithACallThatStatesNoPurpose(t *testing.T) {
+	simulateExecutor(t, 1, func(s *simulation) {
+		s.leaveJob(s.openCall(*describeCall(t.Context(), ownProvers, nil), newSimulatedJob(0)))
+		synctest.Wait()
+		require.Zero(t, s.worker.CountBusySlots())
+	})
+}
+
+func TestGuestsReadFewTracesAtOnce(t *testing.T) {
+	simulateExecutor(t, 1, func(s *simulation) {
+		s.nodes.readCount = new(atomic.Int32)
+		for segment := range protocol.Uint64(50) {
+			s.openCall(firstGuest, newSimulatedJob(segment))
+		}
+		s.openCall(ownCall, newSimulatedJob(50))
+		require.EqualValues(t, 3, s.nodes.readCount.Load())
+	})
+}

@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,9 +50,15 @@ type simulatedNodes struct {
 	fork   byte
 	err    error
 	areFew bool
+	// readCount, unless it is nil, counts the reads that have begun, and makes each take a second.
+	readCount *atomic.Int32
 }
 
-func (n *simulatedNodes) readTrace(context.Context, Job) (fleet.Trace, error) {
+func (n *simulatedNodes) readTrace(ctx context.Context, _ Job) (fleet.Trace, error) {
+	if n.readCount != nil {
+		n.readCount.Add(1)
+		service.Sleep(ctx, time.Second)
+	}
 	if n.err != nil {
 		return nil, n.err
 	}
@@ -152,11 +159,13 @@ func simulateExecutors(t *testing.T, slotCounts []int, run func(*simulation)) {
 		}
 		s.simulatedExecutor = s.executors[0]
 		for _, planner := range s.executors {
-			for _, peer := range s.executors {
+			for index, peer := range s.executors {
 				if peer != planner {
 					ctx, cancel := context.WithCancel(planner.ctx)
 					context.AfterFunc(peer.ctx, cancel)
-					link := mutableLink{planner.addWorker(ctx), &peer.isMuted, ctx}
+					added, err := planner.addWorker(ctx, strconv.Itoa(index))
+					require.NoError(t, err)
+					link := mutableLink{added, &peer.isMuted, ctx}
 					go func() { _ = peer.worker.Serve(ctx, link, false) }()
 				}
 			}

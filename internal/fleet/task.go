@@ -126,5 +126,6 @@ type Part struct {
 	Data []byte
 }
 
-// MaxPartSize limits Part.Data.
-const MaxPartSize = 1 << 20
+// MaxPartSize limits Part.Data. Every executor retains every result, even one that a stolen executor has invented, so
+// a proof system stores a longer proof elsewhere and passes its hash.
+const MaxPartSize = 128

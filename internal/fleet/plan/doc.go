@@ -27,4 +27,7 @@
 // assigned again, to other workers. A worker whose result contradicts the trace, or whose task fails, gets no more
 // tasks of that job, and none at all for a time. If that happens to every worker, the trace is the suspect: the
 // executor computes it itself, and the workers get one more attempt.
+//
+// Whatever a worker or another planner does, a job relies on it only for the time after which an unsplit proof would be
+// overdue. So a stolen executor delays a job by at most twice that time.
 package plan

@@ -9,10 +9,6 @@ import (
 	"arbiter/protocol"
 )
 
-// maxLossCount is the number of a job's tasks that a worker may drop without a result. Two planners that race for its
-// slots cause a few.
-const maxLossCount = 8
-
 var errContradiction = errors.New("a worker's result contradicts the executor's own")
 
 // Job is one fleet.Job in the queue.
@@ -34,17 +30,19 @@ type Job struct {
 	// parts are disjoint, in block order, and agree with trace. isWrapped means that a wrap does too.
 	parts     []fleet.Part
 	isWrapped bool
-	// lossCounts reaches maxLossCount for a worker that gets no more tasks of the job.
-	lossCounts map[*Worker]int
-	lastErr    error
-	work       uint64
+	// waitTimes holds the time that the job has given to the tasks that it has ordered from each worker, by name, and
+	// foreignWaitTime that for the tasks of other planners. Each is limited by getMaxWaitTime.
+	waitTimes       map[string]time.Duration
+	foreignWaitTime time.Duration
+	lastErr         error
+	work            uint64
 	// dataWorker has got the last task that needs the segment's data.
 	dataWorker *Worker
 }
 
 // AddJob queues a job. It gets no task before SetTrace or RequestExecution.
 func (p *Planner) AddJob(now time.Time, job fleet.Job, rank fleet.Rank) *Job {
-	j := &Job{Job: job, Rank: rank, proof: p.acquireProof(job), lossCounts: map[*Worker]int{}}
+	j := &Job{Job: job, Rank: rank, proof: p.acquireProof(job), waitTimes: map[string]time.Duration{}}
 	j.proof.jobs = append(j.proof.jobs, j)
 	j.proof.changeTime = now
 	p.jobs = append(p.jobs, j)
@@ -142,23 +140,11 @@ func (p *Planner) canUseRun(j *Job, r *run) bool {
 // listActiveRuns returns the tasks on which the job relies, and which it therefore assigns to no other slot.
 func (p *Planner) listActiveRuns(j *Job) (runs []*run) {
 	for _, r := range j.proof.runs {
-		isReliable := !r.isStalled && !j.hasFailedOn(r.worker) && !r.worker.isLiar(p.now)
-		if (isReliable || r.Kind == fleet.KindConfirm) && p.canUseRun(j, r) {
+		if (p.isReliable(j, r) || r.Kind == fleet.KindConfirm) && p.canUseRun(j, r) {
 			runs = append(runs, r)
 		}
 	}
 	return runs
-}
-
-func (j *Job) recordFailure(w *Worker, err error) {
-	j.lossCounts[w], j.lastErr, j.proof.overhead = maxLossCount, err, 0
-}
-
-func (j *Job) hasFailedOn(w *Worker) bool { return j.lossCounts[w] >= maxLossCount }
-
-func (p *Planner) hasFailedEverywhere(j *Job) bool {
-	return j.hasFailedOn(p.local) &&
-		!slices.ContainsFunc(p.workers, func(w *Worker) bool { return p.isHealthy(w) && !j.hasFailedOn(w) })
 }
 
 func (p *Planner) needsExecution(j *Job) bool {

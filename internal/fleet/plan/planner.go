@@ -11,8 +11,12 @@ import (
 	"arbiter/protocol"
 )
 
-// retainedProofCount holds two of the longest epochs, because a result from before the seal must last until the seal.
-const retainedProofCount = 2 * protocol.MaxSegmentCount
+const (
+	// retainedProofCount holds two of the longest epochs, because a result from before the seal must last until then.
+	retainedProofCount = 2 * protocol.MaxSegmentCount
+	// maxIdleResultCount limits the results of those proofs together. An unsplit proof has two.
+	maxIdleResultCount = 8 * retainedProofCount
+)
 
 // Planner is the state of one executor's queue. It is not safe for concurrent use.
 type Planner struct {
@@ -20,6 +24,8 @@ type Planner struct {
 	model  cost.Model
 	// now is the latest time that the caller has passed.
 	now time.Time
+	// planTime is that of the last Plan.
+	planTime time.Time
 
 	// local is the executor's own worker, and also the first of workers.
 	local   *Worker
@@ -29,8 +35,10 @@ type Planner struct {
 	// proofs holds those with a job or a running task, and idleProofs the others that have a result.
 	proofs     map[fleet.Job]*proof
 	idleProofs lru.BasicLRU[fleet.Job, *proof]
-	head       chainHead
-	actions    Actions
+	// idleResultCount counts the results of idleProofs.
+	idleResultCount int
+	head            chainHead
+	actions         Actions
 }
 
 // Actions is work for the caller.
@@ -53,7 +61,7 @@ func New(layout fleet.Layout, model cost.Model) *Planner {
 		layout: layout, model: model,
 		proofs: map[fleet.Job]*proof{}, idleProofs: lru.NewBasicLRU[fleet.Job, *proof](retainedProofCount),
 	}
-	p.local = p.AddWorker()
+	p.local = p.AddWorker("local")
 	return p
 }
 
@@ -65,8 +73,13 @@ func (p *Planner) GetLocalWorker() *Worker { return p.local }
 func (p *Planner) Plan(now time.Time) Actions {
 	p.now = now
 	p.markStalledRuns()
+	// A long pause of this process is not the workers' fault.
+	elapsedTime := min(now.Sub(p.planTime), stallTimeout)
+	p.planTime = now
 	for _, j := range slices.Clone(p.jobs) {
+		p.chargeWaitTime(j, elapsedTime)
 		if p.concludeJob(j) {
+			p.reviewPenalties(j)
 			p.RemoveJob(j)
 			p.actions.FinishedJobs = append(p.actions.FinishedJobs, j)
 		}

@@ -38,6 +38,7 @@ func (p *Planner) acquireProof(job fleet.Job) *proof {
 			retained = &proof{key: key}
 		}
 		p.idleProofs.Remove(key)
+		p.idleResultCount -= len(retained.results)
 		p.proofs[key] = retained
 	}
 	return p.proofs[key]
@@ -48,9 +49,15 @@ func (p *Planner) releaseProof(f *proof) {
 		return
 	}
 	delete(p.proofs, f.key)
-	if len(f.results) > 0 || f.executedEnd > 0 {
-		p.idleProofs.Add(f.key, f)
+	if len(f.results) == 0 && f.executedEnd == 0 {
+		return
 	}
+	p.idleResultCount += len(f.results)
+	for p.idleProofs.Len() == retainedProofCount || p.idleResultCount > maxIdleResultCount {
+		_, oldest, _ := p.idleProofs.RemoveOldest()
+		p.idleResultCount -= len(oldest.results)
+	}
+	p.idleProofs.Add(f.key, f)
 }
 
 func (f *proof) retainResult(result fleet.Result) {

@@ -24,8 +24,8 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 			}
 		case result.Err != nil:
 			if isOrdered {
-				j.recordFailure(w, result.Err)
-				w.penalize(p.now, minPenalty)
+				p.recordFailure(j, w, result.Err)
+				p.penalizeFailure(w, j.Rank)
 			}
 		case result.Kind != fleet.KindExecute:
 			if isAccepted := p.acceptResult(j, result); isOrdered {
@@ -41,7 +41,7 @@ func (p *Planner) observeExecution(j *Job, result fleet.Result) {
 		return
 	}
 	j.isExecuted, j.isConfirmed = true, true
-	clear(j.lossCounts)
+	clear(j.waitTimes)
 	p.replaceTrace(j, result.Trace)
 }
 
@@ -53,7 +53,7 @@ func (p *Planner) rateWorker(w *Worker, j *Job, kind fleet.Kind, isAccepted bool
 			w.penalty = 0
 		}
 	case len(j.trace) > 0:
-		j.recordFailure(w, errContradiction)
+		p.recordFailure(j, w, errContradiction)
 		// Without a confirmed trace and a seal, an honest worker can differ.
 		if j.isConfirmed && !j.IsBeforeSeal && w != p.local {
 			w.penalize(p.now, maxPenalty)

@@ -59,8 +59,10 @@ func (r *round) canServe(w *Worker, j *Job, kind fleet.Kind) bool {
 	if kind == fleet.KindConfirm {
 		return w == r.local
 	}
-	hasStalled := slices.ContainsFunc(w.runs, func(held *run) bool { return held.proof == j.proof && held.isStalled })
-	return !hasStalled && !j.hasFailedOn(w) && (r.isHealthy(w) || (w == r.local && len(r.listActiveRuns(j)) == 0))
+	hasStalled := slices.ContainsFunc(w.runs, func(held *run) bool {
+		return held.proof == j.proof && held.isStalled && held.IsOwn
+	})
+	return !hasStalled && !r.hasFailedOn(j, w) && (r.isHealthy(w) || (w == r.local && len(r.listActiveRuns(j)) == 0))
 }
 
 // startTask gives a task a slot, and returns false if it can have none.

@@ -20,6 +20,8 @@ const (
 
 // Worker is the planner's view of one worker: its last report, changed by the orders that it has yet to reflect.
 type Worker struct {
+	// name is the same for all connections of one machine.
+	name       string
 	slotCount  int
 	runs       []*run
 	reportTime time.Time
@@ -42,8 +44,8 @@ type run struct {
 }
 
 // AddWorker returns a worker that has no slot until its first report.
-func (p *Planner) AddWorker() *Worker {
-	w := &Worker{cancelNumbers: map[fleet.TaskID]uint64{}}
+func (p *Planner) AddWorker(name string) *Worker {
+	w := &Worker{name: name, cancelNumbers: map[fleet.TaskID]uint64{}}
 	p.workers = append(p.workers, w)
 	return w
 }
@@ -52,10 +54,23 @@ func (p *Planner) AddWorker() *Worker {
 func (p *Planner) RemoveWorker(w *Worker) {
 	for len(w.runs) > 0 {
 		w.runs[0].proof.overhead = 0
-		p.removeRun(w.runs[0])
+		p.endRun(w.runs[0])
 	}
 	p.workers = slices.DeleteFunc(p.workers, func(other *Worker) bool { return other == w })
 }
+
+// CountWorkers returns the number of workers with a name.
+func (p *Planner) CountWorkers(name string) (count int) {
+	for _, w := range p.workers {
+		if w.name == name {
+			count++
+		}
+	}
+	return count
+}
+
+// CountLocalSlots returns the slots of the local worker.
+func (p *Planner) CountLocalSlots() int { return p.local.slotCount }
 
 // CountSlots returns the slots of the workers that are not silent.
 func (p *Planner) CountSlots() (count int) {
@@ -99,21 +114,13 @@ func (p *Planner) ObserveReport(now time.Time, w *Worker, report fleet.Report) {
 			delete(ended, status.TaskID)
 		}
 	}
-	hasResult := map[fleet.TaskID]bool{}
 	for _, result := range report.Results {
-		hasResult[result.TaskID] = true
 		p.observeResult(w, result)
 	}
 	for _, r := range slices.Clone(w.runs) {
-		if ended[r.TaskID] != r || r.orderNumber > report.OrderCount {
-			continue
+		if ended[r.TaskID] == r && r.orderNumber <= report.OrderCount {
+			p.endRun(r)
 		}
-		if !hasResult[r.TaskID] && w != p.local {
-			for _, j := range r.proof.jobs {
-				j.lossCounts[w]++
-			}
-		}
-		p.removeRun(r)
 	}
 }
 
@@ -128,6 +135,8 @@ func (p *Planner) updateRun(w *Worker, r *run, status fleet.Status) {
 		}
 	}
 	r.Status = status
+	// Only the local worker is believed about who has ordered a task.
+	r.IsOwn = r.orderNumber > 0 && (status.IsOwn || w != p.local)
 }
 
 func (p *Planner) addRun(w *Worker, status fleet.Status) *run {
@@ -152,6 +161,11 @@ func (p *Planner) sendOrder(w *Worker, order fleet.Order) (number uint64) {
 
 func (p *Planner) startRun(w *Worker, j *Job, task fleet.Task) {
 	task.Job, task.Rank, task.QueueTime = j.Job, j.Rank, p.now.Sub(j.proof.changeTime)
+	// A worker would ignore the order while it runs the same task for another planner.
+	isCopy := func(held *run) bool { return held.TaskID == task.TaskID && !held.IsOwn && held.IsCancellable }
+	if index := slices.IndexFunc(w.runs, isCopy); index >= 0 {
+		p.cancelRun(w.runs[index])
+	}
 	r := p.addRun(w, fleet.Status{TaskID: task.TaskID, Rank: task.Rank, IsOwn: true, IsCancellable: true})
 	r.orderNumber = p.sendOrder(w, fleet.Order{Start: &task})
 }
@@ -192,7 +206,7 @@ func (p *Planner) cancelUselessRuns() {
 			if (r.IsOwn && !isUseful) ||
 				(r.IsCancellable && isInBackground && p.getRank(r).Class != fleet.ClassGuest) {
 				if r.isStalled && len(r.proof.jobs) > 0 {
-					w.penalize(p.now, minPenalty)
+					p.penalizeFailure(w, r.Rank)
 				}
 				p.cancelRun(r)
 			}

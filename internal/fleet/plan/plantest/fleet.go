@@ -4,6 +4,7 @@ package plantest
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"arbiter/internal/fleet"
@@ -56,7 +57,7 @@ func New(layout fleet.Layout, model cost.Model, slotCounts ...int) *Fleet {
 
 // StartWorker adds a worker.
 func (f *Fleet) StartWorker(slotCount int) {
-	f.Workers = append(f.Workers, &Worker{view: f.AddWorker(), slotCount: slotCount})
+	f.Workers = append(f.Workers, &Worker{view: f.AddWorker(strconv.Itoa(len(f.Workers))), slotCount: slotCount})
 	f.Wake()
 }
 
