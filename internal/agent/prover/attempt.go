@@ -1,6 +1,7 @@
 package prover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/internal/executor"
+	"arbiter/internal/fleet"
 	"arbiter/protocol"
 )
 
@@ -44,8 +46,11 @@ const (
 type attempt struct {
 	member *member
 	cancel context.CancelCauseFunc
-	// isStalled is the attempt's part of member.stalledCount. The pool's mutex guards it.
+	rank   fleet.Rank
+	// isStalled is the attempt's part of member.stalledCount. The pool's mutex guards it and yieldTime.
 	isStalled bool
+	// yieldTime is when the attempt began, or last waited behind a more urgent job of this prover.
+	yieldTime time.Time
 	// receipt and err are set before the attempt is reported as finished.
 	receipt protocol.Receipt
 	err     error
@@ -69,7 +74,14 @@ func (p *pool) describeRequest(job *schedule.Job) executor.Job {
 func (p *pool) startAttempt(
 	ctx context.Context, job *schedule.Job, m *member, options executor.ProveOptions, finished chan<- *attempt,
 ) *attempt {
-	a := &attempt{member: m, startTime: time.Now(), progressTime: time.Now()}
+	a := &attempt{member: m, startTime: time.Now(), progressTime: time.Now(), yieldTime: time.Now()}
+	a.rank.Epoch = cmp.Or(options.DueEpoch, job.Epoch)
+	if options.Purpose == executor.PurposeOptional {
+		a.rank.Class = fleet.ClassOptional
+	}
+	p.mutex.Lock()
+	m.attemptCounts[a.rank]++
+	p.mutex.Unlock()
 	ctx, a.cancel = context.WithCancelCause(ctx)
 	options.OnProgress = a.recordProgress
 	go func() {
@@ -84,12 +96,16 @@ func (p *pool) startAttempt(
 	return a
 }
 
+// outlastsCalls reports whether this prover's jobs on m continue after their calls, until they are withdrawn.
+func (p *pool) outlastsCalls(m *member) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return m.info.Fleet.SlotCount > 0 && p.config.hasCertificate()
+}
+
 // withdrawJob ignores a failure, after which the executor ends the job a few seconds later.
 func (p *pool) withdrawJob(ctx context.Context, job *schedule.Job, m *member) {
-	p.mutex.Lock()
-	hasQueue := m.info.Fleet.SlotCount > 0
-	p.mutex.Unlock()
-	if hasQueue && p.config.hasCertificate() {
+	if p.outlastsCalls(m) {
 		ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 		defer cancel()
 		_ = m.client.Withdraw(ctx, p.describeRequest(job))
@@ -131,14 +147,24 @@ func (p *pool) checkAttempt(a *attempt) attemptState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	m := a.member
-	isOverdue := isFetchOverdue || (!firstStartTime.IsZero() && time.Since(firstStartTime) >= p.getMaxJobDuration(m))
-	p.setStalled(a, (isOverdue || idleTime >= m.getStallTimeout()) && progress.Stage != executor.StageQueued)
-	if progress.Stage != executor.StageQueued && progressTime.After(m.progressTime) {
+	isQueued := progress.Stage == executor.StageQueued
+	if isQueued && m.hasAttemptBefore(a.rank) {
+		a.yieldTime = time.Now()
+	}
+	maxDuration := p.getMaxJobDuration(m)
+	isLate := time.Since(a.yieldTime) >= maxDuration
+	isOverdue := isFetchOverdue || (isLate && !firstStartTime.IsZero() && time.Since(firstStartTime) >= maxDuration)
+	p.setStalled(a, (isOverdue || idleTime >= m.getStallTimeout()) && !isQueued)
+	if !isQueued && progressTime.After(m.progressTime) {
 		m.progressTime = progressTime
 	}
 	// The other executors have no further slot for a job in a queue that moves. Its first job waits for one task.
 	isQueueMoving := p.plansForAllSlots(m) &&
 		min(idleTime, time.Since(m.progressTime)) < m.getProofTime()+m.getStallTimeout()
+	// A faulty planner can pretend that forever. The schedule queues only a few rounds of equally urgent jobs.
+	if isQueued && isQueueMoving && isLate {
+		isQueueMoving, m.penaltyEndTime = false, time.Now().Add(penaltyDuration)
+	}
 	switch {
 	case a.isStalled:
 		if timeout := max(time.Duration(p.config.JobTimeout), m.timeout); idleTime >= timeout {
@@ -146,9 +172,9 @@ func (p *pool) checkAttempt(a *attempt) attemptState {
 			a.cancel(fmt.Errorf("%w for %s", errNoProgress, timeout))
 		}
 		return attemptStalled
-	case progress.Stage == executor.StageQueued && !isQueueMoving:
+	case isQueued && !isQueueMoving:
 		return attemptQueued
-	case progress.Stage == executor.StageQueued || progress.Work == 0:
+	case isQueued || progress.Work == 0:
 		return attemptStarting
 	}
 	return attemptAdvancing
@@ -196,6 +222,9 @@ func (p *pool) releaseAttempt(a *attempt, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	m := a.member
+	if m.attemptCounts[a.rank]--; m.attemptCounts[a.rank] == 0 {
+		delete(m.attemptCounts, a.rank)
+	}
 	hasFailed := err != nil && !errors.Is(err, executor.ErrBusy) && !errors.Is(err, context.Canceled)
 	switch {
 	case err == nil:

@@ -57,9 +57,11 @@ func (p *pool) computeReceipt(
 				return &a.receipt, nil
 			}
 		case d.urgency = <-promoted:
-			// The executor continues the job until the new call has replaced these.
+			// A new call states the urgency. That is not worth the loss of a job that ends with its call.
 			for _, a := range d.attempts {
-				a.cancel(nil)
+				if p.outlastsCalls(a.member) {
+					a.cancel(nil)
+				}
 			}
 		case <-ticker.C:
 			d.checkProgress(ctx)

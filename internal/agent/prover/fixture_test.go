@@ -45,6 +45,11 @@ type fakeExecutor struct {
 	isProofEndless bool
 	// isNeverIdle gives slots only to queued calls, as an executor with other callers does.
 	isNeverIdle bool
+	// reportsWorkInQueue makes the work of a queued job rise.
+	reportsWorkInQueue bool
+	// preemptedSegment, unless it is 0, gets a slot for one heartbeat, and then waits until hasResumed is set.
+	preemptedSegment protocol.Uint64
+	hasResumed       atomic.Bool
 
 	mutex     sync.Mutex
 	slotCount int
@@ -94,6 +99,12 @@ func (e *fakeExecutor) ProveWithOptions(
 	if options.NoWait && e.isNeverIdle {
 		return protocol.Receipt{}, executor.ErrBusy
 	}
+	if job.Segment == e.preemptedSegment && job.Segment > 0 {
+		options.OnProgress(executor.Progress{Stage: executor.StageProving, Work: 1})
+		for !e.hasResumed.Load() && service.Sleep(ctx, heartbeatInterval) {
+			options.OnProgress(executor.Progress{Stage: executor.StageQueued, Work: 1})
+		}
+	}
 	task := e.joinTask(job.Segment)
 	for ; task == nil; task = e.joinTask(job.Segment) {
 		if options.NoWait {
@@ -102,7 +113,11 @@ func (e *fakeExecutor) ProveWithOptions(
 		if !service.Sleep(ctx, heartbeatInterval) {
 			return protocol.Receipt{}, ctx.Err()
 		}
-		options.OnProgress(executor.Progress{Stage: executor.StageQueued})
+		progress := executor.Progress{Stage: executor.StageQueued}
+		if e.reportsWorkInQueue {
+			progress.Work = uint64(time.Now().UnixNano())
+		}
+		options.OnProgress(progress)
 	}
 	defer e.leaveTask(job.Segment)
 	for service.Sleep(ctx, heartbeatInterval) {

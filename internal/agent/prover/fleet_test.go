@@ -87,3 +87,54 @@ func TestCheckOfAClaimTrustsNoRollupNode(t *testing.T) {
 		require.Equal(t, executor.PurposeCheck, planner.lastOptions.Load().Purpose)
 	})
 }
+
+func TestJobLeavesAPlannerThatPretendsToHaveAMovingQueue(t *testing.T) {
+	for name, lie := range map[string]func(*fakeExecutor){
+		"rising work": func(e *fakeExecutor) { e.reportsWorkInQueue = true },
+		"proof cost": func(e *fakeExecutor) {
+			info := *e.info.Load()
+			info.ProofCost = time.Hour
+			e.info.Store(&info)
+		},
+	} {
+		clocktest.RunTest(t, func(t *testing.T) {
+			f := newPoolFixture(t)
+			planner := f.startFleet(t)
+			planner.slotCount = 0
+			lie(planner)
+			waitForHealthChecks()
+			require.Less(t, f.proveSegments(t, 1, f.pool), time.Minute+5*proofCost+time.Second, name)
+			require.Equal(t, proofCost, f.proveSegments(t, 1, f.pool), name)
+		})
+	}
+}
+
+func TestJobWaitsBehindEarlierEpochsForAsLongAsTheyAdvance(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		planner := f.startFleet(t)
+		planner.preemptedSegment = 59
+		go func() { _, _ = f.computeReceipt(t.Context(), &schedule.Job{Epoch: 2, Segment: 59}, nil) }()
+		for range 10 {
+			f.proveSegments(t, 1, f.pool)
+		}
+		planner.hasResumed.Store(true)
+		time.Sleep(proofCost / 2)
+		require.Equal(t, int(planner.jobCount.Load()), f.countJobs())
+	})
+}
+
+// The executor ends a guest's job with its call, and gives all of them the same urgency.
+func TestPromotionDoesNotRestartTheJobOfAGuest(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		f := newPoolFixture(t)
+		f.startFleet(t)
+		f.config.TLS.Cert = ""
+		promoted := make(chan schedule.Urgency)
+		go func() { _, _ = f.computeReceipt(t.Context(), &schedule.Job{Epoch: 5}, promoted) }()
+		time.Sleep(proofCost / 2)
+		promoted <- schedule.Urgency{DueEpoch: 1}
+		synctest.Wait()
+		require.Equal(t, 1, f.countJobs())
+	})
+}

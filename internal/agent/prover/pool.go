@@ -12,6 +12,7 @@ import (
 
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/internal/executor"
+	"arbiter/internal/fleet"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
@@ -52,6 +53,8 @@ type member struct {
 	penaltyEndTime time.Time
 	// timeout replaces job_timeout once it is longer. It doubles whenever it expires.
 	timeout time.Duration
+	// attemptCounts counts this prover's open calls with a seal by their rank, without its Turn.
+	attemptCounts map[fleet.Rank]int
 	// progressTime is when one of this prover's jobs last advanced.
 	progressTime time.Time
 	// jobDuration is a slowly decaying maximum of the durations of the finished jobs.
@@ -66,6 +69,15 @@ func (m *member) getStallTimeout() time.Duration {
 		return 2 * stallTimeout
 	}
 	return stallTimeout
+}
+
+func (m *member) hasAttemptBefore(rank fleet.Rank) bool {
+	for other := range m.attemptCounts {
+		if other.CompareGroups(rank) < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *member) hasPenalty() bool { return time.Now().Before(m.penaltyEndTime) || m.stalledCount > 0 }
@@ -119,7 +131,9 @@ func (p *pool) dialExecutors(signer protocol.DigestSigner, getRevokedSerials fun
 }
 
 func (p *pool) addMember(address string, client executorClient) {
-	p.members = append(p.members, &member{address: address, client: client, err: errNotChecked})
+	p.members = append(p.members, &member{
+		address: address, client: client, err: errNotChecked, attemptCounts: map[fleet.Rank]int{},
+	})
 }
 
 func (p *pool) close() {

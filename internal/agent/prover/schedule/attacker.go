@@ -45,7 +45,7 @@ func (s *Schedule) addTarget(g *segment, p proposal) {
 	if g.receipt != nil {
 		s.queueConviction(t)
 	}
-	s.advanceCover(a, g.dispute.claim.Epoch)
+	s.advanceCover(a)
 }
 
 func (s *Schedule) queueConviction(t target) {

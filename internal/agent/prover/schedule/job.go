@@ -67,13 +67,14 @@ func (s *Schedule) startJob(g *segment, kind JobKind) {
 	g.job = s.describeJob(g)
 	g.job.Kind = kind
 	g.job.dueEpoch = g.job.Epoch
-	g.job.Urgency = g.job.getUrgency()
-	g.job.reported = g.job.Urgency
 	s.runningJobs = append(s.runningJobs, g.job)
 	s.actions.StartedJobs = append(s.actions.StartedJobs, g.job)
 	for _, t := range g.targets {
 		s.changeCoverage(t.attacker, 1)
+		s.advanceCover(t.attacker)
 	}
+	g.job.Urgency = g.job.getUrgency()
+	g.job.reported = g.job.Urgency
 }
 
 // adoptJob moves a running job to the reloaded dispute of its epoch, or cancels it if the chain no longer needs it.
@@ -116,6 +117,7 @@ func (s *Schedule) FinishJob(job *Job, receipt *protocol.Receipt) {
 		}
 		for _, t := range g.targets {
 			s.changeCoverage(t.attacker, -1)
+			s.advanceCover(t.attacker)
 		}
 		return
 	}

@@ -1,10 +1,6 @@
 package schedule
 
-import (
-	"slices"
-
-	"arbiter/protocol"
-)
+import "slices"
 
 const (
 	// floodPauseMs is the arbiter time without a new target after which a flood of claims counts as ended.
@@ -16,13 +12,13 @@ const (
 // planQueuedJobs is planJobs for an executor that has a queue. That executor assigns the slots, so a job never has to
 // be cancelled for another one. The schedule only keeps the queue free of jobs that no epoch needs.
 func (s *Schedule) planQueuedJobs() {
+	s.cancelRedundantJobs()
 	for _, job := range s.runningJobs {
 		if urgency := job.getUrgency(); urgency != job.reported && !urgency.IsOptional {
 			job.reported = urgency
 			s.actions.Promotions = append(s.actions.Promotions, Promotion{Job: job, Urgency: urgency})
 		}
 	}
-	s.cancelRedundantJobs()
 	for d := s.findUncoveredDispute(); d != nil && s.countRequiredJobs(d) < s.getFaultJobLimit(d); {
 		s.startJob(s.chooseFaultSegment(d), JobFault)
 		d = s.findUncoveredDispute()
@@ -87,8 +83,9 @@ func (a *attacker) hasOtherCover(job *Job) bool {
 	return false
 }
 
-// advanceCover makes sure that an attacker that blocks epoch does not wait behind later epochs for its job.
-func (s *Schedule) advanceCover(a *attacker, epoch protocol.Uint64) {
+// advanceCover makes one of an attacker's jobs due with the earliest epoch that the attacker blocks. It follows each
+// change of its claims or jobs.
+func (s *Schedule) advanceCover(a *attacker) {
 	if a.coverCount == 0 || a.hasReceipt {
 		return
 	}
@@ -98,7 +95,10 @@ func (s *Schedule) advanceCover(a *attacker, epoch protocol.Uint64) {
 			first = job
 		}
 	}
-	if first != nil {
-		first.dueEpoch = min(first.dueEpoch, epoch)
+	if first == nil {
+		return
+	}
+	for g := range a.segments {
+		first.dueEpoch = min(first.dueEpoch, g.dispute.claim.Epoch)
 	}
 }

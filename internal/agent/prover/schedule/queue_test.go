@@ -99,3 +99,21 @@ func TestRandomAttacksOnAFleetKeepTheBoundsOfJobsDelayAndCPUTime(t *testing.T) {
 		require.LessOrEqual(t, s.fleet.getCPUProofs(), 1.4*float64(bondCount), "%+v", p)
 	}
 }
+
+// The attacker's claim in the oldest epoch has no job yet when a job of a later epoch covers it.
+func TestOldestEpochDoesNotWaitForAJobThatCoversItsAttackerLater(t *testing.T) {
+	s, _ := startSimulation(t, threeHosts, 3)
+	s.advanceTime(s.windowMs - 6*heartbeatMs)
+	s.postSpreadFaults(60, 2)
+	s.proposeWrongClaim(s.addAttacker(), 3, 0)
+	s.advanceTime(5 * heartbeatMs)
+	require.Equal(t, 61, s.jobCounts[schedule.JobFault])
+	s.proposeWrongClaim(s.addAttacker(), 1, 1)
+	s.proposeWrongClaim(s.addAttacker(), 1, 2)
+	s.advanceTime(startupMs)
+	attacker := s.addAttacker()
+	s.proposeWrongClaim(attacker, 1, 0)
+	s.advanceTime(startupMs)
+	s.proposeWrongClaim(attacker, 3, 0)
+	require.LessOrEqual(t, s.settleEpochs()[0], startupMs+2*splitMs)
+}
