@@ -175,6 +175,13 @@ func TestL1ComparesStockGamesWhileDetachedAndPaysAfterReattaching(t *testing.T) 
 	wrongGame.Call("setStatus", defenderWins)
 	h.requireCommandFails("contradicts the arbiter's epoch 1", "l1", "compare")
 
+	// Without the guardian's second call, the portal would still pay against wrongGame.
+	stack.Registry.Call("setRespectedGameType", l1.GetGameType(h.Domain))
+	h.requireCommandFails("violation", "audit")
+	h.requireCommandFails("still trusts game "+wrongGame.Address.Hex(),
+		h.withAdminKey(deployment.L1OwnerKey, "l1", "unpause")...)
+	stack.Registry.Call("setRespectedGameType", uint32(outputGameType))
+
 	h.requireCommandFails("pass --reattach", h.withAdminKey(deployment.L1OwnerKey, "l1", "deploy")...)
 	runClientCommand[any](h.harness, h.withAdminKey(deployment.L1OwnerKey, "l1", "deploy", "--reattach")...)
 	h.requireOneWeiPayment(target, hash)

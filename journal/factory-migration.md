@@ -44,8 +44,8 @@ can never change, which a test pins, as for the vault.
 upgrade needs exactly that step. Allowing it whenever the respected type is a stock one was rejected: after an upgrade has detached a
 successor deployment, its predecessor would qualify too. Hence `--reattach`, which still refuses to displace another arbiter deployment.
 
-The first attachment selects the game type and then retires the older games. A reattachment reverses that order, because the game is still
-registered, and the relayers deliver their whole backlog as soon as the type is selected.
+The first attachment selects the game type and then retires the older games. A reattachment at first reversed that order, because the game is still
+registered, and the relayers deliver their whole backlog as soon as the type is selected. That was [unsafe](l1-safety-review.md).
 
 ## Failed runs
 

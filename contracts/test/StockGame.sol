@@ -13,6 +13,10 @@ contract StockGame {
         status = status_;
     }
 
+    function wasRespectedGameTypeWhenCreated() external pure returns (bool) {
+        return true;
+    }
+
     function rootClaim() external pure returns (bytes32) {
         return bytes32(_getArguments()[20:]);
     }

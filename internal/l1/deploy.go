@@ -229,7 +229,7 @@ func (d *deployer) registerGame(ctx context.Context, contracts *Contracts) error
 		return err
 	}
 	owner, ownerError := Read(ctx, contracts.Factory, bindings.Factory.PackOwner(), bindings.Factory.UnpackOwner)
-	respectCalls, respectError := contracts.planRespectCalls(ctx, registry, registeredGame == game)
+	respectCalls, respectError := contracts.planRespectCalls(ctx, registry)
 	guardian, guardianError := contracts.getGuardian(ctx)
 	if err := errors.Join(ownerError, respectError, guardianError); err != nil {
 		return err

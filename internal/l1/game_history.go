@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/ethereum/go-ethereum/rpc"
+
 	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
@@ -20,7 +22,8 @@ const (
 )
 
 // VerifyGames compares every game of the deployment with the sources, the newest first. It returns an error for each
-// game that is wrong or undecided. If it cannot finish, it returns the findings so far together with err.
+// game that is wrong or undecided, and one if the portal still trusts a game of an earlier type. If it cannot finish,
+// it returns the findings so far together with err.
 func (c *Contracts) VerifyGames(ctx context.Context, sources RootSources) (findings []error, err error) {
 	err = c.visitAllGames(ctx, func(claims []gameClaim) error {
 		for _, finding := range sources.verifyClaims(ctx, c.Domain, claims) {
@@ -32,6 +35,14 @@ func (c *Contracts) VerifyGames(ctx context.Context, sources RootSources) (findi
 		}
 		return nil
 	})
+	if err != nil {
+		return findings, err
+	}
+	game, err := c.findUnretiredGame(ctx)
+	if game != (protocol.Address{}) {
+		findings = append(findings, fmt.Errorf("%w is possible: the portal still trusts game %s of an earlier game "+
+			"type, which no monitor verifies; run `arbiter l1 deploy`, which retires it", ErrWrongGame, game))
+	}
 	return findings, err
 }
 
@@ -51,8 +62,24 @@ func (c *Contracts) ReadGameRoots(ctx context.Context) (map[protocol.Uint64]prot
 // gameCheckpoint is the finalized games that an unfinished scan has read. It holds no result of a verification, because
 // the next run can have other sources.
 type gameCheckpoint struct {
+	// Head was the node's latest block when the scan began. Only a chain with that block has these games.
+	Head    blockID     `json:"head"`
 	Indexes indexRange  `json:"indexes"`
 	Claims  []gameClaim `json:"claims"`
+}
+
+// blockID has the hash that the node reports, because a header of a future fork has fields that this client omits.
+type blockID struct {
+	Number protocol.Uint64 `json:"number"`
+	Hash   protocol.Hash   `json:"hash"`
+}
+
+// readBlockID returns zero if the node has no such block.
+func (c *Client) readBlockID(ctx context.Context, number rpc.BlockNumber) (blockID, error) {
+	return retryRead(ctx, c, func(ctx context.Context) (id blockID, err error) {
+		err = c.Client.Client().CallContext(ctx, &id, "eth_getBlockByNumber", number, false)
+		return id, err
+	})
 }
 
 // visitAllGames passes all claims to visit, the newest first. It resumes the checkpoint in Client.CheckpointDirectory.
@@ -62,7 +89,10 @@ func (c *Contracts) visitAllGames(ctx context.Context, visit func([]gameClaim) e
 		return err
 	}
 	store := c.newCheckpointStore()
-	checkpoint := store.loadCheckpoint(counts)
+	checkpoint, err := store.loadCheckpoint(ctx, c.Client, counts)
+	if err != nil {
+		return err
+	}
 	games := scanner[gameClaim]{pageSize: historyPageSize, maxPageSize: historyPageSize}
 	readRange := func(indexes indexRange, onPage func(page[gameClaim])) error {
 		for page, err := range games.readPages(ctx, c.Client, indexes, c.readGameClaims) {
@@ -114,14 +144,23 @@ func (c *Contracts) newCheckpointStore() (store checkpointStore) {
 	return store
 }
 
-// loadCheckpoint returns an empty checkpoint at the finalized count unless a saved one is within the factory's list.
-func (s checkpointStore) loadCheckpoint(counts gameCounts) gameCheckpoint {
-	if s.file.Path != "" {
-		if saved, _ := s.file.LoadValue(); !saved.Indexes.isEmpty() && saved.Indexes.End <= counts.latest {
-			return saved
+// loadCheckpoint returns an empty checkpoint at the finalized count, unless a saved one is of the node's chain and
+// within the factory's list. A node that has followed a wrong chain keeps its URL when it is repaired.
+func (s checkpointStore) loadCheckpoint(
+	ctx context.Context, client *Client, counts gameCounts,
+) (checkpoint gameCheckpoint, err error) {
+	checkpoint.Indexes = indexRange{counts.finalized, counts.finalized}
+	if s.file.Path == "" {
+		return checkpoint, nil
+	}
+	if saved, _ := s.file.LoadValue(); !saved.Indexes.isEmpty() && saved.Indexes.End <= counts.latest {
+		block, err := client.readBlockID(ctx, rpc.BlockNumber(saved.Head.Number))
+		if err == nil && block == saved.Head && block != (blockID{}) {
+			return saved, nil
 		}
 	}
-	return gameCheckpoint{Indexes: indexRange{counts.finalized, counts.finalized}}
+	checkpoint.Head, err = client.readBlockID(ctx, rpc.LatestBlockNumber)
+	return checkpoint, err
 }
 
 // saveCheckpoint removes the file if checkpoint is empty.

@@ -2,8 +2,10 @@ package l1_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
 
@@ -220,10 +222,59 @@ func TestDeploymentIsReattachedAfterAStockGameTypeWasRespected(t *testing.T) {
 	f.Options.ReportCall = func(call l1.Call) { descriptions = append(descriptions, call.Description) }
 	f.reattach()
 	require.Equal(t, []string{
-		"AnchorStateRegistry.updateRetirementTimestamp", "AnchorStateRegistry.setRespectedGameType",
+		"AnchorStateRegistry.setRespectedGameType", "AnchorStateRegistry.updateRetirementTimestamp",
 	}, descriptions)
 	f.payWithdrawal(3)
 	f.requireProblems()
+}
+
+// detachPortal makes the owner the guardian, and selects a stock game type. createStockGame adds a game of that type.
+func (f *migrationFixture) detachPortal() (createStockGame func()) {
+	const stockGameType uint32 = 0
+	factory := f.Factory
+	f.stack.SetGuardian(f.chain.Owner.Address())
+	f.stack.Registry.Call("setRespectedGameType", stockGameType)
+	implementation := f.stack.CreateDouble("StockGame").Address
+	f.chain.SendCall(factory.NewCall(bindings.Factory.PackSetImplementation(stockGameType, implementation)))
+	return func() {
+		f.chain.SendCall(factory.NewCall(bindings.Factory.PackCreate(stockGameType, forgedRoot, []byte{1})))
+	}
+}
+
+func TestStockGameThatIsCreatedDuringAReattachmentIsRetired(t *testing.T) {
+	f := startMigrationFixture(t)
+	createStockGame := f.detachPortal()
+	f.Options.Reattaches = true
+	_, calls, err := l1.Deploy(f.chain.Context, f.chain.NewWallet(f.chain.NewFundedSigner()), f.Options)
+	require.NoError(t, err)
+	for _, call := range calls {
+		if call.Description == "AnchorStateRegistry.setRespectedGameType" {
+			createStockGame()
+		}
+		f.chain.SendCall(call.Call)
+	}
+	game, err := l1.Read(f.chain.Context, f.Factory,
+		bindings.Factory.PackGameAtIndex(common.Big0), bindings.Factory.UnpackGameAtIndex)
+	require.NoError(t, err)
+	require.LessOrEqual(t, game.Timestamp, readValue[uint64](t, f.Portal, "respectedGameTypeUpdatedAt"))
+}
+
+func TestUnretiredStockGameBelowOwnGamesFailsTheVerificationUntilDeployRetiresIt(t *testing.T) {
+	f := startMigrationFixture(t)
+	games := &gamesFixture{Deployment: f.Deployment, t: t, chain: f.chain}
+	verifyGames := func() error {
+		findings, err := f.VerifyGames(f.chain.Context, l1.RootSources{Rollup: games, Arbiter: games})
+		require.NoError(t, err)
+		return errors.Join(findings...)
+	}
+	f.detachPortal()()
+	require.NoError(t, verifyGames(), "a detached portal is expected to trust stock games")
+	f.stack.Registry.Call("setRespectedGameType", l1.GetGameType(f.Domain))
+	games.relayRoots(1, 40, 0)
+	require.ErrorIs(t, verifyGames(), l1.ErrWrongGame)
+
+	f.reattach()
+	require.NoError(t, verifyGames())
 }
 
 func TestStatusOfACurrentPortalHasBothDelaysAndItsLockbox(t *testing.T) {
