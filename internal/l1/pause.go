@@ -27,6 +27,8 @@ type pauseControl struct {
 	expiry uint64
 	// isGuardianOutdated means that a PortalGuardian has stored a stock pause call, and that this is another call.
 	isGuardianOutdated bool
+	// hasOtherCall means that a PortalGuardian's call, of any form, is not the one that sets expiry.
+	hasOtherCall bool
 }
 
 // getPauseControl derives the pause from the portal, unless a PortalGuardian's owner has selected that of all chains.
@@ -56,6 +58,8 @@ func (c *Contracts) getPauseControl(ctx context.Context) (pauseControl, error) {
 		return pauseControl{}, err
 	}
 	control.isGuardianOutdated = control.isOutdated(stored)
+	control.hasOtherCall = guardian.isPortalGuardian() &&
+		(stored.To != address || !bytes.Equal(stored.Data, control.newPauseCall().Data))
 	return control, nil
 }
 

@@ -69,8 +69,8 @@ func (r *PauseRoute) isExtensionDue(head *types.Header, hasReason bool) bool {
 	switch {
 	case r.control.identifier == nil || r.IsExhausted(head):
 		return false
-	case r.control.expiry <= head.Time:
-		return hasReason
+	case r.control.expiry <= head.Time: // A call that leaves expiry unchanged would be sent in every round.
+		return hasReason && !r.control.hasOtherCall
 	}
 	return r.control.expiry-head.Time < uint64(pauseExtensionLead/time.Second)
 }
@@ -98,6 +98,14 @@ func (r *PauseRoute) Simulate(ctx context.Context) (gas uint64, err error) {
 	if r.module != nil && r.control.expiry != 0 {
 		return 0, fmt.Errorf("%w: the guardian must first call unpause(%s), also after the last pause has expired",
 			ErrPauseIneffective, r.control.identifier)
+	}
+	if problems := r.control.findGuardianProblems(); len(problems) > 0 {
+		// Any call passes the simulation while the portal is paused, also by a pause of all chains.
+		if isPaused, err := r.contracts.IsPaused(ctx); err != nil {
+			return 0, err
+		} else if isPaused {
+			return 0, fmt.Errorf("%w: %s", ErrPauseIneffective, problems[0].Detail)
+		}
 	}
 	var call Call
 	overrides := stateOverrides{}

@@ -201,6 +201,43 @@ func TestPauseOfAllChainsDoesNotReplaceThePortalsOwn(t *testing.T) {
 	require.ErrorContains(t, f.CheckPaused(ctx, f.chain.SendCall(f.getUnpauseCall()), false), "is still paused")
 }
 
+// The portal is paused after any call then, so a simulation proves nothing.
+func TestPauseOfAllChainsHidesNoOutdatedGuardian(t *testing.T) {
+	f := startStackFixture(t)
+	ctx := f.chain.Context
+	guardian := f.stack.CreateDouble("869c424/PortalGuardian",
+		f.chain.Owner.Address(), f.stack.SuperchainConfig, bindings.ExpiringPause.PackPause(f.Portal.Address))
+	f.stack.SetGuardian(guardian.Address)
+	guardian.Call("setPausers", f.Options.Pausers)
+	f.stack.ReplaceLockbox()
+	guardian.Call("execute", f.stack.SuperchainConfig, bindings.ExpiringPause.PackPause(protocol.Address{}))
+
+	assert.ErrorIs(t, f.pauser.RunIdleRound(ctx), l1.ErrPauseIneffective)
+	assert.ErrorIs(t, f.pauser.RunPauseRound(ctx), l1.ErrPauseIneffective)
+	f.chain.WaitForPool()
+	nonce, err := f.Client.PendingNonceAt(ctx, f.key.Address())
+	require.NoError(t, err)
+	require.Zero(t, nonce)
+}
+
+func TestCustomPauseCallIsNotRepeatedWhileThePortalIsPaused(t *testing.T) {
+	f := startStackFixture(t)
+	ctx := f.chain.Context
+	safe := f.stack.CreateDouble("GuardianSafe")
+	guardian := bindGuardian(t, f.Deployment)
+	f.chain.SendCall(guardian.NewNamedCall("execute",
+		f.stack.SuperchainConfig, bindings.ExpiringPause.PackPause(protocol.Address{})))
+	// This call succeeds any number of times, and never sets the expiry of the portal's identifier.
+	f.chain.SendCall(guardian.NewNamedCall("setPauseCall",
+		safe.Address, bindings.Safe.PackGetModulesPaginated(protocol.Address{19: 1}, common.Big1)))
+
+	require.NoError(t, f.pauser.RunPauseRound(ctx))
+	f.chain.WaitForPool()
+	nonce, err := f.Client.PendingNonceAt(ctx, f.key.Address())
+	require.NoError(t, err)
+	require.Zero(t, nonce)
+}
+
 func TestDeputysSimulationGivesTheNodeNoValidSignature(t *testing.T) {
 	f := startStackFixture(t)
 	f.stack.InstallSafe(f.wallet)
