@@ -14,6 +14,8 @@ type GameProgress struct {
 	// The first FinalizedCount games of Factory are final, and have been verified unless they are in Unverified.
 	FinalizedCount uint64   `json:"finalizedCount"`
 	Unverified     indexSet `json:"unverified"`
+	// LastVerifiedBlock is the highest L2 block of any verified game.
+	LastVerifiedBlock protocol.Uint64 `json:"lastVerifiedBlock"`
 	// Roots maps an L2 block to a verified root whose game the other fields do not cover.
 	Roots map[protocol.Uint64]protocol.Hash `json:"roots"`
 }
@@ -39,6 +41,7 @@ func (w *GameWatcher) Resume(progress GameProgress) {
 	for _, unverified := range progress.Unverified {
 		w.games.verifiedEarlier = w.games.verifiedEarlier.removeRange(unverified)
 	}
+	w.lastVerifiedBlock, w.games.lastEarlierBlock = progress.LastVerifiedBlock, progress.LastVerifiedBlock
 	maps.Copy(w.verifiedRoots, progress.Roots)
 }
 
@@ -49,7 +52,7 @@ func (w *GameWatcher) GetProgress() GameProgress {
 		undecided = append(undecided, indexRange{claim.Index, min(claim.Index+1, w.games.finalizedCount)})
 	}
 	return GameProgress{
-		Factory: w.games.factory, FinalizedCount: w.games.finalizedCount,
+		Factory: w.games.factory, FinalizedCount: w.games.finalizedCount, LastVerifiedBlock: w.lastVerifiedBlock,
 		Unverified: w.games.unread.addRanges(undecided...), Roots: maps.Clone(w.verifiedRoots),
 	}
 }
@@ -67,6 +70,9 @@ type gameCursors struct {
 	unread indexSet
 	// verifiedEarlier is the final games that only an earlier process has verified. Its sources can have had a defect.
 	verifiedEarlier indexSet
+	// lastEarlierBlock is the LastVerifiedBlock of that process. A later game in verifiedEarlier is one that it has
+	// never seen, because its L1 node followed another chain.
+	lastEarlierBlock protocol.Uint64
 }
 
 // applyCounts returns the games that are new or can have changed since its last call.

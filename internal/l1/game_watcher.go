@@ -38,6 +38,8 @@ type GameWatcher struct {
 	verifiedUnfinalized map[gameClaim]bool
 	// verifiedRoots is GameProgress.Roots. It decides only a claim that the sources can't decide.
 	verifiedRoots map[protocol.Uint64]protocol.Hash
+	// lastVerifiedBlock is GameProgress.LastVerifiedBlock.
+	lastVerifiedBlock protocol.Uint64
 	// wrong describes wrongClaim, or is empty. Only a confirmation of that claim clears it: a restored arbiter lacks
 	// correct roots until it has resolved their epochs again.
 	wrong      string
@@ -89,12 +91,11 @@ func (w *GameWatcher) readNewestGames(ctx context.Context) (*Contracts, error) {
 		}
 	}
 	refreshError := err
+	if w.verificationTimeout == 0 || len(w.undecided) > 0 {
+		refreshError = cmp.Or(w.updateVerificationTimeout(ctx, contracts), refreshError)
+	}
 	if w.verificationTimeout == 0 {
-		delay, err := contracts.GetWithdrawalDelay(ctx)
-		if err != nil {
-			return nil, err
-		}
-		w.verificationTimeout = max(delay/2, minVerificationTimeout)
+		return nil, refreshError
 	}
 	counts, err := contracts.readGameCounts(ctx)
 	if err != nil {
@@ -117,6 +118,27 @@ func (w *GameWatcher) readNewestGames(ctx context.Context) (*Contracts, error) {
 		w.games.unfinalized.End = newest.Start
 	}
 	return contracts, refreshError
+}
+
+// updateVerificationTimeout follows the portal's delay, which its governance can change. A shorter delay also applies
+// to existing games, so their claims become overdue earlier.
+func (w *GameWatcher) updateVerificationTimeout(ctx context.Context, contracts *Contracts) error {
+	delay, err := contracts.GetWithdrawalDelay(ctx)
+	if err != nil {
+		return err
+	}
+	previous := w.verificationTimeout
+	w.verificationTimeout = max(delay/2, minVerificationTimeout)
+	if w.verificationTimeout >= previous {
+		return nil
+	}
+	for claim, dueTime := range w.undecided {
+		age := max(time.Since(time.Unix(int64(claim.CreationTime), 0)), 0)
+		if limit := time.Now().Add(w.verificationTimeout - age); limit.Before(dueTime) {
+			w.undecided[claim] = limit
+		}
+	}
+	return nil
 }
 
 // checkOlderGames verifies one page of each of the cursors.
@@ -155,6 +177,11 @@ func (w *GameWatcher) readOlderPage(
 // the sources confirm nothing, because they can still be starting.
 func (w *GameWatcher) repeatVerification(ctx context.Context, contracts *Contracts) error {
 	earlier, err := w.readOlderPage(ctx, contracts, w.games.verifiedEarlier.getLastRange())
+	for _, claim := range earlier.items {
+		if claim.L2BlockNumber > w.games.lastEarlierBlock {
+			w.addClaim(claim)
+		}
+	}
 	isAnswered := len(earlier.items) == 0
 	for claim, finding := range w.querySources(ctx, earlier.items) {
 		if errors.Is(finding, ErrWrongGame) {
@@ -187,12 +214,20 @@ func (w *GameWatcher) addPage(read page[gameClaim]) (added []gameClaim) {
 	for _, claim := range read.items {
 		if w.verifiedUnfinalized[claim] {
 			w.markVerified(claim)
-		} else if _, exists := w.undecided[claim]; !exists {
-			w.undecided[claim] = time.Now().Add(w.getTimeout(claim))
+		} else if w.addClaim(claim) {
 			added = append(added, claim)
 		}
 	}
 	return added
+}
+
+// addClaim adds a claim to undecided. It returns false, and keeps the due time, if the claim is there already.
+func (w *GameWatcher) addClaim(claim gameClaim) bool {
+	_, exists := w.undecided[claim]
+	if !exists {
+		w.undecided[claim] = time.Now().Add(w.getTimeout(claim))
+	}
+	return !exists
 }
 
 // verifyClaims decides undecided claims until one is wrong. It returns the error of the first one that stays undecided.
@@ -213,6 +248,7 @@ func (w *GameWatcher) verifyClaims(ctx context.Context, claims []gameClaim) (err
 
 func (w *GameWatcher) markVerified(claim gameClaim) {
 	delete(w.undecided, claim)
+	w.lastVerifiedBlock = max(w.lastVerifiedBlock, claim.L2BlockNumber)
 	if claim.Index < w.games.finalizedCount {
 		delete(w.verifiedUnfinalized, claim)
 		delete(w.verifiedRoots, claim.L2BlockNumber)

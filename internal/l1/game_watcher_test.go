@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -93,6 +94,68 @@ func TestSavedProgressHidesNoGameOfAShorterOrAnotherList(t *testing.T) {
 		_, err := watcher.FindProblem(f.chain.Context)
 		require.ErrorContains(t, err, "verify the root of epoch 1")
 	}
+}
+
+// replaceFinalizedBlocks makes the node follow another chain from block on, as after a repair of the node.
+func (f *gamesFixture) replaceFinalizedBlocks(block uint64, sender *protocol.Signer) {
+	require.NoError(f.t, f.chain.FinalizeBlock(f.chain.Context, block-1))
+	require.NoError(f.t, f.chain.RewindToBlock(f.chain.Context, block-1))
+	l1test.ConsumeNonces(f.t, f.chain.L1Chain, sender, 1)
+	f.chain.SetSchedule(l1test.QuickBlocks)
+}
+
+// relayFinalizedRoots posts the correct roots of the epochs first to last with sender, and returns their L1 block.
+func (f *gamesFixture) relayFinalizedRoots(first, last protocol.Uint64, sender *protocol.Signer) uint64 {
+	var transitions []protocol.Transition
+	for epoch := first; epoch <= last; epoch++ {
+		transitions = append(transitions, f.NewTransition(epoch, f.Replicas...))
+	}
+	receipt, err := f.chain.NewWallet(sender).Send(f.chain.Context, f.NewTransitionsCall(transitions...))
+	require.NoError(f.t, err)
+	f.finalizeAllBlocks()
+	return receipt.BlockNumber.Uint64()
+}
+
+func TestProgressOfAnotherL1ChainHidesNoRootOfAFutureEpoch(t *testing.T) {
+	f := startGames(t)
+	sender := f.chain.NewFundedSigner()
+	f.relayRoots(1, 1, 0)
+	block := f.relayFinalizedRoots(2, 2, sender)
+	watcher := f.newWatcher()
+	require.Empty(t, f.findProblem(watcher))
+
+	f.replaceFinalizedBlocks(block, sender)
+	future := protocol.Root{Epoch: 2, L2BlockNumber: f.Domain.EpochEndBlock(1000), Root: forgedRoot}
+	f.chain.SendCall(f.NewTransitionsCall(f.SignTransition(f.NewRoot(1).Root, future, f.Replicas...)))
+	f.arbiterError = assert.AnError
+	locator, err := l1.Location{L1URL: f.chain.URL}.NewLocator(f.Domain)
+	require.NoError(t, err)
+	restarted := l1.NewGameWatcher(locator, l1.RootSources{Rollup: silentReplicas{f}, Arbiter: f})
+	restarted.Resume(watcher.GetProgress())
+	_, _ = restarted.FindProblem(f.chain.Context)
+	restarted.AdvanceTime(time.Hour)
+	problem, _ := restarted.FindProblem(f.chain.Context)
+	require.Contains(t, problem, "cannot be verified")
+}
+
+func TestWatcherFollowsAShorterWithdrawalDelay(t *testing.T) {
+	chain := l1test.StartChain(t)
+	d := chain.NewDeployment(l1test.NewSigners(1)...)
+	d.Options.WithdrawalDelay = 7 * 24 * time.Hour
+	f := &gamesFixture{Deployment: chain.Deploy(d), t: t, chain: chain}
+	watcher := f.newWatcher()
+	require.Empty(t, f.findProblem(watcher))
+
+	chain.UpgradeStack(d) // The delay becomes 1 s.
+	f.rollupError, f.arbiterError = opstack.ErrLagging, assert.AnError
+	f.relayForgedRoot(1)
+	for range 2 {
+		problem, _ := watcher.FindProblem(chain.Context)
+		require.Empty(t, problem)
+	}
+	watcher.AdvanceTime(time.Minute)
+	problem, _ := watcher.FindProblem(chain.Context)
+	require.Contains(t, problem, "cannot be verified")
 }
 
 func TestRecordOfRelease4DecidesAGameAndShrinks(t *testing.T) {
