@@ -21,7 +21,7 @@ rate limit after 1.2 s. Ten years of hourly roots are 88,000 games, which took 2
 | a restore's lost payouts | newest first | the first payout that the backup lacks | none |
 | a withdrawal's finalization | newest first | its event, expired history, or 20 s | none |
 | the vault's deposits | oldest first, from storage | the end of the list | none |
-| earlier game types, in `l1 deploy` | newest first | the retirement time, or the deployment's own game | none |
+| earlier game types, in `l1 deploy` and `VerifyGames` | newest first | the retirement time | none |
 | the transaction with a nonce | newest first | 128 blocks | none |
 
 The first five use `scanner`, which halves a page after a failure and doubles it again later. All but the watcher and the last
@@ -99,7 +99,8 @@ delays a new root by little. With real processes the portal was paused 1-2 s aft
 
 - The rollup's side of 88,000 comparisons was not measured. It is one query a game, or two in the monitor, and a command repeats
   all of them after a restart. `audit` can need a longer `--timeout` than its 10 minutes.
-- The log searches store nothing. If a node silently omits the oldest log that one needs, it continues to block 0.
+- The log searches store nothing. If a node silently omits the oldest log that one needs, it continues to block 0. The
+  [review](l1-safety-review.md) added a stop at the contract's creation.
 - A deposit is still undecided if an equal one for the same account lies in expired history, the sender has made no later deposit
   for it before that nonce, and the nonce's transaction is over 128 finalized blocks old. The error then names the missing block.
 - A quota that refuses for more than two minutes ends a command. The checkpoint keeps its games.

@@ -11,12 +11,32 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
-// initialLogRange is the number of blocks in the first query of a search.
-const initialLogRange = 10_000
+const (
+	// initialLogRange is the number of blocks in the first query of a search.
+	initialLogRange = 10_000
+	// creationCheckInterval is the number of queries between two checks that the searched contract existed yet.
+	creationCheckInterval = 8
+	// blockSearchPrecision is the number of blocks by which the result of findBlockBefore can be too low.
+	blockSearchPrecision = 1024
+)
 
-// searchLogs yields the logs that match the addresses and topics of query, the newest first. Nodes expire old logs, so
-// the caller must derive from the contract's state which log is the oldest that it needs, and stop there.
+// searchLogs yields the logs that match the one address and the topics of query, the newest first. Nodes expire old
+// logs, so the caller must derive from the contract's state which log is the oldest that it needs, and stop there.
 func (c *Client) searchLogs(ctx context.Context, query ethereum.FilterQuery) iter.Seq2[types.Log, error] {
+	return func(yield func(types.Log, error) bool) {
+		head, err := retryRead(ctx, c, c.BlockNumber)
+		if err != nil {
+			yield(types.Log{}, err)
+			return
+		}
+		c.searchLogsInRange(ctx, query, indexRange{End: head + 1})(yield)
+	}
+}
+
+// searchLogsInRange is searchLogs for a range of blocks. It ends at the contract's creation if the node has that state.
+func (c *Client) searchLogsInRange(
+	ctx context.Context, query ethereum.FilterQuery, blocks indexRange,
+) iter.Seq2[types.Log, error] {
 	readLogs := func(ctx context.Context, blocks indexRange) ([]types.Log, error) {
 		query.FromBlock = new(big.Int).SetUint64(blocks.Start)
 		query.ToBlock = new(big.Int).SetUint64(blocks.End - 1)
@@ -28,21 +48,43 @@ func (c *Client) searchLogs(ctx context.Context, query ethereum.FilterQuery) ite
 		return logs, nil
 	}
 	return func(yield func(types.Log, error) bool) {
-		head, err := retryRead(ctx, c, c.BlockNumber)
-		if err != nil {
-			yield(types.Log{}, err)
-			return
-		}
-		logs := scanner[types.Log]{pageSize: initialLogRange, maxPageSize: head + 1}
-		for page, err := range logs.readPages(ctx, c, indexRange{End: head + 1}, readLogs) {
+		logs := scanner[types.Log]{pageSize: initialLogRange, maxPageSize: blocks.End}
+		pageCount := 0
+		for page, err := range logs.readPages(ctx, c, blocks, readLogs) {
 			if err != nil {
 				yield(types.Log{}, err)
+				return
 			}
 			for _, log := range page.items {
 				if !yield(log, nil) {
 					return
 				}
 			}
+			if pageCount++; pageCount%creationCheckInterval == 0 {
+				code, err := c.CodeAt(ctx, query.Addresses[0], new(big.Int).SetUint64(page.Start))
+				if err == nil && len(code) == 0 {
+					return
+				}
+			}
 		}
 	}
+}
+
+// findBlockBefore returns a block shortly before timestamp. A block that the node refuses counts as an earlier one,
+// because it has expired.
+func (c *Client) findBlockBefore(ctx context.Context, head *types.Header, timestamp uint64) (uint64, error) {
+	high := head.Number.Uint64()
+	low := high - min(high, head.Time-min(timestamp, head.Time)) // Each block adds at least a second.
+	for high-low > blockSearchPrecision {
+		middle := low + (high-low)/2
+		switch header, err := c.HeaderByNumber(ctx, new(big.Int).SetUint64(middle)); {
+		case isRejection(err) || (err == nil && header.Time < timestamp):
+			low = middle
+		case err != nil:
+			return 0, err
+		default:
+			high = middle
+		}
+	}
+	return low, nil
 }

@@ -270,6 +270,51 @@ func TestInterruptedCommandResumesItsScanOfTheSameNode(t *testing.T) {
 	}
 }
 
+func TestCheckpointOfAnotherL1ChainAtTheSameURLHidesNoGame(t *testing.T) {
+	f := startGames(t)
+	sender := f.chain.NewFundedSigner()
+	block := f.relayFinalizedRoots(1, 3, sender)
+	f.Client.CheckpointDirectory = t.TempDir()
+	ctx, cancel := context.WithCancel(f.chain.Context)
+	defer cancel()
+	_, err := f.VerifyGames(ctx, l1.RootSources{Rollup: cancelingRollup{f, 1, cancel}, Arbiter: f})
+	require.ErrorIs(t, err, context.Canceled)
+
+	f.replaceFinalizedBlocks(block, sender)
+	f.relayRoots(1, 3, 2)
+	findings, err := f.VerifyGames(f.chain.Context, l1.RootSources{Rollup: f, Arbiter: f})
+	require.NoError(t, err)
+	require.ErrorContains(t, errors.Join(findings...), "epoch 2 has")
+}
+
+func TestSearchForAnOmittedLogEndsAtTheCreationOfItsContract(t *testing.T) {
+	chain := l1test.StartChain(t)
+	chain.SetSchedule(geth.Schedule{})
+	for range 16 {
+		_, err := chain.BuildBlock(chain.Context)
+		require.NoError(t, err)
+	}
+	chain.SetSchedule(l1test.QuickBlocks)
+	d := chain.Deploy(chain.NewDeployment(l1test.NewSigners(1)...))
+	chain.SetSchedule(geth.Schedule{})
+	var hasReadBlockZero atomic.Bool
+	contracts := connectThroughProxy(t, chain.URL, d, func(request []byte, forward l1test.Handler) []byte {
+		query := gjson.GetBytes(request, "params.0")
+		if query.Get("fromBlock").Str != query.Get("toBlock").Str {
+			return geth.NewErrorResponse(-32602, "the range is too large")
+		} else if query.Get("fromBlock").Str == "0x0" {
+			hasReadBlockZero.Store(true)
+		} else if block := gjson.GetBytes(request, "params.1").Str; bytes.Contains(request, []byte("eth_getCode")) &&
+			hexutil.MustDecodeUint64(block) <= 16 { // An archive node has the state of these blocks.
+			return []byte(`{"jsonrpc": "2.0", "id": 1, "result": "0x"}`)
+		}
+		return forward(request)
+	})
+	_, err := contracts.ListCreditedPayouts(chain.Context, 1, 1)
+	require.ErrorContains(t, err, "no log of payout 1")
+	require.False(t, hasReadBlockZero.Load())
+}
+
 // expireLogs refuses each log query that starts before firstBlock, as a node with history expiry does.
 func expireLogs(firstBlock uint64) geth.Interceptor {
 	return func(request []byte, forward l1test.Handler) []byte {

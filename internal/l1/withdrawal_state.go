@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"math/big"
 	"slices"
 	"time"
@@ -19,8 +20,12 @@ import (
 // maxProofCount bounds the reads for one withdrawal, which anyone can prove from any number of addresses.
 const maxProofCount = 8
 
-// paymentSearchTimeout covers a year of blocks at 10,000 a request and 75 ms for each.
-const paymentSearchTimeout = 20 * time.Second
+const (
+	// paymentSearchTimeout covers a year of blocks at 10,000 a request and 75 ms for each.
+	paymentSearchTimeout = 20 * time.Second
+	// likelyPaymentBlockCount is two weeks of Ethereum's blocks, which are searched first after a proof has matured.
+	likelyPaymentBlockCount = 100_000
+)
 
 // WithdrawalState is what the portal has recorded about a withdrawal.
 type WithdrawalState struct {
@@ -46,7 +51,7 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 		return WithdrawalState{}, err
 	}
 	if isFinalized {
-		return c.getFinalizedState(ctx, hash), nil
+		return c.getFinalizedState(ctx, head, hash), nil
 	}
 	paymentTime, err := c.findPaymentTime(ctx, hash)
 	if err != nil || paymentTime == 0 {
@@ -58,35 +63,71 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 
 // getFinalizedState reads the result of a finalization from its events, because the portal does not store it. IsPaid is
 // nil if the node does not serve them within paymentSearchTimeout.
-func (c *Contracts) getFinalizedState(ctx context.Context, hash protocol.Hash) WithdrawalState {
+func (c *Contracts) getFinalizedState(ctx context.Context, head *types.Header, hash protocol.Hash) WithdrawalState {
 	ctx, cancel := context.WithTimeout(ctx, paymentSearchTimeout)
 	defer cancel()
+	log := c.findFinalizationLog(ctx, head, hash)
+	if log == nil {
+		return WithdrawalState{IsFinalized: true}
+	} else if isHeldEvent(log) {
+		return WithdrawalState{IsFinalized: true, IsPaid: new(false), IsHeld: true}
+	}
+	event, eventError := bindings.Portal.UnpackWithdrawalFinalizedEvent(log)
+	hasFailed, messageError := c.hasFailedMessage(ctx, *log)
+	if eventError != nil || messageError != nil {
+		return WithdrawalState{IsFinalized: true}
+	}
+	return WithdrawalState{IsFinalized: true, IsPaid: new(event.Success && !hasFailed), IsReplayable: hasFailed}
+}
+
+// findFinalizationLog returns the newest event that finalizes or holds the withdrawal, or nil.
+func (c *Contracts) findFinalizationLog(ctx context.Context, head *types.Header, hash protocol.Hash) *types.Log {
+	findLog := func(logs iter.Seq2[types.Log, error]) *types.Log {
+		for log, err := range logs {
+			if err == nil && slices.Contains(log.Topics, hash) {
+				return &log
+			}
+		}
+		return nil
+	}
 	eventID := portalArtifact.ABI.Events[bindings.OptimismPortal2WithdrawalFinalizedEventName].ID
-	topics := [][]protocol.Hash{{eventID}, {hash}}
+	query := ethereum.FilterQuery{
+		Addresses: []protocol.Address{c.Portal.Address}, Topics: [][]protocol.Hash{{eventID}, {hash}},
+	}
+	// No event follows this one, so it can be searched in any order. The estimate's errors cost only time.
+	likelyBlocks, _ := c.estimatePaymentBlocks(ctx, head, hash)
+	if log := findLog(c.Client.searchLogsInRange(ctx, query, likelyBlocks)); log != nil {
+		return log
+	}
 	// The hash has no fixed position in a hold's event, so the node cannot filter both events by it.
 	hook, _ := Read(ctx, c.Portal, bindings.LockboxPortal.PackBridgeHook(), bindings.LockboxPortal.UnpackBridgeHook)
 	if hook != (protocol.Address{}) {
-		topics = [][]protocol.Hash{{eventID, heldEventID}}
+		query.Topics = [][]protocol.Hash{{eventID, heldEventID}}
 	}
-	query := ethereum.FilterQuery{Addresses: []protocol.Address{c.Portal.Address}, Topics: topics}
-	for log, err := range c.Client.searchLogs(ctx, query) {
-		if err != nil {
-			break
-		}
-		if !slices.Contains(log.Topics, hash) {
-			continue
-		}
-		if isHeldEvent(&log) {
-			return WithdrawalState{IsFinalized: true, IsPaid: new(false), IsHeld: true}
-		}
-		event, eventError := bindings.Portal.UnpackWithdrawalFinalizedEvent(&log)
-		hasFailed, messageError := c.hasFailedMessage(ctx, log)
-		if eventError != nil || messageError != nil {
-			break
-		}
-		return WithdrawalState{IsFinalized: true, IsPaid: new(event.Success && !hasFailed), IsReplayable: hasFailed}
+	return findLog(c.Client.searchLogs(ctx, query))
+}
+
+// estimatePaymentBlocks returns the blocks that follow the maturity of the withdrawal's first proof. The range is empty
+// if it would reach head, where the full search begins anyway.
+func (c *Contracts) estimatePaymentBlocks(
+	ctx context.Context, head *types.Header, hash protocol.Hash,
+) (indexRange, error) {
+	submitter, err := Read(ctx, c.Portal,
+		bindings.Portal.PackProofSubmitters(hash, new(big.Int)), bindings.Portal.UnpackProofSubmitters)
+	if err != nil {
+		return indexRange{}, err
 	}
-	return WithdrawalState{IsFinalized: true}
+	proof, proofError := Read(ctx, c.Portal,
+		bindings.Portal.PackProvenWithdrawals(hash, submitter), bindings.Portal.UnpackProvenWithdrawals)
+	delay, delayError := c.GetWithdrawalDelay(ctx)
+	if err := cmp.Or(proofError, delayError); err != nil {
+		return indexRange{}, err
+	}
+	start, err := c.Client.findBlockBefore(ctx, head, proof.Timestamp+uint64(delay/time.Second))
+	if err != nil || start+likelyPaymentBlockCount > head.Number.Uint64() {
+		return indexRange{}, err
+	}
+	return indexRange{start, start + likelyPaymentBlockCount}, nil
 }
 
 var heldEventID = bindings.LockboxPortal.GetABI().Events[bindings.ILockboxPortalWithdrawalHeldEventName].ID

@@ -3,17 +3,20 @@ package l1_test
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"arbiter/internal/l1"
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/devnet/geth"
 	"arbiter/internal/opstack"
+	"arbiter/protocol"
 )
 
 func TestTimeLeftFollowsTheProofThatMaturesFirstAndTheGameFinalityDelay(t *testing.T) {
@@ -59,4 +62,49 @@ func TestWithdrawalStateIsNotReadFromANodeThatLags(t *testing.T) {
 	d := chain.Deploy(chain.NewDeployment(l1test.NewSigners(1)...))
 	_, err := d.GetWithdrawalState(chain.Context, new(opstack.Withdrawal).Hash())
 	require.ErrorContains(t, err, "the L1 node lags")
+}
+
+func TestPaymentOfYearsAgoIsFoundFromTheTimeOfItsProof(t *testing.T) {
+	const laterBlockCount, blockSeconds, maxRange, maxQueryCount = 10_000_000, 12, 10_000, 30
+	chain, d := startDeployment(t)
+	withdrawal := opstack.NewWithdrawal(protocol.Address{0xaa}, protocol.NewAmount(1), opstack.SafeGasLimit)
+	proveWithdrawal(t, chain, d, &withdrawal, 1)
+	chain.SendCall(waitForFinalizeCall(t, chain, d, &withdrawal))
+	chain.SetSchedule(geth.Schedule{})
+	head, err := d.Client.GetHead(chain.Context)
+	require.NoError(t, err)
+	lastBlock := head.Number.Uint64()
+
+	// The proxy adds blocks without logs.
+	var queryCount atomic.Int64
+	contracts := connectThroughProxy(t, chain.URL, d, func(request []byte, forward l1test.Handler) []byte {
+		const response = `{"jsonrpc": "2.0", "id": 1, "result": %s}`
+		parameter := gjson.GetBytes(request, "params.0")
+		switch method := gjson.GetBytes(request, "method").Str; {
+		case method == "eth_blockNumber":
+			return fmt.Appendf(nil, response, fmt.Sprintf(`"%#x"`, lastBlock+laterBlockCount))
+		case method == "eth_getBlockByNumber":
+			number, err := hexutil.DecodeUint64(parameter.Str)
+			if err != nil {
+				number = lastBlock + laterBlockCount
+			} else if number <= lastBlock {
+				break
+			}
+			block := forward(bytes.Replace(request, []byte(parameter.Raw), []byte(`"latest"`), 1))
+			block = l1test.ReplaceQuantity(block, "number", number)
+			return l1test.ReplaceQuantity(block, "timestamp", head.Time+(number-lastBlock)*blockSeconds)
+		case parameter.Get("fromBlock").Exists():
+			firstBlock, toBlock := hexutil.MustDecodeUint64(parameter.Get("fromBlock").Str), parameter.Get("toBlock")
+			if queryCount.Add(1) > maxQueryCount || hexutil.MustDecodeUint64(toBlock.Str)-firstBlock >= maxRange {
+				return geth.NewErrorResponse(-32602, "the range is too large")
+			} else if firstBlock > lastBlock {
+				return fmt.Appendf(nil, response, "[]")
+			}
+			request = bytes.ReplaceAll(request, []byte(toBlock.Raw), []byte(`"latest"`))
+		}
+		return forward(request)
+	})
+	state, err := contracts.GetWithdrawalState(chain.Context, withdrawal.Hash())
+	require.NoError(t, err)
+	require.Equal(t, l1.WithdrawalState{IsFinalized: true, IsPaid: new(true)}, state)
 }
