@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,7 +96,7 @@ func TestRequestsForOldRootsLeaveSignerCapacityForNewOnes(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		assert.Len(t, requests, 2*protocol.SigningConcurrency)
+		assert.Len(t, requests, protocol.SigningConcurrency)
 		signers[0].SetError(nil)
 		n.requireCertified(cluster.resolveRoot(getCorrectRoot(oldRootCount+1), protocol.Hash{}))
 		close(released)
@@ -121,4 +126,108 @@ func TestVoterProofNeverWaitsForAnExternalSigner(t *testing.T) {
 		require.True(t, isSigned)
 		require.Equal(t, key.SignDigest(digest), signature)
 	})
+}
+
+func countRequests(signer *protocoltest.FaultySigner) *atomic.Int64 {
+	var requestCount atomic.Int64
+	signer.SetHook(func(context.Context) error {
+		requestCount.Add(1)
+		return nil
+	})
+	return &requestCount
+}
+
+func TestExternalSignerSignsEachRootAndTransitionOnce(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster, signers := newClusterWithFaultySigners(t, 1)
+		n := cluster.nodes[0]
+		var roots []protocol.Root
+		for epoch := range protocol.Uint64(3) {
+			roots = append(roots, cluster.resolveRoot(getCorrectRoot(epoch+1), protocol.Hash{}))
+		}
+		// countAfterRestart returns the requests that a read of the history costs once the caches are empty.
+		countAfterRestart := func(damage func(path string)) int64 {
+			n.stop()
+			for _, name := range []string{"root-signatures", "transition-signatures"} {
+				damage(filepath.Join(n.settings.DataDir, name))
+			}
+			requestCount := countRequests(signers[0])
+			n.start()
+			cluster.waitUntilReady(n)
+			synctest.Wait()
+			for _, root := range roots {
+				n.requireCertified(root)
+			}
+			transitions, err := n.transitions.Certify(t.Context(), 1, len(roots))
+			require.NoError(t, err)
+			require.Len(t, transitions, len(roots))
+			return requestCount.Load()
+		}
+		countAfterRestart(func(string) {})
+		require.Zero(t, countAfterRestart(func(string) {}))
+		require.EqualValues(t, 2, countAfterRestart(func(path string) {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			content[len(content)-10]++
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}))
+		require.EqualValues(t, 2, countAfterRestart(func(path string) {
+			require.NoError(t, os.Truncate(path, int64(4*len(protocol.Signature{})-1)))
+		}))
+		require.Zero(t, countAfterRestart(func(string) {}))
+		require.Positive(t, countAfterRestart(func(path string) {
+			require.NoError(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+		}))
+	})
+}
+
+func TestStatementsReachAnExternalSignerAtALimitedRate(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		const burstCount, requestsPerSecond = 200, 20
+		cluster, signers := newClusterWithFaultySigners(t, 1)
+		n := cluster.nodes[0]
+		n.restartWith(func(*Options) {
+			n.checkStatement = func(context.Context, []byte) (protocol.Hash, error) { return protocol.Hash{1}, nil }
+		})
+		requestCount, startTime := countRequests(signers[0]), time.Now()
+		for range burstCount + 3*requestsPerSecond {
+			_, err := n.CollectSignatures(t.Context(), "test", nil)
+			require.NoError(t, err)
+		}
+		require.GreaterOrEqual(t, requestCount.Load(), int64(burstCount+3*requestsPerSecond))
+		require.InDelta(t, 3, time.Since(startTime).Seconds(), 0.01)
+	})
+}
+
+func TestVoterWithADeadSignerSavesTheLastCertificate(t *testing.T) {
+	clocktest.RunTest(t, func(t *testing.T) {
+		cluster, _ := newCheckingCluster(t, 1, 2)
+		n := cluster.nodes[2]
+		signer := protocoltest.NewFaultySigner(n.settings.Signer.(*protocol.Signer))
+		signer.SetError(errors.New("the signer is down"))
+		var warnings warningCounter
+		n.restartWith(func(options *Options) {
+			options.Signer, options.RootCheck.Logger = signer, slog.New(slog.NewTextHandler(&warnings, nil))
+			options.RootCheck.Path = filepath.Join(options.DataDir, certify.ConfirmedRootName)
+		})
+		cluster.resolveRoot(getCorrectRoot(1), protocol.Hash{})
+		n.requireCertified(cluster.resolveRoot(getCorrectRoot(2), protocol.Hash{}))
+		time.Sleep(10 * time.Second)
+		assert.EqualValues(t, 2, certify.ReadLastCertificate(n.settings.DataDir).Epoch)
+		assert.EqualValues(t, 1, warnings.count.Load())
+
+		signer.SetError(nil)
+		time.Sleep(2 * time.Second)
+		require.EqualValues(t, 2, certify.ReadConfirmedRoot(n.settings.DataDir).Epoch)
+	})
+}
+
+// warningCounter is the output of a logger. It counts the warnings about the confirmed root.
+type warningCounter struct{ count atomic.Int64 }
+
+func (w *warningCounter) Write(record []byte) (int, error) {
+	if bytes.Contains(record, []byte("cannot save the confirmed root")) {
+		w.count.Add(1)
+	}
+	return len(record), nil
 }

@@ -97,6 +97,7 @@ func New(options Options) (*Replica, error) {
 	}
 	certifyOptions := certify.Options{
 		Name: options.Name, Signer: options.Signer, State: r, Peers: r.host.GetPeers(),
+		DataDir: options.DataDir, FS: options.FS,
 		GetMembers: func() *membership.Record { return r.host.GetState().Members },
 	}
 	options.RootCheck.FS = options.FS

@@ -7,6 +7,7 @@ import (
 
 	"arbiter/internal/platform/service"
 	"arbiter/internal/platform/statefile"
+	"arbiter/internal/tournament"
 	"arbiter/protocol"
 )
 
@@ -31,19 +32,20 @@ func (c *checker) persistRoot(ctx context.Context) {
 	if err != nil {
 		logger.Warn("ignoring the saved confirmed root", "path", c.settings.Path, "error", err)
 	}
-	savedEpoch, certifiedEpoch := saved.Root.Epoch, saved.Certificate.Epoch
+	var lastError error
 	for delay := adoptionInterval; service.Sleep(ctx, delay); {
 		epoch, certificate := c.getConfirmedEpoch(), c.roots.GetLastCertificate()
-		if epoch < savedEpoch || (epoch == savedEpoch && certificate.Epoch <= certifiedEpoch) {
+		isCurrent := epoch <= saved.Root.Epoch && certificate.Epoch <= saved.Certificate.Epoch
+		// A wiped replica receives signatures before it has a state.
+		if isCurrent || c.options.State.ReadArchive(func(tournament.Archive) {}) != nil {
 			delay = adoptionInterval
 			continue
 		}
-		if err := c.saveRoot(ctx, epoch, certificate); err != nil {
+		saved, err = c.saveRoot(ctx, saved, epoch, certificate)
+		if err != nil && lastError == nil && ctx.Err() == nil {
 			logger.Warn("cannot save the confirmed root", "epoch", epoch, "error", err)
-		} else {
-			savedEpoch, certifiedEpoch = epoch, certificate.Epoch
 		}
-		delay = minSaveInterval
+		lastError, delay = err, minSaveInterval
 	}
 }
 
@@ -61,24 +63,51 @@ func (c *checker) loadRoot() (savedRoot, error) {
 	if saved.Version != savedRootVersion {
 		return savedRoot{}, fmt.Errorf("format version is %d, expected %d", saved.Version, savedRootVersion)
 	}
-	err = c.options.State.Domain().VerifyCertificate(saved.Root, []protocol.Address{c.options.Signer.Address()})
-	if err != nil {
-		return savedRoot{}, err
+	if saved.Root.Epoch > 0 { // A voter that has signed nothing saves only a certificate.
+		err = c.options.State.Domain().VerifyCertificate(saved.Root, []protocol.Address{c.options.Signer.Address()})
+		if err != nil {
+			return savedRoot{}, err
+		}
+		c.adoptRoot(sourceSavedRoot, saved.Root)
 	}
-	c.adoptRoot(sourceSavedRoot, saved.Root)
 	c.roots.storeCertificate(splitCertificate(saved.Certificate))
 	return saved, nil
 }
 
-func (c *checker) saveRoot(ctx context.Context, epoch protocol.Uint64, certificate protocol.Root) error {
-	signed, err := c.roots.signEpochs(ctx, []protocol.Uint64{epoch})
+// saveRoot returns the file's new content. It saves the certificate even if the voter cannot sign the root of epoch,
+// because a restore from this directory depends on it.
+func (c *checker) saveRoot(
+	ctx context.Context, saved savedRoot, epoch protocol.Uint64, certificate protocol.Root,
+) (savedRoot, error) {
+	next := savedRoot{Version: savedRootVersion, Root: saved.Root, Certificate: saved.Certificate}
+	var signError error
+	if epoch > saved.Root.Epoch {
+		var root protocol.Root
+		if root, signError = c.signRoot(ctx, epoch); signError == nil {
+			next.Root = root
+		}
+	}
+	if certificate.Epoch >= saved.Certificate.Epoch {
+		next.Certificate = certificate
+	}
+	if next.Root.Epoch == saved.Root.Epoch && next.Certificate.Epoch == saved.Certificate.Epoch {
+		return saved, signError
+	}
+	if err := c.getFile().SaveValue(next); err != nil {
+		return saved, err
+	}
+	return next, signError
+}
+
+func (c *checker) signRoot(ctx context.Context, epoch protocol.Uint64) (protocol.Root, error) {
+	signed, err := c.roots.signEpochs(ctx, []protocol.Uint64{epoch}, true)
 	if err != nil {
-		return err
+		return protocol.Root{}, err
 	}
 	if len(signed) == 0 {
-		return fmt.Errorf("the state has no confirmed root for epoch %d", epoch)
+		return protocol.Root{}, fmt.Errorf("the state has no confirmed root for epoch %d", epoch)
 	}
 	root := c.roots.toRoot(signed[0].RootKey)
 	root.Signatures = []protocol.Signature{signed[0].Signature}
-	return c.getFile().SaveValue(savedRoot{Version: savedRootVersion, Root: root, Certificate: certificate})
+	return root, nil
 }

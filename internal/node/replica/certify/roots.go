@@ -50,9 +50,7 @@ type Roots struct {
 	checker *checker
 	// nonVoterLimiter bounds the roots that this replica signs on request for all members without a vote.
 	nonVoterLimiter *rate.Limiter
-	// requestSlots bounds the batches of requested roots at an external signer. Any reader of the history causes such
-	// requests, which must leave capacity for new roots.
-	requestSlots chan struct{}
+	signer          *meteredSigner
 	// isProbe makes each voter read its rollup node before it signs. Such a collector handles one root.
 	isProbe bool
 
@@ -71,7 +69,7 @@ func NewRoots(options Options, check CheckOptions) *Roots {
 		nonVoterLimiter: rate.NewLimiter(nonVoterRootsPerSecond, nonVoterRootsPerSecond),
 		cache:           lru.NewBasicLRU[peerapi.RootKey, *certificate](cacheSize),
 		changed:         make(chan struct{}),
-		requestSlots:    make(chan struct{}, maxRequestedBatchCount),
+		signer:          newMeteredSigner(options, "root-signatures"),
 	}
 	r.checker = newChecker(r, check)
 	return r
@@ -218,7 +216,7 @@ func (r *Roots) requestSignatures(voter *membership.Member, keys []peerapi.RootK
 	if voter.Name == r.options.Name && r.isProbe {
 		signed, _ = r.SignRoots(ctx, voter.Name, requested)
 	} else if voter.Name == r.options.Name {
-		_, _ = r.signRequested(ctx, listEpochs(keys)) // It caches the signatures.
+		_, _ = r.signEpochs(ctx, listEpochs(keys), false) // It caches the signatures.
 	} else if client := r.options.Peers.GetClient(membership.ComputeID(voter.Name)); client != nil {
 		signed, _ = client.SignRoots(ctx, requested)
 	}

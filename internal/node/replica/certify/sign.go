@@ -20,8 +20,7 @@ const (
 	// maxPushCount is the number of newest roots that are pushed when many resolve at once.
 	maxPushCount = 256
 	// pushChunkLength roots take about a millisecond to sign, and two to verify.
-	pushChunkLength        = 32
-	maxRequestedBatchCount = 2
+	pushChunkLength = 32
 )
 
 // SignRoots answers a member's request. It waits until this voter has confirmed the first epoch, and then returns its
@@ -46,7 +45,7 @@ func (r *Roots) SignRoots(ctx context.Context, caller string, keys []peerapi.Roo
 			return nil, err
 		}
 	}
-	return r.signRequested(ctx, listEpochs(keys))
+	return r.signEpochs(ctx, listEpochs(keys), false)
 }
 
 func listEpochs(keys []peerapi.RootKey) []protocol.Uint64 {
@@ -57,33 +56,9 @@ func listEpochs(keys []peerapi.RootKey) []protocol.Uint64 {
 	return epochs
 }
 
-// signRequested is signEpochs for a request. If it fails, a repetition finds the finished batches in the cache.
-func (r *Roots) signRequested(ctx context.Context, epochs []protocol.Uint64) (signed []peerapi.SignedRoot, _ error) {
-	if _, isLocal := r.options.Signer.(*protocol.Signer); isLocal {
-		return r.signEpochs(ctx, epochs)
-	}
-	for batch := range slices.Chunk(epochs, protocol.SigningConcurrency) {
-		select {
-		case r.requestSlots <- struct{}{}:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		// A canceled request would free its slot while the signer is still working.
-		batchContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-		roots, err := r.signEpochs(batchContext, batch)
-		cancel()
-		<-r.requestSlots
-		if err != nil {
-			return nil, err
-		}
-		signed = append(signed, roots...)
-	}
-	return signed, nil
-}
-
 // signEpochs is the only function that signs a root. It skips the epochs whose root does not pass the check.
-// It holds no lock while it waits for the signer.
-func (r *Roots) signEpochs(ctx context.Context, epochs []protocol.Uint64) ([]peerapi.SignedRoot, error) {
+// It holds no lock while it waits for the signer. isNew is false for a request, to which the signer's quota applies.
+func (r *Roots) signEpochs(ctx context.Context, epochs []protocol.Uint64, isNew bool) ([]peerapi.SignedRoot, error) {
 	var signed []peerapi.SignedRoot
 	err := r.options.State.ReadArchive(func(archive tournament.Archive) {
 		for _, epoch := range epochs {
@@ -95,22 +70,27 @@ func (r *Roots) signEpochs(ctx context.Context, epochs []protocol.Uint64) ([]pee
 	if err != nil {
 		return nil, err
 	}
-	var missingIndexes []int
-	var digests []protocol.Hash
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(protocol.SigningConcurrency)
 	for index, root := range signed {
-		signature, isCached := r.findSignature(r.options.Signer.Address(), root.RootKey)
-		if !isCached {
-			missingIndexes = append(missingIndexes, index)
-			digests = append(digests, r.hashRoot(root.RootKey))
+		var isCached bool
+		if signed[index].Signature, isCached = r.findSignature(r.options.Signer.Address(), root.RootKey); isCached {
+			continue
 		}
-		signed[index].Signature = signature
+		sign := func() (err error) {
+			if err = ctx.Err(); err == nil {
+				signed[index].Signature, err = r.signer.signEpoch(ctx, root.Epoch, r.hashRoot(root.RootKey), isNew)
+			}
+			return err
+		}
+		if !r.signer.isLocal() {
+			group.Go(sign)
+		} else if err := sign(); err != nil { // Local signing is CPU-bound, so the caller chooses the concurrency.
+			return nil, err
+		}
 	}
-	signatures, err := protocol.SignDigests(ctx, r.options.Signer, digests)
-	if err != nil {
+	if err := group.Wait(); err != nil {
 		return nil, err
-	}
-	for position, index := range missingIndexes {
-		signed[index].Signature = signatures[position]
 	}
 	r.storeSignatures(r.options.Signer.Address(), signed)
 	return signed, nil
@@ -151,7 +131,7 @@ func (r *Roots) signAndPush(ctx context.Context, members *membership.Record, epo
 	signers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
 	for chunk := range slices.Chunk(epochs, pushChunkLength) {
 		signers.Go(func() error {
-			signed, err := r.signEpochs(ctx, chunk)
+			signed, err := r.signEpochs(ctx, chunk, true)
 			if err == nil {
 				r.pushSignatures(ctx, members, signed)
 			}

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"arbiter/internal/node/consensus/membership"
 	"arbiter/internal/node/consensus/peers"
 	"arbiter/internal/tournament"
@@ -28,6 +30,9 @@ type Options struct {
 	State      State
 	GetMembers func() *membership.Record
 	Peers      *peers.Set
+	// DataDir is the directory in FS that stores the signatures of an external Signer.
+	DataDir string
+	FS      vfs.FS
 }
 
 // Check returns the digest of a statement that this replica has found to be true. It may block until ctx ends.
@@ -36,17 +41,29 @@ type Check = func(ctx context.Context, payload []byte) (protocol.Hash, error)
 // Statements certifies statements of registered topics.
 type Statements struct {
 	options Options
-	// checks is not modified once the replica runs.
-	checks map[string]Check
+	// checks and signFuncs have the topic as their key. They are not modified once the replica runs.
+	checks    map[string]Check
+	signFuncs map[string]signFunc
 }
+
+// signFunc signs the digest that a Check has returned for payload.
+type signFunc = func(ctx context.Context, payload []byte, digest protocol.Hash) (protocol.Signature, error)
 
 // NewStatements returns a collector without topics.
 func NewStatements(options Options) *Statements {
-	return &Statements{options: options, checks: map[string]Check{}}
+	return &Statements{options: options, checks: map[string]Check{}, signFuncs: map[string]signFunc{}}
 }
 
 // Register adds a topic. It must not be called once the replica runs.
-func (s *Statements) Register(topic string, check Check) { s.checks[topic] = check }
+func (s *Statements) Register(topic string, check Check) {
+	s.checks[topic] = check
+	if s.signFuncs[topic] == nil { // NewTransitions has set that of its topic.
+		signer := newMeteredSigner(s.options, "")
+		s.signFuncs[topic] = func(ctx context.Context, _ []byte, digest protocol.Hash) (protocol.Signature, error) {
+			return signer.signLimited(ctx, digest)
+		}
+	}
+}
 
 // Sign returns this replica's signature if the statement passes its topic's check.
 func (s *Statements) Sign(ctx context.Context, topic string, payload []byte) (protocol.Signature, error) {
@@ -54,7 +71,7 @@ func (s *Statements) Sign(ctx context.Context, topic string, payload []byte) (pr
 	if err != nil {
 		return protocol.Signature{}, err
 	}
-	return s.options.Signer.SignDigestContext(ctx, digest)
+	return s.signFuncs[topic](ctx, payload, digest)
 }
 
 func (s *Statements) checkStatement(ctx context.Context, topic string, payload []byte) (protocol.Hash, error) {

@@ -31,6 +31,7 @@ type Transitions struct {
 	options            Options
 	checker            *checker
 	statements         *Statements
+	signer             *meteredSigner
 	getStateGeneration func() uint64
 	cache              *lru.Cache[protocol.Uint64, cachedTransition]
 }
@@ -44,10 +45,24 @@ type cachedTransition struct {
 
 // NewTransitions returns a collector with an empty cache. The caller registers Check with statements.
 func NewTransitions(roots *Roots, statements *Statements, getStateGeneration func() uint64) *Transitions {
-	return &Transitions{
+	t := &Transitions{
 		options: roots.options, checker: roots.checker, statements: statements, getStateGeneration: getStateGeneration,
-		cache: lru.NewCache[protocol.Uint64, cachedTransition](transitionCacheSize),
+		cache:  lru.NewCache[protocol.Uint64, cachedTransition](transitionCacheSize),
+		signer: newMeteredSigner(roots.options, "transition-signatures"),
 	}
+	statements.signFuncs[TransitionTopic] = t.signTransition
+	return t
+}
+
+// signTransition exempts the newest transitions from the signer's quota. Voters push none, so all are requested.
+func (t *Transitions) signTransition(
+	ctx context.Context, payload []byte, digest protocol.Hash,
+) (protocol.Signature, error) {
+	var epoch protocol.Uint64
+	if err := json.Unmarshal(payload, &epoch); err != nil {
+		return protocol.Signature{}, err
+	}
+	return t.signer.signEpoch(ctx, epoch, digest, epoch+maxPushCount > t.checker.getConfirmedEpoch())
 }
 
 // ListCached returns the longest prefix of count transitions that has been certified recently. It never blocks.
