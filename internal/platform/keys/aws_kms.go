@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws/arn"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -24,10 +26,18 @@ import (
 type kmsKey struct {
 	// keyID is an ID, an alias or an ARN. region and endpoint are empty if the SDK's configuration selects them.
 	keyID, region, endpoint string
-	// client is nil before the first request and after a failure, so that replaced credential files are read again.
-	client     atomic.Pointer[kms.Client]
-	httpClient *awshttp.BuildableClient
+	// hasFailed makes loadClient replace the client, which reads the credentials again and drops silent connections.
+	hasFailed atomic.Bool
+
+	// mutex guards client and loadTime.
+	mutex    sync.Mutex
+	client   *kms.Client
+	loadTime time.Time
 }
+
+// minClientAge limits the replacements of a failing client. Each opens connections and can request credentials, and its
+// idle connections stay open for 90 s.
+const minClientAge = time.Second
 
 // newKMSKey parses awskms:///KEY?region=REGION&endpoint=URL.
 func newKMSKey(path string, query attributes) (*kmsKey, error) {
@@ -43,27 +53,29 @@ func newKMSKey(path string, query attributes) (*kmsKey, error) {
 			return nil, err
 		}
 	}
-	key.httpClient = awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
-		transport.MaxIdleConnsPerHost = maxRequestCount
-	})
 	return key, query.checkNames("region", "endpoint")
 }
 
 func (k *kmsKey) loadClient(ctx context.Context) (*kms.Client, error) {
-	if client := k.client.Load(); client != nil {
-		return client, nil
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.client != nil && (!k.hasFailed.Load() || time.Since(k.loadTime) < minClientAge) {
+		return k.client, nil
 	}
+	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+		transport.MaxIdleConnsPerHost = maxRequestCount
+	})
 	settings, err := awsconfig.LoadDefaultConfig(ctx, awsconfig.WithRegion(k.region),
-		awsconfig.WithBaseEndpoint(k.endpoint), awsconfig.WithHTTPClient(k.httpClient))
+		awsconfig.WithBaseEndpoint(k.endpoint), awsconfig.WithHTTPClient(httpClient))
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
 	if settings.Region == "" {
 		return nil, errors.New("no AWS region is set: use the key's ARN, the attribute region or AWS_REGION")
 	}
-	client := kms.NewFromConfig(settings)
-	k.client.Store(client)
-	return client, nil
+	k.client, k.loadTime = kms.NewFromConfig(settings), time.Now()
+	k.hasFailed.Store(false)
+	return k.client, nil
 }
 
 func (k *kmsKey) signDigest(ctx context.Context, digest protocol.Hash) (rawSignature, error) {
@@ -77,7 +89,7 @@ func (k *kmsKey) signDigest(ctx context.Context, digest protocol.Hash) (rawSigna
 		SigningAlgorithm: types.SigningAlgorithmSpecEcdsaSha256,
 	})
 	if err != nil {
-		k.client.CompareAndSwap(client, nil)
+		k.hasFailed.Store(true)
 		return rawSignature{}, err
 	}
 	var signature rawSignature

@@ -1,11 +1,16 @@
 package keys
 
 import (
+	"encoding/pem"
 	"log/slog"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -86,6 +91,48 @@ func TestKMSKeySigns(t *testing.T) {
 	require.Equal(t, key.Address(), openURL(t, "awskms:///"+idAndQuery+"&region=eu-west-2").Address())
 	_, err = OpenURL(t.Context(), strings.Replace(url, ":key/", ":alias/", 1))
 	require.ErrorContains(t, err, "NotFoundException")
+}
+
+func TestKMSKeyAbandonsSilentConnectionsAfterOneTimeout(t *testing.T) {
+	kms := keystest.StartKMS(t)
+	key := openURL(t, kms.CreateKey())
+	kms.Delay.Store(int64(10 * time.Millisecond))
+	for kms.ConnectionCount.Load() < protocol.SigningConcurrency/2 {
+		requireValidSignatures(t, key)
+	}
+	kms.SilentConnectionCount.Store(kms.ConnectionCount.Load())
+	_, err := key.SignDigestContext(t.Context(), protocol.Hash{1})
+	require.ErrorIs(t, err, ErrSigner)
+	// The caller's timeout precedes the end of its request.
+	require.Eventually(t, func() bool { return len(key.(*externalKey).slots) == 0 }, time.Minute, time.Millisecond)
+	_, err = key.SignDigestContext(t.Context(), protocol.Hash{1})
+	require.NoError(t, err)
+}
+
+func TestRefusedKMSRequestsShareAConnection(t *testing.T) {
+	kms := keystest.StartKMS(t)
+	key := openURL(t, strings.Replace(kms.CreateKey(), ":key/", ":alias/", 1)+"&address="+protocol.Address{1}.Hex())
+	initialCount, startTime := kms.ConnectionCount.Load(), time.Now()
+	for index := range byte(200) {
+		_, err := key.SignDigestContext(t.Context(), protocol.Hash{index})
+		require.ErrorContains(t, err, "NotFoundException")
+	}
+	// The transport can open a second connection before the first is idle again.
+	clientCount := 1 + int64(time.Since(startTime)/time.Second)
+	require.LessOrEqual(t, kms.ConnectionCount.Load()-initialCount, protocol.SigningConcurrency*clientCount)
+}
+
+func TestKMSKeyTrustsTheConfiguredCABundle(t *testing.T) {
+	keyPath, endpoint, _ := strings.Cut(keystest.StartKMS(t).CreateKey(), "?endpoint=")
+	target, err := url.Parse(endpoint)
+	require.NoError(t, err)
+	proxy := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(target))
+	defer proxy.Close()
+	bundlePath := filepath.Join(t.TempDir(), "ca.pem")
+	bundle := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw})
+	require.NoError(t, os.WriteFile(bundlePath, bundle, 0o600))
+	t.Setenv("AWS_CA_BUNDLE", bundlePath)
+	requireValidSignatures(t, openURL(t, keyPath+"?endpoint="+proxy.URL))
 }
 
 func TestRingFollowsAReferenceWithoutARequest(t *testing.T) {

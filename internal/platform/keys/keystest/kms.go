@@ -1,8 +1,10 @@
 package keystest
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -33,10 +35,15 @@ type KMS struct {
 	// IsSilent makes each new request hang until its client cancels it.
 	IsSilent     atomic.Bool
 	RequestCount atomic.Int64
+	// ConnectionCount is the number of accepted connections. The first SilentConnectionCount of them behave as with
+	// IsSilent, as they do after the failover of a load balancer.
+	ConnectionCount, SilentConnectionCount atomic.Int64
 
 	t   testing.TB
 	url string
 }
+
+type connectionIndexKey struct{}
 
 // StartKMS also gives the AWS SDK dummy credentials, and disables its metadata lookup and its configuration files.
 func StartKMS(t testing.TB) *KMS {
@@ -53,9 +60,10 @@ func StartKMS(t testing.TB) *KMS {
 	k := &KMS{t: t}
 	logger := logrus.New()
 	logger.SetOutput(io.Discard)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		k.RequestCount.Add(1)
-		isSilent := k.IsSilent.Load()
+		isSilent := k.IsSilent.Load() ||
+			request.Context().Value(connectionIndexKey{}).(int64) < k.SilentConnectionCount.Load()
 		delay := time.After(time.Duration(k.Delay.Load()))
 		handler := localkmshandler.NewRequestHandler(request, logger, database)
 		operation := handler.Sign
@@ -74,6 +82,10 @@ func StartKMS(t testing.TB) *KMS {
 		case <-t.Context().Done():
 		}
 	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, connectionIndexKey{}, k.ConnectionCount.Add(1)-1)
+	}
+	server.Start()
 	t.Cleanup(server.Close)
 	k.url = server.URL
 	return k
