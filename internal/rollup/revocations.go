@@ -37,7 +37,7 @@ func (s *sealer) followRevocations(ctx context.Context) error {
 
 // refreshRevocations returns nil once revocations covers all from before the call. Any goroutine may call it.
 func (s *sealer) refreshRevocations(ctx context.Context) error {
-	arbiter, err := s.newClient(s.keys.GetCurrentKey())
+	arbiter, err := s.newClient(s.keys.FindIdentity())
 	if err != nil {
 		return err
 	}

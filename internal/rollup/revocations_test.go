@@ -2,6 +2,7 @@ package rollup_test
 
 import (
 	"crypto/tls"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/keys"
+	"arbiter/internal/platform/keys/keystest"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/rollup/group"
 	"arbiter/internal/rollup/rolluptest"
@@ -49,10 +52,26 @@ func TestEmptyNodeWithoutASequencerLearnsRevocations(t *testing.T) {
 	g.waitForRevocations(server, g.members[0])
 }
 
-// The revoked peer is ready with a log of its own, and is nearer than the replica.
 func TestEmptyNodeCopiesNoLogFromARevokedPeer(t *testing.T) {
+	requireNoLogFromARevokedPeer(t, func(*keys.File) {})
+}
+
+func TestEmptyNodeWithAHungSignerCopiesNoLogFromARevokedPeer(t *testing.T) {
+	kms := keystest.StartKMS(t)
+	reference, err := keys.NewReference(t.Context(), kms.CreateKey())
+	require.NoError(t, err)
+	kms.IsSilent.Store(true)
+	file := keys.NewFile(filepath.Join(t.TempDir(), "key.json"))
+	require.NoError(t, reference.CreateFile(file.Keystore))
+	// Only a subtest can be parallel, because StartKMS sets environment variables.
+	t.Run("group", func(t *testing.T) { requireNoLogFromARevokedPeer(t, func(key *keys.File) { *key = file }) })
+}
+
+// The revoked peer is ready with a log of its own, and is nearer than the replica.
+func requireNoLogFromARevokedPeer(t *testing.T, editKey func(*keys.File)) {
 	g, server, proxies := newSealingGroup(t)
 	empty, revoked := g.members[0], g.members[1]
+	editKey(&empty.Config.Sequencer.Key)
 	replication := revoked.Config.Replication
 	replication.Peers = map[string]string{revoked.name: replication.Listen}
 	revoked.Config.Sequencer = nil

@@ -209,7 +209,7 @@ func (s *sealer) getCertifiedOutput(ctx context.Context) (resolvedOutput, error)
 	if len(s.settings.Sequencer.Signers) == 0 {
 		return resolvedOutput{}, errors.New("sequencer.signers is not set, so no certificate can be verified")
 	}
-	arbiter, err := s.newClient(s.keys.GetCurrentKey())
+	arbiter, err := s.newClient(s.keys.FindIdentity())
 	if err != nil {
 		return resolvedOutput{}, err
 	}

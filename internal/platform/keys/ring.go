@@ -88,6 +88,19 @@ func (r *Ring) GetConfiguredKey() protocol.DigestSigner { return r.configured }
 // GetCurrentKey returns the key that FindKey has found last, or else the configured one.
 func (r *Ring) GetCurrentKey() protocol.DigestSigner { return *r.current.Load() }
 
+// FindIdentity returns the current key for a client that makes one urgent read, or nil if the two signatures of a
+// handshake could delay that read. A new client knows of no outage, and an identity gives it only priority.
+func (r *Ring) FindIdentity() protocol.DigestSigner {
+	const maxSignatureDuration = 250 * time.Millisecond
+	current := r.GetCurrentKey()
+	if key, isExternal := current.(*externalKey); isExternal {
+		if last := key.lastResult.Load(); last.err != nil || last.duration > maxSignatureDuration {
+			return nil
+		}
+	}
+	return current
+}
+
 // CheckSigner returns the error of the last request to the current key's external signer, if it has one.
 func (r *Ring) CheckSigner() error {
 	if key, isExternal := r.GetCurrentKey().(*externalKey); isExternal {
