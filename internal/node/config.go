@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -62,11 +63,21 @@ func DefaultConfig() Config {
 	}
 }
 
-// getFencePath gives the same default for a key's URL as for the keystore of `arbiter init`, so a move to an external
+func (c *Config) getFencePath() string { return cmp.Or(string(c.FencePath), c.getDefaultFencePath()) }
+
+// getDefaultFencePath is the same for a key's URL as for the keystore of `arbiter init`, so a move to an external
 // signer keeps the fence.
-func (c *Config) getFencePath() string {
-	keystore := cmp.Or(string(c.Key.Keystore), filepath.Join(filepath.Dir(string(c.TLS.Key)), "key.json"))
-	return cmp.Or(string(c.FencePath), keystore+".fence")
+func (c *Config) getDefaultFencePath() string {
+	return cmp.Or(string(c.Key.Keystore), filepath.Join(filepath.Dir(string(c.TLS.Key)), "key.json")) + ".fence"
+}
+
+// checkDefaultFence returns an error if fence_path would make the replica forget the clusters that have been replaced.
+func (c *Config) checkDefaultFence() error {
+	_, defaultError := os.Stat(c.getDefaultFencePath())
+	if _, err := os.Stat(c.getFencePath()); err != nil && defaultError == nil {
+		return fmt.Errorf("fence_path: %w; move %s there", err, c.getDefaultFencePath())
+	}
+	return nil
 }
 
 // validateFencePath accepts any path beside a keystore, which is lost only together with the key.

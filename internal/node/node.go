@@ -115,6 +115,9 @@ func (c *Config) loadReplicaOptions(
 	if err != nil {
 		return replica.Options{}, err
 	}
+	if err := c.checkDefaultFence(); err != nil {
+		return replica.Options{}, err
+	}
 	signer, err := c.Key.Open(ctx, runtime)
 	if err != nil {
 		return replica.Options{}, err
