@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"arbiter/client"
 	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
@@ -34,6 +36,8 @@ type Agent struct {
 	Rollup  *opstack.Client
 	Tracker *Tracker
 	Logger  *slog.Logger
+	// FS holds the state files.
+	FS vfs.FS
 	// Observer is optional. Set it before Run.
 	Observer Observer
 
@@ -53,7 +57,7 @@ func New(c Config, identity protocol.DigestSigner, runtime *service.Runtime) (*A
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{Domain: domain, Logger: runtime.Logger, runtime: runtime, signers: c.Signers}
+	a := &Agent{Domain: domain, Logger: runtime.Logger, FS: runtime.FS, runtime: runtime, signers: c.Signers}
 	a.Rollup, err = opstack.NewFailoverClient(c.GetRollupURLs(), &domain.Genesis)
 	if err != nil {
 		return nil, err

@@ -112,7 +112,7 @@ func withFollower(
 		options.peers = append(options.peers, &peer{peerClient: other})
 	}
 	dataDir := string(settings.DataDir)
-	return withRepairedStore(ctx, dataDir, domain.GenesisHash, func(ctx context.Context, s *store) error {
+	return withRepairedStore(ctx, runtime.FS, dataDir, domain.GenesisHash, func(ctx context.Context, s *store) error {
 		if err := s.saveOtherPayers(settings); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"arbiter/internal/platform/datadir"
 	"arbiter/protocol"
@@ -33,9 +34,9 @@ func withStore(dataDir string, genesisHash protocol.Hash, options *pebble.Option
 		return err
 	}
 	if options.ReadOnly {
-		err = checkWatermark(dataDir, s.getHeader())
+		err = checkWatermark(options.FS, dataDir, s.getHeader())
 	} else {
-		file := loadWatermarkFile(dataDir)
+		file := loadWatermarkFile(options.FS, dataDir)
 		file.genesisHash = genesisHash
 		err = s.prepareForWrites(file)
 	}
@@ -102,7 +103,7 @@ func lockDirectory(dataDir string, genesisHash protocol.Hash, isReadOnly bool) (
 	pin := datadir.Pin{Service: "bridge", FormatVersion: formatVersion, GenesisHash: genesisHash}
 	// A watermark names the genesis only after the pin has been written.
 	hasOwnWatermark := func(datadir.Pin) bool {
-		saved := loadWatermarkFile(dataDir).savedGenesisHash
+		saved := loadWatermarkFile(vfs.Default, dataDir).savedGenesisHash
 		return !isReadOnly && saved != protocol.Hash{} && saved == genesisHash
 	}
 	lock, mismatch := datadir.OpenAndRepair(dataDir, pin, hasOwnWatermark, nil)

@@ -115,7 +115,7 @@ func TestRepairedRecordCreditsAPaidReleaseAfterADenial(t *testing.T) {
 		}
 		arbiter.control.DeniedEpoch = 1
 		f := newHoldingFollower(t, arbiter)
-		require.NoError(t, f.store.prepareForWrites(loadWatermarkFile(dataDir)))
+		require.NoError(t, f.store.prepareForWrites(loadWatermarkFile(vfs.Default, dataDir)))
 		runFollower(t, f)
 		advanceClock(2 * testHold)
 		requireBalance(t, f.store, withdrawalWei)

@@ -40,11 +40,12 @@ func setRecordSigner(t *testing.T, s *store, signer protocol.Address) {
 // createStoppedRecord returns a data directory. With a zero signer, it is that of an earlier release.
 func createStoppedRecord(t *testing.T, signer protocol.Address, hold time.Duration, numbers ...uint64) string {
 	dataDir := t.TempDir()
-	err := withRepairedStore(t.Context(), dataDir, protocol.Hash{}, func(_ context.Context, s *store) error {
-		recordReleases(t, s, hold, numbers...)
-		setRecordSigner(t, s, signer)
-		return nil
-	})
+	err := withRepairedStore(t.Context(), vfs.Default, dataDir, protocol.Hash{},
+		func(_ context.Context, s *store) error {
+			recordReleases(t, s, hold, numbers...)
+			setRecordSigner(t, s, signer)
+			return nil
+		})
 	require.NoError(t, err)
 	return dataDir
 }

@@ -120,7 +120,8 @@ func TestEmptyBridgeDerivesAPaidBalanceAfterADenial(t *testing.T) {
 func TestDamagedRecordWithoutAWatermarkIsReplaced(t *testing.T) {
 	dataDir := createDamagedRecord(t, "MANIFEST-*", Totals{})
 	require.NoError(t, os.Remove(filepath.Join(dataDir, watermarkName)))
-	err := withRepairedStore(t.Context(), dataDir, protocol.Hash{}, func(context.Context, *store) error { return nil })
+	err := withRepairedStore(t.Context(), vfs.Default, dataDir, protocol.Hash{},
+		func(context.Context, *store) error { return nil })
 	knownissue.ExpectFailure(t, errors.Is(err, errDamaged), "a bridge without its record and its watermark exits")
 }
 

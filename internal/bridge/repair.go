@@ -19,13 +19,14 @@ import (
 // withRepairedStore is withStore for a writable record that is replaced by an empty one if it is damaged. If action
 // finds the damage, its context ends, and withRepairedStore returns the cause after the replacement.
 func withRepairedStore(
-	ctx context.Context, dataDir string, genesisHash protocol.Hash, action func(context.Context, *store) error,
+	ctx context.Context, fs vfs.FS, dataDir string, genesisHash protocol.Hash,
+	action func(context.Context, *store) error,
 ) error {
 	hasStarted := false
 	runAction := func() error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		options := &pebble.Options{EventListener: &pebble.EventListener{
+		options := &pebble.Options{FS: fs, EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				cancel(fmt.Errorf("%w: %s: %w", pebble.ErrCorruption, info.Path, info.Details))
 			},
@@ -43,28 +44,28 @@ func withRepairedStore(
 	if !errors.Is(damage, errDamaged) {
 		return damage
 	}
-	if err := archiveRecord(dataDir, genesisHash, damage); err != nil || hasStarted {
+	if err := archiveRecord(fs, dataDir, genesisHash, damage); err != nil || hasStarted {
 		return errors.Join(damage, err)
 	}
 	return runAction()
 }
 
 // archiveRecord renames the record, unless the watermark shows or leaves open that the arbiter can't replace it.
-func archiveRecord(dataDir string, genesisHash protocol.Hash, cause error) error {
+func archiveRecord(fs vfs.FS, dataDir string, genesisHash protocol.Hash, cause error) error {
 	lock, err := lockDirectory(dataDir, genesisHash, false)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
 	const advice = "once the arbiter lists every withdrawal that this bridge has paid, start with an empty data_dir"
-	switch saved := loadWatermarkFile(dataDir).saved; {
+	switch saved := loadWatermarkFile(fs, dataDir).saved; {
 	case saved == watermark{}:
 		return fmt.Errorf("no %s shows what the record holds: %s", watermarkName, advice)
 	case saved.UnreplicatedCount > 0:
 		return fmt.Errorf("the record has %d releases that the arbiter lacked: %s", saved.UnreplicatedCount, advice)
 	}
 	archiveName := fmt.Sprintf("%s.damaged-%d", storeDirectoryName, time.Now().UnixNano())
-	archivePath, err := statefile.Quarantine(vfs.Default, filepath.Join(dataDir, storeDirectoryName), archiveName)
+	archivePath, err := statefile.Quarantine(fs, filepath.Join(dataDir, storeDirectoryName), archiveName)
 	slog.Error("reading the damaged record from the arbiter again", "kept_in", archivePath, "error", cause)
 	return err
 }

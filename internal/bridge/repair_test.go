@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/protocol"
@@ -42,20 +43,22 @@ func TestDamagedRecordIsArchivedAndItsRestrictionsRemain(t *testing.T) {
 	for _, pattern := range []string{"MANIFEST-*", "*.sst"} {
 		dataDir := createDamagedRecord(t, pattern, totals)
 		if pattern == "*.sst" {
-			err := withRepairedStore(t.Context(), dataDir, protocol.Hash{}, func(_ context.Context, s *store) error {
-				_, err := readRange[protocol.Root](s, tableRoots, 1, 2)
-				return err
-			})
+			err := withRepairedStore(t.Context(), vfs.Default, dataDir, protocol.Hash{},
+				func(_ context.Context, s *store) error {
+					_, err := readRange[protocol.Root](s, tableRoots, 1, 2)
+					return err
+				})
 			require.ErrorIs(t, err, errDamaged)
 		}
-		err := withRepairedStore(t.Context(), dataDir, protocol.Hash{}, func(ctx context.Context, s *store) error {
-			require.Equal(t, totals, s.getHeader().Totals)
-			arbiter := newArbiter()
-			arbiter.appendItems(1)
-			require.ErrorIs(t, newTestFollower(arbiter, s).clearHalt(ctx), ErrContradiction)
-			arbiter.appendItems(1)
-			return newTestFollower(arbiter, s).clearHalt(ctx)
-		})
+		err := withRepairedStore(t.Context(), vfs.Default, dataDir, protocol.Hash{},
+			func(ctx context.Context, s *store) error {
+				require.Equal(t, totals, s.getHeader().Totals)
+				arbiter := newArbiter()
+				arbiter.appendItems(1)
+				require.ErrorIs(t, newTestFollower(arbiter, s).clearHalt(ctx), ErrContradiction)
+				arbiter.appendItems(1)
+				return newTestFollower(arbiter, s).clearHalt(ctx)
+			})
 		require.NoError(t, err, pattern)
 		archived, _ := filepath.Glob(filepath.Join(dataDir, "record.damaged-*", pattern))
 		require.NotEmpty(t, archived)
@@ -67,7 +70,7 @@ func TestDamagedRecordIsArchivedAndItsRestrictionsRemain(t *testing.T) {
 func TestDamagedRecordWithUnreplicatedReleasesIsNotReplaced(t *testing.T) {
 	dataDir := createDamagedRecord(t, "MANIFEST-*", Totals{ReleaseCount: 1, UnreplicatedCount: 1})
 	for range 2 {
-		err := withRepairedStore(t.Context(), dataDir, protocol.Hash{}, nil)
+		err := withRepairedStore(t.Context(), vfs.Default, dataDir, protocol.Hash{}, nil)
 		require.ErrorContains(t, err, "1 releases that the arbiter lacked")
 	}
 }

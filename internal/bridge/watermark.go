@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"arbiter/internal/platform/statefile"
 	"arbiter/protocol"
 )
@@ -67,8 +69,10 @@ type watermarkContent struct {
 	GenesisHash protocol.Hash `json:"genesisHash,omitzero"`
 }
 
-func loadWatermarkFile(dataDir string) *watermarkFile {
-	file := statefile.File[watermarkContent]{Path: filepath.Join(dataDir, watermarkName), OnDamage: statefile.Recompute}
+func loadWatermarkFile(fs vfs.FS, dataDir string) *watermarkFile {
+	file := statefile.File[watermarkContent]{
+		FS: fs, Path: filepath.Join(dataDir, watermarkName), OnDamage: statefile.Recompute,
+	}
 	content, _ := file.LoadValue()
 	return &watermarkFile{file: file, saved: content.watermark, savedGenesisHash: content.GenesisHash}
 }
@@ -90,8 +94,8 @@ func (f *watermarkFile) raiseTo(previous, committed header) {
 }
 
 // checkWatermark returns an error if the record lacks something that the data directory has committed.
-func checkWatermark(dataDir string, recorded header) error {
-	file := loadWatermarkFile(dataDir)
+func checkWatermark(fs vfs.FS, dataDir string, recorded header) error {
+	file := loadWatermarkFile(fs, dataDir)
 	actual := watermark{}.mergeHeader(recorded)
 	actual.ClearedEpoch = max(actual.ClearedEpoch, file.saved.ClearedEpoch) // No reader of a record uses it.
 	if expected := file.saved.mergeHeader(recorded); actual != expected {

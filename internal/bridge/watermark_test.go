@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/protocol"
@@ -77,7 +78,7 @@ func TestRecordThatHasLostAPauseOrADenialIsRefused(t *testing.T) {
 			require.NoError(t, f.saveControl(protocol.BridgeState{Version: 1 << 50}))
 			return f.saveControl(control)
 		}))
-		require.NoError(t, checkWatermark(dataDir, header{Totals: Totals{Control: control}}))
-		require.ErrorContains(t, checkWatermark(dataDir, header{}), "It is damaged")
+		require.NoError(t, checkWatermark(vfs.Default, dataDir, header{Totals: Totals{Control: control}}))
+		require.ErrorContains(t, checkWatermark(vfs.Default, dataDir, header{}), "It is damaged")
 	}
 }

@@ -55,7 +55,7 @@ type Observer struct {
 func NewObserver(options ObserverOptions, runtime *service.Runtime) *Observer {
 	o := &Observer{options: options}
 	o.peak.file = statefile.File[peakBalance]{
-		Path: options.PeakBalancePath, OnDamage: statefile.Recompute, Logger: runtime.Logger,
+		FS: runtime.FS, Path: options.PeakBalancePath, OnDamage: statefile.Recompute, Logger: runtime.Logger,
 	}
 	o.poller = service.NewPoller(service.PollerOptions{
 		Task: "observing L1", Logger: runtime.Logger, Interval: observerInterval, Timeout: observerTimeout,

@@ -9,7 +9,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"arbiter/internal/node/api"
@@ -24,9 +23,8 @@ import (
 	"arbiter/protocol"
 )
 
-// Environment is what a fault run replaces.
+// Environment is what a fault run replaces, besides the runtime's file system.
 type Environment struct {
-	FS vfs.FS
 	// WallClock is read only by the validity check of TLS certificates.
 	WallClock func() time.Time
 	// Retention defaults to storage.DefaultRetention.
@@ -35,7 +33,7 @@ type Environment struct {
 
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, c Config, runtime *service.Runtime) error {
-	return RunWith(ctx, c, runtime, Environment{FS: vfs.Default, WallClock: time.Now})
+	return RunWith(ctx, c, runtime, Environment{WallClock: time.Now})
 }
 
 // RunWith is Run in another environment.
@@ -132,7 +130,7 @@ func (c *Config) loadReplicaOptions(
 	serverTLS := identity.NewServerConfig(pki.RoleReplica, pki.RoleOperator)
 	serverTLS.Time = environment.WallClock
 	return replica.Options{
-		Name: c.Name, Domain: domain, DataDir: string(c.DataDir), FS: environment.FS, Signer: signer, Peers: c.Peers,
+		Name: c.Name, Domain: domain, DataDir: string(c.DataDir), FS: runtime.FS, Signer: signer, Peers: c.Peers,
 		ServerTLS:       serverTLS,
 		ClientTLS:       func(name string) *tls.Config { return identity.NewClientConfig(pki.RoleReplica, name) },
 		ElectionTimeout: time.Duration(c.ElectionTimeout), Retention: cmp.Or(environment.Retention,

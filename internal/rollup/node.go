@@ -45,7 +45,7 @@ type node struct {
 
 // Run runs a rollup node until ctx ends.
 func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
-	return runNode(ctx, &settings, runtime, vfs.Default, vfs.Default)
+	return runNode(ctx, &settings, runtime, runtime.FS, runtime.FS)
 }
 
 func newPin(domain *protocol.Domain) datadir.Pin {

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +29,8 @@ type fixture struct {
 	settings Config
 	runtime  *service.Runtime
 	stop     func()
+	// fs is that of the next start, or nil for the default.
+	fs vfs.FS
 }
 
 func startMonitor(t *testing.T, e *agenttest.Environment) *fixture {
@@ -43,6 +47,7 @@ func (f *fixture) restartMonitor() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var running sync.WaitGroup
 	f.runtime = service.NewRuntime(slog.New(slog.NewTextHandler(f.t.Output(), nil)))
+	f.runtime.FS = cmp.Or(f.fs, f.runtime.FS)
 	settings := f.settings
 	running.Go(func() { assert.ErrorIs(f.t, Run(ctx, settings, f.runtime), context.Canceled) })
 	f.stop = func() {

@@ -5,9 +5,13 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"arbiter/internal/agent/agenttest"
@@ -33,6 +37,28 @@ func TestRestartWithoutAMajorityClearsNoAlert(t *testing.T) {
 	f.settings.ArbiterURLs = f.Config.ArbiterURLs
 	f.restartMonitor()
 	f.waitForAlerts()
+}
+
+func TestMonitorAlertsWhileItsWritesFailAndSavesAfterwards(t *testing.T) {
+	f := startMonitor(t, agenttest.NewEnvironment(t, time.Hour))
+	f.waitForAlerts()
+	var isRepaired, hasFailed atomic.Bool
+	f.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpCreate || isRepaired.Load() {
+			return nil
+		}
+		hasFailed.CompareAndSwap(false, strings.Contains(operation.Path, "firing_alerts"))
+		return errorfs.ErrInjected
+	}))
+	f.restartMonitor()
+	f.RequireAccepted(f.SignSeal(1), f.SignProposal(f.BondIdentity(), f.GenerateFaultyChild(f.Claims[0]), 0))
+	f.WaitUntil(func() bool { return f.readGauges("arbiter_monitor_alert")[AlertUnopposedWrongClaim] == 1 })
+	f.WaitUntil(hasFailed.Load)
+	isRepaired.Store(true)
+	f.WaitUntil(func() bool {
+		content, _ := os.ReadFile(filepath.Join(string(f.settings.DataDir), "firing_alerts.json"))
+		return strings.Contains(string(content), AlertUnopposedWrongClaim)
+	})
 }
 
 func TestMonitorStartsWithDamagedFilesThatItCanRecompute(t *testing.T) {

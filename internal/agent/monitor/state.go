@@ -12,5 +12,5 @@ const formatVersion = 1
 // getStateFile returns a file of the data directory. One check owns it.
 func getStateFile[T any](m *monitor, name string, onDamage statefile.Policy) statefile.File[T] {
 	path := filepath.Join(string(m.settings.DataDir), name+".json")
-	return statefile.File[T]{Path: path, OnDamage: onDamage, Logger: m.Logger}
+	return statefile.File[T]{FS: m.FS, Path: path, OnDamage: onDamage, Logger: m.Logger}
 }

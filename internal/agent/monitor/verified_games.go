@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"context"
-	"path/filepath"
 	"reflect"
 	"sync/atomic"
 
@@ -24,10 +23,8 @@ type gameRecord struct {
 }
 
 func loadGameRecord(m *monitor, watcher *l1.GameWatcher) *gameRecord {
-	r := &gameRecord{watcher: watcher, file: statefile.File[l1.GameProgress]{
-		Path: filepath.Join(string(m.settings.DataDir), "verified_games.json"), Version: gameRecordVersion,
-		OnDamage: statefile.Recompute, Logger: m.Logger,
-	}}
+	r := &gameRecord{watcher: watcher, file: getStateFile[l1.GameProgress](m, "verified_games", statefile.Recompute)}
+	r.file.Version = gameRecordVersion
 	r.saved, _ = r.file.LoadValue() // The file logs any damage, and the watcher then verifies all games again.
 	watcher.Resume(r.saved)
 	return r

@@ -90,6 +90,7 @@ func RunHost(ctx context.Context, config node.Config, runtime *service.Runtime) 
 	if err != nil {
 		return err
 	}
+	runtime.FS = disk
 	var clockOffset atomic.Int64
 	applyConditions := func() (conditions hostConditions, err error) {
 		encoded, err := os.ReadFile(getConditionsPath(instanceDirectory))
@@ -113,7 +114,7 @@ func RunHost(ctx context.Context, config node.Config, runtime *service.Runtime) 
 	})
 	group.Go(func() error {
 		readClock := func() time.Time { return time.Now().Round(0).Add(time.Duration(clockOffset.Load())) }
-		environment := node.Environment{FS: disk, WallClock: readClock, Retention: initial.Retention}
+		environment := node.Environment{WallClock: readClock, Retention: initial.Retention}
 		return node.RunWith(ctx, config, runtime, environment)
 	})
 	return group.Wait()

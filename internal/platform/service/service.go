@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -35,8 +36,10 @@ func (s *Settings) GetSettings() *Settings { return s }
 
 // Runtime is a service's access to its process.
 type Runtime struct {
-	Logger                     *slog.Logger
-	Registry                   *prometheus.Registry
+	Logger   *slog.Logger
+	Registry *prometheus.Registry
+	// FS holds the service's state files and databases. A test can replace it before the start, to inject faults.
+	FS                         vfs.FS
 	readiness, signerReadiness atomic.Pointer[func() error]
 	// privateRoutes holds the service's own routes on the metrics port.
 	privateRoutes http.ServeMux
@@ -44,7 +47,7 @@ type Runtime struct {
 
 // NewRuntime returns a runtime with an empty registry and no listener.
 func NewRuntime(logger *slog.Logger) *Runtime {
-	return &Runtime{Logger: logger, Registry: prometheus.NewRegistry()}
+	return &Runtime{Logger: logger, Registry: prometheus.NewRegistry(), FS: vfs.Default}
 }
 
 // SetReadiness installs the check behind /readyz. The check must not block, and must be safe for concurrent use.
