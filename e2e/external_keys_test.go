@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,6 +124,8 @@ func TestCommandsTakeExternalKeys(t *testing.T) {
 	require.Equal(t, expected, runArbiter(t, "keys", "import", "--key-url", voterURL, "--keystore", path))
 	require.Equal(t, expected, runArbiter(t, "keys", "address", "--keystore", path))
 
+	wrongURL := governorURL + "&address=" + strings.TrimSpace(expected)
+	require.Contains(t, runFailingArbiter(t, "keys", "address", "--key-url", wrongURL), "from another key")
 	require.Contains(t, runFailingArbiter(t, "keys", "address"), "--keystore or --key-url is required")
 	require.Contains(t, runFailingArbiter(t, "keys", "address", "--key-url", voterURL, "--keystore", path), "both set")
 	require.Contains(t, runFailingArbiter(t, "keys", "new", "--key-url", voterURL, "--keystore", path), "not accepted")

@@ -41,10 +41,13 @@ func newKeysCommand() *cli.Command {
 			Action: importKey,
 		}, {
 			Name:  "address",
-			Usage: "print the address of a keystore or an external key",
+			Usage: "check that a keystore or an external key can sign, and print its address",
 			Flags: append(cliutil.NewKeyFlags(), cliutil.NewJSONFlag()),
 			Action: func(ctx context.Context, command *cli.Command) error {
 				signer, err := cliutil.OpenSigner(ctx, command)
+				if err == nil {
+					err = keys.CheckKey(ctx, signer)
+				}
 				if err != nil {
 					return err
 				}

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"arbiter/internal/platform/keys"
@@ -29,6 +32,14 @@ type keyPlan struct {
 // SetExternalKeys applies to the keys that the next change creates. CheckExternalKeys must follow that change.
 func (d *Deployment) SetExternalKeys(requested ExternalKeys) error {
 	owners := map[protocol.Address]string{}
+	adminEntries, _ := os.ReadDir(filepath.Join(d.Directory, adminName)) // The admin keys may be kept elsewhere.
+	for _, entry := range adminEntries {
+		if name, isKey := strings.CutSuffix(entry.Name(), ".json"); isKey {
+			if address, err := readKeystoreAddress(string(d.GetAdminKey(name).Keystore)); err == nil {
+				owners[address] = name
+			}
+		}
+	}
 	for _, instance := range slices.Concat(d.Instances, d.RetiredInstances) {
 		addresses, _ := instance.listKeys() // A change that depends on an unreadable keystore reports it.
 		for _, address := range slices.Concat(addresses, instance.FormerSigners, instance.ReplacedSigners) {

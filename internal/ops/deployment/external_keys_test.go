@@ -79,6 +79,9 @@ func TestHostReplacementKeepsKeysExternal(t *testing.T) {
 	_, err = editWithExternalKeys(d, ExternalKeys{"node-4": first["node-1"]}, replaceHost)
 	require.ErrorContains(t, err, "is or was that of node-1")
 
+	_, err = editWithExternalKeys(d, ExternalKeys{"node-4": first[GuardianKey]}, replaceHost)
+	require.ErrorContains(t, err, "is or was that of guardian")
+
 	second := newReferences("node-4", SequencerKey)
 	d, err = editWithExternalKeys(d, second, replaceHost)
 	require.NoError(t, err)

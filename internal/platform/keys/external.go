@@ -84,6 +84,12 @@ func hashProbe(index int) protocol.Hash {
 	return crypto.Keccak256Hash(fmt.Appendf(nil, "arbiter signer probe %d", index))
 }
 
+// CheckKey returns an error unless key can sign for its address, which a URL or a Reference may only have stated.
+func CheckKey(ctx context.Context, key protocol.DigestSigner) error {
+	_, err := key.SignDigestContext(ctx, hashProbe(0))
+	return err
+}
+
 // discoverAddress returns the only address that two signatures have in common. Unlike a read of the public key, that
 // needs no further permission or object, and shows that the key can sign.
 func (k *externalKey) discoverAddress(ctx context.Context) (protocol.Address, error) {
