@@ -100,26 +100,27 @@ func TestKMSKeyAbandonsSilentConnectionsAfterOneTimeout(t *testing.T) {
 	for kms.ConnectionCount.Load() < protocol.SigningConcurrency/2 {
 		requireValidSignatures(t, key)
 	}
-	kms.SilentConnectionCount.Store(kms.ConnectionCount.Load())
+	kms.IsSilent.Store(true)
 	_, err := key.SignDigestContext(t.Context(), protocol.Hash{1})
 	require.ErrorIs(t, err, ErrSigner)
+	kms.SilentConnectionCount.Store(kms.ConnectionCount.Load())
+	kms.IsSilent.Store(false)
 	// The caller's timeout precedes the end of its request.
 	require.Eventually(t, func() bool { return len(key.(*externalKey).slots) == 0 }, time.Minute, time.Millisecond)
 	_, err = key.SignDigestContext(t.Context(), protocol.Hash{1})
 	require.NoError(t, err)
 }
 
-func TestRefusedKMSRequestsShareAConnection(t *testing.T) {
-	kms := keystest.StartKMS(t)
-	key := openURL(t, strings.Replace(kms.CreateKey(), ":key/", ":alias/", 1)+"&address="+protocol.Address{1}.Hex())
-	initialCount, startTime := kms.ConnectionCount.Load(), time.Now()
+func TestRefusedKMSRequestsShareAClient(t *testing.T) {
+	absentURL := strings.Replace(keystest.StartKMS(t).CreateKey(), ":key/", ":alias/", 1)
+	key := openURL(t, absentURL+"&address="+protocol.Address{1}.Hex())
+	clients, startTime := map[any]bool{}, time.Now()
 	for index := range byte(200) {
 		_, err := key.SignDigestContext(t.Context(), protocol.Hash{index})
 		require.ErrorContains(t, err, "NotFoundException")
+		clients[key.(*externalKey).backend.(*kmsKey).client] = true
 	}
-	// The transport can open a second connection before the first is idle again.
-	clientCount := 1 + int64(time.Since(startTime)/time.Second)
-	require.LessOrEqual(t, kms.ConnectionCount.Load()-initialCount, protocol.SigningConcurrency*clientCount)
+	require.LessOrEqual(t, len(clients), 1+int(time.Since(startTime)/minClientAge))
 }
 
 func TestKMSKeyTrustsTheConfiguredCABundle(t *testing.T) {
