@@ -47,7 +47,8 @@ recovery ID. Then s is normalized.
   now reused.
 - **Any reader of old roots makes voters sign.** With one queue, a reader of the history would delay new roots. Requested
   roots get at most 32 of the key's 64 concurrent requests. Such reads still cost KMS requests, up to 640 a second for each
-  voter at 50 ms, once they miss the cache of 8,192 roots. Storing certificates would remove that, and is not done.
+  voter at 50 ms, once they miss the cache of 8,192 roots. The [review](signers-and-state-files-review.md) replaced that
+  with stored signatures and a quota.
 - **A wrong PIN.** A probe every second, or a restart loop, would lock a token. A process tries a rejected PIN once, and
   never logs in while `CKF_USER_PIN_FINAL_TRY` is set. No test covers that flag.
 

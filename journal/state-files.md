@@ -47,7 +47,7 @@ documented names. The bridge's and the rollup node's copies had not synced the d
 - The replica's manifest already has checksummed records on `vfs.FS`. The rollup group's `seed` is a protobuf message
   without a checksum, and was not moved.
 
-Only the replica passes a `vfs.FS` of its own today. The other services use the default one.
+A service takes its `vfs.FS` from `service.Runtime`.
 
 ## Checks
 
