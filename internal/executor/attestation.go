@@ -49,11 +49,8 @@ func (a *attestation) readRoots(
 ) (fleet.Trace, error) {
 	assignment.ReportData(1)
 	boundaries, err := a.reader.readBoundaries(ctx, assignment.Job, indexes)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, status.Error(codes.NotFound, err.Error())
-	case len(boundaries) < len(indexes):
-		return nil, status.Error(codes.NotFound, "no majority of the rollup nodes has finalized the same blocks")
 	}
 	return boundaries, checkRoot("the rollup nodes' finalized pre-root", boundaries[0].Root, preRoot)
 }
@@ -74,7 +71,20 @@ func (a *attestation) computePostRoot(
 }
 
 func (a *attestation) computeTrace(ctx context.Context, assignment worker.Assignment, _ func()) (fleet.Trace, error) {
-	return a.readRoots(ctx, assignment, assignment.Job.PreRoot, a.reader.indexes...)
+	job := assignment.Job
+	trace, err := a.readRoots(ctx, assignment, job.PreRoot, a.reader.indexes...)
+	if err != nil {
+		return nil, err
+	}
+	// Each root can come from another majority, but a receipt needs the same one for both ends.
+	ends, err := a.reader.nodes.GetTransition(ctx, job.Epoch, job.Segment, false)
+	if err == nil && (ends.PreRoot != job.PreRoot || ends.PostRoot != trace[len(trace)-1].Root) {
+		err = errContradicted
+	}
+	if err != nil {
+		return nil, status.Error(codes.NotFound, err.Error())
+	}
+	return trace, nil
 }
 
 func (*attestation) pauseBackgroundWork() (resume func()) { return func() {} }

@@ -72,7 +72,11 @@ func (r *traceReader) readTrace(ctx context.Context, job Job) (fleet.Trace, erro
 		trace = nil
 	}
 	if len(trace) < len(r.indexes) {
-		added, err := r.readBoundaries(ctx, job, r.indexes[len(trace):])
+		read := r.readBoundaries
+		if job.IsBeforeSeal {
+			read = r.readPrefix
+		}
+		added, err := read(ctx, job, r.indexes[len(trace):])
 		if err != nil {
 			return nil, err
 		}
@@ -85,8 +89,21 @@ func (r *traceReader) readTrace(ctx context.Context, job Job) (fleet.Trace, erro
 	return trace, nil
 }
 
-// readBoundaries returns the boundaries at a prefix of ascending block indexes of the job's segment.
-func (r *traceReader) readBoundaries(ctx context.Context, job Job, indexes []int) (trace fleet.Trace, err error) {
+// readBoundaries returns the boundaries at all ascending block indexes of the job's segment. The first majority can
+// include a node that lags or has forked, and then agrees only on a prefix.
+func (r *traceReader) readBoundaries(ctx context.Context, job Job, indexes []int) (trace fleet.Trace, _ error) {
+	for len(trace) < len(indexes) {
+		added, err := r.readPrefix(ctx, job, indexes[len(trace):])
+		if err != nil {
+			return nil, err
+		}
+		trace = append(trace, added...)
+	}
+	return trace, nil
+}
+
+// readPrefix is readBoundaries for at least the first of indexes.
+func (r *traceReader) readPrefix(ctx context.Context, job Job, indexes []int) (trace fleet.Trace, err error) {
 	parent := r.genesis.SegmentEndBlock(job.Epoch, job.Segment) - r.genesis.BlocksPerSegment
 	blocks := make([]protocol.Uint64, len(indexes))
 	for position, index := range indexes {

@@ -84,3 +84,29 @@ func startRouter(t *testing.T, method string, matching, remaining http.Handler) 
 		}
 	})
 }
+
+// The forked node and one honest node are the first majority for the roots before the fork.
+func TestForkedNodeDoesNotShortenATrace(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addRollupNodes(t)
+	urls := f.config.getRollupURLs()
+	honest := f.startForkedNode(t, urls[0])
+	honest.SetFaults(rollupproxy.Faults{})
+	// It answers only reads that start after the fork.
+	slowURL := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if bytes.HasPrefix(body, []byte("[")) {
+			<-request.Context().Done()
+			return
+		}
+		honest.ServeHTTP(writer, request)
+	})
+	f.config.RollupURL, f.config.RollupURLs = slowURL, []string{f.startForkedNode(t, urls[1]).URL, urls[2]}
+	for _, f.config.ProofSystem = range []string{Reexecution, Attestation} {
+		trace, err := f.openTraceReader(t).readTrace(t.Context(), f.newJob(1))
+		require.NoError(t, err)
+		require.Equal(t, f.roots[2], trace[len(trace)-1].Root)
+	}
+}
