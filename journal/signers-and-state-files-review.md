@@ -44,6 +44,7 @@ remaining cost, in a deployment with more payouts than the key's cache of 4,096 
 | Setting `fence_path` hid the existing fence, so the replica forgot the replaced clusters | The replica refuses to start until the file is moved |
 | `keys address`, the manual's check of a URL, printed a stated address without asking the signer, even for a key that didn't exist | It signs a test digest |
 | `init --external-key` accepted a governor's key for a voter | It also compares with the admin keys |
+| An executor took a damaged file of revocations for an absent one, and then made one replica's list permanent. 869c424 did that too | That list stays unconfirmed |
 | Only the replica's state files were reachable by fault injection | `service.Runtime` carries the file system |
 | The manual omitted the mode of the PIN file, so its first command failed | It is stated |
 

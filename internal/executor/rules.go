@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"arbiter/client"
 	"arbiter/internal/platform/connect"
 	"arbiter/internal/platform/keys"
@@ -50,15 +52,15 @@ func newRuleFollower(ring *keys.Ring, initial protocol.Rules, logger *slog.Logge
 	return f
 }
 
-func (f *ruleFollower) loadRules(directory string, genesisHash protocol.Hash) {
+func (f *ruleFollower) loadRules(fs vfs.FS, directory string, genesisHash protocol.Hash) {
 	getPath := func(format string) string { return filepath.Join(directory, fmt.Sprintf(format, genesisHash)) }
 	f.file = statefile.File[*protocol.Rules]{
-		Path: getPath(rulesFileFormat), OnDamage: statefile.RecoverFromPeers, Logger: f.logger,
+		FS: fs, Path: getPath(rulesFileFormat), OnDamage: statefile.RecoverFromPeers, Logger: f.logger,
 	}
 	revocationsFile := statefile.File[*connect.RevokedSerials]{
-		Path: getPath(revocationsFileFormat), OnDamage: statefile.RecoverFromPeers, Logger: f.logger,
+		FS: fs, Path: getPath(revocationsFileFormat), OnDamage: statefile.RecoverFromPeers, Logger: f.logger,
 	}
-	serials, _ := revocationsFile.LoadValue()
+	serials, loadError := revocationsFile.LoadValue()
 	if f.saved, _ = f.file.LoadValue(); f.saved != nil {
 		f.rules.Store(f.saved)
 	}
@@ -66,6 +68,9 @@ func (f *ruleFollower) loadRules(directory string, genesisHash protocol.Hash) {
 	if serials == nil {
 		// The third release kept its permanent list in the rules.
 		serials = &connect.RevokedSerials{Confirmed: f.rules.Load().RevokedCertificates}
+		if loadError != nil { // Beside that file, even a damaged one, the rules hold only one replica's list.
+			serials = &connect.RevokedSerials{Unconfirmed: serials.Confirmed}
+		}
 		if err := save(*serials); err != nil {
 			f.logger.Warn("the revoked certificates were not saved", "error", err)
 		}

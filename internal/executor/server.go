@@ -114,7 +114,7 @@ func newHandler(
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		runtime.Logger.Warn("cache_dir is unusable, so every job downloads its data", "error", err)
 	} else {
-		h.rules.loadRules(directory, domain.GenesisHash)
+		h.rules.loadRules(runtime.FS, directory, domain.GenesisHash)
 		options.CacheDirectory = directory
 		options.CacheEpochs = settings.CacheEpochs
 	}

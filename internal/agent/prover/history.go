@@ -13,7 +13,8 @@ const historySaveInterval = time.Second
 
 func (p *prover) getHistoryFile() statefile.File[agent.HistoryRecord] {
 	return statefile.File[agent.HistoryRecord]{
-		Path: filepath.Join(p.store.directory, "history.json"), OnDamage: statefile.Recompute, Logger: p.Logger,
+		FS: p.FS, Path: filepath.Join(p.store.directory, "history.json"),
+		OnDamage: statefile.Recompute, Logger: p.Logger,
 	}
 }
 
