@@ -42,3 +42,52 @@ each executor downloads everything. Epoch 1 took 40.1 s although it needed only 
 Rows marked * are single runs with executors that sleep instead of computing, so they measure only the scheduling.
 
 The arbiter itself adds about 10 ms to an epoch. Proving adds all the rest.
+
+## The benchmark's own table
+
+`arbiter-bench run` now prints this table itself ([method](time-table.md)). These runs have the design of 869c424 with task records
+added, on a 32-core AMD EPYC VM: three loopback hosts of 8 pinned cores, 21 slots, full size,
+P = 20 s and 100,000 junk messages a minute. Each column is one run at d68edf8, and the last row has an earlier run with another seed.
+Times count from the deadline.
+
+| | one attacker at the deadline | 50 identities, 20,000 roots from 3.5 s before it | 500 identities over all segments |
+|---|---|---|---|
+| row of `scripts/targets.sh` | `long-dispute-one` | `long-dispute-flood` | `long-dispute-spread` |
+| last root at the bridge | **20.14 s** | **18.65 s** | **69.43 s** |
+| limit | 2.69 s: the shortest proof on 21 slots, 2.79 s, minus a lead of 0.10 s | 0 s: one proof convicts all 50, and 2.79 s is less than the lead | 56.74 s: 60 x P / 21 slots, minus a lead of 0.40 s |
+| proofs finish before the root | one, at 20.13 s | one, at 18.62 s | 60, at 45.2 / 67.8 / 69.4 s |
+| machines finish | one, at 20.13 s | one, at 18.62 s | 68.0 / 69.4 / 69.4 s |
+| a proof waits for data | 0.17 s | 0.48 s | 0.24 / 0.61 / 0.84 s |
+| a proof computes | 20.05 s | 21.57 s | 21.6 / 24.2 / 24.6 s |
+| slots until 90%: computing; waiting for a core; for data; idle | 5%; 0%; 0%; **95%** | 84%; 14%; 2%; 0% | 83%; 8%; 1%; 8% |
+| executors' CPU time: total = done + lost + outside any task | 66.0 = 20.2 + 0 + 45.8 s | 431.4 = 20.2 + **403.5** + 7.7 s | 1,245.4 = 1,213.9 + 0 + 31.5 s |
+| sent by the rollup nodes; all loopback traffic | 0.3 MB; 320 MB | 0.3 MB; 539 MB | 0.9 MB; 963 MB |
+| waiting for disk; stolen by the hypervisor, for each host | 0.01; 0 cores | 0.03; 0.28 cores | 0.02; 0.25-0.33 cores |
+| why the last was last | 20.05 s on one core | 20.2 s on one core, and 1.4 s without a core, beside about 20 proofs that nobody needed | its segment was requested after 49.3 s, in the third round |
+| worst honest acknowledgement | 24 ms | 48 ms | 99 ms |
+| the earlier run: delay; CPU time | 20.03 s; 67.4 s | 18.53 s; 442.9 s | 64.04 s; 1,251.7 s, with the binary of 869c424 |
+
+The two runs of the last column differ by 5.4 s. The slower one had a busy hypervisor: its virtual CPUs waited 115 s for real ones,
+and 0.7 s in the other.
+
+The 45.8 s outside any task in the first column are the two idle executors, which each use a core to check their cached epoch
+against its seal. That takes over a minute, which the default window covers and this 3 s window does not.
+
+| further rows, one run each | delay | limit | CPU time | what the table showed |
+|---|---|---|---|---|
+| one attacker, and host 1 freezes 1 s later | 21.80 s | 2.69 s | 50.2 s | the proof that finished was requested after 1.81 s. Worst acknowledgement: 757 ms |
+| `--validity`, a block a second, from the seal | 20.39 s | 1.22 s | 2,111 s | the last segment's proof starts at the seal. 784 s are duplicates |
+| `--validity`, an epoch in 130 s | 20.41 s | 1.88 s | 1,954 s | the same. 362 s are duplicates, and 323 s are lost |
+| 2 full-size epochs, 20 attackers each | 61.07 s | 37.10 s | 958 s | 40 proofs took three rounds on 21 slots: the last waited 20.5 s for its executor, while 26% of the slots' time was idle |
+
+The brief's combined attack on a small chain of 3,600 blocks an epoch, with one executor of 21 slots, and the flood from 3.5 s before
+the deadline:
+
+| checkpoints; P | excess delay | proofs' CPU time | roots admitted of 29,950 | worst honest acknowledgement | replicas' CPU time; memory; disk |
+|---|---|---|---|---|---|
+| 60; 20 s | 16.96 s | 423 s | 29,950 | 49 ms | 67 s; 352 MB; 95 MB |
+| 3,600; 1.02 s, two runs | 1.90 s, 1.91 s | 33 s, 32 s | 5,477, 4,692 | **261 ms, 405 ms** | 153 s; 414 MB; 660 MB in the second |
+
+With 3,600 checkpoints the proofs ended before the first deadline. The delay is the 1.8-1.9 s that the agents need to propose 200
+claims of 115 KB, which moves the last deadline. That run also has a window of 24 s instead of 6 s, and so 18 s more of junk in its
+replicas' CPU time.

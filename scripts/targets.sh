@@ -6,7 +6,8 @@
 # PATTERN is a regular expression over the row names. Without it, every row runs except those named long-*.
 # SLOTS (default: half the cores, at most 8), SEED, ETCD and ARBITER (default: both built here)
 # configure the runs. REPORTS names a directory that keeps each row's full report and log, and CHAIN_CACHE one that keeps
-# the full-size chains, which take two minutes to produce. LOST_HOST (1 to 3; default: by SEED) selects a lost host.
+# the full-size chains, which take two minutes to produce. LOST_HOST (1 to 3) selects a lost host. The default is 1,
+# whose executor plans the tasks.
 # The exit status is 1 if a row fails or reports a violation. A missed target is only marked.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -265,7 +266,7 @@ dispute=("${hosts[@]}" "${cached[@]}" --live-blocks 90 --epoch-interval 130s)
 run_row long-dispute-one "${dispute[@]}" --window 3s --identities 1
 check_proving maxExcessDelayMs 4000
 run_row long-dispute-lost-host "${dispute[@]}" --window 3s --identities 1 \
-	--lose-host --lost-host "${LOST_HOST:-$((ARBITER_SEED % 3 + 1))}" --host-loss-delay 1s
+	--lose-host --lost-host "${LOST_HOST:-1}" --host-loss-delay 1s
 check_proving maxExcessDelayMs 7000
 run_row long-dispute-expensive "${dispute[@]}" --window 3s --identities 1 --proof-profile expensive
 check_proving maxExcessDelayMs 11500
@@ -275,7 +276,7 @@ check_field floodLeadMs == 3500
 run_row long-dispute-spread "${dispute[@]}" --window 3s --identities 500 --flood-lead 400ms
 check_proving maxExcessDelayMs 62000
 
-# The provers start with a backlog of the earlier blocks, which 21 slots clear at least 20 s before the seal.
+# The provers start with a backlog of the earlier blocks, which 21 slots clear in about 60 of the 90 s before the seal.
 hosts+=(--validity --identities 500 --entry seal --window 1h)
 run_row long-validity-1h "${hosts[@]}" "${cached[@]}" --live-blocks 90 --epoch-interval 1h
 check_proving maxSealToBridgeMs 2500

@@ -86,6 +86,11 @@ func (r *round) launchAttack(ctx context.Context, activities *cluster.Background
 	if !r.NoProbe {
 		r.startActivity(activities, "the honest probe", r.probeWrites)
 	}
+	if r.AttackedEpochs > 1 { // The wrong roots of a later epoch need their parent.
+		if _, err := r.waitForClaim(ctx, r.claims[r.AttackedEpochs-1].Parent); err != nil {
+			return err
+		}
+	}
 	if r.Entry == EntryEarly || r.hasRestart {
 		r.sendFlood(ctx)
 		r.startActivity(activities, "the prover's start", r.startProverLate)

@@ -39,6 +39,8 @@ const (
 	minProofCost = 200 * time.Millisecond
 	// catchUpPerCheckpoint is the default window's allowance for the agents to read and propose one checkpoint.
 	catchUpPerCheckpoint = 25 * time.Microsecond
+	// preparationAllowance extends the default window of an epoch whose attack is prepared after its seal.
+	preparationAllowance = 8 * time.Second
 	// unbondedProofCost keeps the prover from winning the race against the unbonded sender.
 	unbondedProofCost = 2 * time.Second
 	timeoutSlack      = 30 * time.Second
@@ -131,8 +133,9 @@ func (s *Scenario) Validate() error {
 	if s.BlocksPerEpoch > 0 && s.BlocksPerEpoch != s.GetBlocksPerEpoch() {
 		problems = append(problems, errors.New("--blocks-per-epoch conflicts with --full-size and --chain op-geth"))
 	}
-	if s.AttackedEpochs > 1 && (s.Entry == EntrySerial || s.Identities == 0) {
-		problems = append(problems, errors.New("--attacked-epochs requires --identities and no --entry serial"))
+	if s.AttackedEpochs > 1 && (s.Identities == 0 || s.Entry == EntrySerial || s.NoProposer || s.RestartAgents) {
+		problems = append(problems, errors.New("--attacked-epochs requires --identities, "+
+			"and conflicts with --entry serial, --no-proposer and --restart-agents"))
 	}
 	for index, load := range s.Loads {
 		if err := load.Validate(); err != nil {
@@ -199,6 +202,9 @@ func (s *Scenario) deriveDurations(floodTime time.Duration) {
 	catchUp := catchUpPerCheckpoint * time.Duration(s.Depth*s.Segments)
 	if s.RestartAgents { // No agent runs until the descendants are posted.
 		catchUp += uncalibratedCost * time.Duration(s.Descendants)
+	}
+	if s.isSelfSealing() {
+		catchUp += preparationAllowance
 	}
 	s.Window = cmp.Or(s.Window, (minWindow + s.FloodLead + catchUp).Round(time.Second))
 }

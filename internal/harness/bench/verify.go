@@ -25,8 +25,17 @@ func (r *runner) verifyFinalState(ctx context.Context) {
 	if err := errors.Join(r.verifyReplicas(ctx), r.verifySubmissions(ctx), r.verifyLedger(ctx)); err != nil {
 		r.violations.Addf("the final state cannot be read: %v", err)
 	}
+	r.verifyAttackTookPlace()
 	if r.report.JunkCommitted > 0 {
 		r.violations.Addf("%d junk submissions reached the log", r.report.JunkCommitted)
+	}
+}
+
+// verifyAttackTookPlace rejects a run whose epochs resolved before the attackers entered, because it has measured an
+// undisputed epoch. Only a validity proof may legitimately do that.
+func (r *runner) verifyAttackTookPlace() {
+	if r.Identities > 0 && !r.ProvesValidity && r.report.ResolvedEpochs > 0 && r.report.AttackProposalsAccepted == 0 {
+		r.violations.Addf("no proposal of the %d attackers was accepted; raise --window or --flood-lead", r.Identities)
 	}
 }
 

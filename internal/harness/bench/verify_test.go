@@ -65,3 +65,14 @@ func TestLocalTimeEstimateAccountsForStoppedArbiterTime(t *testing.T) {
 	require.Equal(t, start.Add(time.Second), recorder.estimateLocalTime(2000))
 	require.Equal(t, start.Add(time.Minute+time.Second), recorder.estimateLocalTime(4000))
 }
+
+func TestEpochThatResolvesBeforeTheAttackIsAViolation(t *testing.T) {
+	for acceptedCount, expectedCount := range []int{1, 0} {
+		r := &runner{
+			Scenario: Scenario{Identities: 8},
+			report:   Report{ResolvedEpochs: 1, AttackProposalsAccepted: acceptedCount},
+		}
+		r.verifyAttackTookPlace()
+		require.Len(t, r.violations.ListMessages(), expectedCount)
+	}
+}

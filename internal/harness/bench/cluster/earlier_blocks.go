@@ -114,6 +114,8 @@ func (o *Options) continueEarlierBlocks(ctx context.Context, flags map[string]an
 // loadEarlierBlocks starts the rollup nodes on copies of the chain in directory, and returns once the executors have
 // prefetched as much as they would have while it was produced. Production continues when the replicas start.
 func (c *Cluster) loadEarlierBlocks(ctx context.Context, options *Options, directory string) error {
+	ctx, cancel := context.WithTimeout(ctx, cachedEpochCount*startTimeout)
+	defer cancel()
 	for _, node := range c.GetProcesses(deployment.Rollup) {
 		store := os.DirFS(filepath.Join(directory, storeName))
 		if err := os.CopyFS(filepath.Join(node.GetDataDirectory(), storeName), store); err != nil {
@@ -121,15 +123,17 @@ func (c *Cluster) loadEarlierBlocks(ctx context.Context, options *Options, direc
 		}
 	}
 	for _, process := range c.GetProcesses(deployment.Rollup, deployment.Executor) {
-		if err := process.Start(); err != nil {
+		err := process.Start()
+		if err == nil && process.Service == deployment.Executor { // The oldest one plans, so that is the first host's.
+			err = waitForMetric(ctx, process, "arbiter_executor_slots", 1)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	if !options.IsFullSize {
 		return nil // An executor does not prefetch small segments.
 	}
-	ctx, cancel := context.WithTimeout(ctx, cachedEpochCount*startTimeout)
-	defer cancel()
 	segmentCount := min(options.CountEarlierBlocks()/int(c.Domain.BlocksPerSegment), cachedEpochCount*options.Segments)
 	options.Logger.Info("waiting for the executors' caches", "segments", segmentCount)
 	for _, executor := range c.GetProcesses(deployment.Executor) {

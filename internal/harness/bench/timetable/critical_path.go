@@ -48,7 +48,7 @@ func findCriticalPath(done []tasklog.Record, start, windowEnd, end time.Time) []
 		durations["waiting for a slot"] += times.waitingForSlot
 		moveCursor(task.ReadyAt)
 	}
-	durations["before the first task was requested"] = moveCursor(start)
+	durations["before the prover requested the segment"] = moveCursor(start)
 	for name, duration := range durations {
 		if duration >= minCauseDuration {
 			causes = append(causes, Cause{Name: name, DurationMs: measure.ToMilliseconds(duration)})

@@ -254,16 +254,13 @@ func divideCPUTime(records []tasklog.Record, total time.Duration, lastRootTime t
 	}
 }
 
-// divideSlotTime omits confirmations, which need no slot.
 func divideSlotTime(records []tasklog.Record, slotCount int, start, end time.Time) SlotShares {
 	var sum taskTimes
 	for _, record := range records {
-		if record.Kind != tasklog.KindConfirm {
-			times := divideTaskTime(record, start, end)
-			sum.computing += times.computing
-			sum.waitingForCore += times.waitingForCore
-			sum.waitingForData += times.waitingForData
-		}
+		times := divideTaskTime(record, start, end)
+		sum.computing += times.computing
+		sum.waitingForCore += times.waitingForCore
+		sum.waitingForData += times.waitingForData
 	}
 	total := time.Duration(slotCount) * end.Sub(start)
 	toPercent := func(part time.Duration) float64 { return roundToHundredths(100 * divideDurations(part, total)) }

@@ -128,7 +128,7 @@ func TestTableAccountsForEverySecond(t *testing.T) {
 	require.Equal(t, SlotShares{Computing: 27.5, WaitingForCore: 2.5, WaitingForData: 6.25, Idle: 63.75}, table.Slots)
 	require.Equal(t, CPUUsage{Total: 13, Done: 8, Duplicate: 2, Lost: 1.5, Unrecorded: 1.5}, table.CPU)
 	require.Equal(t, []Cause{
-		{"waiting for data", 2500}, {"computing leaf", 2000}, {"before the first task was requested", 1000},
+		{"waiting for data", 2500}, {"computing leaf", 2000}, {"before the prover requested the segment", 1000},
 		{"computing execute", 1000}, {"computing join", 1000}, {"computing wrap", 1000},
 		{"from the last task to the bridge", 1000}, {"waiting for a core", 1000}, {"waiting for a slot", 500},
 	}, table.CriticalPath)
