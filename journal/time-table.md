@@ -64,3 +64,7 @@ And on three hosts the junk started only after the seal, which would have spared
   beside `--chain-config`. `init` now gets no such variable.
 - The first run with 3,600 checkpoints reported a violation. Above 2,330 pending proposals of that size, an identity must back a claim's
   ancestors first, and the probe backed epoch 200 directly. The rule is right, so after that refusal the probe backs epoch 1.
+- With `--attacked-epochs 3 --entry early`, a test convicted 2 of 6 attackers. The flood had outrun the proposer, so the later epochs'
+  roots had no parent. The flood now waits for those parents.
+- On a small machine, a 2 s window ended while the attack was still being prepared, and the run passed without any attack. That is now
+  a violation, and the default window of an epoch that the deployment seals itself is 8 s longer.
