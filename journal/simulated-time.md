@@ -61,6 +61,7 @@ The machine was busy with other work throughout, at a load average of 27-42 on 3
 |---|---|
 | each of the 139 tests 40 times, without the race detector, on tmpfs | no failure |
 | 150 tests, with the new ones of slow-leader.md, 3 times each with `-race`, 16 processes on 4 cores, and for the first 3 minutes beside four threads that wrote and synced files | no failure. That load raised an fsync only to 0.4 s |
+| both whole packages 28 times in shuffled order, without the race detector, on tmpfs | no failure |
 | the four tests of `internal/rollup/group` that start a log, 10 times with `-race` | no failure |
 | one run of each package, on one core | consensus 46 s and replica 43 s; with `-race` 133 s and 135 s |
 

@@ -74,8 +74,15 @@ slowest fsync only to 0.39 s, and neither version changed its leader in 75 s.
 | 4082 | `stalled_disk`, `delay` | 9 | 8 |
 | 120001 | stalled and slow disks, delays, pauses, partitions, transfers | 5 | 5 |
 | 120003, 120004 | all | not run | 3 for disks, 6 for links |
+| 120005 | all, with an upgrade from the earlier rule | not run | 1 for disks, 3 for links |
+| 120007, 120008 | all | not run | 4 for disks, 5 for links |
 
 None of its faults slows a link enough for this rule. The transfers for links that we looked up coincided with partitions and pauses.
+
+So seeds 120011 and 120012 ran with a temporary fault that raised a minority's round trip to 0.2-1.4 s within 0.2 s, nine times each and 6 s
+apart. Both passed. Another voter led 0.93-1.41 s after each of the 13 faults that included the leader, and the slowest resumption took
+1.24 s. Their first runs failed `minority_refusal`, because the fault wrongly declared the slow members isolated. The fault is not part of
+`arbiter-bench`: combined with the others it would add leader changes to a window, and those can already exceed `delay_bound`.
 
 ## Limits
 
