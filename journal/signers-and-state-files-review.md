@@ -63,6 +63,10 @@ remaining cost, in a deployment with more payouts than the key's cache of 4,096 
 - **Majorities.** By reading: no caller of the quorum reader accepts less than before.
 - **Signatures as identities.** By reading: two comparisons of signature bytes remain. `IsComplete` at worst certifies a root
   again. The bridge's `isSameAction` compares stored records, which nobody signs again.
+- **Earlier bugs.** 101 reproductions of bugs in restores, keys, revocations, damaged directories and majorities pass after
+  these fixes. The cases that need the second release's program were not run.
+- **Latency.** With KMS at 50 ms, a quiet epoch takes 114 ms from its seal, and 200 roots take 823 ms. Before the fixes,
+  that was 111 to 113 ms, and 774 to 830 ms.
 
 ## Wrong guesses
 
