@@ -80,11 +80,12 @@ func newLoop(n *Incarnation) (*loop, error) {
 	return l, nil
 }
 
-// admitPeerMessages ends isAwaitingWitnesses. For the elector, this is the start.
+// admitPeerMessages ends isAwaitingWitnesses. For the elector, this is the start. The first pre-vote is due at once,
+// because the wait for an absent witness has already taken much of the time in which a majority must resume.
 func (l *loop) admitPeerMessages() {
 	l.isAwaitingWitnesses, l.dropsPeerMessages = false, false
 	l.elector.leaderKnownAt = l.node.now
-	l.elector.postponeCampaign(0)
+	l.elector.campaignAt = l.node.now
 }
 
 func (l *loop) run(ctx context.Context) error {
