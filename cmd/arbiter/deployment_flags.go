@@ -42,7 +42,8 @@ func newDeploymentFlags(options *deployment.Options) []cli.Flag {
 		},
 		cliutil.NewTextFlag("proof-cost", "CPU time of one proof, as a `DURATION`", &options.Executor.ProofCost),
 		cliutil.NewTextFlag("proof-profile",
-			"`PROFILE` that divides that time among a proof's tasks: default or expensive", &options.Executor.ProofProfile),
+			"`PROFILE` that divides that time among a proof's tasks: default or expensive",
+			&options.Executor.ProofProfile),
 		&cli.BoolFlag{
 			Name: "validity", Usage: "prove every epoch, so that an endorsed claim resolves at once",
 			Destination: &options.Prover.Validity,
