@@ -25,6 +25,8 @@ type Fleet struct {
 	// OnFinish receives each finished job.
 	OnFinish func(*plan.Job)
 	Workers  []*Worker
+	// GetDuration returns the time for which a new task occupies its slot. By default that is its cost.
+	GetDuration func(taskCost time.Duration) time.Duration
 	// wakeTime is the next time at which a task ends or passes a block, or a report is due.
 	wakeTime time.Duration
 }
@@ -39,7 +41,7 @@ type Worker struct {
 
 type run struct {
 	fleet.Task
-	startTime time.Duration
+	startTime, duration time.Duration
 }
 
 // New returns a fleet with one worker for each element of slotCounts. The first is the planner's own.
@@ -47,6 +49,7 @@ func New(layout fleet.Layout, model cost.Model, slotCounts ...int) *Fleet {
 	f := &Fleet{
 		Planner: plan.New(layout, model), Layout: layout, Model: model,
 		CPUTimes: map[fleet.Job]time.Duration{}, OnFinish: func(*plan.Job) {},
+		GetDuration: func(taskCost time.Duration) time.Duration { return taskCost },
 	}
 	f.Workers = []*Worker{{view: f.GetLocalWorker(), slotCount: slotCounts[0]}}
 	for _, slotCount := range slotCounts[1:] {
@@ -131,7 +134,8 @@ func (f *Fleet) applyOrder(order plan.Order) {
 	if len(w.runs) == w.slotCount {
 		panic("the planner has ordered a task without a free slot")
 	}
-	w.runs = append(w.runs, run{Task: *order.Start, startTime: f.Now})
+	duration := f.GetDuration(order.Start.GetCost(f.Model, f.Layout.BlockCount))
+	w.runs = append(w.runs, run{Task: *order.Start, startTime: f.Now, duration: duration})
 }
 
 func (f *Fleet) endRun(w *Worker, index int) {
@@ -142,17 +146,18 @@ func (f *Fleet) endRun(w *Worker, index int) {
 func (f *Fleet) takeReport(w *Worker) fleet.Report {
 	report := fleet.Report{SlotCount: w.slotCount, OrderCount: w.orderCount}
 	for index, r := range slices.Backward(w.runs) {
-		spent, taskCost := f.Now-r.startTime, r.GetCost(f.Model, f.Layout.BlockCount)
-		if spent >= taskCost {
+		spent := f.Now - r.startTime
+		if spent >= r.duration {
 			part := fleet.Part{Range: r.Range, PreRoot: getRoot(r.Job, r.Start), PostRoot: getRoot(r.Job, r.End)}
 			report.Results = append(report.Results, fleet.Result{TaskID: r.TaskID, IsOwn: true, Part: part})
 			f.endRun(w, index)
 			continue
 		}
-		progress := fleet.Progress{Work: uint64(spent), CPUTime: max(1, spent)}
-		f.wakeTime = min(f.wakeTime, r.startTime+taskCost)
+		speed := float64(r.GetCost(f.Model, f.Layout.BlockCount)) / float64(r.duration)
+		progress := fleet.Progress{Work: uint64(spent), CPUTime: max(1, time.Duration(speed*float64(spent)))}
+		f.wakeTime = min(f.wakeTime, r.startTime+r.duration)
 		if r.Kind == fleet.KindExecute {
-			blockCost := taskCost/time.Duration(r.CountBlocks()) + 1
+			blockCost := r.duration/time.Duration(r.CountBlocks()) + 1
 			progress.ExecutedEnd = r.Start + int(spent/blockCost)
 			f.wakeTime = min(f.wakeTime, f.Now+blockCost-spent%blockCost)
 		}
