@@ -96,6 +96,19 @@ over 60 segments, a given segment misses some identity in 6% of the floods, and 
 A withdrawal is an explicit call, because the executor can't tell a cancelled call from a prover that has died. Without one, a job
 continues for 10 s, so that a restart loses nothing.
 
+## The real work must fit into the cost
+
+At full size a task copies a 64 MB ledger, and a leaf also builds a 64 MB tree over it. Where that takes longer than the model's
+charge, as it did for the pass with 0.4 s, the excess is delay: 21 s of CPU time for 60 proofs, or 1 s on 21 slots. These buffers now
+ask for huge pages (`BenchmarkFullSizeTasks`, two runs each on a busy machine):
+
+| Task | Alone | Alone, huge pages | Seven at once | Seven at once, huge pages |
+|---|---|---|---|---|
+| pass | 81-97 ms | 83-85 ms | 227-230 ms | 120-185 ms |
+| leaf of one block | 221-223 ms | 218-226 ms | 382-383 ms | 282-288 ms |
+
+I measured one task first, saw no gain and nearly dropped the change. The page faults cost only when they are concurrent.
+
 ## Failures and wrong guesses
 
 - The first simulation of one wrong rollup node with lying peers took 21.7 s. The split on the wrong trace had used up the budget, so
@@ -103,6 +116,10 @@ continues for 10 s, so that a restart loses nothing.
 - I guessed 2.9 s for one proof, and the planner gives 2.97 s. It joins neighbours as they finish, which costs a level more than
   the best tree.
 - A test of the withdrawal posted its second claims after the entry cutoff, and measured nothing.
+- I blamed the tail of 60 proofs on the horizon, which ignores the wrap that follows a running leaf. Counting it changed nothing in 20
+  simulations with tasks that are up to 8% slower at random: 61.02 s against 60.97 s. It is not in the code.
+- An OP Stack test failed in 7 of 8 runs after the first version. The first majority to answer included a forked node, so their common
+  prefix ended early. [The review](split-proofs-review.md) has that fix and the others.
 - The planner's tests took 24 s, and I suspected the planner. The profile showed 69% in the test's own assertion.
 - Each leaf first would have downloaded or rebuilt its own 86 MB witness. The tasks of one executor now share it.
 

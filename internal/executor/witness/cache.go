@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -137,7 +136,7 @@ func (c *epochCache) buildWitness(ctx context.Context, index int, addWork func(i
 	if index >= len(segments) {
 		return nil, errNotCached
 	}
-	witness, err := c.readSegment(segments[index], make([]byte, segments[index].encoding.size))
+	witness, err := c.readSegment(segments[index], chain.MakeBuffer(segments[index].encoding.size))
 	if err != nil {
 		return nil, err
 	}
@@ -159,19 +158,21 @@ func (c *epochCache) buildLedger(ctx context.Context, index int, addWork func(in
 			break
 		}
 	}
-	ledger := make(chain.Ledger, stored.size)
+	ledger := chain.Ledger(chain.MakeBuffer(stored.size))
 	if _, err := c.file.ReadAt(ledger, stored.offset); err != nil {
 		return nil, fmt.Errorf("read from cache_dir: %w", err)
 	}
 	var buffer []byte
 	for _, segment := range segments[first:index] {
-		buffer = slices.Grow(buffer[:0], segment.encoding.size)[:segment.encoding.size]
-		witness, err := c.readSegment(segment, buffer)
+		if len(buffer) < segment.encoding.size {
+			buffer = chain.MakeBuffer(segment.encoding.size)
+		}
+		witness, err := c.readSegment(segment, buffer[:segment.encoding.size])
 		if err = errors.Join(ctx.Err(), err); err != nil {
 			return nil, err
 		}
 		applyTransfers(ledger, witness)
-		addWork(len(buffer))
+		addWork(segment.encoding.size)
 	}
 	return ledger, nil
 }

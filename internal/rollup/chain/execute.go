@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/crypto"
 
@@ -77,7 +76,8 @@ func (w *Witness) replayBlocks(
 	if err = errors.Join(err, w.Ledger.CheckSize()); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrStateMismatch, err)
 	}
-	ledger := slices.Clone(w.Ledger)
+	ledger := Ledger(MakeBuffer(len(w.Ledger)))
+	copy(ledger, w.Ledger)
 	for index, body := range w.Bodies[:count] {
 		if err := errors.Join(ctx.Err(), accounts.applyTransactions(body, chainID)); err != nil {
 			return nil, nil, err

@@ -39,7 +39,7 @@ func newMerkleTree(data []byte) *merkleTree {
 	for len(level) > nodeSize || len(tree.levels) == 0 {
 		level = append(level, make([]byte, -len(level)&(pairSize-1))...)
 		tree.levels = append(tree.levels, level)
-		parents := make([]byte, len(level)/2, len(level)/2+nodeSize)
+		parents := MakeBuffer(len(level)/2 + nodeSize)[:len(level)/2]
 		for start := 0; start < len(level); start += len(tree.pairs) {
 			hashPairs(parents[start/2:], level[start:min(start+len(tree.pairs), len(level))])
 		}
