@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -134,6 +135,25 @@ func TestStolenExecutorDelaysAJobOnlyForABoundedTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTasksThatAStolenPlannerCancelsAreLimited(t *testing.T) {
+	simulateExecutor(t, 2, func(s *simulation) {
+		// Each task that has yet to notice its cancellation holds a thread and a witness.
+		var runningCount atomic.Int32
+		s.system.intercept = func(context.Context, worker.Assignment) error {
+			runningCount.Add(1)
+			time.Sleep(time.Second)
+			return nil
+		}
+		orders := planFor(s.ctx, s.simulatedExecutor)
+		for variant := range 100 {
+			orders <- fleet.Order{Start: &fleet.Task{TaskID: getWholeLeaf(variant)}}
+			synctest.Wait()
+			orders <- fleet.Order{Cancel: new(getWholeLeaf(variant))}
+		}
+		require.EqualValues(t, 4, runningCount.Load())
+	})
 }
 
 func TestOneCertificateConnectsFewWorkers(t *testing.T) {

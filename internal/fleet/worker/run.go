@@ -61,7 +61,14 @@ func (r *run) ReportExecution(end int) {
 
 // compute runs the task on the calling goroutine, which must end afterwards, and records it.
 func (r *run) compute(ctx context.Context) fleet.Result {
-	options := &r.worker.options
+	options, threads := &r.worker.options, r.worker.foregroundThreads
+	if (Assignment{Task: r.task}).IsBackground() {
+		threads = r.worker.backgroundThreads
+	}
+	if err := threads.Acquire(ctx, 1); err != nil {
+		return fleet.Result{TaskID: r.task.TaskID, Err: err}
+	}
+	defer threads.Release(1)
 	if options.HasLowPriority {
 		LowerThreadPriority()
 	}
@@ -91,12 +98,6 @@ func (r *run) compute(ctx context.Context) fleet.Result {
 func (r *run) callSystem(ctx context.Context) fleet.Result {
 	system, assignment := r.worker.options.System, Assignment{Task: r.task, Reporter: r}
 	result := fleet.Result{TaskID: r.task.TaskID}
-	if assignment.IsBackground() {
-		if result.Err = r.worker.backgroundSlots.Acquire(ctx, 1); result.Err != nil {
-			return result
-		}
-		defer r.worker.backgroundSlots.Release(1)
-	}
 	switch r.task.Kind {
 	case fleet.KindExecute:
 		result.Err = system.Execute(ctx, assignment)

@@ -32,9 +32,9 @@ type Options struct {
 type Worker struct {
 	options    Options
 	goroutines sync.WaitGroup
-	// backgroundSlots bounds the memory of guests. A cancelled task frees its slot at once, so that no prover waits for
-	// it, but a guest's task holds one of these until it has returned.
-	backgroundSlots *semaphore.Weighted
+	// These bound the threads and memory of the guests' tasks, and of the others. A cancelled task frees its slot at
+	// once, so that no prover waits for it, but it holds its thread until it has returned.
+	backgroundThreads, foregroundThreads *semaphore.Weighted
 
 	// mutex guards the following fields, and those of the sessions.
 	mutex    sync.Mutex
@@ -47,7 +47,10 @@ type Worker struct {
 
 // New returns a worker without a planner.
 func New(options Options) *Worker {
-	return &Worker{options: options, backgroundSlots: semaphore.NewWeighted(int64(options.SlotCount))}
+	return &Worker{
+		options: options, backgroundThreads: semaphore.NewWeighted(int64(options.SlotCount)),
+		foregroundThreads: semaphore.NewWeighted(2 * int64(options.SlotCount)),
+	}
 }
 
 // Close stops all tasks, and starts no more.
