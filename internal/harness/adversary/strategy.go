@@ -19,6 +19,8 @@ type Move struct {
 	// The segments wrap around at the end of the epoch.
 	FirstSegment int `json:"firstSegment"`
 	SegmentCount int `json:"segmentCount"`
+	// Stride shifts the segments of each further identity, so that the identities need different jobs.
+	Stride int `json:"stride,omitzero"`
 	// Convicts ends the move with the attackers' own proof against its first claim.
 	Convicts bool `json:"convicts,omitzero"`
 }
@@ -44,7 +46,12 @@ func (s Strategy) Mutate(random *rand.Rand, epochCount, segmentCount int) Strate
 		FirstIdentity: random.IntN(s.CountIdentities() + 1),
 		IdentityCount: identityCounts[random.IntN(len(identityCounts))],
 		FirstSegment:  random.IntN(segmentCount), SegmentCount: segmentCounts[random.IntN(len(segmentCounts))],
-		Convicts: random.IntN(5) == 0,
+		Stride: random.IntN(2), Convicts: random.IntN(5) == 0,
+	}
+	// The identities of an earlier move make a prover withdraw or promote their jobs, and cost no further bond.
+	if len(s) > 0 && random.IntN(2) == 0 {
+		earlier := s[random.IntN(len(s))]
+		move.FirstIdentity, move.IdentityCount = earlier.FirstIdentity, earlier.IdentityCount
 	}
 	mutated := slices.Clone(s)
 	if len(s) == 0 || random.IntN(2) == 0 {
@@ -67,6 +74,7 @@ func (s *ReceiptSigner) SignMove(move Move, identities []*protocol.Signer) (subm
 	var first *Attacker
 	for _, identity := range identities[move.FirstIdentity:][:move.IdentityCount] {
 		attacker := signSharedClaims(s.Domain, identity, s.Correct, move)
+		move.FirstSegment += move.Stride
 		for index := range attacker.Proposals {
 			submissions = append(submissions, attacker.BuildSubmission(&attacker.Proposals[index]))
 		}

@@ -149,4 +149,7 @@
 // The command strategies searches for timed backings and self-convictions that cost a prover the most, with three
 // epochs pending. It runs the known hard strategies, and then mutations of the worst ones so far, each on a new
 // cluster. Compare maxJobsPerBond, and maxDelayPerBond in proving times, with the bounds of package schedule.
+//
+// maxCpuPerBond counts every task but the confirmations, also an interrupted or repeated one, in proving times. More
+// than 1.4 is a violation. By default a segment has 20 blocks and a proof costs 1 s, so that proofs are split.
 package bench

@@ -14,10 +14,18 @@ import (
 	"arbiter/protocol"
 )
 
-// strategyEpochCount is the number of epochs that are pending during a strategy.
-const strategyEpochCount = 3
+const (
+	// strategyEpochCount is the number of epochs that are pending during a strategy.
+	strategyEpochCount = 3
+	// Unless the user sets others, these let the planner split a proof, and keep each task's real work below its cost.
+	strategySegmentSize = 20
+	strategyProofCost   = time.Second
+	// maxCPUPerBond is the CPU time that one bond may cost without faults, in units of the proof cost.
+	maxCPUPerBond = 1.4
+)
 
-// knownStrategies have each bought more jobs than bonds from an earlier schedule.
+// knownStrategies starts with three that have each bought more jobs than bonds from an earlier schedule. The others
+// make a planner plan again.
 var knownStrategies = []adversary.Strategy{
 	{{Time: -0.2, IdentityCount: 1, SegmentCount: 1}},
 	{
@@ -29,6 +37,24 @@ var knownStrategies = []adversary.Strategy{
 		{Time: 0.5, FirstIdentity: 1, IdentityCount: 1, FirstSegment: 20, SegmentCount: 1},
 		{Time: 1.3, FirstIdentity: 2, IdentityCount: 1, FirstSegment: 22, SegmentCount: 1},
 	},
+	// Each earlier epoch interrupts the leaves of the later ones.
+	{
+		{Time: -0.6, EpochIndex: 2, IdentityCount: 3, SegmentCount: 1, Stride: 1},
+		{Time: -0.35, EpochIndex: 1, FirstIdentity: 3, IdentityCount: 1, SegmentCount: 1},
+		{Time: -0.1, FirstIdentity: 4, IdentityCount: 1, SegmentCount: 1},
+	},
+	// Unsplit jobs become redundant, so the last one is interrupted and split.
+	{
+		{Time: -0.7, IdentityCount: 8, SegmentCount: 1, Stride: 1},
+		{Time: -0.1, IdentityCount: 8, SegmentCount: 1},
+	},
+	// A job at the end of the queue covers an attacker of the oldest epoch, while a flood delays its own job.
+	{
+		{Time: -0.9, EpochIndex: 1, IdentityCount: 8, SegmentCount: 1, Stride: 1},
+		{Time: -0.8, EpochIndex: 2, FirstIdentity: 8, IdentityCount: 1, SegmentCount: 1},
+		{Time: -0.2, FirstIdentity: 9, IdentityCount: 2, SegmentCount: 1, Stride: 1},
+		{Time: -0.1, EpochIndex: 2, FirstIdentity: 9, IdentityCount: 2, SegmentCount: 1},
+	},
 }
 
 // StrategyResult is what one strategy cost.
@@ -39,7 +65,13 @@ type StrategyResult struct {
 	JobCount  int `json:"jobCount"`
 	// DelayInProofs is the worst excess delay, divided by the proof cost.
 	DelayInProofs float64 `json:"delayInProofs"`
+	// FirstDelayInProofs is that of the oldest epoch.
+	FirstDelayInProofs float64 `json:"firstDelayInProofs"`
+	// CPUInProofs is the CPU time of all tasks but the confirmations, finished or not, divided by the proof cost.
+	CPUInProofs float64 `json:"cpuInProofs"`
 }
+
+func (r StrategyResult) getCPUPerBond() float64 { return r.CPUInProofs / float64(max(1, r.BondCount)) }
 
 func (r StrategyResult) getJobsPerBond() float64 {
 	return float64(r.JobCount) / float64(max(1, r.BondCount))
@@ -51,7 +83,7 @@ func (r StrategyResult) getDelayPerBond() float64 {
 
 // getScore adds one to the bonds, so that the search prefers the larger of two strategies that reach the bounds.
 func (r StrategyResult) getScore() float64 {
-	return (float64(r.JobCount) + r.DelayInProofs) / float64(r.BondCount+1)
+	return (max(float64(r.JobCount), r.CPUInProofs) + r.DelayInProofs) / float64(r.BondCount+1)
 }
 
 // StrategyReport is the result of SearchStrategies.
@@ -59,6 +91,7 @@ type StrategyReport struct {
 	Violations      []string `json:"violations"`
 	MaxJobsPerBond  float64  `json:"maxJobsPerBond"`
 	MaxDelayPerBond float64  `json:"maxDelayPerBond"`
+	MaxCPUPerBond   float64  `json:"maxCpuPerBond"`
 	// Results starts with the worst strategy.
 	Results []StrategyResult `json:"results"`
 }
@@ -68,6 +101,10 @@ type StrategyReport struct {
 func SearchStrategies(ctx context.Context, base Scenario, mutationCount int) (*StrategyReport, error) {
 	random := adversary.NewSeed(base.Seed).Derive("strategies").NewRandom()
 	search := &StrategyReport{Violations: []string{}}
+	if !base.IsFullSize && base.OpGeth == nil {
+		base.BlocksPerEpoch = cmp.Or(base.BlocksPerEpoch, strategySegmentSize*base.Segments)
+	}
+	base.ProofCost = cmp.Or(base.ProofCost, strategyProofCost)
 	for index := range len(knownStrategies) + mutationCount {
 		scenario := base
 		scenario.Directory = filepath.Join(base.Directory, fmt.Sprint("strategy-", index+1))
@@ -96,14 +133,25 @@ func SearchStrategies(ctx context.Context, base Scenario, mutationCount int) (*S
 func (s *StrategyReport) addResult(strategy adversary.Strategy, report *Report) {
 	result := StrategyResult{
 		Moves: strategy, BondCount: report.EliminatedIdentities,
-		JobCount:      report.FaultProofsStarted + report.ValiditySegmentsStarted,
-		DelayInProofs: report.MaxExcessDelayMs / report.ProofCostMs,
+		JobCount:           report.FaultProofsStarted + report.ValiditySegmentsStarted,
+		DelayInProofs:      report.MaxExcessDelayMs / report.ProofCostMs,
+		FirstDelayInProofs: report.FirstEpochExcessDelayMs / report.ProofCostMs,
 	}
-	for _, violation := range report.Violations {
+	if table := report.TimeTable; table != nil {
+		taskSeconds := table.CPU.Done + table.CPU.Duplicate + table.CPU.Lost
+		result.CPUInProofs = taskSeconds * float64(time.Second.Milliseconds()) / report.ProofCostMs
+	}
+	violations := slices.Clone(report.Violations)
+	if report.ValiditySegmentsStarted == 0 && result.getCPUPerBond() > maxCPUPerBond {
+		violations = append(violations, fmt.Sprintf("a bond cost the CPU time of %.2f proofs, expected at most %.1f",
+			result.getCPUPerBond(), maxCPUPerBond))
+	}
+	for _, violation := range violations {
 		s.Violations = append(s.Violations, fmt.Sprintf("%s, by the strategy %+v", violation, strategy))
 	}
 	s.MaxJobsPerBond = max(s.MaxJobsPerBond, result.getJobsPerBond())
 	s.MaxDelayPerBond = max(s.MaxDelayPerBond, result.getDelayPerBond())
+	s.MaxCPUPerBond = max(s.MaxCPUPerBond, result.getCPUPerBond())
 	s.Results = append(s.Results, result)
 	slices.SortStableFunc(s.Results, func(a, b StrategyResult) int { return cmp.Compare(b.getScore(), a.getScore()) })
 }
