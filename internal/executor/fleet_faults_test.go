@@ -189,3 +189,13 @@ func TestCallThatCannotWaitNeedsOneOfTheExecutorsOwnSlots(t *testing.T) {
 		require.ErrorIs(t, classifyError(s.joinJob(newSimulatedJob(1), new(noWaitCall))), ErrBusy)
 	})
 }
+
+// Two provers use different planners while one of them avoids the first.
+func TestOptionalJobTakesNoSlotFromAnotherPlannersRequiredOne(t *testing.T) {
+	simulateExecutors(t, []int{1, 1}, func(s *simulation) {
+		s.expectProof(ownCall, 0, proofTime)
+		s.expectProof(ownCall, 1, proofTime)
+		time.Sleep(proofTime / 2)
+		require.NoError(t, s.executors[1].joinJob(newSimulatedJob(2), &call{class: fleet.ClassOptional}))
+	})
+}

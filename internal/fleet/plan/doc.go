@@ -18,8 +18,8 @@
 // Each cut between two leaves costs a join, and a cancelled task loses its CPU time. A proof may spend
 // overheadPercent of its cost on both together. Within that budget a more urgent group takes a running task's slot, and
 // a long leaf is cancelled and split when slots have become idle. Three cases are outside the budget: a fault, the
-// loss of a guest's task, and the one slot that a job without any takes from a less urgent class or another planner.
-// No finished task is discarded.
+// loss of a guest's task, and the one slot that a job without any takes from a less urgent class or, if it is required,
+// from another planner. No finished task is discarded.
 //
 // # Faults
 //

@@ -233,3 +233,22 @@ func TestNoOrderOfArrivalsExceedsTheBudgetOfAProof(t *testing.T) {
 		})
 	}
 }
+
+// Jobs of later epochs and classes hold the slots when those of the oldest epoch arrive, and more of them follow.
+func TestOldestEpochNeedsAtMostOneMoreRoundThanItsJobs(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		profile := []cost.Profile{cost.Default, cost.Expensive}[seed%2]
+		slotCounts := []int{1 + random.IntN(8), random.IntN(8), random.IntN(8)}
+		s := newSimulation(t, profile, slotCounts...)
+		for epoch := 5; epoch > 1; epoch-- {
+			s.submitEpoch(epoch, random.IntN(1+random.IntN(30)), fleet.Class(random.IntN(2)))
+			s.AdvanceTo(s.Now + time.Duration(random.IntN(12_000))*ms)
+		}
+		slotCount, jobCount := slotCounts[0]+slotCounts[1]+slotCounts[2], 1+random.IntN(1+random.IntN(44))
+		roundCount := (jobCount + slotCount - 1) / slotCount
+		delay := s.waitForJobs(s.submitEpoch(1, jobCount, fleet.ClassRequired)...)
+		require.LessOrEqual(t, delay, time.Duration(roundCount+1)*proofCost, "seed %d", seed)
+	}
+}

@@ -119,8 +119,8 @@ func (r *round) findVictim(j *Job, kind fleet.Kind) *run {
 			return victim
 		}
 	}
-	// A stolen executor can declare any rank, so the local slots serve this executor's own jobs first.
-	if hasNoSlot && j.Rank.Class != fleet.ClassGuest && r.canServe(r.local, j, kind) {
+	// A stolen executor can declare any rank, so the local slots serve this executor's own required jobs first.
+	if hasNoSlot && j.Rank.Class == fleet.ClassRequired && r.canServe(r.local, j, kind) {
 		for _, victim := range r.local.runs {
 			if !victim.IsOwn && !slices.ContainsFunc(victim.proof.jobs, func(other *Job) bool {
 				return slices.Contains(r.listActiveRuns(other), victim)
