@@ -50,7 +50,7 @@ By running:
   `l1 unpause`, `l1 deposit` and `l1 finalize` succeeded. The code of `RootRelay`, `BondVault` and `ArbiterGame` is unchanged.
 - 35 reproductions of earlier L1 and monitor bugs ran before and after the fixes. Each time 34 passed, and the known issue KJ59 did not.
 - `chaos --l1` passed with the seeds 731901 and 731902, on three cores. A first run of the second was ended during its faults by the
-  reviewer's own timeout, and has no result.
+  timeout of the command that had started it, and has no result.
 
 ## Left
 

@@ -1,6 +1,6 @@
 # Review of split proofs
 
-A reviewer who had not written them attacked the split proofs of 98a59c7: first by reading, then with tests on a simulated
+A model that had not written them attacked the split proofs of 98a59c7: first by reading, then with tests on a simulated
 clock, then on real processes. Reading found every bug but one. The runs below found none, because a crash, a pause or a wrong
 setting is what the design was tested against. Its blind spot was a peer that lies about something other than a root.
 
