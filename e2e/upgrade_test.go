@@ -23,7 +23,6 @@ import (
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/devnettest"
 	"arbiter/internal/platform/config"
-	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
 
@@ -150,9 +149,6 @@ func (u *upgrader) startDeposits() (stop func() []protocol.Result) {
 		for result := range u.startDepositWriters(ctx, 3) {
 			acknowledged = append(acknowledged, result)
 			time.Sleep(10 * time.Millisecond)
-			if len(acknowledged)%50 == 0 {
-				u.limitBacklog(ctx)
-			}
 		}
 	})
 	return func() []protocol.Result {
@@ -160,32 +156,6 @@ func (u *upgrader) startDeposits() (stop func() []protocol.Result) {
 		collector.Wait()
 		return acknowledged
 	}
-}
-
-// limitBacklog blocks the load while a replica works off a backlog of over five seconds of it. The earlier release has
-// no race detector, so on few CPUs its majority commits faster than an upgraded replica can ever apply.
-func (u *upgrader) limitBacklog(ctx context.Context) {
-	const pauseEntryCount, resumeEntryCount = 500, 50
-	if backlog := u.getBacklog(ctx); backlog > pauseEntryCount {
-		u.t.Logf("the deposits pause for a backlog of %d entries", backlog)
-		for backlog > resumeEntryCount && service.Sleep(ctx, 100*time.Millisecond) {
-			backlog = u.getBacklog(ctx)
-		}
-	}
-}
-
-// getBacklog returns the spread of the applied indexes of the replicas that answer and have a state.
-func (u *upgrader) getBacklog(ctx context.Context) protocol.Uint64 {
-	var indexes []protocol.Uint64
-	for index := range u.GetProcesses(deployment.Node) {
-		if status, err := u.Client.SingleAttempt(index).GetStatus(ctx); err == nil && status.AppliedIndex > 0 {
-			indexes = append(indexes, status.AppliedIndex)
-		}
-	}
-	if len(indexes) == 0 {
-		return 0
-	}
-	return slices.Max(indexes) - slices.Min(indexes)
 }
 
 // requireOldReleaseRefused downgrades a replica under the latest rules, first with its data and then without.

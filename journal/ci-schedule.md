@@ -66,12 +66,11 @@ took 479 s of `go test`'s 600 s, while other jobs partly shared its CPUs.
 ## Failures that the runs found
 
 **The upgrade from the second release hung on two shared CPUs.** Its deposits go at the rate of the two old replicas, which have no race
-detector. The upgraded replica applied more slowly, so after its wipe it did not become ready in eight minutes. The deposits now pause
-while a replica is over 500 entries behind. No assertion changed, and with its eight CPUs the test did not pause. Building the old
-releases with the detector would also equalize the rates, but would report their races. On two CPUs the test then passed in 223 s. With a
-busy loop on those CPUs too, it passed once in 367 s and failed once after 143 s, and that failure's message was lost. None of these
-runs logged a pause, so the test remains marginal on two CPUs. With the threshold lowered to 30 entries, a run on four CPUs paused
-twice, resumed and passed.
+detector. The upgraded replica applied more slowly, so after its wipe it did not become ready in eight minutes. One attempt
+paused the deposits while a replica was over 500 entries behind. On two CPUs the test then passed in 223 s. With a busy loop on those CPUs
+too, it passed once in 367 s and failed once after 143 s, and that failure's message was lost. None of these runs logged a pause, so the
+change had no shown effect, and it lightened a fault test's workload. It is reverted, and the test remains marginal on two CPUs. It has
+passed every run on four or more. Building the old releases with the detector would equalize the rates, but would report their races.
 
 **The fault run came within 76 ms of its limit for `resumption`.** Eleven runs of seed 1 passed, three of them by less than 200 ms. The
 first guess was a split vote, but each restart took one term. After a power loss on links of up to 40 ms, a bare majority needs 0.3 s
