@@ -13,9 +13,10 @@ import (
 
 // addedKeys lists the configuration keys that this release generates and the second release did not.
 var addedKeys = map[Service][]string{
-	Node:   {"rollup_urls", "signers"},
-	Bridge: {"rollup_urls", "peer_urls"},
-	Rollup: {"sequencer.signers"},
+	Node:     {"rollup_urls", "signers"},
+	Bridge:   {"rollup_urls", "peer_urls"},
+	Rollup:   {"sequencer.signers"},
+	Executor: {"peers"},
 }
 
 // deleteKey removes a dotted key from a decoded file.
