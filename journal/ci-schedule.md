@@ -84,3 +84,17 @@ losses (`--faults power_loss,delay --duration 50s`, five cores):
 | at once | 449 ms | 505 ms |
 
 The limit of 250 ms for `honest_proposal`, which earlier series missed most often, had a margin of at least 204 ms in ten runs of seed 1.
+
+## Complete runs on 32 cores
+
+Each is `.ci/run` in a fresh clone on an otherwise idle machine, with the dependencies in the build cache and no cached test result.
+
+The first took 573 s, and 2 of its 218 jobs failed:
+
+- `TestUpgradeWritesEverySettingOfANewDeployment` was right: `init --upgrade` did not give existing executors their `peers`.
+- `TestSequencerThatReachesNoReplicaTransfersItsRole` waited a minute for a sequencer. It had passed 68 of 68 runs on its own, as had
+  869c424 in 70. I first suspected the earlier pre-vote above, and then that the other node had won the election. Some 790 runs of a shortened
+  copy, with and without random delays, showed nothing. With the leader's handover at shutdown cut short, 1 of 300 runs stalled and
+  gave the cause. The test waited until a rebuilt node votes, which in 340 of 340 runs was before it had caught up. If the leader stops
+  in between, that node reaches neither a replica nor every member, and refuses to campaign, as designed. The test now also waits for the
+  catch-up, and the stressed copy passed 317 of 317 runs. At that failure rate the count alone proves little; the stall's message does.

@@ -61,6 +61,13 @@ func TestSequencerThatReachesNoReplicaTransfersItsRole(t *testing.T) {
 	proxies[0].SetBlocked(true)
 	g.startNodes(a)
 	waitForGauge(t, a, "arbiter_rollup_voting")
+	// A node can vote before it has caught up. Until then it campaigns only if a replica or every member answers.
+	waitUntil(t, func() error {
+		if err := a.runtime.CheckReadiness(); err != nil && strings.Contains(err.Error(), "has not caught up") {
+			return err
+		}
+		return nil
+	})
 	// With c stopped, a is the only node to which b can hand over.
 	g.promoteNode(b, group.Promotion{})
 	c.stop()
