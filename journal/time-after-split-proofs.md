@@ -59,6 +59,21 @@ The CPU time is that of the executors' processes. It includes the check of their
 
 No task was a duplicate. One attacker's bond costs 1.2 P, and 1.35 P with `expensive`.
 
+The other two rows ran in the same way on another VM, with 2a2e435 and the seeds 29945-29947. The virtual CPUs waited 9, 2 and 2 s
+with 869c424, and 39, 2 and 2 s with split proofs. A host lost at most 0.04 cores in these rows. No run had a violation.
+
+| Row | Target | 869c424: delay, s | CPU time, s | Split: delay, s | CPU time, s |
+|---|---|---|---|---|---|
+| one attacker, and host 1, 2 or 3 is lost | 7 s | 22.07, 20.09, 20.02 | 51, 47, 46 | 4.19, 4.09, 4.18 | 36, 35, 33 |
+| `--validity`, a block a second | 2.5 s | 20.58, 20.43, 20.43 | 2,113, 2,104, 2,110 | 1.71, 1.65, 1.53 | 1,233, 1,229, 1,226 |
+
+| Row | CPU time of finished tasks, s | Worst acknowledgement, ms | With 869c424 |
+|---|---|---|---|
+| a host is lost | 25.0, 24.8, 24.6 | **757, 483, 547** | **581, 527**, 7 |
+| `--validity`, a block a second | 1,203, 1,203, 1,202 | 28, 26, 27 | 63, 61, 66 |
+
+The lost host reports neither the tasks that it was running nor their CPU time.
+
 ## Time tables
 
 Times are seconds from the deadline, or from the seal with `--validity`. Triples are half / 90% / last.
@@ -81,6 +96,18 @@ Times are seconds from the deadline, or from the seal with `--validity`. Triples
 | stolen cores of each host | 0 | 0.01 | 0 |
 | critical path | joins 1.00, leaf 0.95, wrap 0.70, slot 0.32, data 0.17, no core 0.08 | slot 43.90, between tasks 15.30, prover's request 0.77, wrap 0.70, leaf 0.63, joins 0.60, pass 0.33, data 0.21 | joins 1.20, wrap 0.70, leaf 0.43, no core 0.16 |
 
+| | Host 1 is lost, run 1 | `--validity`, a block a second, run 2 |
+|---|---|---|
+| last root at the bridge; limit | 4.19; 2.69 without a loss | 1.65; 1.22 |
+| machines finish | 3.14 / 4.17 / 4.17 | -1.53 / 1.64 / 1.64 |
+| passes; leaves; joins; wraps | 1; 26; 25; 1 | 67; 67; 7; 60 |
+| passes finish | 0.35 | -87.53 / -23.83 / 0.39 |
+| leaves finish | 1.36 / 2.63 / 2.64 | -48.10 / -12.46 / 0.72 |
+| joins finish | 2.49 / 3.14 / 3.46 | -1.96 / 0.92 / 0.92 |
+| wraps finish | 4.17 | -47.56 / -27.18 / 1.64 |
+| slots until 90%: computing; without a core; waiting for data; idle | 28%; 2%; 1%; 69% | 63%; 1%; 1%; 35% |
+| critical path | between tasks 1.38, joins 0.80, wrap 0.70, leaf 0.63, pass 0.33, slot 0.20, data 0.11 | wrap 0.70, leaf 0.31, data 0.29, join 0.20, pass 0.07 |
+
 ## What stands between each row and its limit
 
 - **One attacker: 0.3-0.5 s.** Joins, leaf and wrap take the model's 2.65 s in all three runs. The last leaf starts 0.25-0.32 s late,
@@ -96,3 +123,25 @@ Times are seconds from the deadline, or from the seal with `--validity`. Triples
   hosts had 0.6-0.8 idle cores at the same time, and I did not find out why. Splitting gains only 1.4 s over the undisturbed run of
   869c424, because 60 whole proofs already fill 21 slots to 95%. In run 2 the tasks waited for a core 43% of the time.
 - **`--validity`, 130 s: 0.6-0.8 s.** Six joins follow the last leaf in run 3, which is 1.2 s, and its last leaf ends 0.8 s after the seal.
+- **`--validity`, a block a second: 0.3-0.5 s.** The last block's data takes 0.16-0.32 s, its pass 0.07-0.08 s, and the prover's request
+  0.04-0.06 s.
+- **A lost host: 1.4-1.5 s** above the limit without a loss, whichever host it is. The critical path has as long a gap between tasks: the
+  host freezes 1 s after the attack, and its leaves are repeated later.
+- **The acknowledgements with a lost host miss 250 ms** in all three runs, and in two with 869c424. A frozen leader is replaced after
+  515-611 ms, which no change to proving shortens. I did not record which replica led, so the 7 ms and the 547 ms with host 3 are unexplained.
+
+## Not measured again
+
+These figures predate split proofs. Each is one run with 500 identities over all segments. A separate machine has 8 cores, which also
+run its 500 Mbit/s tunnel.
+
+| Case | Loopback | Separate machines | Target then |
+|---|---|---|---|
+| on demand, 21 slots: excess delay | 63.8 s and 64.9 s | **79.4 s and 91.0 s** | 65 s |
+| `--validity`, an epoch in 130 s: seal to the bridge | 20.6 s | 21.0 s, twice | 22 s |
+| `long-validity-lost-host`: the leader's host is lost 1-2 s before the seal | 21.4 s | 21.5 s | 60 s |
+| `long-validity-one-slot`: one slot a host, an epoch in 460 s instead of an hour | 21.6 s | | 22 s |
+| worst honest acknowledgement | 69 ms | 202 ms; 77 ms with `--validity` | 250 ms |
+
+On separate machines the junk and the tunnels [left about 17 of the 24 cores](three-host-cpu.md) to the proofs. Splitting adds no
+core, so that miss probably remains. With the executors on ten further machines, the delay was 20.9 s and the worst acknowledgement 82 ms.
