@@ -49,6 +49,7 @@ The flood favours S = 60, because its proof starts 3.5 s before the deadline. Ag
 ## Decision
 
 Keep S = 60. [Before proofs were split](time-before-split-proofs.md), S = 3,600 won this attack by 1.9 s to 17 s. Now it loses by 1.5 s
-or more, and its best case gains about 2 s. It pays for that with 15-18 times the disk space for a third of the proposals, acknowledgements
+or more. By arithmetic it gains 2 s against one attacker and 33 s against 500, and loses 118 s against 3,600.
+It pays for that with 15-18 times the disk space for a third of the proposals, acknowledgements
 above their target, and three times the CPU time with `--validity`. It remains a reasonable choice for a deployment with very few slots and
 no `--validity`, where splitting gains little and a bond would buy up to 20 s.

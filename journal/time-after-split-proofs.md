@@ -115,12 +115,12 @@ Times are seconds from the deadline, or from the seal with `--validity`. Triples
   the two above. This version has huge pages, but one run does not show that they are the reason.
 - **`expensive`: 0.2-0.3 s**, and 1.2 s in run 2, whose table I did not keep.
 - **Flood.** Its limit is 0, or about 1 s with the time in which the roots arrive. The critical path starts 3.5 s before the deadline. Its
-  leaf takes 1.3-1.9 s and not 0.95 s, because two or three jobs share the slots. Run 1 finished two proofs, and run 3 one.
+  leaf takes 1.3-1.9 s and not 0.95 s, probably because several jobs share the slots. Run 1 used the CPU time of two proofs, and run 3 of one.
 - **500 identities: 5.4 and 6.4 s, and a miss by 0.1 and 1.1 s.** The tasks' CPU time explains only 0.3-0.4 s. Tasks wait for a core during
   5-6% of the slots' time, which is about 3 s: 7 slots share 8 cores with a replica under junk, a rollup node and the agents. Idle slots
   are 3%, or about 2 s, and waiting for data is 1%, or about 0.6 s. Loading a segment's data ahead of its task, outside the slot, could
   gain at most that last share, which would have met the target in run 1 and not in run 3. Waiting for a core is the larger loss. The
-  hosts had 0.6-0.8 idle cores at the same time, and I did not find out why. Splitting gains only 1.4 s over the undisturbed run of
+  hosts had 0.6-0.8 idle cores at the same time, and I did not find out why. Splitting gains only 0.4-1.4 s over the undisturbed run of
   869c424, because 60 whole proofs already fill 21 slots to 95%. In run 2 the tasks waited for a core 43% of the time.
 - **`--validity`, 130 s: 0.6-0.8 s.** Six joins follow the last leaf in run 3, which is 1.2 s, and its last leaf ends 0.8 s after the seal.
 - **`--validity`, a block a second: 0.3-0.5 s.** The last block's data takes 0.16-0.32 s, its pass 0.07-0.08 s, and the prover's request
