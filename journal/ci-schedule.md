@@ -98,3 +98,5 @@ The first took 573 s, and 2 of its 218 jobs failed:
   gave the cause. The test waited until a rebuilt node votes, which in 340 of 340 runs was before it had caught up. If the leader stops
   in between, that node reaches neither a replica nor every member, and refuses to campaign, as designed. The test now also waits for the
   catch-up, and the stressed copy passed 317 of 317 runs. At that failure rate the count alone proves little; the stall's message does.
+
+After those two fixes, three runs in a row passed all 218 jobs, in 537, 514 and 519 s. The replay had predicted 530 s.
