@@ -19,8 +19,10 @@ const (
 	// RuleVersion4 makes the events of a removal independent of restarts, keeps voided convictions void after a
 	// further revocation, and keeps a withdrawal valid across vault deposits.
 	RuleVersion4 = 4
+	// RuleVersion5 adds batches of releases.
+	RuleVersion5 = 5
 	// LatestRuleVersion is the highest version that this release applies, and that of a new deployment.
-	LatestRuleVersion = RuleVersion4
+	LatestRuleVersion = RuleVersion5
 )
 
 const (

@@ -86,6 +86,7 @@ func TestWritesOfALargeRemovalArePinned(t *testing.T) {
 		"version 2": "0x6acd40b76a53c00d62c6d71b4b01fcee19a3b384094f98b2002ca8a2e6678371",
 		"version 3": "0x83b9cb8f5977d94b4684862670ce5b9197095b2661d1c93d08887849c9afc7d8",
 		"version 4": "0xad5556336b611b8916351246536b15ce705b90a573dc34062620d9e2735a1dcc",
+		"version 5": "0x4501523c73aa05fe8eaf099c478615dc5714cf5dbbf38d6cbf995882b45982d8",
 	}, digests)
 }
 

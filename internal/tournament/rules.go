@@ -16,6 +16,8 @@ func (m *Machine) hasVersion3() bool { return m.rules.RuleVersion >= protocol.Ru
 
 func (m *Machine) hasVersion4() bool { return m.rules.RuleVersion >= protocol.RuleVersion4 }
 
+func (m *Machine) hasVersion5() bool { return m.rules.RuleVersion >= protocol.RuleVersion5 }
+
 func visitRules(r *protocol.Rules, c *codec.Codec) {
 	visitNumbers(c, &r.RuleVersion, &r.ConfigVersion, &r.GovernanceCount)
 	r.Parameters.VisitFields(c)

@@ -131,6 +131,8 @@ func (r *differentialRun) applyRandomEntry() {
 		r.submit(protocol.Submission{Internal: &protocol.Internal{FirstGovernors: first}}, nil)
 	case isUpgrade && r.model.ruleVersion == protocol.RuleVersion3 && r.IntN(6) == 0:
 		r.submit(protocol.Submission{Internal: &protocol.Internal{RuleVersion: protocol.RuleVersion4}}, nil)
+	case isUpgrade && r.model.ruleVersion == protocol.RuleVersion4 && r.IntN(6) == 0:
+		r.submit(protocol.Submission{Internal: &protocol.Internal{RuleVersion: protocol.RuleVersion5}}, nil)
 	case len(r.accepted) > 0 && r.IntN(10) == 0:
 		r.applyEntry(pickItem(&r.generator, r.accepted[max(0, len(r.accepted)-20):]))
 	default:
