@@ -30,6 +30,7 @@ type Config struct {
 	Genesis      config.Path     `toml:"genesis" comment:"Genesis file of the deployment."`
 	Listen       string          `toml:"listen" comment:"host:port that the deployment's provers and executors call, with mutual TLS."`
 	Peers        []string        `toml:"peers,omitempty" comment:"listen address of each other executor that may use this one's slots for its proofs."`
+	WorkerListen string          `toml:"worker_listen,omitempty" comment:"host:port that workers call, with mutual TLS. An empty value disables it."`
 	PublicListen string          `toml:"public_listen" comment:"host:port at which any bonded identity may use idle slots. An empty value disables it."`
 	ProofSystem  string          `toml:"proof_system" comment:"reexecution for the reference rollup, or attestation for an OP Stack chain."`
 	RollupURL    string          `toml:"rollup_url" comment:"HTTP URL of a rollup node. A majority of three or more nodes confirms a proof. Attestation trusts a majority of any number."`
@@ -86,6 +87,9 @@ func (c *Config) Validate() error {
 	if c.ProofSystem != Reexecution && c.ProofSystem != Attestation {
 		errs = append(errs,
 			fmt.Errorf("proof_system is %q, expected %s or %s", c.ProofSystem, Reexecution, Attestation))
+	}
+	if c.WorkerListen != "" {
+		errs = append(errs, config.CheckAddress("worker_listen", c.WorkerListen))
 	}
 	if c.PublicListen != "" {
 		errs = append(errs, config.CheckAddress("public_listen", c.PublicListen))

@@ -19,6 +19,12 @@ const (
 	maxOrderBacklog = 4 * wire.MaxSlotCount
 	// maxLinksPerCertificate leaves room for the connections of a peer's earlier processes, which have yet to time out.
 	maxLinksPerCertificate = 4
+	// These limit the workers without a key, which share one certificate.
+	maxWorkerCount     = 4096
+	maxWorkerSlotCount = 32 << 10
+	// All of them together may send maxReportRate reports a second. Each reportUnitSize bytes count as a further one.
+	maxReportRate  = 40_000
+	reportUnitSize = 2 << 10
 )
 
 var (
@@ -26,6 +32,8 @@ var (
 	errOrderBacklog = status.Errorf(codes.ResourceExhausted, "the worker is over %d orders behind", maxOrderBacklog)
 	errTooManyLinks = status.Errorf(codes.ResourceExhausted,
 		"%d workers already use this certificate: give each executor its own", maxLinksPerCertificate)
+	errFleetFull = status.Errorf(codes.ResourceExhausted,
+		"the executor accepts at most %d workers with %d slots in all", maxWorkerCount, maxWorkerSlotCount)
 )
 
 // link is the queue's side of a connection to one worker.
@@ -62,6 +70,8 @@ func (l *link) Send(report fleet.Report) (err error) {
 		isBehind := len(l.orders) > maxOrderBacklog || l.orderCount-report.OrderCount > maxOrderBacklog
 		if isBehind && l.worker != l.queue.planner.GetLocalWorker() {
 			err = errOrderBacklog
+		} else if l.queue.planner.CountKeylessSlots(l.worker, report.SlotCount) > maxWorkerSlotCount {
+			err = errFleetFull
 		} else if l.queue.links[l.worker] == l {
 			l.queue.planner.ObserveReport(now, l.worker, report)
 		}
@@ -100,21 +110,40 @@ func (q *queue) serveLocalWorker(ctx context.Context, local *worker.Worker) {
 	_ = local.Serve(ctx, l, true) // Only ctx ends it.
 }
 
-// addWorker returns the link of another process's worker, which lasts until ctx ends. name identifies its certificate.
-func (q *queue) addWorker(ctx context.Context, name string) (l *link, _ error) {
-	q.update(func(time.Time) {
-		if q.planner.CountWorkers(name) < maxLinksPerCertificate {
-			l = q.openLink(ctx, q.planner.AddWorker(name))
-		}
-	})
-	if l == nil {
+// addWorker returns the link of another executor's slots, which lasts until ctx ends. name identifies its certificate.
+func (q *queue) addWorker(ctx context.Context, name string) (*link, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.planner.CountWorkers(name) >= maxLinksPerCertificate {
 		return nil, errTooManyLinks
 	}
+	return q.openRemoteLink(ctx, q.planner.AddWorker(name)), nil
+}
+
+// addKeylessWorker is addWorker for a worker that has chosen its own id.
+func (q *queue) addKeylessWorker(ctx context.Context, id, address string) (*link, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.planner.CountKeylessWorkers() >= maxWorkerCount {
+		return nil, errFleetFull
+	}
+	return q.openRemoteLink(ctx, q.planner.AddKeylessWorker(id, address)), nil
+}
+
+// openRemoteLink requires the mutex. It removes the worker when ctx ends.
+func (q *queue) openRemoteLink(ctx context.Context, w *plan.Worker) *link {
 	context.AfterFunc(ctx, func() {
 		q.update(func(time.Time) {
-			q.planner.RemoveWorker(l.worker)
-			delete(q.links, l.worker)
+			q.planner.RemoveWorker(w)
+			delete(q.links, w)
 		})
 	})
-	return l, nil
+	return q.openLink(ctx, w)
+}
+
+// listWorkers describes the connected workers that have no key.
+func (q *queue) listWorkers() []plan.WorkerStatus {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.planner.ListKeylessWorkers()
 }

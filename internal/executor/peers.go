@@ -2,68 +2,40 @@ package executor
 
 import (
 	"context"
-	"errors"
-	"io"
 	"log/slog"
-	"slices"
 	"strconv"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
-	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/fleetpb"
 	"arbiter/internal/fleet/wire"
 	"arbiter/internal/fleet/worker"
+	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
-	"arbiter/internal/wire/retry"
-	"arbiter/protocol"
 )
 
-// A worker names its process and its deployment, so that an executor counts neither itself nor a stranger.
-const (
-	instanceHeader = "arbiter-instance"
-	genesisHeader  = "arbiter-genesis"
-)
-
-const (
-	minRedialDelay = 20 * time.Millisecond
-	maxRedialDelay = 500 * time.Millisecond
-)
-
-// fleetService takes the slots of other processes.
+// fleetService takes the slots of other processes: those of executors on listen, and of workers on worker_listen.
 type fleetService struct {
 	fleetpb.UnimplementedFleetServer
 	*handler
 }
 
-func (h *handler) describeWorker() metadata.MD {
-	return metadata.Pairs(
-		instanceHeader, strconv.FormatUint(h.instanceID, 10), genesisHeader, h.domain.GenesisHash.Hex())
-}
+// getWorkerID names the process, so that an executor does not count its own slots twice.
+func (h *handler) getWorkerID() string { return "executor-" + strconv.FormatUint(h.instanceID, 16) }
 
 // Work implements fleetpb.FleetServer.
 func (f fleetService) Work(stream fleetpb.Fleet_WorkServer) error {
-	own := f.describeWorker()
-	hasOwn := func(key string) bool {
-		return slices.Equal(metadata.ValueFromIncomingContext(stream.Context(), key), own.Get(key))
-	}
-	switch {
-	case hasOwn(instanceHeader):
-		return status.Error(codes.AlreadyExists, "peers lists the executor itself")
-	case !hasOwn(genesisHeader):
-		return status.Errorf(codes.FailedPrecondition, "the peer has another genesis, %s", f.domain.GenesisHash)
-	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	l, err := f.queue.addWorker(ctx, transport.GetCaller(ctx).SerialNumber.String())
+	l, err := f.admitCaller(ctx)
 	if err != nil {
 		return err
 	}
-	go func() { cancel(receiveReports(stream, &f.domain.Genesis, l)) }()
+	go func() { cancel(f.receiveReports(ctx, stream, l)) }()
 	for {
 		order, err := l.Receive()
 		if err != nil {
@@ -75,70 +47,44 @@ func (f fleetService) Work(stream fleetpb.Fleet_WorkServer) error {
 	}
 }
 
-func receiveReports(stream fleetpb.Fleet_WorkServer, genesis *protocol.Genesis, l *link) error {
+func (f fleetService) admitCaller(ctx context.Context) (*link, error) {
+	id, err := wire.ReadWorkerID(ctx, f.domain.GenesisHash)
+	if err != nil {
+		return nil, err
+	}
+	certificate := transport.GetCaller(ctx)
+	if pki.GetRole(certificate) == pki.RoleWorker {
+		caller, _ := peer.FromContext(ctx)
+		return f.queue.addKeylessWorker(ctx, id, caller.Addr.String())
+	}
+	if id == f.getWorkerID() {
+		return nil, status.Error(codes.AlreadyExists, "peers lists the executor itself")
+	}
+	return f.queue.addWorker(ctx, certificate.SerialNumber.String())
+}
+
+func (f fleetService) receiveReports(ctx context.Context, stream fleetpb.Fleet_WorkServer, l *link) error {
 	for {
 		message, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		report, err := wire.DecodeReport(genesis, message)
+		report, err := wire.DecodeReport(&f.domain.Genesis, message)
 		if err != nil {
 			return err
 		}
 		if err := l.Send(report); err != nil {
 			return err
 		}
+		if !l.worker.IsExecutor() {
+			if err := f.queue.reportLimiter.WaitN(ctx, 1+proto.Size(message)/reportUnitSize); err != nil {
+				return err
+			}
+		}
 	}
-}
-
-// streamLink is a worker.Link to another executor's planner.
-type streamLink struct {
-	stream  fleetpb.Fleet_WorkClient
-	genesis *protocol.Genesis
-}
-
-// Send implements worker.Link. It hides the end of the stream, whose cause only Receive learns.
-func (l streamLink) Send(report fleet.Report) error {
-	if err := l.stream.Send(wire.EncodeReport(report)); !errors.Is(err, io.EOF) {
-		return err
-	}
-	return nil
-}
-
-// Receive implements worker.Link.
-func (l streamLink) Receive() (fleet.Order, error) {
-	message, err := l.stream.Recv()
-	if err != nil {
-		return fleet.Order{}, err
-	}
-	return wire.DecodeOrder(l.genesis, message)
 }
 
 // workForPeer offers the local slots to another executor until ctx ends.
 func (h *handler) workForPeer(ctx context.Context, local *worker.Worker, peer *grpc.ClientConn, logger *slog.Logger) {
-	ctx = metadata.NewOutgoingContext(ctx, h.describeWorker())
-	serve := func() error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		stream, err := fleetpb.NewFleetClient(peer).Work(ctx)
-		if err != nil {
-			return err
-		}
-		return local.Serve(ctx, streamLink{stream: stream, genesis: &h.domain.Genesis}, false)
-	}
-	backoff := retry.Backoff{Min: minRedialDelay, Max: maxRedialDelay}
-	for {
-		startTime := time.Now()
-		err := serve()
-		if ctx.Err() != nil || status.Code(err) == codes.AlreadyExists {
-			return
-		}
-		if time.Since(startTime) > maxRedialDelay {
-			backoff.Reset()
-		}
-		if !backoff.HasWaited() {
-			logger.Warn("a peer cannot use this executor's slots", "error", err)
-		}
-		backoff.Wait(ctx)
-	}
+	local.Connect(ctx, peer, wire.Identity{ID: h.getWorkerID(), GenesisHash: h.domain.GenesisHash}, logger)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,6 +29,8 @@ type queue struct {
 	// changed holds a value while the planner has an input that it has not planned for.
 	changed    chan struct{}
 	guestReads *semaphore.Weighted
+	// reportLimiter keeps the workers from taking the CPU and the mutex from the executors' own slots.
+	reportLimiter *rate.Limiter
 
 	// mutex guards the following fields, and the entries.
 	mutex   sync.Mutex
@@ -46,7 +49,8 @@ func newQueue(layout fleet.Layout, model cost.Model, traces traceSource, runtime
 	q := &queue{
 		layout: layout, traces: traces, logger: runtime.Logger, changed: make(chan struct{}, 1),
 		planner: plan.New(layout, model), links: map[*plan.Worker]*link{},
-		entries: map[entryKey]*entry{}, entriesByJob: map[*plan.Job]*entry{},
+		reportLimiter: rate.NewLimiter(maxReportRate, maxWorkerCount),
+		entries:       map[entryKey]*entry{}, entriesByJob: map[*plan.Job]*entry{},
 		guestCalls: map[protocol.Address][]*call{}, guestReads: semaphore.NewWeighted(maxGuestReadCount),
 		jobCount: promauto.With(runtime.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "arbiter_executor_jobs_total", Help: "Ended jobs, by gRPC status code."},
@@ -114,6 +118,13 @@ func (q *queue) countSlots() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.planner.CountSlots()
+}
+
+// getPendingWork returns the CPU time that the queued jobs still need.
+func (q *queue) getPendingWork() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.planner.GetPendingWork()
 }
 
 func (q *queue) getProgress(e *entry) Progress {

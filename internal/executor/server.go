@@ -79,6 +79,9 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 			return peer.Close()
 		})
 	}
+	if settings.WorkerListen != "" {
+		group.Go(func() error { return serveWorkers(ctx, h, identity) })
+	}
 	if settings.PublicListen != "" {
 		group.Go(func() error { return serveGuests(ctx, &settings, h) })
 	}
@@ -164,6 +167,9 @@ func newLocalWorker(h *handler, name string, hasLowPriority bool, runtime *servi
 	addGauge(runtime, "arbiter_executor_busy_slots", "Slots that run a task.", local.CountBusySlots)
 	addGauge(runtime, "arbiter_executor_fleet_slots", "Slots among which the executor can split a proof, with its own.",
 		h.queue.countSlots)
+	addGauge(runtime, "arbiter_executor_pending_cpu_seconds", "CPU time that the executor's jobs still need.",
+		func() int { return int(h.queue.getPendingWork().Seconds()) })
+	addGauge(runtime, "arbiter_executor_workers", "Connected workers.", func() int { return len(h.queue.listWorkers()) })
 	return local
 }
 

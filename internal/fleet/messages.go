@@ -2,8 +2,14 @@ package fleet
 
 import "time"
 
-// ReportInterval is the longest time between two reports of a worker.
-const ReportInterval = 200 * time.Millisecond
+const (
+	// ReportInterval is the longest time between two reports of a worker.
+	ReportInterval = 200 * time.Millisecond
+	// MaxSlotCount limits the slots of one worker.
+	MaxSlotCount = 1024
+	// MaxReportedResults exceeds what one worker's slots can finish between two reports.
+	MaxReportedResults = MaxSlotCount
+)
 
 // Order is a message from a planner to a worker. The worker ignores a Cancel that Status.IsCancellable forbids, and a
 // Start for which it has no free slot. Its next report shows the effect.
@@ -11,6 +17,8 @@ type Order struct {
 	// Exactly one field is set.
 	Start  *Task
 	Cancel *TaskID
+	// Fetch asks for the data of a job's segment. It uses no slot.
+	Fetch *Job
 }
 
 // Report is the complete state of a worker's slots, and the results since its previous report to the same planner.
@@ -19,7 +27,9 @@ type Report struct {
 	// OrderCount is the number of this planner's orders that the report reflects.
 	OrderCount uint64
 	Tasks      []Status
-	Results    []Result
+	// Results has at most MaxReportedResults elements. The next report follows at once if more are waiting.
+	Results  []Result
+	Holdings Holdings
 }
 
 // Status describes a running task.
@@ -38,6 +48,8 @@ type Progress struct {
 	Work uint64
 	// CPUTime is 0 until the task has its data.
 	CPUTime time.Duration
+	// ElapsedTime is the time in which the task has used CPUTime, on the worker's clock.
+	ElapsedTime time.Duration
 	// ExecutedEnd is the block index that a task of KindExecute has reached.
 	ExecutedEnd int
 }

@@ -88,6 +88,8 @@ type TaskID struct {
 	Job  Job
 	Kind Kind
 	Range
+	// IsFallback marks a second proof of the job, which only executors compute.
+	IsFallback bool
 }
 
 // GetCost returns the CPU time that model charges for the task. A confirmation costs only its real work.

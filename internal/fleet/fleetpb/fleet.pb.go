@@ -151,6 +151,7 @@ type TaskID struct {
 	Kind          uint32 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Start         uint32 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
 	End           uint32 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	IsFallback    bool   `protobuf:"varint,5,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +212,13 @@ func (x *TaskID) GetEnd() uint32 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *TaskID) GetIsFallback() bool {
+	if x != nil {
+		return x.IsFallback
+	}
+	return false
 }
 
 type Part struct {
@@ -380,6 +388,7 @@ type Order struct {
 	//
 	//	*Order_Start
 	//	*Order_Cancel
+	//	*Order_Fetch
 	Content       isOrder_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -440,6 +449,15 @@ func (x *Order) GetCancel() *TaskID {
 	return nil
 }
 
+func (x *Order) GetFetch() *Job {
+	if x != nil {
+		if x, ok := x.Content.(*Order_Fetch); ok {
+			return x.Fetch
+		}
+	}
+	return nil
+}
+
 type isOrder_Content interface {
 	isOrder_Content()
 }
@@ -452,9 +470,15 @@ type Order_Cancel struct {
 	Cancel *TaskID `protobuf:"bytes,2,opt,name=cancel,proto3,oneof"`
 }
 
+type Order_Fetch struct {
+	Fetch *Job `protobuf:"bytes,3,opt,name=fetch,proto3,oneof"`
+}
+
 func (*Order_Start) isOrder_Content() {}
 
 func (*Order_Cancel) isOrder_Content() {}
+
+func (*Order_Fetch) isOrder_Content() {}
 
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -462,6 +486,7 @@ type Report struct {
 	OrderCount    uint64                 `protobuf:"varint,2,opt,name=order_count,json=orderCount,proto3" json:"order_count,omitempty"`
 	Tasks         []*Status              `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Results       []*Result              `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
+	Holdings      *Holdings              `protobuf:"bytes,5,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +549,133 @@ func (x *Report) GetResults() []*Result {
 	return nil
 }
 
+func (x *Report) GetHoldings() *Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+type Holdings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsPartial     bool                   `protobuf:"varint,1,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	Ranges        []*SegmentRange        `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	IsFetching    bool                   `protobuf:"varint,3,opt,name=is_fetching,json=isFetching,proto3" json:"is_fetching,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Holdings) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *Holdings) GetRanges() []*SegmentRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Holdings) GetIsFetching() bool {
+	if x != nil {
+		return x.IsFetching
+	}
+	return false
+}
+
+type SegmentRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentRange) Reset() {
+	*x = SegmentRange{}
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentRange) ProtoMessage() {}
+
+func (x *SegmentRange) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentRange.ProtoReflect.Descriptor instead.
+func (*SegmentRange) Descriptor() ([]byte, []int) {
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SegmentRange) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SegmentRange) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *SegmentRange) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 type Status struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *TaskID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -533,13 +685,14 @@ type Status struct {
 	Work          uint64                 `protobuf:"varint,5,opt,name=work,proto3" json:"work,omitempty"`
 	CpuTimeNs     int64                  `protobuf:"varint,6,opt,name=cpu_time_ns,json=cpuTimeNs,proto3" json:"cpu_time_ns,omitempty"`
 	ExecutedEnd   uint32                 `protobuf:"varint,7,opt,name=executed_end,json=executedEnd,proto3" json:"executed_end,omitempty"`
+	ElapsedTimeNs int64                  `protobuf:"varint,8,opt,name=elapsed_time_ns,json=elapsedTimeNs,proto3" json:"elapsed_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +704,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +717,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Status) GetId() *TaskID {
@@ -616,6 +769,13 @@ func (x *Status) GetExecutedEnd() uint32 {
 	return 0
 }
 
+func (x *Status) GetElapsedTimeNs() int64 {
+	if x != nil {
+		return x.ElapsedTimeNs
+	}
+	return 0
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *TaskID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -631,7 +791,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +803,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +816,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetId() *TaskID {
@@ -708,12 +868,14 @@ const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"\bpre_root\x18\x04 \x01(\fR\apreRoot\x12 \n" +
 	"\vbeneficiary\x18\x05 \x01(\fR\vbeneficiary\x12\x1f\n" +
 	"\vbefore_seal\x18\x06 \x01(\bR\n" +
-	"beforeSeal\"m\n" +
+	"beforeSeal\"\x8e\x01\n" +
 	"\x06TaskID\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.arbiter.fleet.v1.JobR\x03job\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\rR\x03end\"z\n" +
+	"\x03end\x18\x04 \x01(\rR\x03end\x12\x1f\n" +
+	"\vis_fallback\x18\x05 \x01(\bR\n" +
+	"isFallback\"z\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\x12\x19\n" +
@@ -727,18 +889,30 @@ const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"beforeRoot\x12,\n" +
 	"\x12before_parent_hash\x18\x04 \x01(\fR\x10beforeParentHash\x12.\n" +
 	"\x06inputs\x18\x05 \x03(\v2\x16.arbiter.fleet.v1.PartR\x06inputs\x12\"\n" +
-	"\rqueue_time_ns\x18\x06 \x01(\x03R\vqueueTimeNs\"v\n" +
+	"\rqueue_time_ns\x18\x06 \x01(\x03R\vqueueTimeNs\"\xa5\x01\n" +
 	"\x05Order\x12.\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.arbiter.fleet.v1.TaskH\x00R\x05start\x122\n" +
-	"\x06cancel\x18\x02 \x01(\v2\x18.arbiter.fleet.v1.TaskIDH\x00R\x06cancelB\t\n" +
-	"\acontent\"\xac\x01\n" +
+	"\x06cancel\x18\x02 \x01(\v2\x18.arbiter.fleet.v1.TaskIDH\x00R\x06cancel\x12-\n" +
+	"\x05fetch\x18\x03 \x01(\v2\x15.arbiter.fleet.v1.JobH\x00R\x05fetchB\t\n" +
+	"\acontent\"\xe4\x01\n" +
 	"\x06Report\x12\x1d\n" +
 	"\n" +
 	"slot_count\x18\x01 \x01(\rR\tslotCount\x12\x1f\n" +
 	"\vorder_count\x18\x02 \x01(\x04R\n" +
 	"orderCount\x12.\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x18.arbiter.fleet.v1.StatusR\x05tasks\x122\n" +
-	"\aresults\x18\x04 \x03(\v2\x18.arbiter.fleet.v1.ResultR\aresults\"\xdd\x01\n" +
+	"\aresults\x18\x04 \x03(\v2\x18.arbiter.fleet.v1.ResultR\aresults\x126\n" +
+	"\bholdings\x18\x05 \x01(\v2\x1a.arbiter.fleet.v1.HoldingsR\bholdings\"\x82\x01\n" +
+	"\bHoldings\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x01 \x01(\bR\tisPartial\x126\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x1e.arbiter.fleet.v1.SegmentRangeR\x06ranges\x12\x1f\n" +
+	"\vis_fetching\x18\x03 \x01(\bR\n" +
+	"isFetching\"L\n" +
+	"\fSegmentRange\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\x85\x02\n" +
 	"\x06Status\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.arbiter.fleet.v1.TaskIDR\x02id\x12\x14\n" +
 	"\x05class\x18\x02 \x01(\rR\x05class\x12\x15\n" +
@@ -746,7 +920,8 @@ const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"\x0eis_cancellable\x18\x04 \x01(\bR\risCancellable\x12\x12\n" +
 	"\x04work\x18\x05 \x01(\x04R\x04work\x12\x1e\n" +
 	"\vcpu_time_ns\x18\x06 \x01(\x03R\tcpuTimeNs\x12!\n" +
-	"\fexecuted_end\x18\a \x01(\rR\vexecutedEnd\"\xb9\x01\n" +
+	"\fexecuted_end\x18\a \x01(\rR\vexecutedEnd\x12&\n" +
+	"\x0felapsed_time_ns\x18\b \x01(\x03R\relapsedTimeNs\"\xb9\x01\n" +
 	"\x06Result\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.arbiter.fleet.v1.TaskIDR\x02id\x12\x15\n" +
 	"\x06is_own\x18\x02 \x01(\bR\x05isOwn\x12*\n" +
@@ -771,7 +946,7 @@ func file_fleet_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleet_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fleet_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fleet_fleetpb_fleet_proto_goTypes = []any{
 	(*WithdrawResponse)(nil), // 0: arbiter.fleet.v1.WithdrawResponse
 	(*Job)(nil),              // 1: arbiter.fleet.v1.Job
@@ -780,8 +955,10 @@ var file_fleet_fleetpb_fleet_proto_goTypes = []any{
 	(*Task)(nil),             // 4: arbiter.fleet.v1.Task
 	(*Order)(nil),            // 5: arbiter.fleet.v1.Order
 	(*Report)(nil),           // 6: arbiter.fleet.v1.Report
-	(*Status)(nil),           // 7: arbiter.fleet.v1.Status
-	(*Result)(nil),           // 8: arbiter.fleet.v1.Result
+	(*Holdings)(nil),         // 7: arbiter.fleet.v1.Holdings
+	(*SegmentRange)(nil),     // 8: arbiter.fleet.v1.SegmentRange
+	(*Status)(nil),           // 9: arbiter.fleet.v1.Status
+	(*Result)(nil),           // 10: arbiter.fleet.v1.Result
 }
 var file_fleet_fleetpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: arbiter.fleet.v1.TaskID.job:type_name -> arbiter.fleet.v1.Job
@@ -789,20 +966,23 @@ var file_fleet_fleetpb_fleet_proto_depIdxs = []int32{
 	3,  // 2: arbiter.fleet.v1.Task.inputs:type_name -> arbiter.fleet.v1.Part
 	4,  // 3: arbiter.fleet.v1.Order.start:type_name -> arbiter.fleet.v1.Task
 	2,  // 4: arbiter.fleet.v1.Order.cancel:type_name -> arbiter.fleet.v1.TaskID
-	7,  // 5: arbiter.fleet.v1.Report.tasks:type_name -> arbiter.fleet.v1.Status
-	8,  // 6: arbiter.fleet.v1.Report.results:type_name -> arbiter.fleet.v1.Result
-	2,  // 7: arbiter.fleet.v1.Status.id:type_name -> arbiter.fleet.v1.TaskID
-	2,  // 8: arbiter.fleet.v1.Result.id:type_name -> arbiter.fleet.v1.TaskID
-	3,  // 9: arbiter.fleet.v1.Result.part:type_name -> arbiter.fleet.v1.Part
-	6,  // 10: arbiter.fleet.v1.Fleet.Work:input_type -> arbiter.fleet.v1.Report
-	1,  // 11: arbiter.fleet.v1.Queue.Withdraw:input_type -> arbiter.fleet.v1.Job
-	5,  // 12: arbiter.fleet.v1.Fleet.Work:output_type -> arbiter.fleet.v1.Order
-	0,  // 13: arbiter.fleet.v1.Queue.Withdraw:output_type -> arbiter.fleet.v1.WithdrawResponse
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 5: arbiter.fleet.v1.Order.fetch:type_name -> arbiter.fleet.v1.Job
+	9,  // 6: arbiter.fleet.v1.Report.tasks:type_name -> arbiter.fleet.v1.Status
+	10, // 7: arbiter.fleet.v1.Report.results:type_name -> arbiter.fleet.v1.Result
+	7,  // 8: arbiter.fleet.v1.Report.holdings:type_name -> arbiter.fleet.v1.Holdings
+	8,  // 9: arbiter.fleet.v1.Holdings.ranges:type_name -> arbiter.fleet.v1.SegmentRange
+	2,  // 10: arbiter.fleet.v1.Status.id:type_name -> arbiter.fleet.v1.TaskID
+	2,  // 11: arbiter.fleet.v1.Result.id:type_name -> arbiter.fleet.v1.TaskID
+	3,  // 12: arbiter.fleet.v1.Result.part:type_name -> arbiter.fleet.v1.Part
+	6,  // 13: arbiter.fleet.v1.Fleet.Work:input_type -> arbiter.fleet.v1.Report
+	1,  // 14: arbiter.fleet.v1.Queue.Withdraw:input_type -> arbiter.fleet.v1.Job
+	5,  // 15: arbiter.fleet.v1.Fleet.Work:output_type -> arbiter.fleet.v1.Order
+	0,  // 16: arbiter.fleet.v1.Queue.Withdraw:output_type -> arbiter.fleet.v1.WithdrawResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_fleet_fleetpb_fleet_proto_init() }
@@ -813,6 +993,7 @@ func file_fleet_fleetpb_fleet_proto_init() {
 	file_fleet_fleetpb_fleet_proto_msgTypes[5].OneofWrappers = []any{
 		(*Order_Start)(nil),
 		(*Order_Cancel)(nil),
+		(*Order_Fetch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -820,7 +1001,7 @@ func file_fleet_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_fleetpb_fleet_proto_rawDesc), len(file_fleet_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -91,9 +91,14 @@ func (p *Planner) getUnassignedSteps(j *Job) stepSet {
 	return steps
 }
 
+// isLeading reports whether j is the most urgent job of its proof.
+func (*Planner) isLeading(j *Job) bool {
+	return !slices.ContainsFunc(j.proof.jobs, func(other *Job) bool { return other.Rank.Compare(j.Rank) < 0 })
+}
+
 // getUnassignedWork counts the work of a proof once, for its most urgent job.
 func (p *Planner) getUnassignedWork(j *Job) time.Duration {
-	if slices.ContainsFunc(j.proof.jobs, func(other *Job) bool { return other.Rank.Compare(j.Rank) < 0 }) {
+	if !p.isLeading(j) {
 		return 0
 	}
 	stepCount := p.getUnassignedSteps(j).count()

@@ -21,7 +21,9 @@ const (
 // Worker is the planner's view of one worker: its last report, changed by the orders that it has yet to reflect.
 type Worker struct {
 	// name is the same for all connections of one machine.
-	name       string
+	name string
+	// address is empty for an executor.
+	address    string
 	slotCount  int
 	runs       []*run
 	reportTime time.Time

@@ -15,8 +15,10 @@ import (
 
 const (
 	// MaxSlotCount limits the slots of one worker.
-	MaxSlotCount = 1024
-	maxErrorSize = 2 << 10
+	MaxSlotCount = fleet.MaxSlotCount
+	// MaxMessageSize holds the largest valid report.
+	MaxMessageSize = 1 << 20
+	maxErrorSize   = 512
 	// maxDuration exceeds the cost of any task, and keeps sums of durations from overflowing.
 	maxDuration = int64(48 * time.Hour)
 )
@@ -90,7 +92,7 @@ func (d *decoder) decodeID(message *fleetpb.TaskID) fleet.TaskID {
 	d.require(message.GetKind() <= uint32(fleet.KindConfirm), "kind is %d", message.GetKind())
 	return fleet.TaskID{
 		Job: d.decodeJob(message.GetJob()), Kind: fleet.Kind(message.GetKind()),
-		Range: d.decodeRange(message.GetStart(), message.GetEnd()),
+		Range: d.decodeRange(message.GetStart(), message.GetEnd()), IsFallback: message.GetIsFallback(),
 	}
 }
 
@@ -119,6 +121,10 @@ func DecodeOrder(genesis *protocol.Genesis, message *fleetpb.Order) (fleet.Order
 		order := fleet.Order{Cancel: new(d.decodeID(cancel))}
 		return order, d.err
 	}
+	if fetch := message.GetFetch(); fetch != nil {
+		order := fleet.Order{Fetch: new(d.decodeJob(fetch))}
+		return order, d.err
+	}
 	start := message.GetStart()
 	task := &fleet.Task{TaskID: d.decodeID(start.GetId()), QueueTime: decodeDuration(start.GetQueueTimeNs())}
 	task.Rank = d.decodeRank(task.TaskID, start.GetClass())
@@ -137,12 +143,29 @@ func DecodeOrder(genesis *protocol.Genesis, message *fleetpb.Order) (fleet.Order
 	return fleet.Order{Start: task}, d.err
 }
 
+func (d *decoder) decodeHoldings(message *fleetpb.Holdings) fleet.Holdings {
+	holdings := fleet.Holdings{IsPartial: message.GetIsPartial(), IsFetching: message.GetIsFetching()}
+	ranges := message.GetRanges()
+	d.require(len(ranges) <= fleet.MaxHeldRangeCount,
+		"the report has %d ranges of segments, limit %d", len(ranges), fleet.MaxHeldRangeCount)
+	for _, held := range ranges[:min(len(ranges), fleet.MaxHeldRangeCount)] {
+		holdings.Ranges = append(holdings.Ranges, fleet.SegmentRange{
+			Epoch: protocol.Uint64(held.GetEpoch()), Start: protocol.Uint64(held.GetStart()),
+			End: protocol.Uint64(held.GetEnd()),
+		})
+	}
+	return holdings
+}
+
 // DecodeReport returns a report whose tasks are distinct and fit its slots, and whose parts span their tasks' blocks.
 func DecodeReport(genesis *protocol.Genesis, message *fleetpb.Report) (fleet.Report, error) {
 	d := decoder{genesis: genesis}
 	report := fleet.Report{SlotCount: int(message.GetSlotCount()), OrderCount: message.GetOrderCount()}
 	d.require(report.SlotCount <= MaxSlotCount && len(message.GetTasks()) <= report.SlotCount,
 		"the report has %d tasks in %d slots, limit %d", len(message.GetTasks()), report.SlotCount, MaxSlotCount)
+	d.require(len(message.GetResults()) <= fleet.MaxReportedResults,
+		"the report has %d results, limit %d", len(message.GetResults()), fleet.MaxReportedResults)
+	report.Holdings = d.decodeHoldings(message.GetHoldings())
 	isListed := map[fleet.TaskID]bool{}
 	for _, task := range message.GetTasks() {
 		if d.err != nil {
@@ -156,6 +179,7 @@ func DecodeReport(genesis *protocol.Genesis, message *fleetpb.Report) (fleet.Rep
 			IsCancellable: task.GetIsCancellable(),
 			Progress: fleet.Progress{
 				Work: task.GetWork(), CPUTime: decodeDuration(task.GetCpuTimeNs()),
+				ElapsedTime: decodeDuration(task.GetElapsedTimeNs()),
 				ExecutedEnd: min(int(task.GetExecutedEnd()), id.End),
 			},
 		})

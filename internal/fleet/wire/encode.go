@@ -19,7 +19,10 @@ func EncodeJob(job fleet.Job) *fleetpb.Job {
 }
 
 func encodeID(id fleet.TaskID) *fleetpb.TaskID {
-	return &fleetpb.TaskID{Job: EncodeJob(id.Job), Kind: uint32(id.Kind), Start: uint32(id.Start), End: uint32(id.End)}
+	return &fleetpb.TaskID{
+		Job: EncodeJob(id.Job), Kind: uint32(id.Kind), Start: uint32(id.Start), End: uint32(id.End),
+		IsFallback: id.IsFallback,
+	}
 }
 
 func encodePart(part fleet.Part) *fleetpb.Part {
@@ -34,6 +37,9 @@ func EncodeOrder(order fleet.Order) *fleetpb.Order {
 	if order.Cancel != nil {
 		return &fleetpb.Order{Content: &fleetpb.Order_Cancel{Cancel: encodeID(*order.Cancel)}}
 	}
+	if order.Fetch != nil {
+		return &fleetpb.Order{Content: &fleetpb.Order_Fetch{Fetch: EncodeJob(*order.Fetch)}}
+	}
 	task := order.Start
 	message := &fleetpb.Task{
 		Id: encodeID(task.TaskID), Class: uint32(task.Rank.Class), QueueTimeNs: int64(task.QueueTime),
@@ -47,12 +53,14 @@ func EncodeOrder(order fleet.Order) *fleetpb.Order {
 
 // EncodeReport returns the message for a report. It has no field for a trace, which never leaves its process.
 func EncodeReport(report fleet.Report) *fleetpb.Report {
-	message := &fleetpb.Report{SlotCount: uint32(report.SlotCount), OrderCount: report.OrderCount}
+	message := &fleetpb.Report{
+		SlotCount: uint32(report.SlotCount), OrderCount: report.OrderCount, Holdings: encodeHoldings(report.Holdings),
+	}
 	for _, task := range report.Tasks {
 		message.Tasks = append(message.Tasks, &fleetpb.Status{
 			Id: encodeID(task.TaskID), Class: uint32(task.Rank.Class), IsOwn: task.IsOwn,
 			IsCancellable: task.IsCancellable, Work: task.Work, CpuTimeNs: int64(task.CPUTime),
-			ExecutedEnd: uint32(task.ExecutedEnd),
+			ExecutedEnd: uint32(task.ExecutedEnd), ElapsedTimeNs: int64(task.ElapsedTime),
 		})
 	}
 	for _, result := range report.Results {
@@ -65,6 +73,15 @@ func EncodeReport(report fleet.Report) *fleetpb.Report {
 			encoded.Part = encodePart(result.Part)
 		}
 		message.Results = append(message.Results, encoded)
+	}
+	return message
+}
+
+func encodeHoldings(holdings fleet.Holdings) *fleetpb.Holdings {
+	message := &fleetpb.Holdings{IsPartial: holdings.IsPartial, IsFetching: holdings.IsFetching}
+	for _, held := range holdings.Ranges[:min(len(holdings.Ranges), fleet.MaxHeldRangeCount)] {
+		message.Ranges = append(message.Ranges,
+			&fleetpb.SegmentRange{Epoch: uint64(held.Epoch), Start: uint64(held.Start), End: uint64(held.End)})
 	}
 	return message
 }

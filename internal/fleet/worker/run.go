@@ -3,7 +3,7 @@ package worker
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +17,9 @@ import (
 // needs no bond, stop the proofs on a replica's host altogether.
 const niceness = 10
 
+// progressInterval is the shortest time between two reports that only tell how far a worker's passes have come.
+const progressInterval = 15 * time.Millisecond
+
 // run is a task in a slot. It is the task's Reporter.
 type run struct {
 	worker *Worker
@@ -24,8 +27,9 @@ type run struct {
 	owner  *session
 	cancel context.CancelFunc
 
-	work                 atomic.Uint64
-	cpuTime, executedEnd atomic.Int64
+	// mutex guards progress.
+	mutex    sync.Mutex
+	progress fleet.Progress
 	// dataTime belongs to the task's goroutine.
 	dataTime time.Time
 }
@@ -36,25 +40,39 @@ func (r *run) canBeCancelledBy(s *session) bool {
 }
 
 func (r *run) getProgress() fleet.Progress {
-	return fleet.Progress{
-		Work: r.work.Load(), CPUTime: time.Duration(r.cpuTime.Load()), ExecutedEnd: int(r.executedEnd.Load()),
-	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.progress
 }
 
 // ReportData implements Reporter.
-func (r *run) ReportData(size int) { r.work.Add(uint64(size)) }
+func (r *run) ReportData(size int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.progress.Work += uint64(size)
+}
 
 // ReportCPUTime implements Reporter.
 func (r *run) ReportCPUTime(total time.Duration) {
-	r.work.Add(1)
-	if r.cpuTime.Swap(int64(max(1, total))) == 0 {
+	if r.dataTime.IsZero() {
 		r.dataTime = time.Now()
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.progress.Work++
+	r.progress.CPUTime, r.progress.ElapsedTime = max(1, total), time.Since(r.dataTime)
 }
 
-// ReportExecution implements Reporter. Only the task's planner starts leaves behind it, so only that one hears at once.
+// ReportExecution implements Reporter. Only the task's planner starts leaves behind it, so only that one hears early.
 func (r *run) ReportExecution(end int) {
-	if r.executedEnd.Swap(int64(end)) != int64(end) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.progress.ExecutedEnd == end {
+		return
+	}
+	r.progress.ExecutedEnd = end
+	if now := time.Now().UnixNano(); now-r.owner.progressTime.Load() >= int64(progressInterval) {
+		r.owner.progressTime.Store(now)
 		r.owner.notify()
 	}
 }

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"arbiter/internal/fleet"
@@ -22,6 +23,9 @@ type session struct {
 	changed    chan struct{}
 	isClosed   bool
 	orderCount uint64
+	orderTime  time.Time
+	// progressTime is when the progress of a pass last caused a report, in Unix nanoseconds.
+	progressTime atomic.Int64
 	// results are those that no report has carried yet.
 	results []fleet.Result
 }
@@ -70,14 +74,24 @@ func (w *Worker) closeSession(s *session) {
 	defer w.mutex.Unlock()
 	s.isClosed = true
 	w.sessions = slices.DeleteFunc(w.sessions, func(other *session) bool { return other == s })
-	w.notifySessions()
+	w.notifySessions(s)
 }
 
 func (w *Worker) takeReport(s *session) fleet.Report {
+	report := fleet.Report{SlotCount: w.options.SlotCount}
+	if w.options.Data != nil {
+		report.Holdings = w.options.Data.GetHoldings()
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	report := fleet.Report{SlotCount: w.options.SlotCount, OrderCount: s.orderCount, Results: s.results}
-	s.results = nil
+	report.OrderCount = s.orderCount
+	count := min(len(s.results), fleet.MaxReportedResults)
+	report.Results, s.results = s.results[:count:count], s.results[count:]
+	if len(s.results) > 0 {
+		s.notify()
+	} else {
+		s.results = nil
+	}
 	for _, r := range w.runs {
 		report.Tasks = append(report.Tasks, fleet.Status{
 			TaskID: r.task.TaskID, Rank: r.task.Rank, IsOwn: r.owner == s, IsCancellable: r.canBeCancelledBy(s),

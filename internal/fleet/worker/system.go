@@ -27,6 +27,14 @@ type ProofSystem interface {
 	Confirm(ctx context.Context, assignment Assignment) (fleet.Trace, error)
 }
 
+// DataSource holds the data that a ProofSystem reads. Its methods are safe for concurrent use, and do not wait.
+type DataSource interface {
+	// GetHoldings is called for each report. Nobody modifies the result afterwards.
+	GetHoldings() fleet.Holdings
+	// Fetch starts to obtain the segment of a job, for which slots are idle. A stolen executor can name any segment.
+	Fetch(job fleet.Job)
+}
+
 // Assignment is a task that has a slot.
 type Assignment struct {
 	fleet.Task

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -14,13 +15,19 @@ import (
 	"arbiter/protocol"
 )
 
-// retainedResultCount limits the results that a planner gets when it connects.
-const retainedResultCount = 1 << 14
+const (
+	// retainedResultCount limits the results that a planner gets when it connects.
+	retainedResultCount = 1 << 14
+	// standbyTimeout is the time after its last order until which a planner counts as active.
+	standbyTimeout = time.Minute
+)
 
 // Options configures a Worker.
 type Options struct {
-	Genesis   *protocol.Genesis
-	System    ProofSystem
+	Genesis *protocol.Genesis
+	System  ProofSystem
+	// Data is nil if no task waits for a download.
+	Data      DataSource
 	SlotCount int
 	// HasLowPriority lets the other processes of the host preempt the tasks.
 	HasLowPriority bool
@@ -73,14 +80,23 @@ func (w *Worker) CountBusySlots() int {
 }
 
 func (w *Worker) applyOrder(s *session, order fleet.Order) {
+	if order.Fetch != nil && w.options.Data != nil {
+		w.options.Data.Fetch(*order.Fetch)
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	s.orderCount++
-	w.notifySessions()
+	s.orderTime = time.Now()
+	if order.Fetch != nil {
+		return
+	}
+	w.notifySessions(s)
 	if order.Cancel != nil {
 		if r := w.findRun(*order.Cancel); r != nil && r.canBeCancelledBy(s) {
 			r.cancel()
 			w.removeRun(r)
+		} else {
+			s.notify()
 		}
 		return
 	}
@@ -94,6 +110,8 @@ func (w *Worker) applyOrder(s *session, order fleet.Order) {
 			defer cancel()
 			w.finishRun(r, r.compute(ctx))
 		})
+	} else {
+		s.notify()
 	}
 }
 
@@ -126,11 +144,17 @@ func (w *Worker) finishRun(r *run, result fleet.Result) {
 			s.results = append(s.results[max(0, len(s.results)+1-retainedResultCount):], result)
 		}
 	}
-	w.notifySessions()
+	r.owner.notify()
+	w.notifySessions(r.owner)
 }
 
-func (w *Worker) notifySessions() {
+// notifySessions reports a change at once, except to the planner that has caused it. Workers outside an executor can be
+// thousands, so a planner that only stands by learns of their changes within fleet.ReportInterval.
+func (w *Worker) notifySessions(cause *session) {
+	isExecutor := slices.ContainsFunc(w.sessions, func(s *session) bool { return s.isLocal })
 	for _, s := range w.sessions {
-		s.notify()
+		if s != cause && (isExecutor || time.Since(s.orderTime) < standbyTimeout) {
+			s.notify()
+		}
 	}
 }

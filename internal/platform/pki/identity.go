@@ -21,10 +21,12 @@ const (
 	RoleOperator Role = "operator"
 	RoleExecutor Role = "executor"
 	RoleProver   Role = "prover"
+	// RoleWorker is shared by all of a deployment's workers, which are not trusted.
+	RoleWorker Role = "worker"
 )
 
 // Roles lists every role.
-var Roles = []Role{RoleOperator, RoleReplica, RoleProver, RoleExecutor, RoleRollup}
+var Roles = []Role{RoleOperator, RoleReplica, RoleProver, RoleExecutor, RoleRollup, RoleWorker}
 
 // nonVotingMark is the organization in a non-voting replica's certificate. It is no role, which the releases before
 // rule version 3 would refuse.
