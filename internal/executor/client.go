@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"arbiter/internal/executor/executorpb"
-	"arbiter/internal/fleet/fleetpb"
+	"arbiter/internal/executor/queuepb"
 	"arbiter/internal/fleet/wire"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
@@ -102,7 +102,7 @@ func (c *Client) GetInfo(ctx context.Context) (Info, error) {
 
 // Withdraw tells an executor with a FleetInfo that the caller no longer needs a job. A guest need not call it.
 func (c *Client) Withdraw(ctx context.Context, job Job) error {
-	_, err := fleetpb.NewQueueClient(c.connection).Withdraw(ctx, wire.EncodeJob(job))
+	_, err := queuepb.NewQueueClient(c.connection).Withdraw(ctx, wire.EncodeJob(job))
 	return err
 }
 

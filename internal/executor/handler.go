@@ -11,6 +11,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/executor/executorpb"
+	"arbiter/internal/executor/queuepb"
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/fleetpb"
 	"arbiter/internal/fleet/wire"
@@ -107,8 +108,6 @@ func describeCall(ctx context.Context, caller protocol.Address, request *executo
 	switch {
 	case caller != ownProvers:
 		c.class = fleet.ClassGuest
-	case request.GetBeforeSeal() && request.GetIsBackup():
-		c.class = fleet.ClassBackup
 	case request.GetBeforeSeal():
 		c.class = fleet.ClassBeforeSeal
 	case purpose == PurposeOptional:
@@ -154,15 +153,15 @@ func waitWithHeartbeats(ctx context.Context, finished <-chan struct{}, sendProgr
 
 // queueService lets the deployment's provers withdraw jobs.
 type queueService struct {
-	fleetpb.UnimplementedQueueServer
+	queuepb.UnimplementedQueueServer
 	*handler
 }
 
-// Withdraw implements fleetpb.QueueServer.
-func (s queueService) Withdraw(_ context.Context, request *fleetpb.Job) (*fleetpb.WithdrawResponse, error) {
+// Withdraw implements queuepb.QueueServer.
+func (s queueService) Withdraw(_ context.Context, request *fleetpb.Job) (*queuepb.WithdrawResponse, error) {
 	job, err := wire.DecodeJob(&s.domain.Genesis, request)
 	if err == nil {
 		s.queue.withdrawJob(job)
 	}
-	return &fleetpb.WithdrawResponse{}, err
+	return &queuepb.WithdrawResponse{}, err
 }

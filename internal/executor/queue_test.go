@@ -89,12 +89,12 @@ func TestGuestCallsAreLimited(t *testing.T) {
 	})
 }
 
-func TestJobsWithASealPreemptThoseBeforeItAndThoseTheirBackups(t *testing.T) {
+func TestRequiredJobsPreemptOptionalOnesAndThoseTheJobsBeforeTheSeal(t *testing.T) {
 	simulateExecutor(t, 1, func(s *simulation) {
 		const interval = 10 * time.Second // A proof cannot afford to lose that much.
-		s.expectProof(call{class: fleet.ClassBackup}, 0, 3*proofTime+2*interval-2*passTime)
+		s.expectProof(call{class: fleet.ClassBeforeSeal}, 0, 3*proofTime+2*interval-2*passTime)
 		time.Sleep(interval)
-		s.expectProof(call{class: fleet.ClassBeforeSeal}, 1, 2*proofTime+2*interval-passTime)
+		s.expectProof(call{class: fleet.ClassOptional}, 1, 2*proofTime+2*interval-passTime)
 		time.Sleep(interval)
 		s.expectProof(ownCall, 2, proofTime+2*interval)
 	})

@@ -16,6 +16,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/executor/executorpb"
+	"arbiter/internal/executor/queuepb"
 	"arbiter/internal/executor/witness"
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/fleetpb"
@@ -184,7 +185,7 @@ func serveDeployment(ctx context.Context, h *handler, identity *pki.Identity, ru
 		return pki.CheckNotRevoked(certificate, h.rules.revocations.GetSerials())
 	})
 	executorpb.RegisterExecutorServer(server.ForRole(pki.RoleProver), h)
-	fleetpb.RegisterQueueServer(server.ForRole(pki.RoleProver), queueService{handler: h})
+	queuepb.RegisterQueueServer(server.ForRole(pki.RoleProver), queueService{handler: h})
 	fleetpb.RegisterFleetServer(server.ForRole(pki.RoleExecutor), fleetService{handler: h})
 	runtime.SetReadiness(h.checkReadiness)
 	runtime.Logger.Info("executor is serving",

@@ -36,8 +36,6 @@ const (
 	// ClassOptional is a job of theirs that only lets a sealed epoch resolve earlier.
 	ClassOptional
 	ClassBeforeSeal
-	// ClassBackup is a job before the seal that an executor of another fleet has too.
-	ClassBackup
 	ClassGuest
 )
 

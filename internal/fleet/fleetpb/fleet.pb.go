@@ -24,42 +24,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type WithdrawResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WithdrawResponse) Reset() {
-	*x = WithdrawResponse{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WithdrawResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WithdrawResponse) ProtoMessage() {}
-
-func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
-func (*WithdrawResponse) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{0}
-}
-
 type Job struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -74,7 +38,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[1]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -86,7 +50,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[1]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -99,7 +63,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{1}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Job) GetEpoch() uint64 {
@@ -158,7 +122,7 @@ type TaskID struct {
 
 func (x *TaskID) Reset() {
 	*x = TaskID{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[2]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +134,7 @@ func (x *TaskID) String() string {
 func (*TaskID) ProtoMessage() {}
 
 func (x *TaskID) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[2]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +147,7 @@ func (x *TaskID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskID.ProtoReflect.Descriptor instead.
 func (*TaskID) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{2}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *TaskID) GetJob() *Job {
@@ -234,7 +198,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[3]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +210,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[3]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +223,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{3}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Part) GetStart() uint32 {
@@ -300,7 +264,7 @@ func (x *Part) GetData() []byte {
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *TaskID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// 0 is required, 1 optional, 2 before the seal, 3 a backup and 4 a guest's.
+	// 0 is required, 1 optional, 2 before the seal and 3 a guest's.
 	Class            uint32  `protobuf:"varint,2,opt,name=class,proto3" json:"class,omitempty"`
 	BeforeRoot       []byte  `protobuf:"bytes,3,opt,name=before_root,json=beforeRoot,proto3" json:"before_root,omitempty"`
 	BeforeParentHash []byte  `protobuf:"bytes,4,opt,name=before_parent_hash,json=beforeParentHash,proto3" json:"before_parent_hash,omitempty"`
@@ -312,7 +276,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[4]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +288,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[4]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +301,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{4}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Task) GetId() *TaskID {
@@ -396,7 +360,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +372,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +385,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Order) GetContent() isOrder_Content {
@@ -493,7 +457,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[6]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +469,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[6]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +482,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetSlotCount() uint32 {
@@ -567,7 +531,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +543,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +556,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Holdings) GetIsPartial() bool {
@@ -627,7 +591,7 @@ type SegmentRange struct {
 
 func (x *SegmentRange) Reset() {
 	*x = SegmentRange{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +603,7 @@ func (x *SegmentRange) String() string {
 func (*SegmentRange) ProtoMessage() {}
 
 func (x *SegmentRange) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +616,7 @@ func (x *SegmentRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRange.ProtoReflect.Descriptor instead.
 func (*SegmentRange) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SegmentRange) GetEpoch() uint64 {
@@ -692,7 +656,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +668,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +681,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Status) GetId() *TaskID {
@@ -791,7 +755,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[10]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +767,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[10]
+	mi := &file_fleet_fleetpb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +780,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_fleet_fleetpb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetId() *TaskID {
@@ -858,8 +822,7 @@ var File_fleet_fleetpb_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x19fleet/fleetpb/fleet.proto\x12\x10arbiter.fleet.v1\"\x12\n" +
-	"\x10WithdrawResponse\"\xb4\x01\n" +
+	"\x19fleet/fleetpb/fleet.proto\x12\x10arbiter.fleet.v1\"\xb4\x01\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x1f\n" +
@@ -930,9 +893,7 @@ const file_fleet_fleetpb_fleet_proto_rawDesc = "" +
 	"error_code\x18\x04 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage2F\n" +
 	"\x05Fleet\x12=\n" +
-	"\x04Work\x12\x18.arbiter.fleet.v1.Report\x1a\x17.arbiter.fleet.v1.Order(\x010\x012N\n" +
-	"\x05Queue\x12E\n" +
-	"\bWithdraw\x12\x15.arbiter.fleet.v1.Job\x1a\".arbiter.fleet.v1.WithdrawResponseB Z\x1earbiter/internal/fleet/fleetpbb\x06proto3"
+	"\x04Work\x12\x18.arbiter.fleet.v1.Report\x1a\x17.arbiter.fleet.v1.Order(\x010\x01B Z\x1earbiter/internal/fleet/fleetpbb\x06proto3"
 
 var (
 	file_fleet_fleetpb_fleet_proto_rawDescOnce sync.Once
@@ -946,40 +907,37 @@ func file_fleet_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleet_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleet_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fleet_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fleet_fleetpb_fleet_proto_goTypes = []any{
-	(*WithdrawResponse)(nil), // 0: arbiter.fleet.v1.WithdrawResponse
-	(*Job)(nil),              // 1: arbiter.fleet.v1.Job
-	(*TaskID)(nil),           // 2: arbiter.fleet.v1.TaskID
-	(*Part)(nil),             // 3: arbiter.fleet.v1.Part
-	(*Task)(nil),             // 4: arbiter.fleet.v1.Task
-	(*Order)(nil),            // 5: arbiter.fleet.v1.Order
-	(*Report)(nil),           // 6: arbiter.fleet.v1.Report
-	(*Holdings)(nil),         // 7: arbiter.fleet.v1.Holdings
-	(*SegmentRange)(nil),     // 8: arbiter.fleet.v1.SegmentRange
-	(*Status)(nil),           // 9: arbiter.fleet.v1.Status
-	(*Result)(nil),           // 10: arbiter.fleet.v1.Result
+	(*Job)(nil),          // 0: arbiter.fleet.v1.Job
+	(*TaskID)(nil),       // 1: arbiter.fleet.v1.TaskID
+	(*Part)(nil),         // 2: arbiter.fleet.v1.Part
+	(*Task)(nil),         // 3: arbiter.fleet.v1.Task
+	(*Order)(nil),        // 4: arbiter.fleet.v1.Order
+	(*Report)(nil),       // 5: arbiter.fleet.v1.Report
+	(*Holdings)(nil),     // 6: arbiter.fleet.v1.Holdings
+	(*SegmentRange)(nil), // 7: arbiter.fleet.v1.SegmentRange
+	(*Status)(nil),       // 8: arbiter.fleet.v1.Status
+	(*Result)(nil),       // 9: arbiter.fleet.v1.Result
 }
 var file_fleet_fleetpb_fleet_proto_depIdxs = []int32{
-	1,  // 0: arbiter.fleet.v1.TaskID.job:type_name -> arbiter.fleet.v1.Job
-	2,  // 1: arbiter.fleet.v1.Task.id:type_name -> arbiter.fleet.v1.TaskID
-	3,  // 2: arbiter.fleet.v1.Task.inputs:type_name -> arbiter.fleet.v1.Part
-	4,  // 3: arbiter.fleet.v1.Order.start:type_name -> arbiter.fleet.v1.Task
-	2,  // 4: arbiter.fleet.v1.Order.cancel:type_name -> arbiter.fleet.v1.TaskID
-	1,  // 5: arbiter.fleet.v1.Order.fetch:type_name -> arbiter.fleet.v1.Job
-	9,  // 6: arbiter.fleet.v1.Report.tasks:type_name -> arbiter.fleet.v1.Status
-	10, // 7: arbiter.fleet.v1.Report.results:type_name -> arbiter.fleet.v1.Result
-	7,  // 8: arbiter.fleet.v1.Report.holdings:type_name -> arbiter.fleet.v1.Holdings
-	8,  // 9: arbiter.fleet.v1.Holdings.ranges:type_name -> arbiter.fleet.v1.SegmentRange
-	2,  // 10: arbiter.fleet.v1.Status.id:type_name -> arbiter.fleet.v1.TaskID
-	2,  // 11: arbiter.fleet.v1.Result.id:type_name -> arbiter.fleet.v1.TaskID
-	3,  // 12: arbiter.fleet.v1.Result.part:type_name -> arbiter.fleet.v1.Part
-	6,  // 13: arbiter.fleet.v1.Fleet.Work:input_type -> arbiter.fleet.v1.Report
-	1,  // 14: arbiter.fleet.v1.Queue.Withdraw:input_type -> arbiter.fleet.v1.Job
-	5,  // 15: arbiter.fleet.v1.Fleet.Work:output_type -> arbiter.fleet.v1.Order
-	0,  // 16: arbiter.fleet.v1.Queue.Withdraw:output_type -> arbiter.fleet.v1.WithdrawResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
+	0,  // 0: arbiter.fleet.v1.TaskID.job:type_name -> arbiter.fleet.v1.Job
+	1,  // 1: arbiter.fleet.v1.Task.id:type_name -> arbiter.fleet.v1.TaskID
+	2,  // 2: arbiter.fleet.v1.Task.inputs:type_name -> arbiter.fleet.v1.Part
+	3,  // 3: arbiter.fleet.v1.Order.start:type_name -> arbiter.fleet.v1.Task
+	1,  // 4: arbiter.fleet.v1.Order.cancel:type_name -> arbiter.fleet.v1.TaskID
+	0,  // 5: arbiter.fleet.v1.Order.fetch:type_name -> arbiter.fleet.v1.Job
+	8,  // 6: arbiter.fleet.v1.Report.tasks:type_name -> arbiter.fleet.v1.Status
+	9,  // 7: arbiter.fleet.v1.Report.results:type_name -> arbiter.fleet.v1.Result
+	6,  // 8: arbiter.fleet.v1.Report.holdings:type_name -> arbiter.fleet.v1.Holdings
+	7,  // 9: arbiter.fleet.v1.Holdings.ranges:type_name -> arbiter.fleet.v1.SegmentRange
+	1,  // 10: arbiter.fleet.v1.Status.id:type_name -> arbiter.fleet.v1.TaskID
+	1,  // 11: arbiter.fleet.v1.Result.id:type_name -> arbiter.fleet.v1.TaskID
+	2,  // 12: arbiter.fleet.v1.Result.part:type_name -> arbiter.fleet.v1.Part
+	5,  // 13: arbiter.fleet.v1.Fleet.Work:input_type -> arbiter.fleet.v1.Report
+	4,  // 14: arbiter.fleet.v1.Fleet.Work:output_type -> arbiter.fleet.v1.Order
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -990,7 +948,7 @@ func file_fleet_fleetpb_fleet_proto_init() {
 	if File_fleet_fleetpb_fleet_proto != nil {
 		return
 	}
-	file_fleet_fleetpb_fleet_proto_msgTypes[5].OneofWrappers = []any{
+	file_fleet_fleetpb_fleet_proto_msgTypes[4].OneofWrappers = []any{
 		(*Order_Start)(nil),
 		(*Order_Cancel)(nil),
 		(*Order_Fetch)(nil),
@@ -1001,9 +959,9 @@ func file_fleet_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_fleetpb_fleet_proto_rawDesc), len(file_fleet_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_fleet_fleetpb_fleet_proto_goTypes,
 		DependencyIndexes: file_fleet_fleetpb_fleet_proto_depIdxs,
