@@ -29,5 +29,9 @@ func VerifyRelease(accepted protocol.Root, release protocol.Release) error {
 		return protocol.Errorf(protocol.ReasonInvalidProof, "the release only marks withdrawal %s as spent",
 			release.WithdrawalHash)
 	}
+	if release.Epoch != accepted.Epoch {
+		return protocol.Errorf(protocol.ReasonInvalidProof,
+			"the release names epoch %d, but the root is that of epoch %d", release.Epoch, accepted.Epoch)
+	}
 	return opstack.VerifyRelease(accepted.Root, &release)
 }

@@ -47,7 +47,8 @@ func TestSenderNeedsItsSignatureAndRole(t *testing.T) {
 
 		signed, err := domain.Sign(example.Submission, stranger)
 		require.NoError(t, err)
-		needsRole := slices.Contains([]protocol.Kind{"seal", "deposit", "release", "bridgeControl"}, kind)
+		needsRole := slices.Contains(
+			[]protocol.Kind{"seal", "deposit", "release", "releaseBatch", "bridgeControl"}, kind)
 		err = new(domain.GetInitialParameters()).CheckSender(signed.Submission)
 		require.Equal(t, needsRole, protocol.GetReason(err) == protocol.ReasonUnauthorized, kind)
 	}

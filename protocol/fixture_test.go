@@ -67,6 +67,7 @@ func signExamples(t testing.TB, domain *protocol.Domain) map[protocol.Kind]proto
 			WithdrawalHash: protocol.Hash{19}, Epoch: 20, Target: protocol.Address{21}, Value: protocol.NewAmount(22),
 			Imported: true, Nonce: 23,
 		}},
+		{ReleaseBatch: &protocol.ReleaseBatch{Releases: newPackableReleases()}},
 		{BridgeControl: &protocol.BridgeControl{Action: protocol.BridgeDeny, Version: 24, Epoch: 25, Note: "é"}},
 	} {
 		identified, err := domain.Sign(&submission, testSigner)

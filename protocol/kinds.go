@@ -16,6 +16,7 @@ const (
 	KindGovernance    Kind = "governance"
 	KindRelease       Kind = "release"
 	KindBridgeControl Kind = "bridgeControl"
+	KindReleaseBatch  Kind = "releaseBatch"
 	// KindInternal appears in results only. Replicas propose such commands, and clients can't.
 	KindInternal Kind = "internal"
 )
@@ -51,6 +52,7 @@ var kinds = [...]kindDefinition{
 	defineKind(KindRelease, RuleVersion2, func(s *Submission) **Release { return &s.Release }),
 	defineKind(KindBridgeControl, RuleVersion2, func(s *Submission) **BridgeControl { return &s.BridgeControl }),
 	defineKind(KindInternal, RuleVersion1, func(s *Submission) **Internal { return &s.Internal }),
+	defineKind(KindReleaseBatch, RuleVersion5, func(s *Submission) **ReleaseBatch { return &s.ReleaseBatch }),
 }
 
 func defineKind[T any, P interface {

@@ -104,7 +104,7 @@ func (p *Parameters) CheckSender(s *Submission) error {
 		return Errorf(ReasonUnauthorized, "sender %s is not the custodian %s", s.Sender, p.Custodian)
 	case s.Release != nil && !s.Release.Imported && s.Release.Proof == nil:
 		return checkRole(s.Sender, "a bridge", p.Bridges)
-	case s.Release != nil || (s.BridgeControl != nil && s.BridgeControl.Action == BridgeOpen):
+	case s.Release != nil || s.ReleaseBatch != nil || (s.BridgeControl != nil && s.BridgeControl.Action == BridgeOpen):
 		return checkRole(s.Sender, "a bridge or a guardian", p.Bridges, p.Guardians)
 	case s.BridgeControl != nil && s.BridgeControl.Action == BridgePause:
 		return checkRole(s.Sender, "a bridge, a monitor or a guardian", p.Bridges, p.Monitors, p.Guardians)

@@ -115,9 +115,11 @@ func (b BridgeState) CheckRelease(epoch Uint64) error {
 	return nil
 }
 
+const releaseDefinition = "Release(address sender,bytes32 withdrawalHash,uint64 epoch,address target," +
+	"uint256 value,bool imported,uint64 nonce)"
+
 var (
-	releaseType = hashText("Release(address sender,bytes32 withdrawalHash,uint64 epoch,address target," +
-		"uint256 value,bool imported,uint64 nonce)")
+	releaseType       = hashText(releaseDefinition)
 	bridgeControlType = hashText("BridgeControl(address sender,string action,uint64 version,uint64 epoch,string note)")
 )
 

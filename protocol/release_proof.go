@@ -39,6 +39,13 @@ func (p OutputRootProof) Hash() Hash {
 	return hashWords(p.Version, p.StateRoot, p.MessagePasserStorageRoot, p.LatestBlockhash)
 }
 
+func (p *OutputRootProof) visitFields(c *codec.Codec) {
+	c.Fixed(p.Version[:])
+	c.Fixed(p.StateRoot[:])
+	c.Fixed(p.MessagePasserStorageRoot[:])
+	c.Fixed(p.LatestBlockhash[:])
+}
+
 // ReleaseProof shows that an output root contains a withdrawal. Its JSON has the fields that viem's
 // buildProveWithdrawal returns.
 type ReleaseProof struct {
@@ -74,11 +81,7 @@ func (p *ReleaseProof) VisitFields(c *codec.Codec) {
 	visitAmount(c, &withdrawal.Value)
 	visitU256(c, &withdrawal.GasLimit)
 	visitData(c, &withdrawal.Data)
-	preimage := &p.OutputRootProof
-	c.Fixed(preimage.Version[:])
-	c.Fixed(preimage.StateRoot[:])
-	c.Fixed(preimage.MessagePasserStorageRoot[:])
-	c.Fixed(preimage.LatestBlockhash[:])
+	p.OutputRootProof.visitFields(c)
 	codec.Length(c, &p.WithdrawalProof, lengthSize)
 	for index := range p.WithdrawalProof {
 		visitData(c, &p.WithdrawalProof[index])

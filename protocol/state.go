@@ -31,6 +31,8 @@ type Result struct {
 	Amount Amount `json:"amount,omitzero"`
 	// Number is the number of a release or a governance action, or BridgeState.Version after a bridge control.
 	Number Uint64 `json:"number,omitzero"`
+	// ReleasedCount is the number of releases that a batch has appended. Number is that of the last.
+	ReleasedCount Uint64 `json:"releasedCount,omitzero"`
 	// EffectiveMs is set for a governance action.
 	EffectiveMs Uint64 `json:"effectiveMs,omitzero"`
 }

@@ -21,6 +21,7 @@ type Submission struct {
 	Governance    *Governance    `json:"governance,omitempty"`
 	Release       *Release       `json:"release,omitempty"`
 	BridgeControl *BridgeControl `json:"bridgeControl,omitempty"`
+	ReleaseBatch  *ReleaseBatch  `json:"releaseBatch,omitempty"`
 	Internal      *Internal      `json:"-"`
 }
 

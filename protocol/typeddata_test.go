@@ -34,6 +34,7 @@ var typeDefinitions = map[string]string{
 	"BridgeControl":    "address sender,string action,uint64 version,uint64 epoch,string note",
 	"Release": "address sender,bytes32 withdrawalHash,uint64 epoch,address target,uint256 value," +
 		"bool imported,uint64 nonce",
+	"ReleaseBatch": "address sender,Release[] releases",
 	"CombinedAction": "uint64 number,RevokeKeys[] revoke,Parameters[] change,bool withoutVanguards," +
 		"Signers[] signerSets,bytes32[] revokeCertificates,bytes32[] spentWithdrawals",
 	"Parameters": "uint64 windowMs,uint64 fallbackWindowMs,uint256 bond,uint64 maxExtraProposals,address sequencer," +
@@ -98,6 +99,14 @@ func TestSubmissionIDsMatchGenericEIP712(t *testing.T) {
 			structHash, err := new(newTypedData(domain)).HashStruct("RevokeKeys", message)
 			require.NoError(t, err)
 			body = map[string]any{"action": structHash}
+		}
+		if batch := example.ReleaseBatch; batch != nil {
+			var releases []any
+			for _, release := range batch.Releases {
+				release.Proof = nil
+				releases = append(releases, mergeMessage(t, map[string]any{"sender": example.Sender}, release))
+			}
+			body = map[string]any{"releases": releases}
 		}
 		primaryType := strings.ToUpper(string(kind[:1])) + string(kind[1:])
 		require.Equal(

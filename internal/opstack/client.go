@@ -31,6 +31,8 @@ type Client struct {
 	nodes   []*Node
 	// preferredIndex is the index of the node that gave the last answer.
 	preferredIndex atomic.Int64
+	// failedSetCount selects the node with which a WithdrawalSet begins.
+	failedSetCount atomic.Int64
 }
 
 // NewClient returns a client for one node.
@@ -167,7 +169,14 @@ func isDeepEqual[T any](a, b T) bool { return reflect.DeepEqual(a, b) }
 // queryNodes returns the first result of query, which may run on several nodes concurrently. Its error wraps ErrPruned
 // only if that of every node does.
 func queryNodes[T any](ctx context.Context, c *Client, query func(context.Context, *Node) (T, error)) (T, error) {
-	firstIndex := int(c.preferredIndex.Load())
+	return queryNodesFrom(ctx, c, &c.preferredIndex, query)
+}
+
+// queryNodesFrom is queryNodes that begins with the node at preferredIndex, and updates preferredIndex.
+func queryNodesFrom[T any](
+	ctx context.Context, c *Client, preferredIndex *atomic.Int64, query func(context.Context, *Node) (T, error),
+) (T, error) {
+	firstIndex := int(preferredIndex.Load())
 	hedge := retry.Hedge[T]{
 		TargetCount: len(c.nodes), Delay: hedgeDelay, DelayFactor: 4,
 		Attempt: func(ctx context.Context, number int) (T, error) {
@@ -177,7 +186,7 @@ func queryNodes[T any](ctx context.Context, c *Client, query func(context.Contex
 				result, err = query(ctx, c.nodes[index])
 			}
 			if err == nil {
-				c.preferredIndex.Store(int64(index))
+				preferredIndex.Store(int64(index))
 			}
 			return result, err
 		},

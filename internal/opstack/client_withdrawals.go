@@ -128,14 +128,13 @@ func selectWithdrawal(withdrawals []*IncludedWithdrawal, hash protocol.Hash, ind
 // BuildProof returns the proof of a withdrawal against the output root of block. It does not verify the proof.
 func (c *Client) BuildProof(ctx context.Context, withdrawalHash protocol.Hash, block protocol.Uint64) (Proof, error) {
 	return queryPreferringMajority(ctx, c, func(ctx context.Context, node *Node) (Proof, error) {
-		return node.buildProof(ctx, withdrawalHash, block)
+		return node.buildSlotProof(ctx, GetStorageSlot(withdrawalHash), block)
 	})
 }
 
-func (n *Node) buildProof(ctx context.Context, withdrawalHash protocol.Hash, block protocol.Uint64) (Proof, error) {
+func (n *Node) buildSlotProof(ctx context.Context, slot protocol.Hash, block protocol.Uint64) (Proof, error) {
 	var account AccountProof
-	slots := []protocol.Hash{GetStorageSlot(withdrawalHash)}
-	if err := n.callMethod(ctx, &account, "eth_getProof", MessagePasser, slots, block); err != nil {
+	if err := n.callMethod(ctx, &account, "eth_getProof", MessagePasser, []protocol.Hash{slot}, block); err != nil {
 		return Proof{}, err
 	}
 	var header *struct{ Hash, StateRoot protocol.Hash }

@@ -37,6 +37,8 @@ const (
 var (
 	prunedPattern      = regexp.MustCompile(`pruned|missing trie node|historical state|proof window|no longer retained`)
 	rateLimitedPattern = regexp.MustCompile(`(?i)rate.?limit|too many requests`)
+	// resultLimitPattern matches an error that has limitExceededCode, but recurs until the request is smaller.
+	resultLimitPattern = regexp.MustCompile(`returned more than|response size|block range`)
 )
 
 func isPruned(err error) bool {
@@ -49,7 +51,8 @@ func isRateLimited(err error) bool {
 		return httpError.StatusCode == http.StatusTooManyRequests
 	}
 	rpcError, isRPCError := errors.AsType[rpc.Error](err)
-	return isRPCError && (rpcError.ErrorCode() == limitExceededCode || rateLimitedPattern.MatchString(rpcError.Error()))
+	return isRPCError && !resultLimitPattern.MatchString(rpcError.Error()) &&
+		(rpcError.ErrorCode() == limitExceededCode || rateLimitedPattern.MatchString(rpcError.Error()))
 }
 
 // isMethodRefused reports whether a node or its gateway does not offer a method.

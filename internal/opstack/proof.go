@@ -30,20 +30,11 @@ type Proof struct {
 // VerifyWithdrawal returns nil if proof shows that the state with outputRoot includes the withdrawal.
 func VerifyWithdrawal(outputRoot protocol.Hash, withdrawal Withdrawal, proof Proof) error {
 	preimage := proof.OutputRootProof
-	if preimage.Version != (protocol.Hash{}) {
-		return fmt.Errorf("%w: version is %s, expected 0", ErrInvalidOutputRootProof, preimage.Version)
-	}
-	if actual := preimage.Hash(); actual != outputRoot {
-		return fmt.Errorf("%w: its hash is %s, expected %s", ErrInvalidOutputRootProof, actual, outputRoot)
-	}
-	nodes := make(trienode.ProofList, len(proof.WithdrawalProof))
-	for index, node := range proof.WithdrawalProof {
-		nodes[index] = []byte(node)
+	if err := checkPreimage(outputRoot, preimage); err != nil {
+		return err
 	}
 	hash := withdrawal.Hash()
-	value, err := trie.VerifyProof(
-		preimage.MessagePasserStorageRoot, crypto.Keccak256(GetStorageSlot(hash).Bytes()), nodes.Set(),
-	)
+	value, err := trie.VerifyProof(preimage.MessagePasserStorageRoot, GetTrieKey(hash).Bytes(), proof.indexNodes())
 	if err != nil {
 		return fmt.Errorf("%w for withdrawal %s: %w", ErrInvalidWithdrawalProof, hash, err)
 	}
@@ -52,6 +43,24 @@ func VerifyWithdrawal(outputRoot protocol.Hash, withdrawal Withdrawal, proof Pro
 			"%w: the message passer's storage does not include withdrawal %s", ErrInvalidWithdrawalProof, hash)
 	}
 	return nil
+}
+
+func checkPreimage(outputRoot protocol.Hash, preimage OutputRootProof) error {
+	if preimage.Version != (protocol.Hash{}) {
+		return fmt.Errorf("%w: version is %s, expected 0", ErrInvalidOutputRootProof, preimage.Version)
+	}
+	if actual := preimage.Hash(); actual != outputRoot {
+		return fmt.Errorf("%w: its hash is %s, expected %s", ErrInvalidOutputRootProof, actual, outputRoot)
+	}
+	return nil
+}
+
+func (p Proof) indexNodes() *trienode.ProofSet {
+	nodes := make(trienode.ProofList, len(p.WithdrawalProof))
+	for index, node := range p.WithdrawalProof {
+		nodes[index] = []byte(node)
+	}
+	return nodes.Set()
 }
 
 // ListPortalNodes returns WithdrawalProof in the form that the portal verifies: every node on the withdrawal's path.
@@ -64,7 +73,7 @@ func (p Proof) ListPortalNodes(withdrawalHash protocol.Hash) (nodes [][]byte) {
 		nodesByHash[string(crypto.Keccak256(node))] = node
 	}
 	var nibbles []byte
-	for _, keyByte := range crypto.Keccak256(GetStorageSlot(withdrawalHash).Bytes()) {
+	for _, keyByte := range GetTrieKey(withdrawalHash) {
 		nibbles = append(nibbles, keyByte>>4, keyByte&0xf)
 	}
 	node := nodesByHash[string(p.OutputRootProof.MessagePasserStorageRoot[:])]

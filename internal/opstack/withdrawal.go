@@ -30,10 +30,9 @@ const (
 )
 
 var (
-	initiateSelector    = crypto.Keccak256([]byte(initiateSignature))[:4]
-	initiateArguments   = newArguments("address", "uint256", "bytes")
-	withdrawalArguments = newArguments("uint256", "address", "address", "uint256", "uint256", "bytes")
-	logTopic            = crypto.Keccak256Hash(
+	initiateSelector  = crypto.Keccak256([]byte(initiateSignature))[:4]
+	initiateArguments = newArguments("address", "uint256", "bytes")
+	logTopic          = crypto.Keccak256Hash(
 		[]byte("MessagePassed(uint256,address,address,uint256,uint256,bytes,bytes32)"),
 	)
 	logArguments = newArguments("uint256", "uint256", "bytes", "bytes32")
@@ -47,15 +46,27 @@ func EncodeNonce(index uint64) hexutil.U256 { return hexutil.U256{0: index, 3: 1
 
 // Hash returns the withdrawal hash.
 func (w Withdrawal) Hash() protocol.Hash {
-	return crypto.Keccak256Hash(
-		packValues(
-			withdrawalArguments, toBig(w.Nonce), w.Sender, w.Target, w.getValue(), toBig(w.GasLimit), []byte(w.Data)))
+	const wordSize, headWordCount = len(protocol.Hash{}), 7
+	// This is abi.encode of the six fields. The generic encoder takes five times as long as the hash.
+	head := [headWordCount]protocol.Hash{
+		(*uint256.Int)(&w.Nonce).Bytes32(), common.BytesToHash(w.Sender[:]), common.BytesToHash(w.Target[:]),
+		w.Value.Bytes(), (*uint256.Int)(&w.GasLimit).Bytes32(),
+		uint256.NewInt(uint64((headWordCount - 1) * wordSize)).Bytes32(), uint256.NewInt(uint64(len(w.Data))).Bytes32(),
+	}
+	padding := make([]byte, -len(w.Data)&(wordSize-1))
+	return crypto.Keccak256Hash(protocol.HashesToBytes(head[:]), w.Data, padding)
 }
 
 // GetStorageSlot returns the message passer's slot for sentMessages[withdrawalHash].
 func GetStorageSlot(withdrawalHash protocol.Hash) protocol.Hash {
 	var mappingSlot protocol.Hash
 	return crypto.Keccak256Hash(withdrawalHash[:], mappingSlot[:])
+}
+
+// GetTrieKey returns the path of a withdrawal in the message passer's storage trie.
+func GetTrieKey(withdrawalHash protocol.Hash) protocol.Hash {
+	slot := GetStorageSlot(withdrawalHash)
+	return crypto.Keccak256Hash(slot[:])
 }
 
 // NewLog returns the withdrawal's MessagePassed event.

@@ -13,6 +13,8 @@ type Command struct {
 	Encoded []byte
 	// Offset is the position of Encoded in the data of its log entry, or 0 if it is not part of one.
 	Offset int
+	// newReleases passes the result of checkReleaseBatch to applyReleaseBatch.
+	newReleases []*protocol.Release
 }
 
 // NewInternalCommand returns the log command for an internal change.
@@ -56,6 +58,7 @@ var handlers = map[protocol.Kind]handler{
 	protocol.KindWithdraw:      {(*Machine).checkWithdrawal, (*Machine).applyWithdrawal},
 	protocol.KindGovernance:    {(*Machine).checkGovernance, (*Machine).applyGovernance},
 	protocol.KindRelease:       {(*Machine).checkRelease, (*Machine).applyRelease},
+	protocol.KindReleaseBatch:  {(*Machine).checkReleaseBatch, (*Machine).applyReleaseBatch},
 	protocol.KindBridgeControl: {(*Machine).checkBridgeControl, (*Machine).applyBridgeControl},
 	protocol.KindInternal:      {(*Machine).checkInternal, (*Machine).applyInternal},
 }

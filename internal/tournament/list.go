@@ -135,9 +135,7 @@ func (w *listWriter[T]) trimThrough(last protocol.Uint64) {
 
 // collectPage returns the first limit items. Each item is yielded with the cursor that starts a page at it.
 func collectPage[T any](items iter.Seq2[protocol.Uint64, T], limit int) protocol.Page[T] {
-	if limit <= 0 || limit > protocol.MaxPageSize {
-		limit = protocol.MaxPageSize
-	}
+	limit = clampPageLimit(limit)
 	page := protocol.Page[T]{Items: []T{}}
 	for cursor, item := range items {
 		if len(page.Items) == limit {
@@ -147,4 +145,11 @@ func collectPage[T any](items iter.Seq2[protocol.Uint64, T], limit int) protocol
 		page.Items = append(page.Items, item)
 	}
 	return page
+}
+
+func clampPageLimit(limit int) int {
+	if limit <= 0 {
+		return protocol.MaxPageSize
+	}
+	return min(limit, protocol.MaxPageSize)
 }

@@ -43,6 +43,8 @@ type Machine struct {
 	payoutChain  *listWriter[chainLink]
 	// lists holds all the writers above, in the order of their tables.
 	lists []chunkWriter
+	// packedReleases is the unwritten chunk of tablePackedRelease.
+	packedReleases protocol.ReleasePacker
 
 	// isResolutionAllowed is nil except after RestrictResolutions.
 	isResolutionAllowed func(epoch protocol.Uint64) bool
@@ -125,6 +127,7 @@ func (m *Machine) flushLists() {
 	for _, writer := range m.lists {
 		writer.flushChunk()
 	}
+	m.flushPackedReleases()
 }
 
 // Summary returns the counters.

@@ -69,18 +69,21 @@ func (m *Machine) compareLists(record *protocol.BridgeRecord) error {
 	if err := compareItems(m.store, payoutList, record.Payouts); err != nil {
 		return fmt.Errorf("payout %w", err)
 	}
-	releases := make([]protocol.ReleaseRecord, len(record.Releases))
-	for index, release := range record.Releases {
-		releases[index] = release.WithoutProof()
-	}
-	// An import has given a release a new nonce, which the hash chain omits.
-	for _, stored := range releaseList.scanItems(m.store, 0) {
-		if stored.Number <= protocol.Uint64(len(releases)) {
-			releases[stored.Number-1].Nonce = stored.Nonce
+	index := 0
+	for stored := range m.archive.scanReleases(0) {
+		if index == len(record.Releases) {
+			break
 		}
+		recorded := record.Releases[index].WithoutProof()
+		recorded.Nonce = stored.Nonce // An import has given a release a new nonce, which the hash chain omits.
+		if recorded != stored.WithoutProof() {
+			return fmt.Errorf("release %d is %+v in the bridge record, but %+v in the state",
+				index+1, recorded, stored.WithoutProof())
+		}
+		index++
 	}
-	if err := compareItems(m.store, releaseList, releases); err != nil {
-		return fmt.Errorf("release %w", err)
+	if index < len(record.Releases) {
+		return fmt.Errorf("release %d of the bridge record does not follow from the state", index+1)
 	}
 	return nil
 }

@@ -94,7 +94,8 @@ func visitResult(r *protocol.Result, c *codec.Codec) {
 	visitBytes(c, r.ID[:], r.Sender[:])
 	visitEnum(c, &r.Kind, protocol.KindPropose, protocol.KindSeal, protocol.KindDeposit, protocol.KindProveFault,
 		protocol.KindProveValidity, protocol.KindWithdraw,
-		protocol.KindGovernance, protocol.KindRelease, protocol.KindBridgeControl, protocol.KindInternal)
+		protocol.KindGovernance, protocol.KindRelease, protocol.KindBridgeControl, protocol.KindInternal,
+		protocol.KindReleaseBatch)
 	switch r.Kind {
 	case protocol.KindSeal:
 	case protocol.KindPropose:
@@ -108,6 +109,8 @@ func visitResult(r *protocol.Result, c *codec.Codec) {
 	case protocol.KindRelease:
 		visitAmount(c, &r.Amount)
 		visitNumbers(c, &r.Number)
+	case protocol.KindReleaseBatch:
+		visitNumbers(c, &r.Number, &r.ReleasedCount)
 	case protocol.KindGovernance, protocol.KindBridgeControl:
 		visitNumbers(c, &r.Number, &r.EffectiveMs)
 	}

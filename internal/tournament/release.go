@@ -36,15 +36,34 @@ func (m *Machine) checkRelease(command *Command) error {
 	if err := m.checkNotReleased(release.WithdrawalHash); err != nil {
 		return err
 	}
+	return m.newReleaseChecker(command.Sender).checkUnreleased(release)
+}
+
+// releaseChecker checks the releases of one command.
+type releaseChecker struct {
+	machine  *Machine
+	control  protocol.BridgeState
+	verifier opstack.ReleaseVerifier
+	// root is that of the previous release.
+	root protocol.Root
+}
+
+func (m *Machine) newReleaseChecker(sender protocol.Address) *releaseChecker {
+	checker := &releaseChecker{machine: m, control: m.bridge}
+	// A guardian, who could end the pause, adds the releases that a restore has lost before doing so.
+	if m.hasVersion3() && slices.Contains(m.rules.Parameters.Guardians, sender) {
+		checker.control.Paused = false
+	}
+	return checker
+}
+
+// checkUnreleased returns the rejection of a release whose withdrawal has none yet, or nil.
+func (c *releaseChecker) checkUnreleased(release *protocol.Release) error {
+	m := c.machine
 	if release.Imported {
 		return m.checkImportAllowed()
 	}
-	// A guardian, who could end the pause, adds the releases that a restore has lost before doing so.
-	control := m.bridge
-	if m.hasVersion3() && slices.Contains(m.rules.Parameters.Guardians, command.Sender) {
-		control.Paused = false
-	}
-	if err := control.CheckRelease(release.Epoch); err != nil {
+	if err := c.control.CheckRelease(release.Epoch); err != nil {
 		return err
 	}
 	if release.Epoch == 0 || release.Epoch > m.header.resolvedEpoch {
@@ -54,7 +73,10 @@ func (m *Machine) checkRelease(command *Command) error {
 	if !m.hasVersion3() {
 		return nil
 	}
-	return opstack.VerifyRelease(m.archive.GetRoot(release.Epoch).Root, release)
+	if c.root.Epoch != release.Epoch {
+		c.root = *m.archive.GetRoot(release.Epoch)
+	}
+	return c.verifier.VerifyRelease(c.root.Root, release)
 }
 
 // checkImportAllowed keeps a single key from blocking a user's withdrawal for good.

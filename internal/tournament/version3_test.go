@@ -219,6 +219,9 @@ func hashRandomHistories(t *testing.T, domain *protocol.Domain) protocol.Hash {
 		h.timeMs = testWindowMs
 		h.runEntries(300, func() Command {
 			release := &releases[h.drawIndex(len(releases))]
+			if h.hasVersion5() && h.drawIndex(50) == 0 {
+				return h.makeBatch("bridge", *release, releases[h.drawIndex(len(releases))], *release)
+			}
 			switch h.drawIndex(100) {
 			case 0:
 				spent := []protocol.Hash{release.WithdrawalHash}

@@ -21,5 +21,5 @@ func TestVersion4RisesToVersion5(t *testing.T) {
 func TestVersion5WritesArePinned(t *testing.T) {
 	t.Parallel()
 	digest := hashRandomHistories(t, newVersion2Domain(t, withVersion5))
-	require.Equal(t, "0x8d55eef90fbfc4b4c529209a0d0c514f6c31862058894453919845ff416d52ef", digest.Hex())
+	require.Equal(t, "0x800c2f7b9ad4e379a00c9d1581b317511eff8b1dc7ea96ac3c87330cf6848fbf", digest.Hex())
 }

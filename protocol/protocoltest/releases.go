@@ -1,7 +1,8 @@
 package protocoltest
 
 import (
-	"github.com/ethereum/go-ethereum/crypto"
+	"slices"
+
 	"github.com/ethereum/go-ethereum/trie"
 	"github.com/ethereum/go-ethereum/trie/trienode"
 
@@ -14,7 +15,7 @@ import (
 func NewReleases(
 	epoch protocol.Uint64, count int, target protocol.Address, value protocol.Amount,
 ) (protocol.Hash, []protocol.Release) {
-	getKey := func(hash protocol.Hash) []byte { return crypto.Keccak256(opstack.GetStorageSlot(hash).Bytes()) }
+	getKey := func(hash protocol.Hash) []byte { return opstack.GetTrieKey(hash).Bytes() }
 	storage := trie.NewEmpty(nil)
 	var withdrawals []opstack.Withdrawal
 	for index := range uint64(count) {
@@ -37,4 +38,11 @@ func NewReleases(
 		releases = append(releases, opstack.NewRelease(epoch, withdrawal, proof))
 	}
 	return preimage.Hash(), releases
+}
+
+// SortByTrieKey returns a copy of releases in the order in which their proofs share the most nodes.
+func SortByTrieKey(releases []protocol.Release) []protocol.Release {
+	return slices.SortedFunc(slices.Values(releases), func(first, second protocol.Release) int {
+		return opstack.GetTrieKey(first.WithdrawalHash).Cmp(opstack.GetTrieKey(second.WithdrawalHash))
+	})
 }

@@ -151,6 +151,28 @@ func runSeeds(t *testing.T, seedCount uint64, run func(*differentialRun)) map[st
 	return coverage
 }
 
+func TestModelAgreesWithTheStateMachineOnBatchesOfReleases(t *testing.T) {
+	t.Parallel()
+	coverage := runSeeds(t, 60, func(r *differentialRun) {
+		r.forgesReceipts = true
+		for _, version := range []protocol.Uint64{protocol.RuleVersion4, protocol.RuleVersion5} {
+			r.submit(protocol.Submission{Internal: &protocol.Internal{RuleVersion: version}}, nil)
+			for range 20 + 380*int(version-protocol.RuleVersion4) {
+				r.applyRandomEntry()
+			}
+			if r.model.ruleVersion == protocol.RuleVersion5 {
+				return
+			}
+		}
+	})
+	for _, reason := range []string{
+		"", "already_released", "root_denied", "bridge_paused", "invalid_proof", "unauthorized", "epoch_unresolved",
+		"unsupported_rule_version",
+	} {
+		require.Positive(t, coverage["releaseBatch "+reason], reason)
+	}
+}
+
 func TestModelAgreesWithTheStateMachine(t *testing.T) {
 	t.Parallel()
 	coverage := runSeeds(t, 80, func(r *differentialRun) {

@@ -240,6 +240,12 @@ func (g *generator) drawSubmission() (s protocol.Submission, cosigners []protoco
 		cosigners = append(g.drawSubset(governors, 80), operator)
 	case weight < 96:
 		s.Release = g.drawRelease()
+		if g.model.ruleVersion >= protocol.RuleVersion4 && g.IntN(3) > 0 {
+			s.ReleaseBatch, s.Release = &protocol.ReleaseBatch{Releases: []protocol.Release{*s.Release}}, nil
+			for range g.IntN(3) {
+				s.ReleaseBatch.Releases = append(s.ReleaseBatch.Releases, *g.drawRelease())
+			}
+		}
 		s.Sender = pickItem(g, bridgeKeys)
 	default:
 		s.BridgeControl = g.drawBridgeControl()

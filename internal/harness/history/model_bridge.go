@@ -32,6 +32,33 @@ func (m *model) checkRelease(sender protocol.Address, release *protocol.Release)
 	return ""
 }
 
+func (m *model) checkReleaseBatch(sender protocol.Address, batch *protocol.ReleaseBatch) protocol.Reason {
+	isChecked := map[protocol.Hash]bool{}
+	for _, release := range batch.Releases {
+		if m.releasedHashes[release.WithdrawalHash] || isChecked[release.WithdrawalHash] {
+			continue
+		}
+		isChecked[release.WithdrawalHash] = true
+		if reason := m.checkRelease(sender, &release); reason != "" {
+			return reason
+		}
+	}
+	if len(isChecked) == 0 {
+		return protocol.ReasonAlreadyReleased
+	}
+	return ""
+}
+
+func (m *model) applyReleaseBatch(batch *protocol.ReleaseBatch, result *protocol.Result) {
+	for _, release := range batch.Releases {
+		if !m.releasedHashes[release.WithdrawalHash] {
+			m.applyRelease(release, new(protocol.Result))
+			result.ReleasedCount++
+		}
+	}
+	result.Number = protocol.Uint64(len(m.releases))
+}
+
 func (m *model) markSpent(withdrawalHashes []protocol.Hash) {
 	for _, hash := range withdrawalHashes {
 		if !m.releasedHashes[hash] {

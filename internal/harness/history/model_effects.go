@@ -38,6 +38,8 @@ func (m *model) applySubmission(s protocol.Identified, timeMs protocol.Uint64) p
 		result.EffectiveMs = m.applyGovernance(s.Governance)
 	case s.Release != nil:
 		m.applyRelease(*s.Release, &result)
+	case s.ReleaseBatch != nil:
+		m.applyReleaseBatch(s.ReleaseBatch, &result)
 	case s.BridgeControl != nil:
 		m.applyBridgeControl(s, &result)
 	case s.Internal != nil:

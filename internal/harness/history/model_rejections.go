@@ -13,6 +13,8 @@ func (m *model) findRejection(s protocol.Identified, timeMs protocol.Uint64) pro
 	switch {
 	case needsVersion2 && m.ruleVersion < protocol.RuleVersion2:
 		return protocol.ReasonRuleVersion
+	case s.ReleaseBatch != nil && m.ruleVersion < protocol.RuleVersion5:
+		return protocol.ReasonRuleVersion
 	case !m.isAuthorized(s):
 		return protocol.ReasonUnauthorized
 	case isProof(s.Kind()) && !m.hasValidReceipts(s):
@@ -21,6 +23,8 @@ func (m *model) findRejection(s protocol.Identified, timeMs protocol.Uint64) pro
 		return m.checkGovernance(s)
 	case s.Release != nil:
 		return m.checkRelease(s.Sender, s.Release)
+	case s.ReleaseBatch != nil:
+		return m.checkReleaseBatch(s.Sender, s.ReleaseBatch)
 	case s.BridgeControl != nil:
 		return m.checkBridgeControl(s.BridgeControl)
 	case s.Seal != nil && s.Seal.Epoch != protocol.Uint64(len(m.seals)+1):
@@ -49,6 +53,8 @@ func (m *model) isAuthorized(s protocol.Identified) bool {
 		return s.Sender == m.parameters.Custodian
 	case s.Release != nil:
 		return isBridge || isGuardian && (s.Release.Imported || s.Release.Proof != nil)
+	case s.ReleaseBatch != nil:
+		return isBridge || isGuardian
 	case s.BridgeControl == nil:
 		return true
 	case s.BridgeControl.Action == protocol.BridgePause:

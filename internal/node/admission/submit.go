@@ -89,7 +89,8 @@ func (o submissionOrigin) RecordOutcome(submission *protocol.Submission, outcome
 func isLostRace(reason protocol.Reason) bool {
 	switch reason {
 	case protocol.ReasonAlreadyProposed, protocol.ReasonEpochResolved, protocol.ReasonEntryClosed,
-		protocol.ReasonNoFault, protocol.ReasonAlreadyProven, protocol.ReasonClaimNotPending:
+		protocol.ReasonNoFault, protocol.ReasonAlreadyProven, protocol.ReasonClaimNotPending,
+		protocol.ReasonAlreadyReleased:
 		return true
 	}
 	return false

@@ -46,7 +46,7 @@ func applyPayments(machine *tournament.Machine, entries []decodedEntry) bool {
 	for _, entry := range entries {
 		for index, outcome := range machine.Apply(entry.nowMs, entry.commands) {
 			command := &entry.commands[index]
-			if outcome.Err != nil && (command.Release != nil || command.Withdraw != nil) {
+			if outcome.Err != nil && (command.Release != nil || command.ReleaseBatch != nil || command.Withdraw != nil) {
 				return false
 			}
 		}

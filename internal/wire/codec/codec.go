@@ -146,3 +146,28 @@ func Optional[T any](c *Codec, field **T, visit func(*T, *Codec)) {
 	}
 	visit(*field, c)
 }
+
+// Uvarint visits an integer of 1 to 10 bytes.
+func Uvarint[T ~uint64](c *Codec, field *T) {
+	if !c.isDecoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*field))
+		return
+	}
+	value, size := binary.Uvarint(c.buffer)
+	if size <= 0 {
+		c.StopDecoding(io.ErrUnexpectedEOF)
+		return
+	}
+	c.buffer, *field = c.buffer[size:], T(value)
+}
+
+// ShortBytes visits a Uvarint length followed by that many bytes. A decoded field shares memory with the input.
+func (c *Codec) ShortBytes(field *[]byte) {
+	size := uint64(len(*field))
+	Uvarint(c, &size)
+	if c.isDecoding {
+		*field = c.consume(int(min(size, uint64(len(c.buffer))+1)))
+	} else {
+		c.buffer = append(c.buffer, *field...)
+	}
+}

@@ -94,5 +94,8 @@ func (p *Pipeline) Submit(submission *protocol.Submission, encoded []byte, done 
 	}
 	slot := p.order.takeSlot()
 	estimate := cost.Request + cost.Signature + cost.Multiply(len(c.Encoded), cost.RawByte)
+	if batch := submission.ReleaseBatch; batch != nil {
+		estimate += cost.Multiply(len(batch.Releases), cost.Item)
+	}
 	c.schedule(estimate, func() { p.order.runInOrder(slot, c.verifySender()) })
 }

@@ -43,6 +43,8 @@ func makeConflictKey(c *candidate) conflictKey {
 		return conflictKey{kind: protocol.KindWithdraw, sender: c.Sender}
 	case c.Release != nil:
 		return conflictKey{kind: protocol.KindRelease, subject: c.Release.WithdrawalHash}
+	case c.ReleaseBatch != nil:
+		return conflictKey{kind: protocol.KindRelease, subject: c.ReleaseBatch.Releases[0].WithdrawalHash}
 	}
 	// Governance actions and bridge controls are numbered, so any two of one kind conflict.
 	return conflictKey{kind: c.Kind()}
