@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"arbiter/internal/opstack"
 	"arbiter/internal/platform/gateway"
-	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/group"
 	"arbiter/protocol"
 )
@@ -19,11 +18,6 @@ const (
 	readTimeout      = 10 * time.Second
 	inclusionTimeout = time.Minute
 )
-
-// errPlainWithdrawal is a rule of admission and not of execution, so stored blocks with such a transfer stay valid.
-var errPlainWithdrawal = fmt.Errorf("%w: a plain transfer to the message passer gets only %d gas on L1, which can "+
-	"lose it: call initiateWithdrawal with a gas limit of %d",
-	chain.ErrInvalidTransaction, opstack.DefaultGasLimit, opstack.SafeGasLimit)
 
 var errLogMismatch = fmt.Errorf("%w: no majority of the rollup nodes has this node's blocks; use another node",
 	ErrChainMismatch)
@@ -38,6 +32,8 @@ type chainAccess struct {
 	// senders maps the protocol.Address of each sender with a transaction in flight to a channel that is closed at its
 	// end. The sender's next transaction is then checked against the nonce after that one.
 	senders sync.Map
+	// pendingSenderCount is the number of senders in all running calls of includeMessages that have several.
+	pendingSenderCount atomic.Int64
 }
 
 // waitUntilCurrent returns nil once the store has every block that any node had served before the call, unless its
@@ -93,68 +89,4 @@ func (a *chainAccess) findInclusion(ctx context.Context, hash protocol.Hash) (*i
 		return nil, err
 	}
 	return a.store.findInclusion(hash)
-}
-
-// includeMessage returns nil once the store has a block with the message.
-func (a *chainAccess) includeMessage(ctx context.Context, message *chain.Message, encoded []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, inclusionTimeout)
-	defer cancel()
-	rejection := a.offerMessage(ctx, message, encoded)
-	// A block of a chain that does not settle confirms nothing.
-	if errors.Is(rejection, ErrChainMismatch) || errors.Is(rejection, errSealMismatch) {
-		return rejection
-	}
-	found, err := a.store.findInclusion(message.Transaction.Hash())
-	if found != nil || err != nil {
-		return err
-	}
-	return rejection
-}
-
-// offerMessage offers the message to a block. Its error applies only if no block holds the message afterward.
-func (a *chainAccess) offerMessage(ctx context.Context, message *chain.Message, encoded []byte) error {
-	if err := a.waitUntilCurrent(ctx); err != nil {
-		return err
-	}
-	if message.Withdrawal != nil && len(message.Transaction.Data()) == 0 {
-		return errPlainWithdrawal
-	}
-	unlock, err := a.lockSender(ctx, message.Sender)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	// This check keeps replays and unfunded senders out of the log.
-	if err := message.CheckSender(a.store.getNode, a.store.head.Load()); err != nil {
-		return err
-	}
-	block, err := a.log.SubmitTransaction(ctx, message.Sender, encoded)
-	if err == nil {
-		err = a.store.waitForBlock(ctx, block)
-	}
-	if err != nil {
-		return fmt.Errorf("the transaction is not confirmed; send the same bytes again: %w", err)
-	}
-	if err := message.CheckSender(a.store.getNode, a.store.head.Load()); err != nil {
-		return err
-	}
-	return errors.New("the sender lacked the funds when the transaction's block was executed")
-}
-
-func (a *chainAccess) lockSender(ctx context.Context, sender protocol.Address) (unlock func(), err error) {
-	finished := make(chan struct{})
-	for {
-		other, isLocked := a.senders.LoadOrStore(sender, finished)
-		if !isLocked {
-			return func() {
-				a.senders.Delete(sender)
-				close(finished)
-			}, nil
-		}
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-			return nil, fmt.Errorf("sender %s has another transaction in flight: %w", sender, ctx.Err())
-		}
-	}
 }

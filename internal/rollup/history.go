@@ -55,21 +55,43 @@ func (s *store) buildSegment(selected selection) (*chain.Witness, error) {
 		return nil, err
 	}
 	witness := &chain.Witness{Parent: *parent}
+	var messages []*chain.Message
 	for number := parent.Number + 1; number <= lastBlock; number++ {
-		body, err := s.rebuildBody(number)
+		blockMessages, err := s.getMessages(number)
 		if err != nil {
 			return nil, err
 		}
-		witness.Bodies = append(witness.Bodies, body)
+		witness.Bodies = append(witness.Bodies, s.rebuildBody(number, blockMessages))
+		messages = append(messages, blockMessages...)
 	}
-	return witness, witness.CollectNodes(s.getNode, s.genesis.ChainID)
+	witness.Nodes, err = chain.CollectNodes(s.getNode, parent.AccountsRoot, messages)
+	return witness, err
 }
 
-func (s *store) rebuildBody(block protocol.Uint64) (chain.Body, error) {
-	body := chain.Body{Transfers: s.config.generateTransfers(nil, block)}
+// getMessages returns the executed messages of a block that is not after the head.
+func (s *store) getMessages(block protocol.Uint64) ([]*chain.Message, error) {
 	inclusions, err := s.getInclusions(block)
-	for _, included := range inclusions {
-		body.Transactions = append(body.Transactions, included.Transaction)
+	messages := make([]*chain.Message, len(inclusions))
+	for index := 0; err == nil && index < len(inclusions); index++ {
+		messages[index], err = inclusions[index].decodeMessage()
 	}
-	return body, err
+	return messages, err
+}
+
+func (s *store) rebuildBody(block protocol.Uint64, messages []*chain.Message) chain.Body {
+	body := chain.Body{Transfers: s.config.generateTransfers(nil, block)}
+	for _, message := range messages {
+		body.Transactions = append(body.Transactions, message.Transaction)
+	}
+	return body
+}
+
+// buildBlockStart returns the Body.Start of a produced, retained block with messages.
+func (s *store) buildBlockStart(block protocol.Uint64, messages []*chain.Message) (*chain.BlockStart, error) {
+	parent, err := s.getBlock(block - 1)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := chain.CollectNodes(s.getNode, parent.AccountsRoot, messages)
+	return &chain.BlockStart{AccountsRoot: parent.AccountsRoot, Nodes: nodes}, err
 }

@@ -192,6 +192,7 @@ func (n *node) openLog(fs vfs.FS) (err error) {
 	options := group.Options{
 		DataDir: string(n.settings.DataDir), FS: fs, Logger: n.runtime.Logger, Chain: n.store,
 		ChainHash:          computeChainHash(n.domain.GenesisHash, &n.settings.Chain),
+		BlockWitnessLimit:  group.ComputeBlockWitnessLimit(n.domain.BlocksPerSegment),
 		GetProductionLimit: n.producer.getLimit, GetRevokedCertificates: n.revocations.GetSerials,
 		RefreshRevocations: func(context.Context) error { return nil },
 	}

@@ -155,22 +155,21 @@ func (w *writer) repeatBlock() error {
 	if err != nil {
 		return err
 	}
-	var transactions [][]byte
 	for _, included := range inclusions {
-		encoded, err := included.Transaction.MarshalBinary()
+		message, err := included.decodeMessage()
+		if err == nil {
+			err = w.state.ApplyMessage(message)
+		}
 		if err != nil {
 			return err
 		}
-		transactions = append(transactions, encoded)
-	}
-	if _, err := w.applyTransactions(w.state.ApplyMessage, transactions); err != nil {
-		return err
 	}
 	w.transfers = w.store.config.generateTransfers(w.transfers, parentNumber+1)
 	block, err := w.state.FinishBlock(w.transfers)
 	if err != nil {
 		return err
 	}
+	w.state.TakeNodes() // The store has them, because they are never pruned.
 	if block.Number%w.store.genesis.BlocksPerEpoch != 0 {
 		w.putEncoded(w.store.makeBlockKey(block.Number), rlp.EncodeToBytes, block)
 	}

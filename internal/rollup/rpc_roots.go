@@ -87,8 +87,8 @@ func (a *rollupAPI) GetWithdrawal(ctx context.Context, hash protocol.Hash) (*ops
 		return nil, err
 	}
 	return &opstack.IncludedWithdrawal{
-		Withdrawal:      *found.Withdrawal,
+		Withdrawal:      *found.getWithdrawal(),
 		BlockNumber:     found.BlockNumber,
-		TransactionHash: found.Transaction.Hash(),
+		TransactionHash: found.Hash,
 	}, nil
 }

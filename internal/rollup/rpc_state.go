@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"arbiter/internal/opstack"
@@ -16,7 +17,11 @@ import (
 	"arbiter/protocol"
 )
 
-const maxProofSlots = 256
+const (
+	maxProofSlots = 256
+	// maxStorageNodeSlots keeps the result of rollup_getStorageNodes at a few MiB.
+	maxStorageNodeSlots = 4096
+)
 
 // ethAPI is the part of the eth namespace that a wallet needs in order to start and prove a withdrawal.
 type ethAPI struct {
@@ -69,7 +74,7 @@ func (a *ethAPI) GetBlockByNumber(
 	transactions := make([]any, len(inclusions))
 	for index, included := range inclusions {
 		if !hasFullTransactions {
-			transactions[index] = included.Transaction.Hash()
+			transactions[index] = included.Hash
 			continue
 		}
 		transactions[index], err = included.formatTransaction()
@@ -111,6 +116,25 @@ func (a *ethAPI) GetProof(
 	return chain.ProveAccount(a.store.getNode, block, address, slots)
 }
 
+// GetStorageNodes returns the trie nodes of all storage proofs of eth_getProof, each once and after its parent.
+func (a *rollupAPI) GetStorageNodes(
+	address protocol.Address, slots []protocol.Hash, number protocol.Uint64,
+) ([]hexutil.Bytes, error) {
+	if len(slots) > maxStorageNodeSlots {
+		return nil, fmt.Errorf("storageKeys has %d entries, limit %d", len(slots), maxStorageNodeSlots)
+	}
+	block, err := a.store.getBlock(number)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := chain.ListStorageNodes(a.store.getNode, block, address, slots)
+	result := make([]hexutil.Bytes, len(nodes))
+	for index, node := range nodes {
+		result[index] = node
+	}
+	return result, err
+}
+
 // GetBalance returns an account's balance.
 func (a *ethAPI) GetBalance(
 	ctx context.Context, address protocol.Address, number rpc.BlockNumber,
@@ -135,8 +159,9 @@ func (a *ethAPI) GetTransactionCount(
 
 // resolveBlock treats every tag but "earliest" as the head.
 func (a *ethAPI) resolveBlock(number rpc.BlockNumber) (*chain.Block, error) {
-	if number < 0 && number != rpc.EarliestBlockNumber {
-		return a.store.head.Load(), nil
+	head := a.store.head.Load()
+	if resolved := resolveBlockNumber(&number, head.Number); resolved != head.Number {
+		return a.store.getBlock(resolved)
 	}
-	return a.store.getBlock(protocol.Uint64(max(number, 0)))
+	return head, nil
 }

@@ -3,6 +3,7 @@ package rollup
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -12,6 +13,17 @@ import (
 	"arbiter/internal/rollup/chain"
 	"arbiter/protocol"
 )
+
+// MaxSentTransactions limits one call of rollup_sendTransactions.
+const MaxSentTransactions = 1024
+
+// SendResult is an element of the result of rollup_sendTransactions.
+type SendResult struct {
+	// Hash is zero for a transaction that is invalid in any state.
+	Hash protocol.Hash `json:"hash,omitzero"`
+	// Error is empty if a committed block holds the transaction.
+	Error string `json:"error,omitempty"`
+}
 
 // GasPrice returns 0: the rollup charges no fees.
 func (*ethAPI) GasPrice() protocol.Uint64 { return 0 }
@@ -30,7 +42,33 @@ func (a *ethAPI) SendRawTransaction(ctx context.Context, encoded hexutil.Bytes) 
 	if err != nil {
 		return protocol.Hash{}, err
 	}
-	return message.Transaction.Hash(), a.access.includeMessage(ctx, message, encoded)
+	return message.Transaction.Hash(), a.access.includeMessages(ctx, []*chain.Message{message})[0]
+}
+
+// SendTransactions is eth_sendRawTransaction for many transactions at once. Those of one sender take effect in the
+// order of the list.
+func (a *rollupAPI) SendTransactions(ctx context.Context, transactions []hexutil.Bytes) ([]SendResult, error) {
+	if len(transactions) > MaxSentTransactions {
+		return nil, fmt.Errorf("the list has %d transactions, limit %d", len(transactions), MaxSentTransactions)
+	}
+	results := make([]SendResult, len(transactions))
+	var messages []*chain.Message
+	var pending []*SendResult
+	for index, encoded := range transactions {
+		message, err := chain.DecodeMessage(encoded, a.store.genesis.ChainID)
+		if err != nil {
+			results[index].Error = err.Error()
+			continue
+		}
+		results[index].Hash = message.Transaction.Hash()
+		messages, pending = append(messages, message), append(pending, &results[index])
+	}
+	for index, err := range a.access.includeMessages(ctx, messages) {
+		if err != nil {
+			pending[index].Error = err.Error()
+		}
+	}
+	return results, nil
 }
 
 // GetTransactionByHash returns a signed transaction, or nil if no block holds it.
@@ -47,38 +85,40 @@ func (a *ethAPI) findTransaction(
 	ctx context.Context, hash protocol.Hash, format func(*inclusion) (jsonObject, error),
 ) (jsonObject, error) {
 	found, err := a.access.findInclusion(ctx, hash)
-	if found == nil || found.Transaction.Hash() != hash {
+	if found == nil || found.Hash != hash {
 		return nil, err
 	}
 	return format(found)
 }
 
 func (i *inclusion) formatTransaction() (jsonObject, error) {
-	return extendObject(i.Transaction, jsonObject{
+	message, err := i.decodeMessage()
+	if err != nil {
+		return nil, err
+	}
+	return extendObject(message.Transaction, jsonObject{
 		"from": i.Sender, "blockNumber": i.BlockNumber, "blockHash": i.BlockHash,
 		"transactionIndex": hexutil.Uint(i.Index),
 	})
 }
 
 func (i *inclusion) formatReceipt() (jsonObject, error) {
+	message, err := i.decodeMessage()
+	if err != nil {
+		return nil, err
+	}
 	receipt := &types.Receipt{
-		Status: types.ReceiptStatusSuccessful, Logs: []*types.Log{}, TxHash: i.Transaction.Hash(),
+		Status: types.ReceiptStatusSuccessful, Logs: []*types.Log{}, TxHash: i.Hash,
 		EffectiveGasPrice: new(big.Int),
 		BlockHash:         i.BlockHash, BlockNumber: new(big.Int).SetUint64(uint64(i.BlockNumber)),
 		TransactionIndex: i.Index,
 	}
 	if i.Withdrawal != nil {
-		log := i.Withdrawal.NewLog()
-		log.BlockNumber = uint64(i.BlockNumber)
-		log.BlockTimestamp = uint64(i.BlockNumber)
-		log.BlockHash = i.BlockHash
-		log.TxHash = receipt.TxHash
-		log.TxIndex = i.Index
-		log.Index = i.LogIndex
-		receipt.Logs = append(receipt.Logs, log)
+		receipt.Logs = append(receipt.Logs, i.newLog())
 	}
 	receipt.Bloom = types.CreateBloom(receipt)
 	return extendObject(receipt, jsonObject{
-		"type": hexutil.Uint(i.Transaction.Type()), "from": i.Sender, "to": i.Transaction.To(), "contractAddress": nil,
+		"type": hexutil.Uint(message.Transaction.Type()), "from": i.Sender, "to": message.Transaction.To(),
+		"contractAddress": nil,
 	})
 }

@@ -3,6 +3,7 @@ package rollup
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"log/slog"
 	"time"
 
@@ -135,7 +136,11 @@ func (s *store) ReadValues(_ context.Context, keys [][]byte) ([][]byte, error) {
 			return nil, errNotProduced
 		}
 		var err error
-		values[index], err = s.readBytes(key)
+		if number, isLegacy := bytes.CutPrefix(key, []byte{prefixMessages}); isLegacy && len(number) == 8 {
+			values[index], err = s.encodeFirstInclusion(protocol.Uint64(binary.BigEndian.Uint64(number)))
+		} else {
+			values[index], err = s.readBytes(key)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -111,7 +111,7 @@ func (w *writer) fetchLedger(
 // replayTransactions stores the inclusions and the trie nodes of the blocks from the head to last.
 func (w *writer) replayTransactions(ctx context.Context, source group.ValueReader, last *chain.Block) error {
 	head := w.state.GetHead()
-	replay := chain.NewAccountsReplay(w.store.getNode, head)
+	replay := chain.NewUserAccounts(w.store.getNode, head.AccountsRoot)
 	for block := head.Number; block < last.Number; {
 		page, err := w.log.ReadInputs(block, last.Number)
 		if err != nil {
@@ -122,21 +122,25 @@ func (w *writer) replayTransactions(ctx context.Context, source group.ValueReade
 		}
 		block = page.LastBlock
 	}
-	if replay.GetRoot() != last.AccountsRoot {
+	root, err := replay.Commit()
+	if err == nil && root != last.AccountsRoot {
 		return fmt.Errorf("%w: the transactions up to block %d give accounts root %s, expected %s",
-			chain.ErrStateMismatch, last.Number, replay.GetRoot(), last.AccountsRoot)
+			chain.ErrStateMismatch, last.Number, root, last.AccountsRoot)
 	}
-	return nil
+	return err
 }
 
 func (w *writer) replayPage(
-	ctx context.Context, source group.ValueReader, replay *chain.AccountsReplay, page group.Page,
+	ctx context.Context, source group.ValueReader, replay *chain.UserAccounts, page group.Page,
 ) error {
 	var keys [][]byte
 	var blocks []*chain.Block
 	messagesByBlock := map[protocol.Uint64][]*chain.Message{}
 	for _, inputs := range page.Inputs {
 		messages, err := w.applyTransactions(replay.ApplyMessage, inputs.GetTransactions())
+		if err == nil {
+			_, err = replay.Commit() // epochRebuilder needs the nodes of every block.
+		}
 		if err != nil {
 			return err
 		}
@@ -153,7 +157,7 @@ func (w *writer) replayPage(
 		return err
 	}
 	for index, block := range blocks {
-		var inclusions [1]inclusion
+		var inclusions [1]legacyInclusion
 		if err := json.Unmarshal(values[index], &inclusions); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -22,7 +24,8 @@ import (
 
 // formatVersion covers the store's layout, the state transition function and the traffic generator.
 // Version 3 keeps the input log in a directory of its own: see migrateDirectory.
-const formatVersion = 3
+// Version 4 has a record for each signed transaction, and indexes by address: see convertInclusions.
+const formatVersion = 4
 
 // databaseName is the subdirectory of data_dir that holds the store.
 const databaseName = "chain"
@@ -43,11 +46,16 @@ const (
 	prefixInputsRoot   = 'i' // epoch: its inputs root
 	prefixCheckpoints  = 'o' // epoch: a copy of kindCheckpoints that is never pruned
 	prefixRebuilt      = 'b' // epoch: an empty value, once epochRebuilder has executed it
-	prefixMessages     = 'm' // block number: its inclusions, if it has any
-	prefixTransaction  = 't' // transaction hash or withdrawal hash: the inclusion
+	prefixInclusion    = 'x' // position: the inclusion
+	prefixTransaction  = 't' // transaction hash or withdrawal hash: the position
+	prefixSender       = 'f' // address and position of a withdrawal: an empty value
+	prefixTarget       = 'g' // likewise
 	prefixNode         = 'n' // hash: a trie node
 	prefixEpoch        = 'z' // epoch, then one of the following
 )
+
+// prefixMessages has a block's legacyInclusions under its number. Only format versions 1 to 3 wrote it.
+const prefixMessages = 'm'
 
 // Only format version 2 wrote these keys.
 const (
@@ -108,11 +116,12 @@ func openStore(fs vfs.FS, directory string, genesis *protocol.Genesis, config *C
 	var reportDamage context.CancelCauseFunc
 	s.intact, reportDamage = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
-		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 32 << 20, MemTableSize: 8 << 20,
+		FS: fs, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 32 << 20, MemTableSize: 32 << 20,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			reportDamage(unusableStoreError{fmt.Errorf("%s: %w", info.Path, info.Details)})
 		}},
 	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebbledb.Open(filepath.Join(directory, databaseName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open data_dir %s: %w", directory, err)
@@ -196,6 +205,26 @@ func (s *store) readValue(key []byte, decode func([]byte) error) error {
 			return err
 		}
 		return errors.Join(decode(value), closer.Close())
+	})
+}
+
+// readJSON leaves target unchanged if key is absent.
+func (s *store) readJSON(key []byte, target any) error {
+	decode := func(value []byte) error { return json.Unmarshal(value, target) }
+	if err := s.readValue(key, decode); !errors.Is(err, errNotFound) {
+		return err
+	}
+	return nil
+}
+
+// useIterator passes use an unpositioned iterator over the keys from lowerBound to before upperBound.
+func (s *store) useIterator(lowerBound, upperBound []byte, use func(*pebble.Iterator) error) error {
+	return s.useDatabase(func() error {
+		iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
+		if err != nil {
+			return err
+		}
+		return errors.Join(use(iterator), iterator.Close())
 	})
 }
 

@@ -3,7 +3,6 @@ package rollup
 import (
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,25 +28,31 @@ func (s *store) GetHead() opstack.BlockID {
 
 // ScanInputs implements group.Chain. The included transactions give the same block as the offered ones.
 func (s *store) ScanInputs(lastBlock uint64, yield func(*grouppb.BlockInputs) bool) error {
-	return s.scanTransactions(prefixMessages, 0, func(inputs *grouppb.BlockInputs) bool {
-		return inputs.GetBlock() <= lastBlock && yield(inputs)
+	var inputs *grouppb.BlockInputs
+	err := s.scanInclusions(0, protocol.Uint64(lastBlock), func(included *inclusion) bool {
+		if included.Index == 0 {
+			if inputs != nil && !yield(inputs) {
+				inputs = nil
+				return false
+			}
+			inputs = &grouppb.BlockInputs{Block: uint64(included.BlockNumber)}
+		}
+		inputs.Transactions = append(inputs.Transactions, included.Encoded)
+		return true
 	})
+	if err == nil && inputs != nil {
+		yield(inputs)
+	}
+	return err
 }
 
 // scanTransactions reads the blocks after afterBlock under prefixMessages or prefixInputs.
 func (s *store) scanTransactions(prefix byte, afterBlock protocol.Uint64, yield func(*grouppb.BlockInputs) bool) error {
-	return s.useDatabase(func() error {
-		bounds := pebble.IterOptions{LowerBound: makeKey(prefix, afterBlock+1), UpperBound: []byte{prefix + 1}}
-		iterator, err := s.db.NewIter(&bounds)
-		if err != nil {
-			return err
-		}
+	return s.useIterator(makeKey(prefix, afterBlock+1), []byte{prefix + 1}, func(iterator *pebble.Iterator) error {
 		for iterator.First(); iterator.Valid(); iterator.Next() {
-			var transactions []struct {
-				Encoded []byte `json:"transaction"`
-			}
+			var transactions []legacyInclusion
 			if err := json.Unmarshal(iterator.Value(), &transactions); err != nil {
-				return errors.Join(err, iterator.Close())
+				return err
 			}
 			inputs := &grouppb.BlockInputs{Block: binary.BigEndian.Uint64(iterator.Key()[1:])}
 			for _, transaction := range transactions {
@@ -57,6 +62,6 @@ func (s *store) scanTransactions(prefix byte, afterBlock protocol.Uint64, yield 
 				break
 			}
 		}
-		return iterator.Close()
+		return nil
 	})
 }

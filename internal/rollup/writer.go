@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -51,6 +52,9 @@ func openWriter(ctx context.Context, store *store, retainedEpochs protocol.Uint6
 			ErrChainMismatch, genesis.AnchorBlock, genesis.BlocksPerEpoch)
 	}
 	w := &writer{store: store, retainedEpochs: retainedEpochs, batch: store.db.NewBatch()}
+	if err := w.convertInclusions(ctx); err != nil {
+		return nil, err
+	}
 	head, err := store.readBlock([]byte{prefixHead})
 	if errors.Is(err, errNotFound) {
 		return w, w.writeGenesis()
@@ -122,8 +126,9 @@ func (w *writer) resumeChain(ctx context.Context, head *chain.Block) error {
 // applyTransactions passes the transactions to apply, and returns the valid ones.
 func (w *writer) applyTransactions(apply func(*chain.Message) error, transactions [][]byte) ([]*chain.Message, error) {
 	var messages []*chain.Message
-	for _, encoded := range transactions {
-		message, err := chain.DecodeMessage(encoded, w.store.genesis.ChainID)
+	decoded, errs := chain.DecodeMessages(transactions, w.store.genesis.ChainID, runtime.GOMAXPROCS(0))
+	for index, message := range decoded {
+		err := errs[index]
 		if err == nil {
 			err = apply(message)
 		}

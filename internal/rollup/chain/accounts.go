@@ -25,20 +25,6 @@ func (s *nodeStore) getAccount(root protocol.Hash, address protocol.Address) (*t
 	return account, s.getValue(root, address[:], account)
 }
 
-// updateAccount replaces *root with the root of a state trie in which update has modified the account.
-func (s *nodeStore) updateAccount(
-	root *protocol.Hash, address protocol.Address, update func(*types.StateAccount) error,
-) error {
-	account, err := s.getAccount(*root, address)
-	if err != nil {
-		return err
-	}
-	if err := update(account); err != nil {
-		return err
-	}
-	return s.setValue(root, address[:], account)
-}
-
 // ProveAccount returns an account and some of its storage slots at block, with their Merkle proofs.
 func ProveAccount(
 	load NodeLoader, block *Block, address protocol.Address, slots []protocol.Hash,

@@ -35,6 +35,16 @@ type Block struct {
 type Body struct {
 	Transactions types.Transactions
 	Transfers    Transfers
+	// Start is optional in a witness, and no part of the block. See BlockStart.
+	Start *BlockStart `rlp:"-"`
+}
+
+// BlockStart is the users' state before one block. A span whose bodies have it needs neither Witness.Nodes nor the
+// signed transactions of earlier blocks. It is not trusted: the span's PreRoot commits to AccountsRoot.
+type BlockStart struct {
+	AccountsRoot protocol.Hash
+	// Nodes is the result of CollectNodes for the block.
+	Nodes [][]byte
 }
 
 // NewHeader returns the Ethereum header whose hash is the block's. Blocks are one second apart, from time 0.

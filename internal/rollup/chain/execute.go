@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ethereum/go-ethereum/crypto"
-
 	"arbiter/protocol"
 )
 
@@ -42,11 +40,8 @@ func (w *Witness) ExecuteSpan(ctx context.Context, genesis *protocol.Genesis, sp
 		return err
 	}
 	for _, body := range w.Bodies[span.Start:span.End] {
-		if err := errors.Join(ctx.Err(), state.applyTransactions(body, genesis.ChainID)); err != nil {
-			return err
-		}
-		block, err := state.FinishBlock(body.Transfers)
-		if err != nil {
+		block, err := state.executeBody(body, genesis.ChainID)
+		if err := errors.Join(ctx.Err(), err); err != nil {
 			return err
 		}
 		onBlock(block)
@@ -54,38 +49,52 @@ func (w *Witness) ExecuteSpan(ctx context.Context, genesis *protocol.Genesis, sp
 	return nil
 }
 
-// ReplayBlocks executes the first count blocks without computing their roots, which takes a small part of the time.
-// onBlock receives the number of finished blocks.
-func (w *Witness) ReplayBlocks(ctx context.Context, chainID protocol.Uint64, count int, onBlock func(int)) error {
-	_, _, err := w.replayBlocks(ctx, chainID, count, onBlock)
+// ReplayBlocks executes the transfers of the first count blocks without computing any root, which takes a small part
+// of the time. onBlock receives the number of finished blocks.
+func (w *Witness) ReplayBlocks(ctx context.Context, _ protocol.Uint64, count int, onBlock func(int)) error {
+	_, err := w.replayTransfers(ctx, count, onBlock)
 	return err
 }
 
-func (w *Witness) replayBlocks(
-	ctx context.Context, chainID protocol.Uint64, count int, onBlock func(int),
-) (*State, Ledger, error) {
+func (w *Witness) replayTransfers(ctx context.Context, count int, onBlock func(int)) (Ledger, error) {
 	if len(w.Bodies) < count {
-		return nil, nil, fmt.Errorf("%w: %d blocks, expected %d", ErrInputsMismatch, len(w.Bodies), count)
+		return nil, fmt.Errorf("%w: %d blocks, expected %d", ErrInputsMismatch, len(w.Bodies), count)
 	}
-	nodes := newNodeStore(nil)
-	for _, node := range w.Nodes {
-		nodes.added[crypto.Keccak256Hash(node)] = node
-	}
-	// Signed transactions neither read nor write the ledger, so a state with the smallest one executes them.
-	accounts, err := newState(nodes, &w.Parent, NewLedger(1))
-	if err = errors.Join(err, w.Ledger.CheckSize()); err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrStateMismatch, err)
+	if err := w.Ledger.CheckSize(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrStateMismatch, err)
 	}
 	ledger := Ledger(MakeBuffer(len(w.Ledger)))
 	copy(ledger, w.Ledger)
 	for index, body := range w.Bodies[:count] {
-		if err := errors.Join(ctx.Err(), accounts.applyTransactions(body, chainID)); err != nil {
-			return nil, nil, err
+		if err := ctx.Err(); err != nil {
+			return nil, err
 		}
 		ledger.Apply(body.Transfers)
 		onBlock(index + 1)
 	}
-	return accounts, ledger, nil
+	return ledger, nil
+}
+
+// openUserAccounts returns the users' accounts before the body with startIndex. Without that body's Start, it executes
+// the signed transactions of all earlier bodies.
+func (w *Witness) openUserAccounts(
+	ctx context.Context, chainID protocol.Uint64, startIndex int,
+) (*UserAccounts, error) {
+	if startIndex < len(w.Bodies) && w.Bodies[startIndex].Start != nil {
+		start := w.Bodies[startIndex].Start
+		users := NewUserAccounts(nil, start.AccountsRoot)
+		users.nodes.addNodes(start.Nodes)
+		return users, nil
+	}
+	users := NewUserAccounts(nil, w.Parent.AccountsRoot)
+	users.nodes.addNodes(w.Nodes)
+	for _, body := range w.Bodies[:startIndex] {
+		if err := errors.Join(ctx.Err(), users.applyTransactions(body, chainID)); err != nil {
+			return nil, err
+		}
+	}
+	_, err := users.Commit()
+	return users, err
 }
 
 // openState returns the state before span. Only its output root authenticates it.
@@ -96,7 +105,11 @@ func (w *Witness) openState(ctx context.Context, genesis *protocol.Genesis, span
 	if len(w.Bodies) < span.End {
 		return nil, fmt.Errorf("%w: %d blocks, expected %d", ErrInputsMismatch, len(w.Bodies), span.End)
 	}
-	accounts, ledger, err := w.replayBlocks(ctx, genesis.ChainID, span.Start, func(int) {})
+	ledger, err := w.replayTransfers(ctx, span.Start, func(int) {})
+	if err != nil {
+		return nil, err
+	}
+	users, err := w.openUserAccounts(ctx, genesis.ChainID, span.Start)
 	if err != nil {
 		return nil, err
 	}
@@ -105,9 +118,9 @@ func (w *Witness) openState(ctx context.Context, genesis *protocol.Genesis, span
 		protocol.Uint64(span.Start)
 	if span.Start > 0 {
 		head.ParentHash, head.BodyHash = span.ParentHash, w.Bodies[span.Start-1].Hash()
-		head.AccountsRoot = accounts.accountsRoot
 	}
-	state, err := newState(accounts.nodes, &head, ledger)
+	head.AccountsRoot = users.root
+	state, err := newState(users.nodes, &head, ledger)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrStateMismatch, err)
 	}

@@ -1,10 +1,13 @@
 package chain
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
@@ -53,4 +56,28 @@ func TestExecutionLeavesTheWitnessUnchanged(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, fixture.postRoot, postRoot)
 	}
+}
+
+func TestSpanWithBlockStartsNeedsNoEarlierTransaction(t *testing.T) {
+	state := newTestState(t)
+	witness := Witness{Parent: state.head, Ledger: slices.Clone(state.GetLedger())}
+	blocks := []*Block{state.GetHead()}
+	for nonce := range protocol.Uint64(4) {
+		withdrawal := opstack.SignWithdrawal(user, testChainID, nonce, recipient, protocol.NewAmount(1))
+		body := Body{Transactions: types.Transactions{withdrawal}, Transfers: Transfers{}.Append(0, 4, 9)}
+		root := state.head.AccountsRoot
+		blocks = append(blocks, executeBlock(t, state, body))
+		body.Start = &BlockStart{AccountsRoot: root, Nodes: collectNodes(t, state, root, body)}
+		witness.Bodies = append(witness.Bodies, body)
+	}
+	witness.Bodies[0].Transactions, witness.Bodies[0].Start = nil, nil
+	genesis := &protocol.Genesis{ChainID: testChainID, BlocksPerEpoch: 4, BlocksPerSegment: 4}
+	span := Span{Epoch: 1, Start: 2, End: 4, PreRoot: blocks[2].ComputeOutputRoot(), ParentHash: blocks[1].Hash}
+	var executed []*Block
+	err := witness.ExecuteSpan(t.Context(), genesis, span, func(block *Block) { executed = append(executed, block) })
+	require.NoError(t, err)
+	require.Equal(t, blocks[3:], executed)
+
+	witness.Bodies[2].Start = witness.Bodies[1].Start
+	require.ErrorIs(t, witness.ExecuteSpan(t.Context(), genesis, span, func(*Block) {}), ErrStateMismatch)
 }

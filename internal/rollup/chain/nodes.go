@@ -62,11 +62,7 @@ func (s *nodeStore) getValue(root protocol.Hash, key []byte, target any) error {
 	if err != nil {
 		return err
 	}
-	encoded, err := tree.Get(crypto.Keccak256(key))
-	if err != nil || encoded == nil {
-		return err
-	}
-	return rlp.DecodeBytes(encoded, target)
+	return readTrie(tree, key, target)
 }
 
 // setValue replaces *root with the root of a trie that has value at key. The former trie stays readable.
@@ -78,8 +74,13 @@ func (s *nodeStore) setValue(root *protocol.Hash, key []byte, value any) error {
 	if err := updateTrie(tree, key, value); err != nil {
 		return err
 	}
-	var changes *trienode.NodeSet
-	*root, changes = tree.Commit(false)
+	*root = s.commitTrie(tree)
+	return nil
+}
+
+// commitTrie adds the changed nodes of tree, which becomes unusable, and returns its root.
+func (s *nodeStore) commitTrie(tree *trie.Trie) protocol.Hash {
+	root, changes := tree.Commit(false)
 	if changes != nil {
 		for _, node := range changes.Nodes {
 			if !node.IsDeleted() {
@@ -87,7 +88,14 @@ func (s *nodeStore) setValue(root *protocol.Hash, key []byte, value any) error {
 			}
 		}
 	}
-	return nil
+	return root
+}
+
+// addNodes makes untrusted nodes readable under their own hashes.
+func (s *nodeStore) addNodes(nodes [][]byte) {
+	for _, node := range nodes {
+		s.added[crypto.Keccak256Hash(node)] = node
+	}
 }
 
 // proveValue is like getValue, and returns the nodes on the path to key.
@@ -105,6 +113,14 @@ func (s *nodeStore) proveValue(root protocol.Hash, key []byte, target any) ([]he
 		proof[index] = hexutil.Bytes(node)
 	}
 	return proof, s.getValue(root, key, target)
+}
+
+func readTrie(tree *trie.Trie, key []byte, target any) error {
+	encoded, err := tree.Get(crypto.Keccak256(key))
+	if err != nil || encoded == nil {
+		return err
+	}
+	return rlp.DecodeBytes(encoded, target)
 }
 
 func updateTrie(tree *trie.Trie, key []byte, value any) error {

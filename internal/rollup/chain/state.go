@@ -18,10 +18,10 @@ var ErrStateMismatch = errors.New("state does not match its root")
 type State struct {
 	head   Block
 	ledger *merkleTree
-	nodes  *nodeStore
+	// users and transactions include the messages of the unfinished block.
+	users        *UserAccounts
+	transactions types.Transactions
 
-	// The following fields include the messages of the unfinished block.
-	transactions    types.Transactions
 	accountsRoot    protocol.Hash
 	withdrawalsRoot protocol.Hash
 	// stateTrie is the trie at accountsRoot plus the ledger's account. It is never committed.
@@ -68,7 +68,7 @@ func newState(nodes *nodeStore, head *Block, ledger Ledger) (*State, error) {
 	if err := ledger.CheckSize(); err != nil {
 		return nil, err
 	}
-	state := &State{ledger: newMerkleTree(ledger), nodes: nodes}
+	state := &State{ledger: newMerkleTree(ledger), users: &UserAccounts{nodes: nodes, root: head.AccountsRoot}}
 	if err := state.setAccountsRoot(head.AccountsRoot); err != nil {
 		return nil, err
 	}
@@ -83,15 +83,11 @@ func (s *State) GetLedger() Ledger { return s.ledger.getData() }
 
 // TakeNodes returns the trie nodes created since the last call.
 // The state's NodeLoader must supply them before the state is used again.
-func (s *State) TakeNodes() map[protocol.Hash][]byte { return s.nodes.takeAdded() }
+func (s *State) TakeNodes() map[protocol.Hash][]byte { return s.users.TakeNodes() }
 
 // ApplyMessage adds message to the unfinished block. An error leaves the state unchanged.
 func (s *State) ApplyMessage(message *Message) error {
-	root, err := s.nodes.applyMessage(s.accountsRoot, message)
-	if err != nil {
-		return err
-	}
-	if err := s.setAccountsRoot(root); err != nil {
+	if err := s.users.ApplyMessage(message); err != nil {
 		return err
 	}
 	s.transactions = append(s.transactions, message.Transaction)
@@ -100,20 +96,39 @@ func (s *State) ApplyMessage(message *Message) error {
 
 // FinishBlock executes transfers and returns the new head.
 func (s *State) FinishBlock(transfers Transfers) (*Block, error) {
+	root, err := s.users.Commit()
+	if err == nil && root != s.accountsRoot {
+		err = s.setAccountsRoot(root)
+	}
+	if err != nil {
+		return nil, err
+	}
 	s.GetLedger().Apply(transfers)
 	s.GetLedger().markAccounts(s.ledger, transfers)
 	body := Body{Transactions: s.transactions, Transfers: transfers}
 	s.transactions = nil
-	err := s.setHead(s.head.Number+1, s.head.Hash, body.Hash())
+	err = s.setHead(s.head.Number+1, s.head.Hash, body.Hash())
 	return s.GetHead(), err
 }
 
+// executeBody executes a block all of whose transactions must be valid.
+func (s *State) executeBody(body Body, chainID protocol.Uint64) (*Block, error) {
+	if body.Start != nil {
+		s.users.nodes.addNodes(body.Start.Nodes)
+	}
+	if err := s.users.applyTransactions(body, chainID); err != nil {
+		return nil, err
+	}
+	s.transactions = body.Transactions
+	return s.FinishBlock(body.Transfers)
+}
+
 func (s *State) setAccountsRoot(root protocol.Hash) error {
-	messagePasser, err := s.nodes.getAccount(root, opstack.MessagePasser)
+	messagePasser, err := s.users.nodes.getAccount(root, opstack.MessagePasser)
 	if err != nil {
 		return err
 	}
-	stateTrie, err := s.nodes.openTrie(root)
+	stateTrie, err := s.users.nodes.openTrie(root)
 	if err != nil {
 		return err
 	}

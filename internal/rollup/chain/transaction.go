@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
@@ -18,15 +19,29 @@ const MaxTransactionSize = 4096
 // ErrInvalidTransaction means that a block cannot include a signed transaction.
 var ErrInvalidTransaction = errors.New("invalid transaction")
 
-// withdrawalCountSlot is the message passer's slot for msgNonce.
-var withdrawalCountSlot = protocol.Hash{31: 1}
-
 // Message is a signed transaction that has passed the checks that need no state.
 type Message struct {
-	Transaction *types.Transaction `json:"-"`
-	Sender      protocol.Address   `json:"sender"`
-	// Withdrawal is nil for a payment. State.ApplyMessage sets its Nonce.
-	Withdrawal *opstack.Withdrawal `json:"withdrawal"`
+	Transaction *types.Transaction
+	Sender      protocol.Address
+	// Withdrawal is nil for a payment. ApplyMessage sets its Nonce, and WithdrawalHash.
+	Withdrawal     *opstack.Withdrawal
+	WithdrawalHash protocol.Hash
+}
+
+// DecodeMessages calls DecodeMessage for each transaction, on up to workerCount goroutines.
+func DecodeMessages(transactions [][]byte, chainID protocol.Uint64, workerCount int) ([]*Message, []error) {
+	messages, errs := make([]*Message, len(transactions)), make([]error, len(transactions))
+	workerCount = min(workerCount, len(transactions))
+	var workers sync.WaitGroup
+	for firstIndex := range workerCount {
+		workers.Go(func() {
+			for index := firstIndex; index < len(transactions); index += workerCount {
+				messages[index], errs[index] = DecodeMessage(transactions[index], chainID)
+			}
+		})
+	}
+	workers.Wait()
+	return messages, errs
 }
 
 // DecodeMessage is NewMessage for the binary encoding of a transaction.
@@ -79,13 +94,19 @@ func checkTransaction(transaction *types.Transaction) error {
 	return nil
 }
 
-// CheckSender returns an ErrInvalidTransaction unless the sender's nonce and balance at block permit the message.
-func (m *Message) CheckSender(load NodeLoader, block *Block) error {
-	account, err := newNodeStore(load).getAccount(block.AccountsRoot, m.Sender)
+// CheckSender returns the number of the first messages, all of one sender, that its nonce and balance at block permit.
+// If that is not all of them, the error is the next one's ErrInvalidTransaction, or a failure of load.
+func CheckSender(load NodeLoader, block *Block, messages []*Message) (int, error) {
+	account, err := newNodeStore(load).getAccount(block.AccountsRoot, messages[0].Sender)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return m.debitSender(account)
+	for index, message := range messages {
+		if err := message.debitSender(account); err != nil {
+			return index, err
+		}
+	}
+	return len(messages), nil
 }
 
 func (m *Message) getValue() *uint256.Int { return uint256.MustFromBig(m.Transaction.Value()) }
@@ -103,32 +124,4 @@ func (m *Message) debitSender(account *types.StateAccount) error {
 	account.Nonce++
 	account.Balance.Sub(account.Balance, value)
 	return nil
-}
-
-// applyMessage returns the root of the accounts after the message.
-func (s *nodeStore) applyMessage(root protocol.Hash, message *Message) (protocol.Hash, error) {
-	if err := s.updateAccount(&root, message.Sender, message.debitSender); err != nil {
-		return protocol.Hash{}, err
-	}
-	err := s.updateAccount(&root, *message.Transaction.To(), func(account *types.StateAccount) error {
-		account.Balance.Add(account.Balance, message.getValue()) // NewGenesisState bounds the total supply.
-		if message.Withdrawal == nil {
-			return nil
-		}
-		return s.recordWithdrawal(&account.Root, message.Withdrawal)
-	})
-	return root, err
-}
-
-// recordWithdrawal assigns the next nonce to withdrawal and writes the slots that L2ToL1MessagePasser writes.
-func (s *nodeStore) recordWithdrawal(storageRoot *protocol.Hash, withdrawal *opstack.Withdrawal) error {
-	var count uint64
-	if err := s.getValue(*storageRoot, withdrawalCountSlot[:], &count); err != nil {
-		return err
-	}
-	withdrawal.Nonce = opstack.EncodeNonce(count)
-	if err := s.setValue(storageRoot, opstack.GetStorageSlot(withdrawal.Hash()).Bytes(), true); err != nil {
-		return err
-	}
-	return s.setValue(storageRoot, withdrawalCountSlot[:], count+1)
 }

@@ -44,8 +44,7 @@ func signPayment(chainID int64, change func(*types.DynamicFeeTx)) *types.Transac
 }
 
 func executeBlock(t testing.TB, state *State, body Body) *Block {
-	require.NoError(t, state.applyTransactions(body, testChainID))
-	block, err := state.FinishBlock(body.Transfers)
+	block, err := state.executeBody(body, testChainID)
 	require.NoError(t, err)
 	return block
 }
@@ -80,8 +79,8 @@ func TestInvalidTransactionChangesNothing(t *testing.T) {
 		}),
 	} {
 		state := newTestState(t)
-		require.ErrorIs(t, state.applyTransactions(Body{Transactions: types.Transactions{transaction}}, testChainID),
-			ErrInvalidTransaction, name)
+		_, err := state.executeBody(Body{Transactions: types.Transactions{transaction}}, testChainID)
+		require.ErrorIs(t, err, ErrInvalidTransaction, name)
 		require.Equal(t, expected, executeBlock(t, state, Body{}), name)
 	}
 }
@@ -103,7 +102,7 @@ func TestAccountProofsVerifyAgainstStateRoot(t *testing.T) {
 		LedgerAddress:         0,
 	}
 	for address, expectedBalance := range expectedBalances {
-		proof, err := ProveAccount(state.nodes.getNode, block, address, nil)
+		proof, err := ProveAccount(state.users.nodes.getNode, block, address, nil)
 		require.NoError(t, err)
 		var nodes trienode.ProofList
 		for _, node := range proof.AccountProof {

@@ -87,23 +87,6 @@ func decodeBodies(list []byte) ([]Body, error) {
 	return bodies, nil
 }
 
-// CollectNodes sets Nodes by executing the signed transactions of Bodies on Parent.
-func (w *Witness) CollectNodes(load NodeLoader, chainID protocol.Uint64) error {
-	nodes := newNodeStore(nil)
-	nodes.load = func(hash protocol.Hash) ([]byte, error) {
-		node, err := load(hash)
-		nodes.added[hash] = node
-		w.Nodes = append(w.Nodes, node)
-		return node, err
-	}
-	// Neither the ledger's content nor block boundaries affect which nodes are read.
-	state, err := newState(nodes, &w.Parent, NewLedger(1))
-	for index := 0; err == nil && index < len(w.Bodies); index++ {
-		err = state.applyTransactions(w.Bodies[index], chainID)
-	}
-	return err
-}
-
 // HashInputs returns the leaf of the epoch's inputs tree for Bodies, as the segment that ends at lastBlock.
 func (w *Witness) HashInputs(lastBlock protocol.Uint64) protocol.Hash {
 	bodyHashes := make([]protocol.Hash, len(w.Bodies))
@@ -129,19 +112,6 @@ func (w *Witness) CheckInputs(genesis *protocol.Genesis, seal protocol.Seal, seg
 	if actual != w.SegmentHashes[segment] {
 		return fmt.Errorf("%w: segment %d has hash %s, expected %s",
 			ErrInputsMismatch, segment, actual, w.SegmentHashes[segment])
-	}
-	return nil
-}
-
-func (s *State) applyTransactions(body Body, chainID protocol.Uint64) error {
-	for _, transaction := range body.Transactions {
-		message, err := NewMessage(transaction, chainID)
-		if err == nil {
-			err = s.ApplyMessage(message)
-		}
-		if err != nil {
-			return fmt.Errorf("transaction %s: %w", transaction.Hash(), err)
-		}
 	}
 	return nil
 }

@@ -20,6 +20,23 @@ type segmentFixture struct {
 	encoded           []byte
 }
 
+// collectNodes returns the result of CollectNodes for bodies, which state has executed from accountsRoot.
+func collectNodes(t testing.TB, state *State, accountsRoot protocol.Hash, bodies ...Body) [][]byte {
+	users := NewUserAccounts(state.users.nodes.getNode, accountsRoot)
+	var messages []*Message
+	for _, body := range bodies {
+		for _, transaction := range body.Transactions {
+			message, err := NewMessage(transaction, testChainID)
+			require.NoError(t, err)
+			require.NoError(t, users.ApplyMessage(message))
+			messages = append(messages, message)
+		}
+	}
+	nodes, err := CollectNodes(state.users.nodes.getNode, accountsRoot, messages)
+	require.NoError(t, err)
+	return nodes
+}
+
 func newSegmentFixture(t testing.TB) segmentFixture {
 	state, witness := newTestState(t), new(Witness)
 	for range 2 {
@@ -33,7 +50,7 @@ func newSegmentFixture(t testing.TB) segmentFixture {
 		}
 		witness.SegmentHashes = append(witness.SegmentHashes, HashSegment(state.head.Number, bodyHashes))
 	}
-	require.NoError(t, witness.CollectNodes(state.nodes.getNode, testChainID))
+	witness.Nodes = collectNodes(t, state, witness.Parent.AccountsRoot, witness.Bodies...)
 	prefix, err := witness.EncodePrefix()
 	require.NoError(t, err)
 	return segmentFixture{

@@ -62,6 +62,8 @@ type Options struct {
 	Peers    map[string]string
 	Logger   *slog.Logger
 	Chain    Chain
+	// BlockWitnessLimit is the number of bytes that one block's transactions may add to a witness.
+	BlockWitnessLimit int
 	// GetProductionLimit returns the last block that the node could produce.
 	GetProductionLimit func() protocol.Uint64
 	// GetSeals returns the blocks that the arbiter requires of the chain, or nil while they are unknown. This field and

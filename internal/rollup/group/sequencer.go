@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,69 +13,14 @@ import (
 	"arbiter/protocol"
 )
 
-const (
-	// maxQueuedTransactions limits the transactions that wait for a block, and so the size of a batch.
-	maxQueuedTransactions   = 256
-	maxTransactionsPerBlock = 16
-)
-
 var errNotSequencer = errors.New("the node is not the sequencer")
 
-// submission is a transaction in the queue. block and err are valid once done is closed.
-type submission struct {
-	transaction *grouppb.Transaction
-	done        chan struct{}
-	block       uint64
-	err         error
-}
-
-// transactionQueue holds at most one transaction of each sender, from its arrival until its batch has a result. That
-// also holds if its caller has left, so that one account cannot fill the queue. It is safe for concurrent use.
-type transactionQueue struct {
-	mutex    sync.Mutex
-	waiting  []*submission
-	bySender map[string]*submission
-}
-
-// addTransaction returns the sender's submission, which can hold an earlier transaction.
-func (q *transactionQueue) addTransaction(transaction *grouppb.Transaction) (*submission, error) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if earlier := q.bySender[string(transaction.GetSender())]; earlier != nil {
-		return earlier, nil
-	}
-	if len(q.waiting) >= maxQueuedTransactions {
-		return nil, protocol.Errorf(protocol.ReasonOverloaded,
-			"%d transactions are waiting for a block; retry", maxQueuedTransactions)
-	}
-	added := &submission{transaction: transaction, done: make(chan struct{})}
-	q.waiting = append(q.waiting, added)
-	q.bySender[string(transaction.GetSender())] = added
-	return added, nil
-}
-
-func (q *transactionQueue) takeSubmissions(maxCount int) []*submission {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	taken := q.waiting[:min(maxCount, len(q.waiting))]
-	q.waiting = q.waiting[len(taken):]
-	return taken
-}
-
-func (q *transactionQueue) completeSubmissions(taken []*submission, err error) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for _, queued := range taken {
-		delete(q.bySender, string(queued.transaction.GetSender()))
-		queued.err = err
-		close(queued.done)
-	}
-}
-
-// SubmitTransaction returns a committed block to which the sequencer has offered the transaction. After a change of
-// sequencer it may have been offered to an earlier block too.
-func (l *Log) SubmitTransaction(ctx context.Context, sender protocol.Address, encoded []byte) (protocol.Uint64, error) {
-	transaction := &grouppb.Transaction{Sender: sender[:], Encoded: encoded}
+// SubmitTransactions returns a committed block to which the sequencer has offered the first of one sender's
+// transactions, and usually all. After a change of sequencer they may have been offered to an earlier block too.
+func (l *Log) SubmitTransactions(
+	ctx context.Context, sender protocol.Address, transactions [][]byte,
+) (protocol.Uint64, error) {
+	transaction := &grouppb.Transaction{Sender: sender[:], Encoded: transactions[0], Following: transactions[1:]}
 	for {
 		if refusal := l.options.CheckAdmission(); refusal != nil {
 			return 0, refusal
@@ -119,7 +63,7 @@ func (l *Log) sendToSequencer(ctx context.Context, transaction *grouppb.Transact
 // queueTransaction waits for the commit of the transaction's block, if the node is the sequencer.
 func (l *Log) queueTransaction(ctx context.Context, transaction *grouppb.Transaction) (uint64, error) {
 	for l.IsSequencer() {
-		queued, err := l.queue.addTransaction(transaction)
+		queued, err := l.queue.addSubmission(transaction)
 		if err != nil {
 			return 0, err
 		}
@@ -128,7 +72,7 @@ func (l *Log) queueTransaction(ctx context.Context, transaction *grouppb.Transac
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		}
-		if bytes.Equal(queued.transaction.GetEncoded(), transaction.GetEncoded()) {
+		if bytes.Equal(queued.transactions[0], transaction.GetEncoded()) {
 			return queued.block, queued.err
 		}
 	}
@@ -140,22 +84,23 @@ func (l *Log) queueTransaction(ctx context.Context, transaction *grouppb.Transac
 func (l *Log) AppendBlocks(ctx context.Context, baseBlock, lastBlock protocol.Uint64) error {
 	batch := l.newBatch(uint64(baseBlock), uint64(lastBlock))
 	var taken []*submission
-	for block := uint64(baseBlock) + 1; block <= uint64(lastBlock) && len(taken) < maxQueuedTransactions; block++ {
+	byteCount := 0
+	for block := uint64(baseBlock) + 1; block <= uint64(lastBlock) && byteCount < maxQueuedBytes; block++ {
 		if refusal := l.options.CheckAdmission(); refusal != nil {
 			// Without the reason, a node that admits transactions sends them again, until a successor takes them.
 			l.RefuseQueued(errors.New("the sequencer refuses: " + refusal.Error()))
 			break
 		}
-		inputs := &grouppb.BlockInputs{Block: block}
-		for _, queued := range l.queue.takeSubmissions(maxTransactionsPerBlock) {
-			queued.block = block
-			taken = append(taken, queued)
-			inputs.Transactions = append(inputs.Transactions, queued.transaction.GetEncoded())
-		}
-		if len(inputs.GetTransactions()) == 0 {
+		submissions, transactions := l.queue.takeBlock(l.options.BlockWitnessLimit)
+		if len(submissions) == 0 {
 			break
 		}
-		batch.Inputs = append(batch.Inputs, inputs)
+		for _, queued := range submissions {
+			queued.block = block
+		}
+		taken = append(taken, submissions...)
+		byteCount += countBytes(transactions)
+		batch.Inputs = append(batch.Inputs, &grouppb.BlockInputs{Block: block, Transactions: transactions})
 	}
 	err := l.commitBatch(ctx, batch)
 	l.queue.completeSubmissions(taken, err)
@@ -187,7 +132,7 @@ func (l *Log) commitBatch(ctx context.Context, batch *grouppb.Batch) error {
 
 // RefuseQueued fails the queued transactions. Their nodes send them again unless refusal has ReasonOverloaded.
 func (l *Log) RefuseQueued(refusal error) {
-	l.queue.completeSubmissions(l.queue.takeSubmissions(maxQueuedTransactions), refusal)
+	l.queue.completeSubmissions(l.queue.takeAll(), refusal)
 }
 
 // FindSuccessor returns the name of another voter that has executed head and could produce the next block, or "".

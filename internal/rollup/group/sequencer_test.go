@@ -27,6 +27,7 @@ func (emptyChain) ScanInputs(uint64, func(*grouppb.BlockInputs) bool) error { re
 func startSequencer(t *testing.T) *Log {
 	log, err := Open(Options{
 		DataDir: t.TempDir(), FS: vfs.Default, Logger: slog.New(slog.DiscardHandler), Chain: emptyChain{},
+		BlockWitnessLimit:      ComputeBlockWitnessLimit(60),
 		GetProductionLimit:     func() protocol.Uint64 { return 0 },
 		GetRevokedCertificates: func() []protocol.Hash { return nil },
 	})
@@ -42,7 +43,7 @@ func startSequencer(t *testing.T) *Log {
 func abandonTransaction(t *testing.T, log *Log, sender byte, encoded string) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := log.SubmitTransaction(ctx, protocol.Address{sender}, []byte(encoded))
+	_, err := log.SubmitTransactions(ctx, protocol.Address{sender}, [][]byte{[]byte(encoded)})
 	require.ErrorIs(t, err, context.Canceled)
 }
 

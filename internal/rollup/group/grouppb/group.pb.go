@@ -106,9 +106,11 @@ func (x *JoinRequest) GetAddress() string {
 }
 
 type Transaction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        []byte                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Encoded       []byte                 `protobuf:"bytes,2,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sender  []byte                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Encoded []byte                 `protobuf:"bytes,2,opt,name=encoded,proto3" json:"encoded,omitempty"`
+	// The sender's next transactions. The server may ignore them.
+	Following     [][]byte `protobuf:"bytes,3,rep,name=following,proto3" json:"following,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *Transaction) GetSender() []byte {
 func (x *Transaction) GetEncoded() []byte {
 	if x != nil {
 		return x.Encoded
+	}
+	return nil
+}
+
+func (x *Transaction) GetFollowing() [][]byte {
+	if x != nil {
+		return x.Following
 	}
 	return nil
 }
@@ -864,10 +873,11 @@ const file_rollup_group_grouppb_group_proto_rawDesc = "" +
 	" rollup/group/grouppb/group.proto\x12\x11arbiter.rollup.v2\"\a\n" +
 	"\x05Empty\"'\n" +
 	"\vJoinRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"?\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"]\n" +
 	"\vTransaction\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\fR\x06sender\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"%\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\x12\x1c\n" +
+	"\tfollowing\x18\x03 \x03(\fR\tfollowing\"%\n" +
 	"\vBlockNumber\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\"#\n" +
 	"\vByteStrings\x12\x14\n" +

@@ -1,0 +1,187 @@
+package rollup_test
+
+import (
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/harness/withdrawalload"
+	"arbiter/internal/opstack"
+	"arbiter/internal/rollup"
+	"arbiter/internal/rollup/rolluptest"
+	"arbiter/protocol"
+)
+
+func runWithdrawalLoad(t testing.TB, count int, nodes ...*rolluptest.Node) []withdrawalload.Withdrawal {
+	options := withdrawalload.Options{ChainID: nodes[0].Domain.ChainID, Funder: nodes[0].User, Seed: 1, Count: count}
+	for _, node := range nodes {
+		options.URLs = append(options.URLs, node.URL)
+	}
+	withdrawals, err := withdrawalload.Run(t.Context(), options)
+	require.NoError(t, err)
+	return withdrawals
+}
+
+func toTopic(address protocol.Address) protocol.Hash { return common.BytesToHash(address[:]) }
+
+func TestLogsEqualThoseOfTheReceiptsUnderEveryFilter(t *testing.T) {
+	t.Parallel()
+	node := newPacedNode(t)
+	node.Start(t)
+	sent := runWithdrawalLoad(t, 120, node)
+	client := ethclient.NewClient(dialNode(t, node))
+	var all []types.Log
+	for _, withdrawal := range sent {
+		receipt, err := client.TransactionReceipt(t.Context(), withdrawal.TransactionHash)
+		require.NoError(t, err)
+		all = append(all, *receipt.Logs[0])
+	}
+	slices.SortFunc(all, func(first, second types.Log) int { return first.Topics[1].Cmp(second.Topics[1]) })
+	first, last := all[0], all[len(all)-1]
+	senders := []protocol.Hash{first.Topics[2], last.Topics[2], first.Topics[2]}
+	lastBlock := new(big.Int).SetUint64(last.BlockNumber)
+	for name, test := range map[string]struct {
+		query   ethereum.FilterQuery
+		isMatch func(types.Log) bool
+	}{
+		"no filter": {ethereum.FilterQuery{}, func(types.Log) bool { return true }},
+		"event": {
+			ethereum.FilterQuery{
+				Addresses: []protocol.Address{{1}, opstack.MessagePasser}, Topics: [][]protocol.Hash{first.Topics[:1]},
+			},
+			func(types.Log) bool { return true },
+		},
+		"other address": {ethereum.FilterQuery{Addresses: []protocol.Address{{1}}}, func(types.Log) bool { return false }},
+		"other event":   {ethereum.FilterQuery{Topics: [][]protocol.Hash{{{1}}}}, func(types.Log) bool { return false }},
+		"one block": {
+			ethereum.FilterQuery{FromBlock: lastBlock, ToBlock: lastBlock},
+			func(log types.Log) bool { return log.BlockNumber == last.BlockNumber },
+		},
+		"nonce": {
+			ethereum.FilterQuery{Topics: [][]protocol.Hash{nil, {last.Topics[1]}}},
+			func(log types.Log) bool { return log.TxHash == last.TxHash },
+		},
+		"senders": {
+			ethereum.FilterQuery{Topics: [][]protocol.Hash{nil, nil, senders}},
+			func(log types.Log) bool { return slices.Contains(senders, log.Topics[2]) },
+		},
+		"sender in one block": {
+			ethereum.FilterQuery{FromBlock: lastBlock, ToBlock: lastBlock, Topics: [][]protocol.Hash{nil, nil, senders}},
+			func(log types.Log) bool {
+				return log.BlockNumber == last.BlockNumber && slices.Contains(senders, log.Topics[2])
+			},
+		},
+		"target": {
+			ethereum.FilterQuery{Topics: [][]protocol.Hash{nil, nil, nil, {last.Topics[3]}}},
+			func(log types.Log) bool { return log.Topics[3] == last.Topics[3] },
+		},
+		"sender and target": {
+			ethereum.FilterQuery{Topics: [][]protocol.Hash{nil, nil, senders, {last.Topics[3]}}},
+			func(log types.Log) bool {
+				return log.Topics[3] == last.Topics[3] && slices.Contains(senders, log.Topics[2])
+			},
+		},
+	} {
+		logs, err := client.FilterLogs(t.Context(), test.query)
+		require.NoError(t, err, name)
+		expected := slices.DeleteFunc(slices.Clone(all), func(log types.Log) bool { return !test.isMatch(log) })
+		require.Equal(t, expected, logs, name)
+	}
+	scalarFilter := map[string]any{
+		"fromBlock": "earliest", "address": opstack.MessagePasser, "topics": []any{nil, last.Topics[1]},
+	}
+	require.Equal(t, []types.Log{last}, callMethod[[]types.Log](t, client.Client(), "eth_getLogs", scalarFilter))
+}
+
+func TestLogQueriesBeyondTheLimitsAreRefused(t *testing.T) {
+	t.Parallel()
+	node := newPacedNode(t)
+	node.Start(t)
+	runWithdrawalLoad(t, 10_001, node)
+	connection := dialNode(t, node)
+	for expected, filter := range map[string]map[string]any{
+		"more than 10000 results":    {"fromBlock": "0x0"},
+		"not produced yet":           {"toBlock": "0xffffffff"},
+		"expected at most toBlock":   {"fromBlock": "0x2", "toBlock": "0x1"},
+		"blockHash is not supported": {"blockHash": protocol.Hash{1}},
+		"topics has 5 entries":       {"topics": make([]any, 5)},
+		"topics[0] has 17 values":    {"topics": []any{make([]protocol.Hash, 17)}},
+		"invalid argument":           {"address": "0x12"},
+	} {
+		require.ErrorContains(t, connection.Call(nil, "eth_getLogs", filter), expected)
+	}
+	var limitError rpc.Error
+	require.ErrorAs(t, connection.Call(nil, "eth_getLogs", map[string]any{"fromBlock": "0x0"}), &limitError)
+	require.Equal(t, -32005, limitError.ErrorCode())
+}
+
+func TestStorageNodesAreTheUnionOfTheProofs(t *testing.T) {
+	t.Parallel()
+	node := newPacedNode(t)
+	node.Start(t)
+	connection := dialNode(t, node)
+	slots := []protocol.Hash{{31: 1}, {0xff}}
+	for _, sent := range runWithdrawalLoad(t, 200, node)[:40] {
+		included := callMethod[opstack.IncludedWithdrawal](t, connection, "rollup_getWithdrawal", sent.TransactionHash)
+		slots = append(slots, opstack.GetStorageSlot(included.Withdrawal.Hash()))
+	}
+	block := callMethod[protocol.Uint64](t, connection, "eth_blockNumber")
+	account := callMethod[opstack.AccountProof](t, connection, "eth_getProof", opstack.MessagePasser, slots, block)
+	var expected []hexutil.Bytes
+	for _, storage := range account.StorageProof {
+		for _, trieNode := range storage.Proof {
+			if !slices.ContainsFunc(expected, func(other hexutil.Bytes) bool { return slices.Equal(other, trieNode) }) {
+				expected = append(expected, trieNode)
+			}
+		}
+	}
+	require.Equal(t, expected,
+		callMethod[[]hexutil.Bytes](t, connection, "rollup_getStorageNodes", opstack.MessagePasser, slots, block))
+	err := connection.Call(nil, "rollup_getStorageNodes", opstack.MessagePasser, make([]protocol.Hash, 4097), block)
+	require.ErrorContains(t, err, "limit 4096")
+}
+
+func TestListOfTransactionsTakesEffectOnceUpToEachSendersFirstInvalidOne(t *testing.T) {
+	t.Parallel()
+	node := newPacedNode(t)
+	node.Start(t)
+	connection := dialNode(t, node)
+	signWithdrawal := func(signer *protocol.Signer, nonce protocol.Uint64) hexutil.Bytes {
+		encoded, err := opstack.SignWithdrawal(signer, node.Domain.ChainID, nonce, target, protocol.NewAmount(1)).
+			MarshalBinary()
+		require.NoError(t, err)
+		return encoded
+	}
+	const validCount = 300 // More than the sequencer queues of one sender.
+	list := []hexutil.Bytes{{0x02, 0xc0}, signWithdrawal(protocol.GenerateSigner(), 0)}
+	for nonce := range protocol.Uint64(validCount) {
+		list = append(list, signWithdrawal(node.User, nonce))
+	}
+	list = append(list, signWithdrawal(node.User, validCount+1))
+	for range 2 {
+		results := callMethod[[]rollup.SendResult](t, connection, "rollup_sendTransactions", list)
+		require.Len(t, results, len(list))
+		require.Contains(t, results[0].Error, "invalid transaction")
+		require.Contains(t, results[1].Error, "insufficient funds")
+		require.Contains(t, results[len(list)-1].Error, "nonce is 301, expected 300")
+		for _, result := range results[2:][:validCount] {
+			require.Empty(t, result.Error)
+		}
+		require.EqualValues(t, validCount,
+			callMethod[protocol.Uint64](t, connection, "eth_getTransactionCount", node.User.Address(), "latest"))
+	}
+	err := connection.Call(nil, "rollup_sendTransactions", make([]hexutil.Bytes, rollup.MaxSentTransactions+1))
+	require.ErrorContains(t, err, "limit 1024")
+	logs := callMethod[[]types.Log](t, connection, "eth_getLogs",
+		map[string]any{"fromBlock": "0x0", "topics": []any{nil, nil, toTopic(node.User.Address())}})
+	require.Len(t, logs, validCount)
+	requireProvable(t, node, node.Domain.EpochOfBlock(protocol.Uint64(logs[0].BlockNumber)))
+}
