@@ -48,6 +48,8 @@ func TestLogsEqualThoseOfTheReceiptsUnderEveryFilter(t *testing.T) {
 	first, last := all[0], all[len(all)-1]
 	senders := []protocol.Hash{first.Topics[2], last.Topics[2], first.Topics[2]}
 	lastBlock := new(big.Int).SetUint64(last.BlockNumber)
+	bySenders := [][]protocol.Hash{nil, nil, senders}
+	matchNothing := func(types.Log) bool { return false }
 	for name, test := range map[string]struct {
 		query   ethereum.FilterQuery
 		isMatch func(types.Log) bool
@@ -59,8 +61,8 @@ func TestLogsEqualThoseOfTheReceiptsUnderEveryFilter(t *testing.T) {
 			},
 			func(types.Log) bool { return true },
 		},
-		"other address": {ethereum.FilterQuery{Addresses: []protocol.Address{{1}}}, func(types.Log) bool { return false }},
-		"other event":   {ethereum.FilterQuery{Topics: [][]protocol.Hash{{{1}}}}, func(types.Log) bool { return false }},
+		"other address": {ethereum.FilterQuery{Addresses: []protocol.Address{{1}}}, matchNothing},
+		"other event":   {ethereum.FilterQuery{Topics: [][]protocol.Hash{{{1}}}}, matchNothing},
 		"one block": {
 			ethereum.FilterQuery{FromBlock: lastBlock, ToBlock: lastBlock},
 			func(log types.Log) bool { return log.BlockNumber == last.BlockNumber },
@@ -70,11 +72,11 @@ func TestLogsEqualThoseOfTheReceiptsUnderEveryFilter(t *testing.T) {
 			func(log types.Log) bool { return log.TxHash == last.TxHash },
 		},
 		"senders": {
-			ethereum.FilterQuery{Topics: [][]protocol.Hash{nil, nil, senders}},
+			ethereum.FilterQuery{Topics: bySenders},
 			func(log types.Log) bool { return slices.Contains(senders, log.Topics[2]) },
 		},
 		"sender in one block": {
-			ethereum.FilterQuery{FromBlock: lastBlock, ToBlock: lastBlock, Topics: [][]protocol.Hash{nil, nil, senders}},
+			ethereum.FilterQuery{FromBlock: lastBlock, ToBlock: lastBlock, Topics: bySenders},
 			func(log types.Log) bool {
 				return log.BlockNumber == last.BlockNumber && slices.Contains(senders, log.Topics[2])
 			},
