@@ -16,6 +16,7 @@ import (
 	"arbiter/internal/harness/withdrawalload"
 	"arbiter/internal/opstack"
 	"arbiter/internal/rollup"
+	"arbiter/internal/rollup/chain"
 	"arbiter/internal/rollup/rolluptest"
 	"arbiter/protocol"
 )
@@ -186,4 +187,27 @@ func TestListOfTransactionsTakesEffectOnceUpToEachSendersFirstInvalidOne(t *test
 		map[string]any{"fromBlock": "0x0", "topics": []any{nil, nil, toTopic(node.User.Address())}})
 	require.Len(t, logs, validCount)
 	requireProvable(t, node, node.Domain.EpochOfBlock(protocol.Uint64(logs[0].BlockNumber)))
+}
+
+func TestEveryBlockExecutesFromItsOwnStart(t *testing.T) {
+	t.Parallel()
+	node := newPacedNode(t)
+	stop := node.Start(t)
+	sent := runWithdrawalLoad(t, 200, node)
+	block := callMethod[opstack.IncludedWithdrawal](t, dialNode(t, node), "rollup_getWithdrawal",
+		sent[0].TransactionHash).BlockNumber
+	genesis := &node.Domain.Genesis
+	span := chain.Span{Epoch: genesis.EpochOfBlock(block)}
+	span.Segment = (block - 1) % genesis.BlocksPerEpoch / genesis.BlocksPerSegment
+	_, roots := node.GetEpoch(t, span.Epoch)
+	witness := node.GetWitness(t, span.Epoch, span.Segment)
+	stop()
+	require.NoError(t, rollup.AddBlockStarts(&node.Config, node.Domain, witness))
+	witness.Nodes = nil
+	last := &witness.Parent
+	for span.End = 1; span.End <= len(witness.Bodies); span.End++ {
+		span.Start, span.PreRoot, span.ParentHash = span.End-1, last.ComputeOutputRoot(), last.ParentHash
+		require.NoError(t, witness.ExecuteSpan(t.Context(), genesis, span, func(block *chain.Block) { last = block }))
+	}
+	require.Equal(t, roots[span.Segment+1], last.ComputeOutputRoot())
 }
