@@ -8,63 +8,99 @@ import (
 	"arbiter/internal/fleet/cost"
 )
 
-// assignSlots serves the groups in order. It requires that the jobs are sorted.
+// assignSlots serves the fallback, and then the groups in order. It requires that the jobs are sorted.
 func (p *Planner) assignSlots() *round {
 	r := p.newRound()
-	if !r.hasSlotFor(p.jobs[0].Rank) {
-		return r
+	if j := p.fallback.job; j != nil {
+		r.serveGroup([]*Job{j}, func() time.Duration { return r.getHorizon(j, p.getUnassignedWork(j), false) })
+		r.reservedCount, r.areExecutorsReserved = 0, p.findActiveRun(j, fleet.KindExecute) != nil
 	}
-	classWork := map[fleet.Class]time.Duration{}
-	for _, j := range p.jobs {
-		classWork[j.Rank.Class] += p.getUnassignedWork(j)
-	}
-	for rest := p.jobs; len(rest) > 0 && r.hasSlotFor(rest[0].Rank); {
-		group := getFirstGroup(rest)
-		var groupWork time.Duration
-		for _, j := range group {
-			groupWork += p.getUnassignedWork(j)
+	hasSpareSlots := false
+	for rest := p.jobs; len(rest) > 0; {
+		// The first group has a horizon of its own, and the later groups of a class share one.
+		jobs, isFirst := getFirstClass(rest), len(rest) == len(p.jobs)
+		if isFirst {
+			jobs = getFirstGroup(rest)
 		}
-		class := group[0].Rank.Class
-		if len(rest) == len(p.jobs) {
-			r.serveGroup(group, groupWork)
-		} else {
-			r.serveGroup(group, classWork[class])
+		rest = rest[len(jobs):]
+		if jobs[0].Rank.Class != fleet.ClassRequired && !hasSpareSlots {
+			r.reserveSpareSlots()
+			hasSpareSlots = true
 		}
-		classWork[class] -= groupWork
-		rest = rest[len(group):]
+		if !r.serveGroups(jobs, !isFirst) {
+			break
+		}
+		if isFirst {
+			r.firstReservedCount = r.reservedCount
+		}
 	}
+	r.orderFetches()
 	return r
 }
 
-func getFirstGroup(jobs []*Job) []*Job {
-	end := slices.IndexFunc(jobs, func(j *Job) bool { return j.Rank.CompareGroups(jobs[0].Rank) != 0 })
-	if end < 0 {
-		return jobs
+// serveGroups returns false once no later job can get a slot.
+func (r *round) serveGroups(jobs []*Job, isClassWide bool) bool {
+	var horizon time.Duration
+	getHorizon := func() time.Duration {
+		if horizon == 0 {
+			var work time.Duration
+			for _, j := range jobs {
+				work += r.getUnassignedWork(j)
+			}
+			horizon = max(1, min(r.getHorizon(jobs[0], work, isClassWide), r.getMaxLeafTime()))
+		}
+		return horizon
 	}
-	return jobs[:end]
+	for rest := jobs; len(rest) > 0; {
+		group := getFirstGroup(rest)
+		if !r.hasSlotFor(group[0].Rank) {
+			return false
+		}
+		r.serveGroup(group, getHorizon)
+		rest = rest[len(group):]
+	}
+	return true
+}
+
+func getFirstGroup(jobs []*Job) []*Job {
+	return getPrefix(jobs, func(j *Job) bool { return j.Rank.CompareGroups(jobs[0].Rank) == 0 })
+}
+
+func getFirstClass(jobs []*Job) []*Job {
+	return getPrefix(jobs, func(j *Job) bool { return j.Rank.Class == jobs[0].Rank.Class })
+}
+
+func getPrefix(jobs []*Job, isIncluded func(*Job) bool) []*Job {
+	if end := slices.IndexFunc(jobs, func(j *Job) bool { return !isIncluded(j) }); end >= 0 {
+		return jobs[:end]
+	}
+	return jobs
 }
 
 // serveGroup starts the tasks that nothing can split first, then the leaves that are as long as the horizon, and then
 // the shorter remainders, which fill the gaps.
-func (r *round) serveGroup(group []*Job, work time.Duration) {
+func (r *round) serveGroup(group []*Job, getHorizon func() time.Duration) {
+	var unassigned []*Job
 	for _, j := range group {
 		r.startConfirmation(j)
 		r.startJoins(j)
+		if r.getUnassignedSteps(j) != 0 {
+			unassigned = append(unassigned, j)
+		}
 	}
-	horizon := r.getHorizon(group[0], work)
-	for _, j := range group {
-		r.startLeaves(j, max(horizon, r.getSlack(j, 0)), false)
+	for _, j := range unassigned {
+		r.startLeaves(j, max(getHorizon(), r.getSlack(j, 0)), false)
 	}
 	var waitingCount float64
-	for _, j := range group {
-		waitingCount += r.startLeaves(j, max(horizon, r.getSlack(j, 0)), true)
+	for _, j := range unassigned {
+		waitingCount += r.startLeaves(j, max(getHorizon(), r.getSlack(j, 0)), true)
 	}
 	r.reservedCount += waitingCount
 }
 
 func (p *Planner) findActiveRun(j *Job, kind fleet.Kind) *run {
-	for _, r := range p.listActiveRuns(j) {
-		if r.Kind == kind {
+	for _, r := range j.proof.runs {
+		if r.Kind == kind && p.isActive(j, r) {
 			return r
 		}
 	}
@@ -83,22 +119,17 @@ func (p *Planner) getUnassignedSteps(j *Job) stepSet {
 	for _, part := range j.parts {
 		steps &^= p.getSteps(part.Range)
 	}
-	for _, r := range p.listActiveRuns(j) {
-		if r.Kind == fleet.KindLeaf {
-			steps &^= p.getSteps(r.Range)
+	for _, r := range j.proof.runs {
+		if r.Kind == fleet.KindLeaf && p.isActive(j, r) {
+			steps &^= r.steps
 		}
 	}
 	return steps
 }
 
-// isLeading reports whether j is the most urgent job of its proof.
-func (*Planner) isLeading(j *Job) bool {
-	return !slices.ContainsFunc(j.proof.jobs, func(other *Job) bool { return other.Rank.Compare(j.Rank) < 0 })
-}
-
 // getUnassignedWork counts the work of a proof once, for its most urgent job.
 func (p *Planner) getUnassignedWork(j *Job) time.Duration {
-	if !p.isLeading(j) {
+	if j.proof.getLeadingJob() != j {
 		return 0
 	}
 	stepCount := p.getUnassignedSteps(j).count()
@@ -128,9 +159,9 @@ func (r *round) startJoins(j *Job) {
 		return
 	}
 	var joining stepSet
-	for _, running := range r.listActiveRuns(j) {
-		if running.Kind == fleet.KindJoin || running.Kind == fleet.KindLeaf {
-			joining |= r.getSteps(running.Range)
+	for _, running := range j.proof.runs {
+		if (running.Kind == fleet.KindJoin || running.Kind == fleet.KindLeaf) && r.isActive(j, running) {
+			joining |= running.steps
 		}
 	}
 	for index := range len(j.parts) - 1 {

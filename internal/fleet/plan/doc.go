@@ -13,6 +13,14 @@
 // last jobs. The first group has a horizon of its own, and a later one has that of its whole class. Before the seal, a
 // leaf may also take half of the expected time until the seal, so the leaves shrink toward the epoch's last block.
 //
+// A leaf for a slow worker is shorter in proportion to its measured speed, and all leaves are while workers keep
+// vanishing. A few slots of a large fleet stay free for required jobs.
+//
+// # Data
+//
+// A pass or a leaf goes only to a worker that holds its segment, so waiting for data occupies no slot. A worker with
+// idle slots is told to fetch a segment that lacks slots.
+//
 // # Cost
 //
 // Each cut between two leaves costs a join, and a cancelled task loses its CPU time. A proof may spend
@@ -23,11 +31,15 @@
 //
 // # Faults
 //
-// A task that makes no progress, or takes far longer than its cost, is stalled. It keeps running, but its blocks are
+// A task that makes no progress, or that a copy would overtake by far, is stalled. It keeps running, but its blocks are
 // assigned again, to other workers. A worker whose result contradicts the trace, or whose task fails, gets no more
 // tasks of that job, and none at all for a time. If that happens to every worker, the trace is the suspect: the
 // executor computes it itself, and the workers get one more attempt.
 //
-// Whatever a worker or another planner does, a job relies on it only for the time after which an unsplit proof would be
+// Keyless workers can return under new IDs, so a job counts their failed attempts instead. It then uses only those that
+// have delivered a correct leaf, and then none. If they still hold up the oldest epoch, the executors prove its jobs a
+// second time, early enough for the bound of one proof's time for each bond.
+//
+// Whatever an executor or another planner does, a job relies on it only for the time after which an unsplit proof would be
 // overdue. So a stolen executor delays a job by at most twice that time.
 package plan

@@ -21,7 +21,8 @@ type Job struct {
 	PostRoot   protocol.Hash
 	HasOwnWrap bool
 
-	proof *proof
+	proof      *proof
+	isDetached bool
 	// trace is empty, or starts at PreRoot.
 	trace fleet.Trace
 	// isConfirmed means that a receipt may state the end of trace, and isExecuted that the local worker computed it.
@@ -30,32 +31,45 @@ type Job struct {
 	// parts are disjoint, in block order, and agree with trace. isWrapped means that a wrap does too.
 	parts     []fleet.Part
 	isWrapped bool
-	// waitTimes holds the time that the job has given to the tasks that it has ordered from each worker, by name, and
+	// waitTimes holds the time that the job has given to the tasks that it has ordered from each executor, by name, and
 	// foreignWaitTime that for the tasks of other planners. Each is limited by getMaxWaitTime.
 	waitTimes       map[string]time.Duration
 	foreignWaitTime time.Duration
-	lastErr         error
-	work            uint64
+	// faultCount is the number of consecutive attempts of keyless workers that have failed.
+	faultCount int
+	lastErr    error
+	work       uint64
 	// dataWorker has got the last task that needs the segment's data.
 	dataWorker *Worker
 }
 
 // AddJob queues a job. It gets no task before SetTrace or RequestExecution.
 func (p *Planner) AddJob(now time.Time, job fleet.Job, rank fleet.Rank) *Job {
-	j := &Job{Job: job, Rank: rank, proof: p.acquireProof(job), waitTimes: map[string]time.Duration{}}
-	j.proof.jobs = append(j.proof.jobs, j)
-	j.proof.changeTime = now
+	p.advanceClock(now)
+	j := p.newJob(job, rank, false)
 	p.jobs = append(p.jobs, j)
+	return j
+}
+
+func (p *Planner) newJob(job fleet.Job, rank fleet.Rank, isFallback bool) *Job {
+	j := &Job{Job: job, Rank: rank, proof: p.acquireProof(job, isFallback)}
+	j.proof.jobs = append(j.proof.jobs, j)
+	j.proof.changeTime = p.now
 	return j
 }
 
 // RemoveJob gives up a job, unless it has finished. Its finished tasks are retained.
 func (p *Planner) RemoveJob(j *Job) {
-	if index := slices.Index(p.jobs, j); index >= 0 {
-		p.jobs = slices.Delete(p.jobs, index, index+1)
-		j.proof.jobs = slices.DeleteFunc(j.proof.jobs, func(other *Job) bool { return other == j })
-		p.releaseProof(j.proof)
+	if !j.isDetached {
+		p.jobs = slices.DeleteFunc(p.jobs, func(other *Job) bool { return other == j })
+		p.detachJob(j)
 	}
+}
+
+func (p *Planner) detachJob(j *Job) {
+	j.isDetached = true
+	j.proof.jobs = slices.DeleteFunc(j.proof.jobs, func(other *Job) bool { return other == j })
+	p.releaseProof(j.proof)
 }
 
 // SetTrace reports the rollup nodes' trace of a job, which starts at its PreRoot. isConfirmed requires a complete
@@ -64,7 +78,7 @@ func (p *Planner) SetTrace(now time.Time, j *Job, trace fleet.Trace, isConfirmed
 	if j.isExecuted {
 		return
 	}
-	p.now = now
+	p.advanceClock(now)
 	p.replaceTrace(j, trace)
 	j.isConfirmed = isConfirmed
 	if j.Rank.Class == fleet.ClassBeforeSeal {
@@ -133,22 +147,22 @@ func (p *Planner) canUseRun(j *Job, r *run) bool {
 	case fleet.KindWrap:
 		return !j.isWrapped
 	default:
-		return p.getSteps(r.Range) != 0 && j.canUseRange(r.Range)
+		return r.steps != 0 && j.canUseRange(r.Range)
 	}
 }
 
-// listActiveRuns returns the tasks on which the job relies, and which it therefore assigns to no other slot.
-func (p *Planner) listActiveRuns(j *Job) (runs []*run) {
-	for _, r := range j.proof.runs {
-		if (p.isReliable(j, r) || r.Kind == fleet.KindConfirm) && p.canUseRun(j, r) {
-			runs = append(runs, r)
-		}
-	}
-	return runs
+// isActive reports whether the job relies on a task, and therefore assigns it to no other slot.
+func (p *Planner) isActive(j *Job, r *run) bool {
+	return (p.isReliable(j, r) || r.Kind == fleet.KindConfirm) && p.canUseRun(j, r)
+}
+
+func (p *Planner) hasActiveRun(j *Job) bool {
+	return slices.ContainsFunc(j.proof.runs, func(r *run) bool { return p.isActive(j, r) })
 }
 
 func (p *Planner) needsExecution(j *Job) bool {
-	return !j.isExecuted && ((j.isExecutionRequested && !j.isConfirmed) || p.hasFailedEverywhere(j))
+	return !j.isExecuted && !j.proof.key.isFallback &&
+		((j.isExecutionRequested && !j.isConfirmed) || p.hasFailedEverywhere(j))
 }
 
 // concludeJob reports whether a job has finished, and sets its outcome.

@@ -1,9 +1,6 @@
 package plan
 
 import (
-	"cmp"
-	"math/bits"
-	"slices"
 	"time"
 
 	"arbiter/internal/fleet"
@@ -16,8 +13,7 @@ const messageDelay = 2 * time.Millisecond
 // further slots that the job will use once the pass has advanced, or once it has its trace.
 func (r *round) startLeaves(j *Job, horizon time.Duration, takesRemainders bool) (waitingCount float64) {
 	unassigned := r.getUnassignedSteps(j)
-	stepCost := max(1, r.getLeafCost(1))
-	fullSize := int(min(max(1, (horizon+stepCost-1)/stepCost), time.Duration(r.layout.CountSteps())))
+	fullSize := r.countSteps(horizon)
 	if len(j.trace) == 0 {
 		if j.isExecutionRequested || r.getUnassignedWork(j) == 0 {
 			return 0
@@ -31,15 +27,20 @@ func (r *round) startLeaves(j *Job, horizon time.Duration, takesRemainders bool)
 			if (isRemainder && !takesRemainders) || r.awaitsBlocks(j, start, start+size) {
 				break
 			}
-			blocks := r.getBlocks(start, start+size)
-			if !r.hasExecuted(j, blocks.End) {
+			if !r.hasExecuted(j, r.layout.GetBlockIndex(start+size), horizon) {
 				// The pass frees its own slot for the last leaf.
 				return max(0, float64(unassigned.count())/float64(max(size, fullSize))-1)
 			}
-			id := fleet.TaskID{Kind: fleet.KindLeaf, Range: blocks}
-			if !r.startTask(j, fleet.Task{TaskID: id, Before: j.trace[start]}) {
+			found := r.findSlot(request{job: j, kind: fleet.KindLeaf, horizon: horizon})
+			if found.worker == nil {
 				return 0
 			}
+			if speed := roundSpeed(found.worker.speed); speed < 1 {
+				work := scaleDuration(horizon, speed)
+				size = r.selectLeafSize(j, r.countSteps(work), gapEnd-start, unassigned.count(), work)
+			}
+			id := fleet.TaskID{Kind: fleet.KindLeaf, Range: r.getBlocks(start, start+size)}
+			r.occupySlot(found, j, fleet.Task{TaskID: id, Before: j.trace[start]})
 			unassigned &^= makeSteps(start, start+size)
 			start += size
 			if start < gapEnd || r.isAtHead(j, start) {
@@ -48,6 +49,12 @@ func (r *round) startLeaves(j *Job, horizon time.Duration, takesRemainders bool)
 		}
 	}
 	return 0
+}
+
+// countSteps returns the steps of the shortest leaf that costs at least work, or else those of a segment.
+func (r *round) countSteps(work time.Duration) int {
+	stepCost := max(1, r.getLeafCost(1))
+	return int(min(max(1, (work+stepCost-1)/stepCost), time.Duration(r.layout.CountSteps())))
 }
 
 // selectLeafSize returns the steps of the first leaf in a gap. It makes a cut only if that saves more time than its
@@ -71,7 +78,7 @@ func (r *round) awaitsBlocks(j *Job, start, end int) bool {
 }
 
 // hasExecuted reports whether the serial pass has reached a block index. If not, it makes sure that the pass runs.
-func (r *round) hasExecuted(j *Job, blockIndex int) bool {
+func (r *round) hasExecuted(j *Job, blockIndex int, horizon time.Duration) bool {
 	if j.proof.executedEnd >= blockIndex {
 		return true
 	}
@@ -79,51 +86,8 @@ func (r *round) hasExecuted(j *Job, blockIndex int) bool {
 		return pass.ExecutedEnd >= blockIndex
 	}
 	blocks := fleet.Range{Start: j.proof.executedEnd, End: r.layout.GetBlockIndex(len(j.trace) - 1)}
-	r.startTask(j, fleet.Task{TaskID: fleet.TaskID{Kind: fleet.KindExecute, Range: blocks}})
+	if found := r.findSlot(request{job: j, kind: fleet.KindExecute, horizon: horizon}); found.worker != nil {
+		r.occupySlot(found, j, fleet.Task{TaskID: fleet.TaskID{Kind: fleet.KindExecute, Range: blocks}})
+	}
 	return false
-}
-
-// cancelLongLeaves cancels the first group's longest leaves if the idle slots would redo them in much less time than
-// they still need. That happens when the group loses jobs or the fleet gains slots. It reports whether it did.
-func (p *Planner) cancelLongLeaves(r *round) bool {
-	freeCount := r.countFreeSlots()
-	var leaves []*run
-	for _, j := range getFirstGroup(p.jobs) {
-		if freeCount <= 0 || p.getUnassignedSteps(j) != 0 && !j.IsBeforeSeal {
-			return false
-		}
-		for _, running := range p.listActiveRuns(j) {
-			if running.Kind == fleet.KindLeaf && p.getRemainingTime(running) > 2*p.getSlack(j, 0) {
-				leaves = append(leaves, running)
-			}
-		}
-	}
-	if len(leaves) == 0 {
-		return false
-	}
-	longest := p.getRemainingTime(slices.MaxFunc(leaves, func(a, b *run) int {
-		return cmp.Compare(p.getRemainingTime(a), p.getRemainingTime(b))
-	}))
-	leaves = slices.DeleteFunc(leaves, func(leaf *run) bool { return p.getRemainingTime(leaf) <= longest/2 })
-	losses, counts := map[*proof]time.Duration{}, map[*proof]int{}
-	for _, leaf := range leaves {
-		losses[leaf.proof] += p.getSpentTime(leaf) + messageDelay
-		counts[leaf.proof]++
-	}
-	for _, leaf := range leaves {
-		cutCount := p.countCuts(p.getBudget(leaf.proof)-losses[leaf.proof]) / counts[leaf.proof]
-		splitCount := min(1+freeCount/len(leaves), 1+cutCount, p.getSteps(leaf.Range).count())
-		redoTime := p.getCost(leaf.TaskID)/time.Duration(splitCount) +
-			time.Duration(bits.Len(uint(splitCount-1)))*(p.model.Join()+messageDelay)
-		if !leaf.IsCancellable || splitCount == 1 || redoTime+fleet.ReportInterval > longest*3/4 {
-			return false
-		}
-	}
-	for _, leaf := range leaves {
-		p.cancelRun(leaf)
-	}
-	for f, loss := range losses {
-		f.overhead += loss
-	}
-	return true
 }

@@ -28,12 +28,12 @@ var layout = fleet.Layout{SegmentCount: 60, BlockCount: stepCount, StepSize: 1}
 
 type simulation struct {
 	*plantest.Fleet
-	t           *testing.T
+	t           testing.TB
 	finishTimes map[*plan.Job]time.Duration
 	turn        uint64
 }
 
-func newSimulation(t *testing.T, profile cost.Profile, slotCounts ...int) *simulation {
+func newSimulation(t testing.TB, profile cost.Profile, slotCounts ...int) *simulation {
 	s := &simulation{
 		Fleet: plantest.New(layout, cost.Model{Total: proofCost, Profile: profile}, slotCounts...),
 		t:     t, finishTimes: map[*plan.Job]time.Duration{},

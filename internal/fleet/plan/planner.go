@@ -16,6 +16,8 @@ const (
 	retainedProofCount = 2 * protocol.MaxSegmentCount
 	// maxIdleResultCount limits the results of those proofs together. An unsplit proof has two.
 	maxIdleResultCount = 8 * retainedProofCount
+	// maxInputInterval is exceeded only in a pause, because the local worker's reports are inputs.
+	maxInputInterval = 2 * fleet.ReportInterval
 )
 
 // Planner is the state of one executor's queue. It is not safe for concurrent use.
@@ -27,14 +29,20 @@ type Planner struct {
 	// planTime is that of the last Plan.
 	planTime time.Time
 
-	// local is the executor's own worker, and also the first of workers.
-	local   *Worker
-	workers []*Worker
+	// local is the executor's own worker, and the first of workers and of executors.
+	local              *Worker
+	workers, executors []*Worker
+	keylessSlotCount   int
+	// typicalSpeed is the mean speed of the healthy slots.
+	typicalSpeed float64
+	// lossCount counts the leaves that have vanished with their keyless workers, and decays over lossWindow.
+	lossCount float64
+	fallback  fallback
 	// jobs holds the unfinished jobs, by rank after each Plan.
 	jobs []*Job
 	// proofs holds those with a job or a running task, and idleProofs the others that have a result.
-	proofs     map[fleet.Job]*proof
-	idleProofs lru.BasicLRU[fleet.Job, *proof]
+	proofs     map[proofKey]*proof
+	idleProofs lru.BasicLRU[proofKey, *proof]
 	// idleResultCount counts the results of idleProofs.
 	idleResultCount int
 	head            chainHead
@@ -58,8 +66,8 @@ type Order struct {
 // New returns a planner whose only worker is GetLocalWorker. That one has no slot until its first report.
 func New(layout fleet.Layout, model cost.Model) *Planner {
 	p := &Planner{
-		layout: layout, model: model,
-		proofs: map[fleet.Job]*proof{}, idleProofs: lru.NewBasicLRU[fleet.Job, *proof](retainedProofCount),
+		layout: layout, model: model, typicalSpeed: 1, fallback: fallback{clocks: map[protocol.Uint64]*epochClock{}},
+		proofs: map[proofKey]*proof{}, idleProofs: lru.NewBasicLRU[proofKey, *proof](retainedProofCount),
 	}
 	p.local = p.AddWorker("local")
 	return p
@@ -71,27 +79,47 @@ func (p *Planner) GetLocalWorker() *Worker { return p.local }
 // Plan returns the actions that the inputs since the last call require. The caller also calls it at least once per
 // fleet.ReportInterval.
 func (p *Planner) Plan(now time.Time) Actions {
-	p.now = now
-	p.markStalledRuns()
-	// A long pause of this process is not the workers' fault.
+	p.advanceClock(now)
 	elapsedTime := min(now.Sub(p.planTime), stallTimeout)
 	p.planTime = now
-	for _, j := range slices.Clone(p.jobs) {
+	p.decayLosses(elapsedTime)
+	p.reviewSpeeds()
+	p.jobs = slices.DeleteFunc(p.jobs, func(j *Job) bool {
 		p.chargeWaitTime(j, elapsedTime)
-		if p.concludeJob(j) {
-			p.reviewPenalties(j)
-			p.RemoveJob(j)
-			p.actions.FinishedJobs = append(p.actions.FinishedJobs, j)
+		if !p.concludeJob(j) {
+			return false
 		}
+		p.reviewPenalties(j)
+		p.fallback.countFinishedJob(j)
+		p.detachJob(j)
+		p.actions.FinishedJobs = append(p.actions.FinishedJobs, j)
+		return true
+	})
+	if !slices.IsSortedFunc(p.jobs, compareJobs) {
+		slices.SortStableFunc(p.jobs, compareJobs)
 	}
-	p.cancelUselessRuns()
-	slices.SortStableFunc(p.jobs, func(a, b *Job) int { return a.Rank.Compare(b.Rank) })
-	if len(p.jobs) > 0 && p.cancelLongLeaves(p.assignSlots()) {
+	p.reviewFallback(elapsedTime)
+	p.reviewRuns()
+	if len(p.jobs) > 0 && p.assignSlots().shortenTail() {
 		p.assignSlots()
 	}
 	actions := p.actions
 	p.actions = Actions{}
 	return actions
+}
+
+// advanceClock does not hold a pause of this process against the workers, whose reports it has yet to read. Otherwise
+// the first plan after it would repeat every task.
+func (p *Planner) advanceClock(now time.Time) {
+	if pause := now.Sub(p.now); pause > maxInputInterval && !p.now.IsZero() {
+		for _, w := range p.workers {
+			w.reportTime = w.reportTime.Add(pause)
+			for _, r := range w.runs {
+				r.startTime, r.progressTime = r.startTime.Add(pause), r.progressTime.Add(pause)
+			}
+		}
+	}
+	p.now = now
 }
 
 // getCost returns the CPU time that the model charges for a task.

@@ -14,9 +14,14 @@ const (
 	maxRetainedResults = 4 * fleet.MaxStepCount
 )
 
+type proofKey struct {
+	job        fleet.Job
+	isFallback bool
+}
+
 // proof is what the jobs with an equal fleet.Job.RemoveSeal share.
 type proof struct {
-	key  fleet.Job
+	key  proofKey
 	jobs []*Job
 	runs []*run
 	// results are the workers' unchecked claims. A later job checks them against its own trace.
@@ -30,8 +35,8 @@ type proof struct {
 }
 
 // acquireProof returns the proof of a job. Unless the caller adds a job or a run to it, it must call releaseProof.
-func (p *Planner) acquireProof(job fleet.Job) *proof {
-	key := job.RemoveSeal()
+func (p *Planner) acquireProof(job fleet.Job, isFallback bool) *proof {
+	key := proofKey{job.RemoveSeal(), isFallback}
 	if p.proofs[key] == nil {
 		retained, isRetained := p.idleProofs.Peek(key)
 		if !isRetained {
@@ -59,6 +64,16 @@ func (p *Planner) releaseProof(f *proof) {
 	}
 	p.idleProofs.Add(f.key, f)
 }
+
+// getLeadingJob returns the most urgent job of a proof that has one.
+func (f *proof) getLeadingJob() *Job {
+	if len(f.jobs) == 1 {
+		return f.jobs[0]
+	}
+	return slices.MinFunc(f.jobs, compareJobs)
+}
+
+func compareJobs(a, b *Job) int { return a.Rank.Compare(b.Rank) }
 
 func (f *proof) retainResult(result fleet.Result) {
 	isEqual := func(other fleet.Result) bool {

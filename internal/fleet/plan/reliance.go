@@ -7,29 +7,56 @@ import (
 	"arbiter/internal/fleet"
 )
 
-// maxLossCount is the number of a job's tasks that a worker may end without a usable result. Two planners that race
-// for its slots cause a few.
-const maxLossCount = 8
+const (
+	// maxLossCount is the number of a job's tasks that an executor may end without a usable result. Two planners that
+	// race for its slots cause a few.
+	maxLossCount = 8
+	// Once this many consecutive attempts of keyless workers have failed, a job uses only the proven ones, and then none.
+	// A faulty one can return under a new ID, so the job counts and not the worker.
+	maxUnprovenFaultCount = 2
+	maxKeylessFaultCount  = 4
+)
 
-// getMaxWaitTime returns the time for which one job relies on one other worker, and on all other planners together.
+// getMaxWaitTime returns the time for which one job relies on one other executor, and on all other planners together.
 // It is the time after which an unsplit proof is overdue. A stolen executor can invent tasks, restart them in honest
 // slots, or reconnect, and none of that extends this time.
 func (p *Planner) getMaxWaitTime() time.Duration { return stallTimeout + overdueFactor*p.model.Total }
 
-func (p *Planner) isReliable(j *Job, r *run) bool {
-	return !r.isStalled && !p.hasFailedOn(j, r.worker) && (r.IsOwn || j.foreignWaitTime < p.getMaxWaitTime()) &&
-		(r.worker == p.local || !r.worker.isLiar(p.now))
+// isAdmitted reports whether a job may get new tasks from a worker, as far as its own history says.
+func (p *Planner) isAdmitted(j *Job, w *Worker) bool {
+	switch {
+	case w.IsExecutor():
+		return j.waitTimes[w.name] < p.getMaxWaitTime()
+	case j.proof.key.isFallback:
+		return false
+	case w.isProven:
+		return j.faultCount < maxKeylessFaultCount
+	}
+	return j.faultCount < maxUnprovenFaultCount
 }
 
-// chargeWaitTime adds elapsedTime once for each party on whose tasks a job relies.
+func (p *Planner) isReliable(j *Job, r *run) bool {
+	w := r.worker
+	if r.isStalled || (w != p.local && w.isLiar(p.now)) || (!r.IsOwn && j.foreignWaitTime >= p.getMaxWaitTime()) {
+		return false
+	}
+	// A keyless worker's task that this planner has ordered lasts until it fails itself.
+	return p.isAdmitted(j, w) || (r.IsOwn && !w.IsExecutor())
+}
+
+// chargeWaitTime adds elapsedTime once for each executor on whose tasks a job relies, and once for all other planners.
 func (p *Planner) chargeWaitTime(j *Job, elapsedTime time.Duration) {
 	var names []string
 	hasForeignRun := false
-	for _, r := range p.listActiveRuns(j) {
-		hasForeignRun = hasForeignRun || !r.IsOwn
-		if r.IsOwn && r.worker != p.local && !slices.Contains(names, r.worker.name) {
+	for _, r := range j.proof.runs {
+		isCharged := !r.IsOwn || (r.worker.IsExecutor() && r.worker != p.local && !slices.Contains(names, r.worker.name))
+		switch {
+		case !isCharged || !p.isActive(j, r):
+		case r.IsOwn:
 			names = append(names, r.worker.name)
-			j.waitTimes[r.worker.name] += elapsedTime
+			j.addWaitTime(r.worker, elapsedTime)
+		default:
+			hasForeignRun = true
 		}
 	}
 	if hasForeignRun {
@@ -37,28 +64,57 @@ func (p *Planner) chargeWaitTime(j *Job, elapsedTime time.Duration) {
 	}
 }
 
+func (j *Job) addWaitTime(w *Worker, duration time.Duration) {
+	if j.waitTimes == nil {
+		j.waitTimes = map[string]time.Duration{}
+	}
+	j.waitTimes[w.name] += duration
+}
+
 // endRun removes a task that its worker no longer runs. It is a loss for a job that has ordered it and still needs it.
 func (p *Planner) endRun(r *run) {
-	for _, j := range r.proof.jobs {
-		if r.IsOwn && r.worker != p.local && r.Job == j.Job && p.canUseRun(j, r) {
-			j.waitTimes[r.worker.name] += p.getMaxWaitTime()/maxLossCount + 1
+	if !r.worker.IsExecutor() {
+		p.recordFault(r)
+	} else if r.IsOwn && r.worker != p.local {
+		for _, j := range r.proof.jobs {
+			if r.Job == j.Job && p.canUseRun(j, r) {
+				j.addWaitTime(r.worker, p.getMaxWaitTime()/maxLossCount+1)
+			}
 		}
 	}
 	p.removeRun(r)
 }
 
-func (p *Planner) recordFailure(j *Job, w *Worker, err error) {
-	j.waitTimes[w.name], j.lastErr, j.proof.overhead = p.getMaxWaitTime(), err, 0
+// recordFault counts the failed attempt of a keyless worker for each job that needs its task. Tasks that began at the
+// same count raise it only once, so the loss of many workers at once is one fault.
+func (p *Planner) recordFault(r *run) {
+	for _, j := range r.proof.jobs {
+		if !r.worker.IsExecutor() && len(j.trace) > 0 && p.canUseRun(j, r) {
+			j.faultCount, r.worker.isProven = max(j.faultCount, r.faultCount+1), false
+		}
+	}
 }
 
-// hasFailedOn reports whether a worker gets no more tasks of a job.
-func (p *Planner) hasFailedOn(j *Job, w *Worker) bool {
-	return j.waitTimes[w.name] >= p.getMaxWaitTime()
+// recordSuccess follows a correct leaf. If a keyless worker has computed it as the job's latest attempt, that attempt has
+// not failed.
+func (*Planner) recordSuccess(j *Job, r *run) {
+	r.worker.isProven = true
+	if !r.worker.IsExecutor() && r.IsOwn && r.faultCount == j.faultCount {
+		j.faultCount = max(0, j.faultCount-1)
+	}
+}
+
+// recordFailure follows an error or a wrong result. The end of its task then counts against a keyless worker.
+func (p *Planner) recordFailure(j *Job, w *Worker, err error) {
+	j.lastErr, j.proof.overhead = err, 0
+	if w.IsExecutor() {
+		j.addWaitTime(w, p.getMaxWaitTime())
+	}
 }
 
 func (p *Planner) hasFailedEverywhere(j *Job) bool {
-	return p.hasFailedOn(j, p.local) &&
-		!slices.ContainsFunc(p.workers, func(w *Worker) bool { return p.isHealthy(w) && !p.hasFailedOn(j, w) })
+	return !p.isAdmitted(j, p.local) &&
+		!slices.ContainsFunc(p.workers, func(w *Worker) bool { return p.isHealthy(w) && p.isAdmitted(j, w) })
 }
 
 // penalizeFailure spares a worker for a guest's task. A guest chooses its jobs, and its downloads yield to all others.

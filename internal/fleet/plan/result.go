@@ -4,7 +4,15 @@ import "arbiter/internal/fleet"
 
 // observeResult blames a worker only for a task that this planner has ordered. Another planner can order nonsense.
 func (p *Planner) observeResult(w *Worker, result fleet.Result) {
-	f := p.acquireProof(result.Job)
+	if result.IsFallback && !w.IsExecutor() {
+		return
+	}
+	if result.IsFallback && result.Kind == fleet.KindWrap && result.Err == nil {
+		original := result
+		original.IsFallback = false
+		p.observeResult(w, original)
+	}
+	f := p.acquireProof(result.Job, result.IsFallback)
 	defer p.releaseProof(f)
 	f.changeTime = p.now
 	switch {
@@ -28,8 +36,12 @@ func (p *Planner) observeResult(w *Worker, result fleet.Result) {
 				p.penalizeFailure(w, j.Rank)
 			}
 		case result.Kind != fleet.KindExecute:
-			if isAccepted := p.acceptResult(j, result); isOrdered {
+			isAccepted := p.acceptResult(j, result)
+			if isOrdered {
 				p.rateWorker(w, j, result.Kind, isAccepted)
+			}
+			if r := w.runsByID[result.TaskID]; isAccepted && r != nil && r.Kind == fleet.KindLeaf {
+				p.recordSuccess(j, r)
 			}
 		}
 	}
@@ -41,7 +53,7 @@ func (p *Planner) observeExecution(j *Job, result fleet.Result) {
 		return
 	}
 	j.isExecuted, j.isConfirmed = true, true
-	clear(j.waitTimes)
+	j.waitTimes, j.faultCount = nil, 0
 	p.replaceTrace(j, result.Trace)
 }
 

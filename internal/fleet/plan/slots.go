@@ -2,129 +2,236 @@ package plan
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"arbiter/internal/fleet"
 )
 
+// One slot in slotsPerSpare, up to maxSpareCount, serves only required jobs. Behind a backlog of long optional leaves,
+// a dispute would otherwise have to wait for them or discard them.
+const (
+	slotsPerSpare = 50
+	maxSpareCount = 20
+)
+
 // round is one pass over the queue.
 type round struct {
 	*Planner
+	// free holds the healthy workers that had a free slot when the round began. freeCount follows their slots.
+	free                 []*Worker
+	freeCount, slotCount int
 	// reservedCount is the number of free slots that earlier groups will use once their passes have advanced.
 	reservedCount float64
-	// victims holds the tasks that could be cancelled when the round began, the least urgent and newest first.
-	victims []*run
+	// firstReservedCount is the part of it that the first group must respect.
+	firstReservedCount float64
+	// areExecutorsReserved keeps their free slots for the fallback's leaves.
+	areExecutorsReserved bool
+	// lastRank is that of the least urgent task that can be cancelled.
+	lastRank fleet.Rank
+	// victims holds those tasks, the least urgent and newest first, and cheapVictims the ones within their proofs'
+	// budgets. Most rounds need neither, so listVictims fills them.
+	victims, cheapVictims []*run
+	locality
+}
+
+// slot is where a task can run.
+type slot struct {
+	worker *Worker
+	// victim is the task that occupies the slot, or nil.
+	victim *run
 }
 
 func (p *Planner) newRound() *round {
 	r := &round{Planner: p}
 	for _, w := range p.workers {
 		for _, running := range w.runs {
-			if running.IsCancellable {
-				r.victims = append(r.victims, running)
+			if running.IsCancellable && running.getRank().CompareGroups(r.lastRank) > 0 {
+				r.lastRank = running.getRank()
 			}
 		}
+		if !p.isHealthy(w) {
+			continue
+		}
+		r.slotCount += w.slotCount
+		if w.countFreeSlots() > 0 {
+			r.free = append(r.free, w)
+			r.freeCount += w.countFreeSlots()
+			r.indexHoldings(w)
+		}
 	}
-	slices.SortStableFunc(r.victims, func(a, b *run) int {
-		return cmp.Or(p.getRank(b).CompareGroups(p.getRank(a)), b.startTime.Compare(a.startTime))
-	})
 	return r
 }
 
-func (w *Worker) countFreeSlots() int { return max(0, w.slotCount-len(w.runs)) }
-
 // countFreeSlots returns the slots of healthy workers that are neither in use nor reserved.
-func (r *round) countFreeSlots() (count int) {
-	for _, w := range r.workers {
-		if r.isHealthy(w) {
-			count += w.countFreeSlots()
-		}
-	}
-	return count - int(r.reservedCount+0.5)
+func (r *round) countFreeSlots() int { return r.freeCount - int(r.reservedCount+0.5) }
+
+func (r *round) reserveSpareSlots() {
+	r.reservedCount += float64(min(r.slotCount/slotsPerSpare, maxSpareCount))
 }
 
 // hasSlotFor returns false if no job of a rank's group, or of a later one, can get a slot. That spares a saturated
 // fleet the pass over its queue.
 func (r *round) hasSlotFor(rank fleet.Rank) bool {
-	return slices.ContainsFunc(r.workers, func(w *Worker) bool { return w.countFreeSlots() > 0 }) ||
-		(len(r.victims) > 0 && r.getRank(r.victims[0]).CompareGroups(rank) > 0) ||
+	return r.countFreeSlots() > 0 || r.local.countFreeSlots() > 0 || r.lastRank.CompareGroups(rank) > 0 ||
 		slices.ContainsFunc(r.local.runs, func(held *run) bool { return !held.IsOwn })
 }
 
-// canServe reports whether a worker may get a task of a job. The local worker also serves during its penalty, but only
-// as the last resort, so that a job never depends on other processes.
-func (r *round) canServe(w *Worker, j *Job, kind fleet.Kind) bool {
-	if kind == fleet.KindConfirm {
+// request describes a task that needs a slot.
+type request struct {
+	job  *Job
+	kind fleet.Kind
+	// horizon is the time that a leaf may take.
+	horizon time.Duration
+}
+
+// canServe reports whether a worker may get a task, apart from its data. The local worker also serves during its
+// penalty, but only as the last resort, so that a job never depends on other processes.
+func (r *round) canServe(w *Worker, task request) bool {
+	j := task.job
+	if task.kind == fleet.KindConfirm {
 		return w == r.local
 	}
-	hasStalled := slices.ContainsFunc(w.runs, func(held *run) bool {
-		return held.proof == j.proof && held.isStalled && held.IsOwn
-	})
-	return !hasStalled && !r.hasFailedOn(j, w) && (r.isHealthy(w) || (w == r.local && len(r.listActiveRuns(j)) == 0))
+	isTooSlow := r.isSlow(w) && (task.kind != fleet.KindLeaf || scaleDuration(task.horizon, w.speed) < r.getLeafCost(1))
+	if !r.isAdmitted(j, w) || (r.areExecutorsReserved && w.IsExecutor()) {
+		return false
+	}
+	for _, held := range j.proof.runs {
+		if held.worker == w && held.isStalled && held.IsOwn {
+			return false
+		}
+	}
+	return (r.isHealthy(w) && !isTooSlow) || (w == r.local && !r.hasActiveRun(j))
+}
+
+// findSlot prefers a free slot to one whose task it would cancel. The result's worker is nil if there is neither.
+func (r *round) findSlot(task request) slot {
+	if w := r.findFreeWorker(task); w != nil {
+		return slot{worker: w}
+	}
+	if victim := r.findVictim(task); victim != nil {
+		return slot{worker: victim.worker, victim: victim}
+	}
+	r.recordShortage(task)
+	return slot{}
 }
 
 // startTask gives a task a slot, and returns false if it can have none.
 func (r *round) startTask(j *Job, task fleet.Task) bool {
-	w := r.findFreeWorker(j, task.Kind)
-	if w == nil {
-		victim := r.findVictim(j, task.Kind)
-		if victim == nil {
-			return false
-		}
-		w = victim.worker
-		r.victims = slices.DeleteFunc(r.victims, func(other *run) bool { return other == victim })
-		victim.proof.overhead += r.getSpentTime(victim)
-		r.cancelRun(victim)
+	found := r.findSlot(request{job: j, kind: task.Kind})
+	if found.worker != nil {
+		r.occupySlot(found, j, task)
 	}
-	r.startRun(w, j, task)
-	if task.Kind == fleet.KindExecute || task.Kind == fleet.KindLeaf {
-		j.dataWorker = w
-	}
-	return true
+	return found.worker != nil
 }
 
-// findFreeWorker prefers a healthy worker, then for a leaf the one that last had the segment's data, and then the least
-// loaded one.
-func (r *round) findFreeWorker(j *Job, kind fleet.Kind) (best *Worker) {
-	if r.reservedCount > 0 && r.countFreeSlots() <= 0 {
-		return nil
+func (r *round) occupySlot(found slot, j *Job, task fleet.Task) {
+	w := found.worker
+	freeCount := w.countFreeSlots()
+	if found.victim != nil {
+		found.victim.proof.overhead += r.getSpentTime(found.victim)
+		r.cancelRun(found.victim)
 	}
-	getScore := func(w *Worker) int {
-		switch {
-		case !r.isHealthy(w):
-			return 0
-		case kind == fleet.KindLeaf && w == j.dataWorker:
-			return math.MaxInt
+	r.startRun(w, j, task)
+	if r.isHealthy(w) {
+		r.freeCount -= freeCount - w.countFreeSlots()
+	}
+	if needsData(task.Kind) {
+		j.dataWorker = w
+	}
+}
+
+// findFreeWorker prefers a worker with few segments, because one with all can serve any other job.
+func (r *round) findFreeWorker(task request) (best *Worker) {
+	if r.countFreeSlots() > 0 {
+		best = r.findHolder(task)
+		if best == nil {
+			best = r.selectWorker(r.listOtherCandidates(task), task)
 		}
-		return w.countFreeSlots()
 	}
-	for _, w := range r.workers {
-		if w.countFreeSlots() > 0 && (best == nil || getScore(w) > getScore(best)) && r.canServe(w, j, kind) {
-			best = w
+	if best == nil && (r.reservedCount == 0 || r.countFreeSlots() > 0) && r.local.countFreeSlots() > 0 &&
+		r.canServe(r.local, task) && r.hasData(r.local, task) {
+		return r.local
+	}
+	return best
+}
+
+// selectWorker prefers a faster worker, then for a leaf the one that last used the segment's data, then a proven one,
+// and then the least loaded one.
+func (r *round) selectWorker(candidates []*Worker, task request) (best *Worker) {
+	bestScore := 0
+	for _, w := range candidates {
+		score := w.countFreeSlots()
+		if score == 0 {
+			continue
+		}
+		const unit = fleet.MaxSlotCount + 1
+		score += getSpeedGrade(w) * 4 * unit
+		if task.kind == fleet.KindLeaf && w == task.job.dataWorker {
+			score += 2 * unit
+		}
+		if w.isProven {
+			score += unit
+		}
+		if score > bestScore && r.canServe(w, task) && r.hasData(w, task) {
+			best, bestScore = w, score
 		}
 	}
 	return best
 }
 
-func (r *round) findVictim(j *Job, kind fleet.Kind) *run {
-	hasNoSlot := len(r.listActiveRuns(j)) == 0
-	for _, victim := range r.victims {
-		rank := r.getRank(victim)
-		if rank.CompareGroups(j.Rank) <= 0 {
-			break
+// getSpeedGrade returns 0 to 3. Workers with an equal grade count as equally fast.
+func getSpeedGrade(w *Worker) int { return min(3, int(w.speed*4)) }
+
+func (r *round) listVictims(includesExpensive bool) []*run {
+	if r.victims == nil {
+		for _, w := range r.workers {
+			for _, running := range w.runs {
+				if running.IsCancellable {
+					r.victims = append(r.victims, running)
+				}
+			}
 		}
-		if (r.canAffordLoss(victim) || (hasNoSlot && rank.Class > j.Rank.Class)) && r.canServe(victim.worker, j, kind) {
-			return victim
+		slices.SortFunc(r.victims, func(a, b *run) int {
+			return cmp.Or(b.getRank().CompareGroups(a.getRank()), b.startTime.Compare(a.startTime))
+		})
+		r.cheapVictims = slices.DeleteFunc(slices.Clone(r.victims), func(victim *run) bool {
+			return !r.canAffordLoss(victim)
+		})
+	}
+	list := &r.cheapVictims
+	if includesExpensive {
+		list = &r.victims
+	}
+	for len(*list) > 0 && (*list)[0].isRemoved {
+		*list = (*list)[1:]
+	}
+	return *list
+}
+
+func (r *round) findVictim(task request) *run {
+	j := task.job
+	isFallback, hasNoSlot := j.proof.key.isFallback, !r.hasActiveRun(j)
+	if r.lastRank.CompareGroups(j.Rank) > 0 {
+		for _, victim := range r.listVictims(isFallback || (hasNoSlot && r.lastRank.Class > j.Rank.Class)) {
+			rank := victim.getRank()
+			if victim.isRemoved {
+				continue
+			}
+			if rank.CompareGroups(j.Rank) <= 0 {
+				break
+			}
+			if (isFallback || (hasNoSlot && rank.Class > j.Rank.Class) || r.canAffordLoss(victim)) &&
+				r.canServe(victim.worker, task) && r.hasData(victim.worker, task) {
+				return victim
+			}
 		}
 	}
 	// A stolen executor can declare any rank, so the local slots serve this executor's own required jobs first.
-	if hasNoSlot && j.Rank.Class == fleet.ClassRequired && r.canServe(r.local, j, kind) {
+	if hasNoSlot && j.Rank.Class == fleet.ClassRequired && r.canServe(r.local, task) && r.hasData(r.local, task) {
 		for _, victim := range r.local.runs {
-			if !victim.IsOwn && !slices.ContainsFunc(victim.proof.jobs, func(other *Job) bool {
-				return slices.Contains(r.listActiveRuns(other), victim)
-			}) {
+			if !victim.IsOwn &&
+				!slices.ContainsFunc(victim.proof.jobs, func(other *Job) bool { return r.isActive(other, victim) }) {
 				return victim
 			}
 		}
@@ -133,34 +240,5 @@ func (r *round) findVictim(j *Job, kind fleet.Kind) *run {
 }
 
 func (r *round) canAffordLoss(victim *run) bool {
-	return r.getRank(victim).Class == fleet.ClassGuest || r.getSpentTime(victim) <= r.getBudget(victim.proof)
-}
-
-// getHorizon returns the time in which the slots that a job's group can get would finish work.
-func (r *round) getHorizon(j *Job, work time.Duration) time.Duration {
-	var freeTimes []time.Duration
-	for _, w := range r.workers {
-		if !r.isHealthy(w) {
-			continue
-		}
-		freeTimes = append(freeTimes, make([]time.Duration, w.countFreeSlots())...)
-		for _, running := range w.runs {
-			switch {
-			case running.IsCancellable && r.getRank(running).CompareGroups(j.Rank) > 0 && r.canAffordLoss(running):
-				freeTimes = append(freeTimes, 0)
-			case !running.isStalled:
-				freeTimes = append(freeTimes, r.getRemainingTime(running))
-			}
-		}
-	}
-	slices.Sort(freeTimes)
-	horizon := work
-	for index, freeTime := range freeTimes {
-		if index > 0 && freeTime >= horizon {
-			break
-		}
-		work += freeTime
-		horizon = work / time.Duration(index+1)
-	}
-	return horizon
+	return victim.getRank().Class == fleet.ClassGuest || r.getSpentTime(victim) <= r.getBudget(victim.proof)
 }

@@ -16,28 +16,38 @@ type WorkerStatus struct {
 	IsSilent, IsPenalized bool
 }
 
-// AddKeylessWorker is AddWorker for a machine that is no executor. Its id means nothing, because it can choose another.
-func (p *Planner) AddKeylessWorker(id, address string) *Worker {
-	w := p.AddWorker(id)
-	w.address = address
-	return w
+// CountWorkers returns the number of an executor's connections.
+func (p *Planner) CountWorkers(name string) (count int) {
+	for _, w := range p.executors {
+		if w.name == name {
+			count++
+		}
+	}
+	return count
 }
 
-// IsExecutor reports whether the worker has a certificate of its own.
-func (w *Worker) IsExecutor() bool { return w.address == "" }
+// CountLocalSlots returns the slots of the local worker.
+func (p *Planner) CountLocalSlots() int { return p.local.slotCount }
+
+// CountSlots returns the slots of the workers that are not silent.
+func (p *Planner) CountSlots() (count int) {
+	for _, w := range p.workers {
+		if w == p.local || !w.isSilent(p.now) {
+			count += w.slotCount
+		}
+	}
+	return count
+}
 
 // CountKeylessWorkers returns the number of workers that are no executors.
-func (p *Planner) CountKeylessWorkers() int { return len(p.ListKeylessWorkers()) }
+func (p *Planner) CountKeylessWorkers() int { return len(p.workers) - len(p.executors) }
 
 // CountKeylessSlots returns the slots that those workers would have if w had slotCount.
-func (p *Planner) CountKeylessSlots(w *Worker, slotCount int) (count int) {
-	if w.IsExecutor() || slotCount <= w.slotCount {
-		return 0
+func (p *Planner) CountKeylessSlots(w *Worker, slotCount int) int {
+	if w.IsExecutor() {
+		return p.keylessSlotCount
 	}
-	for _, other := range p.ListKeylessWorkers() {
-		count += other.SlotCount
-	}
-	return count - w.slotCount + slotCount
+	return p.keylessSlotCount - w.slotCount + slotCount
 }
 
 // ListKeylessWorkers describes the workers that are no executors.
@@ -45,7 +55,7 @@ func (p *Planner) ListKeylessWorkers() (statuses []WorkerStatus) {
 	for _, w := range p.workers {
 		if !w.IsExecutor() {
 			statuses = append(statuses, WorkerStatus{
-				ID: w.name, Address: w.address, SlotCount: w.slotCount, BusySlotCount: len(w.runs), Speed: 1,
+				ID: w.name, Address: w.address, SlotCount: w.slotCount, BusySlotCount: len(w.runs), Speed: w.speed,
 				IsSilent: w.isSilent(p.now), IsPenalized: p.now.Before(w.penaltyEndTime),
 			})
 		}
@@ -53,17 +63,19 @@ func (p *Planner) ListKeylessWorkers() (statuses []WorkerStatus) {
 	return statuses
 }
 
-// GetPendingWork returns the CPU time that the queued jobs still need, apart from their joins.
+// GetPendingWork returns the CPU time that the queued jobs still need, apart from their future joins.
 func (p *Planner) GetPendingWork() (work time.Duration) {
 	for _, j := range p.jobs {
-		if !p.isLeading(j) {
+		if j.proof.getLeadingJob() != j {
 			continue
 		}
-		work += p.getUnassignedWork(j) + p.model.Wrap()
-		for _, r := range p.listActiveRuns(j) {
-			work += max(0, p.getCost(r.TaskID)-p.getSpentTime(r))
-			if r.Kind == fleet.KindWrap {
-				work -= p.model.Wrap()
+		work += p.getUnassignedWork(j)
+		if p.findActiveRun(j, fleet.KindWrap) == nil {
+			work += p.model.Wrap()
+		}
+		for _, r := range j.proof.runs {
+			if p.isActive(j, r) {
+				work += max(0, r.cost-p.getSpentTime(r))
 			}
 		}
 	}

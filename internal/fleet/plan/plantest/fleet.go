@@ -1,5 +1,5 @@
-// Package plantest runs a planner with ideal workers in simulated time: each task takes exactly its cost, and messages
-// take no time.
+// Package plantest runs a planner with simulated workers on a simulated clock. Messages take no time, and a task takes
+// exactly its cost unless its worker has a fault.
 package plantest
 
 import (
@@ -25,23 +25,14 @@ type Fleet struct {
 	// OnFinish receives each finished job.
 	OnFinish func(*plan.Job)
 	Workers  []*Worker
-	// GetDuration returns the time for which a new task occupies its slot. By default that is its cost.
-	GetDuration func(taskCost time.Duration) time.Duration
-	// wakeTime is the next time at which a task ends or passes a block, or a report is due.
-	wakeTime time.Duration
-}
-
-// Worker is a simulated machine.
-type Worker struct {
-	view       *plan.Worker
-	slotCount  int
-	orderCount uint64
-	runs       []run
-}
-
-type run struct {
-	fleet.Task
-	startTime, duration time.Duration
+	// PlanInterval is the shortest time between two plans. Events within it wait for the next one.
+	PlanInterval time.Duration
+	// FetchTime is how long a worker takes to follow an Order.Fetch, and FetchCount counts those orders.
+	FetchTime  time.Duration
+	FetchCount int
+	// wakeTime is the next time at which the planner or a worker has something to do.
+	wakeTime    time.Duration
+	workersByID map[*plan.Worker]*Worker
 }
 
 // New returns a fleet with one worker for each element of slotCounts. The first is the planner's own.
@@ -49,24 +40,36 @@ func New(layout fleet.Layout, model cost.Model, slotCounts ...int) *Fleet {
 	f := &Fleet{
 		Planner: plan.New(layout, model), Layout: layout, Model: model,
 		CPUTimes: map[fleet.Job]time.Duration{}, OnFinish: func(*plan.Job) {},
-		GetDuration: func(taskCost time.Duration) time.Duration { return taskCost },
+		workersByID: map[*plan.Worker]*Worker{},
 	}
-	f.Workers = []*Worker{{view: f.GetLocalWorker(), slotCount: slotCounts[0]}}
+	f.addWorker(f.GetLocalWorker(), slotCounts[0])
 	for _, slotCount := range slotCounts[1:] {
 		f.StartWorker(slotCount)
 	}
 	return f
 }
 
-// StartWorker adds a worker.
-func (f *Fleet) StartWorker(slotCount int) {
-	f.Workers = append(f.Workers, &Worker{view: f.AddWorker(strconv.Itoa(len(f.Workers))), slotCount: slotCount})
+// StartWorker adds the worker of an executor.
+func (f *Fleet) StartWorker(slotCount int) *Worker {
+	return f.addWorker(f.AddWorker(strconv.Itoa(len(f.workersByID))), slotCount)
+}
+
+// StartKeylessWorker adds a worker that is no executor. All have the same ID, which is also that of the local worker.
+func (f *Fleet) StartKeylessWorker(slotCount int) *Worker {
+	return f.addWorker(f.AddKeylessWorker("local", "address"), slotCount)
+}
+
+func (f *Fleet) addWorker(view *plan.Worker, slotCount int) *Worker {
+	w := &Worker{view: view, slotCount: slotCount, Speed: 1, wakeTime: f.Now}
+	f.Workers, f.workersByID[view] = append(f.Workers, w), w
 	f.Wake()
+	return w
 }
 
 // KillWorker removes a worker other than the first, with its running tasks.
 func (f *Fleet) KillWorker(index int) {
 	w := f.Workers[index]
+	f.advanceWorker(w)
 	for len(w.runs) > 0 {
 		f.endRun(w, 0)
 	}
@@ -108,62 +111,22 @@ func (f *Fleet) ExtendTrace(j *plan.Job, stepCount int) {
 func (f *Fleet) AdvanceTo(endTime time.Duration) {
 	for f.wakeTime <= endTime {
 		f.Now = f.wakeTime
-		f.wakeTime += fleet.ReportInterval
 		for _, w := range f.Workers {
-			f.ObserveReport(f.getTime(), w.view, f.takeReport(w))
+			if w.wakeTime <= f.Now {
+				f.ObserveReport(f.getTime(), w.view, f.takeReport(w))
+			}
 		}
 		actions := f.Plan(f.getTime())
 		for _, order := range actions.Orders {
-			f.applyOrder(order)
-			f.Wake()
+			f.applyOrder(f.workersByID[order.Worker], order.Order)
+		}
+		f.wakeTime = f.Now + fleet.ReportInterval
+		for _, w := range f.Workers {
+			f.wakeTime = min(f.wakeTime, max(w.wakeTime, f.Now+f.PlanInterval))
 		}
 		for _, j := range actions.FinishedJobs {
 			f.OnFinish(j)
 		}
 	}
 	f.Now = endTime
-}
-
-func (f *Fleet) applyOrder(order plan.Order) {
-	w := f.Workers[slices.IndexFunc(f.Workers, func(w *Worker) bool { return w.view == order.Worker })]
-	w.orderCount++
-	if order.Cancel != nil {
-		f.endRun(w, slices.IndexFunc(w.runs, func(r run) bool { return r.TaskID == *order.Cancel }))
-		return
-	}
-	if len(w.runs) == w.slotCount {
-		panic("the planner has ordered a task without a free slot")
-	}
-	duration := f.GetDuration(order.Start.GetCost(f.Model, f.Layout.BlockCount))
-	w.runs = append(w.runs, run{Task: *order.Start, startTime: f.Now, duration: duration})
-}
-
-func (f *Fleet) endRun(w *Worker, index int) {
-	f.CPUTimes[w.runs[index].Job.RemoveSeal()] += f.Now - w.runs[index].startTime
-	w.runs = slices.Delete(w.runs, index, index+1)
-}
-
-func (f *Fleet) takeReport(w *Worker) fleet.Report {
-	report := fleet.Report{SlotCount: w.slotCount, OrderCount: w.orderCount}
-	for index, r := range slices.Backward(w.runs) {
-		spent := f.Now - r.startTime
-		if spent >= r.duration {
-			part := fleet.Part{Range: r.Range, PreRoot: getRoot(r.Job, r.Start), PostRoot: getRoot(r.Job, r.End)}
-			report.Results = append(report.Results, fleet.Result{TaskID: r.TaskID, IsOwn: true, Part: part})
-			f.endRun(w, index)
-			continue
-		}
-		speed := float64(r.GetCost(f.Model, f.Layout.BlockCount)) / float64(r.duration)
-		progress := fleet.Progress{Work: uint64(spent), CPUTime: max(1, time.Duration(speed*float64(spent)))}
-		f.wakeTime = min(f.wakeTime, r.startTime+r.duration)
-		if r.Kind == fleet.KindExecute {
-			blockCost := r.duration/time.Duration(r.CountBlocks()) + 1
-			progress.ExecutedEnd = r.Start + int(spent/blockCost)
-			f.wakeTime = min(f.wakeTime, f.Now+blockCost-spent%blockCost)
-		}
-		report.Tasks = append(report.Tasks, fleet.Status{
-			TaskID: r.TaskID, Rank: r.Rank, IsOwn: true, IsCancellable: true, Progress: progress,
-		})
-	}
-	return report
 }

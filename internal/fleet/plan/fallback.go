@@ -1,0 +1,90 @@
+package plan
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"arbiter/internal/fleet"
+	"arbiter/protocol"
+)
+
+// fallback keeps the promise of one proof's time for each bond, whatever the keyless workers do. When the oldest epoch
+// has used up the time that the executors alone would not need, they prove its jobs a second time, one by one. That
+// proof shares no task with the first, so a worker can neither delay it nor make a part of it useless.
+type fallback struct {
+	// job is the second proof of original. Both are nil while there is none.
+	job, original *Job
+	clocks        map[protocol.Uint64]*epochClock
+}
+
+// epochClock exists from when an epoch's required jobs first lead the queue until they have all ended.
+type epochClock struct {
+	// leadTime is for how long they have led it.
+	leadTime      time.Duration
+	finishedCount int
+}
+
+// getAllowance returns the time that one job may leave to the keyless workers.
+func (p *Planner) getAllowance(j *Job) time.Duration {
+	slotCount := 0
+	for _, w := range p.executors {
+		if p.isHealthy(w) && w.holdings.Contains(j.Job) {
+			slotCount += w.slotCount
+		}
+	}
+	leafCount := max(1, min(slotCount, p.layout.CountSteps(), 1+p.countCuts(p.model.Total*overheadPercent/100)))
+	proofTime := p.model.Execute() + p.getLeafCost((p.layout.CountSteps()+leafCount-1)/leafCount) +
+		time.Duration(bits.Len(uint(leafCount-1)))*p.model.Join() + p.model.Wrap()
+	return max(0, p.model.Total-proofTime*11/10)
+}
+
+func (f *fallback) countFinishedJob(j *Job) {
+	if clock := f.clocks[j.Rank.Epoch]; clock != nil && j.Rank.Class == fleet.ClassRequired {
+		clock.finishedCount++
+	}
+}
+
+// reviewFallback starts or ends the second proof. It requires that the jobs are sorted.
+func (p *Planner) reviewFallback(elapsedTime time.Duration) {
+	f := &p.fallback
+	if len(p.jobs) == 0 || p.jobs[0].Rank.Class != fleet.ClassRequired {
+		clear(f.clocks)
+		p.endFallback()
+		return
+	}
+	group, epoch := getFirstGroup(p.jobs), p.jobs[0].Rank.Epoch
+	maps.DeleteFunc(f.clocks, func(other protocol.Uint64, _ *epochClock) bool { return other < epoch })
+	clock := f.clocks[epoch]
+	if clock == nil {
+		clock = &epochClock{}
+		f.clocks[epoch] = clock
+	} else {
+		clock.leadTime += elapsedTime
+	}
+	if !slices.Contains(group, f.original) {
+		p.endFallback()
+		index := slices.IndexFunc(group, hasKeylessRun)
+		if index < 0 || clock.leadTime < p.getAllowance(group[index])*time.Duration(len(group)+clock.finishedCount) {
+			return
+		}
+		f.original, f.job = group[index], p.newJob(group[index].Job, group[index].Rank, true)
+	}
+	if !slices.Equal(f.job.trace, f.original.trace) {
+		clear(f.job.waitTimes)
+		p.replaceTrace(f.job, f.original.trace)
+	}
+	p.chargeWaitTime(f.job, elapsedTime)
+}
+
+func hasKeylessRun(j *Job) bool {
+	return slices.ContainsFunc(j.proof.runs, func(r *run) bool { return !r.worker.IsExecutor() })
+}
+
+func (p *Planner) endFallback() {
+	if f := &p.fallback; f.job != nil {
+		p.detachJob(f.job)
+		f.job, f.original = nil, nil
+	}
+}

@@ -1,0 +1,250 @@
+package plan_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"arbiter/internal/fleet"
+	"arbiter/internal/fleet/cost"
+	"arbiter/internal/fleet/plan"
+	"arbiter/internal/fleet/plan/plantest"
+	"arbiter/protocol"
+)
+
+// newFleet returns three hosts and keyless workers, with a planner that is paced as a busy one is.
+func newFleet(t testing.TB, workerCount, slotCount int) *simulation {
+	s := newSimulation(t, cost.Default, 7, 7, 7)
+	s.PlanInterval, s.FetchTime = 30*ms, 2*time.Second
+	for range workerCount {
+		s.StartKeylessWorker(slotCount)
+	}
+	s.AdvanceTo(time.Second)
+	return s
+}
+
+func (s *simulation) listKeylessWorkers() []*plantest.Worker { return s.Workers[3:] }
+
+func (s *simulation) submitBacklog(epochCount, segmentCount int, class fleet.Class) (jobs []*plan.Job) {
+	for epoch := 1; epoch <= epochCount; epoch++ {
+		jobs = append(jobs, s.submitEpoch(epoch, segmentCount, class)...)
+	}
+	return jobs
+}
+
+func (s *simulation) requireDelay(maxDelay time.Duration, jobs ...*plan.Job) {
+	s.t.Helper()
+	delay := s.waitForJobs(jobs...)
+	s.t.Logf("%s and %s of CPU time", delay, s.getTotalCPUTime())
+	assert.LessOrEqual(s.t, delay, maxDelay)
+}
+
+func TestThousandAttackersOnThousandWorkers(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 1000, 1)
+	s.requireDelay(22500*ms, s.submitBacklog(200, 5, fleet.ClassRequired)...)
+	s.requireBudgets()
+}
+
+func TestDisputeOvertakesAValidityBacklog(t *testing.T) {
+	t.Parallel()
+	for _, attackTime := range []time.Duration{12 * time.Second, 16 * time.Second} {
+		s := newFleet(t, 125, 8)
+		backlog := s.submitBacklog(25, 60, fleet.ClassOptional)
+		s.AdvanceTo(attackTime)
+		promoted := backlog[120]
+		promoted.Rank.Class = fleet.ClassRequired
+		s.Wake()
+		s.requireDelay(4*time.Second, promoted)
+		s.requireDelay(3500*ms, s.submitJob(newJob(30, 0), fleet.ClassRequired, stepCount))
+		s.waitForJobs(backlog...)
+		assert.LessOrEqual(t, s.Now, 35*time.Second) // The work takes 29.4 s, and began after 1 s.
+	}
+}
+
+func TestSlowWorkersCostAProofLittle(t *testing.T) {
+	t.Parallel()
+	for slowTime := time.Duration(0); slowTime < 2600*ms; slowTime += 200 * ms {
+		for _, speed := range []float64{0.02, 0.2} {
+			s := newFleet(t, 64, 1)
+			jobs := s.submitEpoch(1, 1, fleet.ClassRequired)
+			s.AdvanceTo(s.Now + slowTime)
+			for _, w := range append(s.Workers[:1:1], s.listKeylessWorkers()[:2]...) {
+				w.Speed = speed
+			}
+			assert.LessOrEqual(t, slowTime+s.waitForJobs(jobs...), 4300*ms, "speed %v after %s", speed, slowTime)
+		}
+	}
+}
+
+func TestWorkersOfUnequalSpeedsFinishTogether(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 16, 7)
+	for _, w := range s.listKeylessWorkers()[:8] {
+		w.Speed = 0.5
+	}
+	s.requireDelay(50*time.Second, s.submitBacklog(4, 60, fleet.ClassRequired)...) // The work takes 45.7 s.
+}
+
+func TestFleetThatIsSlowEverywhereRepeatsNoTask(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 8, 7)
+	for _, w := range s.Workers {
+		w.Speed = 0.4
+	}
+	jobs := s.submitBacklog(2, 60, fleet.ClassRequired)
+	s.requireDelay(84*time.Second, jobs...) // The work takes 77.9 s.
+	assert.LessOrEqual(t, s.getTotalCPUTime(), time.Duration(len(jobs))*proofCost*103/100)
+}
+
+func TestChurnShortensTheLeaves(t *testing.T) {
+	t.Parallel()
+	for _, firstLossTime := range []time.Duration{3 * time.Second, 19 * time.Second} {
+		s, random := newFleet(t, 100, 2), rand.New(rand.NewPCG(1, 2))
+		jobs := s.submitBacklog(18, 60, fleet.ClassRequired)
+		for lossTime := firstLossTime; len(s.finishTimes) < len(jobs); lossTime += 20 * time.Second {
+			s.AdvanceTo(lossTime)
+			for replacedCount := range 30 {
+				s.KillWorker(3 + random.IntN(100-replacedCount))
+				s.StartKeylessWorker(2)
+			}
+		}
+		s.Now = time.Second
+		s.requireDelay(112*time.Second, jobs...) // The work takes 97.7 s.
+	}
+}
+
+func TestTenthOfTheWorkersLies(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 300, 1)
+	for _, w := range s.listKeylessWorkers()[:30] {
+		w.Fault = plantest.FaultLie
+	}
+	s.requireDelay(25*time.Second, s.submitBacklog(60, 5, fleet.ClassRequired)...)
+}
+
+// Each worker holds a stripe of each epoch, and that of its neighbour.
+func TestTasksGoWhereTheirDataIs(t *testing.T) {
+	t.Parallel()
+	for _, isShuffled := range []bool{false, true} {
+		s := newFleet(t, 16, 7)
+		for index, w := range s.listKeylessWorkers() {
+			w.Holdings.IsPartial = true
+			for epoch := range protocol.Uint64(8) {
+				for _, stripe := range []protocol.Uint64{protocol.Uint64(index), protocol.Uint64(index+1) % 16} {
+					w.Holdings.Ranges = append(w.Holdings.Ranges,
+						fleet.SegmentRange{Epoch: epoch + 1, Start: stripe * 60 / 16, End: (stripe + 1) * 60 / 16})
+				}
+			}
+		}
+		s.AdvanceTo(2 * time.Second)
+		jobs := s.submitBacklog(8, 60, fleet.ClassRequired)
+		for index, turn := range rand.New(rand.NewPCG(1, 2)).Perm(len(jobs)) {
+			if isShuffled {
+				jobs[index].Rank.Turn = uint64(turn)
+			}
+		}
+		s.requireDelay(12*time.Second, jobs[:60]...)
+		s.Now = 2 * time.Second
+		s.requireDelay(78*time.Second, jobs...) // The work takes 72.2 s.
+		assert.Less(t, s.FetchCount, len(jobs)/8)
+	}
+}
+
+func TestIdleWorkersFetchTheSegmentsThatLackSlots(t *testing.T) {
+	t.Parallel()
+	s := newFleet(t, 16, 7)
+	for _, w := range s.listKeylessWorkers() {
+		w.Holdings.IsPartial = true
+	}
+	s.AdvanceTo(2 * time.Second)
+	s.requireDelay(16*time.Second, s.submitEpoch(1, 60, fleet.ClassRequired)...) // The hosts alone take 58 s.
+	t.Log(s.FetchCount, "fetches")
+}
+
+func TestExecutorsDownloadASegmentThatNobodyHolds(t *testing.T) {
+	s := newFleet(t, 0, 0)
+	for _, w := range s.Workers {
+		w.Holdings = fleet.Holdings{IsPartial: true, IsFetching: true}
+	}
+	s.AdvanceTo(2 * time.Second)
+	s.requireDelay(3500*ms, s.submitEpoch(1, 1, fleet.ClassRequired)...)
+}
+
+// Every keyless worker is faulty, changes its fault and speed at random, and returns under a new ID.
+func TestExecutorsKeepTheBoundOfOneProofForEachBondAgainstAllWorkers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(150) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		profile := []cost.Profile{cost.Default, cost.Expensive}[seed%2]
+		s := newSimulation(t, profile, 1+random.IntN(7), 1+random.IntN(7), 1+random.IntN(7))
+		s.PlanInterval = 10 * ms
+		for range 1 + random.IntN(12) {
+			s.StartKeylessWorker(1 + random.IntN(40))
+		}
+		s.AdvanceTo(time.Second)
+		s.submitEpoch(9, random.IntN(2)*60, fleet.ClassOptional)
+		s.AdvanceTo(s.Now + time.Duration(random.IntN(15_000))*ms)
+		startTime, jobs := s.Now, s.submitBacklog(1+random.IntN(2), 1+random.IntN(3), fleet.ClassRequired)
+		deadline := startTime + time.Duration(len(jobs))*proofCost
+		for s.Now < deadline {
+			for _, w := range s.listKeylessWorkers() {
+				if s.Now == startTime || random.IntN(4) == 0 {
+					w.Fault = plantest.Fault(random.IntN(int(plantest.FaultCount)))
+					w.Speed = []float64{1, 1, 0.5, 0.3, 0.05}[random.IntN(5)]
+				}
+			}
+			if random.IntN(2) == 0 {
+				s.KillWorker(3 + random.IntN(len(s.Workers)-3))
+				s.StartKeylessWorker(1 + random.IntN(40)).Fault = plantest.FaultHang
+			}
+			s.AdvanceTo(min(deadline, s.Now+time.Duration(random.IntN(2000))*ms))
+		}
+		for _, j := range jobs {
+			assert.Positive(t, s.finishTimes[j], "seed %d", seed)
+		}
+	}
+}
+
+// The workers hang, and replace each other, so that there are always free slots without a record.
+func TestEndlessNewWorkersDoNotStarveAnOptionalJob(t *testing.T) {
+	s := newFleet(t, 0, 0)
+	jobs := s.submitEpoch(1, 4, fleet.ClassOptional)
+	for len(s.finishTimes) < len(jobs) {
+		s.StartKeylessWorker(500).Fault = plantest.FaultHang
+		s.AdvanceTo(s.Now + 500*ms)
+		require.Less(t, s.Now, 30*time.Second)
+	}
+}
+
+func TestPauseOfThePlannerRepeatsNoTask(t *testing.T) {
+	p := plan.New(layout, cost.Model{Total: proofCost})
+	now, worker := time.Unix(1, 0), p.AddKeylessWorker("a", "address")
+	p.ObserveReport(now, worker, fleet.Report{SlotCount: 1})
+	p.SetTrace(now, p.AddJob(now, newJob(1, 0), fleet.Rank{Class: fleet.ClassOptional}), make(fleet.Trace, stepCount+1), true)
+	require.Len(t, p.Plan(now).Orders, 1)
+	now = now.Add(time.Minute)
+	p.ObserveReport(now, p.GetLocalWorker(), fleet.Report{SlotCount: 1})
+	require.Empty(t, p.Plan(now).Orders)
+}
+
+func TestPendingWorkFallsWithTheProgress(t *testing.T) {
+	s := newFleet(t, 0, 0)
+	jobs := s.submitEpoch(1, 42, fleet.ClassRequired)
+	require.Equal(t, 42*proofCost, s.GetPendingWork())
+	s.AdvanceTo(s.Now + 10*time.Second)
+	require.InDelta(t, 42*20-21*10, s.GetPendingWork().Seconds(), 5)
+	s.waitForJobs(jobs...)
+	require.Zero(t, s.GetPendingWork())
+}
+
+// BenchmarkValidityBacklog reports the simulated delay. Its time is that of the planner and the simulated workers.
+func BenchmarkValidityBacklog(b *testing.B) {
+	for b.Loop() {
+		s := newFleet(b, 1000, 8)
+		b.ReportMetric(s.waitForJobs(s.submitBacklog(200, 60, fleet.ClassOptional)...).Seconds(), "simulated-s")
+	}
+}

@@ -1,0 +1,123 @@
+package plan
+
+import (
+	"time"
+
+	"arbiter/internal/fleet"
+)
+
+const (
+	// minSampleTime is the shortest time over which a speed is measured.
+	minSampleTime = 150 * time.Millisecond
+	minSpeed      = 0.01
+	// fullSpeed is the measured speed from which a worker counts as having its cores to itself.
+	fullSpeed = 0.85
+	// speedLifetime is the time after which an idle worker gets another chance to show its speed.
+	speedLifetime = 10 * time.Second
+	// overdueFactor times its planned duration, plus stallTimeout, is the time after which a task is stalled, whatever
+	// its worker reports.
+	overdueFactor = 3
+	// A task has lagged once it is behind its plan by minLag plus a tenth of its cost. That keeps a short pause from
+	// costing a long task twice.
+	minLag = 250 * time.Millisecond
+)
+
+// pace is how fast a task uses CPU time. 1 is a whole core.
+type pace struct {
+	// plannedSpeed is that of the worker when the task began, and so is speed until the task has lagged. It is then
+	// that of the latest sample.
+	plannedSpeed, speed float64
+	// sample is the progress at the end of the last sample.
+	sample fleet.Progress
+}
+
+func newPace(speed float64) pace {
+	return pace{plannedSpeed: roundSpeed(speed), speed: roundSpeed(speed)}
+}
+
+// roundSpeed keeps the noise of measurements out of the sizes of leaves.
+func roundSpeed(speed float64) float64 {
+	if speed >= fullSpeed {
+		return 1
+	}
+	return max(speed, minSpeed)
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
+
+func (p *Planner) measureSpeed(r *run) {
+	duration := r.ElapsedTime - r.sample.ElapsedTime
+	if duration < minSampleTime {
+		return
+	}
+	measured := min(max(0, float64(r.CPUTime-r.sample.CPUTime)/float64(duration)), 1)
+	r.sample = r.Progress
+	if r.hasLagged() {
+		r.speed = roundSpeed(measured)
+	}
+	w := r.worker
+	if p.now.Sub(w.speedTime) >= speedLifetime {
+		w.speed = measured
+	}
+	// Each slot contributes a sample, so that the average spans about the same time on every worker.
+	w.speed += (measured - w.speed) / float64(1+2*len(w.runs))
+	w.speedTime = p.now
+}
+
+// reviewSpeeds forgets old measurements, and computes the speed against which a task counts as slow. On a fleet that is
+// slow everywhere, none does.
+func (p *Planner) reviewSpeeds() {
+	var sum, slotCount float64
+	for _, w := range p.workers {
+		if p.now.Sub(w.speedTime) >= speedLifetime {
+			w.speed = 1
+		}
+		if p.isHealthy(w) {
+			sum += w.speed * float64(w.slotCount)
+			slotCount += float64(w.slotCount)
+		}
+	}
+	p.typicalSpeed = roundSpeed(sum / max(1, slotCount))
+}
+
+// isSlow reports whether a worker would hold up a proof with any task that cannot be cut to its speed.
+func (p *Planner) isSlow(w *Worker) bool { return w.speed < p.typicalSpeed/4 }
+
+func (r *run) hasLagged() bool {
+	return r.ElapsedTime-scaleDuration(r.CPUTime, 1/r.plannedSpeed) >= minLag+r.cost/10
+}
+
+// isLate reports whether a copy of a task would finish much earlier. A leaf's copy is expensive, so it must halve the
+// remaining time. With idle slots, splitLongLeaves is less strict.
+func (p *Planner) isLate(r *run) bool {
+	copyTime := scaleDuration(r.cost, 1/p.typicalSpeed)
+	if r.Kind == fleet.KindLeaf {
+		copyTime *= 2
+	}
+	return r.Kind != fleet.KindConfirm && r.hasLagged() && p.getRemainingTime(r) > copyTime+fleet.ReportInterval
+}
+
+// markLate has other slots repeat a task that keeps running. That is a fault, so the repetition can be split.
+func (*Planner) markLate(r *run) {
+	r.isLate, r.isStalled, r.proof.overhead = true, true, 0
+}
+
+func (p *Planner) markStalledRun(r *run) {
+	if r.Kind == fleet.KindConfirm || r.isLate {
+		return
+	}
+	if p.isLate(r) {
+		p.markLate(r)
+		p.recordFault(r)
+		return
+	}
+	isOverdue := p.now.Sub(r.startTime) >= stallTimeout+scaleDuration(r.cost, overdueFactor/r.plannedSpeed)
+	r.isStalled = isOverdue || p.now.Sub(r.progressTime) >= stallTimeout
+	if r.isStalled && !r.isLost && !r.worker.IsExecutor() {
+		r.proof.overhead = 0
+		p.recordLoss(r)
+		p.recordFault(r)
+	}
+}
