@@ -65,18 +65,23 @@ func (l *link) sendOrder(order fleet.Order) {
 }
 
 // Send implements worker.Link. Reports cause orders, so it refuses those of a peer that does not follow them.
-func (l *link) Send(report fleet.Report) (err error) {
-	l.queue.update(func(now time.Time) {
-		isBehind := len(l.orders) > maxOrderBacklog || l.orderCount-report.OrderCount > maxOrderBacklog
-		if isBehind && l.worker != l.queue.planner.GetLocalWorker() {
-			err = errOrderBacklog
-		} else if l.queue.planner.CountKeylessSlots(l.worker, report.SlotCount) > maxWorkerSlotCount {
-			err = errFleetFull
-		} else if l.queue.links[l.worker] == l {
-			l.queue.planner.ObserveReport(now, l.worker, report)
-		}
-	})
-	return err
+func (l *link) Send(report fleet.Report) error {
+	q := l.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isLocal := l.worker == q.planner.GetLocalWorker()
+	switch {
+	case q.links[l.worker] != l:
+		return errLinkClosed
+	case !isLocal && (len(l.orders) > maxOrderBacklog || l.orderCount-report.OrderCount > maxOrderBacklog):
+		return errOrderBacklog
+	case q.planner.CountKeylessSlots(l.worker, report.SlotCount) > maxWorkerSlotCount:
+		return errFleetFull
+	}
+	if q.planner.ObserveReport(time.Now(), l.worker, report) || isLocal {
+		q.requestPlan()
+	}
+	return nil
 }
 
 // Receive implements worker.Link.

@@ -65,18 +65,25 @@ func (q *queue) update(change func(now time.Time)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	change(time.Now())
+	q.requestPlan()
+}
+
+func (q *queue) requestPlan() {
 	select {
 	case q.changed <- struct{}{}:
 	default:
 	}
 }
 
-// run plans after each change until ctx ends. The local worker's reports are changes, so it needs no timer.
+// run plans after each change until ctx ends. The local worker's reports are changes, so it needs no timer. A plan takes
+// milliseconds in a large fleet, and the pause after it leaves the mutex to the inputs for two thirds of the time.
 func (q *queue) run(ctx context.Context) {
 	for {
 		select {
 		case <-q.changed:
+			startTime := time.Now()
 			q.performActions()
+			time.Sleep(min(2*time.Since(startTime), fleet.ReportInterval))
 		case <-ctx.Done():
 			q.update(func(time.Time) {
 				for _, e := range q.entries {
