@@ -75,8 +75,9 @@ func (q *queue) requestPlan() {
 	}
 }
 
-// run plans after each change until ctx ends. The local worker's reports are changes, so it needs no timer. A plan takes
-// milliseconds in a large fleet, and the pause after it leaves the mutex to the inputs for two thirds of the time.
+// run plans after each change until ctx ends. The local worker's reports are changes, so it needs no timer. A plan
+// takes milliseconds in a large fleet, and the pause after it leaves the mutex to the inputs for two thirds of the
+// time.
 func (q *queue) run(ctx context.Context) {
 	for {
 		select {

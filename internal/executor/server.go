@@ -170,7 +170,8 @@ func newLocalWorker(h *handler, name string, hasLowPriority bool, runtime *servi
 		h.queue.countSlots)
 	addGauge(runtime, "arbiter_executor_pending_cpu_seconds", "CPU time that the executor's jobs still need.",
 		func() int { return int(h.queue.getPendingWork().Seconds()) })
-	addGauge(runtime, "arbiter_executor_workers", "Connected workers.", func() int { return len(h.queue.listWorkers()) })
+	addGauge(runtime, "arbiter_executor_workers", "Connected workers.",
+		func() int { return len(h.queue.listWorkers()) })
 	return local
 }
 

@@ -26,5 +26,6 @@ func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity) error
 		return pki.CheckNotRevoked(certificate, h.rules.revocations.GetSerials())
 	})
 	fleetpb.RegisterFleetServer(server.ForRole(pki.RoleWorker), fleetService{handler: h})
-	return server.Serve(ctx, netutil.LimitListener(listener, 2*maxWorkerCount), identity.NewServerConfig(pki.RoleWorker))
+	listener = netutil.LimitListener(listener, 2*maxWorkerCount)
+	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleWorker))
 }

@@ -20,7 +20,8 @@ type Holdings struct {
 	IsPartial bool
 	// Ranges has the most urgent epochs first, because a report omits those after MaxHeldRangeCount.
 	Ranges []SegmentRange
-	// IsFetching means that the worker's link is busy with data that pending jobs may need. It then gets no Order.Fetch.
+	// IsFetching means that the worker's link is busy with data that pending jobs may need. It then gets no
+	// Order.Fetch.
 	IsFetching bool
 }
 

@@ -40,6 +40,6 @@
 // have delivered a correct leaf, and then none. If they still hold up the oldest epoch, the executors prove its jobs a
 // second time, early enough for the bound of one proof's time for each bond.
 //
-// Whatever an executor or another planner does, a job relies on it only for the time after which an unsplit proof would be
-// overdue. So a stolen executor delays a job by at most twice that time.
+// Whatever an executor or another planner does, a job relies on it only for the time after which an unsplit proof would
+// be overdue. So a stolen executor delays a job by at most twice that time.
 package plan

@@ -68,5 +68,6 @@ func (p *Planner) decayLosses(elapsedTime time.Duration) {
 // interval for checkpoints. Joins never take more than a tenth for that reason.
 func (r *round) getMaxLeafTime() time.Duration {
 	meanLifetime := float64(lossWindow) * float64(r.slotCount) / max(r.lossCount, 1e-3)
-	return max(10*r.model.Join(), time.Duration(min(math.Sqrt(2*float64(r.model.Join())*meanLifetime), math.MaxInt64/4)))
+	interval := math.Sqrt(2 * float64(r.model.Join()) * meanLifetime)
+	return max(10*r.model.Join(), time.Duration(min(interval, math.MaxInt64/4)))
 }

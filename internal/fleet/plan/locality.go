@@ -71,7 +71,8 @@ func (r *round) listOtherCandidates(task request) []*Worker {
 	if !needsData(task.kind) || r.holders == nil || task.job.Rank.Class == fleet.ClassGuest {
 		return r.free
 	}
-	if slices.ContainsFunc(r.executors, func(w *Worker) bool { return w.holdings.IsPartial && w.countFreeSlots() > 0 }) {
+	canDownload := func(w *Worker) bool { return w.holdings.IsPartial && w.countFreeSlots() > 0 }
+	if slices.ContainsFunc(r.executors, canDownload) {
 		return slices.Concat(r.complete, r.executors)
 	}
 	return r.complete

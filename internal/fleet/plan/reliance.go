@@ -11,8 +11,8 @@ const (
 	// maxLossCount is the number of a job's tasks that an executor may end without a usable result. Two planners that
 	// race for its slots cause a few.
 	maxLossCount = 8
-	// Once this many consecutive attempts of keyless workers have failed, a job uses only the proven ones, and then none.
-	// A faulty one can return under a new ID, so the job counts and not the worker.
+	// Once this many consecutive attempts of keyless workers have failed, a job uses only the proven ones, and then
+	// none. A faulty one can return under a new ID, so the job counts and not the worker.
 	maxUnprovenFaultCount = 2
 	maxKeylessFaultCount  = 4
 )
@@ -49,7 +49,8 @@ func (p *Planner) chargeWaitTime(j *Job, elapsedTime time.Duration) {
 	var names []string
 	hasForeignRun := false
 	for _, r := range j.proof.runs {
-		isCharged := !r.IsOwn || (r.worker.IsExecutor() && r.worker != p.local && !slices.Contains(names, r.worker.name))
+		isPeer := r.worker.IsExecutor() && r.worker != p.local
+		isCharged := !r.IsOwn || (isPeer && !slices.Contains(names, r.worker.name))
 		switch {
 		case !isCharged || !p.isActive(j, r):
 		case r.IsOwn:
@@ -95,8 +96,8 @@ func (p *Planner) recordFault(r *run) {
 	}
 }
 
-// recordSuccess follows a correct leaf. If a keyless worker has computed it as the job's latest attempt, that attempt has
-// not failed.
+// recordSuccess follows a correct leaf. If a keyless worker has computed it as the job's latest attempt, that attempt
+// has not failed.
 func (*Planner) recordSuccess(j *Job, r *run) {
 	r.worker.isProven = true
 	if !r.worker.IsExecutor() && r.IsOwn && r.faultCount == j.faultCount {

@@ -14,7 +14,8 @@ type run struct {
 	proof  *proof
 	steps  stepSet
 	cost   time.Duration
-	// orderNumber is that of the order that has started the task, or 0. reportNumber is that of the last report with it.
+	// orderNumber is that of the order that has started the task, or 0. reportNumber is that of the last report with
+	// it.
 	orderNumber, reportNumber uint64
 	startTime, progressTime   time.Time
 	// faultCount is that of the job when it ordered the task.
@@ -48,8 +49,8 @@ func (p *Planner) updateRun(w *Worker, status fleet.Status) (needsPlan bool) {
 
 func (p *Planner) addRun(w *Worker, status fleet.Status) *run {
 	r := &run{
-		Status: status, worker: w, proof: p.acquireProof(status.Job, status.IsFallback), steps: p.getSteps(status.Range),
-		cost: p.getCost(status.TaskID), startTime: p.now, progressTime: p.now, pace: newPace(w.speed),
+		Status: status, worker: w, proof: p.acquireProof(status.Job, status.IsFallback), pace: newPace(w.speed),
+		steps: p.getSteps(status.Range), cost: p.getCost(status.TaskID), startTime: p.now, progressTime: p.now,
 	}
 	w.runs = append(w.runs, r)
 	w.runsByID[r.TaskID] = r

@@ -2,6 +2,7 @@ package plan_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -174,7 +175,7 @@ func TestExecutorsDownloadASegmentThatNobodyHolds(t *testing.T) {
 	s.requireDelay(3500*ms, s.submitEpoch(1, 1, fleet.ClassRequired)...)
 }
 
-// Every keyless worker is faulty, changes its fault and speed at random, and returns under a new ID.
+// The keyless workers change their faults and speeds at random, and return under new IDs.
 func TestExecutorsKeepTheBoundOfOneProofForEachBondAgainstAllWorkers(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(150) {
@@ -190,14 +191,19 @@ func TestExecutorsKeepTheBoundOfOneProofForEachBondAgainstAllWorkers(t *testing.
 		s.AdvanceTo(s.Now + time.Duration(random.IntN(15_000))*ms)
 		startTime, jobs := s.Now, s.submitBacklog(1+random.IntN(2), 1+random.IntN(3), fleet.ClassRequired)
 		deadline := startTime + time.Duration(len(jobs))*proofCost
+		// Correct results at a crawl keep a worker proven, and the fleet's typical speed low.
+		speeds := [][]float64{{1, 1, 0.5, 0.3, 0.05}, {0.05}, {0.02, 0.1}}[seed%3]
+		faultPercent, replacementPercent := []int{0, 20, 100}[random.IntN(3)], random.IntN(2)*50
 		for s.Now < deadline {
 			for _, w := range s.listKeylessWorkers() {
 				if s.Now == startTime || random.IntN(4) == 0 {
-					w.Fault = plantest.Fault(random.IntN(int(plantest.FaultCount)))
-					w.Speed = []float64{1, 1, 0.5, 0.3, 0.05}[random.IntN(5)]
+					w.Fault, w.Speed = plantest.FaultNone, speeds[random.IntN(len(speeds))]
+					if random.IntN(100) < faultPercent {
+						w.Fault = plantest.Fault(random.IntN(int(plantest.FaultCount)))
+					}
 				}
 			}
-			if random.IntN(2) == 0 {
+			if random.IntN(100) < replacementPercent {
 				s.KillWorker(3 + random.IntN(len(s.Workers)-3))
 				s.StartKeylessWorker(1 + random.IntN(40)).Fault = plantest.FaultHang
 			}
@@ -212,19 +218,24 @@ func TestExecutorsKeepTheBoundOfOneProofForEachBondAgainstAllWorkers(t *testing.
 // The workers hang, and replace each other, so that there are always free slots without a record.
 func TestEndlessNewWorkersDoNotStarveAnOptionalJob(t *testing.T) {
 	s := newFleet(t, 0, 0)
-	jobs := s.submitEpoch(1, 4, fleet.ClassOptional)
-	for len(s.finishTimes) < len(jobs) {
+	jobs := s.submitBacklog(10, 8, fleet.ClassOptional)
+	for slices.ContainsFunc(jobs[:8], func(j *plan.Job) bool { return s.finishTimes[j] == 0 }) {
+		if len(s.listKeylessWorkers()) == 10 {
+			s.KillWorker(3)
+		}
 		s.StartKeylessWorker(500).Fault = plantest.FaultHang
 		s.AdvanceTo(s.Now + 500*ms)
-		require.Less(t, s.Now, 30*time.Second)
+		require.Less(t, s.Now, 25*time.Second) // The hosts alone take 8.6 s.
 	}
+	t.Log(s.Now, "and", s.getTotalCPUTime(), "of CPU time")
 }
 
 func TestPauseOfThePlannerRepeatsNoTask(t *testing.T) {
 	p := plan.New(layout, cost.Model{Total: proofCost})
 	now, worker := time.Unix(1, 0), p.AddKeylessWorker("a", "address")
 	p.ObserveReport(now, worker, fleet.Report{SlotCount: 1})
-	p.SetTrace(now, p.AddJob(now, newJob(1, 0), fleet.Rank{Class: fleet.ClassOptional}), make(fleet.Trace, stepCount+1), true)
+	j := p.AddJob(now, newJob(1, 0), fleet.Rank{Class: fleet.ClassOptional})
+	p.SetTrace(now, j, make(fleet.Trace, stepCount+1), true)
 	require.Len(t, p.Plan(now).Orders, 1)
 	now = now.Add(time.Minute)
 	p.ObserveReport(now, p.GetLocalWorker(), fleet.Report{SlotCount: 1})

@@ -35,7 +35,8 @@ func (r *round) splitLongLeaves(jobs []*Job) bool {
 	}
 	for _, leaf := range leaves {
 		cutCount := r.countCuts(r.getBudget(leaf.proof)-losses[leaf.proof]) / counts[leaf.proof]
-		freeCount := min(r.countFreeSlots()/len(leaves), r.countUsableSlots(leaf.proof.getLeadingJob())/counts[leaf.proof])
+		usableCount := r.countUsableSlots(leaf.proof.getLeadingJob())
+		freeCount := min(r.countFreeSlots()/len(leaves), usableCount/counts[leaf.proof])
 		splitCount := min(1+cutCount, leaf.steps.count(), freeCount+1)
 		if r.isStraggler(leaf) {
 			splitCount = min(splitCount, freeCount) // It keeps its slot.
@@ -57,7 +58,8 @@ func (r *round) splitLongLeaves(jobs []*Job) bool {
 	return true
 }
 
-// listLongLeaves returns the leaves that need over half as long as the longest. It returns none while a job lacks slots.
+// listLongLeaves returns the leaves that need over half as long as the longest. It returns none while a job lacks
+// slots.
 func (r *round) listLongLeaves(jobs []*Job) (leaves []*run, longest time.Duration) {
 	for _, j := range jobs {
 		if r.countFreeSlots() <= 0 || (r.getUnassignedSteps(j) != 0 && !j.IsBeforeSeal) {
@@ -85,8 +87,8 @@ func (r *round) isStraggler(leaf *run) bool {
 	return leaf.hasLagged() && leaf.speed < r.typicalSpeed*3/4
 }
 
-// getLoss returns what giving up a leaf takes from its proof's budget. A fault takes nothing, and neither does work that
-// began before a bond made the proof required.
+// getLoss returns what giving up a leaf takes from its proof's budget. A fault takes nothing, and neither does work
+// that began before a bond made the proof required.
 func (r *round) getLoss(leaf *run) time.Duration {
 	if r.isStraggler(leaf) || (leaf.getRank().Class == fleet.ClassRequired && leaf.Rank.Class != fleet.ClassRequired) {
 		return 0

@@ -33,7 +33,8 @@ type Worker struct {
 	cancelNumbers  map[fleet.TaskID]uint64
 	penalty        time.Duration
 	penaltyEndTime time.Time
-	// isProven means that the worker has delivered a correct leaf since its last fault. It is always set for an executor.
+	// isProven means that the worker has delivered a correct leaf since its last fault. It is always set for an
+	// executor.
 	isProven bool
 	// speed is the share of a core that the worker's tasks have got until speedTime.
 	speed     float64
