@@ -215,6 +215,25 @@ func TestExecutorsKeepTheBoundOfOneProofForEachBondAgainstAllWorkers(t *testing.
 	}
 }
 
+// The workers first show a speed at which their tasks are overdue only after a minute, and then hang.
+func TestExecutorsProveAJobAgainThatTheWorkersHoldUp(t *testing.T) {
+	t.Parallel()
+	for _, slotCount := range []int{2, 7} {
+		s := newSimulation(t, cost.Default, slotCount, slotCount)
+		s.PlanInterval = 30 * ms
+		for range 4 {
+			s.StartKeylessWorker(50).Speed = 0.015
+		}
+		s.submitEpoch(9, 60, fleet.ClassOptional)
+		s.submitEpoch(10, 60, fleet.ClassOptional)
+		s.AdvanceTo(5 * time.Second)
+		for _, w := range s.Workers[2:] {
+			w.Fault = plantest.FaultHang
+		}
+		s.requireDelay(proofCost, s.submitEpoch(1, 1, fleet.ClassRequired)...)
+	}
+}
+
 // The workers hang, and replace each other, so that there are always free slots without a record.
 func TestEndlessNewWorkersDoNotStarveAnOptionalJob(t *testing.T) {
 	s := newFleet(t, 0, 0)
