@@ -16,6 +16,8 @@ import (
 	"arbiter/internal/node/replica"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet/devnettest"
+	"arbiter/internal/platform/pki"
+	"arbiter/protocol"
 )
 
 // installerStubs replace the commands that need root or a running service. The call that equals $FAILING_CALL fails.
@@ -32,6 +34,8 @@ type installerHost struct {
 	*deployment.Deployment
 	t    *testing.T
 	root string
+	// source is the directory that the host receives.
+	source string
 	// readiness is the answer of the installed replica's /readyz before its restart.
 	readiness string
 	// concurrentCommand runs in a shell while the installer waits for the restarted replica.
@@ -53,6 +57,7 @@ func newInstalledHost(t *testing.T) *installerHost {
 	}
 	t.Parallel()
 	h := &installerHost{Deployment: createOnHosts(t, "a", "b", "c"), t: t, root: t.TempDir()}
+	h.source = filepath.Join(h.Directory, "hosts/a")
 	for _, directory := range []string{"usr/local/bin", "etc/systemd/system"} {
 		require.NoError(t, os.MkdirAll(filepath.Join(h.root, directory), 0o700))
 	}
@@ -63,7 +68,7 @@ func newInstalledHost(t *testing.T) *installerHost {
 
 func (h *installerHost) runInstaller(failingCall string) (string, error) {
 	script := installerStubs + `cp -aT "$1" "$DESTDIR/instances" && ../deploy/systemd/install "$DESTDIR/instances"`
-	command := exec.CommandContext(h.t.Context(), "bash", "-c", script, "bash", filepath.Join(h.Directory, "hosts/a"))
+	command := exec.CommandContext(h.t.Context(), "bash", "-c", script, "bash", h.source)
 	command.Env = append(os.Environ(), "DESTDIR="+h.root, "FAILING_CALL="+failingCall, "READINESS="+h.readiness,
 		"DURING_WAIT="+h.concurrentCommand)
 	output, err := command.CombinedOutput()
@@ -97,6 +102,25 @@ func TestInstallerCompletesAnInterruptedRun(t *testing.T) {
 	assert.Contains(t, output, "systemctl restart arbiter-node@1")
 	assert.Contains(t, output, "curl http://localhost:9100/readyz")
 	assert.NotContains(t, h.requireInstalled(), "systemctl restart")
+}
+
+func TestInstallerRestartsAWorkerWithANewCredential(t *testing.T) {
+	h := newInstalledHost(t)
+	h.source = t.TempDir()
+	installWorker := func() string {
+		target := filepath.Join(h.source, "worker-1")
+		require.NoError(t, exec.Command("cp", "-aT", h.GetWorker().Directory, target).Run())
+		return h.requireInstalled()
+	}
+	assert.Contains(t, installWorker(), "systemctl restart arbiter-worker@1")
+	assert.FileExists(t, filepath.Join(h.root, "etc/systemd/system/arbiter-worker@.service"))
+	assert.NotContains(t, installWorker(), "systemctl restart")
+	expected, err := h.ReplaceWorkerCredential(func(protocol.Hash) error { return nil })
+	require.NoError(t, err)
+	assert.Contains(t, installWorker(), "systemctl restart arbiter-worker@1")
+	installed, err := pki.LoadCertificate(h.getInstalledPath("worker-1/tls.crt"))
+	require.NoError(t, err)
+	assert.True(t, installed.Equal(expected))
 }
 
 // A run outlives a dropped SSH connection, so the operator's repetition can overlap its wait.

@@ -8,11 +8,15 @@ import (
 
 	"github.com/urfave/cli/v3"
 
+	"arbiter/internal/fleet/wire"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/devnet"
 	"arbiter/internal/ops/devnet/opgeth"
 	"arbiter/internal/platform/cliutil"
+	"arbiter/internal/platform/config"
 )
+
+const maxDevnetWorkers = 1000
 
 func newDevnetCommand() *cli.Command {
 	options := devnet.DefaultOptions()
@@ -29,6 +33,14 @@ func newDevnetCommand() *cli.Command {
 			&cli.Uint64Flag{Name: "epochs", Usage: "exit after `N` more epochs have resolved", DefaultText: "no limit"},
 			&cli.StringFlag{
 				Name: "attack", Usage: "`KIND` of attack: sybil or none", Value: "sybil", Validator: checkAttack,
+			},
+			&cli.IntFlag{
+				Name: "workers", Usage: "`COUNT` of workers beside the executors' own slots",
+				Validator: func(count int) error { return config.CheckRange("the count", count, 0, maxDevnetWorkers) },
+			},
+			&cli.IntFlag{
+				Name: "worker-slots", Usage: "`COUNT` of tasks that each worker computes at once", Value: 1,
+				Validator: func(count int) error { return config.CheckRange("the count", count, 1, wire.MaxSlotCount) },
 			},
 			&cli.BoolFlag{Name: "l1", Usage: "settle to a local geth, with the OP Stack's portal and a bond vault"},
 			&cli.StringFlag{
@@ -70,6 +82,9 @@ func newDevnetCommand() *cli.Command {
 				Seed:       command.Uint64("seed"),
 				Output:     command.Root().Writer,
 				GethBinary: command.String("geth"),
+
+				WorkerCount: command.Int("workers"),
+				WorkerSlots: command.Int("worker-slots"),
 			})
 			return errors.Join(err, network.Close())
 		},

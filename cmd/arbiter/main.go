@@ -31,6 +31,7 @@ func newRootCommand() *cli.Command {
 			sealer.DefaultConfig, sealer.Run),
 		cliutil.NewServiceCommand("executor", "check segments and sign receipts for provers",
 			executor.DefaultConfig, executor.Run),
+		newWorkerCommand(),
 		cliutil.NewServiceCommand("proposer", "back the correct claim of every sealed epoch", proposer.DefaultConfig,
 			proposer.Run),
 		newProverCommand(),
@@ -54,6 +55,7 @@ func newRootCommand() *cli.Command {
 	addCommands(root, "Operation", []*cli.Command{
 		newApplyCommand(),
 		newMemberCommand(),
+		newWorkersCommand(),
 		newGovernanceCommand(),
 		newCertificateCommand(),
 		newBackupCommand(),

@@ -193,6 +193,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Prover {{ $labels.instance }} cannot use {{ $value }} of its executors."
+      - alert: ArbiterProvingBacklog
+        expr: arbiter_executor_pending_cpu_seconds / arbiter_executor_fleet_slots > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slots of executor {{ $labels.instance }} need {{ $value | humanizeDuration }} for its jobs."
+      - alert: ArbiterWorkersFailing
+        expr: max_over_time(arbiter_executor_penalized_workers[3m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Workers keep returning errors or wrong results to executor {{ $labels.instance }}."
+      - alert: ArbiterWorkersDisconnected
+        expr: arbiter_executor_workers < on (job) group_left 0.9 * max by (job) (arbiter_executor_workers)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a tenth of the workers does not reach executor {{ $labels.instance }}."
       - alert: ArbiterProverFailures
         expr: rate(arbiter_prover_failures_total[1m]) > 0
         for: 2m

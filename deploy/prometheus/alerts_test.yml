@@ -174,6 +174,43 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'arbiter_executor_pending_cpu_seconds{instance="a"}', values: 24000x40}
+      - {series: 'arbiter_executor_fleet_slots{instance="a"}', values: 1000x19 20x20}
+    alert_rule_test:
+      - {alertname: ArbiterProvingBacklog, eval_time: 9m}
+      - alertname: ArbiterProvingBacklog
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The slots of executor a need 20m 0s for its jobs."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'arbiter_executor_penalized_workers{instance="a"}', values: 0 1 0 1 0 1 0 1 0 1}
+      - {series: 'arbiter_executor_penalized_workers{instance="b"}', values: 0 0 1 0 0 0 0 0 0 0}
+    alert_rule_test:
+      - {alertname: ArbiterWorkersFailing, eval_time: 4m}
+      - alertname: ArbiterWorkersFailing
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Workers keep returning errors or wrong results to executor a."}
+
+  - interval: 30s
+    input_series:
+      - {series: 'arbiter_executor_workers{job="arbiter-executor",instance="a"}', values: 0x19 100x20}
+      - {series: 'arbiter_executor_workers{job="arbiter-executor",instance="b"}', values: 0x19 95x20}
+      - {series: 'arbiter_executor_workers{job="arbiter-executor",instance="c"}', values: 0x40}
+    alert_rule_test:
+      - {alertname: ArbiterWorkersDisconnected, eval_time: 9m}
+      - alertname: ArbiterWorkersDisconnected
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: arbiter-executor, instance: c}
+            exp_annotations: {summary: "Over a tenth of the workers does not reach executor c."}
+
+  - interval: 30s
+    input_series:
       - {series: 'arbiter_prover_failures_total{instance="a",action="job"}', values: 0x9 0+5x20}
     alert_rule_test:
       - {alertname: ArbiterProverFailures, eval_time: 4m}

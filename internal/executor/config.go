@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"strings"
 	"time"
 
@@ -54,9 +53,7 @@ func DefaultConfig() Config {
 
 func (c *Config) getRollupURLs() []string { return config.JoinURLs(c.RollupURL, c.RollupURLs) }
 
-func (c *Config) getCostModel() cost.Model {
-	return cost.Model{Total: time.Duration(c.ProofCost), Profile: c.ProofProfile}
-}
+func (c *Config) getCostModel() cost.Model { return c.GetProving().GetCostModel() }
 
 // countSlots respects the process's CPU affinity and quota. Its result changes once Run has raised GOMAXPROCS.
 func (c *Config) countSlots() int { return cmp.Or(c.Slots, max(1, runtime.GOMAXPROCS(0)-1)) }
@@ -66,27 +63,13 @@ func (c *Config) Validate() error {
 	errs := []error{
 		config.CheckRequired("genesis", c.Genesis),
 		config.CheckAddress("listen", c.Listen),
-		config.CheckURLs("rollup_url", c.getRollupURLs()...),
+		checkRollupURLs("rollup_url", c.getRollupURLs()),
+		checkAddressList("peers", c.Peers),
 		config.CheckRange("cache_epochs", c.CacheEpochs, 0, maxCacheEpochs),
 		config.CheckRange("slots", c.Slots, 0, wire.MaxSlotCount),
-		config.CheckRange("proof_cost", c.ProofCost, 0, maxProofCost),
+		c.GetProving().validateProving(),
 		c.Key.Validate("key"),
 		c.TLS.Validate("tls"),
-	}
-	for _, url := range c.getRollupURLs() {
-		if strings.HasPrefix(strings.ToLower(url), "ws") {
-			errs = append(errs, errors.New("rollup_url or rollup_urls has a WebSocket URL, expected http or https"))
-		}
-	}
-	for index, address := range c.Peers {
-		errs = append(errs, config.CheckAddress("peers", address))
-		if slices.Contains(c.Peers[:index], address) {
-			errs = append(errs, fmt.Errorf("peers lists %q twice", address))
-		}
-	}
-	if c.ProofSystem != Reexecution && c.ProofSystem != Attestation {
-		errs = append(errs,
-			fmt.Errorf("proof_system is %q, expected %s or %s", c.ProofSystem, Reexecution, Attestation))
 	}
 	if c.WorkerListen != "" {
 		errs = append(errs, config.CheckAddress("worker_listen", c.WorkerListen))
@@ -98,4 +81,13 @@ func (c *Config) Validate() error {
 		errs = append(errs, c.Endpoints.Validate())
 	}
 	return errors.Join(errs...)
+}
+
+func checkRollupURLs(field string, urls []string) error {
+	for _, url := range urls {
+		if strings.HasPrefix(strings.ToLower(url), "ws") {
+			return fmt.Errorf("%s has a WebSocket URL, expected http or https", field)
+		}
+	}
+	return config.CheckURLs(field, urls...)
 }

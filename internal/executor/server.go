@@ -18,6 +18,7 @@ import (
 	"arbiter/internal/executor/executorpb"
 	"arbiter/internal/executor/queuepb"
 	"arbiter/internal/executor/witness"
+	"arbiter/internal/executor/workerpb"
 	"arbiter/internal/fleet"
 	"arbiter/internal/fleet/fleetpb"
 	"arbiter/internal/fleet/worker"
@@ -81,7 +82,7 @@ func Run(ctx context.Context, settings Config, runtime *service.Runtime) error {
 		})
 	}
 	if settings.WorkerListen != "" {
-		group.Go(func() error { return serveWorkers(ctx, h, identity) })
+		group.Go(func() error { return serveWorkers(ctx, h, identity, runtime) })
 	}
 	if settings.PublicListen != "" {
 		group.Go(func() error { return serveGuests(ctx, &settings, h) })
@@ -170,12 +171,10 @@ func newLocalWorker(h *handler, name string, hasLowPriority bool, runtime *servi
 		h.queue.countSlots)
 	addGauge(runtime, "arbiter_executor_pending_cpu_seconds", "CPU time that the executor's jobs still need.",
 		func() int { return int(h.queue.getPendingWork().Seconds()) })
-	addGauge(runtime, "arbiter_executor_workers", "Connected workers.",
-		func() int { return len(h.queue.listWorkers()) })
 	return local
 }
 
-// serveDeployment serves the deployment's provers and its other executors.
+// serveDeployment serves the deployment's provers, its other executors and its operators.
 func serveDeployment(ctx context.Context, h *handler, identity *pki.Identity, runtime *service.Runtime) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", h.settings.Listen)
 	if err != nil {
@@ -188,8 +187,9 @@ func serveDeployment(ctx context.Context, h *handler, identity *pki.Identity, ru
 	executorpb.RegisterExecutorServer(server.ForRole(pki.RoleProver), h)
 	queuepb.RegisterQueueServer(server.ForRole(pki.RoleProver), queueService{handler: h})
 	fleetpb.RegisterFleetServer(server.ForRole(pki.RoleExecutor), fleetService{handler: h})
+	workerpb.RegisterInventoryServer(server.ForRole(pki.RoleOperator), inventoryService{queue: h.queue})
 	runtime.SetReadiness(h.checkReadiness)
 	runtime.Logger.Info("executor is serving",
 		"address", listener.Addr(), "slots", h.settings.Slots, "proof_cost", h.settings.ProofCost)
-	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleProver, pki.RoleExecutor))
+	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleProver, pki.RoleExecutor, pki.RoleOperator))
 }

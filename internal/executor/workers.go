@@ -7,15 +7,18 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"arbiter/internal/executor/workerpb"
 	"arbiter/internal/fleet/fleetpb"
 	"arbiter/internal/fleet/wire"
 	"arbiter/internal/platform/pki"
+	"arbiter/internal/platform/service"
+	"arbiter/internal/platform/tasklog"
 	"arbiter/internal/platform/transport"
 )
 
 // serveWorkers serves the machines without a receipt key. They have a port of their own, so that they can use up
 // neither the connections nor the handshakes of the provers and executors.
-func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity) error {
+func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity, runtime *service.Runtime) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", h.settings.WorkerListen)
 	if err != nil {
 		return err
@@ -26,6 +29,10 @@ func serveWorkers(ctx context.Context, h *handler, identity *pki.Identity) error
 		return pki.CheckNotRevoked(certificate, h.rules.revocations.GetSerials())
 	})
 	fleetpb.RegisterFleetServer(server.ForRole(pki.RoleWorker), fleetService{handler: h})
-	listener = netutil.LimitListener(listener, 2*maxWorkerCount)
-	return server.Serve(ctx, listener, identity.NewServerConfig(pki.RoleWorker))
+	addWorkerGauges(runtime, h.queue)
+	inbox := new(tasklog.Inbox)
+	runtime.HandlePrivate("GET "+tasklog.InboxPath, inbox.NewHandler())
+	workerpb.RegisterRecordsServer(server.ForRole(pki.RoleWorker), recordsService{inbox: inbox})
+	limited := netutil.LimitListener(listener, 2*maxWorkerCount)
+	return server.Serve(ctx, limited, identity.NewServerConfig(pki.RoleWorker))
 }

@@ -32,7 +32,7 @@ func (d *Deployment) revokePublicCertificates(change *Change) error {
 	hasNoPublicTLS := func(instance *Instance) bool { return !instance.hasPublicTLS() }
 	for _, host := range listHosts(slices.DeleteFunc(slices.Clone(change.Removed), hasNoPublicTLS)) {
 		err = errors.Join(err, authority.RevokePublic(host), d.appendRevokedHost(d.Directory, host, change))
-		for _, instance := range d.Instances {
+		for _, instance := range d.listDirectoryOwners() {
 			err = errors.Join(err, d.appendRevokedHost(instance.Directory, host, change))
 			if instance.hasPublicTLS() && instance.Host == host {
 				err = errors.Join(err, authority.RenewPublic(instance.Directory))

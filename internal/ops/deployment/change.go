@@ -219,6 +219,9 @@ func (d *Deployment) generateInstances(previous *Deployment, change *Change) err
 		return err
 	}
 	d.assignPrivateAddresses(change.Added)
+	if change.isUpgrade || previous.HasWorkerDirectory() {
+		d.assignWorkerAddresses()
+	}
 	for _, instance := range change.Added {
 		if err := d.checkSequencerKey(instance, previous, change); err != nil {
 			return err

@@ -79,9 +79,12 @@ func (d *Deployment) configureExecutor(instance *Instance, c *executor.Config) *
 	if instance.RPCAddress != "" {
 		c.PublicListen = getListenAddress(instance.RPCAddress)
 	}
+	c.WorkerListen = ""
+	if instance.WorkerAddress != "" {
+		c.WorkerListen = getListenAddress(instance.WorkerAddress)
+	}
 	c.Peers = nil
-	executors := d.GetInstances(Executor)
-	for _, peer := range executors[:min(len(executors), maxPlanningExecutors)] {
+	for _, peer := range d.listPlanningExecutors() {
 		if peer.Name != instance.Name {
 			c.Peers = append(c.Peers, peer.PeerAddress)
 		}

@@ -65,6 +65,7 @@ func (d *Deployment) generateFiles(options Options) error {
 		group.Go(func() error { return d.writeConfig(instance, d.buildConfig(instance, options.Templates)) })
 	}
 	group.Go(func() error { return d.bootstrapReplicas(options.isAnchored()) })
+	group.Go(func() error { return d.writeWorkerDirectory(options.Executor.GetProving()) })
 	group.Go(d.saveManifest)
 	group.Go(func() error { return d.saveNetwork(d.GetNetwork()) })
 	return group.Wait()

@@ -95,7 +95,7 @@ func stageEdit(directory, request string, edit func(*Deployment) (*Change, error
 func (d *Deployment) linkFiles(staging string) error {
 	authority := d.getAuthorityDirectory()
 	directories := []string{d.Directory, filepath.Dir(authority), authority, filepath.Join(authority, "issued")}
-	for _, instance := range slices.Concat(d.Instances, d.RetiredInstances) {
+	for _, instance := range slices.Concat(d.listDirectoryOwners(), d.RetiredInstances) {
 		directories = append(directories, instance.Directory)
 	}
 	for _, source := range directories {

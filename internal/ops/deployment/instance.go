@@ -73,6 +73,8 @@ type Instance struct {
 	MetricsAddress string `json:"metricsAddress"`
 	// PrivateAddress serves a replica's API to the services on its host.
 	PrivateAddress string `json:"privateAddress,omitzero"`
+	// WorkerAddress is where an executor accepts workers, with mutual TLS.
+	WorkerAddress string `json:"workerAddress,omitzero"`
 }
 
 // HasKey reports whether the instance signs with a key.

@@ -23,7 +23,7 @@ type Inventory struct {
 	Pins map[string][]protocol.Address
 	// Certificates are those that the authority has recorded or that a directory holds.
 	Certificates []*x509.Certificate
-	// InstalledSerials maps the name of each current instance, and of the operator, to the certificate that it uses.
+	// InstalledSerials maps the name of each current instance, the operator and the workers to the certificate in use.
 	InstalledSerials map[string]protocol.Hash
 }
 
@@ -92,7 +92,9 @@ func (i *Inventory) readPins() error {
 
 func (i *Inventory) readCertificates() (err error) {
 	i.Certificates, err = pki.ListIssued(i.getAuthorityDirectory())
-	failures := []error{err, i.readCertificate(i.GetOperatorTLS(), true)}
+	failures := []error{
+		err, i.readCertificate(i.GetOperatorTLS(), true), i.readCertificate(i.GetWorker().GetTLS(), true),
+	}
 	for _, instance := range slices.Concat(i.Instances, i.RetiredInstances) {
 		failures = append(failures, i.readCertificate(instance.GetTLS(), slices.Contains(i.Instances, instance)))
 	}

@@ -54,6 +54,7 @@ func (d *Deployment) placeInstances(options Options) error {
 		}
 	}
 	d.assignPrivateAddresses(d.Instances)
+	d.assignWorkerAddresses()
 	if len(options.Hosts) < 2 {
 		return nil
 	}

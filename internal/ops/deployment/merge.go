@@ -71,6 +71,9 @@ func (d *Deployment) updateConfigs(previous *Deployment, change *Change) error {
 			return err
 		}
 	}
+	if err := d.updateWorkerDirectory(previous, change); err != nil {
+		return err
+	}
 	var merged config.Network
 	save := func() error { return d.saveNetwork(merged) }
 	before := previous.selectListed(nil).GetNetwork()

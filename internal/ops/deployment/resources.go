@@ -36,6 +36,7 @@ func (d *Deployment) CountPorts(host string) (count int) {
 	for _, instance := range d.Instances {
 		addresses := []string{
 			instance.RPCAddress, instance.PeerAddress, instance.MetricsAddress, instance.PrivateAddress,
+			instance.WorkerAddress,
 		}
 		for _, address := range addresses {
 			_, portText, _ := net.SplitHostPort(address)

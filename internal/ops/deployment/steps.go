@@ -59,8 +59,11 @@ func (d *Deployment) ListSteps(change *Change) (steps []Step) {
 	if len(change.Added) == 0 && len(change.Removed) > 0 {
 		steps = append(steps, newRemovalStep(changed[0]))
 	}
-	if updated := d.listUpdatedInstances(change); len(updated) > 0 {
+	if updated := d.selectUpdated(d.Instances, change); len(updated) > 0 {
 		steps = append(steps, newInstallStep("Restart the services with updated files, one host at a time", updated))
+	}
+	if len(d.selectUpdated([]*Instance{d.GetWorker()}, change)) > 0 {
+		steps = append(steps, Step{Title: "If you run workers, copy worker/ to their machines and restart them"})
 	}
 	steps = append(steps, auditStep)
 	if slices.ContainsFunc(changed, (*Instance).isVotingReplica) {
@@ -131,8 +134,8 @@ func (d *Deployment) describeApplication() string {
 	return "With ARBITER_L1_URL set, change the cluster and L1. The L1 owner's key pays for any missing bond and gas"
 }
 
-func (d *Deployment) listUpdatedInstances(change *Change) []*Instance {
-	return slices.DeleteFunc(slices.Clone(d.Instances), func(instance *Instance) bool {
+func (d *Deployment) selectUpdated(instances []*Instance, change *Change) []*Instance {
+	return slices.DeleteFunc(slices.Clone(instances), func(instance *Instance) bool {
 		isInDirectory := func(line string) bool {
 			return strings.HasPrefix(filepath.Join(d.Directory, line), instance.Directory+string(filepath.Separator))
 		}

@@ -33,6 +33,8 @@ type DemoOptions struct {
 	Sybil  bool
 	Seed   uint64
 	Output io.Writer
+	// WorkerCount workers run, each with WorkerSlots.
+	WorkerCount, WorkerSlots int
 	// GethBinary runs the L1 of a deployment with a vault. If it is empty, RunDemo builds one.
 	GethBinary string
 }
@@ -123,6 +125,9 @@ func (d *demo) startProcesses(ctx context.Context) (summary protocol.Summary, er
 	if err := d.Start(ctx, deployment.Services...); err != nil {
 		return summary, err
 	}
+	if err := d.StartWorkers(ctx, d.WorkerCount, d.WorkerSlots); err != nil {
+		return summary, err
+	}
 	return summary, d.WriteDescriptor()
 }
 
@@ -138,7 +143,7 @@ func (d *demo) watchProcess(ctx context.Context, process *Process) error {
 	switch {
 	case !failed || !exitError.Exited():
 		d.printer.Printf("%s has stopped; %s has the command that restarts it", process.Name, DescriptorName)
-	case d.EpochCount > 0 && process.Service != deployment.Node:
+	case d.EpochCount > 0 && process.Service != deployment.Node && process.Service != deployment.Worker:
 		return process.DescribeExit()
 	default:
 		d.printer.Print(process.DescribeExit())

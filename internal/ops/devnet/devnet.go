@@ -25,6 +25,8 @@ type Devnet struct {
 	*deployment.Deployment
 	// Processes has one element per instance.
 	Processes []*Process
+	// Workers has the results of AddWorker.
+	Workers []*Process
 	// Custodian signs deposits. It is nil if a vault holds the bonds.
 	Custodian *protocol.Signer
 	// Client is authenticated as the custodian, and uses the replicas that existed at Open.
@@ -190,12 +192,9 @@ func (d *Devnet) AddNode() (*Process, error) {
 // Close stops the services in reverse order and releases the ports. It reports each process that did not stop cleanly.
 func (d *Devnet) Close() (err error) {
 	d.Client.Close()
+	err = stopProcesses(d.Workers)
 	for _, service := range slices.Backward(deployment.Services) {
-		var group errgroup.Group
-		for _, process := range d.GetProcesses(service) {
-			group.Go(process.Stop)
-		}
-		err = errors.Join(err, group.Wait())
+		err = errors.Join(err, stopProcesses(d.GetProcesses(service)))
 	}
 	if d.L2 != nil {
 		err = errors.Join(err, d.L2.Close())
@@ -204,6 +203,14 @@ func (d *Devnet) Close() (err error) {
 		err = errors.Join(err, d.L1.Close())
 	}
 	return errors.Join(err, d.portLock.Close())
+}
+
+func stopProcesses(processes []*Process) error {
+	var group errgroup.Group
+	for _, process := range processes {
+		group.Go(process.Stop)
+	}
+	return group.Wait()
 }
 
 func (d *Devnet) appendProcess(instance *deployment.Instance) *Process {

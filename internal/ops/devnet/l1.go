@@ -52,7 +52,7 @@ func newL1Node(basePort int) geth.Node { return geth.Node{Port: basePort + ports
 
 // listAllProcesses returns Processes, and each geth and op-geth that has been started.
 func (d *Devnet) listAllProcesses() []*Process {
-	processes := slices.Clone(d.Processes)
+	processes := slices.Concat(d.Processes, d.Workers)
 	if d.L1 != nil {
 		processes = append(processes, d.L1.Process)
 	}

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"arbiter/internal/platform/atomicfile"
@@ -83,12 +84,16 @@ func newSubject(name string, role Role) pkix.Name {
 }
 
 func (a *Authority) issueForSubject(directory string, subject pkix.Name) (Files, error) {
-	pair, err := generatePair(&x509.Certificate{
+	template := &x509.Certificate{
 		Subject:     subject,
-		DNSNames:    []string{subject.CommonName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, &a.pair)
+	}
+	// Without a DNS name, no standard TLS client accepts an untrusted machine's certificate for any host.
+	if !slices.Contains(subject.OrganizationalUnit, string(RoleWorker)) {
+		template.DNSNames = []string{subject.CommonName}
+	}
+	pair, err := generatePair(template, &a.pair)
 	if err != nil {
 		return Files{}, err
 	}

@@ -16,6 +16,8 @@ type Counters struct {
 	ProcessCPUTime   time.Duration `json:"processCpuTimeNs"`
 	DiskReadBytes    uint64        `json:"diskReadBytes"`
 	DiskWrittenBytes uint64        `json:"diskWrittenBytes"`
+	// PeakRSSBytes is the process's highest resident memory.
+	PeakRSSBytes uint64 `json:"peakRssBytes"`
 	// These times are summed over the cores in the process's CPU affinity, whichever process used them. StolenTime is
 	// what a hypervisor gave to other machines.
 	BusyTime   time.Duration `json:"busyTimeNs"`
@@ -45,6 +47,7 @@ func ReadCounters() (counters Counters) {
 	disk, _ := process.IO()
 	counters.DiskReadBytes, counters.DiskWrittenBytes = disk.ReadBytes, disk.WriteBytes
 	status, _ := process.NewStatus()
+	counters.PeakRSSBytes = status.VmHWM
 	statistics, _ := system.Stat()
 	for number, core := range statistics.CPU {
 		if slices.Contains(status.CpusAllowedList, uint64(number)) {

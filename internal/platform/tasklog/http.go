@@ -33,41 +33,56 @@ type Snapshot struct {
 // NewHandler returns the handler for Path. The query parameter skip omits that many of the records ever added, so a
 // caller that passes the last AddedCount receives each record once.
 func (l *Log) NewHandler(worker string, slotCount int) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		skip := cmp.Or(request.URL.Query().Get("skip"), "0")
-		skippedCount, err := strconv.ParseUint(skip, 10, 64)
-		if err != nil {
-			http.Error(writer, fmt.Sprintf("skip is %q, expected a non-negative integer", skip), http.StatusBadRequest)
-			return
-		}
+	return newJSONHandler([]string{"skip"}, func(skippedCounts []uint64) any {
 		snapshot := Snapshot{Worker: worker, SlotCount: slotCount}
-		snapshot.Records, snapshot.AddedCount = l.ListRecords(skippedCount)
+		snapshot.Records, snapshot.AddedCount = l.ListRecords(skippedCounts[0])
 		for index := range snapshot.Records {
 			snapshot.Records[index].Worker = cmp.Or(snapshot.Records[index].Worker, worker)
 		}
 		snapshot.Counters, snapshot.Time = ReadCounters(), time.Now()
+		return snapshot
+	})
+}
+
+// newJSONHandler calls getResponse with the value of each query parameter, which is 0 if it is absent.
+func newJSONHandler(parameters []string, getResponse func(values []uint64) any) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var values []uint64
+		for _, name := range parameters {
+			text := cmp.Or(request.URL.Query().Get(name), "0")
+			value, err := strconv.ParseUint(text, 10, 64)
+			if err != nil {
+				message := fmt.Sprintf("%s is %q, expected a non-negative integer", name, text)
+				http.Error(writer, message, http.StatusBadRequest)
+				return
+			}
+			values = append(values, value)
+		}
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(snapshot) // It fails only if the caller has disconnected.
+		_ = json.NewEncoder(writer).Encode(getResponse(values)) // It fails only if the caller has disconnected.
 	})
 }
 
 // Fetch returns the snapshot of the process whose metrics port is at address, without its first skippedCount records.
-func Fetch(ctx context.Context, address string, skippedCount uint64) (snapshot Snapshot, err error) {
-	url := fmt.Sprintf("http://%s%s?skip=%d", address, Path, skippedCount)
+func Fetch(ctx context.Context, address string, skippedCount uint64) (Snapshot, error) {
+	return fetchJSON[Snapshot](ctx, fmt.Sprintf("http://%s%s?skip=%d", address, Path, skippedCount))
+}
+
+func fetchJSON[T any](ctx context.Context, url string) (result T, _ error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, http.NoBody)
 	if err != nil {
-		return Snapshot{}, err
+		return result, err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return Snapshot{}, err
+		return result, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return Snapshot{}, fmt.Errorf("%s answered with status %s", url, response.Status)
+		return result, fmt.Errorf("%s answered with status %s", url, response.Status)
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxSnapshotSize)).Decode(&snapshot); err != nil {
-		return Snapshot{}, fmt.Errorf("decode %s: %w", url, err)
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxSnapshotSize)).Decode(&result); err != nil {
+		return result, fmt.Errorf("decode the response of %s: %w", url, err)
 	}
-	return snapshot, nil
+	return result, nil
 }

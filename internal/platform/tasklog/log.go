@@ -1,5 +1,6 @@
 // Package tasklog records where the time of proving goes. A process that runs tasks keeps their latest records in a
-// Log, and serves them with the operating system's counters. Fetch reads both from any machine.
+// Log, and serves them with the operating system's counters. Fetch reads both from any machine. A worker serves
+// nothing, and sends both to an executor's Inbox instead.
 package tasklog
 
 import (
@@ -50,38 +51,56 @@ type Record struct {
 	Outcome string        `json:"outcome"`
 }
 
-// Log retains the latest records. It is safe for concurrent use.
-type Log struct {
-	mutex sync.Mutex
-	// records holds record number n, counted from 0, at index n % capacity.
-	records    []Record
-	addedCount uint64
+// ShiftTimes converts the record's times to a clock that is ahead by offset.
+func (r *Record) ShiftTimes(offset time.Duration) {
+	for _, field := range []*time.Time{&r.ReadyAt, &r.StartedAt, &r.DataAt, &r.EndedAt} {
+		if !field.IsZero() {
+			*field = field.Add(offset)
+		}
+	}
 }
+
+// Log retains the latest records. It is safe for concurrent use.
+type Log struct{ records ring[Record] }
 
 // New returns an empty log.
 func New() *Log { return new(Log) }
 
 // Add appends a record, and drops the oldest one if the log is full.
-func (l *Log) Add(record Record) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.records) < capacity {
-		l.records = append(l.records, record)
-	} else {
-		l.records[l.addedCount%capacity] = record
-	}
-	l.addedCount++
-}
+func (l *Log) Add(record Record) { l.records.add(record) }
 
 // ListRecords returns the retained records after the first skippedCount that were ever added, the oldest first, and
 // the number of all records ever added.
 func (l *Log) ListRecords(skippedCount uint64) (records []Record, addedCount uint64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	first := min(max(skippedCount, l.addedCount-uint64(len(l.records))), l.addedCount)
-	records = make([]Record, 0, l.addedCount-first)
-	for number := first; number < l.addedCount; number++ {
-		records = append(records, l.records[number%capacity])
+	return l.records.listItems(skippedCount)
+}
+
+// ring retains the latest capacity items.
+type ring[T any] struct {
+	mutex sync.Mutex
+	// items holds item number n, counted from 0, at index n % capacity.
+	items      []T
+	addedCount uint64
+}
+
+func (r *ring[T]) add(item T) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.items) < capacity {
+		r.items = append(r.items, item)
+	} else {
+		r.items[r.addedCount%capacity] = item
 	}
-	return records, l.addedCount
+	r.addedCount++
+}
+
+func (r *ring[T]) listItems(skippedCount uint64) (items []T, addedCount uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	first := min(max(skippedCount, r.addedCount-uint64(len(r.items))), r.addedCount)
+	items = make([]T, 0, r.addedCount-first)
+	for number := first; number < r.addedCount; number++ {
+		items = append(items, r.items[number%capacity])
+	}
+	return items, r.addedCount
 }

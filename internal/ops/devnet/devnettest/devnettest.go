@@ -4,6 +4,7 @@ package devnettest
 import (
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -53,7 +54,7 @@ func OpenDevnet(t testing.TB, options deployment.Options) *devnet.Devnet {
 	network, err := devnet.Open(GetBinary(t), t.TempDir(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		CheckLogs(t, network.Processes...)
+		CheckLogs(t, slices.Concat(network.Processes, network.Workers)...)
 		assert.NoError(t, network.Close())
 	})
 	return network
