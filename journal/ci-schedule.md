@@ -99,4 +99,4 @@ The first took 573 s, and 2 of its 218 jobs failed:
   in between, that node reaches neither a replica nor every member, and refuses to campaign, as designed. The test now also waits for the
   catch-up, and the stressed copy passed 317 of 317 runs. At that failure rate the count alone proves little; the stall's message does.
 
-After those two fixes, three runs in a row passed all 218 jobs, in 537, 514 and 519 s. The replay had predicted 530 s.
+After those two fixes, five runs in a row passed all 218 jobs: the first three in 537, 514 and 519 s, and all in 513-537 s. The replay had predicted 530 s.

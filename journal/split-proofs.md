@@ -125,7 +125,5 @@ I measured one task first, saw no gain and nearly dropped the change. The page f
 
 ## Left for a larger fleet
 
-- The planner takes every worker to be equally fast, and repeats a task only after 1 s plus three times its cost.
-- Each plan sorts the queue and scans the workers. It has not been profiled beyond 1,001 slots and 480 jobs.
-- A leaf replays the signed transactions of the segment's earlier blocks. That is free at 16 a block, and would not be at 1,000.
-- A worker gets a whole segment's data for one leaf, which only hosts with their own rollup node can afford.
+The planner took every worker to be equally fast, had not been profiled beyond 1,001 slots, and gave a worker a whole segment's data for
+one leaf. [fleet-scheduler.md](fleet-scheduler.md) continues from there.
