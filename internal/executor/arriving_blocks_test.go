@@ -68,20 +68,16 @@ func TestBlocksAreProvedBeforeTheirSegmentIsComplete(t *testing.T) {
 			if cacheEpochs > 0 {
 				f.waitForGauge(t, "arbiter_executor_cached_segments", 8+segment)
 			}
-			results := make(chan protocol.Receipt, 1)
-			go func() {
-				unsigned, _ := f.client.Prove(t.Context(), f.newJob(segment).RemoveSeal())
-				results <- unsigned
-			}()
+			s := startSession(t, f.client, Request{Job: f.newJob(segment).RemoveSeal(), Purpose: PurposeOptional})
 			growing.head.Store(lastBlock - 1)
 			require.Eventually(t, func() bool {
 				_, isServed := growing.servedPaths.Load(chain.FormatPrefixPath(expectedPath, 3))
 				return isServed
 			}, rolluptest.Timeout, rolluptest.PollInterval)
-			require.Empty(t, results)
+			require.Empty(t, s.outcomes)
 
 			growing.head.Store(lastBlock)
-			require.Equal(t, f.roots[segment+1], (<-results).PostRoot)
+			require.Equal(t, f.roots[segment+1], s.takeOutcome(t).PostRoot)
 			f.requireProof(t, segment)
 			require.Equal(t, 1, f.countProofs(t))
 		})

@@ -77,7 +77,7 @@ func (a *attestation) computeTrace(ctx context.Context, assignment worker.Assign
 		return nil, err
 	}
 	// Each root can come from another majority, but a receipt needs the same one for both ends.
-	ends, err := a.reader.nodes.GetTransition(ctx, job.Epoch, job.Segment, false)
+	ends, err := a.reader.nodes.GetTransition(ctx, job.Epoch, job.Segment)
 	if err == nil && (ends.PreRoot != job.PreRoot || ends.PostRoot != trace[len(trace)-1].Root) {
 		err = errContradicted
 	}

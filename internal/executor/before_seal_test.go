@@ -14,12 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func (f *fixture) countProofs(t *testing.T) (count int) {
+func (f *fixture) countProofs(t *testing.T) int { return f.countJobs(t, "OK") }
+
+func (f *fixture) countJobs(t *testing.T, code string) (count int) {
 	families, err := f.runtime.Registry.Gather()
 	require.NoError(t, err)
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
-			if family.GetName() == "arbiter_executor_jobs_total" && metric.GetLabel()[0].GetValue() == "OK" {
+			if family.GetName() == "arbiter_executor_jobs_total" && metric.GetLabel()[0].GetValue() == code {
 				count += int(metric.GetCounter().GetValue())
 			}
 		}
@@ -66,8 +68,8 @@ func TestResultForOtherInputsThanTheSealedOnesIsComputedAgain(t *testing.T) {
 		response.Header.Set("Content-Length", strconv.Itoa(len(body)))
 		return bytes.NewReader(body)
 	})
-	unsigned, err := f.startExecutor(t).client.Prove(t.Context(), f.newJob(1).RemoveSeal())
-	require.NoError(t, err)
+	unsigned := f.startExecutor(t).proveInSession(t, f.newJob(1).RemoveSeal())
+	require.NoError(t, unsigned.Err)
 	require.NotEqual(t, f.roots[2], unsigned.PostRoot)
 	f.requireProof(t, 1)
 	require.Equal(t, 2, f.countProofs(t))

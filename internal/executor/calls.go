@@ -2,7 +2,6 @@ package executor
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 	"time"
@@ -33,14 +32,14 @@ type call struct {
 	caller protocol.Address
 	class  fleet.Class
 	noWait bool
-	// dueEpoch is ProveOptions.DueEpoch.
+	// dueEpoch is Request.DueEpoch.
 	dueEpoch protocol.Uint64
 	// distrustsNodes lets only the executor's own execution confirm the result.
 	distrustsNodes bool
-	// cannotWithdraw is set for a caller that can end a job only by ending its call.
-	cannotWithdraw bool
+	// onFinish, unless it is nil, is called under the queue's mutex once the job has its outcome.
+	onFinish func()
 
-	// joinJob sets the remaining fields.
+	// addCall sets the remaining fields.
 	rank  fleet.Rank
 	entry *entry
 }
@@ -55,55 +54,52 @@ type entry struct {
 	key       entryKey
 	job       *plan.Job
 	startTime time.Time
+	// queueTime is when the job was last seen to wait for a slot.
+	queueTime time.Time
 	// finished is closed once the job has its outcome.
-	finished    chan struct{}
-	stopReading context.CancelFunc
+	finished chan struct{}
+	// read is the latest read of the job's trace, and nil while the job waits for one.
+	read *traceRead
+	// isRemoved is set once the job has left the planner.
+	isRemoved bool
 
-	calls       []*call
-	isWithdrawn bool
-	// abandonedCall is the last call that a prover has left without a withdrawal. It counts until abandonTimer fires.
+	calls []*call
+	// abandonedCall is the last call whose session has ended. It counts until abandonTimer fires.
 	abandonedCall *call
 	abandonTimer  *time.Timer
 }
 
 // joinJob sets c.entry. Unless it fails, the caller must call leaveJob.
 func (q *queue) joinJob(job Job, c *call) (err error) {
-	q.update(func(now time.Time) {
-		key := entryKey{job: job, distrustsNodes: c.distrustsNodes}
-		if err = q.admitCall(key, c); err != nil {
-			return
-		}
-		dueEpoch := min(job.Epoch, cmp.Or(c.dueEpoch, job.Epoch))
-		c.rank = fleet.Rank{Class: c.class, Epoch: dueEpoch, Turn: q.takeTurn(c.caller)}
-		if c.caller != ownProvers {
-			q.guestCalls[c.caller] = append(q.guestCalls[c.caller], c)
-		}
-		e := q.entries[key]
-		if e == nil {
-			e = &entry{key: key, job: q.planner.AddJob(now, job, c.rank), startTime: now}
-			e.finished = make(chan struct{})
-			q.entries[key], q.entriesByJob[e.job] = e, e
-		}
-		// A guest's read of the trace is not repeated, so a more urgent caller starts its own.
-		if e.stopReading == nil || (e.job.Rank.Class == fleet.ClassGuest && c.class != fleet.ClassGuest) {
-			q.startReading(e, c.class)
-		}
-		if c.caller == ownProvers {
-			e.isWithdrawn = false
-		}
-		c.entry, e.calls = e, append(e.calls, c)
-		q.reviewEntry(e)
-	})
+	q.update(func(now time.Time) { err = q.addCall(now, job, c) })
 	return err
 }
 
-func (q *queue) startReading(e *entry, class fleet.Class) {
-	if e.stopReading != nil {
-		e.stopReading()
+// addCall is joinJob for a caller that holds the mutex.
+func (q *queue) addCall(now time.Time, job Job, c *call) error {
+	key := entryKey{job: job, distrustsNodes: c.distrustsNodes}
+	if err := q.admitCall(key, c); err != nil {
+		return err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	e.stopReading = cancel
-	go q.confirmJob(ctx, e, class)
+	dueEpoch := min(job.Epoch, cmp.Or(c.dueEpoch, job.Epoch))
+	c.rank = fleet.Rank{Class: c.class, Epoch: dueEpoch, Turn: q.takeTurn(c.caller)}
+	if c.caller != ownProvers {
+		q.guestCalls[c.caller] = append(q.guestCalls[c.caller], c)
+	}
+	e := q.entries[key]
+	// A guest's read of the trace is not repeated, so a more urgent caller starts its own.
+	needsRead := e == nil || (e.read != nil && e.job.Rank.Class == fleet.ClassGuest && c.class != fleet.ClassGuest)
+	if e == nil {
+		e = &entry{key: key, job: q.planner.AddJob(now, job, c.rank), startTime: now, queueTime: now}
+		e.finished = make(chan struct{})
+		q.entries[key], q.entriesByJob[e.job] = e, e
+	}
+	c.entry, e.calls = e, append(e.calls, c)
+	q.reviewEntry(e)
+	if needsRead {
+		q.requestTrace(e)
+	}
+	return nil
 }
 
 func (q *queue) admitCall(key entryKey, c *call) error {
@@ -115,14 +111,17 @@ func (q *queue) admitCall(key entryKey, c *call) error {
 	if !c.noWait || q.entries[key] != nil {
 		return nil
 	}
-	rivalCount := 0
+	// The caller counts the peers' slots for them, and gives them jobs of their own.
+	slotCount, rivalCount := q.planner.CountLocalSlots(), 0
 	for _, e := range q.entries {
 		if len(e.calls) > 0 && e.job.Rank.Class <= c.class {
 			rivalCount++
 		}
+		if rivalCount >= slotCount {
+			break
+		}
 	}
-	// The caller counts the peers' slots for them, and gives them jobs of their own.
-	if slotCount := q.planner.CountLocalSlots(); rivalCount >= slotCount {
+	if rivalCount >= slotCount {
 		return status.Errorf(codes.ResourceExhausted, "all %d slots are in use", slotCount)
 	}
 	return nil
@@ -145,26 +144,25 @@ func (q *queue) takeTurn(caller protocol.Address) uint64 {
 	return oldest + 1 // Without a guest that is 0.
 }
 
-func (q *queue) leaveJob(c *call) {
-	q.update(func(time.Time) {
-		isLeaving := func(other *call) bool { return other == c }
-		q.guestCalls[c.caller] = slices.DeleteFunc(q.guestCalls[c.caller], isLeaving)
-		if len(q.guestCalls[c.caller]) == 0 {
-			delete(q.guestCalls, c.caller)
-		}
-		e := c.entry
-		e.calls = slices.DeleteFunc(e.calls, isLeaving)
-		if q.entries[e.key] == e && c.caller == ownProvers && !c.cannotWithdraw && !e.isWithdrawn {
-			q.abandonCall(c)
-		}
-		q.reviewEntry(e)
-	})
+func (q *queue) leaveJob(c *call) { q.update(func(time.Time) { q.removeCall(c) }) }
+
+// removeCall is leaveJob for a caller that holds the mutex.
+func (q *queue) removeCall(c *call) {
+	isLeaving := func(other *call) bool { return other == c }
+	q.guestCalls[c.caller] = slices.DeleteFunc(q.guestCalls[c.caller], isLeaving)
+	if len(q.guestCalls[c.caller]) == 0 {
+		delete(q.guestCalls, c.caller)
+	}
+	c.entry.calls = slices.DeleteFunc(c.entry.calls, isLeaving)
+	q.reviewEntry(c.entry)
 }
 
+// abandonCall is removeCall for an unfinished job that continues until abandonTimeout.
 func (q *queue) abandonCall(c *call) {
 	e := c.entry
 	e.forgetAbandonedCall()
 	e.abandonedCall = c
+	q.removeCall(c)
 	e.abandonTimer = time.AfterFunc(abandonTimeout, func() {
 		q.update(func(time.Time) {
 			if e.abandonedCall == c {
@@ -182,19 +180,6 @@ func (e *entry) forgetAbandonedCall() {
 	}
 }
 
-// withdrawJob ends a job once it has no call. That may be before or after the end of the withdrawing prover's own.
-func (q *queue) withdrawJob(job Job) {
-	q.update(func(time.Time) {
-		for _, distrustsNodes := range []bool{false, true} {
-			if e := q.entries[entryKey{job: job, distrustsNodes: distrustsNodes}]; e != nil {
-				e.isWithdrawn = true
-				e.forgetAbandonedCall()
-				q.reviewEntry(e)
-			}
-		}
-	})
-}
-
 // reviewEntry gives an unfinished job the rank of its most urgent call, so that no caller delays a job by requesting
 // it too. It removes a job that has no call.
 func (q *queue) reviewEntry(e *entry) {
@@ -203,7 +188,7 @@ func (q *queue) reviewEntry(e *entry) {
 		calls = append(slices.Clip(calls), e.abandonedCall)
 	}
 	switch {
-	case q.entries[e.key] != e:
+	case e.isRemoved:
 	case len(calls) > 0:
 		e.job.Rank = slices.MinFunc(calls, func(a, b *call) int { return a.rank.Compare(b.rank) }).rank
 	default:
@@ -213,9 +198,21 @@ func (q *queue) reviewEntry(e *entry) {
 }
 
 func (q *queue) removeEntry(e *entry) {
+	e.isRemoved = true
 	e.stopReading()
 	e.forgetAbandonedCall()
 	q.planner.RemoveJob(e.job)
 	delete(q.entries, e.key)
 	delete(q.entriesByJob, e.job)
+}
+
+// finishEntry tells the callers that a job has its outcome.
+func (q *queue) finishEntry(e *entry) {
+	q.removeEntry(e)
+	close(e.finished)
+	for _, c := range e.calls {
+		if c.onFinish != nil {
+			c.onFinish()
+		}
+	}
 }

@@ -4,17 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"arbiter/internal/executor/executorpb"
-	"arbiter/internal/executor/queuepb"
 	"arbiter/internal/fleet/wire"
 	"arbiter/internal/platform/pki"
 	"arbiter/internal/platform/transport"
@@ -54,11 +51,6 @@ type Client struct {
 type ProveOptions struct {
 	// NoWait fails with ErrBusy if the job would have to wait for a slot.
 	NoWait bool
-	// IsBackup gives a job before the seal the lowest priority among the deployment's jobs.
-	IsBackup bool
-	Purpose  Purpose
-	// DueEpoch, unless it is 0, gives the job the urgency of an earlier epoch that waits for it.
-	DueEpoch protocol.Uint64
 	// OnProgress, unless it is nil, receives each heartbeat on the caller's goroutine.
 	OnProgress func(Progress)
 }
@@ -81,33 +73,47 @@ func (c *Client) Close() error { return c.connection.Close() }
 func (c *Client) GetInfo(ctx context.Context) (Info, error) {
 	var info Info
 	err := c.superviseCall(ctx, nil, func(ctx context.Context, _ func(Progress)) error {
-		var header metadata.MD
-		reply, err := executorpb.NewExecutorClient(c.connection).
-			GetInfo(ctx, &executorpb.GetInfoRequest{}, grpc.Header(&header))
-		if err != nil {
-			return err
+		reply, err := executorpb.NewExecutorClient(c.connection).GetInfo(ctx, &executorpb.GetInfoRequest{})
+		if err == nil {
+			info, err = decodeInfo(reply)
 		}
-		info.Fleet = decodeFleetInfo(header)
-		info.Slots = int(reply.GetSlots())
-		info.ProofCost = time.Duration(reply.GetProofCostNs())
-		info.NotReadyReason = reply.GetNotReadyReason()
-		info.InstanceID = reply.GetInstanceId()
-		return errors.Join(
-			wire.CopyField("address", info.Address[:], reply.GetAddress()),
-			wire.CopyField("genesis_hash", info.GenesisHash[:], reply.GetGenesisHash()),
-		)
+		return err
 	})
 	return info, err
 }
 
-// Withdraw tells an executor with a FleetInfo that the caller no longer needs a job. A guest need not call it.
-func (c *Client) Withdraw(ctx context.Context, job Job) error {
-	_, err := queuepb.NewQueueClient(c.connection).Withdraw(ctx, wire.EncodeJob(job))
-	return err
+func decodeInfo(reply *executorpb.GetInfoResponse) (Info, error) {
+	info := Info{
+		Slots: int(reply.GetSlots()), ProofCost: time.Duration(reply.GetProofCostNs()),
+		NotReadyReason: reply.GetNotReadyReason(), InstanceID: reply.GetInstanceId(),
+	}
+	err := errors.Join(
+		wire.CopyField("address", info.Address[:], reply.GetAddress()),
+		wire.CopyField("genesis_hash", info.GenesisHash[:], reply.GetGenesisHash()),
+	)
+	return info, err
 }
 
-// Prove returns the job's signed receipt. Calls for equal jobs share one computation. A job of the deployment that has
-// no caller left continues for a few seconds, unless it is withdrawn.
+func encodeJob(job Job, noWait bool) *executorpb.ProveRequest {
+	return &executorpb.ProveRequest{
+		Epoch: uint64(job.Epoch), Segment: uint64(job.Segment), InputsRoot: job.InputsRoot[:], PreRoot: job.PreRoot[:],
+		Beneficiary: job.Beneficiary[:], BeforeSeal: job.IsBeforeSeal, NoWait: noWait,
+	}
+}
+
+func decodeProgress(message *executorpb.Progress) Progress {
+	return Progress{Stage: message.GetStage(), Work: message.GetWork()}
+}
+
+func decodeProof(message *executorpb.Proof) (proof Proof, err error) {
+	err = errors.Join(
+		wire.CopyField("post_root", proof.PostRoot[:], message.GetPostRoot()),
+		wire.CopyField("signature", proof.Signature[:], message.GetSignature()),
+	)
+	return proof, err
+}
+
+// Prove returns the job's signed receipt. Calls for equal jobs share one computation, which ends with the last.
 func (c *Client) Prove(ctx context.Context, job Job) (protocol.Receipt, error) {
 	return c.ProveWithOptions(ctx, job, ProveOptions{})
 }
@@ -125,13 +131,7 @@ func (c *Client) ProveWithOptions(ctx context.Context, job Job, options ProveOpt
 func (c *Client) requestProof(
 	ctx context.Context, job Job, options ProveOptions, onHeartbeat func(Progress),
 ) (protocol.Receipt, error) {
-	ctx = metadata.AppendToOutgoingContext(ctx, purposeHeader, purposeNames[options.Purpose],
-		dueEpochHeader, strconv.FormatUint(uint64(options.DueEpoch), 10))
-	stream, err := executorpb.NewExecutorClient(c.connection).Prove(ctx, &executorpb.ProveRequest{
-		Epoch: uint64(job.Epoch), Segment: uint64(job.Segment), InputsRoot: job.InputsRoot[:], PreRoot: job.PreRoot[:],
-		Beneficiary: job.Beneficiary[:], BeforeSeal: job.IsBeforeSeal,
-		NoWait: options.NoWait, IsBackup: options.IsBackup,
-	})
+	stream, err := executorpb.NewExecutorClient(c.connection).Prove(ctx, encodeJob(job, options.NoWait))
 	if err != nil {
 		return protocol.Receipt{}, err
 	}
@@ -140,15 +140,11 @@ func (c *Client) requestProof(
 		if err != nil {
 			return protocol.Receipt{}, err
 		}
-		if proof := message.GetProof(); proof != nil {
-			receipt := newReceipt(job, protocol.Hash{})
-			err := errors.Join(
-				wire.CopyField("post_root", receipt.PostRoot[:], proof.GetPostRoot()),
-				wire.CopyField("signature", receipt.Signature[:], proof.GetSignature()),
-			)
-			return receipt, err
+		if message.GetProof() != nil {
+			proof, err := decodeProof(message.GetProof())
+			return NewReceipt(job, proof), err
 		}
-		onHeartbeat(Progress{Stage: message.GetProgress().GetStage(), Work: message.GetProgress().GetWork()})
+		onHeartbeat(decodeProgress(message.GetProgress()))
 	}
 }
 
@@ -180,6 +176,13 @@ func (c *Client) superviseCall(
 	case callContext.Err() != nil:
 		c.heartbeatTimeout.Store(int64(2 * timeout))
 		err = fmt.Errorf("no heartbeat for %s", timeout)
+	}
+	return c.wrapError(err)
+}
+
+func (c *Client) wrapError(err error) error {
+	if err == nil {
+		return nil
 	}
 	return fmt.Errorf("%w: %s: %s", classifyError(err), c.address, status.Convert(err).Message())
 }

@@ -204,7 +204,7 @@ func TestKeyOutsideGenesisIsReported(t *testing.T) {
 	require.EqualError(t, f.runtime.CheckReadiness(), info.NotReadyReason)
 	require.Contains(t, info.NotReadyReason, f.node.User.String())
 	info.NotReadyReason = ""
-	info.InstanceID, info.Fleet = 0, FleetInfo{}
+	info.InstanceID = 0
 	require.Equal(t, Info{Address: f.node.User.Address(), GenesisHash: f.node.Domain.GenesisHash, Slots: 1}, info)
 }
 

@@ -3,9 +3,9 @@ package executor
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -13,7 +13,6 @@ import (
 	"arbiter/internal/executor/executorpb"
 	"arbiter/internal/executor/queuepb"
 	"arbiter/internal/fleet"
-	"arbiter/internal/fleet/fleetpb"
 	"arbiter/internal/fleet/wire"
 	"arbiter/protocol"
 )
@@ -40,7 +39,11 @@ func (h *handler) checkReadiness() error {
 }
 
 // GetInfo implements executorpb.ExecutorServer.
-func (h *handler) GetInfo(ctx context.Context, _ *executorpb.GetInfoRequest) (*executorpb.GetInfoResponse, error) {
+func (h *handler) GetInfo(context.Context, *executorpb.GetInfoRequest) (*executorpb.GetInfoResponse, error) {
+	return h.buildInfo(), nil
+}
+
+func (h *handler) buildInfo() *executorpb.GetInfoResponse {
 	signer, err := h.rules.selectSigner()
 	err = cmp.Or(err, h.rules.keys.CheckSigner())
 	if canProve, systemErr := h.backend.checkHealth(); !canProve {
@@ -51,10 +54,9 @@ func (h *handler) GetInfo(ctx context.Context, _ *executorpb.GetInfoRequest) (*e
 		ProofCostNs: int64(h.settings.ProofCost), InstanceId: h.instanceID,
 	}
 	if err != nil {
-		response.NotReadyReason = err.Error()
+		response.NotReadyReason = strings.ToValidUTF8(err.Error(), "")
 	}
-	fleetInfo := FleetInfo{SlotCount: max(h.settings.Slots, h.queue.countSlots()), StartUnixMs: h.startTime.UnixMilli()}
-	return response, grpc.SetHeader(ctx, fleetInfo.encode())
+	return response
 }
 
 // Prove implements executorpb.ExecutorServer.
@@ -70,7 +72,12 @@ func (h *handler) proveFor(
 	if err != nil {
 		return err
 	}
-	c := describeCall(ctx, caller, request)
+	// A session's jobs have no beneficiary in the queue, and a guest could otherwise have their rewards burned.
+	if caller != ownProvers && job.Beneficiary == (protocol.Address{}) {
+		return status.Error(codes.InvalidArgument, "beneficiary is the zero address")
+	}
+	// executor.proto states no purpose, so the job has the one that trusts the least.
+	c := describeCall(caller, &queuepb.Request{Job: request, Purpose: PurposeCheck})
 	if err := h.queue.joinJob(job, c); err != nil {
 		return err
 	}
@@ -82,33 +89,41 @@ func (h *handler) proveFor(
 	if err := c.entry.job.Err; err != nil {
 		return err
 	}
-	receipt := newReceipt(job, c.entry.job.PostRoot)
-	if !job.IsBeforeSeal {
-		// The key is selected at the end of the job, so a change of key loses no work. The caller may know newer rules,
-		// under which the configured key is valid.
-		signer, _ := h.rules.selectSigner()
-		err := runCheck(stream, func() (err error) {
-			receipt.Signature, err = signer.SignDigestContext(ctx, h.domain.HashReceipt(&receipt))
-			return err
-		})
-		if err != nil {
-			return status.Errorf(codes.Unavailable, "sign the receipt: %v", err)
-		}
+	var proof *executorpb.Proof
+	err = runCheck(stream, func() (err error) {
+		proof, err = h.signProof(ctx, job, c.entry.job.PostRoot)
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	proof := &executorpb.Proof{PostRoot: receipt.PostRoot[:], Signature: receipt.Signature[:]}
 	return stream.Send(&executorpb.ProveResponse{Content: &executorpb.ProveResponse_Proof{Proof: proof}})
 }
 
-func describeCall(ctx context.Context, caller protocol.Address, request *executorpb.ProveRequest) *call {
-	purpose, isStated := readPurpose(ctx)
+// signProof leaves a job before the seal unsigned. It selects the key at the end of the job, so a change of key loses
+// no work. The caller may know newer rules, under which the configured key is valid.
+func (h *handler) signProof(ctx context.Context, job Job, postRoot protocol.Hash) (*executorpb.Proof, error) {
+	receipt := NewReceipt(job, Proof{PostRoot: postRoot})
+	if !job.IsBeforeSeal {
+		signer, _ := h.rules.selectSigner()
+		var err error
+		if receipt.Signature, err = signer.SignDigestContext(ctx, h.domain.HashReceipt(&receipt)); err != nil {
+			return nil, status.Errorf(codes.Unavailable, "sign the receipt: %v", err)
+		}
+	}
+	return &executorpb.Proof{PostRoot: receipt.PostRoot[:], Signature: receipt.Signature[:]}, nil
+}
+
+func describeCall(caller protocol.Address, request *queuepb.Request) *call {
+	purpose := request.GetPurpose()
 	c := &call{
-		caller: caller, noWait: request.GetNoWait(), dueEpoch: readDueEpoch(ctx),
-		distrustsNodes: purpose == PurposeCheck, cannotWithdraw: !isStated,
+		caller: caller, noWait: request.GetJob().GetNoWait(), dueEpoch: protocol.Uint64(request.GetDueEpoch()),
+		distrustsNodes: purpose != PurposeRequired && purpose != PurposeOptional,
 	}
 	switch {
 	case caller != ownProvers:
 		c.class = fleet.ClassGuest
-	case request.GetBeforeSeal():
+	case request.GetJob().GetBeforeSeal():
 		c.class = fleet.ClassBeforeSeal
 	case purpose == PurposeOptional:
 		c.class = fleet.ClassOptional
@@ -149,19 +164,4 @@ func waitWithHeartbeats(ctx context.Context, finished <-chan struct{}, sendProgr
 			return status.FromContextError(ctx.Err()).Err()
 		}
 	}
-}
-
-// queueService lets the deployment's provers withdraw jobs.
-type queueService struct {
-	queuepb.UnimplementedQueueServer
-	*handler
-}
-
-// Withdraw implements queuepb.QueueServer.
-func (s queueService) Withdraw(_ context.Context, request *fleetpb.Job) (*queuepb.WithdrawResponse, error) {
-	job, err := wire.DecodeJob(&s.domain.Genesis, request)
-	if err == nil {
-		s.queue.withdrawJob(job)
-	}
-	return &queuepb.WithdrawResponse{}, err
 }

@@ -41,6 +41,7 @@ type queue struct {
 	entriesByJob map[*plan.Job]*entry
 	// guestCalls holds the open calls of each guest that has one.
 	guestCalls map[protocol.Address][]*call
+	reads      readQueue
 	// ownTurn is the turn of the last call of the deployment's provers.
 	ownTurn uint64
 }
@@ -105,8 +106,7 @@ func (q *queue) performActions() {
 	}
 	for _, job := range actions.FinishedJobs {
 		e := q.entriesByJob[job]
-		q.removeEntry(e)
-		close(e.finished)
+		q.finishEntry(e)
 		logger := q.logger.With("epoch", uint64(job.Epoch), "segment", uint64(job.Segment))
 		switch {
 		case job.Err != nil:

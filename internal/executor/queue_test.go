@@ -54,28 +54,18 @@ func TestEqualJobsShareOneSlot(t *testing.T) {
 	})
 }
 
-func TestAbandonedJobContinuesUntilItsTimeoutOrItsWithdrawal(t *testing.T) {
+// endSession is what the end of its session does to a call.
+func (s *simulation) endSession(c *call) { s.update(func(time.Time) { s.abandonCall(c) }) }
+
+func TestAbandonedJobContinuesUntilItsTimeout(t *testing.T) {
 	simulateExecutor(t, 1, func(s *simulation) {
-		s.leaveJob(s.openCall(noWaitCall, newSimulatedJob(0)))
+		s.endSession(s.openCall(noWaitCall, newSimulatedJob(0)))
 		time.Sleep(abandonTimeout - time.Second)
 		require.Equal(t, proofTime, s.prove(ownCall, 0))
 
-		s.leaveJob(s.openCall(noWaitCall, newSimulatedJob(1)))
+		s.endSession(s.openCall(noWaitCall, newSimulatedJob(1)))
 		time.Sleep(2 * abandonTimeout)
 		require.Equal(t, 2*proofTime+2*abandonTimeout-passTime, s.prove(ownCall, 1))
-
-		for segment, isWithdrawnFirst := range map[protocol.Uint64]bool{2: true, 3: false} {
-			opened := s.openCall(ownCall, newSimulatedJob(segment))
-			if isWithdrawnFirst {
-				s.withdrawJob(newSimulatedJob(segment))
-				synctest.Wait()
-				require.Equal(t, 1, s.worker.CountBusySlots())
-			}
-			s.leaveJob(opened)
-			s.withdrawJob(newSimulatedJob(3))
-			synctest.Wait()
-			require.Zero(t, s.worker.CountBusySlots())
-		}
 	})
 }
 
@@ -186,26 +176,17 @@ func TestGuestDoesNotEndTheJobOfARestartingProver(t *testing.T) {
 	simulateExecutor(t, 1, func(s *simulation) {
 		own := s.openCall(ownCall, newSimulatedJob(0))
 		time.Sleep(proofTime / 2)
-		s.leaveJob(own)
+		s.endSession(own)
 		s.leaveJob(s.openCall(firstGuest, newSimulatedJob(0)))
 		synctest.Wait()
 		require.Equal(t, proofTime, s.prove(ownCall, 0))
 	})
 }
 
-func TestCheckIsWithdrawnToo(t *testing.T) {
-	simulateExecutor(t, 1, func(s *simulation) {
-		s.leaveJob(s.openCall(call{distrustsNodes: true}, newSimulatedJob(0)))
-		s.withdrawJob(newSimulatedJob(0))
-		synctest.Wait()
-		require.Zero(t, s.worker.CountBusySlots())
-	})
-}
-
 // A prover that knows only executor.proto ends a job by ending its call, and expects the slot to be free.
-func TestJobEndsWithACallThatStatesNoPurpose(t *testing.T) {
+func TestJobEndsWithItsCall(t *testing.T) {
 	simulateExecutor(t, 1, func(s *simulation) {
-		s.leaveJob(s.openCall(*describeCall(t.Context(), ownProvers, nil), newSimulatedJob(0)))
+		s.leaveJob(s.openCall(*describeCall(ownProvers, nil), newSimulatedJob(0)))
 		synctest.Wait()
 		require.Zero(t, s.worker.CountBusySlots())
 	})

@@ -1,8 +1,10 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -50,19 +52,21 @@ type simulatedNodes struct {
 	fork   byte
 	err    error
 	areFew bool
-	// readCount, unless it is nil, counts the reads that have begun, and makes each take a second.
+	// readCount, unless it is nil, counts the reads that have begun, and makes each take readTime, or else a second.
 	readCount *atomic.Int32
+	readTime  time.Duration
 }
 
-func (n *simulatedNodes) readTrace(ctx context.Context, _ Job) (fleet.Trace, error) {
+func (n *simulatedNodes) readTraces(ctx context.Context, jobs []Job) []traceResult {
 	if n.readCount != nil {
 		n.readCount.Add(1)
-		service.Sleep(ctx, time.Second)
+		service.Sleep(ctx, cmp.Or(n.readTime, time.Second))
 	}
-	if n.err != nil {
-		return nil, n.err
+	result := traceResult{err: n.err}
+	if n.err == nil {
+		result.trace = newTrace(n.fork)
 	}
-	return newTrace(n.fork), nil
+	return slices.Repeat([]traceResult{result}, len(jobs))
 }
 
 func (n *simulatedNodes) isAuthoritative() bool { return !n.areFew }

@@ -80,9 +80,9 @@ func corruptBody(response *http.Response) io.Reader {
 
 func (f *fixture) requireProof(t *testing.T, segment protocol.Uint64) {
 	t.Helper()
-	receipt, err := f.client.Prove(t.Context(), f.newJob(segment))
-	require.NoError(t, err)
-	require.Equal(t, f.roots[segment+1], receipt.PostRoot)
+	outcome := f.proveInSession(t, f.newJob(segment))
+	require.NoError(t, outcome.Err)
+	require.Equal(t, f.roots[segment+1], outcome.PostRoot)
 }
 
 func TestPrefetchedEpochsAreProvedWithoutARollupNode(t *testing.T) {

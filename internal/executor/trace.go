@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 
@@ -16,8 +17,14 @@ const retainedTraceCount = 2 * protocol.MaxSegmentCount
 
 // traceSource is the methods of traceReader that the queue uses.
 type traceSource interface {
-	readTrace(ctx context.Context, job Job) (fleet.Trace, error)
+	readTraces(ctx context.Context, jobs []Job) []traceResult
 	isAuthoritative() bool
+}
+
+// traceResult is the finalized part of a job's trace, or an error.
+type traceResult struct {
+	trace fleet.Trace
+	err   error
 }
 
 // traceReader reads what a majority of the executor's rollup nodes has finalized. It is safe for concurrent use.
@@ -28,8 +35,8 @@ type traceReader struct {
 	attests bool
 	// indexes are the block indexes of a complete trace.
 	indexes []int
-	// traces holds what has been read, by epoch and segment. An operator can replace finalized blocks, so it only
-	// saves reads: each job with a seal has the nodes confirm the ends of its trace again.
+	// traces holds what readOutputs has read, by epoch and segment. An operator can replace finalized blocks, so it
+	// only saves reads: each job with a seal has the nodes confirm the ends of its trace again.
 	traces *lru.Cache[[2]protocol.Uint64, fleet.Trace]
 }
 
@@ -49,16 +56,46 @@ func newTraceReader(settings *Config, genesis *protocol.Genesis, layout fleet.La
 // includes one that a thief of one host does not control. With fewer, a trace only tells the leaves where to start.
 func (r *traceReader) isAuthoritative() bool { return r.attests || r.nodes.CanOutvoteOne() }
 
-// readTrace returns the finalized part of a job's trace. It returns errContradicted unless that starts at the job's
-// pre-root. After the seal, one majority of the nodes must also have the job's seal and both ends of a complete trace.
-func (r *traceReader) readTrace(ctx context.Context, job Job) (fleet.Trace, error) {
+// readTraces returns one result for each of jobs, which are of one epoch, and all sealed unless there is only one. A
+// result has errContradicted unless the trace starts at the job's pre-root. After the seal, one majority of the nodes
+// must also have the job's seal and both ends of a complete trace.
+func (r *traceReader) readTraces(ctx context.Context, jobs []Job) []traceResult {
+	results := make([]traceResult, len(jobs))
+	if r.attests || jobs[0].IsBeforeSeal {
+		var reads sync.WaitGroup
+		for index, job := range jobs {
+			reads.Go(func() { results[index].trace, results[index].err = r.readOutputs(ctx, job) })
+		}
+		reads.Wait()
+		return results
+	}
+	query := opstack.TraceQuery{Epoch: jobs[0].Epoch, StepSize: protocol.Uint64(r.indexes[1])}
+	for _, job := range jobs {
+		query.Segments = append(query.Segments, job.Segment)
+	}
+	traces, err := r.nodes.ListTraces(ctx, query)
+	for index, job := range jobs {
+		switch {
+		case index >= len(traces):
+			results[index].err = err
+		case traces[index].InputsRoot != job.InputsRoot || traces[index].Boundaries[0].Root != job.PreRoot:
+			results[index].err = errContradicted
+		default:
+			results[index].trace = convertBoundaries(traces[index].Boundaries)
+		}
+	}
+	return results
+}
+
+// readOutputs reads a trace block by block, as it must from an OP Stack node or while the blocks arrive.
+func (r *traceReader) readOutputs(ctx context.Context, job Job) (fleet.Trace, error) {
 	var expected opstack.Transition
 	if !job.IsBeforeSeal {
 		var err error
-		if expected, err = r.nodes.GetTransition(ctx, job.Epoch, job.Segment, !r.attests); err != nil {
+		if expected, err = r.nodes.GetTransition(ctx, job.Epoch, job.Segment); err != nil {
 			return nil, err
 		}
-		if expected.PreRoot != job.PreRoot || (!r.attests && expected.InputsRoot != job.InputsRoot) {
+		if expected.PreRoot != job.PreRoot {
 			return nil, errContradicted
 		}
 	}
@@ -103,15 +140,20 @@ func (r *traceReader) readBoundaries(ctx context.Context, job Job, indexes []int
 }
 
 // readPrefix is readBoundaries for at least the first of indexes.
-func (r *traceReader) readPrefix(ctx context.Context, job Job, indexes []int) (trace fleet.Trace, err error) {
+func (r *traceReader) readPrefix(ctx context.Context, job Job, indexes []int) (fleet.Trace, error) {
 	parent := r.genesis.SegmentEndBlock(job.Epoch, job.Segment) - r.genesis.BlocksPerSegment
 	blocks := make([]protocol.Uint64, len(indexes))
 	for position, index := range indexes {
 		blocks[position] = parent + protocol.Uint64(index)
 	}
 	boundaries, err := r.nodes.ListBoundaries(ctx, blocks)
-	for _, boundary := range boundaries {
-		trace = append(trace, fleet.Boundary(boundary))
+	return convertBoundaries(boundaries), err
+}
+
+func convertBoundaries(boundaries []opstack.BlockBoundary) fleet.Trace {
+	trace := make(fleet.Trace, len(boundaries))
+	for index, boundary := range boundaries {
+		trace[index] = fleet.Boundary(boundary)
 	}
-	return trace, err
+	return trace
 }

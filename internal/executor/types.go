@@ -25,7 +25,17 @@ type Info struct {
 	NotReadyReason string
 	// InstanceID changes when the executor loses its stored results. It is 0 if Job.IsBeforeSeal is not supported.
 	InstanceID uint64
-	Fleet      FleetInfo
+	// Fleet is set only in a session.
+	Fleet FleetInfo
+}
+
+// FleetInfo describes an executor that queues jobs by urgency and splits them. It is zero for any other.
+type FleetInfo struct {
+	// SlotCount includes the slots of the other processes that work for the executor.
+	SlotCount   int
+	StartUnixMs int64
+	// Progress is that of all sealed jobs of the deployment: the furthest stage, and the sum of their work.
+	Progress Progress
 }
 
 // Job asks for the proof of one segment.
@@ -49,9 +59,16 @@ type Progress struct {
 	Work uint64
 }
 
-func newReceipt(j Job, postRoot protocol.Hash) protocol.Receipt {
+// Proof is what a receipt adds to its job.
+type Proof struct {
+	PostRoot  protocol.Hash
+	Signature protocol.Signature
+}
+
+// NewReceipt returns the receipt that proof is for j. It verifies nothing.
+func NewReceipt(j Job, proof Proof) protocol.Receipt {
 	return protocol.Receipt{
 		Epoch: j.Epoch, Segment: j.Segment, InputsRoot: j.InputsRoot,
-		PreRoot: j.PreRoot, PostRoot: postRoot, Beneficiary: j.Beneficiary,
+		PreRoot: j.PreRoot, PostRoot: proof.PostRoot, Beneficiary: j.Beneficiary, Signature: proof.Signature,
 	}
 }

@@ -1,7 +1,6 @@
 package opstack
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,29 +24,17 @@ func (c *Client) ListBoundaries(ctx context.Context, blocks []protocol.Uint64) (
 }
 
 // Transition is the effect of one segment.
-type Transition struct{ InputsRoot, PreRoot, PostRoot protocol.Hash }
+type Transition struct{ PreRoot, PostRoot protocol.Hash }
 
 // GetTransition returns what one majority of the nodes has finalized for a segment. Separate queries for its fields
-// could combine two chains, because a faulty node can complete the majority of each. InputsRoot is zero unless
-// includesSeal is set, which needs the reference rollup.
-func (c *Client) GetTransition(
-	ctx context.Context, epoch, segment protocol.Uint64, includesSeal bool,
-) (Transition, error) {
+// could combine two chains, because a faulty node can complete the majority of each.
+func (c *Client) GetTransition(ctx context.Context, epoch, segment protocol.Uint64) (Transition, error) {
 	lastBlock := c.genesis.SegmentEndBlock(epoch, segment)
 	return QueryMajority(ctx, c, func(ctx context.Context, node *Node) (t Transition, err error) {
-		if t.PreRoot, err = node.getOutputRoot(ctx, lastBlock-c.genesis.BlocksPerSegment); err != nil {
-			return t, err
-		}
-		if !includesSeal {
+		if t.PreRoot, err = node.getOutputRoot(ctx, lastBlock-c.genesis.BlocksPerSegment); err == nil {
 			t.PostRoot, err = node.getOutputRoot(ctx, lastBlock)
-			return t, err
 		}
-		epochs, err := node.listEpochs(ctx, epoch, 1)
-		if len(epochs) == 0 {
-			return t, cmp.Or(err, fmt.Errorf("%w: epoch %d is incomplete", ErrLagging, epoch))
-		}
-		t.InputsRoot, t.PostRoot = epochs[0].InputsRoot, protocol.BytesToHashes(epochs[0].Checkpoints)[segment]
-		return t, nil
+		return t, err
 	})
 }
 

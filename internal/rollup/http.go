@@ -45,6 +45,7 @@ func newGateway(settings *Config, access *chainAccess) (*gateway.Server, error) 
 		Header: http.Header{opstack.NodeIDHeader: {nodeID}},
 	})
 	server.HandleRPC(handler)
+	server.Handle("GET "+opstack.TracePath+"{epoch}", http.HandlerFunc(access.store.serveTraces))
 	registerDownloads(server, access.store, settings.DownloadMbps)
 	return server, nil
 }

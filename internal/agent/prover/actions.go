@@ -19,32 +19,8 @@ const (
 
 var errProofHeld = errors.New("the proof could release a wrong or unjudged claim")
 
-// runningJob controls the goroutine of a job.
-type runningJob struct {
-	cancel context.CancelCauseFunc
-	// promoted holds the job's latest urgency until its goroutine takes it.
-	promoted chan schedule.Urgency
-}
-
 func (p *prover) startActions(ctx context.Context, actions schedule.Actions) {
-	for _, job := range actions.CancelledJobs {
-		p.jobs[job].cancel(errJobWithdrawn)
-	}
-	for _, job := range actions.StartedJobs {
-		jobCtx, cancel := context.WithCancelCause(ctx)
-		promoted := make(chan schedule.Urgency, 1)
-		p.jobs[job] = runningJob{cancel: cancel, promoted: promoted}
-		p.metrics.startedJobs[job.Kind].Inc()
-		p.workers.Go(func() { p.runJob(ctx, jobCtx, job, promoted) })
-	}
-	for _, promotion := range actions.Promotions {
-		promoted := p.jobs[promotion.Job].promoted
-		select {
-		case <-promoted:
-		default:
-		}
-		promoted <- promotion.Urgency
-	}
+	p.changeJobs(actions)
 	for _, proof := range actions.Proofs {
 		p.workers.Go(func() { p.runProof(ctx, proof) })
 	}
@@ -78,25 +54,6 @@ func (p *prover) runQuery(ctx context.Context, query *schedule.Query) {
 		p.waitAfterFailure(ctx, actionQuery, err)
 	}
 	p.sendInput(ctx, func() { p.schedule.FinishQuery(query, divergences) })
-}
-
-func (p *prover) runJob(ctx, jobCtx context.Context, job *schedule.Job, promoted <-chan schedule.Urgency) {
-	p.Logger.Info("starting a job", "kind", job.Kind, "epoch", uint64(job.Epoch), "segment", uint64(job.Segment))
-	receipt, err := p.pool.computeReceipt(jobCtx, job, promoted)
-	if err != nil {
-		p.waitAfterFailure(jobCtx, actionJob, err)
-	}
-	p.sendInput(ctx, func() {
-		p.jobs[job].cancel(nil)
-		delete(p.jobs, job)
-		p.schedule.FinishJob(job, receipt)
-	})
-	// The proof does not wait for the disk.
-	if receipt != nil {
-		if err := p.store.saveReceipt(receipt); err != nil {
-			p.Logger.Warn("a receipt was not saved", "error", err)
-		}
-	}
 }
 
 func (p *prover) runProof(ctx context.Context, proof *schedule.Proof) {

@@ -2,7 +2,6 @@ package prover
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,155 +9,198 @@ import (
 
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/internal/executor"
+	"arbiter/internal/fleet"
 	"arbiter/protocol"
 )
 
-const (
-	progressCheckInterval = 100 * time.Millisecond
-	// offerRetryInterval is the time after which an executor that was unavailable or had no data can get the job again.
-	offerRetryInterval = time.Second
-)
+// offerRetryInterval is the time after which an executor that was unavailable or had no data can get the job again.
+const offerRetryInterval = time.Second
 
-var errJobWithdrawn = errors.New("the schedule no longer needs the job")
-
-// dispatch is one job and its attempts, each on another executor. One goroutine owns it.
+// poolJob is one job and its attempts, each on another executor. The pool's mutex guards it once it has started.
 //
-// A job that advances is never restarted, however long it takes. While no attempt advances, the job is offered to the
+// A job that advances is never restarted, however long it takes. While it can rely on no attempt, it is offered to the
 // other executors, and the first valid receipt wins.
-type dispatch struct {
-	pool     *pool
-	job      *schedule.Job
-	urgency  schedule.Urgency
+type poolJob struct {
+	executor.Job
+	purpose  executor.Purpose
+	dueEpoch protocol.Uint64
+	// postRoot is the expected one. It is nil if any is valid.
+	postRoot *protocol.Hash
+	// onEnd gets the verified receipt, or an error once every usable executor has failed. It runs under the pool's
+	// mutex, and not after a withdrawal.
+	onEnd func(*protocol.Receipt, error)
+
+	// turn orders the equally urgent jobs.
+	turn     uint64
 	attempts []*attempt
-	finished chan *attempt
 	// busy holds the executors that had no slot in the current offer.
 	busy []*member
-	// failed maps each executor that has failed the job to the earliest time of its next offer.
-	failed  map[*member]time.Time
-	lastErr error
+	// retryTimes maps each executor that has failed the job to the earliest time of its next offer.
+	retryTimes map[*member]time.Time
+	lastErr    error
 }
 
-// computeReceipt returns a job's verified receipt. It fails when ctx ends or every usable executor has failed.
-// promoted delivers each change of its urgency.
-func (p *pool) computeReceipt(
-	ctx context.Context, job *schedule.Job, promoted <-chan schedule.Urgency,
-) (*protocol.Receipt, error) {
-	d := &dispatch{pool: p, job: job, finished: make(chan *attempt, len(p.members)), failed: map[*member]time.Time{}}
-	d.urgency = job.Urgency
-	defer d.cancelAttempts(ctx)
-	ticker := time.NewTicker(progressCheckInterval)
-	defer ticker.Stop()
-	d.offerJob(ctx)
-	for len(d.attempts) > 0 {
-		select {
-		case a := <-d.finished:
-			d.finishAttempt(ctx, a)
-			if a.err == nil {
-				return &a.receipt, nil
-			}
-		case d.urgency = <-promoted:
-			// A new call states the urgency. That is not worth the loss of a job that ends with its call.
-			for _, a := range d.attempts {
-				if p.outlastsCalls(a.member) {
-					a.cancel(nil)
-				}
-			}
-		case <-ticker.C:
-			d.checkProgress(ctx)
-		case <-ctx.Done():
-			return nil, ctx.Err()
+func (p *pool) newJob(job *schedule.Job, onEnd func(*protocol.Receipt, error)) *poolJob {
+	j := &poolJob{postRoot: &job.PostRoot, onEnd: onEnd, Job: executor.Job{
+		Epoch: job.Epoch, Segment: job.Segment, InputsRoot: job.InputsRoot, PreRoot: job.PreRoot,
+		Beneficiary: p.config.RewardAddress,
+	}}
+	j.setUrgency(job.Urgency)
+	return j
+}
+
+func (j *poolJob) setUrgency(urgency schedule.Urgency) {
+	j.purpose, j.dueEpoch = executor.PurposeRequired, urgency.DueEpoch
+	if urgency.IsOptional {
+		j.purpose = executor.PurposeOptional
+	}
+}
+
+func (j *poolJob) getRank() fleet.Rank {
+	rank := fleet.Rank{Epoch: cmp.Or(j.dueEpoch, j.Epoch), Turn: j.turn}
+	if j.purpose == executor.PurposeOptional {
+		rank.Class = fleet.ClassOptional
+	}
+	return rank
+}
+
+func (p *pool) startJobs(jobs ...*poolJob) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, j := range jobs {
+		p.lastID++
+		j.turn, p.jobs[j] = p.lastID, true
+		p.offerJob(j)
+	}
+	p.sendRequests()
+}
+
+func (p *pool) promoteJob(j *poolJob, urgency schedule.Urgency) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	j.setUrgency(urgency)
+	for _, a := range j.attempts {
+		if a.member.hasQueue() {
+			a.member.unsent = append(a.member.unsent, a.buildRequest())
 		}
 	}
-	return nil, cmp.Or(ctx.Err(), d.lastErr, errNoExecutor)
+	p.sendRequests()
 }
 
-// offerJob asks the next executor for a free slot, or queues the job there if it plans for all slots. If none has a
-// slot and every attempt has stalled, the job waits in the queue of the first.
+// withdrawJob does nothing to a job that has ended.
+func (p *pool) withdrawJob(j *poolJob) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.removeJob(j)
+	p.sendRequests()
+}
+
+// The methods below require the mutex.
+
+// sendRequests gives each session its new requests together, so that a planner sees all jobs before it splits one.
+func (p *pool) sendRequests() {
+	for _, m := range p.members {
+		m.requests.Put(m.unsent...)
+		m.unsent = nil
+	}
+}
+
+func (p *pool) removeJob(j *poolJob) {
+	delete(p.jobs, j)
+	for len(j.attempts) > 0 {
+		j.attempts[0].withdraw()
+	}
+}
+
+// offerJob queues a job at the next planner, or asks the next executor for a free slot. If none has one and every
+// attempt has stalled, the job waits in the queue of the first. A job that is left without an attempt fails.
 //
-// A failed executor is asked again only beside an open attempt, so that the dispatch can fail.
-func (d *dispatch) offerJob(ctx context.Context) {
-	var excluded []*member
-	for m, retryTime := range d.failed {
-		if len(d.attempts) == 0 || time.Now().Before(retryTime) {
-			excluded = append(excluded, m)
-		}
-	}
-	for _, a := range d.attempts {
-		excluded = append(excluded, a.member)
-	}
-	m := d.pool.selectMember(d.pool.describeRequest(d.job), slices.Concat(excluded, d.busy))
-	isQueued := m == nil && d.pool.areAllStalled(d.attempts)
-	if m != nil {
-		isQueued = d.pool.isPlanner(m)
-	} else if isQueued {
-		m = d.pool.selectMember(d.pool.describeRequest(d.job), excluded)
-	}
-	if m != nil {
-		options := executor.ProveOptions{NoWait: !isQueued, DueEpoch: d.urgency.DueEpoch}
-		if d.job.Kind == jobCheck {
-			options.Purpose = executor.PurposeCheck
-		} else if d.urgency.IsOptional {
-			options.Purpose = executor.PurposeOptional
-		}
-		d.attempts = append(d.attempts, d.pool.startAttempt(ctx, d.job, m, options, d.finished))
-	}
-}
-
-func (d *dispatch) finishAttempt(ctx context.Context, a *attempt) {
-	d.attempts = slices.DeleteFunc(d.attempts, func(other *attempt) bool { return other == a })
-	d.pool.releaseAttempt(a, a.err)
-	switch {
-	case a.err == nil || ctx.Err() != nil:
+// A failed executor is asked again only beside an open attempt, so that the job can fail.
+func (p *pool) offerJob(j *poolJob) {
+	ring := slices.DeleteFunc(p.listCandidates(j.Job), func(m *member) bool {
+		retryTime, hasFailed := j.retryTimes[m]
+		return (hasFailed && (len(j.attempts) == 0 || time.Now().Before(retryTime))) || (m.isPlanner && !m.hasRoom()) ||
+			slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.member == m })
+	})
+	if index := slices.IndexFunc(ring, func(m *member) bool { return !slices.Contains(j.busy, m) }); index >= 0 {
+		p.startAttempt(j, ring[index], !ring[index].isPlanner)
 		return
-	case errors.Is(a.err, executor.ErrBusy):
-		d.busy = append(d.busy, a.member)
-	case !errors.Is(a.err, context.Canceled):
-		delay := penaltyDuration
-		if errors.Is(a.err, executor.ErrUnavailable) || errors.Is(a.err, executor.ErrNoData) {
-			delay = offerRetryInterval
+	}
+	if slices.ContainsFunc(j.attempts, func(a *attempt) bool { return !a.isStalled }) {
+		return
+	}
+	if index := slices.IndexFunc(ring, (*member).hasRoom); index >= 0 {
+		p.startAttempt(j, ring[index], false)
+	} else if len(j.attempts) == 0 {
+		delete(p.jobs, j)
+		j.onEnd(nil, cmp.Or(j.lastErr, errNoExecutor))
+	}
+}
+
+// failAttempt does not offer the job again. If a health check would not have shown the failure, the executor gets a
+// penalty.
+func (p *pool) failAttempt(a *attempt, err error) {
+	j, m := a.job, a.member
+	a.release()
+	if errors.Is(err, executor.ErrBusy) {
+		j.busy = append(j.busy, m)
+		if a.noWait {
+			return
 		}
-		d.failed[a.member] = time.Now().Add(delay)
-		d.lastErr = fmt.Errorf("epoch %d segment %d on executor %s: %w",
-			d.job.Epoch, d.job.Segment, a.member.address, a.err)
+	} else if !errors.Is(err, executor.ErrUnavailable) {
+		m.penaltyEndTime = time.Now().Add(penaltyDuration)
 	}
-	if len(d.attempts) == 0 || errors.Is(a.err, executor.ErrBusy) {
-		d.offerJob(ctx)
+	delay := penaltyDuration
+	if errors.Is(err, executor.ErrUnavailable) || errors.Is(err, executor.ErrNoData) || errors.Is(err, executor.ErrBusy) {
+		delay = offerRetryInterval
 	}
-}
-
-func (d *dispatch) checkProgress(ctx context.Context) {
-	states := make([]attemptState, len(d.attempts))
-	for index, a := range d.attempts {
-		states[index] = d.pool.checkAttempt(a)
+	if j.retryTimes == nil {
+		j.retryTimes = map[*member]time.Time{}
 	}
-	switch {
-	case slices.Contains(states, attemptAdvancing):
-		d.cancelRedundantAttempts(states)
-	case !slices.Contains(states, attemptStarting):
-		d.busy = nil
-		d.offerJob(ctx)
+	j.retryTimes[m] = time.Now().Add(delay)
+	j.lastErr = fmt.Errorf("epoch %d segment %d on executor %s: %w", j.Epoch, j.Segment, m.address, err)
+	if j.IsBeforeSeal {
+		j.onEnd(nil, j.lastErr)
 	}
 }
 
-// cancelRedundantAttempts requires that an attempt advances. It cancels a queued attempt, and those that have started
-// after a proving one and still wait for their data, so that a slow rollup node costs no second proof.
-func (d *dispatch) cancelRedundantAttempts(states []attemptState) {
+// reviewJobs offers each job that can rely on no attempt, the most urgent first.
+func (p *pool) reviewJobs() {
+	now := time.Now()
+	for _, m := range p.members {
+		m.checkAttempts(now)
+	}
+	p.rankMembers()
+	var waiting []*poolJob
+	for j := range p.jobs {
+		if !slices.ContainsFunc(j.attempts, (*attempt).isReliable) {
+			waiting = append(waiting, j)
+		} else if len(j.attempts) > 1 {
+			j.withdrawRedundantAttempts(now)
+		}
+	}
+	slices.SortFunc(waiting, func(a, b *poolJob) int { return a.getRank().Compare(b.getRank()) })
+	for _, j := range waiting {
+		j.busy = nil
+		p.offerJob(j)
+	}
+	p.sendRequests()
+}
+
+// withdrawRedundantAttempts withdraws a queued attempt once another advances. After a proving one it also withdraws
+// those that still wait for their data or have just begun, so that a slow rollup node or a pause costs no second proof.
+func (j *poolJob) withdrawRedundantAttempts(now time.Time) {
+	isAdvancing := func(a *attempt) bool { return a.isReliable() && a.getProgress().Work > 0 }
+	if !slices.ContainsFunc(j.attempts, isAdvancing) {
+		return
+	}
 	hasEarlierProof := false
-	for index, a := range d.attempts {
-		isProving := a.isProving()
-		if states[index] == attemptQueued || (hasEarlierProof && !isProving) {
-			a.cancel(nil)
+	for _, a := range slices.Clone(j.attempts) {
+		stage := a.getProgress().Stage
+		isCheap := stage != executor.StageProving || now.Sub(a.startTime) < 2*stallTimeout
+		if stage == executor.StageQueued || (hasEarlierProof && isCheap) {
+			a.withdraw()
 		}
-		hasEarlierProof = hasEarlierProof || (isProving && states[index] == attemptAdvancing)
-	}
-}
-
-// cancelAttempts withdraws the job, unless the prover stops: the executor then continues it for the prover's restart.
-func (d *dispatch) cancelAttempts(ctx context.Context) {
-	for _, a := range d.attempts {
-		d.pool.releaseAttempt(a, context.Canceled)
-		if ctx.Err() == nil || errors.Is(context.Cause(ctx), errJobWithdrawn) {
-			go d.pool.withdrawJob(context.WithoutCancel(ctx), d.job, a.member)
-		}
+		hasEarlierProof = hasEarlierProof || (stage == executor.StageProving && isAdvancing(a))
 	}
 }

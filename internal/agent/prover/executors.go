@@ -18,10 +18,11 @@ func (p *pool) ComputePostRoot(
 	ctx context.Context, claim *agent.Claim, segment protocol.Uint64,
 ) (protocol.Hash, error) {
 	p.logger.Info("starting a job", "kind", jobCheck, "epoch", uint64(claim.Epoch), "segment", uint64(segment))
-	receipt, err := p.computeReceipt(ctx, &schedule.Job{
-		Kind: jobCheck, Epoch: claim.Epoch, Segment: segment,
-		InputsRoot: claim.InputsRoot, PreRoot: claim.GetPreRoot(segment),
+	j := p.newJob(&schedule.Job{
+		Epoch: claim.Epoch, Segment: segment, InputsRoot: claim.InputsRoot, PreRoot: claim.GetPreRoot(segment),
 	}, nil)
+	j.purpose, j.postRoot = executor.PurposeCheck, nil
+	receipt, err := p.computeReceipt(ctx, j)
 	if errors.Is(err, executor.ErrRefused) {
 		err = errors.Join(agent.ErrJobRefused, err)
 	}
@@ -29,6 +30,20 @@ func (p *pool) ComputePostRoot(
 		return protocol.Hash{}, err
 	}
 	return receipt.PostRoot, nil
+}
+
+// computeReceipt starts a job and waits for its end. It withdraws the job when ctx ends.
+func (p *pool) computeReceipt(ctx context.Context, j *poolJob) (*protocol.Receipt, error) {
+	ended := make(chan endedJob, 1)
+	j.onEnd = func(receipt *protocol.Receipt, err error) { ended <- endedJob{receipt: receipt, err: err} }
+	p.startJobs(j)
+	select {
+	case result := <-ended:
+		return result.receipt, result.err
+	case <-ctx.Done():
+		p.withdrawJob(j)
+		return nil, ctx.Err()
+	}
 }
 
 // GetSlotCount implements agent.Executors.

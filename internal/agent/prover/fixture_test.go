@@ -13,9 +13,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"arbiter/internal/agent"
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/internal/executor"
 	"arbiter/internal/node/nodetest"
+	"arbiter/internal/platform/mailbox"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -29,16 +31,21 @@ const (
 
 // fakeExecutor has the slots, merging and heartbeats of a real executor, in the simulated time of synctest.
 type fakeExecutor struct {
+	// service is the fake itself, or a wrapper.
+	service executor.ProofService
 	// info is nil once the executor's machine is silent.
-	info            atomic.Pointer[executor.Info]
-	receipts        []protocol.Receipt
-	corrupt         func(*protocol.Receipt)
-	isStalled       bool
-	fetchTime       time.Duration
-	jobCount        atomic.Int32
-	withdrawalCount atomic.Int32
-	// lastOptions are those of the last call.
-	lastOptions atomic.Pointer[executor.ProveOptions]
+	info      atomic.Pointer[executor.Info]
+	receipts  []protocol.Receipt
+	corrupt   func(*protocol.Receipt)
+	isStalled bool
+	fetchTime time.Duration
+	jobCount  atomic.Int32
+	// requests holds all that the executor has received. The mutex guards it.
+	requests []executor.Request
+	// work rises with each heartbeat of a proving job.
+	work atomic.Uint64
+	// isPaused holds back the heartbeats of a session, which stays open.
+	isPaused atomic.Bool
 	// isFetchEndless makes every job receive data forever.
 	isFetchEndless bool
 	// isProofEndless makes every job report proving work forever.
@@ -95,7 +102,6 @@ func (e *fakeExecutor) leaveTask(segment protocol.Uint64) {
 func (e *fakeExecutor) ProveWithOptions(
 	ctx context.Context, job executor.Job, options executor.ProveOptions,
 ) (protocol.Receipt, error) {
-	e.lastOptions.Store(&options)
 	if options.NoWait && e.isNeverIdle {
 		return protocol.Receipt{}, executor.ErrBusy
 	}
@@ -115,7 +121,7 @@ func (e *fakeExecutor) ProveWithOptions(
 		}
 		progress := executor.Progress{Stage: executor.StageQueued}
 		if e.reportsWorkInQueue {
-			progress.Work = uint64(time.Now().UnixNano())
+			progress.Work = e.work.Add(1)
 		}
 		options.OnProgress(progress)
 	}
@@ -135,15 +141,56 @@ func (e *fakeExecutor) ProveWithOptions(
 			e.corrupt(&receipt)
 			return receipt, nil
 		default:
+			e.work.Add(1)
 			options.OnProgress(executor.Progress{Stage: executor.StageProving, Work: uint64(work)})
 		}
 	}
 	return protocol.Receipt{}, ctx.Err()
 }
 
-func (e *fakeExecutor) Withdraw(context.Context, executor.Job) error {
-	e.withdrawalCount.Add(1)
-	return nil
+// RunSession has the calls of executor.proto stand for a queue if the executor has a FleetInfo.
+func (e *fakeExecutor) RunSession(
+	ctx context.Context, requests *mailbox.Mailbox[executor.Request], observer executor.Observer,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	recorded := mailbox.New[executor.Request]()
+	go func() {
+		for agent.Receive(ctx, requests.Ready()) {
+			batch := requests.TakeAll()
+			e.mutex.Lock()
+			e.requests = append(e.requests, batch...)
+			e.mutex.Unlock()
+			recorded.Put(batch...)
+		}
+	}()
+	if info := e.info.Load(); info != nil && info.Fleet.SlotCount > 0 {
+		observer = queueObserver{Observer: observer, fake: e}
+	}
+	return executor.RunCalls(ctx, e.service, recorded, observer)
+}
+
+func (e *fakeExecutor) getLastRequest() executor.Request {
+	synctest.Wait()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.requests[len(e.requests)-1]
+}
+
+// queueObserver reports the progress of all jobs together.
+type queueObserver struct {
+	executor.Observer
+	fake *fakeExecutor
+}
+
+func (queueObserver) ObserveProgress(uint64, executor.Progress) {}
+
+func (o queueObserver) ObserveInfo(info executor.Info, err error) {
+	info.Fleet.Progress = executor.Progress{Stage: executor.StageProving, Work: o.fake.work.Load()}
+	if o.fake.isPaused.Load() {
+		err = executor.ErrUnavailable
+	}
+	o.Observer.ObserveInfo(info, err)
 }
 
 func (e *fakeExecutor) Close() error { return nil }
@@ -151,11 +198,14 @@ func (e *fakeExecutor) Close() error { return nil }
 type poolFixture struct {
 	*pool
 	// info is the template for the next executor.
-	info      executor.Info
-	rules     atomic.Pointer[protocol.Rules]
-	receipts  []protocol.Receipt
-	executors []*fakeExecutor
-	exited    chan error
+	info     executor.Info
+	rules    atomic.Pointer[protocol.Rules]
+	receipts []protocol.Receipt
+	// foreignReceipt is that of segment 0 for another beneficiary.
+	foreignReceipt protocol.Receipt
+	executors      []*fakeExecutor
+	exited         chan error
+	stopPool       func()
 }
 
 func newPoolFixture(t *testing.T) *poolFixture {
@@ -163,10 +213,12 @@ func newPoolFixture(t *testing.T) *poolFixture {
 		genesis.BlocksPerEpoch = segmentCount * genesis.BlocksPerSegment
 	})
 	domain := deployment.Domain
+	claim := deployment.ComputeChild(deployment.GetGenesisClaim())
 	f := &poolFixture{
-		info:     executor.Info{Address: domain.Executors[0], GenesisHash: domain.GenesisHash, ProofCost: proofCost},
-		receipts: deployment.SignReceipts(deployment.ComputeChild(deployment.GetGenesisClaim()), beneficiary),
-		exited:   make(chan error, 1),
+		foreignReceipt: deployment.SignReceipts(claim, protocol.Address{0xff})[0],
+		info:           executor.Info{Address: domain.Executors[0], GenesisHash: domain.GenesisHash, ProofCost: proofCost},
+		receipts:       deployment.SignReceipts(claim, beneficiary),
+		exited:         make(chan error, 1),
 	}
 	f.rules.Store(new(domain.GetInitialRules()))
 	config := DefaultConfig()
@@ -180,6 +232,7 @@ func (f *poolFixture) addExecutor(slotCount int) *fakeExecutor {
 		receipts: f.receipts, corrupt: func(*protocol.Receipt) {},
 		slotCount: slotCount, tasks: map[protocol.Uint64]*fakeTask{},
 	}
+	added.service = added
 	f.info.Slots = slotCount
 	added.info.Store(new(f.info))
 	f.addMember(fmt.Sprint("executor-", len(f.executors)), added)
@@ -188,7 +241,9 @@ func (f *poolFixture) addExecutor(slotCount int) *fakeExecutor {
 }
 
 func (f *poolFixture) startPool(t *testing.T) {
-	go func() { f.exited <- f.run(t.Context()) }()
+	ctx, cancel := context.WithCancel(t.Context())
+	f.stopPool = cancel
+	go func() { f.exited <- f.run(ctx) }()
 	synctest.Wait()
 }
 
@@ -218,8 +273,8 @@ func (f *poolFixture) proveSegments(t *testing.T, count int, pools ...*pool) tim
 			}
 			jobs.Go(func() {
 				var receipt *protocol.Receipt
-				assert.NoError(t, service.WaitUntil(ctx, retryDelay, func() (err error) {
-					receipt, err = p.computeReceipt(ctx, job, nil)
+				assert.NoError(t, service.WaitUntil(ctx, jobRetryDelay, func() (err error) {
+					receipt, err = p.computeReceipt(ctx, p.newJob(job, nil))
 					return err
 				}))
 				assert.Equal(t, &expected, receipt)

@@ -8,7 +8,7 @@ import (
 	"arbiter/protocol"
 )
 
-// runSchedule feeds the schedule and starts a goroutine for each of its actions, until ctx ends.
+// runSchedule feeds the schedule and starts its actions, until ctx ends.
 func (p *prover) runSchedule(ctx context.Context) error {
 	defer p.workers.Wait()
 	view, _ := p.Tracker.Watch()
@@ -31,6 +31,8 @@ func (p *prover) runSchedule(ctx context.Context) error {
 			for range len(p.inputs) {
 				(<-p.inputs)()
 			}
+		case <-p.endedJobs.Ready():
+			p.finishJobs()
 		case <-viewChanged:
 		case <-p.pool.capacityChanged:
 		case <-ctx.Done():

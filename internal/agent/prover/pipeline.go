@@ -29,7 +29,7 @@ func (p *prover) runPipeline(ctx context.Context) error {
 			segments = nil
 		}
 		segments = p.appendFinalSegments(ctx, epoch, segments)
-		p.pool.placeSegments(ctx, segments)
+		p.pool.placeSegments(segments)
 	}
 	return nil
 }
@@ -42,14 +42,14 @@ func (p *prover) appendFinalSegments(
 	ctx, cancel := context.WithTimeout(ctx, agent.RequestTimeout)
 	defer cancel()
 	segmentCount := p.Domain.SegmentCount()
-	for len(segments) < segmentCount || segments[segmentCount-1].postRoot == (protocol.Hash{}) {
+	for len(segments) < segmentCount || segments[segmentCount-1].postRoot == nil {
 		index := protocol.Uint64(len(segments))
 		root, err := p.Rollup.GetFinalizedRoot(ctx, p.Domain.EpochEndBlock(epoch-1)+index*p.Domain.BlocksPerSegment)
 		if err != nil {
 			break
 		}
 		if index > 0 {
-			segments[index-1].postRoot = root
+			segments[index-1].postRoot = &root
 		}
 		if len(segments) < segmentCount {
 			job := executor.Job{Epoch: epoch, Segment: index, PreRoot: root, Beneficiary: p.pool.config.RewardAddress}

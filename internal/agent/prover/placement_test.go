@@ -27,9 +27,6 @@ func (e *storingExecutor) ProveWithOptions(
 	if stored, _ := e.instanceIDs.Load(job.Segment); err == nil && stored == info.InstanceID {
 		return e.receipts[job.Segment], nil
 	}
-	if options.OnProgress == nil {
-		options.OnProgress = func(executor.Progress) {}
-	}
 	receipt, err := e.fakeExecutor.ProveWithOptions(ctx, job, options)
 	if err == nil {
 		e.instanceIDs.Store(job.Segment, info.InstanceID)
@@ -48,34 +45,34 @@ func TestPipelineEndsOneProvingTimeAfterTheSeal(t *testing.T) {
 		faultSegment int
 		inject       func(*fakeExecutor)
 	}{
-		"no fault":                  {0, func(*fakeExecutor) {}},
-		"loss just before the seal": {segmentCount - 1, func(e *fakeExecutor) { e.info.Store(nil) }},
-		"restart in the epoch":      {segmentCount / 2, restart},
+		"no fault":             {0, func(*fakeExecutor) {}},
+		"loss in the epoch":    {segmentCount / 2, func(e *fakeExecutor) { e.info.Store(nil) }},
+		"restart in the epoch": {segmentCount / 2, restart},
 	} {
 		for faultyIndex := range 3 {
 			clocktest.RunTest(t, func(t *testing.T) {
 				f := newPoolFixture(t)
 				f.info.InstanceID = 1
-				for index := range 3 {
+				for range 3 {
 					added := f.addExecutor(1)
-					f.members[index].client = &storingExecutor{fakeExecutor: added}
+					added.service = &storingExecutor{fakeExecutor: added}
 				}
 				f.startPool(t)
 				var segments []finalSegment
 				for index, receipt := range f.receipts {
 					for range 12 {
-						f.placeSegments(t.Context(), segments)
+						f.placeSegments(segments)
 						time.Sleep(time.Minute / 12)
 					}
 					if index == segmentCount-1 {
-						require.Equal(t, 2*index, f.countStoredResults(), name)
+						require.Equal(t, index, f.countStoredResults(), name)
 					}
 					if index == test.faultSegment {
 						test.inject(f.executors[faultyIndex])
 					}
 					job := executor.Job{Epoch: 1, Segment: receipt.Segment, PreRoot: receipt.PreRoot}
 					job.Beneficiary = beneficiary
-					segments = append(segments, finalSegment{job: job.RemoveSeal(), postRoot: receipt.PostRoot})
+					segments = append(segments, finalSegment{job: job.RemoveSeal(), postRoot: &receipt.PostRoot})
 				}
 				require.LessOrEqual(t, f.proveSegments(t, segmentCount, f.pool), proofCost+2*time.Second, name)
 

@@ -12,7 +12,7 @@ import (
 
 	"arbiter/internal/agent/prover/schedule"
 	"arbiter/internal/executor"
-	"arbiter/internal/fleet"
+	"arbiter/internal/platform/mailbox"
 	"arbiter/internal/platform/pki"
 	"arbiter/protocol"
 )
@@ -20,8 +20,8 @@ import (
 const (
 	// queuedJobsPerSlot lets the executor see that further rounds of jobs follow, so that it splits only the last one.
 	queuedJobsPerSlot = 3
-	// maxGuestQueueLength is half of the calls that an executor accepts from one guest.
-	maxGuestQueueLength = 64
+	// maxQueueLength leaves room in a session for the required jobs that pass a full queue of optional ones.
+	maxQueueLength = executor.MaxSessionJobCount / 4
 )
 
 var (
@@ -31,58 +31,57 @@ var (
 
 // executorClient is the methods of executor.Client that the pool uses.
 type executorClient interface {
-	GetInfo(ctx context.Context) (executor.Info, error)
-	ProveWithOptions(ctx context.Context, job executor.Job, options executor.ProveOptions) (protocol.Receipt, error)
-	Withdraw(ctx context.Context, job executor.Job) error
+	RunSession(ctx context.Context, requests *mailbox.Mailbox[executor.Request], observer executor.Observer) error
 	Close() error
 }
 
 // member is one executor. The pool's mutex guards the fields after client.
 type member struct {
+	pool    *pool
 	address string
 	client  executorClient
 
-	info executor.Info
+	// requests belongs to the current session, and unsent waits for sendRequests.
+	requests *mailbox.Mailbox[executor.Request]
+	unsent   []executor.Request
+	info     executor.Info
 	// err is why the executor gets no jobs, or nil.
 	err error
-	// stalledCount counts this prover's calls that have a slot and make no progress.
-	stalledCount int
-	// placementCounts counts the open calls before the seal, by their state.
-	placementCounts [placementFinished]int
+	// isPlanner is set if the executor gets every job, because it reaches the slots of the others.
+	isPlanner bool
+	attempts  map[uint64]*attempt
+	// queuedCount counts the attempts with a seal that may wait for a slot, and placementCount those before the seal.
+	queuedCount, placementCount int
+	stalledCount                int
 	// penaltyEndTime is the time until which other executors are preferred, after this one has failed a job.
 	penaltyEndTime time.Time
 	// timeout replaces job_timeout once it is longer. It doubles whenever it expires.
 	timeout time.Duration
-	// attemptCounts counts this prover's open calls with a seal by their rank, without its Turn.
-	attemptCounts map[fleet.Rank]int
-	// progressTime is when one of this prover's jobs last advanced.
+	// progressTime is when info.Fleet.Progress last changed.
 	progressTime time.Time
 	// jobDuration is a slowly decaying maximum of the durations of the finished jobs.
 	jobDuration time.Duration
 }
 
+// hasQueue reports whether the executor serves its jobs by urgency, and reports their progress together.
+func (m *member) hasQueue() bool { return m.info.Fleet.SlotCount > 0 }
+
 func (m *member) getProofTime() time.Duration { return max(m.info.ProofCost, m.jobDuration) }
-
-// getStallTimeout leaves an executor that splits jobs the time to notice a stalled task, and to repeat it.
-func (m *member) getStallTimeout() time.Duration {
-	if m.info.Fleet.SlotCount > m.info.Slots {
-		return 2 * stallTimeout
-	}
-	return stallTimeout
-}
-
-func (m *member) hasAttemptBefore(rank fleet.Rank) bool {
-	for other := range m.attemptCounts {
-		if other.CompareGroups(rank) < 0 {
-			return true
-		}
-	}
-	return false
-}
 
 func (m *member) hasPenalty() bool { return time.Now().Before(m.penaltyEndTime) || m.stalledCount > 0 }
 
+// hasRoom reports whether a further job may wait in the executor's queue.
+func (m *member) hasRoom() bool {
+	if m.isPlanner {
+		return m.queuedCount < executor.MaxSessionJobCount-maxQueueLength
+	}
+	return m.queuedCount < queuedJobsPerSlot*max(1, m.info.Slots, m.info.Fleet.SlotCount)
+}
+
 // pool runs jobs on the usable executors. It is safe for concurrent use.
+//
+// If one executor reaches the slots of all, the pool gives every job to that planner, in one session. Otherwise it
+// spreads the jobs over the executors' own slots.
 type pool struct {
 	config *Config
 	domain *protocol.Domain
@@ -93,16 +92,27 @@ type pool struct {
 	capacityChanged chan struct{}
 	// reportContradiction receives the epoch of a correctly signed receipt that has another post-root than its job.
 	reportContradiction func(epoch protocol.Uint64)
+	// fatalErrors ends run.
+	fatalErrors chan error
 
 	mutex sync.Mutex
-	// placements holds the executors that have been given each job before the seal.
-	placements map[executor.Job][]*placement
+	// planners and others hold the usable members, in the order that listRing explains.
+	planners, others []*member
+	capacity         schedule.Capacity
+	// isStarting is set while the prover may still learn of a better planner than the first that has answered.
+	isStarting bool
+	// jobs holds those with a seal. Each has an attempt.
+	jobs       map[*poolJob]bool
+	placements map[executor.Job]*placement
+	// lastID is the ID of the last attempt.
+	lastID uint64
 }
 
 func newPool(config *Config, domain *protocol.Domain, getRules func() *protocol.Rules, logger *slog.Logger) *pool {
 	return &pool{
 		config: config, domain: domain, getRules: getRules, logger: logger, capacityChanged: make(chan struct{}, 1),
-		reportContradiction: func(protocol.Uint64) {}, placements: map[executor.Job][]*placement{},
+		reportContradiction: func(protocol.Uint64) {}, fatalErrors: make(chan error, 1), isStarting: true,
+		jobs: map[*poolJob]bool{}, placements: map[executor.Job]*placement{},
 	}
 }
 
@@ -132,7 +142,8 @@ func (p *pool) dialExecutors(signer protocol.DigestSigner, getRevokedSerials fun
 
 func (p *pool) addMember(address string, client executorClient) {
 	p.members = append(p.members, &member{
-		address: address, client: client, err: errNotChecked, attemptCounts: map[fleet.Rank]int{},
+		pool: p, address: address, client: client, err: errNotChecked, attempts: map[uint64]*attempt{},
+		requests: mailbox.New[executor.Request](),
 	})
 }
 
@@ -142,59 +153,88 @@ func (p *pool) close() {
 	}
 }
 
-// getCapacity omits executors with a stalled job, unless all have one. The slots that the others free then go to the
-// stalled jobs, not to less urgent new ones.
-func (p *pool) getCapacity() (capacity schedule.Capacity) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	stalledSlotCount := 0
+// rankMembers selects the planners and computes the capacity. It requires the mutex.
+//
+// A planner has at least as many slots as the executors own together, and at least half as many as any other executor,
+// so one that the workers cannot reach gets no job. What an executor with a penalty states disqualifies no other.
+func (p *pool) rankMembers() {
+	usable := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return m.err != nil || p.isStarting })
+	slices.SortFunc(usable, func(a, b *member) int {
+		return cmp.Or(a.info.Address.Cmp(b.info.Address), cmp.Compare(a.address, b.address))
+	})
+	ownSlotCount, maxSlotCount := 0, 0
+	for _, m := range usable {
+		if !m.hasPenalty() {
+			ownSlotCount += m.info.Slots
+			maxSlotCount = max(maxSlotCount, m.info.Fleet.SlotCount)
+		}
+	}
+	for _, m := range p.members {
+		m.isPlanner = m.err == nil && m.info.Fleet.SlotCount >= max(1, ownSlotCount, (maxSlotCount+1)/2)
+	}
+	p.planners = slices.DeleteFunc(slices.Clone(usable), func(m *member) bool { return !m.isPlanner })
+	slices.SortStableFunc(p.planners, func(a, b *member) int {
+		return cmp.Compare(a.info.Fleet.StartUnixMs, b.info.Fleet.StartUnixMs)
+	})
+	p.others = slices.DeleteFunc(usable, func(m *member) bool { return m.isPlanner })
+	if capacity := p.computeCapacity(); capacity != p.capacity {
+		p.capacity = capacity
+		select {
+		case p.capacityChanged <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// listRing returns the usable executors in the order in which a segment tries them. It requires the mutex.
+//
+// The planners come first. The one that has run longest precedes the others, because it knows the most results, and a
+// restarted one takes no jobs away. Among the remaining executors, consecutive segments start at consecutive ones, and
+// a full executor passes its turn on by refusing the job.
+//
+// Apart from penalties, the order does not depend on the prover. So provers that share executors send an equal job to
+// the same one, which computes it once.
+func (p *pool) listRing(segment protocol.Uint64) []*member {
+	offset := int(segment) % max(1, len(p.others))
+	var preferred, penalized []*member
+	for _, m := range slices.Concat(p.planners, p.others[offset:], p.others[:offset]) {
+		if m.hasPenalty() {
+			penalized = append(penalized, m)
+		} else {
+			preferred = append(preferred, m)
+		}
+	}
+	return append(preferred, penalized...)
+}
+
+// computeCapacity counts the slots of the first planner. Without one it omits executors with a stalled job, unless all
+// have one. The slots that the others free then go to the stalled jobs, not to less urgent new ones.
+func (p *pool) computeCapacity() (capacity schedule.Capacity) {
 	for _, m := range p.members {
 		capacity.ProofTime = max(capacity.ProofTime, m.getProofTime())
-		switch {
-		case m.err != nil:
-		case m.stalledCount > 0:
+	}
+	ring := p.listRing(0)
+	if len(ring) > 0 && ring[0].isPlanner {
+		capacity.SlotCount = ring[0].info.Fleet.SlotCount
+		capacity.QueueLength = min(queuedJobsPerSlot*capacity.SlotCount, maxQueueLength)
+		return capacity
+	}
+	stalledSlotCount := 0
+	for _, m := range ring {
+		if m.stalledCount > 0 {
 			stalledSlotCount += m.info.Slots
-		default:
+		} else {
 			capacity.SlotCount += m.info.Slots
 		}
 	}
 	capacity.SlotCount = cmp.Or(capacity.SlotCount, stalledSlotCount)
-	if slices.ContainsFunc(p.members, p.plansForAllSlots) {
-		capacity.QueueLength = queuedJobsPerSlot * capacity.SlotCount
-		if !p.config.hasCertificate() {
-			capacity.QueueLength = min(capacity.QueueLength, maxGuestQueueLength)
-		}
-	}
 	return capacity
 }
 
-// plansForAllSlots reports whether m is usable, and splits its jobs over the slots of all usable executors. It requires
-// the mutex.
-func (p *pool) plansForAllSlots(m *member) bool {
-	if m.err != nil || m.info.Fleet.SlotCount == 0 {
-		return false
-	}
-	slotCount := 0
-	for _, other := range p.members {
-		if other.err == nil {
-			slotCount += other.info.Slots
-		}
-	}
-	return m.info.Fleet.SlotCount >= slotCount
-}
-
-// isPlanner is plansForAllSlots for a caller that does not hold the mutex.
-func (p *pool) isPlanner(m *member) bool {
+func (p *pool) getCapacity() schedule.Capacity {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.plansForAllSlots(m)
-}
-
-func (p *pool) notifyCapacityChange() {
-	select {
-	case p.capacityChanged <- struct{}{}:
-	default:
-	}
+	return p.capacity
 }
 
 // getErrors returns one error per unusable executor.
@@ -214,48 +254,4 @@ func (p *pool) checkReadiness() error {
 		return errors.Join(errs...)
 	}
 	return nil
-}
-
-// selectMember returns the best usable executor for a job that is not in excluded, or nil. That is the one that has
-// come furthest with the segment before the seal, and otherwise the first in the segment's ring.
-func (p *pool) selectMember(job executor.Job, excluded []*member) *member {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	ring := slices.DeleteFunc(p.listRing(job.Segment), func(m *member) bool { return slices.Contains(excluded, m) })
-	if len(ring) == 0 {
-		return nil
-	}
-	return slices.MaxFunc(ring, func(a, b *member) int {
-		return cmp.Compare(p.getPlacementState(job.RemoveSeal(), a), p.getPlacementState(job.RemoveSeal(), b))
-	})
-}
-
-// listRing returns the usable executors in the order in which a segment tries them. It requires the mutex.
-//
-// The executors that plan for all slots come first. The one that has run longest precedes the others, because it knows
-// the most results, and a restarted one takes no jobs away. Among the remaining executors, consecutive segments start
-// at consecutive ones, and a full executor passes its turn on by refusing the job.
-//
-// Apart from penalties, the order does not depend on the prover. So provers that share executors send an equal job to
-// the same one, which computes it once.
-func (p *pool) listRing(segment protocol.Uint64) []*member {
-	ring := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return m.err != nil })
-	slices.SortFunc(ring, func(a, b *member) int {
-		return cmp.Or(a.info.Address.Cmp(b.info.Address), cmp.Compare(a.address, b.address))
-	})
-	planners := slices.DeleteFunc(slices.Clone(ring), func(m *member) bool { return !p.plansForAllSlots(m) })
-	slices.SortStableFunc(planners, func(a, b *member) int {
-		return cmp.Compare(a.info.Fleet.StartUnixMs, b.info.Fleet.StartUnixMs)
-	})
-	ring = slices.DeleteFunc(ring, p.plansForAllSlots)
-	offset := int(segment) % max(1, len(ring))
-	var preferred, penalized []*member
-	for _, m := range slices.Concat(planners, ring[offset:], ring[:offset]) {
-		if m.hasPenalty() {
-			penalized = append(penalized, m)
-		} else {
-			preferred = append(preferred, m)
-		}
-	}
-	return append(preferred, penalized...)
 }

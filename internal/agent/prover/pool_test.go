@@ -13,7 +13,7 @@ import (
 	"arbiter/protocol"
 )
 
-func waitForHealthChecks() { time.Sleep(healthCheckInterval + time.Millisecond) }
+func waitForHealthChecks() { time.Sleep(executor.InfoInterval + time.Millisecond) }
 
 func TestPoolFillsEachExecutorUpToItsSlots(t *testing.T) {
 	clocktest.RunTest(t, func(t *testing.T) {
@@ -35,14 +35,15 @@ func TestPoolFillsEachExecutorUpToItsSlots(t *testing.T) {
 }
 
 func TestPoolAvoidsAnExecutorThatPassesHealthChecksButFailsJobs(t *testing.T) {
+	var f *poolFixture
 	faults := map[string]func(*protocol.Receipt){
 		"wrong post-root":   func(r *protocol.Receipt) { r.PostRoot[0]++ },
-		"wrong beneficiary": func(r *protocol.Receipt) { r.Beneficiary[0]++ },
+		"wrong beneficiary": func(r *protocol.Receipt) { *r = f.foreignReceipt },
 		"wrong signature":   func(r *protocol.Receipt) { r.Signature[9]++ },
 	}
 	for name, corrupt := range faults {
 		clocktest.RunTest(t, func(t *testing.T) {
-			f := newPoolFixture(t)
+			f = newPoolFixture(t)
 			faulty := f.addExecutor(2)
 			faulty.corrupt = corrupt
 			f.addExecutor(2)
@@ -69,7 +70,7 @@ func TestOnlyACorrectlySignedReceiptContradictsTheView(t *testing.T) {
 			f.reportContradiction = func(epoch protocol.Uint64) { isReported = epoch == 1 }
 			f.startPool(t)
 			job := &schedule.Job{Epoch: 1, InputsRoot: f.receipts[0].InputsRoot, PreRoot: f.receipts[0].PreRoot}
-			_, err := f.computeReceipt(t.Context(), job, nil)
+			_, err := f.computeReceipt(t.Context(), f.newJob(job, nil))
 			require.Error(t, err)
 			require.Equal(t, isSigned, isReported)
 		})

@@ -13,6 +13,7 @@ import (
 	"arbiter/internal/agent"
 	"arbiter/internal/agent/proposer"
 	"arbiter/internal/agent/prover/schedule"
+	"arbiter/internal/platform/mailbox"
 	"arbiter/internal/platform/service"
 	"arbiter/protocol"
 )
@@ -29,6 +30,9 @@ type prover struct {
 	pool    *pool
 	store   *receiptStore
 	metrics metrics
+	// The pool fills these.
+	endedJobs       *mailbox.Mailbox[endedJob]
+	unsavedReceipts *mailbox.Mailbox[*protocol.Receipt]
 	// status is nil until the first plan.
 	status atomic.Pointer[schedule.Status]
 
@@ -36,7 +40,7 @@ type prover struct {
 	inputs   chan func()
 	options  schedule.Options
 	schedule *schedule.Schedule
-	jobs     map[*schedule.Job]runningJob
+	jobs     map[*schedule.Job]*poolJob
 	workers  sync.WaitGroup
 }
 
@@ -48,7 +52,8 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	}
 	defer bonded.Close()
 	p := &prover{
-		Proposer: bonded, inputs: make(chan func(), inputQueueSize), jobs: map[*schedule.Job]runningJob{},
+		Proposer: bonded, inputs: make(chan func(), inputQueueSize), jobs: map[*schedule.Job]*poolJob{},
+		endedJobs: mailbox.New[endedJob](), unsavedReceipts: mailbox.New[*protocol.Receipt](),
 		options: schedule.Options{
 			Genesis: &bonded.Domain.Genesis, Beneficiary: config.RewardAddress, ProvesEveryEpoch: config.Validity,
 		},
@@ -70,7 +75,7 @@ func Run(ctx context.Context, config Config, runtime *service.Runtime) error {
 	p.registerMetrics(runtime.Registry)
 	p.loadHistory()
 	return p.Run(ctx, p.checkReadiness, p.ProposeClaims, p.AuditAccount, p.pool.run, p.runSchedule,
-		p.runPipeline, p.pruneReceipts, p.saveHistory, followRevocations)
+		p.runPipeline, p.saveReceipts, p.pruneReceipts, p.saveHistory, followRevocations)
 }
 
 func (p *prover) getRules() *protocol.Rules {

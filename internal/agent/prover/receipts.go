@@ -2,12 +2,14 @@ package prover
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"arbiter/internal/platform/datadir"
@@ -69,10 +71,16 @@ func (s *receiptStore) loadReceipts(isUsable receiptFilter) (receipts []protocol
 
 // decodeReceipts skips each line that is not a usable receipt.
 func decodeReceipts(data []byte, isUsable receiptFilter) (receipts []protocol.Receipt) {
-	for line := range bytes.Lines(data) {
-		var receipt protocol.Receipt
-		if json.Unmarshal(line, &receipt) == nil && isUsable(&receipt) {
-			receipts = append(receipts, receipt)
+	lines := slices.Collect(bytes.Lines(data))
+	decoded := make([]*protocol.Receipt, len(lines))
+	runInParallel(len(lines), func(index int) {
+		if receipt := new(protocol.Receipt); json.Unmarshal(lines[index], receipt) == nil && isUsable(receipt) {
+			decoded[index] = receipt
+		}
+	})
+	for _, receipt := range decoded {
+		if receipt != nil {
+			receipts = append(receipts, *receipt)
 		}
 	}
 	return receipts
@@ -82,20 +90,31 @@ func (s *receiptStore) getPath(epoch protocol.Uint64) string {
 	return filepath.Join(s.directory, fmt.Sprintf(receiptFileFormat, epoch))
 }
 
-func (s *receiptStore) saveReceipt(receipt *protocol.Receipt) error {
-	line, err := json.Marshal(receipt)
-	if err != nil {
-		return err
+func (s *receiptStore) saveReceipts(receipts ...*protocol.Receipt) (err error) {
+	lines := map[protocol.Uint64][]byte{}
+	for _, receipt := range receipts {
+		line, err := json.Marshal(receipt)
+		if err != nil {
+			return err
+		}
+		// The leading line break separates the receipt from a torn write before it.
+		lines[receipt.Epoch] = append(append(lines[receipt.Epoch], '\n'), line...)
 	}
+	for epoch, data := range lines {
+		err = cmp.Or(s.appendToFile(epoch, data), err)
+	}
+	return err
+}
+
+func (s *receiptStore) appendToFile(epoch protocol.Uint64, data []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	file, err := os.OpenFile(s.getPath(receipt.Epoch), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(s.getPath(epoch), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	s.epochs[receipt.Epoch] = true
-	// The leading line break separates the receipt from a torn write before it.
-	_, err = fmt.Fprintf(file, "\n%s", line)
+	s.epochs[epoch] = true
+	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
 }
 

@@ -34,12 +34,12 @@ func TestStoreReturnsOnlyIntactReceiptsOfUnresolvedEpochs(t *testing.T) {
 	corrupt, torn := receipts[1], receipts[2]
 	corrupt.PostRoot[0] ^= 1
 	for _, receipt := range []protocol.Receipt{resolved, otherBeneficiary, corrupt, receipts[0], torn} {
-		require.NoError(t, store.saveReceipt(&receipt))
+		require.NoError(t, store.saveReceipts(&receipt))
 	}
 	info, err := os.Stat(store.getPath(2))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(store.getPath(2), info.Size()-20))
-	require.NoError(t, store.saveReceipt(&receipts[3]))
+	require.NoError(t, store.saveReceipts(&receipts[3]))
 	require.NoError(t, store.deleteReceipts(1))
 	require.NoError(t, store.Close())
 

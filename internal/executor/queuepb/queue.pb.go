@@ -4,10 +4,12 @@
 // 	protoc        (unknown)
 // source: executor/queuepb/queue.proto
 
+// The API between the provers and the executors of one deployment.
+
 package queuepb
 
 import (
-	fleetpb "arbiter/internal/fleet/fleetpb"
+	executorpb "arbiter/internal/executor/executorpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -22,26 +24,79 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type WithdrawResponse struct {
+type Purpose int32
+
+const (
+	// A required proof for a prover that trusts no rollup node, so the executor trusts none either.
+	Purpose_PURPOSE_CHECK Purpose = 0
+	// A proof without which an epoch does not resolve.
+	Purpose_PURPOSE_REQUIRED Purpose = 1
+	// A proof that only lets an epoch resolve earlier.
+	Purpose_PURPOSE_OPTIONAL Purpose = 2
+)
+
+// Enum value maps for Purpose.
+var (
+	Purpose_name = map[int32]string{
+		0: "PURPOSE_CHECK",
+		1: "PURPOSE_REQUIRED",
+		2: "PURPOSE_OPTIONAL",
+	}
+	Purpose_value = map[string]int32{
+		"PURPOSE_CHECK":    0,
+		"PURPOSE_REQUIRED": 1,
+		"PURPOSE_OPTIONAL": 2,
+	}
+)
+
+func (x Purpose) Enum() *Purpose {
+	p := new(Purpose)
+	*p = x
+	return p
+}
+
+func (x Purpose) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Purpose) Descriptor() protoreflect.EnumDescriptor {
+	return file_executor_queuepb_queue_proto_enumTypes[0].Descriptor()
+}
+
+func (Purpose) Type() protoreflect.EnumType {
+	return &file_executor_queuepb_queue_proto_enumTypes[0]
+}
+
+func (x Purpose) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Purpose.Descriptor instead.
+func (Purpose) EnumDescriptor() ([]byte, []int) {
+	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{0}
+}
+
+type Requests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WithdrawResponse) Reset() {
-	*x = WithdrawResponse{}
+func (x *Requests) Reset() {
+	*x = Requests{}
 	mi := &file_executor_queuepb_queue_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WithdrawResponse) String() string {
+func (x *Requests) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WithdrawResponse) ProtoMessage() {}
+func (*Requests) ProtoMessage() {}
 
-func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
+func (x *Requests) ProtoReflect() protoreflect.Message {
 	mi := &file_executor_queuepb_queue_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -53,19 +108,326 @@ func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
-func (*WithdrawResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use Requests.ProtoReflect.Descriptor instead.
+func (*Requests) Descriptor() ([]byte, []int) {
 	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Requests) GetRequests() []*Request {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// Request starts a job, or changes the urgency of the unfinished one with the same id.
+type Request struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A request without a job withdraws that with the id, which then has no outcome.
+	Job     *executorpb.ProveRequest `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	Purpose Purpose                  `protobuf:"varint,3,opt,name=purpose,proto3,enum=arbiter.queue.v1.Purpose" json:"purpose,omitempty"`
+	// Unless it is 0, the job has the urgency of this earlier epoch, which waits for it.
+	DueEpoch      uint64 `protobuf:"varint,4,opt,name=due_epoch,json=dueEpoch,proto3" json:"due_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Request) Reset() {
+	*x = Request{}
+	mi := &file_executor_queuepb_queue_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Request) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Request) ProtoMessage() {}
+
+func (x *Request) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_queuepb_queue_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Request.ProtoReflect.Descriptor instead.
+func (*Request) Descriptor() ([]byte, []int) {
+	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Request) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Request) GetJob() *executorpb.ProveRequest {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *Request) GetPurpose() Purpose {
+	if x != nil {
+		return x.Purpose
+	}
+	return Purpose_PURPOSE_CHECK
+}
+
+func (x *Request) GetDueEpoch() uint64 {
+	if x != nil {
+		return x.DueEpoch
+	}
+	return 0
+}
+
+type Update struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first update has a heartbeat, and another follows every 200 ms.
+	Heartbeat     *Heartbeat `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Outcomes      []*Outcome `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Update) Reset() {
+	*x = Update{}
+	mi := &file_executor_queuepb_queue_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Update) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Update) ProtoMessage() {}
+
+func (x *Update) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_queuepb_queue_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Update.ProtoReflect.Descriptor instead.
+func (*Update) Descriptor() ([]byte, []int) {
+	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Update) GetHeartbeat() *Heartbeat {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return nil
+}
+
+func (x *Update) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+type Heartbeat struct {
+	state protoimpl.MessageState      `protogen:"open.v1"`
+	Info  *executorpb.GetInfoResponse `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	// The slots over which the executor splits its jobs: its own, and those of its peers and workers.
+	SlotCount   uint32 `protobuf:"varint,2,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	StartUnixMs int64  `protobuf:"varint,3,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	// The progress of all sealed jobs of the deployment: the furthest stage, and the sum of their work.
+	Progress      *executorpb.Progress `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
+	mi := &file_executor_queuepb_queue_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heartbeat) ProtoMessage() {}
+
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_queuepb_queue_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
+	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Heartbeat) GetInfo() *executorpb.GetInfoResponse {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetSlotCount() uint32 {
+	if x != nil {
+		return x.SlotCount
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetStartUnixMs() int64 {
+	if x != nil {
+		return x.StartUnixMs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetProgress() *executorpb.Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+type Outcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// It is set unless error_code is.
+	Proof *executorpb.Proof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The time since the job last waited for a slot.
+	DurationNs int64 `protobuf:"varint,3,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	// The gRPC status with which Executor.Prove would fail.
+	ErrorCode     uint32 `protobuf:"varint,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string `protobuf:"bytes,5,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outcome) Reset() {
+	*x = Outcome{}
+	mi := &file_executor_queuepb_queue_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outcome) ProtoMessage() {}
+
+func (x *Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_queuepb_queue_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
+func (*Outcome) Descriptor() ([]byte, []int) {
+	return file_executor_queuepb_queue_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Outcome) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Outcome) GetProof() *executorpb.Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *Outcome) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
+func (x *Outcome) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *Outcome) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
 }
 
 var File_executor_queuepb_queue_proto protoreflect.FileDescriptor
 
 const file_executor_queuepb_queue_proto_rawDesc = "" +
 	"\n" +
-	"\x1cexecutor/queuepb/queue.proto\x12\x10arbiter.queue.v1\x1a\x19fleet/fleetpb/fleet.proto\"\x12\n" +
-	"\x10WithdrawResponse2N\n" +
-	"\x05Queue\x12E\n" +
-	"\bWithdraw\x12\x15.arbiter.fleet.v1.Job\x1a\".arbiter.queue.v1.WithdrawResponseB#Z!arbiter/internal/executor/queuepbb\x06proto3"
+	"\x1cexecutor/queuepb/queue.proto\x12\x10arbiter.queue.v1\x1a\"executor/executorpb/executor.proto\"A\n" +
+	"\bRequests\x125\n" +
+	"\brequests\x18\x01 \x03(\v2\x19.arbiter.queue.v1.RequestR\brequests\"\xa0\x01\n" +
+	"\aRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
+	"\x03job\x18\x02 \x01(\v2!.arbiter.executor.v2.ProveRequestR\x03job\x123\n" +
+	"\apurpose\x18\x03 \x01(\x0e2\x19.arbiter.queue.v1.PurposeR\apurpose\x12\x1b\n" +
+	"\tdue_epoch\x18\x04 \x01(\x04R\bdueEpoch\"z\n" +
+	"\x06Update\x129\n" +
+	"\theartbeat\x18\x01 \x01(\v2\x1b.arbiter.queue.v1.HeartbeatR\theartbeat\x125\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x19.arbiter.queue.v1.OutcomeR\boutcomes\"\xc3\x01\n" +
+	"\tHeartbeat\x128\n" +
+	"\x04info\x18\x01 \x01(\v2$.arbiter.executor.v2.GetInfoResponseR\x04info\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18\x02 \x01(\rR\tslotCount\x12\"\n" +
+	"\rstart_unix_ms\x18\x03 \x01(\x03R\vstartUnixMs\x129\n" +
+	"\bprogress\x18\x04 \x01(\v2\x1d.arbiter.executor.v2.ProgressR\bprogress\"\xb0\x01\n" +
+	"\aOutcome\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
+	"\x05proof\x18\x02 \x01(\v2\x1a.arbiter.executor.v2.ProofR\x05proof\x12\x1f\n" +
+	"\vduration_ns\x18\x03 \x01(\x03R\n" +
+	"durationNs\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x04 \x01(\rR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x05 \x01(\tR\ferrorMessage*H\n" +
+	"\aPurpose\x12\x11\n" +
+	"\rPURPOSE_CHECK\x10\x00\x12\x14\n" +
+	"\x10PURPOSE_REQUIRED\x10\x01\x12\x14\n" +
+	"\x10PURPOSE_OPTIONAL\x10\x022P\n" +
+	"\x05Queue\x12G\n" +
+	"\vOpenSession\x12\x1a.arbiter.queue.v1.Requests\x1a\x18.arbiter.queue.v1.Update(\x010\x01B#Z!arbiter/internal/executor/queuepbb\x06proto3"
 
 var (
 	file_executor_queuepb_queue_proto_rawDescOnce sync.Once
@@ -79,19 +441,36 @@ func file_executor_queuepb_queue_proto_rawDescGZIP() []byte {
 	return file_executor_queuepb_queue_proto_rawDescData
 }
 
-var file_executor_queuepb_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_executor_queuepb_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_executor_queuepb_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_executor_queuepb_queue_proto_goTypes = []any{
-	(*WithdrawResponse)(nil), // 0: arbiter.queue.v1.WithdrawResponse
-	(*fleetpb.Job)(nil),      // 1: arbiter.fleet.v1.Job
+	(Purpose)(0),                       // 0: arbiter.queue.v1.Purpose
+	(*Requests)(nil),                   // 1: arbiter.queue.v1.Requests
+	(*Request)(nil),                    // 2: arbiter.queue.v1.Request
+	(*Update)(nil),                     // 3: arbiter.queue.v1.Update
+	(*Heartbeat)(nil),                  // 4: arbiter.queue.v1.Heartbeat
+	(*Outcome)(nil),                    // 5: arbiter.queue.v1.Outcome
+	(*executorpb.ProveRequest)(nil),    // 6: arbiter.executor.v2.ProveRequest
+	(*executorpb.GetInfoResponse)(nil), // 7: arbiter.executor.v2.GetInfoResponse
+	(*executorpb.Progress)(nil),        // 8: arbiter.executor.v2.Progress
+	(*executorpb.Proof)(nil),           // 9: arbiter.executor.v2.Proof
 }
 var file_executor_queuepb_queue_proto_depIdxs = []int32{
-	1, // 0: arbiter.queue.v1.Queue.Withdraw:input_type -> arbiter.fleet.v1.Job
-	0, // 1: arbiter.queue.v1.Queue.Withdraw:output_type -> arbiter.queue.v1.WithdrawResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: arbiter.queue.v1.Requests.requests:type_name -> arbiter.queue.v1.Request
+	6, // 1: arbiter.queue.v1.Request.job:type_name -> arbiter.executor.v2.ProveRequest
+	0, // 2: arbiter.queue.v1.Request.purpose:type_name -> arbiter.queue.v1.Purpose
+	4, // 3: arbiter.queue.v1.Update.heartbeat:type_name -> arbiter.queue.v1.Heartbeat
+	5, // 4: arbiter.queue.v1.Update.outcomes:type_name -> arbiter.queue.v1.Outcome
+	7, // 5: arbiter.queue.v1.Heartbeat.info:type_name -> arbiter.executor.v2.GetInfoResponse
+	8, // 6: arbiter.queue.v1.Heartbeat.progress:type_name -> arbiter.executor.v2.Progress
+	9, // 7: arbiter.queue.v1.Outcome.proof:type_name -> arbiter.executor.v2.Proof
+	1, // 8: arbiter.queue.v1.Queue.OpenSession:input_type -> arbiter.queue.v1.Requests
+	3, // 9: arbiter.queue.v1.Queue.OpenSession:output_type -> arbiter.queue.v1.Update
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_executor_queuepb_queue_proto_init() }
@@ -104,13 +483,14 @@ func file_executor_queuepb_queue_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_executor_queuepb_queue_proto_rawDesc), len(file_executor_queuepb_queue_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   1,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_executor_queuepb_queue_proto_goTypes,
 		DependencyIndexes: file_executor_queuepb_queue_proto_depIdxs,
+		EnumInfos:         file_executor_queuepb_queue_proto_enumTypes,
 		MessageInfos:      file_executor_queuepb_queue_proto_msgTypes,
 	}.Build()
 	File_executor_queuepb_queue_proto = out.File

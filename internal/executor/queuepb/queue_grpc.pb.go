@@ -4,10 +4,11 @@
 // - protoc             (unknown)
 // source: executor/queuepb/queue.proto
 
+// The API between the provers and the executors of one deployment.
+
 package queuepb
 
 import (
-	fleetpb "arbiter/internal/fleet/fleetpb"
 	context "context"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
@@ -20,17 +21,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Queue_Withdraw_FullMethodName = "/arbiter.queue.v1.Queue/Withdraw"
+	Queue_OpenSession_FullMethodName = "/arbiter.queue.v1.Queue/OpenSession"
 )
 
 // QueueClient is the client API for Queue service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Queue is served by an executor's planner, and called by the deployment's provers.
+// Queue takes any number of jobs, and serves them by urgency.
 type QueueClient interface {
-	// Withdraw ends a job as soon as it has no open call. Without it, a job outlasts its caller's restart.
-	Withdraw(ctx context.Context, in *fleetpb.Job, opts ...grpc.CallOption) (*WithdrawResponse, error)
+	// OpenSession carries all jobs of one prover. They continue for 10 s after its end, so a restart loses no work.
+	OpenSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Update], error)
 }
 
 type queueClient struct {
@@ -41,24 +42,27 @@ func NewQueueClient(cc grpc.ClientConnInterface) QueueClient {
 	return &queueClient{cc}
 }
 
-func (c *queueClient) Withdraw(ctx context.Context, in *fleetpb.Job, opts ...grpc.CallOption) (*WithdrawResponse, error) {
+func (c *queueClient) OpenSession(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Update], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(WithdrawResponse)
-	err := c.cc.Invoke(ctx, Queue_Withdraw_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Queue_ServiceDesc.Streams[0], Queue_OpenSession_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[Requests, Update]{ClientStream: stream}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Queue_OpenSessionClient = grpc.BidiStreamingClient[Requests, Update]
 
 // QueueServer is the server API for Queue service.
 // All implementations must embed UnimplementedQueueServer
 // for forward compatibility.
 //
-// Queue is served by an executor's planner, and called by the deployment's provers.
+// Queue takes any number of jobs, and serves them by urgency.
 type QueueServer interface {
-	// Withdraw ends a job as soon as it has no open call. Without it, a job outlasts its caller's restart.
-	Withdraw(context.Context, *fleetpb.Job) (*WithdrawResponse, error)
+	// OpenSession carries all jobs of one prover. They continue for 10 s after its end, so a restart loses no work.
+	OpenSession(grpc.BidiStreamingServer[Requests, Update]) error
 	mustEmbedUnimplementedQueueServer()
 }
 
@@ -69,8 +73,8 @@ type QueueServer interface {
 // pointer dereference when methods are called.
 type UnimplementedQueueServer struct{}
 
-func (UnimplementedQueueServer) Withdraw(context.Context, *fleetpb.Job) (*WithdrawResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Withdraw not implemented")
+func (UnimplementedQueueServer) OpenSession(grpc.BidiStreamingServer[Requests, Update]) error {
+	return status.Error(codes.Unimplemented, "method OpenSession not implemented")
 }
 func (UnimplementedQueueServer) mustEmbedUnimplementedQueueServer() {}
 func (UnimplementedQueueServer) testEmbeddedByValue()               {}
@@ -93,23 +97,12 @@ func RegisterQueueServer(s grpc.ServiceRegistrar, srv QueueServer) {
 	s.RegisterService(&Queue_ServiceDesc, srv)
 }
 
-func _Queue_Withdraw_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(fleetpb.Job)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(QueueServer).Withdraw(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Queue_Withdraw_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(QueueServer).Withdraw(ctx, req.(*fleetpb.Job))
-	}
-	return interceptor(ctx, in, info, handler)
+func _Queue_OpenSession_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(QueueServer).OpenSession(&grpc.GenericServerStream[Requests, Update]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Queue_OpenSessionServer = grpc.BidiStreamingServer[Requests, Update]
 
 // Queue_ServiceDesc is the grpc.ServiceDesc for Queue service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -117,12 +110,14 @@ func _Queue_Withdraw_Handler(srv interface{}, ctx context.Context, dec func(inte
 var Queue_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "arbiter.queue.v1.Queue",
 	HandlerType: (*QueueServer)(nil),
-	Methods: []grpc.MethodDesc{
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
 		{
-			MethodName: "Withdraw",
-			Handler:    _Queue_Withdraw_Handler,
+			StreamName:    "OpenSession",
+			Handler:       _Queue_OpenSession_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
 	Metadata: "executor/queuepb/queue.proto",
 }

@@ -162,9 +162,13 @@ func (p *Proxy) getEpochs(ctx context.Context, faults *Faults, c call) ([]opstac
 	return epochs, nil
 }
 
-// applyFork changes the inputs only of the epoch that contains ForkBlock, as one extra transaction does.
+// changesInputs is true only for the epoch that contains ForkBlock, as it is for one extra transaction.
+func (f *Faults) changesInputs(genesis *protocol.Genesis, epoch protocol.Uint64) bool {
+	return !f.KeepsInputs && genesis.EpochOfBlock(f.ForkBlock) == epoch
+}
+
 func (p *Proxy) applyFork(ctx context.Context, faults *Faults, epoch *opstack.Epoch) error {
-	if !faults.KeepsInputs && p.genesis.EpochOfBlock(faults.ForkBlock) == epoch.Epoch {
+	if faults.changesInputs(p.genesis, epoch.Epoch) {
 		epoch.InputsRoot = crypto.Keccak256Hash(epoch.InputsRoot[:])
 	}
 	for segment := range protocol.Uint64(p.genesis.SegmentCount()) {

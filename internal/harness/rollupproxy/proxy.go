@@ -12,6 +12,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/time/rate"
 
+	"arbiter/internal/opstack"
 	"arbiter/protocol"
 )
 
@@ -33,6 +35,8 @@ type Faults struct {
 	IsSerial bool
 	// HidesEpochs answers rollup_getEpochs with "method not found", as op-node does.
 	HidesEpochs bool
+	// HidesTraces answers opstack.TracePath with HTTP 404, as a node of an earlier release does.
+	HidesTraces bool
 	// ForbidsEpochs answers a request that contains rollup_getEpochs with HTTP 403.
 	ForbidsEpochs bool
 	// MaxBatchSize, if positive, refuses larger batches with one error object.
@@ -144,6 +148,10 @@ func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	requestNumber := p.requestCount.Add(1)
 	if err != nil || faults.IsSilent || (faults.CloseInterval > 0 && requestNumber%faults.CloseInterval == 0) {
 		panic(http.ErrAbortHandler)
+	}
+	if _, epoch, isTrace := strings.Cut(request.URL.Path, opstack.TracePath); isTrace {
+		p.serveTraces(writer, request, &faults.Faults, epoch)
+		return
 	}
 	if request.Method != http.MethodPost {
 		p.downloads.ServeHTTP(writer, request)

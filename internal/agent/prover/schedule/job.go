@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 
 	"arbiter/protocol"
@@ -25,6 +26,8 @@ type Job struct {
 	Urgency Urgency
 
 	segment *segment
+	// number counts the schedule's jobs in order of start.
+	number uint64
 	// dueEpoch is the earliest epoch that waits for the job, and reported the caller's last knowledge of its urgency.
 	dueEpoch protocol.Uint64
 	reported Urgency
@@ -65,7 +68,8 @@ func (s *Schedule) describeJob(g *segment) *Job {
 
 func (s *Schedule) startJob(g *segment, kind JobKind) {
 	g.job = s.describeJob(g)
-	g.job.Kind = kind
+	s.jobNumber++
+	g.job.Kind, g.job.number = kind, s.jobNumber
 	g.job.dueEpoch = g.job.Epoch
 	s.runningJobs = append(s.runningJobs, g.job)
 	s.actions.StartedJobs = append(s.actions.StartedJobs, g.job)
@@ -109,7 +113,8 @@ func (s *Schedule) FinishJob(job *Job, receipt *protocol.Receipt) {
 		return
 	}
 	g.job = nil
-	s.runningJobs = slices.DeleteFunc(s.runningJobs, isSameJob)
+	index, _ := slices.BinarySearchFunc(s.runningJobs, job, func(a, b *Job) int { return cmp.Compare(a.number, b.number) })
+	s.runningJobs = slices.Delete(s.runningJobs, index, index+1)
 	if receipt == nil {
 		g.dispute.nextSegment = min(g.dispute.nextSegment, g.index)
 		if s.needsValidity(g.dispute) {

@@ -1,6 +1,9 @@
 package schedule
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// floodPauseMs is the arbiter time without a new target after which a flood of claims counts as ended.
@@ -90,8 +93,9 @@ func (s *Schedule) advanceCover(a *attacker) {
 		return
 	}
 	var first *Job
-	for _, job := range s.runningJobs {
-		if a.segments[job.segment] && (first == nil || job.dueEpoch < first.dueEpoch) {
+	for g := range a.segments {
+		if job := g.job; job != nil && (first == nil ||
+			cmp.Or(cmp.Compare(job.dueEpoch, first.dueEpoch), cmp.Compare(job.number, first.number)) < 0) {
 			first = job
 		}
 	}

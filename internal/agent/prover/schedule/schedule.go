@@ -86,8 +86,8 @@ type Schedule struct {
 	runningJobs []*Job
 	// lostJobCount is Status.LostJobCount.
 	lostJobCount int
-	// scanNumber is the number of the last started scan.
-	scanNumber uint64
+	// scanNumber and jobNumber are the numbers of the last started scan and job.
+	scanNumber, jobNumber uint64
 	// The counts of the actions in flight.
 	scanCount, queryCount, proofCount int
 	// retriedTargetCount counts the targets in flight that the guard has held before.

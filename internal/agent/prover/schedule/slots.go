@@ -48,8 +48,10 @@ func (s *Schedule) countFreeSlots() int { return s.capacity.SlotCount - len(s.ru
 // acquireFaultSlot reports whether a slot is free, after cancelling the newest optional job if none was. A job is
 // optional if it covers no attacker, and is not the fallback of the fault's own epoch or an earlier one.
 func (s *Schedule) acquireFaultSlot(d *dispute) bool {
-	if s.countFreeSlots() != 0 {
-		return s.countFreeSlots() > 0
+	if freeCount := s.countFreeSlots(); freeCount != 0 {
+		// The queue of a lost planner can take the remaining slots hours, so its less urgent jobs hold none.
+		isBehindQueue := -freeCount > 2*s.capacity.SlotCount
+		return freeCount > 0 || (isBehindQueue && s.countRequiredJobs(d) < s.capacity.SlotCount)
 	}
 	for _, job := range slices.Backward(s.runningJobs) {
 		isRequired := job.segment.dispute.isFallback && job.Epoch <= d.claim.Epoch
@@ -63,9 +65,12 @@ func (s *Schedule) acquireFaultSlot(d *dispute) bool {
 
 // chooseFaultSegment returns the segment that convicts the most uncovered attackers. Ties go to the first segment
 // after an offset that depends on the beneficiary. So independent provers rarely compute the same receipt, and those of
-// one operator start the same jobs, which their executors merge.
+// one operator start the same jobs, which their executors merge. A planner merges the jobs of all beneficiaries.
 func (s *Schedule) chooseFaultSegment(d *dispute) *segment {
 	offset := protocol.Uint64(binary.BigEndian.Uint32(s.options.Beneficiary[:]))
+	if s.capacity.QueueLength > 0 {
+		offset = 0
+	}
 	getRank := func(g *segment) protocol.Uint64 {
 		return (g.index + offset) % protocol.Uint64(len(d.claim.Checkpoints))
 	}
