@@ -17,9 +17,9 @@ rate limit after 1.2 s. Ten years of hourly roots are 88,000 games, which took 2
 |---|---|---|---|
 | the monitor's `GameWatcher` | the newest page in every round, then one page of older games | index 0 of the factory | `verified_games.json` |
 | `VerifyGames`, `ReadGameRoots` | newest first | index 0 of the factory | a checkpoint in the user's cache directory |
-| a repeated deposit | newest first | the first equal deposit, or the sender's deposit with a lower nonce | none |
-| a restore's lost payouts | newest first | the first payout that the backup lacks | none |
-| a withdrawal's finalization | newest first | its event, expired history, or 20 s | none |
+| a repeated deposit | newest first | the first equal deposit, or the sender's deposit with a lower nonce | that checkpoint |
+| a restore's lost payouts | newest first | the first payout that the backup lacks | that checkpoint |
+| a withdrawal's finalization | newest first | its event, expired history, or 20 s | that checkpoint, in `l1` commands |
 | the vault's deposits | oldest first, from storage | the end of the list | none |
 | earlier game types, in `l1 deploy` and `VerifyGames` | newest first | the retirement time | none |
 | the transaction with a nonce | newest first | 128 blocks | none |
@@ -49,6 +49,10 @@ for a quota, through `WithQuotaWait`.
 | | **the ranges of indexes that are not verified, and the roots of unfinalized games** | its size does not grow. The old record is read, and shrinks as its games are covered |
 | What a command stores | the results of its verification | not built: the next run can have repaired rollup nodes, and `unpause` must not trust the old ones |
 | | **the finalized games that it has read, for that node's URL, until a scan completes** | the next run compares all of them again |
+
+The log searches first stored nothing. They now share the games' checkpoint through `scanner.readList`, which took the place of that
+code in `game_history.go`. It holds the finalized blocks' logs, and no conclusion from them. A search that ends for any other reason than a
+failed read or its context removes the checkpoint, so that a log which a node has once omitted is not omitted for good.
 
 A restarted monitor still compares the games that it has verified before, one page a round, because its rollup nodes can
 have been repaired. Only a contradiction counts there. A stored count above the node's list is lowered to that list, so a node that
@@ -99,7 +103,7 @@ delays a new root by little. With real processes the portal was paused 1-2 s aft
 
 - The rollup's side of 88,000 comparisons was not measured. It is one query a game, or two in the monitor, and a command repeats
   all of them after a restart. `audit` can need a longer `--timeout` than its 10 minutes.
-- The log searches store nothing. If a node silently omits the oldest log that one needs, it continues to block 0. The
+- If a node silently omits the oldest log that a search needs, it continues to block 0. The
   [review](l1-safety-review.md) added a stop at the contract's creation.
 - A deposit is still undecided if an equal one for the same account lies in expired history, the sender has made no later deposit
   for it before that nonce, and the nonce's transaction is over 128 finalized blocks old. The error then names the missing block.

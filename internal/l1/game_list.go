@@ -28,19 +28,16 @@ type gameClaim struct {
 
 func compareNewestFirst(a, b gameClaim) int { return cmp.Compare(b.Index, a.Index) }
 
-// gameCounts are the lengths of the factory's list in two blocks. finalized is at most latest.
-type gameCounts struct{ finalized, latest uint64 }
-
 // readGameCounts takes the latest count from the block of c.Factory.
-func (c *Contracts) readGameCounts(ctx context.Context) (gameCounts, error) {
+func (c *Contracts) readGameCounts(ctx context.Context) (listLengths, error) {
 	calldata := bindings.Factory.PackGameCount()
 	finalized, finalizedError := Read(ctx, c.Factory.AtBlock(finalizedBlock), calldata,
 		bindings.Factory.UnpackGameCount)
 	latest, err := Read(ctx, c.Factory, calldata, bindings.Factory.UnpackGameCount)
 	if err != nil {
-		return gameCounts{}, err
+		return listLengths{}, err
 	}
-	counts := gameCounts{latest: latest.Uint64()}
+	counts := listLengths{latest: latest.Uint64()}
 	if finalizedError == nil { // A load balancer can send the two reads to different nodes.
 		counts.finalized = min(finalized.Uint64(), counts.latest)
 	} else { // While finality stalls, a full node prunes the finalized block's state.

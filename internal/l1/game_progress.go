@@ -76,7 +76,7 @@ type gameCursors struct {
 }
 
 // applyCounts returns the games that are new or can have changed since its last call.
-func (c *gameCursors) applyCounts(counts gameCounts) indexRange {
+func (c *gameCursors) applyCounts(counts listLengths) indexRange {
 	// A shorter list means that this node lags or that an earlier one has lied. The games beyond it are read again.
 	missing := indexRange{counts.latest, math.MaxUint64}
 	c.unread = c.unread.removeRange(missing)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 
 // searchLogs yields the logs that match the one address and the topics of query, the newest first. Nodes expire old
 // logs, so the caller must derive from the contract's state which log is the oldest that it needs, and stop there.
+// A repeated command continues an interrupted search.
 func (c *Client) searchLogs(ctx context.Context, query ethereum.FilterQuery) iter.Seq2[types.Log, error] {
 	return func(yield func(types.Log, error) bool) {
 		head, err := retryRead(ctx, c, c.BlockNumber)
@@ -29,15 +31,27 @@ func (c *Client) searchLogs(ctx context.Context, query ethereum.FilterQuery) ite
 			yield(types.Log{}, err)
 			return
 		}
-		c.searchLogsInRange(ctx, query, indexRange{End: head + 1})(yield)
+		blockCounts := listLengths{latest: head + 1}
+		if c.CheckpointDirectory != "" {
+			finalized, _ := c.readBlockID(ctx, rpc.FinalizedBlockNumber) // Without it, no progress is stored.
+			blockCounts.finalized = min(uint64(finalized.Number), head)
+		}
+		logs := scanner[types.Log]{pageSize: initialLogRange, maxPageSize: blockCounts.latest}
+		name := fmt.Sprintf("logs %s %s", query.Addresses, query.Topics)
+		c.listLogs(ctx, query, logs.readList(ctx, c, name, blockCounts, c.newLogReader(query)))(yield)
 	}
 }
 
-// searchLogsInRange is searchLogs for a range of blocks. It ends at the contract's creation if the node has that state.
+// searchLogsInRange is searchLogs for a range of blocks, and stores no progress.
 func (c *Client) searchLogsInRange(
 	ctx context.Context, query ethereum.FilterQuery, blocks indexRange,
 ) iter.Seq2[types.Log, error] {
-	readLogs := func(ctx context.Context, blocks indexRange) ([]types.Log, error) {
+	logs := scanner[types.Log]{pageSize: initialLogRange, maxPageSize: blocks.End}
+	return c.listLogs(ctx, query, logs.readPages(ctx, c, blocks, c.newLogReader(query)))
+}
+
+func (c *Client) newLogReader(query ethereum.FilterQuery) pageReader[types.Log] {
+	return func(ctx context.Context, blocks indexRange) ([]types.Log, error) {
 		query.FromBlock = new(big.Int).SetUint64(blocks.Start)
 		query.ToBlock = new(big.Int).SetUint64(blocks.End - 1)
 		logs, err := c.FilterLogs(ctx, query)
@@ -47,10 +61,15 @@ func (c *Client) searchLogsInRange(
 		slices.Reverse(logs)
 		return logs, nil
 	}
+}
+
+// listLogs yields the items of pages. It ends at the creation of the query's contract if the node has that state.
+func (c *Client) listLogs(
+	ctx context.Context, query ethereum.FilterQuery, pages iter.Seq2[page[types.Log], error],
+) iter.Seq2[types.Log, error] {
 	return func(yield func(types.Log, error) bool) {
-		logs := scanner[types.Log]{pageSize: initialLogRange, maxPageSize: blocks.End}
 		pageCount := 0
-		for page, err := range logs.readPages(ctx, c, blocks, readLogs) {
+		for page, err := range pages {
 			if err != nil {
 				yield(types.Log{}, err)
 				return

@@ -315,6 +315,51 @@ func TestSearchForAnOmittedLogEndsAtTheCreationOfItsContract(t *testing.T) {
 	require.False(t, hasReadBlockZero.Load())
 }
 
+func TestInterruptedLogSearchResumesAndReadsUnfinalizedBlocksAgain(t *testing.T) {
+	f := startVault(t)
+	f.chain.SendCall(f.recordDeposit(100))
+	var payoutBlocks []uint64
+	for index := range 3 {
+		f.recordPayout(protocol.Address{0xaa}, 1)
+		receipt := f.chain.SendCall(f.NewPayoutsCall(f.payouts[index:], f.certifyPayouts()))
+		payoutBlocks = append(payoutBlocks, receipt.BlockNumber.Uint64())
+		f.chain.SendCall(l1.Call{To: f.chain.Owner.Address()})
+	}
+	f.chain.SetSchedule(geth.Schedule{})
+	unfinalizedBlock, err := f.chain.BuildBlock(f.chain.Context)
+	require.NoError(t, err)
+	var mutex sync.Mutex
+	var readBlocks []uint64
+	var isOldestRefused atomic.Bool
+	contracts := connectThroughProxy(t, f.chain.URL, f.Deployment, func(request []byte, forward l1test.Handler) []byte {
+		if query := gjson.GetBytes(request, "params.0"); query.Get("fromBlock").Exists() {
+			block := hexutil.MustDecodeUint64(query.Get("fromBlock").Str)
+			if query.Get("fromBlock").Str != query.Get("toBlock").Str ||
+				(isOldestRefused.Load() && block == payoutBlocks[0]) {
+				return geth.NewErrorResponse(-32602, "the range is refused")
+			}
+			mutex.Lock()
+			readBlocks = append(readBlocks, block)
+			mutex.Unlock()
+		}
+		return forward(request)
+	})
+	contracts.Client.CheckpointDirectory = t.TempDir()
+	isOldestRefused.Store(true)
+	_, err = contracts.ListCreditedPayouts(f.chain.Context, 1, 3)
+	require.ErrorContains(t, err, "the range is refused")
+
+	isOldestRefused.Store(false)
+	for _, isResumed := range []bool{true, false} {
+		readBlocks = nil
+		payouts, err := contracts.ListCreditedPayouts(f.chain.Context, 1, 3)
+		require.NoError(t, err)
+		require.Equal(t, f.payouts, payouts)
+		require.Contains(t, readBlocks, unfinalizedBlock)
+		require.Equal(t, !isResumed, slices.Contains(readBlocks, payoutBlocks[1]), "blocks: %v", readBlocks)
+	}
+}
+
 // expireLogs refuses each log query that starts before firstBlock, as a node with history expiry does.
 func expireLogs(firstBlock uint64) geth.Interceptor {
 	return func(request []byte, forward l1test.Handler) []byte {
