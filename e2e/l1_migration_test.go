@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -21,6 +22,7 @@ import (
 	"arbiter/internal/l1/bindings"
 	"arbiter/internal/l1/l1test"
 	"arbiter/internal/ops/deployment"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
 )
@@ -216,4 +218,76 @@ func (h *l1Harness) requirePortalProblem(kind protocol.L1ProblemKind) {
 		return err
 	})
 	drill{h.harness}.waitForAlert(monitor.AlertPortalChanged)
+}
+
+// The steps are those of "Leave for good" in docs/op-stack.md.
+func TestChainLeavesForGoodAndTheAgentsGetTheirBondsBack(t *testing.T) {
+	h := startSingleReplicaL1Harness(t, deployment.Rollup, deployment.Proposer, deployment.Relayer)
+	wallet := h.newOwnerWallet()
+	sendCall := func(to protocol.Address, data []byte) {
+		_, err := wallet.Send(h.ctx, l1.Call{To: to, Data: data})
+		require.NoError(t, err)
+	}
+	stack := l1test.UpgradeStack(h.ctx, t, wallet, h.contracts)
+	runClientCommand[any](h.harness, h.withAdminKey(deployment.L1OwnerKey, "l1", "deploy")...)
+	monitorKey, err := h.GetInstances(deployment.Monitor)[0].GetKey().Load()
+	require.NoError(t, err)
+	safe := stack.InstallSafe(h.L1.Client.NewWallet(monitorKey))
+	require.NoError(t, h.Start(h.ctx, deployment.Monitor))
+	var withdrawals [2]*opstack.Withdrawal
+	for index := range withdrawals {
+		included, err := h.rollup.GetWithdrawal(h.ctx, h.startOneWeiWithdrawal(protocol.Address{0xaa, byte(index)}))
+		require.NoError(t, err)
+		withdrawals[index] = &included.Withdrawal
+		h.waitUntilNoError(func() error {
+			game, err := h.contracts.FindGame(h.ctx, included.BlockNumber)
+			if err != nil {
+				return err
+			}
+			proof, err := h.rollup.BuildProof(h.ctx, included.Withdrawal.Hash(), game.L2BlockNumber)
+			if err == nil {
+				_, err = wallet.Send(h.ctx, h.contracts.NewProveCall(&included.Withdrawal, game, proof))
+			}
+			return err
+		})
+	}
+
+	// Step 1. An arbiter root still pays, and the monitor can still pause.
+	const stockGameType = 0
+	sendCall(stack.Factory, bindings.Factory.PackSetImplementation(stockGameType, stack.CreateDouble("StockGame").Address))
+	safe.Call("execute", stack.Registry.Address, bindings.Registry.PackSetRespectedGameType(stockGameType))
+	h.requirePortalProblem(protocol.L1NotRespected)
+	h.waitUntilNoError(func() error {
+		call, err := h.contracts.NewFinalizeCall(h.ctx, withdrawals[0], wallet.Address())
+		if err == nil {
+			_, err = wallet.Send(h.ctx, call)
+		}
+		return err
+	})
+	require.EqualValues(t, 1, h.getL1Balance(withdrawals[0].Target).Int64())
+	drill{h.harness}.waitForMonitorSample("arbiter_monitor_can_pause 1")
+
+	// Step 2. No arbiter root pays after the retirement, and no monitor can pause.
+	safe.Call("execute", stack.Registry.Address, bindings.Registry.PackUpdateRetirementTimestamp())
+	_, err = h.contracts.NewFinalizeCall(h.ctx, withdrawals[1], wallet.Address())
+	require.ErrorContains(t, err, "OptimismPortal_InvalidRootClaim")
+	safe.Call("setModules", []protocol.Address{})
+	drill{h.harness}.waitForMonitorSample("arbiter_monitor_can_pause 0")
+	require.NoError(t, h.GetProcesses(deployment.Monitor)[0].Stop())
+	sendCall(stack.Factory, bindings.Factory.PackSetImplementation(l1.GetGameType(h.Domain), protocol.Address{}))
+
+	// Step 3. The relayer restarts too, so that it must find the contracts without the factory's entry.
+	proposer, relayer := h.GetProcesses(deployment.Proposer)[0], h.GetProcesses(deployment.Relayer)[0]
+	require.NoError(t, errors.Join(proposer.Stop(), relayer.Stop(), relayer.Start()))
+	h.waitUntilNoError(func() error { // It fails while a proposal is pending.
+		return newArbiterCommand(t, "withdraw", "--network", h.Directory,
+			"--keystore", string(proposer.GetKey().Keystore)).Run()
+	})
+	initialBalance := h.getL1Balance(proposer.Signer)
+	runClientCommand[any](h.harness,
+		h.withAdminKey(deployment.UserKey, "l1", "claim", "--wait", "--account", proposer.Signer.Hex())...)
+	require.Equal(t, l1.ToWei(h.Domain.Bond), new(big.Int).Sub(h.getL1Balance(proposer.Signer), initialBalance))
+	isPaused, err := h.contracts.IsPaused(h.ctx)
+	require.NoError(t, err)
+	require.False(t, isPaused)
 }

@@ -84,3 +84,11 @@ If a future portal derives its identifier differently, an owner's correct `setPa
 The doubles follow public copies of `DeputyPauseModule` 2.1.0, `SuperchainConfig` 2.4.1, `AnchorStateRegistry` 3.3.0 and a fork's
 `OptimismPortal2` 5.11.0. None of those contracts ran. Version 1 of the module has no identifier and is installed in another Safe, so it is
 not supported. `WithdrawalHeld` has the withdrawal's hash first in 5.11.0, and second in the notes on 7.13, so the code accepts both.
+
+## The test that the deputies' tests replaced
+
+A second model compared them with `TestMonitorPausesAPortalWhoseGuardianIsNoPortalGuardian` of 869c424, an expected failure. That test ran
+a round with a reason to pause, on portal 3.10.0, with another plain account as the guardian. Its replacements cover more for a Safe, but
+had that guardian only in an idle round, and only on the current portal's double. No monitor can ever pause such a portal, so what can
+be required is that it says so and sends nothing. `TestMonitorReportsThatItCannotPauseForAnotherPlainGuardian` now does, on both portals.
+It passed at once.

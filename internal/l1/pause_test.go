@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
@@ -279,6 +281,34 @@ func TestGuardianWithAPlainKeyPausesDirectly(t *testing.T) {
 	f.stack.SetGuardian(f.key.Address())
 	f.requirePause()
 	f.requireReady()
+}
+
+// Portal 3.10.0 and the current one both let only their guardian pause.
+func TestMonitorReportsThatItCannotPauseForAnotherPlainGuardian(t *testing.T) {
+	f := startPauserFixture(t)
+	guardianQuery := []byte(hexutil.Encode(bindings.Portal.PackGuardian()))
+	url := l1test.StartProxy(t, f.chain.URL, func(request []byte, forward l1test.Handler) []byte {
+		if bytes.Contains(request, guardianQuery) {
+			return fmt.Appendf(nil, `{"jsonrpc": "2.0", "id": 1, "result": "0x%064x"}`, 0xaaaa)
+		}
+		return forward(request)
+	})
+	requireNoPause := func(pauser *l1.Pauser) {
+		require.ErrorContains(t, pauser.RunPauseRound(f.chain.Context), "no DeputyPauseModule with that deputy")
+		require.False(t, pauser.CanPause())
+		f.chain.IncludePending()
+		nonce, err := f.Client.NonceAt(f.chain.Context, f.key.Address(), nil)
+		require.NoError(t, err)
+		require.Zero(t, nonce)
+	}
+	requireNoPause(f.newPauser(url))
+
+	f.chain.SetSchedule(l1test.QuickBlocks)
+	stack := f.chain.UpgradeStack(f.Deployment)
+	f.chain.Deploy(f.Deployment)
+	stack.SetGuardian(protocol.Address{0xaa})
+	f.chain.SetSchedule(geth.Schedule{})
+	requireNoPause(f.newPauser(f.chain.URL))
 }
 
 func TestNodeThatIgnoresOverridesLeavesThePauserUnreadyButGetsItsPause(t *testing.T) {
