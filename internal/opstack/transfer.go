@@ -23,6 +23,8 @@ type Transfer struct {
 	// Token is an L1 address. Without it and TokenAmount, the recipient gets the withdrawal's value.
 	Token       protocol.Address `json:"token,omitzero"`
 	TokenAmount *hexutil.Big     `json:"tokenAmount,omitempty"`
+	// L2Token is the contract whose tokens were burned. Anyone can create one that names Token as its counterpart.
+	L2Token protocol.Address `json:"-"`
 }
 
 // DecodeTransfer returns nil unless the messenger has sent the withdrawal.
@@ -41,6 +43,7 @@ func (w Withdrawal) DecodeTransfer() *Transfer {
 		return &Transfer{
 			Recipient: token[3].(protocol.Address),
 			Token:     token[0].(protocol.Address), TokenAmount: (*hexutil.Big)(token[4].(*big.Int)),
+			L2Token: token[1].(protocol.Address),
 		}
 	}
 	return &Transfer{Recipient: relay[2].(protocol.Address)}

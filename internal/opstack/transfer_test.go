@@ -29,7 +29,7 @@ func TestDecodeTransferFindsTheRecipientAndTheToken(t *testing.T) {
 	assert.Equal(t, &Transfer{Recipient: recipient}, newWithdrawal(standardBridgeAddress, etherCall).DecodeTransfer())
 	assert.Equal(t, &Transfer{Recipient: target}, newWithdrawal(other, tokenCall).DecodeTransfer())
 	withdrawal := newWithdrawal(standardBridgeAddress, tokenCall)
-	assert.Equal(t, &Transfer{recipient, token, (*hexutil.Big)(amount)}, withdrawal.DecodeTransfer())
+	assert.Equal(t, &Transfer{recipient, token, (*hexutil.Big)(amount), other}, withdrawal.DecodeTransfer())
 	assert.Nil(t, Withdrawal{Sender: other, Data: withdrawal.Data}.DecodeTransfer())
 	assert.Nil(t, Withdrawal{Sender: messengerAddress, Data: withdrawal.Data[:100]}.DecodeTransfer())
 }

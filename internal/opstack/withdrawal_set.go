@@ -27,6 +27,8 @@ const (
 	maxProofSlots    = 256
 )
 
+var errLogsIncomplete = fmt.Errorf("%w: the logs are incomplete", ErrUnknown)
+
 // withdrawalCountSlot is the message passer's slot for msgNonce.
 var withdrawalCountSlot = protocol.Hash{31: 1}
 
@@ -137,12 +139,13 @@ func (s *WithdrawalSet) VisitUnverified(
 ) error {
 	var blockCount protocol.Uint64
 	if from.Count < s.End.Count {
-		blockCount = min(s.End.Block-from.Block, 1<<40) * expectedLogCount / (s.End.Count - from.Count)
+		distance := s.End.Block - min(from.Block, s.End.Block)
+		blockCount = min(distance, 1<<40) * expectedLogCount / (s.End.Count - from.Count)
 	}
 	for from.Count < s.End.Count {
 		if from.Block >= s.End.Block {
-			return s.recordFailure(fmt.Errorf("%w: the logs up to block %d have %d withdrawals, expected %d",
-				ErrUnknown, s.End.Block, from.Count, s.End.Count))
+			return s.recordFailure(fmt.Errorf("%w: those up to block %d have %d withdrawals, expected %d",
+				errLogsIncomplete, s.End.Block, from.Count, s.End.Count))
 		}
 		start, lastBlock := from, min(from.Block+min(max(blockCount, 1), maxLogBlockCount), s.End.Block)
 		page, err := queryNodesFrom(ctx, s.client, &s.preferredIndex,
@@ -173,32 +176,47 @@ type logPage struct {
 	lastBlock   protocol.Uint64
 }
 
-// readLogs returns the withdrawals after from, up to lastBlock or to an earlier block if the node refuses that many.
+// readLogs is Node.readLogs for the withdrawals from from.Count on, and checks their nonces.
 func (s *WithdrawalSet) readLogs(
 	ctx context.Context, node *Node, from WithdrawalCursor, lastBlock protocol.Uint64,
 ) (logPage, error) {
+	page, err := node.readLogs(ctx, from.Block, lastBlock)
+	page.withdrawals = slices.DeleteFunc(page.withdrawals, func(included IncludedWithdrawal) bool {
+		return included.Withdrawal.Nonce[0] < uint64(from.Count)
+	})
+	for index, included := range page.withdrawals {
+		nonce := from.Count + protocol.Uint64(index)
+		if included.Withdrawal.Nonce != EncodeNonce(uint64(nonce)) || nonce >= s.End.Count {
+			return logPage{}, fmt.Errorf("%w: those of %s after block %d lack withdrawal %d of %d",
+				errLogsIncomplete, node, from.Block, nonce, s.End.Count)
+		}
+	}
+	return page, err
+}
+
+// readLogs returns the withdrawals after the block start, up to lastBlock or to an earlier block if the node refuses
+// that many.
+func (n *Node) readLogs(ctx context.Context, start, lastBlock protocol.Uint64) (logPage, error) {
 	var logs []struct {
 		receiptLog
 		BlockNumber     protocol.Uint64
 		TransactionHash protocol.Hash
 	}
-	err := node.callMethod(ctx, &logs, "eth_getLogs", map[string]any{
-		"fromBlock": from.Block + 1, "toBlock": lastBlock,
+	err := n.callMethod(ctx, &logs, "eth_getLogs", map[string]any{
+		"fromBlock": start + 1, "toBlock": lastBlock,
 		"address": MessagePasser, "topics": []protocol.Hash{logTopic},
 	})
 	isTooLarge := isNodeError(err) || errors.Is(err, errTimeout) || errors.As(err, new(*http.MaxBytesError))
-	if isTooLarge && lastBlock > from.Block+1 {
-		return s.readLogs(ctx, node, from, from.Block+(lastBlock-from.Block)/2)
+	if isTooLarge && lastBlock > start+1 {
+		return n.readLogs(ctx, start, start+(lastBlock-start)/2)
 	} else if err != nil {
 		return logPage{}, err
 	}
 	page := logPage{lastBlock: lastBlock}
-	for index, log := range logs {
-		nonce := from.Count + protocol.Uint64(index)
+	for _, log := range logs {
 		withdrawal, _ := decodeLog(log.receiptLog)
-		if withdrawal == nil || withdrawal.Nonce != EncodeNonce(uint64(nonce)) || nonce >= s.End.Count {
-			return logPage{}, fmt.Errorf("%w: the logs of %s after block %d lack withdrawal %d of %d",
-				ErrUnknown, node, from.Block, nonce, s.End.Count)
+		if withdrawal == nil {
+			return logPage{}, fmt.Errorf("%w: %s has a malformed log after block %d", ErrUnknown, n, start)
 		}
 		page.withdrawals = append(page.withdrawals, IncludedWithdrawal{
 			Withdrawal: *withdrawal, BlockNumber: log.BlockNumber, TransactionHash: log.TransactionHash,
