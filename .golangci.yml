@@ -51,7 +51,8 @@ linters:
             - arbiter/internal/opstack
             - arbiter/internal/platform
         l1:
-          files: ["**/internal/l1/**", "**/internal/{relayer,sealer}/**", "**/internal/audit/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/l1/**", "**/internal/{relayer,finalizer,sealer}/**", "**/internal/audit/**",
+            "!$test", "!**/*test/*.go"]
           <<: *only-allowed
           allow:
             - arbiter/internal/wire
@@ -142,7 +143,7 @@ linters:
             - arbiter/internal/audit
             - arbiter/internal/agent
         unlisted:
-          files: ["**/internal/**", "!**/internal/{wire,tournament,opstack,platform,l1,relayer,sealer,node}/**",
+          files: ["**/internal/**", "!**/internal/{wire,tournament,opstack,platform,l1,relayer,finalizer,sealer,node}/**",
             "!**/internal/{rollup,bridge,fleet,executor,audit,agent,ops,harness}/**"]
           deny: [{ pkg: arbiter/, desc: "a new directory under internal/ needs a rule in .golangci.yml" }]
         no-harness:

@@ -254,7 +254,8 @@ func TestChainLeavesForGoodAndTheAgentsGetTheirBondsBack(t *testing.T) {
 
 	// Step 1. An arbiter root still pays, and the monitor can still pause.
 	const stockGameType = 0
-	sendCall(stack.Factory, bindings.Factory.PackSetImplementation(stockGameType, stack.CreateDouble("StockGame").Address))
+	stockGame := stack.CreateDouble("StockGame")
+	sendCall(stack.Factory, bindings.Factory.PackSetImplementation(stockGameType, stockGame.Address))
 	safe.Call("execute", stack.Registry.Address, bindings.Registry.PackSetRespectedGameType(stockGameType))
 	h.requirePortalProblem(protocol.L1NotRespected)
 	h.waitUntilNoError(func() error {

@@ -41,7 +41,7 @@ func TestL1DevnetPaysAViemWithdrawalAndResumesAfterSIGKILL(t *testing.T) {
 		command.Stderr = t.Output()
 		return command
 	}
-	parent := newDevnetCommand("--blocks-per-epoch", "600")
+	parent := newDevnetCommand("--blocks-per-epoch", "600", "--finalizers", "0")
 	stdout, err := parent.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, parent.Start())

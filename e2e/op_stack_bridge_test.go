@@ -23,27 +23,12 @@ var provedLine = regexp.MustCompile(`proved (0x\w+) against the root of L2 block
 func TestOpStackBridgesEtherAndATokenThroughDisputedEpochs(t *testing.T) {
 	skipWithoutViem(t)
 	buildGethBinaries(t)
-	directory := t.TempDir()
-	command := newArbiterCommand(t, "devnet", "--chain", "op-geth", "--data-dir", directory, "--proof-cost", "50ms")
-	command.Stderr = t.Output()
-	require.NoError(t, command.Start())
-	h := &l1Harness{harness: &harness{t: t, ctx: newHangContext(t)}}
-	var descriptor devnet.Descriptor
-	h.waitUntilNoError(func() error {
-		encoded, err := os.ReadFile(filepath.Join(directory, devnet.DescriptorName))
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal(encoded, &descriptor)
-	})
-	network, err := devnet.Attach(directory)
-	require.NoError(t, err)
-	h = newNetworkHarness(h.ctx, t, network, []string{descriptor.RollupRPCURL})
+	h, descriptor, stop := startL1DevnetCommand(t, "--chain", "op-geth", "--proof-cost", "50ms", "--finalizers", "0")
 	require.EqualValues(t, h.Domain.ChainID, descriptor.L2.ChainID)
 
 	// The script asserts each balance on both chains.
 	script := filepath.Join(examplesDirectory, "bridge-op-stack.js")
-	output, err := exec.CommandContext(h.ctx, "node", script, directory).CombinedOutput()
+	output, err := exec.CommandContext(h.ctx, "node", script, h.Directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "withdrew 1 ETH\nwithdrew 1 token")
 	proofs := provedLine.FindAllStringSubmatch(string(output), -1)
@@ -57,7 +42,28 @@ func TestOpStackBridgesEtherAndATokenThroughDisputedEpochs(t *testing.T) {
 	}
 	h.requireSettled(h.getSummary().ResolvedEpoch)
 	runClientCommand[any](h.harness, "audit")
+	stop()
+}
 
-	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
-	require.NoError(t, command.Wait())
+// startL1DevnetCommand runs `arbiter devnet` until it is ready. stop requires that it ends cleanly.
+func startL1DevnetCommand(t *testing.T, flags ...string) (h *l1Harness, descriptor devnet.Descriptor, stop func()) {
+	directory := t.TempDir()
+	command := newArbiterCommand(t, append([]string{"devnet", "--data-dir", directory}, flags...)...)
+	command.Stderr = t.Output()
+	require.NoError(t, command.Start())
+	h = &l1Harness{harness: &harness{t: t, ctx: newHangContext(t)}}
+	h.waitUntilNoError(func() error {
+		encoded, err := os.ReadFile(filepath.Join(directory, devnet.DescriptorName))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(encoded, &descriptor)
+	})
+	network, err := devnet.Attach(directory)
+	require.NoError(t, err)
+	h = newNetworkHarness(h.ctx, t, network, []string{descriptor.RollupRPCURL})
+	return h, descriptor, func() {
+		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, command.Wait())
+	}
 }

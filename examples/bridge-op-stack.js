@@ -1,6 +1,7 @@
-// Usage: node bridge-op-stack.js DEVNET_DIR
+// Usage: node bridge-op-stack.js DEVNET_DIR [--wait]
 // Deposits and withdraws ETH and an ERC-20 token on a devnet that was started with --chain op-geth (docs/op-stack.md).
 // It uses only viem's stock actions and the OP Stack's standard contracts, and never calls the arbiter.
+// With --wait, it leaves the proofs and the payments to the devnet's finalizer.
 
 import assert from "node:assert/strict";
 import { setTimeout } from "node:timers/promises";
@@ -21,6 +22,7 @@ const abi = parseAbi([
   "function createOptimismMintableERC20(address remoteToken, string name, string symbol) returns (address)",
   "event OptimismMintableERC20Created(address indexed localToken, address indexed remoteToken, address deployer)",
 ]);
+const leavesToFinalizer = process.argv.includes("--wait");
 const minGasLimit = 200_000;
 const depositAmount = parseEther("3");
 const withdrawalAmount = parseEther("1");
@@ -61,27 +63,38 @@ function getTokenBalance(client, address) {
   return client.readContract({ address, abi: erc20Abi, functionName: "balanceOf", args: [account.address] });
 }
 
+/** The fees of the L1 transactions that prove and finalize. */
+let l1Fees = 0n;
+
+/** @param {import("viem").Hash} hash of such a transaction */
+async function recordFee(hash) {
+  const receipt = await waitForSuccess(l1, hash);
+  l1Fees += receipt.gasUsed * receipt.effectiveGasPrice;
+}
+
 /** @param {import("viem").TransactionReceipt} receipt of an L2 transaction that starts one withdrawal */
 async function proveWithdrawal(receipt) {
   const { game, withdrawal } = await l1.waitToProve({ receipt, targetChain });
+  if (leavesToFinalizer) return withdrawal;
   const proof = await l2.buildProveWithdrawal({ account, game, withdrawal });
-  await waitForSuccess(l1, await l1.proveWithdrawal(proof));
+  await recordFee(await l1.proveWithdrawal(proof));
   console.log(`proved ${receipt.transactionHash} against the root of L2 block ${game.l2BlockNumber}`);
   return withdrawal;
 }
 
 /**
- * Returns the fee of the L1 transaction.
+ * Returns once the withdrawal is finalized, by this script or by a finalizer.
  * @param {import("viem").TransactionReceipt} receipt
  * @param {import("viem/op-stack").Withdrawal} withdrawal
  */
 async function finalizeWithdrawal(receipt, withdrawal) {
   // waitToFinalize works too, but adds ten seconds.
-  while ((await l1.getWithdrawalStatus({ receipt, targetChain })) !== "ready-to-finalize") {
-    await setTimeout(l1.pollingInterval);
+  for (let status; status !== "finalized"; await setTimeout(l1.pollingInterval)) {
+    status = await l1.getWithdrawalStatus({ receipt, targetChain });
+    if (status === "ready-to-finalize" && !leavesToFinalizer) {
+      await recordFee(await l1.finalizeWithdrawal({ targetChain, withdrawal }));
+    }
   }
-  const finalized = await waitForSuccess(l1, await l1.finalizeWithdrawal({ targetChain, withdrawal }));
-  return finalized.gasUsed * finalized.effectiveGasPrice;
 }
 
 // Deposit ETH.
@@ -113,6 +126,8 @@ assert.equal(await getTokenBalance(l2, l2Token), depositAmount);
 console.log("deposited 3 tokens");
 
 // Start both withdrawals, and prove them once the arbiter's root is on L1.
+const l1Balance = await l1.getBalance(account);
+const l1TokenBalance = await getTokenBalance(l1, l1Token);
 const request = { to: account.address, value: withdrawalAmount, gas: 21_000n };
 const etherReceipt = await waitForSuccess(l2, await l2.initiateWithdrawal({ request }));
 const tokenReceipt = await waitForSuccess(
@@ -128,12 +143,10 @@ assert.equal(await getTokenBalance(l2, l2Token), depositAmount - withdrawalAmoun
 const etherWithdrawal = await proveWithdrawal(etherReceipt);
 const tokenWithdrawal = await proveWithdrawal(tokenReceipt);
 
-const l1Balance = await l1.getBalance(account);
-const fee = await finalizeWithdrawal(etherReceipt, etherWithdrawal);
-assert.equal(await l1.getBalance(account), l1Balance + withdrawalAmount - fee);
+await finalizeWithdrawal(etherReceipt, etherWithdrawal);
+assert.equal(await l1.getBalance(account), l1Balance + withdrawalAmount - l1Fees);
 console.log("withdrew 1 ETH");
 
-const l1TokenBalance = await getTokenBalance(l1, l1Token);
 await finalizeWithdrawal(tokenReceipt, tokenWithdrawal);
 assert.equal(await getTokenBalance(l1, l1Token), l1TokenBalance + withdrawalAmount);
 console.log("withdrew 1 token");

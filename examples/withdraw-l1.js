@@ -1,6 +1,6 @@
 // Usage: node withdraw-l1.js DEVNET_DIR
 // Withdraws from the rollup to L1 through the OP Stack's portal, on a devnet that was started with --l1 (docs/l1.md).
-// It uses only viem's stock actions, and never calls the arbiter.
+// It uses only viem's stock actions, and never calls the arbiter. These steps are needed only if no finalizer pays.
 
 import { setTimeout } from "node:timers/promises";
 import { createPublicClient, formatEther, http, parseEther } from "viem";
@@ -28,9 +28,13 @@ const proveReceipt = await l1.waitForTransactionReceipt({ hash: await l1.proveWi
 console.log(`proved with ${proveReceipt.gasUsed} gas: ${await getStatus()}`);
 
 // waitToFinalize works too, but adds ten seconds.
-while ((await getStatus()) !== "ready-to-finalize") await setTimeout(l1.pollingInterval);
+while ((await getStatus()) === "waiting-to-finalize") await setTimeout(l1.pollingInterval);
 
-const hash = await l1.finalizeWithdrawal({ account, targetChain, withdrawal });
-const finalizeReceipt = await l1.waitForTransactionReceipt({ hash });
-console.log(`paid with ${finalizeReceipt.gasUsed} gas: ${await getStatus()}`);
+if ((await getStatus()) === "finalized") {
+  console.log("a finalizer has paid it");
+} else {
+  const hash = await l1.finalizeWithdrawal({ account, targetChain, withdrawal });
+  const finalizeReceipt = await l1.waitForTransactionReceipt({ hash });
+  console.log(`paid with ${finalizeReceipt.gasUsed} gas: ${await getStatus()}`);
+}
 console.log(`the L1 balance rose by ${formatEther((await l1.getBalance(account)) - initialBalance)} ETH`);

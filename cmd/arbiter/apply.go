@@ -27,7 +27,7 @@ func newApplyCommand() *cli.Command {
 	options := reconcile.ApplyOptions{Gas: protocol.NewAmount(params.Ether / 2)}
 	flags := cliutil.NewClientFlags(
 		newL1URLFlag(),
-		cliutil.NewTextFlag("gas", "`AMOUNT` to which a monitor, relayer or guardian without gas is topped up",
+		cliutil.NewTextFlag("gas", "`AMOUNT` to which a guardian or a service without gas is topped up",
 			(*config.Amount)(&options.Gas)),
 		&cli.StringFlag{
 			Name: "keystore", Usage: "keystore `FILE` of the L1 owner, or without an L1 of the custodian",

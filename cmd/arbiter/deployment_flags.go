@@ -16,6 +16,7 @@ var countFlags = []struct {
 	{deployment.Rollup, "rollup-nodes", "`COUNT` of rollup nodes", "one per host"},
 	{deployment.Executor, "executors", "`COUNT` of executors", "one per host"},
 	{deployment.Prover, "provers", "`COUNT` of provers", "1, or 2 with several hosts"},
+	{deployment.Finalizer, "finalizers", "`COUNT` of finalizers, which need an L1", "0, or 1 on a devnet with an L1"},
 }
 
 func newUintFlag(name, usage string, target *uint64) cli.Flag {

@@ -103,6 +103,9 @@ func openDevnet(
 	}
 	if hasL2 || command.Bool("l1") {
 		devnet.EnableL1(&options)
+		if !command.IsSet("finalizers") {
+			options.Counts[deployment.Finalizer] = 1
+		}
 	}
 	if !hasL2 {
 		return devnet.Open(binary, directory, options)

@@ -15,6 +15,7 @@ import (
 
 	"arbiter/client"
 	"arbiter/internal/l1"
+	"arbiter/internal/opstack"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/platform/config"
 	"arbiter/protocol"
@@ -183,6 +184,14 @@ func (s *l1Session) connectArbiter(ctx context.Context) (err error) {
 		s.arbiter, err = cliutil.Connect(ctx, s.command)
 	}
 	return err
+}
+
+func (s *l1Session) newRollupClient() (*opstack.Client, error) {
+	network, err := loadNetworkWithOverrides(s.command)
+	if err != nil {
+		return nil, err
+	}
+	return opstack.NewFailoverClient(findRollupURLs(s.command, network), &s.domain.Genesis)
 }
 
 func (s *l1Session) close() {

@@ -7,6 +7,7 @@ import (
 	"arbiter/internal/agent/monitor"
 	"arbiter/internal/agent/proposer"
 	"arbiter/internal/executor"
+	"arbiter/internal/finalizer"
 	"arbiter/internal/node"
 	"arbiter/internal/platform/cliutil"
 	"arbiter/internal/relayer"
@@ -39,6 +40,8 @@ func newRootCommand() *cli.Command {
 			monitor.DefaultConfig, monitor.Run),
 		newBridgeCommand(),
 		cliutil.NewServiceCommand("relayer", "send roots and payouts to L1", relayer.DefaultConfig, relayer.Run),
+		cliutil.NewServiceCommand("finalizer", "prove and finalize every withdrawal on L1",
+			finalizer.DefaultConfig, finalizer.Run),
 	})
 	addCommands(root, "Client", []*cli.Command{
 		newStatusCommand(),

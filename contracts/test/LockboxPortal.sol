@@ -157,6 +157,7 @@ contract LockboxPortal is ILockboxPortal layout at 1000 {
         // solhint-disable-next-line avoid-tx-origin
         require(success || tx.origin != address(1), OptimismPortal_GasEstimation());
         emit WithdrawalFinalized(_hashWithdrawal(withdrawal), success);
+        if (!success && ethLockbox != address(0)) Lockbox(ethLockbox).receiveLiquidity{value: withdrawal.value}();
     }
 
     function paused() public view returns (bool) {

@@ -317,3 +317,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Relayer {{ $labels.instance }} has less than 0.2 ETH."
+      - alert: ArbiterNoReadyFinalizer
+        expr: absent(arbiter_ready{job="arbiter-finalizer"} == 1) and on () up{job="arbiter-finalizer"}
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "No finalizer is ready, so users must take their withdrawals through the portal themselves."
+      - alert: ArbiterFinalizerLowFunds
+        expr: arbiter_finalizer_balance_ether < 0.2 or arbiter_finalizer_daily_fee_ratio > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "Finalizer {{ $labels.instance }} has less than 0.2 ETH, or has spent 80% of daily_fee_limit."
+      - alert: ArbiterFinalizerBacklog
+        expr: sum by (instance) (arbiter_finalizer_withdrawals{stage=~"unproven|payable"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Finalizer {{ $labels.instance }} has not caught up with the withdrawals for an hour."

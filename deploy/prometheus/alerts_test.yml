@@ -515,6 +515,37 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "Relayer a has less than 0.2 ETH."}
 
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="arbiter-finalizer", instance="a"}', values: 1x9 0x80}
+      - {series: 'arbiter_ready{job="arbiter-finalizer", instance="a"}', values: 1x9 stale}
+      - {series: 'arbiter_finalizer_balance_ether{instance="a"}', values: 1x9 0.1x20}
+      - {series: 'arbiter_finalizer_daily_fee_ratio{instance="b"}', values: 0.5x9 0.9x20}
+      - {series: 'arbiter_finalizer_withdrawals{instance="a", stage="delayed"}', values: 9x90}
+      - {series: 'arbiter_finalizer_withdrawals{instance="a", stage="payable"}', values: 0x9 5x80}
+    alert_rule_test:
+      - {alertname: ArbiterNoReadyFinalizer, eval_time: 15m}
+      - alertname: ArbiterNoReadyFinalizer
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No finalizer is ready, so users must take their withdrawals through the portal themselves."
+      - {alertname: ArbiterFinalizerLowFunds, eval_time: 5m}
+      - alertname: ArbiterFinalizerLowFunds
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Finalizer a has less than 0.2 ETH, or has spent 80% of daily_fee_limit."}
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "Finalizer b has less than 0.2 ETH, or has spent 80% of daily_fee_limit."}
+      - {alertname: ArbiterFinalizerBacklog, eval_time: 65m}
+      - alertname: ArbiterFinalizerBacklog
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Finalizer a has not caught up with the withdrawals for an hour."}
+
   - interval: 30s
     input_series:
       - {series: 'arbiter_replica_root_check_failing{instance="a"}', values: 0x9 1x20}

@@ -34,3 +34,6 @@ scrape_configs:
   - job_name: arbiter-relayer
     static_configs:
       - targets: ["relayer1.example:9090", "relayer2.example:9090"]
+  - job_name: arbiter-finalizer
+    static_configs:
+      - targets: ["finalizer1.example:9090"]

@@ -29,6 +29,9 @@ var (
 	successorArtifact = &Artifact{
 		"SuccessorRelay", bindings.Successor.GetABI(), bindings.SuccessorRelayMetaData.Bin,
 	}
+	batcherArtifact = &Artifact{
+		"WithdrawalBatcher", bindings.Batcher.GetABI(), bindings.WithdrawalBatcherMetaData.Bin,
+	}
 	probeArtifact          = &Artifact{"PauseProbe", bindings.Probe.GetABI(), bindings.PauseProbeMetaData.Bin}
 	unchainedRelayArtifact = &Artifact{Name: "RootRelay", ABI: bindings.UnchainedRelay.GetABI()}
 

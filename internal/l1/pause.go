@@ -34,7 +34,7 @@ type pauseControl struct {
 // getPauseControl derives the pause from the portal, unless a PortalGuardian's owner has selected that of all chains.
 func (c *Contracts) getPauseControl(ctx context.Context) (pauseControl, error) {
 	guardian, guardianError := c.getGuardian(ctx)
-	identifier, identifierError := c.getEtherHolder(ctx)
+	identifier, identifierError := c.GetEtherHolder(ctx)
 	address, err := Read(ctx, c.Portal, bindings.Portal.PackSuperchainConfig(), bindings.Portal.UnpackSuperchainConfig)
 	if err := cmp.Or(guardianError, identifierError, err); err != nil {
 		return pauseControl{}, err

@@ -62,7 +62,7 @@ var forwarderCode = strings.Join([]string{
 // It returns call itself if a successful payment leaves the balance unchanged, as one of tokens does, or if the
 // wrapped call would exceed the limits of a transaction.
 func (c *Contracts) GuardPayment(ctx context.Context, call Call) (Call, error) {
-	holder, err := c.getEtherHolder(ctx)
+	holder, err := c.GetEtherHolder(ctx)
 	if err != nil {
 		return Call{}, err
 	}

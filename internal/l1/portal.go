@@ -28,6 +28,8 @@ var errVoidGame = errors.New("the portal's guardian or an upgrade has voided it,
 
 var errNoGame = errors.New("not on L1 yet")
 
+var errGameTooNew = errors.New("the portal accepts a proof only in a later block than its game")
+
 // estimationAddress is the only sender for which the portal reverts if a withdrawal's payment fails.
 var estimationAddress = protocol.Address{19: 1}
 
@@ -36,6 +38,7 @@ type Game struct {
 	// Index is the position in that list, which is not the epoch.
 	Index         *big.Int
 	L2BlockNumber protocol.Uint64
+	Root          protocol.Hash
 	creationTime  uint64
 }
 
@@ -74,8 +77,28 @@ func (c *Contracts) FindGame(ctx context.Context, l2BlockNumber protocol.Uint64)
 	if err != nil {
 		return Game{}, err
 	}
-	return Game{Index: games[0].Index, L2BlockNumber: block, creationTime: entry.Timestamp}, nil
+	return Game{
+		Index: games[0].Index, L2BlockNumber: block, Root: games[0].RootClaim, creationTime: entry.Timestamp,
+	}, nil
 }
+
+// FindProvableGame is FindGame for the newest game against which the portal accepts a proof now. If the latest game is
+// too new for that, it takes the latest one of the block before head.
+func (c *Contracts) FindProvableGame(
+	ctx context.Context, head *types.Header, l2BlockNumber protocol.Uint64,
+) (Game, error) {
+	game, err := c.AtBlock(head.Number).FindGame(ctx, l2BlockNumber)
+	if err == nil {
+		err = c.CheckGameAge(ctx, game)
+	}
+	if errors.Is(err, errGameTooNew) {
+		return c.AtBlock(new(big.Int).Sub(head.Number, common.Big1)).FindGame(ctx, l2BlockNumber)
+	}
+	return game, err
+}
+
+// IsGameMissing reports whether an error of FindGame only means that the withdrawal must wait for a later root.
+func IsGameMissing(err error) bool { return errors.Is(err, errNoGame) || errors.Is(err, errVoidGame) }
 
 // checkGame returns a game's creation time, or errVoidGame if the portal finalizes no withdrawal against it.
 // Portal 3.10.0 still accepts proofs against such a game.
@@ -119,13 +142,15 @@ func (c *Contracts) isRefusedByRegistry(ctx context.Context, game Contract) (boo
 
 // NewProveCall returns the call that proves a withdrawal against a game.
 func (c *Contracts) NewProveCall(withdrawal *opstack.Withdrawal, game Game, proof opstack.Proof) Call {
-	output := proof.OutputRootProof
-	outputRootProof := bindings.TypesOutputRootProof{
+	return c.Portal.NewCall(bindings.Portal.PackProveWithdrawalTransaction(encodeWithdrawal(withdrawal), game.Index,
+		encodeOutputRootProof(proof.OutputRootProof), proof.ListPortalNodes(withdrawal.Hash())))
+}
+
+func encodeOutputRootProof(output opstack.OutputRootProof) bindings.TypesOutputRootProof {
+	return bindings.TypesOutputRootProof{
 		Version: output.Version, StateRoot: output.StateRoot, MessagePasserStorageRoot: output.MessagePasserStorageRoot,
 		LatestBlockhash: output.LatestBlockhash,
 	}
-	return c.Portal.NewCall(bindings.Portal.PackProveWithdrawalTransaction(
-		encodeWithdrawal(withdrawal), game.Index, outputRootProof, proof.ListPortalNodes(withdrawal.Hash())))
 }
 
 // CheckGameAge returns an error if a proof against game must wait for the next block. A portal with a registry accepts
@@ -137,7 +162,7 @@ func (c *Contracts) CheckGameAge(ctx context.Context, game Game) error {
 	}
 	head, err := c.Client.GetHead(ctx)
 	if err == nil && head.Time <= game.creationTime {
-		return errors.New("the portal accepts a proof only in a later block than its game")
+		return errGameTooNew
 	}
 	return err
 }

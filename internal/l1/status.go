@@ -126,7 +126,7 @@ func (c *Contracts) findGameProblems(ctx context.Context) ([]protocol.L1Problem,
 // findFundingProblems returns nothing for a chain with a custom gas token, whose portal pays no ETH.
 func (c *Contracts) findFundingProblems(ctx context.Context, balance protocol.Amount) ([]protocol.L1Problem, error) {
 	config, configError := Read(ctx, c.Portal, bindings.Portal.PackSystemConfig(), bindings.Portal.UnpackSystemConfig)
-	holder, holderError := c.getEtherHolder(ctx)
+	holder, holderError := c.GetEtherHolder(ctx)
 	if err := cmp.Or(configError, holderError); err != nil {
 		return nil, err
 	}
@@ -163,15 +163,15 @@ func (c *Contracts) GetLockbox(ctx context.Context) (protocol.Address, error) {
 	return lockbox, err
 }
 
-// getEtherHolder returns the account from which the portal pays. A current portal can keep its ETH in a lockbox.
-func (c *Contracts) getEtherHolder(ctx context.Context) (protocol.Address, error) {
+// GetEtherHolder returns the account from which the portal pays. A current portal can keep its ETH in a lockbox.
+func (c *Contracts) GetEtherHolder(ctx context.Context) (protocol.Address, error) {
 	lockbox, err := c.GetLockbox(ctx)
 	return cmp.Or(lockbox, c.Portal.Address), err
 }
 
 // GetPortalBalance returns the ETH from which the portal pays.
 func (c *Contracts) GetPortalBalance(ctx context.Context) (protocol.Amount, error) {
-	holder, err := c.getEtherHolder(ctx)
+	holder, err := c.GetEtherHolder(ctx)
 	if err != nil {
 		return protocol.Amount{}, err
 	}

@@ -51,7 +51,8 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 		return WithdrawalState{}, err
 	}
 	if isFinalized {
-		return c.getFinalizedState(ctx, head, hash), nil
+		state, _ := c.getFinalizedState(ctx, head, hash)
+		return state, nil
 	}
 	paymentTime, err := c.findPaymentTime(ctx, hash)
 	if err != nil || paymentTime == 0 {
@@ -61,23 +62,39 @@ func (c *Contracts) GetWithdrawalState(ctx context.Context, hash protocol.Hash) 
 	return WithdrawalState{TimeLeftMs: new(protocol.Uint64(timeLeft.Milliseconds()))}, nil
 }
 
+// FindPayment returns the transaction that has paid the withdrawal with a hash, or zero if the node shows none.
+func (c *Contracts) FindPayment(ctx context.Context, hash protocol.Hash) protocol.Hash {
+	head, err := c.Client.GetHead(ctx)
+	if isFinalized, _ := c.IsFinalized(ctx, hash); err != nil || !isFinalized {
+		return protocol.Hash{}
+	}
+	_, payment := c.getFinalizedState(ctx, head, hash)
+	return payment
+}
+
 // getFinalizedState reads the result of a finalization from its events, because the portal does not store it. IsPaid is
-// nil if the node does not serve them within paymentSearchTimeout.
-func (c *Contracts) getFinalizedState(ctx context.Context, head *types.Header, hash protocol.Hash) WithdrawalState {
+// nil if the node does not serve them within paymentSearchTimeout. payment is zero unless IsPaid is true.
+func (c *Contracts) getFinalizedState(
+	ctx context.Context, head *types.Header, hash protocol.Hash,
+) (_ WithdrawalState, payment protocol.Hash) {
 	ctx, cancel := context.WithTimeout(ctx, paymentSearchTimeout)
 	defer cancel()
 	log := c.findFinalizationLog(ctx, head, hash)
 	if log == nil {
-		return WithdrawalState{IsFinalized: true}
+		return WithdrawalState{IsFinalized: true}, payment
 	} else if isHeldEvent(log) {
-		return WithdrawalState{IsFinalized: true, IsPaid: new(false), IsHeld: true}
+		return WithdrawalState{IsFinalized: true, IsPaid: new(false), IsHeld: true}, payment
 	}
 	event, eventError := bindings.Portal.UnpackWithdrawalFinalizedEvent(log)
 	hasFailed, messageError := c.hasFailedMessage(ctx, *log)
 	if eventError != nil || messageError != nil {
-		return WithdrawalState{IsFinalized: true}
+		return WithdrawalState{IsFinalized: true}, payment
 	}
-	return WithdrawalState{IsFinalized: true, IsPaid: new(event.Success && !hasFailed), IsReplayable: hasFailed}
+	isPaid := event.Success && !hasFailed
+	if isPaid {
+		payment = log.TxHash
+	}
+	return WithdrawalState{IsFinalized: true, IsPaid: &isPaid, IsReplayable: hasFailed}, payment
 }
 
 // findFinalizationLog returns the newest event that finalizes or holds the withdrawal, or nil.

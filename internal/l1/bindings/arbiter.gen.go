@@ -48,6 +48,24 @@ type IUnchainedRelayCertifiedRoot struct {
 	Signatures    [][]byte
 }
 
+// IWithdrawalPortalOutputRootProof is an auto generated low-level Go binding around an user-defined struct.
+type IWithdrawalPortalOutputRootProof struct {
+	Version                  [32]byte
+	StateRoot                [32]byte
+	MessagePasserStorageRoot [32]byte
+	LatestBlockhash          [32]byte
+}
+
+// IWithdrawalPortalWithdrawal is an auto generated low-level Go binding around an user-defined struct.
+type IWithdrawalPortalWithdrawal struct {
+	Nonce    *big.Int
+	Sender   common.Address
+	Target   common.Address
+	Value    *big.Int
+	GasLimit *big.Int
+	Data     []byte
+}
+
 // RootChainTransition is an auto generated low-level Go binding around an user-defined struct.
 type RootChainTransition struct {
 	Epoch         uint64
@@ -56,6 +74,26 @@ type RootChainTransition struct {
 	Root          [32]byte
 	ClaimId       [32]byte
 	Signatures    [][]byte
+}
+
+// WithdrawalBatcherFailures is an auto generated low-level Go binding around an user-defined struct.
+type WithdrawalBatcherFailures struct {
+	Count    uint64
+	LastTime uint64
+}
+
+// WithdrawalBatcherProof is an auto generated low-level Go binding around an user-defined struct.
+type WithdrawalBatcherProof struct {
+	Withdrawal IWithdrawalPortalWithdrawal
+	Nodes      [][]byte
+}
+
+// WithdrawalBatcherState is an auto generated low-level Go binding around an user-defined struct.
+type WithdrawalBatcherState struct {
+	IsFinalized   bool
+	HasOtherProof bool
+	PaymentTime   *big.Int
+	Failures      WithdrawalBatcherFailures
 }
 
 // ArbiterGameMetaData contains all meta data concerning the ArbiterGame contract.
@@ -5876,6 +5914,235 @@ func SuccessorRelayUnexpectedParentRootErrorID() common.Hash {
 func (successorRelay *SuccessorRelay) UnpackUnexpectedParentRootError(raw []byte) (*SuccessorRelayUnexpectedParentRoot, error) {
 	out := new(SuccessorRelayUnexpectedParentRoot)
 	if err := successorRelay.abi.UnpackIntoInterface(out, "UnexpectedParentRoot", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// WithdrawalBatcherMetaData contains all meta data concerning the WithdrawalBatcher contract.
+var WithdrawalBatcherMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"contractIWithdrawalPortal\",\"name\":\"portal\",\"type\":\"address\"},{\"internalType\":\"uint32\",\"name\":\"gameType\",\"type\":\"uint32\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"CallerIsNotBatcher\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"PaymentFailed\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"holder\",\"type\":\"address\"},{\"components\":[{\"internalType\":\"uint256\",\"name\":\"nonce\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"gasLimit\",\"type\":\"uint256\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"internalType\":\"structIWithdrawalPortal.Withdrawal[]\",\"name\":\"withdrawals\",\"type\":\"tuple[]\"}],\"name\":\"finalize\",\"outputs\":[{\"internalType\":\"uint256[]\",\"name\":\"gasUsed\",\"type\":\"uint256[]\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"holder\",\"type\":\"address\"},{\"components\":[{\"internalType\":\"uint256\",\"name\":\"nonce\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"gasLimit\",\"type\":\"uint256\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"internalType\":\"structIWithdrawalPortal.Withdrawal\",\"name\":\"withdrawal\",\"type\":\"tuple\"}],\"name\":\"payOrRevert\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"gameIndex\",\"type\":\"uint256\"},{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"version\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"stateRoot\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"messagePasserStorageRoot\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"latestBlockhash\",\"type\":\"bytes32\"}],\"internalType\":\"structIWithdrawalPortal.OutputRootProof\",\"name\":\"output\",\"type\":\"tuple\"},{\"components\":[{\"components\":[{\"internalType\":\"uint256\",\"name\":\"nonce\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"gasLimit\",\"type\":\"uint256\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"internalType\":\"structIWithdrawalPortal.Withdrawal\",\"name\":\"withdrawal\",\"type\":\"tuple\"},{\"internalType\":\"bytes[]\",\"name\":\"nodes\",\"type\":\"bytes[]\"}],\"internalType\":\"structWithdrawalBatcher.Proof[]\",\"name\":\"proofs\",\"type\":\"tuple[]\"}],\"name\":\"prove\",\"outputs\":[{\"internalType\":\"uint256[]\",\"name\":\"gasUsed\",\"type\":\"uint256[]\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"caller\",\"type\":\"address\"},{\"internalType\":\"bytes32[]\",\"name\":\"hashes\",\"type\":\"bytes32[]\"}],\"name\":\"readStates\",\"outputs\":[{\"components\":[{\"internalType\":\"bool\",\"name\":\"isFinalized\",\"type\":\"bool\"},{\"internalType\":\"bool\",\"name\":\"hasOtherProof\",\"type\":\"bool\"},{\"internalType\":\"uint256\",\"name\":\"paymentTime\",\"type\":\"uint256\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"count\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"lastTime\",\"type\":\"uint64\"}],\"internalType\":\"structWithdrawalBatcher.Failures\",\"name\":\"failures\",\"type\":\"tuple\"}],\"internalType\":\"structWithdrawalBatcher.State[]\",\"name\":\"states\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"}]",
+	ID:  "e25d5020f6ad1dfcb84676bb6d7a1cd319",
+	Bin: "0x60c0346100c157601f611ba138819003918201601f19168301916001600160401b038311848410176100c55780849260409485528339810103126100c1578051906001600160a01b03821682036100c157602001519063ffffffff821682036100c15760805260a052604051611ac790816100da82396080518181816101740152818161022601528181610324015281816104d0015281816107b601528181610e280152818161123a0152818161171d0152611959015260a0518161160b0152f35b5f80fd5b634e487b7160e01b5f52604160045260245ffdfe608060405260033611610010575f80fd5b5f5f3560e01c806361488d3014610a0a5780636a2dcac9146107015780639538f17f1461048b5763f071894f14610045575f80fd5b346104885760c07ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc3601126104885760807fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffdc3601126104885760a43567ffffffffffffffff8111610486576100be903690600401610a51565b906100c882610be2565b90835b83811090818061047a575b15610466575a9115610439578060051b8301357fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc1843603018112156103985783019161012a6101258480610c7a565b611177565b604051907fa14238e700000000000000000000000000000000000000000000000000000000825280600483015260208260248173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa91821561042e5789926103fe575b5081156103ec575b506103e1576101bb8380610c7a565b926020810135907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe1813603018212156103dd570167ffffffffffffffff8135116103d957803560051b360360208201136103d95773ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000163b156103d95761028c9388916040519586927f4870496f00000000000000000000000000000000000000000000000000000000845260e0600485015260e4840190610d64565b90600435602484015260243560448401526044356064840152606435608484015260843560a48401527ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc8383030160c484015280358252602082016020823560051b840101926020830192865b8135811061039c5750505050509080839203818373ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016623567e0f19384610383575b505061036392155f146103685750610c13565b6100cb565b610373905a90610dee565b61037d8286610dfb565b52610c13565b8161038d91610b8f565b61039857865f610350565b8680fd5b929550929550926020806103c783601f1988600196030189526103c18a848901610cf4565b90610d44565b970195019101928894928d96946102f9565b8780fd5b8880fd5b506103639150610c13565b6103f69150611223565b15155f6101ac565b61042091925060203d8111610427575b6104188183610b8f565b810190610bb2565b905f6101a4565b503d61040e565b6040513d8b823e3d90fd5b6024867f4e487b710000000000000000000000000000000000000000000000000000000081526032600452fd5b8352604051806104768582610af1565b0390f35b506239fbc05a116100d6565b505b80fd5b50346104885761049a36610a82565b91906104a583610bca565b906104b36040519283610b8f565b838252601f196104c285610bca565b01855b8181106106b95750507f000000000000000000000000000000000000000000000000000000000000000073ffffffffffffffffffffffffffffffffffffffff1690855b85811015610638578060051b82013590604051917fa14238e7000000000000000000000000000000000000000000000000000000008352806004840152602083602481885afa801561042e576001938a9161061a575b50156105795750816105708287610dfb565b51525b01610508565b61058281611706565b9061058c81611223565b9073ffffffffffffffffffffffffffffffffffffffff89168b528a60205260408b20908b5260205260408a2090604051926105c684610b2a565b8b845215156020840152604083015267ffffffffffffffff604051916105eb83610b73565b54818116835260401c16602082015260608201526106098287610dfb565b526106148186610dfb565b50610573565b610632915060203d8111610427576104188183610b8f565b5f61055e565b8387604051918291602083016020845282518091526020604085019301915b818110610665575050500390f35b91935091602060a060019267ffffffffffffffff8360608951805115158552828101511515838601526040810151604086015201518281511660608501520151166080820152019401910191849392610657565b6020906040969396516106cb81610b2a565b88815288838201528860408201526040516106e581610b73565b89815289848201526060820152828287010152019491946104c5565b50346109de5760407ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc3601126109de5760043573ffffffffffffffffffffffffffffffffffffffff811681036109de576024359067ffffffffffffffff82116109de57816004019060c07ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc84360301126109de573033036109e25780319073ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016803b156109de575f60405180927f43ca1c500000000000000000000000000000000000000000000000000000000082526040600483015281838161081d604482018b610d64565b30602483015203925af180156109d3576109be575b5073420000000000000000000000000000000000000773ffffffffffffffffffffffffffffffffffffffff61086960248701611105565b16036109b35750506108a19060a473ffffffffffffffffffffffffffffffffffffffff61089860448601611105565b16930190611126565b9067ffffffffffffffff8211610986576040516108c86020601f19601f8601160182610b8f565b8281528460208201923685820111610486578460209586928637830101525190206024604051809481937fb1b1b20900000000000000000000000000000000000000000000000000000000835260048301525afa90811561097b57829161095c575b505b156109345780f35b807ff499da200000000000000000000000000000000000000000000000000000000060049252fd5b610975915060203d602011610427576104188183610b8f565b5f61092a565b6040513d84823e3d90fd5b6024847f4e487b710000000000000000000000000000000000000000000000000000000081526041600452fd5b91509150311061092c565b6109cb9195505f90610b8f565b5f935f610832565b6040513d5f823e3d90fd5b5f80fd5b7f36051d1a000000000000000000000000000000000000000000000000000000005f5260045ffd5b346109de57610476610a24610a1e36610a82565b91610e0f565b60405191829182610af1565b359073ffffffffffffffffffffffffffffffffffffffff821682036109de57565b9181601f840112156109de5782359167ffffffffffffffff83116109de576020808501948460051b0101116109de57565b9060407ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffc8301126109de5760043573ffffffffffffffffffffffffffffffffffffffff811681036109de57916024359067ffffffffffffffff82116109de57610aed91600401610a51565b9091565b60206040818301928281528451809452019201905f5b818110610b145750505090565b8251845260209384019390920191600101610b07565b6080810190811067ffffffffffffffff821117610b4657604052565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52604160045260245ffd5b6040810190811067ffffffffffffffff821117610b4657604052565b90601f601f19910116810190811067ffffffffffffffff821117610b4657604052565b908160209103126109de575180151581036109de5790565b67ffffffffffffffff8111610b465760051b60200190565b90610bec82610bca565b610bf96040519182610b8f565b828152601f19610c098294610bca565b0190602036910137565b7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8114610c405760010190565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52601160045260245ffd5b91908201809211610c4057565b9035907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff41813603018212156109de570190565b90821015610cc757610cc49160051b810190610c7a565b90565b7f4e487b71000000000000000000000000000000000000000000000000000000005f52603260045260245ffd5b90357fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe1823603018112156109de57016020813591019167ffffffffffffffff82116109de5781360383136109de57565b601f8260209493601f1993818652868601375f8582860101520116010190565b9060c0610dde610cc4938035845273ffffffffffffffffffffffffffffffffffffffff610d9360208301610a30565b16602085015273ffffffffffffffffffffffffffffffffffffffff610dba60408301610a30565b166040850152606081013560608501526080810135608085015260a0810190610cf4565b9190928160a08201520191610d44565b91908203918211610c4057565b8051821015610cc75760209160051b010190565b919073ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016936040517f5c975abb000000000000000000000000000000000000000000000000000000008152602081600481895afa9081156109d3575f916110e6575b506110dc5792610e9583610be2565b9273ffffffffffffffffffffffffffffffffffffffff5f9216915b818110806110d0575b156110c6575a90610ece610125828588610cad565b916040517fa14238e70000000000000000000000000000000000000000000000000000000081528360048201526020816024818d5afa9081156109d3575f916110a8575b5061109357610f2083611223565b801590811561109e575b5061109357610f3a828588610cad565b303b156109de575f610f8791604051809381927f6a2dcac90000000000000000000000000000000000000000000000000000000083528a6004840152604060248401526044830190610d64565b03818330623567e0f19081611083575b506110695750335f525f60205260405f20825f52602052600167ffffffffffffffff60405f2054160167ffffffffffffffff8111610c40576110649267ffffffffffffffff60405192610fe984610b73565b168252602082019067ffffffffffffffff42168252335f525f60205260405f20905f5260205267ffffffffffffffff60405f209251167fffffffffffffffffffffffffffffffff000000000000000000000000000000006fffffffffffffffff00000000000000008454935160401b16921617179055610c13565b610eb0565b6110649250611079905a90610dee565b61037d8288610dfb565b5f61108d91610b8f565b5f610f97565b506110649150610c13565b905042105f610f2a565b6110c0915060203d8111610427576104188183610b8f565b5f610f12565b9395505050508252565b506239fbc05a11610eb9565b9350505050606090565b6110ff915060203d602011610427576104188183610b8f565b5f610e86565b3573ffffffffffffffffffffffffffffffffffffffff811681036109de5790565b9035907fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffe1813603018212156109de570180359067ffffffffffffffff82116109de576020019181360383136109de57565b73ffffffffffffffffffffffffffffffffffffffff61120861119b60208401611105565b926111fa6111ab60408301611105565b9160806111bb60a0830183611126565b91909260405197889681602089019b84358d52166040890152166060870152606081013582870152013560a085015260c08085015260e0840191610d44565b03601f198101835282610b8f565b51902090565b519067ffffffffffffffff821682036109de57565b73ffffffffffffffffffffffffffffffffffffffff7f00000000000000000000000000000000000000000000000000000000000000001690604051907fbb2c727e0000000000000000000000000000000000000000000000000000000082526004820152306024820152604081604481855afa80156109d3575f915f91611673575b5067ffffffffffffffff1690811580156115ae575b61149a5773ffffffffffffffffffffffffffffffffffffffff81166040517fcf09e0d0000000000000000000000000000000000000000000000000000000008152602081600481855afa80156109d3575f9061156d575b67ffffffffffffffff915016918284118015906114db575b6114d257604051917f45884d320000000000000000000000000000000000000000000000000000000083526004830152602082602481885afa9182156109d3575f926114b1575b5081156114a1575b5061149a57604051917fbf653a5c000000000000000000000000000000000000000000000000000000008352602083600481875afa9283156109d3575f93611464575b506113ca600493602092610c6d565b93604051938480927f952b27970000000000000000000000000000000000000000000000000000000082525afa9081156109d3575f9161142e575b61140f9250610c6d565b8082111561142757505b60018101809111610c405790565b9050611419565b90506020823d60201161145c575b8161144960209383610b8f565b810103126109de5761140f915190611405565b3d915061143c565b92506020833d602011611492575b8161147f60209383610b8f565b810103126109de579151916113ca6113bb565b3d9150611472565b5050505f90565b6114ab9150611915565b5f611378565b6114cb91925060203d602011610427576104188183610b8f565b905f611370565b50505050505f90565b506040517f4fd0434c000000000000000000000000000000000000000000000000000000008152602081600481895afa80156109d3575f9061152c575b67ffffffffffffffff915016831115611329565b506020813d602011611565575b8161154660209383610b8f565b810103126109de5761156067ffffffffffffffff9161120e565b611518565b3d9150611539565b506020813d6020116115a6575b8161158760209383610b8f565b810103126109de576115a167ffffffffffffffff9161120e565b611311565b3d915061157a565b506040517fbbdc02db00000000000000000000000000000000000000000000000000000000815260208160048173ffffffffffffffffffffffffffffffffffffffff86165afa9081156109d3575f91611634575b5063ffffffff807f000000000000000000000000000000000000000000000000000000000000000016911614156112ba565b90506020813d60201161166b575b8161164f60209383610b8f565b810103126109de575163ffffffff811681036109de575f611602565b3d9150611642565b9150506040813d6040116116d2575b8161168f60409383610b8f565b810103126109de5780519073ffffffffffffffffffffffffffffffffffffffff821682036109de576116cc602067ffffffffffffffff920161120e565b906112a5565b3d9150611682565b908160209103126109de575173ffffffffffffffffffffffffffffffffffffffff811681036109de5790565b73ffffffffffffffffffffffffffffffffffffffff7f000000000000000000000000000000000000000000000000000000000000000016604051917f513747ab000000000000000000000000000000000000000000000000000000008352806004840152602083602481855afa9283156109d3575f936118e1575b50821561149a576040517fa3860f480000000000000000000000000000000000000000000000000000000081528160048201525f6024820152602081604481865afa9081156109d3575f916118c2575b5073ffffffffffffffffffffffffffffffffffffffff163014801593906117f9575b50505090565b909192507fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff8101908111610c4057604460209260405194859384927fa3860f48000000000000000000000000000000000000000000000000000000008452600484015260248301525afa9081156109d3575f91611893575b5073ffffffffffffffffffffffffffffffffffffffff163014155f80806117f3565b6118b5915060203d6020116118bb575b6118ad8183610b8f565b8101906116da565b5f611871565b503d6118a3565b6118db915060203d6020116118bb576118ad8183610b8f565b5f6117d1565b9092506020813d60201161190d575b816118fd60209383610b8f565b810103126109de5751915f611781565b3d91506118f0565b604051907f5c0cba3300000000000000000000000000000000000000000000000000000000825260208260048173ffffffffffffffffffffffffffffffffffffffff7f0000000000000000000000000000000000000000000000000000000000000000165afa5f9281611aa6575b5061198e5750505f90565b73ffffffffffffffffffffffffffffffffffffffff1690604051907f5c0cba33000000000000000000000000000000000000000000000000000000008252602082600481865afa9182156109d3575f92611a6d575b5073ffffffffffffffffffffffffffffffffffffffff80911691161490811591611a0b575090565b60049150602090604051928380927f250e69bd0000000000000000000000000000000000000000000000000000000082525afa9081156109d3575f91611a5057501590565b611a69915060203d602011610427576104188183610b8f565b1590565b73ffffffffffffffffffffffffffffffffffffffff919250611a9e829160203d6020116118bb576118ad8183610b8f565b9291506119e3565b611ac091935060203d6020116118bb576118ad8183610b8f565b915f61198356",
+}
+
+// WithdrawalBatcher is an auto generated Go binding around an Ethereum contract.
+type WithdrawalBatcher struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *WithdrawalBatcher) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewWithdrawalBatcher creates a new instance of WithdrawalBatcher.
+func NewWithdrawalBatcher() *WithdrawalBatcher {
+	parsed, err := WithdrawalBatcherMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &WithdrawalBatcher{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *WithdrawalBatcher) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address portal, uint32 gameType) returns()
+func (withdrawalBatcher *WithdrawalBatcher) PackConstructor(portal common.Address, gameType uint32) []byte {
+	enc, err := withdrawalBatcher.abi.Pack("", portal, gameType)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackFinalize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x61488d30.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function finalize(address holder, (uint256,address,address,uint256,uint256,bytes)[] withdrawals) returns(uint256[] gasUsed)
+func (withdrawalBatcher *WithdrawalBatcher) PackFinalize(holder common.Address, withdrawals []IWithdrawalPortalWithdrawal) []byte {
+	enc, err := withdrawalBatcher.abi.Pack("finalize", holder, withdrawals)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackFinalize is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x61488d30.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function finalize(address holder, (uint256,address,address,uint256,uint256,bytes)[] withdrawals) returns(uint256[] gasUsed)
+func (withdrawalBatcher *WithdrawalBatcher) TryPackFinalize(holder common.Address, withdrawals []IWithdrawalPortalWithdrawal) ([]byte, error) {
+	return withdrawalBatcher.abi.Pack("finalize", holder, withdrawals)
+}
+
+// UnpackFinalize is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x61488d30.
+//
+// Solidity: function finalize(address holder, (uint256,address,address,uint256,uint256,bytes)[] withdrawals) returns(uint256[] gasUsed)
+func (withdrawalBatcher *WithdrawalBatcher) UnpackFinalize(data []byte) ([]*big.Int, error) {
+	out, err := withdrawalBatcher.abi.Unpack("finalize", data)
+	if err != nil {
+		return *new([]*big.Int), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]*big.Int)).(*[]*big.Int)
+	return out0, nil
+}
+
+// PackPayOrRevert is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6a2dcac9.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function payOrRevert(address holder, (uint256,address,address,uint256,uint256,bytes) withdrawal) returns()
+func (withdrawalBatcher *WithdrawalBatcher) PackPayOrRevert(holder common.Address, withdrawal IWithdrawalPortalWithdrawal) []byte {
+	enc, err := withdrawalBatcher.abi.Pack("payOrRevert", holder, withdrawal)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPayOrRevert is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6a2dcac9.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function payOrRevert(address holder, (uint256,address,address,uint256,uint256,bytes) withdrawal) returns()
+func (withdrawalBatcher *WithdrawalBatcher) TryPackPayOrRevert(holder common.Address, withdrawal IWithdrawalPortalWithdrawal) ([]byte, error) {
+	return withdrawalBatcher.abi.Pack("payOrRevert", holder, withdrawal)
+}
+
+// PackProve is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf071894f.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function prove(uint256 gameIndex, (bytes32,bytes32,bytes32,bytes32) output, ((uint256,address,address,uint256,uint256,bytes),bytes[])[] proofs) returns(uint256[] gasUsed)
+func (withdrawalBatcher *WithdrawalBatcher) PackProve(gameIndex *big.Int, output IWithdrawalPortalOutputRootProof, proofs []WithdrawalBatcherProof) []byte {
+	enc, err := withdrawalBatcher.abi.Pack("prove", gameIndex, output, proofs)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackProve is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf071894f.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function prove(uint256 gameIndex, (bytes32,bytes32,bytes32,bytes32) output, ((uint256,address,address,uint256,uint256,bytes),bytes[])[] proofs) returns(uint256[] gasUsed)
+func (withdrawalBatcher *WithdrawalBatcher) TryPackProve(gameIndex *big.Int, output IWithdrawalPortalOutputRootProof, proofs []WithdrawalBatcherProof) ([]byte, error) {
+	return withdrawalBatcher.abi.Pack("prove", gameIndex, output, proofs)
+}
+
+// UnpackProve is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf071894f.
+//
+// Solidity: function prove(uint256 gameIndex, (bytes32,bytes32,bytes32,bytes32) output, ((uint256,address,address,uint256,uint256,bytes),bytes[])[] proofs) returns(uint256[] gasUsed)
+func (withdrawalBatcher *WithdrawalBatcher) UnpackProve(data []byte) ([]*big.Int, error) {
+	out, err := withdrawalBatcher.abi.Unpack("prove", data)
+	if err != nil {
+		return *new([]*big.Int), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]*big.Int)).(*[]*big.Int)
+	return out0, nil
+}
+
+// PackReadStates is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9538f17f.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function readStates(address caller, bytes32[] hashes) view returns((bool,bool,uint256,(uint64,uint64))[] states)
+func (withdrawalBatcher *WithdrawalBatcher) PackReadStates(caller common.Address, hashes [][32]byte) []byte {
+	enc, err := withdrawalBatcher.abi.Pack("readStates", caller, hashes)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackReadStates is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x9538f17f.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function readStates(address caller, bytes32[] hashes) view returns((bool,bool,uint256,(uint64,uint64))[] states)
+func (withdrawalBatcher *WithdrawalBatcher) TryPackReadStates(caller common.Address, hashes [][32]byte) ([]byte, error) {
+	return withdrawalBatcher.abi.Pack("readStates", caller, hashes)
+}
+
+// UnpackReadStates is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x9538f17f.
+//
+// Solidity: function readStates(address caller, bytes32[] hashes) view returns((bool,bool,uint256,(uint64,uint64))[] states)
+func (withdrawalBatcher *WithdrawalBatcher) UnpackReadStates(data []byte) ([]WithdrawalBatcherState, error) {
+	out, err := withdrawalBatcher.abi.Unpack("readStates", data)
+	if err != nil {
+		return *new([]WithdrawalBatcherState), err
+	}
+	out0 := *abi.ConvertType(out[0], new([]WithdrawalBatcherState)).(*[]WithdrawalBatcherState)
+	return out0, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (withdrawalBatcher *WithdrawalBatcher) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], withdrawalBatcher.abi.Errors["CallerIsNotBatcher"].ID.Bytes()[:4]) {
+		return withdrawalBatcher.UnpackCallerIsNotBatcherError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], withdrawalBatcher.abi.Errors["PaymentFailed"].ID.Bytes()[:4]) {
+		return withdrawalBatcher.UnpackPaymentFailedError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// WithdrawalBatcherCallerIsNotBatcher represents a CallerIsNotBatcher error raised by the WithdrawalBatcher contract.
+type WithdrawalBatcherCallerIsNotBatcher struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error CallerIsNotBatcher()
+func WithdrawalBatcherCallerIsNotBatcherErrorID() common.Hash {
+	return common.HexToHash("0x36051d1aa7394d626dbcc2b66fee4378ad08d4220ee073c3d2f02b4d90496aa6")
+}
+
+// UnpackCallerIsNotBatcherError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error CallerIsNotBatcher()
+func (withdrawalBatcher *WithdrawalBatcher) UnpackCallerIsNotBatcherError(raw []byte) (*WithdrawalBatcherCallerIsNotBatcher, error) {
+	out := new(WithdrawalBatcherCallerIsNotBatcher)
+	if err := withdrawalBatcher.abi.UnpackIntoInterface(out, "CallerIsNotBatcher", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// WithdrawalBatcherPaymentFailed represents a PaymentFailed error raised by the WithdrawalBatcher contract.
+type WithdrawalBatcherPaymentFailed struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error PaymentFailed()
+func WithdrawalBatcherPaymentFailedErrorID() common.Hash {
+	return common.HexToHash("0xf499da2002a42cc0e682f3cac7e9b85f1bca52c33814755c09d207fd799b718c")
+}
+
+// UnpackPaymentFailedError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error PaymentFailed()
+func (withdrawalBatcher *WithdrawalBatcher) UnpackPaymentFailedError(raw []byte) (*WithdrawalBatcherPaymentFailed, error) {
+	out := new(WithdrawalBatcherPaymentFailed)
+	if err := withdrawalBatcher.abi.UnpackIntoInterface(out, "PaymentFailed", raw); err != nil {
 		return nil, err
 	}
 	return out, nil

@@ -8,6 +8,7 @@ var (
 	Game     = NewArbiterGame()
 	Vault    = NewBondVault()
 	Guardian = NewPortalGuardian()
+	Batcher  = NewWithdrawalBatcher()
 
 	Probe          = NewPauseProbe()
 	Successor      = NewSuccessorRelay()

@@ -23,6 +23,7 @@ func (o *Options) SetL1(chainID uint64, url string) {
 	o.Node.L1URL = url
 	o.Monitor.L1URL = url
 	o.Relayer.L1URL = url
+	o.Finalizer.L1URL = url
 }
 
 // setVaultAddress completes a genesis that has a vault and is otherwise final. It generates the L1 owner's key.

@@ -10,6 +10,7 @@ import (
 	"arbiter/internal/agent/prover"
 	"arbiter/internal/bridge"
 	"arbiter/internal/executor"
+	"arbiter/internal/finalizer"
 	"arbiter/internal/node"
 	"arbiter/internal/platform/config"
 	"arbiter/internal/platform/keys"
@@ -31,6 +32,8 @@ type Templates struct {
 	Bridge   bridge.Config
 	Relayer  relayer.Config
 	Sealer   sealer.Config
+
+	Finalizer finalizer.Config
 }
 
 func newTemplates() Templates {
@@ -44,6 +47,8 @@ func newTemplates() Templates {
 		Bridge:   bridge.DefaultConfig(),
 		Relayer:  relayer.DefaultConfig(),
 		Sealer:   sealer.DefaultConfig(),
+
+		Finalizer: finalizer.DefaultConfig(),
 	}
 }
 
@@ -62,7 +67,7 @@ type serviceConfig interface {
 func (t *Templates) getConfig(service Service) serviceConfig {
 	return map[Service]serviceConfig{
 		Node: &t.Node, Rollup: &t.Rollup, Executor: &t.Executor, Proposer: &t.Proposer, Prover: &t.Prover,
-		Monitor: &t.Monitor, Bridge: &t.Bridge, Relayer: &t.Relayer, Sealer: &t.Sealer,
+		Monitor: &t.Monitor, Bridge: &t.Bridge, Relayer: &t.Relayer, Sealer: &t.Sealer, Finalizer: &t.Finalizer,
 	}[service]
 }
 
@@ -98,6 +103,8 @@ func (d *Deployment) buildConfig(instance *Instance, templates Templates) servic
 		value = d.configureBridge(instance, &templates.Bridge)
 	case Relayer:
 		value = d.configureRelayer(instance, &templates.Relayer)
+	case Finalizer:
+		value = d.configureFinalizer(instance, &templates.Finalizer)
 	}
 	value.GetSettings().MetricsListen = instance.MetricsAddress
 	return value

@@ -27,7 +27,7 @@ const (
 )
 
 // Services lists every service after those that it calls.
-var Services = []Service{Node, Rollup, Sealer, Executor, Proposer, Prover, Monitor, Bridge, Relayer}
+var Services = []Service{Node, Rollup, Sealer, Executor, Proposer, Prover, Monitor, Bridge, Relayer, Finalizer}
 
 // The names of the files in an instance's directory.
 const (

@@ -19,7 +19,9 @@ func (i *Instance) readL1URL() string {
 
 // setL1URL returns templates with the L1 node of an added instance's host. A service that runs without one keeps none.
 func (d *Deployment) setL1URL(templates Templates, added *Instance) Templates {
-	for _, l1URL := range []*string{&templates.Node.L1URL, &templates.Monitor.L1URL, &templates.Relayer.L1URL} {
+	for _, l1URL := range []*string{
+		&templates.Node.L1URL, &templates.Monitor.L1URL, &templates.Relayer.L1URL, &templates.Finalizer.L1URL,
+	} {
 		if *l1URL != "" || d.Domain.Vault != nil {
 			*l1URL = d.findL1URL(added.Host)
 		}

@@ -29,6 +29,8 @@ var serviceResources = map[Service]resources{
 	Relayer:  {key: true},
 	Sealer:   {key: true},
 	Bridge:   {key: true, rpcListener: true},
+
+	Finalizer: {key: true},
 }
 
 // CountPorts returns the number of ports from BasePort to the last one that an instance on host uses.

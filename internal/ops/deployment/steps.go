@@ -112,7 +112,7 @@ func (d *Deployment) listUpgradeSteps() (steps []Step) {
 func (i *Instance) isVotingReplica() bool { return i.Service == Node && !i.IsNonVoting }
 
 func (i *Instance) needsGovernorsToLeave() bool {
-	return i.HasKey() && !i.IsNonVoting && i.Service != Relayer
+	return i.HasKey() && !i.IsNonVoting && i.Service != Relayer && i.Service != Finalizer
 }
 
 // HasStolenRole reports whether the governors must revoke the keys of a retired instance as compromised.

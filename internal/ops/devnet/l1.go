@@ -44,6 +44,7 @@ type L1 struct {
 func EnableL1(options *deployment.Options) {
 	options.SetL1(geth.ChainID, "") // Open sets the URL, once it has reserved the ports.
 	options.Relayer.PollInterval = config.Duration(L1Schedule.Interval / 10)
+	configureFinalizer(&options.Finalizer)
 	options.HasOpenExecutors = true
 }
 

@@ -26,7 +26,7 @@ const retryInterval = 500 * time.Millisecond
 type ApplyOptions struct {
 	// Payer is the L1 owner's key, or without an L1 the custodian's. Nil selects that key in the admin directory.
 	Payer protocol.DigestSigner
-	// Gas is the L1 balance to which an underfunded monitor, relayer or guardian is topped up.
+	// Gas is the L1 balance to which an underfunded monitor, relayer, finalizer or guardian is topped up.
 	Gas protocol.Amount
 	// FindContracts returns nil for a deployment without an L1. Its failure or delay affects only the L1 steps.
 	FindContracts func(context.Context) (*l1.Contracts, error)

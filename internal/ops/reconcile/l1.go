@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum/params"
+
 	"arbiter/internal/l1"
 	"arbiter/internal/ops/deployment"
 	"arbiter/internal/ops/governance"
@@ -15,6 +17,9 @@ import (
 
 // gasReserve is the gas that an online key must be able to buy at the current fee cap: ten pauses of a deputy.
 const gasReserve = 3_000_000
+
+// finalizerReserve buys the creation of the finalizers' contract at their default max_fee_per_gas.
+var finalizerReserve = protocol.NewAmount(params.Ether / 5)
 
 // gasAccount is a key that sends L1 transactions.
 type gasAccount struct {
@@ -64,6 +69,10 @@ func (r *Reconciler) listGasAccounts(cluster *governance.Cluster) (accounts []ga
 	rootReserve := protocol.Amount(relayer.DefaultConfig().RootReserve)
 	for _, instance := range r.files.GetInstances(deployment.Relayer) {
 		accounts = append(accounts, gasAccount{name: instance.Name, address: instance.Signer, minimum: rootReserve})
+	}
+	for _, instance := range r.files.GetInstances(deployment.Finalizer) {
+		accounts = append(accounts,
+			gasAccount{name: instance.Name, address: instance.Signer, minimum: finalizerReserve})
 	}
 	return accounts
 }
